@@ -1,0 +1,122 @@
+package chain
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+const (
+	// MaxBlobSize is the size of the largest blob, in bytes.
+	MaxBlobSize = 128 << 10
+	// MaxNamespaceLength is the length of the longest namespace.
+	MaxNamespaceLength = 32
+)
+
+// Why bytes or a name cannot be posted.
+var (
+	ErrEmptyBlob    = errors.New("a blob needs at least one byte")
+	ErrBlobTooLarge = fmt.Errorf("a blob holds at most %d bytes", MaxBlobSize)
+	ErrNamespace    = fmt.Errorf("a namespace is 1 to %d characters of a-z, 0-9 and -", MaxNamespaceLength)
+)
+
+// Namespace says whose blob it is, usually one rollup's.
+type Namespace string
+
+// Validate returns [ErrNamespace] unless n is well formed.
+func (n Namespace) Validate() error {
+	if !isName(string(n)) {
+		return ErrNamespace
+	}
+	return nil
+}
+
+// isName is the rule for namespaces, chain ids and the names of nodes.
+func isName(s string) bool {
+	for _, c := range []byte(s) {
+		if (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' {
+			return false
+		}
+	}
+	return len(s) >= 1 && len(s) <= MaxNamespaceLength
+}
+
+// Blob is some bytes and their commitment. Only [NewBlob] makes one, so the two
+// always match and the bytes are hashed once however far they are passed.
+type Blob struct {
+	data       []byte
+	commitment Hash
+}
+
+// NewBlob checks the size of data and hashes it. The Blob takes ownership.
+func NewBlob(data []byte) (Blob, error) {
+	switch {
+	case len(data) == 0:
+		return Blob{}, ErrEmptyBlob
+	case len(data) > MaxBlobSize:
+		return Blob{}, ErrBlobTooLarge
+	}
+	return Blob{data, Sum(data)}, nil
+}
+
+// Bytes returns the blob's contents, which must not be changed.
+func (b Blob) Bytes() []byte { return b.data }
+
+// Size returns the number of bytes.
+func (b Blob) Size() int { return len(b.data) }
+
+// Commitment returns the SHA-256 of the bytes.
+func (b Blob) Commitment() Hash { return b.commitment }
+
+// Ref describes b as posted to a namespace.
+func (b Blob) Ref(ns Namespace) BlobRef {
+	return BlobRef{Namespace: ns, Commitment: b.commitment, Size: len(b.data)}
+}
+
+// BlobRef is what a header says about one blob.
+type BlobRef struct {
+	Namespace  Namespace `json:"namespace"`
+	Commitment Hash      `json:"commitment"`
+	Size       int       `json:"size"`
+}
+
+// Matches reports whether b is the blob that r describes.
+func (r BlobRef) Matches(b Blob) bool {
+	return b.commitment == r.Commitment && len(b.data) == r.Size
+}
+
+// Repeats reports whether r and other are the same post.
+func (r BlobRef) Repeats(other BlobRef) bool {
+	return r.Commitment == other.Commitment && r.Namespace == other.Namespace
+}
+
+// Hash is the digest that a proposer signs to make r a part of its stream.
+func (r BlobRef) Hash() Hash { return Sum(r.Append([]byte("barge/1/part\x00"))) }
+
+// Append adds r's encoding to b:
+//
+//	length u8 | namespace | commitment 32 | size u32
+func (r BlobRef) Append(b []byte) []byte {
+	b = appendName(b, string(r.Namespace))
+	b = append(b, r.Commitment[:]...)
+	return binary.BigEndian.AppendUint32(b, uint32(r.Size))
+}
+
+// DecodeBlobRef is the inverse of [BlobRef.Append].
+func DecodeBlobRef(data []byte) (BlobRef, error) { return decode(data, "blob reference", readBlobRef) }
+
+func readBlobRef(r *reader) BlobRef {
+	ref := BlobRef{Namespace: Namespace(r.name()), Commitment: r.hash(), Size: int(r.uint32())}
+	r.require(ref.Size >= 1 && ref.Size <= MaxBlobSize)
+	return ref
+}
+
+// Receipt says where a blob was committed.
+type Receipt struct {
+	Height uint64 `json:"height"`
+	Index  int    `json:"index"`
+	BlobRef
+	BlockHash Hash `json:"block_hash"`
+	// ExpiresAt is a lower bound: the window really starts with the next block.
+	ExpiresAt Time `json:"expires_at"`
+}

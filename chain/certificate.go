@@ -1,0 +1,133 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// Certificate is a quorum of equal votes for a header. One of prevotes, a
+// polka, lets validators lock the header. One of precommits commits it.
+type Certificate struct {
+	Position
+	Digest     Hash
+	Signers    Set
+	Signatures []Signature // in the order of Signers
+}
+
+// Votes returns the statements that c is made of. c must have been verified.
+func (c *Certificate) Votes() []Statement {
+	votes := make([]Statement, 0, len(c.Signatures))
+	for signer := range c.Signers.All() {
+		votes = append(votes, Statement{c.Position, c.Digest, signer, c.Signatures[len(votes)]})
+	}
+	return votes
+}
+
+// Append adds c's encoding to b:
+//
+//	height u64 | round u32 | step u8 | 0 u8 | digest 32 | length u8 | signers | signatures, 64 each
+func (c *Certificate) Append(b []byte) []byte {
+	b = c.Signers.append(appendClaim(b, c.Position, c.Digest))
+	for _, sig := range c.Signatures {
+		b = append(b, sig[:]...)
+	}
+	return b
+}
+
+// DecodeCertificate is the inverse of [Certificate.Append]. The result does not refer to data.
+func DecodeCertificate(data []byte) (*Certificate, error) {
+	return decode(data, "certificate", func(r *reader) *Certificate {
+		c := &Certificate{Position: r.position(), Digest: r.hash(), Signers: r.set()}
+		c.Signatures = readList(r, c.Signers.Len(), (*reader).signature)
+		return c
+	})
+}
+
+// Proof claims that a quorum voted for a header. [Genesis.Certify] checks it.
+type Proof struct {
+	Header      *Header
+	Certificate *Certificate
+}
+
+// Certified is a [Proof] that has been verified. The zero value holds nothing.
+type Certified struct{ proof Proof }
+
+// Certify checks that a quorum voted for p's header. Every signature must
+// verify, needed or not, so a certificate cannot carry junk.
+func (g *Genesis) Certify(p Proof) (Certified, error) {
+	h, c := p.Header, p.Certificate
+	switch {
+	case h == nil || c == nil:
+		return Certified{}, errors.New("a proof needs a header and a certificate")
+	case !c.Step.IsVote() || c.Height != h.Height || c.Round < h.Round || c.Digest != h.Hash():
+		return Certified{}, fmt.Errorf("the certificate is not about header %d", h.Height)
+	case c.Signers.Len() != len(c.Signatures) || !g.IsQuorum(g.Power(c.Signers)):
+		return Certified{}, fmt.Errorf("the certificate for %s lacks a quorum", c.Position)
+	}
+	signed := g.signedBytes("statement", appendClaim(nil, c.Position, c.Digest))
+	batch := ed25519.NewBatchVerifierWithCapacity(len(c.Signatures))
+	for _, vote := range c.Votes() {
+		if vote.Signer >= len(g.keys) {
+			return Certified{}, fmt.Errorf("the certificate for %s names a stranger", c.Position)
+		}
+		batch.AddExpandedWithOptions(g.keys[vote.Signer], signed, vote.Signature[:], zip215)
+	}
+	if !batch.VerifyBatchOnly(nil) {
+		return Certified{}, fmt.Errorf("%w in the certificate for %s", ErrSignature, c.Position)
+	}
+	return Certified{p}, nil
+}
+
+// CertifyCommit is [Genesis.Certify] for a proof that must be of precommits.
+func (g *Genesis) CertifyCommit(p Proof) (Certified, error) {
+	if p.Certificate != nil && p.Certificate.Step != Precommit {
+		return Certified{}, errNotCommitted
+	}
+	return g.Certify(p)
+}
+
+var errNotCommitted = errors.New("only a certificate of precommits commits a block")
+
+// IsZero reports whether c holds nothing.
+func (c Certified) IsZero() bool { return c.proof.Header == nil }
+
+// Header returns the header that the quorum voted for.
+func (c Certified) Header() *Header { return c.proof.Header }
+
+// Certificate returns the quorum's votes.
+func (c Certified) Certificate() *Certificate { return c.proof.Certificate }
+
+// Hash returns the header's hash.
+func (c Certified) Hash() Hash { return c.proof.Certificate.Digest }
+
+// Proof returns what was verified, to pass on.
+func (c Certified) Proof() Proof { return c.proof }
+
+// Block is a committed header with all of its blobs. The store accepts nothing
+// else, and only [Certified.Fill] makes one, so no path can commit without both.
+type Block struct {
+	Certified
+	blobs []Blob
+}
+
+// Fill checks blobs against the commitments of a committed header.
+func (c Certified) Fill(blobs []Blob) (Block, error) {
+	if c.IsZero() || c.Certificate().Step != Precommit {
+		return Block{}, errNotCommitted
+	}
+	h := c.Header()
+	if len(blobs) != len(h.Blobs) {
+		return Block{}, fmt.Errorf("block %d has %d blobs, not %d", h.Height, len(h.Blobs), len(blobs))
+	}
+	for i, ref := range h.Blobs {
+		if !ref.Matches(blobs[i]) {
+			return Block{}, fmt.Errorf("blob %d of block %d does not match its commitment", i, h.Height)
+		}
+	}
+	return Block{c, blobs}, nil
+}
+
+// Blobs returns the block's blobs in the header's order.
+func (b Block) Blobs() []Blob { return b.blobs }

@@ -1,0 +1,93 @@
+// Package chaintest makes valid chains without running consensus, for tests
+// and for the made-up history of test networks.
+package chaintest
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Network is a genesis together with the private keys that normally nobody holds at once.
+type Network struct {
+	*chain.Genesis
+	Keys        []chain.PrivateKey // of the validators
+	OperatorKey chain.PrivateKey
+}
+
+// Key derives a key from a name. Anyone can do the same, so it is for tests only.
+func Key(name string) chain.PrivateKey { return chain.NewPrivateKey(chain.Sum([]byte(name))) }
+
+// New returns a network of equal validators with the default settings, after
+// adjust has changed them. It panics if the result is not a valid genesis.
+func New(validators int, adjust ...func(*chain.Params)) *Network {
+	n := &Network{OperatorKey: Key("operator")}
+	p := chain.Params{
+		ChainID:       "test",
+		Time:          chain.TimeOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)),
+		Pace:          chain.Steady,
+		BlockInterval: chain.Duration{Duration: time.Second},
+		MaxBlobs:      6,
+		Retention:     chain.Duration{Duration: 432 * time.Hour},
+		ClockBound:    chain.Duration{Duration: 500 * time.Millisecond},
+		Operator:      n.OperatorKey.Public(),
+	}
+	for i := range validators {
+		name := fmt.Sprintf("v%03d", i)
+		n.Keys = append(n.Keys, Key(name))
+		p.Validators = append(p.Validators, chain.Validator{Name: name, Key: n.Keys[i].Public(), Power: 1})
+	}
+	for _, change := range adjust {
+		change(&p)
+	}
+	n.Genesis = must(chain.NewGenesis(p))
+	return n
+}
+
+// Blob makes a blob of any contents that fit.
+func Blob(data []byte) chain.Blob { return must(chain.NewBlob(data)) }
+
+// Header builds the child of parent that is sealed one interval after it.
+func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain.Blob) *chain.Header {
+	draft := chain.Header{
+		Time:     parent.Time.Add(n.BlockInterval.Duration),
+		Proposer: int(parent.Height % uint64(len(n.Keys))),
+	}
+	for i := range n.Keys {
+		draft.Heard.Add(i)
+	}
+	for _, blob := range blobs {
+		draft.Blobs = append(draft.Blobs, blob.Ref(ns))
+	}
+	return n.Extend(parent, draft)
+}
+
+// Certificate has just enough validators, from the first on, vote for h.
+func (n *Network) Certificate(h *chain.Header, round int, step chain.Step) *chain.Certificate {
+	c := &chain.Certificate{Position: chain.Position{Height: h.Height, Round: round, Step: step}, Digest: h.Hash()}
+	for i, power := 0, uint64(0); !n.IsQuorum(power); i++ {
+		power += n.Validators[i].Power
+		c.Signers.Add(i)
+		c.Signatures = append(c.Signatures, n.SignStatement(n.Keys[i], c.Position, c.Digest).Signature)
+	}
+	return c
+}
+
+// Commit certifies h in the round in which it was built, and fills it with its blobs.
+func (n *Network) Commit(h *chain.Header, blobs ...chain.Blob) chain.Block {
+	proof := chain.Proof{Header: h, Certificate: n.Certificate(h, h.Round, chain.Precommit)}
+	return must(must(n.Certify(proof)).Fill(blobs))
+}
+
+// Block builds and commits the child of parent.
+func (n *Network) Block(parent chain.Anchor, ns chain.Namespace, blobs ...chain.Blob) chain.Block {
+	return n.Commit(n.Header(parent, ns, blobs...), blobs...)
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

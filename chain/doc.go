@@ -1,0 +1,14 @@
+// Package chain defines what a Barge chain is made of, and how anyone who holds
+// its genesis can check it.
+//
+// A [Header] lists blobs by commitment. Validators sign [Statement]s about its
+// hash, and a quorum of equal statements is a [Certificate]. Three types can
+// only be made by checking something, so holding one is the proof:
+//
+//	Blob       bytes, and the hash that was computed from them
+//	Certified  a header, and a certificate that was verified for it
+//	Block      a committed header, and every blob that it lists
+//
+// Every value has exactly one binary encoding, used for hashing, on the wire
+// and on disk.
+package chain

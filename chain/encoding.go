@@ -1,0 +1,84 @@
+package chain
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed is wrapped by every error of a decoder.
+var ErrMalformed = errors.New("malformed")
+
+// reader consumes big-endian fields. After the first fault it returns zeros,
+// so decoders read as a list of fields with one check at the end.
+type reader struct {
+	rest   []byte
+	failed bool
+}
+
+func decode[T any](data []byte, what string, read func(*reader) T) (T, error) {
+	r := reader{rest: data}
+	value := read(&r)
+	if r.failed || len(r.rest) > 0 {
+		var zero T
+		return zero, fmt.Errorf("%w %s", ErrMalformed, what)
+	}
+	return value, nil
+}
+
+func (r *reader) require(ok bool) {
+	if !ok {
+		r.failed, r.rest = true, nil
+	}
+}
+
+func (r *reader) bytes(n int) []byte {
+	if r.require(n <= len(r.rest)); r.failed {
+		return make([]byte, n)
+	}
+	field := r.rest[:n]
+	r.rest = r.rest[n:]
+	return field
+}
+
+func (r *reader) uint8() uint8         { return r.bytes(1)[0] }
+func (r *reader) uint16() uint16       { return binary.BigEndian.Uint16(r.bytes(2)) }
+func (r *reader) uint32() uint32       { return binary.BigEndian.Uint32(r.bytes(4)) }
+func (r *reader) uint64() uint64       { return binary.BigEndian.Uint64(r.bytes(8)) }
+func (r *reader) hash() Hash           { return Hash(r.bytes(len(Hash{}))) }
+func (r *reader) signature() Signature { return Signature(r.bytes(len(Signature{}))) }
+
+func (r *reader) name() string {
+	s := string(r.bytes(int(r.uint8())))
+	r.require(isName(s))
+	return s
+}
+
+func (r *reader) round() int {
+	round := r.uint32()
+	r.require(round <= MaxRound)
+	return int(round)
+}
+
+func (r *reader) validator() int {
+	index := r.uint16()
+	r.require(index < MaxValidators)
+	return int(index)
+}
+
+// readList grows its result only as items arrive, so a false count costs nothing.
+func readList[T any](r *reader, count int, read func(*reader) T) []T {
+	var items []T
+	for range count {
+		item := read(r)
+		if r.failed {
+			return nil
+		}
+		items = append(items, item)
+	}
+	return items
+}
+
+func appendName(b []byte, name string) []byte {
+	return append(append(b, byte(len(name))), name...)
+}

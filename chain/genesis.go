@@ -1,0 +1,179 @@
+package chain
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// Limits on any chain, which bound what a decoder will accept.
+const (
+	MaxValidators    = 1024
+	MaxBlobsPerBlock = 255
+	MaxRound         = 1 << 30
+	maxPower         = 1 << 40
+)
+
+// Validator is one member of the fixed set that votes.
+type Validator struct {
+	Name  string    `json:"name"`
+	Key   PublicKey `json:"key"`
+	Power uint64    `json:"power"`
+}
+
+// Params is the content of a genesis file.
+type Params struct {
+	ChainID       string   `json:"chain_id"`
+	Time          Time     `json:"time"`
+	Pace          Pace     `json:"pace"`
+	BlockInterval Duration `json:"block_interval"`
+	MaxBlobs      int      `json:"max_blobs"`
+	Retention     Duration `json:"retention"`
+	// ClockBound is how far apart the clocks of two honest nodes may be.
+	ClockBound Duration `json:"clock_bound"`
+	// Operator is the key that issues tickets to followers.
+	Operator   PublicKey   `json:"operator"`
+	Validators []Validator `json:"validators"`
+}
+
+// Genesis is a checked set of [Params]: all that is needed to verify a chain.
+// It must not be changed, and is safe for concurrent use.
+type Genesis struct {
+	Params
+	hash           Hash
+	validatorsHash Hash
+	totalPower     uint64
+	keys           []*ed25519.ExpandedPublicKey
+	indexes        map[PublicKey]int
+}
+
+// ParseGenesis reads a genesis file. A Genesis marshals back to the same JSON.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	var p Params
+	if err := decoder.Decode(&p); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	return NewGenesis(p)
+}
+
+// NewGenesis checks p.
+func NewGenesis(p Params) (*Genesis, error) {
+	if err := p.validate(); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	g := &Genesis{Params: p, indexes: map[PublicKey]int{}}
+	names := map[string]bool{}
+	set := []byte("barge/1/validators\x00")
+	for i, v := range p.Validators {
+		key, err := ed25519.NewExpandedPublicKey(v.Key[:])
+		_, seen := g.indexes[v.Key]
+		switch {
+		case !isName(v.Name):
+			return nil, fmt.Errorf("genesis: validator name %q is not 1 to 32 characters of a-z, 0-9 and -", v.Name)
+		case err != nil:
+			return nil, fmt.Errorf("genesis: the key of %s is not an Ed25519 key", v.Name)
+		case seen || names[v.Name]:
+			return nil, fmt.Errorf("genesis: the name or the key of %s is listed twice", v.Name)
+		case v.Power == 0 || v.Power > maxPower:
+			return nil, fmt.Errorf("genesis: the power of %s must be 1 to %d", v.Name, uint64(maxPower))
+		}
+		names[v.Name], g.indexes[v.Key] = true, i
+		g.keys = append(g.keys, key)
+		g.totalPower += v.Power
+		set = binary.BigEndian.AppendUint64(append(appendName(set, v.Name), v.Key[:]...), v.Power)
+	}
+	g.validatorsHash = Sum(set)
+
+	b := appendName(appendName([]byte("barge/1/genesis\x00"), p.ChainID), string(p.Pace))
+	for _, n := range []int64{
+		int64(p.Time), p.BlockInterval.Milliseconds(), int64(p.MaxBlobs),
+		p.Retention.Milliseconds(), p.ClockBound.Milliseconds(),
+	} {
+		b = binary.BigEndian.AppendUint64(b, uint64(n))
+	}
+	g.hash = Sum(append(append(b, p.Operator[:]...), g.validatorsHash[:]...))
+	return g, nil
+}
+
+func (p Params) validate() error {
+	switch {
+	case !isName(p.ChainID):
+		return errors.New("chain_id must be 1 to 32 characters of a-z, 0-9 and -")
+	case p.Time <= 0:
+		return errors.New("time must be set, and after 1970")
+	case p.Pace != Steady && p.Pace != Eager:
+		return fmt.Errorf("pace must be %q or %q, not %q", Steady, Eager, p.Pace)
+	case p.BlockInterval.Duration < 10*time.Millisecond || p.BlockInterval.Duration > time.Hour:
+		return errors.New("block_interval must be between 10ms and 1h")
+	case p.MaxBlobs < 1 || p.MaxBlobs > MaxBlobsPerBlock:
+		return fmt.Errorf("max_blobs must be 1 to %d", MaxBlobsPerBlock)
+	case p.Retention.Duration < p.BlockInterval.Duration:
+		return errors.New("retention must be at least one block_interval")
+	case p.ClockBound.Duration < time.Millisecond || p.ClockBound.Duration > time.Minute:
+		return errors.New("clock_bound must be between 1ms and 1m")
+	case (p.BlockInterval.Duration%time.Millisecond)+(p.Retention.Duration%time.Millisecond)+(p.ClockBound.Duration%time.Millisecond) != 0:
+		return errors.New("durations must be whole milliseconds")
+	case p.Operator == PublicKey{}:
+		return errors.New("operator must be the operator's public key")
+	case len(p.Validators) < 1 || len(p.Validators) > MaxValidators:
+		return fmt.Errorf("there must be 1 to %d validators", MaxValidators)
+	}
+	return nil
+}
+
+// Hash identifies the chain. It is the parent of the first block.
+func (g *Genesis) Hash() Hash { return g.hash }
+
+// IndexOf returns the index of the validator that holds key, or -1.
+func (g *Genesis) IndexOf(key PublicKey) int {
+	if i, ok := g.indexes[key]; ok {
+		return i
+	}
+	return -1
+}
+
+// Power adds up the voting power of s. Indexes that name nobody count for nothing.
+func (g *Genesis) Power(s Set) uint64 {
+	var power uint64
+	for i, v := range g.Validators {
+		if s.Has(i) {
+			power += v.Power
+		}
+	}
+	return power
+}
+
+// IsQuorum reports whether power is more than two thirds of the total. That is
+// 81 of 120 equal validators: two sets of 2f+1 = 79 could share only liars.
+func (g *Genesis) IsQuorum(power uint64) bool { return 3*power > 2*g.totalPower }
+
+// IncludesHonest reports whether power is more than the faulty validators can
+// have, which is less than a third of the total.
+func (g *Genesis) IncludesHonest(power uint64) bool { return 3*power >= g.totalPower }
+
+// MaxBlockBytes is the most blob data that one block can carry.
+func (g *Genesis) MaxBlockBytes() int { return g.MaxBlobs * MaxBlobSize }
+
+// RetryWindow is the span of block time in which a repeated post gets its
+// first receipt back, and in which a block may not repeat a blob.
+func (g *Genesis) RetryWindow() time.Duration { return min(time.Hour, g.Retention.Duration) }
+
+// Expired reports whether a block has left the retention window. The window
+// starts at next, the time of the block after it, because a locked header may
+// commit long after it was built. tip is the time of any committed block.
+func (g *Genesis) Expired(next, tip Time) bool { return tip.Sub(next) > g.Retention.Duration }
+
+// Receipt returns the receipt for one blob of a committed header.
+func (g *Genesis) Receipt(h *Header, index int) Receipt {
+	return Receipt{
+		Height: h.Height, Index: index, BlobRef: h.Blobs[index],
+		BlockHash: h.Hash(), ExpiresAt: h.Time.Add(g.Retention.Duration),
+	}
+}

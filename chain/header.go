@@ -1,0 +1,105 @@
+package chain
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Header is everything that validators agree on about a block. Once built it
+// is shared freely and never changed.
+type Header struct {
+	ChainID    string
+	Validators Hash // of the validator set
+	Height     uint64
+	Parent     Hash
+	Time       Time
+	Slot       Time // where the schedule stands; see [Pace]
+	Round      int  // in which it was built; it may commit in a later one
+	Proposer   int
+	Heard      Set // validators that the proposer had lately heard from
+	Missed     Set // proposers of this height's earlier rounds
+	Blobs      []BlobRef
+}
+
+// Anchor is what a new block builds on: the last header, or at height 0 the genesis.
+type Anchor struct {
+	Height     uint64
+	Hash       Hash
+	Time, Slot Time
+}
+
+// Anchor returns what the first block builds on.
+func (g *Genesis) Anchor() Anchor { return Anchor{Hash: g.hash, Time: g.Time, Slot: g.Time} }
+
+// Anchor returns what the block after h builds on.
+func (h *Header) Anchor() Anchor { return Anchor{h.Height, h.Hash(), h.Time, h.Slot} }
+
+// Hash is the digest that votes sign.
+func (h *Header) Hash() Hash {
+	return Sum(h.Append(append(make([]byte, 0, 1024), "barge/1/header\x00"...)))
+}
+
+// Extend completes a draft, which holds the proposer's own choices (Time, Round,
+// Proposer, Heard, Missed and Blobs), with the fields that follow from its parent.
+func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
+	draft.ChainID, draft.Validators = g.ChainID, g.validatorsHash
+	draft.Height, draft.Parent = parent.Height+1, parent.Hash
+	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
+	return &draft
+}
+
+// ValidateHeader applies the rules that need only the parent. The rules that
+// need more history (whose turn it was, repeated blobs) are the validators'.
+func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
+	switch {
+	case len(h.Blobs) > g.MaxBlobs:
+		return fmt.Errorf("the header lists %d blobs; the limit is %d", len(h.Blobs), g.MaxBlobs)
+	case h.Time < g.Earliest(parent, len(h.Blobs)):
+		return errors.New("the header's time is ahead of the schedule")
+	case !bytes.Equal(h.Append(nil), g.Extend(parent, *h).Append(nil)):
+		return fmt.Errorf("the header does not follow from block %d", parent.Height)
+	case h.Proposer >= len(g.Validators):
+		return errors.New("the header's proposer is not a validator")
+	case !g.IsQuorum(g.Power(h.Heard)):
+		return errors.New("the header shows less than a quorum as heard")
+	}
+	for i, ref := range h.Blobs {
+		if slices.ContainsFunc(h.Blobs[:i], ref.Repeats) {
+			return fmt.Errorf("the header lists blob %s twice", ref.Commitment)
+		}
+	}
+	return nil
+}
+
+// Append adds h's encoding to b:
+//
+//	length u8 | chain id | validators 32 | height u64 | parent 32 | time i64 | slot i64 |
+//	round u32 | proposer u16 | length u8 | heard | length u8 | missed | count u8 | blob references
+func (h *Header) Append(b []byte) []byte {
+	b = append(appendName(b, h.ChainID), h.Validators[:]...)
+	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Slot))
+	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
+	b = binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
+	b = h.Missed.append(h.Heard.append(b))
+	b = append(b, byte(len(h.Blobs)))
+	for _, ref := range h.Blobs {
+		b = ref.Append(b)
+	}
+	return b
+}
+
+// DecodeHeader is the inverse of [Header.Append]. The result does not refer to data.
+func DecodeHeader(data []byte) (*Header, error) {
+	return decode(data, "header", func(r *reader) *Header {
+		return &Header{
+			ChainID: r.name(), Validators: r.hash(), Height: r.uint64(), Parent: r.hash(),
+			Time: Time(r.uint64()), Slot: Time(r.uint64()), Round: r.round(), Proposer: r.validator(),
+			Heard: r.set(), Missed: r.set(), Blobs: readList(r, int(r.uint8()), readBlobRef),
+		}
+	})
+}

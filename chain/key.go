@@ -1,0 +1,94 @@
+package chain
+
+import (
+	"encoding/hex"
+	"errors"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// ErrSignature is wrapped by every error about a signature that does not verify.
+var ErrSignature = errors.New("invalid signature")
+
+// zip215 makes single and batch verification accept exactly the same
+// signatures. Otherwise a crafted one could split the validators.
+var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// PublicKey is an Ed25519 public key. It is also a node's identity.
+type PublicKey [ed25519.PublicKeySize]byte
+
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText writes lower-case hex.
+func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText reads hex.
+func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text, "public key") }
+
+// Signature is an Ed25519 signature.
+type Signature [ed25519.SignatureSize]byte
+
+// MarshalText writes lower-case hex.
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText reads hex.
+func (s *Signature) UnmarshalText(text []byte) error { return decodeHex(s[:], text, "signature") }
+
+// PrivateKey is an Ed25519 private key.
+type PrivateKey struct{ key ed25519.PrivateKey }
+
+// NewPrivateKey derives a key from a secret, random seed.
+func NewPrivateKey(seed [32]byte) PrivateKey { return PrivateKey{ed25519.NewKeyFromSeed(seed[:])} }
+
+// Seed returns the secret that the key was derived from.
+func (k PrivateKey) Seed() [32]byte { return [32]byte(k.key.Seed()) }
+
+// Public returns the matching public key.
+func (k PrivateKey) Public() PublicKey { return PublicKey(k.key[ed25519.SeedSize:]) }
+
+// Sign signs a payload for one purpose on this chain.
+func (g *Genesis) Sign(key PrivateKey, purpose string, payload []byte) Signature {
+	return Signature(ed25519.Sign(key.key, g.signedBytes(purpose, payload)))
+}
+
+// Verify checks what a validator signed with [Genesis.Sign].
+func (g *Genesis) Verify(validator int, purpose string, payload []byte, sig Signature) error {
+	if validator < 0 || validator >= len(g.keys) ||
+		!ed25519.VerifyExpandedWithOptions(g.keys[validator], g.signedBytes(purpose, payload), sig[:], zip215) {
+		return ErrSignature
+	}
+	return nil
+}
+
+// signedBytes binds a payload to its purpose and chain, so that no signature
+// can be replayed as something else or somewhere else.
+func (g *Genesis) signedBytes(purpose string, payload []byte) []byte {
+	b := append(make([]byte, 0, 128), "barge/1/"...)
+	b = append(append(b, purpose...), 0)
+	return append(append(b, g.hash[:]...), payload...)
+}
+
+// Ticket is the operator's permission for a follower to join the network.
+type Ticket struct {
+	Name      string    `json:"name"`
+	Key       PublicKey `json:"key"`
+	Signature Signature `json:"signature"`
+}
+
+// IssueTicket admits the follower that holds key.
+func (g *Genesis) IssueTicket(operator PrivateKey, name string, key PublicKey) Ticket {
+	t := Ticket{Name: name, Key: key}
+	t.Signature = g.Sign(operator, "ticket", t.payload())
+	return t
+}
+
+// VerifyTicket checks that this chain's operator issued t.
+func (g *Genesis) VerifyTicket(t Ticket) error {
+	if !isName(t.Name) ||
+		!ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes("ticket", t.payload()), t.Signature[:], zip215) {
+		return errors.New("the ticket was not issued by this chain's operator")
+	}
+	return nil
+}
+
+func (t Ticket) payload() []byte { return append(appendName(nil, t.Name), t.Key[:]...) }

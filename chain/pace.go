@@ -1,0 +1,55 @@
+package chain
+
+import "time"
+
+// Pace is a chain's rule for when a block may be sealed.
+//
+// Both paces keep a schedule in [Header.Slot], which never runs ahead of block
+// time. That caps the long-run rate, whatever a proposer does. The schedule may
+// trail block time by a bounded credit, so that lost time is made up.
+type Pace string
+
+const (
+	// Steady spends one interval of the schedule on each block.
+	Steady Pace = "steady"
+	// Eager spends the schedule by the blob, so a block need not wait for a tick.
+	Eager Pace = "eager"
+)
+
+// creditIntervals is how far the schedule may trail block time.
+const creditIntervals = 10
+
+// Earliest returns the first time that a child of parent with so many blobs may carry.
+func (g *Genesis) Earliest(parent Anchor, blobs int) Time {
+	return max(parent.Time+1, parent.Slot+g.cost(blobs))
+}
+
+// Due returns when an honest proposer seals a child of parent with so many blobs.
+func (g *Genesis) Due(parent Anchor, blobs int) Time {
+	if g.Pace == Eager && blobs == 0 {
+		return parent.Time.Add(g.BlockInterval.Duration)
+	}
+	return g.Earliest(parent, blobs)
+}
+
+// slot returns where the schedule stands after a child of parent sealed at a given time.
+func (g *Genesis) slot(parent Anchor, at Time, blobs int) Time {
+	interval := Time(g.BlockInterval.Milliseconds())
+	credit := creditIntervals * interval
+	if parent.Height == 0 {
+		credit = 0 // Nobody was waiting while the network was being set up.
+	}
+	slot := parent.Slot + g.cost(blobs)
+	if excess := at - slot - credit; excess > 0 {
+		slot += excess - excess%interval // Whole intervals keep the tick's phase.
+	}
+	return slot
+}
+
+func (g *Genesis) cost(blobs int) Time {
+	interval := int64(g.BlockInterval.Duration / time.Millisecond)
+	if g.Pace == Steady {
+		return Time(interval)
+	}
+	return Time((interval*int64(blobs) + int64(g.MaxBlobs) - 1) / int64(g.MaxBlobs))
+}

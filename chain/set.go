@@ -1,0 +1,51 @@
+package chain
+
+import (
+	"iter"
+	"math/bits"
+)
+
+// Set is a set of validators, one bit for each index. The zero Set is empty.
+// Its last byte is never zero, so equal sets have equal bytes.
+type Set []byte
+
+// Add puts a validator in the set.
+func (s *Set) Add(validator int) {
+	for len(*s) <= validator/8 {
+		*s = append(*s, 0)
+	}
+	(*s)[validator/8] |= 1 << (validator % 8)
+}
+
+// Has reports whether a validator is in the set.
+func (s Set) Has(validator int) bool {
+	return validator/8 < len(s) && s[validator/8]&(1<<(validator%8)) != 0
+}
+
+// Len returns the number of members.
+func (s Set) Len() int {
+	n := 0
+	for _, b := range s {
+		n += bits.OnesCount8(b)
+	}
+	return n
+}
+
+// All yields the members in increasing order.
+func (s Set) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for validator := range 8 * len(s) {
+			if s.Has(validator) && !yield(validator) {
+				return
+			}
+		}
+	}
+}
+
+func (s Set) append(b []byte) []byte { return append(append(b, byte(len(s))), s...) }
+
+func (r *reader) set() Set {
+	s := append(Set(nil), r.bytes(int(r.uint8()))...)
+	r.require(len(s) <= MaxValidators/8 && (len(s) == 0 || s[len(s)-1] != 0))
+	return s
+}

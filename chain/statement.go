@@ -1,0 +1,106 @@
+package chain
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+)
+
+// Step is a kind of statement. A round's steps come in this order.
+type Step uint8
+
+// The first three steps are the proposer's stream; the last two are votes.
+const (
+	Open      Step = iota + 1 // no digest
+	Part                      // the digest is a [BlobRef.Hash]
+	Seal                      // the digest is a [Header.Hash]
+	Prevote                   // the digest is a header's hash, or zero for nil
+	Precommit                 // likewise
+)
+
+// IsVote reports whether every validator takes this step, not just the proposer.
+func (s Step) IsVote() bool { return s == Prevote || s == Precommit }
+
+func (s Step) String() string {
+	if s < Open || s > Precommit {
+		return "none"
+	}
+	return [...]string{"open", "part", "seal", "prevote", "precommit"}[s-Open]
+}
+
+// Position is a place in the protocol. An honest validator signs at most one
+// digest for each, and only ever moves forward through them.
+type Position struct {
+	Height uint64
+	Round  int
+	Step   Step
+	Index  int // of a part; otherwise zero
+}
+
+// Compare orders positions as a validator passes through them.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Height, q.Height), cmp.Compare(p.Round, q.Round),
+		cmp.Compare(p.Step, q.Step), cmp.Compare(p.Index, q.Index))
+}
+
+func (p Position) String() string {
+	if p.Step == Part {
+		return fmt.Sprintf("%d/%d/part %d", p.Height, p.Round, p.Index)
+	}
+	return fmt.Sprintf("%d/%d/%s", p.Height, p.Round, p.Step)
+}
+
+// Statement is one validator's signature on a digest at a position. Everything
+// that is signed in consensus has this one shape, so there is one signing
+// guard, one test for equivocation and one kind of evidence.
+type Statement struct {
+	Position
+	Digest    Hash
+	Signer    int
+	Signature Signature
+}
+
+// SignStatement signs without any guard. A node signs through its signer.
+func (g *Genesis) SignStatement(key PrivateKey, at Position, digest Hash) Statement {
+	return Statement{at, digest, g.IndexOf(key.Public()), g.Sign(key, "statement", appendClaim(nil, at, digest))}
+}
+
+// VerifyStatement checks that s was signed by the validator that it names.
+func (g *Genesis) VerifyStatement(s Statement) error {
+	if err := g.Verify(s.Signer, "statement", appendClaim(nil, s.Position, s.Digest), s.Signature); err != nil {
+		return fmt.Errorf("%w on %s", err, s.Position)
+	}
+	return nil
+}
+
+// Conflicts reports whether s and other, if both verify, prove their signer faulty.
+func (s Statement) Conflicts(other Statement) bool {
+	return s.Signer == other.Signer && s.Position == other.Position && s.Digest != other.Digest
+}
+
+// Append adds s's encoding to b. The signature covers the fields before the signer.
+//
+//	height u64 | round u32 | step u8 | index u8 | digest 32 | signer u16 | signature 64
+func (s Statement) Append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint16(appendClaim(b, s.Position, s.Digest), uint16(s.Signer))
+	return append(b, s.Signature[:]...)
+}
+
+// DecodeStatement is the inverse of [Statement.Append].
+func DecodeStatement(data []byte) (Statement, error) {
+	return decode(data, "statement", func(r *reader) Statement {
+		return Statement{r.position(), r.hash(), r.validator(), r.signature()}
+	})
+}
+
+func appendClaim(b []byte, at Position, digest Hash) []byte {
+	b = binary.BigEndian.AppendUint64(b, at.Height)
+	b = binary.BigEndian.AppendUint32(b, uint32(at.Round))
+	return append(append(b, byte(at.Step), byte(at.Index)), digest[:]...)
+}
+
+func (r *reader) position() Position {
+	p := Position{r.uint64(), r.round(), Step(r.uint8()), int(r.uint8())}
+	r.require(p.Step >= Open && p.Step <= Precommit && (p.Index == 0 || p.Step == Part))
+	return p
+}

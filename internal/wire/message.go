@@ -1,0 +1,188 @@
+// Package wire defines the messages that peers exchange, and their encoding.
+//
+// A decoded message is well formed but not yet trusted: signatures are checked
+// by whoever acts on it. A message is never changed after it is sent, so one
+// value may be shared by many receivers.
+package wire
+
+import "github.com/barge-chain/barge/chain"
+
+// Message is a pointer to one of the message types of this package.
+type Message interface{ isMessage() }
+
+// Contact says who a node is and where it listens.
+type Contact struct {
+	Key     chain.PublicKey
+	Name    string
+	Region  string
+	Address string // host:port
+}
+
+// The proposal stream. Its identity is the height and round in the statements.
+type (
+	// Open says that the round's proposer is alive.
+	Open struct{ Statement chain.Statement }
+
+	// Part names the stream's next blob.
+	Part struct {
+		Statement chain.Statement
+		Ref       chain.BlobRef
+	}
+
+	// Seal ends a stream with the header to vote on. A header from an earlier
+	// round comes with the polka that justifies proposing it again.
+	Seal struct {
+		Statement chain.Statement
+		Header    *chain.Header
+		Polka     *chain.Certificate // nil for a fresh header
+	}
+)
+
+// Voting.
+type (
+	// Votes carries the sender's own vote, or the votes that a peer lacks.
+	Votes struct{ Votes []chain.Statement }
+
+	// Quorum forwards a polka or a commit, with its header.
+	Quorum struct{ Proof chain.Proof }
+
+	// Progress is sent by a validator that has waited too long. It says what
+	// the sender holds of its round, and asks for the rest.
+	Progress struct {
+		Height     uint64
+		Round      int
+		Opened     bool
+		Sealed     bool
+		PolkaRound int // of the latest polka held with its header, or -1
+		Prevotes   chain.Set
+		Precommits chain.Set
+	}
+)
+
+// Moving blobs.
+type (
+	// Post hands blobs that must share a block toward the validators.
+	Post struct {
+		Namespace chain.Namespace
+		Blobs     []chain.Blob // at least one
+	}
+
+	// PostReply says whether a validator has queued the post.
+	PostReply struct {
+		ID       chain.Hash // see queue.ID
+		Accepted bool
+	}
+
+	// Offer puts a post that the sender holds in every validator's queue.
+	Offer struct{ Refs []chain.BlobRef } // at least one
+
+	// Shard is one piece of an erasure-coded blob.
+	Shard struct {
+		Manifest Manifest
+		Index    int
+		Data     []byte
+		Path     []chain.Hash // from the shard to Manifest.Root
+	}
+
+	// Want asks for a whole blob. A peer that lacks it stays silent.
+	Want struct{ Commitment chain.Hash }
+
+	// Blob is a whole blob.
+	Blob struct{ Blob chain.Blob }
+)
+
+// Manifest is a validator's signed word on how it coded a blob.
+type Manifest struct {
+	Origin     int
+	Commitment chain.Hash
+	Size       int
+	Root       chain.Hash // of the Merkle tree over the shards
+	Signature  chain.Signature
+}
+
+// Feeding followers.
+type (
+	// Heartbeat says how far the sender's chain goes. It is a hint, not a proof.
+	Heartbeat struct {
+		Height uint64
+		// Lineage lists the nodes through which the sender is fed, a validator
+		// first and the sender last. It is empty if nobody feeds the sender.
+		Lineage []chain.PublicKey
+	}
+
+	// Follow asks to be fed the proposal stream, or no longer to be.
+	Follow struct {
+		Feed   bool
+		Height uint64 // the sender's tip
+	}
+
+	// FollowReply accepts a follower, or points it to others that might.
+	FollowReply struct {
+		Accepted bool
+		Others   []Contact
+	}
+)
+
+// The handshake by which a validator learns whether its disk forgot something.
+type (
+	// Recall asks what the receiver remembers of the sender.
+	Recall struct{ Nonce uint64 }
+
+	// Recollection answers a Recall.
+	Recollection struct {
+		Nonce uint64
+		Last  *chain.Statement // the latest signed by the asker; may be nil
+		Tip   *chain.Proof     // the answerer's last commit; may be nil
+		Polka *chain.Proof     // its latest polka of the next height; may be nil
+	}
+)
+
+// Value sync.
+type (
+	// SyncRequest asks for the heights from From on, at most Count of them.
+	SyncRequest struct {
+		ID          uint64
+		From        uint64
+		Count       int
+		HeadersOnly bool
+		WantTip     bool
+	}
+
+	// SyncReply holds consecutive blocks or headers, perhaps fewer than were
+	// asked for. If Pruned is set the first height is gone, and Blocks start at
+	// the edge of the sender's window instead.
+	SyncReply struct {
+		ID      uint64
+		Height  uint64       // the sender's tip, as a hint
+		Tip     *chain.Proof // if it was asked for, or Pruned is set
+		Pruned  bool
+		Blocks  []Block
+		Headers []*chain.Header
+	}
+)
+
+// Block is a block as a peer claims it to be.
+type Block struct {
+	Proof chain.Proof
+	Blobs []chain.Blob
+}
+
+func (*Open) isMessage()         {}
+func (*Part) isMessage()         {}
+func (*Seal) isMessage()         {}
+func (*Votes) isMessage()        {}
+func (*Quorum) isMessage()       {}
+func (*Progress) isMessage()     {}
+func (*Post) isMessage()         {}
+func (*PostReply) isMessage()    {}
+func (*Offer) isMessage()        {}
+func (*Shard) isMessage()        {}
+func (*Want) isMessage()         {}
+func (*Blob) isMessage()         {}
+func (*Heartbeat) isMessage()    {}
+func (*Follow) isMessage()       {}
+func (*FollowReply) isMessage()  {}
+func (*Recall) isMessage()       {}
+func (*Recollection) isMessage() {}
+func (*SyncRequest) isMessage()  {}
+func (*SyncReply) isMessage()    {}
