@@ -1,0 +1,189 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"mime/multipart"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// maxAnswer bounds what a hostile node can make a client read at once.
+const maxAnswer = 4 << 20
+
+// Node is one node's HTTP API. Each method makes exactly one request and
+// believes the answer; [Client] is the one that checks and retries.
+// A refusal is returned as a *[Problem].
+type Node struct {
+	URL   string       // such as "http://127.0.0.1:7001"
+	Token string       // for posting, if the node asks for one
+	HTTP  *http.Client // nil means http.DefaultClient
+}
+
+// Post sends a blob and waits until it is committed.
+func (n Node) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
+	return decode[chain.Receipt](n.do(ctx, http.MethodPost, namespacePath(ns, "blobs"), "application/octet-stream", data))
+}
+
+// PostBatch sends blobs that are to share one block, in order, and waits until they are committed.
+func (n Node) PostBatch(ctx context.Context, ns chain.Namespace, blobs ...[]byte) ([]chain.Receipt, error) {
+	var body bytes.Buffer
+	form := multipart.NewWriter(&body)
+	for i, data := range blobs {
+		part, _ := form.CreateFormFile("blob", strconv.Itoa(i)) // Writing to memory cannot fail.
+		_, _ = part.Write(data)
+	}
+	_ = form.Close()
+	batch, err := decode[Batch](n.do(ctx, http.MethodPost, namespacePath(ns, "batches"), form.FormDataContentType(), body.Bytes()))
+	return batch.Receipts, err
+}
+
+// Blob returns the bytes that have a commitment.
+func (n Node) Blob(ctx context.Context, commitment chain.Hash) ([]byte, error) {
+	return readAll(n.get(ctx, "/v1/blobs/"+commitment.String()))
+}
+
+// BlobAt returns the bytes at a place in the chain.
+func (n Node) BlobAt(ctx context.Context, height uint64, index int) ([]byte, error) {
+	return readAll(n.get(ctx, fmt.Sprintf("/v1/blocks/%d/blobs/%d", height, index)))
+}
+
+// Receipt returns the newest receipt for a commitment.
+func (n Node) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
+	return decode[chain.Receipt](n.get(ctx, "/v1/blobs/"+commitment.String()+"/receipt"))
+}
+
+// Block returns the block at a height.
+func (n Node) Block(ctx context.Context, height uint64) (Block, error) {
+	return decode[Block](n.get(ctx, fmt.Sprintf("/v1/blocks/%d", height)))
+}
+
+// Latest returns the last committed block.
+func (n Node) Latest(ctx context.Context) (Block, error) {
+	return decode[Block](n.get(ctx, "/v1/blocks/latest"))
+}
+
+// List returns the first page of a namespace's receipts between two heights,
+// both included. Zero means the node's earliest or its latest height.
+func (n Node) List(ctx context.Context, ns chain.Namespace, from, to uint64) (Page, error) {
+	return decode[Page](n.get(ctx, fmt.Sprintf("%s?from=%d&to=%d", namespacePath(ns, "blobs"), from, to)))
+}
+
+// Status returns what the node says about itself.
+func (n Node) Status(ctx context.Context) (Status, error) {
+	return decode[Status](n.get(ctx, "/v1/status"))
+}
+
+// Genesis returns the genesis that the node claims to follow.
+func (n Node) Genesis(ctx context.Context) (*chain.Genesis, error) {
+	data, err := readAll(n.get(ctx, "/v1/genesis"))
+	if err != nil {
+		return nil, err
+	}
+	return chain.ParseGenesis(data)
+}
+
+// Events yields each block from a height on, or if from is zero from the next.
+// With a namespace, blocks list only its blobs and so cannot be verified.
+// Unless the caller stops first, the last thing yielded is an error.
+func (n Node) Events(ctx context.Context, from uint64, ns chain.Namespace) iter.Seq2[Block, error] {
+	return func(yield func(Block, error) bool) {
+		resp, err := n.get(ctx, fmt.Sprintf("/v1/events?from=%d&namespace=%s", from, url.QueryEscape(string(ns))))
+		if err != nil {
+			yield(Block{}, err)
+			return
+		}
+		defer resp.Body.Close()
+		lines := bufio.NewScanner(resp.Body)
+		lines.Buffer(nil, maxAnswer)
+		for lines.Scan() {
+			if data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
+				var b Block
+				if err := json.Unmarshal(data, &b); !yield(b, err) || err != nil {
+					return
+				}
+			}
+		}
+		if err = lines.Err(); err == nil {
+			err = io.ErrUnexpectedEOF
+		}
+		yield(Block{}, fmt.Errorf("the stream of events ended: %w", err))
+	}
+}
+
+func namespacePath(ns chain.Namespace, leaf string) string {
+	return "/v1/namespaces/" + url.PathEscape(string(ns)) + "/" + leaf
+}
+
+func (n Node) get(ctx context.Context, path string) (*http.Response, error) {
+	return n.do(ctx, http.MethodGet, path, "", nil)
+}
+
+// do returns a response only if its status is 200.
+func (n Node) do(ctx context.Context, method, path, contentType string, body []byte) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.URL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if contentType != "" {
+		req.Header.Set("Content-Type", contentType)
+	}
+	if n.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+n.Token)
+	}
+	httpClient := n.HTTP
+	if httpClient == nil {
+		httpClient = http.DefaultClient
+	}
+	resp, err := httpClient.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		return nil, refusal(resp)
+	}
+	return resp, nil
+}
+
+// refusal believes a status only with its code: a proxy's 404 says nothing about the chain.
+func refusal(resp *http.Response) error {
+	p, err := decode[Problem](resp, nil)
+	if err != nil || p.Code.Status() != resp.StatusCode {
+		return fmt.Errorf("%s answered %s, and not as a Barge node does", resp.Request.URL.Redacted(), resp.Status)
+	}
+	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16); err == nil {
+		p.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return &p
+}
+
+func readAll(resp *http.Response, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), maxAnswer)+bytes.MinRead))
+	if _, err := body.ReadFrom(http.MaxBytesReader(nil, resp.Body, maxAnswer)); err != nil {
+		return nil, fmt.Errorf("reading the answer of %s: %w", resp.Request.URL.Host, err)
+	}
+	return body.Bytes(), nil
+}
+
+func decode[T any](resp *http.Response, err error) (T, error) {
+	var value T
+	data, err := readAll(resp, err)
+	if err == nil {
+		err = json.Unmarshal(data, &value)
+	}
+	return value, err
+}

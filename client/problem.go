@@ -1,0 +1,58 @@
+package client
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// Code is the stable name of a kind of refusal. It is an error, so that callers
+// can write errors.Is(err, client.ErrExpired).
+type Code string
+
+// Every refusal that a node gives.
+const (
+	ErrInvalid      Code = "invalid"      // nothing was accepted
+	ErrTooLarge     Code = "too_large"    // nothing was accepted
+	ErrUnauthorized Code = "unauthorized" // no valid token
+	ErrForbidden    Code = "forbidden"    // not this token's namespace
+	ErrOverloaded   Code = "overloaded"   // a queue or a share is full; wait and retry
+	ErrPending      Code = "pending"      // not committed in time, but it may still be
+	ErrNotFound     Code = "not_found"    // the node is current, and the chain has no such thing
+	ErrExpired      Code = "expired"      // it was committed, and its window has passed
+	ErrUnavailable  Code = "unavailable"  // this node cannot know yet; ask again or elsewhere
+)
+
+var statuses = map[Code]int{
+	ErrInvalid:      http.StatusBadRequest,
+	ErrTooLarge:     http.StatusRequestEntityTooLarge,
+	ErrUnauthorized: http.StatusUnauthorized,
+	ErrForbidden:    http.StatusForbidden,
+	ErrOverloaded:   http.StatusTooManyRequests,
+	ErrPending:      http.StatusGatewayTimeout,
+	ErrNotFound:     http.StatusNotFound,
+	ErrExpired:      http.StatusGone,
+	ErrUnavailable:  http.StatusServiceUnavailable,
+}
+
+func (c Code) Error() string { return string(c) }
+
+// Status returns the HTTP status that goes with c.
+func (c Code) Status() int { return statuses[c] }
+
+// Problem is a node's refusal, sent as application/problem+json (RFC 9457).
+type Problem struct {
+	Status         int    `json:"status"`
+	Code           Code   `json:"code" enum:"invalid,too_large,unauthorized,forbidden,overloaded,pending,not_found,expired,unavailable"`
+	Title          string `json:"title"`
+	Detail         string `json:"detail" doc:"What happened and what to do about it"`
+	EarliestHeight uint64 `json:"earliest_height,omitempty" doc:"With expired: the first block inside this node's window"`
+
+	// RetryAfter is the value of the Retry-After header, or zero.
+	RetryAfter time.Duration `json:"-"`
+}
+
+func (p *Problem) Error() string { return fmt.Sprintf("%s: %s", p.Code, p.Detail) }
+
+// Unwrap returns the [Code].
+func (p *Problem) Unwrap() error { return p.Code }

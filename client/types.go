@@ -1,0 +1,169 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// State says whether a node's view of the chain can be relied on to be fresh.
+type State string
+
+// The states of a node.
+const (
+	Live    State = "live"    // commits blocks as they are decided
+	Syncing State = "syncing" // behind, and catching up
+	Stalled State = "stalled" // sees no progress
+)
+
+// Status is what a node says about itself. Nothing in it is signed.
+type Status struct {
+	Name   string `json:"name"`
+	Role   string `json:"role" doc:"validator or follower"`
+	State  State  `json:"state" enum:"live,syncing,stalled"`
+	Reason string `json:"reason,omitempty" doc:"Why the node is not live, or not voting"`
+
+	Height         uint64     `json:"height" doc:"The last committed block"`
+	EarliestHeight uint64     `json:"earliest_height" doc:"The first block inside this node's window"`
+	Hash           chain.Hash `json:"hash" doc:"Of the last committed block"`
+	Time           chain.Time `json:"time" doc:"Of the last committed block"`
+
+	Round    int    `json:"round" doc:"Of the height being decided"`
+	Proposer string `json:"proposer" doc:"The name of that round's proposer"`
+	Voting   bool   `json:"voting"`
+	Floor    uint64 `json:"floor" doc:"A validator that lost its signing record signs nothing through this height"`
+
+	Peers        int    `json:"peers"`
+	Upstream     string `json:"upstream,omitempty" doc:"The node that feeds this follower"`
+	Streams      int    `json:"streams" doc:"Proposal streams held in memory"`
+	StreamBytes  int    `json:"stream_bytes"`
+	PendingBlobs int    `json:"pending_blobs" doc:"Posted here and not yet committed"`
+	Backlog      int    `json:"backlog" doc:"Blobs waiting in the whole network, as far as this node knows"`
+
+	Sync *Sync `json:"sync,omitempty" doc:"Present while the node is catching up"`
+}
+
+// Sync is the progress of a node that is catching up.
+type Sync struct {
+	Target           uint64  `json:"target" doc:"The highest height known to be committed"`
+	BlocksPerSecond  float64 `json:"blocks_per_second"`
+	RemainingSeconds float64 `json:"remaining_seconds" doc:"An estimate; 0 while there is none"`
+}
+
+// Batch is the answer to a post of several blobs, in the order they were sent.
+type Batch struct {
+	Receipts []chain.Receipt `json:"receipts"`
+}
+
+// Page is a part of a namespace's receipts, in chain order.
+type Page struct {
+	Receipts []chain.Receipt `json:"receipts"`
+	Through  uint64          `json:"through" doc:"Nothing is left out from the first height asked for through this one"`
+	Next     uint64          `json:"next,omitempty" doc:"Pass it as from to get the next page; absent on the last"`
+}
+
+// Block is a committed header and its certificate, in JSON. Validators are
+// named by their index in the genesis, except for the proposer.
+type Block struct {
+	Height         uint64      `json:"height"`
+	Hash           chain.Hash  `json:"hash"`
+	ParentHash     chain.Hash  `json:"parent_hash"`
+	Time           chain.Time  `json:"time"`
+	Slot           chain.Time  `json:"slot" doc:"Where the chain's schedule stands"`
+	ChainID        string      `json:"chain_id"`
+	ValidatorsHash chain.Hash  `json:"validators_hash"`
+	Proposer       string      `json:"proposer"`
+	Round          int         `json:"round" doc:"In which the block was built"`
+	Heard          []int       `json:"heard" doc:"Validators that the proposer had lately heard from"`
+	Missed         []int       `json:"missed" doc:"Proposers of this height's earlier rounds"`
+	Blobs          []Entry     `json:"blobs"`
+	Certificate    Certificate `json:"certificate"`
+}
+
+// Entry is one blob of a block.
+type Entry struct {
+	Index int `json:"index"`
+	chain.BlobRef
+}
+
+// Certificate is a quorum of precommits for a block.
+type Certificate struct {
+	Round      int               `json:"round" doc:"In which the block was committed"`
+	Signers    []int             `json:"signers" doc:"In increasing order"`
+	Signatures []chain.Signature `json:"signatures" doc:"In the order of signers"`
+}
+
+// NewBlock describes a committed block. [Block.Verify] is its inverse.
+func NewBlock(g *chain.Genesis, p chain.Proof) Block {
+	h, c := p.Header, p.Certificate
+	b := Block{
+		Height: h.Height, Hash: c.Digest, ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
+		ChainID: h.ChainID, ValidatorsHash: h.Validators,
+		Proposer: g.Validators[h.Proposer].Name, Round: h.Round,
+		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
+		Certificate: Certificate{c.Round, members(c.Signers), c.Signatures},
+	}
+	for i, ref := range h.Blobs {
+		b.Blobs[i] = Entry{i, ref}
+	}
+	return b
+}
+
+// Verify checks that a quorum of g's validators committed exactly what b says.
+func (b Block) Verify(g *chain.Genesis) (chain.Certified, error) {
+	proof, err := b.proof(g)
+	if err != nil {
+		return chain.Certified{}, fmt.Errorf("block %d: %w", b.Height, err)
+	}
+	return g.CertifyCommit(proof)
+}
+
+func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
+	heard, errHeard := setOf(b.Heard)
+	missed, errMissed := setOf(b.Missed)
+	signers, errSigners := setOf(b.Certificate.Signers)
+	h := &chain.Header{
+		ChainID: b.ChainID, Validators: b.ValidatorsHash, Height: b.Height, Parent: b.ParentHash,
+		Time: b.Time, Slot: b.Slot, Round: b.Round, Heard: heard, Missed: missed,
+		Proposer: slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == b.Proposer }),
+	}
+	for i, entry := range b.Blobs {
+		if entry.Index != i {
+			return chain.Proof{}, errors.New("its blobs are not all listed in order")
+		}
+		h.Blobs = append(h.Blobs, entry.BlobRef)
+	}
+	c := &chain.Certificate{
+		Position: chain.Position{Height: b.Height, Round: b.Certificate.Round, Step: chain.Precommit},
+		Digest:   b.Hash, Signers: signers, Signatures: b.Certificate.Signatures,
+	}
+	return chain.Proof{Header: h, Certificate: c}, errors.Join(errHeard, errMissed, errSigners, encodable(h, c))
+}
+
+// encodable refuses values that the signed encoding would cut short. JSON could
+// otherwise claim a size of 2³² + 5 under the signatures for a size of 5.
+func encodable(h *chain.Header, c *chain.Certificate) error {
+	decoded, err := chain.DecodeHeader(h.Append(nil))
+	if err != nil {
+		return err
+	}
+	if decoded.ChainID != h.ChainID || decoded.Round != h.Round || !slices.Equal(decoded.Blobs, h.Blobs) || c.Round > chain.MaxRound {
+		return errors.New("a field is out of range")
+	}
+	return nil
+}
+
+func members(s chain.Set) []int { return slices.AppendSeq(make([]int, 0, s.Len()), s.All()) }
+
+func setOf(validators []int) (chain.Set, error) {
+	var s chain.Set
+	for i, v := range validators {
+		if v < 0 || v >= chain.MaxValidators || i > 0 && v <= validators[i-1] {
+			return nil, errors.New("a list of validators is out of range or out of order")
+		}
+		s.Add(v)
+	}
+	return s, nil
+}

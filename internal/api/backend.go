@@ -1,0 +1,34 @@
+// Package api is a node's HTTP interface. It reads committed data straight
+// from the store, and asks a [Backend] for everything else.
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+// Backend is the running node, as the API sees it. Its methods are called from
+// many goroutines at once, and only Post may block.
+type Backend interface {
+	// Post waits until blobs are committed and durable on this node. Otherwise
+	// it returns ctx's error, or one that wraps [client.ErrOverloaded] or
+	// [client.ErrUnavailable]. The API has checked the namespace, the number of
+	// blobs, and that none repeats.
+	Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error)
+
+	// Status returns a recent snapshot. The API fills in Height, EarliestHeight,
+	// Hash and Time from the store.
+	Status() client.Status
+
+	// NextCommit returns a channel that is closed once the store's tip has moved.
+	NextCommit() <-chan struct{}
+
+	// Repair asks for a damaged block to be fetched again.
+	Repair(height uint64)
+
+	// Metrics serves the node's Prometheus metrics.
+	Metrics() http.Handler
+}
