@@ -1,0 +1,67 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/barge-chain/barge/internal/devnet"
+)
+
+func init() { register(initCommand) }
+
+func initCommand() *cobra.Command {
+	var flags networkFlags
+	cmd := &cobra.Command{
+		Use:     "init",
+		GroupID: groupRun,
+		Short:   "Write a test network without starting it",
+		Long: `Init writes genesis.json, network.json and a home for each node into one folder.
+That folder holds every private key. To launch a real network, see 'barge keygen'.`,
+		Example: `  barge init --dir net --validators 7 --followers 3
+  barge init --dir net --validators 120 --followers 400 --hosts hosts.txt --open-posts`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			network, err := flags.create()
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %d validators and %d followers to %s. Run them with:\n  barge devnet --dir %[3]s\n",
+				len(network.Validators()), len(network.Followers()), network.Dir)
+			return nil
+		},
+	}
+	flags.add(cmd.Flags())
+	return cmd
+}
+
+// networkFlags are the flags of every command that can create a network.
+type networkFlags struct {
+	devnet.Options
+	dir, hosts string
+}
+
+func (f *networkFlags) add(flags *pflag.FlagSet) {
+	f.Options = devnet.DefaultOptions()
+	flags.StringVar(&f.dir, "dir", "devnet", "the network's `folder`")
+	flags.IntVar(&f.Validators, "validators", f.Validators, "number of validators")
+	flags.IntVar(&f.Followers, "followers", f.Followers, "number of followers")
+	flags.IntVar(&f.BasePort, "base-port", f.BasePort, "first port; each node takes four")
+	flags.StringVar(&f.hosts, "hosts", "", "`file` with a line \"host region\" for each node, validators first")
+	flags.BoolVar(&f.OpenPosts, "open-posts", false, "with --hosts: take posts from anyone, without a token")
+	flags.DurationVar(&f.BlockInterval, "block-interval", f.BlockInterval, "time between blocks")
+	flags.IntVar(&f.MaxBlobs, "max-blobs", f.MaxBlobs, "most blobs in a block")
+	flags.DurationVar(&f.Retention, "retention", f.Retention, "how long blobs are served")
+	flags.StringVar((*string)(&f.Pace), "pace", string(f.Pace), "steady (a block each interval) or eager (a block as soon as there are blobs)")
+}
+
+func (f *networkFlags) create() (*devnet.Network, error) {
+	if f.hosts != "" {
+		var err error
+		if f.Hosts, err = devnet.ReadHosts(f.hosts); err != nil {
+			return nil, err
+		}
+	}
+	return devnet.Init(f.dir, f.Options)
+}

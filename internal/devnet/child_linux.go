@@ -1,0 +1,9 @@
+package devnet
+
+import "syscall"
+
+// childAttributes keep the terminal's Ctrl-C from a node, so that its parent
+// stops it in order, and end the node if the parent dies first.
+func childAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}

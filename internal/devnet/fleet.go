@@ -1,0 +1,103 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+)
+
+// Fleet is a list of a network's processes on this machine. A part of a Fleet
+// is one too, so fleet[:3].Kill() kills the first three.
+type Fleet []*Process
+
+// Fleet prepares a process for each of nodes, without starting any. binary is
+// the path of barge.
+func (n *Network) Fleet(binary string, nodes []Node) Fleet {
+	fleet := make(Fleet, len(nodes))
+	for i, node := range nodes {
+		fleet[i] = &Process{
+			Node: node, Dir: n.Home(node), LogPath: filepath.Join(n.Dir, "logs", node.Name+".log"),
+			Command: []string{binary, "node", "--home", string(n.Home(node))}, Env: threadLimit(len(nodes)),
+		}
+	}
+	return fleet
+}
+
+// threadLimit shares the cores among many nodes. Each would otherwise spin, and
+// collect garbage, with a thread for every core of the machine.
+func threadLimit(nodes int) []string {
+	cores := runtime.GOMAXPROCS(0)
+	if _, set := os.LookupEnv("GOMAXPROCS"); set {
+		return nil
+	}
+	return []string{fmt.Sprint("GOMAXPROCS=", min(cores, max(2, 2*cores/nodes)))}
+}
+
+// Get returns the process of the named node, or nil.
+func (f Fleet) Get(name string) *Process {
+	for _, p := range f {
+		if p.Name == name {
+			return p
+		}
+	}
+	return nil
+}
+
+// APIs returns the URL of each node.
+func (f Fleet) APIs() []string {
+	urls := make([]string, len(f))
+	for i, p := range f {
+		urls[i] = p.API
+	}
+	return urls
+}
+
+// Start starts every process. After an error some may run, so call Stop.
+func (f Fleet) Start() error {
+	for _, p := range f {
+		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WaitReady waits until every node has caught up, or one has ended.
+func (f Fleet) WaitReady(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var first sync.Once
+	var failure error
+	f.each(func(p *Process) {
+		if err := p.WaitReady(ctx); err != nil {
+			first.Do(func() { failure = err; cancel(err) })
+		}
+	})
+	return failure
+}
+
+// Stop stops every running process as [Process.Stop] does, all at once.
+func (f Fleet) Stop() error {
+	failures := make(chan error, len(f))
+	f.each(func(p *Process) { failures <- p.Stop() })
+	var err error
+	for range f {
+		err = errors.Join(err, <-failures)
+	}
+	return err
+}
+
+// Kill sends every process SIGKILL at once, and waits for them to end.
+func (f Fleet) Kill() { f.each((*Process).Kill) }
+
+func (f Fleet) each(do func(*Process)) {
+	var all sync.WaitGroup
+	for _, p := range f {
+		all.Go(func() { do(p) })
+	}
+	all.Wait()
+}

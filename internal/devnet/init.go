@@ -1,0 +1,215 @@
+package devnet
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/home"
+)
+
+// Node i has the ports from BasePort + i×PortsPerNode on, in this order.
+const (
+	p2pPort = iota
+	apiPort
+	proxyPort
+	adminPort
+	PortsPerNode
+)
+
+// Options describe a network. Start from [DefaultOptions].
+type Options struct {
+	Validators, Followers int
+	BasePort              int
+	// Hosts has a machine for each node, validators first. Without it all run on loopback.
+	Hosts []Host
+	// Regions are dealt in turn to the validators, and to the followers, of a network without Hosts.
+	Regions []string
+	// Proxied makes every node dial through its own proxy port, where whoever
+	// runs the network must then emulate its link.
+	Proxied bool
+	// OpenPosts lets nodes on public addresses take posts without a token.
+	OpenPosts bool
+
+	BlockInterval time.Duration
+	MaxBlobs      int
+	Retention     time.Duration
+	Pace          chain.Pace
+	// GenesisTime is the present if it is zero.
+	GenesisTime time.Time
+
+	// Configure, if set, may change each node's settings before they are written.
+	Configure func(*home.Config)
+}
+
+// DefaultOptions describe 4 validators and 2 followers on loopback.
+func DefaultOptions() Options {
+	return Options{
+		Validators: 4, Followers: 2, BasePort: 7000, Regions: []string{"local"},
+		BlockInterval: time.Second, MaxBlobs: 6, Retention: 432 * time.Hour, Pace: chain.Steady,
+	}
+}
+
+// Host is a line of a hosts file.
+type Host struct{ Name, Region string }
+
+// ReadHosts reads a file with a line "host region" for each node.
+func ReadHosts(path string) ([]Host, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var hosts []Host
+	for i, line := range strings.Split(string(text), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		switch fields := strings.Fields(line); len(fields) {
+		case 0:
+		case 2:
+			hosts = append(hosts, Host{fields[0], fields[1]})
+		default:
+			return nil, fmt.Errorf("%s:%d: write a host and a region, such as \"10.0.0.7 europe\"", path, i+1)
+		}
+	}
+	if len(hosts) == 0 {
+		return nil, fmt.Errorf("%s is empty: write a line \"host region\" for each node", path)
+	}
+	return hosts, nil
+}
+
+// Init writes a new network into dir: genesis.json, network.json, the
+// operator's key and a home for each node.
+func Init(dir string, o Options) (*Network, error) {
+	if err := o.validate(); err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(filepath.Join(dir, NetworkFile)); err == nil {
+		return nil, fmt.Errorf("%s already holds a network: choose another folder, or remove this one", dir)
+	}
+	operator := home.NewKey()
+	n, homes, err := o.plan(dir, operator)
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range homes {
+		if err := h.Create(); err != nil {
+			return nil, err
+		}
+	}
+	if err := home.WriteKey(filepath.Join(dir, OperatorKeyFile), operator); err != nil {
+		return nil, err
+	}
+	if err := home.WriteJSON(filepath.Join(dir, home.GenesisFile), n.Genesis); err != nil {
+		return nil, err
+	}
+	return n, home.WriteJSON(filepath.Join(dir, NetworkFile), n)
+}
+
+func (o Options) validate() error {
+	nodes := o.Validators + o.Followers
+	switch {
+	case o.Validators < 1 || o.Validators > chain.MaxValidators:
+		return fmt.Errorf("a network needs 1 to %d validators", chain.MaxValidators)
+	case o.Followers < 0:
+		return errors.New("the number of followers cannot be negative")
+	case o.BasePort < 1 || o.Followers > 1<<16 || o.BasePort > 1<<16-nodes*PortsPerNode:
+		return fmt.Errorf("%d nodes need %d ports between 1 and 65535: choose another base port", nodes, nodes*PortsPerNode)
+	case o.Hosts != nil && len(o.Hosts) != nodes:
+		return fmt.Errorf("the hosts file has %d lines for %d nodes: write one for each, validators first", len(o.Hosts), nodes)
+	}
+	return nil
+}
+
+// plan makes the whole network in memory, so that bad options leave nothing behind.
+func (o Options) plan(dir string, operator chain.PrivateKey) (*Network, []*home.Home, error) {
+	n := &Network{Dir: dir}
+	params := o.params(operator.Public())
+	var homes []*home.Home
+	var contacts []home.Contact
+	for i := range o.Validators + o.Followers {
+		node, config := o.node(i)
+		h := &home.Home{Dir: n.Home(node), Config: config, Key: home.NewKey()}
+		n.Nodes, homes = append(n.Nodes, node), append(homes, h)
+		if node.Role == home.Validator {
+			params.Validators = append(params.Validators, chain.Validator{Name: node.Name, Key: h.Key.Public(), Power: 1})
+			contacts = append(contacts, home.Contact(h.Self()))
+		}
+	}
+	var err error
+	if n.Genesis, err = chain.NewGenesis(params); err != nil {
+		return nil, nil, err
+	}
+	for _, h := range homes {
+		h.Genesis, h.Config.Contacts = n.Genesis, contacts
+		if h.Role() == home.Follower {
+			h.Ticket = new(n.Genesis.IssueTicket(operator, h.Config.Name, h.Key.Public()))
+		}
+		if o.Configure != nil {
+			o.Configure(&h.Config)
+		}
+		if err := h.Config.Validate(); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", h.Config.Name, err)
+		}
+	}
+	return n, homes, nil
+}
+
+func (o Options) params(operator chain.PublicKey) chain.Params {
+	if o.GenesisTime.IsZero() {
+		o.GenesisTime = time.Now()
+	}
+	return chain.Params{
+		ChainID:       "devnet-" + strings.ToLower(rand.Text()[:6]),
+		Time:          chain.TimeOf(o.GenesisTime),
+		Pace:          o.Pace,
+		BlockInterval: chain.Duration{Duration: o.BlockInterval},
+		MaxBlobs:      o.MaxBlobs,
+		Retention:     chain.Duration{Duration: o.Retention},
+		ClockBound:    chain.Duration{Duration: 500 * time.Millisecond},
+		Operator:      operator,
+	}
+}
+
+// node names and places node i.
+func (o Options) node(i int) (Node, home.Config) {
+	role, number := home.Validator, i
+	if i >= o.Validators {
+		role, number = home.Follower, i-o.Validators
+	}
+	const loopback = "127.0.0.1"
+	host := Host{loopback, o.Regions[number%len(o.Regions)]}
+	if o.Hosts != nil {
+		host = o.Hosts[i]
+	}
+	at := func(host string, port int) string {
+		return net.JoinHostPort(host, strconv.Itoa(o.BasePort+i*PortsPerNode+port))
+	}
+	bind := "0.0.0.0"
+	switch {
+	case host.Name == "localhost":
+		bind = loopback
+	case home.IsLoopback(at(host.Name, p2pPort)):
+		bind = host.Name
+	case strings.Contains(host.Name, ":"):
+		bind = "::"
+	}
+
+	c := home.DefaultConfig()
+	c.Name, c.Region = fmt.Sprintf("%c%03d", role[0], number), host.Region
+	c.P2P.Listen, c.P2P.Advertise = at(bind, p2pPort), at(host.Name, p2pPort)
+	c.API.Listen, c.API.OpenPosts = at(bind, apiPort), o.OpenPosts
+	c.Admin.Listen = at(loopback, adminPort)
+	if o.Proxied {
+		c.P2P.Proxy = at(loopback, proxyPort)
+	}
+	return Node{
+		Name: c.Name, Role: role, Region: c.Region, Home: c.Name,
+		API: "http://" + at(host.Name, apiPort), P2P: c.P2P.Advertise, Admin: c.Admin.Listen, Proxy: c.P2P.Proxy,
+	}, c
+}

@@ -1,0 +1,85 @@
+// Package devnet writes a test network to a folder, and runs its nodes as
+// processes that can be stopped, killed, paused and given old or empty disks.
+//
+// One folder holds every key of such a network, so it is not for production.
+package devnet
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"path/filepath"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/home"
+)
+
+// The files of a network's folder, beside the genesis and the homes.
+const (
+	NetworkFile     = "network.json"
+	OperatorKeyFile = "operator.key"
+)
+
+// ErrNoNetwork is wrapped by [Load]'s error if the folder holds no network.
+var ErrNoNetwork = errors.New("holds no network")
+
+// Network is what [Init] wrote.
+type Network struct {
+	Dir     string         `json:"-"`
+	Genesis *chain.Genesis `json:"-"`
+	Nodes   []Node         `json:"nodes"` // validators first
+}
+
+// Node is an entry of network.json.
+type Node struct {
+	Name   string    `json:"name"`
+	Role   home.Role `json:"role"`
+	Region string    `json:"region"`
+	Home   string    `json:"home"`            // relative to the network's folder
+	API    string    `json:"api"`             // a URL
+	P2P    string    `json:"p2p"`             // host:port
+	Admin  string    `json:"admin"`           // host:port, on the node's own loopback
+	Proxy  string    `json:"proxy,omitempty"` // host:port of its emulated link, if it has one
+}
+
+// Host returns the machine that the node runs on.
+func (n Node) Host() string {
+	host, _, _ := net.SplitHostPort(n.P2P)
+	return host
+}
+
+// Load reads the network in dir.
+func Load(dir string) (*Network, error) {
+	n := &Network{Dir: dir}
+	err := home.ReadJSON(filepath.Join(dir, NetworkFile), n)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s %w: make one with 'barge init --dir %[1]s'", dir, ErrNoNetwork)
+	} else if err != nil {
+		return nil, err
+	}
+	if n.Genesis, err = home.ReadGenesis(filepath.Join(dir, home.GenesisFile)); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// Home returns the path of a node's home.
+func (n *Network) Home(node Node) home.Dir { return home.Dir(filepath.Join(n.Dir, node.Home)) }
+
+// Validators returns the nodes that vote, in the order of the genesis.
+func (n *Network) Validators() []Node { return n.Nodes[:len(n.Genesis.Validators)] }
+
+// Followers returns the other nodes.
+func (n *Network) Followers() []Node { return n.Nodes[len(n.Genesis.Validators):] }
+
+// On returns the nodes that run on one machine.
+func (n *Network) On(host string) []Node {
+	var nodes []Node
+	for _, node := range n.Nodes {
+		if node.Host() == host {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,180 @@
+package home
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Config is the content of config.toml. docs/configuration.md explains each setting.
+type Config struct {
+	Name     string    `toml:"name" comment:"As in the genesis, or in a follower's ticket."`
+	Region   string    `toml:"region" comment:"Nodes prefer peers of the same region."`
+	P2P      P2P       `toml:"p2p"`
+	API      API       `toml:"api"`
+	Admin    Admin     `toml:"admin"`
+	Storage  Storage   `toml:"storage"`
+	Log      Log       `toml:"log"`
+	Contacts []Contact `toml:"contacts" comment:"For a validator, every other validator. For a follower, nodes to start from."`
+}
+
+// P2P configures the links to other nodes.
+type P2P struct {
+	Listen    string `toml:"listen"`
+	Advertise string `toml:"advertise" comment:"The address at which other nodes reach this one."`
+	Transport string `toml:"transport,omitempty"`
+	Proxy     string `toml:"proxy,omitempty" comment:"Every connection to a peer is made through this proxy."`
+}
+
+// API configures the HTTP server.
+type API struct {
+	Listen    string `toml:"listen"`
+	OpenPosts bool   `toml:"open_posts" comment:"Take posts without a token even on a public address."`
+}
+
+// Admin configures the server for profiling.
+type Admin struct {
+	Listen string `toml:"listen" comment:"Serves /debug/pprof. Loopback only; empty turns it off."`
+}
+
+// Storage says how long blobs are kept.
+type Storage struct {
+	Keep    chain.Duration `toml:"keep" comment:"Keep blobs this long, if that is longer than the chain's retention."`
+	Archive bool           `toml:"archive" comment:"Keep blobs for good."`
+}
+
+// Log configures what goes to standard error.
+type Log struct {
+	Level  slog.Level `toml:"level" comment:"debug, info, warn or error"`
+	Format string     `toml:"format" comment:"text or json"`
+}
+
+// Contact says who another node is and where it listens.
+type Contact struct {
+	Key     chain.PublicKey `toml:"key" json:"key"`
+	Name    string          `toml:"name" json:"name"`
+	Region  string          `toml:"region" json:"region"`
+	Address string          `toml:"address" json:"address"`
+}
+
+// DefaultConfig holds the value of every setting that config.toml may leave out.
+func DefaultConfig() Config {
+	return Config{
+		Region: "local",
+		P2P:    P2P{Listen: "0.0.0.0:7000"},
+		API:    API{Listen: "127.0.0.1:7001"},
+		Log:    Log{Level: slog.LevelInfo, Format: "text"},
+	}
+}
+
+// ReadConfig reads a home's settings. One that it does not know is an error,
+// since a node must not quietly run without what its operator asked for.
+func ReadConfig(dir Dir) (Config, error) {
+	path := dir.Path(ConfigFile)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, err
+	}
+	c := DefaultConfig()
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&c); err != nil {
+		return Config{}, explain(path, err)
+	}
+	if err := c.Validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// explain turns the decoder's error into one that points at the line.
+func explain(path string, err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("%s:%d: there is no setting %q: check its spelling and section in docs/configuration.md", path, line, strings.Join(first.Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return fmt.Errorf("%s:%d: correct this line:\n%s", path, line, malformed.String())
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+// Write replaces a home's config.toml.
+func (c Config) Write(dir Dir) error {
+	data, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(dir.Path(ConfigFile), data, 0o644)
+}
+
+// Validate checks each setting by itself.
+func (c Config) Validate() error {
+	problems := []error{
+		checkAddress("p2p.listen", c.P2P.Listen),
+		checkReachable("p2p.advertise", c.P2P.Advertise),
+		checkAddress("api.listen", c.API.Listen),
+	}
+	if c.P2P.Proxy != "" {
+		problems = append(problems, checkReachable("p2p.proxy", c.P2P.Proxy))
+	}
+	if c.Admin.Listen != "" && (checkAddress("", c.Admin.Listen) != nil || !IsLoopback(c.Admin.Listen)) {
+		problems = append(problems, fmt.Errorf("admin.listen is %q, but profiling is never public: use a loopback address such as 127.0.0.1:7003", c.Admin.Listen))
+	}
+	if chain.Namespace(c.Region).Validate() != nil {
+		problems = append(problems, fmt.Errorf("region is %q: use 1 to 32 characters of a-z, 0-9 and -", c.Region))
+	}
+	if c.Storage.Keep.Duration < 0 {
+		problems = append(problems, errors.New("storage.keep is negative: use a duration such as \"720h\""))
+	}
+	if c.Log.Format != "text" && c.Log.Format != "json" {
+		problems = append(problems, fmt.Errorf("log.format is %q: use \"text\" or \"json\"", c.Log.Format))
+	}
+	for _, contact := range c.Contacts {
+		problems = append(problems, contact.Validate())
+	}
+	return errors.Join(problems...)
+}
+
+// Validate checks that c has enough to dial it.
+func (c Contact) Validate() error {
+	if c.Key == (chain.PublicKey{}) {
+		return fmt.Errorf("the contact %q has no key: add its public key", c.Name)
+	}
+	return checkReachable(fmt.Sprintf("the address of the contact %q", c.Name), c.Address)
+}
+
+// IsLoopback reports whether only this machine can reach a host:port.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+func checkAddress(setting, address string) error {
+	_, port, _ := net.SplitHostPort(address)
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return fmt.Errorf("%s is %q: use host:port, such as 127.0.0.1:7000", setting, address)
+	}
+	return nil
+}
+
+func checkReachable(setting, address string) error {
+	if err := checkAddress(setting, address); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%s is %q, which nobody can dial: use the machine's name or address", setting, address)
+	}
+	return nil
+}
