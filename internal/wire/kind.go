@@ -1,0 +1,114 @@
+package wire
+
+import (
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Limits on what [Decode] accepts.
+const (
+	MaxVotes       = 2 * chain.MaxValidators
+	MaxLineage     = 16
+	MaxOthers      = 16
+	MaxSyncBlocks  = 256
+	MaxSyncHeaders = 4096
+	// MaxSyncBytes bounds the canonical bytes of a [SyncReply]'s headers,
+	// certificates and blobs. A single block may exceed it.
+	MaxSyncBytes = 2 << 20
+
+	maxPath    = 16 // hashes
+	maxRegion  = 64
+	maxAddress = 262 // the longest host name, and a port
+)
+
+// Kind is the type of a frame: the number of its field in wire.proto.
+type Kind protowire.Number
+
+const (
+	kindVotes Kind = iota + 1
+	kindShard
+	kindOpen
+	kindPart
+	kindSeal
+	kindQuorum
+	kindProgress
+	kindPost
+	kindPostReply
+	kindOffer
+	kindWant
+	kindBlob
+	kindHeartbeat
+	kindFollow
+	kindFollowReply
+	kindRecall
+	kindRecollection
+	kindSyncRequest
+	kindSyncReply
+)
+
+func (k Kind) String() string { return string(frameFields.ByNumber(protowire.Number(k)).Name()) }
+
+// IsBulk reports whether frames of this kind carry blob bytes, and so should
+// let the others pass.
+func (k Kind) IsBulk() bool {
+	return k == kindShard || k == kindBlob || k == kindPost || k == kindSyncReply
+}
+
+// Peek reads a frame's kind and whole size from its first few bytes, so that a
+// receiver can refuse it before it takes memory.
+func Peek(start []byte) (kind Kind, size int, err error) {
+	number, wireType, tag := protowire.ConsumeTag(start)
+	if tag < 0 || wireType != protowire.BytesType || frameFields.ByNumber(number) == nil {
+		return 0, 0, fmt.Errorf("%w frame: unknown kind", chain.ErrMalformed)
+	}
+	length, prefix := protowire.ConsumeVarint(start[tag:])
+	if prefix < 0 || length > math.MaxInt32/2 {
+		return 0, 0, fmt.Errorf("%w frame: bad length", chain.ErrMalformed)
+	}
+	return Kind(number), tag + prefix + int(length), nil
+}
+
+// Limits are the bounds that depend on a chain's settings. The receiver of a
+// frame applies them on top of [Decode].
+type Limits struct{ blobs, validators int }
+
+// LimitsOf returns the limits of g's chain.
+func LimitsOf(g *chain.Genesis) Limits { return Limits{g.MaxBlobs, len(g.Validators)} }
+
+// Size returns the size of the largest frame of a kind.
+func (l Limits) Size(k Kind) int {
+	// Each figure is rounded up to cover the tags and lengths around the value.
+	const fixed, statement, ref, contact, blob = 1024, 116, 80, 416, chain.MaxBlobSize + 8
+	proof := fixed + l.blobs*ref + l.validators*len(chain.Signature{})
+	switch k {
+	case kindVotes:
+		return fixed + 2*l.validators*statement
+	case kindSeal, kindQuorum:
+		return fixed + proof
+	case kindRecollection:
+		return fixed + 2*proof
+	case kindOffer:
+		return fixed + l.blobs*ref
+	case kindFollowReply:
+		return fixed + MaxOthers*contact
+	case kindShard, kindBlob:
+		return fixed + blob
+	case kindPost:
+		return fixed + l.blobs*blob
+	case kindSyncReply:
+		tags := 4*MaxSyncHeaders + MaxSyncBlocks*(16+4*l.blobs)
+		return fixed + proof + tags + max(MaxSyncBytes, proof+l.blobs*blob)
+	default:
+		return fixed
+	}
+}
+
+// Largest returns the size of the largest frame of any kind.
+func (l Limits) Largest() int { return l.Size(kindSyncReply) }
+
+// Decode is [Decode], and also refuses a post that could never fit in a block.
+func (l Limits) Decode(frame []byte) (Message, error) { return decode(frame, l.blobs) }
