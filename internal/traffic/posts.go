@@ -58,13 +58,12 @@ func Tidewater(seed uint64, rate float64) iter.Seq[Post] {
 			if random.Float64() < burstShare {
 				posts = minBurst + random.IntN(maxBurst-minBurst+1)
 			}
-			namespace := chain.Namespace(fmt.Sprintf("rollup-%02d", sequencer))
 			for range posts {
 				size := chain.MaxBlobSize
 				if random.Float64() >= fullShare {
 					size = 1 + random.IntN(chain.MaxBlobSize)
 				}
-				if !yield(Post{at, sequencer, namespace, size, random.Uint64()}) {
+				if !yield(Post{at, sequencer, namespaceOf(sequencer), size, random.Uint64()}) {
 					return
 				}
 			}
@@ -88,11 +87,26 @@ func Flood(seed uint64, rate float64) iter.Seq[Post] {
 	}
 }
 
+// Backlog is the endless supply of full blobs of a sequencer that is behind. They
+// are all due at once. A sequencer has a lane of every [Sequencers], to post side by side.
+func Backlog(seed uint64, lane int) iter.Seq[Post] {
+	return func(yield func(Post) bool) {
+		random, sequencer := rand.New(rand.NewPCG(seed, backlogStreams+uint64(lane))), lane%Sequencers
+		for yield(Post{0, sequencer, namespaceOf(sequencer), chain.MaxBlobSize, random.Uint64()}) {
+		}
+	}
+}
+
+func namespaceOf(sequencer int) chain.Namespace {
+	return chain.Namespace(fmt.Sprintf("rollup-%02d", sequencer))
+}
+
 // One seed gives unrelated numbers to each kind of traffic.
 const (
 	tidewaterStream = iota
 	floodStream
 	readStream
+	backlogStreams
 )
 
 // pause draws the time between two Poisson arrivals.
