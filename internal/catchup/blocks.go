@@ -1,0 +1,65 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+)
+
+// commitBlocks hands over the blocks that follow the tip, a batch at a time.
+func (s *Syncer) commitBlocks() {
+	for bytes := 0; ; {
+		if bytes >= batchBytes {
+			s.wakeAt(s.now)
+			break
+		}
+		c, ok := s.take(s.tip + 1)
+		if !ok {
+			break
+		}
+		s.out.Commit = append(s.out.Commit, c.blocks[s.tip+1-c.first:]...)
+		s.tip, bytes = c.last, bytes+c.bytes
+	}
+	s.chunks = slices.DeleteFunc(s.chunks, func(c chunk) bool { return c.last <= s.tip })
+}
+
+// requestBlocks fills the pipeline, lowest heights first. Nothing records what
+// needs a retry: whatever is neither held nor under way is asked for.
+func (s *Syncer) requestBlocks() {
+	for {
+		covered, room := s.covered(forBlocks)
+		want := lowestGap(covered, span{s.tip + 1, s.tip + 1<<32})
+		// The next height is always worth a request: it unblocks all that is held,
+		// and tests a claim. The others must be known to exist.
+		if want.first > s.tip+1 && (!room || want.first > s.target.height) {
+			return
+		}
+		p := s.choose(want.first, s.mayHoldNext)
+		if p == nil {
+			return
+		}
+		reach := s.target.height
+		if p.claim >= want.first {
+			reach = p.claim
+		}
+		want.last = min(want.last, reach, want.first+fitting(s.blockBytes, maxBlocks)-1)
+		timeout := patience
+		if s.target.height <= s.tip+2 {
+			want.last, timeout = min(want.last, s.tip+2), hedge
+		}
+		s.send(p, forBlocks, want, timeout)
+	}
+}
+
+func (s *Syncer) mayHoldNext(p *peer) bool { return p.pruned <= s.tip }
+
+// lowestGap returns the first run of heights within bounds that no span covers.
+func lowestGap(spans []span, bounds span) span {
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
+	for _, s := range spans {
+		if s.first > bounds.first {
+			return span{bounds.first, min(bounds.last, s.first-1)}
+		}
+		bounds.first = max(bounds.first, s.last+1)
+	}
+	return bounds
+}

@@ -1,0 +1,145 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+type peer struct {
+	key  chain.PublicKey
+	cost int
+
+	claim     uint64 // the height it seems to have; unproven
+	claimedAt time.Time
+	pruned    uint64 // it has proved this height expired, and no longer holds it
+
+	strikes      int
+	struckAt     time.Time
+	benchedUntil time.Time // asked only as a last resort
+	restingUntil time.Time // not asked at all, so that failures cannot spin
+}
+
+// AddPeer makes a connected peer available. A lower cost is preferred.
+func (s *Syncer) AddPeer(key chain.PublicKey, cost int) {
+	p := s.byKey[key]
+	if p == nil {
+		p = &peer{key: key}
+		s.byKey[key] = p
+	}
+	if p.cost = cost; !slices.Contains(s.peers, p) {
+		s.peers = append(s.peers, p)
+	}
+	// Equals stay in the order in which they connected, which differs from node
+	// to node and so spreads the load.
+	slices.SortStableFunc(s.peers, func(a, b *peer) int { return cmp.Compare(a.cost, b.cost) })
+	s.changed = true
+}
+
+// RemovePeer gives up on what the peer has not yet answered.
+func (s *Syncer) RemovePeer(key chain.PublicKey) {
+	p := s.byKey[key]
+	if p == nil {
+		return
+	}
+	s.requests = slices.DeleteFunc(s.requests, func(r *request) bool {
+		if r.peer != p || r.answered {
+			return false
+		}
+		s.strike(r) // Hanging up is no better than stalling,
+		return true
+	})
+	if p.claim, p.pruned = 0, 0; !s.benched(p) {
+		delete(s.byKey, key) // and reconnecting does not clear the record.
+	}
+	s.peers = slices.DeleteFunc(s.peers, func(q *peer) bool { return q == p })
+	s.changed = true
+}
+
+// Hint reports that a peer claims, or its votes suggest, that it has committed a height.
+func (s *Syncer) Hint(key chain.PublicKey, height uint64, now time.Time) {
+	if p := s.byKey[key]; p != nil && height > p.claim {
+		p.claim, p.claimedAt = height, now
+		s.changed = s.changed || height > s.tip
+	}
+}
+
+func (s *Syncer) ban(p *peer, reason error) {
+	s.out.Bans = append(s.out.Bans, Ban{p.key, reason})
+	s.RemovePeer(p.key)
+	// Blocks were verified, but headers that are not linked yet rest on its word.
+	s.chunks = slices.DeleteFunc(s.chunks, func(c chunk) bool { return c.peer == p && c.headers != nil })
+}
+
+// strike benches the peer that disappointed r. Requests that were under way
+// together count once.
+func (s *Syncer) strike(r *request) {
+	p := r.peer
+	if r.sent.Before(p.struckAt) {
+		return
+	}
+	if s.now.Sub(p.struckAt) > 2*longestBench {
+		p.strikes = 0
+	}
+	p.benchedUntil = s.now.Add(min(firstBench<<p.strikes, longestBench))
+	p.restingUntil = s.now.Add(min(firstRest<<p.strikes, longestRest))
+	p.strikes, p.struckAt = min(p.strikes+1, 8), s.now
+}
+
+func (s *Syncer) benched(p *peer) bool { return s.now.Before(p.benchedUntil) }
+
+// favoured reports whether p is a first choice for a height.
+func (s *Syncer) favoured(p *peer, height uint64) bool { return p.claim >= height && !s.benched(p) }
+
+// choose returns the peer to ask for a height now, or nil to wait.
+//
+// If any candidate is favoured it takes the cheapest of those, or waits for one.
+// Otherwise the rest take turns, so neither liars nor the bench can wedge sync.
+func (s *Syncer) choose(height uint64, candidate func(*peer) bool) *peer {
+	var fallback *peer
+	wait := false
+	for _, p := range s.peers {
+		switch {
+		case !candidate(p) || (p.claim < height && s.target.height < height):
+		case s.favoured(p, height):
+			if s.load(p) < peerDepth && s.liveHadItsChance(p, height) {
+				return p
+			}
+			wait = true
+		case s.load(p) == 0 && s.due(p.restingUntil) && s.liveHadItsChance(p, height):
+			if fallback == nil || p.struckAt.Before(fallback.struckAt) {
+				fallback = p
+			}
+		}
+	}
+	if wait {
+		return nil
+	}
+	return fallback
+}
+
+// liveHadItsChance holds back a request for a height that has only just been
+// decided. In a healthy network it arrives by itself, and sync sends nothing.
+func (s *Syncer) liveHadItsChance(p *peer, height uint64) bool {
+	switch {
+	case max(p.claim, s.target.height) > s.tip+1:
+		return true
+	case p.claim == height:
+		return s.due(p.claimedAt.Add(grace))
+	default:
+		return s.due(s.target.since.Add(grace))
+	}
+}
+
+// load counts the replies that are expected from p in time.
+func (s *Syncer) load(p *peer) int {
+	n := 0
+	for _, r := range s.requests {
+		if r.peer == p && !r.answered && !r.overdue {
+			n++
+		}
+	}
+	return n
+}

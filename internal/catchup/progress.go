@@ -1,0 +1,87 @@
+package catchup
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Progress says how far a node is from having caught up.
+type Progress struct {
+	Target      uint64        // the highest height known to be committed
+	Rate        float64       // heights a second, lately; zero unless far behind
+	Remaining   time.Duration // at that rate; while HeadersOnly, for the headers alone
+	HeadersOnly bool          // expired heights are being crossed by their headers
+	HeadersLeft uint64
+	Repairs     int    // damaged blocks that are still to be fetched
+	Reason      string // why nothing moves, if that is known
+}
+
+// Progress describes the state as of the last Step.
+func (s *Syncer) Progress() Progress {
+	p := Progress{Target: max(s.target.height, s.tip), Rate: s.meter.rate, Repairs: len(s.repairs)}
+	left := p.Target - s.tip
+	if left > 0 {
+		p.Reason = s.obstacle()
+	}
+	if s.descent != nil {
+		left = s.descent.next - s.tip
+		p.HeadersOnly, p.HeadersLeft = true, left
+	}
+	if p.Rate > 0 {
+		p.Remaining = time.Duration(min(float64(left)/p.Rate, 1e9) * float64(time.Second))
+	}
+	return p
+}
+
+func (s *Syncer) obstacle() string {
+	next := s.tip + 1
+	switch {
+	case len(s.peers) == 0:
+		return "no peer is connected"
+	case s.archive && !slices.ContainsFunc(s.peers, s.mayHoldNext):
+		return fmt.Sprintf("every peer has pruned block %d, and an archive skips nothing: "+
+			"connect it to another archive, or stop running it as one", next)
+	case s.now.Sub(s.meter.movedAt) > 2*patience:
+		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
+	}
+	return ""
+}
+
+// meter measures how fast the tip rises or, in a descent, how fast headers are linked.
+type meter struct {
+	descending bool
+	position   uint64
+	movedAt    time.Time
+	sampled    uint64 // the position at sampledAt
+	sampledAt  time.Time
+	rate       float64
+}
+
+func (s *Syncer) measure() {
+	m, position := &s.meter, s.tip
+	if s.descent != nil {
+		position = -s.descent.next // Only differences matter, and this one rises too.
+	}
+	if !m.sampledAt.IsZero() && m.descending == (s.descent != nil) && s.out.Rebase == nil && s.target.height > s.tip {
+		m.advance(position, s.now)
+		return
+	}
+	*m = meter{descending: s.descent != nil, position: position, movedAt: s.now, sampled: position}
+	if s.target.height > s.tip {
+		m.sampledAt = s.now
+	}
+}
+
+func (m *meter) advance(position uint64, now time.Time) {
+	if position != m.position {
+		m.position, m.movedAt = position, now
+	}
+	if elapsed := now.Sub(m.sampledAt); elapsed >= time.Second {
+		rate := float64(position-m.sampled) / elapsed.Seconds()
+		if m.rate > 0 {
+			rate = (rate + 2*m.rate) / 3
+		}
+		m.rate, m.sampled, m.sampledAt = rate, position, now
+	}
+}

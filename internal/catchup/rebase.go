@@ -1,0 +1,133 @@
+package catchup
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// edge is a block whose parent has provably expired: a place to rebase on.
+type edge struct {
+	block chain.Block // zero if none is known
+	tip   uint64      // ours, when the search for a peer with older blocks began
+	since time.Time
+}
+
+// descent links headers from the edge down to the tip. It goes downward because
+// only then is each header vouched for, by its child, before it is stored.
+type descent struct {
+	next uint64     // the height to link next
+	hash chain.Hash // what its header must hash to
+}
+
+// receivePruned believes a peer only if certified block times bear it out. One
+// that cannot prove it may be honest, if it has only just rebased itself.
+func (s *Syncer) receivePruned(r *request, reply Checked) {
+	if len(reply.blocks) == 0 || !s.g.Expired(reply.blocks[0].Header().Time, s.target.time) {
+		s.strike(r)
+		return
+	}
+	r.peer.pruned = max(r.peer.pruned, r.first)
+	if s.archive || r.purpose == forRepair || s.descent != nil {
+		return
+	}
+	if s.edge.block.IsZero() {
+		s.edge = edge{reply.blocks[0], s.tip, s.now}
+	} else if reply.first > s.edge.block.Header().Height {
+		s.edge.block = reply.blocks[0] // The freshest is the furthest from the pruners.
+	}
+}
+
+// planRebase starts a descent once no peer seems to have the next block, and
+// calls it off if the tip gets there by other means.
+func (s *Syncer) planRebase() {
+	if s.edge.block.IsZero() {
+		return
+	}
+	h := s.edge.block.Header()
+	if h.Height <= s.tip+1 {
+		s.endRebase()
+		return
+	}
+	if s.edge.tip != s.tip {
+		s.edge.tip, s.edge.since = s.tip, s.now
+	}
+	hope := slices.ContainsFunc(s.peers, func(p *peer) bool { return s.mayHoldNext(p) && !s.benched(p) })
+	held := slices.ContainsFunc(s.chunks, func(c chunk) bool { return c.has(s.tip + 1) })
+	if s.descent == nil && !held && (!hope || s.due(s.edge.since.Add(survey))) {
+		s.descent, s.chunks = &descent{h.Height - 1, h.Parent}, nil
+	}
+}
+
+func (s *Syncer) endRebase() {
+	if s.descent != nil {
+		s.chunks = nil
+	}
+	s.edge, s.descent = edge{}, nil
+}
+
+func (s *Syncer) descend() {
+	s.linkHeaders()
+	if s.descent.next > s.tip {
+		s.requestHeaders()
+		return
+	}
+	block := s.edge.block
+	s.out.Rebase, s.tip = &block, block.Header().Height
+	s.endRebase()
+}
+
+// linkHeaders hands over the headers that the hash chain now reaches.
+func (s *Syncer) linkHeaders() {
+	d := s.descent
+	for bytes := 0; d.next > s.tip; {
+		if bytes >= batchBytes {
+			s.wakeAt(s.now)
+			break
+		}
+		c, ok := s.take(d.next)
+		if !ok {
+			break
+		}
+		headers := c.headers[max(c.first, s.tip+1)-c.first : d.next-c.first+1]
+		if headers[len(headers)-1].Hash() != d.hash {
+			s.ban(c.peer, fmt.Errorf("its header %d is not the chain's", d.next))
+			continue
+		}
+		s.out.Backfill = slices.Concat(headers, s.out.Backfill)
+		d.next, d.hash, bytes = headers[0].Height-1, headers[0].Parent, bytes+c.bytes
+	}
+	s.chunks = slices.DeleteFunc(s.chunks, func(c chunk) bool { return c.first > d.next })
+}
+
+// requestHeaders fills the pipeline, highest heights first.
+func (s *Syncer) requestHeaders() {
+	for {
+		covered, room := s.covered(forHeaders)
+		want := highestGap(covered, span{s.tip + 1, s.descent.next})
+		if want.last < want.first || (!room && want.last < s.descent.next) {
+			return
+		}
+		p := s.choose(want.last, func(*peer) bool { return true })
+		if p == nil {
+			return
+		}
+		want.first = want.last + 1 - min(uint64(want.len()), fitting(s.headerBytes, maxHeaders))
+		s.send(p, forHeaders, want, patience)
+	}
+}
+
+// highestGap returns the last run of heights within bounds that no span covers.
+func highestGap(spans []span, bounds span) span {
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(b.last, a.last) })
+	for _, s := range spans {
+		if s.last < bounds.last {
+			return span{max(bounds.first, s.last+1), bounds.last}
+		}
+		bounds.last = min(bounds.last, s.first-1)
+	}
+	return bounds
+}
