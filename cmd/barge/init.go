@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/internal/launch"
 )
 
 func init() { register(initCommand) }
@@ -50,10 +51,15 @@ func (f *networkFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.BasePort, "base-port", f.BasePort, "first port; each node takes four")
 	flags.StringVar(&f.hosts, "hosts", "", "`file` with a line \"host region\" for each node, validators first")
 	flags.BoolVar(&f.OpenPosts, "open-posts", false, "with --hosts: take posts from anyone, without a token")
-	flags.DurationVar(&f.BlockInterval, "block-interval", f.BlockInterval, "time between blocks")
-	flags.IntVar(&f.MaxBlobs, "max-blobs", f.MaxBlobs, "most blobs in a block")
-	flags.DurationVar(&f.Retention, "retention", f.Retention, "how long blobs are served")
-	flags.StringVar((*string)(&f.Pace), "pace", string(f.Pace), "steady (a block each interval) or eager (a block as soon as there are blobs)")
+	addRuleFlags(flags, &f.Rules)
+}
+
+func addRuleFlags(flags *pflag.FlagSet, r *launch.Rules) {
+	flags.DurationVar(&r.BlockInterval, "block-interval", r.BlockInterval, "time between blocks")
+	flags.IntVar(&r.MaxBlobs, "max-blobs", r.MaxBlobs, "most blobs in a block")
+	flags.DurationVar(&r.Retention, "retention", r.Retention, "how long blobs are served")
+	flags.StringVar((*string)(&r.Pace), "pace", string(r.Pace), "steady (a block each interval) or eager (a block as soon as there are blobs)")
+	flags.DurationVar(&r.ClockBound, "clock-bound", r.ClockBound, "how far apart the clocks of two nodes may be")
 }
 
 func (f *networkFlags) create() (*devnet.Network, error) {

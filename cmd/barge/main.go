@@ -26,6 +26,7 @@ const (
 	groupRun    = "run"
 	groupClient = "client"
 	groupTest   = "test"
+	groupLaunch = "launch"
 )
 
 var commands []func() *cobra.Command
@@ -84,6 +85,7 @@ Start with 'barge devnet', which runs a small network on this machine.`,
 		&cobra.Group{ID: groupRun, Title: "Run a network:"},
 		&cobra.Group{ID: groupClient, Title: "Use a network:"},
 		&cobra.Group{ID: groupTest, Title: "Test a network:"},
+		&cobra.Group{ID: groupLaunch, Title: "Launch a real network:"},
 	)
 	for _, command := range commands {
 		root.AddCommand(command())

@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/launch"
 )
 
 // Node i has the ports from BasePort + i×PortsPerNode on, in this order.
@@ -38,12 +38,7 @@ type Options struct {
 	// OpenPosts lets nodes on public addresses take posts without a token.
 	OpenPosts bool
 
-	BlockInterval time.Duration
-	MaxBlobs      int
-	Retention     time.Duration
-	Pace          chain.Pace
-	// GenesisTime is the present if it is zero.
-	GenesisTime time.Time
+	launch.Rules
 
 	// Configure, if set, may change each node's settings before they are written.
 	Configure func(*home.Config)
@@ -51,10 +46,7 @@ type Options struct {
 
 // DefaultOptions describe 4 validators and 2 followers on loopback.
 func DefaultOptions() Options {
-	return Options{
-		Validators: 4, Followers: 2, BasePort: 7000, Regions: []string{"local"},
-		BlockInterval: time.Second, MaxBlobs: 6, Retention: 432 * time.Hour, Pace: chain.Steady,
-	}
+	return Options{Validators: 4, Followers: 2, BasePort: 7000, Regions: []string{"local"}, Rules: launch.DefaultRules()}
 }
 
 // Host is a line of a hosts file.
@@ -83,7 +75,7 @@ func ReadHosts(path string) ([]Host, error) {
 	return hosts, nil
 }
 
-// Init writes a new network into dir: genesis.json, network.json, the
+// Init writes a new network into dir: its charter, network.json, the
 // operator's key and a home for each node.
 func Init(dir string, o Options) (*Network, error) {
 	if err := o.validate(); err != nil {
@@ -105,7 +97,7 @@ func Init(dir string, o Options) (*Network, error) {
 	if err := home.WriteKey(filepath.Join(dir, OperatorKeyFile), operator); err != nil {
 		return nil, err
 	}
-	if err := home.WriteJSON(filepath.Join(dir, home.GenesisFile), n.Genesis); err != nil {
+	if err := n.Charter.Write(dir); err != nil {
 		return nil, err
 	}
 	return n, home.WriteJSON(filepath.Join(dir, NetworkFile), n)
@@ -129,7 +121,6 @@ func (o Options) validate() error {
 // plan makes the whole network in memory, so that bad options leave nothing behind.
 func (o Options) plan(dir string, operator chain.PrivateKey) (*Network, []*home.Home, error) {
 	n := &Network{Dir: dir}
-	params := o.params(operator.Public())
 	var homes []*home.Home
 	var contacts []home.Contact
 	for i := range o.Validators + o.Followers {
@@ -137,14 +128,14 @@ func (o Options) plan(dir string, operator chain.PrivateKey) (*Network, []*home.
 		h := &home.Home{Dir: n.Home(node), Config: config, Key: home.NewKey()}
 		n.Nodes, homes = append(n.Nodes, node), append(homes, h)
 		if node.Role == home.Validator {
-			params.Validators = append(params.Validators, chain.Validator{Name: node.Name, Key: h.Key.Public(), Power: 1})
 			contacts = append(contacts, home.Contact(h.Self()))
 		}
 	}
-	var err error
-	if n.Genesis, err = chain.NewGenesis(params); err != nil {
+	charter, err := launch.Assemble("devnet-"+strings.ToLower(rand.Text()[:6]), o.Rules, operator.Public(), contacts)
+	if err != nil {
 		return nil, nil, err
 	}
+	n.Charter = charter
 	for _, h := range homes {
 		h.Genesis, h.Config.Contacts = n.Genesis, contacts
 		if h.Role() == home.Follower {
@@ -158,22 +149,6 @@ func (o Options) plan(dir string, operator chain.PrivateKey) (*Network, []*home.
 		}
 	}
 	return n, homes, nil
-}
-
-func (o Options) params(operator chain.PublicKey) chain.Params {
-	if o.GenesisTime.IsZero() {
-		o.GenesisTime = time.Now()
-	}
-	return chain.Params{
-		ChainID:       "devnet-" + strings.ToLower(rand.Text()[:6]),
-		Time:          chain.TimeOf(o.GenesisTime),
-		Pace:          o.Pace,
-		BlockInterval: chain.Duration{Duration: o.BlockInterval},
-		MaxBlobs:      o.MaxBlobs,
-		Retention:     chain.Duration{Duration: o.Retention},
-		ClockBound:    chain.Duration{Duration: 500 * time.Millisecond},
-		Operator:      operator,
-	}
 }
 
 // node names and places node i.
@@ -190,20 +165,11 @@ func (o Options) node(i int) (Node, home.Config) {
 	at := func(host string, port int) string {
 		return net.JoinHostPort(host, strconv.Itoa(o.BasePort+i*PortsPerNode+port))
 	}
-	bind := "0.0.0.0"
-	switch {
-	case host.Name == "localhost":
-		bind = loopback
-	case home.IsLoopback(at(host.Name, p2pPort)):
-		bind = host.Name
-	case strings.Contains(host.Name, ":"):
-		bind = "::"
-	}
 
 	c := home.DefaultConfig()
 	c.Name, c.Region = fmt.Sprintf("%c%03d", role[0], number), host.Region
-	c.P2P.Listen, c.P2P.Advertise = at(bind, p2pPort), at(host.Name, p2pPort)
-	c.API.Listen, c.API.OpenPosts = at(bind, apiPort), o.OpenPosts
+	c.P2P.Listen, c.P2P.Advertise = home.ListenAddress(at(host.Name, p2pPort)), at(host.Name, p2pPort)
+	c.API.Listen, c.API.OpenPosts = home.ListenAddress(at(host.Name, apiPort)), o.OpenPosts
 	c.Admin.Listen = at(loopback, adminPort)
 	if o.Proxied {
 		c.P2P.Proxy = at(loopback, proxyPort)

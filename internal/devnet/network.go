@@ -11,11 +11,11 @@ import (
 	"net"
 	"path/filepath"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/launch"
 )
 
-// The files of a network's folder, beside the genesis and the homes.
+// The files of a network's folder, beside the charter and the homes.
 const (
 	NetworkFile     = "network.json"
 	OperatorKeyFile = "operator.key"
@@ -26,9 +26,9 @@ var ErrNoNetwork = errors.New("holds no network")
 
 // Network is what [Init] wrote.
 type Network struct {
-	Dir     string         `json:"-"`
-	Genesis *chain.Genesis `json:"-"`
-	Nodes   []Node         `json:"nodes"` // validators first
+	Dir            string `json:"-"`
+	launch.Charter `json:"-"`
+	Nodes          []Node `json:"nodes"` // validators first
 }
 
 // Node is an entry of network.json.
@@ -58,7 +58,7 @@ func Load(dir string) (*Network, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if n.Genesis, err = home.ReadGenesis(filepath.Join(dir, home.GenesisFile)); err != nil {
+	if n.Charter, err = launch.Read(dir); err != nil {
 		return nil, err
 	}
 	return n, nil

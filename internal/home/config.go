@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -121,6 +122,7 @@ func (c Config) Write(dir Dir) error {
 // Validate checks each setting by itself.
 func (c Config) Validate() error {
 	problems := []error{
+		checkName("region", c.Region),
 		checkAddress("p2p.listen", c.P2P.Listen),
 		checkReachable("p2p.advertise", c.P2P.Advertise),
 		checkAddress("api.listen", c.API.Listen),
@@ -130,9 +132,6 @@ func (c Config) Validate() error {
 	}
 	if c.Admin.Listen != "" && (checkAddress("", c.Admin.Listen) != nil || !IsLoopback(c.Admin.Listen)) {
 		problems = append(problems, fmt.Errorf("admin.listen is %q, but profiling is never public: use a loopback address such as 127.0.0.1:7003", c.Admin.Listen))
-	}
-	if chain.Namespace(c.Region).Validate() != nil {
-		problems = append(problems, fmt.Errorf("region is %q: use 1 to 32 characters of a-z, 0-9 and -", c.Region))
 	}
 	if c.Storage.Keep.Duration < 0 {
 		problems = append(problems, errors.New("storage.keep is negative: use a duration such as \"720h\""))
@@ -151,7 +150,11 @@ func (c Contact) Validate() error {
 	if c.Key == (chain.PublicKey{}) {
 		return fmt.Errorf("the contact %q has no key: add its public key", c.Name)
 	}
-	return checkReachable(fmt.Sprintf("the address of the contact %q", c.Name), c.Address)
+	return cmp.Or(
+		checkName("the name of a contact", c.Name),
+		checkName("the region of "+c.Name, c.Region),
+		checkReachable("the address of "+c.Name, c.Address),
+	)
 }
 
 // IsLoopback reports whether only this machine can reach a host:port.
@@ -159,6 +162,30 @@ func IsLoopback(address string) bool {
 	host, _, _ := net.SplitHostPort(address)
 	ip, err := netip.ParseAddr(host)
 	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+// ListenAddress returns where a node listens so that it can be reached at a
+// host:port. Unless that is loopback it is every interface, for the host may
+// be a name or stand behind address translation.
+func ListenAddress(reachedAt string) string {
+	host, port, _ := net.SplitHostPort(reachedAt)
+	switch {
+	case host == "localhost":
+		host = "127.0.0.1"
+	case IsLoopback(reachedAt):
+	case strings.Contains(host, ":"):
+		host = "::"
+	default:
+		host = "0.0.0.0"
+	}
+	return net.JoinHostPort(host, port)
+}
+
+func checkName(setting, name string) error {
+	if chain.Namespace(name).Validate() != nil {
+		return fmt.Errorf("%s is %q: use 1 to 32 characters of a-z, 0-9 and -", setting, name)
+	}
+	return nil
 }
 
 func checkAddress(setting, address string) error {
