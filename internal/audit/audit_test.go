@@ -40,6 +40,8 @@ func newStory() *story {
 		s.status(20.5, "v000", 9, 20),
 		s.read(20.5, "v001", 15, OK),
 		s.read(20.5, "v001", 8, Expired),
+		s.lookup(OK, s.Receipt(s.headers[15], 0)),
+		Listing{Node: "v000", Namespace: "ns", From: 15, Through: 15, Receipts: []chain.Receipt{s.Receipt(s.headers[15], 0), s.Receipt(s.headers[15], 1)}},
 		Healed{At: s.at(5), Deadline: s.at(10), Until: s.at(30), Nodes: names},
 	)
 	return s
@@ -85,6 +87,11 @@ func (s *story) read(second float64, node string, height int, answer Answer) Rea
 		r.Got = r.Commitment
 	}
 	return r
+}
+
+// lookup asks for the receipt of the first blob of block 15.
+func (s *story) lookup(answer Answer, r chain.Receipt) Lookup {
+	return Lookup{Began: s.at(16), Ended: s.at(16), Node: "v000", Commitment: blob(15, 0).Commitment(), Answer: answer, Receipt: r}
 }
 
 // vote is a prevote of v003 at height 21.
@@ -150,6 +157,14 @@ func TestEachCheckCanFail(t *testing.T) {
 			s.add(s.post(21, r))
 		}},
 		"receipt from before the retry window": {TrueReceipts, func(s *story) { s.add(s.post(21, s.Receipt(s.headers[2], 0))) }},
+		"receipt looked up wrongly":            {TrueReceipts, func(s *story) { s.add(s.lookup(OK, s.Receipt(s.headers[15], 1))) }},
+		"list with a gap": {TrueReceipts, func(s *story) {
+			s.add(Listing{Node: "v000", Namespace: "ns", From: 15, Through: 15, Receipts: []chain.Receipt{s.Receipt(s.headers[15], 1)}})
+		}},
+		"404 for a receipt": {NeverDenied, func(s *story) { s.add(s.lookup(NotFound, chain.Receipt{})) }},
+		"block that does not verify": {ExactBytes, func(s *story) {
+			s.add(BlockRead{Began: s.at(9), Ended: s.at(9), Node: "v000", Height: 5, Answer: Unclear})
+		}},
 		"wrong bytes": {ExactBytes, func(s *story) {
 			s.add(Read{Began: s.at(9), Ended: s.at(9), Node: "v000", Height: 5, Index: 1, Answer: OK, Got: blob(5, 0).Commitment()})
 		}},

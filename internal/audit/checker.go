@@ -27,6 +27,8 @@ type Checker struct {
 	signatures map[slot]*signature
 	posts      []timed[Post]
 	reads      []timed[Read]
+	lookups    []timed[Lookup]
+	listings   []Listing
 	blockReads []timed[BlockRead]
 	healings   []timed[Healed]
 }
@@ -60,6 +62,8 @@ func (c *Checker) Report() Report {
 	j.signing()
 	j.posting()
 	j.reading()
+	j.lookingUp()
+	j.listing()
 	j.progress()
 	return j.report
 }
@@ -169,6 +173,16 @@ func (o Post) addTo(c *Checker) {
 func (o Read) addTo(c *Checker) {
 	c.node(o.Node)
 	c.reads = append(c.reads, timed[Read]{c.span(o.Began, o.Ended), o})
+}
+
+func (o Lookup) addTo(c *Checker) {
+	c.node(o.Node)
+	c.lookups = append(c.lookups, timed[Lookup]{c.span(o.Began, o.Ended), o})
+}
+
+func (o Listing) addTo(c *Checker) {
+	c.node(o.Node)
+	c.listings = append(c.listings, o)
 }
 
 func (o BlockRead) addTo(c *Checker) {

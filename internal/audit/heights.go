@@ -35,10 +35,12 @@ func (j *judge) contiguity() {
 	}
 	for _, r := range j.blockReads {
 		n := j.nodes[r.what.Node]
-		if n.byzantine || r.what.Answer == Silent || !j.owes(n, r.what.Height, r.span) {
-			continue
-		}
-		if !j.holds(Contiguity, r.what.Answer == OK) {
+		switch {
+		case n.byzantine || r.what.Answer == Silent:
+		case r.what.Answer == Unclear || r.what.Answer == NotFound:
+			j.holds(ExactBytes, false)
+			j.breach(ExactBytes, "at %s, %s answered %q for block %d", r.ended, n.name, r.what.Answer, r.what.Height)
+		case j.owes(n, r.what.Height, r.span) && !j.holds(Contiguity, r.what.Answer == OK):
 			j.breach(Contiguity, "%s had passed block %d, but at %s its answer for it was %q", n.name, r.what.Height, r.ended, r.what.Answer)
 		}
 	}

@@ -12,7 +12,8 @@ var kinds = map[string]func(json.RawMessage) (Observation, error){
 	"Byzantine": decode[Byzantine], "Started": decode[Started], "Commit": decode[Commit],
 	"Range": decode[Range], "Block": decode[Block], "Signed": decode[Signed],
 	"Recalled": decode[Recalled], "Post": decode[Post], "Read": decode[Read],
-	"BlockRead": decode[BlockRead], "Healed": decode[Healed],
+	"Lookup": decode[Lookup], "Listing": decode[Listing], "BlockRead": decode[BlockRead],
+	"Healed": decode[Healed],
 }
 
 func decode[T Observation](data json.RawMessage) (Observation, error) {

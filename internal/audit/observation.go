@@ -103,6 +103,23 @@ type Read struct {
 	Got          chain.Hash `json:",omitzero"` // the hash of the bytes that came back
 }
 
+// Lookup is a request for the newest receipt of a commitment, and its answer.
+type Lookup struct {
+	Began, Ended time.Time
+	Node         string
+	Commitment   chain.Hash
+	Answer       Answer
+	Receipt      chain.Receipt `json:",omitzero"`
+}
+
+// Listing is what a node gave as all the receipts of a namespace in a range of heights.
+type Listing struct {
+	Node          string
+	Namespace     chain.Namespace
+	From, Through uint64
+	Receipts      []chain.Receipt
+}
+
 // BlockRead is a request for a block, and its answer.
 type BlockRead struct {
 	Began, Ended time.Time

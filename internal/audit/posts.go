@@ -27,8 +27,7 @@ func (j *judge) receipt(n *node, s span, posted chain.BlobRef, r chain.Receipt) 
 	if h == nil {
 		return
 	}
-	listed := r.Index >= 0 && r.Index < len(h.Blobs) && r == j.genesis.Receipt(h, r.Index)
-	if !j.holds(TrueReceipts, listed && r.BlobRef == posted && r.Height <= j.ledger.highestBy(s.ended)) {
+	if !j.holds(TrueReceipts, j.describes(r, h) && r.BlobRef == posted && r.Height <= j.ledger.highestBy(s.ended)) {
 		j.breach(TrueReceipts, "at %s, %s answered a post of %s with a receipt that the chain does not bear out: %+v",
 			s.ended, n.name, posted.Commitment, r)
 	}
@@ -37,6 +36,10 @@ func (j *judge) receipt(n *node, s span, posted chain.BlobRef, r chain.Receipt) 
 		j.breach(TrueReceipts, "%s, at height %d, answered a post of %s with a receipt from before the retry window, of block %d",
 			n.name, tip.Height, posted.Commitment, r.Height)
 	}
+}
+
+func (j *judge) describes(r chain.Receipt, h *chain.Header) bool {
+	return r.Index >= 0 && r.Index < len(h.Blobs) && r == j.genesis.Receipt(h, r.Index)
 }
 
 // singleSlots checks that the chain repeats no post within the retry window.
