@@ -1,0 +1,39 @@
+# `make test` is what CI runs. Plain `go test ./...` is the quick part of it.
+
+# Modules of their own keep the dependencies of tests and comparisons out of the node.
+MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
+
+.PHONY: build test lint unit modules long tools
+
+build:
+	CGO_ENABLED=0 go build ./cmd/barge
+
+# One after another, also under -j: each step wants the machine to itself.
+test:
+	$(MAKE) -j1 tools lint unit modules long
+
+tools:
+	.ci/install
+
+bin/staticcheck: tools/go.mod
+	go -C tools build -o ../bin/ honnef.co/go/tools/cmd/staticcheck
+
+lint: bin/staticcheck
+	@unformatted=$$(git ls-files -z '*.go' | xargs -0 gofmt -l); \
+		[ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
+	go mod tidy -diff
+	go vet -tags long ./...
+	bin/staticcheck -tags long ./...
+	CGO_ENABLED=0 go build -o bin/ ./cmd/barge
+
+# With the race detector, which the nodes that test/ starts then have too.
+unit:
+	go test -race -count=1 -timeout 30m ./...
+
+modules:
+	@set -ex; for module in $(MODULES); do go -C $$module vet ./...; go -C $$module test -count=1 ./...; done
+
+# The packages that have tests behind the tag, one at a time and at full speed.
+long:
+	go test -tags long -count=1 -p 1 -timeout 60m \
+		$$(git grep -l '^//go:build.*long' -- '*_test.go' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
