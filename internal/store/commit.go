@@ -1,0 +1,80 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+var errNoBlock = errors.New("the block is empty")
+
+// Commit is the one commit path. Each block must be a valid child of the one
+// before, and the first of the tip. They are durable on return, all or none.
+// Staged blobs are not written again, and the other staged blobs are forgotten.
+//
+// It takes one fsync if the blobs are staged and synced, and otherwise two,
+// however many blocks there are.
+func (s *Store) Commit(blocks ...chain.Block) error {
+	return s.write(&s.writing, func() error {
+		if len(blocks) == 0 {
+			return nil
+		}
+		next := *s.current.Load()
+		for _, b := range blocks {
+			if b.IsZero() {
+				return errNoBlock
+			}
+			if err := s.genesis.ValidateHeader(next.Tip, b.Header()); err != nil {
+				return fmt.Errorf("cannot commit block %d: %w", b.Header().Height, err)
+			}
+			next.Tip = b.Header().Anchor()
+		}
+		if err := s.expire(&next.Bounds, blocks); err != nil {
+			return err
+		}
+		return s.persist(blocks, next)
+	})
+}
+
+// persist writes blocks, and with them the state that has the last as its tip.
+func (s *Store) persist(blocks []chain.Block, next state) error {
+	var blobs []chain.Blob
+	for _, b := range blocks {
+		blobs = append(blobs, b.Blobs()...)
+	}
+	places, err := s.stage(blobs)
+	if err != nil {
+		return err
+	}
+	if err := s.segments.settle(); err != nil {
+		return err
+	}
+	// Ending a segment by time too lets a trickle of blobs expire in whole files.
+	if s.segments.end.Offset >= uint64(s.options.SegmentBytes) || next.Tip.Time.Sub(s.staged.started) > s.grace() {
+		if err := s.segments.roll(); err != nil {
+			return err
+		}
+	}
+
+	previous, changes := s.current.Load(), s.index.newBatch()
+	for _, b := range blocks {
+		l := layout{Floor: previous.Staging.Segment}
+		for _, blob := range b.Blobs() {
+			l.Blobs = append(l.Blobs, places[blob.Commitment()])
+		}
+		changes.setHeader(b.Header())
+		changes.set(key(tagCertificate, b.Header().Height), b.Certificate().Append(nil))
+		changes.set(key(tagLayout, b.Header().Height), l.encode())
+	}
+	// Readers see a batch before they see the bounds that go with it, so it
+	// deletes only what the previous bounds had already given up.
+	changes.deleteHeights(tagCertificate, previous.Swept, previous.Kept)
+	changes.deleteHeights(tagLayout, previous.Swept, previous.Kept)
+	next.Swept, next.Staging = previous.Kept, s.segments.end
+	if err := s.apply(changes, next); err != nil {
+		return err
+	}
+	s.staged.reset(next.Staging)
+	return nil
+}

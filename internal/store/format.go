@@ -1,0 +1,137 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Every key of the index is a tag and eight bytes, which is what its bloom
+// filters cover. A hint adds a height.
+const (
+	tagCertificate = 'c' // | height                                  → certificate
+	tagHeader      = 'h' // | height                                  → header
+	tagLayout      = 'l' // | height                                  → layout
+	tagNamespace   = 'n' // | SHA-256(namespace)[:8] | height
+	tagPost        = 'p' // | SHA-256(commitment, namespace)[:8] | ^height
+	tagState       = 's' // | sequence                                → state
+	tagCommitment  = 'x' // | commitment[:8] | ^height
+
+	prefixSize = 9
+)
+
+func key(tag byte, n uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, prefixSize+8), tag), n)
+}
+
+// A topic is something that blocks are looked up by. For each block that has
+// it, the index holds a hint. A hint is never believed without the header, so a
+// short hash is enough, and a stray hint is harmless.
+type topic struct {
+	tag  byte
+	hash chain.Hash
+}
+
+func commitmentTopic(c chain.Hash) topic { return topic{tagCommitment, c} }
+
+func postTopic(ns chain.Namespace, c chain.Hash) topic {
+	return topic{tagPost, chain.Sum(append(c[:], ns...))}
+}
+
+func namespaceTopic(ns chain.Namespace) topic { return topic{tagNamespace, chain.Sum([]byte(ns))} }
+
+func topicsOf(h *chain.Header) []topic {
+	topics := make([]topic, 0, 3*len(h.Blobs))
+	for i, ref := range h.Blobs {
+		topics = append(topics, commitmentTopic(ref.Commitment), postTopic(ref.Namespace, ref.Commitment))
+		if i == 0 || ref.Namespace != h.Blobs[i-1].Namespace {
+			topics = append(topics, namespaceTopic(ref.Namespace))
+		}
+	}
+	return topics
+}
+
+func (t topic) hint(height uint64) []byte {
+	return binary.BigEndian.AppendUint64(key(t.tag, binary.BigEndian.Uint64(t.hash[:])), t.order(height))
+}
+
+// order sorts a namespace oldest first and the rest newest first. It is its own inverse.
+func (t topic) order(height uint64) uint64 {
+	if t.tag == tagNamespace {
+		return height
+	}
+	return ^height
+}
+
+// location is where a record starts.
+type location struct{ Segment, Offset uint64 }
+
+// layout says where the blobs of one block are.
+type layout struct {
+	// Floor is a segment below which neither this block nor any later one has a blob.
+	Floor uint64
+	Blobs []location
+}
+
+// encode writes uvarints: floor | segment | offset | segment | offset ...
+func (l layout) encode() []byte {
+	b := binary.AppendUvarint(nil, l.Floor)
+	for _, at := range l.Blobs {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, at.Segment), at.Offset)
+	}
+	return b
+}
+
+func decodeLayout(data []byte) (layout, error) {
+	var numbers []uint64
+	for rest := data; len(rest) > 0; {
+		n, size := binary.Uvarint(rest)
+		if size <= 0 {
+			break
+		}
+		numbers, rest = append(numbers, n), rest[size:]
+	}
+	var l layout
+	if len(numbers) > 0 {
+		l.Floor = numbers[0]
+	}
+	for i := 1; i+1 < len(numbers); i += 2 {
+		l.Blobs = append(l.Blobs, location{numbers[i], numbers[i+1]})
+	}
+	if !bytes.Equal(l.encode(), data) {
+		return layout{}, fmt.Errorf("%w layout", chain.ErrMalformed)
+	}
+	return l, nil
+}
+
+// span is a run of backfilled headers, each the parent of the next. High is 0 if unused.
+type span struct{ Low, High uint64 }
+
+// maxSpans bounds how many interrupted backfills are remembered.
+const maxSpans = 8
+
+// state is the one record that every batch replaces. It is stored field by
+// field, big-endian.
+type state struct {
+	Sequence uint64 // counts batches
+	Genesis  chain.Hash
+	Bounds
+	Swept      uint64   // no certificate or layout is left below this height
+	Staging    location // records from here on belong to no committed block
+	Backfilled [maxSpans]span
+}
+
+func (st *state) encode() []byte {
+	b, _ := binary.Append(nil, binary.BigEndian, st) // It fails only for types of no fixed size.
+	return b
+}
+
+func decodeState(data []byte) (*state, error) {
+	st := new(state)
+	if n, err := binary.Decode(data, binary.BigEndian, st); err != nil || n != len(data) {
+		return nil, fmt.Errorf("%w state", chain.ErrMalformed)
+	}
+	return st, nil
+}

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Link names a header that a later header has as its parent.
+type Link struct {
+	Height uint64
+	Hash   chain.Hash
+}
+
+// Backfill durably stores a run of headers, each the parent of the next, given
+// in ascending or descending order. The caller has linked them to a certified
+// header. No read sees them before [Store.Rebase], and those at or below the
+// tip are ignored. It takes one fsync.
+func (s *Store) Backfill(headers []*chain.Header) error {
+	headers = slices.SortedFunc(slices.Values(headers), func(a, b *chain.Header) int { return cmp.Compare(a.Height, b.Height) })
+	for i := 1; i < len(headers); i++ {
+		if child, parent := headers[i], headers[i-1]; child.Height != parent.Height+1 || child.Parent != parent.Hash() {
+			return fmt.Errorf("cannot backfill: header %d is not the parent of header %d", parent.Height, child.Height)
+		}
+	}
+	return s.write(&s.writing, func() (err error) {
+		next := *s.current.Load()
+		headers = slices.DeleteFunc(headers, func(h *chain.Header) bool { return h.Height <= next.Tip.Height })
+		if len(headers) == 0 {
+			return nil
+		}
+		if next.Backfilled, err = s.spansWith(&next, headers[0], headers[len(headers)-1]); err != nil {
+			return err
+		}
+		changes := s.index.newBatch()
+		for _, h := range headers {
+			changes.setHeader(h)
+		}
+		return s.apply(changes, next)
+	})
+}
+
+// spansWith returns the spans once the run from first to last is stored. What
+// the run overwrites is cut from the old spans, and what it links to joins it.
+func (s *Store) spansWith(st *state, first, last *chain.Header) (result [maxSpans]span, err error) {
+	joined, apart := span{first.Height, last.Height}, []span(nil)
+	for _, old := range st.Backfilled {
+		old.Low = max(old.Low, st.Tip.Height+1)
+		for _, piece := range []span{{old.Low, min(old.High, first.Height-1)}, {max(old.Low, last.Height+1), old.High}} {
+			if piece.Low > piece.High {
+				continue
+			}
+			linked, err := s.adjoins(piece, first, last)
+			switch {
+			case err != nil:
+				return result, err
+			case linked:
+				joined = span{min(joined.Low, piece.Low), max(joined.High, piece.High)}
+			default:
+				apart = append(apart, piece)
+			}
+		}
+	}
+	// If there are too many, the least recently extended are fetched again.
+	copy(result[:], append([]span{joined}, apart...))
+	return result, nil
+}
+
+// adjoins reports whether a span continues the run from first to last, at either end.
+func (s *Store) adjoins(piece span, first, last *chain.Header) (bool, error) {
+	switch {
+	case piece.High+1 == first.Height:
+		below, err := s.index.header(piece.High)
+		return err == nil && below.Hash() == first.Parent, err
+	case piece.Low == last.Height+1:
+		above, err := s.index.header(piece.Low)
+		return err == nil && above.Parent == last.Hash(), err
+	}
+	return false, nil
+}
+
+// Missing returns the highest header that is still needed to link h down to the
+// tip, or false if none is. It skips all that was backfilled, also before a
+// restart or for another h, so a syncer needs no record of its own.
+func (s *Store) Missing(h *chain.Header) (link Link, missing bool, err error) {
+	err = s.write(&s.writing, func() error {
+		link, missing, err = s.missing(h)
+		return err
+	})
+	return link, missing, err
+}
+
+func (s *Store) missing(h *chain.Header) (Link, bool, error) {
+	st := s.current.Load()
+	if h.Height <= st.Tip.Height {
+		return Link{}, false, fmt.Errorf("block %d is not above the tip, %d", h.Height, st.Tip.Height)
+	}
+	for {
+		want := Link{h.Height - 1, h.Parent}
+		if want.Height == st.Tip.Height {
+			if want.Hash != st.Tip.Hash {
+				return Link{}, false, fmt.Errorf("header %d does not follow from this node's block %d", h.Height, want.Height)
+			}
+			return Link{}, false, nil
+		}
+		i := slices.IndexFunc(st.Backfilled[:], func(sp span) bool { return sp.Low <= want.Height && want.Height <= sp.High })
+		if i < 0 {
+			return want, true, nil
+		}
+		held, err := s.index.header(want.Height)
+		if err != nil {
+			return Link{}, false, err
+		}
+		if held.Hash() != want.Hash {
+			return want, true, nil
+		}
+		if h, err = s.index.header(max(st.Backfilled[i].Low, st.Tip.Height+1)); err != nil {
+			return Link{}, false, err
+		}
+	}
+}
+
+// Rebase atomically makes b the tip and the only block held in full, if the
+// backfilled headers link it down to the old tip. The caller has seen a
+// certified header that proves the blocks in between expired.
+func (s *Store) Rebase(b chain.Block) error {
+	return s.write(&s.writing, func() error {
+		switch {
+		case b.IsZero():
+			return errNoBlock
+		case s.options.Archive:
+			return errors.New("an archive never skips blocks; give it a peer that is an archive too")
+		}
+		h := b.Header()
+		link, missing, err := s.missing(h)
+		if missing {
+			err = fmt.Errorf("header %d has not been backfilled", link.Height)
+		}
+		if err != nil {
+			return fmt.Errorf("cannot rebase onto block %d: %w", h.Height, err)
+		}
+		next := *s.current.Load()
+		next.Bounds = Bounds{Tip: h.Anchor(), Earliest: h.Height, Kept: h.Height}
+		return s.persist([]chain.Block{b}, next)
+	})
+}

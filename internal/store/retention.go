@@ -1,0 +1,85 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// window is how long this node serves a block, unless it is an archive.
+func (s *Store) window() time.Duration { return max(s.genesis.Retention.Duration, s.options.Keep) }
+
+// grace is how long a block is held past the window, so that a peer that syncs
+// at the window's edge does not chase the pruner.
+func (s *Store) grace() time.Duration {
+	return min(max(s.window()/10, 10*s.genesis.BlockInterval.Duration), time.Hour)
+}
+
+// expire moves Earliest and Kept up to where the new tip's time puts them.
+// fresh are the blocks that lead to that tip and are not yet stored.
+func (s *Store) expire(b *Bounds, fresh []chain.Block) (err error) {
+	if s.options.Archive {
+		return nil
+	}
+	expired := func(extra time.Duration) func(uint64) (bool, error) {
+		return func(height uint64) (bool, error) {
+			next, err := s.headerAmong(fresh, height+1)
+			return err == nil && s.genesis.Expired(next.Time.Add(extra), b.Tip.Time), err
+		}
+	}
+	extra := s.window() - s.genesis.Retention.Duration
+	if b.Earliest, err = firstNot(b.Earliest, b.Tip.Height, expired(extra)); err != nil {
+		return err
+	}
+	b.Kept, err = firstNot(b.Kept, b.Earliest, expired(extra+s.grace()))
+	return err
+}
+
+func (s *Store) headerAmong(fresh []chain.Block, height uint64) (*chain.Header, error) {
+	if first := fresh[0].Header().Height; height >= first {
+		return fresh[height-first].Header(), nil
+	}
+	return s.index.header(height)
+}
+
+// firstNot returns the first height in [low, high) that is not expired, or high.
+// The answer is usually next to low, but after a stall it may be a window away,
+// so the steps start small and grow.
+func firstNot(low, high uint64, expired func(height uint64) (bool, error)) (uint64, error) {
+	for start := low; low < high; {
+		probe := low + min(low-start, high-low)/2
+		gone, err := expired(probe)
+		switch {
+		case err != nil:
+			return 0, err
+		case gone:
+			low = probe + 1
+		default:
+			high = probe
+		}
+	}
+	return low, nil
+}
+
+// Prune unlinks the segments that only blocks below [Bounds.Kept] refer to.
+// Commits have already given those up, durably, so it changes no answer and
+// blocks no other call.
+func (s *Store) Prune() error {
+	return s.write(&s.pruning, func() error {
+		bounds := s.Bounds()
+		if bounds.Tip.Height == 0 {
+			return nil
+		}
+		l, err := s.layout(bounds.Kept)
+		for errors.Is(err, ErrPruned) { // Commits overtook us.
+			l, err = s.layout(s.Bounds().Kept)
+		}
+		if err != nil {
+			return err
+		}
+		from := s.oldest
+		s.oldest = max(from, l.Floor)
+		return s.segments.remove(from, l.Floor)
+	})
+}

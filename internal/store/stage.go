@@ -1,0 +1,208 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// garbageBlocks is how many blocks' worth of unwanted blobs [Store.Unstage]
+// leaves be. The next round often wants the same blobs again.
+const garbageBlocks = 4
+
+// staged is the blobs on disk that no committed block refers to yet.
+type staged struct {
+	mu    sync.Mutex // guards blobs, which readers use too
+	blobs map[chain.Hash]stagedBlob
+
+	records int        // written, counting repeats and those since found damaged
+	scratch uint64     // segments from this one on hold no committed blob
+	started chain.Time // the tip's time when the active segment got its first record
+}
+
+type stagedBlob struct {
+	at  location
+	ref chain.BlobRef
+}
+
+func (st *staged) find(c chain.Hash) (stagedBlob, bool) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	b, ok := st.blobs[c]
+	return b, ok
+}
+
+func (st *staged) add(at location, b chain.Blob) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.blobs[b.Commitment()] = stagedBlob{at, b.Ref("")}
+	st.records++
+}
+
+func (st *staged) forget(b stagedBlob) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.blobs[b.ref.Commitment] == b {
+		delete(st.blobs, b.ref.Commitment)
+	}
+}
+
+// all returns the blobs in the order of their records.
+func (st *staged) all() []stagedBlob {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return slices.SortedFunc(maps.Values(st.blobs), func(a, b stagedBlob) int {
+		return cmp.Or(cmp.Compare(a.at.Segment, b.at.Segment), cmp.Compare(a.at.Offset, b.at.Offset))
+	})
+}
+
+// reset forgets everything. Committed blobs end at staging.
+func (st *staged) reset(staging location) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.blobs, st.records, st.scratch = map[chain.Hash]stagedBlob{}, 0, staging.Segment
+	if staging.Offset > 0 {
+		st.scratch++
+	}
+}
+
+// Stage appends blobs of the undecided height, once each, without an fsync.
+func (s *Store) Stage(blobs ...chain.Blob) error {
+	return s.write(&s.writing, func() error {
+		_, err := s.stage(blobs)
+		return err
+	})
+}
+
+// stage returns where each blob is, by its commitment.
+func (s *Store) stage(blobs []chain.Blob) (map[chain.Hash]location, error) {
+	places := make(map[chain.Hash]location, len(blobs))
+	var fresh []chain.Blob
+	for _, b := range blobs {
+		if _, repeated := places[b.Commitment()]; repeated {
+			continue
+		}
+		old, ok := s.staged.find(b.Commitment())
+		if places[b.Commitment()] = old.at; !ok {
+			fresh = append(fresh, b)
+		}
+	}
+	appended, err := s.appendStaged(fresh)
+	for i, at := range appended {
+		places[fresh[i].Commitment()] = at
+	}
+	return places, err
+}
+
+func (s *Store) appendStaged(blobs []chain.Blob) ([]location, error) {
+	if s.segments.end.Offset == 0 {
+		s.staged.started = s.Bounds().Tip.Time
+	}
+	places, err := s.segments.append(blobs)
+	if err != nil {
+		return nil, err
+	}
+	for i, at := range places {
+		s.staged.add(at, blobs[i])
+	}
+	return places, nil
+}
+
+// Sync makes all that is staged durable. It is free if it already is, and
+// [Store.Stage] does not wait for it.
+func (s *Store) Sync() error { return s.write(&s.segments.syncing, s.segments.sync) }
+
+// Staged returns a staged blob, also after a restart.
+func (s *Store) Staged(c chain.Hash) (chain.Blob, bool) {
+	blob, err := read(s, func() (chain.Blob, error) {
+		for {
+			b, ok := s.staged.find(c)
+			if !ok {
+				return chain.Blob{}, ErrNotFound
+			}
+			// If it is not there, it was either moved just now or must be staged anew.
+			if blob, err := s.segments.read(b.at, b.ref); !errors.Is(err, ErrDamaged) {
+				return blob, err
+			}
+			s.staged.forget(b)
+		}
+	})
+	return blob, err == nil
+}
+
+// Unstage lets the store forget all staged blobs but keep, so that failed rounds
+// take bounded space. It does nothing until enough of them have piled up.
+// Those of keep that were durable stay so throughout.
+func (s *Store) Unstage(keep []chain.Hash) error {
+	return s.write(&s.writing, func() error {
+		kept := slices.DeleteFunc(s.staged.all(), func(b stagedBlob) bool { return !slices.Contains(keep, b.ref.Commitment) })
+		if s.staged.records-len(kept) <= garbageBlocks*s.genesis.MaxBlobs {
+			return nil
+		}
+		return s.restage(kept)
+	})
+}
+
+// restage copies blobs to a new segment and drops everything else that is staged.
+func (s *Store) restage(kept []stagedBlob) error {
+	var blobs []chain.Blob
+	for _, b := range kept {
+		blob, err := s.segments.read(b.at, b.ref)
+		if err == nil {
+			blobs = append(blobs, blob)
+		} else if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	if err := s.segments.roll(); err != nil {
+		return err
+	}
+	if _, err := s.appendStaged(blobs); err != nil {
+		return err
+	}
+	if err := s.segments.settle(); err != nil {
+		return err
+	}
+	old, active := s.staged.scratch, s.segments.end.Segment
+	for _, b := range s.staged.all() {
+		if b.at.Segment != active {
+			s.staged.forget(b)
+		}
+	}
+	s.staged.records, s.staged.scratch = len(blobs), active
+	return s.segments.remove(old, active)
+}
+
+// recoverStaged finds the records after the last commit, in the segments that exist.
+func (s *Store) recoverStaged(staging location, segments []uint64) error {
+	s.staged.reset(staging)
+	for _, n := range segments {
+		from, before := location{Segment: n}, s.staged.records
+		if n < staging.Segment {
+			continue
+		} else if n == staging.Segment {
+			from = staging
+		}
+		// A record may exist only in the page cache, where after a failed fsync
+		// another fsync would not save it. So it is written again.
+		err := s.segments.scan(from, func(at location, b chain.Blob) error {
+			s.staged.add(at, b)
+			return s.segments.overwrite(at, b)
+		})
+		switch {
+		case err != nil:
+		case s.staged.records > before:
+			err = s.segments.flush(n)
+		case n >= s.staged.scratch:
+			err = s.segments.remove(n, n+1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
