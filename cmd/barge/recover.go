@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/internal/home"
+)
+
+func init() { register(recoverCommand) }
+
+const recoveryRisk = `The risk: this validator no longer knows what it signed. It adopts what its peers
+remember, and votes again at once. If it once signed something that none of them
+holds, it may now sign a second time, and until the chain has moved on it counts
+as one of the faulty. The chain is safe while those hold less than a third of the
+power. So first start every validator that can be started, make sure that no
+other machine runs with this key, and recover no more than the quorum needs.`
+
+func recoverCommand() *cobra.Command {
+	var dir home.Dir
+	cmd := &cobra.Command{
+		Use:     "recover",
+		GroupID: groupRun,
+		Short:   "Let a validator that lost its signing record vote again",
+		Long: `A validator with an empty, old or damaged disk sits out the next two heights, and
+needs no help while the others hold a quorum. If they do not, the chain stalls
+and 'barge status' says so. Recover is the way out. It works on a running node,
+or on one that is started within ten minutes.
+
+` + recoveryRisk,
+		Example: "  barge recover --home devnet/v003",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			h, err := home.Load(dir)
+			if err != nil {
+				return err
+			}
+			if h.Role() != home.Validator {
+				return fmt.Errorf("%s is a follower, which signs nothing and needs no recovery: just start it", h.Config.Name)
+			}
+			if err := dir.OrderRecovery(time.Now()); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n%s will recover within a second if it is running, or else if you start it within %.0f minutes.\n",
+				recoveryRisk, h.Config.Name, home.RecoveryLifetime.Minutes())
+			return nil
+		},
+	}
+	addHomeFlag(cmd, &dir)
+	return cmd
+}
