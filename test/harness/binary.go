@@ -1,0 +1,70 @@
+// Package harness runs networks of real barge processes for tests.
+//
+// A package that uses it calls [Main] from its TestMain. When a test ends its
+// nodes are stopped, and it fails if one of them crashed, raced, did not stop
+// cleanly or saw a validator sign twice.
+package harness
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+)
+
+var binaryDir string
+
+// Main runs a package's tests, and then removes the binary that they used.
+func Main(m *testing.M) {
+	var err error
+	if binaryDir, err = os.MkdirTemp("", "barge-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDir)
+	m.Run()
+}
+
+// Binary returns the path of barge, built from this checkout. It has the race
+// detector if the test has.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Root returns the top folder of this checkout.
+func Root() string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "..", "..")
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	if binaryDir == "" {
+		return "", errors.New("call harness.Main from TestMain")
+	}
+	// Go reuses a test's result until a file that it looked at changes, and it
+	// cannot see what the compiler looks at.
+	for _, folder := range []string{"chain", "client", "cmd", "internal"} {
+		if err := filepath.WalkDir(filepath.Join(Root(), folder), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+			return "", err
+		}
+	}
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	path := filepath.Join(binaryDir, "barge")
+	out, err := exec.Command("go", "-C", Root(), "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", path, "./cmd/barge").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("build barge: %w\n%s", err, out)
+	}
+	return path, nil
+})
