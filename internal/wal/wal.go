@@ -58,6 +58,19 @@ func Open(fs vfs.FS, path string) (*Log, [][]byte, error) {
 	return l, frames, nil
 }
 
+// Verify reads a log that is not open and changes nothing. It returns
+// [ErrDamaged] if [Open] would find damage.
+func Verify(fs vfs.FS, path string) error {
+	data, err := durable.ReadFile(fs, path)
+	if err != nil {
+		return err
+	}
+	if _, damaged := decodeLog(data); damaged {
+		return ErrDamaged
+	}
+	return nil
+}
+
 // Damaged reports whether frames that were once durable have been lost.
 func (l *Log) Damaged() bool { return l.damaged }
 
