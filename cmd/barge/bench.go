@@ -1,0 +1,215 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/bench"
+	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/internal/traffic"
+)
+
+func init() { register(benchCommand) }
+
+// benchFlags say what to measure, where, and how to report it.
+type benchFlags struct {
+	networkFlags
+	reportFlags
+	plan                          bench.Plan
+	network, host, startAt, token string
+}
+
+func benchCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:     "bench",
+		GroupID: groupTest,
+		Short:   "Measure a network under Tidewater's traffic, checking every answer",
+		Long: `Bench posts and reads blobs on a schedule that does not wait for answers, and
+reports how long posts took to be saved, against an ideal chain. A wrong answer
+fails the run. docs/benchmarking.md explains every figure.
+
+It starts a network of its own, from the flags of 'barge init' or from --dir,
+unless --network names one that is running. On several machines, run it on each
+with its --host and the same other flags, then 'barge bench report'.`,
+		Example: `  barge bench --validators 16 --followers 16 --posts 1000
+  barge bench --saturate --duration 10m
+  barge bench --proposer-fault freeze --posts 1000
+  barge bench --network net/network.json --host 192.0.2.7 --seed 1 --start-at 2030-01-01T12:00:00Z --out run1`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := f.complete(cmd); err != nil {
+				return exitError{exitUsage, err}
+			}
+			if f.network == "" {
+				return f.startAndMeasure(cmd)
+			}
+			network, err := devnet.Load(filepath.Dir(f.network))
+			if err != nil {
+				return err
+			}
+			return f.measure(cmd, network, nil)
+		},
+	}
+	f.add(cmd)
+	cmd.AddCommand(benchReportCommand())
+	return cmd
+}
+
+func (f *benchFlags) add(cmd *cobra.Command) {
+	flags, p := cmd.Flags(), &f.plan
+	flags.SortFlags = false
+	seconds := func(s *bench.Seconds, name string, value time.Duration, usage string) {
+		*s = bench.Seconds(value.Seconds())
+		flags.Var(secondsFlag{s}, name, usage)
+	}
+	flags.Float64Var(&p.Rate, "rate", 3, "mean posts a second")
+	flags.BoolVar(&p.Saturate, "saturate", false, "keep every block full, to measure throughput")
+	flags.IntVar(&p.Posts, "posts", 0, "end after this many posts; a p99 needs 1000")
+	seconds(&p.Duration, "duration", time.Minute, "end after this long")
+	seconds(&p.Drain, "drain", 30*time.Second, "how long after the end a post may still be saved")
+	flags.Float64Var(&p.Flood, "flood", 0, "posts a second of one more namespace, which never retries")
+	flags.Float64Var(&p.Reads, "reads", traffic.ReadRate, "reads a second in the whole network")
+	flags.Uint64Var(&p.Seed, "seed", 0, "of the schedule; the bytes are new in every run (default random)")
+	flags.StringVar((*string)(&p.ProposerFault), "proposer-fault", "", "kill or freeze the current proposer, again and again")
+	seconds(&p.FaultEvery, "fault-every", 20*time.Second, "time between proposer faults; each lasts half of it")
+	flags.IntVar(&p.KillValidators, "kill-validators", 0, "kill this many validators at once, for good")
+	seconds(&p.KillAt, "kill-at", 20*time.Second, "when to kill them")
+	flags.StringVar(&f.network, "network", "", "the network.json `file` of a running network, beside its genesis.json")
+	flags.StringVar(&f.token, "token", "", "for posting to other machines; it must allow every namespace")
+	flags.StringVar(&f.host, "host", "", "play only the share of this `host` of the hosts file, and write its record to --out")
+	flags.StringVar(&f.startAt, "start-at", "", "when the load begins, as RFC 3339 or Unix seconds (default at once)")
+	f.reportFlags.add(flags)
+	f.networkFlags.add(flags)
+	dir := flags.Lookup("dir")
+	f.dir, dir.DefValue, dir.Usage = "", "", dir.Usage+" (default a temporary one)"
+	cmd.MarkFlagsMutuallyExclusive("rate", "saturate")
+	cmd.MarkFlagsMutuallyExclusive("posts", "duration")
+	cmd.MarkFlagsMutuallyExclusive("network", "dir")
+}
+
+// complete checks the flags against each other, and fills in the plan.
+func (f *benchFlags) complete(cmd *cobra.Command) error {
+	seeded := cmd.Flags().Changed("seed")
+	switch {
+	case f.host != "" && (!seeded || f.startAt == "" || f.out == "" || f.network == "" && f.dir == ""):
+		return errors.New("--host needs --network or --dir, --out, and the same --seed and --start-at as the other hosts")
+	case f.network != "" && f.plan.HasFaults():
+		return errors.New("faults need nodes that bench started itself: stop them, and use --dir in place of --network")
+	case f.network != "" && filepath.Base(f.network) != devnet.NetworkFile:
+		return fmt.Errorf("--network must name a file called %s", devnet.NetworkFile)
+	case !seeded:
+		f.plan.Seed = uint64(rand.Uint32())
+	}
+	if unix, err := strconv.ParseInt(f.startAt, 10, 64); err == nil {
+		f.plan.Start = chain.TimeOf(time.Unix(unix, 0))
+	} else if f.startAt != "" && f.plan.Start.UnmarshalText([]byte(f.startAt)) != nil {
+		return fmt.Errorf("--start-at is %q: use a time such as 2030-01-01T12:00:00Z, or Unix seconds", f.startAt)
+	}
+	return f.plan.Validate()
+}
+
+func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
+	if f.dir == "" {
+		if f.dir, err = os.MkdirTemp("", "barge-bench-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(f.dir)
+	}
+	network, err := devnet.Load(f.dir)
+	if errors.Is(err, devnet.ErrNoNetwork) && f.host == "" {
+		if !cmd.Flags().Changed("base-port") {
+			var release func()
+			if f.BasePort, release, err = devnet.ReservePorts(f.Validators + f.Followers); err != nil {
+				return err
+			}
+			defer release()
+		}
+		network, err = f.create()
+	}
+	if err != nil {
+		return err
+	}
+	nodes, err := localNodes(network, f.host)
+	if err != nil {
+		return err
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	fleet := network.Fleet(binary, nodes)
+	defer func() { err = errors.Join(err, fleet.Stop()) }()
+	if err := fleet.Start(); err != nil {
+		return err
+	}
+	ready, cancel := context.WithTimeout(cmd.Context(), 5*time.Minute)
+	defer cancel()
+	if err := fleet.WaitReady(ready); err != nil {
+		return err
+	}
+	err = f.measure(cmd, network, fleet)
+	if f.host != "" { // Other hosts may need these nodes to the very end.
+		select {
+		case <-cmd.Context().Done():
+		case <-time.After(time.Until(f.plan.End())):
+		}
+	}
+	return err
+}
+
+func (f *benchFlags) measure(cmd *cobra.Command, network *devnet.Network, fleet devnet.Fleet) error {
+	if f.host != "" {
+		if _, err := localNodes(network, f.host); err != nil {
+			return err
+		}
+	}
+	if f.plan.KillValidators > len(network.Validators()) {
+		return usageErrorf("--kill-validators is more than the network's %d validators", len(network.Validators()))
+	}
+	if f.out != "" {
+		if err := os.MkdirAll(f.out, 0o755); err != nil {
+			return err
+		}
+	}
+	if f.plan.Start == 0 {
+		f.plan.Start = chain.TimeOf(time.Now().Add(bench.LeadIn(network.Genesis)))
+	}
+	cmd.PrintErrf("Measuring for %.0f s from %s.\n", f.plan.Length(), f.plan.Start)
+	record, err := bench.Run(cmd.Context(), f.plan, bench.Site{Network: network, Host: f.host, Token: f.token, Fleet: fleet})
+	if err != nil {
+		return err
+	}
+	if f.out != "" {
+		if err := record.Save(filepath.Join(f.out, cmp.Or(f.host, "all")+bench.RecordSuffix)); err != nil {
+			return err
+		}
+	}
+	if f.host == "" {
+		return f.report(cmd, []*bench.Record{record})
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Recorded %d posts and %d blocks.\n", len(record.Posts), len(record.Blocks))
+	return failure(record.Failures)
+}
+
+// secondsFlag reads a duration into [bench.Seconds].
+type secondsFlag struct{ value *bench.Seconds }
+
+func (s secondsFlag) Type() string   { return "duration" }
+func (s secondsFlag) String() string { return s.value.Duration().String() }
+
+func (s secondsFlag) Set(text string) error {
+	d, err := time.ParseDuration(text)
+	*s.value = bench.Seconds(d.Seconds())
+	return err
+}

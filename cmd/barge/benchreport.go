@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/barge-chain/barge/internal/bench"
+	"github.com/barge-chain/barge/internal/bench/report"
+)
+
+func benchReportCommand() *cobra.Command {
+	var flags reportFlags
+	cmd := &cobra.Command{
+		Use:     "report FOLDER...",
+		Short:   "Merge the records that the hosts of a run wrote",
+		Long:    "Report finds every record in and below the folders, and reports on them as one run.",
+		Example: "  barge bench report collected --out run1",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, dirs []string) error {
+			var records []*bench.Record
+			for _, dir := range dirs {
+				err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+					if err != nil || !strings.HasSuffix(path, bench.RecordSuffix) {
+						return err
+					}
+					record, err := bench.LoadRecord(path)
+					records = append(records, record)
+					return err
+				})
+				if err != nil {
+					return err
+				}
+			}
+			return flags.report(cmd, records)
+		},
+	}
+	flags.add(cmd.Flags())
+	return cmd
+}
+
+// reportFlags say where a report goes.
+type reportFlags struct {
+	out  string
+	json bool
+}
+
+func (f *reportFlags) add(flags *pflag.FlagSet) {
+	flags.StringVar(&f.out, "out", "", "`folder` for the results: text, JSON and plots")
+	flags.BoolVar(&f.json, "json", false, "print the report as JSON")
+}
+
+func (f *reportFlags) report(cmd *cobra.Command, records []*bench.Record) error {
+	r, err := report.New(records)
+	if err != nil {
+		return err
+	}
+	if f.json {
+		fmt.Fprint(cmd.OutOrStdout(), r.JSON())
+	} else {
+		fmt.Fprint(cmd.OutOrStdout(), r.Text())
+	}
+	if f.out != "" {
+		if err := r.Write(f.out); err != nil {
+			return err
+		}
+	}
+	return failure(r.Failures)
+}
+
+func failure(failures []string) error {
+	if len(failures) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the run failed: %s", failures[0])
+}

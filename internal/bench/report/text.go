@@ -1,0 +1,151 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// Text is the report for people, details first. It ends with one figure a line, for scripts.
+func (r *Report) Text() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d posts in %.0f s, on %d nodes of %d host(s), seed %d. Times are in seconds.\n",
+		r.Wait.Count, r.Length, r.Nodes, r.Hosts, r.Plan.Seed)
+	tables := []table{r.spreadTable(), r.usageTable(), r.faultTable(), r.roundTable()}
+	if r.Plan.Flood > 0 {
+		tables = append(tables, r.namespaceTable())
+	}
+	if !r.Plan.Saturate {
+		tables = append(tables, r.stageTable(), r.slowestTable())
+	}
+	for _, t := range tables {
+		if len(t) > 1 {
+			text.WriteString("\n" + t.String())
+		}
+	}
+	text.WriteString("\n")
+	for _, failure := range r.Failures {
+		fmt.Fprintln(&text, "FAILED:", failure)
+	}
+	text.WriteString(r.figures().String())
+	return text.String()
+}
+
+func (r *Report) figures() table {
+	t := table{{"posts", r.Wait.Count}, {"unsaved", r.Unsaved}, {"retried", r.Retried}}
+	if !r.Plan.Saturate { // At the ceiling, a wait only measures the queue that the run itself keeps.
+		t = append(t, table{{"p50", r.Wait.P50}, {"p99", r.Wait.P99}, {"ideal_p99", r.Ideal.P99}, {"p99_above_ideal", r.AboveIdeal}}...)
+	}
+	t.add("blocks_per_second", fmt.Sprintf("%.3f", r.BlocksPerSecond))
+	t.add("blobs_per_second", fmt.Sprintf("%.3f", r.BlobsPerSecond))
+	t.add("longest_gap", r.LongestGap)
+	t.add("longest_follower_gap", r.FollowerGap)
+	if r.Plan.KillValidators > 0 {
+		t.add("recovery", r.Recovery)
+	}
+	t.add("failures", len(r.Failures))
+	return t
+}
+
+func (r *Report) spreadTable() table {
+	t := spreads("")
+	if !r.Plan.Saturate {
+		t.addSpread("post to saved", r.Wait)
+		t.addSpread("  in an ideal chain", r.Ideal)
+		t.addSpread("  of it, sent late", r.Lateness)
+	}
+	t.addSpread("flood, saved", r.FloodSaved)
+	t.addSpread("flood, refused", r.FloodRefused)
+	t.addSpread("seal to commit", r.SealToCommit)
+	t.addSpread("read, checked", r.Reads.Spread)
+	for _, why := range slices.Sorted(maps.Keys(r.Reads.Unanswered)) {
+		t.add("read, "+why, r.Reads.Unanswered[why], "", "", "", "")
+	}
+	return t
+}
+
+func (r *Report) namespaceTable() table {
+	t := spreads("namespace")
+	for _, namespace := range slices.Sorted(maps.Keys(r.Namespaces)) {
+		t.addSpread(string(namespace), r.Namespaces[namespace])
+	}
+	return t
+}
+
+func (r *Report) usageTable() table {
+	t := table{{"mean (worst)", "nodes", "CPU ms/block", "MB at start", "at end", "peak", "received/byte", "sent/byte", "written/byte"}}
+	for _, u := range r.Usage {
+		t.add(u.Role, u.Nodes, u.CPUPerBlock.text(1), u.MemoryFirst.text(0), u.MemoryLast.text(0), u.MemoryPeak.text(0),
+			u.Received.text(2), u.Sent.text(2), u.Written.text(2))
+	}
+	return t
+}
+
+func (r Range) text(decimals int) string {
+	return fmt.Sprintf("%.*f (%.*f)", decimals, r.Mean, decimals, r.Max)
+}
+
+func (r *Report) faultTable() table {
+	t := table{{fmt.Sprint(len(r.Faults), " faults"), "node", "at"}}
+	for _, fault := range r.Faults[:min(listed, len(r.Faults))] {
+		t.add(fault.Kind, fault.Node, fault.At)
+	}
+	return t
+}
+
+func (r *Report) roundTable() table {
+	t := table{{fmt.Sprint(len(r.LateRounds), " heights past round 0"), "round", "built by", "committed at", "gap"}}
+	for _, c := range r.LateRounds[:min(listed, len(r.LateRounds))] {
+		t.add(c.Height, c.Round, c.Proposer, c.At, c.Gap)
+	}
+	return t
+}
+
+func (r *Report) stageTable() table {
+	t := table{cells(StageNames, "mean stages", "posts", "ideal")}
+	for _, split := range r.Stages {
+		t = append(t, cells(split.Stages, split.Group, split.Posts, split.Ideal))
+	}
+	return t
+}
+
+func (r *Report) slowestTable() table {
+	t := table{cells(StageNames, "slowest", "due", "entry", "height", "tries", "wait", "ideal")}
+	for _, p := range r.Slowest {
+		t = append(t, cells(p.Stages, p.Blob, p.Due, p.Node, p.Height, p.Attempts, p.Wait(), p.Ideal))
+	}
+	return t
+}
+
+// table is rows of cells, usually with a heading first.
+type table [][]any
+
+func (t *table) add(row ...any) { *t = append(*t, row) }
+
+func spreads(title string) table { return table{{title, "count", "p50", "p90", "p99", "max"}} }
+
+func (t *table) addSpread(name string, s Spread) {
+	if s.Count > 0 {
+		t.add(name, s.Count, s.P50, s.P90, s.P99, s.Max)
+	}
+}
+
+// cells makes a row of the first cells and then the rest.
+func cells[T any](rest []T, first ...any) []any {
+	for _, cell := range rest {
+		first = append(first, cell)
+	}
+	return first
+}
+
+func (t table) String() string {
+	var text strings.Builder
+	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, row := range t {
+		fmt.Fprintf(columns, strings.Repeat("%v\t", len(row)-1)+"%v\n", row...)
+	}
+	_ = columns.Flush() // Writing to memory cannot fail.
+	return text.String()
+}
