@@ -24,6 +24,10 @@ type Checked struct {
 
 func (c *Checked) count() int { return len(c.blocks) + len(c.headers) }
 
+func (c *Checked) chunk(from *peer) chunk {
+	return chunk{span{c.first, c.first + uint64(c.count()) - 1}, from, c.blocks, c.headers, c.bytes}
+}
+
 // Check verifies all that a reply can prove by itself. This is where the time
 // goes, so it shares nothing with a [Syncer] and may run on any goroutine.
 func Check(g *chain.Genesis, reply *wire.SyncReply) Checked {

@@ -35,7 +35,7 @@ const (
 	survey   = 3 * time.Second        // spent looking for a peer that kept expired blocks
 
 	// Both double with each strike.
-	firstBench, longestBench = 2 * time.Second, time.Minute
+	firstBench, longestBench = 10 * time.Second, time.Minute
 	firstRest, longestRest   = 50 * time.Millisecond, 2 * time.Second
 )
 

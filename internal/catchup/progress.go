@@ -25,7 +25,7 @@ func (s *Syncer) Progress() Progress {
 		p.Reason = s.obstacle()
 	}
 	if s.descent != nil {
-		left = s.descent.next - s.tip
+		left = max(s.descent.next, s.tip) - s.tip
 		p.HeadersOnly, p.HeadersLeft = true, left
 	}
 	if p.Rate > 0 {

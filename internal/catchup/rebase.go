@@ -9,10 +9,11 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// edge is a block whose parent has provably expired: a place to rebase on.
+// edge starts with a block whose parent has provably expired: a place to rebase
+// on. The blocks after it are a head start on the peers' pruners.
 type edge struct {
-	block chain.Block // zero if none is known
-	tip   uint64      // ours, when the search for a peer with older blocks began
+	chunk        // without blocks if none is known
+	tip   uint64 // ours, when the search for a peer with older blocks began
 	since time.Time
 }
 
@@ -34,20 +35,20 @@ func (s *Syncer) receivePruned(r *request, reply Checked) {
 	if s.archive || r.purpose == forRepair || s.descent != nil {
 		return
 	}
-	if s.edge.block.IsZero() {
-		s.edge = edge{reply.blocks[0], s.tip, s.now}
-	} else if reply.first > s.edge.block.Header().Height {
-		s.edge.block = reply.blocks[0] // The freshest is the furthest from the pruners.
+	if s.edge.blocks == nil {
+		s.edge = edge{reply.chunk(r.peer), s.tip, s.now}
+	} else if reply.first > s.edge.first {
+		s.edge.chunk = reply.chunk(r.peer) // The freshest is the furthest from the pruners.
 	}
 }
 
 // planRebase starts a descent once no peer seems to have the next block, and
 // calls it off if the tip gets there by other means.
 func (s *Syncer) planRebase() {
-	if s.edge.block.IsZero() {
+	if s.edge.blocks == nil {
 		return
 	}
-	h := s.edge.block.Header()
+	h := s.edge.blocks[0].Header()
 	if h.Height <= s.tip+1 {
 		s.endRebase()
 		return
@@ -66,6 +67,7 @@ func (s *Syncer) endRebase() {
 	if s.descent != nil {
 		s.chunks = nil
 	}
+	s.chunks = append(s.chunks, s.edge.chunk)
 	s.edge, s.descent = edge{}, nil
 }
 
@@ -75,9 +77,16 @@ func (s *Syncer) descend() {
 		s.requestHeaders()
 		return
 	}
-	block := s.edge.block
-	s.out.Rebase, s.tip = &block, block.Header().Height
+	s.out.Rebase, s.tip = &s.edge.blocks[0], s.edge.first
 	s.endRebase()
+}
+
+// Backfilled reports the highest header that the store still lacks below the
+// last [Actions.Backfill], so that those stored before a crash are not fetched again.
+func (s *Syncer) Backfilled(missing uint64, hash chain.Hash) {
+	if s.descent != nil && missing < s.descent.next {
+		s.descent, s.changed = &descent{missing, hash}, true
+	}
 }
 
 // linkHeaders hands over the headers that the hash chain now reaches.

@@ -151,7 +151,7 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 // mismatch says how a reply fails to be an answer to r.
 func (r *request) mismatch(reply Checked) error {
 	switch {
-	case reply.count() > r.len():
+	case reply.count() > r.len() && !reply.pruned:
 		return fmt.Errorf("%d heights, when %d were asked for", reply.count(), r.len())
 	case r.purpose == forHeaders && (reply.pruned || len(reply.blocks) > 0),
 		r.purpose != forHeaders && len(reply.headers) > 0:
@@ -190,7 +190,7 @@ func (s *Syncer) keep(r *request, reply Checked) {
 	if n == 0 || (r.purpose == forHeaders) != (s.descent != nil) {
 		return
 	}
-	c := chunk{span{r.first, r.first + uint64(n) - 1}, r.peer, reply.blocks, reply.headers, reply.bytes}
+	c := reply.chunk(r.peer)
 	if slices.ContainsFunc(s.chunks, func(held chunk) bool { return held.has(c.first) && held.has(c.last) }) {
 		return
 	}
