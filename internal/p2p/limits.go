@@ -1,0 +1,52 @@
+package p2p
+
+import "time"
+
+// Who gets in.
+const (
+	maxFollowers     = 96 // that have dialed this node; validators are not counted
+	maxHandshakes    = 128
+	handshakeGrace   = time.Second // after which a handshake may have to make room for another
+	handshakeTimeout = 8 * time.Second
+	maxGreeting      = 1024 // bytes
+	banTime          = 10 * time.Second
+)
+
+// Noticing a dead session, and getting a new one. A session survives a stall of
+// silenceTimeout - keepaliveInterval. After a partition, an attempt to connect
+// starts within redialInterval, and needs three round trips.
+const (
+	keepaliveInterval = 1500 * time.Millisecond // longer than a block, so that votes make it unnecessary
+	silenceTimeout    = 5 * time.Second
+	writeTimeout      = 20 * time.Second // for a peer that talks but does not read
+	connectTimeout    = 2 * time.Second
+	firstRedial       = 40 * time.Millisecond
+	redialInterval    = 700 * time.Millisecond
+	refusedRedial     = 2 * time.Second // being refused costs both sides a handshake
+)
+
+// Memory. Bounds that must hold a few of the largest frames grow with them.
+const (
+	// batchBytes is one TLS record, and so one system call. It is also how long
+	// an urgent frame can wait in this process behind a bulk one.
+	batchBytes = 16 << 10
+	// unsentBytes bounds that wait in the kernel: 5 ms at 100 Mbit/s.
+	unsentBytes = 64 << 10
+
+	outboxUrgentBytes = 1 << 20
+	outboxBulkBytes   = 16 << 20
+	outboxTotalBytes  = 32 << 20
+
+	// A peer is not read from while its inbox is over inboxBytes, or is not
+	// empty while all together are over inboxTotalBytes.
+	inboxBytes      = 256 << 10
+	inboxTotalBytes = 8 << 20
+	eventBytes      = 256 // charged for each message on top of its frame
+	maxUnseen       = 8   // Connected and Disconnected events in one inbox
+
+	// Frames over largeFrame, which is more than a blob, share largeFrameBytes
+	// from their first byte until the caller takes them.
+	largeFrame      = 160 << 10
+	largeFrameBytes = 24 << 20
+	largeFrameGrace = 3 * time.Second
+)

@@ -1,0 +1,43 @@
+package p2p
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+const quietTime = 10 * time.Second
+
+// quietLogger repeats a warning only every quietTime, so that peers cannot fill the log.
+type quietLogger struct {
+	*slog.Logger
+	mu     sync.Mutex
+	topics map[string]topic
+}
+
+type topic struct {
+	logged  time.Time
+	skipped int
+}
+
+func newQuietLogger(log *slog.Logger) *quietLogger {
+	return &quietLogger{Logger: cmp.Or(log, slog.New(slog.DiscardHandler)), topics: map[string]topic{}}
+}
+
+// warn takes a message from a fixed set: each is remembered for good.
+func (l *quietLogger) warn(message string, args ...any) {
+	l.mu.Lock()
+	last := l.topics[message]
+	if time.Since(last.logged) < quietTime {
+		l.topics[message] = topic{last.logged, last.skipped + 1}
+		l.mu.Unlock()
+		return
+	}
+	l.topics[message] = topic{logged: time.Now()}
+	l.mu.Unlock()
+	if last.skipped > 0 {
+		args = append(args, "similar", last.skipped)
+	}
+	l.Warn(message, args...)
+}
