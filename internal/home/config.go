@@ -39,8 +39,12 @@ type P2P struct {
 
 // API configures the HTTP server.
 type API struct {
-	Listen    string `toml:"listen"`
-	OpenPosts bool   `toml:"open_posts" comment:"Take posts without a token even on a public address."`
+	Listen               string `toml:"listen"`
+	OpenPosts            bool   `toml:"open_posts" comment:"Take posts without a token even on a public address."`
+	TLSCert              string `toml:"tls_cert" comment:"With tls_key, serve HTTPS. PEM files, relative to the home; a renewed pair needs no restart."`
+	TLSKey               string `toml:"tls_key"`
+	ConnectionsPerClient int    `toml:"connections_per_client" comment:"For one address. 0 is no limit, as needed behind a proxy or a CDN."`
+	ReadsPerSecond       int    `toml:"reads_per_second" comment:"Likewise."`
 }
 
 // Admin configures the server for profiling.
@@ -73,7 +77,7 @@ func DefaultConfig() Config {
 	return Config{
 		Region: "local",
 		P2P:    P2P{Listen: "0.0.0.0:7000"},
-		API:    API{Listen: "127.0.0.1:7001"},
+		API:    API{Listen: "127.0.0.1:7001", ConnectionsPerClient: 256, ReadsPerSecond: 1000},
 		Log:    Log{Level: slog.LevelInfo, Format: "text"},
 	}
 }
@@ -132,6 +136,12 @@ func (c Config) Validate() error {
 	}
 	if c.Admin.Listen != "" && (checkAddress("", c.Admin.Listen) != nil || !IsLoopback(c.Admin.Listen)) {
 		problems = append(problems, fmt.Errorf("admin.listen is %q, but profiling is never public: use a loopback address such as 127.0.0.1:7003", c.Admin.Listen))
+	}
+	if (c.API.TLSCert == "") != (c.API.TLSKey == "") {
+		problems = append(problems, errors.New("api.tls_cert and api.tls_key go together: set both or neither"))
+	}
+	if c.API.ConnectionsPerClient < 0 || c.API.ReadsPerSecond < 0 {
+		problems = append(problems, errors.New("api.connections_per_client or api.reads_per_second is negative: use 0 for no limit"))
 	}
 	if c.Storage.Keep.Duration < 0 {
 		problems = append(problems, errors.New("storage.keep is negative: use a duration such as \"720h\""))

@@ -4,6 +4,7 @@
 //	genesis.json   its chain
 //	node.key       its private key
 //	ticket.json    a follower's permission to join
+//	tokens/        who may post, if not everybody
 //	data/          everything that it writes while running
 //
 // A home names nothing outside itself, so it can be copied to another machine.
@@ -19,6 +20,7 @@ import (
 	"syscall"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/token"
 	"github.com/barge-chain/barge/internal/wire"
 )
 
@@ -56,6 +58,9 @@ func (d Dir) Path(file string) string { return filepath.Join(string(d), file) }
 
 // Data returns the folder of everything that a running node writes.
 func (d Dir) Data() string { return d.Path("data") }
+
+// Tokens returns the folder of the sequencers' tokens.
+func (d Dir) Tokens() token.Folder { return token.Folder(d.Path("tokens")) }
 
 // Store returns the folder of the blocks and blobs.
 func (d Dir) Store() string { return filepath.Join(d.Data(), "store") }

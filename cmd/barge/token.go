@@ -1,0 +1,108 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/token"
+)
+
+func init() { register(tokenCommand) }
+
+func tokenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "token",
+		GroupID: groupRun,
+		Short:   "Say which sequencers may post to a node",
+		Long: `From the first token on, a node takes no post without one. Changes apply to a
+running node at once. Each token is a file in the home's tokens/ that holds only
+a hash: copy it to other homes to make the token work at those nodes too.`,
+		Example: `  barge token add acme --home f000 --namespace acme-mainnet --share 12
+  barge token list --home f000
+  barge token revoke acme --home f000`,
+	}
+	cmd.AddCommand(tokenAddCommand(), tokenListCommand(), tokenRevokeCommand())
+	return cmd
+}
+
+// onTokens completes a command that works on the tokens of the home that --home names.
+func onTokens(cmd *cobra.Command, work func(tokens token.Folder, args []string) error) *cobra.Command {
+	var dir home.Dir
+	addHomeFlag(cmd, &dir)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if _, err := home.ReadConfig(dir); err != nil {
+			return fmt.Errorf("--home must name a node's home: %w", err)
+		}
+		return work(dir.Tokens(), args)
+	}
+	return cmd
+}
+
+func tokenAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "add NAME",
+		Short:   "Make a token and print its secret, once",
+		Example: "  export BARGE_TOKEN=$(barge token add acme --home f000 --namespace acme-mainnet)",
+		Args:    cobra.ExactArgs(1),
+	}
+	namespaces := cmd.Flags().StringSlice("namespace", nil, "a `namespace` that it may post to; repeat it for more")
+	share := cmd.Flags().Int("share", 24, "how many of its `blobs` may wait at the node at a time")
+	requireFlags(cmd, "namespace")
+	return onTokens(cmd, func(tokens token.Folder, args []string) error {
+		grant := token.Grant{Name: args[0], Share: *share}
+		for _, ns := range *namespaces {
+			grant.Namespaces = append(grant.Namespaces, chain.Namespace(ns))
+		}
+		secret, err := tokens.Add(grant)
+		if err == nil {
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), secret)
+		}
+		return err
+	})
+}
+
+func tokenListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "List the tokens, without their secrets",
+		Example: "  barge token list --home f000 --json",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return onTokens(cmd, func(tokens token.Folder, _ []string) error {
+		grants, err := tokens.List()
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(grants)
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tSHARE\tNAMESPACES")
+		for _, g := range grants {
+			fmt.Fprintf(table, "%s\t%d\t%s\n", g.Name, g.Share, g.Namespaces)
+		}
+		return table.Flush()
+	})
+}
+
+func tokenRevokeCommand() *cobra.Command {
+	return onTokens(&cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "Remove a token from this node",
+		Example: "  barge token revoke acme --home f000",
+		Args:    cobra.ExactArgs(1),
+	}, func(tokens token.Folder, args []string) error {
+		err := tokens.Revoke(args[0])
+		if errors.Is(err, token.ErrUnknown) {
+			return fmt.Errorf("there is no token named %q: see 'barge token list'", args[0])
+		}
+		return err
+	})
+}
