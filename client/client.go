@@ -1,0 +1,234 @@
+// Package client talks to a Barge network.
+//
+// A [Client] trusts only the genesis. Every block that it returns was signed by
+// a quorum, every blob matches its commitment, and every receipt is borne out
+// by such a block. It moves among the nodes that it was given, and keeps trying
+// until its context ends.
+//
+// Two things cannot be proved, and are taken on the nodes' word: that an answer
+// is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
+// returned only when every node was asked, none did better, and at least half agree.
+//
+// A [Node] is the layer underneath: one request to one node, unchecked.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Config says which chain to believe and where to ask.
+type Config struct {
+	Genesis *chain.Genesis
+	Nodes   []string     // URLs, nearest first
+	Token   string       // for posting, if the nodes ask for one
+	HTTP    *http.Client // nil means http.DefaultClient
+
+	// HedgeAfter is how long to wait for one node before also asking the next.
+	// The default is two block intervals and a second.
+	HedgeAfter time.Duration
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	genesis    *chain.Genesis
+	nodes      []Node
+	hedgeAfter time.Duration
+	preferred  atomic.Int32 // the node that last gave a good answer
+}
+
+// New checks cfg. It makes no request.
+func New(cfg Config) (*Client, error) {
+	if cfg.Genesis == nil || len(cfg.Nodes) == 0 {
+		return nil, errors.New("a client needs a genesis and at least one node")
+	}
+	c := &Client{genesis: cfg.Genesis, hedgeAfter: cmp.Or(cfg.HedgeAfter, 2*cfg.Genesis.BlockInterval.Duration+time.Second)}
+	for _, node := range cfg.Nodes {
+		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not the URL of a node, such as http://127.0.0.1:7001", node)
+		}
+		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP})
+	}
+	return c, nil
+}
+
+// Genesis returns what c checks every answer against.
+func (c *Client) Genesis() *chain.Genesis { return c.genesis }
+
+// Post returns once data is committed. Retries and hedges are safe, because the
+// chain takes the same bytes only once in its retry window. If ctx ends first,
+// the blob may still be committed: post it again, or ask for its [Client.Receipt].
+func (c *Client) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
+	receipts, err := c.post(ctx, ns, [][]byte{data}, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
+		receipt, err := n.Post(ctx, ns, data)
+		return []chain.Receipt{receipt}, err
+	})
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	return receipts[0], nil
+}
+
+// PostBatch is [Client.Post] for up to a block's worth of blobs. Those that are
+// not committed already share one block, in order.
+func (c *Client) PostBatch(ctx context.Context, ns chain.Namespace, blobs ...[]byte) ([]chain.Receipt, error) {
+	return c.post(ctx, ns, blobs, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
+		return n.PostBatch(ctx, ns, blobs...)
+	})
+}
+
+func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, send attempt[[]chain.Receipt]) ([]chain.Receipt, error) {
+	refs, err := describe(ns, blobs)
+	if err != nil {
+		return nil, err
+	}
+	// A node could pass off the receipt of an earlier post, with little of its window left.
+	oldest := chain.TimeOf(time.Now()).Add(c.genesis.Retention.Duration - c.genesis.RetryWindow() - time.Minute)
+	return ask(ctx, c, postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
+		receipts, err := send(ctx, n)
+		if err != nil {
+			return nil, err
+		}
+		if len(receipts) != len(refs) {
+			return nil, fmt.Errorf("%d receipts for %d blobs", len(receipts), len(refs))
+		}
+		for i, r := range receipts {
+			if r.BlobRef != refs[i] || r.ExpiresAt < oldest {
+				return nil, errors.New("the receipt is for another post")
+			}
+		}
+		return receipts, c.confirm(ctx, n, receipts...)
+	})
+}
+
+func describe(ns chain.Namespace, blobs [][]byte) ([]chain.BlobRef, error) {
+	if err := ns.Validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	var refs []chain.BlobRef
+	for _, data := range blobs {
+		blob, err := chain.NewBlob(data)
+		if errors.Is(err, chain.ErrBlobTooLarge) {
+			return nil, fmt.Errorf("%w: %w", ErrTooLarge, err)
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		refs = append(refs, blob.Ref(ns))
+	}
+	return refs, nil
+}
+
+// confirm has a node prove the receipts that it gave. Having given them, it
+// cannot then refuse, so the error never counts as a refusal.
+func (c *Client) confirm(ctx context.Context, n Node, receipts ...chain.Receipt) error {
+	var header *chain.Header
+	for _, r := range receipts {
+		if header == nil || header.Height != r.Height {
+			block, err := c.blockFrom(ctx, n, r.Height)
+			if err != nil {
+				return fmt.Errorf("cannot confirm the receipt: %v", err)
+			}
+			header = block.Header()
+		}
+		if r.Index < 0 || r.Index >= len(header.Blobs) || c.genesis.Receipt(header, r.Index) != r {
+			return fmt.Errorf("block %d does not bear out the receipt", r.Height)
+		}
+	}
+	return nil
+}
+
+// Receipt returns where a commitment was last committed.
+func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Receipt, error) {
+		receipt, err := n.Receipt(ctx, commitment)
+		if err != nil {
+			return receipt, err
+		}
+		if receipt.Commitment != commitment {
+			return receipt, errors.New("the receipt is for another blob")
+		}
+		return receipt, c.confirm(ctx, n, receipt)
+	})
+}
+
+// Get returns the bytes that have a commitment. That they are on the chain is
+// a separate question, which [Client.Receipt] answers.
+func (c *Client) Get(ctx context.Context, commitment chain.Hash) ([]byte, error) {
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) ([]byte, error) {
+		data, err := n.Blob(ctx, commitment)
+		if err == nil && chain.Sum(data) != commitment {
+			err = errors.New("the bytes do not match the commitment")
+		}
+		return data, err
+	})
+}
+
+// GetAt returns the blob at a place in the chain.
+func (c *Client) GetAt(ctx context.Context, height uint64, index int) (Blob, error) {
+	block, err := c.Block(ctx, height)
+	if err != nil {
+		return Blob{}, err
+	}
+	if count := len(block.Header().Blobs); index < 0 || index >= count {
+		return Blob{}, fmt.Errorf("%w: block %d has %d blobs, counted from 0", ErrNotFound, height, count)
+	}
+	return c.blob(ctx, block.Header(), index)
+}
+
+// Blob is committed bytes, and where they are.
+type Blob struct {
+	chain.Receipt
+	Data []byte `json:"data"`
+}
+
+func (c *Client) blob(ctx context.Context, h *chain.Header, index int) (Blob, error) {
+	receipt := c.genesis.Receipt(h, index)
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (Blob, error) {
+		data, err := n.BlobAt(ctx, h.Height, index)
+		if errors.Is(err, ErrNotFound) || err == nil && chain.Sum(data) != receipt.Commitment {
+			err = fmt.Errorf("the answer contradicts block %d", h.Height)
+		}
+		return Blob{receipt, data}, err
+	})
+}
+
+// Block returns the header at a height, and waits if that is still to come.
+func (c *Client) Block(ctx context.Context, height uint64) (chain.Certified, error) {
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
+		return c.blockFrom(ctx, n, height)
+	})
+}
+
+// Latest returns the last header that a live node has committed.
+func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
+		block, err := n.Latest(ctx)
+		if err != nil {
+			return chain.Certified{}, err
+		}
+		return block.Verify(c.genesis)
+	})
+}
+
+func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
+	block, err := n.Block(ctx, height)
+	if err != nil {
+		return chain.Certified{}, err
+	}
+	return c.verify(block, height)
+}
+
+func (c *Client) verify(block Block, height uint64) (chain.Certified, error) {
+	if block.Height != height {
+		return chain.Certified{}, fmt.Errorf("got block %d for height %d", block.Height, height)
+	}
+	return block.Verify(c.genesis)
+}

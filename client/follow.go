@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Blocks yields every header from a height on, or if from is zero from the
+// latest, in order and with no gap, whichever nodes fail or lie. It ends with
+// an error when ctx does, or when the next block has expired.
+func (c *Client) Blocks(ctx context.Context, from uint64) iter.Seq2[chain.Certified, error] {
+	return func(yield func(chain.Certified, error) bool) {
+		for next := from; ; {
+			// Asking for one block finds a node that has it. That node's stream gives the rest.
+			block, err := c.blockOrLatest(ctx, next)
+			if !yield(block, err) || err != nil {
+				return
+			}
+			next = block.Header().Height + 1
+			for block := range c.stream(ctx, c.nodes[c.preferred.Load()], next) {
+				if !yield(block, nil) {
+					return
+				}
+				next++
+			}
+		}
+	}
+}
+
+func (c *Client) blockOrLatest(ctx context.Context, height uint64) (chain.Certified, error) {
+	if height == 0 {
+		return c.Latest(ctx)
+	}
+	return c.Block(ctx, height)
+}
+
+// stream yields one node's blocks for as long as they are prompt, in order and genuine.
+func (c *Client) stream(ctx context.Context, n Node, from uint64) iter.Seq[chain.Certified] {
+	return func(yield func(chain.Certified) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		patience := c.genesis.BlockInterval.Duration + c.hedgeAfter
+		silence := time.AfterFunc(patience, cancel)
+		defer silence.Stop()
+		next := from
+		for event, err := range n.Events(ctx, from, "") {
+			if err != nil {
+				return
+			}
+			silence.Stop() // The time that the caller takes is not the node's fault.
+			block, err := c.verify(event, next)
+			if err != nil || !yield(block) {
+				return
+			}
+			next++
+			silence.Reset(patience)
+		}
+	}
+}
+
+// Follow yields a namespace's blobs in chain order, starting as [Client.Blocks]
+// does. It checks every header on the way, so no node can hide a blob from it.
+func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Blob, error] {
+	return func(yield func(Blob, error) bool) {
+		if _, err := describe(ns, nil); err != nil {
+			yield(Blob{}, err)
+			return
+		}
+		for block, err := range c.Blocks(ctx, from) {
+			if err != nil {
+				yield(Blob{}, err)
+				return
+			}
+			for i, ref := range block.Header().Blobs {
+				if ref.Namespace != ns {
+					continue
+				}
+				if blob, err := c.blob(ctx, block.Header(), i); !yield(blob, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/home"
+)
+
+// Exit codes of the commands that talk to a network.
+const (
+	exitNotFound = 3
+	exitExpired  = 4
+	exitTryAgain = 5
+	exitDenied   = 6
+)
+
+const clientExitHelp = `
+
+Exit codes: 0 done, 1 failed, 2 wrong input, 3 not found, 4 expired,
+5 no answer in time (safe to try again), 6 the token was refused.`
+
+// askTimeout bounds a request that any running node answers at once.
+const askTimeout = 5 * time.Second
+
+// clientFlags are shared by the commands that talk to a network.
+type clientFlags struct {
+	nodes   []string
+	genesis string
+	token   string
+	timeout time.Duration
+	json    bool
+}
+
+func (f *clientFlags) addNodes(cmd *cobra.Command) {
+	nodes := strings.Split(cmp.Or(os.Getenv("BARGE_NODE"), "http://127.0.0.1:7001"), ",")
+	cmd.Flags().StringSliceVar(&f.nodes, "node", nodes, "`URL` of a node; repeat it to name more ($BARGE_NODE)")
+	cmd.Flags().BoolVar(&f.json, "json", false, "print JSON")
+}
+
+func (f *clientFlags) add(cmd *cobra.Command) {
+	f.addNodes(cmd)
+	cmd.Flags().StringVar(&f.genesis, "genesis", os.Getenv("BARGE_GENESIS"), "the `file` to check every answer against; without it, the first node's is believed ($BARGE_GENESIS)")
+}
+
+func (f *clientFlags) addTimeout(cmd *cobra.Command, standard time.Duration) {
+	cmd.Flags().DurationVar(&f.timeout, "timeout", standard, "give up after this long; 0 never does")
+}
+
+// run gives work a verifying client, and gives its error an exit code.
+func (f *clientFlags) run(cmd *cobra.Command, work func(context.Context, *client.Client) error) error {
+	ctx := cmd.Context()
+	if f.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+	}
+	if err := f.checkNodes(); err != nil {
+		return err
+	}
+	genesis, err := f.loadGenesis(ctx, cmd)
+	if err != nil {
+		return err
+	}
+	c, err := client.New(client.Config{Genesis: genesis, Nodes: f.nodes, Token: cmp.Or(f.token, os.Getenv("BARGE_TOKEN"))})
+	if err != nil {
+		return err
+	}
+	return withExitCode(work(ctx, c))
+}
+
+func (f *clientFlags) checkNodes() error {
+	if len(f.nodes) == 0 {
+		return usageErrorf("name a node with --node")
+	}
+	for _, node := range f.nodes {
+		if !strings.HasPrefix(node, "http://") && !strings.HasPrefix(node, "https://") {
+			return usageErrorf("--node %q is not a URL such as http://127.0.0.1:7001", node)
+		}
+	}
+	return nil
+}
+
+func (f *clientFlags) loadGenesis(ctx context.Context, cmd *cobra.Command) (*chain.Genesis, error) {
+	if f.genesis != "" {
+		return home.ReadGenesis(f.genesis)
+	}
+	var failures []error
+	for _, node := range f.nodes {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		genesis, err := client.Node{URL: node}.Genesis(ctx)
+		cancel()
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		if u, _ := url.Parse(node); !home.IsLoopback(u.Host) {
+			cmd.PrintErrf("Believing %s about the genesis. Pass --genesis to trust no node.\n", u.Host)
+		}
+		return genesis, nil
+	}
+	return nil, exitError{exitTryAgain, fmt.Errorf("no node answers; start one with 'barge devnet', or name one with --node: %w", errors.Join(failures...))}
+}
+
+func withExitCode(err error) error {
+	for cause, code := range map[error]int{
+		client.ErrInvalid: exitUsage, client.ErrTooLarge: exitUsage,
+		client.ErrNotFound: exitNotFound, client.ErrExpired: exitExpired, context.DeadlineExceeded: exitTryAgain,
+		client.ErrUnauthorized: exitDenied, client.ErrForbidden: exitDenied,
+	} {
+		if errors.Is(err, cause) {
+			return exitError{code, err}
+		}
+	}
+	return err
+}
+
+// printLine prints a value on one line, as JSON or as text for people.
+func (f *clientFlags) printLine(cmd *cobra.Command, value any, text string) error {
+	if f.json {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
+	}
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), text)
+	return err
+}
+
+func (f *clientFlags) printReceipt(cmd *cobra.Command, r chain.Receipt) error {
+	return f.printLine(cmd, r, describeReceipt(r))
+}
+
+func describeReceipt(r chain.Receipt) string {
+	return fmt.Sprintf("%s  at %d/%d in %s, %d bytes, kept until %s",
+		r.Commitment, r.Height, r.Index, r.Namespace, r.Size, r.ExpiresAt.Std().Format(time.RFC3339))
+}

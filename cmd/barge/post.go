@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+func init() { register(postCommand) }
+
+func postCommand() *cobra.Command {
+	var flags clientFlags
+	cmd := &cobra.Command{
+		Use:     "post NAMESPACE [FILE...]",
+		GroupID: groupClient,
+		Short:   "Post blobs and wait until they are saved",
+		Long: `Post sends each file, or standard input, as a blob, and prints its receipt once a
+quorum has committed it. Several files share one block, in order. Posting the
+same bytes again is safe: within the retry window it gives the same receipt.` + clientExitHelp,
+		Example: `  echo hello | barge post demo
+  barge post my-rollup frame-1.bin frame-2.bin --json
+  BARGE_TOKEN=... barge post my-rollup frame.bin --genesis genesis.json --node https://a.example --node https://b.example`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			blobs, err := readBlobs(cmd.InOrStdin(), args[1:])
+			if err != nil {
+				return err
+			}
+			return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+				receipts, err := c.PostBatch(ctx, chain.Namespace(args[0]), blobs...)
+				for i := 0; err == nil && i < len(receipts); i++ {
+					err = flags.printReceipt(cmd, receipts[i])
+				}
+				return err
+			})
+		},
+	}
+	flags.add(cmd)
+	flags.addTimeout(cmd, time.Minute)
+	cmd.Flags().StringVar(&flags.token, "token", "", "the sequencer's token; $BARGE_TOKEN keeps it out of the process list")
+	return cmd
+}
+
+func readBlobs(stdin io.Reader, paths []string) ([][]byte, error) {
+	if len(paths) == 0 {
+		paths = []string{"-"}
+	}
+	blobs := make([][]byte, len(paths))
+	for i, path := range paths {
+		var err error
+		if blobs[i], err = readBlob(stdin, path); err != nil {
+			return nil, err
+		}
+	}
+	return blobs, nil
+}
+
+// readBlob stops one byte past the limit, which is enough to have the blob refused.
+func readBlob(in io.Reader, path string) ([]byte, error) {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		in = file
+	}
+	return io.ReadAll(io.LimitReader(in, chain.MaxBlobSize+1))
+}

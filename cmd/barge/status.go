@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/client"
+)
+
+func init() { register(statusCommand) }
+
+func statusCommand() *cobra.Command {
+	var flags clientFlags
+	cmd := &cobra.Command{
+		Use:     "status",
+		GroupID: groupClient,
+		Short:   "Show what nodes say about themselves",
+		Long:    "Status asks each node once. It exits with 0 if all are live, and otherwise with 5.",
+		Example: `  barge status
+  barge status --node http://10.0.0.1:7001,http://10.0.0.2:7001
+  barge status --json | jq .height`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := flags.checkNodes(); err != nil {
+				return err
+			}
+			statuses, failures := askStatuses(cmd.Context(), flags.nodes)
+			for i, s := range statuses {
+				if failures[i] != nil {
+					continue
+				}
+				if err := flags.printLine(cmd, s, describeStatus(s)); err != nil {
+					return err
+				}
+				if s.State != client.Live {
+					failures[i] = fmt.Errorf("%s is %s", s.Name, s.State)
+				}
+			}
+			if err := errors.Join(failures...); err != nil {
+				return exitError{exitTryAgain, err}
+			}
+			return nil
+		},
+	}
+	flags.addNodes(cmd)
+	return cmd
+}
+
+func askStatuses(ctx context.Context, nodes []string) ([]client.Status, []error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	statuses, failures := make([]client.Status, len(nodes)), make([]error, len(nodes))
+	var wg sync.WaitGroup
+	for i, node := range nodes {
+		wg.Go(func() { statuses[i], failures[i] = client.Node{URL: node}.Status(ctx) })
+	}
+	wg.Wait()
+	return statuses, failures
+}
+
+func describeStatus(s client.Status) string {
+	var b strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&b, "\n  %-9s %s", label, fmt.Sprintf(format, args...))
+	}
+	fmt.Fprintf(&b, "%s (%s) is %s", s.Name, s.Role, s.State)
+	if s.Reason != "" {
+		line("reason", "%s", s.Reason)
+	}
+	line("height", "%d, sealed %v ago; holds blobs from %d", s.Height, time.Since(s.Time.Std()).Round(100*time.Millisecond), s.EarliestHeight)
+	if s.Sync != nil {
+		line("sync", "to %d at %.0f blocks/s, about %v left", s.Sync.Target, s.Sync.BlocksPerSecond, time.Duration(s.Sync.RemainingSeconds)*time.Second)
+	}
+	line("round", "%d, proposed by %s", s.Round, s.Proposer)
+	if s.Role == "validator" {
+		line("voting", "%t", s.Voting)
+	} else if s.Upstream != "" {
+		line("upstream", "%s", s.Upstream)
+	}
+	line("peers", "%d", s.Peers)
+	line("waiting", "%d blobs posted here, %d in the network", s.PendingBlobs, s.Backlog)
+	return b.String()
+}

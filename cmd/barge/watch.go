@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+func init() { register(watchCommand) }
+
+func watchCommand() *cobra.Command {
+	var flags clientFlags
+	var from uint64
+	var count int
+	cmd := &cobra.Command{
+		Use:     "watch [NAMESPACE]",
+		GroupID: groupClient,
+		Short:   "Follow the chain, or one namespace, with no gap",
+		Long: `Watch prints a line for each block, or with a namespace for each of its blobs,
+until Ctrl-C. It checks every certificate, and moves to another node if one
+fails. With --json, a blob's line has its bytes in base64 as "data".` + clientExitHelp,
+		Example: `  barge watch
+  barge watch my-rollup --from 1 --json | jq -r .commitment
+  barge watch --count 10 --timeout 30s   # fails unless the chain moves`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+				if len(args) == 1 {
+					return printEach(c.Follow(ctx, chain.Namespace(args[0]), from), count, func(b client.Blob) error {
+						return flags.printLine(cmd, b, describeReceipt(b.Receipt))
+					})
+				}
+				return printEach(c.Blocks(ctx, from), count, func(certified chain.Certified) error {
+					b := client.NewBlock(c.Genesis(), certified.Proof())
+					return flags.printLine(cmd, b, fmt.Sprintf("%d  %s  %.12s  by %s in round %d, %d blobs",
+						b.Height, b.Time, b.Hash, b.Proposer, b.Round, len(b.Blobs)))
+				})
+			})
+		},
+	}
+	flags.add(cmd)
+	flags.addTimeout(cmd, 0)
+	cmd.Flags().Uint64Var(&from, "from", 0, "the first `height` (default the latest)")
+	cmd.Flags().IntVar(&count, "count", 0, "stop after this many lines (default never)")
+	return cmd
+}
+
+// printEach takes Ctrl-C as the normal way to end.
+func printEach[T any](values iter.Seq2[T, error], count int, show func(T) error) error {
+	for value, err := range values {
+		if errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		count--
+		if err := show(value); err != nil || count == 0 {
+			return err
+		}
+	}
+	return nil
+}
