@@ -1,5 +1,3 @@
-// Package api is a node's HTTP interface. It reads committed data straight
-// from the store, and asks a [Backend] for everything else.
 package api
 
 import (

@@ -1,0 +1,98 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+// keepAlive is how often a quiet stream carries a comment, so that proxies leave it open.
+const keepAlive = 15 * time.Second
+
+// getEvents streams blocks from the store, so a slow listener costs no buffer
+// and misses nothing. The stream ends rather than skip a block.
+func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
+	height, err := s.firstEvent(r)
+	if err != nil {
+		return err
+	}
+	var ns chain.Namespace
+	if text := r.URL.Query().Get("namespace"); text != "" {
+		if ns, err = parseNamespace(text); err != nil {
+			return err
+		}
+	}
+	if !s.listeners.tryTake() {
+		return tooManyReaders()
+	}
+	defer s.listeners.release()
+
+	w.Header().Set("Content-Type", typeEvents)
+	w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds events back.
+	for ok := push(w, nil) && r.Method != http.MethodHead; ok && s.awaitEvent(r.Context(), w, height); height++ {
+		event, err := s.event(r.Context(), height, ns)
+		ok = err == nil && push(w, event)
+	}
+	return nil
+}
+
+// firstEvent prefers the header, with which a browser resumes the URL that it first asked for.
+func (s *server) firstEvent(r *http.Request) (uint64, error) {
+	from, errFrom := parseNumber("from", r.URL.Query().Get("from"))
+	last, errLast := parseNumber("Last-Event-ID", r.Header.Get("Last-Event-ID"))
+	switch err := cmp.Or(errFrom, errLast); {
+	case err != nil:
+		return 0, err
+	case last > 0:
+		return last + 1, s.requireWindow(last + 1)
+	case from > 0:
+		return from, s.requireWindow(from)
+	}
+	return s.Store.Bounds().Tip.Height + 1, s.requireLive()
+}
+
+// awaitEvent reports whether a height was committed while the listener was still there.
+func (s *server) awaitEvent(ctx context.Context, w http.ResponseWriter, height uint64) bool {
+	for tick := time.Tick(keepAlive); ctx.Err() == nil; {
+		commit := s.Backend.NextCommit()
+		if s.Store.Bounds().Tip.Height >= height {
+			return true
+		}
+		select {
+		case <-commit:
+		case <-ctx.Done():
+		case <-tick:
+			if !push(w, []byte(": waiting\n\n")) {
+				return false
+			}
+		}
+	}
+	return false
+}
+
+func (s *server) event(ctx context.Context, height uint64, ns chain.Namespace) ([]byte, error) {
+	block, err := s.block(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	if ns != "" {
+		block.Blobs = slices.DeleteFunc(block.Blobs, func(e client.Entry) bool { return e.Namespace != ns })
+	}
+	data, err := json.Marshal(block)
+	return fmt.Appendf(nil, "id: %d\ndata: %s\n\n", height, data), err
+}
+
+// push reports whether the listener took data in time.
+func push(w http.ResponseWriter, data []byte) bool {
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(sendTimeout))
+	_, err := w.Write(data)
+	return err == nil && control.Flush() == nil
+}

@@ -1,0 +1,107 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/barge-chain/barge/client"
+)
+
+var (
+	numberSchema = &huma.Schema{Type: huma.TypeInteger, Format: "int64", Minimum: new(0.0)}
+	bytesSchema  = &huma.Schema{Type: huma.TypeString, Format: "binary"}
+
+	parameters = map[string]huma.Param{
+		"namespace":  {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[a-z0-9-]{1,32}$"}, Description: "Whose blobs, usually one rollup's"},
+		"commitment": {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "The SHA-256 of the blob"},
+		"pointer":    {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^0x0162[0-9a-f]{80}$"}, Description: "What put returned, in hex"},
+		"height":     {Schema: numberSchema, Description: "Heights start at 1"},
+		"index":      {Schema: numberSchema, Description: "Indexes start at 0"},
+		"from":       {Schema: numberSchema, Description: "The first height. If absent or 0, a list starts with the window and a stream with the next block"},
+		"to":         {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
+	}
+	wildcard = regexp.MustCompile(`{(\w+)}`)
+)
+
+func (s *server) getOpenAPI(w http.ResponseWriter, _ *http.Request) error {
+	document, err := s.openAPI()
+	if err != nil {
+		return err
+	}
+	return write(w, typeJSON, document)
+}
+
+// describe derives the OpenAPI document from the routes and the Go types that they use.
+func describe(routes []route) ([]byte, error) {
+	schemas := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
+	doc := &huma.OpenAPI{
+		OpenAPI: "3.1.0",
+		Info: &huma.Info{
+			Title: "Barge", Version: "1",
+			Description: "Post a blob to any node and wait until it is saved. Then any node returns the exact bytes.",
+		},
+		Components: &huma.Components{Schemas: schemas, SecuritySchemes: map[string]*huma.SecurityScheme{
+			"bearer": {Type: "http", Scheme: "bearer"},
+			"basic":  {Type: "http", Scheme: "basic", Description: "The token is the password"},
+		}},
+	}
+	for _, r := range routes {
+		doc.AddOperation(r.operation(schemas))
+	}
+	for _, schema := range schemas.Map() {
+		schema.AdditionalProperties = nil // Fields may be added.
+	}
+	return json.Marshal(doc)
+}
+
+func (r route) operation(schemas huma.Registry) *huma.Operation {
+	method, path, _ := strings.Cut(r.pattern, " ")
+	op := &huma.Operation{
+		Method: method, Path: path, OperationID: r.id, Summary: r.summary,
+		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: r.returns.describe(schemas)}},
+	}
+	for _, match := range wildcard.FindAllStringSubmatch(path, -1) {
+		op.Parameters = append(op.Parameters, parameter(match[1], "path"))
+	}
+	for _, name := range r.query {
+		op.Parameters = append(op.Parameters, parameter(name, "query"))
+	}
+	if method == http.MethodPost {
+		op.RequestBody = &huma.RequestBody{Required: true, Content: r.takes.describe(schemas)}
+		op.Security = []map[string][]string{{"bearer": {}}, {"basic": {}}, {}}
+	}
+	for _, code := range append(slices.Clone(r.refusals), client.ErrOverloaded) {
+		op.Responses[strconv.Itoa(code.Status())] = &huma.Response{
+			Description: string(code), Content: content{typeProblem, client.Problem{}}.describe(schemas),
+		}
+	}
+	return op
+}
+
+func parameter(name, in string) *huma.Param {
+	p := parameters[name]
+	p.Name, p.In, p.Required = name, in, in == "path"
+	return &p
+}
+
+func (c content) describe(schemas huma.Registry) map[string]*huma.MediaType {
+	schema := &huma.Schema{Type: huma.TypeString}
+	switch {
+	case c.value != nil:
+		schema = schemas.Schema(reflect.TypeOf(c.value), true, "")
+	case c.mediaType == typeBytes:
+		schema = bytesSchema
+	case c.mediaType == typeForm:
+		schema = &huma.Schema{Type: huma.TypeObject, Properties: map[string]*huma.Schema{
+			"blob": {Type: huma.TypeArray, Items: bytesSchema, Description: "One part for each blob"},
+		}}
+	}
+	return map[string]*huma.MediaType{c.mediaType: {Schema: schema}}
+}

@@ -1,0 +1,191 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+// partOverhead is the room in a batch for each blob's boundary and headers.
+const partOverhead = 1 << 10
+
+func (s *server) postBlob(w http.ResponseWriter, r *http.Request) error {
+	receipt, err := s.postBody(w, r)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, receipt)
+}
+
+// postBody commits a request's body as one blob.
+func (s *server) postBody(w http.ResponseWriter, r *http.Request) (chain.Receipt, error) {
+	receipts, err := s.post(w, r, chain.MaxBlobSize, func(r *http.Request) ([]chain.Blob, error) {
+		blob, err := readBlob(r.Body, r.ContentLength)
+		return []chain.Blob{blob}, err
+	})
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	return receipts[0], nil
+}
+
+func (s *server) postBatch(w http.ResponseWriter, r *http.Request) error {
+	receipts, err := s.post(w, r, s.Genesis.MaxBlobs*(chain.MaxBlobSize+partOverhead), s.readBatch)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, client.Batch{Receipts: receipts})
+}
+
+// post checks who is asking before it spends memory on the body.
+func (s *server) post(w http.ResponseWriter, r *http.Request, limit int, read func(*http.Request) ([]chain.Blob, error)) ([]chain.Receipt, error) {
+	p, err := s.authorize(r)
+	if err != nil {
+		return nil, err
+	}
+	release, err := s.admit(p, r.ContentLength, limit)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	bounded := *r // The server needs its own body back, to see how much is unread.
+	bounded.Body = http.MaxBytesReader(w, r.Body, int64(limit))
+	blobs, err := read(&bounded)
+	if err != nil {
+		return nil, err
+	}
+	return s.commit(p, blobs)
+}
+
+// admit sets aside memory for a body, whose length may be unknown, and a place
+// in its sender's share. So one sequencer's slow uploads cannot crowd out another's.
+func (s *server) admit(p permit, length int64, limit int) (release func(), err error) {
+	if length > int64(limit) {
+		return nil, tooLarge(limit)
+	}
+	if length >= 0 {
+		limit = int(length)
+	}
+	releaseShare, err := s.takeShare(p, 1)
+	if err != nil {
+		return nil, err
+	}
+	releaseBytes, ok := s.posts.take("", limit+postOverhead, postBudget(s.Genesis))
+	if !ok {
+		releaseShare()
+		return nil, queueFull()
+	}
+	return func() { releaseBytes(); releaseShare() }, nil
+}
+
+func (s *server) takeShare(p permit, blobs int) (release func(), err error) {
+	release, ok := s.shares.take(p.holder, blobs, p.share)
+	if !ok {
+		return nil, refuse(client.ErrOverloaded, "This token may have %d blobs waiting at a time. Retry when some are committed.", p.share)
+	}
+	return release, nil
+}
+
+// commit hands an admitted post to the chain. It waits even if the client
+// leaves, because the post stays in the queue and so must stay in the share.
+func (s *server) commit(p permit, blobs []chain.Blob) ([]chain.Receipt, error) {
+	if len(blobs) > p.share {
+		return nil, refuse(client.ErrTooLarge, "This token may have %d blobs waiting at a time. Send smaller batches.", p.share)
+	}
+	release, err := s.takeShare(p, len(blobs)-1) // admit took the first.
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(s.stopping, postTimeout)
+	defer cancel()
+	receipts, err := s.Backend.Post(ctx, p.namespace, blobs)
+	switch {
+	case err == nil:
+		return receipts, nil
+	case errors.Is(err, client.ErrOverloaded):
+		return nil, queueFull()
+	case ctx.Err() != nil:
+		return nil, refuse(client.ErrPending, "The post is not committed yet, but still may be. Post the same bytes again, which is safe, or ask for the receipt.")
+	case errors.Is(err, client.ErrUnavailable):
+		return nil, refuse(client.ErrUnavailable, "This node is %s and cannot take posts now. Post the same bytes again, or to another node.", s.Backend.Status().State)
+	}
+	return nil, err
+}
+
+// readBlob takes the length, if it is known, to allocate just once.
+func readBlob(body io.Reader, length int64) (chain.Blob, error) {
+	var data []byte
+	var err error
+	if length > 0 {
+		data = make([]byte, length)
+		_, err = io.ReadFull(body, data)
+	} else {
+		data, err = io.ReadAll(io.LimitReader(body, chain.MaxBlobSize+1))
+	}
+	if err != nil {
+		return chain.Blob{}, unreadable(err)
+	}
+	return newBlob(data)
+}
+
+func newBlob(data []byte) (chain.Blob, error) {
+	blob, err := chain.NewBlob(data)
+	switch {
+	case errors.Is(err, chain.ErrBlobTooLarge):
+		return blob, refuse(client.ErrTooLarge, "Split the data: %v.", err)
+	case err != nil:
+		return blob, refuse(client.ErrInvalid, "Send some data: %v.", err)
+	}
+	return blob, nil
+}
+
+// readBatch takes every part as a blob, whatever its name.
+func (s *server) readBatch(r *http.Request) ([]chain.Blob, error) {
+	parts, err := r.MultipartReader()
+	if err != nil {
+		return nil, refuse(client.ErrInvalid, "Send a batch as multipart/form-data, with one part for each blob.")
+	}
+	var blobs []chain.Blob
+	for {
+		part, err := parts.NextRawPart()
+		switch {
+		case err == io.EOF && len(blobs) > 0: // A wrapped EOF means that the body was cut short.
+			return blobs, nil
+		case err == io.EOF:
+			return nil, refuse(client.ErrInvalid, "A batch needs at least one blob.")
+		case err != nil:
+			return nil, unreadable(err)
+		case len(blobs) == s.Genesis.MaxBlobs:
+			return nil, refuse(client.ErrTooLarge, "A batch must fit in one block: send at most %d blobs.", s.Genesis.MaxBlobs)
+		}
+		blob, err := readBlob(part, -1)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(blobs, blob.Ref("").Matches); i >= 0 {
+			return nil, refuse(client.ErrInvalid, "Blobs %d and %d of the batch are the same. Send each once.", i, len(blobs))
+		}
+		blobs = append(blobs, blob)
+	}
+}
+
+func unreadable(err error) error {
+	if limit, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return tooLarge(int(limit.Limit))
+	}
+	return refuse(client.ErrInvalid, "The body was malformed, cut short, or took over %v to arrive. Send it again.", requestTimeout)
+}
+
+func tooLarge(limit int) error {
+	return refuse(client.ErrTooLarge, "The body may be at most %d bytes here, and a blob at most %d. Split the data.", limit, chain.MaxBlobSize)
+}
+
+func queueFull() error {
+	return refuse(client.ErrOverloaded, "The queue of posts is full. Retry shortly.")
+}

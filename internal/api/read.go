@@ -1,0 +1,150 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+func (s *server) getBlob(w http.ResponseWriter, r *http.Request) error {
+	commitment, err := parseCommitment(r.PathValue("commitment"))
+	if err != nil {
+		return err
+	}
+	return s.withBlobOf(r.Context(), commitment, s.rawSender(w, r))
+}
+
+func (s *server) getBlobAt(w http.ResponseWriter, r *http.Request) error {
+	height, errHeight := parseHeight(r.PathValue("height"))
+	index, errIndex := parseNumber("the index", r.PathValue("index"))
+	if err := cmp.Or(errHeight, errIndex); err != nil {
+		return err
+	}
+	place, err := s.locateIndex(r.Context(), height, index)
+	if err != nil {
+		return err
+	}
+	return s.withBlob(r.Context(), place, s.rawSender(w, r))
+}
+
+// rawSender answers with a blob's bytes, in a way that caches understand.
+func (s *server) rawSender(w http.ResponseWriter, r *http.Request) sender {
+	return func(blob chain.Blob, blockTime chain.Time) error {
+		tag := `"` + blob.Commitment().String() + `"`
+		w.Header().Set("ETag", tag)
+		s.cacheUntilExpiry(w, blockTime)
+		if r.Header.Get("If-None-Match") == tag {
+			w.WriteHeader(http.StatusNotModified)
+			return nil
+		}
+		return write(w, typeBytes, blob.Bytes())
+	}
+}
+
+func (s *server) getReceipt(w http.ResponseWriter, r *http.Request) error {
+	commitment, err := parseCommitment(r.PathValue("commitment"))
+	if err != nil {
+		return err
+	}
+	receipt, err := s.newestReceipt(r.Context(), commitment)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, receipt)
+}
+
+func (s *server) getBlock(w http.ResponseWriter, r *http.Request) error {
+	height, err := parseHeight(r.PathValue("height"))
+	if err != nil {
+		return err
+	}
+	block, err := s.block(r.Context(), height)
+	if err != nil {
+		return err
+	}
+	s.cacheUntilExpiry(w, block.Time)
+	return writeJSON(w, block)
+}
+
+func (s *server) getLatest(w http.ResponseWriter, r *http.Request) error {
+	if err := s.requireLive(); err != nil {
+		return err
+	}
+	block, err := s.block(r.Context(), max(1, s.Store.Bounds().Tip.Height))
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, block)
+}
+
+func (s *server) block(ctx context.Context, height uint64) (client.Block, error) {
+	if err := s.awaitHeight(ctx, height); err != nil {
+		return client.Block{}, err
+	}
+	proof, err := load(ctx, s, height, s.Store.Proof)
+	if err != nil {
+		return client.Block{}, err
+	}
+	return client.NewBlock(s.Genesis, proof), nil
+}
+
+func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	ns, errNamespace := parseNamespace(r.PathValue("namespace"))
+	from, errFrom := parseNumber("from", query.Get("from"))
+	to, errTo := parseNumber("to", query.Get("to"))
+	if err := cmp.Or(errNamespace, errFrom, errTo); err != nil {
+		return err
+	}
+	if to == 0 {
+		if err := s.requireLive(); err != nil {
+			return err
+		}
+		to = max(1, from, s.Store.Bounds().Tip.Height)
+	}
+	if from > to {
+		return refuse(client.ErrInvalid, "Give a from that is not above to.")
+	}
+	if err := s.awaitHeight(r.Context(), to); err != nil {
+		return err
+	}
+	if !s.senders.take(r.Context(), senderTimeout) {
+		return tooManyReaders()
+	}
+	defer s.senders.release()
+	page, err := s.page(ns, from, to)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, page)
+}
+
+func (s *server) getStatus(w http.ResponseWriter, _ *http.Request) error {
+	status, bounds := s.Backend.Status(), s.Store.Bounds()
+	status.Height, status.EarliestHeight = bounds.Tip.Height, bounds.Earliest
+	status.Hash, status.Time = bounds.Tip.Hash, bounds.Tip.Time
+	return writeJSON(w, status)
+}
+
+func (s *server) getGenesis(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, s.Genesis)
+}
+
+func (s *server) getLive(w http.ResponseWriter, _ *http.Request) error {
+	return write(w, typeText, []byte("ok\n"))
+}
+
+func (s *server) getReady(w http.ResponseWriter, r *http.Request) error {
+	if err := s.requireLive(); err != nil {
+		return err
+	}
+	return s.getLive(w, r)
+}
+
+func (s *server) getMetrics(w http.ResponseWriter, r *http.Request) error {
+	s.Backend.Metrics().ServeHTTP(w, r)
+	return nil
+}

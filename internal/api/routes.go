@@ -1,0 +1,106 @@
+package api
+
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+// route is a handler and its description.
+type route struct {
+	pattern        string // as for http.ServeMux
+	serve          handler
+	id, summary    string
+	query          []string
+	takes, returns content
+	refusals       []client.Code
+}
+
+// content is a media type and, if that is JSON or events, a value of the Go type inside.
+type content struct {
+	mediaType string
+	value     any
+}
+
+func (s *server) routes() []route {
+	var (
+		blob  = content{mediaType: typeBytes}
+		text  = content{mediaType: typeText}
+		posts = []client.Code{
+			client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden, client.ErrTooLarge,
+			client.ErrUnavailable, client.ErrPending,
+		}
+		heights = []client.Code{client.ErrInvalid, client.ErrExpired, client.ErrUnavailable}
+		blobs   = append([]client.Code{client.ErrNotFound}, heights...)
+		current = []client.Code{client.ErrUnavailable}
+	)
+	return []route{{
+		pattern: "POST /v1/namespaces/{namespace}/blobs", serve: s.postBlob,
+		id: "postBlob", summary: "Post a blob and wait until it is committed",
+		takes: blob, returns: content{typeJSON, chain.Receipt{}}, refusals: posts,
+	}, {
+		pattern: "POST /v1/namespaces/{namespace}/batches", serve: s.postBatch,
+		id: "postBatch", summary: "Post up to a block's worth of blobs, to be committed together and in order",
+		takes: content{mediaType: typeForm}, returns: content{typeJSON, client.Batch{}}, refusals: posts,
+	}, {
+		pattern: "GET /v1/namespaces/{namespace}/blobs", serve: s.listBlobs,
+		id: "listBlobs", summary: "List a namespace's receipts in chain order",
+		query: []string{"from", "to"}, returns: content{typeJSON, client.Page{}}, refusals: heights,
+	}, {
+		pattern: "GET /v1/blobs/{commitment}", serve: s.getBlob,
+		id: "getBlob", summary: "Read a blob by its commitment",
+		returns: blob, refusals: blobs,
+	}, {
+		pattern: "GET /v1/blobs/{commitment}/receipt", serve: s.getReceipt,
+		id: "getReceipt", summary: "Get a blob's newest receipt, to settle a post that timed out",
+		returns: content{typeJSON, chain.Receipt{}}, refusals: blobs,
+	}, {
+		pattern: "GET /v1/blocks/latest", serve: s.getLatest,
+		id: "getLatest", summary: "Get the last committed block",
+		returns: content{typeJSON, client.Block{}}, refusals: current,
+	}, {
+		pattern: "GET /v1/blocks/{height}", serve: s.getBlock,
+		id: "getBlock", summary: "Get a block, with all that is needed to verify it against the genesis",
+		returns: content{typeJSON, client.Block{}}, refusals: heights,
+	}, {
+		pattern: "GET /v1/blocks/{height}/blobs/{index}", serve: s.getBlobAt,
+		id: "getBlobAt", summary: "Read a blob by its place in the chain",
+		returns: blob, refusals: blobs,
+	}, {
+		pattern: "GET /v1/events", serve: s.getEvents,
+		id: "getEvents", summary: "Follow the chain: one server-sent event a block, whose id is its height",
+		query: []string{"from", "namespace"}, returns: content{typeEvents, client.Block{}}, refusals: heights,
+	}, {
+		pattern: "GET /v1/status", serve: s.getStatus,
+		id: "getStatus", summary: "See what this node is doing",
+		returns: content{typeJSON, client.Status{}},
+	}, {
+		pattern: "GET /v1/genesis", serve: s.getGenesis,
+		id: "getGenesis", summary: "Get the genesis that this node follows",
+		returns: content{typeJSON, chain.Params{}},
+	}, {
+		pattern: "POST /altda/{namespace}/put", serve: s.altDAPut,
+		id: "altDAPut", summary: "OP Stack Alt-DA: post a blob and get its generic commitment",
+		takes: blob, returns: blob, refusals: posts,
+	}, {
+		pattern: "GET /altda/{namespace}/get/{pointer}", serve: s.altDAGet,
+		id: "altDAGet", summary: "OP Stack Alt-DA: read a blob by its generic commitment",
+		returns: blob, refusals: blobs,
+	}, {
+		pattern: "POST /nitro/{namespace}", serve: s.nitro,
+		id: "nitro", summary: "Arbitrum Nitro: the daprovider_* JSON-RPC methods for posting and syncing",
+		takes: content{typeJSON, rpcCall{}}, returns: content{typeJSON, rpcReply{}},
+		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden},
+	}, {
+		pattern: "GET /livez", serve: s.getLive,
+		id: "getLive", summary: "Succeeds while the node is up", returns: text,
+	}, {
+		pattern: "GET /readyz", serve: s.getReady,
+		id: "getReady", summary: "Succeeds while the node is caught up", returns: text, refusals: current,
+	}, {
+		pattern: "GET /metrics", serve: s.getMetrics,
+		id: "getMetrics", summary: "Prometheus metrics", returns: text,
+	}, {
+		pattern: "GET /openapi.json", serve: s.getOpenAPI,
+		id: "getOpenAPI", summary: "This description", returns: content{typeJSON, map[string]any{}},
+	}}
+}

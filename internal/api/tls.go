@@ -1,0 +1,35 @@
+package api
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// reloadInterval is how soon a renewed certificate comes into use.
+const reloadInterval = time.Minute
+
+// LoadTLS serves the certificate in a pair of PEM files, and notices when they are replaced.
+func LoadTLS(certFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {
+	cert, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("check api.tls_cert and api.tls_key: %w", err)
+	}
+	var mu sync.Mutex
+	current, loaded := &cert, time.Now()
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(loaded) >= reloadInterval {
+			loaded = time.Now()
+			if renewed, err := tls.LoadX509KeyPair(certFile, keyFile); err != nil {
+				logger.Warn("keeping the old TLS certificate", "error", err)
+			} else {
+				current = &renewed
+			}
+		}
+		return current, nil
+	}}, nil
+}
