@@ -53,8 +53,13 @@ type Home struct {
 // Dir is the path of a home.
 type Dir string
 
-// Path returns the path of one of the home's files.
-func (d Dir) Path(file string) string { return filepath.Join(string(d), file) }
+// Path returns the path of a file, which unless absolute is relative to the home.
+func (d Dir) Path(file string) string {
+	if filepath.IsAbs(file) {
+		return file
+	}
+	return filepath.Join(string(d), file)
+}
 
 // Data returns the folder of everything that a running node writes.
 func (d Dir) Data() string { return d.Path("data") }
@@ -67,6 +72,9 @@ func (d Dir) Store() string { return filepath.Join(d.Data(), "store") }
 
 // SigningLog returns the file in which the node records what it and its peers signed.
 func (d Dir) SigningLog() string { return filepath.Join(d.Data(), "signing.log") }
+
+// Evidence returns the file in which the node keeps proofs of double signing.
+func (d Dir) Evidence() string { return filepath.Join(d.Data(), "evidence.jsonl") }
 
 // Lock claims the home until unlock is called or the process ends. The lock is
 // on the folder itself, so emptying data/ under a running node does not let a
