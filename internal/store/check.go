@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -26,7 +27,7 @@ func (s *Store) check(height uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.checkChain(h), s.checkHints(h)); err != nil {
+	if err := cmp.Or(s.checkChain(h), s.checkHints(h)); err != nil {
 		return err
 	}
 	proof, err := s.proof(height)
@@ -91,5 +92,6 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	for height := uint64(1); height <= bounds.Tip.Height; height++ {
 		report(height, bounds, s.Check(height))
 	}
-	return s.Close()
+	_ = s.Close() // It can only repeat damage that has been reported.
+	return nil
 }

@@ -1,12 +1,16 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/durable"
 )
 
 // fuse holds the first failure of a store, for good.
@@ -39,9 +43,14 @@ func (f *fuse) writeFailed(cause error) error {
 	return f.blow(fmt.Errorf("%w: %w; free some space or mend the disk under %s, then start the node again", ErrWrite, cause, f.dir))
 }
 
+// corrupt blows the fuse. After a failed write, what looks corrupt is only unwritten.
 func (f *fuse) corrupt(cause error) error {
-	return f.blow(fmt.Errorf("%w: %w; check the disk, move %s away and start the node again, which will sync from its peers",
-		ErrCorrupt, cause, f.dir))
+	err := fmt.Errorf("%w: %w; check the disk, move %s away and start the node again, which will sync from its peers",
+		ErrCorrupt, cause, f.dir)
+	if first := f.blow(err); !errors.Is(first, ErrCorrupt) {
+		return first
+	}
+	return err
 }
 
 // guard makes a change unless the fuse has blown, and reports success either way.
@@ -75,7 +84,16 @@ func (fs fusedFS) create(open func() (vfs.File, error)) (vfs.File, error) {
 }
 
 func (fs fusedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.create(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	return fs.create(func() (vfs.File, error) {
+		// Pebble points a marker at a new manifest without syncing the manifest's
+		// name first, and a power cut could keep the marker alone.
+		if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
+			if err := durable.SyncDir(fs.FS, fs.PathDir(name)); err != nil {
+				return nil, err
+			}
+		}
+		return fs.FS.Create(name, category)
+	})
 }
 
 func (fs fusedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,8 +81,6 @@ func (x *index) explain(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case x.fuse.err() != nil:
-		return x.fuse.err()
 	case isTransient(err):
 		return fmt.Errorf("cannot read the store in %s: %w", x.fuse.dir, err)
 	}
@@ -126,27 +125,31 @@ func (x *index) hints(t topic, from uint64, visit func(height uint64) (more bool
 
 // loadState returns nil for a new index.
 //
-// Pebble takes damage at the end of its log or manifest for a torn write, and
-// silently drops batches. Every batch deletes the state record of the one
-// before, so a hole leaves two records; a lost tail is known from the witness.
+// Pebble takes some damage to its log or manifest for a torn write, and silently
+// drops a run of batches. So the first batch leaves a state record 0 for good,
+// and every batch replaces the record of the one before. If the first batches
+// are lost, so is record 0; lost ones in the middle leave a record too many;
+// and lost ones at the end are known from the witness.
 func (x *index) loadState() (st *state, err error) {
 	iter, err := x.db.NewIter(&pebble.IterOptions{LowerBound: key(tagState, 0), UpperBound: key(tagState+1, 0)})
 	if err != nil {
 		return nil, x.explain(err)
 	}
-	var sequence uint64
-	if iter.First() {
-		if st, err = decodeState(iter.Value()); err == nil {
-			sequence = st.Sequence
-		}
-		if iter.Next() {
-			err = fmt.Errorf("some batches after number %d are lost", sequence)
-		}
+	var records []uint64
+	for iter.First(); iter.Valid() && err == nil; iter.Next() {
+		records = append(records, binary.BigEndian.Uint64(iter.Key()[1:]))
+		st, err = decodeState(iter.Value())
 	}
-	if err = errors.Join(err, iter.Close(), x.fuse.err()); err == nil {
-		err = x.witness.check(sequence)
+	switch err = errors.Join(err, iter.Close()); {
+	case err != nil:
+	case len(records) == 0:
+		err = x.witness.check(0)
+	case len(records) == 2 && records[0] == 0:
+		err = x.witness.check(st.Sequence)
+	default:
+		err = fmt.Errorf("batches are lost, leaving the state records %v", records)
 	}
-	return st, x.explain(err)
+	return st, cmp.Or(x.fuse.err(), x.explain(err))
 }
 
 // batch collects changes. Pebble's methods for them fail only on an indexed
@@ -179,7 +182,9 @@ func (b *batch) deleteHeights(tag byte, from, to uint64) {
 
 // commit writes b and the state after it, with one fsync.
 func (x *index) commit(b *batch, next *state) error {
-	if next.Sequence > 1 {
+	if next.Sequence == 1 {
+		b.set(key(tagState, 0), next.encode())
+	} else {
 		_ = b.changes.SingleDelete(key(tagState, next.Sequence-1), nil)
 	}
 	b.set(key(tagState, next.Sequence), next.encode())

@@ -151,7 +151,8 @@ func (s *Store) resume() error {
 	return s.recoverStaged(st.Staging, numbers)
 }
 
-// Close waits for calls in progress and releases the files. It does not sync staged blobs.
+// Close waits for calls in progress and releases the files. It does not sync
+// staged blobs. If the store has failed, it says why.
 func (s *Store) Close() error {
 	s.open.Lock()
 	defer s.open.Unlock()
@@ -159,7 +160,8 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.closed = true
-	return errors.Join(s.segments.roll(), s.index.close())
+	err := errors.Join(s.segments.roll(), s.index.close())
+	return cmp.Or(s.fuse.err(), err)
 }
 
 // Bounds returns the heights held. It does not touch the disk.

@@ -1,13 +1,22 @@
 package store
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 )
 
 func TestCommittedBlocksAreReadBack(t *testing.T) {
-	c, fs := newHistory(1), vfs.NewMem()
+	c, fs := newHistory(1), vfs.Default
+	t.Chdir(t.TempDir())
 	c.grow(120)
 	for _, tip := range []uint64{0, 1, 25, 100} {
 		s := c.open(t, fs, Options{SegmentBytes: 10_000})
@@ -17,12 +26,265 @@ func TestCommittedBlocksAreReadBack(t *testing.T) {
 		c.agrees(t, s)
 		ok(t, s.Close())
 	}
+}
+
+func TestCommitAdvancesByExactlyOneOrNotAtAll(t *testing.T) {
+	c := newHistory(1)
+	s := c.open(t, vfs.NewMem(), Options{})
+	c.commitTo(t, s, 3)
+	c.grow(6)
+	fork := newHistory(2).span(4, 4)[0]
+	for name, blocks := range map[string][]chain.Block{
+		"the tip again":    {c.blocks[3]},
+		"a gap":            {c.blocks[5]},
+		"a gap in a batch": {c.blocks[4], c.blocks[6]},
+		"another parent":   {fork},
+		"no block":         {{}},
+	} {
+		if err := s.Commit(blocks...); err == nil || s.Bounds().Tip.Height != 3 {
+			t.Errorf("%s: error %v, bounds %+v", name, err, s.Bounds())
+		}
+	}
+	c.agrees(t, s)
+	c.commitTo(t, s, 6)
+}
+
+func TestListResumesInsideABlock(t *testing.T) {
+	c := newHistory(1)
+	s := c.open(t, vfs.NewMem(), Options{})
+	c.commitTo(t, s, 40)
+	want := c.placements(30, func(r chain.BlobRef) bool { return r.Namespace == "a" })
+	for limit := 1; limit < 5; limit++ {
+		var got []Placement
+		for from := (Placement{}); ; {
+			page, err := s.List("a", from.Height, from.Index, 30, limit)
+			ok(t, err)
+			if got = append(got, page...); len(page) != limit {
+				break
+			}
+			from = page[limit-1]
+			from.Index++
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("pages of %d gave %v, want %v", limit, got, want)
+		}
+	}
+}
+
+func TestOpenRefuses(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, Options{})
-	c.grow(300)
-	ok(t, s.Backfill(c.headers(101, 199)))
+	if _, err := Open(fs, testDir, c.Genesis, Options{}); err == nil || !strings.Contains(err.Error(), "stop the node") {
+		t.Errorf("a store in use: %v", err)
+	}
+	ok(t, s.Close())
+	_, err := Open(fs, testDir, chaintest.New(2).Genesis, Options{})
+	fails(t, err, ErrOtherChain)
+	c.open(t, fs, Options{})
+
+	_, err = s.Header(1)
+	fails(t, err, ErrClosed)
+	fails(t, s.Sync(), ErrClosed)
+}
+
+func isSync(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+}
+
+func TestBlobsAreWrittenOnceAndSyncsAreFew(t *testing.T) {
+	var syncs atomic.Int32
+	c, fs := newHistory(1), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isSync(op) {
+			syncs.Add(1)
+		}
+		return nil
+	}))
+	s := c.open(t, fs, Options{})
+	costs := func(what string, want int32, f func() error) {
+		t.Helper()
+		syncs.Store(0)
+		if ok(t, f()); syncs.Load() != want {
+			t.Errorf("%s took %d fsyncs, want %d", what, syncs.Load(), want)
+		}
+	}
+	x, y := c.blob(1000), c.blob(2000)
+	costs("staging", 0, func() error { return s.Stage(x, y, x) })
+	costs("syncing a new segment", 2, s.Sync)
+	costs("staging again", 0, func() error { return s.Stage(y) })
+	costs("syncing again", 0, s.Sync)
+	costs("unstaging a little", 0, func() error { return s.Unstage(nil) })
+	costs("a staged commit", 1, func() error { return s.Commit(c.add(0, x, x, y)) })
+	if got := bytesIn(t, fs, testDir, segmentSuffix); got != 3000+2*recordHeadSize {
+		t.Errorf("the segments hold %d bytes", got)
+	}
+	costs("a batch", 2, func() error { return s.Commit(c.span(2, 50)...) })
+	costs("pruning", 0, s.Prune)
+}
+
+func TestNothingWaitsForAnFsyncThatItDoesNotNeed(t *testing.T) {
+	var hold atomic.Bool
+	held, release := make(chan bool), make(chan bool)
+	c, fs := newHistory(1), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isSync(op) && hold.CompareAndSwap(true, false) {
+			held <- true
+			<-release
+		}
+		return nil
+	}))
+	s := c.open(t, fs, Options{})
+	c.commitTo(t, s, 40)
+	during := func(slow func() error, f func()) {
+		done := make(chan error)
+		hold.Store(true)
+		go func() { done <- slow() }()
+		<-held
+		f()
+		release <- true
+		ok(t, <-done)
+	}
+	x, y := c.blob(10), c.blob(10)
+	ok(t, s.Stage(x))
+	during(s.Sync, func() { ok(t, s.Stage(y)) })
+	ok(t, s.Sync())
+	block := c.add(0, x, y)
+	during(func() error { return s.Commit(block) }, func() {
+		ok(t, s.Prune())
+		c.agrees(t, s)
+		if _, staged := s.Staged(x.Commitment()); !staged || s.Bounds().Tip.Height != 40 {
+			t.Error("the commit showed before it was durable")
+		}
+	})
+}
+
+func TestALongStallTakesBoundedSpace(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewCrashableMem()
+	s := c.open(t, fs, Options{})
+	c.commitTo(t, s, 5)
+	committed, locked := bytesIn(t, fs, testDir, segmentSuffix), c.blob(1000)
+	ok(t, s.Stage(locked))
+	for round := range 1000 {
+		for range c.MaxBlobs {
+			ok(t, s.Stage(c.blob(1000)))
+		}
+		ok(t, s.Sync())
+		if round%97 == 96 {
+			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			s = c.open(t, fs, Options{})
+		}
+		ok(t, s.Unstage([]chain.Hash{locked.Commitment()}))
+		// The garbage of the segment with committed blobs stays, besides the latest.
+		limit := committed + int64(2*(garbageBlocks+2)*c.MaxBlobs*1000)
+		if got, n := bytesIn(t, fs, testDir, segmentSuffix), len(files(t, fs, testDir, segmentSuffix)); got > limit || n > 3 {
+			t.Fatalf("round %d: %d segments hold %d bytes", round, n, got)
+		}
+		if _, staged := s.Staged(locked.Commitment()); !staged {
+			t.Fatalf("round %d lost the locked blob", round)
+		}
+	}
+	loser := c.blob(10)
+	ok(t, s.Stage(loser))
+	ok(t, s.Commit(c.add(0, locked)))
+	if _, staged := s.Staged(loser.Commitment()); staged {
+		t.Error("a blob is still staged after the commit")
+	}
 	c.agrees(t, s)
-	ok(t, s.Rebase(c.blocks[200]))
-	ok(t, s.Commit(c.span(201, 290)...))
-	ok(t, s.Prune())
+}
+
+func TestBackfillIsInvisibleAndHarmless(t *testing.T) {
+	c, fork := newHistory(1), newHistory(2)
+	s := c.open(t, vfs.NewMem(), Options{})
+	c.commitTo(t, s, 5)
+	ok(t, s.Backfill(c.headers(3, 20)))
+	ok(t, s.Backfill(fork.headers(10, 14)))
 	c.agrees(t, s)
+	fails(t, s.Rebase(c.span(21, 21)[0]), nil)
+	fails(t, s.Rebase(fork.span(15, 15)[0]), nil)
+
+	c.commitTo(t, s, 25)
+	c.agrees(t, s)
+	for _, h := range fork.headers(10, 14) {
+		for _, ref := range h.Blobs {
+			if _, found, err := s.Newest(ref.Commitment); found || err != nil {
+				t.Fatalf("a blob that was only backfilled: found is %t, error %v", found, err)
+			}
+		}
+	}
+}
+
+func TestBackfillResumesAndRebases(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewCrashableMem()
+	c.grow(200)
+	s := c.open(t, fs, Options{})
+	c.commitTo(t, s, 5)
+	missing := func(target uint64, want string) {
+		t.Helper()
+		link, missing, err := s.Missing(c.blocks[target].Header())
+		ok(t, err)
+		got := "nothing"
+		if missing && link.Hash == c.blocks[link.Height].Hash() {
+			got = fmt.Sprint(link.Height)
+		}
+		if got != want || missing == (want == "nothing") {
+			t.Fatalf("below %d, %+v is missing; want %s", target, link, want)
+		}
+	}
+	missing(100, "99")
+	downward := c.headers(70, 99)
+	slices.Reverse(downward)
+	ok(t, s.Backfill(downward))
+	fails(t, s.Backfill(append(c.headers(60, 64), c.headers(66, 69)...)), nil)
+
+	// After a crash the window's edge has moved on.
+	s = c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), Options{})
+	missing(100, "69")
+	missing(130, "129")
+	ok(t, s.Backfill(c.headers(110, 129)))
+	missing(130, "109")
+	ok(t, s.Backfill(c.headers(90, 109)))
+	missing(130, "69")
+	for high := uint64(69); high > 10; high -= 3 { // More runs than there are spans.
+		ok(t, s.Backfill(c.headers(high-2, high)))
+	}
+	missing(130, "9")
+	fails(t, s.Rebase(c.blocks[130]), nil)
+	c.commitTo(t, s, 12)
+	missing(130, "nothing")
+
+	for _, edge := range []uint64{120, 125, 126, 180} {
+		if edge == 180 {
+			missing(edge, "179")
+			ok(t, s.Backfill(c.headers(130, 179)))
+		}
+		ok(t, s.Rebase(c.blocks[edge]))
+		if got := s.Bounds(); got != (Bounds{c.anchor(edge), edge, edge}) {
+			t.Fatalf("bounds are %+v after a rebase to %d", got, edge)
+		}
+		ok(t, s.Prune())
+		c.agrees(t, s)
+	}
+	fails(t, s.Rebase(c.blocks[180]), nil)
+	c.commitTo(t, s, 200)
+	c.agrees(t, s)
+	fails(t, c.open(t, vfs.NewMem(), Options{Archive: true}).Rebase(c.blocks[1]), nil)
+}
+
+func FuzzDecoders(f *testing.F) {
+	blob := chaintest.Blob([]byte("blob"))
+	f.Add(append(recordHead(blob), blob.Bytes()...))
+	f.Add(layout{1, []location{{1, 0}, {2, 1 << 30}}}.encode())
+	f.Add((&state{Sequence: 7}).encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if l, err := decodeLayout(data); err == nil && len(l.Blobs) > len(data)/2 {
+			t.Error("a layout has more blobs than its bytes can hold")
+		}
+		if st, err := decodeState(data); err == nil && !slices.Equal(st.encode(), data) {
+			t.Error("a state has two encodings")
+		}
+		s := &segments{fs: vfs.NewMem()}
+		rewrite(t, s.fs, s.path(1), data)
+		ok(t, s.scan(location{Segment: 1}, func(at location, b chain.Blob) error {
+			_, err := s.read(at, b.Ref(""))
+			return err
+		}))
+	})
 }

@@ -1,0 +1,273 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+var smallSegments = Options{SegmentBytes: 12_000}
+
+// promises is what a store has said so far, and so what must hold after a crash.
+type promises struct {
+	bounds   Bounds
+	pending  uint64       // the tip that the call in progress leads to
+	staged   []chain.Hash // synced, and not given up since
+	backfill span         // returned from Backfill
+	damaged  bool         // the workload has broken a segment and not yet mended it
+}
+
+// workload takes a store through every kind of write, and stops at the first error.
+type workload struct {
+	*history
+	disk  *vfs.MemFS // beneath any injected faults
+	fs    vfs.FS
+	store *Store
+	dice  *rand.Rand
+	err   error
+
+	mu       sync.Mutex
+	promised promises
+}
+
+const workloadHeights = 130
+
+func newWorkload(c *history, seed uint64, inject func(*workload, errorfs.Op) error) *workload {
+	w := &workload{history: c, disk: vfs.NewCrashableMem(), dice: rand.New(rand.NewPCG(seed, 1))}
+	w.fs = errorfs.Wrap(w.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite || op.Kind == errorfs.OpFileClose || op.Kind == errorfs.OpFilePreallocate {
+			return nil
+		}
+		return inject(w, op)
+	}))
+	return w
+}
+
+// do makes a call unless one has failed, and if it succeeds notes what it promised.
+func (w *workload) do(call func() error, promise func(*promises)) {
+	if w.err == nil {
+		w.err = call()
+	}
+	if promise != nil {
+		w.promise(promise)
+	}
+}
+
+func (w *workload) promise(change func(*promises)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil {
+		change(&w.promised)
+	}
+}
+
+func (w *workload) run() {
+	w.reopen()
+	steps := []func(){w.rounds, w.rounds, w.batch, w.batch, w.batch, w.reopen, w.rebase, w.repair, w.flush}
+	for w.err == nil && w.tip() < workloadHeights-50 {
+		for _, i := range w.dice.Perm(len(steps)) {
+			if w.err == nil && w.tip() < workloadHeights-20 {
+				steps[i]()
+				w.do(func() error { return w.store.Prune() }, nil)
+			}
+		}
+	}
+}
+
+func (w *workload) tip() uint64 { return w.store.Bounds().Tip.Height }
+
+func (w *workload) reopen() {
+	w.do(func() (err error) {
+		if w.store != nil {
+			err = w.store.Close()
+		}
+		if err == nil {
+			w.store, err = Open(w.fs, testDir, w.Genesis, smallSegments)
+		}
+		return err
+	}, nil)
+}
+
+// flush has Pebble do now what it would do in the background on a longer chain.
+func (w *workload) flush() {
+	w.do(func() error { return errors.Join(w.store.index.db.Flush(), w.store.Err()) }, nil)
+}
+
+func (w *workload) advance(to uint64, call func() error) {
+	w.promise(func(p *promises) { p.pending = to })
+	w.do(call, func(p *promises) { *p = promises{bounds: w.store.Bounds()} })
+}
+
+// rounds locks the next block, fails enough rounds to move its blobs, and commits it.
+func (w *workload) rounds() {
+	block := w.blocks[w.tip()+1]
+	var keep []chain.Hash
+	for _, b := range block.Blobs() {
+		keep = append(keep, b.Commitment())
+	}
+	w.do(func() error { return w.store.Stage(block.Blobs()...) }, nil)
+	w.do(w.store.Sync, func(p *promises) { p.staged = keep })
+	for range w.dice.IntN(2 * garbageBlocks) {
+		var losers []chain.Blob
+		for range 2 * w.MaxBlobs {
+			losers = append(losers, randomBlob(400))
+		}
+		w.do(func() error { return w.store.Stage(losers...) }, nil)
+		w.do(func() error { return w.store.Unstage(keep) }, nil)
+	}
+	if w.dice.IntN(3) == 0 {
+		w.reopen()
+	}
+	w.advance(block.Header().Height, func() error { return w.store.Commit(block) })
+}
+
+func (w *workload) batch() {
+	from := w.tip() + 1
+	to := from + w.dice.Uint64N(18)
+	w.advance(to, func() error { return w.store.Commit(w.span(from, to)...) })
+}
+
+func (w *workload) rebase() {
+	tip := w.tip()
+	for _, low := range []uint64{tip + 5, tip + 1} {
+		w.do(func() error { return w.store.Backfill(w.headers(low, low+3)) }, func(p *promises) { p.backfill = span{low, tip + 8} })
+	}
+	w.advance(tip+9, func() error { return w.store.Rebase(w.blocks[tip+9]) })
+}
+
+// repair loses the newest segment, and mends every block.
+func (w *workload) repair() {
+	numbers, _ := w.store.segments.list()
+	if len(numbers) == 0 {
+		return
+	}
+	w.promise(func(p *promises) { p.damaged = true })
+	w.do(func() error { return w.disk.Remove(w.store.segments.path(slices.Max(numbers))) }, nil)
+	for _, b := range w.span(w.store.Bounds().Kept, w.tip()) {
+		w.do(func() error { return w.store.Repair(b) }, nil)
+	}
+	w.promise(func(p *promises) { p.damaged = false })
+}
+
+// keeps checks that a store opened on fs keeps the promises, and can go on.
+func (c *history) keeps(t *testing.T, fs vfs.FS, p promises) {
+	t.Helper()
+	s := c.open(t, fs, smallSegments)
+	defer s.Close()
+	got := s.Bounds()
+	tip, advanced := got.Tip.Height, got.Tip.Height != p.bounds.Tip.Height
+	if advanced && tip != p.pending || got.Earliest < p.bounds.Earliest || got.Kept < p.bounds.Kept {
+		t.Fatalf("bounds are %+v after %+v", got, p)
+	}
+	for _, commitment := range p.staged {
+		if _, staged := s.Staged(commitment); !staged && !advanced {
+			t.Fatalf("a synced blob is no longer staged at height %d", tip+1)
+		}
+	}
+	if p.backfill.High > 0 && !advanced {
+		if link, _, err := s.Missing(c.blocks[p.backfill.High+1].Header()); err != nil || link.Height >= p.backfill.Low {
+			t.Fatalf("header %d is missing after %+v: %v", link.Height, p, err)
+		}
+	}
+	if p.damaged {
+		c.agrees(t, s, ErrDamaged)
+		for _, b := range c.span(got.Kept, tip) {
+			ok(t, s.Repair(b))
+		}
+	}
+	c.agrees(t, s)
+	c.commitTo(t, s, tip+1)
+	ok(t, s.Prune())
+	for height := s.Bounds().Kept; height <= tip+1; height++ {
+		_, err := s.Blobs(height)
+		ok(t, err)
+	}
+}
+
+func TestAPowerCutAtEveryWrite(t *testing.T) {
+	for seed := range uint64(crashSeeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			type cut struct {
+				fs       vfs.FS
+				promised promises
+			}
+			var cuts []cut
+			c, random := newHistory(seed), rand.New(rand.NewPCG(seed, 2))
+			c.grow(workloadHeights)
+			w := newWorkload(c, seed, func(w *workload, _ errorfs.Op) error {
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				for _, percent := range []int{0, 1 + random.IntN(100)} {
+					cuts = append(cuts, cut{w.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), w.promised})
+				}
+				return nil
+			})
+			w.run()
+			ok(t, errors.Join(w.err, w.store.Close()))
+			for _, cut := range cuts {
+				c.keeps(t, cut.fs, cut.promised)
+			}
+			t.Log(len(cuts), "power cuts")
+		})
+	}
+}
+
+func TestAFailureOfEveryWrite(t *testing.T) {
+	t.Parallel()
+	c := newHistory(1)
+	c.grow(workloadHeights)
+	for failing := int32(1); ; failing++ {
+		var writes atomic.Int32
+		w := newWorkload(c, 1, func(*workload, errorfs.Op) error {
+			if writes.Add(1) == failing {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		w.run()
+		if w.store != nil {
+			if w.err != nil && w.store.Stage(c.blob(1)) == nil {
+				t.Fatalf("the store went on after %v", w.err)
+			}
+			w.err = errors.Join(w.err, w.store.Close(), w.store.Err())
+		}
+		if writes.Load() < failing {
+			ok(t, w.err)
+			t.Log(failing-1, "failures")
+			return
+		}
+		if !errors.Is(w.err, syscall.ENOSPC) || !strings.Contains(w.err.Error(), "disk") {
+			t.Fatalf("write %d failed, and the store said %v", failing, w.err)
+		}
+		// The operator frees some space, with a reboot or without.
+		var fs vfs.FS = w.disk
+		if failing%2 == 0 {
+			fs = w.disk.CrashClone(vfs.CrashCloneCfg{})
+		}
+		c.keeps(t, fs, w.promised)
+	}
+}
+
+func TestStagedBlobsAreDurableOnceFoundAgain(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewCrashableMem()
+	s, blob := c.open(t, fs, Options{}), c.blob(100)
+	ok(t, errors.Join(s.Stage(blob), s.Close())) // As if killed before the fsync.
+	ok(t, c.open(t, fs, Options{}).Commit(c.add(0, blob)))
+	if got := slices.Collect(maps.Values(files(t, fs, testDir, segmentSuffix))); !slices.Equal(got, []int64{recordHeadSize + 100}) {
+		t.Errorf("the segments have sizes %v", got)
+	}
+	c.agrees(t, c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), Options{}))
+}

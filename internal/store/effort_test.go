@@ -1,0 +1,8 @@
+//go:build !long
+
+package store
+
+const (
+	crashSeeds   = 1
+	flipsPerFile = 40
+)

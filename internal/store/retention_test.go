@@ -1,0 +1,144 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// firstWithin is the rule itself: the first block whose successor is at most a window older than the tip.
+func (c *history) firstWithin(window time.Duration, tip uint64) uint64 {
+	height := uint64(1)
+	for height < tip && c.anchor(tip).Time.Sub(c.anchor(height+1).Time) > window {
+		height++
+	}
+	return height
+}
+
+func TestBoundsFollowBlockTime(t *testing.T) {
+	c := newHistory(1)
+	for range 600 {
+		delays := []time.Duration{time.Millisecond, 999 * time.Millisecond, 7 * time.Second, 2 * testRetention}
+		if c.add(0); c.rand.IntN(15) == 0 {
+			c.add(delays[c.rand.IntN(len(delays))])
+		}
+	}
+	for _, test := range []struct {
+		options       Options
+		window, grace time.Duration
+	}{
+		{Options{}, testRetention, 10 * time.Second},
+		{Options{Keep: time.Second}, testRetention, 10 * time.Second},
+		{Options{Keep: 200 * time.Second}, 200 * time.Second, 20 * time.Second},
+		{Options{Archive: true}, 1000 * time.Hour, 0},
+	} {
+		s := c.open(t, vfs.NewMem(), test.options)
+		for tip := uint64(0); tip < 550; {
+			count := []uint64{1, 1, 1, 1, 2, 45}[c.rand.IntN(6)]
+			ok(t, s.Commit(c.span(tip+1, tip+count)...))
+			tip += count
+			want := Bounds{c.anchor(tip), c.firstWithin(test.window, tip), c.firstWithin(test.window+test.grace, tip)}
+			if got := s.Bounds(); got != want {
+				t.Fatalf("%+v: bounds are %+v, want %+v", test.options, got, want)
+			}
+		}
+	}
+}
+
+func TestALongerKeepBringsNothingBack(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	c.commitTo(t, s, 60)
+	before := s.Bounds()
+	for _, options := range []Options{{Keep: time.Hour}, {Archive: true}} {
+		ok(t, s.Close())
+		s = c.open(t, fs, options)
+		c.commitTo(t, s, s.Bounds().Tip.Height+20)
+		if got := s.Bounds(); got.Earliest != before.Earliest || got.Kept != before.Kept {
+			t.Errorf("%+v: bounds went from %+v to %+v", options, before, got)
+		}
+	}
+}
+
+func TestStorageLevelsOff(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	const recordSize = recordHeadSize + 8
+	for range 500 {
+		ok(t, s.Commit(c.add(0, c.blob(8))))
+		ok(t, s.Prune())
+		// The window, the grace, and a segment that lasts about as long as the grace.
+		if got := bytesIn(t, fs, testDir, segmentSuffix); got > 45*recordSize {
+			t.Fatalf("the segments hold %d blobs", got/recordSize)
+		}
+	}
+	for range 50 {
+		ok(t, s.Commit(c.add(0)))
+	}
+	ok(t, s.Prune())
+	if left := files(t, fs, testDir, segmentSuffix); len(left) > 0 {
+		t.Errorf("an idle chain still has %v", left)
+	}
+	for height := uint64(1); height < s.Bounds().Kept-1; height++ {
+		for _, tag := range []byte{tagCertificate, tagLayout} {
+			_, err := get(s.index, key(tag, height), func(b []byte) (int, error) { return len(b), nil }, func() error { return ErrPruned })
+			fails(t, err, ErrPruned)
+		}
+	}
+}
+
+func TestPruningBetweenTheCheckAndTheRead(t *testing.T) {
+	var meanwhile atomic.Pointer[func()]
+	c, fs := newHistory(1), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, segmentSuffix) && meanwhile.Load() != nil {
+			(*meanwhile.Swap(nil))()
+		}
+		return nil
+	}))
+	s := c.open(t, fs, Options{})
+	ok(t, s.Commit(c.add(0, c.blob(100))))
+	meanwhile.Store(new(func() {
+		c.commitTo(t, s, 60)
+		ok(t, s.Prune())
+	}))
+	_, err := s.Blob(1, 0)
+	if fails(t, err, ErrPruned); errors.Is(err, ErrDamaged) {
+		t.Error(err)
+	}
+}
+
+func TestReadsRaceThePruner(t *testing.T) {
+	c := newHistory(1)
+	c.grow(1500)
+	s := c.open(t, vfs.NewMem(), Options{SegmentBytes: 1})
+	c.commitTo(t, s, 1)
+	var racers sync.WaitGroup
+	for _, racer := range []func() error{
+		s.Prune,
+		s.Sync,
+		func() error { return s.Check(s.Bounds().Kept) },
+		func() error { return s.Repair(c.blocks[s.Bounds().Kept]) },
+		func() error {
+			if _, err := s.Blobs(s.Bounds().Kept); !errors.Is(err, ErrPruned) {
+				return err
+			}
+			return nil
+		},
+	} {
+		racers.Go(func() {
+			for s.Bounds().Tip.Height < 1500 && !t.Failed() {
+				if err := racer(); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	defer racers.Wait()
+	c.commitTo(t, s, 1500)
+}
