@@ -39,6 +39,37 @@ func RandomBytes(size int) []byte {
 	return data
 }
 
+// Post saves a blob, or a batch, with one request that must succeed.
+func (n *Network) Post(p *devnet.Process, ns chain.Namespace, blobs ...[]byte) []chain.Receipt {
+	n.t.Helper()
+	var receipts []chain.Receipt
+	var err error
+	if len(blobs) == 1 {
+		receipts = make([]chain.Receipt, 1)
+		receipts[0], err = Client(p).Post(n.t.Context(), ns, blobs[0])
+	} else {
+		receipts, err = Client(p).PostBatch(n.t.Context(), ns, blobs...)
+	}
+	if err != nil || !slices.EqualFunc(receipts, blobs, func(r chain.Receipt, data []byte) bool { return r.BlobRef == refOf(ns, data) }) {
+		n.t.Fatalf("%s answered a post of %d blobs with %+v, %v", p.Name, len(blobs), receipts, err)
+	}
+	return receipts
+}
+
+// Read fetches a blob with one request that must succeed.
+func (n *Network) Read(p *devnet.Process, commitment chain.Hash) []byte {
+	n.t.Helper()
+	data, err := Client(p).Blob(n.t.Context(), commitment)
+	if err != nil || chain.Sum(data) != commitment {
+		n.t.Fatalf("%s answered a read of %s with %d other bytes, %v", p.Name, commitment, len(data), err)
+	}
+	return data
+}
+
+func refOf(ns chain.Namespace, data []byte) chain.BlobRef {
+	return chain.BlobRef{Namespace: ns, Commitment: chain.Sum(data), Size: len(data)}
+}
+
 // Load is sequencers that post without pause, and a reader that asks any node
 // for blobs that were saved. Nodes may fail meanwhile, but no answer may be wrong.
 type Load struct {
@@ -107,7 +138,7 @@ func (l *Load) save(ctx context.Context, ns chain.Namespace, data []byte) {
 		receipt, err := Client(node).Post(attempt, ns, data)
 		cancel()
 		switch {
-		case err == nil && receipt.BlobRef == chain.BlobRef{Namespace: ns, Commitment: chain.Sum(data), Size: len(data)}:
+		case err == nil && receipt.BlobRef == refOf(ns, data):
 			l.mu.Lock()
 			l.saved = append(l.saved, receipt)
 			l.mu.Unlock()
@@ -207,9 +238,7 @@ func (n *Network) readChain(p *devnet.Process, top uint64) (headers []*chain.Hea
 		header := certified.Header()
 		n.Must(n.Genesis.ValidateHeader(parent, header))
 		for _, ref := range header.Blobs {
-			if data, err := Client(p).Blob(ctx, ref.Commitment); err != nil || chain.Sum(data) != ref.Commitment {
-				n.t.Fatalf("%s answered for %+v of block %d with %d other bytes, %v", p.Name, ref, height, len(data), err)
-			}
+			n.Read(p, ref.Commitment)
 		}
 		headers, parent = append(headers, header), header.Anchor()
 	}

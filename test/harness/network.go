@@ -28,6 +28,7 @@ type Network struct {
 	*devnet.Network
 	All, Validators, Followers devnet.Fleet
 	t                          testing.TB
+	alarms                     []string // what no log may say
 }
 
 // Size sets the number of nodes. The default is 4 and 2.
@@ -64,7 +65,7 @@ func Start(t testing.TB, adjust ...func(*devnet.Options)) *Network {
 func Adopt(t testing.TB, network *devnet.Network) *Network {
 	t.Helper()
 	all, validators := network.Fleet(Binary(t), network.Nodes), len(network.Validators())
-	n := &Network{network, all, slices.Clip(all[:validators]), all[validators:], t}
+	n := &Network{network, all, slices.Clip(all[:validators]), all[validators:], t, []string{"DATA RACE", "panic: ", "panic serving", "fatal error: ", doubleSigning}}
 	t.Cleanup(n.close)
 	return n
 }
@@ -92,12 +93,19 @@ func (n *Network) close() {
 	}
 	for _, p := range n.All {
 		log, _ := os.ReadFile(p.LogPath) // A node that never ran has none.
-		for _, alarm := range []string{"DATA RACE", "panic: ", "panic serving", "fatal error: ", "signed twice"} {
+		for _, alarm := range n.alarms {
 			if at := bytes.Index(log, []byte(alarm)); at >= 0 {
 				n.t.Errorf("the log of %s says:\n%.5000s", p.Name, log[at:])
 			}
 		}
 	}
+}
+
+const doubleSigning = "signed twice"
+
+// ExpectEvidence is for a test in which a validator is meant to sign twice.
+func (n *Network) ExpectEvidence() {
+	n.alarms = slices.DeleteFunc(n.alarms, func(alarm string) bool { return alarm == doubleSigning })
 }
 
 // Must fails the test if err is not nil.
@@ -211,22 +219,53 @@ func Without(fleet devnet.Fleet, some ...*devnet.Process) devnet.Fleet {
 	return slices.DeleteFunc(slices.Clone(fleet), func(p *devnet.Process) bool { return slices.Contains(some, p) })
 }
 
-// Eventually calls check until it returns nil, and fails the test after [Patience].
+// Logged returns nil if one line of a node's log has all of some texts.
+func (n *Network) Logged(p *devnet.Process, texts ...string) error {
+	log, err := os.ReadFile(p.LogPath)
+	for line := range strings.Lines(string(log)) {
+		if !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(line, text) }) {
+			return nil
+		}
+	}
+	return errors.Join(err, fmt.Errorf("%s has logged no line with %q", p.Name, texts))
+}
+
+// WaitLog waits until [Network.Logged].
+func (n *Network) WaitLog(p *devnet.Process, texts ...string) {
+	n.t.Helper()
+	n.Eventually("a line is logged", func() error { return n.Logged(p, texts...) })
+}
+
+// Eventually is the function of that name, for the network's test.
+func (n *Network) Eventually(what string, check func() error) {
+	n.t.Helper()
+	Eventually(n.t, what, check)
+}
+
+// Eventually fails the test unless [Retry] succeeds.
 func Eventually(t testing.TB, what string, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(Patience)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s: %v", what, err)
+	if err := Retry(check); err != nil {
+		t.Fatalf("gave up waiting until %s: %v", what, err)
+	}
+}
+
+// Retry calls check until it returns nil, or [Patience] runs out.
+func Retry(check func() error) error {
+	for deadline := time.Now().Add(Patience); ; time.Sleep(20 * time.Millisecond) {
+		if err := check(); err == nil || time.Now().After(deadline) {
+			return err
 		}
-		time.Sleep(20 * time.Millisecond)
 	}
 }
 
 // Barge runs the binary to its end, and returns all that it printed.
 func Barge(t testing.TB, args ...string) (string, error) {
 	t.Helper()
-	out, err := exec.CommandContext(t.Context(), Binary(t), args...).CombinedOutput()
+	binary := Binary(t)
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("barge %s: %w\n%s", strings.Join(args, " "), err, out)
 	}
