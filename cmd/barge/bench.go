@@ -148,6 +148,13 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
+	if network.Proxied() {
+		links, err := network.EmulateLinks()
+		if err != nil {
+			return err
+		}
+		defer links.Close()
+	}
 	fleet := network.Fleet(binary, nodes)
 	defer func() { err = errors.Join(err, fleet.Stop()) }()
 	if err := fleet.Start(); err != nil {

@@ -29,7 +29,7 @@ func devnetCommand() *cobra.Command {
 If --dir holds no network it first writes one, as 'barge init' does. Otherwise
 it goes on with the chain that is there.`,
 		Example: `  barge devnet
-  barge devnet --dir big --validators 120 --followers 400 --retention 60s
+  barge devnet --dir big --validators 120 --followers 400 --retention 60s --wan
   barge devnet --dir net --host 192.0.2.7   # this machine's part of a network made with --hosts`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -89,6 +89,13 @@ func runDevnet(ctx context.Context, out io.Writer, network *devnet.Network, node
 	}
 	unlock()
 
+	if network.Proxied() {
+		links, err := network.EmulateLinks()
+		if err != nil {
+			return err
+		}
+		defer links.Close()
+	}
 	fleet := network.Fleet(binary, nodes)
 	defer func() { err = errors.Join(err, fleet.Stop()) }()
 	fmt.Fprintf(out, "Starting %d nodes of %s, with logs in %s\n", len(fleet), network.Genesis.ChainID, filepath.Dir(fleet[0].LogPath))

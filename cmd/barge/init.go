@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/internal/devnet"
 	"github.com/barge-chain/barge/internal/launch"
+	"github.com/barge-chain/barge/internal/wan"
 )
 
 func init() { register(initCommand) }
@@ -51,6 +52,7 @@ func (f *networkFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.BasePort, "base-port", f.BasePort, "first port; each node takes four")
 	flags.StringVar(&f.hosts, "hosts", "", "`file` with a line \"host region\" for each node, validators first")
 	flags.BoolVar(&f.OpenPosts, "open-posts", false, "with --hosts: take posts from anyone, without a token")
+	flags.BoolVar(&f.Proxied, "wan", false, "spread the nodes over five regions, with emulated distance and 100 Mbit/s links")
 	addRuleFlags(flags, &f.Rules)
 }
 
@@ -63,6 +65,9 @@ func addRuleFlags(flags *pflag.FlagSet, r *launch.Rules) {
 }
 
 func (f *networkFlags) create() (*devnet.Network, error) {
+	if f.Proxied {
+		f.Regions = wan.Regions
+	}
 	if f.hosts != "" {
 		var err error
 		if f.Hosts, err = devnet.ReadHosts(f.hosts); err != nil {

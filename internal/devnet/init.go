@@ -32,8 +32,7 @@ type Options struct {
 	Hosts []Host
 	// Regions are dealt in turn to the validators, and to the followers, of a network without Hosts.
 	Regions []string
-	// Proxied makes every node dial through its own proxy port, where whoever
-	// runs the network must then emulate its link.
+	// Proxied makes every node dial through its own proxy port; see [Network.EmulateLinks].
 	Proxied bool
 	// OpenPosts lets nodes on public addresses take posts without a token.
 	OpenPosts bool
@@ -112,6 +111,8 @@ func (o Options) validate() error {
 		return errors.New("the number of followers cannot be negative")
 	case o.BasePort < 1 || o.Followers > 1<<16 || o.BasePort > 1<<16-nodes*PortsPerNode:
 		return fmt.Errorf("%d nodes need %d ports between 1 and 65535: choose another base port", nodes, nodes*PortsPerNode)
+	case o.Hosts != nil && o.Proxied:
+		return errors.New("links are emulated only on one machine: leave out the hosts file or --wan")
 	case o.Hosts != nil && len(o.Hosts) != nodes:
 		return fmt.Errorf("the hosts file has %d lines for %d nodes: write one for each, validators first", len(o.Hosts), nodes)
 	}

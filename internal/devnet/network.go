@@ -13,6 +13,7 @@ import (
 
 	"github.com/barge-chain/barge/internal/home"
 	"github.com/barge-chain/barge/internal/launch"
+	"github.com/barge-chain/barge/internal/wan"
 )
 
 // The files of a network's folder, beside the charter and the homes.
@@ -72,6 +73,19 @@ func (n *Network) Validators() []Node { return n.Nodes[:len(n.Genesis.Validators
 
 // Followers returns the other nodes.
 func (n *Network) Followers() []Node { return n.Nodes[len(n.Genesis.Validators):] }
+
+// Proxied reports whether the nodes reach each other only while [Network.EmulateLinks] runs.
+func (n *Network) Proxied() bool { return n.Nodes[0].Proxy != "" }
+
+// EmulateLinks carries the connections of a proxied network, with the distance
+// between its regions and 100 Mbit/s for each node, until the emulator is closed.
+func (n *Network) EmulateLinks() (*wan.Emulator, error) {
+	machines := make([]wan.Node, len(n.Nodes))
+	for i, node := range n.Nodes {
+		machines[i] = wan.Node{Name: node.Name, Region: node.Region, P2P: node.P2P, Proxy: node.Proxy}
+	}
+	return wan.Start(machines, wan.Options{})
+}
 
 // On returns the nodes that run on one machine.
 func (n *Network) On(host string) []Node {

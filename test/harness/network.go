@@ -17,6 +17,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/devnet"
 	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/wan"
 )
 
 // Patience is how long anything may take. It only turns a hang into a failure:
@@ -27,6 +28,7 @@ const Patience = 90 * time.Second
 type Network struct {
 	*devnet.Network
 	All, Validators, Followers devnet.Fleet
+	Links                      *wan.Emulator // only with [devnet.Options.Proxied]
 	t                          testing.TB
 	alarms                     []string // what no log may say
 }
@@ -65,7 +67,13 @@ func Start(t testing.TB, adjust ...func(*devnet.Options)) *Network {
 func Adopt(t testing.TB, network *devnet.Network) *Network {
 	t.Helper()
 	all, validators := network.Fleet(Binary(t), network.Nodes), len(network.Validators())
-	n := &Network{network, all, slices.Clip(all[:validators]), all[validators:], t, []string{"DATA RACE", "panic: ", "panic serving", "fatal error: ", doubleSigning}}
+	n := &Network{network, all, slices.Clip(all[:validators]), all[validators:], nil, t, []string{"DATA RACE", "panic: ", "panic serving", "fatal error: ", doubleSigning}}
+	if network.Proxied() {
+		var err error
+		n.Links, err = network.EmulateLinks()
+		n.Must(err)
+		t.Cleanup(n.Links.Close)
+	}
 	t.Cleanup(n.close)
 	return n
 }
