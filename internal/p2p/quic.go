@@ -35,8 +35,10 @@ func listenQUIC(cfg Config, identity crypto.PrivKey) (transport, error) {
 	resetKey := cfg.Genesis.Sign(cfg.Key, "quic reset key", nil)
 	var tokenKey quic.TokenGeneratorKey
 	rand.Read(tokenKey[:])
+	// By default each dial asks the kernel for a route, and blocks a thread while it does.
+	noRoutes := quicreuse.OverrideSourceIPSelector(func() (quicreuse.SourceIPSelector, error) { return nil, nil })
 	t := &quicTransport{}
-	if t.sockets, err = quicreuse.NewConnManager(quic.StatelessResetKey(resetKey[:]), tokenKey); err != nil {
+	if t.sockets, err = quicreuse.NewConnManager(quic.StatelessResetKey(resetKey[:]), tokenKey, noRoutes); err != nil {
 		return nil, err
 	}
 	if t.quic, err = libp2pquic.NewTransport(identity, t.sockets, nil, nil, nil); err == nil {
