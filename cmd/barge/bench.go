@@ -25,8 +25,8 @@ func init() { register(benchCommand) }
 type benchFlags struct {
 	networkFlags
 	reportFlags
-	plan                          bench.Plan
-	network, host, startAt, token string
+	plan                                  bench.Plan
+	network, binary, host, startAt, token string
 }
 
 func benchCommand() *cobra.Command {
@@ -86,6 +86,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&p.KillValidators, "kill-validators", 0, "kill this many validators at once, for good")
 	seconds(&p.KillAt, "kill-at", 20*time.Second, "when to kill them")
 	flags.StringVar(&f.network, "network", "", "the network.json `file` of a running network, beside its genesis.json")
+	flags.StringVar(&f.binary, "binary", "", "the `program` that runs the nodes, such as an older barge (default this one)")
 	flags.StringVar(&f.token, "token", "", "for posting to other machines; it must allow every namespace")
 	flags.StringVar(&f.host, "host", "", "play only the share of this `host` of the hosts file, and write its record to --out")
 	flags.StringVar(&f.startAt, "start-at", "", "when the load begins, as RFC 3339 or Unix seconds (default at once)")
@@ -96,6 +97,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("rate", "saturate")
 	cmd.MarkFlagsMutuallyExclusive("posts", "duration")
 	cmd.MarkFlagsMutuallyExclusive("network", "dir")
+	cmd.MarkFlagsMutuallyExclusive("network", "binary")
 }
 
 // complete checks the flags against each other, and fills in the plan.
@@ -144,7 +146,7 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	binary, err := os.Executable()
+	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
@@ -155,7 +157,7 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 		}
 		defer links.Close()
 	}
-	fleet := network.Fleet(binary, nodes)
+	fleet := network.Fleet(cmp.Or(f.binary, self), nodes)
 	defer func() { err = errors.Join(err, fleet.Stop()) }()
 	if err := fleet.Start(); err != nil {
 		return err
