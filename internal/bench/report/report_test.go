@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/barge-chain/barge/internal/bench"
@@ -114,8 +115,8 @@ func TestStagesFollowABlobAndPlot(t *testing.T) {
 	}
 	expect(t, "seal to commit", r.SealToCommit.P50, 0.25)
 	for _, svg := range []string{r.plotWaits(), r.plotTimeline(), r.plotStages()} {
-		if err := xml.Unmarshal([]byte(svg), new(struct{})); err != nil {
-			t.Errorf("a plot is not XML: %v", err)
+		if err := xml.Unmarshal([]byte(svg), new(struct{})); err != nil || strings.Contains(svg, "%!") {
+			t.Errorf("a plot is malformed: %v\n%s", err, svg)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func newPlot(title string, x, y axis) *plot {
 	p.printf(`<text transform="translate(24 %d) rotate(-90)" text-anchor="middle">%s</text>`, (top+bottom)/2, y.label)
 	for _, t := range x.ticks {
 		at := p.pixel(point{t.at, 0}).x
-		p.printf(`<path d="M%.1f %dV%d" stroke="#eee"/><text x="%[1].1f" y="%[4]d" text-anchor="middle">%s</text>`, at, top, bottom, bottom+16, t.label)
+		p.printf(`<path d="M%.1f %dV%d" stroke="#eee"/><text x="%.1f" y="%d" text-anchor="middle">%s</text>`, at, top, bottom, at, bottom+16, t.label)
 	}
 	for _, t := range y.ticks {
 		at := p.pixel(point{0, t.at}).y
