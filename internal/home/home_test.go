@@ -131,3 +131,22 @@ func TestAnOrderToRecoverActsOnceAndOnlySoon(t *testing.T) {
 		}
 	}
 }
+
+func TestEverySettingIsDocumented(t *testing.T) {
+	doc, err := os.ReadFile("../../docs/configuration.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var check func(prefix string, section reflect.Type)
+	check = func(prefix string, section reflect.Type) {
+		for field := range section.Fields() {
+			name, _, _ := strings.Cut(prefix+field.Tag.Get("toml"), ",")
+			if prefix == "" && field.Type.Kind() == reflect.Struct {
+				check(name+".", field.Type)
+			} else if !strings.Contains(string(doc), "`"+name+"`") {
+				t.Errorf("docs/configuration.md does not explain %s", name)
+			}
+		}
+	}
+	check("", reflect.TypeFor[home.Config]())
+}
