@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -147,6 +148,9 @@ func newBlob(data []byte) (chain.Blob, error) {
 
 // readBatch takes every part as a blob, whatever its name.
 func (s *server) readBatch(r *http.Request) ([]chain.Blob, error) {
+	// mime/multipart takes the end of the body inside a part's header for the end
+	// of the form. With this tail, only the closing boundary can end it.
+	r.Body = io.NopCloser(io.MultiReader(r.Body, strings.NewReader("\r\n"), cutShort{}))
 	parts, err := r.MultipartReader()
 	if err != nil {
 		return nil, refuse(client.ErrInvalid, "Send a batch as multipart/form-data, with one part for each blob.")
@@ -155,7 +159,7 @@ func (s *server) readBatch(r *http.Request) ([]chain.Blob, error) {
 	for {
 		part, err := parts.NextRawPart()
 		switch {
-		case err == io.EOF && len(blobs) > 0: // A wrapped EOF means that the body was cut short.
+		case err == io.EOF && len(blobs) > 0:
 			return blobs, nil
 		case err == io.EOF:
 			return nil, refuse(client.ErrInvalid, "A batch needs at least one blob.")
@@ -174,6 +178,10 @@ func (s *server) readBatch(r *http.Request) ([]chain.Blob, error) {
 		blobs = append(blobs, blob)
 	}
 }
+
+type cutShort struct{}
+
+func (cutShort) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
 
 func unreadable(err error) error {
 	if limit, ok := errors.AsType[*http.MaxBytesError](err); ok {

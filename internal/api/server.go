@@ -81,7 +81,9 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 		WriteTimeout:      requestTimeout + postTimeout + sendTimeout,
 		IdleTimeout:       idleTimeout,
 	}
-	context.AfterFunc(ctx, func() {
+	var shutdown sync.WaitGroup
+	shutdown.Go(func() {
+		<-ctx.Done()
 		grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
 		defer cancel()
 		_ = httpServer.Shutdown(grace) // Whoever is still there afterwards is cut off.
@@ -89,6 +91,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 	})
 	err := httpServer.Serve(l)
 	stop()
+	shutdown.Wait()
 	conns.wait()
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
