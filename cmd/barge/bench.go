@@ -150,31 +150,21 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	if network.Proxied() {
-		links, err := network.EmulateLinks()
-		if err != nil {
+	return network.Run(cmp.Or(f.binary, self), nodes, func(fleet devnet.Fleet) error {
+		ready, cancel := context.WithTimeout(cmd.Context(), 5*time.Minute)
+		defer cancel()
+		if err := fleet.WaitReady(ready); err != nil {
 			return err
 		}
-		defer links.Close()
-	}
-	fleet := network.Fleet(cmp.Or(f.binary, self), nodes)
-	defer func() { err = errors.Join(err, fleet.Stop()) }()
-	if err := fleet.Start(); err != nil {
-		return err
-	}
-	ready, cancel := context.WithTimeout(cmd.Context(), 5*time.Minute)
-	defer cancel()
-	if err := fleet.WaitReady(ready); err != nil {
-		return err
-	}
-	err = f.measure(cmd, network, fleet)
-	if f.host != "" { // Other hosts may need these nodes to the very end.
-		select {
-		case <-cmd.Context().Done():
-		case <-time.After(time.Until(f.plan.End())):
+		err := f.measure(cmd, network, fleet)
+		if f.host != "" { // Other hosts may need these nodes to the very end.
+			select {
+			case <-cmd.Context().Done():
+			case <-time.After(time.Until(f.plan.End())):
+			}
 		}
-	}
-	return err
+		return err
+	})
 }
 
 func (f *benchFlags) measure(cmd *cobra.Command, network *devnet.Network, fleet devnet.Fleet) error {
@@ -194,7 +184,8 @@ func (f *benchFlags) measure(cmd *cobra.Command, network *devnet.Network, fleet 
 	if f.plan.Start == 0 {
 		f.plan.Start = chain.TimeOf(time.Now().Add(bench.LeadIn(network.Genesis)))
 	}
-	cmd.PrintErrf("Measuring for %.0f s from %s.\n", f.plan.Length(), f.plan.Start)
+	cmd.PrintErrf("Measuring %d validators and %d followers for %.0f s from %s.\n",
+		len(network.Validators()), len(network.Followers()), f.plan.Length(), f.plan.Start)
 	record, err := bench.Run(cmd.Context(), f.plan, bench.Site{Network: network, Host: f.host, Token: f.token, Fleet: fleet})
 	if err != nil {
 		return err

@@ -46,7 +46,13 @@ it goes on with the chain that is there.`,
 			if err != nil {
 				return err
 			}
-			return runDevnet(cmd.Context(), cmd.OutOrStdout(), network, nodes)
+			binary, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			return network.Run(binary, nodes, func(fleet devnet.Fleet) error {
+				return attendDevnet(cmd.Context(), cmd.OutOrStdout(), network, fleet)
+			})
 		},
 	}
 	flags.add(cmd.Flags())
@@ -77,31 +83,8 @@ func localNodes(network *devnet.Network, host string) ([]devnet.Node, error) {
 	return network.Nodes, nil
 }
 
-func runDevnet(ctx context.Context, out io.Writer, network *devnet.Network, nodes []devnet.Node) (err error) {
-	binary, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	// Without the lock, a second devnet would take the answers of the first one's nodes for its own.
-	unlock, err := network.Home(nodes[0]).Lock()
-	if err != nil {
-		return err
-	}
-	unlock()
-
-	if network.Proxied() {
-		links, err := network.EmulateLinks()
-		if err != nil {
-			return err
-		}
-		defer links.Close()
-	}
-	fleet := network.Fleet(binary, nodes)
-	defer func() { err = errors.Join(err, fleet.Stop()) }()
+func attendDevnet(ctx context.Context, out io.Writer, network *devnet.Network, fleet devnet.Fleet) error {
 	fmt.Fprintf(out, "Starting %d nodes of %s, with logs in %s\n", len(fleet), network.Genesis.ChainID, filepath.Dir(fleet[0].LogPath))
-	if err := fleet.Start(); err != nil {
-		return err
-	}
 	if err := fleet.WaitReady(ctx); ctx.Err() != nil {
 		return nil
 	} else if err != nil {

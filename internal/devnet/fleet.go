@@ -27,6 +27,31 @@ func (n *Network) Fleet(binary string, nodes []Node) Fleet {
 	return fleet
 }
 
+// Run starts nodes, behind emulated links if the network has them, and stops
+// them when use returns. They may not be ready yet when use is called.
+func (n *Network) Run(binary string, nodes []Node, use func(Fleet) error) (err error) {
+	// Without the lock, a second run would take the answers of the first one's nodes for its own.
+	unlock, err := n.Home(nodes[0]).Lock()
+	if err != nil {
+		return err
+	}
+	unlock()
+
+	if n.Proxied() {
+		links, err := n.EmulateLinks()
+		if err != nil {
+			return err
+		}
+		defer links.Close()
+	}
+	fleet := n.Fleet(binary, nodes)
+	defer func() { err = errors.Join(err, fleet.Stop()) }()
+	if err := fleet.Start(); err != nil {
+		return err
+	}
+	return use(fleet)
+}
+
 // threadLimit shares the cores among many nodes. Each would otherwise spin, and
 // collect garbage, with a thread for every core of the machine.
 func threadLimit(nodes int) []string {
