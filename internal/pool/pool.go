@@ -1,0 +1,196 @@
+// Package pool keeps the posts that this node has taken on, with their bytes,
+// until they are committed. It says when each is due to be sent on, or sent again.
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/queue"
+)
+
+// These double with each attempt, up to eight times their length.
+const (
+	// ackWait is how long a validator may take to accept a post.
+	ackWait = 400 * time.Millisecond
+	// overlookedAfter is the age at which a block sealed with room should have had the post.
+	overlookedAfter = 750 * time.Millisecond
+	// fullWait is the age at which it is sent again although every block was full.
+	fullWait = 20 * time.Second
+)
+
+// Post is blobs of one namespace that must share a block.
+type Post struct {
+	ID        chain.Hash
+	Namespace chain.Namespace
+	Blobs     []chain.Blob
+	Refs      []chain.BlobRef
+	// Promised means that somebody was told that the post is queued, so a
+	// refusal further on must not drop it.
+	Promised bool
+	Attempt  Attempt
+
+	arrived  chain.Time
+	attempts int
+	receipts []chain.Receipt // of the same length as Refs; Height is zero until committed
+	waiters  []*Waiter
+}
+
+// Attempt is the latest try at getting a post committed. At is zero if another is due.
+type Attempt struct {
+	At       time.Time
+	Via      chain.PublicKey // who was handed the post; on a validator, itself
+	Accepted bool
+	Spread   bool
+}
+
+// Waiter is told once how a post ended.
+type Waiter func([]chain.Receipt, error)
+
+// Pending returns the post's blobs that are not yet committed.
+func (p *Post) Pending() (refs []chain.BlobRef) {
+	for i, ref := range p.Refs {
+		if p.receipts[i].Height == 0 {
+			refs = append(refs, ref)
+		}
+	}
+	return refs
+}
+
+// Wait adds a waiter, and returns a function that removes it.
+func (p *Post) Wait(w Waiter) (forget func()) {
+	p.waiters = append(p.waiters, &w)
+	return func() { p.waiters = slices.DeleteFunc(p.waiters, func(other *Waiter) bool { return other == &w }) }
+}
+
+// Try records a new attempt.
+func (p *Post) Try(via chain.PublicKey, now time.Time) {
+	p.Attempt = Attempt{At: now, Via: via}
+	p.attempts++
+}
+
+// Due returns when the next attempt should be made.
+func (p *Post) Due() time.Time {
+	switch {
+	case p.Attempt.At.IsZero():
+		return time.Time{}
+	case !p.Attempt.Accepted:
+		return p.after(ackWait)
+	}
+	return p.after(fullWait)
+}
+
+func (p *Post) after(wait time.Duration) time.Time {
+	return p.Attempt.At.Add(wait << min(max(p.attempts-1, 0), 3))
+}
+
+// Pool is a bounded set of posts.
+type Pool struct {
+	genesis *chain.Genesis
+	posts   []*Post // oldest first
+	load    queue.Load
+	blobs   map[chain.Hash]chain.Blob
+}
+
+// New returns an empty pool.
+func New(g *chain.Genesis) *Pool {
+	return &Pool{genesis: g, load: queue.NewLoad(g), blobs: map[chain.Hash]chain.Blob{}}
+}
+
+// Posts returns the posts, oldest first.
+func (p *Pool) Posts() []*Post { return p.posts }
+
+// Blobs returns how many blobs the posts have.
+func (p *Pool) Blobs() int { return p.load.Total() }
+
+// Blob returns one of the posts' blobs.
+func (p *Pool) Blob(commitment chain.Hash) (chain.Blob, bool) {
+	blob, ok := p.blobs[commitment]
+	return blob, ok
+}
+
+// Find returns a post by its ID, or nil.
+func (p *Pool) Find(id chain.Hash) *Post {
+	if i := slices.IndexFunc(p.posts, func(post *Post) bool { return post.ID == id }); i >= 0 {
+		return p.posts[i]
+	}
+	return nil
+}
+
+// Admits reports whether there is room for more blobs of a namespace.
+func (p *Pool) Admits(ns chain.Namespace, blobs int) bool {
+	return p.load.Total()+blobs <= p.load.Limit() && p.load.Fair(ns, blobs)
+}
+
+// Add takes on a post. receipts has an element for each blob, which is zero
+// unless that blob is already committed.
+func (p *Pool) Add(ns chain.Namespace, blobs []chain.Blob, receipts []chain.Receipt, clock chain.Time) *Post {
+	post := &Post{Namespace: ns, Blobs: blobs, Refs: Refs(ns, blobs), receipts: receipts, arrived: clock}
+	post.ID = queue.ID(post.Refs)
+	p.posts = append(p.posts, post)
+	p.load.Add(ns, len(blobs))
+	p.index(post)
+	return post
+}
+
+// Refs describes blobs as posted to a namespace.
+func Refs(ns chain.Namespace, blobs []chain.Blob) (refs []chain.BlobRef) {
+	for _, blob := range blobs {
+		refs = append(refs, blob.Ref(ns))
+	}
+	return refs
+}
+
+// Commit hands out the receipts of a durable block, and makes due again the
+// posts that it had room for but left out.
+func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
+	sealed := now.Add(-max(0, clock.Sub(h.Time)))
+	for _, post := range slices.Clone(p.posts) {
+		// A node that is catching up may meet the same bytes in a block from
+		// long before the post, whose window is no answer to it.
+		if min(post.arrived, clock).Sub(h.Time) < p.genesis.RetryWindow() {
+			for i, ref := range post.Refs {
+				if index := slices.IndexFunc(h.Blobs, ref.Repeats); index >= 0 && post.receipts[i].Height == 0 {
+					post.receipts[i] = p.genesis.Receipt(h, index)
+				}
+			}
+		}
+		switch pending := len(post.Pending()); {
+		case pending == 0:
+			p.finish(post, post.receipts, nil)
+		case len(h.Blobs)+pending <= p.genesis.MaxBlobs && sealed.After(post.after(overlookedAfter)):
+			post.Attempt.At = time.Time{}
+		}
+	}
+}
+
+// Withdraw makes due again the posts that were handed to a peer that has failed.
+func (p *Pool) Withdraw(via chain.PublicKey) {
+	for _, post := range p.posts {
+		if post.Attempt.Via == via {
+			post.Attempt.At = time.Time{}
+		}
+	}
+}
+
+// Fail drops a post and tells its waiters why.
+func (p *Pool) Fail(post *Post, err error) { p.finish(post, nil, err) }
+
+func (p *Pool) finish(post *Post, receipts []chain.Receipt, err error) {
+	p.posts = slices.DeleteFunc(p.posts, func(other *Post) bool { return other == post })
+	p.load.Add(post.Namespace, -len(post.Blobs))
+	clear(p.blobs) // Another post may have the same bytes.
+	for _, other := range p.posts {
+		p.index(other)
+	}
+	for _, waiter := range slices.Clone(post.waiters) {
+		(*waiter)(slices.Clone(receipts), err)
+	}
+}
+
+func (p *Pool) index(post *Post) {
+	for _, blob := range post.Blobs {
+		p.blobs[blob.Commitment()] = blob
+	}
+}

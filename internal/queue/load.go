@@ -1,0 +1,42 @@
+package queue
+
+import "github.com/barge-chain/barge/chain"
+
+// Backlogs in blocks' worth of blobs.
+const (
+	sharedBlocks = 16 // anyone may fill this much; beyond it, a namespace gets only its share
+	limitBlocks  = 24 // one node never holds more posts than this
+)
+
+// Load counts waiting blobs by namespace, and says who may add to them.
+type Load struct {
+	perBlock int
+	total    int
+	blobs    map[chain.Namespace]int
+}
+
+// NewLoad returns a Load of nothing.
+func NewLoad(g *chain.Genesis) Load {
+	return Load{perBlock: g.MaxBlobs, blobs: map[chain.Namespace]int{}}
+}
+
+// Add counts blobs in, or out if the number is negative.
+func (l *Load) Add(ns chain.Namespace, blobs int) {
+	l.total += blobs
+	if l.blobs[ns] += blobs; l.blobs[ns] == 0 {
+		delete(l.blobs, ns)
+	}
+}
+
+// Total returns the number of blobs.
+func (l *Load) Total() int { return l.total }
+
+// Limit returns the most blobs that one node may hold posts for.
+func (l *Load) Limit() int { return limitBlocks * l.perBlock }
+
+// Fair reports whether a namespace may add blobs without crowding out others.
+// One with nothing waiting always may, so that no flood can shut it out.
+func (l *Load) Fair(ns chain.Namespace, blobs int) bool {
+	shared := sharedBlocks * l.perBlock
+	return l.total+blobs <= shared || l.blobs[ns] == 0 || l.blobs[ns]+blobs <= shared/len(l.blobs)
+}

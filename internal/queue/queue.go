@@ -1,0 +1,206 @@
+// Package queue answers which posts go into the next blocks.
+//
+// Every validator hears every offer, so they all keep nearly the same queue
+// without agreeing on it. An origin spreads a post's bytes when it nears the
+// front, and whoever proposes takes from the front. Under any load the network
+// so carries just the blobs that are about to be committed.
+package queue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Lengths in blocks' worth of blobs.
+const (
+	frontBlocks = 3 // are spread ahead of their block
+	fifoBlocks  = 4 // up to this backlog the oldest goes first, which gives the best p99
+)
+
+const (
+	// patience is how long a post may stand at the front without its bytes.
+	patience = 1500 * time.Millisecond
+	// distrust is how long its origin's offers then count only once their bytes are here.
+	distrust = 30 * time.Second
+)
+
+// Entry is the uncommitted blobs of one post, which must share a block.
+type Entry struct {
+	Refs    []chain.BlobRef
+	Origins []int // the validators that offered it
+
+	since     time.Time
+	turn      time.Time // since, or when its namespace was last served
+	frontFrom time.Time // when it came to the front without its bytes, or zero
+}
+
+// Namespace returns the namespace of the entry's blobs.
+func (e *Entry) Namespace() chain.Namespace { return e.Refs[0].Namespace }
+
+// Queue is one validator's view of the posts that wait.
+type Queue struct {
+	genesis    *chain.Genesis
+	holds      func(chain.BlobRef) bool
+	entries    []*Entry // in order of service, unless changed is set
+	changed    bool
+	load       Load
+	offered    []int       // blobs, by origin
+	distrusted []time.Time // until when, by origin
+}
+
+// New returns an empty queue. holds reports whether a blob's bytes are at hand.
+func New(g *chain.Genesis, holds func(chain.BlobRef) bool) *Queue {
+	n := len(g.Validators)
+	return &Queue{genesis: g, holds: holds, load: NewLoad(g), offered: make([]int, n), distrusted: make([]time.Time, n)}
+}
+
+// Blobs returns the backlog.
+func (q *Queue) Blobs() int { return q.load.Total() }
+
+// Admits reports whether an origin should take on more blobs of a namespace.
+func (q *Queue) Admits(ns chain.Namespace, blobs int) bool { return q.load.Fair(ns, blobs) }
+
+// Add queues an origin's offer of distinct, uncommitted blobs of one namespace.
+func (q *Queue) Add(origin int, refs []chain.BlobRef, now time.Time) {
+	// An honest origin's pool keeps it below this; the slack is for our own lag.
+	if len(refs) == 0 || q.offered[origin]+len(refs) > 2*q.load.Limit() {
+		return
+	}
+	i := slices.IndexFunc(q.entries, func(e *Entry) bool { return slices.Equal(e.Refs, refs) })
+	if i < 0 {
+		i, q.changed = len(q.entries), true
+		q.entries = append(q.entries, &Entry{Refs: slices.Clone(refs), since: now, turn: now})
+		q.load.Add(refs[0].Namespace, len(refs))
+	}
+	if e := q.entries[i]; !slices.Contains(e.Origins, origin) {
+		e.Origins = append(e.Origins, origin)
+		q.offered[origin] += len(refs)
+	}
+}
+
+// Offered reports whether an origin has a blob in the queue.
+func (q *Queue) Offered(origin int, commitment chain.Hash) bool {
+	return slices.ContainsFunc(q.entries, func(e *Entry) bool {
+		return slices.Contains(e.Origins, origin) &&
+			slices.ContainsFunc(e.Refs, func(ref chain.BlobRef) bool { return ref.Commitment == commitment })
+	})
+}
+
+// Commit removes the blobs of a committed block.
+func (q *Queue) Commit(committed []chain.BlobRef, now time.Time) {
+	for _, e := range q.entries {
+		ns := e.Namespace()
+		if slices.ContainsFunc(committed, func(ref chain.BlobRef) bool { return ref.Namespace == ns }) {
+			e.turn = now
+			q.drop(e, func(ref chain.BlobRef) bool { return slices.ContainsFunc(committed, ref.Repeats) })
+		}
+	}
+	q.compact()
+}
+
+// Forget withdraws the offers of an origin that is gone, except those whose
+// bytes are here: they can still be proposed.
+func (q *Queue) Forget(origin int) {
+	for _, e := range q.entries {
+		if i := slices.Index(e.Origins, origin); i >= 0 && !q.Held(e) {
+			e.Origins = slices.Delete(e.Origins, i, i+1)
+			q.offered[origin] -= len(e.Refs)
+			q.drop(e, func(chain.BlobRef) bool { return len(e.Origins) == 0 })
+		}
+	}
+	q.compact()
+}
+
+func (q *Queue) drop(e *Entry, gone func(chain.BlobRef) bool) {
+	ns, before := e.Namespace(), len(e.Refs)
+	e.Refs = slices.DeleteFunc(slices.Clone(e.Refs), gone)
+	q.load.Add(ns, len(e.Refs)-before)
+	for _, origin := range e.Origins {
+		q.offered[origin] += len(e.Refs) - before
+	}
+}
+
+func (q *Queue) compact() {
+	q.entries = slices.DeleteFunc(q.entries, func(e *Entry) bool { return len(e.Refs) == 0 })
+	q.changed = true
+}
+
+// Held reports whether all of an entry's bytes are at hand.
+func (q *Queue) Held(e *Entry) bool {
+	return !slices.ContainsFunc(e.Refs, func(ref chain.BlobRef) bool { return !q.holds(ref) })
+}
+
+// Order returns every entry, the next to be served first.
+func (q *Queue) Order() []*Entry {
+	if !q.changed {
+		return q.entries
+	}
+	q.changed = false
+	slices.SortStableFunc(q.entries, func(a, b *Entry) int { return a.since.Compare(b.since) })
+	if q.Blobs() <= fifoBlocks*q.genesis.MaxBlobs {
+		return q.entries
+	}
+	// Namespaces take turns, the one that has waited longest first.
+	ahead, place := map[chain.Namespace]int{}, map[*Entry]int{}
+	for _, e := range q.entries {
+		place[e] = ahead[e.Namespace()]
+		ahead[e.Namespace()] += len(e.Refs)
+	}
+	slices.SortStableFunc(q.entries, func(a, b *Entry) int {
+		return cmp.Or(cmp.Compare(place[a], place[b]), a.turn.Compare(b.turn))
+	})
+	return q.entries
+}
+
+// Front returns the entries whose bytes should be at every validator by now.
+// Offers that bring no bytes cannot block it for long.
+func (q *Queue) Front(now time.Time) (front []*Entry) {
+	room := frontBlocks * q.genesis.MaxBlobs
+	for _, e := range q.Order() {
+		if room > 0 && (q.Held(e) || q.awaits(e, now)) {
+			front = append(front, e)
+			room -= len(e.Refs)
+		} else {
+			e.frontFrom = time.Time{}
+		}
+	}
+	return front
+}
+
+// awaits reports whether an entry that lacks bytes may keep a place at the front.
+func (q *Queue) awaits(e *Entry, now time.Time) bool {
+	if e.frontFrom.IsZero() {
+		e.frontFrom = now
+	}
+	if now.Sub(e.frontFrom) > patience {
+		for _, origin := range e.Origins {
+			q.distrusted[origin] = now.Add(distrust)
+		}
+	}
+	return slices.ContainsFunc(e.Origins, func(origin int) bool { return !now.Before(q.distrusted[origin]) })
+}
+
+// Pick returns the blobs to add to a stream that already names some: those of
+// the foremost entries that are held and that fit whole.
+func (q *Queue) Pick(taken []chain.BlobRef) []chain.BlobRef {
+	all := slices.Clone(taken)
+	for _, e := range q.Order() {
+		repeats := func(ref chain.BlobRef) bool { return slices.ContainsFunc(all, ref.Repeats) }
+		if len(all)+len(e.Refs) <= q.genesis.MaxBlobs && !slices.ContainsFunc(e.Refs, repeats) && q.Held(e) {
+			all = append(all, e.Refs...)
+		}
+	}
+	return all[len(taken):]
+}
+
+// ID names a post by its blobs, in order.
+func ID(refs []chain.BlobRef) chain.Hash {
+	b := []byte("barge/1/post\x00")
+	for _, ref := range refs {
+		b = ref.Append(b)
+	}
+	return chain.Sum(b)
+}
