@@ -1,0 +1,90 @@
+// Package feed arranges followers into shallow trees under the validators.
+//
+// A follower takes the proposal stream from one upstream, which [Seeker]
+// chooses. An upstream feeds at most a few [Children] and points the rest at
+// those, so a validator's load does not grow with the number of followers and
+// nobody needs a list of them all.
+package feed
+
+import (
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/wire"
+)
+
+const (
+	// fanOut is how many followers one node feeds.
+	fanOut = 4
+	// maxLineage is the length of the longest chain of feeding nodes.
+	maxLineage = 10
+	// maxLag is how many heights behind a child may be and still be fed. One that
+	// is further back is syncing, and needs its link for that.
+	maxLag = 8
+	// maxSent bounds what is remembered of a height that has very many rounds.
+	maxSent = 8 * chain.MaxBlobsPerBlock
+)
+
+// child is a follower that this node feeds.
+type child struct {
+	wire.Contact
+	height uint64
+	sent   map[any]bool // messages, and commitments of blobs, at the current height
+}
+
+// Children is the followers that this node feeds. The zero value has none.
+type Children struct{ all []*child }
+
+// Request answers a follower that wants to be fed, or no longer to be. lineage is this node's own.
+func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.PublicKey) *wire.FollowReply {
+	cs.Remove(from.Key)
+	if !m.Feed {
+		return nil
+	}
+	if len(cs.all) < fanOut && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, from.Key) {
+		cs.all = append(cs.all, &child{Contact: from, height: m.Height, sent: map[any]bool{}})
+		return &wire.FollowReply{Accepted: true}
+	}
+	refusal := &wire.FollowReply{}
+	for _, c := range cs.all {
+		refusal.Others = append(refusal.Others, c.Contact)
+	}
+	return refusal
+}
+
+// Remove stops feeding a follower.
+func (cs *Children) Remove(key chain.PublicKey) {
+	cs.all = slices.DeleteFunc(cs.all, func(c *child) bool { return c.Key == key })
+}
+
+// Heard notes how far a peer's chain goes.
+func (cs *Children) Heard(key chain.PublicKey, height uint64) {
+	for _, c := range cs.all {
+		if c.Key == key {
+			c.height = height
+		}
+	}
+}
+
+// Lacking returns the children that have yet to be sent an item of a height's
+// stream, a message or a blob's commitment, and assumes that they now will be.
+func (cs *Children) Lacking(height uint64, item any) (keys []chain.PublicKey) {
+	for _, c := range cs.all {
+		if c.height >= height || height-c.height > maxLag || c.sent[item] {
+			continue
+		}
+		if len(c.sent) > maxSent {
+			clear(c.sent)
+		}
+		c.sent[item] = true
+		keys = append(keys, c.Key)
+	}
+	return keys
+}
+
+// NextHeight forgets what was sent.
+func (cs *Children) NextHeight() {
+	for _, c := range cs.all {
+		clear(c.sent)
+	}
+}
