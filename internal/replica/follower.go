@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/cargo"
+	"github.com/barge-chain/barge/internal/feed"
+	"github.com/barge-chain/barge/internal/wire"
+)
+
+// follower takes streams and certificates from an upstream, and hands its
+// posts to a validator. If the upstream fails it, sync fills in from a standby.
+type follower struct {
+	*Replica
+	seeker   *feed.Seeker
+	upstream chain.PublicKey // as last reported
+}
+
+func newFollower(r *Replica, contacts []wire.Contact) *follower {
+	return &follower{Replica: r, seeker: feed.NewSeeker(r.self, contacts, r.host, r.rand)}
+}
+
+func (f *follower) connected(p *peer) { f.seeker.Connected(p.Key, f.host.Now()) }
+
+func (f *follower) disconnected(p *peer) {
+	f.seeker.Disconnected(p.Key, f.host.Now())
+	f.pool.Withdraw(p.Key)
+}
+
+func (f *follower) receive(p *peer, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Heartbeat:
+		f.seeker.Heartbeat(p.Key, m, f.host.Now())
+	case *wire.FollowReply:
+		f.seeker.Reply(p.Key, m)
+	case *wire.PostReply:
+		f.onPostReply(p, m)
+	default:
+		return fmt.Errorf("a follower has no use for a %T", m)
+	}
+	return nil
+}
+
+// streamed follows the upstream from round to round, since a follower sees no votes.
+func (f *follower) streamed(p *peer, h *height, s chain.Statement) {
+	if upstream, _ := f.seeker.Upstream(); p.Key != upstream.Key || s.Round <= h.streams.Round() {
+		return
+	}
+	if h == f.now {
+		f.moveToRound(s.Round)
+	} else {
+		h.streams.MoveTo(s.Round)
+	}
+}
+
+func (f *follower) moved(how arrival) {
+	if !f.behind() {
+		f.seeker.Committed(how == byStream, f.host.Now())
+	}
+}
+
+func (f *follower) tend() {
+	f.seeker.Step(f.host.Now(), f.tip.Height)
+	if upstream, ok := f.seeker.Upstream(); ok && upstream.Key != f.upstream {
+		f.upstream = upstream.Key
+		f.logger.Info("following", "upstream", upstream.Name)
+		f.notify(UpstreamChanged, chain.Hash{})
+	}
+	f.handOnPosts()
+}
+
+// handOnPosts sends the posts that are due, a block's worth at a time, so that
+// a wait for an answer measures the validator and not our own backlog.
+func (f *follower) handOnPosts() {
+	now, unanswered := f.host.Now(), 0
+	for _, post := range f.pool.Posts() {
+		if f.reached(post.Due()) && unanswered < f.genesis.MaxBlobs {
+			f.seeker.Disappointed(post.Attempt.Via, now)
+			outlet, ok := f.seeker.Outlet(now)
+			if !ok {
+				return
+			}
+			post.Try(outlet, now)
+			f.host.Send(&wire.Post{Namespace: post.Namespace, Blobs: post.Blobs}, outlet)
+			f.reached(post.Due())
+		}
+		if !post.Attempt.Accepted {
+			unanswered += len(post.Blobs)
+		}
+	}
+}
+
+func (f *follower) onPostReply(p *peer, m *wire.PostReply) {
+	post := f.pool.Find(m.ID)
+	switch {
+	case post == nil || post.Attempt.Via != p.Key:
+	case m.Accepted:
+		post.Attempt.Accepted, post.Promised = true, true
+	case !post.Promised:
+		f.seeker.Disappointed(p.Key, f.host.Now())
+		f.pool.Fail(post, ErrOverloaded)
+	}
+}
+
+func (f *follower) lineage() []chain.PublicKey { return f.seeker.Lineage() }
+
+func (f *follower) describe(s *Status) {
+	upstream, ok := f.seeker.Upstream()
+	if s.Upstream = upstream.Name; !ok && s.State == Stalled {
+		s.addReason("no upstream feeds this follower")
+	}
+}
+
+// The rest of a role is about voting and the validators' queue.
+func (*follower) decide()                          {}
+func (*follower) committed(*chain.Header)          {}
+func (*follower) admits(chain.Namespace, int) bool { return true }
+func (*follower) rank(cargo.Ranks)                 {}
+func (*follower) busy() bool                       { return false }

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/pool"
+	"github.com/barge-chain/barge/internal/queue"
+	"github.com/barge-chain/barge/internal/store"
+	"github.com/barge-chain/barge/internal/wire"
+)
+
+// Why a post was not taken on.
+var (
+	ErrInvalid     = errors.New("a post is one block's worth of different blobs at most, in one namespace")
+	ErrOverloaded  = errors.New("the queue of posts, or this namespace's share of it, is full")
+	ErrUnavailable = errors.New("this node is catching up")
+)
+
+// Post takes on blobs that must share a block, and calls done once, perhaps
+// before it returns. forget cancels that call but not the post.
+func (r *Replica) Post(ns chain.Namespace, blobs []chain.Blob, done func([]chain.Receipt, error)) (forget func()) {
+	post, receipts, err := r.take(ns, blobs)
+	if post == nil {
+		done(receipts, err)
+		return func() {}
+	}
+	return post.Wait(done)
+}
+
+// onPost takes on a post for a follower, which learns the outcome from the chain.
+func (r *Replica) onPost(p *peer, m *wire.Post) error {
+	post, _, err := r.take(m.Namespace, m.Blobs)
+	switch {
+	case errors.Is(err, ErrInvalid):
+		return err
+	case errors.Is(err, ErrUnavailable):
+		return nil // Silence sends it to another node; a refusal would reach the client.
+	case post != nil:
+		post.Promised = true
+	}
+	r.host.Send(&wire.PostReply{ID: queue.ID(pool.Refs(m.Namespace, m.Blobs)), Accepted: err == nil}, p.Key)
+	return nil
+}
+
+// take returns a post in the pool, or its receipts if it is a repeat, or why it is neither.
+func (r *Replica) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []chain.Receipt, error) {
+	refs := pool.Refs(ns, blobs)
+	if !r.isPost(refs) {
+		return nil, nil, ErrInvalid
+	}
+	if r.err != nil || r.behind() {
+		return nil, nil, ErrUnavailable
+	}
+	if post := r.pool.Find(queue.ID(refs)); post != nil {
+		return post, nil, nil
+	}
+	// By our clock too, or a stale tip would hand out a receipt that has expired.
+	at := max(r.tip.Time, r.host.Clock())
+	receipts, pending := make([]chain.Receipt, len(refs)), 0
+	for i, ref := range refs {
+		if place, ok := r.repeats(ref, at); !ok {
+			pending++
+		} else if header, err := r.store.Header(place.Height); r.ok(err) {
+			receipts[i] = r.genesis.Receipt(header, place.Index)
+		}
+	}
+	switch {
+	case r.err != nil:
+		return nil, nil, ErrUnavailable
+	case pending == 0:
+		return nil, receipts, nil
+	case !r.pool.Admits(ns, len(blobs)) || !r.role.admits(ns, pending):
+		return nil, nil, ErrOverloaded
+	}
+	for _, ref := range refs {
+		r.notify(Posted, ref.Commitment)
+	}
+	return r.pool.Add(ns, blobs, receipts, r.host.Clock()), nil, nil
+}
+
+// isPost reports whether some blobs could share a block as one post.
+func (r *Replica) isPost(refs []chain.BlobRef) bool {
+	if len(refs) == 0 || len(refs) > r.genesis.MaxBlobs || refs[0].Namespace.Validate() != nil {
+		return false
+	}
+	for i, ref := range refs {
+		if ref.Size == 0 || ref.Namespace != refs[0].Namespace || slices.ContainsFunc(refs[:i], ref.Repeats) {
+			return false
+		}
+	}
+	return true
+}
+
+// repeats finds the commit that a blob would repeat in a block of a given time.
+func (r *Replica) repeats(ref chain.BlobRef, at chain.Time) (store.Placement, bool) {
+	place, found, err := r.store.NewestIn(ref.Namespace, ref.Commitment)
+	return place, r.ok(err) && found && at.Sub(place.Time) < r.genesis.RetryWindow()
+}

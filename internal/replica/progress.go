@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/wire"
+)
+
+// Tendermint assumes that what one honest validator receives, all do. Direct
+// sends do not give that. So a validator that has waited longer than a healthy
+// network takes tells two others what it holds, and they send it the rest.
+const (
+	// streamGrace is before the deadline for an open, and after a seal is due.
+	streamGrace = 200 * time.Millisecond
+	votesGrace  = 350 * time.Millisecond
+	// headerGrace is for the header of a quorum's votes.
+	headerGrace = 30 * time.Millisecond
+
+	firstRetry = 100 * time.Millisecond
+	lastRetry  = 500 * time.Millisecond
+)
+
+// lack is what a validator is waiting for.
+type lack int
+
+const (
+	lacksOpen lack = iota + 1
+	lacksSeal
+	lacksPrevotes
+	lacksPrecommits
+	lacksHeader
+)
+
+// asking is the wait for one lack.
+type asking struct {
+	lack  lack
+	next  time.Time
+	tries int
+}
+
+// lacks returns what we are waiting for, and from when it is overdue.
+func (v *validator) lacks() (lack, time.Time) {
+	now, s := v.host.Now(), v.now.streams.Current()
+	polka, decision := v.ballot.Polka(), v.ballot.Decision()
+	switch {
+	case decision != nil || polka != nil && v.headerOf(polka) == nil:
+		return lacksHeader, now.Add(headerGrace)
+	case v.ballot.Awaits() == chain.Precommit:
+		return lacksPrecommits, now.Add(votesGrace)
+	case v.ballot.Awaits() == chain.Prevote || s.Seal != nil:
+		return lacksPrevotes, now.Add(votesGrace)
+	case s.Opened():
+		return lacksSeal, latest(now, v.ballot.due).Add(streamGrace)
+	}
+	return lacksOpen, v.proposalDeadline().Add(-streamGrace)
+}
+
+func (v *validator) askIfOverdue() {
+	if v.now.decision != nil || v.behind() {
+		return
+	}
+	a := &v.round.asking
+	if lack, overdue := v.lacks(); lack != a.lack {
+		*a = asking{lack: lack, next: overdue}
+	}
+	if !v.reached(a.next) {
+		return
+	}
+	a.tries++
+	a.next = v.host.Now().Add(min(time.Duration(a.tries)*firstRetry, lastRetry))
+	v.reached(a.next)
+
+	s := v.now.streams.Current()
+	progress := &wire.Progress{
+		Height: v.now.number, Round: v.ballot.Round(), Opened: s.Open != nil, Sealed: s.Seal != nil,
+		PolkaRound: v.polkaRound(), Prevotes: v.ballot.Voters(chain.Prevote), Precommits: v.ballot.Voters(chain.Precommit),
+	}
+	// A neighbour answers soonest. The other is any fellow at all, so that in
+	// the end we ask the only one that knows.
+	near := v.anyFellow(isNear)
+	if near != nil {
+		v.host.Send(progress, near.Key)
+	}
+	if len(v.fellows) > 0 {
+		if other := v.fellows[v.rand.IntN(len(v.fellows))]; other != near {
+			v.host.Send(progress, other.Key)
+		}
+	}
+}
+
+func (v *validator) onProgress(p *peer, theirs *wire.Progress) {
+	v.hint(p, max(theirs.Height, 1)-1)
+	if !v.mayAnswer(p) {
+		return
+	}
+	help := v.help(theirs)
+	for _, m := range help {
+		v.host.Send(m, p.Key)
+	}
+	if len(help) > 0 {
+		v.notify(Helped, chain.Hash{})
+	}
+}
+
+// help returns what we have that a fellow lacks.
+func (v *validator) help(theirs *wire.Progress) (help []wire.Message) {
+	switch {
+	case theirs.Height > v.now.number:
+		return nil
+	case theirs.Height == v.tip.Height && v.tipProof != nil:
+		return []wire.Message{&wire.Quorum{Proof: *v.tipProof}, v.heartbeat()}
+	case theirs.Height < v.now.number:
+		return []wire.Message{v.heartbeat()}
+	case v.now.decision != nil:
+		return []wire.Message{v.now.decision.message}
+	}
+	if s := v.now.streams.Stream(theirs.Round); !theirs.Sealed && (s.Seal != nil || !theirs.Opened) {
+		help = s.Messages()
+	}
+	if polka := v.polka(); polka != nil && polka.Certificate.Round > theirs.PolkaRound {
+		help = append(help, &wire.Quorum{Proof: *polka})
+	}
+	if votes := v.ballot.Missing(theirs.Round, theirs.Prevotes, theirs.Precommits); len(votes) > 0 {
+		help = append(help, &wire.Votes{Votes: votes})
+	}
+	return help
+}

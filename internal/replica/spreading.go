@@ -1,0 +1,276 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/wire"
+)
+
+const (
+	// relayRest is about how long a relay's uplink takes to pass on a few shards.
+	relayRest = 250 * time.Millisecond
+	// partGrace is how long a named blob may take to arrive by itself.
+	partGrace = 150 * time.Millisecond
+	// offerGrace is the same for a blob that the proposer would like to name.
+	offerGrace = 500 * time.Millisecond
+	// wholeCopies is how many askers a proposer sends a whole blob, before it
+	// takes it that nobody has the blob and spreads it to all.
+	wholeCopies = 3
+)
+
+// offerPosts announces the posts that are new, or that seem to have been lost.
+func (v *validator) offerPosts() {
+	for _, post := range v.pool.Posts() {
+		if v.reached(post.Due()) && !v.behind() {
+			post.Try(v.self.Key, v.host.Now())
+			post.Attempt.Accepted = true
+			refs := post.Pending()
+			v.broadcast(&wire.Offer{Refs: refs})
+			v.enqueue(v.index, refs)
+			for _, ref := range refs {
+				v.notify(Offered, ref.Commitment)
+			}
+			v.wake = v.host.Now() // We may be the proposer.
+		}
+	}
+}
+
+func (v *validator) onOffer(p *peer, m *wire.Offer) error {
+	if !v.isPost(m.Refs) {
+		return ErrInvalid
+	}
+	v.enqueue(p.validator, m.Refs)
+	return nil
+}
+
+// enqueue leaves out what is already committed. Each later commit removes its
+// own blobs, so the queue never holds one that would make a block invalid.
+func (v *validator) enqueue(origin int, refs []chain.BlobRef) {
+	v.queue.Add(origin, slices.DeleteFunc(slices.Clone(refs), func(ref chain.BlobRef) bool {
+		_, committed := v.repeats(ref, v.tip.Time)
+		return committed
+	}), v.host.Now())
+}
+
+// spreadPosts sends the bytes of our posts that have neared the front of the queue.
+func (v *validator) spreadPosts() {
+	if len(v.pool.Posts()) == 0 || len(v.fellows) == 0 {
+		return
+	}
+	var front []chain.BlobRef
+	for _, e := range v.queue.Front(v.host.Now()) {
+		front = append(front, e.Refs...)
+	}
+	// As the proposer we can name a post of ours from further back, when those ahead lack their bytes.
+	front = append(front, v.ownRefs()...)
+	for _, post := range v.pool.Posts() {
+		if post.Attempt.Spread {
+			continue
+		}
+		for i, ref := range post.Refs {
+			if slices.Contains(front, ref) {
+				post.Attempt.Spread = true
+				v.spread(post.Blobs[i])
+			}
+		}
+	}
+}
+
+// spread sends each shard of a blob to one relay, which passes it on to everybody.
+func (v *validator) spread(blob chain.Blob) {
+	relays := v.relays()
+	if len(relays) == 0 {
+		return
+	}
+	for i, s := range v.coder.Split(blob, v.key) {
+		relay := relays[i%len(relays)]
+		v.relayUsed[relay.validator] = v.host.Now()
+		v.host.Send(s, relay.Key)
+	}
+	v.notify(Spread, blob.Commitment())
+}
+
+// relays returns the live fellows, best first. Through a near relay the two
+// hops take no longer than one; but in a burst a rested relay is faster.
+func (v *validator) relays() []*peer {
+	relays := slices.DeleteFunc(slices.Clone(v.fellows), func(p *peer) bool { return !v.isLive(p) })
+	if len(relays) == 0 {
+		relays = slices.Clone(v.fellows)
+	}
+	v.rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+	now := v.host.Now()
+	tired := func(p *peer) time.Duration { return max(0, v.relayUsed[p.validator].Add(relayRest).Sub(now)) }
+	slices.SortStableFunc(relays, func(a, b *peer) int {
+		return cmp.Or(cmp.Compare(tired(a), tired(b)), cmp.Compare(syncCost(a), syncCost(b)))
+	})
+	return relays
+}
+
+func (v *validator) onShard(p *peer, s *wire.Shard) error {
+	m := s.Manifest
+	_, have := v.hold.Get(m.Commitment)
+	relay := m.Origin == p.validator && v.mayRelay(p, m.Commitment)
+	if have && !relay {
+		return nil
+	}
+	assembly := v.hold.Assembly(m)
+	if assembly == nil {
+		if err := v.coder.VerifyManifest(m); err != nil {
+			return err
+		}
+	}
+	if err := v.coder.VerifyShard(s); err != nil {
+		return err
+	}
+	if relay {
+		v.relay(s, p)
+	}
+	if have {
+		return nil
+	}
+	if assembly == nil {
+		assembly = v.coder.Assemble(m)
+		v.hold.Begin(assembly)
+	}
+	if !assembly.Add(s) {
+		return nil
+	}
+	v.hold.End(assembly)
+	blob, err := assembly.Blob()
+	if err != nil {
+		// The origin lied, not the relay that brought the last shard.
+		v.host.Ban(v.genesis.Validators[m.Origin].Key, err)
+		return nil
+	}
+	v.onBlob(blob)
+	return nil
+}
+
+// mayRelay guards our uplink, since one shard in is a shard out to everybody:
+// an origin may spread what it offered or is proposing, at twice the chain's rate.
+func (v *validator) mayRelay(origin *peer, commitment chain.Hash) bool {
+	if !v.queue.Offered(origin.validator, commitment) && origin.validator != v.proposerAt(v.now) && origin.validator != v.proposerAt(v.next) {
+		return false
+	}
+	perBlock := v.genesis.MaxBlobs * (1 + v.coder.Total()/len(v.fellows))
+	return origin.relays.take(v.host.Now(), v.genesis.BlockInterval.Duration/time.Duration(2*perBlock), 8*perBlock)
+}
+
+// relay serves the coming proposers first: the sooner they hold a blob, the sooner it is in a block.
+func (v *validator) relay(s *wire.Shard, origin *peer) {
+	first, second := v.proposerAt(v.now), v.proposerAt(v.next)
+	var urgent, rest []chain.PublicKey
+	for _, p := range v.fellows {
+		switch {
+		case p == origin:
+		case p.validator == first || p.validator == second:
+			urgent = append(urgent, p.Key)
+		default:
+			rest = append(rest, p.Key)
+		}
+	}
+	v.host.Send(s, append(urgent, rest...)...)
+}
+
+// pull is the search for one missing blob.
+type pull struct {
+	next  time.Time
+	tries int
+}
+
+// pullMissing asks for the blobs that should have been here by now.
+func (v *validator) pullMissing() {
+	if v.behind() {
+		return
+	}
+	if d := v.now.decision; d != nil {
+		v.pullFrom(d.Certificate().Signers, d.Header().Blobs, 0)
+		return
+	}
+	holders := v.ballot.Voters(chain.Prevote)
+	holders.Add(v.proposerAt(v.now))
+	v.pullFrom(holders, v.now.streams.Current().Refs(), partGrace)
+	if polka := v.polka(); polka != nil {
+		v.pullFrom(polka.Certificate.Signers, polka.Header.Blobs, 0)
+	}
+	if v.isProposer() && v.signer.Allows(v.at(chain.Seal)) && len(v.ownRefs()) < v.genesis.MaxBlobs {
+		for _, e := range v.queue.Front(v.host.Now()) {
+			var origins chain.Set
+			for _, origin := range e.Origins {
+				origins.Add(origin)
+			}
+			v.pullFrom(origins, e.Refs, offerGrace)
+		}
+	}
+}
+
+// pullFrom asks by turns a neighbour, which is quick if it has the blob, and one of those who should.
+func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time.Duration) {
+	for _, ref := range refs {
+		if _, ok := v.blob(ref.Commitment); ok {
+			continue
+		}
+		p := v.round.pulls[ref.Commitment]
+		if p == nil {
+			p = &pull{next: v.host.Now().Add(grace)}
+			v.round.pulls[ref.Commitment] = p
+		}
+		if !v.reached(p.next) {
+			continue
+		}
+		source := v.anyFellow(func(p *peer) bool { return holders.Has(p.validator) })
+		if near := v.anyFellow(isNear); near != nil && (p.tries%2 == 0 || source == nil) {
+			source = near
+		}
+		p.tries++
+		p.next = v.host.Now().Add(min(time.Duration(p.tries)*firstRetry, lastRetry))
+		v.reached(p.next)
+		if source != nil {
+			v.host.Send(&wire.Want{Commitment: ref.Commitment}, source.Key)
+			v.notify(Pulled, ref.Commitment)
+		}
+	}
+}
+
+func (v *validator) onWant(p *peer, m *wire.Want) {
+	if !p.blobs.take(v.host.Now(), v.genesis.BlockInterval.Duration/time.Duration(2*v.genesis.MaxBlobs), 4*v.genesis.MaxBlobs) {
+		return
+	}
+	blob, ok := v.findAnywhere(m.Commitment)
+	if !ok {
+		return
+	}
+	named := func(ref chain.BlobRef) bool { return ref.Commitment == m.Commitment }
+	if v.isProposer() && slices.ContainsFunc(v.now.streams.Current().Refs(), named) {
+		wanters := v.round.wanters[m.Commitment]
+		again := wanters.Has(p.validator)
+		wanters.Add(p.validator)
+		v.round.wanters[m.Commitment] = wanters
+		if !again && wanters.Len() == wholeCopies+1 {
+			v.spread(blob)
+		}
+		if !again && wanters.Len() > wholeCopies {
+			return
+		}
+	}
+	v.host.Send(&wire.Blob{Blob: blob}, p.Key)
+}
+
+// findAnywhere also looks on disk, for an asker that is a height behind us.
+func (v *validator) findAnywhere(commitment chain.Hash) (chain.Blob, bool) {
+	if blob, ok := v.blob(commitment); ok {
+		return blob, true
+	}
+	if blob, ok := v.store.Staged(commitment); ok {
+		return blob, true
+	}
+	place, found, err := v.store.Newest(commitment)
+	if !v.ok(err) || !found {
+		return chain.Blob{}, false
+	}
+	blob, err := v.store.Blob(place.Height, place.Index)
+	return blob, err == nil
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"github.com/barge-chain/barge/internal/catchup"
+	"github.com/barge-chain/barge/internal/wire"
+)
+
+const (
+	// maxServing is how many sync requests are read from disk at once.
+	maxServing = 4
+	// maxWaiting is how many requests of one peer may wait for that.
+	maxWaiting = 16
+)
+
+// syncCost prefers near peers to far ones, and followers to validators.
+func syncCost(p *peer) (cost int) {
+	if !p.near {
+		cost += 2
+	}
+	if p.isValidator() {
+		cost++
+	}
+	return cost
+}
+
+// Repair fetches again a committed block whose bytes are damaged on disk.
+func (r *Replica) Repair(height uint64) { r.syncer.Repair(height) }
+
+// behind reports whether a certificate proves that we lack more than the current height.
+func (r *Replica) behind() bool { return r.syncer.Progress().Target > r.now.number }
+
+// catchUp does what the syncer asks, and reports whether the tip moved.
+func (r *Replica) catchUp() (moved bool) {
+	if r.err != nil {
+		return false
+	}
+	acts := r.syncer.Step(r.host.Now(), r.tip)
+	for _, request := range acts.Requests {
+		r.host.Send(request.Message, request.To)
+	}
+	for _, ban := range acts.Bans {
+		r.host.Ban(ban.Peer, ban.Reason)
+	}
+	if len(acts.Backfill) > 0 && !r.ok(r.store.Backfill(acts.Backfill)) {
+		return false
+	}
+	if acts.Rebase != nil {
+		moved = r.rebase(*acts.Rebase)
+	}
+	if len(acts.Commit) > 0 && r.err == nil && r.commit(bySync, acts.Commit...) {
+		r.host.Notify(Event{Kind: Synced, Height: r.tip.Height, Hash: r.tip.Hash})
+		moved = true
+	}
+	for _, b := range acts.Repairs {
+		if r.ok(r.store.Repair(b)) {
+			r.host.Notify(Event{Kind: BlockRepaired, Height: b.Header().Height, Hash: b.Hash()})
+		}
+	}
+	return moved || !acts.Wake.IsZero() && r.reached(acts.Wake)
+}
+
+func (r *Replica) onSyncReply(p *peer, m *wire.SyncReply) {
+	if !r.syncer.Expects(p.Key, m) {
+		return
+	}
+	r.host.Background(func() func() {
+		checked := catchup.Check(r.genesis, m)
+		return func() { r.syncer.Receive(p.Key, checked, r.host.Now()) }
+	})
+}
+
+// syncServer is the requests of peers that are catching up from us.
+type syncServer struct {
+	waiting []syncRequest // oldest first
+	serving int
+}
+
+type syncRequest struct {
+	from *peer
+	*wire.SyncRequest
+}
+
+func (r *Replica) onSyncRequest(p *peer, m *wire.SyncRequest) {
+	waiting := 0
+	for _, request := range r.server.waiting {
+		if request.from.Key == p.Key {
+			waiting++
+		}
+	}
+	if waiting < maxWaiting {
+		r.server.waiting = append(r.server.waiting, syncRequest{p, m})
+	}
+}
+
+// serveSync answers off the loop, and only while no vote needs the uplink.
+func (r *Replica) serveSync() {
+	s := &r.server
+	for len(s.waiting) > 0 && s.serving < maxServing && !r.role.busy() {
+		request := s.waiting[0]
+		s.waiting = s.waiting[1:]
+		if r.byKey[request.from.Key] != request.from {
+			continue
+		}
+		s.serving++
+		r.host.Background(func() func() {
+			reply := catchup.Serve(r.store, request.SyncRequest)
+			return func() {
+				s.serving--
+				r.host.Send(reply, request.from.Key)
+			}
+		})
+	}
+}
