@@ -1,0 +1,136 @@
+package node
+
+import (
+	"net/http"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/barge-chain/barge/client"
+)
+
+// metrics are the series that the node updates as things happen. The others
+// are read when asked for. docs/metrics.md lists them all.
+type metrics struct {
+	handler http.Handler
+
+	events, posts, equivocations                      *prometheus.CounterVec
+	blobs, blobBytes, failedRounds, scrubbed, damaged prometheus.Counter
+	postWait, sealToCommit                            prometheus.Histogram
+}
+
+func newMetrics(n *node) *metrics {
+	all := prometheus.NewRegistry()
+	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	r := registry{promauto.With(prometheus.WrapRegistererWithPrefix("barge_", all))}
+	r.addChain(n)
+	r.addStatus(n)
+	r.addResources(n)
+
+	var validators []string
+	for _, v := range n.home.Genesis.Validators {
+		validators = append(validators, v.Name)
+	}
+	return &metrics{
+		handler: promhttp.HandlerFor(all, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}),
+
+		events:        r.counters("events_total", "Things that the replica did.", "kind"),
+		posts:         r.counters("posts_total", "Posts and batches that entered at this node.", "outcome", "saved", "pending", "overloaded", "unavailable"),
+		equivocations: r.counters("equivocations_total", "Pairs of conflicting signatures seen.", "validator", validators...),
+		blobs:         r.counter("committed_blobs_total", "Blobs committed."),
+		blobBytes:     r.counter("committed_bytes_total", "Bytes of the blobs committed."),
+		failedRounds:  r.counter("failed_rounds_total", "Rounds before the one that decided, of blocks committed while not syncing."),
+		scrubbed:      r.counter("scrubbed_blocks_total", "Blocks that the background scrub has checked."),
+		damaged:       r.counter("damaged_reads_total", "Times that a read or the scrub met a damaged block and asked for its repair."),
+		postWait: r.histogram("post_wait_seconds", "From a post's arrival to its receipt.",
+			.05, .1, .2, .3, .4, .5, .6, .8, 1, 1.2, 1.4, 1.6, 1.8, 2, 2.5, 3, 4, 6, 10, 30),
+		sealToCommit: r.histogram("seal_to_commit_seconds", "From a block's time, by its proposer's clock, to its commit here.",
+			.005, .01, .025, .05, .1, .15, .2, .25, .3, .35, .4, .5, .75, 1, 2, 5),
+	}
+}
+
+type registry struct{ promauto.Factory }
+
+func (r registry) addChain(n *node) {
+	g := n.home.Genesis
+	r.gauge("info", "Always 1; the labels say which node this is.", func() int { return 1 },
+		"name", n.home.Config.Name, "role", string(n.home.Role()), "region", n.home.Config.Region, "chain_id", g.ChainID)
+	r.gauge("validators", "Validators in the genesis.", func() int { return len(g.Validators) })
+	r.gauge("height", "The last committed height.", func() int { return int(n.store.Bounds().Tip.Height) })
+	r.gauge("earliest_height", "The first height inside this node's window.", func() int { return int(n.store.Bounds().Earliest) })
+	r.NewGaugeFunc(prometheus.GaugeOpts{Name: "block_timestamp_seconds", Help: "The time of the last committed block."},
+		func() float64 { return float64(n.store.Bounds().Tip.Time) / 1000 })
+}
+
+func (r registry) addStatus(n *node) {
+	for _, state := range []client.State{client.Live, client.Syncing, client.Stalled} {
+		r.gauge("state", "1 for the state that the node is in.", func() int { return one(n.Status().State == state) }, "state", string(state))
+	}
+	status := n.view.status
+	r.gauge("round", "The round of the height being decided.", func() int { return status().Round })
+	r.gauge("voting", "1 if this node is a validator that may sign.", func() int { return one(status().Voting) })
+	r.gauge("peers", "Connected peers.", func() int { return status().Peers })
+	r.gauge("streams", "Proposal streams held in memory.", func() int { return status().Streams })
+	r.gauge("stream_bytes", "Bytes buffered for proposal streams.", func() int { return status().StreamBytes })
+	r.gauge("pending_blobs", "Blobs posted here and not yet committed.", func() int { return status().PendingBlobs })
+	r.gauge("backlog_blobs", "Blobs waiting in the whole network, as far as this node knows.", func() int { return status().Backlog })
+	r.gauge("sync_target_height", "The highest height known to be committed.", func() int { s := status(); return int(max(s.Height, s.Sync.Target)) })
+	r.gauge("repairs_pending", "Damaged blocks that are still to be fetched again.", func() int { return status().Sync.Repairs })
+}
+
+func (r registry) addResources(n *node) {
+	r.total("p2p_sent_bytes_total", "Bytes sent to peers, before encryption.", func() uint64 { return n.network.Counters().BytesSent })
+	r.total("p2p_received_bytes_total", "Bytes received from peers, after decryption.", func() uint64 { return n.network.Counters().BytesReceived })
+	r.total("p2p_sent_messages_total", "Messages sent to peers.", func() uint64 { return n.network.Counters().MessagesSent })
+	r.total("p2p_received_messages_total", "Messages received from peers.", func() uint64 { return n.network.Counters().MessagesReceived })
+	r.total("disk_written_bytes_total", "Bytes that this process sent to disks, in whole pages, as Linux counts them.", func() uint64 {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
+		return uint64(usage.Oublock) * 512
+	})
+	r.gauge("disk_free_bytes", "Room left on the file system of data/.", func() int {
+		var disk syscall.Statfs_t
+		_ = syscall.Statfs(n.home.Dir.Data(), &disk) // A disk that cannot be asked counts as full.
+		return int(disk.Bavail) * int(disk.Bsize)
+	})
+}
+
+// gauge takes its labels as pairs of name and value.
+func (r registry) gauge(name, help string, read func() int, labels ...string) {
+	options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{}}
+	for i := 0; i < len(labels); i += 2 {
+		options.ConstLabels[labels[i]] = labels[i+1]
+	}
+	r.NewGaugeFunc(options, func() float64 { return float64(read()) })
+}
+
+func (r registry) total(name, help string, read func() uint64) {
+	r.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+}
+
+func (r registry) counter(name, help string) prometheus.Counter {
+	return r.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+}
+
+// counters starts the known values at zero, or Prometheus would miss their first increase.
+func (r registry) counters(name, help, label string, known ...string) *prometheus.CounterVec {
+	vector := r.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	for _, value := range known {
+		vector.WithLabelValues(value)
+	}
+	return vector
+}
+
+func (r registry) histogram(name, help string, buckets ...float64) prometheus.Histogram {
+	return r.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
+}
+
+func one(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
