@@ -1,5 +1,4 @@
-// Package chaintest makes valid chains without running consensus, for tests
-// and for the made-up history of test networks.
+// Package chaintest makes valid chains without running consensus, for tests.
 package chaintest
 
 import (

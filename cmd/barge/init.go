@@ -20,9 +20,13 @@ func initCommand() *cobra.Command {
 		GroupID: groupRun,
 		Short:   "Write a test network without starting it",
 		Long: `Init writes genesis.json, network.json and a home for each node into one folder.
-That folder holds every private key. To launch a real network, see 'barge keygen'.`,
+That folder holds every private key. To launch a real network, see 'barge keygen'.
+
+With --history the nodes start with a past. If copies of it would take more than
+2 GiB, they share its files by hard links, so damage to one is damage to all.`,
 		Example: `  barge init --dir net --validators 7 --followers 3
-  barge init --dir net --validators 120 --followers 400 --hosts hosts.txt --open-posts`,
+  barge init --dir net --validators 120 --followers 400 --hosts hosts.txt --open-posts
+  barge init --dir net --history 50000 --behind v003,f000`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			network, err := flags.create()
@@ -54,6 +58,10 @@ func (f *networkFlags) add(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.OpenPosts, "open-posts", false, "with --hosts: take posts from anyone, without a token")
 	flags.BoolVar(&f.Proxied, "wan", false, "spread the nodes over five regions, with emulated distance and 100 Mbit/s links")
 	addRuleFlags(flags, &f.Rules)
+	flags.Uint64Var(&f.History.Blocks, "history", 0, "start with `N` made-up blocks that end at the present")
+	flags.IntVar(&f.History.Blobs, "history-blobs", f.History.Blobs, "blobs in each block of the history")
+	flags.IntVar(&f.History.BlobSize, "history-blob-size", f.History.BlobSize, "`bytes` in each blob of the history")
+	flags.StringSliceVar(&f.History.Behind, "behind", nil, "`nodes` that get none of the history, such as v003,f000")
 }
 
 func addRuleFlags(flags *pflag.FlagSet, r *launch.Rules) {
@@ -73,6 +81,10 @@ func (f *networkFlags) create() (*devnet.Network, error) {
 		if f.Hosts, err = devnet.ReadHosts(f.hosts); err != nil {
 			return nil, err
 		}
+	}
+	if f.History.Blocks > 0 {
+		bar := newProgressBar("history", int64(f.History.Blocks))
+		f.History.Progress = func(blocks int) { _ = bar.Add(blocks) }
 	}
 	return devnet.Init(f.dir, f.Options)
 }

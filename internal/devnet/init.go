@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/history"
 	"github.com/barge-chain/barge/internal/home"
 	"github.com/barge-chain/barge/internal/launch"
 )
@@ -38,6 +39,8 @@ type Options struct {
 	OpenPosts bool
 
 	launch.Rules
+	// History is the made-up past that the nodes start with. It sets the GenesisTime.
+	History history.Options
 
 	// Configure, if set, may change each node's settings before they are written.
 	Configure func(*home.Config)
@@ -45,7 +48,10 @@ type Options struct {
 
 // DefaultOptions describe 4 validators and 2 followers on loopback.
 func DefaultOptions() Options {
-	return Options{Validators: 4, Followers: 2, BasePort: 7000, Regions: []string{"local"}, Rules: launch.DefaultRules()}
+	return Options{
+		Validators: 4, Followers: 2, BasePort: 7000, Regions: []string{"local"},
+		Rules: launch.DefaultRules(), History: history.Options{Blobs: 1, BlobSize: 1024},
+	}
 }
 
 // Host is a line of a hosts file.
@@ -93,6 +99,9 @@ func Init(dir string, o Options) (*Network, error) {
 			return nil, err
 		}
 	}
+	if err := history.Write(homes, o.History); err != nil {
+		return nil, fmt.Errorf("writing the history: %w", err)
+	}
 	if err := home.WriteKey(filepath.Join(dir, OperatorKeyFile), operator); err != nil {
 		return nil, err
 	}
@@ -132,6 +141,12 @@ func (o Options) plan(dir string, operator chain.PrivateKey) (*Network, []*home.
 			contacts = append(contacts, home.Contact(h.Self()))
 		}
 	}
+	if o.History.Blocks > 0 {
+		var err error
+		if o.GenesisTime, err = o.History.Start(o.BlockInterval); err != nil {
+			return nil, nil, err
+		}
+	}
 	charter, err := launch.Assemble("devnet-"+strings.ToLower(rand.Text()[:6]), o.Rules, operator.Public(), contacts)
 	if err != nil {
 		return nil, nil, err
@@ -149,7 +164,7 @@ func (o Options) plan(dir string, operator chain.PrivateKey) (*Network, []*home.
 			return nil, nil, fmt.Errorf("%s: %w", h.Config.Name, err)
 		}
 	}
-	return n, homes, nil
+	return n, homes, o.History.Validate(homes)
 }
 
 // node names and places node i.
