@@ -1,0 +1,64 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/launch"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+func TestARealLaunchAndALaterFollower(t *testing.T) {
+	t.Parallel()
+	barge := func(args ...string) {
+		t.Helper()
+		if _, err := harness.Barge(t, args...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, desk, base := t.TempDir(), t.TempDir(), harness.Ports(t, 5)
+	charter, operatorKey := filepath.Join(desk, "charter"), filepath.Join(desk, "operator.key")
+	network := &devnet.Network{Dir: dir}
+	address := func(node, port int) string { return fmt.Sprint("127.0.0.1:", base+node*devnet.PortsPerNode+port) }
+	for i, name := range []string{"alice", "bob", "carol", "dave", "edge"} {
+		network.Nodes = append(network.Nodes, devnet.Node{Name: name, Home: name, P2P: address(i, 0), API: "http://" + address(i, 1)})
+	}
+
+	// All that reaches the operator's desk is each validator's contact.json.
+	assemble := []string{"genesis", "--dir", charter, "--chain-id", "launch", "--operator-key", operatorKey, "--block-interval", "250ms"}
+	for _, v := range network.Nodes[:4] {
+		barge("keygen", "--home", string(network.Home(v)), "--name", v.Name, "--address", v.P2P)
+		sent := filepath.Join(desk, v.Name+".json")
+		if err := os.Rename(network.Home(v).Path(launch.ContactFile), sent); err != nil {
+			t.Fatal(err)
+		}
+		assemble = append(assemble, sent)
+	}
+	barge(assemble...)
+	for i, v := range network.Nodes[:4] {
+		barge("join", "--home", string(network.Home(v)), "--dir", charter, "--api", address(i, 1))
+	}
+	var err error
+	if network.Charter, err = launch.Read(charter); err != nil {
+		t.Fatal(err)
+	}
+	n := harness.Adopt(t, network)
+	n.Start(n.Validators...)
+	load := n.Load(n.Validators...)
+	load.WaitSaved(30)
+
+	edge := n.Followers[0]
+	barge("add-follower", "--dir", charter, "--operator-key", operatorKey, "--home", string(edge.Dir),
+		"--name", edge.Name, "--region", "tokyo", "--address", edge.P2P, "--api", address(4, 1))
+	n.Start(edge)
+	n.WaitReady(edge)
+	receipts := n.Post(edge, "demo", []byte("from the newcomer"))
+	if role := n.Status(edge).Role; role != string(home.Follower) {
+		t.Errorf("the newcomer is a %s", role)
+	}
+	n.Check(append(load.Stop(), receipts...), n.All...)
+}
