@@ -1,0 +1,248 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/audit"
+	"github.com/barge-chain/barge/internal/replica"
+	"github.com/barge-chain/barge/internal/rota"
+	"github.com/barge-chain/barge/internal/wire"
+)
+
+// streamBudget is the most that a node may hold of uncommitted streams.
+const streamBudget = 16 << 20
+
+// witness tells package audit what the nodes do. It also holds them to the
+// rules behind the promises, because a broken rule takes a rare schedule to
+// break a promise, and is plain to see long before.
+type witness struct {
+	world *world
+	audit *audit.Checker
+
+	height   uint64 // the highest that an honest node has committed
+	headers  map[uint64]*chain.Header
+	proposed map[chain.Hash]*chain.Header
+	seen     map[chain.Statement]bool
+	prevotes map[ballot]chain.Set
+	last     []chain.Position  // by validator, the furthest that it has signed
+	locks    []chain.Statement // by validator, its latest precommit for a block
+}
+
+type ballot struct {
+	height uint64
+	round  int
+	digest chain.Hash
+}
+
+func newWitness(w *world) *witness {
+	return &witness{
+		world: w, audit: audit.New(w.chain.Genesis),
+		headers: map[uint64]*chain.Header{}, proposed: map[chain.Hash]*chain.Header{},
+		seen: map[chain.Statement]bool{}, prevotes: map[ballot]chain.Set{},
+		last: make([]chain.Position, len(w.powers)), locks: make([]chain.Statement, len(w.powers)),
+	}
+}
+
+func statementsIn(m wire.Message) []chain.Statement {
+	switch m := m.(type) {
+	case *wire.Open:
+		return []chain.Statement{m.Statement}
+	case *wire.Part:
+		return []chain.Statement{m.Statement}
+	case *wire.Seal:
+		return []chain.Statement{m.Statement}
+	case *wire.Votes:
+		return m.Votes
+	}
+	return nil
+}
+
+// sent sees every message as it leaves a node.
+func (x *witness) sent(from *node, m wire.Message) {
+	statements := statementsIn(m)
+	switch m := m.(type) {
+	case *wire.Seal:
+		x.proposed[m.Statement.Digest] = m.Header
+	case *wire.Quorum:
+		statements = m.Proof.Certificate.Votes()
+	}
+	for _, s := range statements {
+		if s.Signer == from.id && from.liar == nil && !x.seen[s] {
+			x.seen[s] = true
+			x.signed(from, s)
+		}
+	}
+}
+
+func (x *witness) signed(n *node, s chain.Statement) {
+	w := x.world
+	x.audit.Observe(audit.Signed{At: w.clock(), Statement: s})
+	if s.Step == chain.Prevote {
+		b := ballot{s.Height, s.Round, s.Digest}
+		voters := x.prevotes[b]
+		voters.Add(n.id)
+		x.prevotes[b] = voters
+	}
+	if s.Compare(x.last[n.id]) <= 0 {
+		return
+	}
+	x.last[n.id] = s.Position
+	if !s.Step.IsVote() || s.Digest.IsZero() {
+		return
+	}
+	lock := x.locks[n.id]
+	if lock.Height == s.Height && lock.Digest != s.Digest && !n.forgot {
+		if w.coverage["lock given up"]++; !x.outbid(n, lock, s.Digest, s.Round) {
+			w.fail("%s was locked by %s, and no later polka allows %s", n, describeStatements(lock), describeStatements(s))
+		}
+	}
+	if s.Step == chain.Precommit {
+		x.locks[n.id] = s
+		if slices.ContainsFunc(x.locks, func(other chain.Statement) bool { return other.Height == s.Height && other.Digest != s.Digest }) {
+			w.coverage["split locks"]++
+		}
+	}
+}
+
+// outbid reports whether n can have seen a polka for a block since its lock, by a round.
+func (x *witness) outbid(n *node, lock chain.Statement, digest chain.Hash, by int) bool {
+	w := x.world
+	for round := lock.Round; round <= by; round++ {
+		voters := slices.Clone(x.prevotes[ballot{lock.Height, round, digest}])
+		for id := range w.liars {
+			voters.Add(id)
+		}
+		if w.chain.IsQuorum(w.chain.Power(voters)) {
+			return true
+		}
+	}
+	return false
+}
+
+// arrived sees every message as a replica does. What validators were told
+// decides whether a signature lost with a disk could have been detected.
+func (x *witness) arrived(from, to *node, m wire.Message) {
+	if !to.validates() {
+		return
+	}
+	if _, ok := m.(*wire.Recollection); ok {
+		x.audit.Observe(audit.Recalled{At: x.world.clock(), Node: to.String(), Peer: from.String()})
+	}
+	for _, s := range statementsIn(m) {
+		if s.Signer == from.id && from.liar == nil {
+			x.audit.Observe(audit.Signed{At: x.world.clock(), Statement: s, To: to.String()})
+		}
+	}
+}
+
+func (x *witness) starting(n *node) {
+	x.audit.Observe(audit.Started{At: x.world.clock(), Node: n.String(), Disk: n.found, Archive: n.archive})
+}
+
+// started checks that what a node had vouched for has survived.
+func (x *witness) started(p *process) {
+	x.noteRange(p)
+	if !p.validates() || p.liar != nil || p.forgot || p.rotted {
+		return
+	}
+	lock := x.locks[p.id]
+	h := x.proposed[lock.Digest]
+	if h == nil || lock.Height != p.tip()+1 {
+		return
+	}
+	for b := range x.prevotes { // It may have locked another block, and died before it could say so.
+		if b.height == lock.Height && b.digest != lock.Digest && !b.digest.IsZero() && x.outbid(p.node, lock, b.digest, b.round) {
+			return
+		}
+	}
+	for _, ref := range h.Blobs {
+		x.world.coverage["locked blob after a restart"]++
+		if _, ok := p.store.Staged(ref.Commitment); !ok {
+			x.world.fail("%s sent %s, but has lost blob %s of that block", p.node, describeStatements(lock), short(ref.Commitment))
+		}
+	}
+}
+
+func (x *witness) noteRange(p *process) {
+	b, now := p.store.Bounds(), x.world.clock()
+	x.audit.Observe(audit.Range{Began: now, Ended: now, Node: p.String(), Earliest: b.Earliest, Height: b.Tip.Height, Hash: b.Tip.Hash})
+}
+
+func (x *witness) notified(p *process, e replica.Event) {
+	w := x.world
+	for _, s := range e.Evidence {
+		if n := w.nodes[s.Signer]; n.liar == nil && !n.forgot {
+			w.fail("%s holds evidence against %s, which is honest: %s", p.node, n, describeStatements(e.Evidence...))
+		}
+	}
+	if e.Kind == replica.Committed {
+		x.committed(p, e.Header)
+	}
+}
+
+func (x *witness) committed(p *process, h *chain.Header) {
+	w := x.world
+	var held []chain.Hash
+	for i, ref := range h.Blobs {
+		if blob, err := p.store.Blob(h.Height, i); err == nil {
+			held = append(held, chain.Sum(blob.Bytes()))
+		} else if p.rotted {
+			held = append(held, ref.Commitment) // The damage may have come after it checked the bytes.
+		}
+	}
+	x.audit.Observe(audit.Commit{At: w.clock(), Node: p.String(), Header: h, Held: held})
+	if h.Height == p.tip() {
+		x.noteRange(p)
+	}
+	if p.failing {
+		w.coverage["commit after a failed write"]++
+	}
+	if first := x.headers[h.Height]; first != nil {
+		if first.Hash() != h.Hash() {
+			w.fail("the chain has forked at height %d", h.Height)
+		}
+		return
+	}
+	x.headers[h.Height], x.height = h, max(x.height, h.Height)
+	w.coverage["heights"]++
+	if proof, err := p.store.Proof(h.Height); err == nil {
+		x.audit.Observe(audit.Block{Proof: proof})
+		if proof.Certificate.Round > h.Round {
+			w.coverage["committed in a later round than built"]++
+		}
+	}
+	// The bound on a proposer's clock widens with the round, but stays far below its lies.
+	if ahead := h.Time.Std().Sub(w.clock()); ahead > 30*time.Second {
+		w.fail("block %d is dated %s into the future", h.Height, ahead)
+	}
+}
+
+// inspect checks what a node says of itself.
+func (x *witness) inspect(p *process) {
+	w, s := x.world, p.replica.Status()
+	if s.StreamBytes > streamBudget {
+		w.fail("%s holds %d bytes of streams", p.node, s.StreamBytes)
+	}
+	if s.Floor > 0 && !p.forgot {
+		w.fail("%s has a floor at %d, though it has never lost its disk", p.node, s.Floor)
+	}
+}
+
+// anchor returns what the block after a height builds on, if that is known.
+func (x *witness) anchor(height uint64) (chain.Anchor, bool) {
+	if h := x.headers[height]; h != nil {
+		return h.Anchor(), true
+	}
+	return x.world.chain.Anchor(), height == 0
+}
+
+// order returns who proposes at a height.
+func (x *witness) order(height uint64) rota.Order {
+	r := rota.New(x.world.chain.Genesis)
+	for below := uint64(1); below < height && x.headers[below] != nil; below++ {
+		r.Add(x.headers[below])
+	}
+	return r.Order(height)
+}
