@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	storeDir = "data/store"
-	indexDir = storeDir + "/index"
+	storeDir   = "data/store"
+	indexDir   = storeDir + "/index"
 	segmentDir = storeDir + "/blobs"
-	logPath  = "data/wal/log"
+	logPath    = "data/wal/log"
 )
 
 // errDisk is what a failed write or fsync returns.

@@ -67,7 +67,7 @@ func (w *world) spoilWeather(*process) {
 		loss:        oneOf(w.fate, 0, 0.02, 0.1, 0.3),
 		duplication: oneOf(w.fate, 0, 0.1),
 		reordering:  oneOf(w.fate, 0, 0.1, 1),
-		delay:       oneOf(w.fate, 0, 50, 200, 800) * time.Millisecond,
+		delay:       oneOf[time.Duration](w.fate, 0, 50, 200, 800) * time.Millisecond,
 	}
 }
 

@@ -65,11 +65,11 @@ func draw(seed uint64) scenario {
 	s.pace = oneOf(d, chain.Steady, chain.Steady, chain.Eager)
 	s.interval = oneOf(d, 500*time.Millisecond, time.Second, time.Second)
 	s.maxBlobs = oneOf(d, 1, 2, 3, 6)
-	s.retention = oneOf(d, 2, 3, 5, 3600, 3600) * s.interval
+	s.retention = oneOf[time.Duration](d, 2, 3, 5, 3600, 3600) * s.interval
 	s.clockBound = oneOf(d, 50*time.Millisecond, 500*time.Millisecond)
 
-	s.latency = oneOf(d, 2, 20, 60, 120) * time.Millisecond
-	s.lag = oneOf(d, 0, 1, 5, 20) * time.Millisecond
+	s.latency = oneOf[time.Duration](d, 2, 20, 60, 120) * time.Millisecond
+	s.lag = oneOf[time.Duration](d, 0, 1, 5, 20) * time.Millisecond
 	s.codec = d.chance(0.25)
 	s.segmentBytes = oneOf[int64](d, 512, 4<<10, 1<<20)
 	s.load = oneOf(d, 0.3, 0.6, 1.2) / float64(max(s.maxBlobs/2, 1))
