@@ -61,7 +61,20 @@ func New(g *chain.Genesis, holds func(chain.BlobRef) bool) *Queue {
 func (q *Queue) Blobs() int { return q.load.Total() }
 
 // Admits reports whether an origin should take on more blobs of a namespace.
-func (q *Queue) Admits(ns chain.Namespace, blobs int) bool { return q.load.Fair(ns, blobs) }
+// Offers whose bytes are not expected do not count, or one liar could fill the queue for good.
+func (q *Queue) Admits(ns chain.Namespace, blobs int, now time.Time) bool {
+	if q.load.Fair(ns, blobs) {
+		return true
+	}
+	q.Front(now) // It finds out whom to distrust.
+	credible := NewLoad(q.genesis)
+	for _, e := range q.entries {
+		if q.trusts(e, now) || q.Held(e) {
+			credible.Add(e.Namespace(), len(e.Refs))
+		}
+	}
+	return credible.Fair(ns, blobs)
+}
 
 // Add queues an origin's offer of distinct, uncommitted blobs of one namespace.
 func (q *Queue) Add(origin int, refs []chain.BlobRef, now time.Time) {
@@ -160,11 +173,11 @@ func (q *Queue) Order() []*Entry {
 func (q *Queue) Front(now time.Time) (front []*Entry) {
 	room := frontBlocks * q.genesis.MaxBlobs
 	for _, e := range q.Order() {
-		if room > 0 && (q.Held(e) || q.awaits(e, now)) {
+		if room <= 0 {
+			e.frontFrom = time.Time{}
+		} else if q.Held(e) || q.awaits(e, now) {
 			front = append(front, e)
 			room -= len(e.Refs)
-		} else {
-			e.frontFrom = time.Time{}
 		}
 	}
 	return front
@@ -180,6 +193,10 @@ func (q *Queue) awaits(e *Entry, now time.Time) bool {
 			q.distrusted[origin] = now.Add(distrust)
 		}
 	}
+	return q.trusts(e, now)
+}
+
+func (q *Queue) trusts(e *Entry, now time.Time) bool {
 	return slices.ContainsFunc(e.Origins, func(origin int) bool { return !now.Before(q.distrusted[origin]) })
 }
 

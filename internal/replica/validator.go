@@ -200,7 +200,9 @@ func (v *validator) tend() {
 	v.saveWitnessed()
 }
 
-func (v *validator) admits(ns chain.Namespace, blobs int) bool { return v.queue.Admits(ns, blobs) }
+func (v *validator) admits(ns chain.Namespace, blobs int) bool {
+	return v.queue.Admits(ns, blobs, v.host.Now())
+}
 
 func (v *validator) rank(ranks cargo.Ranks) {
 	for _, e := range v.queue.Order() {
