@@ -43,7 +43,10 @@ func (c *clients) start() {
 	w := c.world
 	w.every(c.dice, time.Duration(float64(w.interval)/w.load/float64(w.maxBlobs)), func() bool {
 		if !c.quiet {
-			c.send(c.compose())
+			p := c.compose()
+			if c.send(p); c.chance(0.1) { // An impatient client does not wait to be refused.
+				c.retry(p)
+			}
 		}
 		return !c.quiet
 	})
@@ -90,9 +93,6 @@ func (c *clients) send(p *post) {
 		w.log("%s is posted %d blobs, %s first", r.entry.node, len(p.blobs), short(p.blobs[0].Commitment()))
 		r.entry.replica.Post(p.namespace, p.blobs, func(receipts []chain.Receipt, err error) { c.answered(r, receipts, err) })
 	})
-	if c.chance(0.1) { // An impatient client, which does not wait to be refused.
-		c.retry(p)
-	}
 }
 
 func (c *clients) retry(p *post) {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,7 @@ func runSeeds(t *testing.T, count uint64, seed func(i uint64) uint64) survey {
 	var next atomic.Uint64
 	var mu sync.Mutex
 	var workers sync.WaitGroup
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
