@@ -16,6 +16,9 @@ import (
 
 // Checker collects observations. It is not safe for concurrent use.
 type Checker struct {
+	// Skew is how far apart the observers' clocks may be. Set it before observing.
+	Skew time.Duration
+
 	genesis  *chain.Genesis
 	observed int
 
@@ -99,7 +102,9 @@ type timed[T any] struct {
 
 func (c *Checker) moment(t time.Time) moment { return moment{t.UnixNano(), c.observed} }
 
-func (c *Checker) span(began, ended time.Time) span { return span{c.moment(began), c.moment(ended)} }
+func (c *Checker) span(began, ended time.Time) span {
+	return span{c.moment(began.Add(-c.Skew / 2)), c.moment(ended.Add(c.Skew / 2))}
+}
 
 func (c *Checker) node(name string) *node {
 	n := c.nodes[name]
