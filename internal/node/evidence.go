@@ -34,6 +34,27 @@ func newEvidence(g *chain.Genesis, a, b chain.Statement) evidence {
 	}
 }
 
+// ReadEvidence returns the statements in an evidence file, two for each case,
+// without verifying them. It skips lines that are damaged.
+func ReadEvidence(g *chain.Genesis, path string) (statements []chain.Statement, err error) {
+	text, err := os.ReadFile(path)
+	for line := range bytes.Lines(text) {
+		var e evidence
+		if json.Unmarshal(line, &e) != nil {
+			continue
+		}
+		signer := slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == e.Validator })
+		at := chain.Position{Height: e.Height, Round: e.Round, Step: chain.Open, Index: e.Index}
+		for at.Step < chain.Precommit && at.Step.String() != e.Step {
+			at.Step++
+		}
+		for i, digest := range e.Digests {
+			statements = append(statements, chain.Statement{Position: at, Digest: digest, Signer: signer, Signature: e.Signatures[i]})
+		}
+	}
+	return statements, err
+}
+
 // evidenceFile holds a line of JSON for each case. It is used only on the loop.
 type evidenceFile struct {
 	path string

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/audit"
+	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/node"
+	"github.com/barge-chain/barge/internal/recorder"
+)
+
+type recordFlags struct {
+	recorder.Config
+	network, host, witness, out string
+	duration                    time.Duration
+}
+
+func chaosRecordCommand() *cobra.Command {
+	var f recordFlags
+	cmd := &cobra.Command{
+		Use:   "record",
+		Short: "Load and watch a running network while something else injects faults",
+		Long: `Record loads a network that it did not start, and writes down what it asked and
+what each node answered. Any node may be down for any part of --duration. By its
+end every fault must have healed: each node then has a minute to catch up, and
+must save and serve blobs. 'barge chaos check' judges the record.
+
+To record what validators sign, give the network one validator more, start no
+node for it, and run this on its machine with --witness. It counts among the f.`,
+		Example: "  barge chaos record --network net/network.json --witness v012 --duration 10m --out record.jsonl.gz",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := completeLoad(cmd, &f.Config); err != nil {
+				return err
+			}
+			return f.record(cmd)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	addNetworkFileFlag(cmd, &f.network)
+	flags.StringVar(&f.out, "out", "record.jsonl.gz", "the new `file` to write")
+	flags.DurationVar(&f.duration, "duration", time.Minute, "how long faults may last")
+	flags.StringVar(&f.host, "host", "", "load and watch only the nodes on this `host` of the hosts file (default all)")
+	flags.StringVar(&f.witness, "witness", "", "take the place of this `validator`, which must have its home here and not run")
+	flags.StringVar(&f.Token, "token", "", "for posting to other machines; it must allow every namespace")
+	addLoadFlags(flags, &f.Config)
+	return cmd
+}
+
+func addNetworkFileFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().StringVar(path, "network", filepath.Join("devnet", devnet.NetworkFile), "the network.json `file`, beside its genesis.json")
+}
+
+func (f *recordFlags) record(cmd *cobra.Command) (err error) {
+	network, err := devnet.Load(filepath.Dir(f.network))
+	if err != nil {
+		return err
+	}
+	f.Genesis, f.Nodes = network.Genesis, slices.Clone(network.Nodes)
+	if f.host != "" {
+		f.Nodes = network.On(f.host)
+	}
+	isWitness := func(n devnet.Node) bool { return n.Name == f.witness }
+	if f.Nodes = slices.DeleteFunc(f.Nodes, isWitness); len(f.Nodes) == 0 {
+		return usageErrorf("no node runs on %q: give --host as in the hosts file, or leave it out", f.host)
+	}
+	witness := slices.IndexFunc(network.Nodes, isWitness)
+	if f.witness != "" && witness < 0 {
+		return usageErrorf("the network has no node called %q", f.witness)
+	}
+	file, err := recorder.Create(f.out)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	f.Observe = file.Observe
+	if witness >= 0 {
+		stop, err := recorder.Witness(network.Home(network.Nodes[witness]), f.Observe)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	r := recorder.Start(f.Config)
+	select {
+	case <-time.After(f.duration):
+	case <-cmd.Context().Done():
+	}
+	r.Finish(cmd.Context())
+	fmt.Fprintf(cmd.OutOrStdout(), "Recorded %d nodes up to height %d, with %d blobs saved, in %s.\n", len(f.Nodes), r.Height(), r.Saved(), f.out)
+	return nil
+}
+
+func chaosCheckCommand() *cobra.Command {
+	var networkFile string
+	var skew time.Duration
+	cmd := &cobra.Command{
+		Use:   "check FILE...",
+		Short: "Judge records against each promise",
+		Long: `Check merges the records of one network and prints a verdict for each promise.
+It fails if one is broken, or if nothing in the records tests it.
+
+A file whose name ends in evidence.jsonl is read as a node's data/evidence.jsonl.
+If a node got an empty, old or damaged disk, say so in one more file, with a time
+at which it was down:
+  {"Started":{"At":"2030-01-01T12:00:00.000Z","Node":"v003","Disk":"empty"}}`,
+		Example: "  barge chaos check --network net/network.json --skew 50ms records/*.jsonl.gz",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, files []string) error {
+			g, err := home.ReadGenesis(filepath.Join(filepath.Dir(networkFile), home.GenesisFile))
+			if err != nil {
+				return err
+			}
+			return judgeRecords(cmd.OutOrStdout(), g, files, skew)
+		},
+	}
+	addNetworkFileFlag(cmd, &networkFile)
+	cmd.Flags().DurationVar(&skew, "skew", 0, "how far apart the clocks of the recording machines may be")
+	return cmd
+}
+
+func judgeRecords(out io.Writer, g *chain.Genesis, files []string, skew time.Duration) error {
+	checker := audit.New(g)
+	checker.Skew = skew
+	for _, path := range files {
+		if strings.HasSuffix(path, "evidence.jsonl") {
+			statements, err := node.ReadEvidence(g, path)
+			if err != nil {
+				return err
+			}
+			for _, s := range statements {
+				checker.Observe(audit.Signed{At: time.Now(), Statement: s})
+			}
+		} else if whole, err := recorder.Replay(path, checker.Observe); err != nil {
+			return err
+		} else if !whole {
+			fmt.Fprintf(out, "%s breaks off, and is judged as far as it goes.\n", path)
+		}
+	}
+	report := checker.Report()
+	fmt.Fprint(out, report)
+	switch {
+	case report.Broken():
+		return errors.New("a promise was broken")
+	case !report.Passed():
+		return errors.New("not every promise was tested: record for longer than the retention window")
+	}
+	return nil
+}
