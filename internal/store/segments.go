@@ -94,8 +94,8 @@ func (s *segments) append(blobs []chain.Blob) ([]location, error) {
 	}
 	places := make([]location, len(blobs))
 	for i, b := range blobs {
-		_, _ = s.buffer.Write(recordHead(b)) // Flush reports any error.
-		_, _ = s.buffer.Write(b.Bytes())
+		// This is a copy, because a vfs.File may change what it is given. Flush reports any error.
+		_, _ = s.buffer.Write(append(recordHead(b), b.Bytes()...))
 		places[i] = s.end
 		s.end.Offset += uint64(recordHeadSize + b.Size())
 	}
