@@ -1,0 +1,170 @@
+package chain_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+)
+
+func sample() (*chaintest.Network, chain.Block) {
+	net := chaintest.New(4)
+	return net, net.Block(net.Anchor(), "rollup", chaintest.Blob([]byte("one")), chaintest.Blob([]byte("two")))
+}
+
+// A change to any of these is a change to every signature on every chain.
+func TestGoldenVectors(t *testing.T) {
+	net, b := sample()
+	for name, pair := range map[string][2]string{
+		"genesis hash": {net.Hash().String(), "acd09e91bf0cd07710d53ec6435f7a205b62f648bc6ab6e987ba43bc30f7b30d"},
+		"header":       {hex.EncodeToString(b.Header().Append(nil)), "04746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c5340000000000000001acd09e91bf0cd07710d53ec6435f7a205b62f648bc6ab6e987ba43bc30f7b30d000001a2ce8bd7e8000001a2ce8bd7e8000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
+		"header hash":  {b.Hash().String(), "e0841628c5fae9af2f8c658d057a1491765d10b6b373c97ca50fcc477eea1653"},
+		"part digest":  {b.Header().Blobs[0].Hash().String(), "53fdf7b46b241d40c5e8242ee2feed6e130573602e76108faa464e02e7a10dbb"},
+		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "0000000000000001000000000500e0841628c5fae9af2f8c658d057a1491765d10b6b373c97ca50fcc477eea165300008dd0e5a284cbdb15c5065339419ba71ef98f471c3aa3ec6c1e37d734eb311188f9ac859129681f93636680a1722240ffa99490d2eb33401631c12df139cd130d"},
+	} {
+		if pair[0] != pair[1] {
+			t.Errorf("%s is %s", name, pair[0])
+		}
+	}
+}
+
+func TestNoByteOfAProofCanChange(t *testing.T) {
+	net, b := sample()
+	header, certificate := b.Header().Append(nil), b.Certificate().Append(nil)
+	accepted := func() bool {
+		h, _ := chain.DecodeHeader(header)
+		c, _ := chain.DecodeCertificate(certificate)
+		_, err := net.CertifyCommit(chain.Proof{Header: h, Certificate: c})
+		return err == nil
+	}
+	if !accepted() {
+		t.Fatal("the true proof was refused")
+	}
+	for _, encoding := range [][]byte{header, certificate} {
+		for i := range encoding {
+			for _, flip := range []byte{0x01, 0x09, 0x80} {
+				if encoding[i] ^= flip; accepted() {
+					t.Errorf("accepted with byte %d changed by %#x", i, flip)
+				}
+				encoding[i] ^= flip
+			}
+		}
+	}
+}
+
+func TestCertificatesThatDoNotCommit(t *testing.T) {
+	net, b := sample()
+	short := *b.Certificate()
+	short.Signers, short.Signatures = chain.Set{0b011}, short.Signatures[:2]
+	junk := *b.Certificate()
+	junk.Signers, junk.Signatures = chain.Set{0b1111}, append(slices.Clone(junk.Signatures), chain.Signature{})
+	stranger := junk
+	stranger.Signers = chain.Set{0b10111}
+	other := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs++ })
+	for name, c := range map[string]*chain.Certificate{
+		"too few": &short, "a quorum and junk": &junk, "a stranger": &stranger, "none": nil,
+		"prevotes":      net.Certificate(b.Header(), 0, chain.Prevote),
+		"another chain": other.Certificate(b.Header(), 0, chain.Precommit),
+	} {
+		if _, err := net.CertifyCommit(chain.Proof{Header: b.Header(), Certificate: c}); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func TestABlockNeedsEveryBlobInOrder(t *testing.T) {
+	_, b := sample()
+	one, two := b.Blobs()[0], b.Blobs()[1]
+	for _, blobs := range [][]chain.Blob{nil, {one}, {two, one}, {one, one}, {one, {}}, {one, two, two}} {
+		if _, err := b.Fill(blobs); err == nil {
+			t.Errorf("filled with %d wrong blobs", len(blobs))
+		}
+	}
+}
+
+func TestInvalidHeaders(t *testing.T) {
+	net, b := sample()
+	if err := net.ValidateHeader(net.Anchor(), b.Header()); err != nil {
+		t.Fatal(err)
+	}
+	for name, spoil := range map[string]func(*chain.Header){
+		"early":     func(h *chain.Header) { h.Time-- },
+		"slot":      func(h *chain.Header) { h.Slot-- },
+		"height":    func(h *chain.Header) { h.Height++ },
+		"parent":    func(h *chain.Header) { h.Parent[0]++ },
+		"chain":     func(h *chain.Header) { h.ChainID = "other" },
+		"proposer":  func(h *chain.Header) { h.Proposer = 4 },
+		"unheard":   func(h *chain.Header) { h.Heard = chain.Set{0b11110011} },
+		"repeat":    func(h *chain.Header) { h.Blobs = []chain.BlobRef{h.Blobs[0], h.Blobs[0]} },
+		"oversized": func(h *chain.Header) { h.Blobs = make([]chain.BlobRef, 7) },
+	} {
+		h := *b.Header()
+		if spoil(&h); net.ValidateHeader(net.Anchor(), &h) == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+// However eagerly proposers seal after an idle hour, they get ten intervals of credit and no more.
+func TestNoProposerCanOutrunTheSchedule(t *testing.T) {
+	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
+		net := chaintest.New(4, func(p *chain.Params) { p.Pace = pace })
+		full := make([]chain.BlobRef, net.MaxBlobs)
+		tip := net.Block(net.Anchor(), "a").Header().Anchor()
+		resumed, blobs := tip.Time.Add(time.Hour+300*time.Millisecond), 0
+		for at := resumed; at.Sub(resumed) < time.Minute; at = net.Earliest(tip, len(full)) {
+			tip = net.Extend(tip, chain.Header{Time: at, Blobs: full}).Anchor()
+			blobs += len(full)
+		}
+		if want := (60 + 11) * 6; blobs != want || (tip.Slot-net.Time)%1000 != 0 {
+			t.Errorf("%s: %d blobs in a minute, want %d; the tick is at %s", pace, blobs, want, tip.Slot)
+		}
+	}
+}
+
+func TestGenesisFiles(t *testing.T) {
+	net := chaintest.New(4)
+	file, _ := json.Marshal(net.Genesis)
+	if g, err := chain.ParseGenesis(file); err != nil || g.Hash() != net.Hash() {
+		t.Fatalf("did not read back: %v", err)
+	}
+	for _, c := range [][3]string{
+		{`"max_blobs"`, `"max_blob"`, "max_blob"},
+		{`"steady"`, `"quick"`, "pace must be"},
+		{`"v001"`, `"v000"`, "listed twice"},
+		{`"power":1`, `"power":0`, "power of v000"},
+		{`"432h0m0s"`, `"1ms"`, "retention"},
+	} {
+		_, err := chain.ParseGenesis(bytes.Replace(file, []byte(c[0]), []byte(c[1]), 1))
+		if err == nil || !strings.Contains(err.Error(), c[2]) {
+			t.Errorf("with %s: %v", c[1], err)
+		}
+	}
+}
+
+// FuzzDecoders checks that nothing has two encodings.
+func FuzzDecoders(f *testing.F) {
+	_, b := sample()
+	f.Add(b.Header().Append(nil))
+	f.Add(b.Certificate().Append(nil))
+	f.Add(b.Certificate().Votes()[0].Append(nil))
+	f.Add(b.Header().Blobs[0].Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reencodes(t, data, chain.DecodeHeader)
+		reencodes(t, data, chain.DecodeCertificate)
+		reencodes(t, data, chain.DecodeStatement)
+		reencodes(t, data, chain.DecodeBlobRef)
+	})
+}
+
+func reencodes[T interface{ Append([]byte) []byte }](t *testing.T, data []byte, decode func([]byte) (T, error)) {
+	if value, err := decode(data); err == nil && !bytes.Equal(value.Append(nil), data) {
+		t.Fatalf("%x decodes to a %T that encodes otherwise", data, value)
+	}
+}

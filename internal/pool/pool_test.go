@@ -1,0 +1,59 @@
+package pool_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/pool"
+)
+
+var (
+	net   = chaintest.New(4)
+	blobs = []chain.Blob{chaintest.Blob([]byte("one")), chaintest.Blob([]byte("two"))}
+	start = time.Unix(1, 0)
+)
+
+func TestAPostEndsWhenAllItsBlobsAreCommittedInItsNamespace(t *testing.T) {
+	p, tip := pool.New(net.Genesis), net.Anchor()
+	var got []chain.Receipt
+	post := p.Add("a", blobs, make([]chain.Receipt, 2), tip.Time)
+	post.Wait(func(receipts []chain.Receipt, _ error) { got = receipts })
+	post.Wait(func([]chain.Receipt, error) { t.Error("a forgotten waiter was called") })()
+	commit := func(ns chain.Namespace, blobs ...chain.Blob) {
+		h := net.Header(tip, ns, blobs...)
+		tip = h.Anchor()
+		p.Commit(h, h.Time, start)
+	}
+	commit("b", blobs...)
+	if commit("a", blobs[1]); got != nil {
+		t.Fatal("answered too early")
+	}
+	if commit("a", blobs[0]); len(got) != 2 || got[0].Height != 3 || got[1].Height != 2 || p.Blobs() != 0 {
+		t.Fatalf("got %+v", got)
+	}
+}
+
+func TestAnAncientBlockIsNoAnswer(t *testing.T) {
+	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
+	today := h.Time.Add(500 * time.Hour)
+	p.Add("a", blobs, make([]chain.Receipt, 2), today)
+	if p.Commit(h, today, start); p.Blobs() != 2 {
+		t.Fatal("a post got a receipt that had already expired")
+	}
+}
+
+func TestAPostThatABlockHadRoomForIsSentAgain(t *testing.T) {
+	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a")
+	post := p.Add("a", blobs, make([]chain.Receipt, 2), h.Time)
+	post.Try(net.Validators[0].Key, start)
+	post.Attempt.Accepted = true
+	later := start.Add(time.Second)
+	if p.Commit(h, h.Time.Add(900*time.Millisecond), later); !post.Due().After(later) {
+		t.Fatal("due again, though that block was sealed before the post could reach it")
+	}
+	if p.Commit(h, h.Time, later); post.Due().After(later) {
+		t.Fatal("not due again")
+	}
+}
