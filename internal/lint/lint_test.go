@@ -1,0 +1,167 @@
+// Package lint holds the tests that keep this repository's conventions.
+package lint
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/barge-chain/barge/"
+
+// layers lists every package, lowest first. One may import only from the layers before its own.
+var layers = []string{
+	"chain pb durable wan explorer",
+	"client chaintest wire wal store token trace traffic audit consensus rota queue",
+	"p2p api home signer stream shard pool feed catchup",
+	"cargo apitest launch history",
+	"replica devnet",
+	"node sim bench recorder",
+	"report chaos",
+	"barge",
+}
+
+// protocol lists the packages that the simulator must be able to replay from a seed.
+var protocol = strings.Fields("chain consensus rota stream cargo shard queue pool feed signer catchup replica")
+
+// Ambient inputs that a protocol package may not touch: whole packages with
+// those below them, and single functions.
+var (
+	ambientPackages = strings.Fields("os net syscall io/ioutil io/fs path/filepath crypto/rand hash/maphash runtime unsafe context " +
+		module + "internal/p2p " + module + "internal/home")
+	clocks = strings.Fields("Now Since Until Sleep After AfterFunc Tick NewTimer NewTicker")
+)
+
+type source struct {
+	name   string // relative to the repository
+	syntax *ast.File
+}
+
+func (s source) pkg() string { return path.Base(path.Dir(s.name)) }
+
+// sources parses the product's code, which excludes tests and other modules.
+func sources(t *testing.T) []source {
+	t.Helper()
+	repository := os.DirFS("../..")
+	var all []source
+	for _, root := range []string{"chain", "client", "cmd", "internal"} {
+		err := fs.WalkDir(repository, root, func(name string, _ fs.DirEntry, err error) error {
+			if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") || strings.Contains(name, "testdata") {
+				return err
+			}
+			text, err := fs.ReadFile(repository, name)
+			all = append(all, parse(t, name, string(text)))
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return all
+}
+
+func parse(t *testing.T, name, text string) source {
+	t.Helper()
+	syntax, err := parser.ParseFile(token.NewFileSet(), name, text, parser.SkipObjectResolution)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return source{name, syntax}
+}
+
+func importPath(spec *ast.ImportSpec) string {
+	unquoted, _ := strconv.Unquote(spec.Path.Value)
+	return unquoted
+}
+
+func layer(pkg string) int {
+	return slices.IndexFunc(layers, func(names string) bool { return slices.Contains(strings.Fields(names), pkg) })
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for _, s := range sources(t) {
+		if layer(s.pkg()) < 0 {
+			t.Errorf("%s: give the package %s its place in layers", s.name, s.pkg())
+			continue
+		}
+		for _, spec := range s.syntax.Imports {
+			if imported, ours := strings.CutPrefix(importPath(spec), module); ours && layer(path.Base(imported)) >= layer(s.pkg()) {
+				t.Errorf("%s imports %s, which is not below it", s.name, imported)
+			}
+		}
+	}
+}
+
+func TestProtocolHasNoAmbientInput(t *testing.T) {
+	for _, s := range sources(t) {
+		if slices.Contains(protocol, s.pkg()) {
+			for _, use := range ambientUses(s) {
+				t.Errorf("%s uses %s: take it from the replica's Host instead", s.name, use)
+			}
+		}
+	}
+}
+
+func TestAmbientInputIsNoticed(t *testing.T) {
+	for code, want := range map[string]int{
+		`import "net/http"`:                                                    1,
+		`import clock "time"; var _ = clock.Now`:                               1,
+		`import "time"; var _ = time.Second`:                                   0,
+		`import "math/rand/v2"; var _ = rand.IntN(3)`:                          1,
+		`import "math/rand/v2"; var _ *rand.Rand = rand.New(rand.NewPCG(1,2))`: 0,
+		`import "sync"; var _ sync.WaitGroup`:                                  1,
+		`func f() { go f(); select {} }`:                                       2,
+	} {
+		if got := ambientUses(parse(t, "example.go", "package example; "+code)); len(got) != want {
+			t.Errorf("%s: found %q, want %d", code, got, want)
+		}
+	}
+}
+
+// ambientUses finds clocks, sockets, files, goroutines and global randomness.
+func ambientUses(s source) (uses []string) {
+	imported := map[string]string{}
+	for _, spec := range s.syntax.Imports {
+		pkg := strings.TrimSuffix(importPath(spec), "/v2")
+		if slices.ContainsFunc(ambientPackages, func(root string) bool { return strings.HasPrefix(pkg+"/", root+"/") }) {
+			uses = append(uses, "the package "+pkg)
+		}
+		name := path.Base(pkg)
+		if spec.Name != nil {
+			name = spec.Name.Name
+		}
+		imported[name] = pkg
+	}
+	for node := range ast.Preorder(s.syntax) {
+		switch node := node.(type) {
+		case *ast.GoStmt:
+			uses = append(uses, "a go statement")
+		case *ast.SelectStmt:
+			uses = append(uses, "a select statement")
+		case *ast.SelectorExpr:
+			if owner, ok := node.X.(*ast.Ident); ok && isAmbient(imported[owner.Name], node.Sel.Name) {
+				uses = append(uses, owner.Name+"."+node.Sel.Name)
+			}
+		}
+	}
+	return uses
+}
+
+func isAmbient(pkg, name string) bool {
+	switch pkg {
+	case "time":
+		return slices.Contains(clocks, name)
+	case "math/rand":
+		return name != "Rand" && !strings.HasPrefix(name, "New")
+	case "sync":
+		return name == "WaitGroup"
+	}
+	return false
+}
