@@ -69,6 +69,25 @@ func TestBadPostsAreRefusedAndTakeNoSlot(t *testing.T) {
 	n.Check(load.Stop(), n.All...)
 }
 
+// Many clients, Python's for one, read nothing until they have sent everything.
+func TestARefusalReachesAClientThatIsStillSending(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0))
+	conn, err := net.Dial("tcp", strings.TrimPrefix(n.All[0].API, "http://"))
+	n.Must(err)
+	defer conn.Close()
+	const pieces, size = 8, chain.MaxBlobSize
+	_, err = fmt.Fprintf(conn, "POST /v1/namespaces/bad/blobs HTTP/1.1\r\nHost: barge\r\nConnection: close\r\nContent-Length: %d\r\n\r\n", pieces*size)
+	for i := 0; err == nil && i < pieces; i++ {
+		time.Sleep(100 * time.Millisecond)
+		_, err = conn.Write(make([]byte, size))
+	}
+	n.Must(err)
+	if answer, err := io.ReadAll(conn); !bytes.Contains(answer, []byte("too_large")) {
+		t.Errorf("the answer was %q, %v", answer, err)
+	}
+}
+
 type endless struct{}
 
 func (endless) Read(p []byte) (int, error) { return len(p), nil }

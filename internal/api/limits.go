@@ -18,9 +18,10 @@ import (
 const (
 	maxConnections = 4096
 	maxHeaderBytes = 8 << 10
-	maxWaiters     = 1024 // reads that wait for a block or a repair
-	maxSenders     = 128  // reads that hold a blob or a page
-	maxListeners   = 256  // streams of events
+	maxDiscard     = 8 << 20 // the longest body that is read just to be refused
+	maxWaiters     = 1024    // reads that wait for a block or a repair
+	maxSenders     = 128     // reads that hold a blob or a page
+	maxListeners   = 256     // streams of events
 
 	minPostBytes  = 32 << 20 // of posts being read or waiting, or
 	minPostBlocks = 8        // this many full blocks, if that is more

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -139,9 +140,18 @@ func (s *server) adapt(serve handler) http.Handler {
 			err = serve(w, r)
 		}
 		if err != nil {
+			discardBody(r)
 			writeProblem(w, s.problemOf(err))
 		}
 	})
+}
+
+// discardBody lets a client finish sending before it is refused. Closing on
+// unread bytes resets the connection, and the client never sees the reason.
+func discardBody(r *http.Request) {
+	if r.Header.Get("Expect") == "" && r.ContentLength > 0 && r.ContentLength <= maxDiscard {
+		_, _ = io.Copy(io.Discard, r.Body)
+	}
 }
 
 // unknownRoute does not say 404, because a rollup with a mistyped URL would take that for missing data.
