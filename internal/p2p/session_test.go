@@ -196,3 +196,14 @@ func TestASilentPeerIsDropped(t *testing.T) {
 		n.expect(Disconnected, silent)
 	})
 }
+
+func BenchmarkFullBlocks(b *testing.B) {
+	from, to := start(b, validator(0)), start(b, validator(1))
+	connect(from, to)
+	b.SetBytes(int64(testChain.MaxBlockBytes()))
+	from.Send(fullPost, to.key) // One more is always under way.
+	for b.Loop() {
+		from.Send(fullPost, to.key)
+		to.expect(Message, from)
+	}
+}
