@@ -10,9 +10,10 @@ import (
 // Sizes. What a Syncer holds and has asked for stays near windowBytes, and one
 // batch on its way to the disk comes on top.
 const (
-	replyBytes  = 1280 << 10 // a reply ends with the block or header that reaches this
-	maxBlocks   = 256        // in a reply
-	maxHeaders  = 4096       // in a reply
+	replyBytes  = 1280 << 10                  // a reply ends with the block or header that reaches this
+	frameBytes  = wire.MaxSyncBytes * 15 / 16 // only a lone block may pass this; sizes here are estimates
+	maxBlocks   = 256                         // in a reply
+	maxHeaders  = 4096                        // in a reply
 	windowBytes = 24 << 20
 	batchBytes  = 8 << 20 // handed to the store in one Step, which blocks the caller
 

@@ -51,7 +51,7 @@ func readHeaders(ledger Ledger, from uint64, count int) (headers []*chain.Header
 func readBlocks(ledger Ledger, from uint64, count int) (blocks []wire.Block) {
 	for bytes := 0; len(blocks) < min(count, maxBlocks) && bytes < replyBytes; from++ {
 		b, err := readBlock(ledger, from)
-		if err != nil {
+		if err != nil || bytes > 0 && bytes+blockSize(b) > frameBytes {
 			break
 		}
 		blocks, bytes = append(blocks, b), bytes+blockSize(b)
