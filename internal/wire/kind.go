@@ -86,7 +86,7 @@ func (l Limits) Size(k Kind) int {
 	proof := fixed + l.blobs*ref + l.validators*len(chain.Signature{})
 	switch k {
 	case kindVotes:
-		return fixed + 2*l.validators*statement
+		return fixed + MaxVotes*statement
 	case kindSeal, kindQuorum:
 		return fixed + proof
 	case kindRecollection:
