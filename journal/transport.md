@@ -1,0 +1,76 @@
+# The transport: libp2p's handshake without its host
+
+A validator exchanges some 500 small messages a second with 119 peers, and 520 nodes must fit on one machine.
+Measurements before the design had shown that a message costs more than its signature. So the question was how
+little can stand between a message and the socket.
+
+All numbers here are from one shared 32-core VM, over loopback, with other work running. Read them as ratios. They
+come from a throwaway program around `internal/p2p` that does no consensus.
+
+## What carries a message
+
+30 processes on 8 cores, each sending a vote to the 29 others ten times a second. The session code is the same in
+every row; only what is under it differs. Three runs of each.
+
+| Under the session | CPU a message, sent and received (µs) | CPU to connect, a node (ms) | Resident (MB) | Heap and stacks (MB) |
+|---|---|---|---|---|
+| **libp2p's TLS on the socket** | 43, 48, 47 | 55, 58, 50 | 18 | 2.3 |
+| libp2p's Noise on the socket | 44, 49, 46 | 45, 50, 49 | 16 | 2.1 |
+| A libp2p host with TLS and yamux; no relay, ping, metrics or resource manager | 62, 62, 59 | 79, 88, 86 | 28 | 4.8 |
+| libp2p's QUIC | 157, 141, 142 | 81, 81, 92 | 22 | 4.5 |
+
+The design called for a host. We kept its identity and encryption and left out the rest. The host costs a third more
+CPU a message and 10 MB a process, and it offers little that we would not have to work around: we need two lanes with a
+strict priority, which yamux lacks, and dialing without backoff. The price is a chunk format of our own, and that
+general libp2p tools cannot connect.
+
+TLS and Noise tie on small messages. On full blocks, with decoding and hashing (`BenchmarkFullBlocks`), TLS moves 361
+to 376 MB/s and Noise 297 to 306, so we took TLS. QUIC costs three times the CPU. It stays as a setting until it has
+been compared on real links with loss, where its independent streams could pay for that.
+
+BBR against cubic made no clear difference to CPU on loopback (63 and 59 µs, one run each, not pinned).
+
+The codec is a small part: a vote takes 0.5 µs to encode and 0.8 µs to decode, a 6.5 KB shard 4.9 and 4.3 µs
+(`BenchmarkCodec`). Protobuf's trap is memory, since an empty list item of two bytes becomes a whole struct. The decoder
+counts a frame's fields before it unmarshals, and the fuzz test caps what it may allocate.
+
+## At full size
+
+With 119 peers a process holds 5.6 MB of heap and stacks against 1.2 MB with none: 37 KB a peer. It is resident in
+29 MB. When 120 validators all dial each other at the same instant, each spends 0.34 s of CPU, and the mesh is
+complete after 1.8 s on 32 cores.
+
+Through the link emulator, 120 validators and 400 followers (8,340 connections) on 16 cores, one run:
+
+| | |
+|---|---|
+| Traffic | 68,000 messages and 477 MB a second, no session lost |
+| The emulator | 2.5 cores and 610 MB; 790 MB at the peak, after the heal |
+| Resident | validator 28 MB, follower 17 MB |
+| After an 8 s partition into halves | 90% of the sessions back in 1.2 s, all in 2.1 s |
+
+In that run a vote took 122 ms at the median, twice what the distance explains. Every node sent its blobs, shards
+and vote at the same instant, and we did not separate the emulated links' queues from the machine's. With 30 validators
+and votes alone, the median is 62 ms where the distances give 59, and the p99 is 112 where they give 105.
+
+The emulator needs two files a connection, and crossed calls double that for a moment. With a limit of 20,000 it
+turned some calls away while the 520 nodes started, and they were repeated.
+
+## Decisions that were reasoned, not measured
+
+- **One connection, not one a lane.** A second would keep a lost shard from holding up a vote, but doubles
+  handshakes and sockets. Instead, bulk frames are cut into 16 KiB chunks and the kernel holds at most about 64 KiB unsent.
+- **The lower key decides between crossed calls, and the first to finish wins.** "Prefer the call from the lower key"
+  is simpler, but replaces a working session whenever the other call was faster.
+- **Only the TCP connect is repeated in parallel.** Overlapping whole handshakes would make every attempt that was
+  waiting at a heal finish its cryptography.
+- **A slow peer loses its session, not single messages.** The protocol then has one kind of loss to repair, and is told of it.
+- **Sends go through a writer for each peer.** They are queued in the order given and reach the sockets only roughly
+  so. Writing from the caller would be exact, but would put 119 system calls into the event loop.
+
+## What went wrong
+
+The first run of 120 QUIC nodes never completed its mesh, and used up the machine's threads. When a node listens on a
+specific address, libp2p asks the kernel for a route on every dial. Those calls blocked, each on a thread, while unanswered
+dials were repeated. With the lookup turned off, 50 nodes on 8 cores connect in 0.9 s. We did not repeat the run with 120.
+A QUIC dial includes its cryptography, so repeating it in parallel can still feed an overload, as TCP's does not.
