@@ -12,7 +12,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/bench"
+	"github.com/barge-chain/barge/internal/replica"
 	"github.com/barge-chain/barge/internal/trace"
 )
 
@@ -58,7 +58,7 @@ func (*app) CheckTx(context.Context, *abci.RequestCheckTx) (*abci.ResponseCheckT
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	a.trace.Add(bench.Sealed, uint64(req.Height), 0, chain.Hash{})
+	a.trace.Add(replica.Sealed.String(), uint64(req.Height), 0, chain.Hash{})
 	return &abci.ResponsePrepareProposal{Txs: req.Txs}, nil
 }
 
@@ -73,7 +73,7 @@ func (a *app) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock)
 		b.Blobs = append(b.Blobs, client.Entry{Index: i, BlobRef: chain.BlobRef{Namespace: ns, Commitment: chain.Sum(data), Size: len(data)}})
 	}
 	slot := a.add(b)
-	a.trace.Add(bench.Committed, b.Height, 0, b.Hash)
+	a.trace.Add(replica.Committed.String(), b.Height, 0, b.Hash)
 	// A fixed timeout_commit would drift with the time that consensus takes. Aim at
 	// the next tick instead, as later versions let an application do with next_block_delay.
 	a.timing.TimeoutCommit = max(time.Until(slot.Add(a.genesis.BlockInterval.Duration).Std()), 0)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/replica"
 )
 
 // RecordSuffix ends the name of a record's file, which is gzipped JSON.
@@ -90,11 +91,11 @@ type Log struct {
 
 // Event is a moment at a node, by its host's clock.
 type Event struct {
-	At     Seconds `json:"at"`
-	Kind   string  `json:"kind,omitzero"`
-	Height uint64  `json:"height,omitzero"`
-	Round  int     `json:"round,omitzero"`
-	Hash   ID      `json:"hash,omitzero"`
+	At     Seconds           `json:"at"`
+	Kind   replica.EventKind `json:"kind,omitzero"`
+	Height uint64            `json:"height,omitzero"`
+	Round  int               `json:"round,omitzero"`
+	Hash   ID                `json:"hash,omitzero"`
 }
 
 // Sample is one reading of a node's metrics. All but RSS count from Started.

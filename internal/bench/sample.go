@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/replica"
 	"github.com/barge-chain/barge/internal/trace"
 )
 
@@ -21,7 +23,7 @@ const (
 	sampleTimeout         = 3 * time.Second
 )
 
-// sample reads a node's metrics and trace from the start of the load to its
+// sample reads a node's metrics, and a validator's trace, from the start of the load to its
 // end, and the rest of the trace when ctx ends. A node that is down just leaves a gap.
 func (r *run) sample(ctx context.Context, node *local) {
 	early := Seconds(rand.Float64()) // so that a host's nodes are not all asked at once
@@ -37,9 +39,9 @@ func (r *run) sample(ctx context.Context, node *local) {
 	r.collectTrace(node, traced)
 }
 
-// collectTrace keeps the events after a time, and returns the time of the last.
+// collectTrace keeps the events after a time that end a stage of a wait, and returns the time of the last.
 func (r *run) collectTrace(node *local, after int64) int64 {
-	if node.admin == "" {
+	if node.admin == "" || node.log.Role != home.Validator {
 		return after
 	}
 	var events []trace.Event
@@ -48,11 +50,11 @@ func (r *run) collectTrace(node *local, after int64) int64 {
 	}
 	for _, e := range events {
 		after = e.At
-		kept := Event{At: secondsOf(time.Unix(0, e.At).Sub(r.plan.Start.Std())), Kind: e.Kind, Height: e.Height, Round: e.Round}
-		switch e.Kind {
-		case Offered, Streamed:
+		kept := Event{At: secondsOf(time.Unix(0, e.At).Sub(r.plan.Start.Std())), Kind: replica.EventKind(e.Kind), Height: e.Height, Round: e.Round}
+		switch kept.Kind {
+		case replica.Offered, replica.PartSigned:
 			kept.Hash = idOf(e.Hash)
-		case Sealed, Polka, Decided, Committed:
+		case replica.Sealed, replica.Precommitted, replica.Decided, replica.Committed:
 		default:
 			continue
 		}
@@ -60,16 +62,6 @@ func (r *run) collectTrace(node *local, after int64) int64 {
 	}
 	return after
 }
-
-// The kinds of traced events that a record keeps, in the order of a blob's life.
-const (
-	Offered   = "offered"   // a validator took a blob from an entry node
-	Streamed  = "streamed"  // the proposer made a blob a part of its stream
-	Sealed    = "sealed"    // the proposer signed the header
-	Polka     = "polka"     // a validator has a quorum of prevotes for it
-	Decided   = "decided"   // and of precommits
-	Committed = "committed" // the block is on the node's disk
-)
 
 func (l *local) fetch(url string) ([]byte, bool) {
 	impatient := *l.HTTP

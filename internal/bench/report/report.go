@@ -69,7 +69,7 @@ func New(records []*bench.Record) (*Report, error) {
 	report.Waits = r.waits(report.posts)
 	report.Stages = stageSplits(report.posts)
 	report.SealToCommit = milestones.sealToCommit()
-	report.Usage = r.usage(report.Chain)
+	report.Usage = r.usage()
 	return report, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/internal/bench"
 	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/replica"
 )
 
 // steady is the record of a minute with a full block each second, sealed at
@@ -101,13 +102,13 @@ func TestStagesFollowABlobAndPlot(t *testing.T) {
 	record := steady(nil)
 	record.Posts = []bench.Post{{Blob: "b", Due: 1.5, Answered: 2.75, Node: "v000", Height: 5}}
 	record.Nodes[0].Trace = []bench.Event{
-		{At: 1.51, Kind: bench.Offered, Hash: "b"},
-		{At: 1.6, Kind: bench.Streamed, Height: 5, Hash: "another"},
-		{At: 1.7, Kind: bench.Streamed, Height: 5, Hash: "b"},
-		{At: 2.25, Kind: bench.Sealed, Height: 5},
-		{At: 2.35, Kind: bench.Polka, Height: 5},
-		{At: 2.47, Kind: bench.Decided, Height: 5},
-		{At: 2.5, Kind: bench.Committed, Height: 5},
+		{At: 1.51, Kind: replica.Offered, Hash: "b"},
+		{At: 1.6, Kind: replica.PartSigned, Height: 5, Hash: "another"},
+		{At: 1.7, Kind: replica.PartSigned, Height: 5, Hash: "b"},
+		{At: 2.25, Kind: replica.Sealed, Height: 5},
+		{At: 2.35, Kind: replica.Precommitted, Height: 5},
+		{At: 2.47, Kind: replica.Decided, Height: 5},
+		{At: 2.5, Kind: replica.Committed, Height: 5},
 	}
 	r := mustReport(t, record)
 	for i, want := range []Seconds{0.01, 0.19, 0.55, 0.1, 0.12, 0.03, 0.25} {

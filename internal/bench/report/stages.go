@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/internal/bench"
-	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/replica"
 )
 
 // StageNames are the consecutive parts of a wait. They end when:
@@ -13,9 +13,9 @@ var StageNames = []string{
 	"origin",    // a validator has the blob
 	"queue",     // the proposer streams it as a part
 	"seal",      // the proposer seals the block
-	"prevote",   // the validators near the entry node have a quorum of prevotes
-	"precommit", // and of precommits
-	"disk",      // and have committed
+	"prevote",   // the validators near the entry node have a quorum of prevotes, and precommit
+	"precommit", // they have a quorum of precommits
+	"disk",      // they have committed
 	"follower",  // the entry node has committed and answered
 }
 
@@ -29,7 +29,7 @@ type StageSplit struct {
 
 // milestone names something that happened, to a blob, to a height, or to a height in a region.
 type milestone struct {
-	kind   string
+	kind   replica.EventKind
 	height uint64
 	blob   bench.ID
 	region string
@@ -46,19 +46,16 @@ func (r *run) milestones() milestones {
 	m := milestones{r, map[milestone][]Seconds{}, map[string]string{}}
 	for _, node := range r.Nodes {
 		m.regions[node.Name] = node.Region
-		if node.Role != home.Validator {
-			continue
-		}
 		for _, e := range node.Trace {
 			key := milestone{kind: e.Kind, height: e.Height, blob: e.Hash}
 			switch block := r.blocks[e.Height]; e.Kind {
-			case bench.Offered:
+			case replica.Offered:
 				key.height = 0
-			case bench.Streamed, bench.Sealed:
+			case replica.PartSigned, replica.Sealed:
 				if node.Name != block.Proposer {
 					continue
 				}
-			case bench.Polka:
+			case replica.Precommitted:
 				if key.region = node.Region; e.Round != block.Round {
 					continue
 				}
@@ -77,12 +74,12 @@ func (m milestones) split(p bench.Post) []Seconds {
 	region := m.regions[p.Node]
 	stages, last := make([]Seconds, 0, len(StageNames)), p.Due
 	for _, key := range []milestone{
-		{kind: bench.Offered, blob: p.Blob},
-		{kind: bench.Streamed, height: p.Height, blob: p.Blob},
-		{kind: bench.Sealed, height: p.Height},
-		{kind: bench.Polka, height: p.Height, region: region},
-		{kind: bench.Decided, height: p.Height, region: region},
-		{kind: bench.Committed, height: p.Height, region: region},
+		{kind: replica.Offered, blob: p.Blob},
+		{kind: replica.PartSigned, height: p.Height, blob: p.Blob},
+		{kind: replica.Sealed, height: p.Height},
+		{kind: replica.Precommitted, height: p.Height, region: region},
+		{kind: replica.Decided, height: p.Height, region: region},
+		{kind: replica.Committed, height: p.Height, region: region},
 	} {
 		times := spreadOf(m.times[key])
 		if times.Count == 0 {
@@ -96,8 +93,8 @@ func (m milestones) split(p bench.Post) []Seconds {
 func (m milestones) sealToCommit() Spread {
 	var spans []Seconds
 	for key, commits := range m.times {
-		seals := m.times[milestone{kind: bench.Sealed, height: key.height}]
-		if key.kind != bench.Committed || len(seals) == 0 || seals[0] < 0 || seals[0] > m.length {
+		seals := m.times[milestone{kind: replica.Sealed, height: key.height}]
+		if key.kind != replica.Committed || len(seals) == 0 || seals[0] < 0 || seals[0] > m.length {
 			continue
 		}
 		for _, at := range commits {

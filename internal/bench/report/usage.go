@@ -29,7 +29,7 @@ type Range struct {
 	Max  float64 `json:"max"`
 }
 
-func (r *run) usage(c Chain) (all []Usage) {
+func (r *run) usage() (all []Usage) {
 	for _, role := range []home.Role{home.Validator, home.Follower} {
 		nodes := slices.DeleteFunc(slices.Clone(r.Nodes), func(n *bench.Log) bool {
 			return n.Role != role || len(n.Samples) < 2 || n.Samples[0].Started != n.Samples[len(n.Samples)-1].Started
@@ -39,33 +39,40 @@ func (r *run) usage(c Chain) (all []Usage) {
 		}
 		u := Usage{Role: role, Nodes: len(nodes)}
 		for _, node := range nodes {
-			u.add(node.Samples, c)
+			u.add(node, r.blocks)
 		}
 		all = append(all, u)
 	}
 	return all
 }
 
-func (u *Usage) add(samples []bench.Sample, c Chain) {
-	first, last := samples[0], samples[len(samples)-1]
+// add sets a node's costs against what it committed between its first sample and its last.
+func (u *Usage) add(node *bench.Log, chain map[uint64]bench.Block) {
+	first, last := node.Samples[0], node.Samples[len(node.Samples)-1]
+	var blocks, bytes int
+	for _, commit := range node.Commits {
+		if commit.At > first.At && commit.At <= last.At {
+			blocks, bytes = blocks+1, bytes+chain[commit.Height].Bytes
+		}
+	}
 	note := func(r *Range, value float64) {
 		r.Mean, r.Max = r.Mean+value/float64(u.Nodes), max(r.Max, value)
 	}
-	per := func(growth, rate float64) float64 {
-		if rate == 0 {
+	per := func(growth float64, units int) float64 {
+		if units == 0 {
 			return 0
 		}
-		return growth / float64(last.At-first.At) / rate
+		return growth / float64(units)
 	}
 	var peak float64
-	for _, s := range samples {
+	for _, s := range node.Samples {
 		peak = max(peak, s.RSS)
 	}
-	note(&u.CPUPerBlock, 1000*per(last.CPU-first.CPU, c.BlocksPerSecond))
+	note(&u.CPUPerBlock, 1000*per(last.CPU-first.CPU, blocks))
 	note(&u.MemoryFirst, first.RSS/1e6)
 	note(&u.MemoryLast, last.RSS/1e6)
 	note(&u.MemoryPeak, peak/1e6)
-	note(&u.Received, per(last.Received-first.Received, c.BytesPerSecond))
-	note(&u.Sent, per(last.Sent-first.Sent, c.BytesPerSecond))
-	note(&u.Written, per(last.Written-first.Written, c.BytesPerSecond))
+	note(&u.Received, per(last.Received-first.Received, bytes))
+	note(&u.Sent, per(last.Sent-first.Sent, bytes))
+	note(&u.Written, per(last.Written-first.Written, bytes))
 }
