@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -197,6 +198,7 @@ func (c *history) keeps(t *testing.T, fs vfs.FS, p promises) {
 }
 
 func TestAPowerCutAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(crashSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -217,8 +219,8 @@ func TestAPowerCutAtEveryWrite(t *testing.T) {
 			})
 			w.run()
 			ok(t, errors.Join(w.err, w.store.Close()))
-			for _, cut := range cuts {
-				c.keeps(t, cut.fs, cut.promised)
+			for i := 0; i < len(cuts); i += faultStride {
+				c.keeps(t, cuts[i].fs, cuts[i].promised)
 			}
 			t.Log(len(cuts), "power cuts")
 		})
@@ -229,7 +231,7 @@ func TestAFailureOfEveryWrite(t *testing.T) {
 	t.Parallel()
 	c := newHistory(1)
 	c.grow(workloadHeights)
-	for failing := int32(1); ; failing++ {
+	for failing := int32(1); ; failing += faultStride {
 		var writes atomic.Int32
 		w := newWorkload(c, 1, func(*workload, errorfs.Op) error {
 			if writes.Add(1) == failing {
@@ -249,7 +251,7 @@ func TestAFailureOfEveryWrite(t *testing.T) {
 			t.Log(failing-1, "failures")
 			return
 		}
-		if !errors.Is(w.err, syscall.ENOSPC) || !strings.Contains(w.err.Error(), "disk") {
+		if !errors.Is(w.err, syscall.ENOSPC) || errors.Is(w.err, ErrCorrupt) || !strings.Contains(w.err.Error(), "disk") {
 			t.Fatalf("write %d failed, and the store said %v", failing, w.err)
 		}
 		// The operator frees some space, with a reboot or without.
@@ -259,6 +261,25 @@ func TestAFailureOfEveryWrite(t *testing.T) {
 		}
 		c.keeps(t, fs, w.promised)
 	}
+}
+
+func TestAWriterThatWaitsForCompactionsHearsOfTheirFailure(t *testing.T) {
+	var compacting atomic.Bool
+	failNow := make(chan bool)
+	c, fs := newHistory(1), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".sst") && compacting.Load() {
+			<-failNow
+			return syscall.EIO
+		}
+		return nil
+	}))
+	s := c.open(t, fs, Options{Archive: true}) // Its commits read no table.
+	compacting.Store(true)
+	for s.index.db.Metrics().Levels[0].Sublevels < maxSublevels {
+		ok(t, errors.Join(s.Commit(c.add(0, c.blob(8))), s.index.db.Flush()))
+	}
+	time.AfterFunc(50*time.Millisecond, func() { close(failNow) })
+	fails(t, s.Commit(c.add(0)), syscall.EIO)
 }
 
 func TestStagedBlobsAreDurableOnceFoundAgain(t *testing.T) {

@@ -129,7 +129,6 @@ func (c *history) agrees(t testing.TB, s *Store, tolerated ...error) {
 		t.Fatalf("bounds are %+v", bounds)
 	}
 	expect := func(what string, height uint64, err, want error, exact func() bool) {
-		t.Helper()
 		for _, e := range tolerated {
 			if errors.Is(err, e) {
 				return
@@ -139,10 +138,16 @@ func (c *history) agrees(t testing.TB, s *Store, tolerated ...error) {
 			t.Fatalf("%s at height %d: wrong answer with error %v, want error %v; bounds are %+v", what, height, err, want, bounds)
 		}
 	}
-	newest := func(height uint64, got Placement, found bool, err error, matches func(chain.BlobRef) bool) {
-		t.Helper()
-		all := c.placements(bounds.Tip.Height, matches)
-		expect("lookup", height, err, nil, func() bool { return found == (len(all) > 0) && (!found || got == all[len(all)-1]) })
+	newest := map[chain.BlobRef]Placement{} // With no namespace, in any.
+	for _, h := range c.headers(1, bounds.Tip.Height) {
+		for i, ref := range h.Blobs {
+			newest[ref] = Placement{h.Height, i, h.Time}
+			newest[chain.BlobRef{Commitment: ref.Commitment}] = newest[ref]
+		}
+	}
+	lookup := func(height uint64, got Placement, found bool, err error, ref chain.BlobRef) {
+		want, committed := newest[ref]
+		expect("lookup", height, err, nil, func() bool { return found == committed && got == want })
 	}
 	for _, b := range c.blocks[1:] {
 		height := b.Header().Height
@@ -160,9 +165,9 @@ func (c *history) agrees(t testing.TB, s *Store, tolerated ...error) {
 			blob, err := s.Blob(height, i)
 			expect("blob", height, err, noBlock, func() bool { return bytes.Equal(blob.Bytes(), b.Blobs()[i].Bytes()) })
 			got, found, err := s.Newest(ref.Commitment)
-			newest(height, got, found, err, func(r chain.BlobRef) bool { return r.Commitment == ref.Commitment })
+			lookup(height, got, found, err, chain.BlobRef{Commitment: ref.Commitment})
 			got, found, err = s.NewestIn(ref.Namespace, ref.Commitment)
-			newest(height, got, found, err, ref.Repeats)
+			lookup(height, got, found, err, ref)
 		}
 	}
 	list, err := s.List("a", 0, 0, 1<<62, 1<<30)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"strings"
 	"sync/atomic"
 
@@ -108,12 +109,24 @@ func (fs fusedFS) OpenDir(name string) (vfs.File, error) {
 	return fusedFile{dir, fs.fuse}, nil
 }
 
+func (fs fusedFS) MkdirAll(dir string, perm os.FileMode) error {
+	return fs.fuse.guard(func() error { return fs.FS.MkdirAll(dir, perm) })
+}
+
 func (fs fusedFS) Rename(from, to string) error {
 	return fs.fuse.guard(func() error { return fs.FS.Rename(from, to) })
 }
 
 func (fs fusedFS) Remove(name string) error {
 	return fs.fuse.guard(func() error { return removeIfExists(fs.FS, name) })
+}
+
+// GetDiskUsage is only advice to Pebble, so its failure must not pass for damage.
+func (fs fusedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if usage, err := fs.FS.GetDiskUsage(path); err == nil {
+		return usage, nil
+	}
+	return vfs.DiskUsage{}, vfs.ErrUnsupported
 }
 
 func (fs fusedFS) Lock(name string) (io.Closer, error) {

@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -21,6 +24,9 @@ const (
 	maxOpenTables = 256
 )
 
+// maxSublevels bounds how many tables of level 0 a read may have to consult.
+const maxSublevels = 24
+
 // comparer orders keys bytewise. Its name is on disk, and versions the format.
 var comparer = func() *pebble.Comparer {
 	c := *pebble.DefaultComparer
@@ -34,6 +40,7 @@ type index struct {
 	db      *pebble.DB
 	fuse    *fuse
 	witness *witness
+	flushed atomic.Bool // since the last commit
 }
 
 func openIndex(fs vfs.FS, dir string, fuse *fuse, readOnly bool) (*index, error) {
@@ -45,31 +52,55 @@ func openIndex(fs vfs.FS, dir string, fuse *fuse, readOnly bool) (*index, error)
 	}
 	x := &index{fuse: fuse, witness: &witness{fs: fs, path: fs.PathJoin(dir, "witness")}}
 	var err error
-	if x.db, err = pebble.Open(path, pebbleOptions(fusedFS{fs, fuse}, readOnly)); err != nil {
+	if x.db, err = pebble.Open(path, x.options(fs, readOnly)); err != nil {
 		return nil, x.explain(err)
 	}
 	return x, nil
 }
 
-func pebbleOptions(fs fusedFS, readOnly bool) *pebble.Options {
+func (x *index) options(fs vfs.FS, readOnly bool) *pebble.Options {
 	o := &pebble.Options{
-		FS: fs, ReadOnly: readOnly, Comparer: comparer, Logger: pebbleLogger{fs.fuse},
-		// The first format that tells a damaged log from a torn one, and checksums all of a table.
-		FormatMajorVersion:    pebble.FormatTableFormatV6,
-		MemTableSize:          memtableBytes,
-		CacheSize:             cacheBytes,
-		MaxOpenFiles:          maxOpenTables,
-		MaxManifestFileSize:   1 << 20, // It is replayed at every start.
-		L0StopWritesThreshold: 32,
+		FS: fusedFS{fs, x.fuse}, ReadOnly: readOnly, Comparer: comparer, Logger: pebbleLogger{x.fuse},
+		// It tells a damaged log from a torn one, and checksums a table's footer too.
+		FormatMajorVersion:  pebble.FormatTableFormatV6,
+		MemTableSize:        memtableBytes,
+		CacheSize:           cacheBytes,
+		MaxOpenFiles:        maxOpenTables,
+		MaxManifestFileSize: 1 << 20, // It is replayed at every start.
+		// Hints come at random, so every few flushes rewrite all of the first level.
+		LBaseMaxBytes:         4 * memtableBytes,
+		L0StopWritesThreshold: math.MaxInt32, // See awaitCompactions.
 		EventListener: &pebble.EventListener{
+			FlushEnd:        func(pebble.FlushInfo) { x.flushed.Store(true) },
+			BackgroundError: x.backgroundError,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = fs.fuse.corrupt(fmt.Errorf("%s: %w", info.Path, info.Details))
+				_ = x.fuse.corrupt(fmt.Errorf("%s: %w", info.Path, info.Details))
 			},
 		},
 	}
 	o.Experimental.FileCacheShards = 1
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Lower levels inherit it.
+	// A filter is read whole. Those of the deeper levels would not stay in the
+	// cache, and cost more to read than the lookup that they save.
+	o.Levels[0].FilterPolicy, o.Levels[1].FilterPolicy = bloom.FilterPolicy(10), pebble.NoFilterPolicy
 	return o
+}
+
+// backgroundError fails the store where Pebble would retry for ever.
+func (x *index) backgroundError(err error) {
+	if !errors.Is(err, pebble.ErrCancelledCompaction) && isTransient(x.explain(err)) {
+		x.fuse.logger.Warn("the store's index will try again", "error", err)
+	}
+}
+
+// awaitCompactions holds a writer back while compactions are far behind. Pebble
+// can do that itself, but would never let go if they then began to fail.
+func (x *index) awaitCompactions() {
+	if !x.flushed.Swap(false) {
+		return
+	}
+	for x.fuse.err() == nil && x.db.Metrics().Levels[0].Sublevels >= maxSublevels {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func (x *index) close() error {
@@ -182,6 +213,7 @@ func (b *batch) deleteHeights(tag byte, from, to uint64) {
 
 // commit writes b and the state after it, with one fsync.
 func (x *index) commit(b *batch, next *state) error {
+	x.awaitCompactions()
 	if next.Sequence == 1 {
 		b.set(key(tagState, 0), next.encode())
 	} else {
