@@ -48,7 +48,7 @@ type segments struct {
 	dir    string
 	fuse   *fuse
 	end    location // of the next record
-	buffer *bufio.Writer
+	buffer []byte
 
 	syncing sync.Mutex // held across an fsync, which appends do not wait for
 
@@ -90,20 +90,31 @@ func (s *segments) append(blobs []chain.Blob) ([]location, error) {
 		if file, err = s.fs.Create(s.path(s.end.Segment), vfs.WriteCategoryUnspecified); err != nil {
 			return nil, s.fuse.writeFailed(err)
 		}
-		s.buffer = bufio.NewWriterSize(file, 16<<10)
 	}
-	places := make([]location, len(blobs))
-	for i, b := range blobs {
-		// This is a copy, because a vfs.File may change what it is given. Flush reports any error.
-		_, _ = s.buffer.Write(append(recordHead(b), b.Bytes()...))
-		places[i] = s.end
-		s.end.Offset += uint64(recordHeadSize + b.Size())
-	}
-	err := s.fuse.writeFailed(s.buffer.Flush())
+	places, err := s.write(file, blobs)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.file, s.dirty, s.unnamed = file, true, s.unnamed || created
-	return places, err
+	return places, s.fuse.writeFailed(err)
+}
+
+// write gathers small records into few writes. Large ones are copied too,
+// because a vfs.File may change what it is given.
+func (s *segments) write(file vfs.File, blobs []chain.Blob) ([]location, error) {
+	const gather = 32 << 10
+	places := make([]location, len(blobs))
+	for i, b := range blobs {
+		places[i] = s.end
+		s.end.Offset += uint64(recordHeadSize + b.Size())
+		s.buffer = append(append(s.buffer, recordHead(b)...), b.Bytes()...)
+		if len(s.buffer) >= gather || i == len(blobs)-1 {
+			_, err := file.Write(s.buffer)
+			if s.buffer = s.buffer[:0]; err != nil {
+				return nil, err
+			}
+		}
+	}
+	return places, nil
 }
 
 // sync makes all that was appended durable. The caller holds s.syncing.
