@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -166,8 +167,10 @@ func (s *server) locateIndex(ctx context.Context, height, index uint64) (store.P
 	return store.Placement{Height: height, Index: int(index), Time: header.Time}, nil
 }
 
-// sender answers a request with a blob, given the time of its block.
-type sender func(blob chain.Blob, blockTime chain.Time) error
+// sender answers a request with a blob's bytes, which it must not keep.
+type sender func(data []byte, commitment chain.Hash, blockTime chain.Time) error
+
+var buffers = sync.Pool{New: func() any { return new(store.Buffer) }}
 
 // withBlob loads a blob and passes it to send, so that it can bound how many are in memory.
 func (s *server) withBlob(ctx context.Context, place store.Placement, send sender) error {
@@ -178,21 +181,21 @@ func (s *server) withBlob(ctx context.Context, place store.Placement, send sende
 			return err
 		}
 	}
-	blob, err := load(ctx, s, place.Height, func(height uint64) (chain.Blob, error) {
+	_, err := load(ctx, s, place.Height, func(height uint64) (none struct{}, err error) {
+		// Taken for each try, so that waiting for a repair holds up no other read.
 		if !s.senders.take(ctx, senderTimeout) {
-			return chain.Blob{}, tooManyReaders()
+			return none, tooManyReaders()
 		}
-		blob, err := s.Store.Blob(height, place.Index)
+		defer s.senders.release()
+		buf := buffers.Get().(*store.Buffer)
+		defer buffers.Put(buf)
+		data, commitment, err := s.Store.Peek(height, place.Index, buf)
 		if err != nil {
-			s.senders.release() // Waiting for a repair must not hold up other reads.
+			return none, err
 		}
-		return blob, err
+		return none, send(data, commitment, place.Time)
 	})
-	if err != nil {
-		return err
-	}
-	defer s.senders.release()
-	return send(blob, place.Time)
+	return err
 }
 
 // load reads from a committed block if that is inside the window. If the bytes

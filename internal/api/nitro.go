@@ -182,16 +182,16 @@ func (s *server) nitroRecover(r *http.Request, call rpcCall, payload, preimages 
 		return err
 	}
 	certificate := message[min(nitroHeaderSize, len(message)):]
-	return s.followPointer(r.Context(), certificate, func(blob chain.Blob, _ chain.Time) error {
+	return s.followPointer(r.Context(), certificate, func(data []byte, _ chain.Hash, _ chain.Time) error {
 		result := map[string]any{}
 		if payload {
-			result["Payload"] = blob.Bytes()
+			result["Payload"] = data
 		}
 		if preimages {
 			keccak := sha3.NewLegacyKeccak256()
 			keccak.Write(certificate)
 			key := "0x" + hex.EncodeToString(keccak.Sum(nil))
-			result["Preimages"] = map[int]map[string][]byte{nitroPreimageType: {key: blob.Bytes()}}
+			result["Preimages"] = map[int]map[string][]byte{nitroPreimageType: {key: data}}
 		}
 		return answer(result)
 	})

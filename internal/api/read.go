@@ -32,15 +32,15 @@ func (s *server) getBlobAt(w http.ResponseWriter, r *http.Request) error {
 
 // rawSender answers with a blob's bytes, in a way that caches understand.
 func (s *server) rawSender(w http.ResponseWriter, r *http.Request) sender {
-	return func(blob chain.Blob, blockTime chain.Time) error {
-		tag := `"` + blob.Commitment().String() + `"`
+	return func(data []byte, commitment chain.Hash, blockTime chain.Time) error {
+		tag := `"` + commitment.String() + `"`
 		w.Header().Set("ETag", tag)
 		s.cacheUntilExpiry(w, blockTime)
 		if r.Header.Get("If-None-Match") == tag {
 			w.WriteHeader(http.StatusNotModified)
 			return nil
 		}
-		return write(w, typeBytes, blob.Bytes())
+		return write(w, typeBytes, data)
 	}
 }
 

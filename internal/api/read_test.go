@@ -190,6 +190,7 @@ func TestDamagedBytesAreRepairedAndNeverServed(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node := t.Context(), n.Add()
 		r := must(node.Post(ctx, "a", full(1)))
+		must(node.Blob(ctx, r.Commitment)) // Having been right once must not vouch for them.
 		file := must(node.FS.OpenReadWrite("store/blobs/"+must(node.FS.List("store/blobs"))[0], vfs.WriteCategoryUnspecified))
 		must(file.WriteAt([]byte("rot"), 1000))
 		file.Close()

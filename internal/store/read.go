@@ -28,19 +28,27 @@ func (s *Store) Proof(height uint64) (chain.Proof, error) {
 // [ErrPruned] below [Bounds.Kept], and with [ErrDamaged] if the bytes are bad.
 func (s *Store) Blob(height uint64, index int) (chain.Blob, error) {
 	return read(s, func() (chain.Blob, error) {
-		h, err := s.header(height)
+		h, at, err := s.locate(height, index)
 		if err != nil {
 			return chain.Blob{}, err
 		}
-		if index < 0 || index >= len(h.Blobs) {
-			return chain.Blob{}, fmt.Errorf("blob %d of block %d: %w", index, height, ErrNotFound)
-		}
-		places, err := s.places(h)
-		if err != nil {
-			return chain.Blob{}, err
-		}
-		return s.blob(h, index, places[index])
+		return s.blob(h, index, at)
 	})
+}
+
+func (s *Store) locate(height uint64, index int) (*chain.Header, location, error) {
+	h, err := s.header(height)
+	if err != nil {
+		return nil, location{}, err
+	}
+	if index < 0 || index >= len(h.Blobs) {
+		return nil, location{}, fmt.Errorf("blob %d of block %d: %w", index, height, ErrNotFound)
+	}
+	places, err := s.places(h)
+	if err != nil {
+		return nil, location{}, err
+	}
+	return h, places[index], nil
 }
 
 // Blobs is [Store.Blob] for all the blobs of a block, in order.

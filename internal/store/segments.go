@@ -157,12 +157,8 @@ func (s *segments) roll() error {
 
 // read returns the blob that ref describes, or ErrDamaged if it is not at its place.
 func (s *segments) read(at location, ref chain.BlobRef) (chain.Blob, error) {
-	path, data := s.path(at.Segment), make([]byte, recordHeadSize+ref.Size)
-	file, err := s.fs.Open(path)
-	if err == nil {
-		_, err = file.ReadAt(data, int64(at.Offset))
-		err = errors.Join(err, file.Close())
-	}
+	data := make([]byte, recordHeadSize+ref.Size)
+	err := s.readAt(data, at)
 	if isTransient(err) {
 		return chain.Blob{}, err
 	}
@@ -172,7 +168,16 @@ func (s *segments) read(at location, ref chain.BlobRef) (chain.Blob, error) {
 		}
 		err = errors.New("the bytes do not match their commitment")
 	}
-	return chain.Blob{}, fmt.Errorf("%w, at byte %d of %s: %w", ErrDamaged, at.Offset, path, err)
+	return chain.Blob{}, fmt.Errorf("%w, at byte %d of %s: %w", ErrDamaged, at.Offset, s.path(at.Segment), err)
+}
+
+func (s *segments) readAt(data []byte, at location) error {
+	file, err := s.fs.Open(s.path(at.Segment))
+	if err != nil {
+		return err
+	}
+	_, err = file.ReadAt(data, int64(at.Offset))
+	return errors.Join(err, file.Close())
 }
 
 // scan visits the intact records of one segment, from a record's start on.

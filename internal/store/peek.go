@@ -1,0 +1,61 @@
+package store
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"sync/atomic"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Buffer has room for any blob that [Store.Peek] reads.
+type Buffer [recordHeadSize + chain.MaxBlobSize]byte
+
+// Peek is [Store.Blob] for a server. The bytes are in buf, and what has lately
+// been checked with SHA-256 is checked again by a much cheaper fingerprint.
+func (s *Store) Peek(height uint64, index int, buf *Buffer) (data []byte, commitment chain.Hash, err error) {
+	data, err = read(s, func() ([]byte, error) {
+		h, at, err := s.locate(height, index)
+		if err != nil {
+			return nil, err
+		}
+		ref := h.Blobs[index]
+		record := buf[:recordHeadSize+ref.Size]
+		commitment = ref.Commitment
+		if s.segments.readAt(record, at) == nil && checked.matches(ref, record) {
+			return record[recordHeadSize:], nil
+		}
+		b, err := s.blob(h, index, at) // The usual way knows what to call the fault.
+		return b.Bytes(), err
+	})
+	return data, commitment, err
+}
+
+// fingerprints remembers which records matched which commitments. The hash is
+// keyed at random, so damage passes for a checked record once in 2⁶⁴ times.
+type fingerprints struct {
+	slots [1 << 16]atomic.Uint64 // by the commitment's first bytes; a newcomer overwrites
+}
+
+// What they say is true of any store, so one process needs just one table.
+var (
+	checked         fingerprints
+	fingerprintSeed = maphash.MakeSeed()
+)
+
+func (f *fingerprints) matches(ref chain.BlobRef, record []byte) bool {
+	type pair struct {
+		commitment chain.Hash
+		record     uint64
+	}
+	fingerprint := maphash.Comparable(fingerprintSeed, pair{ref.Commitment, maphash.Bytes(fingerprintSeed, record)})
+	slot := &f.slots[binary.BigEndian.Uint16(ref.Commitment[:])]
+	if slot.Load() == fingerprint {
+		return true
+	}
+	if b, ok := decodeRecord(record); !ok || !ref.Matches(b) {
+		return false
+	}
+	slot.Store(fingerprint)
+	return true
+}
