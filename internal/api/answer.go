@@ -44,9 +44,8 @@ func writeProblem(w http.ResponseWriter, p *client.Problem) {
 	case client.ErrUnauthorized:
 		w.Header().Set("WWW-Authenticate", `Bearer realm="barge", Basic realm="barge"`)
 	}
-	w.Header().Set("Content-Type", typeProblem)
-	w.WriteHeader(p.Status)
-	_ = json.NewEncoder(w).Encode(p) // If the client has left, there is nobody to tell.
+	data, _ := json.Marshal(p) // Numbers and strings cannot fail.
+	writeStatus(w, p.Status, typeProblem, append(data, '\n'))
 }
 
 func writeJSON(w http.ResponseWriter, value any) error {
@@ -59,11 +58,16 @@ func writeJSON(w http.ResponseWriter, value any) error {
 
 // write ends a handler. A failure now cannot be reported, so it returns nil.
 func write(w http.ResponseWriter, contentType string, data []byte) error {
+	writeStatus(w, http.StatusOK, contentType, data)
+	return nil
+}
+
+func writeStatus(w http.ResponseWriter, status int, contentType string, data []byte) {
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
+	w.WriteHeader(status)
 	_, _ = w.Write(data)
-	return nil
 }
 
 // cacheUntilExpiry lets a cache keep an answer about a block, and not a moment past its window.

@@ -18,7 +18,7 @@ import (
 const (
 	maxConnections = 4096
 	maxHeaderBytes = 8 << 10
-	maxDiscard     = 8 << 20 // the longest body that is read just to be refused
+	maxDiscard     = 8 << 20 // of a refused post's body
 	maxWaiters     = 1024    // reads that wait for a block or a repair
 	maxSenders     = 128     // reads that hold a blob or a page
 	maxListeners   = 256     // streams of events

@@ -55,7 +55,7 @@ func TestSlowAndEndlessRequestsAreCutOff(t *testing.T) {
 		"slow read":        {head("GET /livez", "Content-Length: 1000"), "a", time.Second},
 		"huge blob":        {head("POST /altda/a/put", "Content-Length: 1000000000000"), lots, 0},
 		"endless blob":     {head("POST /v1/namespaces/a/blobs", chunked), chunk(lots), 0},
-		"endless preamble": {head("POST /v1/namespaces/a/batches", chunked, form), chunk("a\r\n"), 0},
+		"endless preamble": {head("POST /v1/namespaces/a/batches", chunked, form), chunk(lots[:1000] + "\r\n"), 0},
 		"endless part":     {head("POST /v1/namespaces/a/batches", chunked, form) + chunk("--b\r\n\r\n"), chunk(lots), 0},
 		"endless call":     {head("POST /nitro/a", chunked) + chunk(`{"method":"`), chunk(lots), 0},
 	} {
@@ -63,7 +63,7 @@ func TestSlowAndEndlessRequestsAreCutOff(t *testing.T) {
 			conn, start, sent := open(n.Add(), attacker, c.start), time.Now(), 0
 			go io.Copy(io.Discard, conn)
 			for err := error(nil); err == nil; time.Sleep(c.pause) {
-				if sent += len(c.forever); sent > 4<<20 || time.Since(start) > 25*time.Second {
+				if sent += len(c.forever); sent > 10<<20 || time.Since(start) > 25*time.Second {
 					t.Fatalf("%s: still open after %d bytes and %v", name, sent, time.Since(start))
 				}
 				_, err = io.WriteString(conn, c.forever)
@@ -71,6 +71,20 @@ func TestSlowAndEndlessRequestsAreCutOff(t *testing.T) {
 			wantNoBlobs(t, n)
 		})
 	}
+}
+
+func TestARefusalIsPromptAndOutlastsTheUpload(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		conn := open(n.Add(), attacker, head("POST /v1/namespaces/a/blobs", "Content-Length: 1048576"))
+		answers := bufio.NewReader(conn)
+		refusal := must(http.ReadResponse(answers, nil))
+		must(io.ReadAll(refusal.Body))
+		must(conn.Write(make([]byte, 1<<20)))
+		must(io.WriteString(conn, head("GET /livez")))
+		if next := must(http.ReadResponse(answers, nil)); refusal.StatusCode != 413 || next.StatusCode != 200 {
+			t.Errorf("got %s and then %s", refusal.Status, next.Status)
+		}
+	})
 }
 
 func TestAFloodOfSilentConnectionsLocksNobodyOut(t *testing.T) {

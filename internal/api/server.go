@@ -126,31 +126,43 @@ func (s *server) handler() http.Handler {
 
 // adapt applies what all routes share.
 func (s *server) adapt(serve handler) http.Handler {
-	browsers := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		var err error
-		if r.Method != http.MethodPost {
-			err = s.countRead(r)
-		} else if browsers.Check(r) != nil {
-			err = refuse(client.ErrForbidden, "A web page of another origin may not post here.")
+		if r.Method == http.MethodPost {
+			_ = http.NewResponseController(w).EnableFullDuplex() // A refusal need not wait for the body.
 		}
+		err := s.screen(r)
 		if err == nil {
 			err = serve(w, r)
 		}
 		if err != nil {
-			discardBody(r)
 			writeProblem(w, s.problemOf(err))
+		}
+		if r.Method == http.MethodPost {
+			discardRest(w, r)
 		}
 	})
 }
 
-// discardBody lets a client finish sending before it is refused. Closing on
-// unread bytes resets the connection, and the client never sees the reason.
-func discardBody(r *http.Request) {
-	if r.Header.Get("Expect") == "" && r.ContentLength > 0 && r.ContentLength <= maxDiscard {
-		_, _ = io.Copy(io.Discard, r.Body)
+var browsers = http.NewCrossOriginProtection()
+
+func (s *server) screen(r *http.Request) error {
+	if r.Method != http.MethodPost {
+		return s.countRead(r)
+	}
+	if browsers.Check(r) != nil {
+		return refuse(client.ErrForbidden, "A web page of another origin may not post here.")
+	}
+	return nil
+}
+
+// discardRest reads what is left of a post that has its answer. Many clients
+// look for the answer only after sending everything, and would see a reset instead.
+func discardRest(w http.ResponseWriter, r *http.Request) {
+	_ = http.NewResponseController(w).Flush()
+	if _, err := io.CopyN(io.Discard, r.Body, maxDiscard); err != io.EOF {
+		panic(http.ErrAbortHandler) // Hang up, or the rest would be read as the next request.
 	}
 }
 
