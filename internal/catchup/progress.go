@@ -10,11 +10,10 @@ import (
 type Progress struct {
 	Target      uint64        // the highest height known to be committed
 	Rate        float64       // heights a second, lately; zero unless far behind
-	Remaining   time.Duration // at that rate; while HeadersOnly, for the headers alone
-	HeadersOnly bool          // expired heights are being crossed by their headers
-	HeadersLeft uint64
-	Repairs     int    // damaged blocks that are still to be fetched
-	Reason      string // why nothing moves, if that is known
+	Remaining   time.Duration // at that rate; while headers are left, for those alone
+	HeadersLeft uint64        // of the expired heights that are being crossed by their headers
+	Repairs     int           // damaged blocks that are still to be fetched
+	Reason      string        // why nothing moves, if that is known
 }
 
 // Progress describes the state as of the last Step.
@@ -26,7 +25,7 @@ func (s *Syncer) Progress() Progress {
 	}
 	if s.descent != nil {
 		left = max(s.descent.next, s.tip) - s.tip
-		p.HeadersOnly, p.HeadersLeft = true, left
+		p.HeadersLeft = left
 	}
 	if p.Rate > 0 {
 		p.Remaining = time.Duration(min(float64(left)/p.Rate, 1e9) * float64(time.Second))

@@ -82,7 +82,8 @@ func (s *Syncer) descend() {
 }
 
 // Backfilled reports the highest header that the store still lacks below the
-// last [Actions.Backfill], so that those stored before a crash are not fetched again.
+// last [Actions.Backfill], or height 0 if it lacks none. So those that were
+// stored before a crash are not fetched again.
 func (s *Syncer) Backfilled(missing uint64, hash chain.Hash) {
 	if s.descent != nil && missing < s.descent.next {
 		s.descent, s.changed = &descent{missing, hash}, true

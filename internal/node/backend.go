@@ -71,7 +71,10 @@ func (n *node) Status() client.Status {
 		PendingBlobs: s.PendingBlobs, Backlog: s.Backlog,
 	}
 	if s.State == replica.Syncing {
-		status.Sync = &client.Sync{Target: s.Sync.Target, BlocksPerSecond: s.Sync.Rate, RemainingSeconds: s.Sync.Remaining.Seconds()}
+		status.Sync = &client.Sync{
+			Target: s.Sync.Target, BlocksPerSecond: s.Sync.Rate,
+			RemainingSeconds: s.Sync.Remaining.Seconds(), HeadersLeft: s.Sync.HeadersLeft,
+		}
 	}
 	return status
 }

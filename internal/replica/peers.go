@@ -16,7 +16,6 @@ type peer struct {
 	wire.Contact
 	validator int // its index, or -1
 	near      bool
-	height    uint64 // the highest tip that it has claimed
 	heard     time.Time
 
 	// Requests that cost us more than they cost the peer are rationed.
@@ -66,12 +65,7 @@ func (r *Replica) Disconnected(key chain.PublicKey) {
 }
 
 // hint notes that a peer seems to have committed a height.
-func (r *Replica) hint(p *peer, height uint64) {
-	if height > p.height {
-		p.height = height
-		r.syncer.Hint(p.Key, height, r.host.Now())
-	}
-}
+func (r *Replica) hint(p *peer, height uint64) { r.syncer.Hint(p.Key, height, r.host.Now()) }
 
 // hintBy notes that a validator signs only at the height above its tip.
 func (r *Replica) hintBy(p *peer, s chain.Statement) {

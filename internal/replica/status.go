@@ -54,6 +54,8 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 	stale := 2*r.genesis.BlockInterval.Duration + 2*time.Second
 	now := r.host.Now()
 	switch age := r.host.Clock().Sub(r.tip.Time); {
+	case sync.HeadersLeft > 0:
+		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("checking the headers of expired heights; %d are left", sync.HeadersLeft))
 	case r.behind():
 		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("%d heights behind", sync.Target-r.tip.Height))
 	case r.committedAt.IsZero() && now.Sub(r.startedAt) < stale:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/catchup"
 	"github.com/barge-chain/barge/internal/wire"
 )
@@ -41,7 +42,7 @@ func (r *Replica) catchUp() (moved bool) {
 	for _, ban := range acts.Bans {
 		r.host.Ban(ban.Peer, ban.Reason)
 	}
-	if len(acts.Backfill) > 0 && !r.ok(r.store.Backfill(acts.Backfill)) {
+	if len(acts.Backfill) > 0 && !r.backfill(acts.Backfill) {
 		return false
 	}
 	if acts.Rebase != nil {
@@ -57,6 +58,16 @@ func (r *Replica) catchUp() (moved bool) {
 		}
 	}
 	return moved || !acts.Wake.IsZero() && r.reached(acts.Wake)
+}
+
+// backfill stores linked headers, and lets the syncer skip those stored before a crash.
+func (r *Replica) backfill(headers []*chain.Header) bool {
+	if !r.ok(r.store.Backfill(headers)) {
+		return false
+	}
+	link, _, err := r.store.Missing(headers[0])
+	r.syncer.Backfilled(link.Height, link.Hash)
+	return r.ok(err)
 }
 
 func (r *Replica) onSyncReply(p *peer, m *wire.SyncReply) {

@@ -1,0 +1,210 @@
+//go:build long
+
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+const segments = "store/blobs/*.seg"
+
+// flipBytes flips a bit in seven places, spread over a file.
+func flipBytes(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	for i := 1; i < 8; i++ {
+		data[len(data)*i/8] ^= 0x10
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+// readEverything asks a node for every block and blob up to a height. It fails
+// the test on a wrong answer, and returns the first refusal.
+func readEverything(t *testing.T, n *harness.Network, p *devnet.Process, top uint64) (refusal error) {
+	t.Helper()
+	node := client.Node{URL: p.API}
+	note := func(err error) bool {
+		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrExpired) {
+			t.Fatalf("%s denies what was committed: %v", p.Name, err)
+		}
+		if refusal == nil {
+			refusal = err
+		}
+		return err == nil
+	}
+	for height := uint64(1); height <= top && p.Running(); height++ {
+		block, err := node.Block(t.Context(), height)
+		if !note(err) {
+			continue
+		}
+		certified, err := block.Verify(n.Genesis)
+		n.Must(err)
+		for _, ref := range certified.Header().Blobs {
+			if data, err := node.Blob(t.Context(), ref.Commitment); note(err) && chain.Sum(data) != ref.Commitment {
+				t.Fatalf("%s served wrong bytes for %+v", p.Name, ref)
+			}
+		}
+	}
+	return refusal
+}
+
+// damaged returns a network under load, in which the files of v003 that match a
+// pattern were damaged while it was down. It is still down.
+func damaged(t *testing.T, pattern string, damage func(path string) error) (*harness.Network, *harness.Load, *devnet.Process) {
+	n := harness.Start(t, harness.Size(4, 1), withHistory(2000))
+	load, p := n.Load(n.All...), n.Validators[3]
+	load.WaitSaved(20)
+	n.Kill(p)
+	for _, path := range filesOf(n, p, pattern) {
+		n.Must(damage(path))
+	}
+	return n, load, p
+}
+
+func TestDamagedBlobsAreNeverServedAndAreRepairedOnARead(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(string) error{
+		"flipped bytes": flipBytes,
+		"missing":       os.Remove,
+		"cut short":     func(path string) error { return os.Truncate(path, 5000) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, load, p := damaged(t, segments, damage)
+			if verify(t, p) == nil {
+				t.Error("barge verify finds nothing wrong")
+			}
+			n.Start(p)
+			top := n.Status(p).Height
+			n.Eventually("every blob is served again", func() error { return readEverything(t, n, p, top) })
+			needVoteOf(n, load, p)
+			compareDisks(t, n, load, p, n.All[0])
+		})
+	}
+}
+
+func TestTheScrubRepairsWhatNobodyReads(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(4, 0), withHistory(70))
+	p := n.Validators[3]
+	n.Must(flipBytes(filesOf(n, p, segments)[0]))
+	n.Start(n.All...)
+	load := n.Load(n.All...) // It reads only what it posted.
+	n.Eventually("seven blocks are repaired", func() error {
+		_, page, err := harness.Get(p.API + "/metrics")
+		if !strings.Contains(page, `barge_events_total{kind="block_repaired"} 7`) {
+			return fmt.Errorf("not yet: %v", err)
+		}
+		return nil
+	})
+	compareDisks(t, n, load, p, n.All[0])
+}
+
+// The index is not repaired in place. A node either gets by without the damaged
+// part, or stops and tells the operator what to do.
+func TestADamagedIndexGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"index/*.sst", "index/*.log", "index/MANIFEST-*", "index/OPTIONS-*", "witness"} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			n, load, p := damaged(t, "store/"+pattern, flipBytes)
+			held := slices.MaxFunc(load.Saved(), func(a, b chain.Receipt) int { return int(a.Height) - int(b.Height) }).Height
+			found := verify(t, p)
+
+			n.Must(p.Start())
+			if p.WaitReady(n.Context()) == nil {
+				n.Eventually("it serves everything or stops", func() error {
+					if err := readEverything(t, n, p, held); p.Running() {
+						return err
+					}
+					return nil
+				})
+			}
+			switch err := p.Stop(); {
+			case err == nil && p.Wait() == nil:
+				t.Log("it got by; barge verify said:", found)
+				n.Start(p)
+			case found == nil:
+				t.Fatalf("barge verify found nothing wrong, but: %v", p.Wait())
+			default:
+				n.Must(n.Logged(p, "move "+p.Dir.Store()+" away"))
+				n.Must(os.RemoveAll(p.Dir.Store()))
+				n.Start(p)
+			}
+			needVoteOf(n, load, p)
+			expectNoLostRecord(t, n)
+			compareDisks(t, n, load, p, n.All[0])
+		})
+	}
+}
+
+func TestATornSigningLogNeedsNoFloor(t *testing.T) {
+	t.Parallel()
+	n, load, p := damaged(t, "signing.log", func(path string) error {
+		data, err := os.ReadFile(path)
+		return errors.Join(err, os.WriteFile(path, append(data, harness.RandomBytes(100)...), 0o644))
+	})
+	n.Start(p)
+	needVoteOf(n, load, p)
+	expectNoLostRecord(t, n)
+	compareDisks(t, n, load, p, n.All[0])
+}
+
+func TestAFullDiskStopsTheNodeUntilThereIsRoom(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(4, 1))
+	p := n.Validators[3]
+	makeRoom := limitDisk(t, p)
+	n.Start(n.All...)
+	load := n.Load(n.All...)
+
+	// The second time it is full from the start, and behind as well.
+	for range 2 {
+		select {
+		case <-p.Ended():
+		case <-n.Context().Done():
+			t.Fatal("it goes on with a full disk")
+		}
+		if err := p.Wait(); err == nil || !strings.Contains(err.Error(), "free some space") {
+			t.Fatalf("it does not say what to do: %v", err)
+		}
+		load.WaitSaved(100)
+		n.Must(p.Start())
+	}
+	p.Kill()
+	n.Must(makeRoom())
+	n.Start(p)
+	needVoteOf(n, load, p)
+	expectNoLostRecord(t, n)
+	compareDisks(t, n, load, n.All...)
+}
+
+// limitDisk gives a node a tiny file system or, without the right to mount one,
+// a limit on the size of its files.
+func limitDisk(t *testing.T, p *devnet.Process) (makeRoom func() error) {
+	if exec.Command("mount", "-t", "tmpfs", "-o", "size=12m", "tmpfs", p.Dir.Data()).Run() == nil {
+		t.Cleanup(func() {
+			if out, err := exec.Command("umount", "--lazy", p.Dir.Data()).CombinedOutput(); err != nil {
+				t.Errorf("umount: %v: %s", err, out)
+			}
+		})
+		return exec.Command("mount", "-o", "remount,size=1g", p.Dir.Data()).Run
+	}
+	t.Log("cannot mount a tmpfs; limiting the size of files instead")
+	unlimited := p.Command
+	p.Command = append([]string{"sh", "-c", `ulimit -f 8192 && exec "$@"`, "sh"}, unlimited...)
+	return func() error { p.Command = unlimited; return nil }
+}

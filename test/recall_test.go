@@ -1,0 +1,144 @@
+//go:build long
+
+package test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/internal/replica"
+	"github.com/barge-chain/barge/internal/trace"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+const lostRecord = "signing record is old, empty or damaged"
+
+func expectNoLostRecord(t *testing.T, n *harness.Network) {
+	t.Helper()
+	for _, p := range n.Validators {
+		if n.Logged(p, lostRecord) == nil {
+			t.Errorf("%s kept its disk, but believes that its signing record was lost", p.Name)
+		}
+	}
+}
+
+// signedThrough reports whether a validator, since its last start, has signed at or below a height.
+func signedThrough(n *harness.Network, p *devnet.Process, height uint64) bool {
+	signing := []replica.EventKind{replica.PartSigned, replica.Sealed, replica.Reproposed, replica.Prevoted, replica.Precommitted}
+	return slices.ContainsFunc(events(n, p), func(e trace.Event) bool {
+		return e.Height <= height && slices.Contains(signing, replica.EventKind(e.Kind))
+	})
+}
+
+// forgetMidHeight holds the chain at a height in which v003 has voted, changes
+// its disk, and starts it and v000 again. That leaves v001 down, so the quorum
+// needs a validator that must not sign. It returns v003's floor.
+func forgetMidHeight(t *testing.T, n *harness.Network, changeDisk func() error) (floor uint64) {
+	t.Helper()
+	p := n.Validators[3]
+	anyInstant(n)
+	n.Kill(n.Validators[:2]...)
+	height := n.WaitStatus(p, "stalls", func(s client.Status) bool { return s.State == client.Stalled }).Height + 1
+	n.Eventually("it has voted in the open height", func() error {
+		if !slices.ContainsFunc(events(n, p), func(e trace.Event) bool { return e.Kind == replica.Prevoted.String() && e.Height == height }) {
+			return fmt.Errorf("no prevote at height %d", height)
+		}
+		return nil
+	})
+	n.Kill(p)
+	n.Must(changeDisk())
+	n.Start(p, n.Validators[0])
+
+	floor = n.WaitStatus(p, "catches up and explains the stall", func(s client.Status) bool {
+		return s.Height == height-1 && s.State == client.Stalled && strings.Contains(s.Reason, "barge recover")
+	}).Floor
+	if floor < height || signedThrough(n, p, floor) {
+		t.Fatalf("it had signed at height %d, and has a floor of %d: %+v", height, floor, events(n, p))
+	}
+	return floor
+}
+
+// disks are the ways to lose a signing record. Each prepares on the running
+// validator, and returns what to do once it is down.
+var disks = map[string]func(*testing.T, *harness.Network, *devnet.Process) func() error{
+	"wiped": func(_ *testing.T, _ *harness.Network, p *devnet.Process) func() error { return p.Wipe },
+	"restored": func(t *testing.T, n *harness.Network, p *devnet.Process) func() error {
+		backup := t.TempDir()
+		n.Kill(p)
+		n.Must(p.Snapshot(backup))
+		n.Start(p)
+		n.WaitReady(p)
+		n.WaitBlocks(10, p)
+		return func() error { return p.Restore(backup) }
+	},
+	"flipped bytes in the log": func(_ *testing.T, n *harness.Network, p *devnet.Process) func() error {
+		return func() error { return flipBytes(p.Dir.SigningLog()) }
+	},
+}
+
+func TestAValidatorThatForgotWhatItSignedRejoinsByItself(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range disks {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := harness.Start(t)
+			load, p := n.Load(n.All...), n.Validators[3]
+			load.WaitSaved(20)
+			floor := forgetMidHeight(t, n, prepare(t, n, p))
+
+			// The floor outlives a crash, although the record now looks whole.
+			n.Kill(p)
+			n.Start(p, n.Validators[1])
+			needVoteOf(n, load, p)
+			if signedThrough(n, p, floor) {
+				t.Errorf("it signed at or below its floor of %d: %+v", floor, events(n, p))
+			}
+			n.Check(load.Stop(), n.All...)
+			stopAndVerify(t, n)
+		})
+	}
+}
+
+func TestAQuorumThatNeedsAForgetfulValidatorWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range disks {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := harness.Start(t)
+			load, p := n.Load(n.All...), n.Validators[3]
+			load.WaitSaved(20)
+			forgetMidHeight(t, n, prepare(t, n, p))
+			up := harness.Without(n.All, n.Validators[1])
+			expectStall(t, n, up)
+
+			out, err := harness.Barge(t, "recover", "--home", string(p.Dir))
+			if n.Must(err); !strings.Contains(out, "risk") {
+				t.Errorf("barge recover does not state the risk:\n%s", out)
+			}
+			n.WaitReady(up...)
+			load.WaitSaved(20)
+			n.Start(n.Validators[1])
+			n.Check(load.Stop(), n.All...)
+		})
+	}
+}
+
+// Here the chain never waits, so the disk is lost at whatever step the kill finds.
+func TestAValidatorIsWipedAgainAndAgainWhileTheChainRuns(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t)
+	load := n.Load(n.All...)
+	for _, p := range slices.Concat(n.Validators, n.Validators) {
+		anyInstant(n)
+		n.Kill(p)
+		n.Must(p.Wipe())
+		n.Start(p)
+		n.WaitStatus(p, "votes again", func(s client.Status) bool { return s.State == client.Live && s.Voting })
+		load.WaitSaved(8)
+	}
+	n.Check(load.Stop(), n.All...)
+}

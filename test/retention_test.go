@@ -1,0 +1,176 @@
+//go:build long
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/wan"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+// With four blocks a second, peers keep blocks for 2.5 s past this.
+const shortWindow = 5 * time.Second
+
+func withRetention(d time.Duration) func(*devnet.Options) {
+	return func(o *devnet.Options) { o.Retention = d }
+}
+
+func waitExpired(n *harness.Network, p *devnet.Process, height uint64) {
+	n.WaitStatus(p, fmt.Sprint("lets height ", height, " expire"), func(s client.Status) bool { return s.EarliestHeight > height })
+}
+
+func TestSyncRacesThePruner(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, withRetention(shortWindow), slowLinks)
+	racers := devnet.Fleet{n.Validators[3], n.Followers[1]}
+	n.Links.Impair(wan.Conditions{Delay: 40 * time.Millisecond}, racers[0].Name, racers[1].Name)
+	load := n.Load(n.All...)
+	// They come back inside the window, in the grace past it, at its end and beyond.
+	for _, away := range []time.Duration{4000, 5500, 6500, 7000, 7500, 9000} {
+		n.Kill(racers...)
+		time.Sleep(away * time.Millisecond)
+		n.Start(racers...)
+		n.WaitReady(racers...)
+	}
+	needVoteOf(n, load, racers[0])
+	compareDisks(t, n, load, n.All...)
+
+	posted := 0
+	for _, receipt := range load.Saved() {
+		posted += receipt.Size
+	}
+	for _, p := range n.All {
+		if held := blobBytes(n, p); held > posted/2 {
+			t.Errorf("after ten windows %s still holds %d of the %d bytes posted", p.Name, held, posted)
+		}
+	}
+}
+
+func blobBytes(n *harness.Network, p *devnet.Process) (bytes int) {
+	for _, path := range filesOf(n, p, segments) {
+		info, err := os.Stat(path)
+		n.Must(err)
+		bytes += int(info.Size())
+	}
+	return bytes
+}
+
+// filesOf returns the files under a node's data/ that match a pattern, of which there must be some.
+func filesOf(n *harness.Network, p *devnet.Process, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(p.Dir.Data(), pattern))
+	if len(paths) == 0 {
+		n.Must(fmt.Errorf("%s has no %s: %v", p.Name, pattern, err))
+	}
+	return paths
+}
+
+func TestANodeReturnsAfterTheWindow(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, withRetention(shortWindow))
+	away := devnet.Fleet{n.Validators[3], n.Followers[1]}
+	load := n.Load(n.All...)
+	held := n.Post(away[0], "before", harness.RandomBytes(1000))[0]
+	n.Kill(away...)
+	n.WaitBlocks(2, n.All[0])
+	missed := n.Post(n.All[0], "missed", harness.RandomBytes(1000))[0]
+	waitExpired(n, n.All[0], missed.Height+20)
+
+	n.Start(away...)
+	n.WaitReady(away...)
+	for _, p := range away {
+		if n.Metric(p, `barge_events_total{kind="rebased"`) == 0 {
+			t.Errorf("%s did not rebase", p.Name)
+		}
+		expectServed(t, p, held, client.ErrExpired)
+		expectServed(t, p, missed, client.ErrExpired)
+		expectServed(t, p, n.Post(p, "after", harness.RandomBytes(1000))[0], nil)
+	}
+	needVoteOf(n, load, away[0])
+	expectNoLostRecord(t, n)
+	compareDisks(t, n, load, n.All...)
+}
+
+func TestANewNodeJoinsAnOldChainByHeadersAndIsKilledOnTheWay(t *testing.T) {
+	t.Parallel()
+	const heights = 300_000
+	n := harness.New(t, harness.Size(4, 1), withHistory(heights, "v003"), withRetention(time.Minute), slowLinks,
+		func(o *devnet.Options) { o.History.BlobSize = 16 })
+	late := n.Validators[3]
+	n.Start(harness.Without(n.All, late)...)
+	load := n.Load(n.All...)
+	load.WaitSaved(8)
+
+	n.Start(late)
+	status := n.WaitStatus(late, "is halfway through the headers", func(s client.Status) bool {
+		return s.Height > 0 || s.Sync != nil && s.Sync.HeadersLeft > 0 && s.Sync.HeadersLeft < heights/2
+	})
+	if expectSyncing(t, late, status); status.Height > 0 {
+		t.Fatalf("%s calls heights committed of which it has only the headers: %+v", late.Name, status)
+	}
+	n.Kill(late)
+	n.Start(late)
+	needVoteOf(n, load, late)
+	compareDisks(t, n, load, late, n.All[0])
+}
+
+func TestAnArchiveSkipsNothing(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))
+	source, archive := n.Validators[3], n.Followers[0]
+	for _, p := range []*devnet.Process{source, archive} {
+		n.Configure(p, func(c *home.Config) { c.Storage.Archive = true })
+	}
+	n.Start(n.Validators...)
+	load := n.Load(n.Validators...)
+	old := n.Post(source, "old", harness.RandomBytes(1000))[0]
+	waitExpired(n, n.All[0], old.Height+20)
+
+	n.Kill(source)
+	n.Start(archive)
+	status := n.WaitStatus(archive, "says why it is stuck", func(s client.Status) bool { return strings.Contains(s.Reason, "pruned block 1") })
+	expectSyncing(t, archive, status)
+	n.Start(source)
+	n.WaitReady(source, archive)
+	expectServed(t, archive, old, nil)
+	expectServed(t, n.All[0], old, client.ErrExpired)
+	compareDisks(t, n, load, archive, source)
+}
+
+func TestAStallLongerThanTheWindow(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, withRetention(shortWindow))
+	load, down, up := n.Load(n.All...), n.All[:2], n.All[2:]
+	load.WaitSaved(8)
+	n.Kill(down[0]) // This one will also have blocks to catch up on.
+	load.WaitSaved(20)
+	before := n.Post(up[0], "before", harness.RandomBytes(chain.MaxBlobSize))[0]
+	anyInstant(n)
+	n.Kill(down[1])
+	expectStall(t, n, up)
+
+	stalled := n.Status(up[0])
+	time.Sleep(2 * shortWindow)
+	if s := n.Status(up[0]); s.EarliestHeight != stalled.EarliestHeight || s.EarliestHeight > before.Height {
+		t.Errorf("blocks expired without any being committed: from %+v to %+v", stalled, s)
+	}
+	n.Start(down[0])
+	load.WaitSaved(20)
+	n.Start(down[1])
+	n.WaitReady(n.All...)
+	for _, p := range n.All {
+		waitExpired(n, p, before.Height)
+		expectServed(t, p, before, client.ErrExpired)
+	}
+	expectNoLostRecord(t, n)
+	compareDisks(t, n, load, n.All...)
+}
