@@ -22,6 +22,8 @@ const (
 	askAgain = 2 * time.Second
 	// disfavour is how long a node that failed us is the last resort.
 	disfavour = 30 * time.Second
+	// roamEvery is how often a follower that gets nowhere tries another standby.
+	roamEvery = 5 * time.Second
 	// maxMisses is how many blocks in a row an upstream may leave us to fetch.
 	maxMisses = 2
 )
@@ -46,6 +48,7 @@ type Seeker struct {
 	asking   *link
 	lineage  []chain.PublicKey // the upstream's
 	misses   int
+	roamed   time.Time
 }
 
 type link struct {
@@ -53,6 +56,7 @@ type link struct {
 	dialed, connected bool
 	heard             time.Time // or dialed
 	asked             time.Time
+	since             time.Time // when it was dialed
 	failed            time.Time
 }
 
@@ -192,6 +196,23 @@ func (s *Seeker) Disappointed(key chain.PublicKey, now time.Time) {
 	}
 }
 
+// Roam is for a follower that gets nowhere: its few links may be alive and yet
+// lack or withhold what it needs. Now and then it gives up the oldest standby
+// for the nearest contact that has not lately failed it.
+func (s *Seeker) Roam(now time.Time) {
+	if len(s.known) <= standbys || now.Sub(s.roamed) < roamEvery {
+		return
+	}
+	spare := s.ranked(now, func(l *link) bool { return l.dialed && l != s.upstream && now.Sub(l.since) > roamEvery })
+	if len(spare) == 0 {
+		return
+	}
+	oldest := slices.MinFunc(spare, func(a, b *link) int { return a.since.Compare(b.since) })
+	s.leave(oldest, now)
+	s.net.Hangup(oldest.Key)
+	oldest.dialed, s.roamed = false, now
+}
+
 // leave marks a link as failed and stops relying on it.
 func (s *Seeker) leave(l *link, now time.Time) {
 	l.failed = now
@@ -246,7 +267,7 @@ func (s *Seeker) keepStandbys(now time.Time) {
 		return
 	}
 	for _, l := range s.ranked(now, func(l *link) bool { return !l.dialed })[:min(standbys, len(s.known))-dialed] {
-		l.dialed, l.heard = true, now
+		l.dialed, l.heard, l.since = true, now, now
 		s.net.Dial(l.Contact)
 	}
 }

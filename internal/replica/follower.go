@@ -61,6 +61,10 @@ func (f *follower) moved(how arrival) {
 }
 
 func (f *follower) tend() {
+	sync := f.syncer.Progress()
+	if state, _ := f.state(sync); state == Stalled || state == Syncing && sync.Reason != "" {
+		f.seeker.Roam(f.host.Now())
+	}
 	f.seeker.Step(f.host.Now(), f.tip.Height)
 	if upstream, ok := f.seeker.Upstream(); ok && upstream.Key != f.upstream {
 		f.upstream = upstream.Key
