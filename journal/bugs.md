@@ -25,3 +25,27 @@ Every bug that a test or a check found in the system.
 - **Cause:** libp2p looked up a route in the kernel for every dial, and each lookup blocked a thread.
 - **Fix:** the lookup is turned off.
 - **Test:** none. Checked by hand with 50 nodes.
+
+## A follower stayed for ever with peers that could not help it
+
+- **Symptom:** an archive follower said "every peer has pruned block 1" for good, although one of its contacts was an archive. Three standbys that send heartbeats and nothing else would have held any follower in the same way.
+- **Found by** `TestAnArchiveSkipsNothing` on real processes.
+- **Cause:** a follower gave up a standby only for silence.
+- **Fix:** while it is stalled, or its sync is stuck, it swaps one standby every five seconds.
+- **Test:** the same.
+
+## A lost segment was mended one read at a time
+
+- **Symptom:** 2,000 blocks of a deleted segment took 85 s to come back, and only because the test read each.
+- **Found by** `TestDamagedBlobsAreNeverServedAndAreRepairedOnARead`, which passed but was slow.
+- **Cause:** a repair concerned the one block that a read or the scrub had met.
+- **Fix:** each repair inspects the blocks on either side. The test now takes 13 s.
+- **Test:** the same.
+
+## A node past the window could chase the pruner for ever
+
+- **Symptom:** with a peer whose round trip was most of the grace past the window, the node rebased 35 times and never caught up.
+- **Found by** `TestConvergesWhileThePrunerMoves`, with scripted peers.
+- **Cause:** a "pruned" reply carried only the block at the window's edge. By the time that the node asked for the next, that was gone too.
+- **Fix:** the reply carries a full batch from the edge, and the node commits it right after the rebase.
+- **Test:** the same. It now also makes the headers take longer than the whole window, to force a second rebase.

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"errors"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/catchup"
+	"github.com/barge-chain/barge/internal/store"
 	"github.com/barge-chain/barge/internal/wire"
 )
 
@@ -26,6 +29,17 @@ func syncCost(p *peer) (cost int) {
 
 // Repair fetches again a committed block whose bytes are damaged on disk.
 func (r *Replica) Repair(height uint64) { r.syncer.Repair(height) }
+
+// inspect repairs a block if it turns out to be damaged. Damage comes in runs,
+// so each repair inspects its neighbours, and one read mends a whole lost file.
+func (r *Replica) inspect(height uint64) {
+	r.host.Background(func() func() {
+		if _, err := r.store.Blobs(height); !errors.Is(err, store.ErrDamaged) {
+			return nil
+		}
+		return func() { r.Repair(height) }
+	})
+}
 
 // behind reports whether a certificate proves that we lack more than the current height.
 func (r *Replica) behind() bool { return r.syncer.Progress().Target > r.now.number }
@@ -55,6 +69,8 @@ func (r *Replica) catchUp() (moved bool) {
 	for _, b := range acts.Repairs {
 		if r.ok(r.store.Repair(b)) {
 			r.host.Notify(Event{Kind: BlockRepaired, Height: b.Header().Height, Hash: b.Hash()})
+			r.inspect(b.Header().Height - 1)
+			r.inspect(b.Header().Height + 1)
 		}
 	}
 	return moved || !acts.Wake.IsZero() && r.reached(acts.Wake)

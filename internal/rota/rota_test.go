@@ -33,7 +33,7 @@ func TestAMissedTurnIsForgiven(t *testing.T) {
 	r.Add(&chain.Header{Height: 1, Heard: span(0, 4), Missed: span(2, 3)})
 	var led []uint64
 	for height := uint64(2); height < 60; height++ {
-		if r.Add(&chain.Header{Height: height, Heard: span(0, 4)}); r.Order(height+1)[3] != 2 {
+		if r.Add(&chain.Header{Height: height, Heard: span(0, 4)}); r.Order(height + 1)[3] != 2 {
 			led = append(led, height+1)
 		}
 	}
