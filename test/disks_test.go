@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -31,9 +32,13 @@ func compareDisks(t *testing.T, n *harness.Network, load *harness.Load, nodes ..
 		n.WaitStatus(p, fmt.Sprint("reaches height ", top), func(s client.Status) bool { return s.Height >= top })
 	}
 	n.Kill(nodes...)
+	var verifiers errgroup.Group
+	for _, p := range nodes {
+		verifiers.Go(func() error { return verify(t, p) })
+	}
+	n.Must(verifiers.Wait())
 	var first *store.Store
 	for _, p := range nodes {
-		n.Must(verify(t, p))
 		s, err := store.Open(vfs.Default, p.Dir.Store(), n.Genesis, store.Options{})
 		n.Must(err)
 		defer s.Close()
