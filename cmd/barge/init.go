@@ -25,7 +25,7 @@ That folder holds every private key. To launch a real network, see 'barge keygen
 With --history the nodes start with a past. If copies of it would take more than
 2 GiB, they share its files by hard links, so damage to one is damage to all.`,
 		Example: `  barge init --dir net --validators 7 --followers 3
-  barge init --dir net --validators 120 --followers 400 --hosts hosts.txt --open-posts
+  barge init --dir net --validators 120 --followers 400 --hosts hosts.txt
   barge init --dir net --history 50000 --behind v003,f000`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -55,7 +55,7 @@ func (f *networkFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.Followers, "followers", f.Followers, "number of followers")
 	flags.IntVar(&f.BasePort, "base-port", f.BasePort, "first port; each node takes four")
 	flags.StringVar(&f.hosts, "hosts", "", "`file` with a line \"host region\" for each node, validators first")
-	flags.BoolVar(&f.OpenPosts, "open-posts", false, "with --hosts: take posts from anyone, without a token")
+	flags.BoolVar(&f.OpenPosts, "open-posts", true, "with --hosts: take posts from anyone until a token is added")
 	flags.BoolVar(&f.Proxied, "wan", false, "spread the nodes over five regions, with emulated distance and 100 Mbit/s links")
 	addRuleFlags(flags, &f.Rules)
 	flags.Uint64Var(&f.History.Blocks, "history", 0, "start with `N` made-up blocks that end at the present")
@@ -76,6 +76,7 @@ func (f *networkFlags) create() (*devnet.Network, error) {
 	if f.Proxied {
 		f.Regions = wan.Regions
 	}
+	f.OpenPosts = f.OpenPosts && f.hosts != ""
 	if f.hosts != "" {
 		var err error
 		if f.Hosts, err = devnet.ReadHosts(f.hosts); err != nil {
