@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,7 +43,8 @@ type node struct {
 }
 
 // Run runs the node of a home until ctx ends, and logs to out. An error means
-// that it could not start, or that its disk failed.
+// that it could not start, or that its disk failed. It tunes the garbage
+// collector, so a process runs one node.
 func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	h, err := home.Load(dir)
 	if err != nil {
@@ -53,6 +55,7 @@ func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 		return err
 	}
 	defer unlock()
+	defer runtime.KeepAlive(tuneCollector(h.Role()))
 
 	n := &node{home: h, log: newLogger(out, h.Config.Log), calls: make(chan func(), callQueue)}
 	n.metrics, n.evidence = newMetrics(n), evidenceFile{dir.Evidence(), map[string]int{}}

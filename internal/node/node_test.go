@@ -1,0 +1,49 @@
+package node
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/barge-chain/barge/internal/replica"
+)
+
+func TestALoopThatDoesNotRunIsNotLive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var v view
+		expect := func(want replica.State) {
+			t.Helper()
+			if got := v.status(); got.State != want {
+				t.Errorf("the status is %+v, want %s", got, want)
+			}
+		}
+		expect(replica.Syncing)
+		v.set(replica.Status{State: replica.Live}, time.Now().Add(time.Second))
+		time.Sleep(time.Second + overdue)
+		expect(replica.Live)
+		time.Sleep(time.Millisecond)
+		expect(replica.Stalled)
+	})
+}
+
+func TestEvidenceIsBoundedForEachValidatorAcrossRestarts(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "evidence")
+	for restart, liars := range [][]string{{"v001"}, {"v001"}, {"v001", "v002"}} {
+		file := evidenceFile{path, map[string]int{}}
+		for _, liar := range liars {
+			for i := range 100 {
+				logged, err := file.add(evidence{Validator: liar, Height: uint64(100*restart + i)})
+				if err != nil || logged != (i < evidencePerValidator) {
+					t.Fatalf("case %d against %s: logged %t, %v", i, liar, logged, err)
+				}
+			}
+		}
+	}
+	text, err := os.ReadFile(path)
+	if err != nil || bytes.Count(text, []byte("v001")) != evidencePerValidator || bytes.Count(text, []byte("v002")) != evidencePerValidator {
+		t.Errorf("the file holds %s, %v", text, err)
+	}
+}
