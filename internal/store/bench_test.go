@@ -170,7 +170,7 @@ func BenchmarkLongChain(b *testing.B) {
 	}
 	p := newProducer()
 	var s *Store
-	b.ReportMetric(timed(func() { s = p.open(b, vfs.Default, *longChain) }).Seconds()*1e3, "open-ms")
+	opening := timed(func() { s = p.open(b, vfs.Default, *longChain) })
 	for p.tip = s.Bounds().Tip; p.tip.Height < heights; {
 		ok(b, s.Commit(p.blocks(batch, 16)...))
 	}
@@ -181,7 +181,7 @@ func BenchmarkLongChain(b *testing.B) {
 			_, _, err := s.NewestIn("rollup-00", c)
 			ok(b, err)
 		}))
-		h, err := s.Header(1 + mathrand.Uint64N(heights))
+		h, err := s.Header(p.tip.Height - mathrand.Uint64N(heights))
 		ok(b, err)
 		present = append(present, timed(func() {
 			at, _, err := s.Newest(h.Blobs[0].Commitment)
@@ -190,6 +190,7 @@ func BenchmarkLongChain(b *testing.B) {
 			ok(b, err)
 		}))
 	}
+	b.ReportMetric(opening.Seconds()*1e3, "open-ms")
 	reportPercentiles(b, "absent", absent)
 	reportPercentiles(b, "read", present)
 	var m runtime.MemStats
