@@ -197,6 +197,20 @@ func (c *history) keeps(t *testing.T, fs vfs.FS, p promises) {
 	}
 }
 
+// unlinksOnly is a power cut that loses all unsynced data, but after which the
+// unlinked segments stay away. A real disk may do that; CrashClone never does.
+func unlinksOnly(disk *vfs.MemFS) (after vfs.FS, differs bool) {
+	after = disk.CrashClone(vfs.CrashCloneCfg{})
+	dir := disk.PathJoin(testDir, "blobs")
+	names, _ := after.List(dir) // There is none at first.
+	for _, name := range names {
+		if _, err := disk.Stat(disk.PathJoin(dir, name)); err != nil {
+			differs = after.Remove(disk.PathJoin(dir, name)) == nil
+		}
+	}
+	return after, differs
+}
+
 func TestAPowerCutAtEveryWrite(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(crashSeeds) {
@@ -214,6 +228,9 @@ func TestAPowerCutAtEveryWrite(t *testing.T) {
 				defer w.mu.Unlock()
 				for _, percent := range []int{0, 1 + random.IntN(100)} {
 					cuts = append(cuts, cut{w.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), w.promised})
+				}
+				if fs, differs := unlinksOnly(w.disk); differs {
+					cuts = append(cuts, cut{fs, w.promised})
 				}
 				return nil
 			})
