@@ -49,3 +49,27 @@ Every bug that a test or a check found in the system.
 - **Cause:** a "pruned" reply carried only the block at the window's edge. By the time that the node asked for the next, that was gone too.
 - **Fix:** the reply carries a full batch from the edge, and the node commits it right after the rebase.
 - **Test:** the same. It now also makes the headers take longer than the whole window, to force a second rebase.
+
+## A flipped bit in Pebble's manifest gave a false "not found"
+
+- **Symptom:** the store opened at the right tip, and said that a committed blob did not exist.
+- **Found by** flipping bits in every file of a store.
+- **Cause:** Pebble took the damage for a torn write and dropped all its tables, but replayed its log. Our check for lost batches saw only gaps and lost tails, not a lost start.
+- **Fix:** the first batch leaves a record for good, and a store without it is refused.
+- **Test:** `TestDamageToEveryKindOfFile`.
+
+## A power cut during start-up could leave the index unopenable
+
+- **Symptom:** "could not open manifest file" after a cut that kept some unsynced data.
+- **Found by** cutting the power before every write, on the in-memory disk.
+- **Cause:** Pebble creates a manifest and then the marker that names it, with no sync of the directory between them. The cut kept the marker alone.
+- **Fix:** the store's file system syncs the directory before a marker is created.
+- **Test:** `TestAPowerCutAtEveryWrite`.
+
+## A write that failed while the store closed went unreported
+
+- **Symptom:** a write failed, and no call returned an error.
+- **Found by** failing every write in turn.
+- **Cause:** Pebble is never told of a failed write, and `Close` returned only Pebble's answer.
+- **Fix:** `Close` returns the store's own failure.
+- **Test:** `TestAFailureOfEveryWrite`.
