@@ -124,7 +124,7 @@ func printEndpoints(out io.Writer, network *devnet.Network, fleet devnet.Fleet) 
 		fmt.Fprintf(out, "and %d more, listed in %s\n", len(fleet)-shown, filepath.Join(network.Dir, devnet.NetworkFile))
 	}
 	fmt.Fprintf(out, `
-The network is running. See it at %[1]s/ and try a post:
+The network is running. Open the explorer at %[1]s/ and try a post:
 
   curl --data-binary 'hello, barge' %[1]s/v1/namespaces/demo/blobs
 

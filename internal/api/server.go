@@ -20,6 +20,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/explorer"
 	"github.com/barge-chain/barge/internal/store"
 	"github.com/barge-chain/barge/internal/token"
 )
@@ -120,6 +121,9 @@ func (s *server) handler() http.Handler {
 	}
 	mux.Handle("POST /altda/{namespace}/put/{$}", s.adapt(s.altDAPut)) // as older batchers spell it
 	mux.Handle("POST /altda/{namespace}/put/{keccak}", s.adapt(s.altDAPutKeccak))
+	for pattern, file := range explorer.Routes() {
+		mux.Handle(pattern, s.adapt(func(w http.ResponseWriter, r *http.Request) error { file(w, r); return nil }))
+	}
 	mux.Handle("/", s.adapt(unknownRoute))
 	return mux
 }

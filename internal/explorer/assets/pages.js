@@ -1,0 +1,141 @@
+// The pages of a block, a blob and a namespace. Each is drawn once, from the node's answers.
+
+import {facts, h} from './dom.js';
+import {count, instant, plural, size, span, sum} from './format.js';
+import {get, getJSON, node, now} from './node.js';
+import {blobRow, blockLink, lifetime, namespaceTag, receiptsOf} from './parts.js';
+import {conduct} from './validators.js';
+
+const LISTED = 25; // at least so many of a namespace's blobs on a page
+const PREVIEWED = 512; // bytes
+
+const routes = [
+  [/^block\/(\d+)$/, blockPage],
+  [/^block\/(\d+)\/(\d+)$/, placePage],
+  [/^hash\/([0-9a-f]{64})$/, hashPage],
+  [/^namespace\/([a-z0-9-]{1,32})(?:\/(\d+))?$/, namespacePage],
+];
+
+// Only the node's own "not_found" is ever shown as one.
+const refusals = {not_found: 'Not found', expired: 'Expired', unavailable: 'This node cannot know yet', invalid: 'That cannot be'};
+
+export async function pageAt(address) {
+  const [pattern, page] = routes.find(([pattern]) => pattern.test(address)) ?? [];
+  if (!page) return message('That cannot be', 'Search for a height, a hash of 64 hex digits, or a namespace: 1 to 32 of a-z, 0-9 and -.');
+  try {
+    return await page(...address.match(pattern).slice(1));
+  } catch (error) {
+    const aside = page === hashPage && error.code === 'not_found' ? ' A block is found by its hash only while it is recent: use its height.' : '';
+    return message(refusals[error.code] ?? 'No answer', error.message + aside);
+  }
+}
+
+const message = (title, text) => [h('section.card.empty', h('h1', title), h('p', text), h('a.button', {href: '#/'}, 'Back to the chain'))];
+const heading = (title, ...actions) => h('header.heading', h('h1', title), h('nav', actions));
+const card = (title, ...content) => h('section.card', h('header', h('h2', title)), ...content);
+const details = values => h('section.card', h('dl.facts.long', facts(values)));
+
+async function blockPage(height) {
+  const block = await getJSON(`v1/blocks/${height}`);
+  const time = Date.parse(block.time);
+  const {signers, round} = block.certificate;
+  return [
+    heading(`Block ${count(block.height)}`,
+      block.height > 1 && h('a.button', {href: `#/block/${block.height - 1}`}, '← Previous'),
+      h('a.button', {href: `#/block/${block.height + 1}`}, 'Next →'),
+      h('a.button', {href: `v1/blocks/${block.height}`}, 'JSON')),
+    details({
+      Hash: h('code', block.hash),
+      Parent: h('code', block.parent_hash),
+      Sealed: `${instant(time)}, ${span(Math.max(0, now() - time))} ago`,
+      Proposer: `${block.proposer}, in round ${block.round}`,
+      Certificate: `${signers.length} of ${plural(node.genesis.validators.length, 'validator')}, in round ${round}`,
+    }),
+    card(`${plural(block.blobs.length, 'blob')}, ${size(sum(block.blobs, blob => blob.size))}`, h('div.rows', receiptsOf(block).map(blobRow))),
+    card('Validators', h('dl.facts.long', facts(roll(block)))),
+  ];
+}
+
+function roll(block) {
+  const names = kind => node.genesis.validators.filter((v, i) => conduct(block, v, i) === kind).map(v => v.name).join(', ');
+  const signers = block.certificate.signers.map(i => node.genesis.validators[i].name).join(', ');
+  return {'In the certificate': signers, 'Also heard': names('heard'), 'Missed a turn': names('missed'), Silent: names('silent')};
+}
+
+async function placePage(height, index) {
+  const block = await getJSON(`v1/blocks/${height}`);
+  const receipt = receiptsOf(block)[index];
+  return receipt ? blobPage(receipt) : message('Not found', `Block ${count(block.height)} has ${plural(block.blobs.length, 'blob')}, counted from 0.`);
+}
+
+// Nodes index blobs by hash, but not blocks.
+async function hashPage(hash) {
+  const block = node.blocks.find(block => block.hash === hash);
+  if (block) return blockPage(block.height);
+  const recent = node.blocks.flatMap(receiptsOf).findLast(receipt => receipt.commitment === hash);
+  return blobPage(recent ?? await getJSON(`v1/blobs/${hash}/receipt`));
+}
+
+async function blobPage(receipt) {
+  const path = `v1/blobs/${receipt.commitment}`;
+  const bytes = new Uint8Array(await (await get(path)).arrayBuffer());
+  const expiry = Date.parse(receipt.expires_at);
+  return [
+    heading(`Blob ${count(receipt.height)} / ${receipt.index}`,
+      h('a.button.primary', {href: path, download: `${receipt.commitment}.bin`}, 'Download')),
+    details({
+      Commitment: h('code', receipt.commitment),
+      Namespace: h('a', {href: `#/namespace/${receipt.namespace}`}, namespaceTag(receipt.namespace)),
+      Block: blockLink(receipt.height),
+      Size: plural(receipt.size, 'byte'),
+      Expires: [`not before ${instant(expiry)}: ${lifetime(receipt)}`,
+        h('progress', {value: Math.max(0, expiry - now()), max: node.genesis.retention, 'aria-label': 'Time left'})],
+      Checked: await check(bytes, receipt.commitment),
+    }),
+    card(bytes.length > PREVIEWED ? `The first ${PREVIEWED} bytes` : 'Content', preview(bytes.subarray(0, PREVIEWED))),
+  ];
+}
+
+const hex = bytes => Array.from(bytes, byte => byte.toString(16).padStart(2, '0'));
+
+async function check(bytes, commitment) {
+  if (!crypto.subtle) return 'no: browsers offer SHA-256 only over HTTPS';
+  const digest = hex(new Uint8Array(await crypto.subtle.digest('SHA-256', bytes))).join('');
+  return digest === commitment ? 'the bytes match the commitment, by this browser’s SHA-256' : h('b.wrong', 'The bytes do not match the commitment.');
+}
+
+function preview(bytes) {
+  const text = new TextDecoder().decode(bytes, {stream: true}); // The cut may fall inside a letter.
+  return h('pre', /[\0-\b\x0e-\x1f\ufffd]/.test(text) ? hex(bytes).join(' ') : text);
+}
+
+async function namespacePage(namespace, through) {
+  const {height, earliest_height} = await getJSON('v1/status');
+  const to = through ? +through : height;
+  const {receipts, from} = await listBackwards(namespace, earliest_height, to);
+  return [
+    heading(['Namespace ', namespaceTag(namespace)],
+      through && h('a.button', {href: `#/namespace/${namespace}`}, 'Newest'),
+      from > earliest_height && h('a.button', {href: `#/namespace/${namespace}/${from - 1}`}, 'Older →')),
+    card(`${plural(receipts.length, 'blob')} in blocks ${count(from)} to ${count(to)}`, h('div.rows', receipts.map(blobRow))),
+  ];
+}
+
+// listBackwards finds the newest blobs, though the API lists forwards. Its stride
+// grows over empty stretches, and shrinks when a stretch holds more than a page.
+async function listBackwards(namespace, earliest, to) {
+  let receipts = [], from = to + 1;
+  for (let stride = 16; from > earliest && receipts.length < LISTED;) {
+    const start = Math.max(earliest, from - stride);
+    // The window's edge moves as we ask, so the node is left to say where it is.
+    const page = await getJSON(`v1/namespaces/${namespace}/blobs?from=${start > earliest ? start : ''}&to=${from - 1}`);
+    if (page.next) {
+      stride = Math.ceil((from - start) / 8);
+    } else {
+      receipts = receipts.concat(page.receipts.reverse());
+      [from, stride] = [start, stride * 2];
+    }
+  }
+  if (receipts.length > LISTED) from = receipts[LISTED - 1].height;
+  return {receipts: receipts.filter(receipt => receipt.height >= from), from};
+}
