@@ -165,6 +165,25 @@ func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
 	}
 }
 
+// Recheck asks again whether posts that have needed several attempts are
+// repeats. A wall clock that was wrong for a moment can have hidden that, and
+// no validator would then ever commit them.
+func (p *Pool) Recheck(receipt func(chain.BlobRef) chain.Receipt) {
+	for _, post := range slices.Clone(p.posts) {
+		if post.attempts < 2 {
+			continue
+		}
+		for i, ref := range post.Refs {
+			if post.receipts[i].Height == 0 {
+				post.receipts[i] = receipt(ref)
+			}
+		}
+		if len(post.Pending()) == 0 {
+			p.finish(post, post.receipts, nil)
+		}
+	}
+}
+
 // Withdraw makes due again the posts that were handed to a peer that has failed.
 func (p *Pool) Withdraw(via chain.PublicKey) {
 	for _, post := range p.posts {

@@ -96,6 +96,7 @@ func (r *Replica) settle(how arrival, blocks ...chain.Block) {
 		r.pool.Commit(h, r.host.Clock(), r.committedAt)
 		r.role.committed(h)
 	}
+	r.pool.Recheck(r.earlierReceipt)
 	r.role.moved(how)
 	r.hold.Sweep(r.tipProof.Header.Blobs, r.ranks())
 }

@@ -56,14 +56,10 @@ func (r *Replica) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 	if post := r.pool.Find(queue.ID(refs)); post != nil {
 		return post, nil, nil
 	}
-	// By our clock too, or a stale tip would hand out a receipt that has expired.
-	at := max(r.tip.Time, r.host.Clock())
 	receipts, pending := make([]chain.Receipt, len(refs)), 0
 	for i, ref := range refs {
-		if place, ok := r.repeats(ref, at); !ok {
+		if receipts[i] = r.earlierReceipt(ref); receipts[i].Height == 0 {
 			pending++
-		} else if header, err := r.store.Header(place.Height); r.ok(err) {
-			receipts[i] = r.genesis.Receipt(header, place.Index)
 		}
 	}
 	switch {
@@ -78,6 +74,17 @@ func (r *Replica) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 		r.notify(Posted, ref.Commitment)
 	}
 	return r.pool.Add(ns, blobs, receipts, r.host.Clock()), nil, nil
+}
+
+// earlierReceipt returns the receipt that answers a repeated post, or a zero one.
+func (r *Replica) earlierReceipt(ref chain.BlobRef) chain.Receipt {
+	// By our clock too, or a stale tip would hand out a receipt that has expired.
+	if place, ok := r.repeats(ref, max(r.tip.Time, r.host.Clock())); ok {
+		if header, err := r.store.Header(place.Height); r.ok(err) {
+			return r.genesis.Receipt(header, place.Index)
+		}
+	}
+	return chain.Receipt{}
 }
 
 // isPost reports whether some blobs could share a block as one post.
