@@ -87,7 +87,12 @@ func (c *clients) send(p *post) {
 		c.retry(p)
 		return
 	}
-	r := &request{p, oneOf(c.dice, entries...).process, w.clock()}
+	c.sendTo(oneOf(c.dice, entries...), p)
+}
+
+func (c *clients) sendTo(n *node, p *post) {
+	w := c.world
+	r := &request{p, n.process, w.clock()}
 	c.waiting = append(c.waiting, r)
 	r.entry.do(func() {
 		w.log("%s is posted %d blobs, %s first", r.entry.node, len(p.blobs), short(p.blobs[0].Commitment()))

@@ -113,10 +113,10 @@ func (f *mountedFile) WriteAt(p []byte, offset int64) (n int, err error) {
 func (f *mountedFile) SyncData() error { return f.Sync() }
 
 func (f *mountedFile) Sync() error {
-	if inIndex(f.name) && path.Ext(f.name) != ".log" {
-		return f.File.Sync()
+	if inIndex(f.name) && path.Ext(f.name) == ".log" {
+		return f.mount.hook(indexDir+"/log", f.File.Sync) // Its number depends on the background work.
 	}
-	return f.mount.hook(f.name, f.File.Sync)
+	return f.mount.write(f.name, f.File.Sync)
 }
 
 // synced returns a new disk with exactly what was durable on the old one.

@@ -124,6 +124,16 @@ func (w *world) reconnect(p *process) {
 
 func (w *world) jumpClock(p *process) {
 	size := oneOf(w.fate, 2*w.clockBound, 5*time.Second, 1000*time.Hour)
+	unreliable := w.plot.members()
+	for _, n := range w.validators() {
+		if n.wildClock || n == p.node {
+			unreliable.Add(n.id)
+		}
+	}
+	if w.chain.IsQuorum(w.chain.Power(unreliable)) {
+		size = 2 * w.clockBound // They could date a block, and the chain would have to wait for that date.
+	}
+	p.wildClock = p.wildClock || size > 2*w.clockBound
 	p.skew += w.fate.between(-size, size)
 	w.after(w.downtime(), p.setClock)
 }

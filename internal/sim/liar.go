@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/audit"
 	"github.com/barge-chain/barge/internal/wire"
 )
 
@@ -106,6 +107,15 @@ func (l *liar) reseal(m wire.Message, change func(*chain.Header)) wire.Message {
 		l.forged[m] = &wire.Seal{Statement: l.sign(at, h.Hash()), Header: h}
 	}
 	return l.forged[m]
+}
+
+// meddle records that the liar has, in effect, posted some blobs singly. Anyone
+// who does that can take them out of a batch.
+func (l *liar) meddle(refs ...chain.BlobRef) {
+	w := l.world
+	for _, ref := range refs {
+		w.witness.audit.Observe(audit.Post{Began: w.clock(), Ended: w.clock(), Node: l.node.String(), Blobs: []chain.BlobRef{ref}, Answer: audit.Silent})
+	}
 }
 
 func (l *liar) tip() chain.Anchor { return l.node.process.store.Bounds().Tip }

@@ -36,8 +36,9 @@ type node struct {
 	backup  *vfs.MemFS
 	process *process // nil while it is down
 
-	rotted bool // it has had bytes damaged in its store
-	forgot bool // it has had a disk that lacked something it signed or committed
+	wildClock bool // it has had a clock that was far off
+	rotted    bool // it has had bytes damaged in its store
+	forgot    bool // it has had a disk that lacked something it signed or committed
 	// Until it has committed this height it counts among the f, for what it lost.
 	suspectBelow uint64
 }
@@ -78,13 +79,17 @@ func (n *node) start(f *fuse) {
 	p := newProcess(n, n.disk)
 	n.process, n.found, p.fuse = p, audit.OwnDisk, f
 	if n.liar != nil && n.liar.uses("twins") {
-		p.twin = newProcess(n, vfs.NewCrashableMem())
+		p.twin = newProcess(n, synced(p.disk))
 		p.twin.shadow, p.twin.peers = true, p.peers
 		p.twin.boot()
 	}
 	if p.boot(); !p.dead {
 		w.witness.started(p)
 	}
+}
+
+func (n *node) openStore(fs vfs.FS) (*store.Store, error) {
+	return store.Open(fs, storeDir, n.world.chain.Genesis, store.Options{Archive: n.archive, SegmentBytes: n.world.segmentBytes})
 }
 
 // process is one run of a node, and its replica's [replica.Host].
@@ -123,7 +128,7 @@ func (p *process) boot() {
 	w, g, quiet := p.world, p.world.chain.Genesis, slog.New(slog.DiscardHandler)
 	var frames [][]byte
 	var err error
-	p.store, err = store.Open(p.fs, storeDir, g, store.Options{Archive: p.archive, SegmentBytes: w.segmentBytes, Logger: quiet})
+	p.store, err = p.openStore(p.fs)
 	if err == nil {
 		p.log, frames, err = wal.Open(p.fs, logPath)
 	}
@@ -140,6 +145,9 @@ func (p *process) boot() {
 	p.wakeAt(w.now)
 	w.every(w.net, w.interval, func() bool {
 		p.do(func() {
+			if p.liar == nil {
+				w.witness.inspect(p)
+			}
 			if err := p.store.Prune(); err != nil {
 				p.exit(err)
 			}

@@ -63,6 +63,13 @@ func (p *plot) enlist(n *node, names []string) {
 	}
 }
 
+func (p *plot) members() (s chain.Set) {
+	for _, l := range p.liars {
+		s.Add(l.node.id)
+	}
+	return s
+}
+
 func (p *plot) overhear(from *node, m wire.Message) {
 	if len(p.liars) == 0 {
 		return

@@ -23,6 +23,8 @@ type scenario struct {
 	retention  time.Duration
 	clockBound time.Duration
 
+	history int // blocks that exist before the run
+
 	latency      time.Duration // between regions
 	bandwidth    int           // of each node, in bytes a second
 	lag          time.Duration // how long a node may take to act
@@ -67,6 +69,9 @@ func draw(seed uint64) scenario {
 	s.maxBlobs = oneOf(d, 1, 2, 3, 6)
 	s.retention = oneOf[time.Duration](d, 2, 3, 5, 3600, 3600) * s.interval
 	s.clockBound = oneOf(d, 50*time.Millisecond, 500*time.Millisecond)
+	if s.retention < time.Minute && validators < 20 && d.chance(0.4) {
+		s.history = 12 + d.IntN(16) // Blobs are held for ten blocks past their window.
+	}
 
 	s.latency = oneOf[time.Duration](d, 2, 20, 60, 120) * time.Millisecond
 	s.lag = oneOf[time.Duration](d, 0, 1, 5, 20) * time.Millisecond
@@ -159,6 +164,9 @@ func (w *world) populate() {
 		if tactics := w.liars[id]; tactics != nil {
 			w.plot.enlist(n, tactics)
 		}
+	}
+	if w.history > 0 {
+		w.invent()
 	}
 	for _, n := range w.nodes {
 		n.contacts = w.contactsOf(n)

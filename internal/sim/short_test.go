@@ -2,4 +2,7 @@
 
 package sim
 
-const defaultSeeds = 100
+const (
+	defaultSeeds = 100
+	farBehind    = 2000
+)

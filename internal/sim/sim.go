@@ -6,6 +6,7 @@
 // A run is a storm and then a calm, in which only the liars carry on:
 //
 //	scenario.go  the chain, the nodes and the kinds of fault that a seed picks
+//	history.go   a past, so that a short run can reach the pruning edge
 //	node.go      processes: a replica's host, its start and its end
 //	session.go, network.go, disk.go   what a process runs on
 //	faults.go    crashes, partitions, clocks and lost disks
@@ -142,4 +143,6 @@ func (w *world) every(d dice, mean time.Duration, f func() bool) {
 }
 
 // clock is the true time, which no node can see.
-func (w *world) clock() time.Time { return w.chain.Time.Std().Add(w.now) }
+func (w *world) clock() time.Time {
+	return w.chain.Time.Std().Add(time.Duration(w.history)*w.interval + w.now)
+}

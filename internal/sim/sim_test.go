@@ -2,20 +2,22 @@ package sim
 
 import (
 	"bufio"
-	"crypto/sha256"
 	"flag"
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/barge-chain/barge/internal/audit"
+	"github.com/barge-chain/barge/internal/replica"
 )
 
 var (
@@ -85,6 +87,51 @@ func (s survey) String() string {
 func TestSeeds(t *testing.T) {
 	s := runSeeds(t, *seedCount, func(i uint64) uint64 { return *firstSeed + i })
 	t.Log(s)
+	if *seedCount < 2000 || t.Failed() {
+		return // Too few for the rarer paths.
+	}
+	if !s.report.Passed() {
+		t.Error("some promise was never put to the test")
+	}
+	for _, kind := range hardPaths() {
+		if s.reached[kind] == 0 {
+			t.Errorf("no run reached %q", kind)
+		}
+	}
+}
+
+// hardPaths lists what the runs are worthless without.
+func hardPaths() []string {
+	kinds := []string{
+		"split locks", "lock given up", "locked blob after a restart", "committed in a later round than built",
+		"sync at the pruning edge", "sync of a pruned block", "post refused", "ban",
+		"crash in " + indexDir, "crash in " + segmentDir, "crash in " + path.Dir(logPath),
+	}
+	for _, event := range []replica.EventKind{
+		replica.Reproposed, replica.RoundSkipped, replica.Helped, replica.Pulled, replica.Resumed, replica.Synced, replica.Rebased,
+		replica.BlockRepaired, replica.FloorRaised, replica.Recovered, replica.Equivocation, replica.UpstreamChanged,
+	} {
+		kinds = append(kinds, event.String())
+	}
+	for _, f := range faults {
+		kinds = append(kinds, "fault: "+f.name)
+	}
+	for name := range tactics {
+		kinds = append(kinds, "lie: "+name)
+	}
+	return kinds
+}
+
+// TestSeedsThatOnceFailed keeps every seed that has ever failed.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	var seeds []uint64
+	for line := range strings.Lines(string(must(os.ReadFile("testdata/failed-seeds.txt")))) {
+		numbers, _, _ := strings.Cut(line, "#")
+		for _, number := range strings.Fields(numbers) {
+			seeds = append(seeds, must(strconv.ParseUint(number, 10, 64)))
+		}
+	}
+	runSeeds(t, uint64(len(seeds)), func(i uint64) uint64 { return seeds[i] })
 }
 
 func TestReplay(t *testing.T) {
@@ -102,11 +149,14 @@ func TestASeedReplaysExactly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/10; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			first, second := sha256.New(), sha256.New()
-			traced, untraced := Run(seed, first), Run(seed, nil)
-			Run(seed, second)
-			if !slices.Equal(first.Sum(nil), second.Sum(nil)) {
-				t.Error("two runs have different traces")
+			var first, second strings.Builder
+			traced, untraced := Run(seed, &first), Run(seed, nil)
+			Run(seed, &second)
+			a, b := strings.Split(first.String()+"end", "\n"), strings.Split(second.String()+"end", "\n")
+			for i := range a {
+				if a[i] != b[i] {
+					t.Fatalf("two runs part ways after\n%s\none has\n%s\nand the other\n%s", strings.Join(a[max(0, i-5):i], "\n"), a[i], b[i])
+				}
 			}
 			if !maps.Equal(traced.Coverage, untraced.Coverage) {
 				t.Error("tracing changes the run")

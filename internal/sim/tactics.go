@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -22,6 +23,7 @@ var tactics = map[string]tactic{
 	"withheld parts":  {rewrite: withhold((*liar).targets, is[*wire.Open], is[*wire.Part], is[*wire.Shard], is[*wire.Blob])},
 	"withheld blobs":  {rewrite: withhold(everybody, is[*wire.Shard], is[*wire.Blob], is[*wire.SyncReply])},
 	"withheld feed":   {rewrite: withhold(followers, is[*wire.Blob], is[*wire.Quorum], is[*wire.SyncReply])},
+	"stale news":      {rewrite: (*liar).feignStall},
 	"two proposals":   {rewrite: (*liar).proposeTwice},
 	"two votes":       {rewrite: (*liar).voteTwice},
 	"ignored lock":    {rewrite: (*liar).ignoreLock},
@@ -33,12 +35,13 @@ var tactics = map[string]tactic{
 	"bad memory":      {rewrite: (*liar).misremember},
 	"empty offers":    {act: (*liar).offerNothing},
 	"junk quorums":    {act: func(l *liar) { l.broadcast(&wire.Quorum{Proof: l.counterfeit(l.tip())}) }},
+	"blob flood":      {act: (*liar).floodBlobs},
 	"flood":           {act: (*liar).flood},
 }
 
 // What scenarios draw from. The attacks on agreement are listed more than once.
 var (
-	followerTactics  = []string{"swallowed posts", "withheld feed", "bad sync", "false pruning", "junk quorums", "flood"}
+	followerTactics  = []string{"swallowed posts", "withheld feed", "stale news", "bad sync", "false pruning", "junk quorums", "flood", "blob flood"}
 	validatorTactics = append([]string{
 		"twins", "twins", "flattery", "flattery", "flattery", "two proposals", "two proposals", "two proposals",
 		"two votes", "ignored lock", "ignored lock", "silence", "hidden seal", "withheld parts", "withheld blobs",
@@ -61,6 +64,17 @@ func withhold(from func(*liar, *node) bool, kinds ...func(wire.Message) bool) fu
 		}
 		return m
 	}
+}
+
+// feignStall keeps followers attached, and tells them that nothing happens.
+func (l *liar) feignStall(to *node, m wire.Message) wire.Message {
+	switch beat, ok := m.(*wire.Heartbeat); {
+	case to.validates() || is[*wire.FollowReply](m) || is[*wire.PostReply](m):
+		return m
+	case ok:
+		return &wire.Heartbeat{Lineage: beat.Lineage}
+	}
+	return nil
 }
 
 func (l *liar) proposeTwice(to *node, m wire.Message) wire.Message {
@@ -115,6 +129,7 @@ func (l *liar) falsifyBlobs(_ *node, m wire.Message) wire.Message {
 			ref = h.Blobs[0]
 			ref.Size = ref.Size%chain.MaxBlobSize + 1
 		}
+		l.meddle(append([]chain.BlobRef{ref}, h.Blobs...)...)
 		h.Blobs = append([]chain.BlobRef{ref}, h.Blobs[min(1, len(h.Blobs)):]...)
 	})
 }
@@ -209,7 +224,9 @@ func (l *liar) misremember(to *node, m wire.Message) wire.Message {
 
 func (l *liar) offerNothing() {
 	for range 2 * l.world.maxBlobs {
-		l.broadcast(&wire.Offer{Refs: []chain.BlobRef{l.blob().Ref(oneOf(l.dice, namespaces...))}})
+		ref := l.blob().Ref(oneOf(l.dice, namespaces...))
+		l.meddle(ref) // A tiny blob may be one that a client posts too.
+		l.broadcast(&wire.Offer{Refs: []chain.BlobRef{ref}})
 	}
 }
 
@@ -226,6 +243,24 @@ func (l *liar) flood() {
 		at := chain.Position{Height: l.tip().Height + 1 + l.Uint64N(3), Round: oneOf(l.dice, 1, 2, 50, chain.MaxRound)}
 		at.Step = oneOf(l.dice, chain.Prevote, chain.Precommit)
 		l.broadcast(&wire.Votes{Votes: []chain.Statement{l.sign(at, chain.Hash{})}})
+	}
+}
+
+// ballast is more blobs than a node has room for. All runs share them, to hash them once.
+var ballast = sync.OnceValue(func() (blobs []chain.Blob) {
+	for d := newDice(0, 0); len(blobs)*chain.MaxBlobSize <= streamBudget+1<<20; {
+		blobs = append(blobs, chaintest.Blob(d.bytes(chain.MaxBlobSize)))
+	}
+	return blobs
+})
+
+// floodBlobs fills a peer's memory in an instant, as if the liar's link had no limit.
+func (l *liar) floodBlobs() {
+	if sockets := l.node.process.sockets(); len(sockets) > 0 {
+		victim := oneOf(l.dice, sockets...).far
+		for _, blob := range ballast() {
+			victim.deliver(&wire.Blob{Blob: blob})
+		}
 	}
 }
 

@@ -61,15 +61,25 @@ func statementsIn(m wire.Message) []chain.Statement {
 
 // sent sees every message as it leaves a node.
 func (x *witness) sent(from *node, m wire.Message) {
+	if seal, ok := m.(*wire.Seal); ok {
+		x.proposed[seal.Statement.Digest] = seal.Header
+	}
+	if from.liar != nil {
+		return
+	}
 	statements := statementsIn(m)
 	switch m := m.(type) {
-	case *wire.Seal:
-		x.proposed[m.Statement.Digest] = m.Header
 	case *wire.Quorum:
 		statements = m.Proof.Certificate.Votes()
+	case *wire.SyncReply:
+		if m.Pruned {
+			x.world.coverage["sync of a pruned block"]++
+		} else if len(m.Blocks) > 0 && m.Blocks[0].Proof.Header.Height < from.process.store.Bounds().Earliest {
+			x.world.coverage["sync at the pruning edge"]++
+		}
 	}
 	for _, s := range statements {
-		if s.Signer == from.id && from.liar == nil && !x.seen[s] {
+		if s.Signer == from.id && !x.seen[s] {
 			x.seen[s] = true
 			x.signed(from, s)
 		}
@@ -89,12 +99,15 @@ func (x *witness) signed(n *node, s chain.Statement) {
 		return
 	}
 	x.last[n.id] = s.Position
+	if n.process.failing {
+		w.fail("%s signed %s after a write had failed", n, s.Position)
+	}
 	if !s.Step.IsVote() || s.Digest.IsZero() {
 		return
 	}
 	lock := x.locks[n.id]
 	if lock.Height == s.Height && lock.Digest != s.Digest && !n.forgot {
-		if w.coverage["lock given up"]++; !x.outbid(n, lock, s.Digest, s.Round) {
+		if w.coverage["lock given up"]++; !x.outbid(lock, s.Digest, s.Round) {
 			w.fail("%s was locked by %s, and no later polka allows %s", n, describeStatements(lock), describeStatements(s))
 		}
 	}
@@ -106,12 +119,12 @@ func (x *witness) signed(n *node, s chain.Statement) {
 	}
 }
 
-// outbid reports whether n can have seen a polka for a block since its lock, by a round.
-func (x *witness) outbid(n *node, lock chain.Statement, digest chain.Hash, by int) bool {
+// outbid reports whether a block can have had a polka since a lock, by some round.
+func (x *witness) outbid(lock chain.Statement, digest chain.Hash, by int) bool {
 	w := x.world
 	for round := lock.Round; round <= by; round++ {
-		voters := slices.Clone(x.prevotes[ballot{lock.Height, round, digest}])
-		for id := range w.liars {
+		voters := w.plot.members()
+		for id := range x.prevotes[ballot{lock.Height, round, digest}].All() {
 			voters.Add(id)
 		}
 		if w.chain.IsQuorum(w.chain.Power(voters)) {
@@ -153,7 +166,7 @@ func (x *witness) started(p *process) {
 		return
 	}
 	for b := range x.prevotes { // It may have locked another block, and died before it could say so.
-		if b.height == lock.Height && b.digest != lock.Digest && !b.digest.IsZero() && x.outbid(p.node, lock, b.digest, b.round) {
+		if b.height == lock.Height && b.digest != lock.Digest && !b.digest.IsZero() && x.outbid(lock, b.digest, b.round) {
 			return
 		}
 	}
@@ -167,6 +180,9 @@ func (x *witness) started(p *process) {
 
 func (x *witness) noteRange(p *process) {
 	b, now := p.store.Bounds(), x.world.clock()
+	if p.liar == nil {
+		x.height = max(x.height, b.Tip.Height) // A crash may have hidden the commit.
+	}
 	x.audit.Observe(audit.Range{Began: now, Ended: now, Node: p.String(), Earliest: b.Earliest, Height: b.Tip.Height, Hash: b.Tip.Hash})
 }
 
@@ -188,8 +204,9 @@ func (x *witness) committed(p *process, h *chain.Header) {
 	for i, ref := range h.Blobs {
 		if blob, err := p.store.Blob(h.Height, i); err == nil {
 			held = append(held, chain.Sum(blob.Bytes()))
-		} else if p.rotted {
-			held = append(held, ref.Commitment) // The damage may have come after it checked the bytes.
+		} else if p.rotted || h.Height < p.store.Bounds().Kept {
+			// It was damaged after the check, or pruned by a later block of the same write.
+			held = append(held, ref.Commitment)
 		}
 	}
 	x.audit.Observe(audit.Commit{At: w.clock(), Node: p.String(), Header: h, Held: held})
@@ -197,7 +214,7 @@ func (x *witness) committed(p *process, h *chain.Header) {
 		x.noteRange(p)
 	}
 	if p.failing {
-		w.coverage["commit after a failed write"]++
+		w.fail("%s committed block %d after a write had failed", p.node, h.Height)
 	}
 	if first := x.headers[h.Height]; first != nil {
 		if first.Hash() != h.Hash() {

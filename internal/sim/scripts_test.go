@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/audit"
+	"github.com/barge-chain/barge/internal/replica"
+)
+
+// The same attack is run with f liars, where it must fail, and with one more.
+func TestMoreThanFLiarsAreCaught(t *testing.T) {
+	attack := func(liars int) Result {
+		s := plain(1, 7, 0)
+		for id := range liars {
+			s.liars[id] = []string{"flattery", "two proposals"}
+		}
+		return play(s, nil, func(w *world) {
+			w.run(time.Second)
+			w.clients.quiet = true
+			w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool {
+				return from.liar == nil && to.liar == nil && w.plot.camps[from.id] != w.plot.camps[to.id]
+			}}}
+			w.run(30 * time.Second)
+		})
+	}
+	if err := attack(2).Err; err != nil {
+		t.Errorf("with 2 liars of 7: %v", err)
+	}
+	if report := attack(3).Report; report.Verdicts[audit.Agreement].Breaches == 0 || !report.TooManyFaulty {
+		t.Errorf("with 3 liars of 7 the audit finds no fork:\n%s", report)
+	}
+}
+
+func TestAQuorumOfLostRecordsStallsUntilTheOperatorRecovers(t *testing.T) {
+	stage(t, plain(1, 4, 1), func(w *world) {
+		w.run(3500 * time.Millisecond)
+		lost := w.nodes[:2]
+		for _, n := range lost {
+			w.loseDisk(n.process, audit.EmptyDisk)
+		}
+		w.run(10 * time.Second)
+		stuck := w.witness.height
+		w.run(10 * time.Second)
+		for _, n := range lost {
+			s := n.process.replica.Status()
+			if w.witness.height != stuck || s.State != replica.Stalled || !strings.Contains(s.Reason, "barge recover") {
+				t.Errorf("the chain went from %d to %d, and %s says %+v", stuck, w.witness.height, n, s)
+			}
+			n.process.do(n.process.replica.Recover)
+		}
+		w.calm()
+	}, replica.Recovered.String())
+}
+
+func TestOffersWithoutBytesDoNotShutOutPosts(t *testing.T) {
+	s := plain(1, 4, 0)
+	s.liars[0] = []string{"empty offers"}
+	stage(t, s, func(w *world) {
+		w.run(40 * time.Second)
+		w.calm()
+	})
+}
+
+func TestAFollowerLeavesStandbysThatAreAllLiars(t *testing.T) {
+	for _, lie := range []string{"swallowed posts", "stale news"} {
+		t.Run(lie, func(t *testing.T) {
+			s := plain(1, 10, 1)
+			s.liars = map[int][]string{0: {lie}, 1: {lie}, 2: {lie}}
+			stage(t, s, func(w *world) {
+				follower := w.nodes[10]
+				for i := range follower.contacts { // It prefers its neighbours.
+					if follower.contacts[i].Region = "far away"; i < 3 {
+						follower.contacts[i].Region = follower.contact.Region
+					}
+				}
+				w.clients.quiet = true
+				w.run(time.Second)
+				w.clients.sendTo(follower, w.clients.compose())
+				w.calm()
+			}, "lie: "+lie)
+		})
+	}
+}
+
+func TestAClockJumpDoesNotStrandARepeatedPost(t *testing.T) {
+	stage(t, plain(1, 4, 0), func(w *world) {
+		w.clients.quiet = true
+		w.run(time.Second)
+		p, entry := w.clients.compose(), w.nodes[0]
+		w.clients.sendTo(entry, p)
+		w.until("it is saved", func() bool { return p.saved })
+		entry.skew = 2 * w.chain.RetryWindow()
+		w.clients.sendTo(entry, p)
+		w.calm()
+	})
+}
