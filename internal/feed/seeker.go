@@ -191,8 +191,13 @@ func (s *Seeker) Committed(fed bool, now time.Time) {
 
 // Disappointed notes that a post handed to a peer came to nothing.
 func (s *Seeker) Disappointed(key chain.PublicKey, now time.Time) {
-	if l := s.find(key); l != nil {
-		l.failed = now
+	l := s.find(key)
+	if l == nil {
+		return
+	}
+	l.failed = now
+	if !slices.ContainsFunc(s.known, func(l *link) bool { return l.dialed && now.Sub(l.failed) > disfavour }) {
+		s.Roam(now) // They may all be liars, which feed us well and drop our posts.
 	}
 }
 
