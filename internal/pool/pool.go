@@ -58,6 +58,14 @@ func (p *Post) Pending() (refs []chain.BlobRef) {
 	return refs
 }
 
+// Renew replaces the receipts of the blobs that are already committed, for a
+// new waiter: those that were good for an earlier one may have grown too old.
+func (p *Post) Renew(receipts []chain.Receipt) {
+	if !slices.Equal(p.receipts, receipts) {
+		p.receipts, p.Attempt = receipts, Attempt{}
+	}
+}
+
 // Wait adds a waiter, and returns a function that removes it.
 func (p *Post) Wait(w Waiter) (forget func()) {
 	p.waiters = append(p.waiters, &w)

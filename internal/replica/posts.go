@@ -53,20 +53,20 @@ func (r *Replica) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 	if r.err != nil || r.behind() {
 		return nil, nil, ErrUnavailable
 	}
-	if post := r.pool.Find(queue.ID(refs)); post != nil {
-		return post, nil, nil
-	}
 	receipts, pending := make([]chain.Receipt, len(refs)), 0
 	for i, ref := range refs {
 		if receipts[i] = r.earlierReceipt(ref); receipts[i].Height == 0 {
 			pending++
 		}
 	}
-	switch {
+	switch post := r.pool.Find(queue.ID(refs)); {
 	case r.err != nil:
 		return nil, nil, ErrUnavailable
 	case pending == 0:
 		return nil, receipts, nil
+	case post != nil:
+		post.Renew(receipts)
+		return post, nil, nil
 	case !r.pool.Admits(ns, len(blobs)) || !r.role.admits(ns, pending):
 		return nil, nil, ErrOverloaded
 	}
