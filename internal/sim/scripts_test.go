@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/audit"
 	"github.com/barge-chain/barge/internal/replica"
 )
@@ -82,6 +84,25 @@ func TestAFollowerLeavesStandbysThatAreAllLiars(t *testing.T) {
 			}, "lie: "+lie)
 		})
 	}
+}
+
+func TestARetriedBatchGetsNoReceiptFromBeforeTheWindow(t *testing.T) {
+	s := plain(1, 4, 1)
+	s.retention = 2 * time.Second
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		w.run(time.Second)
+		entry, blobs := w.nodes[4], []chain.Blob{chaintest.Blob([]byte("early")), chaintest.Blob([]byte("late"))}
+		early, batch := &post{namespace: "a", blobs: blobs[:1]}, &post{namespace: "a", blobs: blobs}
+		w.clients.sendTo(entry, early)
+		w.until("the first blob is saved", func() bool { return early.saved })
+		// The follower goes on hearing the chain, but cannot hand on the batch.
+		w.barriers = []*barrier{{until: never, blocks: func(from, _ *node) bool { return from == entry }}}
+		w.clients.sendTo(entry, batch)
+		w.run(4 * time.Second)
+		w.clients.sendTo(entry, batch)
+		w.calm()
+	})
 }
 
 func TestAClockJumpDoesNotStrandARepeatedPost(t *testing.T) {
