@@ -114,6 +114,19 @@ func (m *member) retire() {
 	m.lives++ // Its operator has gone home.
 	m.incident(m.Stop())
 	m.collectEvidence()
+	m.incident(m.firstBan())
+}
+
+// firstBan finds a sign of a bug that the protocol would otherwise ride out:
+// every node here is honest, so none may give another cause for a ban.
+func (m *member) firstBan() error {
+	log, err := os.ReadFile(m.LogPath)
+	for line := range strings.Lines(string(log)) {
+		if strings.Contains(line, "banned a peer") {
+			return fmt.Errorf("%s banned an honest node: %s", m.Name, strings.TrimSpace(line))
+		}
+	}
+	return err
 }
 
 // collectEvidence records the conflicting signatures that the node has seen.
