@@ -127,7 +127,10 @@ func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
 	outcome, err := chaos.Run(cmd.Context(), f.Config)
 	err = errors.Join(err, record.Close())
 	printOutcome(out, outcome)
-	return errors.Join(append(outcome.Incidents, err, judgeRecords(out, f.Network.Genesis, []string{path}, 0))...)
+	if len(outcome.Incidents) > 0 {
+		err = errors.Join(err, fmt.Errorf("the first of %d incidents: %w", len(outcome.Incidents), outcome.Incidents[0]))
+	}
+	return errors.Join(err, judgeRecords(out, f.Network.Genesis, []string{path}, 0))
 }
 
 func printOutcome(out io.Writer, o chaos.Outcome) {

@@ -33,7 +33,8 @@ func chaosRecordCommand() *cobra.Command {
 		Long: `Record loads a network that it did not start, and writes down what it asked and
 what each node answered. Any node may be down for any part of --duration. By its
 end every fault must have healed: each node then has a minute to catch up, and
-must save and serve blobs. 'barge chaos check' judges the record.
+must save and serve blobs. 'barge chaos check' judges the record. No two
+recorders may load the same node.
 
 To record what validators sign, give the network one validator more, start no
 node for it, and run this on its machine with --witness. It counts among the f.`,

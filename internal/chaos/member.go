@@ -73,7 +73,7 @@ func (m *member) attend(life int, ended <-chan struct{}) {
 	switch {
 	case m.downs > 0 && (err == nil || exit.ExitCode() < 0): // Ended by us.
 		return
-	case m.corrupted && exit != nil && exit.ExitCode() == 1 && strings.Contains(m.LogTail(1), store.ErrCorrupt.Error()):
+	case m.corrupted && exit != nil && exit.ExitCode() == 1 && strings.Contains(m.lastWords(), store.ErrCorrupt.Error()):
 		m.logf("%s stopped on a corrupt index, and its operator removes its store", m.Name)
 		m.note(func(o *Outcome) { o.Rescues++ })
 		m.incident(os.RemoveAll(m.Dir.Store()))
@@ -85,6 +85,15 @@ func (m *member) attend(life int, ended <-chan struct{}) {
 	if m.downs == 0 {
 		m.start()
 	}
+}
+
+// lastWords returns the error with which the node exited, which may take many lines.
+func (m *member) lastWords() string {
+	tail := "\n" + m.LogTail(1000)
+	if i := strings.LastIndex(tail, "\nbarge: "); i >= 0 {
+		return tail[i:]
+	}
+	return ""
 }
 
 // changeDisk alters the disk of a node that is down.
