@@ -1,0 +1,47 @@
+# Checking the promises
+
+**The problem.** The simulator sees every step, and a client of a real network sees only answers, late and overlapping. Two checkers
+would drift apart, and the one for real networks would rarely be seen to fail.
+
+## One checker, for both kinds of observer
+
+Each observation is a span of time, and one thing came before another only if their spans do not overlap. The simulator's spans
+have no length. Nothing is judged until the end, so records can be merged in any order.
+
+Expiry was the hard part. To call a 410 early, the checker needs the highest block that could have been committed by then. The
+highest that was *reported* is too low for an observer who polls, and would convict honest nodes. The wall clock is too high in a stall, and would
+acquit a node that expires by its own clock. The checker takes every block that was reported by then, or whose own time had come.
+
+Signatures are verified only when two claim one position, so a statement costs a map lookup, and a forgery frames nobody.
+
+## Seeing signatures on a real network
+
+Links are encrypted, and the node has no test switch. These were weighed:
+
+| Source | Sees | Misses |
+|---|---|---|
+| Certificates | Precommits for the block that won | Everything that a restart is likely to get wrong |
+| Nodes' evidence files | Conflicts that one node noticed | What it forgot in a crash of its own; and it trusts the code under test |
+| A follower played by the recorder | Streams | Votes |
+| A validator played by the recorder | All that is broadcast, and it never crashes | Nothing that reaches it; but it costs one of the f |
+
+Chaos uses the first two and the last. The witness is cut off by partitions like any validator.
+
+## Can it fail?
+
+Each check has a unit test in which it alone fails. Four bugs were also planted in real nodes, by hand, on 12 validators and 4 followers:
+
+| Planted | Faults | Verdict |
+|---|---|---|
+| The signing log is not appended to, and the handshake is ignored | 108 | 40 of 5,247 positions signed twice |
+| The handshake is ignored | 108 | 1 of 5,307 positions signed twice |
+| A 404 waits for a block 3 s too early | 27 | 123 of 7,546 reads denied a saved blob |
+| Blocks expire 2 s early | 27 | 135 ranges and 13 reads were wrong |
+
+The second was caught once in four storms: a validator must lose its disk within the very height in which it signed. So a short chaos run
+says little about the handshake, and the simulator and `test/recall_test.go` have to.
+
+## What a verdict hides
+
+An early run on 31 validators kept every promise while honest validators banned each other three times, for a list of votes that
+passed a size limit. The protocol rides out a ten-second ban, so only the logs showed it. Since then a ban fails a run.
