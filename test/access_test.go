@@ -1,22 +1,17 @@
 package test
 
 import (
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/api/apitest"
 	"github.com/barge-chain/barge/internal/home"
 	"github.com/barge-chain/barge/test/harness"
 )
@@ -31,7 +26,7 @@ func TestAPublicNodeTakesPostsOverTLSOnlyWithAToken(t *testing.T) {
 	})
 	node := client.Node{
 		URL:  strings.Replace(p.API, "http", "https", 1),
-		HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: writeCertificate(n, p.Dir)}}},
+		HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: apitest.WriteCertificate(p.Dir.Path("api.crt"), p.Dir.Path("api.key"))}}},
 	}
 	n.Must(p.Start())
 	n.Eventually("the node is live", func() error { _, err := node.Latest(ctx); return err })
@@ -53,21 +48,6 @@ func TestAPublicNodeTakesPostsOverTLSOnlyWithAToken(t *testing.T) {
 	_, err = harness.Barge(t, "token", "revoke", "acme", "--home", string(p.Dir))
 	n.Must(err)
 	refused("after revoking")
-}
-
-func writeCertificate(n *harness.Network, dir home.Dir) *x509.CertPool {
-	public, private, err := ed25519.GenerateKey(nil)
-	n.Must(err)
-	template := &x509.Certificate{IPAddresses: []net.IP{{127, 0, 0, 1}}, NotAfter: time.Now().Add(time.Hour)}
-	cert, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
-	n.Must(err)
-	key, err := x509.MarshalPKCS8PrivateKey(private)
-	n.Must(err)
-	certPEM, roots := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), x509.NewCertPool()
-	n.Must(os.WriteFile(dir.Path("api.crt"), certPEM, 0o600))
-	n.Must(os.WriteFile(dir.Path("api.key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
-	roots.AppendCertsFromPEM(certPEM)
-	return roots
 }
 
 // The only validator is flooded, so the chain stops if the flood gets in its way.
