@@ -73,3 +73,27 @@ Every bug that a test or a check found in the system.
 - **Cause:** Pebble is never told of a failed write, and `Close` returned only Pebble's answer.
 - **Fix:** `Close` returns the store's own failure.
 - **Test:** `TestAFailureOfEveryWrite`.
+
+## Half a batch was committed
+
+- **Symptom:** a multipart body that ended just after a boundary got 200, and the blobs before it were committed.
+- **Found by** a test that cuts a batch at every byte.
+- **Cause:** `mime/multipart` returns the same `io.EOF` for the closing boundary and for a body that ends where a part's header should be.
+- **Fix:** the body is followed by an error, so only the closing boundary ends the form.
+- **Test:** `TestBadPostsAcceptNothing`.
+
+## Storing a blob changed the caller's bytes
+
+- **Symptom:** under the race detector, the second of two stores given the same block found its copy damaged.
+- **Found by** an API test, whose read took a second longer than it should: it was waiting for the repair.
+- **Cause:** a `vfs.File` may change the slice that it is given, and Pebble's in-memory one does in that mode. Large blobs bypassed the write buffer. Real files do not do this.
+- **Fix:** the file gets a copy.
+- **Test:** `TestAnyNodeReturnsWhatWasPosted` with `-race`.
+
+## The rest of a slow body was read as the next request
+
+- **Symptom:** a post that dribbled its body kept its connection past the 20 s limit.
+- **Found by** `TestSlowAndEndlessRequestsAreCutOff`, as soon as refusals were sent ahead of the body.
+- **Cause:** in full-duplex mode, `net/http` reuses a connection whose body failed to arrive.
+- **Fix:** the handler hangs up unless it has read the body to its end.
+- **Test:** the same.
