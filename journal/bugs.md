@@ -97,3 +97,10 @@ Every bug that a test or a check found in the system.
 - **Cause:** in full-duplex mode, `net/http` reuses a connection whose body failed to arrive.
 - **Fix:** the handler hangs up unless it has read the body to its end.
 - **Test:** the same.
+## A second devnet could take the first one's nodes for its own
+
+- **Symptom:** with another `--dir` but the same ports, `barge devnet` and `barge bench` could find "their" nodes ready, though those were about to exit on a busy port.
+- **Found by:** reading the code; it was not seen in a run.
+- **Cause:** readiness is asked over HTTP, and only the lock of the first home was checked beforehand.
+- **Fix:** every home and every API port must be vacant before anything starts.
+- **Test:** `TestDevnetStopsOnCtrlCAndGoesOnWithTheSameChain`.

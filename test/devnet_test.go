@@ -70,7 +70,8 @@ func (term *terminal) pressCtrlC(t *testing.T) {
 func TestDevnetStopsOnCtrlCAndGoesOnWithTheSameChain(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "net")
-	first := runDevnet(t, "--dir", dir, "--base-port", strconv.Itoa(harness.Ports(t, 6)))
+	port := strconv.Itoa(harness.Ports(t, 6))
+	first := runDevnet(t, "--dir", dir, "--base-port", port)
 	suggestion := regexp.MustCompile(`curl --data-binary '(.*)' (http://.*)/v1/namespaces/(.*)/blobs`).FindStringSubmatch(first.screen)
 	if len(first.nodes) != 6 || suggestion == nil {
 		t.Fatalf("want six nodes and a post to try:\n%s", first.screen)
@@ -81,6 +82,9 @@ func TestDevnetStopsOnCtrlCAndGoesOnWithTheSameChain(t *testing.T) {
 	}
 	if out, err := harness.Barge(t, "devnet", "--dir", dir); err == nil || !strings.Contains(out, "is in use") {
 		t.Errorf("a second devnet in the same folder gave %v:\n%s", err, out)
+	}
+	if out, err := harness.Barge(t, "devnet", "--dir", t.TempDir(), "--base-port", port); err == nil || !strings.Contains(out, "which is taken") {
+		t.Errorf("a second devnet on the same ports gave %v:\n%s", err, out)
 	}
 	first.pressCtrlC(t)
 
@@ -93,6 +97,24 @@ func TestDevnetStopsOnCtrlCAndGoesOnWithTheSameChain(t *testing.T) {
 	n.WaitBlocks(1, n.All...)
 	n.Check([]chain.Receipt{receipt}, n.All...)
 	second.pressCtrlC(t)
+}
+
+func TestDevnetEmulatesFiveRegions(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	term := runDevnet(t, "--dir", dir, "--wan", "--validators", "5", "--followers", "0", "--base-port", strconv.Itoa(harness.Ports(t, 5)))
+	network, err := devnet.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// No quorum is near enough for two steps of voting to take less.
+	for _, node := range network.Nodes {
+		_, page, err := harness.Get(node.API + "/metrics")
+		if !strings.Contains(page, `barge_seal_to_commit_seconds_bucket{le="0.05"} 0`) || strings.Contains(page, "barge_seal_to_commit_seconds_count 0") {
+			t.Errorf("%s, in %s, committed a block within 50 ms, or none at all: %v", node.Name, node.Region, err)
+		}
+	}
+	term.pressCtrlC(t)
 }
 
 func TestDevnetRunsOneHostsPart(t *testing.T) {

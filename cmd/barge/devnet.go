@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -85,7 +86,7 @@ func localNodes(network *devnet.Network, host string) ([]devnet.Node, error) {
 
 func attendDevnet(ctx context.Context, out io.Writer, network *devnet.Network, fleet devnet.Fleet) error {
 	fmt.Fprintf(out, "Starting %d nodes of %s, with logs in %s\n", len(fleet), network.Genesis.ChainID, filepath.Dir(fleet[0].LogPath))
-	if err := fleet.WaitReady(ctx); ctx.Err() != nil {
+	if err := waitAloud(ctx, out, fleet); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
@@ -110,6 +111,21 @@ func attendDevnet(ctx context.Context, out io.Writer, network *devnet.Network, f
 		}
 	}
 	return errors.New("every node has ended")
+}
+
+// waitAloud waits for as long as it takes, since nodes may have far to catch
+// up or other hosts may start later, and keeps saying what for.
+func waitAloud(ctx context.Context, out io.Writer, fleet devnet.Fleet) error {
+	notYet := errors.New("not ready yet")
+	for {
+		patience, cancel := context.WithTimeoutCause(ctx, 5*time.Second, notYet)
+		err := fleet.WaitReady(patience)
+		cancel()
+		if !errors.Is(err, notYet) {
+			return err
+		}
+		fmt.Fprintln(out, "Still", err)
+	}
 }
 
 func printEndpoints(out io.Writer, network *devnet.Network, fleet devnet.Fleet) {

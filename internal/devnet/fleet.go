@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
+	"time"
 )
 
 // Fleet is a list of a network's processes on this machine. A part of a Fleet
@@ -30,13 +33,11 @@ func (n *Network) Fleet(binary string, nodes []Node) Fleet {
 // Run starts nodes, behind emulated links if the network has them, and stops
 // them when use returns. They may not be ready yet when use is called.
 func (n *Network) Run(binary string, nodes []Node, use func(Fleet) error) (err error) {
-	// Without the lock, a second run would take the answers of the first one's nodes for its own.
-	unlock, err := n.Home(nodes[0]).Lock()
-	if err != nil {
-		return err
+	for _, node := range nodes {
+		if err := n.checkVacant(node); err != nil {
+			return err
+		}
 	}
-	unlock()
-
 	if n.Proxied() {
 		links, err := n.EmulateLinks()
 		if err != nil {
@@ -50,6 +51,22 @@ func (n *Network) Run(binary string, nodes []Node, use func(Fleet) error) (err e
 		return err
 	}
 	return use(fleet)
+}
+
+// checkVacant keeps a run from taking the answers of nodes that are already
+// there, of this network or of another, for those of its own.
+func (n *Network) checkVacant(node Node) error {
+	unlock, err := n.Home(node).Lock()
+	if err != nil {
+		return err
+	}
+	unlock()
+	_, address, _ := strings.Cut(node.API, "://")
+	if conn, err := net.DialTimeout("tcp", address, time.Second); err == nil {
+		conn.Close()
+		return fmt.Errorf("%s needs %s, which is taken: stop the program that has the port, or use a new --dir with another --base-port", node.Name, address)
+	}
+	return nil
 }
 
 // threadLimit shares the cores among many nodes. Each would otherwise spin, and

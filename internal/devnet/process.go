@@ -2,7 +2,10 @@ package devnet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -195,8 +198,9 @@ func probe(ctx context.Context, url string) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
-		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(body))
+		var problem struct{ Detail string }
+		_ = json.NewDecoder(io.LimitReader(response.Body, 4<<10)).Decode(&problem) // The status will do.
+		return errors.New(cmp.Or(problem.Detail, response.Status))
 	}
 	return nil
 }
