@@ -49,5 +49,14 @@ SHA-256 of a blob costs nearly as much as all that FileServer and its client do,
 matched its commitment, the store notes a 64-bit keyed hash of both, in a table of 512 KiB. Later reads still read the disk and check every byte, against that.
 A cache of the bytes was not tried: 512 KiB would hold four blobs. The first read of a blob, and so a scan of old ones, runs at the middle row's rate and misses the aim.
 
+Against a node in its own process (`go test ./test -run '^$' -bench 'Read$'`), on the same busy machine, the aim is met with little to spare, or not at all:
+
+| Readers | Barge, reads a second | FileServer | Rate against it |
+|---|---|---|---|
+| 4 | 9,589; 10,880; 9,568 | 23,416; 23,163; 23,163 | 0.41 to 0.47 |
+| 8 | 12,376; 12,617; 12,879 | 22,268; 25,068; 21,601 | 0.50 to 0.60 |
+
+Of the server's time in a profile, a quarter writes to the socket, a fifth copies from the file, a sixth is the fingerprint and a tenth opens and closes the file.
+
 The handlers are plain `net/http`. huma supplies the OpenAPI model and derives the schemas from the Go types, but does not route: nearly every body here is raw bytes,
 a stream or JSON-RPC, and a post must be authorised and given its memory before its body is read.
