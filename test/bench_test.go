@@ -101,6 +101,7 @@ func readAtFullSpeed(b *testing.B, base string, names []string) {
 		return nil
 	}
 	b.SetBytes(chain.MaxBlobSize)
+	b.SetParallelism(4) // Enough at once that the rate is bound by work, not by the round trip.
 	b.RunParallel(func(pb *testing.PB) {
 		for pb.Next() {
 			if err := read(); err != nil {

@@ -55,10 +55,18 @@ func (r *run) hitProposers(ctx context.Context) {
 		r.sleepUntil(ctx, at+r.plan.FaultEvery/2)
 		if r.plan.ProposerFault == Freeze {
 			victim.Resume()
-		} else if err := victim.Start(); err != nil {
-			r.failf("%v", err)
+		} else {
+			r.load.Go(func() { r.restart(ctx, victim) })
 		}
 	}
+}
+
+// restart keeps the run open until the node is back, so that it is not stopped while it starts.
+func (r *run) restart(ctx context.Context, victim *devnet.Process) {
+	if err := victim.Start(); err != nil {
+		r.failf("%v", err)
+	}
+	_ = victim.WaitReady(ctx) // Slowness is no failure, and checkProcesses reports a crash.
 }
 
 // proposer asks the first of this host's validators that is up to date whose turn it is.
