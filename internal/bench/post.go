@@ -59,9 +59,13 @@ func (r *run) play(ctx context.Context, schedule iter.Seq[traffic.Post]) {
 func (r *run) post(ctx context.Context, post traffic.Post, blob chain.Blob) {
 	fate := Post{Blob: idOf(blob.Commitment()), Namespace: post.Namespace, Due: secondsOf(post.At), Sent: r.now()}
 	defer r.notePost(&fate)
+	flooding, timeout := post.Namespace == traffic.FloodNamespace, patience
+	if flooding { // To hang up would free its place in the node's queue, and so hide how deep that is.
+		timeout = time.Until(r.end)
+	}
 	for place := r.entryOf[post.Sequencer]; ; {
 		node := r.entries[place%len(r.entries)]
-		attempt, cancel := context.WithTimeout(ctx, patience)
+		attempt, cancel := context.WithTimeout(ctx, timeout)
 		receipt, err := node.Post(attempt, post.Namespace, blob.Bytes())
 		cancel()
 		fate.Answered, fate.Attempts, fate.Node = r.now(), fate.Attempts+1, node.log.Name
@@ -81,7 +85,7 @@ func (r *run) post(ctx context.Context, post traffic.Post, blob chain.Blob) {
 			r.failf("%s refused a valid post: %v", node.log.Name, err)
 			return
 		}
-		if post.Namespace == traffic.FloodNamespace || !sleep(ctx, pause) {
+		if flooding || !sleep(ctx, pause) {
 			return
 		}
 	}

@@ -54,6 +54,7 @@ type run struct {
 	plan   Plan
 	length Seconds
 	start  time.Time // carries the monotonic clock
+	end    time.Time // of the drain
 
 	nodes   []*local
 	entries []*local // those of nodes that take posts and reads
@@ -89,7 +90,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 		watchers.Go(func() { r.sample(watching, node) })
 	}
 
-	loading, stopLoading := context.WithDeadline(ctx, plan.End())
+	loading, stopLoading := context.WithDeadline(ctx, r.end)
 	defer stopLoading()
 	r.startPosts(loading)
 	r.load.Go(func() { r.readAll(loading) })
@@ -108,7 +109,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 
 func newRun(plan Plan, site Site, httpClient *http.Client) *run {
 	r := &run{
-		Site: site, plan: plan, length: plan.Length(),
+		Site: site, plan: plan, length: plan.Length(), end: plan.End(),
 		start:   time.Now().Add(time.Until(plan.Start.Std())),
 		ledger:  ledger{genesis: site.Genesis, blocks: map[uint64]client.Block{}, placed: map[chain.BlobRef]chain.Time{}},
 		reading: make(chan struct{}, maxReadsInFlight),

@@ -32,7 +32,7 @@ type Report struct {
 	Usage  []Usage       `json:"usage"`
 	Stages []StageSplit  `json:"stages"`
 	Faults []bench.Fault `json:"faults"`
-	// SealToCommit spans two machines' clocks, and covers every validator and height.
+	// SealToCommit spans two machines' clocks, and covers every height on every validator that no fault hit.
 	SealToCommit Spread `json:"seal_to_commit"`
 
 	posts []post // by when they were due

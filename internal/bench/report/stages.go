@@ -46,6 +46,7 @@ func (r *run) milestones() milestones {
 	m := milestones{r, map[milestone][]Seconds{}, map[string]string{}}
 	for _, node := range r.Nodes {
 		m.regions[node.Name] = node.Region
+		victim := slices.ContainsFunc(r.Faults, func(f bench.Fault) bool { return f.Node == node.Name })
 		for _, e := range node.Trace {
 			key := milestone{kind: e.Kind, height: e.Height, blob: e.Hash}
 			switch block := r.blocks[e.Height]; e.Kind {
@@ -55,12 +56,11 @@ func (r *run) milestones() milestones {
 				if node.Name != block.Proposer {
 					continue
 				}
-			case replica.Precommitted:
-				if key.region = node.Region; e.Round != block.Round {
+			default:
+				// What a victim commits when it comes back only says how long it was down.
+				if key.region = node.Region; victim || e.Round != block.Round && e.Kind == replica.Precommitted {
 					continue
 				}
-			default:
-				key.region = node.Region
 			}
 			m.times[key] = append(m.times[key], e.At)
 		}

@@ -56,8 +56,9 @@ func (r *Report) spreadTable() table {
 		t.addSpread("  in an ideal chain", r.Ideal)
 		t.addSpread("  of it, sent late", r.Lateness)
 	}
-	t.addSpread("flood, saved", r.FloodSaved)
-	t.addSpread("flood, refused", r.FloodRefused)
+	for _, answer := range slices.Sorted(maps.Keys(r.Flood)) {
+		t.addSpread("flood, "+answer, r.Flood[answer])
+	}
 	t.addSpread("seal to commit", r.SealToCommit)
 	t.addSpread("read, checked", r.Reads.Spread)
 	for _, why := range slices.Sorted(maps.Keys(r.Reads.Unanswered)) {

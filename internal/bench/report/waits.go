@@ -24,8 +24,8 @@ type Waits struct {
 	Namespaces map[chain.Namespace]Spread `json:"namespaces"`
 	Slowest    []post                     `json:"slowest"`
 
-	FloodSaved   Spread `json:"flood_saved"`
-	FloodRefused Spread `json:"flood_refused"`
+	// Flood is how long the flood's posts took to be answered, by the answer.
+	Flood map[string]Spread `json:"flood"`
 }
 
 // post is the fate of a blob, explained.
@@ -63,13 +63,12 @@ func (r *run) waits(posts []post) Waits {
 		Wait:       spreadBy(posts, post.Wait),
 		Ideal:      spreadBy(posts, func(p post) Seconds { return p.Ideal }),
 		Lateness:   spreadBy(posts, func(p post) Seconds { return p.Sent - p.Due }),
-		Namespaces: map[chain.Namespace]Spread{},
+		Namespaces: spreadsBy(r.Posts, func(p bench.Post) (chain.Namespace, Seconds) { return p.Namespace, p.Wait() }),
+		Flood:      spreadsBy(r.Flood, func(p bench.Post) (string, Seconds) { return cmp.Or(p.Error, "saved"), p.Answered - p.Due }),
 		Slowest:    slowestFirst(posts)[:min(listed, len(posts))],
 	}
 	w.AboveIdeal = w.Wait.P99 - w.Ideal.P99
-	byNamespace := map[chain.Namespace][]Seconds{}
 	for _, p := range posts {
-		byNamespace[p.Namespace] = append(byNamespace[p.Namespace], p.Wait())
 		if p.Height == 0 {
 			w.Unsaved++
 		}
@@ -77,19 +76,21 @@ func (r *run) waits(posts []post) Waits {
 			w.Retried++
 		}
 	}
-	for namespace, waits := range byNamespace {
-		w.Namespaces[namespace] = spreadOf(waits)
-	}
-	var saved, refused []Seconds
-	for _, p := range r.Flood {
-		if p.Height != 0 {
-			saved = append(saved, p.Wait())
-		} else {
-			refused = append(refused, p.Answered-p.Due)
-		}
-	}
-	w.FloodSaved, w.FloodRefused = spreadOf(saved), spreadOf(refused)
 	return w
+}
+
+// spreadsBy sorts posts into groups, and describes a time in each.
+func spreadsBy[K comparable](posts []bench.Post, of func(bench.Post) (K, Seconds)) map[K]Spread {
+	groups := map[K][]Seconds{}
+	for _, p := range posts {
+		group, time := of(p)
+		groups[group] = append(groups[group], time)
+	}
+	spreads := map[K]Spread{}
+	for group, times := range groups {
+		spreads[group] = spreadOf(times)
+	}
+	return spreads
 }
 
 func slowestFirst(posts []post) []post {
