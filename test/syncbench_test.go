@@ -121,7 +121,13 @@ func BenchmarkRejoinAmong120Validators(b *testing.B) {
 	late := n.Validators[119]
 	taskset, err := exec.LookPath("taskset")
 	n.Must(err)
-	late.Command = append([]string{taskset, "-c", fmt.Sprintf("%d-%d", runtime.NumCPU()-4, runtime.NumCPU()-1)}, late.Command...)
+	for _, p := range n.All {
+		cores := fmt.Sprint("4-", runtime.NumCPU()-1)
+		if p == late {
+			cores = "0-3"
+		}
+		p.Command = append([]string{taskset, "-c", cores}, p.Command...)
+	}
 	runWithout(n, late)
 	for b.Loop() {
 		seconds := rejoin(n, late).Seconds()

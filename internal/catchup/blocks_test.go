@@ -31,6 +31,12 @@ func TestFetchesFromSeveralPeersAtOnce(t *testing.T) {
 	w.wantBanned()
 }
 
+func TestSlowChecksDoNotShrinkThePipeline(t *testing.T) {
+	w := newWorld(t, full(), honest(4)...)
+	w.checking = 2 * prompt
+	w.reach(300, 40*time.Second) // Two replies at a time would take 150 s.
+}
+
 func TestHoldsBoundedBytesWhileTheNextBlockIsMissing(t *testing.T) {
 	w := newWorld(t, full(), honest(8)...)
 	for _, s := range w.servers {

@@ -32,6 +32,7 @@ type request struct {
 	claim    uint64 // the peer's, when it was asked
 	sent     time.Time
 	deadline time.Time
+	slow     bool // it was unanswered for longer than is prompt; checking the reply does not count
 	overdue  bool // its heights may be asked of others, but a reply is still welcome
 	answered bool // the reply is being checked
 }
@@ -51,7 +52,7 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 		span: heights, id: s.lastID, purpose: why, peer: p, claim: p.claim,
 		sent: s.now, deadline: s.now.Add(timeout),
 	})
-	s.wakeAt(s.now.Add(timeout))
+	s.wakeAt(s.now.Add(min(timeout, prompt)))
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
 		ID: s.lastID, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
 		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1),
@@ -60,7 +61,11 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 
 func (s *Syncer) expireRequests() {
 	for _, r := range s.requests {
-		if !r.answered && !r.overdue && s.due(r.deadline) {
+		if r.answered {
+			continue
+		}
+		r.slow = s.due(r.sent.Add(prompt))
+		if !r.overdue && s.due(r.deadline) {
 			if r.overdue = true; r.purpose != forRepair {
 				s.strike(r)
 			}
@@ -168,13 +173,12 @@ func (r *request) mismatch(reply Checked) error {
 
 // rate adapts the pipeline and the peer's standing to how a request went.
 func (s *Syncer) rate(r *request, reply Checked) {
-	slow := s.now.Sub(r.sent) > prompt
 	switch {
 	case reply.count() < r.len() && reply.bytes < replyBytes:
 		s.strike(r) // Behind, damaged or dribbling: others may do better.
-	case slow && s.depth > minDepth:
+	case r.slow && s.depth > minDepth:
 		s.depth--
-	case slow:
+	case r.slow:
 		s.strike(r) // It is not our own requests that are in the way.
 	case !r.overdue:
 		s.depth = min(s.depth+1, maxDepth)

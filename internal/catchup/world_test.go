@@ -81,21 +81,23 @@ func (s *server) Blobs(height uint64) ([]chain.Blob, error) {
 }
 
 type delivery struct {
-	at    time.Time
-	from  *server
-	reply *wire.SyncReply
+	at       time.Time
+	from     *server
+	reply    *wire.SyncReply
+	expected bool // it has arrived, and at is when its check ends
 }
 
 // world runs a Syncer against scripted peers on a made-up clock. It stands in
 // for the store, and fails the test on any action that a store would refuse.
 type world struct {
 	*Syncer
-	t       *testing.T
-	history *history
-	servers []*server
-	clock   time.Time
-	growing bool // the peers commit a block a second
-	mail    []delivery
+	t        *testing.T
+	history  *history
+	servers  []*server
+	clock    time.Time
+	growing  bool          // the peers commit a block a second
+	checking time.Duration // how long it takes to check a reply
+	mail     []*delivery
 
 	anchor     chain.Anchor
 	backfilled map[uint64]bool
@@ -144,13 +146,7 @@ func (w *world) run(d time.Duration) {
 		if w.clock.Nanosecond() == 0 {
 			w.heartbeats()
 		}
-		w.mail = slices.DeleteFunc(w.mail, func(m delivery) bool {
-			arrived := !m.at.After(w.clock)
-			if arrived && w.Expects(m.from.key(), m.reply) {
-				w.Receive(m.from.key(), Check(w.history.Genesis, m.reply), w.clock)
-			}
-			return arrived
-		})
+		w.mail = slices.DeleteFunc(w.mail, w.deliver)
 		held := 0
 		for _, c := range w.chunks {
 			held += c.bytes
@@ -158,6 +154,21 @@ func (w *world) run(d time.Duration) {
 		w.peakBytes = max(w.peakBytes, held)
 		w.apply(w.Step(w.clock, w.anchor))
 	}
+}
+
+// deliver moves a reply along, and reports whether it is done with.
+func (w *world) deliver(m *delivery) bool {
+	if !m.expected && !m.at.After(w.clock) {
+		if !w.Expects(m.from.key(), m.reply) {
+			return true
+		}
+		m.expected, m.at = true, w.clock.Add(w.checking)
+	}
+	if m.at.After(w.clock) {
+		return false
+	}
+	w.Receive(m.from.key(), Check(w.history.Genesis, m.reply), w.clock)
+	return true
 }
 
 func (w *world) heartbeats() {
@@ -217,7 +228,7 @@ func (w *world) serve(s *server, req *wire.SyncRequest) {
 		reply = s.tamper(reply)
 	}
 	if reply != nil {
-		w.mail = append(w.mail, delivery{w.clock.Add(s.delay), s, reply})
+		w.mail = append(w.mail, &delivery{at: w.clock.Add(s.delay), from: s, reply: reply})
 	}
 }
 
