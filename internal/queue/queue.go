@@ -94,14 +94,6 @@ func (q *Queue) Add(origin int, refs []chain.BlobRef, now time.Time) {
 	}
 }
 
-// Offered reports whether an origin has a blob in the queue.
-func (q *Queue) Offered(origin int, commitment chain.Hash) bool {
-	return slices.ContainsFunc(q.entries, func(e *Entry) bool {
-		return slices.Contains(e.Origins, origin) &&
-			slices.ContainsFunc(e.Refs, func(ref chain.BlobRef) bool { return ref.Commitment == commitment })
-	})
-}
-
 // Commit removes the blobs of a committed block.
 func (q *Queue) Commit(committed []chain.BlobRef, now time.Time) {
 	for _, e := range q.entries {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,8 +9,6 @@ import (
 )
 
 const (
-	// relayRest is about how long a relay's uplink takes to pass on a few shards.
-	relayRest = 250 * time.Millisecond
 	// partGrace is how long a named blob may take to arrive by itself.
 	partGrace = 150 * time.Millisecond
 	// offerGrace is the same for a blob that the proposer would like to name.
@@ -79,40 +76,24 @@ func (v *validator) spreadPosts() {
 	}
 }
 
-// spread sends each shard of a blob to one relay, which passes it on to everybody.
+// spread sends each shard of a blob to one relay, a near one if there are enough.
 func (v *validator) spread(blob chain.Blob) {
-	relays := v.relays()
+	relays := v.preferLive(v.fellows)
 	if len(relays) == 0 {
 		return
 	}
+	v.rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+	slices.SortStableFunc(relays, func(a, b *peer) int { return syncCost(a) - syncCost(b) })
 	for i, s := range v.coder.Split(blob, v.key) {
-		relay := relays[i%len(relays)]
-		v.relayUsed[relay.validator] = v.host.Now()
-		v.host.Send(s, relay.Key)
+		v.host.Send(s, relays[i%len(relays)].Key)
 	}
 	v.notify(Spread, blob.Commitment())
-}
-
-// relays returns the live fellows, best first. Through a near relay the two
-// hops take no longer than one; but in a burst a rested relay is faster.
-func (v *validator) relays() []*peer {
-	relays := slices.DeleteFunc(slices.Clone(v.fellows), func(p *peer) bool { return !v.isLive(p) })
-	if len(relays) == 0 {
-		relays = slices.Clone(v.fellows)
-	}
-	v.rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
-	now := v.host.Now()
-	tired := func(p *peer) time.Duration { return max(0, v.relayUsed[p.validator].Add(relayRest).Sub(now)) }
-	slices.SortStableFunc(relays, func(a, b *peer) int {
-		return cmp.Or(cmp.Compare(tired(a), tired(b)), cmp.Compare(syncCost(a), syncCost(b)))
-	})
-	return relays
 }
 
 func (v *validator) onShard(p *peer, s *wire.Shard) error {
 	m := s.Manifest
 	_, have := v.hold.Get(m.Commitment)
-	relay := m.Origin == p.validator && v.mayRelay(p, m.Commitment)
+	relay := v.mayRelay(p, m)
 	if have && !relay {
 		return nil
 	}
@@ -149,30 +130,43 @@ func (v *validator) onShard(p *peer, s *wire.Shard) error {
 	return nil
 }
 
-// mayRelay guards our uplink, since one shard in is a shard out to everybody:
-// an origin may spread what it offered or is proposing, at twice the chain's rate.
-func (v *validator) mayRelay(origin *peer, commitment chain.Hash) bool {
-	if !v.queue.Offered(origin.validator, commitment) && origin.validator != v.proposerAt(v.now) && origin.validator != v.proposerAt(v.next) {
+// mayRelay reports whether a shard is ours to pass on: it came from its origin,
+// or from another region. One shard in is many out, so it guards our uplink too:
+// nobody has cause to send more than twice the chain's rate.
+func (v *validator) mayRelay(from *peer, m wire.Manifest) bool {
+	if from.near && from.validator != m.Origin {
 		return false
 	}
 	perBlock := v.genesis.MaxBlobs * (1 + v.coder.Total()/len(v.fellows))
-	return origin.relays.take(v.host.Now(), v.genesis.BlockInterval.Duration/time.Duration(2*perBlock), 8*perBlock)
+	return from.relays.take(v.host.Now(), v.genesis.BlockInterval.Duration/time.Duration(2*perBlock), 8*perBlock)
 }
 
-// relay serves the coming proposers first: the sooner they hold a blob, the sooner it is in a block.
-func (v *validator) relay(s *wire.Shard, origin *peer) {
-	first, second := v.proposerAt(v.now), v.proposerAt(v.next)
-	var urgent, rest []chain.PublicKey
-	for _, p := range v.fellows {
-		switch {
-		case p == origin:
-		case p.validator == first || p.validator == second:
-			urgent = append(urgent, p.Key)
-		default:
-			rest = append(rest, p.Key)
+// relay passes a shard to our own region. The first relay also sends it to one
+// validator of each other region, so that it crosses each ocean once and every
+// uplink carries the same small share:
+//
+//	origin ─▶ relay ─┬─▶ its region
+//	                 └──────────────────▶ a relay in each other region ─▶ that region
+func (v *validator) relay(s *wire.Shard, from *peer) {
+	var to []chain.PublicKey
+	if from.validator == s.Manifest.Origin {
+		for _, region := range v.farRegions {
+			// All relays count from the same place, so each shard of a blob
+			// finds another validator, and each blob of a burst another link.
+			live := v.preferLive(region)
+			to = append(to, live[(s.Index+int(s.Manifest.Commitment[0]))%len(live)].Key)
 		}
 	}
-	v.host.Send(s, append(urgent, rest...)...)
+	// The sooner a proposer holds the blob, the sooner it is in a block.
+	first, second := v.proposerAt(v.now), v.proposerAt(v.next)
+	for _, proposers := range []bool{true, false} {
+		for _, p := range v.fellows {
+			if p.near && p.validator != s.Manifest.Origin && proposers == (p.validator == first || p.validator == second) {
+				to = append(to, p.Key)
+			}
+		}
+	}
+	v.host.Send(s, to...)
 }
 
 // pull is the search for one missing blob.

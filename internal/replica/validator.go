@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,7 +33,7 @@ type validator struct {
 
 	fellows    []*peer           // the connected validators, far ones first
 	everyone   []chain.PublicKey // their keys
-	relayUsed  []time.Time       // by validator
+	farRegions [][]*peer         // the far ones by region, each in the order of the genesis
 	ballot     *ballot           // for Replica.now
 	nextBallot *ballot
 	round      round
@@ -55,7 +56,6 @@ func newValidator(r *Replica, c Config) (*validator, error) {
 	v := &validator{
 		Replica: r, index: r.genesis.IndexOf(r.self.Key), key: c.Key, signer: s,
 		coder: shard.NewCoder(r.genesis), queue: queue.New(r.genesis, r.holds),
-		relayUsed: make([]time.Time, len(r.genesis.Validators)),
 	}
 	v.recall.Recall = s.Recall(r.rand.Uint64())
 	v.beginHeight()
@@ -129,29 +129,39 @@ func (v *validator) disconnected(p *peer) {
 
 // listFellows puts the far validators first, because their copy takes longest.
 func (v *validator) listFellows() {
-	v.fellows, v.everyone = nil, nil
-	for _, near := range []bool{false, true} {
-		for _, p := range v.peers {
-			if p.isValidator() && p.near == near {
-				v.fellows, v.everyone = append(v.fellows, p), append(v.everyone, p.Key)
-			}
+	v.fellows = slices.DeleteFunc(slices.Clone(v.peers), func(p *peer) bool { return !p.isValidator() })
+	slices.SortFunc(v.fellows, func(a, b *peer) int {
+		return cmp.Or(syncCost(b)-syncCost(a), cmp.Compare(a.Region, b.Region), a.validator-b.validator)
+	})
+	v.everyone, v.farRegions = nil, nil
+	for i, p := range v.fellows {
+		v.everyone = append(v.everyone, p.Key)
+		if p.near {
+			continue
 		}
+		if i == 0 || p.Region != v.fellows[i-1].Region {
+			v.farRegions = append(v.farRegions, nil)
+		}
+		last := &v.farRegions[len(v.farRegions)-1]
+		*last = append(*last, p)
 	}
 }
 
 func (v *validator) broadcast(m wire.Message) { v.host.Send(m, v.everyone...) }
 
-// isLive reports whether a fellow has spoken within about two blocks.
-func (v *validator) isLive(p *peer) bool {
-	return v.host.Now().Sub(p.heard) < v.genesis.BlockInterval.Duration+time.Second
+// preferLive returns those of some fellows that have spoken within about two
+// blocks, or all of them if none has.
+func (v *validator) preferLive(fellows []*peer) []*peer {
+	since := v.host.Now().Add(-v.genesis.BlockInterval.Duration - time.Second)
+	if live := slices.DeleteFunc(slices.Clone(fellows), func(p *peer) bool { return p.heard.Before(since) }); len(live) > 0 {
+		return live
+	}
+	return slices.Clone(fellows)
 }
 
 // anyFellow picks at random among the fellows that meet a condition, live ones if there are any.
 func (v *validator) anyFellow(ok func(*peer) bool) *peer {
-	fit := slices.DeleteFunc(slices.Clone(v.fellows), func(p *peer) bool { return !ok(p) })
-	if live := slices.DeleteFunc(slices.Clone(fit), func(p *peer) bool { return !v.isLive(p) }); len(live) > 0 {
-		fit = live
-	}
+	fit := v.preferLive(slices.DeleteFunc(slices.Clone(v.fellows), func(p *peer) bool { return !ok(p) }))
 	if len(fit) == 0 {
 		return nil
 	}

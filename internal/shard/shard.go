@@ -20,9 +20,9 @@ import (
 	"github.com/barge-chain/barge/internal/wire"
 )
 
-// maxShards trades messages, which cost more than cryptography, against the
-// bytes that one relay must send to everybody.
-const maxShards = 40
+// maxShards trades messages, which cost more than cryptography, against the size
+// of a shard, which must fit the ten packets that an idle connection may send at once.
+const maxShards = 24
 
 var hasher = rfc6962.DefaultHasher
 
