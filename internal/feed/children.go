@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// fanOut is how many followers one node feeds.
+	// fanOut is how many followers a follower feeds.
 	fanOut = 4
+	// rootFanOut is how many a validator does. Shards and votes would queue
+	// behind each further copy of a block on its uplink.
+	rootFanOut = 1
 	// maxLineage is the length of the longest chain of feeding nodes.
 	maxLineage = 10
 	// maxLag is how many heights behind a child may be and still be fed. One that
@@ -41,7 +44,11 @@ func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.P
 	if !m.Feed {
 		return nil
 	}
-	if len(cs.all) < fanOut && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, from.Key) {
+	room := fanOut
+	if len(lineage) == 1 {
+		room = rootFanOut
+	}
+	if len(cs.all) < room && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, from.Key) {
 		cs.all = append(cs.all, &child{Contact: from, height: m.Height, sent: map[any]bool{}})
 		return &wire.FollowReply{Accepted: true}
 	}
