@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/consensus"
 	"github.com/barge-chain/barge/internal/wire"
 )
+
+// maxLinger leaves a seal time to cross the world within [consensus.SealTimeout].
+const maxLinger = 200 * time.Millisecond
 
 func (v *validator) at(step chain.Step) chain.Position {
 	return chain.Position{Height: v.now.number, Round: v.ballot.Round(), Step: step}
@@ -37,9 +41,19 @@ func (v *validator) propose() {
 		return
 	}
 	v.addParts()
-	if refs := v.ownRefs(); v.err == nil && v.clockReached(v.genesis.Due(v.tip, len(refs))) {
+	if refs := v.ownRefs(); v.err == nil && v.clockReached(v.genesis.Due(v.tip, len(refs))) && !v.lingers(refs) {
 		v.seal(Sealed, v.draft(refs), nil)
 	}
+}
+
+// lingers holds back a block that has room for posts which were offered before
+// the tick, while their bytes are on the way. An empty slot is lost for good and
+// costs a burst a whole interval. The schedule does not move, and a full block,
+// which is where the slowest posts are, never waits.
+func (v *validator) lingers(taken []chain.BlobRef) bool {
+	return v.genesis.Pace == chain.Steady &&
+		v.queue.Expects(v.genesis.MaxBlobs-len(taken), v.ballot.due, v.host.Now()) &&
+		!v.reached(v.ballot.due.Add(min(maxLinger, v.genesis.BlockInterval.Duration/4)))
 }
 
 func (v *validator) addParts() {
