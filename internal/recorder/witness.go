@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/audit"
 	"github.com/barge-chain/barge/internal/home"
 	"github.com/barge-chain/barge/internal/p2p"
@@ -57,24 +56,9 @@ func listen(ctx context.Context, network *p2p.Network, observe func(audit.Observ
 		case <-network.Ready():
 		}
 		if event, ok := network.Next(); ok {
-			for _, s := range statementsIn(event.Message) {
+			for _, s := range wire.Statements(event.Message) {
 				observe(audit.Signed{At: time.Now(), Statement: s})
 			}
 		}
 	}
-}
-
-// statementsIn leaves out certificates, since every committed one is recorded with its block.
-func statementsIn(m wire.Message) []chain.Statement {
-	switch m := m.(type) {
-	case *wire.Open:
-		return []chain.Statement{m.Statement}
-	case *wire.Part:
-		return []chain.Statement{m.Statement}
-	case *wire.Seal:
-		return []chain.Statement{m.Statement}
-	case *wire.Votes:
-		return m.Votes
-	}
-	return nil
 }

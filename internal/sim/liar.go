@@ -32,7 +32,7 @@ func (l *liar) targets(n *node) bool { return l.camps[n.id] }
 
 // relay sends on what the liar's replica, or its twin, wants to say.
 func (l *liar) relay(from *process, to *node, m wire.Message) {
-	if l.uses("twins") && len(statementsIn(m)) > 0 && from.shadow != l.targets(to) {
+	if l.uses("twins") && len(wire.Statements(m)) > 0 && from.shadow != l.targets(to) {
 		l.world.coverage["lie: twins"]++
 		return
 	}

@@ -45,20 +45,6 @@ func newWitness(w *world) *witness {
 	}
 }
 
-func statementsIn(m wire.Message) []chain.Statement {
-	switch m := m.(type) {
-	case *wire.Open:
-		return []chain.Statement{m.Statement}
-	case *wire.Part:
-		return []chain.Statement{m.Statement}
-	case *wire.Seal:
-		return []chain.Statement{m.Statement}
-	case *wire.Votes:
-		return m.Votes
-	}
-	return nil
-}
-
 // sent sees every message as it leaves a node.
 func (x *witness) sent(from *node, m wire.Message) {
 	if seal, ok := m.(*wire.Seal); ok {
@@ -67,7 +53,7 @@ func (x *witness) sent(from *node, m wire.Message) {
 	if from.liar != nil {
 		return
 	}
-	statements := statementsIn(m)
+	statements := wire.Statements(m)
 	switch m := m.(type) {
 	case *wire.Quorum:
 		statements = m.Proof.Certificate.Votes()
@@ -143,7 +129,7 @@ func (x *witness) arrived(from, to *node, m wire.Message) {
 	if _, ok := m.(*wire.Recollection); ok {
 		x.audit.Observe(audit.Recalled{At: x.world.clock(), Node: to.String(), Peer: from.String()})
 	}
-	for _, s := range statementsIn(m) {
+	for _, s := range wire.Statements(m) {
 		if s.Signer == from.id && from.liar == nil {
 			x.audit.Observe(audit.Signed{At: x.world.clock(), Statement: s, To: to.String()})
 		}

@@ -167,6 +167,21 @@ type Block struct {
 	Blobs []chain.Blob
 }
 
+// Statements returns the signed statements that m carries, other than in a certificate.
+func Statements(m Message) []chain.Statement {
+	switch m := m.(type) {
+	case *Open:
+		return []chain.Statement{m.Statement}
+	case *Part:
+		return []chain.Statement{m.Statement}
+	case *Seal:
+		return []chain.Statement{m.Statement}
+	case *Votes:
+		return m.Votes
+	}
+	return nil
+}
+
 func (*Open) isMessage()         {}
 func (*Part) isMessage()         {}
 func (*Seal) isMessage()         {}
