@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/replica"
 )
 
@@ -45,5 +48,21 @@ func TestEvidenceIsBoundedForEachValidatorAcrossRestarts(t *testing.T) {
 	text, err := os.ReadFile(path)
 	if err != nil || bytes.Count(text, []byte("v001")) != evidencePerValidator || bytes.Count(text, []byte("v002")) != evidencePerValidator {
 		t.Errorf("the file holds %s, %v", text, err)
+	}
+}
+
+func TestEvidenceIsReadBackAsTheStatementsThatWereSigned(t *testing.T) {
+	n := chaintest.New(4)
+	file := evidenceFile{filepath.Join(t.TempDir(), "evidence"), map[string]int{}}
+	var want []chain.Statement
+	for signer, at := range []chain.Position{{Height: 7, Round: 2, Step: chain.Part, Index: 3}, {Height: 8, Step: chain.Precommit}} {
+		a, b := n.SignStatement(n.Keys[signer], at, chain.Hash{1}), n.SignStatement(n.Keys[signer], at, chain.Hash{2})
+		if _, err := file.add(newEvidence(n.Genesis, a, b)); err != nil {
+			t.Fatal(err)
+		}
+		want = append(want, a, b)
+	}
+	if got, err := ReadEvidence(n.Genesis, file.path); err != nil || !slices.Equal(got, want) {
+		t.Errorf("read %v, %v", got, err)
 	}
 }

@@ -38,7 +38,7 @@ func samples(n *chaintest.Network, blobSize int) map[Kind]Message {
 	hash, key := header.Hash(), n.Operator
 	contact := Contact{key, longName, strings.Repeat("r", maxRegion), strings.Repeat("a", maxAddress)}
 	return map[Kind]Message{
-		kindVotes: &Votes{slices.Repeat([]chain.Statement{vote}, 2*len(n.Validators))},
+		kindVotes: &Votes{slices.Repeat([]chain.Statement{vote}, MaxVotes)},
 		kindShard: &Shard{
 			Manifest{3, hash, blobSize, header.Parent, vote.Signature}, 7,
 			block.Blobs()[0].Bytes(), slices.Repeat([]chain.Hash{hash}, maxPath),
