@@ -104,3 +104,11 @@ Every bug that a test or a check found in the system.
 - **Cause:** readiness is asked over HTTP, and only the lock of the first home was checked beforehand.
 - **Fix:** every home and every API port must be vacant before anything starts.
 - **Test:** `TestDevnetStopsOnCtrlCAndGoesOnWithTheSameChain`.
+
+## Honest validators banned each other for a list of votes
+
+- **Symptom:** "banned a peer: malformed votes frame", three times in four minutes on 31 validators. Every promise held.
+- **Found by** reading the logs of `barge chaos`, which now fails on a ban.
+- **Cause:** a frame had room for two votes a validator, but help for a peer that is rounds behind holds more.
+- **Fix:** a frame has room for as many votes as the decoder accepts.
+- **Test:** `TestEveryKindRoundTripsWithinItsLimit`.
