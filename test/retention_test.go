@@ -3,7 +3,9 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -58,9 +60,10 @@ func TestSyncRacesThePruner(t *testing.T) {
 
 func blobBytes(n *harness.Network, p *devnet.Process) (bytes int) {
 	for _, path := range filesOf(n, p, segments) {
-		info, err := os.Stat(path)
-		n.Must(err)
-		bytes += int(info.Size())
+		if info, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) { // It may just have been pruned.
+			n.Must(err)
+			bytes += int(info.Size())
+		}
 	}
 	return bytes
 }

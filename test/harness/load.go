@@ -84,10 +84,28 @@ type Load struct {
 
 // Load starts posting and reading at nodes, until Stop or the end of the test.
 func (n *Network) Load(nodes ...*devnet.Process) *Load {
+	return n.load(nodes, 4, func() int {
+		if mathrand.N(2) == 0 {
+			return 16 + mathrand.N(chain.MaxBlobSize-16)
+		}
+		return chain.MaxBlobSize
+	})
+}
+
+// FullLoad is a Load that keeps four blocks' worth of full blobs waiting.
+func (n *Network) FullLoad(nodes ...*devnet.Process) *Load {
+	return n.load(nodes, 4*n.Genesis.MaxBlobs, func() int { return chain.MaxBlobSize })
+}
+
+func (n *Network) load(nodes devnet.Fleet, sequencers int, size func() int) *Load {
 	ctx, cancel := context.WithCancel(n.t.Context())
 	l := &Load{n: n, nodes: nodes, cancel: cancel}
-	for i := range 4 {
-		l.workers.Go(func() { l.post(ctx, chain.Namespace(fmt.Sprint("load-", i))) })
+	for i := range sequencers {
+		l.workers.Go(func() {
+			for ctx.Err() == nil {
+				l.save(ctx, chain.Namespace(fmt.Sprint("load-", i)), RandomBytes(size()))
+			}
+		})
 	}
 	l.workers.Go(func() { l.read(ctx) })
 	n.t.Cleanup(func() { l.Stop() })
@@ -118,16 +136,6 @@ func (l *Load) Stop() []chain.Receipt {
 	l.cancel()
 	l.workers.Wait()
 	return l.Saved()
-}
-
-func (l *Load) post(ctx context.Context, ns chain.Namespace) {
-	for ctx.Err() == nil {
-		size := chain.MaxBlobSize
-		if mathrand.N(2) == 0 {
-			size = 16 + mathrand.N(size-16)
-		}
-		l.save(ctx, ns, RandomBytes(size))
-	}
 }
 
 // save tries one node after another until one gives a receipt.
