@@ -1,0 +1,22 @@
+# The explorer
+
+**The problem.** Every node, validators too, serves a live page to anyone. It must not become a second, less careful
+API, and it is wanted most when things are broken. Only the chosen design was built, so nothing here is a measured comparison.
+
+**It is an ordinary client.** It reads `/v1/status` and `/metrics` once a second, and `/v1/events`. An endpoint of its own
+would have given charts a past, but it would be more state in the node and more to attack. The price: the chart of waits starts
+empty and shows only posts that entered at this node, and a block is found by its hash only among the last 60.
+
+**Liveness comes from `heard`, not from certificates.** A certificate stops at a quorum, so it may leave out a third of a
+healthy network. The page shows both, and calls a validator silent only when three blocks in a row have not heard it, as the order of proposers does.
+A row for each validator reads well at 4. At 120 each gets a tile, and its record is one CSS gradient instead of an element for each block.
+
+**When in doubt it says so.** Rates become a dash unless the node is live. Old blocks turn grey. Charts end at the present, not
+at the last block, so a stall is a growing blank. A frozen node closes no connection, so only a timeout on the status finds it.
+The page says "not found" or "expired" only when the node did.
+
+**It does not follow a node that is catching up,** which would send it thousands of blocks a second, and a hidden tab lets go of
+its stream, because a browser has six connections to a node.
+
+**No framework and no build step,** so `go build` is the whole build. Blobs are anybody's bytes: the policy
+requires Trusted Types and defines none, so a browser that knows them refuses to turn any string into markup.

@@ -1,0 +1,175 @@
+package browser
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/chromedp"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+// secondBlocks keeps a block on the page for long enough on a busy machine.
+func secondBlocks(o *devnet.Options) { o.BlockInterval = time.Second }
+
+func TestAPostArrivesAndCanBeFoundAndDownloaded(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1), secondBlocks)
+	b := open(t, n.Followers[0])
+	b.sees("#node", `follower of v00\d.*Streams \d.*Disk free`)
+
+	const hostile = `<img src=x onerror="console.log('ran')">`
+	r := n.Post(n.Followers[0], "demo", []byte(hostile))[0]
+	b.yields(`document.querySelector('#convoy i')?.title`, "demo, 40 B")
+	b.sees("#blobs", "%d / 0 demo %s 40 B", r.Height, r.Commitment)
+	b.sees("#figures", "mean of 1 post here")
+	b.sees("#throughput .bar", "Block %d: 40 B", r.Height)
+	b.yields(`document.querySelector('#wait .p99').getAttribute('d')`, `^M[\d.]+ [\d.]+h`)
+
+	b.search(r.BlockHash)
+	b.sees("#page", "^Block %d .* 1 blob, 40 B .*%s", r.Height, r.Commitment)
+	b.search("demo")
+	b.sees("#page", "^Namespace demo 1 blob in .*%s", r.Commitment)
+	b.search(r.Height)
+	b.sees("#page", "^Block %d .*%s", r.Height, r.BlockHash)
+	b.click("#page .row")
+	b.sees("#page", "not before %s UTC: kept 18 days more .*bytes match .*%s",
+		r.ExpiresAt.Std().UTC().Format(time.DateTime), regexp.QuoteMeta(hostile))
+
+	downloads := t.TempDir()
+	_, err := chromedp.CallBrowser(b.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: downloads})
+	n.Must(err)
+	b.click("#page [download]")
+	n.Eventually("the blob is downloaded", func() error {
+		if data, err := os.ReadFile(filepath.Join(downloads, r.Commitment.String()+".bin")); string(data) != hostile {
+			return fmt.Errorf("the file holds %q, %v", data, err)
+		}
+		return nil
+	})
+
+	b.search(chain.Sum([]byte("never posted")))
+	b.sees("#page", "^Not found")
+	b.search(999999)
+	b.sees("#page", "^This node cannot know yet")
+	b.search("no such thing!")
+	b.sees("#page", "Search for a height")
+	b.search("0x" + strings.ToUpper(r.Commitment.String()))
+	b.sees("#page", "^Blob %d / 0", r.Height)
+}
+
+func TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0), secondBlocks, func(o *devnet.Options) {
+		o.Retention, o.History.Blocks, o.History.Blobs = 10*time.Minute, 900, 6
+	})
+	var posted []chain.Receipt
+	for range 6 {
+		posted = append(posted, n.Post(n.All[0], "paged", randomBlobs(6)...)...)
+	}
+	newestFirst := func(receipts []chain.Receipt) (pattern string) {
+		for _, r := range receipts {
+			pattern = " " + r.Commitment.String() + pattern
+		}
+		return "^" + pattern[1:] + "$"
+	}
+	b := open(t, n.All[0])
+	b.search("paged")
+	b.sees("#page code", "%s", newestFirst(posted[6:])) // A page ends with a whole block.
+	b.click("#page nav a")
+	b.sees("#page code", "%s", newestFirst(posted[:6]))
+
+	b.search(1)
+	b.sees("#page", "^Expired Block 1 has left the retention window")
+}
+
+func randomBlobs(count int) (blobs [][]byte) {
+	for range count {
+		blobs = append(blobs, harness.RandomBytes(100))
+	}
+	return blobs
+}
+
+func TestItIsHonestAboutFailures(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 0))
+	own := n.Validators[0]
+	b := open(t, own)
+	b.sees("#state, #quorum", "^live 4 of 4 heard")
+
+	n.Kill(n.Validators[3])
+	b.sees("#state, #quorum, #validators .down .name", "^live 3 of 4 heard.* thirds. v003$")
+
+	n.Kill(n.Validators[2])
+	b.sees("#state, #notice", "^stalled This node has seen no new block .*only 2 of 4 validators can be reached")
+	b.sees("#quorum", "Who is up now is not known")
+	b.sees("#figures", "Block time – Throughput – Post to saved –")
+	b.search(chain.Sum([]byte("never posted")))
+	b.sees("#page", "^This node cannot know yet")
+	b.click(".brand")
+
+	// A frozen node refuses nothing and closes nothing: only a timeout can tell.
+	own.Pause()
+	b.sees("#state, #notice", "^unreachable This node does not answer")
+	own.Resume()
+	b.sees("#state", "stalled")
+	n.Kill(own)
+	b.sees("#state", "unreachable")
+
+	n.Start(own, n.Validators[2], n.Validators[3])
+	b.sees("#state, #notice, #quorum", "^live 4 of 4 heard")
+	r := n.Post(own, "demo", []byte("after the storm"))[0]
+	b.sees("#blobs", "%s", r.Commitment)
+}
+
+func TestItShowsCatchingUp(t *testing.T) {
+	t.Parallel()
+	// Over emulated links, 100 MB take long enough to be seen.
+	n := harness.New(t, harness.Size(1, 1), func(o *devnet.Options) {
+		o.Proxied = true
+		o.History.Blocks, o.History.BlobSize, o.History.Behind = 800, chain.MaxBlobSize, []string{"f000"}
+	})
+	n.Start(n.Followers...)
+	b := open(t, n.Followers[0])
+	b.sees("#notice", "This node has seen no block yet")
+	n.Start(n.Validators...)
+	b.sees("#state, #notice", `^syncing This node is catching up: block \d+ of \d+`)
+	n.WaitStatus(n.Followers[0], "is live", func(s client.Status) bool { return s.State == client.Live })
+	b.sees("#state, #notice, #quorum", "^live 1 of 1 heard")
+}
+
+func TestManyValidatorsFitAPhoneInLightAndDark(t *testing.T) {
+	t.Parallel()
+	// One node can show a made-up past by itself.
+	n := harness.New(t, harness.Size(120, 0), func(o *devnet.Options) { o.History.Blocks = 20 })
+	n.Start(n.All[0])
+	b := open(t, n.All[0])
+	b.do(chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile))
+	const overflow = "document.documentElement.scrollWidth - 360"
+	b.sees("#quorum", "120 of 120 heard")
+	b.sees("#validators .name", `^(v\d\d\d ){119}v119$`)
+	b.yields(`[...document.querySelectorAll('#validators .name')].some(e => e.scrollWidth > e.clientWidth)`, "false")
+	b.yields(overflow, "^0$")
+	for _, page := range [][2]string{{"20", "^Block 20"}, {"20/0", "^Blob 20 / 0"}, {strings.Repeat("w", 32), "^Namespace"}} {
+		b.search(page[0])
+		b.sees("#page", "%s", page[1])
+		b.yields(overflow, "^0$")
+	}
+
+	for scheme, background := range map[string]string{"light": `^rgb\(2\d\d, `, "dark": `^rgb\(\d\d?, `} {
+		_, err := chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
+			Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}},
+		})
+		n.Must(err)
+		b.yields("getComputedStyle(document.body).backgroundColor", background)
+	}
+}
