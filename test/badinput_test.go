@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -184,6 +185,20 @@ func TestDoubleSigningIsLoggedCountedAndKept(t *testing.T) {
 		}
 		if e.Digests[0] == e.Digests[1] {
 			t.Errorf("this proves nothing: %s", line)
+		}
+	}
+	check := func(evidence []byte) (string, error) {
+		file := filepath.Join(t.TempDir(), "evidence.jsonl")
+		n.Must(os.WriteFile(file, evidence, 0o644))
+		return harness.Barge(t, "evidence", file, "--genesis", witness.Dir.Path(home.GenesisFile))
+	}
+	if out, err := check(text); err != nil || strings.Count(out, "Proven: v003 signed twice") != 4 {
+		t.Errorf("barge evidence says %s, %v", out, err)
+	}
+	for _, framed := range []string{`"v002"`, `"nobody"`} {
+		out, err := check(bytes.ReplaceAll(text, []byte(`"v003"`), []byte(framed)))
+		if err == nil || strings.Count(out, "proves nothing") != 4 {
+			t.Errorf("with the name changed to %s, barge evidence says %s", framed, out)
 		}
 	}
 	n.WaitBlocks(4, honest...)

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/node"
+)
+
+func init() { register(evidenceCommand) }
+
+func evidenceCommand() *cobra.Command {
+	var genesisFile string
+	cmd := &cobra.Command{
+		Use:     "evidence FILE",
+		GroupID: groupRun,
+		Short:   "Check a node's proofs of double signing",
+		Long: `Evidence checks each case in a node's data/evidence.jsonl against the genesis, so
+that an accusation rests on the validator's own signatures and on no node's word.
+It exits with 1 if a case proves nothing, or if there is none.`,
+		Example: "  barge evidence alice/data/evidence.jsonl --genesis charter/genesis.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			g, err := home.ReadGenesis(genesisFile)
+			if err != nil {
+				return err
+			}
+			statements, err := node.ReadEvidence(g, args[0])
+			if err != nil || len(statements) == 0 {
+				return cmp.Or(err, fmt.Errorf("%s holds no case of double signing", args[0]))
+			}
+			var failures []error
+			for pair := range slices.Chunk(statements, 2) {
+				if err := checkCase(g, pair[0], pair[1]); err != nil {
+					failures = append(failures, fmt.Errorf("the case at %s proves nothing: %w", pair[0].Position, err))
+				} else {
+					fmt.Fprintf(cmd.OutOrStdout(), "Proven: %s signed twice at %s.\n", g.Validators[pair[0].Signer].Name, pair[0].Position)
+				}
+			}
+			return errors.Join(failures...)
+		},
+	}
+	cmd.Flags().StringVar(&genesisFile, "genesis", "", "the chain's genesis.json `file`")
+	requireFlags(cmd, "genesis")
+	return cmd
+}
+
+func checkCase(g *chain.Genesis, a, b chain.Statement) error {
+	if !a.Conflicts(b) {
+		return errors.New("its two statements do not conflict")
+	}
+	return cmp.Or(g.VerifyStatement(a), g.VerifyStatement(b))
+}
