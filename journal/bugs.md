@@ -112,3 +112,16 @@ Every bug that a test or a check found in the system.
 - **Cause:** a frame had room for two votes a validator, but help for a peer that is rounds behind holds more.
 - **Fix:** a frame has room for as many votes as the decoder accepts.
 - **Test:** `TestEveryKindRoundTripsWithinItsLimit`.
+## A misspelt `barge token revoke` succeeded
+
+- **Symptom:** `barge token revkoe acme` printed the help and exited with 0, so a script would take the token as revoked.
+- **Found by** trying a wrong word after each command.
+- **Cause:** cobra answers with help for a command that does no work of its own, whatever follows it.
+- **Fix:** `token` takes no arguments, so an unknown word exits with 2.
+- **Test:** `test/testdata/usage.txt`.
+
+## A long namespace pushed the explorer off a phone's screen
+
+- **Symptom:** the page of a namespace of 32 letters was 650 pixels wide on a screen of 360.
+- **Found by** and **test:** `TestManyValidatorsFitAPhoneInLightAndDark`.
+- **Cause and fix:** its heading could not break inside a word; now it can.

@@ -186,7 +186,9 @@ func (f *benchFlags) measure(cmd *cobra.Command, network *devnet.Network, fleet 
 	}
 	cmd.PrintErrf("Measuring %d validators and %d followers for %.0f s from %s.\n",
 		len(network.Validators()), len(network.Followers()), f.plan.Length(), f.plan.Start)
+	stop := showSeconds("seconds", f.plan.Start.Std().Add(f.plan.Length().Duration()))
 	record, err := bench.Run(cmd.Context(), f.plan, bench.Site{Network: network, Host: f.host, Token: f.token, Fleet: fleet})
+	stop()
 	if err != nil {
 		return err
 	}

@@ -94,10 +94,12 @@ func (f *recordFlags) record(cmd *cobra.Command) (err error) {
 		defer stop()
 	}
 	r := recorder.Start(f.Config)
+	stop := showSeconds("seconds", time.Now().Add(f.duration))
 	select {
 	case <-time.After(f.duration):
 	case <-cmd.Context().Done():
 	}
+	stop()
 	r.Finish(cmd.Context())
 	fmt.Fprintf(cmd.OutOrStdout(), "Recorded %d nodes up to height %d, with %d blobs saved, in %s.\n", len(f.Nodes), r.Height(), r.Saved(), f.out)
 	return nil

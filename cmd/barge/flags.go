@@ -2,6 +2,7 @@ package main
 
 import (
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/barge-chain/barge/internal/home"
 )
@@ -9,7 +10,6 @@ import (
 // addHomeFlag adds the --home of every command that works on one node's folder.
 func addHomeFlag(cmd *cobra.Command, dir *home.Dir) {
 	cmd.Flags().StringVar((*string)(dir), "home", "", "the node's `folder`")
-	cobra.CheckErr(cmd.MarkFlagDirname("home"))
 	requireFlags(cmd, "home")
 }
 
@@ -17,4 +17,23 @@ func requireFlags(cmd *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
+}
+
+// choices are the values of the flags that have only a few.
+var choices = map[string][]string{"pace": {"steady", "eager"}, "proposer-fault": {"kill", "freeze"}}
+
+// addCompletions tells the shell what each flag takes, by the word that its help shows for the value.
+func addCompletions(cmd *cobra.Command) {
+	for _, child := range cmd.Commands() {
+		addCompletions(child)
+	}
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		switch takes, _ := pflag.UnquoteUsage(flag); takes {
+		case "", "file", "program": // The shell offers files by itself.
+		case "folder":
+			cobra.CheckErr(cmd.MarkFlagDirname(flag.Name))
+		default:
+			cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag.Name, cobra.FixedCompletions(choices[flag.Name], cobra.ShellCompDirectiveNoFileComp)))
+		}
+	})
 }

@@ -76,7 +76,13 @@ func newRoot() *cobra.Command {
 		Long: `Barge is a BFT chain that carries rollup blobs. Post a blob to any node and
 wait until it is saved; then any node returns the exact bytes.
 
-Start with 'barge devnet', which runs a small network on this machine.`,
+Start with 'barge devnet', which runs a small network on this machine.
+
+Every command exits with 0 if it succeeded, 1 if it failed, and 2 if its command
+line was wrong. Those that use a network have more codes, and print JSON with --json.`,
+		Example: `  barge devnet
+  echo hello | barge post demo
+  barge watch demo --from 1`,
 		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
@@ -91,6 +97,7 @@ Start with 'barge devnet', which runs a small network on this machine.`,
 		root.AddCommand(command())
 	}
 	markFailures(root)
+	addCompletions(root)
 	return root
 }
 

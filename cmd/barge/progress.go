@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -17,4 +18,23 @@ func newProgressBar(label string, total int64) *progressbar.ProgressBar {
 		progressbar.OptionShowCount(),
 		progressbar.OptionThrottle(100*time.Millisecond),
 		progressbar.OptionClearOnFinish())
+}
+
+// showSeconds shows a bar for work that lasts until a known time. Call stop when the work ends.
+func showSeconds(label string, end time.Time) (stop func()) {
+	bar := newProgressBar(label, max(1, int64(time.Until(end).Seconds())))
+	done := make(chan struct{})
+	var ticking sync.WaitGroup
+	ticking.Go(func() {
+		for tick := time.Tick(time.Second); ; {
+			select {
+			case <-tick:
+				_ = bar.Add(1)
+			case <-done:
+				_ = bar.Finish()
+				return
+			}
+		}
+	})
+	return func() { close(done); ticking.Wait() }
 }

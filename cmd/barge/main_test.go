@@ -1,0 +1,45 @@
+package main
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+func TestEveryCommandHasExamplesThatParse(t *testing.T) {
+	// An example's command line ends at a comment, a pipe or the end of a substitution.
+	invocation := regexp.MustCompile(`(?m)\bbarge ([^#|)\n]*)`)
+	substitution := regexp.MustCompile(`\$\(sha256sum.*?\)`)
+	var check func(cmd *cobra.Command)
+	check = func(cmd *cobra.Command) {
+		text := substitution.ReplaceAllString(strings.ReplaceAll(cmd.Example, "\\\n", ""), "hash")
+		examples := invocation.FindAllStringSubmatch(text, -1)
+		if len(examples) == 0 {
+			t.Errorf("%s has no example", cmd.CommandPath())
+		}
+		for _, example := range examples {
+			if err := parse(strings.Fields(example[1])); err != nil {
+				t.Errorf("%s: %v", example[0], err)
+			}
+		}
+		for _, child := range cmd.Commands() {
+			check(child)
+		}
+	}
+	check(newRoot())
+}
+
+// parse does all that cobra does before it runs a command.
+func parse(args []string) error {
+	cmd, rest, err := newRoot().Find(args)
+	if err != nil {
+		return err
+	}
+	if err := cmd.ParseFlags(rest); err != nil {
+		return err
+	}
+	return errors.Join(cmd.ValidateArgs(cmd.Flags().Args()), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+}
