@@ -1,0 +1,19 @@
+# From the top of the repository:
+#   docker build -f deploy/Dockerfile -t barge .
+#   docker run -d --restart always --network host --user "$(id -u)" -v "$PWD/alice:/barge" barge
+
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -o /out/barge ./cmd/barge
+
+FROM scratch
+# For the client commands, when a node speaks HTTPS.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /out/barge /usr/local/bin/barge
+USER 65532:65532
+EXPOSE 7000 7001
+ENTRYPOINT ["/usr/local/bin/barge"]
+CMD ["node", "--home", "/barge"]

@@ -1,0 +1,72 @@
+# docs/runbook.md says what to do about each. The thresholds suit a block a second.
+
+groups:
+  - name: chain
+    rules:
+      - alert: BargeChainStalled
+        expr: max(barge_state{state="live"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: No node is committing blocks}
+
+      - alert: BargeDoubleSigning
+        expr: max by (validator) (barge_equivocations_total) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.validator }} signed twice"}
+
+      - alert: BargeQuorumAtRisk
+        expr: count(barge_voting == 1 and on (instance) barge_state{state="live"} == 1) / max(barge_validators) < 0.8
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Only {{ $value | humanizePercentage }} of the validators vote"}
+
+      - alert: BargeRoundsFailing
+        expr: quantile(0.5, rate(barge_failed_rounds_total[10m])) * 60 > 3
+        for: 10m
+        labels: {severity: warn}
+        annotations: {summary: "{{ $value | humanize }} rounds fail each minute"}
+
+      - alert: BargePostsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(barge_post_wait_seconds_bucket[5m]))) > 6
+        for: 10m
+        labels: {severity: warn}
+        annotations: {summary: One post in a hundred waits over 6 s}
+
+  - name: node
+    rules:
+      - alert: BargeNodeDown
+        expr: up{job="barge"} == 0
+        for: 2m
+        labels: {severity: warn}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+
+      # This and the next keep quiet while the whole chain stalls.
+      - alert: BargeNodeBehind
+        expr: barge_state{state="live"} == 0 and on () barge_state{state="live"} == 1
+        for: 10m
+        labels: {severity: warn}
+        annotations: {summary: "{{ $labels.instance }} is behind the chain"}
+
+      - alert: BargeValidatorNotVoting
+        expr: barge_voting == 0 and on (instance) barge_info{role="validator"} and on (instance) barge_state{state="live"} == 1
+        for: 5m
+        labels: {severity: warn}
+        annotations: {summary: "{{ $labels.instance }} follows the chain but does not vote"}
+
+      - alert: BargePostsFailing
+        expr: sum by (instance) (rate(barge_posts_total{outcome!="saved"}[5m])) / sum by (instance) (rate(barge_posts_total[5m])) > 0.05
+        for: 10m
+        labels: {severity: warn}
+        annotations: {summary: "{{ $labels.instance }} fails to save {{ $value | humanizePercentage }} of its posts"}
+
+      # Pruning frees whole files, so the trend is taken over hours.
+      - alert: BargeDiskFilling
+        expr: barge_disk_free_bytes < 10e9 or predict_linear(barge_disk_free_bytes[6h], 86400) < 0
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is running out of disk"}
+
+      - alert: BargeDiskDamaged
+        expr: increase(barge_damaged_reads_total[1h]) > 0 or barge_repairs_pending > 0
+        labels: {severity: warn}
+        annotations: {summary: "{{ $labels.instance }} found damaged blocks on its disk"}

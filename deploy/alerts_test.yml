@@ -1,0 +1,159 @@
+# promtool test rules alerts_test.yml
+# A check that expects no alerts asserts that there are none.
+
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: one node behind is not a stall, and a stall is not every node behind
+    interval: 1m
+    input_series:
+      - {series: 'barge_state{instance="a",state="live"}', values: 0x40}
+      - {series: 'barge_state{instance="b",state="live"}', values: 1x19 0x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: BargeNodeBehind}
+      - eval_time: 15m
+        alertname: BargeNodeBehind
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a, state: live}
+            exp_annotations: {summary: a is behind the chain}
+      - {eval_time: 15m, alertname: BargeChainStalled}
+      - eval_time: 21m
+        alertname: BargeChainStalled
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: No node is committing blocks}
+      - {eval_time: 35m, alertname: BargeNodeBehind}
+
+  - name: many witnesses of one liar raise one alert
+    interval: 1m
+    input_series:
+      - {series: 'barge_equivocations_total{instance="a",validator="v1"}', values: 0 0 1 1}
+      - {series: 'barge_equivocations_total{instance="b",validator="v1"}', values: 0 0 2 2}
+      - {series: 'barge_equivocations_total{instance="a",validator="v2"}', values: 0x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: BargeDoubleSigning}
+      - eval_time: 2m
+        alertname: BargeDoubleSigning
+        exp_alerts:
+          - exp_labels: {severity: page, validator: v1}
+            exp_annotations: {summary: v1 signed twice}
+
+  - name: a validator that is cut off does not count, though it may sign
+    interval: 1m
+    input_series:
+      - {series: 'barge_validators{instance="a"}', values: 2x20}
+      - {series: 'barge_voting{instance="a"}', values: 1x20}
+      - {series: 'barge_voting{instance="b"}', values: 1x20}
+      - {series: 'barge_state{instance="a",state="live"}', values: 1x20}
+      - {series: 'barge_state{instance="b",state="live"}', values: 1x9 0x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: BargeQuorumAtRisk}
+      - eval_time: 16m
+        alertname: BargeQuorumAtRisk
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Only 50% of the validators vote}
+
+  - name: a follower need not vote
+    interval: 1m
+    input_series:
+      - {series: 'barge_info{instance="a",role="validator"}', values: 1x20}
+      - {series: 'barge_info{instance="b",role="follower"}', values: 1x20}
+      - {series: 'barge_voting{instance="a"}', values: 1x9 0x10}
+      - {series: 'barge_voting{instance="b"}', values: 0x20}
+      - {series: 'barge_state{instance="a",state="live"}', values: 1x20}
+      - {series: 'barge_state{instance="b",state="live"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: BargeValidatorNotVoting}
+      - eval_time: 16m
+        alertname: BargeValidatorNotVoting
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: a follows the chain but does not vote}
+
+  - name: a failed round now and then is normal
+    interval: 1m
+    input_series:
+      - {series: 'barge_failed_rounds_total{instance="a"}', values: 0+1x30 36+6x30}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: BargeRoundsFailing}
+      - eval_time: 60m
+        alertname: BargeRoundsFailing
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations: {summary: 6 rounds fail each minute}
+
+  - name: slow posts
+    interval: 1m
+    input_series:
+      - {series: 'barge_post_wait_seconds_bucket{le="6"}', values: 0+100x20 2090+90x20}
+      - {series: 'barge_post_wait_seconds_bucket{le="10"}', values: 0+100x41}
+      - {series: 'barge_post_wait_seconds_bucket{le="+Inf"}', values: 0+100x41}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: BargePostsSlow}
+      - eval_time: 40m
+        alertname: BargePostsSlow
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations: {summary: One post in a hundred waits over 6 s}
+
+  - name: a restart is not an outage
+    interval: 1m
+    input_series:
+      - {series: 'up{job="barge",instance="a"}', values: 1 0 1 1 0x5}
+      - {series: 'up{job="other",instance="b"}', values: 0x9}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: BargeNodeDown}
+      - eval_time: 7m
+        alertname: BargeNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warn, job: barge, instance: a}
+            exp_annotations: {summary: a does not answer}
+
+  - name: a node without posts fails none
+    interval: 1m
+    input_series:
+      - {series: 'barge_posts_total{instance="a",outcome="saved"}', values: 0+30x20}
+      - {series: 'barge_posts_total{instance="a",outcome="overloaded"}', values: 0+10x20}
+      - {series: 'barge_posts_total{instance="b",outcome="saved"}', values: 0x20}
+      - {series: 'barge_posts_total{instance="b",outcome="overloaded"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: BargePostsFailing
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: a fails to save 25% of its posts}
+
+  - name: a large disk may fill at 66 GB a day
+    interval: 1m
+    input_series:
+      - {series: 'barge_disk_free_bytes{instance="large"}', values: 1000e9-46e6x60}
+      - {series: 'barge_disk_free_bytes{instance="small"}', values: 50e9-46e6x60}
+      - {series: 'barge_disk_free_bytes{instance="full"}', values: 5e9x60}
+    alert_rule_test:
+      - eval_time: 60m
+        alertname: BargeDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: page, instance: small}
+            exp_annotations: {summary: small is running out of disk}
+          - exp_labels: {severity: page, instance: full}
+            exp_annotations: {summary: full is running out of disk}
+
+  - name: damage is reported for an hour, or until it is repaired
+    interval: 1m
+    input_series:
+      - {series: 'barge_damaged_reads_total{instance="a"}', values: 0x9 1x80}
+      - {series: 'barge_repairs_pending{instance="b"}', values: 0x79 1x10}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: BargeDiskDamaged}
+      - eval_time: 15m
+        alertname: BargeDiskDamaged
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: a found damaged blocks on its disk}
+      - eval_time: 85m
+        alertname: BargeDiskDamaged
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: b}
+            exp_annotations: {summary: b found damaged blocks on its disk}

@@ -1,0 +1,97 @@
+//go:build long
+
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/barge-chain/barge/test/harness"
+)
+
+func TestPromtoolPassesTheAlerts(t *testing.T) {
+	t.Parallel()
+	for _, args := range []string{"check config prometheus.yml", "test rules alerts_test.yml"} {
+		promtool := exec.Command("promtool", strings.Fields(args)...)
+		promtool.Dir = filepath.Join(harness.Root(), "deploy")
+		if out, err := promtool.CombinedOutput(); err != nil {
+			t.Errorf("promtool %s: %v\n%s", args, err, out)
+		}
+	}
+}
+
+func TestSystemdAcceptsTheUnit(t *testing.T) {
+	if _, err := exec.LookPath("systemd-analyze"); err != nil {
+		t.Skip("this machine has no systemd")
+	}
+	t.Parallel()
+	unit := filepath.Join(t.TempDir(), "barge.service")
+	text := strings.Replace(checkedIn(t, "deploy/barge.service"), "/usr/local/bin/barge", harness.Binary(t), 1)
+	if err := os.WriteFile(unit, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	// A misspelt setting is only a warning.
+	if out, err := exec.Command("systemd-analyze", "verify", unit).CombinedOutput(); err != nil || strings.Contains(string(out), "barge.service") {
+		t.Errorf("systemd-analyze verify: %v\n%s", err, out)
+	}
+}
+
+// A query can name real metrics and still match nothing, so a real Prometheus runs each.
+func TestPrometheusFillsEveryPanelAndSeesAStall(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1))
+	query := startPrometheus(t, n)
+	load := n.Load(n.All...)
+
+	var dashboard struct {
+		Panels []struct {
+			Title   string
+			Targets []struct{ Expr string }
+		}
+	}
+	n.Must(json.Unmarshal([]byte(checkedIn(t, "deploy/dashboard.json")), &dashboard))
+	variables := strings.NewReplacer("$node", ".+", "$__rate_interval", "1m")
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			n.Eventually(panel.Title+" has data", func() error { return query(variables.Replace(target.Expr)) })
+		}
+	}
+	load.Stop()
+
+	n.Kill(n.Validators[:2]...)
+	for _, alert := range []string{"BargeNodeDown", "BargeChainStalled"} {
+		n.Eventually(alert+" is raised", func() error { return query(fmt.Sprintf("ALERTS{alertname=%q}", alert)) })
+	}
+}
+
+// startPrometheus runs deploy/prometheus.yml against a network. The function
+// that it returns fails unless an expression yields numbers.
+func startPrometheus(t *testing.T, n *harness.Network) (query func(expr string) error) {
+	var targets []string
+	for _, p := range n.All {
+		targets = append(targets, strings.TrimPrefix(p.API, "http://"))
+	}
+	config := regexp.MustCompile(`targets: .*`).ReplaceAllString(checkedIn(t, "deploy/prometheus.yml"), "targets: ["+strings.Join(targets, ", ")+"]")
+	config = strings.NewReplacer("15s", "1s", "alerts.yml", filepath.Join(harness.Root(), "deploy", "alerts.yml")).Replace(config)
+	dir, address := t.TempDir(), fmt.Sprint("127.0.0.1:", harness.Ports(t, 1))
+	n.Must(os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o644))
+
+	prometheus := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
+	prometheus.Dir = dir
+	n.Must(prometheus.Start())
+	t.Cleanup(func() { _ = prometheus.Wait() }) // The test's end has killed it.
+	return func(expr string) error {
+		_, answer, err := harness.Get("http://" + address + "/api/v1/query?query=" + url.QueryEscape(expr))
+		if !strings.Contains(answer, `"value":`) || strings.Contains(answer, "NaN") {
+			return fmt.Errorf("%s gives %s, %v", expr, answer, err)
+		}
+		return nil
+	}
+}

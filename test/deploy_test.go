@@ -1,0 +1,52 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/barge-chain/barge/test/harness"
+)
+
+// checkedIn returns the text of a file of the repository.
+func checkedIn(t *testing.T, name string) string {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(harness.Root(), name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestAlertsAndDashboardUseMetricsThatANodeServes(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0))
+	_, page, err := harness.Get(n.All[0].API + "/metrics")
+	n.Must(err)
+	served := matches(`(?m)^(\w+)`, page)
+	for _, file := range []string{"deploy/alerts.yml", "deploy/dashboard.json"} {
+		used := matches(`\b((?:barge|process|go)_\w+)`, checkedIn(t, file))
+		if len(used) == 0 {
+			t.Errorf("%s uses no metric", file)
+		}
+		for _, metric := range used {
+			if !slices.Contains(served, metric) {
+				t.Errorf("%s uses %s, which the node does not serve", file, metric)
+			}
+		}
+	}
+}
+
+func TestEveryAlertIsTestedAndExplained(t *testing.T) {
+	t.Parallel()
+	alerts := matches(`- alert: (\w+)`, checkedIn(t, "deploy/alerts.yml"))
+	for file, pattern := range map[string]string{
+		"deploy/alerts_test.yml": `alertname: (\w+)\s+exp_alerts`,
+		"docs/runbook.md":        "(?m)^\\| `(Barge\\w+)`",
+	} {
+		if covered := matches(pattern, checkedIn(t, file)); !slices.Equal(covered, alerts) {
+			t.Errorf("the alerts are\n%s\nbut %s covers\n%s", alerts, file, covered)
+		}
+	}
+}
