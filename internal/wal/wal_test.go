@@ -36,7 +36,7 @@ func open(t testing.TB, fs vfs.FS) (*Log, [][]byte) {
 func holding(t testing.TB, contents []byte) vfs.FS {
 	fs := vfs.NewMem()
 	ok(t, durable.MkdirAll(fs, fs.PathDir(path)))
-	_, err := durable.Replace(fs, path, contents)
+	_, err := durable.Replace(fs, path, bytes.Clone(contents)) // Under -race, a MemFS scrambles what it is given.
 	ok(t, err)
 	return fs
 }
