@@ -107,9 +107,10 @@ func TestAFloodWaitsItsTurnInBoundedMemory(t *testing.T) {
 func TestAFrozenPeerIsDroppedAndDelaysNobody(t *testing.T) {
 	t.Parallel()
 	n, frozen, healthy := start(t, validator(0)), start(t, validator(1)), start(t, validator(2))
-	frozen.impersonate(n)
+	deaf := frozen.impersonate(n)
 	connect(healthy, n)
 	for n.session(frozen.key) != nil {
+		deaf.pipes[0].Write(chunk(urgent, nil)) // or on a slow machine its silence would end the session first
 		n.Send(fullPost, frozen.key, healthy.key)
 		healthy.expect(Message, n)
 	}
