@@ -125,3 +125,11 @@ Every bug that a test or a check found in the system.
 - **Symptom:** the page of a namespace of 32 letters was 650 pixels wide on a screen of 360.
 - **Found by** and **test:** `TestManyValidatorsFitAPhoneInLightAndDark`.
 - **Cause and fix:** its heading could not break inside a word; now it can.
+
+## A follower refused a post just after it had said that it was ready
+
+- **Symptom:** 503 `unavailable` for a post, from a new follower that had said `live` less than 200 ms before.
+- **Found by:** `TestARealLaunchAndALaterFollower`, once, on a machine whose disk was busy.
+- **Cause:** one commit took 170 ms, which left the follower two heights behind for 50 ms, and a node that was behind at all refused posts.
+- **Fix:** a node takes its clients' posts while it is up to eight heights behind. If the blob is in one of those, committing it gives the receipt.
+- **Test:** `TestOnlyANodeThatIsFarBehindRefusesPosts`.

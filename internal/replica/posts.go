@@ -11,6 +11,10 @@ import (
 	"github.com/barge-chain/barge/internal/wire"
 )
 
+// shortLag is how many heights behind a node still takes posts. One slow fsync
+// puts it a few behind, and it has made them up before a client could retry.
+const shortLag = 8
+
 // Why a post was not taken on.
 var (
 	ErrInvalid     = errors.New("a post is one block's worth of different blobs at most, in one namespace")
@@ -31,12 +35,15 @@ func (r *Replica) Post(ns chain.Namespace, blobs []chain.Blob, done func([]chain
 
 // onPost takes on a post for a follower, which learns the outcome from the chain.
 func (r *Replica) onPost(p *peer, m *wire.Post) error {
+	if r.behind() {
+		return nil // Silence sends it to another node; a refusal would reach the client.
+	}
 	post, _, err := r.take(m.Namespace, m.Blobs)
 	switch {
 	case errors.Is(err, ErrInvalid):
 		return err
 	case errors.Is(err, ErrUnavailable):
-		return nil // Silence sends it to another node; a refusal would reach the client.
+		return nil
 	case post != nil:
 		post.Promised = true
 	}
@@ -50,7 +57,7 @@ func (r *Replica) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 	if !r.isPost(refs) {
 		return nil, nil, ErrInvalid
 	}
-	if r.err != nil || r.behind() {
+	if r.err != nil || r.syncer.Progress().Target > r.tip.Height+shortLag {
 		return nil, nil, ErrUnavailable
 	}
 	receipts, pending := make([]chain.Receipt, len(refs)), 0
