@@ -2,16 +2,10 @@ package test
 
 import (
 	"encoding/json"
-	"fmt"
-	"io"
-	"math/rand/v2"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/bench/report"
 	"github.com/barge-chain/barge/test/harness"
 )
@@ -61,54 +55,4 @@ func TestBenchCausesFaults(t *testing.T) {
 			}
 		})
 	}
-}
-
-// BenchmarkRead reads the same full blobs over loopback from a node, and from Go's file server.
-func BenchmarkRead(b *testing.B) {
-	node, dir := harness.Start(b, harness.Size(1, 0)).All[0], b.TempDir()
-	var names []string
-	for range 20 {
-		blobs := make([][]byte, 6)
-		for i := range blobs {
-			blobs[i] = harness.RandomBytes(chain.MaxBlobSize)
-			names = append(names, chain.Sum(blobs[i]).String())
-			if err := os.WriteFile(filepath.Join(dir, names[len(names)-1]), blobs[i], 0o644); err != nil {
-				b.Fatal(err)
-			}
-		}
-		if _, err := harness.Client(node).PostBatch(b.Context(), "reads", blobs...); err != nil {
-			b.Fatal(err)
-		}
-	}
-	files := httptest.NewServer(http.FileServer(http.Dir(dir)))
-	defer files.Close()
-	b.Run("barge", func(b *testing.B) { readAtFullSpeed(b, node.API+"/v1/blobs/", names) })
-	b.Run("FileServer", func(b *testing.B) { readAtFullSpeed(b, files.URL+"/", names) })
-}
-
-func readAtFullSpeed(b *testing.B, base string, names []string) {
-	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}
-	defer client.CloseIdleConnections()
-	read := func() error {
-		response, err := client.Get(base + names[rand.IntN(len(names))])
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if n, err := io.Copy(io.Discard, response.Body); err != nil || n != chain.MaxBlobSize {
-			return fmt.Errorf("%s with %d bytes: %v", response.Status, n, err)
-		}
-		return nil
-	}
-	b.SetBytes(chain.MaxBlobSize)
-	b.SetParallelism(4) // Enough at once that the rate is bound by work, not by the round trip.
-	b.RunParallel(func(pb *testing.PB) {
-		for pb.Next() {
-			if err := read(); err != nil {
-				b.Error(err)
-				return
-			}
-		}
-	})
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "reads/s")
 }
