@@ -40,7 +40,7 @@ timing and work for any engine. Only the stages come from the validators' traces
 
 ## Tuning CometBFT
 
-An earlier trial with a fixed `timeout_commit` and two mempool peers had a p99 of 1.6 to 2.3 s at this size. A fixed timeout
+An earlier trial used a fixed `timeout_commit` and two mempool peers. A fixed timeout
 cannot make up lost time, so we gave CometBFT Barge's schedule, and then changed one setting at a time.
 
 16 validators and 16 full nodes on loopback, seed 1, 60 s (182 posts), one run each. The 32-core machine was busy with other
