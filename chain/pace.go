@@ -24,10 +24,17 @@ func (g *Genesis) Earliest(parent Anchor, blobs int) Time {
 	return max(parent.Time+1, parent.Slot+g.cost(blobs))
 }
 
-// Due returns when an honest proposer seals a child of parent with so many blobs.
+// Due returns by when an honest proposer seals a child of parent with so many blobs.
+//
+// With the steady pace a block that has room stays open for a quarter of an
+// interval past its tick. An empty slot is lost for good, and costs the tail of
+// a burst a whole interval; a full block, which holds the slowest posts, never waits.
 func (g *Genesis) Due(parent Anchor, blobs int) Time {
-	if g.Pace == Eager && blobs == 0 {
+	switch {
+	case g.Pace == Eager && blobs == 0:
 		return parent.Time.Add(g.BlockInterval.Duration)
+	case g.Pace == Steady && blobs < g.MaxBlobs:
+		return max(parent.Time+1, (parent.Slot + g.cost(blobs)).Add(g.BlockInterval.Duration/4))
 	}
 	return g.Earliest(parent, blobs)
 }

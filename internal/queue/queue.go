@@ -192,12 +192,12 @@ func (q *Queue) trusts(e *Entry, now time.Time) bool {
 	return slices.ContainsFunc(e.Origins, func(origin int) bool { return !now.Before(q.distrusted[origin]) })
 }
 
-// Expects reports whether the bytes are on their way of a post that was offered
-// by some time and has at most so many blobs.
-func (q *Queue) Expects(blobs int, offeredBy, now time.Time) bool {
-	return slices.ContainsFunc(q.Front(now), func(e *Entry) bool {
-		return len(e.Refs) <= blobs && !e.since.After(offeredBy) && !q.Held(e)
-	})
+// Since returns when the foremost post was offered, if there is one.
+func (q *Queue) Since() (time.Time, bool) {
+	if order := q.Order(); len(order) > 0 {
+		return order[0].since, true
+	}
+	return time.Time{}, false
 }
 
 // Pick returns the blobs to add to a stream that already names some: those of

@@ -11,9 +11,9 @@ import (
 // sends do not give that. So a validator that has waited longer than a healthy
 // network takes tells two others what it holds, and they send it the rest.
 const (
-	openGrace  = 200 * time.Millisecond // before the deadline
-	sealGrace  = 300 * time.Millisecond // after it is due
-	votesGrace = 350 * time.Millisecond
+	// streamGrace is before the deadline for an open, and after a seal is due.
+	streamGrace = 200 * time.Millisecond
+	votesGrace  = 350 * time.Millisecond
 	// headerGrace is for the header of a quorum's votes.
 	headerGrace = 30 * time.Millisecond
 
@@ -51,9 +51,9 @@ func (v *validator) lacks() (lack, time.Time) {
 	case v.ballot.Awaits() == chain.Prevote || s.Seal != nil:
 		return lacksPrevotes, now.Add(votesGrace)
 	case s.Opened():
-		return lacksSeal, latest(now, v.ballot.due).Add(sealGrace)
+		return lacksSeal, latest(now, v.ballot.due).Add(streamGrace)
 	}
-	return lacksOpen, v.proposalDeadline().Add(-openGrace)
+	return lacksOpen, v.proposalDeadline().Add(-streamGrace)
 }
 
 func (v *validator) askIfOverdue() {

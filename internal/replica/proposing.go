@@ -4,15 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/consensus"
 	"github.com/barge-chain/barge/internal/wire"
 )
-
-// maxLinger leaves a seal time to cross the world within [consensus.SealTimeout].
-const maxLinger = 200 * time.Millisecond
 
 func (v *validator) at(step chain.Step) chain.Position {
 	return chain.Position{Height: v.now.number, Round: v.ballot.Round(), Step: step}
@@ -41,19 +37,18 @@ func (v *validator) propose() {
 		return
 	}
 	v.addParts()
-	if refs := v.ownRefs(); v.err == nil && v.clockReached(v.genesis.Due(v.tip, len(refs))) && !v.lingers(refs) {
+	if refs := v.ownRefs(); v.err == nil && v.isDue(len(refs)) {
 		v.seal(Sealed, v.draft(refs), nil)
 	}
 }
 
-// lingers holds back a block that has room for posts which were offered before
-// the tick, while their bytes are on the way. An empty slot is lost for good and
-// costs a burst a whole interval. The schedule does not move, and a full block,
-// which is where the slowest posts are, never waits.
-func (v *validator) lingers(taken []chain.BlobRef) bool {
-	return v.genesis.Pace == chain.Steady &&
-		v.queue.Expects(v.genesis.MaxBlobs-len(taken), v.ballot.due, v.host.Now()) &&
-		!v.reached(v.ballot.due.Add(min(maxLinger, v.genesis.BlockInterval.Duration/4)))
+// isDue reports whether to seal a block of so many blobs. One with room is due
+// a little after its tick, unless a post has already waited a whole interval.
+func (v *validator) isDue(blobs int) bool {
+	if since, ok := v.queue.Since(); ok && blobs > 0 && v.reached(since.Add(v.genesis.BlockInterval.Duration)) {
+		return v.clockReached(v.genesis.Earliest(v.tip, blobs))
+	}
+	return v.clockReached(v.genesis.Due(v.tip, blobs))
 }
 
 func (v *validator) addParts() {

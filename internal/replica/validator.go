@@ -87,7 +87,7 @@ func (v *validator) beginHeight() {
 	}
 	v.nextBallot = v.newBallot(v.next.number)
 	// No honest parent puts the due time further off, so a wrong clock cannot make us wait for long.
-	longest := v.genesis.BlockInterval.Duration + 2*v.genesis.ClockBound.Duration
+	longest := v.genesis.BlockInterval.Duration*5/4 + 2*v.genesis.ClockBound.Duration
 	v.ballot.due = v.host.Now().Add(min(max(0, v.genesis.Due(v.tip, 0).Sub(v.host.Clock())), longest))
 	v.round = newRound(v.host.Now())
 }
