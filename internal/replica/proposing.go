@@ -75,6 +75,9 @@ func (v *validator) addParts() {
 		v.publish(part)
 		v.notify(PartSigned, part.Ref.Commitment)
 	}
+	for _, blob := range blobs {
+		v.spread(blob)
+	}
 }
 
 func (v *validator) draft(refs []chain.BlobRef) *chain.Header {

@@ -10,9 +10,9 @@ import (
 
 const (
 	// partGrace is how long a named blob may take to arrive by itself.
-	partGrace = 150 * time.Millisecond
+	partGrace = 400 * time.Millisecond
 	// offerGrace is the same for a blob that the proposer would like to name.
-	offerGrace = 500 * time.Millisecond
+	offerGrace = 900 * time.Millisecond
 	// wholeCopies is how many askers a proposer sends a whole blob, before it
 	// takes it that nobody has the blob and spreads it to all.
 	wholeCopies = 3
@@ -61,19 +61,26 @@ func (v *validator) spreadPosts() {
 	for _, e := range v.queue.Front(v.host.Now()) {
 		front = append(front, e.Refs...)
 	}
-	// As the proposer we can name a post of ours from further back, when those ahead lack their bytes.
-	front = append(front, v.ownRefs()...)
+	front = front[:min(len(front), v.genesis.MaxBlobs+len(v.now.streams.Current().Refs()))]
+	coming := v.comingProposer()
 	for _, post := range v.pool.Posts() {
-		if post.Attempt.Spread {
-			continue
-		}
 		for i, ref := range post.Refs {
-			if slices.Contains(front, ref) {
-				post.Attempt.Spread = true
-				v.spread(post.Blobs[i])
+			named := slices.Contains(v.now.streams.Current().Refs(), ref)
+			if slices.Contains(front, ref) && !named && coming != post.Attempt.Via && coming != v.self.Key {
+				post.Attempt.Via = coming
+				v.host.Send(&wire.Blob{Blob: post.Blobs[i]}, coming)
 			}
 		}
 	}
+}
+
+// comingProposer returns who will next have room for a blob.
+func (v *validator) comingProposer() chain.PublicKey {
+	h := v.now
+	if s := h.streams.Current(); s.Seal != nil || len(s.Refs()) == v.genesis.MaxBlobs {
+		h = v.next
+	}
+	return v.genesis.Validators[v.proposerAt(h)].Key
 }
 
 // spread sends each shard of a blob to one relay, a near one if there are enough.
