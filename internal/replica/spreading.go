@@ -68,7 +68,7 @@ func (v *validator) spreadPosts() {
 			named := slices.Contains(v.now.streams.Current().Refs(), ref)
 			if slices.Contains(front, ref) && !named && coming != post.Attempt.Via && coming != v.self.Key {
 				post.Attempt.Via = coming
-				v.host.Send(&wire.Blob{Blob: post.Blobs[i]}, coming)
+				v.spread(post.Blobs[i])
 			}
 		}
 	}
@@ -155,6 +155,13 @@ func (v *validator) mayRelay(from *peer, m wire.Manifest) bool {
 //	origin ─▶ relay ─┬─▶ its region
 //	                 └──────────────────▶ a relay in each other region ─▶ that region
 func (v *validator) relay(s *wire.Shard, from *peer) {
+	named := func(ref chain.BlobRef) bool { return ref.Commitment == s.Manifest.Commitment }
+	if s.Manifest.Origin != v.proposerAt(v.now) && !slices.ContainsFunc(v.now.streams.Current().Refs(), named) {
+		if from.validator == s.Manifest.Origin { // A stripe on its way to the proposer.
+			v.host.Send(s, v.comingProposer())
+		}
+		return
+	}
 	var to []chain.PublicKey
 	if from.validator == s.Manifest.Origin {
 		for _, region := range v.farRegions {
