@@ -72,11 +72,8 @@ func (v *validator) addParts() {
 		return
 	}
 	for _, part := range parts {
-		v.publish(part)
+		v.now.streams.Add(part.Statement.Position, part)
 		v.notify(PartSigned, part.Ref.Commitment)
-	}
-	for _, blob := range blobs {
-		v.spread(blob)
 	}
 }
 
@@ -106,6 +103,9 @@ func (v *validator) seal(kind EventKind, header *chain.Header, polka *chain.Cert
 	if seal, err := v.signer.Seal(v.ballot.Round(), header, polka); v.ok(err) {
 		v.publish(seal)
 		v.notify(kind, seal.Statement.Digest)
+		for _, blob := range v.gatherSome(header.Blobs) {
+			v.spread(blob)
+		}
 	}
 }
 
