@@ -22,7 +22,7 @@ const (
 
 const (
 	// patience is how long a post may stand at the front without its bytes.
-	patience = 5000 * time.Millisecond
+	patience = 1500 * time.Millisecond
 	// distrust is how long its origin's offers then count only once their bytes are here.
 	distrust = 30 * time.Second
 )

@@ -72,7 +72,7 @@ func (v *validator) addParts() {
 		return
 	}
 	for _, part := range parts {
-		v.now.streams.Add(part.Statement.Position, part)
+		v.publish(part)
 		v.notify(PartSigned, part.Ref.Commitment)
 	}
 }
@@ -103,9 +103,6 @@ func (v *validator) seal(kind EventKind, header *chain.Header, polka *chain.Cert
 	if seal, err := v.signer.Seal(v.ballot.Round(), header, polka); v.ok(err) {
 		v.publish(seal)
 		v.notify(kind, seal.Statement.Digest)
-		for _, blob := range v.gatherSome(header.Blobs) {
-			v.spread(blob)
-		}
 	}
 }
 

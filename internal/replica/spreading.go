@@ -10,9 +10,9 @@ import (
 
 const (
 	// partGrace is how long a named blob may take to arrive by itself.
-	partGrace = 400 * time.Millisecond
+	partGrace = 150 * time.Millisecond
 	// offerGrace is the same for a blob that the proposer would like to name.
-	offerGrace = 900 * time.Millisecond
+	offerGrace = 500 * time.Millisecond
 	// wholeCopies is how many askers a proposer sends a whole blob, before it
 	// takes it that nobody has the blob and spreads it to all.
 	wholeCopies = 3
@@ -61,26 +61,19 @@ func (v *validator) spreadPosts() {
 	for _, e := range v.queue.Front(v.host.Now()) {
 		front = append(front, e.Refs...)
 	}
-	front = front[:min(len(front), v.genesis.MaxBlobs+len(v.now.streams.Current().Refs()))]
-	coming := v.comingProposer()
+	// As the proposer we can name a post of ours from further back, when those ahead lack their bytes.
+	front = append(front, v.ownRefs()...)
 	for _, post := range v.pool.Posts() {
+		if post.Attempt.Spread {
+			continue
+		}
 		for i, ref := range post.Refs {
-			named := slices.Contains(v.now.streams.Current().Refs(), ref)
-			if slices.Contains(front, ref) && !named && coming != post.Attempt.Via && coming != v.self.Key {
-				post.Attempt.Via = coming
+			if slices.Contains(front, ref) {
+				post.Attempt.Spread = true
 				v.spread(post.Blobs[i])
 			}
 		}
 	}
-}
-
-// comingProposer returns who will next have room for a blob.
-func (v *validator) comingProposer() chain.PublicKey {
-	h := v.now
-	if s := h.streams.Current(); s.Seal != nil || len(s.Refs()) == v.genesis.MaxBlobs {
-		h = v.next
-	}
-	return v.genesis.Validators[v.proposerAt(h)].Key
 }
 
 // spread sends each shard of a blob to one relay, a near one if there are enough.
@@ -155,13 +148,6 @@ func (v *validator) mayRelay(from *peer, m wire.Manifest) bool {
 //	origin ─▶ relay ─┬─▶ its region
 //	                 └──────────────────▶ a relay in each other region ─▶ that region
 func (v *validator) relay(s *wire.Shard, from *peer) {
-	named := func(ref chain.BlobRef) bool { return ref.Commitment == s.Manifest.Commitment }
-	if s.Manifest.Origin != v.proposerAt(v.now) && !slices.ContainsFunc(v.now.streams.Current().Refs(), named) {
-		if from.validator == s.Manifest.Origin { // A stripe on its way to the proposer.
-			v.host.Send(s, v.comingProposer())
-		}
-		return
-	}
 	var to []chain.PublicKey
 	if from.validator == s.Manifest.Origin {
 		for _, region := range v.farRegions {
