@@ -51,7 +51,7 @@ func (v *validator) lacks() (lack, time.Time) {
 	case v.ballot.Awaits() == chain.Prevote || s.Seal != nil:
 		return lacksPrevotes, now.Add(votesGrace)
 	case s.Opened():
-		return lacksSeal, latest(now, v.ballot.due).Add(streamGrace)
+		return lacksSeal, latest(now, v.sealDue()).Add(streamGrace)
 	}
 	return lacksOpen, v.proposalDeadline().Add(-streamGrace)
 }

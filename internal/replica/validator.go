@@ -111,6 +111,9 @@ func (v *validator) connected(p *peer) {
 		return
 	}
 	v.listFellows()
+	if p.validator == v.proposerAt(v.now) {
+		v.round.proposerLost = time.Time{}
+	}
 	v.askToRecall(p)
 	for _, m := range v.signer.Signed(v.now.number, v.ballot.Round()) {
 		v.host.Send(m, p.Key)
@@ -121,9 +124,13 @@ func (v *validator) connected(p *peer) {
 }
 
 func (v *validator) disconnected(p *peer) {
-	if p.isValidator() {
-		v.listFellows()
-		v.queue.Forget(p.validator)
+	if !p.isValidator() {
+		return
+	}
+	v.listFellows()
+	v.queue.Forget(p.validator)
+	if p.validator == v.proposerAt(v.now) {
+		v.round.proposerLost = v.host.Now()
 	}
 }
 

@@ -15,12 +15,14 @@ import (
 type round struct {
 	began    time.Time
 	sealSeen time.Time
-	fault    error                          // what is wrong with the sealed header
-	judged   bool                           // the machine has our verdict on it
-	waits    [chain.Precommit + 1]time.Time // for stragglers, by step
-	asking   asking
-	pulls    map[chain.Hash]*pull
-	wanters  map[chain.Hash]chain.Set // who has asked us for a blob of our own stream
+	// proposerLost is when our session with the proposer ended, unless there is a new one.
+	proposerLost time.Time
+	fault        error                          // what is wrong with the sealed header
+	judged       bool                           // the machine has our verdict on it
+	waits        [chain.Precommit + 1]time.Time // for stragglers, by step
+	asking       asking
+	pulls        map[chain.Hash]*pull
+	wanters      map[chain.Hash]chain.Set // who has asked us for a blob of our own stream
 }
 
 func newRound(now time.Time) round {
@@ -173,14 +175,28 @@ func (v *validator) holdIfComplete(polka *chain.Proof) {
 	}
 }
 
-// proposalDeadline moves back each time that the proposer shows progress.
+// proposalDeadline moves back each time that the proposer shows progress, and
+// forward if its session ends: a process that dies closes its sockets at once.
 func (v *validator) proposalDeadline() time.Time {
-	number := v.ballot.Round()
-	if !v.now.streams.Current().Opened() {
-		open := consensus.OpenTimeout(number)
-		return latest(v.round.began.Add(open), v.ballot.due.Add(-open))
+	number, s, began := v.ballot.Round(), v.now.streams.Current(), v.round.began
+	switch {
+	case s.Seal != nil:
+		return latest(v.sealDue(), v.round.sealSeen).Add(consensus.SealTimeout(number))
+	case !v.round.proposerLost.IsZero():
+		return v.round.proposerLost.Add(consensus.OpenTimeout(number) / 2)
+	case s.Opened():
+		return v.sealDue().Add(consensus.SealTimeout(number))
 	}
-	return latest(latest(v.round.began, v.ballot.due), v.round.sealSeen).Add(consensus.SealTimeout(number))
+	return began.Add(max(consensus.OpenTimeout(number), v.ballot.due.Sub(began)/3))
+}
+
+// sealDue returns by when an honest proposer seals the current stream. A full one is due sooner.
+func (v *validator) sealDue() time.Time {
+	due := v.ballot.due
+	if parts := len(v.now.streams.Current().Parts); parts == v.genesis.MaxBlobs {
+		due = due.Add(v.genesis.Due(v.tip, parts).Sub(v.genesis.Due(v.tip, 0)))
+	}
+	return latest(v.round.began, due)
 }
 
 func latest(a, b time.Time) time.Time {
