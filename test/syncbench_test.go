@@ -124,15 +124,29 @@ func BenchmarkRejoinAmong120Validators(b *testing.B) {
 	for _, p := range n.All {
 		cores := fmt.Sprint("4-", runtime.NumCPU()-1)
 		if p == late {
-			cores = "0-3"
+			cores, p.Env = "0-3", nil // Without the limit on threads that nodes on one machine get.
 		}
 		p.Command = append([]string{taskset, "-c", cores}, p.Command...)
 	}
 	runWithout(n, late)
 	for b.Loop() {
 		seconds := rejoin(n, late).Seconds()
-		reportRun(b, seconds, "s", n.Metric(late, "process_cpu_seconds_total"), "cpu-s", memory(n, late, "VmHWM"), "peak-MB")
+		reportRun(b, seconds, "s", n.Metric(late, "process_cpu_seconds_total"), "cpu-s", queued(n, late), "queued-s", memory(n, late, "VmHWM"), "peak-MB")
 	}
+}
+
+// queued returns the seconds for which a node's threads waited for a core. If
+// that is large, the node did not have its cores to itself.
+func queued(n *harness.Network, p *devnet.Process) (seconds float64) {
+	threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", p.PID()))
+	n.Must(err)
+	for _, path := range threads {
+		var ran, waited float64
+		text, _ := os.ReadFile(path) // The thread may just have ended.
+		_, _ = fmt.Sscan(string(text), &ran, &waited)
+		seconds += waited / 1e9
+	}
+	return seconds
 }
 
 func BenchmarkJoinByHeadersAfter18Days(b *testing.B) {
