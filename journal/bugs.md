@@ -133,3 +133,12 @@ Every bug that a test or a check found in the system.
 - **Cause:** one commit took 170 ms, which left the follower two heights behind for 50 ms, and a node that was behind at all refused posts.
 - **Fix:** a node takes its clients' posts while it is up to eight heights behind. If the blob is in one of those, committing it gives the receipt.
 - **Test:** `TestOnlyANodeThatIsFarBehindRefusesPosts`.
+
+## Shards went round twice
+
+- **Symptom:** on 40 VMs, with seven validators a region, a validator received 3.4 bytes for each byte of blob instead of 2.1.
+- **Found by:** the traffic figures of `barge bench`. On loopback there is one region, and with 24 a region it was rare.
+- **Cause:** a far relay could pick the origin as the second relay for the origin's own region. The origin's neighbours took
+  what it passed on for a first hop, and each sent it round the world again.
+- **Fix:** the origin is never picked, and never relays its own shards.
+- **Test:** `TestEachShardReachesEachValidatorOnce`.

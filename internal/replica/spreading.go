@@ -134,7 +134,7 @@ func (v *validator) onShard(p *peer, s *wire.Shard) error {
 // or from another region. One shard in is many out, so it guards our uplink too:
 // nobody has cause to send more than twice the chain's rate.
 func (v *validator) mayRelay(from *peer, m wire.Manifest) bool {
-	if from.near && from.validator != m.Origin {
+	if from.near && from.validator != m.Origin || m.Origin == v.index {
 		return false
 	}
 	perBlock := v.genesis.MaxBlobs * (1 + v.coder.Total()/len(v.fellows))
@@ -153,8 +153,11 @@ func (v *validator) relay(s *wire.Shard, from *peer) {
 		for _, region := range v.farRegions {
 			// All relays count from the same place, so each shard of a blob
 			// finds another validator, and each blob of a burst another link.
-			live := v.preferLive(region)
-			to = append(to, live[(s.Index+int(s.Manifest.Commitment[0]))%len(live)].Key)
+			// Never the origin: what it sends is taken for a first hop.
+			live := slices.DeleteFunc(v.preferLive(region), func(p *peer) bool { return p == from })
+			if len(live) > 0 {
+				to = append(to, live[(s.Index+int(s.Manifest.Commitment[0]))%len(live)].Key)
+			}
 		}
 	}
 	// The sooner a proposer holds the blob, the sooner it is in a block.
