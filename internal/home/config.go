@@ -77,7 +77,7 @@ type Contact struct {
 func DefaultConfig() Config {
 	return Config{
 		Region: "local",
-		P2P:    P2P{Listen: "0.0.0.0:7000", Transport: "tcp", Congestion: "bbr"},
+		P2P:    P2P{Listen: "0.0.0.0:7000", Transport: "tcp", Congestion: "cubic"},
 		API:    API{Listen: "127.0.0.1:7001", ConnectionsPerClient: 64, ReadsPerSecond: 1000},
 		Log:    Log{Level: slog.LevelInfo, Format: "text"},
 	}

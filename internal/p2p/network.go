@@ -35,7 +35,7 @@ type Config struct {
 	Listen    string // host:port
 	Proxy     string // host:port of a SOCKS5 proxy to dial through, if any
 	Transport string // TCP, the default, or QUIC
-	// Congestion names a TCP congestion control of Linux, by default "bbr".
+	// Congestion names a TCP congestion control of Linux, by default "cubic".
 	// Where it is not available, the system's own stays.
 	Congestion string
 	Logger     *slog.Logger

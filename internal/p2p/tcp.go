@@ -28,7 +28,7 @@ func listenTCP(cfg Config, identity crypto.PrivKey) (transport, error) {
 		return nil, err
 	}
 	control := func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(fd uintptr) { tune(fd, cmp.Or(cfg.Congestion, "bbr")) })
+		return socket.Control(func(fd uintptr) { tune(fd, cmp.Or(cfg.Congestion, "cubic")) })
 	}
 	// Go sets TCP_NODELAY itself. Sessions have a keepalive of their own.
 	direct := &net.Dialer{Control: control, KeepAlive: -1}
