@@ -1,0 +1,46 @@
+# When to seal, and when to give up on a proposer
+
+## Empty slots
+
+With blobs moving fast, the slowest posts on 220 VMs all had the same story. A burst arrived just before a tick, its bytes
+were still on the way, and the block left with empty slots. The burst then filled the next block and overflowed into the one
+after. An empty slot is lost for good, and the p99 is made of such overflows.
+
+| Option | Why, or why not |
+|---|---|
+| Name blobs in the stream before holding them | Gains the most, but any origin could then spoil any round, and a restarted proposer could not resend the bytes |
+| Wait up to 200 ms for posts that were offered before the tick (`c75c079`) | Built. The median wait fell by 0.1 s; the p99 hardly moved |
+| **Keep any block with room open past its tick; seal a full one on it** (`d7f2581`) | Chosen, and less code |
+
+We had expected the last to trade the median for the tail. A queue model (150,000 Tidewater posts, with the measured delays and
+0.31 s from seal to saved) showed that it costs the median nothing: if *every* block with room is sealed later by the same amount,
+only the phase moves. What is left is that full blocks, which hold the slowest posts, leave earlier than the others.
+
+| In the model, above ideal | p50 | p90 | p99 |
+|---|---|---|---|
+| Seal on the tick | 0.49 s | 0.49 s | 0.48 s |
+| Wait up to 0.2 s for known offers | 0.43 s | 0.43 s | 0.43 s |
+| Stay open for 0.2 s | 0.40 s | 0.37 s | 0.32 s |
+| The same, unless a post has waited a whole interval | 0.42 s | 0.32 s | 0.33 s |
+| Likewise for 0.3 s | 0.38 s | 0.24 s | 0.24 s |
+
+We took a quarter of an interval, with the exception for old posts. The schedule does not move, so the rate is still exactly a block a
+second, but two blocks can be 0.75 or 1.25 s apart. Going further would turn the steady pace into the eager one.
+
+**Reading "above ideal" with this in mind.** The ideal chain seals exactly on the tick. Part of our margin to it comes from not
+doing so, and on loopback our p99 can be *below* ideal. The gain is real for a sequencer, but it is a gain in queueing, not in
+the network; seal to commit is the figure for the latter.
+
+## Dead proposers
+
+One dead validator in 120 would spoil 0.8% of heights, which is the p99. The defences, cheapest first:
+
+1. **It gets no turn.** Headers record who was heard and who missed a round, and the order puts those last.
+2. **No open, no wait.** A proposer opens its stream as soon as the last block is decided. If nothing comes in 400 ms the round
+   is given up, and the next proposer can still seal on time.
+3. **A closed socket is news** (`8069de7`). A crashed process closes its connections, so validators give up 200 ms later
+   instead of waiting until the seal is overdue. One validator whose link breaks does so alone, which costs nothing unless the
+   quorum needs exactly that one.
+4. **Lost time is made up.** The schedule may trail the clock by ten intervals.
+
+A proposer that freezes after its open is the expensive case: nothing shows until its seal is 500 ms late.
