@@ -107,8 +107,8 @@ func (h *Hold) Begin(a *shard.Assembly) {
 // End drops an assembly.
 func (h *Hold) End(a *shard.Assembly) { h.remove(key{a.Manifest.Commitment, a.Manifest.Origin}) }
 
-// Trim evicts until the hold is within its budget: the least urgent first, and
-// among equals the oldest.
+// Trim keeps the hold within its budget. It evicts the least urgent first, and
+// among equals the oldest. Sorting is dear, so it frees a block's worth more than it must.
 func (h *Hold) Trim(ranks func() Ranks) {
 	if h.bytes <= h.budget {
 		return
@@ -134,7 +134,7 @@ func (h *Hold) Trim(ranks func() Ranks) {
 		return cmp.Or(cmp.Compare(urgency(a), urgency(b)), cmp.Compare(a.arrival, b.arrival))
 	})
 	for _, it := range items {
-		if h.bytes <= h.budget {
+		if h.bytes <= h.budget-h.budget/budgetBlocks {
 			return
 		}
 		h.remove(it.key)

@@ -56,3 +56,16 @@ func TestWhatNobodyNeedsGoesWithinTwoCommits(t *testing.T) {
 		t.Fatalf("%d bytes are left", hold.Bytes())
 	}
 }
+
+// Ranking and sorting a full hold takes milliseconds, and a tiny blob costs its sender ten bytes.
+func TestAFloodOfTinyBlobsSeldomSortsTheHold(t *testing.T) {
+	const flood = 8000
+	hold, sorts := cargo.New(chaintest.New(4).Genesis), 0
+	for n := range uint32(flood) {
+		hold.Put(chaintest.Blob(binary.BigEndian.AppendUint32(nil, n)))
+		hold.Trim(func() cargo.Ranks { sorts++; return nil })
+	}
+	if sorts == 0 || sorts > flood/100 {
+		t.Fatalf("%d blobs had the hold sorted %d times", flood, sorts)
+	}
+}
