@@ -59,6 +59,10 @@ func (r *Recall) Add(validator int, answer *wire.Recollection) error {
 		r.Tip = certified
 	}
 	if p := answer.Polka; p != nil && (r.Polka == nil || p.Certificate.Compare(r.Polka.Certificate.Position) > 0) {
+		// A polka from further on would take the place of the lock that matters.
+		if p.Certificate.Step != chain.Prevote || p.Header.Height > r.Height()+1 {
+			return errors.New("it recalls a polka that is none, or that does not follow its tip")
+		}
 		if _, err := g.Certify(*p); err != nil {
 			return err
 		}

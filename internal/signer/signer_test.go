@@ -130,6 +130,26 @@ func TestRecall(t *testing.T) {
 	}
 }
 
+// A recovery locks on the latest polka in the answers, so a liar must not get to choose it.
+func TestARecallTakesOnlyAPolkaThatFollowsATip(t *testing.T) {
+	first := net.Block(net.Anchor(), "a").Proof()
+	second := net.Header(first.Header.Anchor(), "a")
+	ahead := &chain.Proof{Header: second, Certificate: net.Certificate(second, 0, chain.Prevote)}
+	for name, c := range map[string]struct {
+		answer wire.Recollection
+		ok     bool
+	}{
+		"a polka with the commit before it": {wire.Recollection{Tip: &first, Polka: ahead}, true},
+		"a polka without":                   {wire.Recollection{Polka: ahead}, false},
+		"a commit for a polka":              {wire.Recollection{Polka: &first}, false},
+	} {
+		r := open(&memoryLog{}).Recall(0)
+		if err := r.Add(1, &c.answer); (err == nil) != c.ok || (r.Polka != nil) != c.ok {
+			t.Errorf("%s: taken is %t, with error %v", name, r.Polka != nil, err)
+		}
+	}
+}
+
 func TestAdoptingTakesTheLatestLock(t *testing.T) {
 	own := net.SignStatement(net.Keys[0], at(1, 2, chain.Precommit), chain.Hash{1})
 	for polkaRound, want := range map[int]chain.Hash{1: own.Digest, 3: polka(3).Header.Hash()} {
