@@ -48,7 +48,11 @@ func (m *Machine) prevoteProposal() Action {
 	if m.now.cast != 0 || p == nil {
 		return nil
 	}
-	if p.Acceptable && (m.lock.Round <= p.PolkaRound || m.lock.Digest == p.Digest) {
+	polkaRound := p.PolkaRound
+	if m.polka != nil && m.polka.Digest == p.Digest {
+		polkaRound = max(polkaRound, m.polka.Round) // Whoever passed the seal on may have swapped its polka.
+	}
+	if p.Acceptable && (m.lock.Round <= polkaRound || m.lock.Digest == p.Digest) {
 		return m.cast(chain.Prevote, p.Digest)
 	}
 	return m.cast(chain.Prevote, chain.Hash{})
