@@ -19,7 +19,7 @@ type peer struct {
 	heard     time.Time
 
 	// Requests that cost us more than they cost the peer are rationed.
-	answers, blobs, relays allowance
+	answers, blobs, relays, follows allowance
 }
 
 func (p *peer) isValidator() bool { return p.validator >= 0 }
@@ -98,6 +98,10 @@ func (r *Replica) sendHeartbeats() {
 func (r *Replica) onFollow(p *peer, m *wire.Follow) error {
 	if p.isValidator() {
 		return errors.New("a validator asked to be fed")
+	}
+	// A new child is sent the current blobs, so each request may cost us a block.
+	if m.Feed && !p.follows.take(r.host.Now(), time.Second, 2) {
+		return nil
 	}
 	if reply := r.children.Request(p.Contact, m, r.role.lineage()); reply != nil {
 		r.host.Send(reply, p.Key)

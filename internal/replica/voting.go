@@ -29,10 +29,18 @@ func newRound(now time.Time) round {
 	return round{began: now, pulls: map[chain.Hash]*pull{}, wanters: map[chain.Hash]chain.Set{}}
 }
 
+// votesPerSigner is the most that [consensus.Machine.Missing] gives of one
+// validator. More could only be meant to keep us checking signatures.
+const votesPerSigner = 3
+
 func (v *validator) onVotes(p *peer, m *wire.Votes) error {
+	var seen [chain.MaxValidators]uint8
 	for _, vote := range m.Votes {
 		if !vote.Step.IsVote() || vote.Signer >= len(v.genesis.Validators) {
 			return errors.New("a vote is not a validator's prevote or precommit")
+		}
+		if seen[vote.Signer]++; seen[vote.Signer] > votesPerSigner {
+			return errors.New("a message has too many votes of one validator")
 		}
 		v.hintBy(p, vote)
 		b, known := v.ballotAt(vote.Height), v.signer.Witnessed(vote.Signer)
