@@ -29,8 +29,13 @@ type allowance struct{ fullAt time.Time }
 
 // take spends a token if there is one. The bucket holds burst and refills one each every.
 func (a *allowance) take(now time.Time, every time.Duration, burst int) bool {
-	debt := max(0, a.fullAt.Sub(now)) + every
-	if debt > every*time.Duration(burst) {
+	return a.spend(now, every, every*time.Duration(burst))
+}
+
+// spend is take for things of unequal cost, which is the time that it takes to earn them.
+func (a *allowance) spend(now time.Time, cost, limit time.Duration) bool {
+	debt := max(0, a.fullAt.Sub(now)) + cost
+	if debt > limit {
 		return false
 	}
 	a.fullAt = now.Add(debt)

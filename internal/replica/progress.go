@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -34,9 +35,10 @@ const (
 
 // asking is the wait for one lack.
 type asking struct {
-	lack  lack
-	next  time.Time
-	tries int
+	lack    lack
+	next    time.Time
+	tries   int
+	hurried bool
 }
 
 // lacks returns what we are waiting for, and from when it is overdue.
@@ -56,6 +58,20 @@ func (v *validator) lacks() (lack, time.Time) {
 	return lacksOpen, v.proposalDeadline().Add(-streamGrace)
 }
 
+// isCutOff reports whether what we lack seems to be with a validator that
+// we do not hear. Waiting for it would leave us behind, and cost our own turn.
+func (v *validator) isCutOff(lack lack) bool {
+	if lack == lacksOpen || lack == lacksSeal {
+		proposer := v.byKey[v.genesis.Validators[v.proposerAt(v.now)].Key]
+		return !v.isProposer() && (proposer == nil || !v.isLive(proposer)) && v.ballot.Voters(chain.Prevote).Len() > 0
+	}
+	voters := v.ballot.Voters(max(chain.Prevote, v.ballot.Awaits()))
+	awaited := func(p *peer) bool { return !voters.Has(p.validator) && v.isLive(p) }
+	// One of them may be behind a link that has only just gone silent.
+	first := slices.IndexFunc(v.fellows, awaited)
+	return !slices.ContainsFunc(v.fellows[first+1:], awaited)
+}
+
 func (v *validator) askIfOverdue() {
 	if v.now.decision != nil || v.behind() {
 		return
@@ -63,6 +79,9 @@ func (v *validator) askIfOverdue() {
 	a := &v.round.asking
 	if lack, overdue := v.lacks(); lack != a.lack {
 		*a = asking{lack: lack, next: overdue}
+	}
+	if !a.hurried && v.isCutOff(a.lack) {
+		*a = asking{lack: a.lack, hurried: true}
 	}
 	if !v.reached(a.next) {
 		return
@@ -78,14 +97,12 @@ func (v *validator) askIfOverdue() {
 	}
 	// A neighbour answers soonest. The other is any fellow at all, so that in
 	// the end we ask the only one that knows.
-	near := v.anyFellow(isNear)
+	near := v.neighbour()
 	if near != nil {
 		v.host.Send(progress, near.Key)
 	}
-	if len(v.fellows) > 0 {
-		if other := v.fellows[v.rand.IntN(len(v.fellows))]; other != near {
-			v.host.Send(progress, other.Key)
-		}
+	if others := slices.DeleteFunc(slices.Clone(v.fellows), func(p *peer) bool { return p == near }); len(others) > 0 {
+		v.host.Send(progress, others[v.rand.IntN(len(others))].Key)
 	}
 }
 

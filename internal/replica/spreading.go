@@ -169,7 +169,11 @@ func (v *validator) relay(s *wire.Shard, from *peer) {
 			}
 		}
 	}
-	v.host.Send(s, to...)
+	// Honest origins together need twice the chain's bytes. Liars together could fill any link.
+	interval, share := v.genesis.BlockInterval.Duration, float64(len(to)*len(s.Data))/float64(8*v.genesis.MaxBlockBytes())
+	if v.relayed.spend(v.host.Now(), time.Duration(share*float64(interval)), 2*interval) {
+		v.host.Send(s, to...)
+	}
 }
 
 // pull is the search for one missing blob.
@@ -219,7 +223,7 @@ func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time
 			continue
 		}
 		source := v.anyFellow(func(p *peer) bool { return holders.Has(p.validator) })
-		if near := v.anyFellow(isNear); near != nil && (p.tries%2 == 0 || source == nil) {
+		if near := v.neighbour(); near != nil && (p.tries%2 == 0 || source == nil) {
 			source = near
 		}
 		p.tries++

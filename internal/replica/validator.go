@@ -34,6 +34,7 @@ type validator struct {
 	fellows    []*peer           // the connected validators, far ones first
 	everyone   []chain.PublicKey // their keys
 	farRegions [][]*peer         // the far ones by region, each in the order of the genesis
+	relayed    allowance         // by all origins together
 	ballot     *ballot           // for Replica.now
 	nextBallot *ballot
 	round      round
@@ -156,11 +157,14 @@ func (v *validator) listFellows() {
 
 func (v *validator) broadcast(m wire.Message) { v.host.Send(m, v.everyone...) }
 
-// preferLive returns those of some fellows that have spoken within about two
-// blocks, or all of them if none has.
+// isLive reports whether a fellow has spoken within about two blocks.
+func (v *validator) isLive(p *peer) bool {
+	return v.host.Now().Sub(p.heard) <= v.genesis.BlockInterval.Duration+time.Second
+}
+
+// preferLive returns those of some fellows that are live, or all of them if none is.
 func (v *validator) preferLive(fellows []*peer) []*peer {
-	since := v.host.Now().Add(-v.genesis.BlockInterval.Duration - time.Second)
-	if live := slices.DeleteFunc(slices.Clone(fellows), func(p *peer) bool { return p.heard.Before(since) }); len(live) > 0 {
+	if live := slices.DeleteFunc(slices.Clone(fellows), func(p *peer) bool { return !v.isLive(p) }); len(live) > 0 {
 		return live
 	}
 	return slices.Clone(fellows)
@@ -175,7 +179,13 @@ func (v *validator) anyFellow(ok func(*peer) bool) *peer {
 	return fit[v.rand.IntN(len(fit))]
 }
 
-func isNear(p *peer) bool { return p.near }
+// neighbour picks a live fellow, a near one if it can. A near one that is silent is no help.
+func (v *validator) neighbour() *peer {
+	if near := v.anyFellow(func(p *peer) bool { return p.near && v.isLive(p) }); near != nil {
+		return near
+	}
+	return v.anyFellow(func(*peer) bool { return true })
+}
 
 func (v *validator) receive(p *peer, m wire.Message) error {
 	if _, ok := m.(*wire.Heartbeat); ok {
@@ -207,7 +217,12 @@ func (v *validator) receive(p *peer, m wire.Message) error {
 	return nil
 }
 
-func (v *validator) streamed(_ *peer, _ *height, s chain.Statement) { v.witness(s) }
+func (v *validator) streamed(p *peer, h *height, s chain.Statement) {
+	v.witness(s)
+	if p.validator != s.Signer && h == v.now && s.Round == h.streams.Round() {
+		v.round.secondHand = true
+	}
+}
 
 func (v *validator) tend() {
 	v.offerPosts()

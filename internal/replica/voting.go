@@ -17,6 +17,7 @@ type round struct {
 	sealSeen time.Time
 	// proposerLost is when our session with the proposer ended, unless there is a new one.
 	proposerLost time.Time
+	secondHand   bool                           // the stream has reached us through others
 	fault        error                          // what is wrong with the sealed header
 	judged       bool                           // the machine has our verdict on it
 	waits        [chain.Precommit + 1]time.Time // for stragglers, by step
@@ -187,13 +188,17 @@ func (v *validator) holdIfComplete(polka *chain.Proof) {
 // forward if its session ends: a process that dies closes its sockets at once.
 func (v *validator) proposalDeadline() time.Time {
 	number, s, began := v.ballot.Round(), v.now.streams.Current(), v.round.began
+	sealWait := consensus.SealTimeout(number)
+	if v.round.secondHand {
+		sealWait *= 2 // The rest of it will have to be asked for too.
+	}
 	switch {
 	case s.Seal != nil:
-		return latest(v.sealDue(), v.round.sealSeen).Add(consensus.SealTimeout(number))
+		return latest(v.sealDue(), v.round.sealSeen).Add(sealWait)
 	case !v.round.proposerLost.IsZero():
 		return v.round.proposerLost.Add(consensus.OpenTimeout(number) / 2)
 	case s.Opened():
-		return v.sealDue().Add(consensus.SealTimeout(number))
+		return v.sealDue().Add(sealWait)
 	}
 	return began.Add(max(consensus.OpenTimeout(number), v.ballot.due.Sub(began)/3))
 }

@@ -5,4 +5,6 @@ package sim
 const (
 	defaultSeeds = 2000
 	farBehind    = 50_000
+	manyHeights  = 10_000
+	linkSeeds    = 10
 )

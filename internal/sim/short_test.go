@@ -5,4 +5,6 @@ package sim
 const (
 	defaultSeeds = 100
 	farBehind    = 2000
+	manyHeights  = 300
+	linkSeeds    = 1
 )
