@@ -219,8 +219,12 @@ func (v *validator) receive(p *peer, m wire.Message) error {
 
 func (v *validator) streamed(p *peer, h *height, s chain.Statement) {
 	v.witness(s)
-	if p.validator != s.Signer && h == v.now && s.Round == h.streams.Round() {
-		v.round.secondHand = true
+	if h != v.now || s.Round != h.streams.Round() {
+		return
+	}
+	v.round.secondHand = v.round.secondHand || p.validator != s.Signer
+	if s.Step == chain.Part {
+		v.round.partSeen = v.host.Now()
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 // round is what a validator forgets when a round ends.
 type round struct {
 	began    time.Time
+	partSeen time.Time // the latest
 	sealSeen time.Time
 	// proposerLost is when our session with the proposer ended, unless there is a new one.
 	proposerLost time.Time
@@ -203,11 +204,12 @@ func (v *validator) proposalDeadline() time.Time {
 	return began.Add(max(consensus.OpenTimeout(number), v.ballot.due.Sub(began)/3))
 }
 
-// sealDue returns by when an honest proposer seals the current stream. A full one is due sooner.
+// sealDue returns by when an honest proposer seals the current stream. A full
+// one is due sooner, but not before its last part: until then it had room.
 func (v *validator) sealDue() time.Time {
 	due := v.ballot.due
-	if parts := len(v.now.streams.Current().Parts); parts == v.genesis.MaxBlobs {
-		due = due.Add(v.genesis.Due(v.tip, parts).Sub(v.genesis.Due(v.tip, 0)))
+	if parts := len(v.now.streams.Current().Parts); parts == v.genesis.MaxBlobs && v.round.partSeen.Before(due) {
+		due = latest(v.round.partSeen, due.Add(v.genesis.Due(v.tip, parts).Sub(v.genesis.Due(v.tip, 0))))
 	}
 	return latest(v.round.began, due)
 }
