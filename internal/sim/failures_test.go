@@ -108,13 +108,13 @@ func TestAFollowerOutlastsThousandsOfHalfFinishedStreams(t *testing.T) {
 		p.feed(&wire.Quorum{Proof: w.chain.Block(p.follower.store.Bounds().Tip, "").Proof()})
 
 		s := p.follower.replica.Status()
-		t.Logf("%d half-finished streams from %d proposers; at most %d bytes held", 2*heights*rounds, proposers.Len(), p.peak)
 		if p.peak > streamBudget {
 			t.Errorf("the follower held %d bytes of streams", p.peak)
 		}
 		if s.Streams != 0 || s.StreamBytes != 0 {
 			t.Errorf("afterwards it still holds %d streams and %d bytes", s.Streams, s.StreamBytes)
 		}
+		t.Logf("%d half-finished streams from %d proposers; at most %d bytes held", 2*heights*rounds, proposers.Len(), p.peak)
 	})
 }
 

@@ -95,6 +95,13 @@ func draw(seed uint64) scenario {
 		s.faults = append(s.faults, "contest", "contest")
 	}
 	s.drawLiars(d)
+	if d.chance(0.02) {
+		s.load = 2.5 // The queue overflows.
+	}
+	if d.chance(0.03) {
+		s.interval, s.retention, s.stormLength = s.interval/5, s.retention/5, s.stormLength/3 // Blocks outrun the timeouts.
+		s.faultGap /= 3
+	}
 	return s
 }
 
@@ -109,6 +116,8 @@ func drawSize(d dice) int {
 		return 8 + d.IntN(9)
 	case lot < 1000:
 		return 5 + d.IntN(3)
+	case lot < 1060:
+		return 1 + d.IntN(3)
 	}
 	return 4
 }

@@ -179,8 +179,13 @@ func (x *witness) notified(p *process, e replica.Event) {
 			w.fail("%s holds evidence against %s, which is honest: %s", p.node, n, describeStatements(e.Evidence...))
 		}
 	}
-	if e.Kind == replica.Committed {
+	switch e.Kind {
+	case replica.Committed:
 		x.committed(p, e.Header)
+	case replica.FloorRaised: // A loss that was noticed is no excuse for signing twice.
+		if last := x.last[p.id]; e.Height < last.Height {
+			w.fail("%s set its floor at %d, but had signed %s", p.node, e.Height, last)
+		}
 	}
 }
 
