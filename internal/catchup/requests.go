@@ -171,10 +171,18 @@ func (r *request) mismatch(reply Checked) error {
 	return nil
 }
 
+// owed returns how many of the heights asked for the peer had claimed to have, or all if none.
+func (r *request) owed() int {
+	if r.has(r.claim) {
+		return span{r.first, r.claim}.len()
+	}
+	return r.len()
+}
+
 // rate adapts the pipeline and the peer's standing to how a request went.
 func (s *Syncer) rate(r *request, reply Checked) {
 	switch {
-	case reply.count() < r.len() && reply.bytes < replyBytes:
+	case reply.count() < r.owed() && reply.bytes < replyBytes:
 		s.strike(r) // Behind, damaged or dribbling: others may do better.
 	case r.slow && s.depth > minDepth:
 		s.depth--
