@@ -104,6 +104,7 @@ func (q *Queue) Commit(committed []chain.BlobRef, now time.Time) {
 		}
 	}
 	q.compact()
+	q.Front(now) // Also a validator with no post of its own must find out whom to distrust.
 }
 
 // Forget withdraws the offers of an origin that is gone, except those whose
