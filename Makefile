@@ -3,14 +3,14 @@
 # Modules of their own keep the dependencies of tests and comparisons out of the node.
 MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
 
-.PHONY: build test lint unit modules long tools
+.PHONY: build test lint unit modules long planted tools
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
 
 # One after another, also under -j: each step wants the machine to itself.
 test:
-	$(MAKE) -j1 tools lint unit modules long
+	$(MAKE) -j1 tools lint unit modules long planted
 
 tools:
 	.ci/install
@@ -37,3 +37,7 @@ modules:
 long:
 	go test -tags long -count=1 -p 1 -timeout 60m \
 		$$(git grep -l '^//go:build.*long' -- '*_test.go' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
+
+# Each planted bug must be caught by the simulator.
+planted:
+	internal/sim/planted.sh

@@ -142,3 +142,43 @@ Every bug that a test or a check found in the system.
   what it passed on for a first hop, and each sent it round the world again.
 - **Fix:** the origin is never picked, and never relays its own shards.
 - **Test:** `TestEachShardReachesEachValidatorOnce`.
+
+## Offers without bytes shut out every post
+
+- **Symptom:** with a validator that offered blobs and never sent them, every node answered `overloaded` for good, while the chain committed empty blocks.
+- **Found by** the simulator's first hundred seeds (46 and 81), and again with 39 such validators of 120 (seed 24190).
+- **Cause:** a distrusted validator's offers lost their place at the front of the queue, but still counted toward the backlog. And only a validator with posts of its own, or on its turn, ever looked at the front.
+- **Fix:** offers whose bytes are not expected do not count when a post is admitted, distrust lasts as long as the empty offer does, and every validator looks at every commit. Each liar still holds the front once, for a second and a half.
+- **Test:** `TestOffersWithoutBytesDoNotShutOutPosts`, and the seeds.
+
+## Three lying standbys could drop a follower's posts for ever
+
+- **Symptom:** a follower was live and well fed, and its posts were never saved.
+- **Found by** the simulator, seed 1194.
+- **Cause:** posts went round the follower's three standbys, all of which accepted them and withheld the bytes. It tried other contacts only while it got no blocks.
+- **Fix:** it also roams once every standby has disappointed it.
+- **Test:** `TestAFollowerLeavesStandbysThatAreAllLiars`.
+
+## A clock jump stranded a repeated post
+
+- **Symptom:** a post of bytes that were already committed got no answer, and held its room in the pool, until the retry window had passed.
+- **Found by** the simulator, seeds 368, 625, 1827, 2387 and 2390.
+- **Cause:** the entry node's clock was far ahead for a moment, so it took the post for a new one. The validators knew it for a repeat and dropped its offers.
+- **Fix:** after each commit, posts that have needed a second attempt are looked up again.
+- **Test:** `TestAClockJumpDoesNotStrandARepeatedPost`.
+
+## A retried batch got a receipt that had expired
+
+- **Symptom:** one receipt of a batch named a block from before the retry window.
+- **Found by** the simulator, seed 6881.
+- **Cause:** the retry joined the first attempt, which was still waiting for its other blobs, and inherited the receipts that it had gathered.
+- **Fix:** a retry looks its blobs up afresh.
+- **Test:** `TestARetriedBatchGetsNoReceiptFromBeforeTheWindow`.
+
+## A far validator trailed a fast chain for good
+
+- **Symptom:** with blocks every 100 or 200 ms, a validator 120 ms from the others never voted again once it had fallen behind. It stayed some seven heights back, and called itself live.
+- **Found by** the simulator, seeds 1862, 17470, 21229 and 21971, as soon as it drew short block intervals.
+- **Cause:** near the tip, sync asked for two heights a round trip, and never for more than a peer had claimed. Live messages count for only two heights above the tip, so they were always too early.
+- **Fix:** a peer that is a little ahead is asked for 16 heights beyond its claim, and owes only what it claimed. Its reply then arrives together with the live messages that follow it.
+- **Test:** `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`.

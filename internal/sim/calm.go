@@ -55,7 +55,7 @@ func (w *world) unsettled(goal uint64) error {
 		if !n.up() {
 			return fmt.Errorf("%s is down", n)
 		}
-		if n.tip() < goal || n.tip()+1 < w.witness.height {
+		if n.tip() < goal || n.tip()+w.lead(n) < w.witness.height {
 			return fmt.Errorf("%s is at height %d, the chain at %d, and the goal is %d", n, n.tip(), w.witness.height, goal)
 		}
 		if s := n.process.replica.Status(); s.State != replica.Live || n.validates() && w.witness.last[n.id].Height < goal {
@@ -80,6 +80,15 @@ func (w *world) unsettled(goal uint64) error {
 		}
 	}
 	return nil
+}
+
+// lead is how far the chain may be ahead of a node that keeps up: a block, and
+// for a follower those made while that one travels down the longest possible tree.
+func (w *world) lead(n *node) uint64 {
+	if n.validates() {
+		return 1
+	}
+	return 1 + uint64(time.Duration(w.followers)*w.latency/w.interval)
 }
 
 // stranded reports whether n is an archive that needs a block which its peers may have pruned.

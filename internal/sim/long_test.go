@@ -3,8 +3,9 @@
 package sim
 
 const (
-	defaultSeeds = 2000
-	farBehind    = 50_000
-	manyHeights  = 10_000
-	linkSeeds    = 10
+	defaultSeeds    = 2000
+	farBehind       = 50_000
+	manyHeights     = 10_000
+	linkSeeds       = 10
+	largestReplayed = 120
 )

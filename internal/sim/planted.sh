@@ -11,9 +11,11 @@ root=$(cd "$(dirname "$0")/../.." && pwd)
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 
+go -C "$root" test -c -trimpath -vet=off -o "$scratch/sound.test" ./internal/sim
+
 # try prints how a bug was caught, or why it was not.
 try() {
-	local test
+	local test seed
 	test=$(sed -n 's/^Test: //p' "$1")
 	rm -rf "$scratch/code" && mkdir "$scratch/code"
 	cp -R "$root"/{go.mod,go.sum,chain,internal} "$scratch/code"
@@ -31,6 +33,11 @@ try() {
 	fi
 	# A crash of the test itself proves nothing, so it must have said what it found.
 	grep -q -- '^--- FAIL' "$scratch/log" && ! grep -q '^panic:' "$scratch/log" || { cat "$scratch/log"; return 1; }
+	seed=$(sed -nE '/: seed [0-9]+: /{s/.*: seed ([0-9]+): .*/\1/p;q;}' "$scratch/log")
+	if ! "$scratch/sound.test" -test.run "^${test:-TestSeeds}\$" -from "${seed:-1}" -seeds 1 >/dev/null; then
+		echo "NOT TRIED: ${test:-seed $seed} fails without the patch too"
+		return 1
+	fi
 	awk '/\.go:[0-9]+: /{ sub(/^[^ ]* *[^ ]+ /, ""); if (!first) first = $0 } /BROKEN/ && first ~ /:$/ { $1 = ""; first = first $0 }
 		END { print substr(first, 1, 160) }' "$scratch/log"
 }

@@ -105,6 +105,22 @@ func TestARetriedBatchGetsNoReceiptFromBeforeTheWindow(t *testing.T) {
 	})
 }
 
+func TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip(t *testing.T) {
+	s := plain(1, 4, 0)
+	s.interval, s.latency = 100*time.Millisecond, 120*time.Millisecond
+	stage(t, s, func(w *world) {
+		for _, n := range w.nodes {
+			n.contact.Region = "here"
+		}
+		far := w.nodes[3]
+		far.contact.Region = "far away"
+		w.run(2 * time.Second)
+		far.process.kill(2 * time.Second)
+		w.run(3 * time.Second)
+		w.calm()
+	})
+}
+
 func TestAClockJumpDoesNotStrandARepeatedPost(t *testing.T) {
 	stage(t, plain(1, 4, 0), func(w *world) {
 		w.clients.quiet = true

@@ -3,8 +3,9 @@
 package sim
 
 const (
-	defaultSeeds = 100
-	farBehind    = 2000
-	manyHeights  = 300
-	linkSeeds    = 1
+	defaultSeeds    = 100
+	farBehind       = 2000
+	manyHeights     = 300
+	linkSeeds       = 1
+	largestReplayed = 20 // validators, in the seeds that once failed
 )

@@ -128,7 +128,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	for line := range strings.Lines(string(must(os.ReadFile("testdata/failed-seeds.txt")))) {
 		numbers, _, _ := strings.Cut(line, "#")
 		for _, number := range strings.Fields(numbers) {
-			seeds = append(seeds, must(strconv.ParseUint(number, 10, 64)))
+			if seed := must(strconv.ParseUint(number, 10, 64)); len(draw(seed).powers) <= largestReplayed {
+				seeds = append(seeds, seed)
+			}
 		}
 	}
 	runSeeds(t, uint64(len(seeds)), func(i uint64) uint64 { return seeds[i] })
