@@ -23,7 +23,7 @@ Every bug that a test or a check found in the system.
 - **Symptom:** 120 nodes that dialed each other never completed their mesh, and some died for lack of threads.
 - **Found by** measuring the transports; see [transport.md](transport.md).
 - **Cause:** libp2p looked up a route in the kernel for every dial, and each lookup blocked a thread.
-- **Fix:** the lookup is turned off.
+- **Fix:** the lookup was turned off. QUIC has since been removed.
 - **Test:** none. Checked by hand with 50 nodes.
 
 ## A follower stayed for ever with peers that could not help it
@@ -97,6 +97,7 @@ Every bug that a test or a check found in the system.
 - **Cause:** in full-duplex mode, `net/http` reuses a connection whose body failed to arrive.
 - **Fix:** the handler hangs up unless it has read the body to its end.
 - **Test:** the same.
+
 ## A second devnet could take the first one's nodes for its own
 
 - **Symptom:** with another `--dir` but the same ports, `barge devnet` and `barge bench` could find "their" nodes ready, though those were about to exit on a busy port.
@@ -112,6 +113,7 @@ Every bug that a test or a check found in the system.
 - **Cause:** a frame had room for two votes a validator, but help for a peer that is rounds behind holds more.
 - **Fix:** a frame has room for as many votes as the decoder accepts.
 - **Test:** `TestEveryKindRoundTripsWithinItsLimit`.
+
 ## A misspelt `barge token revoke` succeeded
 
 - **Symptom:** `barge token revkoe acme` printed the help and exited with 0, so a script would take the token as revoked.

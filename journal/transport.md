@@ -25,10 +25,12 @@ strict priority, which yamux lacks, and dialing without backoff. The price is a 
 general libp2p tools cannot connect.
 
 TLS and Noise tie on small messages. On full blocks, with decoding and hashing (`BenchmarkFullBlocks`), TLS moves 361
-to 376 MB/s and Noise 297 to 306, so we took TLS. QUIC costs three times the CPU. It stays as a setting until it has
-been compared on real links with loss, where its independent streams could pay for that.
+to 376 MB/s and Noise 297 to 306, so we took TLS. QUIC costs three times the CPU. We kept it as a setting, in case its
+independent streams paid for that on long links with loss. They did not, and it is gone.
 
-BBR against cubic made no clear difference to CPU on loopback (63 and 59 µs, one run each, not pinned).
+BBR against cubic made no clear difference to CPU on loopback (63 and 59 µs, one run each, not pinned). On separate
+machines BBR, our first default, was slower, and sockets now ask for cubic. Both comparisons are in [stream.md](stream.md).
+`41a00bb` is the last measured commit that has the two settings, `p2p.transport` and `p2p.congestion`.
 
 The codec is a small part: a vote takes 0.5 µs to encode and 0.8 µs to decode, a 6.5 KB shard 4.9 and 4.3 µs
 (`BenchmarkCodec`). Protobuf's trap is memory, since an empty list item of two bytes becomes a whole struct. The decoder

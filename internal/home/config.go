@@ -31,11 +31,9 @@ type Config struct {
 
 // P2P configures the links to other nodes.
 type P2P struct {
-	Listen     string `toml:"listen"`
-	Advertise  string `toml:"advertise" comment:"The address at which other nodes reach this one."`
-	Transport  string `toml:"transport" comment:"tcp or quic, the same on every node."`
-	Congestion string `toml:"congestion" comment:"For tcp on Linux. Where it is not available, the system's own stays."`
-	Proxy      string `toml:"proxy,omitempty" comment:"Every connection to a peer is made through this SOCKS5 proxy."`
+	Listen    string `toml:"listen"`
+	Advertise string `toml:"advertise" comment:"The address at which other nodes reach this one."`
+	Proxy     string `toml:"proxy,omitempty" comment:"Every connection to a peer is made through this SOCKS5 proxy."`
 }
 
 // API configures the HTTP server.
@@ -77,7 +75,7 @@ type Contact struct {
 func DefaultConfig() Config {
 	return Config{
 		Region: "local",
-		P2P:    P2P{Listen: "0.0.0.0:7000", Transport: "tcp", Congestion: "cubic"},
+		P2P:    P2P{Listen: "0.0.0.0:7000"},
 		API:    API{Listen: "127.0.0.1:7001", ConnectionsPerClient: 64, ReadsPerSecond: 1000},
 		Log:    Log{Level: slog.LevelInfo, Format: "text"},
 	}

@@ -73,7 +73,6 @@ func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	if n.network, err = p2p.Listen(p2p.Config{
 		Genesis: h.Genesis, Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Logger: n.log,
 		Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy,
-		Transport: h.Config.P2P.Transport, Congestion: h.Config.P2P.Congestion,
 	}); err != nil {
 		return err
 	}

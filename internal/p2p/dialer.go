@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -46,15 +47,15 @@ func (d *dialer) call(ctx context.Context) error {
 	if !d.needed() {
 		return nil
 	}
-	c, err := d.connect(ctx)
-	if c == nil {
+	socket, err := d.connect(ctx)
+	if socket == nil {
 		return err
 	}
 	if !d.needed() {
-		c.close()
+		socket.Close()
 		return nil
 	}
-	return d.network.handshake(ctx, c, false)
+	return d.network.handshake(ctx, socket, &d.peer.Key)
 }
 
 func (d *dialer) needed() bool {
@@ -67,10 +68,10 @@ func (d *dialer) needed() bool {
 // connect starts an attempt every redialInterval until one is answered, without
 // giving up on the earlier ones: silence may be a partition that has just
 // healed, or a long way. It returns nothing if the peer has called meanwhile.
-func (d *dialer) connect(ctx context.Context) (connection, error) {
+func (d *dialer) connect(ctx context.Context) (net.Conn, error) {
 	type answer struct {
-		connection connection
-		err        error
+		socket net.Conn
+		err    error
 	}
 	answers := make(chan answer)
 	var attempts sync.WaitGroup
@@ -82,22 +83,22 @@ func (d *dialer) connect(ctx context.Context) (connection, error) {
 			deadline := time.Now().Add(connectTimeout)
 			attempt, cancel := context.WithDeadline(ctx, deadline)
 			defer cancel()
-			c, err := d.network.transport.dial(attempt, d.peer)
+			socket, err := d.network.endpoint.DialContext(attempt, "tcp", d.peer.Address)
 			if err != nil && !time.Now().Before(deadline) {
 				d.complain(err)
 				return
 			}
 			select {
-			case answers <- answer{c, err}:
+			case answers <- answer{socket, err}:
 			case <-ctx.Done():
 				if err == nil {
-					c.close()
+					socket.Close()
 				}
 			}
 		})
 		select {
 		case a := <-answers:
-			return a.connection, a.err
+			return a.socket, a.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-time.After(redialInterval):

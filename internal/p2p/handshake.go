@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -74,7 +75,7 @@ func identify(g *chain.Genesis, hello *wire.Greeting) error {
 
 func (n *Network) acceptAll() {
 	for n.ctx.Err() == nil {
-		c, err := n.transport.accept()
+		socket, err := n.endpoint.Accept()
 		if err != nil {
 			if n.ctx.Err() == nil {
 				n.log.warn("cannot accept peers", "error", err)
@@ -82,33 +83,33 @@ func (n *Network) acceptAll() {
 			}
 			continue
 		}
-		slot, err := n.handshakes.acquire(n.ctx, 1, c.close)
+		slot, err := n.handshakes.acquire(n.ctx, 1, func() { socket.Close() })
 		if err != nil {
-			c.close()
+			socket.Close()
 			return
 		}
 		n.wg.Go(func() {
 			defer slot.release()
-			if err := n.handshake(n.ctx, c, true); err != nil {
-				n.log.Debug("an inbound handshake failed", "from", c.remote(), "error", err)
+			if err := n.handshake(n.ctx, socket, nil); err != nil {
+				n.log.Debug("an inbound handshake failed", "from", socket.RemoteAddr(), "error", err)
 			}
 		})
 	}
 }
 
-// handshake turns c into a running session, or closes it.
-func (n *Network) handshake(ctx context.Context, c connection, inbound bool) error {
+// handshake turns a socket into a running session, or closes it. dialed is nil if the peer called.
+func (n *Network) handshake(ctx context.Context, socket net.Conn, dialed *chain.PublicKey) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	spare := context.AfterFunc(ctx, c.close)
-	l, err := c.secure(ctx)
+	spare := context.AfterFunc(ctx, func() { socket.Close() })
+	l, err := n.endpoint.secure(ctx, socket, dialed)
 	if err != nil {
 		return err
 	}
-	s, err := n.greet(l, inbound)
+	s, err := n.greet(l, dialed == nil)
 	if reason, ok := errors.AsType[refusal](err); ok {
 		if reason != duplicate {
-			n.log.warn("refused a peer: "+string(reason), "key", l.key, "address", c.remote())
+			n.log.warn("refused a peer: "+string(reason), "key", l.key, "address", socket.RemoteAddr())
 		}
 		if writeGreeting(l, wire.Greeting{Refusal: string(reason)}) == nil {
 			readGreeting(l) // Let the peer hang up first, or the refusal might be lost.
@@ -231,20 +232,20 @@ func (n *Network) vet(key chain.PublicKey, inbound bool) error {
 
 func writeGreeting(l link, g wire.Greeting) error {
 	data := wire.EncodeGreeting(g)
-	_, err := l.pipes[0].Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(data))), data...))
+	_, err := l.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(data))), data...))
 	return err
 }
 
 func readGreeting(l link) (wire.Greeting, error) {
 	var length uint16
-	if err := binary.Read(l.pipes[0], binary.BigEndian, &length); err != nil {
+	if err := binary.Read(l, binary.BigEndian, &length); err != nil {
 		return wire.Greeting{}, err
 	}
 	if length > maxGreeting {
 		return wire.Greeting{}, fmt.Errorf("%w greeting of %d bytes", chain.ErrMalformed, length)
 	}
 	data := make([]byte, length)
-	if _, err := io.ReadFull(l.pipes[0], data); err != nil {
+	if _, err := io.ReadFull(l, data); err != nil {
 		return wire.Greeting{}, err
 	}
 	return wire.DecodeGreeting(data)

@@ -12,71 +12,65 @@ import (
 )
 
 func TestNamesComeFromTheGenesisOrTheTicket(t *testing.T) {
-	overBothTransports(t, func(t *testing.T, transport string) {
-		cfg := follower(0).over(transport)
-		cfg.Self = wire.Contact{Name: "liar", Region: "tokyo", Address: "example.org:1"}
-		v, f := start(t, validator(0).over(transport)), start(t, cfg)
-		v.hello.Contact.Name = "liar"
-		f.Dial(v.Self())
-		if got := f.expect(Connected, v).Peer.Name; got != testChain.Validators[0].Name {
-			t.Errorf("the validator is called %q", got)
-		}
-		if got := v.expect(Connected, f).Peer; got != (wire.Contact{Key: f.key, Name: "f0", Region: "tokyo", Address: "example.org:1"}) {
-			t.Errorf("the follower is %+v", got)
-		}
-	})
+	t.Parallel()
+	cfg := follower(0)
+	cfg.Self = wire.Contact{Name: "liar", Region: "tokyo", Address: "example.org:1"}
+	v, f := start(t, validator(0)), start(t, cfg)
+	v.hello.Contact.Name = "liar"
+	f.Dial(v.Self())
+	if got := f.expect(Connected, v).Peer.Name; got != testChain.Validators[0].Name {
+		t.Errorf("the validator is called %q", got)
+	}
+	if got := v.expect(Connected, f).Peer; got != (wire.Contact{Key: f.key, Name: "f0", Region: "tokyo", Address: "example.org:1"}) {
+		t.Errorf("the follower is %+v", got)
+	}
 }
 
 func TestOutsidersAreRefusedAndBothSidesSayWhy(t *testing.T) {
-	overBothTransports(t, func(t *testing.T, transport string) {
-		for _, c := range []struct {
-			reason refusal
-			cfg    Config
-			forge  func(*wire.Greeting)
-		}{
-			{otherGenesis, validator(1), func(g *wire.Greeting) { g.Genesis[0]++ }},
-			{otherProtocol, validator(1), func(g *wire.Greeting) { g.Protocol = "/barge/0" }},
-			{stranger, follower(0), func(g *wire.Greeting) { g.Contact.Name = "f1" }},
-			{stranger, follower(0), func(g *wire.Greeting) { g.Contact.Key = testChain.Validators[1].Key; g.Ticket[0]++ }},
-			{stranger, follower(0), func(g *wire.Greeting) {
-				other := follower(1).Ticket
-				g.Contact.Name, g.Contact.Key, g.Ticket = other.Name, other.Key, other.Signature
-			}},
-		} {
-			v, outsider := start(t, validator(0).over(transport)), start(t, c.cfg.over(transport))
-			c.forge(&outsider.hello)
-			outsider.Dial(v.Self())
-			v.expectLog(string(c.reason))
-			outsider.expectLog(string(c.reason))
-			v.expectNothing()
-			outsider.expectNothing()
-		}
-	})
+	t.Parallel()
+	for _, c := range []struct {
+		reason refusal
+		cfg    Config
+		forge  func(*wire.Greeting)
+	}{
+		{otherGenesis, validator(1), func(g *wire.Greeting) { g.Genesis[0]++ }},
+		{otherProtocol, validator(1), func(g *wire.Greeting) { g.Protocol = "/barge/0" }},
+		{stranger, follower(0), func(g *wire.Greeting) { g.Contact.Name = "f1" }},
+		{stranger, follower(0), func(g *wire.Greeting) { g.Contact.Key = testChain.Validators[1].Key; g.Ticket[0]++ }},
+		{stranger, follower(0), func(g *wire.Greeting) {
+			other := follower(1).Ticket
+			g.Contact.Name, g.Contact.Key, g.Ticket = other.Name, other.Key, other.Signature
+		}},
+	} {
+		v, outsider := start(t, validator(0)), start(t, c.cfg)
+		c.forge(&outsider.hello)
+		outsider.Dial(v.Self())
+		v.expectLog(string(c.reason))
+		outsider.expectLog(string(c.reason))
+		v.expectNothing()
+		outsider.expectNothing()
+	}
 }
 
 func TestDialingTheWrongNodeFails(t *testing.T) {
-	overBothTransports(t, func(t *testing.T, transport string) {
-		a, b := start(t, validator(0).over(transport)), start(t, validator(1).over(transport))
-		a.Dial(wire.Contact{Key: testChain.Validators[2].Key, Address: b.Self().Address})
-		a.expectLog("peer id mismatch")
-		a.expectNothing()
-		b.expectNothing()
-	})
+	t.Parallel()
+	a, b := start(t, validator(0)), start(t, validator(1))
+	a.Dial(wire.Contact{Key: testChain.Validators[2].Key, Address: b.Self().Address})
+	a.expectLog("peer id mismatch")
+	a.expectNothing()
+	b.expectNothing()
 }
 
 func TestListenSaysWhatIsWrong(t *testing.T) {
-	tcp, quic := start(t, validator(0)), start(t, validator(0).over(QUIC))
+	taken := start(t, validator(0)).Self().Address
 	key := testChain.Keys[1]
 	for _, c := range []struct {
 		want string
 		cfg  Config
 	}{
-		{"choose another", Config{Key: key, Listen: tcp.Self().Address}},
-		{"choose another", Config{Key: key, Listen: quic.Self().Address, Transport: QUIC}},
+		{"choose another", Config{Key: key, Listen: taken}},
 		{"no valid ticket", Config{Key: chaintest.Key("stranger")}},
 		{"no valid ticket", Config{Key: chaintest.Key("stranger"), Ticket: follower(0).Ticket}},
-		{"transport must be", Config{Key: key, Transport: "udp"}},
-		{"needs the tcp transport", Config{Key: key, Transport: QUIC, Proxy: "127.0.0.1:1"}},
 		{"printable ASCII", Config{Key: key, Self: wire.Contact{Region: "\xff"}}},
 	} {
 		c.cfg.Genesis = testChain.Genesis
@@ -87,48 +81,46 @@ func TestListenSaysWhatIsWrong(t *testing.T) {
 }
 
 func TestCrossedCallsGiveOneSession(t *testing.T) {
-	overBothTransports(t, func(t *testing.T, transport string) {
-		var nodes []*node
-		for i := range 12 {
-			nodes = append(nodes, start(t, validator(i).over(transport)))
+	t.Parallel()
+	var nodes []*node
+	for i := range 12 {
+		nodes = append(nodes, start(t, validator(i)))
+	}
+	for i, a := range nodes {
+		for _, b := range nodes[:i+1] {
+			a.Dial(b.Self())
+			b.Dial(a.Self())
 		}
-		for i, a := range nodes {
-			for _, b := range nodes[:i+1] {
-				a.Dial(b.Self())
-				b.Dial(a.Self())
+	}
+	for _, n := range nodes {
+		for range len(nodes) - 1 {
+			if e := n.next(); e.Kind != Connected {
+				t.Fatalf("the session with %s flapped", e.Peer.Name)
 			}
 		}
-		for _, n := range nodes {
-			for range len(nodes) - 1 {
-				if e := n.next(); e.Kind != Connected {
-					t.Fatalf("the session with %s flapped", e.Peer.Name)
-				}
-			}
+	}
+	time.Sleep(redialInterval) // Time for a losing connection to do harm.
+	for i, a := range nodes {
+		for _, b := range nodes[:i] {
+			talk(a, b)
+			talk(b, a)
 		}
-		time.Sleep(redialInterval) // Time for a losing connection to do harm.
-		for i, a := range nodes {
-			for _, b := range nodes[:i] {
-				talk(a, b)
-				talk(b, a)
-			}
-		}
-	})
+	}
 }
 
 func TestARestartedPeerReplacesItsSession(t *testing.T) {
-	overBothTransports(t, func(t *testing.T, transport string) {
-		for i := range 2 { // once as the arbiter, once not
-			stays, old := start(t, validator(i).over(transport)), start(t, validator(1-i).over(transport))
-			old.impersonate(stays)
-			restarted := start(t, validator(1-i).over(transport))
-			if err := (&dialer{network: restarted.Network, peer: stays.Self()}).call(t.Context()); err != nil {
-				t.Fatalf("the first call failed: %v", err)
-			}
-			stays.expect(Disconnected, old)
-			stays.expect(Connected, restarted)
-			talk(restarted, stays)
+	t.Parallel()
+	for i := range 2 { // once as the arbiter, once not
+		stays, old := start(t, validator(i)), start(t, validator(1-i))
+		old.impersonate(stays)
+		restarted := start(t, validator(1-i))
+		if err := (&dialer{network: restarted.Network, peer: stays.Self()}).call(t.Context()); err != nil {
+			t.Fatalf("the first call failed: %v", err)
 		}
-	})
+		stays.expect(Disconnected, old)
+		stays.expect(Connected, restarted)
+		talk(restarted, stays)
+	}
 }
 
 func TestFollowersCannotLockValidatorsOut(t *testing.T) {

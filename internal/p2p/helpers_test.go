@@ -42,8 +42,6 @@ func follower(index int) Config {
 	return Config{Key: key, Ticket: new(testChain.IssueTicket(testChain.OperatorKey, name, key.Public()))}
 }
 
-func (c Config) over(transport string) Config { c.Transport = transport; return c }
-
 func start(t testing.TB, cfg Config) *node {
 	t.Helper()
 	logs := &logBuffer{}
@@ -111,12 +109,12 @@ func talk(from, to *node) {
 // impersonate completes a handshake with target as n, and leaves the link to the test.
 func (n *node) impersonate(target *node) link {
 	n.t.Helper()
-	c, err := n.transport.dial(n.ctx, target.Self())
+	socket, err := n.endpoint.DialContext(n.ctx, "tcp", target.Self().Address)
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	n.t.Cleanup(c.close)
-	l, err := c.secure(n.ctx)
+	n.t.Cleanup(func() { socket.Close() })
+	l, err := n.endpoint.secure(n.ctx, socket, &target.key)
 	if err == nil {
 		_, err = n.greet(l, false)
 	}
@@ -133,16 +131,6 @@ func eventually(t testing.TB, what string, done func() bool) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
-	}
-}
-
-func overBothTransports(t *testing.T, test func(t *testing.T, transport string)) {
-	t.Parallel()
-	for _, transport := range []string{TCP, QUIC} {
-		t.Run(transport, func(t *testing.T) {
-			t.Parallel()
-			test(t, transport)
-		})
 	}
 }
 

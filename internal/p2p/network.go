@@ -31,14 +31,10 @@ type Config struct {
 	Ticket *chain.Ticket
 	// Self gives the region and the address to advertise, by default the one
 	// listened on. The key and the name follow from the fields above.
-	Self      wire.Contact
-	Listen    string // host:port
-	Proxy     string // host:port of a SOCKS5 proxy to dial through, if any
-	Transport string // TCP, the default, or QUIC
-	// Congestion names a TCP congestion control of Linux, by default "cubic".
-	// Where it is not available, the system's own stays.
-	Congestion string
-	Logger     *slog.Logger
+	Self   wire.Contact
+	Listen string // host:port
+	Proxy  string // host:port of a SOCKS5 proxy to dial through, if any
+	Logger *slog.Logger
 }
 
 // Counters are totals since [Listen]. Bytes are counted before encryption.
@@ -46,11 +42,11 @@ type Counters struct{ BytesSent, BytesReceived, MessagesSent, MessagesReceived u
 
 // Network is a node's connections. It is safe for concurrent use.
 type Network struct {
-	genesis   *chain.Genesis
-	limits    wire.Limits
-	hello     wire.Greeting // with an epoch that is new at every start
-	transport transport
-	log       *quietLogger
+	genesis  *chain.Genesis
+	limits   wire.Limits
+	hello    wire.Greeting // with an epoch that is new at every start
+	endpoint *endpoint
+	log      *quietLogger
 
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -82,14 +78,14 @@ func Listen(cfg Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport, err := newTransport(cfg)
+	endpoint, err := newEndpoint(cfg)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("cannot listen for peers on %s: %w", cfg.Listen, err)
 	}
-	hello.Contact.Address, hello.Epoch = cmp.Or(hello.Contact.Address, transport.address()), rand.Uint64()
+	hello.Contact.Address, hello.Epoch = cmp.Or(hello.Contact.Address, endpoint.Addr().String()), rand.Uint64()
 	limits := wire.LimitsOf(cfg.Genesis)
 	n := &Network{
-		genesis: cfg.Genesis, limits: limits, hello: hello, transport: transport, log: newQuietLogger(cfg.Logger),
+		genesis: cfg.Genesis, limits: limits, hello: hello, endpoint: endpoint, log: newQuietLogger(cfg.Logger),
 		inbox:       newInbox(),
 		handshakes:  newBudget(maxHandshakes, handshakeGrace),
 		largeFrames: newBudget(max(largeFrameBytes, 3*limits.Largest()), largeFrameGrace),
@@ -108,7 +104,7 @@ func (n *Network) Close() error {
 	n.mu.Lock()
 	n.stop(errClosed)
 	n.mu.Unlock()
-	err := n.transport.close()
+	err := n.endpoint.Close()
 	n.wg.Wait()
 	return err
 }
@@ -136,7 +132,7 @@ func (n *Network) Send(m wire.Message, to ...chain.PublicKey) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, key := range to {
-		if s := n.sessions[key]; s != nil && !s.outboxFor(f.lane).push(f) {
+		if s := n.sessions[key]; s != nil && !s.outbox.push(f) {
 			n.end(s, errOverflow)
 		}
 	}
@@ -150,7 +146,7 @@ func (n *Network) shed() {
 		var slowest *session
 		most := 0
 		for _, s := range n.sessions {
-			if queued := s.queued(); queued > most {
+			if queued := s.outbox.queued(); queued > most {
 				slowest, most = s, queued
 			}
 		}
@@ -188,7 +184,7 @@ func (n *Network) Hangup(key chain.PublicKey) {
 		delete(n.dialers, key)
 	}
 	if s := n.sessions[key]; s != nil {
-		s.outboxFor(urgent).finish()
+		s.outbox.finish()
 	}
 }
 

@@ -61,7 +61,7 @@ func (f *frame) release() {
 	}
 }
 
-// outbox holds the frames that wait for one pipe.
+// outbox holds the frames that wait for one peer.
 type outbox struct {
 	wake chan struct{}
 

@@ -16,11 +16,9 @@ const reusedBytes = 8 << 10
 
 var errHoarding = errors.New("the peer was too slow with a large frame while others waited")
 
-// reader turns a pipe's chunks into messages.
+// reader turns a session's chunks into messages.
 type reader struct {
 	*session
-	pipe    pipe
-	watched bool
 	scratch [frameStart]byte
 	partial [lanes]partialFrame
 }
@@ -119,13 +117,11 @@ func (r *reader) endFrame(f *partialFrame) error {
 // expectSoon starts the silence timeout anew, so that time in which this node
 // chose not to read is not held against the peer.
 func (r *reader) expectSoon() {
-	if r.watched {
-		r.pipe.SetReadDeadline(time.Now().Add(silenceTimeout))
-	}
+	r.link.SetReadDeadline(time.Now().Add(silenceTimeout))
 }
 
 func (r *reader) read(into []byte) error {
-	count, err := io.ReadFull(r.pipe, into)
+	count, err := io.ReadFull(r.link, into)
 	r.network.bytesReceived.Add(uint64(count))
 	return err
 }

@@ -13,55 +13,53 @@ import (
 )
 
 func TestEachLaneKeepsItsOrder(t *testing.T) {
-	overBothTransports(t, func(t *testing.T, transport string) {
-		a, b := start(t, validator(0).over(transport)), start(t, validator(1).over(transport))
-		connect(a, b)
-		vote := testChain.SignStatement(testChain.Keys[0], chain.Position{Step: chain.Prevote}, chain.Hash{})
-		var sent, got [lanes][]wire.Message
-		for i := range 200 {
-			small := wire.Message(&wire.Votes{Votes: slices.Repeat([]chain.Statement{vote}, 1+i%48)})
-			large := wire.Message(&wire.Blob{Blob: chaintest.Blob(make([]byte, 1+i*i*i%40_000))})
-			if i%50 == 0 {
-				large = fullPost
-			}
-			a.Send(large, b.key)
-			a.Send(small, b.key)
-			sent[urgent], sent[bulk] = append(sent[urgent], small), append(sent[bulk], large)
+	t.Parallel()
+	a, b := start(t, validator(0)), start(t, validator(1))
+	connect(a, b)
+	vote := testChain.SignStatement(testChain.Keys[0], chain.Position{Step: chain.Prevote}, chain.Hash{})
+	var sent, got [lanes][]wire.Message
+	for i := range 200 {
+		small := wire.Message(&wire.Votes{Votes: slices.Repeat([]chain.Statement{vote}, 1+i%48)})
+		large := wire.Message(&wire.Blob{Blob: chaintest.Blob(make([]byte, 1+i*i*i%40_000))})
+		if i%50 == 0 {
+			large = fullPost
 		}
-		for range 400 {
-			m := b.expect(Message, a).Message
-			kind, _, _ := wire.Peek(wire.Encode(m))
-			got[laneOf(kind)] = append(got[laneOf(kind)], m)
-		}
-		if !reflect.DeepEqual(got, sent) {
-			t.Error("the messages changed, or their order did")
-		}
-		out, in := a.Counters(), b.Counters()
-		if out.MessagesSent != 400 || in.MessagesReceived != 400 || in.BytesReceived < 24*chain.MaxBlobSize || out.BytesSent < 24*chain.MaxBlobSize {
-			t.Errorf("the sender counted %+v, and the receiver %+v", out, in)
-		}
-		if queued := a.queued.Load(); queued != 0 {
-			t.Errorf("%d bytes still count as queued", queued)
-		}
-	})
+		a.Send(large, b.key)
+		a.Send(small, b.key)
+		sent[urgent], sent[bulk] = append(sent[urgent], small), append(sent[bulk], large)
+	}
+	for range 400 {
+		m := b.expect(Message, a).Message
+		kind, _, _ := wire.Peek(wire.Encode(m))
+		got[laneOf(kind)] = append(got[laneOf(kind)], m)
+	}
+	if !reflect.DeepEqual(got, sent) {
+		t.Error("the messages changed, or their order did")
+	}
+	out, in := a.Counters(), b.Counters()
+	if out.MessagesSent != 400 || in.MessagesReceived != 400 || in.BytesReceived < 24*chain.MaxBlobSize || out.BytesSent < 24*chain.MaxBlobSize {
+		t.Errorf("the sender counted %+v, and the receiver %+v", out, in)
+	}
+	if queued := a.queued.Load(); queued != 0 {
+		t.Errorf("%d bytes still count as queued", queued)
+	}
 }
 
 func TestUrgentMessagesOvertakeBulk(t *testing.T) {
-	overBothTransports(t, func(t *testing.T, transport string) {
-		a, b := start(t, validator(0).over(transport)), start(t, validator(1).over(transport))
-		connect(a, b)
-		const posts = 20 // more than the kernel will take
-		for range posts {
-			a.Send(fullPost, b.key)
+	t.Parallel()
+	a, b := start(t, validator(0)), start(t, validator(1))
+	connect(a, b)
+	const posts = 20 // more than the kernel will take
+	for range posts {
+		a.Send(fullPost, b.key)
+	}
+	a.Send(&wire.Recall{}, b.key)
+	for range posts {
+		if _, ok := b.expect(Message, a).Message.(*wire.Recall); ok {
+			return
 		}
-		a.Send(&wire.Recall{}, b.key)
-		for range posts {
-			if _, ok := b.expect(Message, a).Message.(*wire.Recall); ok {
-				return
-			}
-		}
-		t.Error("the urgent message came last")
-	})
+	}
+	t.Error("the urgent message came last")
 }
 
 func TestHangupSendsWhatIsQueuedAndStopsDialing(t *testing.T) {
@@ -110,7 +108,7 @@ func TestAFrozenPeerIsDroppedAndDelaysNobody(t *testing.T) {
 	deaf := frozen.impersonate(n)
 	connect(healthy, n)
 	for n.session(frozen.key) != nil {
-		deaf.pipes[0].Write(chunk(urgent, nil)) // or on a slow machine its silence would end the session first
+		deaf.Write(chunk(urgent, nil)) // or on a slow machine its silence would end the session first
 		n.Send(fullPost, frozen.key, healthy.key)
 		healthy.expect(Message, n)
 	}
@@ -145,7 +143,7 @@ func TestUnfinishedLargeFramesMakeRoom(t *testing.T) {
 	var hoarders []link
 	for i := range largeFrameBytes / len(post) {
 		hoarders = append(hoarders, start(t, follower(i)).impersonate(n))
-		hoarders[i].pipes[0].Write(chunk(bulk, post[:100]))
+		hoarders[i].Write(chunk(bulk, post[:100]))
 	}
 	eventually(t, "the budget is spent", func() bool {
 		n.largeFrames.mu.Lock()
@@ -155,7 +153,7 @@ func TestUnfinishedLargeFramesMakeRoom(t *testing.T) {
 	honest.Send(fullPost, n.key)
 	eventually(t, "the honest post arrives", func() bool {
 		for _, l := range hoarders {
-			l.pipes[0].Write(keepalive)
+			l.Write(keepalive)
 		}
 		return n.Counters().MessagesReceived == 1
 	})
@@ -183,7 +181,7 @@ func TestMalformedInputBans(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, peer := start(t, validator(0)), start(t, validator(1))
-			peer.impersonate(n).pipes[0].Write(data)
+			peer.impersonate(n).Write(data)
 			n.expect(Disconnected, peer)
 			n.expectLog("banned a peer")
 		})
@@ -191,11 +189,10 @@ func TestMalformedInputBans(t *testing.T) {
 }
 
 func TestASilentPeerIsDropped(t *testing.T) {
-	overBothTransports(t, func(t *testing.T, transport string) {
-		n, silent := start(t, validator(0).over(transport)), start(t, validator(1).over(transport))
-		silent.impersonate(n)
-		n.expect(Disconnected, silent)
-	})
+	t.Parallel()
+	n, silent := start(t, validator(0)), start(t, validator(1))
+	silent.impersonate(n)
+	n.expect(Disconnected, silent)
 }
 
 func BenchmarkFullBlocks(b *testing.B) {

@@ -3,4 +3,4 @@
 package p2p
 
 // tune leaves the socket as the system made it.
-func tune(uintptr, string) {}
+func tune(uintptr) {}

@@ -29,7 +29,7 @@ func Witness(dir home.Dir, observe func(audit.Observation)) (stop func() error, 
 	}
 	network, err := p2p.Listen(p2p.Config{
 		Genesis: h.Genesis, Key: h.Key, Self: h.Self(), Logger: slog.New(slog.DiscardHandler),
-		Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy, Transport: h.Config.P2P.Transport,
+		Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy,
 	})
 	if err != nil {
 		unlock()
