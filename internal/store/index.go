@@ -52,10 +52,27 @@ func openIndex(fs vfs.FS, dir string, fuse *fuse, readOnly bool) (*index, error)
 	}
 	x := &index{fuse: fuse, witness: &witness{fs: fs, path: fs.PathJoin(dir, "witness")}}
 	var err error
-	if x.db, err = pebble.Open(path, x.options(fs, readOnly)); err != nil {
+	if !readOnly {
+		err = flushLog(path, x.options(fs, readOnly))
+	}
+	if err == nil {
+		x.db, err = pebble.Open(path, x.options(fs, readOnly))
+	}
+	if err != nil {
 		return nil, x.explain(err)
 	}
 	return x, nil
+}
+
+// flushLog leaves the next Open nothing to replay. Pebble's Open flushes what it
+// replays, and then waits for any compaction that this sets off, which can take seconds.
+func flushLog(path string, o *pebble.Options) error {
+	o.DisableAutomaticCompactions = true
+	db, err := pebble.Open(path, o)
+	if err != nil {
+		return err
+	}
+	return db.Close()
 }
 
 func (x *index) options(fs vfs.FS, readOnly bool) *pebble.Options {
