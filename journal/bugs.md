@@ -184,3 +184,19 @@ Every bug that a test or a check found in the system.
 - **Cause:** near the tip, sync asked for two heights a round trip, and never for more than a peer had claimed. Live messages count for only two heights above the tip, so they were always too early.
 - **Fix:** a peer that is a little ahead is asked for 16 heights beyond its claim, and owes only what it claimed. Its reply then arrives together with the live messages that follow it.
 - **Test:** `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`.
+
+## A busy processor shrank the sync pipeline
+
+- **Symptom:** when checking a reply took over a second, only two were ever under way, and their senders were benched.
+- **Found by** reading the code after a slow benchmark, then reproduced with scripted peers.
+- **Cause:** a reply was timed until it had been checked, not until it arrived.
+- **Fix:** only the wait for the peer counts.
+- **Test:** `TestSlowChecksDoNotShrinkThePipeline`.
+
+## A restart waited for a compaction
+
+- **Symptom:** with 18 days of heights, a node served 2.9 s after `kill -9`, and other times within 0.1 s.
+- **Found by** `BenchmarkRestartWith18Days`.
+- **Cause:** Pebble's `Open` flushes its log, and then waits for any compaction that the flush sets off.
+- **Fix:** the index is opened once without compactions, so the real start has nothing to flush.
+- **Test:** the benchmark only.
