@@ -1,0 +1,68 @@
+# The simulator
+
+**The problem.** The promises break only on schedules that real processes almost never take: a power
+cut between two particular writes, a lock that one validator holds and the others do not. Such a
+schedule must be cheap to try and, once met, possible to replay.
+
+## Choices
+
+**Real replica, store and log; simulated everything else.** A model of the store would run faster,
+but "durable before it is sent" is a claim about the real one. It turned out to cost little: in a
+profile of 3,000 seeds, checking signatures was over half of the time and opening stores 7%.
+A seed takes about 0.1 s. A cache of verified signatures would about halve that, but it would be a
+test switch in `chain`, so most networks have four validators instead.
+
+**Pebble stays outside the dice.** It flushes and compacts on its own goroutines, so "the 17th write"
+is not a function of the seed. Crash points are therefore the writes to our own files and the fsyncs
+of Pebble's log, for which the replica waits. A power cut keeps exactly what Pebble had synced, which
+is the same data whatever the background has done. Pebble's own way to keep some unsynced blocks
+draws its random numbers in the order of a map, so the simulator tears our files itself, at any byte.
+The price: it never tears Pebble's files. The store's own crash tests do.
+
+The first replay test failed in 4 seeds of 1,000, and only on a busy machine. The runs were
+the same; the trace named Pebble's log file, whose number depends on a race with a compaction.
+
+**A process that loses power runs on.** To stop in the middle of a call would need a panic through
+code that holds locks. Instead the disk is copied at that write, and the process finishes its call
+unheard, on a disk that nobody reads again. A kill keeps the same disk, unsynced bytes included,
+so that a later power cut can still take them.
+
+**Liars are wrappers.** A liar runs an honest replica, which keeps it in step with the chain, and its
+tactics rewrite what that sends. The strongest is also the simplest: tell every validator that you
+vote as it does.
+
+**Contests.** Each validator asks for what it lacks within 350 ms, so a lost vote rarely decides a
+round. A contest hides chosen votes by their content, whoever passes them on, and shows the seal to
+just a quorum. About a quarter of all runs reach a re-proposal, and one in twenty two conflicting locks.
+
+**Few kinds of fault in each run.** A seed draws one to six kinds, and one to three tactics for a liar,
+so that its chain keeps moving and each kind gets runs in which it dominates.
+
+**A made-up past.** Blobs are held for ten blocks past their window, and a run has about thirteen.
+So only 17 runs of 10,000 reached a rebase. Starting some on a chain of 12 to 27 blocks made that 1,184.
+
+**Rules as well as promises.** An ignored lock forks the chain only if a second rare thing follows.
+The witness therefore also checks, from what was sent, that a lock yields only to a later polka,
+that a locked block's blobs survive a restart, and that a floor covers all that was signed.
+
+## What the planted bugs taught
+
+- A floor at T instead of T + 2 passed 20,000 seeds. The audit excuses a second signature if no peer in
+  the handshake held the first, even when the validator had noticed its loss. Hence the check on floors.
+- Evicting the current stream's blobs was no bug by itself: they had been staged, and came back from disk.
+- One bug was "caught" by a seed that failed without it too. The script now checks that.
+
+## Failures that were the simulator's own
+
+Each check was corrected, and its seeds are kept.
+
+| Seeds | What was wrong | Now |
+|---|---|---|
+| 324, 600, 1402, 2065, 2884 | A liar offered a one-byte blob that was also in a batch, and so split it. Nothing can prevent that | The offer is recorded as the post that it is, and `docs/promises.md` says so |
+| 1464 | A crash hid a commit, so the calm ended one block before the audit's goal | Heights found at a restart count |
+| 1676 | One write of sync committed a block and pruned it, so it could not be read back | Blocks below `Kept` are not read back |
+| 2052, 2577 | Liars and validators whose clocks were days ahead made a quorum, and dated a block | Such clocks and the liars together stay under a quorum |
+| 15690 | A follower three hops of 120 ms away had to be within one 100 ms block of the tip | A follower is allowed the travel time |
+
+The bugs that it found in the system are in [bugs.md](bugs.md). None broke agreement: they were about getting a post
+answered or a node back.
