@@ -200,3 +200,10 @@ Every bug that a test or a check found in the system.
 - **Cause:** Pebble's `Open` flushes its log, and then waits for any compaction that the flush sets off.
 - **Fix:** the index is opened once without compactions, so the real start has nothing to flush.
 - **Test:** the benchmark only.
+## Damage that only a syncing peer met was not repaired
+
+- **Symptom:** a follower whose one contact had a damaged block stayed below that block, until the contact's scrub or a client should come by.
+- **Found by** the simulator, seed 1095.
+- **Cause:** a sync reply stopped short at a block that could not be read, and nobody was told why.
+- **Fix:** a node repairs a block that it holds and could not serve.
+- **Test:** `TestDamageThatOnlyASyncingPeerMeetsIsRepaired`.

@@ -130,11 +130,25 @@ func (r *Replica) serveSync() {
 		}
 		s.serving++
 		r.host.Background(func() func() {
+			held := r.store.Bounds()
 			reply := catchup.Serve(r.store, request.SyncRequest)
 			return func() {
 				s.serving--
 				r.host.Send(reply, request.from.Key)
+				r.repairUnserved(held, request.SyncRequest, reply)
 			}
 		})
+	}
+}
+
+// repairUnserved mends a block that was held and yet could not be served. The
+// asker may have no other peer, and the scrub may be days away.
+func (r *Replica) repairUnserved(held store.Bounds, request *wire.SyncRequest, reply *wire.SyncReply) {
+	first := request.From
+	if reply.Pruned {
+		first = held.Earliest
+	}
+	if !request.HeadersOnly && request.Count > 0 && len(reply.Blocks) == 0 && held.Kept <= first && first <= held.Tip.Height {
+		r.Repair(first)
 	}
 }
