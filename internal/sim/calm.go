@@ -83,12 +83,13 @@ func (w *world) unsettled(goal uint64) error {
 }
 
 // lead is how far the chain may be ahead of a node that keeps up: a block, and
-// for a follower those made while that one travels down the longest possible tree.
+// those made while that one travels to it, for a follower down the longest possible tree.
 func (w *world) lead(n *node) uint64 {
-	if n.validates() {
-		return 1
+	travel := w.latency
+	if !n.validates() {
+		travel += time.Duration(w.followers) * w.latency
 	}
-	return 1 + uint64(time.Duration(w.followers)*w.latency/w.interval)
+	return 1 + uint64(travel/w.interval)
 }
 
 // stranded reports whether n is an archive that needs a block which its peers may have pruned.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/audit"
 	"github.com/barge-chain/barge/internal/replica"
+	"github.com/barge-chain/barge/internal/wire"
 )
 
 // The same attack is run with f liars, where it must fail, and with one more.
@@ -115,10 +117,32 @@ func TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip(t *testing.T) {
 		far := w.nodes[3]
 		far.contact.Region = "far away"
 		w.run(2 * time.Second)
-		far.process.kill(2 * time.Second)
-		w.run(3 * time.Second)
+		far.process.kill(3 * time.Second)
+		w.run(15 * time.Second)
+		for range 50 {
+			if w.run(w.interval); far.tip()+3 < w.witness.height {
+				t.Fatalf("it is at height %d, and the chain at %d", far.tip(), w.witness.height)
+			}
+		}
 		w.calm()
 	})
+}
+
+func TestDamageThatOnlyASyncingPeerMeetsIsRepaired(t *testing.T) {
+	stage(t, plain(1, 4, 2), func(w *world) {
+		upstream, late := w.nodes[4], w.nodes[5]
+		late.contacts = []wire.Contact{upstream.contact}
+		w.run(time.Minute) // Long enough that the clients' few reads do not find it first.
+		w.damageBlob(upstream.process)
+		w.loseDisk(late.process, audit.EmptyDisk)
+		goal := w.witness.height
+		w.await(10*time.Second, func() error {
+			if !late.up() || late.tip() < goal {
+				return errors.New("the new follower is stuck")
+			}
+			return nil
+		})
+	}, replica.BlockRepaired.String())
 }
 
 func TestAClockJumpDoesNotStrandARepeatedPost(t *testing.T) {
