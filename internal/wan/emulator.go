@@ -169,7 +169,7 @@ func (e *Emulator) host(name string) *host {
 func (e *Emulator) path(a, b *host) path {
 	e.mu.RLock()
 	defer e.mu.RUnlock()
-	p := path{delay: roundTrip(a.region, b.region) / 2}
+	p := path{delay: RoundTrip(a.region, b.region) / 2}
 	p.add(e.impaired[a])
 	p.add(e.impaired[b])
 	if a.region != b.region {

@@ -120,7 +120,7 @@ func TestDistanceDelayAndLossAddUp(t *testing.T) {
 func TestRoundTripsAreSymmetric(t *testing.T) {
 	for a := range Regions {
 		for b := range a {
-			if roundTrip(a, b) != roundTrip(b, a) {
+			if RoundTrip(a, b) != RoundTrip(b, a) {
 				t.Errorf("%s and %s disagree", Regions[a], Regions[b])
 			}
 		}

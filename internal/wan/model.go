@@ -22,7 +22,8 @@ var roundTrips = [5][5]time.Duration{
 
 func regionIndex(name string) int { return slices.Index(Regions, name) }
 
-func roundTrip(a, b int) time.Duration {
+// RoundTrip returns the time there and back between two of [Regions], by index.
+func RoundTrip(a, b int) time.Duration {
 	if a < 0 {
 		return 0
 	}
@@ -39,6 +40,9 @@ const (
 )
 
 func packets(bytes int) int { return (bytes + packetPayload - 1) / packetPayload }
+
+// WithHeaders returns how much of a link some bytes take.
+func WithHeaders(bytes int) int { return bytes + packets(bytes)*packetOverhead }
 
 // path is the way from one host to another, at one moment.
 type path struct {
@@ -77,7 +81,7 @@ type line struct {
 func newLine(mbit float64) *line { return &line{nanosPerByte: 8000 / mbit} }
 
 func (l *line) duration(bytes int) time.Duration {
-	return time.Duration(l.nanosPerByte * float64(bytes+packets(bytes)*packetOverhead))
+	return time.Duration(l.nanosPerByte * float64(WithHeaders(bytes)))
 }
 
 // book returns when the last of the bytes has passed, if the first is ready at a given time.
