@@ -41,6 +41,8 @@ One dead validator in 120 would spoil 0.8% of heights, which is the p99. The def
 3. **A closed socket is news** (`8069de7`). A crashed process closes its connections, so validators give up 200 ms later
    instead of waiting until the seal is overdue. One validator whose link breaks does so alone, which costs nothing unless the
    quorum needs exactly that one.
+   With 39 validators killed at once, the three heights before the headers caught up still lost five rounds, 0.8 to 1.2 s each. So a
+   proposer that has no session with us *and* was missing from the last votes gets only 50 ms.
 4. **Lost time is made up.** The schedule may trail the clock by ten intervals.
 
 A proposer that freezes after its open is the expensive case: nothing shows until its seal is 500 ms late.

@@ -200,8 +200,21 @@ func (v *validator) proposalDeadline() time.Time {
 		return v.round.proposerLost.Add(consensus.OpenTimeout(number) / 2)
 	case s.Opened():
 		return v.sealDue().Add(sealWait)
+	case v.proposerIsGone():
+		return began.Add(consensus.OpenTimeout(number) / 8)
 	}
 	return began.Add(max(consensus.OpenTimeout(number), v.ballot.due.Sub(began)/3))
+}
+
+// proposerIsGone reports whether we have no session with the proposer, and got
+// this far without it. Were it only our link that is broken, and the quorum
+// needed us both, its votes would have reached us through the others.
+func (v *validator) proposerIsGone() bool {
+	proposer, lastVoted := v.proposerAt(v.now), v.tip.Height
+	if v.ballot.Round() > 0 {
+		lastVoted = v.now.number
+	}
+	return proposer != v.index && v.byKey[v.genesis.Validators[proposer].Key] == nil && v.signer.Witnessed(proposer).Height < lastVoted
 }
 
 // sealDue returns by when an honest proposer seals the current stream. A full
