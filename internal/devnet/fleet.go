@@ -89,15 +89,6 @@ func (f Fleet) Get(name string) *Process {
 	return nil
 }
 
-// APIs returns the URL of each node.
-func (f Fleet) APIs() []string {
-	urls := make([]string, len(f))
-	for i, p := range f {
-		urls[i] = p.API
-	}
-	return urls
-}
-
 // Start starts every process. After an error some may run, so call Stop.
 func (f Fleet) Start() error {
 	for _, p := range f {
