@@ -119,9 +119,13 @@ func TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip(t *testing.T) {
 		w.run(2 * time.Second)
 		far.process.kill(3 * time.Second)
 		w.run(15 * time.Second)
-		for range 50 {
-			if w.run(w.interval); far.tip()+3 < w.witness.height {
-				t.Fatalf("it is at height %d, and the chain at %d", far.tip(), w.witness.height)
+		// The others make up a slow height with several blocks at once, faster than
+		// light reaches the far one. So it may trail, but must always draw level again.
+		for step, behind := 0, 0; step < 150; step++ {
+			if w.run(w.interval); far.tip() == w.witness.height {
+				behind = 0
+			} else if behind++; behind > 15 {
+				t.Fatalf("it has trailed for %d intervals, and is at height %d of %d", behind, far.tip(), w.witness.height)
 			}
 		}
 		w.calm()
