@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,70 +12,99 @@ import (
 )
 
 const (
-	// standbys is how many of its contacts a follower stays connected to. They
-	// announce each commit, take posts, and are the first asked to feed it.
-	standbys = 3
-	// silence is how long a link may take to connect, or go without a heartbeat.
-	silence = 3 * time.Second
-	// replyWait is how long a request to be fed may go unanswered.
+	// replyWait is how long a node may take to connect, and then to say whether it will feed us.
 	replyWait = time.Second
-	// askAgain is how soon a node that refused may be asked again.
-	askAgain = 2 * time.Second
-	// disfavour is how long a node that failed us is the last resort.
-	disfavour = 30 * time.Second
-	// roamEvery is how often a follower that gets nowhere tries another standby.
-	roamEvery = 5 * time.Second
+	// searchEvery is how often a follower without an upstream starts a search.
+	searchEvery = time.Second
+	// goodDepth is how many hops from a validator a follower is content with. A
+	// node with room for it may be one that withholds, so a move is a risk.
+	goodDepth = 3
+	// One that is deeper, or fed from afar, searches for a better place: soon at
+	// first, and then less and less often.
+	firstClimb, longestClimb = 2 * time.Second, time.Minute
 	// maxMisses is how many blocks in a row an upstream may leave us to fetch.
 	maxMisses = 2
+	// A node that failed to feed us is not asked at all for a while, and is then
+	// the last resort for much longer, because such a node always has room.
+	pardonAfter, shunFor = 10 * time.Second, 5 * time.Minute
+
+	maxLeads = 8 * fanOut
 )
 
-// Links is how a Seeker acts on the network.
-type Links interface {
-	Dial(wire.Contact)
-	Hangup(chain.PublicKey)
-	Send(m wire.Message, to ...chain.PublicKey)
-}
-
 // Seeker keeps a follower connected to an upstream and to standbys.
+//
+//	links.go     which peers are connected, and which of them answer
+//	standbys.go  which contacts to keep
+//	seeker.go    the search for an upstream, down the trees under those contacts
 type Seeker struct {
-	self  wire.Contact
-	net   Links
-	rand  *rand.Rand
-	known []*link // the contacts, nearby ones first
-	lead  *link   // a follower that we were pointed to, or nil
-	leads []wire.Contact
+	self wire.Contact
+	net  Links
+	rand *rand.Rand
+
+	known    []*link // the contacts
+	held     []*link
+	sessions map[chain.PublicKey]bool
+	lost     []chain.PublicKey // since the last Step
+
+	scouted, roamed time.Time
+	tips            [2]uint64 // ours at the last two samples, the older first
+	sampled         time.Time
 
 	upstream *link
-	asking   *link
-	lineage  []chain.PublicKey // the upstream's
+	rooted   time.Time // when its lineage last led to a validator
 	misses   int
-	roamed   time.Time
+	missed   time.Time                     // when the last block was fetched, if it was
+	floor    int                           // the least depth of an upstream that we trust
+	shunned  map[chain.PublicKey]time.Time // since when
+
+	leads      []lead // what is left of the current search
+	asking     *link
+	depth      int // of asking
+	asked      bool
+	deadline   time.Time
+	nextSearch time.Time
+	climbWait  time.Duration
 }
 
-type link struct {
-	wire.Contact
-	dialed, connected bool
-	heard             time.Time // or dialed
-	asked             time.Time
-	since             time.Time // when it was dialed
-	failed            time.Time
+// lead is a node that might feed us.
+type lead struct {
+	*link
+	depth int // its hops from a validator
 }
 
-// NewSeeker returns a Seeker that starts from some contacts, usually all the validators.
+func leadOf(l *link) lead { return lead{l, max(0, len(l.lineage)-1)} }
+
+// comparePlaces puts first the upstream through which a block would come sooner.
+func comparePlaces(a, b lead) int { return cmp.Or(falseFirst(a.far, b.far), a.depth-b.depth) }
+
+// NewSeeker returns a Seeker that starts from at least one contact, usually all the validators.
 func NewSeeker(self wire.Contact, contacts []wire.Contact, net Links, random *rand.Rand) *Seeker {
-	s := &Seeker{self: self, net: net, rand: random}
+	s := &Seeker{self: self, net: net, rand: random, sessions: map[chain.PublicKey]bool{}, shunned: map[chain.PublicKey]time.Time{}}
 	for _, i := range random.Perm(len(contacts)) {
-		s.known = append(s.known, &link{Contact: contacts[i]})
+		s.known = append(s.known, s.newLink(contacts[i]))
 	}
-	slices.SortStableFunc(s.known, func(a, b *link) int { return s.distance(a) - s.distance(b) })
 	return s
 }
 
-func (s *Seeker) distance(l *link) int {
-	if l.Region == s.self.Region {
-		return 0
+// Step mends the links and goes on with the search. It should be called after
+// every event, and a few times a second. It returns the peers that have stopped
+// answering, whose posts should go to another.
+func (s *Seeker) Step(now time.Time, tip uint64) (lost []chain.PublicKey) {
+	if now.Sub(s.sampled) >= maxDelay {
+		s.tips, s.sampled = [2]uint64{s.tips[1], tip}, now
 	}
-	return 1
+	s.watch(now)
+	if s.upstream != nil && now.Sub(s.rooted) > silence {
+		s.leave(s.upstream)
+	}
+	if s.asking != nil && now.After(s.deadline) {
+		s.shun(s.asking, now)
+	}
+	s.release()
+	s.keepStandbys(now)
+	s.search(now, tip)
+	lost, s.lost = s.lost, nil
+	return lost
 }
 
 // Upstream returns who feeds us.
@@ -85,218 +115,161 @@ func (s *Seeker) Upstream() (wire.Contact, bool) {
 	return s.upstream.Contact, true
 }
 
-// Lineage returns the nodes through which we are fed, and last ourselves; or nothing.
-func (s *Seeker) Lineage() []chain.PublicKey {
-	if s.upstream == nil || len(s.lineage) == 0 {
+// Lineage returns the nodes through which we are fed, and last ourselves.
+// It is empty while blocks do not come that way, so that nobody joins us meanwhile.
+func (s *Seeker) Lineage(now time.Time) []chain.PublicKey {
+	if s.upstream == nil || len(s.upstream.lineage) == 0 || now.Sub(s.missed) < silence {
 		return nil
 	}
-	return append(slices.Clone(s.lineage), s.self.Key)
-}
-
-// Outlet returns the best connected peer to hand a post to. A contact is
-// usually a validator, and so a hop closer than an upstream deep in a tree.
-func (s *Seeker) Outlet(now time.Time) (chain.PublicKey, bool) {
-	if links := s.ranked(now, func(l *link) bool { return l.connected }); len(links) > 0 {
-		return links[0].Key, true
-	}
-	upstream, ok := s.Upstream()
-	return upstream.Key, ok
-}
-
-// ranked returns some of the contacts: those in favour first, the upstream before its equals.
-func (s *Seeker) ranked(now time.Time, keep func(*link) bool) (links []*link) {
-	for _, l := range s.known {
-		if keep(l) {
-			links = append(links, l)
-		}
-	}
-	rank := func(l *link) time.Duration {
-		left := max(0, l.failed.Add(disfavour).Sub(now))
-		if left == 0 && l == s.upstream {
-			return -1
-		}
-		return left
-	}
-	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(rank(a), rank(b)) })
-	return links
-}
-
-func (s *Seeker) find(key chain.PublicKey) *link {
-	if s.lead != nil && s.lead.Key == key {
-		return s.lead
-	}
-	if i := slices.IndexFunc(s.known, func(l *link) bool { return l.Key == key }); i >= 0 {
-		return s.known[i]
-	}
-	return nil
-}
-
-// Connected notes a new session.
-func (s *Seeker) Connected(key chain.PublicKey, now time.Time) {
-	if l := s.find(key); l != nil {
-		l.connected, l.heard = true, now
-	}
-}
-
-// Disconnected notes the end of a session.
-func (s *Seeker) Disconnected(key chain.PublicKey, now time.Time) {
-	if l := s.find(key); l != nil {
-		l.connected = false
-		s.leave(l, now)
-	}
+	return append(slices.Clone(s.upstream.lineage), s.self.Key)
 }
 
 // Heartbeat notes a sign of life, and leaves an upstream that we turn out to feed.
 func (s *Seeker) Heartbeat(from chain.PublicKey, m *wire.Heartbeat, now time.Time) {
-	l := s.find(from)
+	l := find(s.held, from)
 	if l == nil {
 		return
 	}
-	l.heard = now
-	if l == s.upstream {
-		s.lineage = m.Lineage
-		if slices.Contains(m.Lineage, s.self.Key) || len(m.Lineage) >= maxLineage {
-			s.leave(l, now)
-		}
+	l.state, l.heard, l.lineage = answering, now, m.Lineage
+	if m.Height < s.tips[0] {
+		l.failed = now // It is catching up, or its link is slow.
+	}
+	switch {
+	case l != s.upstream:
+	case slices.Contains(m.Lineage, s.self.Key) || len(m.Lineage) >= maxLineage:
+		s.leave(l)
+	case len(m.Lineage) > 0:
+		s.rooted = now
 	}
 }
 
 // Reply takes the answer to a request to be fed.
-func (s *Seeker) Reply(from chain.PublicKey, m *wire.FollowReply) {
+func (s *Seeker) Reply(from chain.PublicKey, m *wire.FollowReply, now time.Time) {
 	l := s.asking
-	if l == nil || l.Key != from {
+	if l == nil || l.Key != from || !s.asked {
 		return // We gave up on that request, and took it back.
+	}
+	if m.Accepted && s.depth < s.floor {
+		s.leave(l)
+		return
 	}
 	s.asking = nil
 	if m.Accepted {
-		s.upstream, s.lineage, s.misses, s.leads = l, nil, 0, nil
+		if s.upstream != nil {
+			s.leave(s.upstream)
+		}
+		s.upstream, s.rooted, s.leads = l, now, nil
+		if s.floor == 0 { // Once one has withheld, the next gets a single chance.
+			s.misses = 0
+		}
+		s.climbWait = firstClimb
+		s.planClimb(now)
 		return
 	}
-	for _, other := range m.Others[:min(len(m.Others), fanOut)] {
-		if other.Key != s.self.Key && s.find(other.Key) == nil && len(s.leads) < 4*fanOut {
-			s.leads = append(s.leads, other)
+	others := m.Others[:min(len(m.Others), fanOut)]
+	for _, i := range s.rand.Perm(len(others)) {
+		if c := others[i]; c.Key != s.self.Key && len(s.leads) < maxLeads && s.depth < maxLineage {
+			s.leads = append(s.leads, lead{s.newLink(c), s.depth + 1})
 		}
 	}
 }
 
 // Committed notes whether a block near the tip came from the upstream or had to be fetched.
 func (s *Seeker) Committed(fed bool, now time.Time) {
-	if s.misses++; fed {
-		s.misses = 0
+	if s.misses, s.missed = s.misses+1, now; fed {
+		s.misses, s.missed = 0, time.Time{}
 	}
-	if s.upstream != nil && s.misses >= maxMisses {
-		s.leave(s.upstream, now)
-	}
-}
-
-// Disappointed notes that a post handed to a peer came to nothing.
-func (s *Seeker) Disappointed(key chain.PublicKey, now time.Time) {
-	l := s.find(key)
-	if l == nil {
-		return
-	}
-	l.failed = now
-	if !slices.ContainsFunc(s.known, func(l *link) bool { return l.dialed && now.Sub(l.failed) > disfavour }) {
-		s.Roam(now) // They may all be liars, which feed us well and drop our posts.
-	}
-}
-
-// Roam is for a follower that gets nowhere: its few links may be alive and yet
-// lack or withhold what it needs. Now and then it gives up the oldest standby
-// for the nearest contact that has not lately failed it.
-func (s *Seeker) Roam(now time.Time) {
-	if len(s.known) <= standbys || now.Sub(s.roamed) < roamEvery {
-		return
-	}
-	spare := s.ranked(now, func(l *link) bool { return l.dialed && l != s.upstream && now.Sub(l.since) > roamEvery })
-	if len(spare) == 0 {
-		return
-	}
-	oldest := slices.MinFunc(spare, func(a, b *link) int { return a.since.Compare(b.since) })
-	s.leave(oldest, now)
-	s.net.Hangup(oldest.Key)
-	oldest.dialed, s.roamed = false, now
-}
-
-// leave marks a link as failed and stops relying on it.
-func (s *Seeker) leave(l *link, now time.Time) {
-	l.failed = now
-	if l != s.upstream && l != s.asking {
-		return
-	}
-	s.upstream, s.asking = nil, nil
-	if l.connected {
-		s.net.Send(&wire.Follow{}, l.Key)
-	}
-}
-
-// Step mends the links and looks for an upstream. It should be called after
-// every event, and a few times a second.
-func (s *Seeker) Step(now time.Time, tip uint64) {
-	if s.asking != nil && now.Sub(s.asking.asked) > replyWait {
-		s.leave(s.asking, now)
-	}
-	s.keepStandbys(now)
-	if l := s.lead; l != nil && l.connected && now.Sub(l.heard) > silence {
-		s.leave(l, now)
-	}
-	if l := s.lead; l != nil && l != s.upstream && l != s.asking && (s.upstream != nil || !l.asked.IsZero() || now.Sub(l.heard) > replyWait) {
-		s.net.Hangup(l.Key)
-		s.lead = nil
-	}
-	if s.upstream != nil || s.asking != nil {
-		return
-	}
-	if l := s.nextToAsk(now); l != nil {
-		s.asking, l.asked = l, now
-		s.net.Send(&wire.Follow{Feed: true, Height: tip}, l.Key)
-	}
-}
-
-// keepStandbys swaps links that have gone silent for the best of the other contacts.
-func (s *Seeker) keepStandbys(now time.Time) {
-	dialed := 0
-	for _, l := range s.known {
-		if l.dialed && now.Sub(l.heard) > silence {
-			s.leave(l, now)
-			if l.heard = now; len(s.known) > standbys {
-				l.dialed = false
-				s.net.Hangup(l.Key)
-			}
-		}
-		if l.dialed {
-			dialed++
-		}
-	}
-	if dialed >= min(standbys, len(s.known)) {
-		return
-	}
-	for _, l := range s.ranked(now, func(l *link) bool { return !l.dialed })[:min(standbys, len(s.known))-dialed] {
-		l.dialed, l.heard, l.since = true, now, now
-		s.net.Dial(l.Contact)
-	}
-}
-
-// nextToAsk prefers a standby, which keeps the tree shallow; then a follower
-// that a full node pointed to; and last a standby that has failed us.
-func (s *Seeker) nextToAsk(now time.Time) *link {
-	ready := s.ranked(now, func(l *link) bool { return l.connected && now.Sub(l.asked) > askAgain })
 	switch {
-	case len(ready) > 0 && now.Sub(ready[0].failed) > disfavour:
-		return ready[0]
-	case s.lead != nil && s.lead.connected:
-		return s.lead
-	case s.lead != nil:
-		return nil
-	case len(s.leads) > 0:
-		// The earliest leads are the shallowest. A random pick among them spreads the load.
-		i := s.rand.IntN(min(len(s.leads), fanOut))
-		s.lead = &link{Contact: s.leads[i], heard: now}
-		s.leads = slices.Delete(s.leads, i, i+1)
-		s.net.Dial(s.lead.Contact)
-		return nil
-	case len(ready) > 0:
-		return ready[0]
+	case s.upstream == nil:
+	case s.misses >= maxMisses:
+		if s.upstream.state == answering {
+			// It withholds. Near the top, where honest nodes are full, so may any that has room.
+			s.floor = max(s.floor, len(s.upstream.lineage))
+		}
+		s.shun(s.upstream, now)
+	case !s.upstream.far && len(s.upstream.lineage) <= goodDepth:
+	case now.After(s.nextSearch): // Just after a commit, a move is furthest from the next.
+		s.beginSearch(now)
+		s.planClimb(now)
 	}
-	return nil
+}
+
+func (s *Seeker) planClimb(now time.Time) {
+	s.nextSearch = now.Add(s.climbWait/2 + time.Duration(s.rand.Int64N(int64(s.climbWait))))
+	s.climbWait = min(2*s.climbWait, longestClimb)
+}
+
+// leave stops being fed by a link, or asking to be.
+func (s *Seeker) leave(l *link) {
+	switch l {
+	case s.upstream:
+		s.upstream, s.leads, s.nextSearch = nil, nil, time.Time{}
+	case s.asking:
+		s.asking = nil
+	default:
+		return
+	}
+	s.net.Send(&wire.Follow{}, l.Key)
+}
+
+func (s *Seeker) shun(l *link, now time.Time) {
+	s.shunned[l.Key], l.failed = now, now
+	s.leave(l)
+}
+
+func (s *Seeker) beginSearch(now time.Time) {
+	maps.DeleteFunc(s.shunned, func(_ chain.PublicKey, since time.Time) bool { return now.Sub(since) > shunFor })
+	if s.leads = nil; len(s.shunned) == 0 {
+		s.floor = 0
+	}
+	for _, l := range s.answering(now) {
+		s.leads = append(s.leads, leadOf(l))
+	}
+}
+
+// search asks one lead after another, while the upstream, if there is one, goes on feeding us.
+func (s *Seeker) search(now time.Time, tip uint64) {
+	if s.upstream == nil && s.asking == nil && len(s.leads) == 0 && now.After(s.nextSearch) {
+		if !s.nextSearch.IsZero() {
+			s.roamed, s.floor = time.Time{}, max(0, s.floor-1)
+			s.Roam(now) // The last search failed: each standby may head a tree that is rotten at the top.
+		}
+		s.beginSearch(now)
+		s.nextSearch = now.Add(searchEvery)
+	}
+	if s.asking == nil {
+		next, ok := s.takeLead(now)
+		if !ok {
+			return
+		}
+		l := cmp.Or(find(s.held, next.Key), find(s.known, next.Key), next.link)
+		s.asking, s.depth, s.asked, s.deadline = s.hold(l, now), next.depth, false, now.Add(replyWait)
+	}
+	if !s.asked && s.asking.state == answering {
+		s.asked, s.deadline = true, now.Add(replyWait)
+		s.net.Send(&wire.Follow{Feed: true, Height: tip}, s.asking.Key)
+	}
+}
+
+// takeLead picks, for a follower that is fed, the best place that beats its own.
+// One that is not fed is in a hurry: after its standbys it goes straight down a
+// tree, since there is always room at the bottom.
+func (s *Seeker) takeLead(now time.Time) (lead, bool) {
+	useless := func(l lead) bool { return now.Sub(s.shunned[l.Key]) < pardonAfter }
+	order := func(a, b lead) int {
+		return cmp.Or(s.shunned[a.Key].Compare(s.shunned[b.Key]), falseFirst(a.far, b.far), falseFirst(!a.standby, !b.standby), b.depth-a.depth)
+	}
+	if s.upstream != nil {
+		order, useless = comparePlaces, func(l lead) bool {
+			return !s.shunned[l.Key].IsZero() || l.Key == s.upstream.Key || comparePlaces(l, leadOf(s.upstream)) >= 0
+		}
+	}
+	s.leads = slices.DeleteFunc(s.leads, useless)
+	if len(s.leads) == 0 {
+		return lead{}, false
+	}
+	slices.SortStableFunc(s.leads, order)
+	next := s.leads[0]
+	s.leads = s.leads[1:]
+	return next, true
 }

@@ -10,13 +10,14 @@ import (
 	"github.com/barge-chain/barge/internal/queue"
 )
 
-// These double with each attempt, up to eight times their length.
+// These double from the third attempt on, up to eight times their length. The
+// first failure is more often the validator's than the network's.
 const (
 	// ackWait is how long a validator may take to accept a post.
 	ackWait = 400 * time.Millisecond
 	// overlookedAfter is the age at which a block sealed with room should have had the post.
 	overlookedAfter = 750 * time.Millisecond
-	// fullWait is the age at which it is sent again although every block was full.
+	// fullWait is the age at which it is sent again although no block has overlooked it.
 	fullWait = 20 * time.Second
 )
 
@@ -42,7 +43,10 @@ type Attempt struct {
 	At       time.Time
 	Via      chain.PublicKey // who was handed the post; on a validator, itself
 	Accepted bool
+	Refused  bool
 	Spread   bool
+
+	passed []chain.Namespace // of the blobs committed since its own namespace was last served
 }
 
 // Waiter is told once how a post ended.
@@ -90,7 +94,7 @@ func (p *Post) Due() time.Time {
 }
 
 func (p *Post) after(wait time.Duration) time.Time {
-	return p.Attempt.At.Add(wait << min(max(p.attempts-1, 0), 3))
+	return p.Attempt.At.Add(wait << min(max(p.attempts-2, 0), 3))
 }
 
 // Pool is a bounded set of posts.
@@ -151,7 +155,7 @@ func Refs(ns chain.Namespace, blobs []chain.Blob) (refs []chain.BlobRef) {
 }
 
 // Commit hands out the receipts of a durable block, and makes due again the
-// posts that it had room for but left out.
+// posts that it should have had but left out.
 func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
 	sealed := now.Add(-max(0, clock.Sub(h.Time)))
 	for _, post := range slices.Clone(p.posts) {
@@ -167,10 +171,30 @@ func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
 		switch pending := len(post.Pending()); {
 		case pending == 0:
 			p.finish(post, post.receipts, nil)
-		case len(h.Blobs)+pending <= p.genesis.MaxBlobs && sealed.After(post.after(overlookedAfter)):
+		case !sealed.After(post.after(overlookedAfter)):
+		case len(h.Blobs)+pending <= p.genesis.MaxBlobs:
 			post.Attempt.At = time.Time{}
+		case p.passesOver(h, post):
+			p.Withdraw(post.Attempt.Via) // It took long to tell, and the others may be lost too.
 		}
 	}
+}
+
+// passesOver reports whether full blocks, this one last, show that a post is not
+// in the validators' queue: a short queue is soon through, and in a long one no
+// namespace is served twice while another waits.
+func (p *Pool) passesOver(h *chain.Header, post *Post) bool {
+	a, twice := &post.Attempt, false
+	before := a.passed
+	for _, ref := range h.Blobs {
+		if ref.Namespace == post.Namespace {
+			a.passed = nil
+			return false
+		}
+		twice = twice || slices.Contains(before, ref.Namespace)
+		a.passed = append(a.passed, ref.Namespace)
+	}
+	return twice && len(a.passed) >= queue.FIFOBlocks*p.genesis.MaxBlobs
 }
 
 // Recheck asks again whether posts that have needed several attempts are

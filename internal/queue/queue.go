@@ -17,7 +17,8 @@ import (
 // Lengths in blocks' worth of blobs.
 const (
 	frontBlocks = 3 // are spread ahead of their block
-	fifoBlocks  = 4 // up to this backlog the oldest goes first, which gives the best p99
+	// FIFOBlocks is the backlog up to which the oldest goes first, which gives the best p99.
+	FIFOBlocks = 4
 )
 
 const (
@@ -146,7 +147,7 @@ func (q *Queue) Order() []*Entry {
 	}
 	q.changed = false
 	slices.SortStableFunc(q.entries, func(a, b *Entry) int { return a.since.Compare(b.since) })
-	if q.Blobs() <= fifoBlocks*q.genesis.MaxBlobs {
+	if q.Blobs() <= FIFOBlocks*q.genesis.MaxBlobs {
 		return q.entries
 	}
 	// Namespaces take turns, the one that has waited longest first.

@@ -23,17 +23,14 @@ func newFollower(r *Replica, contacts []wire.Contact) *follower {
 
 func (f *follower) connected(p *peer) { f.seeker.Connected(p.Key, f.host.Now()) }
 
-func (f *follower) disconnected(p *peer) {
-	f.seeker.Disconnected(p.Key, f.host.Now())
-	f.pool.Withdraw(p.Key)
-}
+func (f *follower) disconnected(p *peer) { f.seeker.Disconnected(p.Key, f.host.Now()) }
 
 func (f *follower) receive(p *peer, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Heartbeat:
 		f.seeker.Heartbeat(p.Key, m, f.host.Now())
 	case *wire.FollowReply:
-		f.seeker.Reply(p.Key, m)
+		f.seeker.Reply(p.Key, m, f.host.Now())
 	case *wire.PostReply:
 		f.onPostReply(p, m)
 	default:
@@ -65,7 +62,9 @@ func (f *follower) tend() {
 	if state, _ := f.state(sync); state == Stalled || state == Syncing && sync.Reason != "" {
 		f.seeker.Roam(f.host.Now())
 	}
-	f.seeker.Step(f.host.Now(), f.tip.Height)
+	for _, lost := range f.seeker.Step(f.host.Now(), f.tip.Height) {
+		f.pool.Withdraw(lost)
+	}
 	if upstream, ok := f.seeker.Upstream(); ok && upstream.Key != f.upstream {
 		f.upstream = upstream.Key
 		f.logger.Info("following", "upstream", upstream.Name)
@@ -89,7 +88,7 @@ func (f *follower) handOnPosts() {
 			f.host.Send(&wire.Post{Namespace: post.Namespace, Blobs: post.Blobs}, outlet)
 			f.reached(post.Due())
 		}
-		if !post.Attempt.Accepted {
+		if !post.Attempt.Accepted && !post.Attempt.Refused {
 			unanswered += len(post.Blobs)
 		}
 	}
@@ -104,10 +103,12 @@ func (f *follower) onPostReply(p *peer, m *wire.PostReply) {
 	case !post.Promised:
 		f.seeker.Disappointed(p.Key, f.host.Now())
 		f.pool.Fail(post, ErrOverloaded)
+	default:
+		post.Attempt.Refused = true // It must not hold up the posts behind it.
 	}
 }
 
-func (f *follower) lineage() []chain.PublicKey { return f.seeker.Lineage() }
+func (f *follower) lineage() []chain.PublicKey { return f.seeker.Lineage(f.host.Now()) }
 
 func (f *follower) describe(s *Status) {
 	upstream, ok := f.seeker.Upstream()

@@ -1,0 +1,139 @@
+package feed_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/feed"
+	"github.com/barge-chain/barge/internal/wire"
+)
+
+func allFed(s shape) bool     { return s.unfed == 0 }
+func allCanPost(s shape) bool { return s.noOutlet == 0 }
+
+// Three levels under 120 validators hold 2,520 followers, if every tree is perfect.
+func shallowAndLocal(s shape) bool {
+	return allFed(s) && allCanPost(s) && s.deepest() <= 4 && s.farFed == 0 && s.farOutlets == 0
+}
+
+func settled(t *testing.T) *world {
+	t.Parallel()
+	w := newWorld(t, 120, 1880)
+	w.expect("all are fed", 5*time.Second, allFed)
+	w.expect("the trees are shallow and local", time.Minute, shallowAndLocal)
+	return w
+}
+
+func TestFollowersFormShallowTreesAndMoveWithoutMissingABlock(t *testing.T) {
+	w := settled(t)
+	w.misses, w.dials = 0, 0
+	w.run(time.Minute)
+	t.Logf("a minute later, after %d dials: %+v", w.dials, w.shape())
+	if s := w.shape(); w.misses > 0 || !shallowAndLocal(s) {
+		t.Errorf("%d blocks were missed, and the trees are %+v", w.misses, s)
+	}
+	feeds := map[*node]int{}
+	for _, n := range w.followers {
+		path, _ := n.path()
+		feeds[path[0]]++
+	}
+	for n, children := range feeds {
+		if children > 4 || n.seeker == nil && children > 1 || len(n.sessions) > 96 {
+			t.Errorf("%s feeds %d followers, and has %d sessions", n.Name, children, len(n.sessions))
+		}
+	}
+}
+
+func TestTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
+	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze, "withholding": withhold} {
+		t.Run(name, func(t *testing.T) {
+			w := settled(t)
+			for _, n := range slices.Concat(w.validators, w.followers) {
+				if w.rand.IntN(3) == 0 {
+					fail(n)
+				}
+			}
+			w.misses = 0
+			w.expect("all can post", 3*time.Second, allCanPost)
+			if name == "withholding" { // Only trying a node shows it up, so a few are unlucky many times.
+				w.expect("99 in 100 are fed", 30*time.Second, func(s shape) bool { return s.unfed < len(w.followers)/100 })
+			}
+			w.expect("all are fed", 30*time.Second, allFed)
+			t.Logf("%d blocks had to be fetched", w.misses)
+		})
+	}
+}
+
+func TestARegionOutlivesItsValidatorsAndReturnsToThem(t *testing.T) {
+	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze} {
+		t.Run(name, func(t *testing.T) {
+			w := settled(t)
+			lost := slices.DeleteFunc(slices.Clone(w.validators), func(n *node) bool { return n.Region != "0" })
+			for _, n := range lost {
+				fail(n)
+			}
+			w.expect("all can post", 5*time.Second, allCanPost)
+			w.expect("all are fed", 15*time.Second, allFed)
+			w.run(10 * time.Second)
+			for _, n := range lost {
+				n.down = false
+			}
+			w.expect("the trees are shallow and local", 2*time.Minute, shallowAndLocal)
+		})
+	}
+}
+
+// A restarted validator's tree hangs itself under another. Unless followers
+// climb back, the trees merge and deepen with each restart.
+func TestTreesStayShallowThroughRollingRestarts(t *testing.T) {
+	w := settled(t)
+	for _, n := range w.validators {
+		kill(n)
+		w.run(250 * time.Millisecond)
+		n.down = false
+	}
+	w.expect("the trees are shallow and local", 2*time.Minute, shallowAndLocal)
+}
+
+// Two followers may each take the other for fed, on news that is a second old.
+func TestACycleIsBroken(t *testing.T) {
+	for name, lineage := range map[string]func(self, upstream *node) []chain.PublicKey{
+		"it shows in the lineage": func(self, upstream *node) []chain.PublicKey { return []chain.PublicKey{{1}, self.Key, upstream.Key} },
+		"it has no validator":     func(_, _ *node) []chain.PublicKey { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 1)
+			w.expect("it is fed", time.Second, allFed)
+			self, upstream := w.followers[0], w.validators[0]
+			for now := w.clock(); now.Sub(w.clock()) < 5*time.Second; now = now.Add(time.Second) {
+				self.seeker.Heartbeat(upstream.Key, &wire.Heartbeat{Lineage: lineage(self, upstream)}, now)
+				self.seeker.Step(now, 0)
+			}
+			if _, ok := self.seeker.Upstream(); ok {
+				t.Error("the follower has kept its upstream")
+			}
+		})
+	}
+}
+
+func TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed(t *testing.T) {
+	var children feed.Children
+	asker := wire.Contact{Key: chain.PublicKey{1}}
+	for _, lineage := range [][]chain.PublicKey{nil, {{9}, asker.Key, {8}}} {
+		if children.Request(asker, &wire.Follow{Feed: true}, lineage).Accepted {
+			t.Errorf("accepted with the lineage %v", lineage)
+		}
+	}
+}
+
+func TestAChildIsSentEachItemOnceUnlessItIsAheadOrFarBehind(t *testing.T) {
+	var children feed.Children
+	for i, height := range []uint64{99, 100, 50} {
+		children.Request(wire.Contact{Key: chain.PublicKey{byte(i)}}, &wire.Follow{Feed: true, Height: height}, []chain.PublicKey{{9}, {8}})
+	}
+	if first, again := children.Lacking(100, "seal"), children.Lacking(100, "seal"); !slices.Equal(first, []chain.PublicKey{{0}}) || len(again) > 0 {
+		t.Errorf("it goes to %v, and then to %v", first, again)
+	}
+}
