@@ -162,9 +162,16 @@ func (v *validator) isLive(p *peer) bool {
 	return v.host.Now().Sub(p.heard) <= v.genesis.BlockInterval.Duration+time.Second
 }
 
-// preferLive returns those of some fellows that are live, or all of them if none is.
+// keepsUp reports whether a fellow is live and votes at the chain's pace. One
+// behind a slow link is heard as often as any, but late.
+func (v *validator) keepsUp(p *peer) bool {
+	voted := v.signer.Witnessed(p.validator).Height
+	return v.isLive(p) && (voted >= v.tip.Height || voted+1 == v.tip.Height && v.host.Now().Sub(v.committedAt) < votesGrace)
+}
+
+// preferLive returns those of some fellows that keep up, or all of them if none does.
 func (v *validator) preferLive(fellows []*peer) []*peer {
-	if live := slices.DeleteFunc(slices.Clone(fellows), func(p *peer) bool { return !v.isLive(p) }); len(live) > 0 {
+	if live := slices.DeleteFunc(slices.Clone(fellows), func(p *peer) bool { return !v.keepsUp(p) }); len(live) > 0 {
 		return live
 	}
 	return slices.Clone(fellows)
@@ -181,7 +188,7 @@ func (v *validator) anyFellow(ok func(*peer) bool) *peer {
 
 // neighbour picks a live fellow, a near one if it can. A near one that is silent is no help.
 func (v *validator) neighbour() *peer {
-	if near := v.anyFellow(func(p *peer) bool { return p.near && v.isLive(p) }); near != nil {
+	if near := v.anyFellow(func(p *peer) bool { return p.near && v.keepsUp(p) }); near != nil {
 		return near
 	}
 	return v.anyFellow(func(*peer) bool { return true })
