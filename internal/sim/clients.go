@@ -18,7 +18,8 @@ var namespaces = []chain.Namespace{"alpha", "alpha", "beta", "gamma"}
 type clients struct {
 	world *world
 	dice
-	quiet   bool // no new posts
+	quiet   bool  // no new posts
+	shunned *node // gets no posts but a script's
 	posts   []*post
 	waiting []*request
 }
@@ -82,7 +83,7 @@ func (c *clients) compose() *post {
 func (c *clients) send(p *post) {
 	w := c.world
 	// An archive that has missed a pruned block can never answer.
-	entries := slices.DeleteFunc(w.running(), func(n *node) bool { return n.archive })
+	entries := slices.DeleteFunc(w.running(), func(n *node) bool { return n.archive || n == c.shunned })
 	if len(entries) == 0 {
 		c.retry(p)
 		return

@@ -32,9 +32,9 @@ func (w *world) barrierBetween(from, to *node) *barrier {
 // distance is the delay of one way.
 func (w *world) distance(a, b *node) time.Duration {
 	if a.contact.Region == b.contact.Region {
-		return time.Millisecond
+		return time.Millisecond + a.detour + b.detour
 	}
-	return w.latency
+	return w.latency + a.detour + b.detour
 }
 
 // Send is where a replica's message leaves its node, unless the power is off.

@@ -31,6 +31,7 @@ type node struct {
 	liar     *liar // nil if it is honest
 
 	skew    time.Duration // of its wall clock
+	detour  time.Duration // added to its links, each way
 	disk    *vfs.MemFS
 	found   audit.Disk // what the next process will find
 	backup  *vfs.MemFS

@@ -74,11 +74,7 @@ func TestAFollowerLeavesStandbysThatAreAllLiars(t *testing.T) {
 			s.liars = map[int][]string{0: {lie}, 1: {lie}, 2: {lie}}
 			stage(t, s, func(w *world) {
 				follower := w.nodes[10]
-				for i := range follower.contacts { // It prefers its neighbours.
-					if follower.contacts[i].Region = "far away"; i < 3 {
-						follower.contacts[i].Region = follower.contact.Region
-					}
-				}
+				follower.preferFirst(3)
 				w.clients.quiet = true
 				w.run(time.Second)
 				w.clients.sendTo(follower, w.clients.compose())

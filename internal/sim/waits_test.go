@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+)
+
+// These ask what a fault costs in time, which a simulated clock measures exactly.
+
+// postEvery posts one blob after another at a node, and returns their waits, sorted.
+func (w *world) postEvery(gap time.Duration, count int, entry *node) (waits []time.Duration) {
+	for i := range count {
+		w.after(time.Duration(i)*gap, func() {
+			p, began := &post{namespace: "timed", blobs: []chain.Blob{chaintest.Blob(w.fate.bytes(200))}}, w.now
+			w.clients.sendTo(entry, p)
+			w.every(w.fate, 5*time.Millisecond, func() bool {
+				if p.saved {
+					waits = append(waits, (w.now - began).Round(10*time.Millisecond))
+				}
+				return !p.saved
+			})
+		})
+	}
+	w.await(time.Duration(count)*gap+time.Minute, func() error {
+		if len(waits) < count {
+			return errors.New("the posts are not saved")
+		}
+		return nil
+	})
+	slices.Sort(waits)
+	return waits
+}
+
+const (
+	healthyWait = 1500 * time.Millisecond // an interval, a commit, and some room for the nodes' clocks
+	floodedWait = 6 * time.Second
+)
+
+// A follower's first choice of origin fails, or all three of its standbys do.
+func TestWhatAFailingOriginCostsAPost(t *testing.T) {
+	for name, c := range map[string]struct {
+		fail func(*process) // or else it accepts posts and drops them
+		load float64
+		cost time.Duration // for each that fails
+	}{
+		"dead":                      {fail: func(p *process) { p.kill(time.Hour) }},
+		"frozen":                    {fail: func(p *process) { p.pause(time.Hour) }, cost: 400 * time.Millisecond},
+		"swallowing":                {cost: 2 * time.Second},
+		"swallowing during a flood": {load: 3, cost: 5 * time.Second},
+	} {
+		for _, failing := range []int{1, 3} {
+			t.Run(fmt.Sprint(failing, " ", name), func(t *testing.T) {
+				t.Parallel()
+				s := plain(1, 10, 1)
+				s.load = max(c.load, 0.01)
+				for id := 0; id < failing && c.fail == nil; id++ {
+					s.liars[id] = []string{"swallowed posts"}
+				}
+				stage(t, s, func(w *world) {
+					follower := w.nodes[10]
+					w.clients.shunned = follower
+					follower.preferFirst(failing)
+					w.run(5500 * time.Millisecond)
+					for id := 0; id < failing && c.fail != nil; id++ {
+						c.fail(w.nodes[id].process)
+					}
+					waits := w.postEvery(700*time.Millisecond, 12, follower)
+					usual := healthyWait
+					if c.load > 1 {
+						usual = floodedWait
+					}
+					if t.Log(waits); slices.Max(waits) > usual+time.Duration(failing)*c.cost {
+						t.Errorf("each that failed cost more than %v", c.cost)
+					}
+				})
+			})
+		}
+	}
+}
+
+// preferFirst makes a follower take only its first few contacts for neighbours.
+func (n *node) preferFirst(contacts int) {
+	for i := range n.contacts {
+		if n.contacts[i].Region = "far away"; i < contacts {
+			n.contacts[i].Region = n.contact.Region
+		}
+	}
+}
+
+// Three validators of ten are as many as may be at fault. Each may cost a round
+// when its turn comes, and is then put last for four turns.
+func TestWrongClocksAndSlowLinksDoNotSetThePace(t *testing.T) {
+	skew := func(d time.Duration) func(*node) { return func(n *node) { n.skew = d } }
+	delay := func(d time.Duration) func(*node) { return func(n *node) { n.detour = d } }
+	for name, impair := range map[string]func(*node){
+		"nothing wrong":         func(*node) {},
+		"clocks 0.7 s behind":   skew(-700 * time.Millisecond),
+		"clocks 0.7 s ahead":    skew(700 * time.Millisecond),
+		"clocks an hour behind": skew(-time.Hour),
+		"clocks an hour ahead":  skew(time.Hour),
+		"links 0.3 s slower":    delay(300 * time.Millisecond),
+		"links 2 s slower":      delay(2 * time.Second),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const seconds = 70
+			stage(t, plain(1, 10, 1), func(w *world) {
+				w.clients.quiet = true
+				w.nodes[10].preferFirst(4)
+				w.run(3 * time.Second)
+				for _, n := range w.nodes[:3] {
+					impair(n)
+					n.wildClock = true
+				}
+				from, began := w.witness.height, w.now
+				waits := w.postEvery(700*time.Millisecond, seconds*10/7, w.nodes[10])
+				blocks, elapsed := w.witness.height-from, w.now-began
+				t.Logf("%d blocks in %v; waits: p50 %v, p90 %v, longest %v", blocks, elapsed, waits[len(waits)/2], waits[len(waits)*9/10], slices.Max(waits))
+				if time.Duration(blocks+2)*w.interval < elapsed || waits[len(waits)*9/10] > healthyWait {
+					t.Error("they set the pace")
+				}
+			})
+		})
+	}
+}
