@@ -14,15 +14,18 @@ import (
 
 // These are bugs that other engines have had. See docs/prior-art.md.
 
-// inRoundZero runs for some heights, and fails unless each takes one round.
+// inRoundZero runs for some heights, and fails if an honest proposer's round does.
 func (w *world) inRoundZero(heights uint64) {
 	from := w.witness.height + 2
 	w.until("the chain has gone on", func() bool { return w.witness.height >= from+heights })
 	for _, n := range w.running() {
 		for height := from; height < from+heights && height <= n.tip(); height++ {
-			if round := must(n.process.store.Proof(height)).Certificate.Round; round > 0 {
-				w.fail("%s committed block %d in round %d", n, height, round)
-				return
+			round := must(n.process.store.Proof(height)).Certificate.Round
+			for proposer := range w.witness.order(height).Before(round).All() {
+				if w.nodes[proposer].liar == nil { // A liar may have got itself banned.
+					w.fail("%s committed block %d in round %d", n, height, round)
+					return
+				}
 			}
 		}
 	}
