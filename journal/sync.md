@@ -22,7 +22,7 @@ These follow from reasoning, and were not measured against alternatives.
 ## What was wrong at first
 
 - The first bench lasted 2 s. Two scripted peers that answered just inside the 2 s timeout were so always back in time to hold up
-  the next block, and a sync of 3 s was not done after 10. It now lasts 10 s, and doubles.
+  the next block, and 300 blocks took over 10 s. It now lasts 10 s, and doubles.
 - A reply was timed until it had been checked. A busy processor looked like a slow link, and the pipeline shrank just when it
   had most to verify. With scripted checks of 2 s, 74 blocks arrived in 40 s; now all 300 do.
 - A reply at the window's edge carried one block, a follower never left peers that could not help it, and near the tip sync
