@@ -33,7 +33,7 @@ vote as it does.
 
 **Contests.** Each validator asks for what it lacks within 350 ms, so a lost vote rarely decides a
 round. A contest hides chosen votes by their content, whoever passes them on, and shows the seal to
-just a quorum. About a quarter of all runs reach a re-proposal, and one in twenty two conflicting locks.
+just a quorum. About a fifth of all runs reach a re-proposal, and one in twenty two conflicting locks.
 
 **Few kinds of fault in each run.** A seed draws one to six kinds, and one to three tactics for a liar,
 so that its chain keeps moving and each kind gets runs in which it dominates.
@@ -49,6 +49,7 @@ that a locked block's blobs survive a restart, and that a floor covers all that 
 
 - A floor at T instead of T + 2 passed 20,000 seeds. The audit excuses a second signature if no peer in
   the handshake held the first, even when the validator had noticed its loss. Hence the check on floors.
+- A floor at T + 1 still got past it, because no run wiped a validator that was alone in having committed. Now one fault does just that.
 - Evicting the current stream's blobs was no bug by itself: they had been staged, and came back from disk.
 - One bug was "caught" by a seed that failed without it too. The script now checks that.
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/audit"
 	"github.com/barge-chain/barge/internal/wire"
 )
 
@@ -14,6 +15,7 @@ import (
 type contest struct {
 	height uint64
 	rounds []rigging
+	hushed bool // nothing signed at a later height gets through
 }
 
 // rigging is the plan for one round. Just a quorum sees the seal, so hiding
@@ -33,6 +35,34 @@ func (w *world) startContest() {
 	for range oneOf(w.fate, 1, 1, 2, 2, 3, 5) {
 		c.rounds = append(c.rounds, w.rig())
 	}
+	w.hold(c)
+}
+
+// loneCommit lets one validator commit a block and sign at the next height,
+// unknown to all the others, and then wipes its disk. That is the worst case for its floor.
+func (w *world) loneCommit(p *process) {
+	if w.contest != nil || !p.validates() {
+		return
+	}
+	var r rigging
+	for _, n := range w.validators() {
+		r.informed[chain.Prevote].Add(n.id)
+		r.hidden[chain.Precommit].Add(n.id)
+	}
+	r.informed[chain.Precommit].Add(p.id)
+	c := &contest{height: w.witness.height + 2, rounds: []rigging{r}, hushed: true}
+	w.hold(c)
+	w.every(w.fate, w.interval/10, func() bool {
+		if w.contest == c && !p.dead && w.witness.last[p.id].Height > c.height && w.tolerates(p.node) {
+			w.note("lost a lone commit", "%s", p.node)
+			w.loseDisk(p, audit.EmptyDisk)
+		}
+		return w.contest == c && !p.dead
+	})
+}
+
+// hold keeps a contest going until its height is over or its time is up.
+func (w *world) hold(c *contest) {
 	w.contest = c
 	deadline := w.now + 2*w.interval + time.Duration(len(c.rounds)+1)*2*time.Second
 	w.every(w.fate, w.interval/4, func() bool {
@@ -81,6 +111,9 @@ func (w *world) minority(outside chain.Set) (s chain.Set) {
 func (c *contest) censor(to *node, m wire.Message) wire.Message {
 	if !to.validates() {
 		return m
+	}
+	if c.hushed && slices.ContainsFunc(wire.Statements(m), func(s chain.Statement) bool { return s.Height > c.height }) {
+		return nil
 	}
 	switch m := m.(type) {
 	case *wire.Seal:

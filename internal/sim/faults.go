@@ -39,14 +39,18 @@ var faults = []fault{
 	{"contest", func(w *world, _ *process) { w.startContest() }},
 }
 
+// ambush is a fault that takes a run's whole attention, so it is drawn less often than the others.
+var ambush = fault{"lone commit", (*world).loneCommit}
+
 // storm strikes with the scenario's faults until its time is up.
 func (w *world) storm() {
 	w.stormy = true
+	all := append(slices.Clone(faults), ambush)
 	w.every(w.fate, w.faultGap, func() bool {
 		if running := w.running(); w.stormy && len(running) > 0 {
 			name, victim := oneOf(w.fate, w.faults...), oneOf(w.fate, running...)
 			w.note("fault: "+name, "at %s", victim)
-			faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })].strike(w, victim.process)
+			all[slices.IndexFunc(all, func(f fault) bool { return f.name == name })].strike(w, victim.process)
 		}
 		return w.stormy
 	})

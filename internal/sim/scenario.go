@@ -102,6 +102,9 @@ func draw(seed uint64) scenario {
 		s.interval, s.retention, s.stormLength = s.interval/5, s.retention/5, s.stormLength/3 // Blocks outrun the timeouts.
 		s.faultGap /= 3
 	}
+	if d.chance(0.04) {
+		s.faults = append(s.faults, ambush.name, ambush.name)
+	}
 	return s
 }
 
