@@ -199,7 +199,8 @@ func (v *validator) proposalDeadline() time.Time {
 	case !v.round.proposerLost.IsZero():
 		return v.round.proposerLost.Add(consensus.OpenTimeout(number) / 2)
 	case s.Opened():
-		return v.sealDue().Add(sealWait)
+		// The proposer's clock may be behind ours by the whole bound.
+		return v.sealDue().Add(max(sealWait, v.genesis.ClockBound.Duration+sealWait/2))
 	case v.proposerIsGone():
 		return began.Add(consensus.OpenTimeout(number) / 8)
 	}
