@@ -9,6 +9,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/replica"
+	"github.com/barge-chain/barge/internal/signer"
+	"github.com/barge-chain/barge/internal/wal"
 	"github.com/barge-chain/barge/internal/wire"
 )
 
@@ -225,4 +227,55 @@ func TestOneBrokenLinkCostsNoRound(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The validator gets as far as a height that is its own to propose, long after the others have passed it.
+func TestAStalledSyncOnItsOwnTurnDoesNotStrandAValidator(t *testing.T) {
+	stage(t, plain(1, 4, 0), func(w *world) {
+		late := w.nodes[0]
+		w.until("its turn is the next but one", func() bool {
+			return w.witness.height > 0 && late.up() && late.tip() == w.witness.height && w.witness.order(late.tip()+2).Proposer(0) == late.id
+		})
+		turn := late.tip() + 2
+		w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool { return from == late || to == late }}}
+		w.until("the others are far ahead", func() bool { return w.witness.height > turn+20 })
+		for _, n := range w.nodes[1:] { // One block arrives, and then nothing.
+			proof, blobs := must(n.process.store.Proof(turn-1)), must(n.process.store.Blobs(turn-1))
+			for _, blob := range blobs {
+				late.process.replica.Receive(n.contact.Key, &wire.Blob{Blob: blob})
+			}
+			late.process.replica.Receive(n.contact.Key, &wire.Quorum{Proof: proof})
+		}
+		w.until("it has proposed at the old height", func() bool {
+			return w.witness.last[late.id].Compare(chain.Position{Height: turn, Step: chain.Seal}) >= 0
+		})
+		late.process.cutPower(time.Second)
+		w.run(3 * time.Second)
+		w.calm()
+	}, replica.Synced.String())
+}
+
+func TestALockTakenThroughACertificateSurvivesAPowerCut(t *testing.T) {
+	stage(t, plain(1, 4, 0), func(w *world) {
+		n := w.nodes[0]
+		w.until("it votes", func() bool { return n.up() && n.process.replica.Status().Voting })
+		w.weather.loss = 1 // It sees no prevote.
+		h := w.chain.Header(w.chain.Anchor(), "")
+		polka := chain.Proof{Header: h, Certificate: &chain.Certificate{Position: chain.Position{Height: 1, Step: chain.Prevote}, Digest: h.Hash()}}
+		for _, other := range w.nodes[1:] {
+			polka.Certificate.Signers.Add(other.id)
+			vote := w.chain.SignStatement(other.key, polka.Certificate.Position, h.Hash())
+			polka.Certificate.Signatures = append(polka.Certificate.Signatures, vote.Signature)
+		}
+		for _, other := range w.nodes[1:] {
+			n.process.replica.Receive(other.contact.Key, &wire.Quorum{Proof: polka})
+		}
+		w.until("it has precommitted", func() bool { return w.witness.locks[n.id].Digest == h.Hash() })
+
+		log, frames, err := wal.Open(synced(n.disk), logPath)
+		check(err)
+		if lock := must(signer.Open(w.chain.Genesis, n.key, log, frames)).Lock(1); lock == nil || lock.Digest != h.Hash() || lock.Polka == nil {
+			t.Errorf("after a power cut its record would have the lock %+v", lock)
+		}
+	})
 }
