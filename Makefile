@@ -3,14 +3,14 @@
 # Modules of their own keep the dependencies of tests and comparisons out of the node.
 MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
 
-.PHONY: build test lint unit modules long planted tools
+.PHONY: build test lint unit modules long planted spec tools
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
 
 # One after another, also under -j: each step wants the machine to itself.
 test:
-	$(MAKE) -j1 tools lint unit modules long planted
+	$(MAKE) -j1 tools lint unit modules long planted spec
 
 tools:
 	.ci/install
@@ -41,3 +41,9 @@ long:
 # Each planted bug must be caught by the simulator.
 planted:
 	internal/sim/planted.sh
+
+spec/node_modules/.package-lock.json: spec/package-lock.json
+	npm --prefix spec ci --ignore-scripts --no-audit --no-fund
+
+spec: spec/node_modules/.package-lock.json
+	spec/check
