@@ -200,6 +200,7 @@ Every bug that a test or a check found in the system.
 - **Cause:** Pebble's `Open` flushes its log, and then waits for any compaction that the flush sets off.
 - **Fix:** the index is opened once without compactions, so the real start has nothing to flush.
 - **Test:** the benchmark only.
+
 ## Damage that only a syncing peer met was not repaired
 
 - **Symptom:** a follower whose one contact had a damaged block stayed below that block, until the contact's scrub or a client should come by.
@@ -207,3 +208,59 @@ Every bug that a test or a check found in the system.
 - **Cause:** a sync reply stopped short at a block that could not be read, and nobody was told why.
 - **Fix:** a node repairs a block that it holds and could not serve.
 - **Test:** `TestDamageThatOnlyASyncingPeerMeetsIsRepaired`.
+
+## One broken link cost a round
+
+- **Symptom:** with two validators unable to hear each other, 40 of 120 simulated runs of 20 heights lost a round, most of them with exactly a quorum alive. None did with the link whole.
+- **Found by** a test written for an independent review.
+- **Cause:** four things. Each of the two waited 350 ms for the other's prevote and again for its precommit, and so opened its own turn too late. It could ask the very validator that it did not hear. A stream that had to be asked for got no more time than one that came directly. And clocks that were within their bound could use up the whole wait for a seal, the more so since a block's sixth part moved that deadline back to the tick, which could be in the past.
+- **Fix:** a validator asks at once when at most one live fellow is left to hear from, and asks a live one. The wait for a seal covers the clock bound, doubles for a stream at second hand, and never starts before the last part. In healthy simulated networks of 4, 16 and 40, the asking went from 10, 58 and 156 messages in 20 s to 16, 58 and 160.
+- **Test:** `TestOneBrokenLinkCostsNoRound`. It leaves out the height at which the link breaks: a session that closes then looks like a proposer's death.
+
+## A few liars could fill every relay's uplink
+
+- **Symptom:** five validators of 16 repeated one shard each, within their rations. After 8 s an honest validator had 13 s of sending queued.
+- **Found by** an independent review, then reproduced in the simulator.
+- **Cause:** each sender was rationed, but one shard in is many out, and the rations added up.
+- **Fix:** all relaying shares one budget, of eight times the chain's bytes. Liars can still use it up, and then blobs are pulled.
+- **Test:** `TestLiarsTogetherCannotFillTheRelaysUplinks`.
+
+## A follower could have a block sent again with each tiny request
+
+- **Symptom:** after 3 s of repeated `Follow`, a validator had 28 s of sending queued.
+- **Found by** the same review.
+- **Cause:** each request made the follower a new child, which is sent the current blobs.
+- **Fix:** one request a second.
+- **Test:** `TestAFollowerThatKeepsAskingIsNotFedAgainAndAgain`.
+
+## One message could hold a validator's loop for 80 ms
+
+- **Symptom:** 2,048 votes of one liar, each a round later than the last, took 74 to 82 ms. Peers take turns by the message.
+- **Found by** the same review.
+- **Cause:** each was its signer's latest, and so was verified.
+- **Fix:** an honest message has at most three votes of one signer. More is a ban.
+- **Test:** `TestAMessageStuffedWithOneValidatorsVotesGetsItsSenderBanned`.
+
+## Tiny blobs kept a node sorting
+
+- **Symptom:** once some 6,000 blobs of four bytes had filled the hold, each further one cost 1.7 ms. Any follower can send them.
+- **Found by** the same review.
+- **Cause:** the hold was sorted to evict just enough for one blob.
+- **Fix:** it frees a block's worth at a time.
+- **Test:** `TestAFloodOfTinyBlobsSeldomSortsTheHold`.
+
+## A liar could choose what a recovery locked on
+
+- **Symptom:** the handshake took a commit for a polka, and a polka from a height that no answer's tip led to. By our reading, `barge recover` would then have logged a lock that crashes the node, or have voted without the lock that honest peers showed it.
+- **Found by** the same review.
+- **Cause:** the certificate's signatures were checked, but not its step or its height.
+- **Fix:** it must be of prevotes, and at most one above the highest tip in the answers.
+- **Test:** `TestARecallTakesOnlyAPolkaThatFollowsATip`.
+
+## Anyone could weaken a re-proposal
+
+- **Symptom:** a locked validator prevoted nil for a block although it knew a polka that released its lock.
+- **Found by** the same review.
+- **Cause:** a seal's signature does not cover its polka, so whoever passes it on first can attach an older one.
+- **Fix:** the latest polka known for the block counts.
+- **Test:** the end of `TestTranscripts/lock`.
