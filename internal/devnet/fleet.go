@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,10 +22,14 @@ type Fleet []*Process
 // the path of barge.
 func (n *Network) Fleet(binary string, nodes []Node) Fleet {
 	fleet := make(Fleet, len(nodes))
+	var launcher []string
+	if crowded(len(nodes)) {
+		launcher = []string{"nice"} // or the program that loads and times them queues behind them all
+	}
 	for i, node := range nodes {
 		fleet[i] = &Process{
 			Node: node, Dir: n.Home(node), LogPath: filepath.Join(n.Dir, "logs", node.Name+".log"),
-			Command: []string{binary, "node", "--home", string(n.Home(node))}, Env: threadLimit(len(nodes)),
+			Command: slices.Concat(launcher, []string{binary, "node", "--home", string(n.Home(node))}), Env: threadLimit(len(nodes)),
 		}
 	}
 	return fleet
@@ -69,12 +74,18 @@ func (n *Network) checkVacant(node Node) error {
 	return nil
 }
 
+// crowded reports whether so many nodes leave no core idle while a block is decided.
+func crowded(nodes int) bool { return nodes > 8*runtime.NumCPU() }
+
 // threadLimit shares the cores among many nodes. Each would otherwise spin, and
 // collect garbage, with a thread for every core of the machine.
 func threadLimit(nodes int) []string {
 	cores := runtime.GOMAXPROCS(0)
 	if _, set := os.LookupEnv("GOMAXPROCS"); set {
 		return nil
+	}
+	if crowded(nodes) {
+		return []string{"GOMAXPROCS=1"} // A second thread would be woken for each message, and find no core.
 	}
 	return []string{fmt.Sprint("GOMAXPROCS=", min(cores, max(2, 2*cores/nodes)))}
 }
