@@ -57,3 +57,30 @@ func TestAPostThatABlockHadRoomForIsSentAgain(t *testing.T) {
 		t.Fatal("not due again")
 	}
 }
+
+func TestFullBlocksGiveALostPostAwayOnlyByServingAnotherTwice(t *testing.T) {
+	for name, c := range map[string]struct {
+		namespaces []chain.Namespace // of one full block after another
+		dueAfter   int
+	}{
+		"a short queue would be through": {[]chain.Namespace{"b", "b", "b", "b"}, 4},
+		"a long one takes turns":         {[]chain.Namespace{"b", "c", "d", "e", "f", "g", "b"}, 7},
+		"its namespace had a turn":       {[]chain.Namespace{"b", "b", "b", "a", "b", "b", "b", "b"}, 8},
+	} {
+		p, tip, now := pool.New(net.Genesis), net.Anchor(), start
+		post := p.Add("a", blobs[:1], make([]chain.Receipt, 1), tip.Time)
+		post.Try(net.Validators[0].Key, now)
+		post.Attempt.Accepted = true
+		for i, ns := range c.namespaces {
+			var full []chain.Blob
+			for j := range net.MaxBlobs {
+				full = append(full, chaintest.Blob([]byte{byte(i), byte(j)}))
+			}
+			h := net.Header(tip, ns, full...)
+			tip, now = h.Anchor(), now.Add(time.Second)
+			if p.Commit(h, h.Time, now); post.Due().Before(now) != (i+1 == c.dueAfter) {
+				t.Errorf("%s: after block %d the post is due at %v", name, i+1, post.Due())
+			}
+		}
+	}
+}

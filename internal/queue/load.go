@@ -4,7 +4,8 @@ import "github.com/barge-chain/barge/chain"
 
 // Backlogs in blocks' worth of blobs.
 const (
-	sharedBlocks = 16 // anyone may fill this much; beyond it, a namespace gets only its share
+	ownBlocks    = 8  // no namespace gets more: it may be served at half the chain's rate, and clients wait 30 s
+	sharedBlocks = 16 // beyond this much in all, a namespace gets only its share
 	limitBlocks  = 24 // one node never holds more posts than this
 )
 
@@ -38,5 +39,8 @@ func (l *Load) Limit() int { return limitBlocks * l.perBlock }
 // One with nothing waiting always may, so that no flood can shut it out.
 func (l *Load) Fair(ns chain.Namespace, blobs int) bool {
 	shared := sharedBlocks * l.perBlock
+	if l.blobs[ns]+blobs > ownBlocks*l.perBlock {
+		return false
+	}
 	return l.total+blobs <= shared || l.blobs[ns] == 0 || l.blobs[ns]+blobs <= shared/len(l.blobs)
 }

@@ -8,6 +8,7 @@ package queue
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,7 +35,6 @@ type Entry struct {
 	Origins []int // the validators that offered it
 
 	since     time.Time
-	turn      time.Time // since, or when its namespace was last served
 	frontFrom time.Time // when it came to the front without its bytes, or zero
 }
 
@@ -48,14 +48,18 @@ type Queue struct {
 	entries    []*Entry // in order of service, unless changed is set
 	changed    bool
 	load       Load
-	offered    []int       // blobs, by origin
-	distrusted []time.Time // until when, by origin
+	served     map[chain.Namespace]time.Time // when last, as far back as memory
+	offered    []int                         // blobs, by origin
+	distrusted []time.Time                   // until when, by origin
 }
 
 // New returns an empty queue. holds reports whether a blob's bytes are at hand.
 func New(g *chain.Genesis, holds func(chain.BlobRef) bool) *Queue {
 	n := len(g.Validators)
-	return &Queue{genesis: g, holds: holds, load: NewLoad(g), offered: make([]int, n), distrusted: make([]time.Time, n)}
+	return &Queue{
+		genesis: g, holds: holds, load: NewLoad(g),
+		served: map[chain.Namespace]time.Time{}, offered: make([]int, n), distrusted: make([]time.Time, n),
+	}
 }
 
 // Blobs returns the backlog.
@@ -86,7 +90,7 @@ func (q *Queue) Add(origin int, refs []chain.BlobRef, now time.Time) {
 	i := slices.IndexFunc(q.entries, func(e *Entry) bool { return slices.Equal(e.Refs, refs) })
 	if i < 0 {
 		i, q.changed = len(q.entries), true
-		q.entries = append(q.entries, &Entry{Refs: slices.Clone(refs), since: now, turn: now})
+		q.entries = append(q.entries, &Entry{Refs: slices.Clone(refs), since: now})
 		q.load.Add(refs[0].Namespace, len(refs))
 	}
 	if e := q.entries[i]; !slices.Contains(e.Origins, origin) {
@@ -97,12 +101,12 @@ func (q *Queue) Add(origin int, refs []chain.BlobRef, now time.Time) {
 
 // Commit removes the blobs of a committed block.
 func (q *Queue) Commit(committed []chain.BlobRef, now time.Time) {
+	maps.DeleteFunc(q.served, func(_ chain.Namespace, at time.Time) bool { return now.Sub(at) > q.memory() })
+	for _, ref := range committed {
+		q.served[ref.Namespace] = now
+	}
 	for _, e := range q.entries {
-		ns := e.Namespace()
-		if slices.ContainsFunc(committed, func(ref chain.BlobRef) bool { return ref.Namespace == ns }) {
-			e.turn = now
-			q.drop(e, func(ref chain.BlobRef) bool { return slices.ContainsFunc(committed, ref.Repeats) })
-		}
+		q.drop(e, func(ref chain.BlobRef) bool { return slices.ContainsFunc(committed, ref.Repeats) })
 	}
 	q.compact()
 	q.Front(now) // Also a validator with no post of its own must find out whom to distrust.
@@ -150,17 +154,30 @@ func (q *Queue) Order() []*Entry {
 	if q.Blobs() <= FIFOBlocks*q.genesis.MaxBlobs {
 		return q.entries
 	}
-	// Namespaces take turns, the one that has waited longest first.
+	// Namespaces take turns, the one that was served longest ago first. So one that
+	// posts less than its share goes ahead of any number that flood.
 	ahead, place := map[chain.Namespace]int{}, map[*Entry]int{}
 	for _, e := range q.entries {
 		place[e] = ahead[e.Namespace()]
 		ahead[e.Namespace()] += len(e.Refs)
 	}
 	slices.SortStableFunc(q.entries, func(a, b *Entry) int {
-		return cmp.Or(cmp.Compare(place[a], place[b]), a.turn.Compare(b.turn))
+		return cmp.Or(cmp.Compare(place[a], place[b]), q.turn(a).Compare(q.turn(b)))
 	})
 	return q.entries
 }
+
+// turn returns when an entry's namespace was last served. A new name gets only
+// a bounded head start, so that a stream of them starves nobody.
+func (q *Queue) turn(e *Entry) time.Time {
+	if at, ok := q.served[e.Namespace()]; ok {
+		return at
+	}
+	return e.since.Add(-q.memory())
+}
+
+// memory is as long as a full queue takes.
+func (q *Queue) memory() time.Duration { return sharedBlocks * q.genesis.BlockInterval.Duration }
 
 // Front returns the entries whose bytes should be at every validator by now.
 // Offers that bring no bytes cannot block it for long.

@@ -66,6 +66,32 @@ func TestANewcomerIsServedWithinATurnOfTheFlooders(t *testing.T) {
 	}
 }
 
+func TestANamespaceUnderItsShareGoesAheadOfManyFlooders(t *testing.T) {
+	f := newFixture()
+	for second := range 60 {
+		for i := range 40 {
+			if ns := chain.Namespace(fmt.Sprint("flood", i)); f.Admits(ns, 1, f.now) {
+				f.offer(0, ns, 1)
+			}
+		}
+		if second%10 < 9 {
+			f.block()
+		} else if polite := f.offer(1, "polite", 1); !slices.Contains(f.block(), polite[0]) {
+			t.Fatalf("after %d s, its post was not in the next block", second)
+		}
+	}
+}
+
+func TestOneNamespaceCannotFillTheQueue(t *testing.T) {
+	f := newFixture()
+	for f.Admits("flood", 1, f.now) {
+		f.offer(0, "flood", 1)
+	}
+	if f.Blobs() != 8*6 {
+		t.Fatalf("it has %d blobs waiting", f.Blobs())
+	}
+}
+
 func TestOffersWithoutBytesLoseTheFront(t *testing.T) {
 	f := newFixture()
 	for range 100 {
