@@ -34,15 +34,13 @@ func metric(name string, unit float64) func(*harness.Network, *devnet.Process) f
 	return func(n *harness.Network, p *devnet.Process) float64 { return n.Metric(p, name) / unit }
 }
 
-var residentMB = metric("process_resident_memory_bytes", 1e6)
-
 // Goroutines and handles come and go with connections, of which a node has few.
-var gauges = []gauge{
-	{"resident MB", 0.15, residentMB},
-	{"goroutines", 0.3, metric("go_goroutines", 1)},
-	{"file handles", 0.3, metric("process_open_fds", 1)},
-	{"blob MB on disk", 0.15, func(n *harness.Network, p *devnet.Process) float64 { return float64(blobBytes(n, p)) / 1e6 }},
-}
+var (
+	residentMB  = gauge{"resident MB", 0.15, metric("process_resident_memory_bytes", 1e6)}
+	goroutines  = gauge{"goroutines", 0.3, metric("go_goroutines", 1)}
+	fileHandles = gauge{"file handles", 0.3, metric("process_open_fds", 1)}
+	storedMB    = gauge{"blob MB on disk", 0.15, func(n *harness.Network, p *devnet.Process) float64 { return float64(blobBytes(n, p)) / 1e6 }}
+)
 
 // TestSoak keeps every block full while nodes restart in turn. A restart would
 // hide a leak, so four nodes run throughout, and those are judged.
@@ -54,11 +52,11 @@ func TestSoak(t *testing.T) {
 	steady := slices.Concat(n.Validators[:2], n.Followers[:2])
 	restarting := harness.Without(n.All, steady...)
 	load := n.FullLoad(n.All...)
-	s := &soak{t: t, n: n, nodes: steady, began: time.Now(), samples: map[series][]float64{}}
+	w := newWatch(t, n, steady, residentMB, goroutines, fileHandles, storedMB)
 	first := n.Status(steady[0]).Height
 
 	turn := 0
-	for ; time.Since(s.began) < *soakFor; turn++ {
+	for ; time.Since(w.began) < *soakFor; turn++ {
 		// 8, 5 and 3 share no factor, so every node meets every kind of restart.
 		p, away := restarting[turn%len(restarting)], soakTurn/2
 		if turn%5 == 4 {
@@ -69,18 +67,18 @@ func TestSoak(t *testing.T) {
 		} else {
 			n.Kill(p)
 		}
-		s.watch(away)
+		w.run(away)
 		n.Start(p)
-		s.watch(soakTurn / 2)
+		w.run(soakTurn / 2)
 		n.WaitReady(p)
 	}
 
-	elapsed, blocks, blobs := time.Since(s.began), n.Status(steady[0]).Height-first, len(load.Saved())
+	elapsed, blocks, blobs := time.Since(w.began), n.Status(steady[0]).Height-first, len(load.Saved())
 	t.Logf("%v: %d restarts, %d blocks, %d blobs saved", elapsed.Round(time.Second), turn, blocks, blobs)
 	if slots := int(blocks) * n.Genesis.MaxBlobs; blobs < slots*9/10 {
 		t.Errorf("the load filled only %d of %d slots", blobs, slots)
 	}
-	s.judge()
+	w.judge()
 	// What is flat may still be too much: the window, its grace and a segment come to twice the window.
 	most := 3 * int(soakWindow/time.Second) * n.Genesis.MaxBlobs * chain.MaxBlobSize
 	for _, p := range n.All {
@@ -95,45 +93,51 @@ func oneBlockASecond(o *devnet.Options) { o.BlockInterval = time.Second }
 
 type series struct{ node, gauge string }
 
-type soak struct {
+// watch follows some gauges of some nodes.
+type watch struct {
 	t       *testing.T
 	n       *harness.Network
 	nodes   devnet.Fleet
+	gauges  []gauge
 	began   time.Time
 	logged  time.Time
 	samples map[series][]float64
 }
 
-// watch samples the gauges about once a second, and logs them once a minute.
-func (s *soak) watch(d time.Duration) {
+func newWatch(t *testing.T, n *harness.Network, nodes devnet.Fleet, gauges ...gauge) *watch {
+	return &watch{t: t, n: n, nodes: nodes, gauges: gauges, began: time.Now(), samples: map[series][]float64{}}
+}
+
+// run samples the gauges about once a second, and logs them once a minute.
+func (w *watch) run(d time.Duration) {
 	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(time.Second) {
 		var line string
-		for _, g := range gauges {
+		for _, g := range w.gauges {
 			line += ", " + g.name
-			for _, p := range s.nodes {
-				at, value := series{p.Name, g.name}, g.read(s.n, p)
-				s.samples[at] = append(s.samples[at], value)
+			for _, p := range w.nodes {
+				at, value := series{p.Name, g.name}, g.read(w.n, p)
+				w.samples[at] = append(w.samples[at], value)
 				line += fmt.Sprintf(" %.0f", value)
 			}
 		}
-		if time.Since(s.logged) >= time.Minute {
-			s.logged = time.Now()
-			s.t.Logf("minute %.0f%s", time.Since(s.began).Minutes(), line)
+		if time.Since(w.logged) >= time.Minute {
+			w.logged = time.Now()
+			w.t.Logf("minute %.0f%s", time.Since(w.began).Minutes(), line)
 		}
 	}
 }
 
-func (s *soak) judge() {
-	for _, g := range gauges {
-		for _, p := range s.nodes {
-			all := s.samples[series{p.Name, g.name}]
+func (w *watch) judge() {
+	for _, g := range w.gauges {
+		for _, p := range w.nodes {
+			all := w.samples[series{p.Name, g.name}]
 			var quarters [4]float64
 			for i := range quarters {
 				quarters[i] = quantile(all[i*len(all)/4:(i+1)*len(all)/4], 0.5)
 			}
-			s.t.Logf("%s, %s: %.0f by quarter, %.0f at most", p.Name, g.name, quarters, slices.Max(all))
+			w.t.Logf("%s, %s: %.0f by quarter, %.0f at most", p.Name, g.name, quarters, slices.Max(all))
 			if quarters[3] > quarters[1]*(1+g.share) {
-				s.t.Errorf("%s: %s grew from %.0f to %.0f", p.Name, g.name, quarters[1], quarters[3])
+				w.t.Errorf("%s: %s grew from %.0f to %.0f", p.Name, g.name, quarters[1], quarters[3])
 			}
 		}
 	}
