@@ -196,3 +196,28 @@ func TestVerifyReportsEveryDamagedHeightAndChangesNothing(t *testing.T) {
 	_, err = c.verify(vfs.NewMem())
 	fails(t, err, nil)
 }
+
+func TestPeekFindsDamageToWhatItHasAlreadyChecked(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s, blobs := c.open(t, fs, Options{}), []chain.Blob{c.blob(300), c.blob(300)}
+	ok(t, s.Commit(c.add(0, blobs...)))
+	data, err := fs.UnsafeGetFileDataBuffer(s.segments.path(1))
+	ok(t, err)
+	buf, sound, size := new(Buffer), bytes.Clone(data), recordHeadSize+300
+	peekAfter := func(harm func()) {
+		t.Helper()
+		for _, index := range []int{1, 0} {
+			if got, _, err := s.Peek(1, index, buf); err != nil || !bytes.Equal(got, blobs[index].Bytes()) {
+				t.Fatalf("the sound blob %d: %v", index, err)
+			}
+		}
+		harm()
+		_, _, err := s.Peek(1, 0, buf)
+		fails(t, err, ErrDamaged)
+		copy(data, sound)
+	}
+	for bit := range 8 * size {
+		peekAfter(func() { data[bit/8] ^= 1 << (bit % 8) })
+	}
+	peekAfter(func() { copy(data, data[size:]) }) // A record that has been checked too, but is another's.
+}

@@ -32,7 +32,8 @@ func (s *Store) Peek(height uint64, index int, buf *Buffer) (data []byte, commit
 }
 
 // fingerprints remembers which records matched which commitments. The hash is
-// keyed at random, so damage passes for a checked record once in 2⁶⁴ times.
+// keyed at random and carries 64 bits through up to 2¹⁰ steps, so damage passes
+// for a checked record about once in 2⁵⁴ times. It is no defence against forgery.
 type fingerprints struct {
 	slots [1 << 16]atomic.Uint64 // by the commitment's first bytes; a newcomer overwrites
 }
