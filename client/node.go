@@ -98,7 +98,11 @@ func (n Node) Genesis(ctx context.Context) (*chain.Genesis, error) {
 // Unless the caller stops first, the last thing yielded is an error.
 func (n Node) Events(ctx context.Context, from uint64, ns chain.Namespace) iter.Seq2[Block, error] {
 	return func(yield func(Block, error) bool) {
-		resp, err := n.get(ctx, fmt.Sprintf("/v1/events?from=%d&namespace=%s", from, url.QueryEscape(string(ns))))
+		path := "/v1/events?namespace=" + url.QueryEscape(string(ns))
+		if from > 0 {
+			path += fmt.Sprint("&from=", from)
+		}
+		resp, err := n.get(ctx, path)
 		if err != nil {
 			yield(Block{}, err)
 			return

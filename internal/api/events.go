@@ -45,15 +45,18 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 
 // firstEvent prefers the header, with which a browser resumes the URL that it first asked for.
 func (s *server) firstEvent(r *http.Request) (uint64, error) {
-	from, errFrom := parseNumber("from", r.URL.Query().Get("from"))
-	last, errLast := parseNumber("Last-Event-ID", r.Header.Get("Last-Event-ID"))
+	fromText, lastText := r.URL.Query().Get("from"), r.Header.Get("Last-Event-ID")
+	from, errFrom := parseNumber("from", fromText)
+	last, errLast := parseNumber("Last-Event-ID", lastText)
 	switch err := cmp.Or(errFrom, errLast); {
 	case err != nil:
 		return 0, err
-	case last > 0:
+	case lastText != "":
 		return last + 1, s.requireWindow(last + 1)
 	case from > 0:
 		return from, s.requireWindow(from)
+	case fromText != "":
+		return s.Store.Bounds().Earliest, nil // Zero means the start, as in a list.
 	}
 	return s.Store.Bounds().Tip.Height + 1, s.requireLive()
 }

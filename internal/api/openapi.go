@@ -24,7 +24,7 @@ var (
 		"pointer":    {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^0x0162[0-9a-f]{80}$"}, Description: "What put returned, in hex"},
 		"height":     {Schema: numberSchema, Description: "Heights start at 1"},
 		"index":      {Schema: numberSchema, Description: "Indexes start at 0"},
-		"from":       {Schema: numberSchema, Description: "The first height. If absent or 0, a list starts with the window and a stream with the next block"},
+		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block"},
 		"to":         {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
 	}
 	wildcard = regexp.MustCompile(`{(\w+)}`)

@@ -266,15 +266,30 @@ func TestEventsResumeWithNoGap(t *testing.T) {
 			}
 		}
 
-		req := must(http.NewRequest("GET", node.URL+"/v1/events?from=1", nil))
-		req.Header.Set("Last-Event-ID", "97")
-		resp := must(node.HTTP.Do(req))
-		defer resp.Body.Close()
-		var id int
-		if _, err := fmt.Fscanf(resp.Body, "id: %d", &id); err != nil || id != 98 {
-			t.Errorf("resumed at %d, %v", id, err)
+		if id := firstEvent(node, "from=1", "97"); id != 98 {
+			t.Errorf("resumed at %d", id)
 		}
 	})
+}
+
+func TestEventsFromZeroSkipNothing(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		time.Sleep(3 * time.Second)
+		got := []int{firstEvent(node, "from=0", ""), firstEvent(node, "", "0"), firstEvent(node, "from=", "")}
+		if want := []int{1, 1, 4}; !slices.Equal(got, want) {
+			t.Errorf("streams began at %v, want %v", got, want)
+		}
+	})
+}
+
+func firstEvent(node *apitest.Node, query, lastID string) (id int) {
+	req := must(http.NewRequest("GET", node.URL+"/v1/events?"+query, nil))
+	req.Header.Set("Last-Event-ID", lastID)
+	resp := must(node.HTTP.Do(req))
+	defer resp.Body.Close()
+	must(fmt.Fscanf(resp.Body, "id: %d", &id))
+	return id
 }
 
 func TestAStreamEndsRatherThanSkipExpiredBlocks(t *testing.T) {
