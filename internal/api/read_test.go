@@ -320,3 +320,14 @@ func TestMalformedReadsAreInvalidAndNeverNotFound(t *testing.T) {
 		}
 	})
 }
+
+func TestADoubledSlashIsAnsweredAndNotRedirected(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		for request, status := range map[string]int{"POST /v1/namespaces//blobs": http.StatusBadRequest, "POST /altda/a//put": http.StatusOK} {
+			if ask(node, request, []byte("x")).want(t, status).Request.Response != nil {
+				t.Errorf("%s was redirected", request)
+			}
+		}
+	})
+}

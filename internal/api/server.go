@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -125,7 +126,13 @@ func (s *server) handler() http.Handler {
 		mux.Handle(pattern, s.adapt(func(w http.ResponseWriter, r *http.Request) error { file(w, r); return nil }))
 	}
 	mux.Handle("/", s.adapt(unknownRoute))
-	return mux
+	// The mux would redirect a path with a doubled slash, such as one with an empty namespace.
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for strings.Contains(r.URL.Path, "//") {
+			r.URL.Path = strings.ReplaceAll(r.URL.Path, "//", "/")
+		}
+		mux.ServeHTTP(w, r)
+	})
 }
 
 // adapt applies what all routes share.
@@ -171,6 +178,6 @@ func discardRest(w http.ResponseWriter, r *http.Request) {
 }
 
 // unknownRoute does not say 404, because a rollup with a mistyped URL would take that for missing data.
-func unknownRoute(_ http.ResponseWriter, _ *http.Request) error {
-	return refuse(client.ErrInvalid, "There is no such route, or not with this method. GET /openapi.json lists them.")
+func unknownRoute(_ http.ResponseWriter, r *http.Request) error {
+	return refuse(client.ErrInvalid, "There is no route %s %s. GET /openapi.json lists them.", r.Method, r.URL.Path)
 }
