@@ -77,7 +77,29 @@ func (f *clientFlags) run(cmd *cobra.Command, work func(context.Context, *client
 	if err != nil {
 		return err
 	}
-	return withExitCode(work(ctx, c))
+	// The client would take the nodes of another chain for liars, and keep asking them.
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	go func() {
+		if f.genesis != "" && f.allFollowAnother(ctx, genesis) {
+			abandon(errOtherChain)
+		}
+	}()
+	if err = work(ctx, c); errors.Is(context.Cause(ctx), errOtherChain) {
+		return fmt.Errorf("%w than that of %s: correct --genesis ($BARGE_GENESIS) or --node", errOtherChain, f.genesis)
+	}
+	return withExitCode(err)
+}
+
+var errOtherChain = errors.New("every node follows another chain")
+
+func (f *clientFlags) allFollowAnother(ctx context.Context, genesis *chain.Genesis) bool {
+	for _, node := range f.nodes {
+		if theirs, err := (client.Node{URL: node}).Genesis(ctx); err != nil || theirs.Hash() == genesis.Hash() {
+			return false
+		}
+	}
+	return true
 }
 
 func (f *clientFlags) checkNodes() error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -32,7 +33,9 @@ It exits with 1 if a case proves nothing, or if there is none.`,
 				return err
 			}
 			statements, err := node.ReadEvidence(g, args[0])
-			if err != nil || len(statements) == 0 {
+			if errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("there is no %s: a node writes that file only when it sees a validator sign twice", args[0])
+			} else if err != nil || len(statements) == 0 {
 				return cmp.Or(err, fmt.Errorf("%s holds no case of double signing", args[0]))
 			}
 			var failures []error

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/client"
 )
 
 func TestEveryCommandHasExamplesThatParse(t *testing.T) {
@@ -42,4 +44,11 @@ func parse(args []string) error {
 		return err
 	}
 	return errors.Join(cmd.ValidateArgs(cmd.Flags().Args()), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+}
+
+func TestTheStatusOfANewNodeClaimsNoBlockAndNoProgress(t *testing.T) {
+	text := describeStatus(client.Status{State: client.Syncing, Sync: new(client.Sync)})
+	if strings.Contains(text, "sealed") || strings.Contains(text, "left") {
+		t.Error(text)
+	}
 }

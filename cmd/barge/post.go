@@ -28,12 +28,17 @@ same bytes again is safe: within the retry window it gives the same receipt.` + 
   BARGE_TOKEN=... barge post my-rollup frame.bin --genesis genesis.json --node https://a.example --node https://b.example`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			// Before reading, or a file's name in its place would wait on the terminal.
+			namespace := chain.Namespace(args[0])
+			if err := namespace.Validate(); err != nil {
+				return usageErrorf("the first argument, %q, must be the namespace: %v", args[0], err)
+			}
 			blobs, err := readBlobs(cmd.InOrStdin(), args[1:])
 			if err != nil {
 				return err
 			}
 			return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
-				receipts, err := c.PostBatch(ctx, chain.Namespace(args[0]), blobs...)
+				receipts, err := c.PostBatch(ctx, namespace, blobs...)
 				for i := 0; err == nil && i < len(receipts); i++ {
 					err = flags.printReceipt(cmd, receipts[i])
 				}

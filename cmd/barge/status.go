@@ -33,6 +33,7 @@ func statusCommand() *cobra.Command {
 			statuses, failures := askStatuses(cmd.Context(), flags.nodes)
 			for i, s := range statuses {
 				if failures[i] != nil {
+					failures[i] = fmt.Errorf("no status; check that the node runs, and that --node ($BARGE_NODE) is its api.listen: %w", failures[i])
 					continue
 				}
 				if err := flags.printLine(cmd, s, describeStatus(s)); err != nil {
@@ -73,8 +74,12 @@ func describeStatus(s client.Status) string {
 	if s.Reason != "" {
 		line("reason", "%s", s.Reason)
 	}
-	line("height", "%d, sealed %v ago; holds blobs from %d", s.Height, time.Since(s.Time.Std()).Round(100*time.Millisecond), s.EarliestHeight)
-	if s.Sync != nil {
+	if s.Height == 0 {
+		line("height", "0: no block yet")
+	} else {
+		line("height", "%d, sealed %v ago; holds blobs from %d", s.Height, time.Since(s.Time.Std()).Round(100*time.Millisecond), s.EarliestHeight)
+	}
+	if s.Sync != nil && s.Sync.Target > s.Height {
 		line("sync", "to %d at %.0f blocks/s, about %v left", s.Sync.Target, s.Sync.BlocksPerSecond, time.Duration(s.Sync.RemainingSeconds)*time.Second)
 	}
 	line("round", "%d, proposed by %s", s.Round, s.Proposer)
