@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ func init() { register(verifyCommand) }
 
 func verifyCommand() *cobra.Command {
 	var dir home.Dir
+	var asJSON bool
 	cmd := &cobra.Command{
 		Use:     "verify",
 		GroupID: groupRun,
@@ -26,7 +28,7 @@ func verifyCommand() *cobra.Command {
 		Long: `Verify checks every header against its parent, every certificate against the
 genesis, every blob against its commitment, and the signing log against its
 checksums. It changes nothing, and exits with 1 if it finds damage.`,
-		Example: "  barge verify --home devnet/v000",
+		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			h, err := home.Load(dir)
@@ -40,7 +42,7 @@ checksums. It changes nothing, and exits with 1 if it finds damage.`,
 			defer unlock()
 			// Verifying only reads, so an interrupt need not wait for it.
 			verdict := make(chan error, 1)
-			go func() { verdict <- errors.Join(verifyStore(cmd.OutOrStdout(), h), verifyLog(cmd.OutOrStdout(), h)) }()
+			go func() { verdict <- verifyDisk(cmd.OutOrStdout(), h, asJSON) }()
 			select {
 			case err := <-verdict:
 				return err
@@ -50,55 +52,82 @@ checksums. It changes nothing, and exits with 1 if it finds damage.`,
 		},
 	}
 	addHomeFlag(cmd, &dir)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }
 
-func verifyStore(out io.Writer, h *home.Home) error {
-	const listed = 20
-	if _, err := os.Stat(h.Dir.Store()); errors.Is(err, fs.ErrNotExist) {
+// listedDamage is how many damaged blocks a report names.
+const listedDamage = 20
+
+// diskReport is what verify found.
+type diskReport struct {
+	Sound      bool     `json:"sound"`
+	Headers    uint64   `json:"headers"`
+	Blocks     uint64   `json:"blocks"` // with certificate and blobs
+	Damaged    int      `json:"damaged"`
+	Damage     []string `json:"damage,omitempty"`
+	SigningLog string   `json:"signing_log"` // sound, absent, damaged or unreadable
+}
+
+func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
+	var r diskReport
+	errStore := r.checkStore(h)
+	err := errors.Join(errStore, r.checkLog(h))
+	if r.Sound = err == nil; asJSON {
+		return errors.Join(err, json.NewEncoder(out).Encode(r))
+	}
+	for _, damage := range r.Damage {
+		fmt.Fprintln(out, damage)
+	}
+	if errStore == nil && r.Headers == 0 {
 		fmt.Fprintln(out, "There are no blocks: the disk is empty.")
+	} else if errStore == nil {
+		fmt.Fprintf(out, "All %d headers are sound, and so are the certificates and blobs of the last %d.\n", r.Headers, r.Blocks)
+	}
+	fmt.Fprintf(out, "The signing log is %s.\n", r.SigningLog)
+	return err
+}
+
+func (r *diskReport) checkStore(h *home.Home) error {
+	if _, err := os.Stat(h.Dir.Store()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	held := store.Bounds{Kept: 1}
-	var damaged int
 	remedy := "start the node, and it fetches them again from its peers"
 	bar := newProgressBar("blocks", 1)
 	err := store.Verify(vfs.Default, h.Dir.Store(), h.Genesis, func(height uint64, bounds store.Bounds, damage error) {
-		if held = bounds; height == 1 {
+		if height == 1 {
+			r.Headers, r.Blocks = bounds.Tip.Height, bounds.Tip.Height+1-bounds.Kept
 			bar.ChangeMax64(int64(bounds.Tip.Height))
 		}
 		_ = bar.Add(1)
 		if damage == nil {
 			return
 		}
-		if damaged++; damaged <= listed {
-			_ = bar.Clear()
-			fmt.Fprintf(out, "block %d: %v\n", height, damage)
+		if r.Damaged++; r.Damaged <= listedDamage {
+			r.Damage = append(r.Damage, fmt.Sprintf("block %d: %v", height, damage))
 		}
 		if !errors.Is(damage, store.ErrDamaged) {
 			remedy = fmt.Sprintf("remove %s, and the node fetches the chain again from its peers", h.Dir.Store())
 		}
 	})
-	switch {
-	case err != nil:
-		return err
-	case damaged > 0:
-		return fmt.Errorf("%d of %d blocks are damaged: %s", damaged, held.Tip.Height, remedy)
+	if err == nil && r.Damaged > 0 {
+		return fmt.Errorf("%d of %d blocks are damaged: %s", r.Damaged, r.Headers, remedy)
 	}
-	fmt.Fprintf(out, "All %d headers are sound, and so are the certificates and blobs of the last %d.\n", held.Tip.Height, held.Tip.Height+1-held.Kept)
-	return nil
+	return err
 }
 
-func verifyLog(out io.Writer, h *home.Home) error {
+func (r *diskReport) checkLog(h *home.Home) error {
 	switch err := wal.Verify(vfs.Default, h.Dir.SigningLog()); {
 	case errors.Is(err, fs.ErrNotExist):
-		fmt.Fprintln(out, "There is no signing log.")
+		r.SigningLog = "absent"
 	case errors.Is(err, wal.ErrDamaged):
+		r.SigningLog = "damaged"
 		return errors.New("the signing log is damaged: leave it in place and start the node, which then sits out the heights that it may have signed")
 	case err != nil:
+		r.SigningLog = "unreadable"
 		return err
 	default:
-		fmt.Fprintln(out, "The signing log is sound.")
+		r.SigningLog = "sound"
 	}
 	return nil
 }
