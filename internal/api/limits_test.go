@@ -156,7 +156,9 @@ func TestHogsAreBounded(t *testing.T) {
 		},
 		"readers that wait": {
 			head("GET /v1/blocks/15"), 1024,
-			func(ctx context.Context, n *apitest.Node) error { return errOf(n.Receipt(ctx, blob)) },
+			func(ctx context.Context, n *apitest.Node) error {
+				return errOf(n.Block(ctx, n.Store.Bounds().Tip.Height+1))
+			},
 		},
 		"listeners that never read": {
 			head("GET /v1/events"), 256,
