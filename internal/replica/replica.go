@@ -27,6 +27,9 @@ import (
 // idleTick is the longest sleep. Whatever is not urgent relies on it instead of a timer.
 const idleTick = 250 * time.Millisecond
 
+// longestTurn is how long Advance goes on committing before it lets messages and posts in.
+const longestTurn = 50 * time.Millisecond
+
 // Config is what a replica is made from.
 type Config struct {
 	Genesis *chain.Genesis
@@ -170,10 +173,15 @@ func (r *Replica) dispatch(p *peer, m wire.Message) error {
 func (r *Replica) Advance() (wake time.Time, err error) {
 	r.wake = r.host.Now().Add(idleTick)
 	r.ok(r.store.Err())
-	for r.err == nil {
+	for began := r.host.Now(); r.err == nil; {
 		r.role.decide()
 		r.feedChildren()
 		if !r.commitDecision() && !r.catchUp() {
+			break
+		}
+		// A validator that is a quorum by itself, and behind its schedule, could go on for ever.
+		if r.host.Now().Sub(began) > longestTurn {
+			r.wake = r.host.Now()
 			break
 		}
 	}
