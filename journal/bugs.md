@@ -264,3 +264,18 @@ Every bug that a test or a check found in the system.
 - **Cause:** a seal's signature does not cover its polka, so whoever passes it on first can attach an older one.
 - **Fix:** the latest polka known for the block counts.
 - **Test:** the end of `TestTranscripts/lock`.
+## A lone validator that was behind its schedule stopped listening
+
+- **Symptom:** with one validator and blocks due faster than it could write them, it committed 9,328 blocks while its followers
+  stayed at 258, and took 30 s to obey SIGTERM.
+- **Found by** an independent review, with the least block interval lowered to 2 ms. At the allowed 10 ms it needs a slow disk.
+- **Cause:** `Advance` went on while it could commit. A validator that is a quorum by itself, and late, always can.
+- **Fix:** `Advance` returns after 50 ms, and asks to be called again at once.
+- **Test:** `TestALoneValidatorThatIsAlwaysLateStillYields`.
+
+## Events from height 0 skipped the whole chain
+
+- **Symptom:** `/v1/events?from=0`, and `Last-Event-ID: 0`, began at the next block, while a list from 0 began at the first.
+- **Found by** an independent review, with curl.
+- **Cause and fix:** 0 was taken for "not given". Now only an absent value is.
+- **Test:** `TestEventsFromZeroSkipNothing`.

@@ -1,0 +1,29 @@
+# First use
+
+An independent review took a clean clone and, before reading any code, followed the README, the runbook, the API's page and the rollups' page.
+It then tried each command, route and error with curl and the command line, on networks of one to four validators, with both paces, blocks
+of 1 and 60 blobs, intervals from 10 ms to 5 s, made-up histories, homes copied elsewhere and emptied disks.
+
+Everything ran as one user on one machine. Not tried: the lines that need systemd, `sudo` or kernel settings, Prometheus and Grafana, TLS,
+a real case of double signing, and `op-batcher`, `op-node` and Nitro themselves, whose requests were made with curl.
+
+The README worked as written. So did the launch, tokens, a later follower, a restart, an empty disk, a stall and `barge recover`.
+
+| What tripped | Now |
+|---|---|
+| "Kill a validator": kill `v000`, the first in the list, and no command has a node to ask | The README names `v003`, and says whom the commands ask |
+| The runbook moves `api.listen` and turns on TLS, after which its `barge status` asks the wrong address | It names `BARGE_NODE`, and so does the error |
+| It reads `contacts/*.json`, a folder that no step makes, and puts back an old binary that no step keeps | It has both steps |
+| A new node said `height 0, sealed 1.1s ago` and `sync to 0 at 0 blocks/s, about 0s left` | `no block yet` |
+| With another network's genesis, `barge post` said nothing and kept trying, and its error blamed a signature | It says at once that the nodes follow another chain |
+| `barge post frame.bin`, without a namespace, read standard input first | It says that the first argument is the namespace |
+| `barge evidence` on an honest network: `no such file or directory` | It says when that file is written |
+| The API's first example needed a file that did not exist, and there was none for a batch or for Alt-DA | Added |
+| Looking up a receipt always took one to two seconds | At once, inside the retry window: see [reads.md](reads.md) |
+| Events from 0 began at the next block | At the earliest |
+| An empty namespace got a redirect with no body | 400 `invalid` |
+| `barge verify` had no `--json` | It has |
+| One validator with a very short interval starved its followers | Fixed: see [bugs.md](bugs.md) |
+
+Left as it is: an unknown route or a wrong method gets 400, not 404 or 405. That surprises a person for a moment, and the answer now names the
+method and the path. A 404 would tell a rollup with a mistyped URL that its data never existed.
