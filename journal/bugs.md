@@ -268,7 +268,7 @@ Every bug that a test or a check found in the system.
 
 - **Symptom:** with one validator and blocks due faster than it could write them, it committed 9,328 blocks while its followers
   stayed at 258, and took 30 s to obey SIGTERM.
-- **Found by** an independent review, with the least block interval lowered to 2 ms. At the allowed 10 ms it needs a slow disk.
+- **Found by** an independent review, with the least block interval lowered to 2 ms. The allowed 10 ms did not show it, but a slower disk would.
 - **Cause:** `Advance` went on while it could commit. A validator that is a quorum by itself, and late, always can.
 - **Fix:** `Advance` returns after 50 ms, and asks to be called again at once.
 - **Test:** `TestALoneValidatorThatIsAlwaysLateStillYields`.

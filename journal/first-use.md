@@ -16,6 +16,7 @@ The README worked as written. So did the launch, tokens, a later follower, a res
 | It reads `contacts/*.json`, a folder that no step makes, and puts back an old binary that no step keeps | It has both steps |
 | A new node said `height 0, sealed 1.1s ago` and `sync to 0 at 0 blocks/s, about 0s left` | `no block yet` |
 | With another network's genesis, `barge post` said nothing and kept trying, and its error blamed a signature | It says at once that the nodes follow another chain |
+| With the README's `BARGE_GENESIS` and no node running, `barge watch` waited in silence | It says that it is still trying, and why |
 | `barge post frame.bin`, without a namespace, read standard input first | It says that the first argument is the namespace |
 | `barge evidence` on an honest network: `no such file or directory` | It says when that file is written |
 | The API's first example needed a file that did not exist, and there was none for a batch or for Alt-DA | Added |

@@ -77,14 +77,11 @@ func (f *clientFlags) run(cmd *cobra.Command, work func(context.Context, *client
 	if err != nil {
 		return err
 	}
-	// The client would take the nodes of another chain for liars, and keep asking them.
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
-	go func() {
-		if f.genesis != "" && f.allFollowAnother(ctx, genesis) {
-			abandon(errOtherChain)
-		}
-	}()
+	if f.genesis != "" {
+		go f.checkChain(ctx, cmd, genesis, abandon)
+	}
 	if err = work(ctx, c); errors.Is(context.Cause(ctx), errOtherChain) {
 		return fmt.Errorf("%w than that of %s: correct --genesis ($BARGE_GENESIS) or --node", errOtherChain, f.genesis)
 	}
@@ -93,13 +90,21 @@ func (f *clientFlags) run(cmd *cobra.Command, work func(context.Context, *client
 
 var errOtherChain = errors.New("every node follows another chain")
 
-func (f *clientFlags) allFollowAnother(ctx context.Context, genesis *chain.Genesis) bool {
+// checkChain speaks up if no node follows the genesis. The client would keep asking them in silence.
+func (f *clientFlags) checkChain(ctx context.Context, cmd *cobra.Command, genesis *chain.Genesis, abandon context.CancelCauseFunc) {
+	var silence error
 	for _, node := range f.nodes {
-		if theirs, err := (client.Node{URL: node}).Genesis(ctx); err != nil || theirs.Hash() == genesis.Hash() {
-			return false
+		theirs, err := client.Node{URL: node}.Genesis(ctx)
+		if ctx.Err() != nil || err == nil && theirs.Hash() == genesis.Hash() {
+			return
 		}
+		silence = cmp.Or(silence, err)
 	}
-	return true
+	if silence == nil {
+		abandon(errOtherChain)
+	} else {
+		cmd.PrintErrf("No node of this chain answers; still trying. %v\n", silence)
+	}
 }
 
 func (f *clientFlags) checkNodes() error {
