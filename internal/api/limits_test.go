@@ -55,16 +55,29 @@ func TestSlowAndEndlessRequestsAreCutOff(t *testing.T) {
 		"slow read":        {head("GET /livez", "Content-Length: 1000"), "a", time.Second},
 		"huge blob":        {head("POST /altda/a/put", "Content-Length: 1000000000000"), lots, 0},
 		"endless blob":     {head("POST /v1/namespaces/a/blobs", chunked), chunk(lots), 0},
-		"endless preamble": {head("POST /v1/namespaces/a/batches", chunked, form), chunk(lots[:1000] + "\r\n"), 0},
+		"endless preamble": {head("POST /v1/namespaces/a/batches", chunked, form), strings.Repeat(chunk("a\r\n"), 500), 0},
 		"endless part":     {head("POST /v1/namespaces/a/batches", chunked, form) + chunk("--b\r\n\r\n"), chunk(lots), 0},
 		"endless call":     {head("POST /nitro/a", chunked) + chunk(`{"method":"`), chunk(lots), 0},
 	} {
 		run(t, func(t *testing.T, n *apitest.Network) {
 			conn, start, sent := open(n.Add(), attacker, c.start), time.Now(), 0
-			go io.Copy(io.Discard, conn)
-			for err := error(nil); err == nil; time.Sleep(c.pause) {
-				if sent += len(c.forever); sent > 10<<20 || time.Since(start) > 25*time.Second {
-					t.Fatalf("%s: still open after %d bytes and %v", name, sent, time.Since(start))
+			refused := make(chan struct{})
+			go func() {
+				conn.Read(make([]byte, 1))
+				close(refused)
+				io.Copy(io.Discard, conn)
+			}()
+			content := len(strings.ReplaceAll(c.forever, chunk("a\r\n"), "a\r\n")) // Tiny chunks are mostly framing.
+			for err, discarded := error(nil), 0; err == nil; time.Sleep(c.pause) {
+				synctest.Wait()
+				select {
+				case <-refused:
+					discarded += content
+				default:
+					sent += len(c.forever)
+				}
+				if sent > 4<<20 || discarded > 9<<20 || time.Since(start) > 25*time.Second {
+					t.Fatalf("%s: still open after %d bytes, %d more since its refusal, and %v", name, sent, discarded, time.Since(start))
 				}
 				_, err = io.WriteString(conn, c.forever)
 			}
