@@ -16,7 +16,7 @@ import (
 
 // These are bugs that other engines have had. See docs/prior-art.md.
 
-// inRoundZero runs for some heights, and fails if an honest proposer's round does.
+// inRoundZero runs for some heights, and fails if a round does, unless its proposer got itself banned.
 func (w *world) inRoundZero(heights uint64) {
 	from := w.witness.height + 2
 	w.until("the chain has gone on", func() bool { return w.witness.height >= from+heights })
@@ -24,7 +24,7 @@ func (w *world) inRoundZero(heights uint64) {
 		for height := from; height < from+heights && height <= n.tip(); height++ {
 			round := must(n.process.store.Proof(height)).Certificate.Round
 			for proposer := range w.witness.order(height).Before(round).All() {
-				if w.nodes[proposer].liar == nil { // A liar may have got itself banned.
+				if n.process.peering(w.nodes[proposer]).bannedUntil == 0 && n.liar == nil {
 					w.fail("%s committed block %d in round %d", n, height, round)
 					return
 				}
