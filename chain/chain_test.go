@@ -164,7 +164,22 @@ func FuzzDecoders(f *testing.F) {
 }
 
 func reencodes[T interface{ Append([]byte) []byte }](t *testing.T, data []byte, decode func([]byte) (T, error)) {
+	chaintest.CapAllocation(t, 4<<10+16*len(data), func() { decode(data) })
 	if value, err := decode(data); err == nil && !bytes.Equal(value.Append(nil), data) {
 		t.Fatalf("%x decodes to a %T that encodes otherwise", data, value)
 	}
+}
+
+func FuzzGenesis(f *testing.F) {
+	file, _ := json.Marshal(chaintest.New(2).Genesis)
+	f.Add(file)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		chaintest.CapAllocation(t, 64<<10+256*len(data), func() { chain.ParseGenesis(data) })
+		if g, err := chain.ParseGenesis(data); err == nil {
+			file, _ := json.Marshal(g)
+			if again, err := chain.ParseGenesis(file); err != nil || again.Hash() != g.Hash() {
+				t.Fatalf("written out, it is another chain: %s, %v", file, err)
+			}
+		}
+	})
 }

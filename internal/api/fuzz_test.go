@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/api"
 	"github.com/barge-chain/barge/internal/api/apitest"
@@ -53,7 +54,7 @@ func FuzzRequests(f *testing.F) {
 					t.Error("posted without a token")
 				}
 			}
-			exchange(t, open, request)
+			chaintest.CapAllocation(t, 4<<20+64*len(request), func() { exchange(t, open, request) })
 		})
 	})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,4 +66,24 @@ func TestEvidenceIsReadBackAsTheStatementsThatWereSigned(t *testing.T) {
 	if got, err := ReadEvidence(n.Genesis, file.path); err != nil || !slices.Equal(got, want) {
 		t.Errorf("read %v, %v", got, err)
 	}
+}
+
+func FuzzEvidence(f *testing.F) {
+	n, at := chaintest.New(4), chain.Position{Height: 7, Step: chain.Prevote}
+	a, b := n.SignStatement(n.Keys[1], at, chain.Hash{1}), n.SignStatement(n.Keys[1], at, chain.Hash{2})
+	line, _ := json.Marshal(newEvidence(n.Genesis, a, b))
+	f.Add(line)
+	path := filepath.Join(f.TempDir(), "evidence")
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if err := os.WriteFile(path, file, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		var statements []chain.Statement
+		chaintest.CapAllocation(t, 64<<10+1024*len(file), func() { statements, _ = ReadEvidence(n.Genesis, path) })
+		for _, s := range statements {
+			if n.VerifyStatement(s) == nil && s.Signature != a.Signature && s.Signature != b.Signature {
+				t.Fatalf("%+v verifies, and was never signed", s)
+			}
+		}
+	})
 }

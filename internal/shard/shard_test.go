@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/shard"
+	"github.com/barge-chain/barge/internal/wire"
 )
 
 func randomBlob(size int) chain.Blob {
@@ -64,4 +65,30 @@ func TestForgeriesAreRefused(t *testing.T) {
 	if _, err := a.Blob(); err == nil {
 		t.Error("shards were accepted as another blob")
 	}
+}
+
+// The origin is a liar, so any size and any bytes may come with a sound signature and proof.
+func FuzzAssembly(f *testing.F) {
+	net := chaintest.New(4)
+	coder, blob := shard.NewCoder(net.Genesis), randomBlob(19)
+	honest := coder.Split(blob, net.Keys[1])
+	f.Add(19, 2, honest[2].Data)
+	f.Fuzz(func(t *testing.T, size, index int, data []byte) {
+		forged := *honest[2]
+		forged.Manifest.Size, forged.Index, forged.Data = size, index, data
+		chaintest.CapAllocation(t, 64<<10+8*len(data), func() {
+			if coder.VerifyShard(&forged) == nil && (index != 2 || !bytes.Equal(data, honest[2].Data)) {
+				t.Fatal("a forged shard was accepted")
+			}
+			if size < 1 || size > 2*len(data) {
+				return // No signature gets such a shard past the checks.
+			}
+			a := coder.Assemble(forged.Manifest)
+			a.Add(honest[0])
+			a.Add(&wire.Shard{Index: 2, Data: data})
+			if got, err := a.Blob(); err == nil && !bytes.Equal(got.Bytes(), blob.Bytes()) {
+				t.Fatal("another blob was rebuilt")
+			}
+		})
+	})
 }

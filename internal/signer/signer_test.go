@@ -167,6 +167,7 @@ func FuzzRecord(f *testing.F) {
 	must(open(log).Precommit(polka(0)))
 	f.Add(log.frames[0])
 	f.Fuzz(func(t *testing.T, frame []byte) {
+		chaintest.CapAllocation(t, 64<<10+64*len(frame), func() { signer.Open(net.Genesis, net.Keys[0], &memoryLog{}, [][]byte{frame}) })
 		damaged := &memoryLog{damaged: true} // So that the next write is a summary.
 		if s, err := signer.Open(net.Genesis, net.Keys[0], damaged, [][]byte{frame}); err == nil {
 			if _ = s.RaiseFloor(1); open(damaged).Last() != s.Last() {

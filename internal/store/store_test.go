@@ -277,14 +277,17 @@ func FuzzDecoders(f *testing.F) {
 		if l, err := decodeLayout(data); err == nil && len(l.Blobs) > len(data)/2 {
 			t.Error("a layout has more blobs than its bytes can hold")
 		}
+		chaintest.CapAllocation(t, 4<<10+64*len(data), func() { decodeLayout(data); decodeState(data) })
 		if st, err := decodeState(data); err == nil && !slices.Equal(st.encode(), data) {
 			t.Error("a state has two encodings")
 		}
 		s := &segments{fs: vfs.NewMem()}
 		rewrite(t, s.fs, s.path(1), data)
-		ok(t, s.scan(location{Segment: 1}, func(at location, b chain.Blob) error {
-			_, err := s.read(at, b.Ref(""))
-			return err
-		}))
+		chaintest.CapAllocation(t, 2*chain.MaxBlobSize+256*len(data), func() {
+			ok(t, s.scan(location{Segment: 1}, func(at location, b chain.Blob) error {
+				_, err := s.read(at, b.Ref(""))
+				return err
+			}))
+		})
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/durable"
 )
 
@@ -176,6 +177,7 @@ func FuzzDecodeLog(f *testing.F) {
 	file, _, _ := sample(f)
 	f.Add(file)
 	f.Fuzz(func(t *testing.T, data []byte) {
+		chaintest.CapAllocation(t, 4<<10+32*len(data), func() { decodeLog(data) })
 		frames, _ := decodeLog(data)
 		again := encodeLog(frames)
 		if len(frames) > 0 && !bytes.HasPrefix(data[preambleSize:], again[preambleSize:]) {

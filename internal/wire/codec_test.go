@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"reflect"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -166,14 +165,8 @@ func FuzzDecode(f *testing.F) {
 	f.Add(field(kindSyncReply, bytes.Repeat(field(5, bytes.Repeat(field(2, nil), 255)), 200)))
 	f.Add(field(kindFollowReply, bytes.Repeat(field(2, make([]byte, 0)), 280)))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		Decode(frame) // Protobuf builds its tables on first use.
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
+		chaintest.CapAllocation(t, 64<<10+12*len(frame), func() { Decode(frame) })
 		m, err := Decode(frame)
-		runtime.ReadMemStats(&after)
-		if used := after.TotalAlloc - before.TotalAlloc; used > uint64(64<<10+12*len(frame)) {
-			t.Fatalf("a frame of %d bytes took %d", len(frame), used)
-		}
 		if err != nil {
 			return
 		}
@@ -187,6 +180,7 @@ func FuzzDecodeGreeting(f *testing.F) {
 	f.Add(EncodeGreeting(Greeting{Protocol: Protocol, Contact: Contact{Name: "v0", Address: "host:1"}, Epoch: 7}))
 	f.Add(EncodeGreeting(Greeting{Refusal: "no"}))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		chaintest.CapAllocation(t, 4<<10+12*len(data), func() { DecodeGreeting(data) })
 		if g, err := DecodeGreeting(data); err == nil {
 			if again, err := DecodeGreeting(EncodeGreeting(g)); err != nil || again != g {
 				t.Fatalf("%+v came back as %+v, %v", g, again, err)
