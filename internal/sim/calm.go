@@ -82,14 +82,23 @@ func (w *world) unsettled(goal uint64) error {
 	return nil
 }
 
-// lead is how far the chain may be ahead of a node that keeps up: a block, and
-// those made while that one travels to it, for a follower down the longest possible tree.
+// lead is how far the chain may be ahead of a node that keeps up: a block, and those
+// made while that one travels to it, from the furthest validator and down its own tree.
 func (w *world) lead(n *node) uint64 {
-	travel := w.latency
-	if !n.validates() {
-		travel += time.Duration(w.followers) * w.latency
+	var down, across time.Duration
+	for range w.followers {
+		if i := slices.IndexFunc(w.nodes, n.isFedBy); i >= 0 {
+			down, n = down+w.distance(w.nodes[i], n), w.nodes[i]
+		}
 	}
-	return 1 + uint64(travel/w.interval)
+	for _, v := range w.validators() {
+		across = max(across, w.distance(v, n))
+	}
+	return 1 + uint64((across+down)/w.interval)
+}
+
+func (n *node) isFedBy(other *node) bool {
+	return n.up() && n.process.replica.Status().Upstream == other.String()
 }
 
 // stranded reports whether n is an archive that needs a block which its peers may have pruned.
