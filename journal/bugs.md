@@ -279,3 +279,35 @@ Every bug that a test or a check found in the system.
 - **Found by** an independent review, with curl.
 - **Cause and fix:** 0 was taken for "not given". Now only an absent value is.
 - **Test:** `TestEventsFromZeroSkipNothing`.
+
+## Followers did not get over the loss of their validators
+
+- **Symptom:** with a region's validators down, its followers could neither post nor read for over 20 s, and never came back. Rolling restarts left trees 9 deep.
+- **Found by** the first tests of `internal/feed`.
+- **Cause:** standbys were tried three at a time for 3 s each, nearest first, and nothing ever looked for a better place.
+- **Fix:** see [followers.md](followers.md).
+- **Tests:** `TestARegionOutlivesItsValidatorsAndReturnsToThem`, `TestTreesStayShallowThroughRollingRestarts`, `TestTreesMendWhenAThirdOfTheParentsFail`.
+
+## During a flood, three lying standbys could drop a post for good
+
+- **Symptom:** not saved in ten simulated minutes.
+- **Found by** `TestWhatAFailingOriginCostsAPost`.
+- **Cause:** a follower looked further only if all three had failed it within 30 s, and behind full blocks its attempts were further apart than that.
+- **Fix:** any standby that disappoints is replaced, and full blocks can show that a post is lost.
+- **Test:** the same.
+
+## Slow validators were chosen as relays
+
+- **Symptom:** three of ten validators behind slow links raised the median wait by 0.3 s.
+- **Found by** `TestWrongClocksAndSlowLinksDoNotSetThePace`.
+- **Cause:** being heard lately counted as being fit.
+- **Fix:** a relay must also have voted at the latest height.
+- **Test:** the same.
+
+## Many flooders delayed a polite namespace, and one got timeouts instead of refusals
+
+- **Symptom:** a p99 of 7.5 s beside 40 flooders; 504 after 30 s for a lone one.
+- **Found by** `TestOverload`.
+- **Cause:** a namespace with nothing waiting took the last turn, and a single one could fill the queue.
+- **Fix:** see [overload.md](overload.md).
+- **Tests:** the same, `TestANamespaceUnderItsShareGoesAheadOfManyFlooders` and `TestOneNamespaceCannotFillTheQueue`.

@@ -1,0 +1,92 @@
+# Followers: finding a place, and leaving one that fails
+
+## The problem
+
+A follower depends on an upstream for blocks and on a standby for posts. Either may die, freeze or lie, and what that costs goes straight into the p99.
+The first design kept three standbys, and searched for an upstream only when it had none. It built good trees from a clean start, and nobody had tried more.
+
+## What a model of 2,000 nodes showed
+
+The tests of `internal/feed` run the real code for 120 validators and 1,880 followers in five regions, on a simulated clock, without blocks.
+
+| | First design (ce3769c) | Now (9174caa) |
+|---|---|---|
+| Start: all are fed | 1.2 s, 23 at depth 4 | 1.1 s, 94 at depth 4, and none a minute later |
+| A third of all nodes killed: all can post, all are fed | over 3 s, 6.4 s | 1.4 s, 2.3 s |
+| A third frozen | over 3 s, 15.3 s | 2.7 s, 8.7 s |
+| A third withhold | 781 unfed after 30 s | 17 after 25 s, none after 40 s |
+| A region's validators killed: its 376 can post, are fed | none after 20 s | 1.2 s, 3.0 s |
+| They return | all 376 stay abroad | home in 24 s |
+| Every validator restarted in turn | 47 trees, up to 9 deep, for good | at most 4 deep after 7 s |
+
+The changes:
+
+- **A standby is replaced when it is lost**, not 3 s later, and while too few answer the follower also tries other regions. It used to wait for each of 24 dead neighbours in turn.
+- **A contact that cannot be reached is not blamed**, so neighbours keep being tried. A far standby is given up only when a near one answers.
+- **Followers climb.** One that is fed from afar, or is more than three hops down, searches again while it is being fed.
+- **A follower remembers who withheld**, offers nobody a place while it is unfed itself, and changes a standby when a search finds nothing.
+- **After being starved it trusts only deeper nodes.** Near the top honest nodes are full, so the ones with room are the ones that withhold.
+
+Withholding took several tries. Unfed after 30 s, of about 1,200, each step on top of the last:
+
+| | Unfed |
+|---|---|
+| Remember who withheld; everybody climbs | 575 |
+| Climb only from a poor place, which also cut dials from 17,345 a minute to 535 | 494 |
+| Offer no place while unfed | 255 |
+| Blame the validator at the root (a wrong guess, and removed) | 546 |
+| Instead change a standby after a fruitless search, and leave the blamed alone for 10 s | 173 |
+| Trust only deeper nodes, after the second time | 13 |
+| The same after the first time | 4 |
+
+The aim was none, and it is missed: a node shows what it is only when it is tried, so a few followers are unlucky many times. The test now asks for 99% in 30 s, and the rest in 30 more.
+The trees are then up to 8 deep. A withholding follower also keeps its place, even a validator's only one. Meanwhile an unfed follower fetches each block from a standby, 150 ms late.
+
+## What a failing origin costs a post
+
+In the simulator, the longest of 12 waits. Without a fault it is 1.2 s.
+
+| | One fails | All three standbys fail | The same, first design |
+|---|---|---|---|
+| Dead | 1.1 s | 1.1 s | 1.2 s |
+| Frozen | 1.1 s | 2.1 s | 2.6 s |
+| Accepts posts and drops them | 2.8 s | 6.0 s | 9.1 s |
+| The same during a flood | 8.5 s | 17.3 s | not saved in 10 minutes |
+
+A dropped post used to show only in a block with room. Under a flood it waited 20 s and then 40, by when the first liar had been forgiven.
+Now full blocks show it too: after four of them, no namespace is served twice while another waits. This still takes 5 s, so a lying origin and a flood together break the 6 s that a flood alone does not.
+
+Watching the stream's parts would show a drop about half a block sooner. It was not built: a frozen proposer would set it off for every waiting post at once, and a liar is left after its first drop anyway.
+
+## With real processes
+
+`test/upstream_test.go`, two runs each with a validator and with a follower as the upstream. The machine was shared with other work, so these are rough.
+In the first three rows 48 posts were in flight, and each was saved without a retry by the client.
+
+| The upstream | A read of a blob just saved elsewhere waited | Another upstream within |
+|---|---|---|
+| Is killed | under 10 ms | 1.7 s, which is the test's own post |
+| Is frozen | 150 to 160 ms | 1.8 to 1.9 s |
+| Sends heartbeats and commits but no blobs | 160 ms | 2.9 to 4.3 s |
+
+Posts that it dropped were saved after 2.0 to 2.5 s, and after 9.8 to 10.0 s when 24 other namespaces kept the blocks full.
+
+None of this shows in an ordinary failure. With 6 of 20 validators killed under `--wan`, the p99 was 0.29, 0.28 and 0.36 s above ideal before, and 0.33, -0.23 and 0.34 s after. Those runs have under 300 posts each.
+
+## Slow links and wrong clocks
+
+Three validators of ten in the simulator, 100 posts. The chain kept a block a second in every case.
+
+| | p50 | p90 | Longest |
+|---|---|---|---|
+| Nothing wrong | 0.61 s | 1.07 s | 1.22 s |
+| Clocks 0.7 s or an hour off, either way | 0.61 to 0.64 s | 1.10 to 1.23 s | 1.47 to 1.93 s |
+| Links 0.3 s slower | 0.86 s | 1.29 s | 1.86 s |
+| Links 2 s slower, at first | 0.90 s | 1.62 s | 2.46 s |
+| Links 2 s slower, now | 0.64 s | 1.13 s | 1.52 s |
+
+The first guess was that the follower handed its posts to a slow validator. Avoiding standbys that lag took the p90 only from 1.75 to 1.62 s.
+The rest was relays: a slow validator is heard as often as any, so it counted as live and was given shards to pass on. Now a relay must also keep up with the votes.
+One that is only 0.3 s slower does keep up, and still costs the median a quarter of a second.
+
+With real processes, two of seven validators behind an extra second each way left 40 blocks in 40 s, and a longest wait of 1.04 s.
