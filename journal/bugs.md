@@ -311,3 +311,11 @@ Every bug that a test or a check found in the system.
 - **Cause:** a namespace with nothing waiting took the last turn, and a single one could fill the queue.
 - **Fix:** see [overload.md](overload.md).
 - **Tests:** the same, `TestANamespaceUnderItsShareGoesAheadOfManyFlooders` and `TestOneNamespaceCannotFillTheQueue`.
+
+## A follower under a follower stayed unfed for seconds after a start
+
+- **Symptom:** it fetched every block, though its only contact could have fed it.
+- **Found by** `TestFollowersFeedFollowers`, which failed in two runs of three on a busy machine.
+- **Cause:** a follower that has just caught up offers no place until a block has been fed to it, and the one that it refused asked again only a second later.
+- **Fix:** a standby is asked as soon as its heartbeat shows that it is fed.
+- **Test:** `TestAStandbyIsAskedTheMomentThatItIsFedItself`.

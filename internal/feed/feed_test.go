@@ -118,6 +118,21 @@ func TestACycleIsBroken(t *testing.T) {
 	}
 }
 
+func TestAStandbyIsAskedTheMomentThatItIsFedItself(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	first, second := w.followers[0], w.followers[1]
+	first.Region, second.Region = w.validators[0].Region, w.validators[0].Region
+	second.seeker, w.validators[0].down = feed.NewSeeker(second.Contact, []wire.Contact{first.Contact}, second, w.rand), true
+	w.run(5 * time.Second)
+	w.validators[0].down = false
+	w.expect("the first is fed", 2*time.Second, func(s shape) bool { return s.unfed == 1 })
+	w.run(time.Second - w.now%time.Second) // to its next heartbeat
+	w.run(5 * nearby)
+	if !allFed(w.shape()) {
+		t.Error("the second is not fed")
+	}
+}
+
 func TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed(t *testing.T) {
 	var children feed.Children
 	asker := wire.Contact{Key: chain.PublicKey{1}}

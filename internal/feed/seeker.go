@@ -130,6 +130,9 @@ func (s *Seeker) Heartbeat(from chain.PublicKey, m *wire.Heartbeat, now time.Tim
 	if l == nil {
 		return
 	}
+	if s.upstream == nil && l.standby && l != s.asking && len(l.lineage) == 0 && len(m.Lineage) > 0 && len(s.leads) < maxLeads {
+		s.leads = append(s.leads, lead{l, len(m.Lineage) - 1}) // It has just become able to feed us.
+	}
 	l.state, l.heard, l.lineage = answering, now, m.Lineage
 	if m.Height < s.tips[0] {
 		l.failed = now // It is catching up, or its link is slow.
