@@ -319,3 +319,11 @@ Every bug that a test or a check found in the system.
 - **Cause:** a follower that has just caught up offers no place until a block has been fed to it, and the one that it refused asked again only a second later.
 - **Fix:** a standby is asked as soon as its heartbeat shows that it is fed.
 - **Test:** `TestAStandbyIsAskedTheMomentThatItIsFedItself`.
+
+## A layout could list any number of blobs
+
+- **Symptom:** decoding a 2,629-byte layout took 175 KB. No node writes such a record, and the index checksums it, so none was harmed.
+- **Found by** the store's `FuzzDecoders`, eight seconds after it got a cap on allocation.
+- **Cause:** the decoder read numbers for as long as there were bytes.
+- **Fix:** it stops at a block's most blobs, and refuses what is longer.
+- **Test:** a seed of `FuzzDecoders`.

@@ -86,7 +86,7 @@ func (l layout) encode() []byte {
 
 func decodeLayout(data []byte) (layout, error) {
 	var numbers []uint64
-	for rest := data; len(rest) > 0; {
+	for rest := data; len(rest) > 0 && len(numbers) <= 2*chain.MaxBlobsPerBlock; {
 		n, size := binary.Uvarint(rest)
 		if size <= 0 {
 			break

@@ -273,9 +273,10 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(append(recordHead(blob), blob.Bytes()...))
 	f.Add(layout{1, []location{{1, 0}, {2, 1 << 30}}}.encode())
 	f.Add((&state{Sequence: 7}).encode())
+	f.Add(layout{1, make([]location, 1400)}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if l, err := decodeLayout(data); err == nil && len(l.Blobs) > len(data)/2 {
-			t.Error("a layout has more blobs than its bytes can hold")
+		if l, err := decodeLayout(data); err == nil && len(l.Blobs) > min(len(data)/2, chain.MaxBlobsPerBlock) {
+			t.Error("a layout has more blobs than its bytes or a block can hold")
 		}
 		chaintest.CapAllocation(t, 4<<10+64*len(data), func() { decodeLayout(data); decodeState(data) })
 		if st, err := decodeState(data); err == nil && !slices.Equal(st.encode(), data) {
