@@ -15,7 +15,7 @@ const (
 	// streamGrace is before the deadline for an open, and after a seal is due.
 	streamGrace = 200 * time.Millisecond
 	votesGrace  = 350 * time.Millisecond
-	// headerGrace is for the header of a quorum's votes.
+	// headerGrace is for a header that others have voted on.
 	headerGrace = 30 * time.Millisecond
 
 	firstRetry = 100 * time.Millisecond
@@ -52,6 +52,8 @@ func (v *validator) lacks() (lack, time.Time) {
 		return lacksPrecommits, now.Add(votesGrace)
 	case v.ballot.Awaits() == chain.Prevote || s.Seal != nil:
 		return lacksPrevotes, now.Add(votesGrace)
+	case v.genesis.IncludesHonest(v.genesis.Power(v.ballot.Voters(chain.Prevote))):
+		return lacksHeader, now.Add(headerGrace) // Others are voting on a seal that we lack.
 	case s.Opened():
 		return lacksSeal, latest(now, v.sealDue()).Add(streamGrace)
 	}
