@@ -89,7 +89,11 @@ func (v *validator) askIfOverdue() {
 		return
 	}
 	a.tries++
-	a.next = v.host.Now().Add(min(time.Duration(a.tries)*firstRetry, lastRetry))
+	pause := min(time.Duration(a.tries)*firstRetry, lastRetry)
+	if v.proposerAt(v.next) == v.index {
+		pause = firstRetry // Once the others have committed, they will not wait long for our open.
+	}
+	a.next = v.host.Now().Add(pause)
 	v.reached(a.next)
 
 	s := v.now.streams.Current()
