@@ -327,3 +327,12 @@ Every bug that a test or a check found in the system.
 - **Cause:** the decoder read numbers for as long as there were bytes.
 - **Fix:** it stops at a block's most blobs, and refuses what is longer.
 - **Test:** a seed of `FuzzDecoders`.
+## A link that had only just gone silent could cost a round
+
+- **Symptom:** one round lost within two seconds of the break, in 4 of 1,440 runs.
+- **Found by** running `TestOneBrokenLinkCostsNoRound` with 120 seeds instead of 10.
+- **Causes:** three waits that each fitted a healthy network. A validator that lacked the seal waited until it was overdue, though others
+  were voting on it. The next proposer backed off between requests for a missing vote, and opened late. A pull could go to the same silent peer three times.
+- **Wrong guess:** that the next proposer's *first* request came too late. Making it earlier changed nothing.
+- **Fix:** ask for the seal once a third have prevoted; no back-off before one's own turn; never ask the same peer twice running.
+- **Test:** the same, which passed with 120 seeds on 4 and 7 validators. `make test` runs 10.

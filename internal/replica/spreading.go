@@ -180,6 +180,7 @@ func (v *validator) relay(s *wire.Shard, from *peer) {
 type pull struct {
 	next  time.Time
 	tries int
+	last  *peer // who was asked last, and has not answered
 }
 
 // pullMissing asks for the blobs that should have been here by now.
@@ -222,11 +223,11 @@ func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time
 		if !v.reached(p.next) {
 			continue
 		}
-		source := v.anyFellow(func(p *peer) bool { return holders.Has(p.validator) })
-		if near := v.neighbour(); near != nil && (p.tries%2 == 0 || source == nil) {
+		source := v.anyFellow(func(fellow *peer) bool { return holders.Has(fellow.validator) && fellow != p.last })
+		if near := v.neighbour(); near != nil && (p.tries%2 == 0 && near != p.last || source == nil) {
 			source = near
 		}
-		p.tries++
+		p.tries, p.last = p.tries+1, source
 		p.next = v.host.Now().Add(min(time.Duration(p.tries)*firstRetry, lastRetry))
 		v.reached(p.next)
 		if source != nil {
