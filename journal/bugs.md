@@ -336,3 +336,6 @@ Every bug that a test or a check found in the system.
 - **Wrong guess:** that the next proposer's *first* request came too late. Making it earlier changed nothing.
 - **Fix:** ask for the seal once a third have prevoted; no back-off before one's own turn; never ask the same peer twice running.
 - **Test:** the same, which passed with 120 seeds on 4 and 7 validators. `make test` runs 10.
+  That was only half of it: the last blocks of its own catch-up also counted against its new upstream, which it then shunned.
+- **Fix:** a standby is asked as soon as its heartbeat shows that it is fed, and blocks fetched within a second of joining or catching up do not count.
+- **Test:** `TestAStandbyIsAskedTheMomentThatItIsFedItself`, `TestBlocksFetchedJustAfterJoiningAreNotTheUpstreamsFault`.

@@ -9,15 +9,15 @@ The first design kept three standbys, and searched for an upstream only when it 
 
 The tests of `internal/feed` run the real code for 120 validators and 1,880 followers in five regions, on a simulated clock, without blocks.
 
-| | First design (ce3769c) | Now (9174caa) |
+| | First design (ce3769c) | Now |
 |---|---|---|
 | Start: all are fed | 1.2 s, 23 at depth 4 | 1.1 s, 94 at depth 4, and none a minute later |
-| A third of all nodes killed: all can post, all are fed | over 3 s, 6.4 s | 1.4 s, 2.3 s |
-| A third frozen | over 3 s, 15.3 s | 2.7 s, 8.7 s |
-| A third withhold | 781 unfed after 30 s | 17 after 25 s, none after 40 s |
-| A region's validators killed: its 376 can post, are fed | none after 20 s | 1.2 s, 3.0 s |
+| A third of all nodes killed: all can post, all are fed | over 3 s, 6.4 s | 1.4 s, 2.9 s |
+| A third frozen | over 3 s, 15.3 s | 2.7 s, 8.6 s |
+| A third withhold | 781 unfed after 30 s | 17 after 26 s, none after 55 s |
+| A region's validators killed: its 376 can post, are fed | none after 20 s | 1.2 s, 3.6 s |
 | They return | all 376 stay abroad | home in 24 s |
-| Every validator restarted in turn | 47 trees, up to 9 deep, for good | at most 4 deep after 7 s |
+| Every validator restarted in turn | 47 trees, up to 9 deep, for good | at most 4 deep after 2 s |
 
 The changes:
 
@@ -38,6 +38,7 @@ Withholding took several tries. Unfed after 30 s, of about 1,200, each step on t
 | Instead change a standby after a fruitless search, and leave the blamed alone for 10 s | 173 |
 | Trust only deeper nodes, after the second time | 13 |
 | The same after the first time | 4 |
+| Excuse the first second under a new upstream, which honest ones need (see [bugs.md](bugs.md)) | under 18 at 26 s |
 
 The aim was none, and it is missed: a node shows what it is only when it is tried, so a few followers are unlucky many times. The test now asks for 99% in 30 s, and the rest in 30 more.
 The trees are then up to 8 deep. A withholding follower also keeps its place, even a validator's only one. Meanwhile an unfed follower fetches each block from a standby, 150 ms late.

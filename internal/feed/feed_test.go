@@ -133,6 +133,20 @@ func TestAStandbyIsAskedTheMomentThatItIsFedItself(t *testing.T) {
 	}
 }
 
+func TestBlocksFetchedJustAfterJoiningAreNotTheUpstreamsFault(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	w.expect("it is fed", time.Second, allFed)
+	for _, c := range []struct {
+		after time.Duration
+		stays bool
+	}{{0, true}, {100 * time.Millisecond, true}, {2 * time.Second, true}, {3 * time.Second, false}} {
+		w.followers[0].seeker.Committed(false, w.clock().Add(c.after))
+		if _, stays := w.followers[0].seeker.Upstream(); stays != c.stays {
+			t.Fatalf("after a miss at %v, it stays: %t", c.after, stays)
+		}
+	}
+}
+
 func TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed(t *testing.T) {
 	var children feed.Children
 	asker := wire.Contact{Key: chain.PublicKey{1}}

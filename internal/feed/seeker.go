@@ -24,8 +24,9 @@ const (
 	firstClimb, longestClimb = 2 * time.Second, time.Minute
 	// maxMisses is how many blocks in a row an upstream may leave us to fetch.
 	maxMisses = 2
-	// A node that failed to feed us is not asked at all for a while, and is then
-	// the last resort for much longer, because such a node always has room.
+	excuseFor = time.Second
+	// A node that failed to feed us is not asked for a while if there are others
+	// to try. It is the last resort for much longer, because such a node always has room.
 	pardonAfter, shunFor = 10 * time.Second, 5 * time.Minute
 
 	maxLeads = 8 * fanOut
@@ -53,6 +54,7 @@ type Seeker struct {
 	upstream *link
 	rooted   time.Time // when its lineage last led to a validator
 	misses   int
+	excused  time.Time
 	missed   time.Time                     // when the last block was fetched, if it was
 	floor    int                           // the least depth of an upstream that we trust
 	shunned  map[chain.PublicKey]time.Time // since when
@@ -163,7 +165,7 @@ func (s *Seeker) Reply(from chain.PublicKey, m *wire.FollowReply, now time.Time)
 		}
 		s.upstream, s.rooted, s.leads = l, now, nil
 		if s.floor == 0 { // Once one has withheld, the next gets a single chance.
-			s.misses = 0
+			s.Excuse(now)
 		}
 		s.climbWait = firstClimb
 		s.planClimb(now)
@@ -177,10 +179,16 @@ func (s *Seeker) Reply(from chain.PublicKey, m *wire.FollowReply, now time.Time)
 	}
 }
 
+// Excuse notes that the stream under way cannot be expected whole, because we
+// have only just joined the upstream or are still catching up.
+func (s *Seeker) Excuse(now time.Time) { s.misses, s.excused = 0, now }
+
 // Committed notes whether a block near the tip came from the upstream or had to be fetched.
 func (s *Seeker) Committed(fed bool, now time.Time) {
-	if s.misses, s.missed = s.misses+1, now; fed {
+	if s.missed = now; fed {
 		s.misses, s.missed = 0, time.Time{}
+	} else if now.Sub(s.excused) > excuseFor {
+		s.misses++
 	}
 	switch {
 	case s.upstream == nil:
@@ -221,7 +229,11 @@ func (s *Seeker) shun(l *link, now time.Time) {
 }
 
 func (s *Seeker) beginSearch(now time.Time) {
-	maps.DeleteFunc(s.shunned, func(_ chain.PublicKey, since time.Time) bool { return now.Sub(since) > shunFor })
+	memory := shunFor
+	if s.upstream != nil && s.upstream.far {
+		memory = disfavour // Every block is late meanwhile, so a neighbour gets another chance sooner.
+	}
+	maps.DeleteFunc(s.shunned, func(_ chain.PublicKey, since time.Time) bool { return now.Sub(since) > memory })
 	if s.leads = nil; len(s.shunned) == 0 {
 		s.floor = 0
 	}
@@ -258,7 +270,7 @@ func (s *Seeker) search(now time.Time, tip uint64) {
 // One that is not fed is in a hurry: after its standbys it goes straight down a
 // tree, since there is always room at the bottom.
 func (s *Seeker) takeLead(now time.Time) (lead, bool) {
-	useless := func(l lead) bool { return now.Sub(s.shunned[l.Key]) < pardonAfter }
+	useless := func(l lead) bool { return len(s.known) > 1 && now.Sub(s.shunned[l.Key]) < pardonAfter }
 	order := func(a, b lead) int {
 		return cmp.Or(s.shunned[a.Key].Compare(s.shunned[b.Key]), falseFirst(a.far, b.far), falseFirst(!a.standby, !b.standby), b.depth-a.depth)
 	}

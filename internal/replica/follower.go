@@ -52,7 +52,9 @@ func (f *follower) streamed(p *peer, h *height, s chain.Statement) {
 }
 
 func (f *follower) moved(how arrival) {
-	if !f.behind() {
+	if f.behind() {
+		f.seeker.Excuse(f.host.Now())
+	} else {
 		f.seeker.Committed(how == byStream, f.host.Now())
 	}
 }
