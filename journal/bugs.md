@@ -339,3 +339,11 @@ Every bug that a test or a check found in the system.
   That was only half of it: the last blocks of its own catch-up also counted against its new upstream, which it then shunned.
 - **Fix:** a standby is asked as soon as its heartbeat shows that it is fed, and blocks fetched within a second of joining or catching up do not count.
 - **Test:** `TestAStandbyIsAskedTheMomentThatItIsFedItself`, `TestBlocksFetchedJustAfterJoiningAreNotTheUpstreamsFault`.
+
+## A burst of heights left a far validator a round trip behind, again and again
+
+- **Symptom:** with blocks every 100 ms, a validator 120 ms from the others trailed for 1.6 s at a stretch and missed its turns. Each missed turn caused the next burst.
+- **Found by** `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`, after an unrelated change moved its schedule.
+- **Cause:** the others make up lost time with several heights in a few milliseconds. One peer's messages then overtake another's by more than two heights, and were dropped.
+- **Fix:** each peer may have 64 small messages postponed, for up to eight more heights.
+- **Test:** the same, unchanged.

@@ -98,5 +98,6 @@ func (r *Replica) settle(how arrival, blocks ...chain.Block) {
 	}
 	r.pool.Recheck(r.earlierReceipt)
 	r.role.moved(how)
+	r.receivePostponed()
 	r.hold.Sweep(r.tipProof.Header.Blobs, r.ranks())
 }

@@ -33,7 +33,7 @@ func (h *height) decide(c chain.Certified) {
 }
 
 // heightAt returns one of the two heights above the tip, or nil. Whatever is
-// sent about any other is dropped: sync will bring its outcome.
+// sent about any other is postponed or dropped: sync will bring its outcome.
 func (r *Replica) heightAt(number uint64) *height {
 	switch number {
 	case r.now.number:
@@ -63,6 +63,9 @@ func (r *Replica) onStream(p *peer, m wire.Message) error {
 	r.hintBy(p, s)
 	h := r.heightAt(s.Height)
 	if h == nil {
+		if seal, ok := m.(*wire.Seal); !ok || seal.Polka == nil {
+			r.postpone(p, s.Height, m)
+		}
 		return nil
 	}
 	if s.Signer != r.orderAt(h).Proposer(s.Round) {

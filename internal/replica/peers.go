@@ -17,6 +17,7 @@ type peer struct {
 	validator int // its index, or -1
 	near      bool
 	heard     time.Time
+	early     []earlyMessage
 
 	// Requests that cost us more than they cost the peer are rationed.
 	answers, blobs, relays, follows allowance

@@ -45,6 +45,9 @@ func (v *validator) onVotes(p *peer, m *wire.Votes) error {
 			return errors.New("a message has too many votes of one validator")
 		}
 		v.hintBy(p, vote)
+		if len(m.Votes) == 1 {
+			v.postpone(p, vote.Height, m)
+		}
 		b, known := v.ballotAt(vote.Height), v.signer.Witnessed(vote.Signer)
 		counts := b != nil && b.Wants(vote)
 		if !counts && vote.Compare(known.Position) <= 0 && !v.isNewEvidence(known, vote) {
