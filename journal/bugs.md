@@ -346,4 +346,4 @@ Every bug that a test or a check found in the system.
 - **Found by** `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`, after an unrelated change moved its schedule.
 - **Cause:** the others make up lost time with several heights in a few milliseconds. One peer's messages then overtake another's by more than two heights, and were dropped.
 - **Fix:** each peer may have 64 small messages postponed, for up to eight more heights.
-- **Test:** the same, unchanged.
+- **Test:** the same, unchanged. It asks more than light allows: on 2 of 12 other seeds it fails, and in the one we traced the far validator was exactly its distance behind, with no sync.
