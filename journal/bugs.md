@@ -183,7 +183,7 @@ Every bug that a test or a check found in the system.
 - **Found by** the simulator, seeds 1862, 17470, 21229 and 21971, as soon as it drew short block intervals.
 - **Cause:** near the tip, sync asked for two heights a round trip, and never for more than a peer had claimed. Live messages count for only two heights above the tip, so they were always too early.
 - **Fix:** a peer that is a little ahead is asked for 16 heights beyond its claim, and owes only what it claimed. Its reply then arrives together with the live messages that follow it.
-- **Test:** `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`.
+- **Test:** `TestAPeerThatIsJustAheadIsAskedForMoreThanItClaimed`. `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip` showed it too, until early messages were postponed.
 
 ## A busy processor shrank the sync pipeline
 

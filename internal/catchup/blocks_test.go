@@ -78,6 +78,17 @@ func TestAMissedHeightIsAskedOfASecondPeerSoon(t *testing.T) {
 	}
 }
 
+func TestAPeerThatIsJustAheadIsAskedForMoreThanItClaimed(t *testing.T) {
+	peer := &server{name: "peer", tip: 100}
+	w := newWorld(t, small(), peer)
+	w.run(2*time.Second + tick) // It catches up, and so learns how small the blocks are.
+	w.Hint(peer.key(), 104, w.clock)
+	peer.tip, peer.asked = 110, 0
+	if w.reach(110, 500*time.Millisecond); peer.asked != 1 {
+		t.Fatalf("it took %d requests", peer.asked)
+	}
+}
+
 func TestACertificateAloneIsReasonToAsk(t *testing.T) {
 	w := newWorld(t, small())
 	w.startAt(smallTip - 1)
