@@ -56,7 +56,8 @@ No limit had to change. Neither size has run on real sockets.
 ## When to aggregate
 
 **All-to-all is right up to about 250 validators. Past about 350 on one core like our VMs', votes should be aggregated.**
-That is where the slower line crosses our target of 300 ms from seal to commit. The core is not full even at 500, but votes come in two
+That is where the slower line crosses our target of 300 ms from seal to commit; add the 35 ms by which the model is low at 120, and it
+crosses at 250. The core is not full even at 500, but votes come in two
 bursts, and the time to send and check them is on the critical path twice: it adds 21 ms from 120 to 250, and 73 more to 500.
 Certificates grow too, from 5 KB at 120 to 21 KB at 500, for every follower to check and to keep.
 
@@ -67,4 +68,4 @@ We built none of the remedies, so this order is reasoned, not measured:
 3. **Aggregate signatures** (BLS), which alone makes checking and certificates nearly constant. It needs other keys, and slower cryptography for each single vote.
 
 The last two put a relay between a vote and its quorum, and so need a fallback for one that is dead or lies. At 120 the most that they
-could win is the 25 ms above what the distances alone take.
+could win in the model is the 25 ms above the 223 that the distances alone take.
