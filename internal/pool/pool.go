@@ -32,7 +32,7 @@ type Post struct {
 	Promised bool
 	Attempt  Attempt
 
-	arrived  chain.Time
+	arrived  time.Time // by the monotonic clock: the wall clock may have been wrong then
 	attempts int
 	receipts []chain.Receipt // of the same length as Refs; Height is zero until committed
 	waiters  []*Waiter
@@ -137,8 +137,8 @@ func (p *Pool) Admits(ns chain.Namespace, blobs int) bool {
 
 // Add takes on a post. receipts has an element for each blob, which is zero
 // unless that blob is already committed.
-func (p *Pool) Add(ns chain.Namespace, blobs []chain.Blob, receipts []chain.Receipt, clock chain.Time) *Post {
-	post := &Post{Namespace: ns, Blobs: blobs, Refs: Refs(ns, blobs), receipts: receipts, arrived: clock}
+func (p *Pool) Add(ns chain.Namespace, blobs []chain.Blob, receipts []chain.Receipt, now time.Time) *Post {
+	post := &Post{Namespace: ns, Blobs: blobs, Refs: Refs(ns, blobs), receipts: receipts, arrived: now}
 	post.ID = queue.ID(post.Refs)
 	p.posts = append(p.posts, post)
 	p.load.Add(ns, len(blobs))
@@ -161,7 +161,7 @@ func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
 	for _, post := range slices.Clone(p.posts) {
 		// A node that is catching up may meet the same bytes in a block from
 		// long before the post, whose window is no answer to it.
-		if min(post.arrived, clock).Sub(h.Time) < p.genesis.RetryWindow() {
+		if clock.Add(-now.Sub(post.arrived)).Sub(h.Time) < p.genesis.RetryWindow() {
 			for i, ref := range post.Refs {
 				if index := slices.IndexFunc(h.Blobs, ref.Repeats); index >= 0 && post.receipts[i].Height == 0 {
 					post.receipts[i] = p.genesis.Receipt(h, index)

@@ -18,7 +18,7 @@ var (
 func TestAPostEndsWhenAllItsBlobsAreCommittedInItsNamespace(t *testing.T) {
 	p, tip := pool.New(net.Genesis), net.Anchor()
 	var got []chain.Receipt
-	post := p.Add("a", blobs, make([]chain.Receipt, 2), tip.Time)
+	post := p.Add("a", blobs, make([]chain.Receipt, 2), start)
 	post.Wait(func(receipts []chain.Receipt, _ error) { got = receipts })
 	post.Wait(func([]chain.Receipt, error) { t.Error("a forgotten waiter was called") })()
 	commit := func(ns chain.Namespace, blobs ...chain.Blob) {
@@ -38,15 +38,24 @@ func TestAPostEndsWhenAllItsBlobsAreCommittedInItsNamespace(t *testing.T) {
 func TestAnAncientBlockIsNoAnswer(t *testing.T) {
 	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
 	today := h.Time.Add(500 * time.Hour)
-	p.Add("a", blobs, make([]chain.Receipt, 2), today)
+	p.Add("a", blobs, make([]chain.Receipt, 2), start)
 	if p.Commit(h, today, start); p.Blobs() != 2 {
 		t.Fatal("a post got a receipt that had already expired")
 	}
 }
 
+func TestABlockSealedAfterThePostAnswersItHoweverLateItCommits(t *testing.T) {
+	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
+	p.Add("a", blobs, make([]chain.Receipt, 2), start)
+	late := 2 * net.RetryWindow()
+	if p.Commit(h, h.Time.Add(late), start.Add(late)); p.Blobs() != 0 {
+		t.Fatal("the post would be committed again and again")
+	}
+}
+
 func TestAPostThatABlockHadRoomForIsSentAgain(t *testing.T) {
 	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a")
-	post := p.Add("a", blobs, make([]chain.Receipt, 2), h.Time)
+	post := p.Add("a", blobs, make([]chain.Receipt, 2), start)
 	post.Try(net.Validators[0].Key, start)
 	post.Attempt.Accepted = true
 	later := start.Add(time.Second)
@@ -68,7 +77,7 @@ func TestFullBlocksGiveALostPostAwayOnlyByServingAnotherTwice(t *testing.T) {
 		"its namespace had a turn":       {[]chain.Namespace{"b", "b", "b", "a", "b", "b", "b", "b"}, 8},
 	} {
 		p, tip, now := pool.New(net.Genesis), net.Anchor(), start
-		post := p.Add("a", blobs[:1], make([]chain.Receipt, 1), tip.Time)
+		post := p.Add("a", blobs[:1], make([]chain.Receipt, 1), start)
 		post.Try(net.Validators[0].Key, now)
 		post.Attempt.Accepted = true
 		for i, ns := range c.namespaces {

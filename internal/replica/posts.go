@@ -80,7 +80,7 @@ func (r *Replica) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 	for _, ref := range refs {
 		r.notify(Posted, ref.Commitment)
 	}
-	return r.pool.Add(ns, blobs, receipts, r.host.Clock()), nil, nil
+	return r.pool.Add(ns, blobs, receipts, r.host.Now()), nil, nil
 }
 
 // earlierReceipt returns the receipt that answers a repeated post, or a zero one.
