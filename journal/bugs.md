@@ -347,3 +347,19 @@ Every bug that a test or a check found in the system.
 - **Cause:** the others make up lost time with several heights in a few milliseconds. One peer's messages then overtake another's by more than two heights, and were dropped.
 - **Fix:** each peer may have 64 small messages postponed, for up to eight more heights.
 - **Test:** the same, unchanged. It asks more than light allows: on 2 of 12 other seeds it fails, and in the one we traced the far validator was exactly its distance behind, with no sync.
+
+## A post made while the clock was ahead was committed again and again
+
+- **Symptom:** with a retry window shorter than a commit takes, a post was in many blocks and never got its receipt.
+- **Found by** the simulator, seed 152162 of the first run of 200,000.
+- **Cause:** a block answers a post only if it is not much older than the post. The post's time came from a wall clock that had jumped, so the check fell back on the present.
+- **Fix:** the post's time is kept on the monotonic clock, and converted when it is needed.
+- **Test:** the seed, and `TestABlockSealedAfterThePostAnswersItHoweverLateItCommits`.
+
+## Validators that withheld blobs could spoil honest rounds
+
+- **Symptom:** three liars of six, with under a third of the power, slowed the chain to a block in four seconds.
+- **Found by** the simulator, seed 134666 of the same run.
+- **Cause:** as relays they starved the spread, and pulls then went to random neighbours and voters, mostly the liars. The one validator sure to hold the blob was no likelier than they.
+- **Fix:** the second request, and every fourth after it, goes to the proposer.
+- **Test:** the seed.

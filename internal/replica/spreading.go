@@ -209,7 +209,7 @@ func (v *validator) pullMissing() {
 	}
 }
 
-// pullFrom asks by turns a neighbour, which is quick if it has the blob, and one of those who should.
+// pullFrom asks for each blob that is missing, of one fellow at a time.
 func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time.Duration) {
 	for _, ref := range refs {
 		if _, ok := v.blob(ref.Commitment); ok {
@@ -223,10 +223,7 @@ func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time
 		if !v.reached(p.next) {
 			continue
 		}
-		source := v.anyFellow(func(fellow *peer) bool { return holders.Has(fellow.validator) && fellow != p.last })
-		if near := v.neighbour(); near != nil && (p.tries%2 == 0 && near != p.last || source == nil) {
-			source = near
-		}
+		source := v.source(p, holders)
 		p.tries, p.last = p.tries+1, source
 		p.next = v.host.Now().Add(min(time.Duration(p.tries)*firstRetry, lastRetry))
 		v.reached(p.next)
@@ -235,6 +232,21 @@ func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time
 			v.notify(Pulled, ref.Commitment)
 		}
 	}
+}
+
+// source returns whom to ask next: first a neighbour, which is quick if it has
+// the blob; then the proposer, which has it unless it lies; then twice
+// another that should; and so on.
+func (v *validator) source(p *pull, holders chain.Set) *peer {
+	holds := func(fellow *peer) bool { return holders.Has(fellow.validator) && fellow != p.last }
+	if proposer := v.byKey[v.genesis.Validators[v.proposerAt(v.now)].Key]; p.tries%4 == 1 && proposer != nil && holds(proposer) {
+		return proposer
+	}
+	holder, near := v.anyFellow(holds), v.neighbour()
+	if holder == nil || p.tries%4 == 0 && near != p.last {
+		return near
+	}
+	return holder
 }
 
 func (v *validator) onWant(p *peer, m *wire.Want) {
