@@ -363,3 +363,11 @@ Every bug that a test or a check found in the system.
 - **Cause:** as relays they starved the spread, and pulls then went to random neighbours and voters, mostly the liars. The one validator sure to hold the blob was no likelier than they.
 - **Fix:** the second request, and every fourth after it, goes to the proposer.
 - **Test:** the seed.
+
+## A sync reply outlived its asker
+
+- **Symptom:** an honest node banned another for ten seconds, for a reply that started at the wrong height.
+- **Found by** the simulator, seed 108690, in the second long run.
+- **Cause:** the asker restarted while the reply was being read from disk, and gave the same ID to a different request. The reply was sent on the new session.
+- **Fix:** a reply goes only to the session that asked for it.
+- **Test:** the seed.

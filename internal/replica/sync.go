@@ -134,7 +134,10 @@ func (r *Replica) serveSync() {
 			reply := catchup.Serve(r.store, request.SyncRequest)
 			return func() {
 				s.serving--
-				r.host.Send(reply, request.from.Key)
+				// A peer that has restarted meanwhile may have given this ID to another request.
+				if r.byKey[request.from.Key] == request.from {
+					r.host.Send(reply, request.from.Key)
+				}
 				r.repairUnserved(held, request.SyncRequest, reply)
 			}
 		})
