@@ -65,7 +65,7 @@ func (d *dialer) needed() bool {
 	return n.sessions[d.peer.Key] == nil && time.Now().After(n.bans[d.peer.Key])
 }
 
-// connect starts an attempt every redialInterval until one is answered, without
+// connect starts an attempt every silentRedial until one is answered, without
 // giving up on the earlier ones: silence may be a partition that has just
 // healed, or a long way. It returns nothing if the peer has called meanwhile.
 func (d *dialer) connect(ctx context.Context) (net.Conn, error) {
@@ -101,7 +101,7 @@ func (d *dialer) connect(ctx context.Context) (net.Conn, error) {
 			return a.socket, a.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(redialInterval):
+		case <-time.After(silentRedial):
 		}
 	}
 	return nil, nil

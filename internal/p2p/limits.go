@@ -14,7 +14,7 @@ const (
 
 // Noticing a dead session, and getting a new one. A session survives a stall of
 // silenceTimeout - keepaliveInterval. After a partition, an attempt to connect
-// starts within redialInterval, and needs three round trips.
+// starts within silentRedial, and needs three round trips.
 const (
 	keepaliveInterval = 1500 * time.Millisecond // longer than a block, so that votes make it unnecessary
 	silenceTimeout    = 5 * time.Second
@@ -22,7 +22,8 @@ const (
 	connectTimeout    = 2 * time.Second
 	firstRedial       = 40 * time.Millisecond
 	redialInterval    = 700 * time.Millisecond
-	refusedRedial     = 2 * time.Second // being refused costs both sides a handshake
+	silentRedial      = 300 * time.Millisecond // longer than a round trip on Earth
+	refusedRedial     = 2 * time.Second        // being refused costs both sides a handshake
 )
 
 // Memory. Bounds that must hold a few of the largest frames grow with them.
