@@ -3,14 +3,15 @@
 # Modules of their own keep the dependencies of tests and comparisons out of the node.
 MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
 
-.PHONY: build test lint unit modules long planted spec tools
+.PHONY: build test lint unit modules long simulated planted spec tools
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
 
-# One after another, also under -j: each step wants the machine to itself.
+# The steps with real processes and clocks each want the machine to themselves. The rest can share it.
 test:
-	$(MAKE) -j1 tools lint unit modules long planted spec
+	$(MAKE) -j1 tools lint unit modules long
+	$(MAKE) -j3 -O simulated planted spec
 
 tools:
 	.ci/install
@@ -33,10 +34,13 @@ unit:
 modules:
 	@set -ex; for module in $(MODULES); do go -C $$module vet ./...; go -C $$module test -count=1 ./...; done
 
-# The packages that have tests behind the tag, one at a time and at full speed.
+# The tests behind the tag, at full speed: first those with real processes.
 long:
-	go test -tags long -count=1 -p 1 -timeout 60m \
-		$$(git grep -l '^//go:build.*long' -- '*_test.go' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
+	go test -tags long -count=1 -timeout 60m ./test
+
+simulated:
+	go test -tags long -count=1 -timeout 60m \
+		$$(git grep -l '^//go:build.*long' -- 'internal/*_test.go' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
 
 # Each planted bug must be caught by the simulator.
 planted:
