@@ -371,3 +371,11 @@ Every bug that a test or a check found in the system.
 - **Cause:** the asker restarted while the reply was being read from disk, and gave the same ID to a different request. The reply was sent on the new session.
 - **Fix:** a reply goes only to the session that asked for it.
 - **Test:** the seed.
+
+## A validator that always learned the decision first never voted
+
+- **Symptom:** of two validators with power 5 and 1, the smaller committed every block and signed nothing, so it counted as silent and got no turn.
+- **Found by** the simulator, seed 196914, in the third long run.
+- **Cause:** the seal and a whole quorum arrived together, and a decided height needs no vote.
+- **Fix:** after eight such heights a validator prevotes nil, to show that it is alive.
+- **Test:** the seed.

@@ -149,8 +149,21 @@ func (v *validator) takeDecision() bool {
 	if v.ok(err) {
 		v.now.decide(certified)
 		v.notify(Decided, c.Digest)
+		v.showLife()
 	}
 	return true
+}
+
+// quietHeights is how many heights in a row a validator may decide without having signed.
+const quietHeights = 8
+
+// showLife prevotes nil, which is always safe, if every decision comes before
+// we can vote. Otherwise we would count as silent, and get no turn, for good.
+func (v *validator) showLife() {
+	at := v.at(chain.Prevote)
+	if v.ballot.Voting() && v.signer.Last().Height+quietHeights < at.Height && v.signer.Allows(at) {
+		v.cast(consensus.Cast{At: at})
+	}
 }
 
 // observe tells the machine what has become true of the stream, the blobs and the time.
