@@ -379,3 +379,10 @@ Every bug that a test or a check found in the system.
 - **Cause:** the seal and a whole quorum arrived together, and a decided height needs no vote.
 - **Fix:** after eight such heights a validator prevotes nil, to show that it is alive.
 - **Test:** the seed.
+
+## A receipt that was not the newest
+
+- **Symptom:** in 32 of 19,077 lookups, `/receipt` gave an older receipt although the same bytes already had a newer one in another namespace.
+- **Found by** an independent review's own client.
+- **Cause:** `17f195f` answered at once inside the retry window, to save the caller a second or two, and weakened the documents to match.
+- **Fix:** reverted. A fault may cost time, never a right answer.

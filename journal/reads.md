@@ -28,9 +28,9 @@ Let B be the clock bound. A read arrives at A by the node's clock, and some bloc
 Step 1 needs the bound on *early* headers to be the same in every round, so only the bound on late ones widens. The node reads its tip before
 its index, so that the index covers at least that tip. If its clock is more than B slow, a 404 can be wrong. If it is fast, the node waits longer or says 503.
 
-The same rule guards 410 by hash and `/receipt`, since the bytes may have been posted again. At first that made every receipt take one to two seconds.
-Now a node that is live, with no block overdue, answers at once from inside the retry window. That is exact for the receipt's namespace, which is what settles a post.
-It gives up one case: the same bytes in another namespace, in a block that has not yet reached this node. Lists avoid the wait by saying through which height they are complete. An unknown route is 400, because op-node would take a mistyped URL's 404 for lost data.
+The same rule guards 410 by hash, since the bytes may have been posted again, and `/receipt`, since they may have a newer one in another namespace.
+That makes every receipt take one to two seconds. Answering at once from inside the retry window would be right only for one namespace, and the route
+has none. Lists avoid the wait by saying through which height they are complete. An unknown route is 400, because op-node would take a mistyped URL's 404 for lost data.
 
 `TestALaggingNodeNeverDeniesAReceipt` and `TestNotFoundWaitsForABlockPastTheHorizon` hold the rule on a fake clock.
 

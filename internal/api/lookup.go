@@ -99,9 +99,9 @@ func expired(height, earliest uint64) error {
 	return p
 }
 
-// newest finds where a commitment was last committed. It waits for the horizon,
-// unless it sees a place inside the window of which the caller says that it will do.
-func (s *server) newest(ctx context.Context, commitment chain.Hash, willDo func(place store.Placement, tip chain.Time) bool) (store.Placement, error) {
+// newest finds where a commitment was last committed. With anyCopy, the first
+// place seen inside the window will do. Every other answer waits for the horizon.
+func (s *server) newest(ctx context.Context, commitment chain.Hash, anyCopy bool) (store.Placement, error) {
 	var place store.Placement
 	horizon := s.horizon()
 	err := s.await(ctx, func(b store.Bounds) (bool, error) {
@@ -114,7 +114,7 @@ func (s *server) newest(ctx context.Context, commitment chain.Hash, willDo func(
 		case err != nil:
 			return false, err
 		case b.Tip.Time <= horizon:
-			return held && willDo(place, b.Tip.Time), nil
+			return held && anyCopy, nil
 		case held:
 			return true, nil
 		case found:
@@ -125,15 +125,9 @@ func (s *server) newest(ctx context.Context, commitment chain.Hash, willDo func(
 	return place, err
 }
 
-// newestReceipt need not wait for the horizon inside the retry window, where the
-// namespace can have no newer receipt. Another namespace can, so the node must
-// still be current: live, and with no block overdue when the request arrived.
+// newestReceipt always waits for the horizon, since the same bytes may just have been posted again.
 func (s *server) newestReceipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
-	arrival, horizon := chain.TimeOf(time.Now()), s.horizon()
-	place, err := s.newest(ctx, commitment, func(place store.Placement, tip chain.Time) bool {
-		current := arrival.Sub(tip) < s.Genesis.BlockInterval.Duration && s.requireLive() == nil
-		return current && horizon.Sub(place.Time) < s.Genesis.RetryWindow()
-	})
+	place, err := s.newest(ctx, commitment, false)
 	if err != nil {
 		return chain.Receipt{}, err
 	}
@@ -147,7 +141,7 @@ func (s *server) newestReceipt(ctx context.Context, commitment chain.Hash) (chai
 // withBlobOf is withBlob for a commitment. Any copy will do, since all are the same.
 func (s *server) withBlobOf(ctx context.Context, commitment chain.Hash, send sender) error {
 	for {
-		place, err := s.newest(ctx, commitment, func(store.Placement, chain.Time) bool { return true })
+		place, err := s.newest(ctx, commitment, true)
 		if err != nil {
 			return err
 		}

@@ -57,27 +57,6 @@ func TestNotFoundWaitsForABlockPastTheHorizon(t *testing.T) {
 	})
 }
 
-func TestAReceiptWaitsOnlyIfItsNamespaceCouldHaveANewerOne(t *testing.T) {
-	run(t, func(t *testing.T, n *apitest.Network) {
-		node := n.Add(func(c *api.Config) { c.Archive = true })
-		r := must(node.Post(t.Context(), "a", []byte("x")))
-		waits := func() bool {
-			start := time.Now()
-			if got := must(node.Receipt(t.Context(), r.Commitment)); got != r {
-				t.Errorf("receipt %+v, want %+v", got, r)
-			}
-			return time.Since(start) > 0
-		}
-		if waits() {
-			t.Error("waited inside the retry window")
-		}
-		time.Sleep(n.RetryWindow() - n.ClockBound.Duration)
-		if !waits() {
-			t.Error("did not wait, though by another clock the retry window may be over")
-		}
-	})
-}
-
 func TestALaggingNodeNeverDeniesAReceipt(t *testing.T) {
 	for _, belief := range []client.State{client.Live, client.Syncing, client.Stalled} {
 		run(t, func(t *testing.T, n *apitest.Network) {
@@ -133,7 +112,7 @@ func TestAStalledNodeSaysOnlyWhatCannotBeStale(t *testing.T) {
 		must(node.Blob(ctx, r.Commitment))
 		must(node.List(ctx, "a", 1, r.Height))
 		ask(node, "GET /livez", nil).want(t, http.StatusOK)
-		for _, path := range []string{"/readyz", "/v1/blocks/latest", "/v1/namespaces/a/blobs", "/v1/events", "/v1/blobs/" + r.Commitment.String() + "/receipt"} {
+		for _, path := range []string{"/readyz", "/v1/blocks/latest", "/v1/namespaces/a/blobs", "/v1/events"} {
 			if a := ask(node, "GET "+path, nil).want(t, http.StatusServiceUnavailable); !bytes.Contains(a.body, []byte("stalled")) {
 				t.Errorf("%s gives no reason: %s", path, a.body)
 			}
