@@ -76,6 +76,9 @@ func TestSlowAndEndlessRequestsAreCutOff(t *testing.T) {
 				default:
 					sent += len(c.forever)
 				}
+				if !strings.HasPrefix(c.start, "POST") { // Only a refused post may be drained.
+					sent, discarded = sent+discarded, 0
+				}
 				if sent > 4<<20 || discarded > 9<<20 || time.Since(start) > 25*time.Second {
 					t.Fatalf("%s: still open after %d bytes, %d more since its refusal, and %v", name, sent, discarded, time.Since(start))
 				}

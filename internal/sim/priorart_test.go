@@ -16,15 +16,28 @@ import (
 
 // These are bugs that other engines have had. See docs/prior-art.md.
 
-// inRoundZero runs for some heights, and fails if a round does, unless its proposer got itself banned.
+// inRoundZero runs for some heights, and fails if a round does, unless its proposer was banned at that height.
 func (w *world) inRoundZero(heights uint64) {
-	from := w.witness.height + 2
-	w.until("the chain has gone on", func() bool { return w.witness.height >= from+heights })
+	type ban struct {
+		by, of *node
+		height uint64
+	}
+	from, bans := w.witness.height+2, map[ban]bool{}
+	w.until("the chain has gone on", func() bool {
+		for _, n := range w.running() {
+			for _, peer := range w.nodes {
+				if w.now < n.process.peering(peer).bannedUntil {
+					bans[ban{n, peer, n.tip() + 1}] = true
+				}
+			}
+		}
+		return w.witness.height >= from+heights
+	})
 	for _, n := range w.running() {
 		for height := from; height < from+heights && height <= n.tip(); height++ {
 			round := must(n.process.store.Proof(height)).Certificate.Round
 			for proposer := range w.witness.order(height).Before(round).All() {
-				if n.process.peering(w.nodes[proposer]).bannedUntil == 0 && n.liar == nil {
+				if !bans[ban{n, w.nodes[proposer], height}] && n.liar == nil {
 					w.fail("%s committed block %d in round %d", n, height, round)
 					return
 				}
