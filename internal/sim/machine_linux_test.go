@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	byteTime = 80 * time.Nanosecond // 100 Mbit/s
-	framing  = 25                   // bytes of a chunk's header and a TLS record
+	framing = 25 // bytes of a chunk's header and a TLS record
 	// socketTime is an estimate for each end of a message: half of what journal/transport.md measured for both.
 	socketTime = 23 * time.Microsecond
 	turnTime   = 500 * time.Microsecond // as in the node's loop
@@ -124,7 +123,7 @@ func (m *machine) transmit(p packet) {
 	m.totals[p.account+"-msgs"]++
 	m.totals[p.account+"-kB"] += float64(size) / 1000
 	m.charge("sockets", socketTime)
-	length, leaves := time.Duration(size)*byteTime, max(m.uplink, m.core)
+	length, leaves := time.Duration(8*size)*time.Microsecond/time.Duration(*linkSpeed), max(m.uplink, m.core)
 	m.uplink = leaves + length
 	m.after(leaves+wan.RoundTrip(m.region, to.region)/2-m.now, func() {
 		to.downlink = max(to.downlink, m.now) + length

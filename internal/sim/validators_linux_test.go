@@ -19,6 +19,9 @@ import (
 var (
 	loadLength = flag.Duration("length", 20*time.Second, "for how much simulated time BenchmarkValidators posts")
 	slowdown   = flag.Float64("slowdown", 1, "how many times slower than this machine's the cores of BenchmarkValidators are")
+	blockBlobs = flag.Int("max-blobs", 6, "how many blobs a block of BenchmarkValidators holds")
+	postRate   = flag.Float64("rate", 3, "posts a second in BenchmarkValidators")
+	linkSpeed  = flag.Int("mbit", 100, "of each link in BenchmarkValidators")
 )
 
 // BenchmarkValidators shows how cost grows with the number of validators, on Tidewater's links and
@@ -52,7 +55,9 @@ type fleet struct {
 }
 
 func newFleet(b *testing.B, size int) *fleet {
-	network := chaintest.New(size, func(p *chain.Params) { p.Retention.Duration = 5 * time.Second }) // Disks are in memory.
+	network := chaintest.New(size, func(p *chain.Params) {
+		p.MaxBlobs, p.Retention.Duration = *blockBlobs, 5*time.Second // Disks are in memory.
+	})
 	f := &fleet{
 		b: b, dice: newDice(1, 0), genesis: network.Genesis, limits: wire.LimitsOf(network.Genesis),
 		totals: map[string]float64{}, sealed: map[chain.Hash]time.Duration{}, blocks: map[uint64]chain.Hash{},
@@ -84,7 +89,7 @@ func (f *fleet) measure() {
 
 	var waits []time.Duration
 	posts, start := 0, f.now.Truncate(time.Second)+time.Second // Every size meets the tick at the same phase.
-	for post := range traffic.Tidewater(1, 3) {
+	for post := range traffic.Tidewater(1, *postRate) {
 		if post.At > *loadLength {
 			break
 		}
