@@ -102,12 +102,18 @@ type Pool struct {
 	genesis *chain.Genesis
 	posts   []*Post // oldest first
 	load    queue.Load
-	blobs   map[chain.Hash]chain.Blob
+	blobs   map[chain.Hash]sharedBlob
+}
+
+// sharedBlob is bytes that several posts may have.
+type sharedBlob struct {
+	chain.Blob
+	posts int
 }
 
 // New returns an empty pool.
 func New(g *chain.Genesis) *Pool {
-	return &Pool{genesis: g, load: queue.NewLoad(g), blobs: map[chain.Hash]chain.Blob{}}
+	return &Pool{genesis: g, load: queue.NewLoad(g), blobs: map[chain.Hash]sharedBlob{}}
 }
 
 // Posts returns the posts, oldest first.
@@ -119,7 +125,7 @@ func (p *Pool) Blobs() int { return p.load.Total() }
 // Blob returns one of the posts' blobs.
 func (p *Pool) Blob(commitment chain.Hash) (chain.Blob, bool) {
 	blob, ok := p.blobs[commitment]
-	return blob, ok
+	return blob.Blob, ok
 }
 
 // Find returns a post by its ID, or nil.
@@ -141,8 +147,7 @@ func (p *Pool) Add(ns chain.Namespace, blobs []chain.Blob, receipts []chain.Rece
 	post := &Post{Namespace: ns, Blobs: blobs, Refs: Refs(ns, blobs), receipts: receipts, arrived: now}
 	post.ID = queue.ID(post.Refs)
 	p.posts = append(p.posts, post)
-	p.load.Add(ns, len(blobs))
-	p.index(post)
+	p.count(post, 1)
 	return post
 }
 
@@ -230,18 +235,20 @@ func (p *Pool) Fail(post *Post, err error) { p.finish(post, nil, err) }
 
 func (p *Pool) finish(post *Post, receipts []chain.Receipt, err error) {
 	p.posts = slices.DeleteFunc(p.posts, func(other *Post) bool { return other == post })
-	p.load.Add(post.Namespace, -len(post.Blobs))
-	clear(p.blobs) // Another post may have the same bytes.
-	for _, other := range p.posts {
-		p.index(other)
-	}
+	p.count(post, -1)
 	for _, waiter := range slices.Clone(post.waiters) {
 		(*waiter)(slices.Clone(receipts), err)
 	}
 }
 
-func (p *Pool) index(post *Post) {
+// count counts a post's blobs in, with a sign of 1, or out, with -1.
+func (p *Pool) count(post *Post, sign int) {
+	p.load.Add(post.Namespace, sign*len(post.Blobs))
 	for _, blob := range post.Blobs {
-		p.blobs[blob.Commitment()] = blob
+		if posts := p.blobs[blob.Commitment()].posts + sign; posts > 0 {
+			p.blobs[blob.Commitment()] = sharedBlob{blob, posts}
+		} else {
+			delete(p.blobs, blob.Commitment())
+		}
 	}
 }

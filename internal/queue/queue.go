@@ -36,6 +36,10 @@ type Entry struct {
 
 	since     time.Time
 	frontFrom time.Time // when it came to the front without its bytes, or zero
+
+	// What sorts a long queue.
+	place, arrival int
+	turn           time.Time
 }
 
 // Namespace returns the namespace of the entry's blobs.
@@ -45,8 +49,8 @@ func (e *Entry) Namespace() chain.Namespace { return e.Refs[0].Namespace }
 type Queue struct {
 	genesis    *chain.Genesis
 	holds      func(chain.BlobRef) bool
-	entries    []*Entry // in order of service, unless changed is set
-	changed    bool
+	entries    []*Entry // oldest first
+	byTurns    []*Entry // the order of a long queue; nil after a change
 	load       Load
 	served     map[chain.Namespace]time.Time // when last, as far back as memory
 	offered    []int                         // blobs, by origin
@@ -89,7 +93,7 @@ func (q *Queue) Add(origin int, refs []chain.BlobRef, now time.Time) {
 	}
 	i := slices.IndexFunc(q.entries, func(e *Entry) bool { return slices.Equal(e.Refs, refs) })
 	if i < 0 {
-		i, q.changed = len(q.entries), true
+		i, q.byTurns = len(q.entries), nil
 		q.entries = append(q.entries, &Entry{Refs: slices.Clone(refs), since: now})
 		q.load.Add(refs[0].Namespace, len(refs))
 	}
@@ -136,7 +140,7 @@ func (q *Queue) drop(e *Entry, gone func(chain.BlobRef) bool) {
 
 func (q *Queue) compact() {
 	q.entries = slices.DeleteFunc(q.entries, func(e *Entry) bool { return len(e.Refs) == 0 })
-	q.changed = true
+	q.byTurns = nil
 }
 
 // Held reports whether all of an entry's bytes are at hand.
@@ -146,25 +150,27 @@ func (q *Queue) Held(e *Entry) bool {
 
 // Order returns every entry, the next to be served first.
 func (q *Queue) Order() []*Entry {
-	if !q.changed {
-		return q.entries
-	}
-	q.changed = false
-	slices.SortStableFunc(q.entries, func(a, b *Entry) int { return a.since.Compare(b.since) })
 	if q.Blobs() <= FIFOBlocks*q.genesis.MaxBlobs {
 		return q.entries
 	}
+	if q.byTurns != nil {
+		return q.byTurns
+	}
 	// Namespaces take turns, the one that was served longest ago first. So one that
 	// posts less than its share goes ahead of any number that flood.
-	ahead, place := map[chain.Namespace]int{}, map[*Entry]int{}
-	for _, e := range q.entries {
-		place[e] = ahead[e.Namespace()]
+	ahead := map[chain.Namespace]int{}
+	for i, e := range q.entries {
+		e.place, e.turn, e.arrival = ahead[e.Namespace()], q.turn(e), i
 		ahead[e.Namespace()] += len(e.Refs)
 	}
-	slices.SortStableFunc(q.entries, func(a, b *Entry) int {
-		return cmp.Or(cmp.Compare(place[a], place[b]), q.turn(a).Compare(q.turn(b)))
+	q.byTurns = slices.Clone(q.entries)
+	slices.SortFunc(q.byTurns, func(a, b *Entry) int {
+		if a.place != b.place {
+			return a.place - b.place
+		}
+		return cmp.Or(a.turn.Compare(b.turn), a.arrival-b.arrival)
 	})
-	return q.entries
+	return q.byTurns
 }
 
 // turn returns when an entry's namespace was last served. A new name gets only
@@ -222,6 +228,9 @@ func (q *Queue) Since() (time.Time, bool) {
 // Pick returns the blobs to add to a stream that already names some: those of
 // the foremost entries that are held and that fit whole.
 func (q *Queue) Pick(taken []chain.BlobRef) []chain.BlobRef {
+	if len(taken) == q.genesis.MaxBlobs {
+		return nil
+	}
 	all := slices.Clone(taken)
 	for _, e := range q.Order() {
 		repeats := func(ref chain.BlobRef) bool { return slices.ContainsFunc(all, ref.Repeats) }

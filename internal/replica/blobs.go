@@ -8,6 +8,7 @@ import (
 func (r *Replica) onBlob(blob chain.Blob) {
 	if _, ok := r.hold.Get(blob.Commitment()); !ok {
 		r.hold.Put(blob)
+		r.gained++
 		r.notify(Received, blob.Commitment())
 	}
 }
@@ -66,9 +67,28 @@ func (r *Replica) ranks() cargo.Ranks {
 	return ranks
 }
 
+// supply sums up what there is to feed and to stage. Both take a look at every
+// blob of the block, and most calls of Advance come after a vote or a shard.
+type supply struct {
+	height          *height
+	round, messages int
+	decided         bool
+	gained          uint64
+}
+
+// hasChanged brings a supply up to date, and reports whether it was not.
+func (r *Replica) hasChanged(seen *supply) bool {
+	before := *seen
+	*seen = supply{r.now, r.now.streams.Round(), r.now.streams.Current().Added(), r.now.decision != nil, r.gained}
+	return *seen != before
+}
+
 // stageEarly writes the current stream's blobs as they arrive and syncs them in
 // the background, so that the precommit and the commit find them durable.
 func (r *Replica) stageEarly() {
+	if !r.hasChanged(&r.staged) {
+		return
+	}
 	var fresh []chain.Blob
 	for _, blob := range r.gatherSome(r.now.streams.Current().Refs()) {
 		if !r.now.staged[blob.Commitment()] {

@@ -109,6 +109,7 @@ func (r *Replica) onFollow(p *peer, m *wire.Follow) error {
 	if m.Feed && !p.follows.take(r.host.Now(), time.Second, 2) {
 		return nil
 	}
+	r.fed = supply{}
 	if reply := r.children.Request(p.Contact, m, r.role.lineage()); reply != nil {
 		r.host.Send(reply, p.Key)
 		r.host.Send(r.heartbeat(), p.Key)
@@ -118,6 +119,9 @@ func (r *Replica) onFollow(p *peer, m *wire.Follow) error {
 
 // feedChildren passes on what is new of the current stream and its blobs.
 func (r *Replica) feedChildren() {
+	if !r.hasChanged(&r.fed) {
+		return
+	}
 	if s := r.now.streams.Current(); r.now.decision == nil {
 		r.feed(r.now.number, s.Messages(), r.gatherSome(s.Refs()))
 	} else {

@@ -80,6 +80,7 @@ func (r *Replica) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 	for _, ref := range refs {
 		r.notify(Posted, ref.Commitment)
 	}
+	r.gained++
 	return r.pool.Add(ns, blobs, receipts, r.host.Now()), nil, nil
 }
 

@@ -96,6 +96,9 @@ type Replica struct {
 	server   syncServer
 	caught   []uint64 // by validator, the last height at which it equivocated
 
+	gained      uint64 // counts the arrivals of blobs, from peers and in posts
+	fed, staged supply // as of the last look
+
 	startedAt, committedAt, heartbeatAt time.Time
 
 	wake time.Time
@@ -163,6 +166,7 @@ func (r *Replica) dispatch(p *peer, m wire.Message) error {
 	case *wire.Heartbeat:
 		r.hint(p, m.Height)
 		r.children.Heard(p.Key, m.Height)
+		r.fed = supply{} // A child may have come near enough to be fed.
 	}
 	return r.role.receive(p, m)
 }

@@ -59,7 +59,9 @@ func (v *validator) spreadPosts() {
 	}
 	var front []chain.BlobRef
 	for _, e := range v.queue.Front(v.host.Now()) {
-		front = append(front, e.Refs...)
+		if slices.Contains(e.Origins, v.index) {
+			front = append(front, e.Refs...)
+		}
 	}
 	// As the proposer we can name a post of ours from further back, when those ahead lack their bytes.
 	front = append(front, v.ownRefs()...)

@@ -23,7 +23,13 @@ type Stream struct {
 	Open  *wire.Open
 	Parts []*wire.Part // by index; nil where one is missing
 	Seal  *wire.Seal
+
+	named []chain.BlobRef // by the parts
+	added int
 }
+
+// Added counts the messages that have arrived.
+func (s *Stream) Added() int { return s.added }
 
 // Messages returns what has arrived, in the order in which it was signed.
 func (s *Stream) Messages() (messages []wire.Message) {
@@ -46,16 +52,11 @@ func (s *Stream) Opened() bool { return s.Open != nil || s.Parts != nil || s.Sea
 
 // Refs returns the blobs that the stream names. Parts only announce them
 // early: once there is a seal, its header alone counts.
-func (s *Stream) Refs() (refs []chain.BlobRef) {
+func (s *Stream) Refs() []chain.BlobRef {
 	if s.Seal != nil {
 		return s.Seal.Header.Blobs
 	}
-	for _, part := range s.Parts {
-		if part != nil {
-			refs = append(refs, part.Ref)
-		}
-	}
-	return refs
+	return s.named
 }
 
 // At returns the statement that is held for a position of this stream, or nil.
@@ -157,6 +158,7 @@ func (b *Buffer) Add(at chain.Position, m wire.Message) {
 	}
 	s := b.Stream(at.Round)
 	b.streams[at.Round] = s
+	s.added++
 	switch m := m.(type) {
 	case *wire.Open:
 		s.Open = m
@@ -164,7 +166,12 @@ func (b *Buffer) Add(at chain.Position, m wire.Message) {
 		for len(s.Parts) <= at.Index {
 			s.Parts = append(s.Parts, nil)
 		}
-		s.Parts[at.Index] = m
+		s.Parts[at.Index], s.named = m, make([]chain.BlobRef, 0, len(s.Parts))
+		for _, part := range s.Parts {
+			if part != nil {
+				s.named = append(s.named, part.Ref)
+			}
+		}
 	case *wire.Seal:
 		s.Seal = m
 	}
