@@ -35,6 +35,8 @@ type Options struct {
 	Regions []string
 	// Proxied makes every node dial through its own proxy port; see [Network.EmulateLinks].
 	Proxied bool
+	// Mbit is the speed of a proxied node's link; 100 if it is zero.
+	Mbit uint
 	// OpenPosts lets nodes on public addresses take posts without a token.
 	OpenPosts bool
 
@@ -130,7 +132,7 @@ func (o Options) validate() error {
 
 // plan makes the whole network in memory, so that bad options leave nothing behind.
 func (o Options) plan(dir string, operator chain.PrivateKey) (*Network, []*home.Home, error) {
-	n := &Network{Dir: dir}
+	n := &Network{Dir: dir, Mbit: o.Mbit}
 	var homes []*home.Home
 	var contacts []home.Contact
 	for i := range o.Validators + o.Followers {

@@ -29,7 +29,8 @@ var ErrNoNetwork = errors.New("holds no network")
 type Network struct {
 	Dir            string `json:"-"`
 	launch.Charter `json:"-"`
-	Nodes          []Node `json:"nodes"` // validators first
+	Nodes          []Node `json:"nodes"`         // validators first
+	Mbit           uint   `json:"mbit,omitzero"` // see [Options]
 }
 
 // Node is an entry of network.json.
@@ -78,13 +79,13 @@ func (n *Network) Followers() []Node { return n.Nodes[len(n.Genesis.Validators):
 func (n *Network) Proxied() bool { return n.Nodes[0].Proxy != "" }
 
 // EmulateLinks carries the connections of a proxied network, with the distance
-// between its regions and 100 Mbit/s for each node, until the emulator is closed.
+// between its regions and a limited link for each node, until the emulator is closed.
 func (n *Network) EmulateLinks() (*wan.Emulator, error) {
 	machines := make([]wan.Node, len(n.Nodes))
 	for i, node := range n.Nodes {
 		machines[i] = wan.Node{Name: node.Name, Region: node.Region, P2P: node.P2P, Proxy: node.Proxy}
 	}
-	return wan.Start(machines, wan.Options{})
+	return wan.Start(machines, wan.Options{Mbit: float64(n.Mbit)})
 }
 
 // On returns the nodes that run on one machine.
