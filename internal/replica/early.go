@@ -21,6 +21,10 @@ type earlyMessage struct {
 
 // postpone keeps a small message, unverified, if its height is nearly due.
 func (r *Replica) postpone(p *peer, height uint64, m wire.Message) {
+	if len(p.early) == earlyMessages {
+		// Parts only announce, and those of one large block would crowd out its seal and the votes.
+		p.early = slices.DeleteFunc(p.early, func(e earlyMessage) bool { _, part := e.message.(*wire.Part); return part })
+	}
 	if height > r.next.number && height <= r.next.number+earlyHeights && len(p.early) < earlyMessages {
 		p.early = append(p.early, earlyMessage{height, m})
 	}
