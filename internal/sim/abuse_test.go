@@ -30,7 +30,7 @@ func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
 	stage(t, s, func(w *world) {
 		w.run(2 * time.Second)
 		for i, l := range w.plot.liars {
-			blob := ballast()[i]
+			blob := smallBallast()[i]
 			piece := shard.NewCoder(w.chain.Genesis).Split(blob, l.node.key)[0]
 			l.broadcast(&wire.Offer{Refs: []chain.BlobRef{blob.Ref("junk")}})
 			w.every(w.fate, 40*time.Millisecond, func() bool {

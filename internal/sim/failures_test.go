@@ -84,7 +84,7 @@ func (p *puppets) stream(height uint64, round int, blobs []chain.Blob) (proposer
 func TestAFollowerOutlastsThousandsOfHalfFinishedStreams(t *testing.T) {
 	const heights, rounds = 9, 120
 	stage(t, plain(1, 120, 1), func(w *world) {
-		p, junk := newPuppets(w), ballast()
+		p, junk := newPuppets(w), smallBallast()
 		var proposers chain.Set
 		for height := uint64(1); height <= heights+2; height++ {
 			var blobs []chain.Blob
@@ -108,7 +108,7 @@ func TestAFollowerOutlastsThousandsOfHalfFinishedStreams(t *testing.T) {
 		p.feed(&wire.Quorum{Proof: w.chain.Block(p.follower.store.Bounds().Tip, "").Proof()})
 
 		s := p.follower.replica.Status()
-		if p.peak > streamBudget {
+		if p.peak > streamBudget(w.maxBlobs) {
 			t.Errorf("the follower held %d bytes of streams", p.peak)
 		}
 		if s.Streams != 0 || s.StreamBytes != 0 {

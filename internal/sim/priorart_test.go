@@ -93,7 +93,7 @@ func TestReplaysAndFloodsCostNoRound(t *testing.T) {
 				for height := w.witness.height + 1; height <= w.witness.height+2 && l.node.up(); height++ {
 					for round, order := 1, w.witness.order(height); round < 50; round++ {
 						if at := (chain.Position{Height: height, Round: round, Step: chain.Part}); order.Proposer(round) == l.node.id {
-							ref := ballast()[round].Ref("junk")
+							ref := smallBallast()[round].Ref("junk")
 							l.broadcast(&wire.Part{Statement: l.sign(at, ref.Hash()), Ref: ref})
 						}
 					}

@@ -105,7 +105,17 @@ func draw(seed uint64) scenario {
 	if d.chance(0.04) {
 		s.faults = append(s.faults, ambush.name, ambush.name)
 	}
+	if validators < 8 && d.chance(0.04) {
+		s.enlargeBlocks(d)
+	}
 	return s
+}
+
+// enlargeBlocks gives blocks room for many small blobs, and posts enough to fill a quarter of it, or twice over.
+func (s *scenario) enlargeBlocks(d dice) {
+	s.maxBlobs, s.blobSize = oneOf(d, 20, 60, 60, 60, chain.MaxBlobsPerBlock), oneOf(d, 40, 300)
+	s.load = oneOf(d, 2.0, 4, 8, 16) / float64(s.maxBlobs) // A quarter of the posts are batches, of half a block on average.
+	s.bandwidth = s.bandwidth * s.maxBlobs / 6
 }
 
 // drawSize favours small networks: they have the same races at a fraction of the cost.

@@ -246,19 +246,28 @@ func (l *liar) flood() {
 	}
 }
 
-// ballast is more blobs than a node has room for. All runs share them, to hash them once.
-var ballast = sync.OnceValue(func() (blobs []chain.Blob) {
-	for d := newDice(0, 0); len(blobs)*chain.MaxBlobSize <= streamBudget+1<<20; {
-		blobs = append(blobs, chaintest.Blob(d.bytes(chain.MaxBlobSize)))
-	}
-	return blobs
-})
+// All runs share the ballast, to hash it once.
+var smallBallast, largeBallast = ballast(6), ballast(60)
+
+// ballast makes more blobs than a node has room for, with blocks of up to some size.
+func ballast(maxBlobs int) func() []chain.Blob {
+	return sync.OnceValue(func() (blobs []chain.Blob) {
+		for d := newDice(0, 0); len(blobs)*chain.MaxBlobSize <= streamBudget(maxBlobs)+1<<20; {
+			blobs = append(blobs, chaintest.Blob(d.bytes(chain.MaxBlobSize)))
+		}
+		return blobs
+	})
+}
 
 // floodBlobs fills a peer's memory in an instant, as if the liar's link had no limit.
 func (l *liar) floodBlobs() {
 	if sockets := l.node.process.sockets(); len(sockets) > 0 {
 		victim := oneOf(l.dice, sockets...).far
-		for _, blob := range ballast() {
+		blobs := smallBallast
+		if l.world.maxBlobs > 6 {
+			blobs = largeBallast
+		}
+		for _, blob := range blobs() {
 			victim.deliver(&wire.Blob{Blob: blob})
 		}
 	}

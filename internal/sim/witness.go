@@ -11,8 +11,8 @@ import (
 	"github.com/barge-chain/barge/internal/wire"
 )
 
-// streamBudget is the most that a node may hold of uncommitted streams.
-const streamBudget = 16 << 20
+// streamBudget is the most that a node may hold of uncommitted streams: 16 MiB for every six blobs of a block.
+func streamBudget(maxBlobs int) int { return maxBlobs * (16 << 20) / 6 }
 
 // witness tells package audit what the nodes do. It also holds them to the
 // rules behind the promises, because a broken rule takes a rare schedule to
@@ -230,7 +230,7 @@ func (x *witness) committed(p *process, h *chain.Header) {
 // inspect checks what a node says of itself.
 func (x *witness) inspect(p *process) {
 	w, s := x.world, p.replica.Status()
-	if s.StreamBytes > streamBudget {
+	if s.StreamBytes > streamBudget(w.maxBlobs) {
 		w.fail("%s holds %d bytes of streams", p.node, s.StreamBytes)
 	}
 	if s.Floor > 0 && !p.forgot {
