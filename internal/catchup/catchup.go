@@ -53,8 +53,9 @@ type Syncer struct {
 	now     time.Time
 	tip     uint64 // the store's, once the actions so far are applied
 	target  target
-	changed bool    // something happened since the last Step that it must look at
-	out     Actions // gathered for the next Step
+	fedAt   time.Time // see [Syncer.Fed]
+	changed bool      // something happened since the last Step that it must look at
+	out     Actions   // gathered for the next Step
 	wake    time.Time
 
 	peers    []*peer // cheapest first
@@ -76,6 +77,7 @@ type Syncer struct {
 type target struct {
 	height uint64
 	time   chain.Time
+	bytes  int       // of its blobs
 	since  time.Time // when Step first saw it
 }
 
@@ -93,8 +95,14 @@ func (s *Syncer) Certified(c chain.Certified) {
 		return
 	}
 	s.target = target{height: c.Header().Height, time: c.Header().Time}
+	for _, ref := range c.Header().Blobs {
+		s.target.bytes += ref.Size
+	}
 	s.changed = true
 }
+
+// Fed reports that live traffic has brought a blob that the next height needs.
+func (s *Syncer) Fed(now time.Time) { s.fedAt = now }
 
 // Step acts on all that has happened. It costs a few comparisons if nothing has.
 func (s *Syncer) Step(now time.Time, tip chain.Anchor) Actions {

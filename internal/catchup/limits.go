@@ -15,8 +15,8 @@ const (
 	maxBlocks   = 256                         // in a reply
 	maxHeaders  = 4096                        // in a reply
 	overshoot   = 16                          // heights asked for beyond the claim of a peer that is at most so far ahead
-	windowBytes = 24 << 20
-	batchBytes  = 8 << 20 // handed to the store in one Step, which blocks the caller
+	windowBytes = 24 << 20                    // or peerDepth blocks, if that is more
+	batchBytes  = 8 << 20                     // handed to the store in one Step, which blocks the caller
 
 	// The pipeline deepens while replies are prompt, so it fills a fast link and
 	// does not bury live traffic on a slow one.
@@ -40,6 +40,12 @@ const (
 	firstBench, longestBench = 10 * time.Second, time.Minute
 	firstRest, longestRest   = 50 * time.Millisecond, 2 * time.Second
 )
+
+// transit is what a block larger than a usual reply adds to the times above: the rest of it at 100 Mbit/s.
+// To ask again for what is still under way would only take the link from it.
+func transit(blockBytes int) time.Duration {
+	return time.Duration(max(0, blockBytes-replyBytes)) * 80 * time.Nanosecond
+}
 
 // headerSize and blockSize estimate bytes, on the wire and in memory alike. The
 // asker and the server must agree on them, to agree on when a reply is full.

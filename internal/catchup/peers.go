@@ -127,10 +127,15 @@ func (s *Syncer) liveHadItsChance(p *peer, height uint64) bool {
 	case max(p.claim, s.target.height) > s.tip+1:
 		return true
 	case p.claim == height:
-		return s.due(p.claimedAt.Add(grace))
+		return s.due(s.graceEnds(p.claimedAt))
 	default:
-		return s.due(s.target.since.Add(grace))
+		return s.due(s.graceEnds(s.target.since))
 	}
+}
+
+// graceEnds lets a large block take longer, for as long as its blobs keep coming.
+func (s *Syncer) graceEnds(decided time.Time) time.Time {
+	return decided.Add(grace + min(max(0, s.fedAt.Sub(decided)), transit(s.g.MaxBlockBytes())))
 }
 
 // load counts the replies that are expected from p in time.

@@ -31,6 +31,7 @@ type request struct {
 	peer     *peer
 	claim    uint64 // the peer's, when it was asked
 	sent     time.Time
+	slowAt   time.Time
 	deadline time.Time
 	slow     bool // it was unanswered for longer than is prompt; checking the reply does not count
 	overdue  bool // its heights may be asked of others, but a reply is still welcome
@@ -48,11 +49,15 @@ type chunk struct {
 
 func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration) {
 	s.lastID++
+	began := s.now
+	if why != forHeaders {
+		began = began.Add(transit(max(s.blockBytes, s.target.bytes)))
+	}
 	s.requests = append(s.requests, &request{
 		span: heights, id: s.lastID, purpose: why, peer: p, claim: p.claim,
-		sent: s.now, deadline: s.now.Add(timeout),
+		sent: s.now, slowAt: began.Add(prompt), deadline: began.Add(timeout),
 	})
-	s.wakeAt(s.now.Add(min(timeout, prompt)))
+	s.wakeAt(began.Add(min(timeout, prompt)))
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
 		ID: s.lastID, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
 		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1),
@@ -64,7 +69,7 @@ func (s *Syncer) expireRequests() {
 		if r.answered {
 			continue
 		}
-		r.slow = s.due(r.sent.Add(prompt))
+		r.slow = s.due(r.slowAt)
 		if !r.overdue && s.due(r.deadline) {
 			if r.overdue = true; r.purpose != forRepair {
 				s.strike(r)
@@ -91,12 +96,16 @@ func (s *Syncer) underWay(why purpose) []span {
 // pipeline has room for more.
 func (s *Syncer) covered(why purpose) (spans []span, room bool) {
 	spans = s.underWay(why)
-	pending, bytes := len(spans), len(spans)*replyBytes
+	each := replyBytes
+	if why == forBlocks {
+		each = max(each, s.blockBytes)
+	}
+	pending, bytes := len(spans), len(spans)*each
 	for _, c := range s.chunks {
 		spans = append(spans, c.span)
 		bytes += max(c.bytes, replyBytes/8) // The floor bounds their number too.
 	}
-	return spans, pending < s.depth && bytes < windowBytes
+	return spans, pending < s.depth && bytes < max(windowBytes, peerDepth*each)
 }
 
 func (s *Syncer) find(from chain.PublicKey, id uint64) int {

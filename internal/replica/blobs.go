@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/cargo"
 )
@@ -9,6 +11,9 @@ func (r *Replica) onBlob(blob chain.Blob) {
 	if _, ok := r.hold.Get(blob.Commitment()); !ok {
 		r.hold.Put(blob)
 		r.gained++
+		if slices.ContainsFunc(r.now.refs(), func(ref chain.BlobRef) bool { return ref.Matches(blob) }) {
+			r.syncer.Fed(r.host.Now())
+		}
 		r.notify(Received, blob.Commitment())
 	}
 }

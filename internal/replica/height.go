@@ -32,6 +32,14 @@ func (h *height) decide(c chain.Certified) {
 	h.decision = &decision{c, &wire.Quorum{Proof: c.Proof()}}
 }
 
+// refs returns the blobs that the height is known, or else expected, to have.
+func (h *height) refs() []chain.BlobRef {
+	if h.decision != nil {
+		return h.decision.Header().Blobs
+	}
+	return h.streams.Current().Refs()
+}
+
 // heightAt returns one of the two heights above the tip, or nil. Whatever is
 // sent about any other is postponed or dropped: sync will bring its outcome.
 func (r *Replica) heightAt(number uint64) *height {
