@@ -10,7 +10,7 @@ import (
 func (r *Replica) onBlob(blob chain.Blob) {
 	if _, ok := r.hold.Get(blob.Commitment()); !ok {
 		r.hold.Put(blob)
-		r.gained++
+		r.gained, r.receivedAt = r.gained+1, r.host.Now()
 		if slices.ContainsFunc(r.now.refs(), func(ref chain.BlobRef) bool { return ref.Matches(blob) }) {
 			r.syncer.Fed(r.host.Now())
 		}

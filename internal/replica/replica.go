@@ -100,6 +100,7 @@ type Replica struct {
 	fed, staged supply // as of the last look
 
 	startedAt, committedAt, heartbeatAt time.Time
+	receivedAt                          time.Time // when a blob last came from a peer
 
 	wake time.Time
 	err  error // the first failure of the disk; nothing is done after it

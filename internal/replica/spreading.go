@@ -16,6 +16,9 @@ const (
 	// wholeCopies is how many askers a proposer sends a whole blob, before it
 	// takes it that nobody has the blob and spreads it to all.
 	wholeCopies = 3
+	// pullWindow is how many blobs are pulled at a time while blobs keep arriving. If many
+	// are late then, they are in a queue on the way, which copies would only make longer.
+	pullWindow = 6
 )
 
 // offerPosts announces the posts that are new, or that seem to have been lost.
@@ -191,28 +194,29 @@ func (v *validator) pullMissing() {
 		return
 	}
 	if d := v.now.decision; d != nil {
-		v.pullFrom(d.Certificate().Signers, d.Header().Blobs, 0)
+		v.pullFrom(d.Certificate().Signers, d.Header().Blobs, 0, pullWindow)
 		return
 	}
 	holders := v.ballot.Voters(chain.Prevote)
 	holders.Add(v.proposerAt(v.now))
-	v.pullFrom(holders, v.now.streams.Current().Refs(), partGrace)
+	v.pullFrom(holders, v.now.streams.Current().Refs(), partGrace, pullWindow)
 	if polka := v.polka(); polka != nil {
-		v.pullFrom(polka.Certificate.Signers, polka.Header.Blobs, 0)
+		v.pullFrom(polka.Certificate.Signers, polka.Header.Blobs, 0, pullWindow)
 	}
 	if v.isProposer() && v.signer.Allows(v.at(chain.Seal)) && len(v.ownRefs()) < v.genesis.MaxBlobs {
+		window := pullWindow
 		for _, e := range v.queue.Front(v.host.Now()) {
 			var origins chain.Set
 			for _, origin := range e.Origins {
 				origins.Add(origin)
 			}
-			v.pullFrom(origins, e.Refs, offerGrace)
+			window = v.pullFrom(origins, e.Refs, offerGrace, window)
 		}
 	}
 }
 
-// pullFrom asks for each blob that is missing, of one fellow at a time.
-func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time.Duration) {
+// pullFrom asks for each blob that is missing, of one fellow at a time, and returns what is left of the window.
+func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time.Duration, window int) int {
 	for _, ref := range refs {
 		if _, ok := v.blob(ref.Commitment); ok {
 			continue
@@ -222,7 +226,11 @@ func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time
 			p = &pull{next: v.host.Now().Add(grace)}
 			v.round.pulls[ref.Commitment] = p
 		}
-		if !v.reached(p.next) {
+		due := v.reached(p.next)
+		if due || p.tries > 0 {
+			window--
+		}
+		if !due || window < 0 && !v.reached(v.receivedAt.Add(partGrace)) {
 			continue
 		}
 		source := v.source(p, holders)
@@ -234,6 +242,7 @@ func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time
 			v.notify(Pulled, ref.Commitment)
 		}
 	}
+	return window
 }
 
 // source returns whom to ask next: first a neighbour, which is quick if it has
