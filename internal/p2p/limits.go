@@ -37,6 +37,10 @@ const (
 	outboxUrgentBytes = 1 << 20
 	outboxBulkBytes   = 16 << 20
 	outboxTotalBytes  = 32 << 20
+	// With large blocks, a frame is a block. A peer may be owed three by sync and
+	// three as shards, and a child those of a stall that its session survives.
+	outboxBulkFrames  = 7
+	outboxTotalFrames = 2 * outboxBulkFrames
 
 	// A peer is not read from while its inbox is over inboxBytes, or is not
 	// empty while all together are over inboxTotalBytes.

@@ -142,7 +142,7 @@ func (n *Network) Send(m wire.Message, to ...chain.PublicKey) {
 
 // shed closes the sessions that are furthest behind until the outboxes fit their common bound.
 func (n *Network) shed() {
-	for n.queued.Load() > int64(max(outboxTotalBytes, 8*n.limits.Largest())) {
+	for n.queued.Load() > int64(max(outboxTotalBytes, outboxTotalFrames*n.limits.Largest())) {
 		var slowest *session
 		most := 0
 		for _, s := range n.sessions {

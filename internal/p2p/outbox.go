@@ -79,7 +79,7 @@ type laneQueue struct {
 func newOutbox(limits wire.Limits) *outbox {
 	o := &outbox{wake: make(chan struct{}, 1)}
 	o.lanes[urgent].limit = outboxUrgentBytes
-	o.lanes[bulk].limit = max(outboxBulkBytes, 4*limits.Largest())
+	o.lanes[bulk].limit = max(outboxBulkBytes, outboxBulkFrames*limits.Largest())
 	return o
 }
 
