@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/consensus"
+	"github.com/barge-chain/barge/internal/queue"
 	"github.com/barge-chain/barge/internal/wire"
 )
 
@@ -45,10 +48,29 @@ func (v *validator) propose() {
 // isDue reports whether to seal a block of so many blobs. One with room is due
 // a little after its tick, unless a post has already waited a whole interval.
 func (v *validator) isDue(blobs int) bool {
+	if v.genesis.Pace == chain.Eager && v.lingers(blobs) {
+		return false
+	}
 	if since, ok := v.queue.Since(); ok && blobs > 0 && v.reached(since.Add(v.genesis.BlockInterval.Duration)) {
 		return v.clockReached(v.genesis.Earliest(v.tip, blobs))
 	}
 	return v.clockReached(v.genesis.Due(v.tip, blobs))
+}
+
+// lingerTime is about how long a burst's bytes take to cross the world.
+const lingerTime = 200 * time.Millisecond
+
+// lingers keeps an eager block open for a moment while the bytes of an offer
+// are on their way. Left out, that post would wait for a whole height.
+func (v *validator) lingers(blobs int) bool {
+	comes := func(e *queue.Entry) bool { return blobs+len(e.Refs) <= v.genesis.MaxBlobs && !v.queue.Held(e) }
+	if blobs == 0 || v.clockReached(v.genesis.Due(v.tip, 0)) || !slices.ContainsFunc(v.queue.Front(v.host.Now()), comes) {
+		return false
+	}
+	if v.round.lingered.IsZero() {
+		v.round.lingered = v.host.Now()
+	}
+	return !v.reached(v.round.lingered.Add(lingerTime))
 }
 
 func (v *validator) addParts() {

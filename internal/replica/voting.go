@@ -16,6 +16,7 @@ type round struct {
 	began    time.Time
 	partSeen time.Time // the latest
 	sealSeen time.Time
+	lingered time.Time // since when, as the proposer
 	// proposerLost is when our session with the proposer ended, unless there is a new one.
 	proposerLost time.Time
 	secondHand   bool                           // the stream has reached us through others

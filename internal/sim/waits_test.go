@@ -129,3 +129,28 @@ func TestWrongClocksAndSlowLinksDoNotSetThePace(t *testing.T) {
 		})
 	}
 }
+
+// On a quiet eager chain, a burst whose bytes arrive one after another shares one block, well before any tick.
+func TestAnEagerProposerWaitsForTheRestOfABurst(t *testing.T) {
+	for seed := range uint64(8) {
+		s := plain(seed, 7, 0)
+		s.pace = chain.Eager
+		stage(t, s, func(w *world) {
+			w.clients.quiet = true
+			w.run(5 * time.Second)
+			idle := w.witness.height + 1
+			w.until("all have a new block", func() bool {
+				return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.tip() < idle })
+			})
+			began, burst := w.now, make([]*post, 4)
+			for i := range burst {
+				burst[i] = &post{namespace: "burst", blobs: []chain.Blob{chaintest.Blob(w.fate.bytes(chain.MaxBlobSize))}}
+				w.clients.sendTo(w.nodes[0], burst[i])
+			}
+			w.until("it is saved", func() bool { return !slices.ContainsFunc(burst, func(p *post) bool { return !p.saved }) })
+			if blocks, wait := w.nodes[0].tip()-idle, w.now-began; blocks != 1 || wait > w.interval/2 {
+				w.fail("the burst took %d blocks and %v", blocks, wait)
+			}
+		})
+	}
+}
