@@ -181,7 +181,7 @@ func (v *validator) observe() {
 	}
 	v.propose()
 	v.judge()
-	if v.ballot.Awaits() == chain.Seal && v.reached(v.proposalDeadline()) {
+	if v.ballot.Awaits() == chain.Seal && v.givesUpOnProposal() {
 		v.ballot.Expire(chain.Seal)
 	}
 	for step, deadline := range v.round.waits {
@@ -200,6 +200,28 @@ func (v *validator) holdIfComplete(polka *chain.Proof) {
 		v.ballot.headers[polka.Certificate.Digest] = polka.Header
 		v.ballot.Hold(polka.Certificate)
 	}
+}
+
+// givesUpOnProposal waits longer if the quorum cannot do without the proposer. No later
+// round could then end before it wakes, and our nil prevote alone would fail this one.
+func (v *validator) givesUpOnProposal() bool {
+	deadline := v.proposalDeadline()
+	return v.reached(deadline) && (!v.needsProposer() || v.reached(deadline.Add(2*consensus.SealTimeout(v.ballot.Round()))))
+}
+
+// needsProposer reports whether the proposer is live, and the others that are do not make a quorum.
+func (v *validator) needsProposer() bool {
+	var others chain.Set
+	others.Add(v.index)
+	proposerLives := false
+	for _, p := range v.fellows {
+		if p.validator == v.proposerAt(v.now) {
+			proposerLives = v.isLive(p)
+		} else if v.isLive(p) {
+			others.Add(p.validator)
+		}
+	}
+	return proposerLives && !v.genesis.IsQuorum(v.genesis.Power(others))
 }
 
 // proposalDeadline moves back each time that the proposer shows progress, and

@@ -130,6 +130,34 @@ func TestWrongClocksAndSlowLinksDoNotSetThePace(t *testing.T) {
 	}
 }
 
+// With a third of the validators dead, a single nil prevote would fail a round.
+func TestAStallCostsNoRoundWhileEveryValidatorIsNeeded(t *testing.T) {
+	for _, c := range []struct{ validators, dead int }{{4, 1}, {16, 5}} {
+		t.Run(fmt.Sprintf("%d of %d alive", c.validators-c.dead, c.validators), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(4) {
+				s := plain(seed, c.validators, 0)
+				s.latency = 80 * time.Millisecond
+				stage(t, s, func(w *world) {
+					w.run(time.Second)
+					alive := w.nodes[:c.validators-c.dead]
+					for _, n := range w.nodes[len(alive):] {
+						n.process.kill(time.Hour)
+					}
+					goal := w.witness.height + 6
+					w.until("the dead have lost their turns", func() bool { return w.witness.height >= goal })
+					for i := range 30 {
+						w.after(time.Duration(i)*2300*time.Millisecond, func() {
+							oneOf(w.fate, alive...).process.pause(w.fate.between(400*time.Millisecond, 900*time.Millisecond))
+						})
+					}
+					w.inRoundZero(60)
+				})
+			}
+		})
+	}
+}
+
 // On a quiet eager chain, a burst whose bytes arrive one after another shares one block, well before any tick.
 func TestAnEagerProposerWaitsForTheRestOfABurst(t *testing.T) {
 	for seed := range uint64(8) {
