@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/shard"
@@ -23,6 +24,9 @@ const (
 	budgetBlocks = 16
 	// overhead is charged for each item, which also bounds their number.
 	overhead = 2 << 10
+	// nameGrace is the least time that bytes wait for an offer or a part to name
+	// them. It cannot be counted in heights, which may arrive in a bunch.
+	nameGrace = 500 * time.Millisecond
 )
 
 // Ranks says how soon blobs are needed: the lower, the sooner.
@@ -50,7 +54,8 @@ type Hold struct {
 	budget, bytes int
 	items         map[key]*item
 	arrivals      uint64 // numbers the items
-	lastSweep     uint64
+	marked        uint64 // arrivals, as of markedAt
+	markedAt      time.Time
 }
 
 // key tells apart the attempts of different origins at the same blob, so that
@@ -142,16 +147,19 @@ func (h *Hold) Trim(ranks func() Ranks) {
 }
 
 // Sweep is called after each commit. It drops the committed blobs and whatever
-// has been unranked for a whole height, so nothing is left behind for good.
-func (h *Hold) Sweep(committed []chain.BlobRef, ranks Ranks) {
+// is unranked and has had its grace, so nothing is left behind for good.
+func (h *Hold) Sweep(committed []chain.BlobRef, ranks Ranks, now time.Time) {
+	var stale uint64
+	if now.Sub(h.markedAt) >= nameGrace {
+		stale, h.marked, h.markedAt = h.marked, h.arrivals, now
+	}
 	for k, it := range h.items {
 		_, needed := ranks[k.commitment]
 		done := slices.ContainsFunc(committed, func(ref chain.BlobRef) bool { return ref.Commitment == k.commitment })
-		if !needed && (done || it.arrival <= h.lastSweep) {
+		if !needed && (done || it.arrival <= stale) {
 			h.remove(k)
 		}
 	}
-	h.lastSweep = h.arrivals
 }
 
 func (h *Hold) insert(it *item) {

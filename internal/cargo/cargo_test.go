@@ -3,6 +3,7 @@ package cargo_test
 import (
 	"encoding/binary"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -47,12 +48,16 @@ func TestWhatNobodyNeedsGoesWithinTwoCommits(t *testing.T) {
 	committed, early := full(1), full(2)
 	hold.Put(committed)
 	hold.Put(early)
-	hold.Sweep([]chain.BlobRef{committed.Ref("a")}, nil)
+	now := time.Now()
+	hold.Sweep([]chain.BlobRef{committed.Ref("a")}, nil, now)
+	for range 10 {
+		hold.Sweep(nil, nil, now.Add(30*time.Millisecond))
+	}
 	_, keptCommitted := hold.Get(committed.Commitment())
 	if _, keptEarly := hold.Get(early.Commitment()); keptCommitted || !keptEarly {
-		t.Fatal("the first sweep should drop the committed blob, and spare one whose name may still come")
+		t.Fatal("a burst of commits should drop the committed blob, and spare one whose name may still come")
 	}
-	if hold.Sweep(nil, nil); hold.Bytes() != 0 {
+	if hold.Sweep(nil, nil, now.Add(time.Second)); hold.Bytes() != 0 {
 		t.Fatalf("%d bytes are left", hold.Bytes())
 	}
 }

@@ -99,5 +99,5 @@ func (r *Replica) settle(how arrival, blocks ...chain.Block) {
 	r.pool.Recheck(r.earlierReceipt)
 	r.role.moved(how)
 	r.receivePostponed()
-	r.hold.Sweep(r.tipProof.Header.Blobs, r.ranks())
+	r.hold.Sweep(r.tipProof.Header.Blobs, r.ranks(), r.committedAt)
 }
