@@ -40,7 +40,7 @@ func (v *validator) propose() {
 		return
 	}
 	v.addParts()
-	if refs := v.ownRefs(); v.err == nil && v.isDue(len(refs)) {
+	if refs := v.ownRefs(); v.err == nil && v.isDue(len(refs)) && v.isSpaced() {
 		v.seal(Sealed, v.draft(refs), nil)
 	}
 }
@@ -71,6 +71,17 @@ func (v *validator) lingers(blobs int) bool {
 		v.round.lingered = v.host.Now()
 	}
 	return !v.reached(v.round.lingered.Add(lingerTime))
+}
+
+// sealSpacing is a third of the longest way across the world. A quorum that
+// spans an ocean takes longer than this over a height, and so never waits for it.
+const sealSpacing = 60 * time.Millisecond
+
+// isSpaced keeps a quorum within one region from making up lost time so fast
+// that a validator elsewhere falls more than three heights behind.
+func (v *validator) isSpaced() bool {
+	watched := slices.ContainsFunc(v.fellows, func(p *peer) bool { return !p.near && v.isLive(p) })
+	return !watched || v.reached(v.lastSealSeen.Add(min(sealSpacing, v.genesis.BlockInterval.Duration*2/3)))
 }
 
 func (v *validator) addParts() {

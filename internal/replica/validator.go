@@ -39,6 +39,8 @@ type validator struct {
 	nextBallot *ballot
 	round      round
 	recall     recall
+
+	lastSealSeen time.Time // of the height before
 }
 
 // ballot is the voting at one height.
@@ -90,7 +92,7 @@ func (v *validator) beginHeight() {
 	// No honest parent puts the due time further off, so a wrong clock cannot make us wait for long.
 	longest := v.genesis.BlockInterval.Duration*5/4 + 2*v.genesis.ClockBound.Duration
 	v.ballot.due = v.host.Now().Add(min(max(0, v.genesis.Due(v.tip, 0).Sub(v.host.Clock())), longest))
-	v.round = newRound(v.host.Now())
+	v.lastSealSeen, v.round = v.round.sealSeen, newRound(v.host.Now())
 }
 
 func (v *validator) committed(h *chain.Header) { v.queue.Commit(h.Blobs, v.host.Now()) }
