@@ -40,7 +40,7 @@ func (v *validator) propose() {
 		return
 	}
 	v.addParts()
-	if refs := v.ownRefs(); v.err == nil && v.isDue(len(refs)) && v.isSpaced() {
+	if refs := v.ownRefs(); v.err == nil && v.isDue(len(refs)) && !v.wouldOutrun() {
 		v.seal(Sealed, v.draft(refs), nil)
 	}
 }
@@ -73,15 +73,20 @@ func (v *validator) lingers(blobs int) bool {
 	return !v.reached(v.round.lingered.Add(lingerTime))
 }
 
-// sealSpacing is a third of the longest way across the world. A quorum that
-// spans an ocean takes longer than this over a height, and so never waits for it.
-const sealSpacing = 60 * time.Millisecond
+// A quorum within one region could make up lost time at a height a millisecond,
+// and leave a validator elsewhere too far back to take its turn. So at most
+// maxLead heights are committed in the time that news takes to cross the world.
+// A quorum that spans an ocean is slower than that anyway, and never waits.
+const (
+	maxLead  = 3
+	crossing = 170 * time.Millisecond
+)
 
-// isSpaced keeps a quorum within one region from making up lost time so fast
-// that a validator elsewhere falls more than three heights behind.
-func (v *validator) isSpaced() bool {
-	watched := slices.ContainsFunc(v.fellows, func(p *peer) bool { return !p.near && v.isLive(p) })
-	return !watched || v.reached(v.lastSealSeen.Add(min(sealSpacing, v.genesis.BlockInterval.Duration*2/3)))
+// wouldOutrun reports whether one more height would be too many for a far fellow.
+func (v *validator) wouldOutrun() bool {
+	far := slices.ContainsFunc(v.fellows, func(p *peer) bool { return !p.near && v.isLive(p) })
+	// However short the interval, the chain must be able to gain on its schedule.
+	return far && !v.reached(v.commits[v.now.number%maxLead].Add(min(crossing, (maxLead-1)*v.genesis.BlockInterval.Duration)))
 }
 
 func (v *validator) addParts() {

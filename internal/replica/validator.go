@@ -39,8 +39,7 @@ type validator struct {
 	nextBallot *ballot
 	round      round
 	recall     recall
-
-	lastSealSeen time.Time // of the height before
+	commits    [maxLead]time.Time // when the last heights were committed live, by height modulo maxLead
 }
 
 // ballot is the voting at one height.
@@ -92,12 +91,15 @@ func (v *validator) beginHeight() {
 	// No honest parent puts the due time further off, so a wrong clock cannot make us wait for long.
 	longest := v.genesis.BlockInterval.Duration*5/4 + 2*v.genesis.ClockBound.Duration
 	v.ballot.due = v.host.Now().Add(min(max(0, v.genesis.Due(v.tip, 0).Sub(v.host.Clock())), longest))
-	v.lastSealSeen, v.round = v.round.sealSeen, newRound(v.host.Now())
+	v.round = newRound(v.host.Now())
 }
 
 func (v *validator) committed(h *chain.Header) { v.queue.Commit(h.Blobs, v.host.Now()) }
 
 func (v *validator) moved(how arrival) {
+	if how == byStream {
+		v.commits[v.tip.Height%maxLead] = v.committedAt
+	}
 	if how == byRebase {
 		// It may hold posts that were committed in the heights that we crossed.
 		v.queue = queue.New(v.genesis, v.holds)
