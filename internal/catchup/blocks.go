@@ -45,10 +45,10 @@ func (s *Syncer) requestBlocks() {
 		if s.target.height <= s.tip+2 {
 			reach, timeout = min(reach, s.tip+2), hedge
 		}
-		if p.claim > s.tip+1 && p.claim <= s.tip+overshoot {
+		if p.claim > s.tip+1 {
 			// The peer will have more by the time that it is asked. A node that got only
 			// what it had heard of would trail a fast chain by a round trip for good.
-			reach = p.claim + overshoot
+			reach = max(reach, p.claim+overshoot)
 		}
 		want.last = min(want.last, max(reach, want.first), want.first+fitting(s.blockBytes, maxBlocks)-1)
 		s.send(p, forBlocks, want, timeout)

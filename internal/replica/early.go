@@ -10,7 +10,7 @@ import (
 // different peers then overtake each other by more than the two heights that we
 // work on. Dropping them would cost a round trip of sync, and perhaps our turn.
 const (
-	earlyHeights  = 8  // beyond those two
+	earlyHeights  = 8  // beyond those two, are nearly due
 	earlyMessages = 64 // for each peer
 )
 
@@ -19,13 +19,20 @@ type earlyMessage struct {
 	message wire.Message
 }
 
-// postpone keeps a small message, unverified, if its height is nearly due.
+// postpone keeps a small message, unverified, until its height is due. Of those
+// that are far off it keeps the newest, which carry on where sync will end.
 func (r *Replica) postpone(p *peer, height uint64, m wire.Message) {
+	if height <= r.next.number {
+		return
+	}
 	if len(p.early) == earlyMessages {
 		// Parts only announce, and those of one large block would crowd out its seal and the votes.
 		p.early = slices.DeleteFunc(p.early, func(e earlyMessage) bool { _, part := e.message.(*wire.Part); return part })
 	}
-	if height > r.next.number && height <= r.next.number+earlyHeights && len(p.early) < earlyMessages {
+	if len(p.early) == earlyMessages && p.early[0].height > r.next.number+earlyHeights {
+		p.early = slices.Delete(p.early, 0, 1)
+	}
+	if len(p.early) < earlyMessages {
 		p.early = append(p.early, earlyMessage{height, m})
 	}
 }

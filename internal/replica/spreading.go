@@ -225,6 +225,13 @@ func (v *validator) pullFrom(holders chain.Set, refs []chain.BlobRef, grace time
 		if p == nil {
 			p = &pull{next: v.host.Now().Add(grace)}
 			v.round.pulls[ref.Commitment] = p
+			// Bytes that are posted again, in another namespace, may be on our own disk.
+			if blob, ok := v.findAnywhere(ref.Commitment); ok {
+				v.onBlob(blob)
+				v.hold.Trim(v.ranks)
+				v.wake = v.host.Now()
+				continue
+			}
 		}
 		due := v.reached(p.next)
 		if due || p.tries > 0 {
