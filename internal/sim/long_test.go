@@ -7,5 +7,6 @@ const (
 	farBehind       = 50_000
 	manyHeights     = 10_000
 	linkSeeds       = 10
+	farSeeds        = 24
 	largestReplayed = 120
 )

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -104,28 +105,35 @@ func TestARetriedBatchGetsNoReceiptFromBeforeTheWindow(t *testing.T) {
 }
 
 func TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip(t *testing.T) {
-	s := plain(1, 4, 0)
-	s.interval, s.latency = 100*time.Millisecond, 120*time.Millisecond
-	stage(t, s, func(w *world) {
-		for _, n := range w.nodes {
-			n.contact.Region = "here"
+	for seed := range uint64(farSeeds) {
+		for _, down := range []time.Duration{2 * time.Second, 3 * time.Second} {
+			t.Run(fmt.Sprintf("seed %d, down for %s", seed+1, down), func(t *testing.T) {
+				t.Parallel()
+				s := plain(seed+1, 4, 0)
+				s.interval, s.latency = 100*time.Millisecond, 120*time.Millisecond
+				stage(t, s, func(w *world) { rejoinFromAfar(w, down) })
+			})
 		}
-		far := w.nodes[3]
-		far.contact.Region = "far away"
-		w.run(2 * time.Second)
-		far.process.kill(3 * time.Second)
-		w.run(15 * time.Second)
-		// The others make up a slow height with several blocks at once, faster than
-		// light reaches the far one. So it may trail, but must always draw level again.
-		for step, behind := 0, 0; step < 150; step++ {
-			if w.run(w.interval); far.tip() == w.witness.height {
-				behind = 0
-			} else if behind++; behind > 15 {
-				t.Fatalf("it has trailed for %d intervals, and is at height %d of %d", behind, far.tip(), w.witness.height)
-			}
+	}
+}
+
+// rejoinFromAfar gives a validator one second from its restart, and from then on a lag of three heights.
+func rejoinFromAfar(w *world, down time.Duration) {
+	for _, n := range w.nodes {
+		n.contact.Region = "here"
+	}
+	far := w.nodes[3]
+	far.contact.Region = "far away"
+	w.run(2 * time.Second)
+	far.process.kill(down)
+	w.run(down + time.Second)
+	for range 300 {
+		if w.run(w.interval); far.tip()+3 < w.witness.height {
+			w.fail("it is at height %d, and the chain at %d", far.tip(), w.witness.height)
+			return
 		}
-		w.calm()
-	})
+	}
+	w.calm()
 }
 
 func TestDamageThatOnlyASyncingPeerMeetsIsRepaired(t *testing.T) {

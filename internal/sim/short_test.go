@@ -7,5 +7,6 @@ const (
 	farBehind       = 2000
 	manyHeights     = 300
 	linkSeeds       = 1
+	farSeeds        = 2
 	largestReplayed = 20 // validators, in the seeds that once failed
 )
