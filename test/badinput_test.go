@@ -89,6 +89,25 @@ func TestARefusalReachesAClientThatIsStillSending(t *testing.T) {
 	}
 }
 
+// Past its budget a body is no longer read, so the client must be given time to see the answer.
+func TestARefusalReachesAClientThatSendsTooMuchToDrain(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0))
+	for _, length := range []int64{1 << 30, -1} {
+		for range 10 {
+			request, err := http.NewRequest(http.MethodPost, n.All[0].API+"/v1/namespaces/bad/blobs", endless{})
+			n.Must(err)
+			request.ContentLength = length
+			response, err := http.DefaultClient.Do(request)
+			n.Must(err)
+			answer, err := io.ReadAll(response.Body)
+			if response.Body.Close(); !bytes.Contains(answer, []byte("too_large")) {
+				t.Errorf("the answer was %q, %v", answer, err)
+			}
+		}
+	}
+}
+
 type endless struct{}
 
 func (endless) Read(p []byte) (int, error) { return len(p), nil }

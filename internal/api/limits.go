@@ -18,14 +18,15 @@ import (
 const (
 	maxConnections = 4096
 	maxHeaderBytes = 8 << 10
-	maxDiscard     = 8 << 20 // of a refused post's body
-	maxWaiters     = 1024    // reads that wait for a block or a repair
-	maxSenders     = 128     // reads that hold a blob or a page
-	maxListeners   = 256     // streams of events
+	maxWaiters     = 1024 // reads that wait for a block or a repair
+	maxSenders     = 128  // reads that hold a blob or a page
+	maxListeners   = 256  // streams of events
 
 	minPostBytes  = 32 << 20 // of posts being read or waiting, or
 	minPostBlocks = 8        // this many full blocks, if that is more
 	postOverhead  = 16 << 10 // what even a tiny post costs while it waits
+
+	minRequestBytes = 4_000_000 // read from the socket for one request, refused or not
 
 	pageSize = 1000 // receipts; more than a block can hold
 )
@@ -38,10 +39,16 @@ const (
 	senderTimeout  = 2 * time.Second  // to become a sender
 	repairTimeout  = 2 * time.Second
 	idleTimeout    = 2 * time.Minute
+	lingerTime     = time.Second // for a client that is still sending to read its refusal
 	shutdownGrace  = time.Second
 )
 
 func postBudget(g *chain.Genesis) int { return max(minPostBytes, minPostBlocks*g.MaxBlockBytes()) }
+
+func batchLimit(g *chain.Genesis) int { return g.MaxBlobs * (chain.MaxBlobSize + partOverhead) }
+
+// requestBudget leaves the largest batch room for the framing of chunks and of TLS.
+func requestBudget(g *chain.Genesis) int { return max(minRequestBytes, batchLimit(g)*5/4) }
 
 // slots bounds how many requests do one kind of thing at once.
 type slots chan struct{}
@@ -167,8 +174,11 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	case http.StateClosed:
 		cs.forget(conn)
 		cs.running.Done()
+	case http.StateIdle:
+		socketOf(conn).refill()
+		cs.setIdle(conn, true)
 	default:
-		cs.setIdle(conn, state == http.StateIdle)
+		cs.setIdle(conn, false)
 	}
 }
 
@@ -191,10 +201,7 @@ func (cs *connections) admit(conn net.Conn) {
 // drop closes the socket itself, because closing TLS writes to it and so can block.
 func (cs *connections) drop(conn net.Conn) {
 	cs.forget(conn)
-	if secure, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		conn = secure.NetConn()
-	}
-	_ = conn.Close()
+	_ = socketOf(conn).Close()
 }
 
 func (cs *connections) forget(conn net.Conn) {

@@ -55,32 +55,17 @@ func TestSlowAndEndlessRequestsAreCutOff(t *testing.T) {
 		"slow read":        {head("GET /livez", "Content-Length: 1000"), "a", time.Second},
 		"huge blob":        {head("POST /altda/a/put", "Content-Length: 1000000000000"), lots, 0},
 		"endless blob":     {head("POST /v1/namespaces/a/blobs", chunked), chunk(lots), 0},
-		"endless preamble": {head("POST /v1/namespaces/a/batches", chunked, form), strings.Repeat(chunk("a\r\n"), 500), 0},
+		"endless preamble": {head("POST /v1/namespaces/a/batches", chunked, form), chunk("a\r\n"), 0},
+		"padded chunks":    {head("POST /v1/namespaces/a/batches", chunked, form), strings.Repeat("1;01234567\r\na\r\n1\r\n\n\r\n", 200), 0},
 		"endless part":     {head("POST /v1/namespaces/a/batches", chunked, form) + chunk("--b\r\n\r\n"), chunk(lots), 0},
 		"endless call":     {head("POST /nitro/a", chunked) + chunk(`{"method":"`), chunk(lots), 0},
 	} {
 		run(t, func(t *testing.T, n *apitest.Network) {
 			conn, start, sent := open(n.Add(), attacker, c.start), time.Now(), 0
-			refused := make(chan struct{})
-			go func() {
-				conn.Read(make([]byte, 1))
-				close(refused)
-				io.Copy(io.Discard, conn)
-			}()
-			content := len(strings.ReplaceAll(c.forever, chunk("a\r\n"), "a\r\n")) // Tiny chunks are mostly framing.
-			for err, discarded := error(nil), 0; err == nil; time.Sleep(c.pause) {
-				synctest.Wait()
-				select {
-				case <-refused:
-					discarded += content
-				default:
-					sent += len(c.forever)
-				}
-				if !strings.HasPrefix(c.start, "POST") { // Only a refused post may be drained.
-					sent, discarded = sent+discarded, 0
-				}
-				if sent > 4<<20 || discarded > 9<<20 || time.Since(start) > 25*time.Second {
-					t.Fatalf("%s: still open after %d bytes, %d more since its refusal, and %v", name, sent, discarded, time.Since(start))
+			go io.Copy(io.Discard, conn)
+			for err := error(nil); err == nil; time.Sleep(c.pause) {
+				if sent += len(c.forever); sent > 4<<20 || time.Since(start) > 25*time.Second {
+					t.Fatalf("%s: still open after %d bytes and %v", name, sent, time.Since(start))
 				}
 				_, err = io.WriteString(conn, c.forever)
 			}
@@ -99,6 +84,18 @@ func TestARefusalIsPromptAndOutlastsTheUpload(t *testing.T) {
 		must(io.WriteString(conn, head("GET /livez")))
 		if next := must(http.ReadResponse(answers, nil)); refusal.StatusCode != 413 || next.StatusCode != 200 {
 			t.Errorf("got %s and then %s", refusal.Status, next.Status)
+		}
+	})
+}
+
+func TestEachRequestOfAConnectionHasItsOwnBudget(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		conn := open(n.Add(), attacker, "")
+		answers := bufio.NewReader(conn)
+		for range 3 {
+			must(io.WriteString(conn, head("POST /v1/namespaces/a/blobs", "Content-Length: 3000000")))
+			must(io.ReadAll(must(http.ReadResponse(answers, nil)).Body))
+			must(conn.Write(make([]byte, 3_000_000)))
 		}
 	})
 }

@@ -36,7 +36,7 @@ func (s *server) postBody(w http.ResponseWriter, r *http.Request) (chain.Receipt
 }
 
 func (s *server) postBatch(w http.ResponseWriter, r *http.Request) error {
-	receipts, err := s.post(w, r, s.Genesis.MaxBlobs*(chain.MaxBlobSize+partOverhead), s.readBatch)
+	receipts, err := s.post(w, r, batchLimit(s.Genesis), s.readBatch)
 	if err != nil {
 		return err
 	}
@@ -186,6 +186,9 @@ func (cutShort) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
 func unreadable(err error) error {
 	if limit, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return tooLarge(int(limit.Limit))
+	}
+	if errors.Is(err, errOverBudget) {
+		return refuse(client.ErrTooLarge, "The body is mostly framing. Send it in larger chunks.")
 	}
 	return refuse(client.ErrInvalid, "The body was malformed, cut short, or took over %v to arrive. Send it again.", requestTimeout)
 }

@@ -66,6 +66,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 	if !cfg.OpenPosts && !cfg.Tokens.InUse() {
 		cfg.Logger.Warn("refusing posts on a public address until a token is added with 'barge token add' or api.open_posts is set", "address", l.Addr())
 	}
+	l = meteredListener{l, requestBudget(cfg.Genesis)}
 	if cfg.TLS != nil {
 		// This offers HTTP/1.1 only, so a bound on connections is one on requests.
 		l = tls.NewListener(l, cfg.TLS)
@@ -151,7 +152,7 @@ func (s *server) adapt(serve handler) http.Handler {
 			writeProblem(w, s.problemOf(err))
 		}
 		if r.Method == http.MethodPost {
-			discardRest(w, r)
+			s.discardRest(w, r)
 		}
 	})
 }
@@ -170,9 +171,17 @@ func (s *server) screen(r *http.Request) error {
 
 // discardRest reads what is left of a post that has its answer. Many clients
 // look for the answer only after sending everything, and would see a reset instead.
-func discardRest(w http.ResponseWriter, r *http.Request) {
+func (s *server) discardRest(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).Flush()
-	if _, err := io.CopyN(io.Discard, r.Body, maxDiscard); err != io.EOF {
+	_, err := io.Copy(io.Discard, r.Body)
+	if errors.Is(err, errOverBudget) {
+		// The others read while they send. Hanging up at once could reset them first.
+		select {
+		case <-time.After(lingerTime):
+		case <-s.stopping.Done():
+		}
+	}
+	if err != nil {
 		panic(http.ErrAbortHandler) // Hang up, or the rest would be read as the next request.
 	}
 }
