@@ -18,6 +18,7 @@ type peer struct {
 	near      bool
 	heard     time.Time
 	early     []earlyMessage
+	syncTurn  uint64 // the last that it had at our syncServer
 
 	// Requests that cost us more than they cost the peer are rationed.
 	answers, blobs, relays, follows allowance

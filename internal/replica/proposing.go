@@ -76,7 +76,7 @@ func (v *validator) lingers(blobs int) bool {
 // A quorum within one region could make up lost time at a height a millisecond,
 // and leave a validator elsewhere too far back to take its turn. So at most
 // maxLead heights are committed in the time that news takes to cross the world.
-// A quorum that spans an ocean is slower than that anyway, and never waits.
+// A quorum that spans an ocean is slower than that anyway.
 const (
 	maxLead  = 3
 	crossing = 170 * time.Millisecond

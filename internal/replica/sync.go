@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/catchup"
@@ -100,6 +102,7 @@ func (r *Replica) onSyncReply(p *peer, m *wire.SyncReply) {
 type syncServer struct {
 	waiting []syncRequest // oldest first
 	serving int
+	turns   uint64 // counts the requests taken
 }
 
 type syncRequest struct {
@@ -119,12 +122,22 @@ func (r *Replica) onSyncRequest(p *peer, m *wire.SyncRequest) {
 	}
 }
 
+// next takes the oldest request of the peer whose last turn was longest ago. A
+// reply's size is capped, so asking for more at a time earns a peer no more bytes.
+func (s *syncServer) next() syncRequest {
+	request := slices.MinFunc(s.waiting, func(a, b syncRequest) int { return cmp.Compare(a.from.syncTurn, b.from.syncTurn) })
+	i := slices.Index(s.waiting, request)
+	s.waiting = slices.Delete(s.waiting, i, i+1)
+	s.turns++
+	request.from.syncTurn = s.turns
+	return request
+}
+
 // serveSync answers off the loop, and only while no vote needs the uplink.
 func (r *Replica) serveSync() {
 	s := &r.server
 	for len(s.waiting) > 0 && s.serving < maxServing && !r.role.busy() {
-		request := s.waiting[0]
-		s.waiting = s.waiting[1:]
+		request := s.next()
 		if r.byKey[request.from.Key] != request.from {
 			continue
 		}
