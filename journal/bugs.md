@@ -7,8 +7,16 @@ Every bug that a test or a check found in the system.
 - **Symptom:** now and then an oversized blob ended in a write error at the client, not in 413 `too_large`. The same could hide a 401 or a 429.
 - **Found by:** `TestBadPostsAreRefusedAndTakeNoSlot` on real processes, in one of two runs under the race detector.
 - **Cause:** the API refuses before it reads the body. If the request says `Connection: close`, or the body is over 256 KiB, Go's server then closes on unread bytes, which resets the connection.
-- **Fix:** the refusal is sent at once, and then up to 8 MiB of the body is read and discarded.
+- **Fix:** the refusal is sent at once, and the body is then read and discarded, within [the request's budget](#a-refused-post-could-send-far-more-than-the-floods-bound).
 - **Test:** `TestARefusalReachesAClientThatIsStillSending`.
+
+## A refused post could send far more than the flood's bound
+
+- **Symptom:** the fix above read 8 MiB of a refused body, not counting the framing of chunks. The flood test's bound of 4 MiB was raised to let it pass.
+- **Found by** an independent review of the fault tests.
+- **Fix:** the socket itself gives each request 4 MB, below HTTP and TLS. Then the node stops reading, and hangs up a second later. A client that reads while
+  it sends gets its refusal at any size. One that reads only afterwards is now sure of it up to 4 MB, no longer 8 MiB.
+- **Test:** `TestSlowAndEndlessRequestsAreCutOff` as it first was, with one more case, and `TestARefusalReachesAClientThatSendsTooMuchToDrain`, which fails without that second.
 
 ## A sync reply could get its honest sender banned
 
@@ -346,7 +354,31 @@ Every bug that a test or a check found in the system.
 - **Found by** `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`, after an unrelated change moved its schedule.
 - **Cause:** the others make up lost time with several heights in a few milliseconds. One peer's messages then overtake another's by more than two heights, and were dropped.
 - **Fix:** each peer may have 64 small messages postponed, for up to eight more heights.
-- **Test:** the same, unchanged. It asks more than light allows: on 2 of 12 other seeds it fails, and in the one we traced the far validator was exactly its distance behind, with no sync.
+- **Test:** the same, unchanged. It still failed on 2 of 12 other seeds, for the reasons below.
+
+## A burst of heights swept away blobs that had come before their names
+
+- **Symptom:** the same far validator committed some blocks 0.2 to 0.5 s after the others, where its distance explains 0.15 s. Its test had been loosened instead, on the wrong guess that light was the only cause.
+- **Found by** timing each of its commits against the first.
+- **Cause:** shards can overtake their offer. Unnamed bytes were kept for one height, and in a burst a height lasts a few milliseconds. The blob then had to be pulled.
+- **Fix:** they are kept for at least 500 ms. And a blob that is posted again is looked for on the node's own disk before it is pulled.
+- **Test:** `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`, again with a cap of three heights, from one second after the restart. That also took a
+  [cap on bursts](sealing.md#bursts-and-a-far-validator) and the next fix.
+
+## A peer that asked for more at a time got most of the sync replies
+
+- **Symptom:** a peer that kept 16 requests waiting got 170 of 200 replies, and one that kept the usual three got 30.
+- **Cause:** the readers took requests in the order of arrival.
+- **Fix:** the askers take turns. One that is alone still has all four readers.
+- **Test:** `TestAGreedyPeerGetsNoMoreRepliesThanAnother`.
+
+## Sync ended a round trip short of the live messages
+
+- **Symptom:** a restarted validator that had synced to its peer's claim was still five or six heights behind, and needed another request.
+- **Cause:** only a peer that was at most 16 heights ahead was asked for more than it claimed, and live messages more than 10 heights ahead were dropped.
+- **Fix:** the last request always reaches past the claim, and each peer's newest 64 messages are kept however far ahead they are. At 120 ms from the others,
+  the slowest of 24 seeds is back 1.0 s after its start instead of 1.3 s.
+- **Test:** the same.
 
 ## A post made while the clock was ahead was committed again and again
 
