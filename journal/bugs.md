@@ -361,7 +361,7 @@ Every bug that a test or a check found in the system.
 - **Symptom:** the same far validator committed some blocks 0.2 to 0.5 s after the others, where its distance explains 0.15 s. Its test had been loosened instead, on the wrong guess that light was the only cause.
 - **Found by** timing each of its commits against the first.
 - **Cause:** shards can overtake their offer. Unnamed bytes were kept for one height, and in a burst a height lasts a few milliseconds. The blob then had to be pulled.
-- **Fix:** they are kept for at least 500 ms. And a blob that is posted again is looked for on the node's own disk before it is pulled.
+- **Fix:** a validator keeps them for at least 500 ms. (At first every node did, and the test of half-finished streams failed; a follower gets names before bytes, and needs no grace.) And a blob that is posted again is looked for on the node's own disk before it is pulled.
 - **Test:** `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`, again with a cap of three heights, from one second after the restart. That also took a
   [cap on bursts](sealing.md#bursts-and-a-far-validator) and the next fix.
 

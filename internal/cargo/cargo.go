@@ -24,9 +24,6 @@ const (
 	budgetBlocks = 16
 	// overhead is charged for each item, which also bounds their number.
 	overhead = 2 << 10
-	// nameGrace is the least time that bytes wait for an offer or a part to name
-	// them. It cannot be counted in heights, which may arrive in a bunch.
-	nameGrace = 500 * time.Millisecond
 )
 
 // Ranks says how soon blobs are needed: the lower, the sooner.
@@ -50,6 +47,9 @@ func (r Ranks) Append(refs []chain.BlobRef) {
 
 // Hold is a bounded cache of blobs and of blobs being assembled.
 type Hold struct {
+	// Grace is the least time that unranked bytes are spared by [Hold.Sweep], besides a whole height.
+	Grace time.Duration
+
 	perBlock      int
 	budget, bytes int
 	items         map[key]*item
@@ -150,7 +150,7 @@ func (h *Hold) Trim(ranks func() Ranks) {
 // is unranked and has had its grace, so nothing is left behind for good.
 func (h *Hold) Sweep(committed []chain.BlobRef, ranks Ranks, now time.Time) {
 	var stale uint64
-	if now.Sub(h.markedAt) >= nameGrace {
+	if now.Sub(h.markedAt) >= h.Grace {
 		stale, h.marked, h.markedAt = h.marked, h.arrivals, now
 	}
 	for k, it := range h.items {

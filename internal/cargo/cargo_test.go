@@ -49,6 +49,7 @@ func TestWhatNobodyNeedsGoesWithinTwoCommits(t *testing.T) {
 	hold.Put(committed)
 	hold.Put(early)
 	now := time.Now()
+	hold.Grace = time.Second
 	hold.Sweep([]chain.BlobRef{committed.Ref("a")}, nil, now)
 	for range 10 {
 		hold.Sweep(nil, nil, now.Add(30*time.Millisecond))

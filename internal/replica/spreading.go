@@ -13,6 +13,9 @@ const (
 	partGrace = 150 * time.Millisecond
 	// offerGrace is the same for a blob that the proposer would like to name.
 	offerGrace = 500 * time.Millisecond
+	// nameGrace is how long bytes wait for their offer, which relayed shards can
+	// overtake. It cannot be counted in heights, which may arrive in a bunch.
+	nameGrace = 500 * time.Millisecond
 	// wholeCopies is how many askers a proposer sends a whole blob, before it
 	// takes it that nobody has the blob and spreads it to all.
 	wholeCopies = 3

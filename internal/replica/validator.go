@@ -59,6 +59,7 @@ func newValidator(r *Replica, c Config) (*validator, error) {
 		Replica: r, index: r.genesis.IndexOf(r.self.Key), key: c.Key, signer: s,
 		coder: shard.NewCoder(r.genesis), queue: queue.New(r.genesis, r.holds),
 	}
+	v.hold.Grace = nameGrace
 	v.recall.Recall = s.Recall(r.rand.Uint64())
 	v.beginHeight()
 	for _, contact := range c.Contacts {
