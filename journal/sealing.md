@@ -33,7 +33,7 @@ the network; seal to commit is the figure for the latter.
 
 ## Bursts, and a far validator
 
-Three validators in one region make up lost time at a few milliseconds a height. A fourth, 120 to 150 ms away, is then up to ten heights behind
+Three validators in one region make up lost time at a few milliseconds a height. A fourth, 120 to 150 ms away, is then up to 13 heights behind
 though it commits each block as soon as it can arrive. Its test allows three, and only a slower burst can give that.
 
 Simulated, with blocks every 100 ms and clocks up to 500 ms apart; 24 seeds of 23 s, with about 10,200 posts:
@@ -41,7 +41,7 @@ Simulated, with blocks every 100 ms and clocks up to 500 ms apart; 24 seeds of 2
 | While a far validator is live | Seeds within 3 heights | Heights | Its sync requests | Post to saved: p50, p99 |
 |---|---|---|---|---|
 | No cap | 2 | 5,156 | 176 | 0.152, 0.738 s |
-| 60 ms between any two seals (`SPACED`) | 24 | 4,574 | 0 | 0.133, 0.880 s |
+| 60 ms between any two seals (`4e82614`) | 24 | 4,574 | 0 | 0.133, 0.880 s |
 | **At most three heights in 170 ms** | 24 | 4,934 | 122 | 0.138, 0.834 s |
 
 The cap is not free: here it costs 4% of the heights and up to 0.1 s of the p99 (0.795 s after two later repairs of sync). We took the form that
