@@ -38,17 +38,13 @@ type child struct {
 // Children is the followers that this node feeds. The zero value has none.
 type Children struct{ all []*child }
 
-// Request answers a follower that wants to be fed, or no longer to be. lineage is this node's own.
+// Request answers a follower that wants to be fed, or no longer to be, or to know who is. lineage is this node's own.
 func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.PublicKey) *wire.FollowReply {
 	cs.Remove(from.Key)
-	if !m.Feed {
+	if !m.Feed && !m.Peek {
 		return nil
 	}
-	room := fanOut
-	if len(lineage) == 1 {
-		room = rootFanOut
-	}
-	if len(cs.all) < room && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, from.Key) {
+	if m.Feed && hasRoom(lineage, len(cs.all), from.Key) {
 		cs.all = append(cs.all, &child{Contact: from, height: m.Height, sent: map[any]bool{}})
 		return &wire.FollowReply{Accepted: true}
 	}
@@ -57,6 +53,15 @@ func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.P
 		refusal.Others = append(refusal.Others, c.Contact)
 	}
 	return refusal
+}
+
+// hasRoom reports whether a node with a lineage and so many children would feed another.
+func hasRoom(lineage []chain.PublicKey, children int, another chain.PublicKey) bool {
+	room := fanOut
+	if len(lineage) == 1 {
+		room = rootFanOut
+	}
+	return children < room && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, another)
 }
 
 // Remove stops feeding a follower.

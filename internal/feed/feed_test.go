@@ -57,9 +57,6 @@ func TestTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
 			}
 			w.misses = 0
 			w.expect("all can post", 3*time.Second, allCanPost)
-			if name == "withholding" { // Only trying a node shows it up, so a few are unlucky many times.
-				w.expect("99 in 100 are fed", 30*time.Second, func(s shape) bool { return s.unfed < len(w.followers)/100 })
-			}
 			w.expect("all are fed", 30*time.Second, allFed)
 			t.Logf("%d blocks had to be fetched", w.misses)
 		})

@@ -45,7 +45,7 @@ func find(links []*link, key chain.PublicKey) *link {
 	return nil
 }
 
-// hold keeps a link connected for as long as it is a standby, the upstream or being asked.
+// hold keeps a link connected for as long as it is a standby, the upstream, being asked, or a lead with room.
 func (s *Seeker) hold(l *link, now time.Time) *link {
 	if !slices.Contains(s.held, l) {
 		s.held = append(s.held, l)
@@ -60,7 +60,8 @@ func (s *Seeker) hold(l *link, now time.Time) *link {
 // release hangs up the links that are none of these.
 func (s *Seeker) release() {
 	s.held = slices.DeleteFunc(s.held, func(l *link) bool {
-		idle := !l.standby && l != s.upstream && l != s.asking
+		idle := !l.standby && l != s.upstream && l != s.asking &&
+			!slices.ContainsFunc(s.leads, func(kept lead) bool { return kept.link == l && kept.repute != unseen })
 		if idle {
 			s.net.Hangup(l.Key)
 		}

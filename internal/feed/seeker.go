@@ -1,8 +1,6 @@
 package feed
 
 import (
-	"cmp"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,10 +10,6 @@ import (
 )
 
 const (
-	// replyWait is how long a node may take to connect, and then to say whether it will feed us.
-	replyWait = time.Second
-	// searchEvery is how often a follower without an upstream starts a search.
-	searchEvery = time.Second
 	// goodDepth is how many hops from a validator a follower is content with. A
 	// node with room for it may be one that withholds, so a move is a risk.
 	goodDepth = 3
@@ -28,15 +22,14 @@ const (
 	// A node that failed to feed us is not asked for a while if there are others
 	// to try. It is the last resort for much longer, because such a node always has room.
 	pardonAfter, shunFor = 10 * time.Second, 5 * time.Minute
-
-	maxLeads = 8 * fanOut
 )
 
 // Seeker keeps a follower connected to an upstream and to standbys.
 //
 //	links.go     which peers are connected, and which of them answer
 //	standbys.go  which contacts to keep
-//	seeker.go    the search for an upstream, down the trees under those contacts
+//	seeker.go    when to take an upstream, and when to leave it
+//	search.go    the search for one, down the trees under those contacts
 type Seeker struct {
 	self wire.Contact
 	net  Links
@@ -56,28 +49,20 @@ type Seeker struct {
 	misses   int
 	excused  time.Time
 	missed   time.Time                     // when the last block was fetched, if it was
-	floor    int                           // the least depth of an upstream that we trust
+	starved  time.Time                     // when we last left an upstream for its misses
+	letDowns int                           // upstreams left for their misses, since a block was fed to us
 	shunned  map[chain.PublicKey]time.Time // since when
 
 	leads      []lead // what is left of the current search
 	asking     *link
 	depth      int // of asking
 	asked      bool
+	peeking    bool // We only ask whom it feeds.
+	peeks      int  // left to the current search
 	deadline   time.Time
 	nextSearch time.Time
 	climbWait  time.Duration
 }
-
-// lead is a node that might feed us.
-type lead struct {
-	*link
-	depth int // its hops from a validator
-}
-
-func leadOf(l *link) lead { return lead{l, max(0, len(l.lineage)-1)} }
-
-// comparePlaces puts first the upstream through which a block would come sooner.
-func comparePlaces(a, b lead) int { return cmp.Or(falseFirst(a.far, b.far), a.depth-b.depth) }
 
 // NewSeeker returns a Seeker that starts from at least one contact, usually all the validators.
 func NewSeeker(self wire.Contact, contacts []wire.Contact, net Links, random *rand.Rand) *Seeker {
@@ -133,7 +118,7 @@ func (s *Seeker) Heartbeat(from chain.PublicKey, m *wire.Heartbeat, now time.Tim
 		return
 	}
 	if s.upstream == nil && l.standby && l != s.asking && len(l.lineage) == 0 && len(m.Lineage) > 0 && len(s.leads) < maxLeads {
-		s.leads = append(s.leads, lead{l, len(m.Lineage) - 1}) // It has just become able to feed us.
+		s.leads = append(s.leads, lead{link: l, depth: len(m.Lineage) - 1}) // It has just become able to feed us.
 	}
 	l.state, l.heard, l.lineage = answering, now, m.Lineage
 	if m.Height < s.tips[0] {
@@ -154,29 +139,23 @@ func (s *Seeker) Reply(from chain.PublicKey, m *wire.FollowReply, now time.Time)
 	if l == nil || l.Key != from || !s.asked {
 		return // We gave up on that request, and took it back.
 	}
-	if m.Accepted && s.depth < s.floor {
-		s.leave(l)
-		return
-	}
 	s.asking = nil
-	if m.Accepted {
+	if m.Accepted && !s.peeking {
 		if s.upstream != nil {
 			s.leave(s.upstream)
 		}
 		s.upstream, s.rooted, s.leads = l, now, nil
-		if s.floor == 0 { // Once one has withheld, the next gets a single chance.
-			s.Excuse(now)
+		if l.far {
+			s.starved = time.Time{}
+		}
+		if s.Excuse(now); s.letDowns > 0 {
+			s.misses = maxMisses - 1 // It must bring the first block that is not excused.
 		}
 		s.climbWait = firstClimb
 		s.planClimb(now)
 		return
 	}
-	others := m.Others[:min(len(m.Others), fanOut)]
-	for _, i := range s.rand.Perm(len(others)) {
-		if c := others[i]; c.Key != s.self.Key && len(s.leads) < maxLeads && s.depth < maxLineage {
-			s.leads = append(s.leads, lead{s.newLink(c), s.depth + 1})
-		}
-	}
+	s.refused(l, m.Others[:min(len(m.Others), fanOut)])
 }
 
 // Excuse notes that the stream under way cannot be expected whole, because we
@@ -186,7 +165,7 @@ func (s *Seeker) Excuse(now time.Time) { s.misses, s.excused = 0, now }
 // Committed notes whether a block near the tip came from the upstream or had to be fetched.
 func (s *Seeker) Committed(fed bool, now time.Time) {
 	if s.missed = now; fed {
-		s.misses, s.missed = 0, time.Time{}
+		s.misses, s.letDowns, s.missed = 0, 0, time.Time{}
 	} else if now.Sub(s.excused) > excuseFor {
 		s.misses++
 	}
@@ -194,11 +173,12 @@ func (s *Seeker) Committed(fed bool, now time.Time) {
 	case s.upstream == nil:
 	case s.misses >= maxMisses:
 		if s.upstream.state == answering {
-			// It withholds. Near the top, where honest nodes are full, so may any that has room.
-			s.floor = max(s.floor, len(s.upstream.lineage))
+			s.starved, s.letDowns = now, s.letDowns+1
 		}
 		s.shun(s.upstream, now)
 	case !s.upstream.far && len(s.upstream.lineage) <= goodDepth:
+	case !s.upstream.far && now.Sub(s.starved) < shunFor:
+		// Some withhold, and near the top, where honest nodes are full, those have the room.
 	case now.After(s.nextSearch): // Just after a commit, a move is furthest from the next.
 		s.beginSearch(now)
 		s.planClimb(now)
@@ -226,65 +206,4 @@ func (s *Seeker) leave(l *link) {
 func (s *Seeker) shun(l *link, now time.Time) {
 	s.shunned[l.Key], l.failed = now, now
 	s.leave(l)
-}
-
-func (s *Seeker) beginSearch(now time.Time) {
-	memory := shunFor
-	if s.upstream != nil && s.upstream.far {
-		memory = disfavour // Every block is late meanwhile, so a neighbour gets another chance sooner.
-	}
-	maps.DeleteFunc(s.shunned, func(_ chain.PublicKey, since time.Time) bool { return now.Sub(since) > memory })
-	if s.leads = nil; len(s.shunned) == 0 {
-		s.floor = 0
-	}
-	for _, l := range s.answering(now) {
-		s.leads = append(s.leads, leadOf(l))
-	}
-}
-
-// search asks one lead after another, while the upstream, if there is one, goes on feeding us.
-func (s *Seeker) search(now time.Time, tip uint64) {
-	if s.upstream == nil && s.asking == nil && len(s.leads) == 0 && now.After(s.nextSearch) {
-		if !s.nextSearch.IsZero() {
-			s.roamed, s.floor = time.Time{}, max(0, s.floor-1)
-			s.Roam(now) // The last search failed: each standby may head a tree that is rotten at the top.
-		}
-		s.beginSearch(now)
-		s.nextSearch = now.Add(searchEvery)
-	}
-	if s.asking == nil {
-		next, ok := s.takeLead(now)
-		if !ok {
-			return
-		}
-		l := cmp.Or(find(s.held, next.Key), find(s.known, next.Key), next.link)
-		s.asking, s.depth, s.asked, s.deadline = s.hold(l, now), next.depth, false, now.Add(replyWait)
-	}
-	if !s.asked && s.asking.state == answering {
-		s.asked, s.deadline = true, now.Add(replyWait)
-		s.net.Send(&wire.Follow{Feed: true, Height: tip}, s.asking.Key)
-	}
-}
-
-// takeLead picks, for a follower that is fed, the best place that beats its own.
-// One that is not fed is in a hurry: after its standbys it goes straight down a
-// tree, since there is always room at the bottom.
-func (s *Seeker) takeLead(now time.Time) (lead, bool) {
-	useless := func(l lead) bool { return len(s.known) > 1 && now.Sub(s.shunned[l.Key]) < pardonAfter }
-	order := func(a, b lead) int {
-		return cmp.Or(s.shunned[a.Key].Compare(s.shunned[b.Key]), falseFirst(a.far, b.far), falseFirst(!a.standby, !b.standby), b.depth-a.depth)
-	}
-	if s.upstream != nil {
-		order, useless = comparePlaces, func(l lead) bool {
-			return !s.shunned[l.Key].IsZero() || l.Key == s.upstream.Key || comparePlaces(l, leadOf(s.upstream)) >= 0
-		}
-	}
-	s.leads = slices.DeleteFunc(s.leads, useless)
-	if len(s.leads) == 0 {
-		return lead{}, false
-	}
-	slices.SortStableFunc(s.leads, order)
-	next := s.leads[0]
-	s.leads = s.leads[1:]
-	return next, true
 }

@@ -107,7 +107,7 @@ func (r *Replica) onFollow(p *peer, m *wire.Follow) error {
 		return errors.New("a validator asked to be fed")
 	}
 	// A new child is sent the current blobs, so each request may cost us a block.
-	if m.Feed && !p.follows.take(r.host.Now(), time.Second, 2) {
+	if m.Feed && !p.follows.take(r.host.Now(), time.Second, 2) || m.Peek && !r.mayAnswer(p) {
 		return nil
 	}
 	r.fed = supply{}

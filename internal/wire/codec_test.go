@@ -53,7 +53,7 @@ func samples(n *chaintest.Network, blobSize int) map[Kind]Message {
 		kindWant:         &Want{hash},
 		kindBlob:         &Blob{block.Blobs()[0]},
 		kindHeartbeat:    &Heartbeat{9, slices.Repeat([]chain.PublicKey{key}, MaxLineage)},
-		kindFollow:       &Follow{true, 9},
+		kindFollow:       &Follow{true, 9, true},
 		kindFollowReply:  &FollowReply{true, slices.Repeat([]Contact{contact}, MaxOthers)},
 		kindRecall:       &Recall{5},
 		kindRecollection: &Recollection{5, &vote, &proof, &proof},

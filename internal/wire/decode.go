@@ -103,7 +103,7 @@ func (d *decoder) message(frame *pb.Frame) Message {
 	case *pb.Frame_Heartbeat:
 		return &Heartbeat{Height: f.Heartbeat.Height, Lineage: split[chain.PublicKey](d, f.Heartbeat.Lineage, MaxLineage)}
 	case *pb.Frame_Follow:
-		return &Follow{Feed: f.Follow.Feed, Height: f.Follow.Height}
+		return &Follow{Feed: f.Follow.Feed, Height: f.Follow.Height, Peek: f.Follow.Peek}
 	case *pb.Frame_FollowReply:
 		return &FollowReply{Accepted: f.FollowReply.Accepted, Others: list(d, f.FollowReply.Others, 0, MaxOthers, d.contact)}
 	case *pb.Frame_Recall:

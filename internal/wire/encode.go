@@ -61,7 +61,7 @@ func frameOf(m Message) *pb.Frame {
 	case *Heartbeat:
 		f.Message = &pb.Frame_Heartbeat{Heartbeat: &pb.Heartbeat{Height: m.Height, Lineage: join(m.Lineage)}}
 	case *Follow:
-		f.Message = &pb.Frame_Follow{Follow: &pb.Follow{Feed: m.Feed, Height: m.Height}}
+		f.Message = &pb.Frame_Follow{Follow: &pb.Follow{Feed: m.Feed, Height: m.Height, Peek: m.Peek}}
 	case *FollowReply:
 		f.Message = &pb.Frame_FollowReply{FollowReply: &pb.FollowReply{Accepted: m.Accepted, Others: each(m.Others, encodeContact)}}
 	case *Recall:

@@ -114,6 +114,7 @@ type (
 	Follow struct {
 		Feed   bool
 		Height uint64 // the sender's tip
+		Peek   bool   // without Feed: it asks only whom the receiver feeds
 	}
 
 	// FollowReply accepts a follower, or points it to others that might.

@@ -1120,6 +1120,7 @@ type Follow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Feed          bool                   `protobuf:"varint,1,opt,name=feed,proto3" json:"feed,omitempty"`
 	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Peek          bool                   `protobuf:"varint,3,opt,name=peek,proto3" json:"peek,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1167,13 @@ func (x *Follow) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *Follow) GetPeek() bool {
+	if x != nil {
+		return x.Peek
+	}
+	return false
 }
 
 type FollowReply struct {
@@ -1779,10 +1787,11 @@ const file_wire_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"=\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
-	"\alineage\x18\x02 \x01(\fR\alineage\"4\n" +
+	"\alineage\x18\x02 \x01(\fR\alineage\"H\n" +
 	"\x06Follow\x12\x12\n" +
 	"\x04feed\x18\x01 \x01(\bR\x04feed\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"T\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04peek\x18\x03 \x01(\bR\x04peek\"T\n" +
 	"\vFollowReply\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12)\n" +
 	"\x06others\x18\x02 \x03(\v2\x11.barge.v1.ContactR\x06others\"a\n" +
