@@ -17,8 +17,8 @@ const (
 	searchEvery = time.Second
 	maxLeads    = 8 * fanOut
 
-	// waryAfter is how many upstreams in a row may let a follower down before it
-	// peeks at nodes, to find one that feeds somebody. One is often just a lost packet.
+	// waryAfter is how many upstreams in a row may let a follower down before its
+	// search is wary. One is often just a lost packet.
 	waryAfter = 2
 	// maxPeeks bounds the dials of such a search, as searchEvery does its time.
 	maxPeeks = 24
@@ -29,8 +29,9 @@ const (
 // lead is a node that might feed us.
 type lead struct {
 	*link
-	depth  int // its hops from a validator
-	repute repute
+	depth   int // its hops from a validator
+	repute  repute
+	witness bool // It is worth a peek, since it could vouch for its upstream.
 }
 
 // repute is what peeking has shown of a lead.
@@ -47,6 +48,15 @@ func leadOf(l *link) lead { return lead{link: l, depth: max(0, len(l.lineage)-1)
 // comparePlaces puts first the upstream through which a block would come sooner.
 func comparePlaces(a, b lead) int { return cmp.Or(falseFirst(a.far, b.far), a.depth-b.depth) }
 
+// wary reports whether to look for a node that feeds somebody. Near the top honest
+// nodes are full, so if some withhold, those are the ones that have room.
+func (s *Seeker) wary(now time.Time) bool {
+	if s.upstream == nil {
+		return s.letDowns >= waryAfter
+	}
+	return !s.upstream.far && now.Sub(s.starved) < shunFor
+}
+
 func (s *Seeker) beginSearch(now time.Time) {
 	memory := shunFor
 	if s.upstream != nil && s.upstream.far {
@@ -57,10 +67,13 @@ func (s *Seeker) beginSearch(now time.Time) {
 	for _, l := range s.answering(now) {
 		s.leads = append(s.leads, leadOf(l))
 	}
-	if s.upstream != nil || s.letDowns < waryAfter {
+	if s.wary(now) {
+		s.peeks = maxPeeks
+	}
+	// Only once for each let-down: if nobody has room, the validators must be spared.
+	if s.peeks == 0 || s.upstream != nil || !s.nextSearch.IsZero() {
 		return
 	}
-	s.peeks = maxPeeks
 	for _, i := range s.rand.Perm(len(s.known)) {
 		if l := s.known[i]; !l.far && !l.standby && len(s.leads) < waryRoots {
 			s.leads = append(s.leads, leadOf(l))
@@ -88,7 +101,7 @@ func (s *Seeker) search(now time.Time, tip uint64) {
 		}
 		l := cmp.Or(find(s.held, next.Key), find(s.known, next.Key), next.link)
 		s.asking, s.depth, s.asked, s.deadline = s.hold(l, now), next.depth, false, now.Add(replyWait)
-		if s.peeking = s.peeks > 0 && next.repute == unseen; s.peeking {
+		if s.peeking = s.peeksAt(next); s.peeking {
 			s.peeks--
 		}
 	}
@@ -100,6 +113,7 @@ func (s *Seeker) search(now time.Time, tip uint64) {
 
 // refused takes the children that a node has named instead of feeding us.
 func (s *Seeker) refused(l *link, children []wire.Contact) {
+	room := s.peeking && hasRoom(l.lineage, len(children), s.self.Key)
 	if s.peeking {
 		if len(l.lineage) == 0 {
 			return // It is not fed, so neither are they.
@@ -110,48 +124,60 @@ func (s *Seeker) refused(l *link, children []wire.Contact) {
 				s.leads[i].repute = vouched
 			}
 		}
-		if hasRoom(l.lineage, len(children), s.self.Key) {
-			s.leads = append(s.leads, lead{l, s.depth, unproven})
-		}
+	}
+	if room {
+		s.leads = append(s.leads, lead{link: l, depth: s.depth, repute: unproven})
 	}
 	for _, i := range s.rand.Perm(len(children)) {
 		if c := children[i]; c.Key != s.self.Key && len(s.leads) < maxLeads && s.depth < maxLineage {
-			s.leads = append(s.leads, lead{link: s.newLink(c), depth: s.depth + 1})
+			s.leads = append(s.leads, lead{link: s.newLink(c), depth: s.depth + 1, witness: room})
 		}
 	}
 }
 
 // takeLead picks, for a follower that is fed, the best place that beats its own.
 // One that is not fed is in a hurry: after its standbys it goes straight down a
-// tree, since there is always room at the bottom. While it may peek, it settles
-// only for a node that is vouched for.
+// tree, since there is always room at the bottom. So does one that is wary, which
+// settles for a node that nobody vouches for only if it is unfed and has seen enough.
 func (s *Seeker) takeLead(now time.Time) (lead, bool) {
-	useless := func(l lead) bool { return len(s.known) > 1 && now.Sub(s.shunned[l.Key]) < pardonAfter }
-	stage := func(l lead) int {
-		switch {
-		case l.repute == vouched:
-			return 0
-		case l.repute == unseen && l.standby:
-			return 1
-		case l.repute == unseen || s.peeks == 0:
-			return 2
+	fed, wary := s.upstream != nil, s.wary(now)
+	s.leads = slices.DeleteFunc(s.leads, func(l lead) bool {
+		if !fed {
+			return len(s.known) > 1 && now.Sub(s.shunned[l.Key]) < pardonAfter
 		}
-		return 3
-	}
-	order := func(a, b lead) int {
-		return cmp.Or(s.shunned[a.Key].Compare(s.shunned[b.Key]), falseFirst(a.far, b.far), stage(a)-stage(b), b.depth-a.depth)
-	}
-	if s.upstream != nil {
-		order, useless = comparePlaces, func(l lead) bool {
-			return !s.shunned[l.Key].IsZero() || l.Key == s.upstream.Key || comparePlaces(l, leadOf(s.upstream)) >= 0
+		if l.witness {
+			l.depth-- // It stands for its upstream.
 		}
-	}
-	s.leads = slices.DeleteFunc(s.leads, useless)
+		return !s.shunned[l.Key].IsZero() || l.Key == s.upstream.Key || comparePlaces(l, leadOf(s.upstream)) >= 0
+	})
 	if len(s.leads) == 0 {
 		return lead{}, false
 	}
-	slices.SortStableFunc(s.leads, order)
+	slices.SortStableFunc(s.leads, func(a, b lead) int {
+		if fed && !wary {
+			return comparePlaces(a, b)
+		}
+		return cmp.Or(s.shunned[a.Key].Compare(s.shunned[b.Key]), falseFirst(a.far, b.far), s.stage(a)-s.stage(b), b.depth-a.depth)
+	})
 	next := s.leads[0]
-	s.leads = s.leads[1:]
+	if s.leads = s.leads[1:]; fed && wary && next.repute != vouched && !s.peeksAt(next) {
+		s.leads = nil
+		return lead{}, false
+	}
 	return next, true
+}
+
+func (s *Seeker) peeksAt(l lead) bool { return s.peeks > 0 && l.repute == unseen }
+
+// stage says how early in a search a lead is tried.
+func (s *Seeker) stage(l lead) int {
+	switch {
+	case l.repute == vouched:
+		return 0
+	case l.repute == unseen && l.standby:
+		return 1
+	case l.repute == unseen || s.peeks == 0:
+		return 2
+	}
+	return 3
 }

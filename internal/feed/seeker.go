@@ -145,9 +145,6 @@ func (s *Seeker) Reply(from chain.PublicKey, m *wire.FollowReply, now time.Time)
 			s.leave(s.upstream)
 		}
 		s.upstream, s.rooted, s.leads = l, now, nil
-		if l.far {
-			s.starved = time.Time{}
-		}
 		if s.Excuse(now); s.letDowns > 0 {
 			s.misses = maxMisses - 1 // It must bring the first block that is not excused.
 		}
@@ -177,8 +174,6 @@ func (s *Seeker) Committed(fed bool, now time.Time) {
 		}
 		s.shun(s.upstream, now)
 	case !s.upstream.far && len(s.upstream.lineage) <= goodDepth:
-	case !s.upstream.far && now.Sub(s.starved) < shunFor:
-		// Some withhold, and near the top, where honest nodes are full, those have the room.
 	case now.After(s.nextSearch): // Just after a commit, a move is furthest from the next.
 		s.beginSearch(now)
 		s.planClimb(now)
