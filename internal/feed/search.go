@@ -17,13 +17,10 @@ const (
 	searchEvery = time.Second
 	maxLeads    = 8 * fanOut
 
-	// waryAfter is how many upstreams in a row may let a follower down before its
-	// search is wary. One is often just a lost packet.
-	waryAfter = 2
-	// maxPeeks bounds the dials of such a search, as searchEvery does its time.
+	// maxPeeks bounds the dials of a wary search, as searchEvery does its time.
 	maxPeeks = 24
 	// waryRoots is how many trees it looks into. Those of its standbys may all be rotten at the top.
-	waryRoots = standbys + 4
+	waryRoots = standbys + 8
 )
 
 // lead is a node that might feed us.
@@ -52,7 +49,7 @@ func comparePlaces(a, b lead) int { return cmp.Or(falseFirst(a.far, b.far), a.de
 // nodes are full, so if some withhold, those are the ones that have room.
 func (s *Seeker) wary(now time.Time) bool {
 	if s.upstream == nil {
-		return s.letDowns >= waryAfter
+		return s.duped && s.starved.After(s.fed)
 	}
 	return !s.upstream.far && now.Sub(s.starved) < shunFor
 }
@@ -70,7 +67,7 @@ func (s *Seeker) beginSearch(now time.Time) {
 	if s.wary(now) {
 		s.peeks = maxPeeks
 	}
-	// Only once for each let-down: if nobody has room, the validators must be spared.
+	// Only in the first search: if nobody has room, the validators must be spared.
 	if s.peeks == 0 || s.upstream != nil || !s.nextSearch.IsZero() {
 		return
 	}

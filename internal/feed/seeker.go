@@ -45,12 +45,14 @@ type Seeker struct {
 	sampled         time.Time
 
 	upstream *link
+	joined   time.Time
+	fed      time.Time // when a block last came from an upstream
 	rooted   time.Time // when its lineage last led to a validator
 	misses   int
 	excused  time.Time
 	missed   time.Time                     // when the last block was fetched, if it was
 	starved  time.Time                     // when we last left an upstream for its misses
-	letDowns int                           // upstreams left for their misses, since a block was fed to us
+	duped    bool                          // That one never fed us at all, so it was hardly a lost packet.
 	shunned  map[chain.PublicKey]time.Time // since when
 
 	leads      []lead // what is left of the current search
@@ -144,8 +146,9 @@ func (s *Seeker) Reply(from chain.PublicKey, m *wire.FollowReply, now time.Time)
 		if s.upstream != nil {
 			s.leave(s.upstream)
 		}
-		s.upstream, s.rooted, s.leads = l, now, nil
-		if s.Excuse(now); s.letDowns > 0 {
+		s.upstream, s.joined, s.rooted, s.leads = l, now, now, nil
+		starving := s.starved.After(s.fed)
+		if s.Excuse(now); starving {
 			s.misses = maxMisses - 1 // It must bring the first block that is not excused.
 		}
 		s.climbWait = firstClimb
@@ -162,7 +165,7 @@ func (s *Seeker) Excuse(now time.Time) { s.misses, s.excused = 0, now }
 // Committed notes whether a block near the tip came from the upstream or had to be fetched.
 func (s *Seeker) Committed(fed bool, now time.Time) {
 	if s.missed = now; fed {
-		s.misses, s.letDowns, s.missed = 0, 0, time.Time{}
+		s.misses, s.missed, s.fed = 0, time.Time{}, now
 	} else if now.Sub(s.excused) > excuseFor {
 		s.misses++
 	}
@@ -170,7 +173,7 @@ func (s *Seeker) Committed(fed bool, now time.Time) {
 	case s.upstream == nil:
 	case s.misses >= maxMisses:
 		if s.upstream.state == answering {
-			s.starved, s.letDowns = now, s.letDowns+1
+			s.starved, s.duped = now, !s.fed.After(s.joined)
 		}
 		s.shun(s.upstream, now)
 	case !s.upstream.far && len(s.upstream.lineage) <= goodDepth:
