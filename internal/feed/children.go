@@ -8,6 +8,7 @@ package feed
 
 import (
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/wire"
@@ -36,13 +37,22 @@ type child struct {
 }
 
 // Children is the followers that this node feeds. The zero value has none.
-type Children struct{ all []*child }
+type Children struct {
+	all []*child
+	tenure
+}
 
 // Request answers a follower that wants to be fed, or no longer to be, or to know who is. lineage is this node's own.
 func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.PublicKey) *wire.FollowReply {
-	cs.Remove(from.Key)
+	cs.drop(from.Key)
 	if !m.Feed && !m.Peek {
 		return nil
+	}
+	if cs.heir != nil && *cs.heir == from.Key {
+		if !m.Feed {
+			return &wire.FollowReply{} // There is room for it.
+		}
+		cs.all, cs.heir, cs.since = nil, nil, time.Time{}
 	}
 	if m.Feed && hasRoom(lineage, len(cs.all), from.Key) {
 		cs.all = append(cs.all, &child{Contact: from, height: m.Height, sent: map[any]bool{}})
@@ -64,16 +74,22 @@ func hasRoom(lineage []chain.PublicKey, children int, another chain.PublicKey) b
 	return children < room && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, another)
 }
 
-// Remove stops feeding a follower.
+// Remove forgets a peer whose session has ended.
 func (cs *Children) Remove(key chain.PublicKey) {
+	cs.drop(key)
+	cs.reports = slices.DeleteFunc(cs.reports, func(r report) bool { return r.from == key })
+}
+
+func (cs *Children) drop(key chain.PublicKey) {
 	cs.all = slices.DeleteFunc(cs.all, func(c *child) bool { return c.Key == key })
 }
 
-// Heard notes how far a peer's chain goes.
-func (cs *Children) Heard(key chain.PublicKey, height uint64) {
+// Heard notes how far a follower's chain goes, and whether it is fed.
+func (cs *Children) Heard(key chain.PublicKey, m *wire.Heartbeat) {
+	cs.note(report{from: key, fed: len(m.Lineage) > 0})
 	for _, c := range cs.all {
 		if c.Key == key {
-			c.height = height
+			c.height = m.Height
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package feed_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -60,6 +61,54 @@ func TestTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
 			w.expect("all are fed", 30*time.Second, allFed)
 			t.Logf("%d blocks had to be fetched", w.misses)
 		})
+	}
+}
+
+func TestFollowersThatWithholdCannotKeepEveryPlaceOfARegion(t *testing.T) {
+	w := settled(t)
+	for _, n := range w.followers {
+		if path, _ := n.path(); len(path) == 1 && n.Region == "0" {
+			withhold(n)
+		}
+	}
+	w.expect("all are fed", time.Minute, allFed)
+	w.run(10 * time.Second)
+	w.misses = 0
+	if w.run(time.Minute); w.misses > 0 {
+		t.Errorf("%d more blocks had to be fetched", w.misses)
+	}
+}
+
+func TestAValidatorsChildIsOustedOnlyIfMostAreUnfedForLong(t *testing.T) {
+	for _, c := range []struct {
+		unfed, seconds int // of six followers
+		ousted         bool
+	}{{3, 60, false}, {4, 9, false}, {4, 12, true}} {
+		var children feed.Children
+		ask := func(follower byte) bool {
+			return children.Request(wire.Contact{Key: chain.PublicKey{follower}}, &wire.Follow{Feed: true}, []chain.PublicKey{{9}}).Accepted
+		}
+		ask(6)
+		random, taken := rand.New(rand.NewPCG(1, 2)), 0
+		for second := range c.seconds {
+			for follower := range byte(6) {
+				beat := &wire.Heartbeat{}
+				if int(follower) >= c.unfed {
+					beat.Lineage = []chain.PublicKey{{9}, {follower + 1}}
+				}
+				children.Heard(chain.PublicKey{follower + 1}, beat)
+			}
+			children.Review(time.Unix(int64(second), 0), random)
+			for follower := range byte(5) {
+				if ask(follower + 1) {
+					taken++
+					break
+				}
+			}
+		}
+		if taken > 0 != c.ousted {
+			t.Errorf("with %d unfed for %d s, the place was given %d times", c.unfed, c.seconds, taken)
+		}
 	}
 }
 

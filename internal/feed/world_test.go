@@ -113,9 +113,11 @@ func (n *node) commit() {
 		if n.seeker.Committed(fed, n.w.clock()); !fed {
 			n.w.misses++
 		}
+	} else {
+		n.children.Review(n.w.clock(), n.w.rand)
 	}
 	for _, peer := range n.sessions {
-		if slices.Contains(peer.wanted, n) { // Nobody else listens.
+		if peer.seeker == nil || slices.Contains(peer.wanted, n) { // Nobody else listens.
 			n.Send(n.heartbeat(), peer.Key)
 		}
 	}
@@ -125,12 +127,18 @@ func (n *node) commit() {
 func (n *node) path() (path []*node, fed bool) {
 	for n.seeker != nil {
 		upstream, ok := n.seeker.Upstream()
-		if n = n.w.byKey[upstream.Key]; !ok || n.down || n.withholding || slices.Contains(path, n) {
+		child := n
+		if n = n.w.byKey[upstream.Key]; !ok || n.down || n.withholding || slices.Contains(path, n) || n.ousted(child) {
 			return path, false
 		}
 		path = append(path, n)
 	}
 	return path, true
+}
+
+// ousted reports whether a validator no longer feeds a follower, which is not told.
+func (n *node) ousted(child *node) bool {
+	return n.seeker == nil && !slices.Contains(n.children.Request(n.Contact, &wire.Follow{Peek: true}, nil).Others, child.Contact)
 }
 
 func (n *node) heartbeat() *wire.Heartbeat {
@@ -219,6 +227,8 @@ func (n *node) receive(from *node, m wire.Message) {
 	case *wire.Heartbeat:
 		if n.seeker != nil {
 			n.seeker.Heartbeat(from.Key, m, n.w.clock())
+		} else {
+			n.children.Heard(from.Key, m)
 		}
 	}
 }

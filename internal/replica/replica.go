@@ -166,7 +166,9 @@ func (r *Replica) dispatch(p *peer, m wire.Message) error {
 		return nil
 	case *wire.Heartbeat:
 		r.hint(p, m.Height)
-		r.children.Heard(p.Key, m.Height)
+		if !p.isValidator() {
+			r.children.Heard(p.Key, m)
+		}
 		r.fed = supply{} // A child may have come near enough to be fed.
 	}
 	return r.role.receive(p, m)

@@ -108,6 +108,7 @@ func (v *validator) moved(how arrival) {
 	for _, vote := range v.tipProof.Certificate.Votes() {
 		v.witness(vote)
 	}
+	v.children.Review(v.host.Now(), v.rand)
 	v.beginHeight()
 }
 

@@ -1,0 +1,53 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// famine is how long most of a validator's followers may be unfed before its
+// child can lose its place. Trees mend sooner than that after any ordinary failure.
+const famine = 10 * time.Second
+
+// tenure keeps a child that withholds from holding a validator's one place for
+// good. Nobody can prove that it does, so the validator goes by how its other
+// followers fare. It takes most of them, or any liar could oust an honest child.
+type tenure struct {
+	reports []report
+	since   time.Time        // when the famine, or the child's chance to end it, began
+	heir    *chain.PublicKey // who may take the child's place
+}
+
+// report is what a follower's last heartbeat said.
+type report struct {
+	from chain.PublicKey
+	fed  bool
+}
+
+func (t *tenure) note(r report) {
+	if i := slices.IndexFunc(t.reports, func(old report) bool { return old.from == r.from }); i >= 0 {
+		t.reports[i] = r
+	} else {
+		t.reports = append(t.reports, r)
+	}
+}
+
+// Review is for a validator to call at each commit. In a famine it draws an
+// heir by lot, because a place that went to the first to ask would go to a liar.
+func (t *tenure) Review(now time.Time, random *rand.Rand) {
+	var unfed []chain.PublicKey
+	for _, r := range t.reports {
+		if !r.fed {
+			unfed = append(unfed, r.from)
+		}
+	}
+	switch {
+	case 2*len(unfed) <= len(t.reports) || t.since.IsZero():
+		t.since, t.heir = now, nil
+	case now.Sub(t.since) >= famine:
+		t.since, t.heir = now, &unfed[random.IntN(len(unfed))]
+	}
+}
