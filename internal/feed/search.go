@@ -26,9 +26,10 @@ const (
 // lead is a node that might feed us.
 type lead struct {
 	*link
-	depth   int // its hops from a validator
-	repute  repute
-	witness bool // It is worth a peek, since it could vouch for its upstream.
+	depth    int // its hops from a validator
+	repute   repute
+	onlyPeek bool // It is a contact that is not a standby.
+	witness  bool // It is worth a peek, since it could vouch for its upstream.
 }
 
 // repute is what peeking has shown of a lead.
@@ -73,7 +74,7 @@ func (s *Seeker) beginSearch(now time.Time) {
 	}
 	for _, i := range s.rand.Perm(len(s.known)) {
 		if l := s.known[i]; !l.far && !l.standby && len(s.leads) < waryRoots {
-			s.leads = append(s.leads, leadOf(l))
+			s.leads = append(s.leads, lead{link: l, onlyPeek: true})
 		}
 	}
 }
@@ -139,6 +140,9 @@ func (s *Seeker) refused(l *link, children []wire.Contact) {
 func (s *Seeker) takeLead(now time.Time) (lead, bool) {
 	fed, wary := s.upstream != nil, s.wary(now)
 	s.leads = slices.DeleteFunc(s.leads, func(l lead) bool {
+		if l.onlyPeek && s.peeks == 0 {
+			return true // Each may be down, and cost a second.
+		}
 		if !fed {
 			return len(s.known) > 1 && now.Sub(s.shunned[l.Key]) < pardonAfter
 		}

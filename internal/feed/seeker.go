@@ -52,7 +52,7 @@ type Seeker struct {
 	excused  time.Time
 	missed   time.Time                     // when the last block was fetched, if it was
 	starved  time.Time                     // when we last left an upstream for its misses
-	duped    bool                          // That one never fed us at all, so it was hardly a lost packet.
+	duped    bool                          // That one said it was fed and never fed us, which is hardly a lost packet.
 	shunned  map[chain.PublicKey]time.Time // since when
 
 	leads      []lead // what is left of the current search
@@ -173,7 +173,7 @@ func (s *Seeker) Committed(fed bool, now time.Time) {
 	case s.upstream == nil:
 	case s.misses >= maxMisses:
 		if s.upstream.state == answering {
-			s.starved, s.duped = now, !s.fed.After(s.joined)
+			s.starved, s.duped = now, !s.fed.After(s.joined) && len(s.upstream.lineage) > 0
 		}
 		s.shun(s.upstream, now)
 	case !s.upstream.far && len(s.upstream.lineage) <= goodDepth:
