@@ -14,7 +14,7 @@ The tests of `internal/feed` run the real code for 120 validators and 1,880 foll
 | Start: all are fed | 1.2 s, 23 at depth 4 | 1.1 s, 94 at depth 4, and none a minute later |
 | A third of all nodes killed: all can post, all are fed | over 3 s, 6.4 s | 1.4 s, 2.9 s |
 | A third frozen | over 3 s, 15.3 s | 2.7 s, 8.6 s |
-| A third withhold | 781 unfed after 30 s | 17 after 26 s, none after 55 s |
+| A third withhold | 781 unfed after 30 s | none after 12 s |
 | A region's validators killed: its 376 can post, are fed | none after 20 s | 1.2 s, 3.6 s |
 | They return | all 376 stay abroad | home in 24 s |
 | Every validator restarted in turn | 47 trees, up to 9 deep, for good | at most 4 deep after 2 s |
@@ -25,9 +25,9 @@ The changes:
 - **A contact that cannot be reached is not blamed**, so neighbours keep being tried. A far standby is given up only when a near one answers.
 - **Followers climb.** One that is fed from afar, or is more than three hops down, searches again while it is being fed.
 - **A follower remembers who withheld**, offers nobody a place while it is unfed itself, and changes a standby when a search finds nothing.
-- **After being starved it trusts only deeper nodes.** Near the top honest nodes are full, so the ones with room are the ones that withhold.
+- **After being starved it looks for a node that is [vouched for](#asking-for-a-witness).** Near the top honest nodes are full, so the ones with room are the ones that withhold.
 
-Withholding took several tries. Unfed after 30 s, of about 1,200, each step on top of the last:
+Withholding took several tries, which at first ended in trusting only deeper nodes. Unfed after 30 s, of about 1,200, each step on top of the last:
 
 | | Unfed |
 |---|---|
@@ -40,9 +40,8 @@ Withholding took several tries. Unfed after 30 s, of about 1,200, each step on t
 | The same after the first time | 4 |
 | Excuse the first second under a new upstream, which honest ones need (see [bugs.md](bugs.md)) | under 18 at 26 s |
 
-The aim was none, and it is missed: a node shows what it is only when it is tried, so a few followers are unlucky many times. We then weakened the test to 99% in 30 s and the rest in 30 more, which was wrong: an independent review
-found nothing amiss with the first bound. It is back, and fails: `go test -tags unmet ./internal/feed`. `make test` holds only the weaker one.
-The trees are then up to 8 deep. A withholding follower also keeps its place, even a validator's only one. Meanwhile an unfed follower fetches each block from a standby, 150 ms late.
+The aim was none, and this missed it: the last was fed after 55 s. We then weakened the test to 99% in 30 s and the rest in 30 more, which was wrong: an independent review
+found nothing amiss with the first bound. It is back. Meanwhile an unfed follower fetches each block from a standby, 150 ms late.
 
 Later tries, none kept. Seconds until all are fed, on the test's seed and two others:
 
@@ -57,7 +56,54 @@ Later tries, none kept. Seconds until all are fed, on the test's seed and two ot
 | The last three | 28 | 28 | 26 |
 
 The last row passes the test, but takes 40 s on another of six seeds. It also withdraws, for five minutes, the excuse that honest upstreams need,
-which this test cannot see because it has no streams. Trying two upstreams at once is the next thing to build.
+which this test cannot see because it has no streams.
+
+## Asking for a witness
+
+The number of unfed fell by only a sixth each second, though two nodes in three were honest. A search stops at the first node with room, and one that withholds always has room.
+Depth is only a guess at honesty. But there is evidence: a follower's heartbeat has a lineage only while blocks reach it, so it vouches for every node above it.
+A wary follower now peeks down the trees until it finds a node with room that somebody vouches for. A liar cannot do that for itself.
+
+Seconds until all are fed, over 8 to 64 seeds. Of the losers, only those with a commit were kept.
+
+| | Median | Longest |
+|---|---|---|
+| Trust only deeper nodes (dca01ea) | 39 | 62 |
+| The same, and go on to the children of a node that is too shallow | 42 | 60 |
+| The same, with more validators' trees, and a demand for depth 3 at once and 4 at most | 23 | 32 |
+| Peek after any starvation, only under the three standbys | 38 | 54 |
+| The same under seven validators | 17 | 25 |
+| The same with 8 peeks instead of 16 | 35 | 62 |
+| Peek after the second let-down; the starved do not climb (0332cb5) | 14 | 22 |
+| The same, but those whose upstream admitted to being unfed climb as usual | 27 | 45 |
+| **Now:** peek once an upstream never delivers, under 11 validators; the starved climb only to a node that is vouched for | 14 | 20 |
+| The same on 200 seeds that played no part in the choice | 14 | 27 |
+
+Half of the trouble was climbing: a follower that had found a deep place moved up to a withholder, and took its subtree along. A new upstream now always has its first second excused.
+
+A lost packet looks like withholding, and is far more common. So we also made each link late for a random share of the blocks, for two minutes, and in another run froze a tenth of the nodes ten times:
+
+| | Trust only deeper nodes | Peek after any starvation | 0332cb5 | Now |
+|---|---|---|---|---|
+| 3% late: dials; followers deeper than 3 | 42,651; 276 | 22,432; 191 | 8,969; 123 | 10,870; 23 |
+| 10% late | 374,670; 490 | 331,173; 844 | 76,115; 234 | 84,176; 167 |
+| Every block late: dials to validators | 213,918 | | | 286,495 |
+| Freezes: dials; followers deeper than 3, 30 s after | 69,579; 62 | | 38,794; 575 | 93,869; 176 |
+
+Peeking at once emptied the top of the trees, since nobody vouches for a validator whose place is free. Not climbing is simpler and dials least, but left the trees deep for five minutes after ordinary failures.
+Without faults nothing has changed, to the dial. One mistake on the way: with a region's validators dead, a wary follower waited a second for each that it meant to peek at, and the region took 15 s to be fed. Those are now dropped when the search's second is up.
+
+What is left: under withholders the trees are up to 9 deep. Followers forget after five minutes, try the top again, and fetch about as many blocks as the first time, as they did before.
+Two liars can vouch for each other, which the model's withholders do not. Trying two upstreams at once was not built: it doubles the bytes just when they may be late for lack of bandwidth.
+
+## A liar in a validator's only place
+
+When the children of a region's 24 validators all withheld, 348 of its 376 followers were still unfed after a minute, and fetched every block from validators.
+A validator cannot see what its child does, but its other followers' heartbeats say whether they are fed. If most have not been for 10 s, it draws one of them, which replaces the child if it asks.
+All are then fed after 17 to 31 s, over 13 seeds. The liars keep the places that were not needed.
+
+We did not build the others. A second place would double a validator's bytes for as long as the liar stayed. Ousting on one complaint would hand every place to any liar, and so would a place that went to the first to ask.
+The price of the majority is that liars who have most of a validator's sessions can now oust an honest child, where before they had to wait for a restart.
 
 ## What a failing origin costs a post
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -76,4 +77,26 @@ func TestAMessageStuffedWithOneValidatorsVotesGetsItsSenderBanned(t *testing.T) 
 		l.broadcast(stuffed)
 		w.calm()
 	}, "ban")
+}
+
+func TestAFollowerThatWithholdsLosesTheValidatorsOnePlace(t *testing.T) {
+	s := plain(1, 1, 5)
+	s.liars[1] = []string{"withheld feed"}
+	stage(t, s, func(w *world) {
+		validator, liar, honest := w.nodes[0], w.nodes[1], w.nodes[2:]
+		w.run(time.Second)
+		for _, n := range honest {
+			n.contacts = []wire.Contact{validator.contact}
+			n.process.kill(3 * time.Second)
+		}
+		w.run(8 * time.Second)
+		if upstream := liar.process.replica.Status().Upstream; upstream != validator.contact.Name {
+			t.Fatalf("the liar follows %q", upstream)
+		}
+		w.run(30 * time.Second)
+		validatorsChild := func(n *node) bool { return n.process.replica.Status().Upstream == validator.contact.Name }
+		if !slices.ContainsFunc(honest, validatorsChild) {
+			t.Error("the liar has kept its place")
+		}
+	})
 }
