@@ -13,8 +13,8 @@ The tests of `internal/feed` run the real code for 120 validators and 1,880 foll
 |---|---|---|
 | Start: all are fed | 1.2 s, 23 at depth 4 | 1.1 s, 94 at depth 4, and none a minute later |
 | A third of all nodes killed: all can post, all are fed | over 3 s, 6.4 s | 1.4 s, 2.9 s |
-| A third frozen | over 3 s, 15.3 s | 2.7 s, 8.6 s |
-| A third withhold | 781 unfed after 30 s | none after 12 s |
+| A third frozen | over 3 s, 15.3 s | 2.7 s, 9.0 s |
+| A third withhold | 781 unfed after 30 s | none after 16 s |
 | A region's validators killed: its 376 can post, are fed | none after 20 s | 1.2 s, 3.6 s |
 | They return | all 376 stay abroad | home in 24 s |
 | Every validator restarted in turn | 47 trees, up to 9 deep, for good | at most 4 deep after 2 s |
@@ -100,7 +100,7 @@ Two liars can vouch for each other, which the model's withholders do not. Trying
 
 When the children of a region's 24 validators all withheld, 348 of its 376 followers were still unfed after a minute, and fetched every block from validators.
 A validator cannot see what its child does, but its other followers' heartbeats say whether they are fed. If most have not been for 10 s, it draws one of them, which replaces the child if it asks.
-All are then fed after 17 to 31 s, over 13 seeds. The liars keep the places that were not needed.
+All are then fed after 18 to 27 s, over 13 seeds. The liars keep the places that were not needed.
 
 We did not build the others. A second place would double a validator's bytes for as long as the liar stayed. Ousting on one complaint would hand every place to any liar, and so would a place that went to the first to ask.
 The price of the majority is that liars who have most of a validator's sessions can now oust an honest child, where before they had to wait for a restart.
