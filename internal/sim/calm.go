@@ -55,7 +55,7 @@ func (w *world) unsettled(goal uint64) error {
 		if !n.up() {
 			return fmt.Errorf("%s is down", n)
 		}
-		if n.tip() < goal || n.tip()+w.lead(n) < w.witness.height {
+		if n.tip() < goal || n.tip()+1 < w.witness.height && n.tip()+w.lead(n) < w.witness.height {
 			return fmt.Errorf("%s is at height %d, the chain at %d, and the goal is %d", n, n.tip(), w.witness.height, goal)
 		}
 		if s := n.process.replica.Status(); s.State != replica.Live || n.validates() && w.witness.last[n.id].Height < goal {
@@ -87,9 +87,11 @@ func (w *world) unsettled(goal uint64) error {
 func (w *world) lead(n *node) uint64 {
 	var down, across time.Duration
 	for range w.followers {
-		if i := slices.IndexFunc(w.nodes, n.isFedBy); i >= 0 {
-			down, n = down+w.distance(w.nodes[i], n), w.nodes[i]
+		i := slices.IndexFunc(w.nodes, n.isFedBy)
+		if i < 0 {
+			break
 		}
+		down, n = down+w.distance(w.nodes[i], n), w.nodes[i]
 	}
 	for _, v := range w.validators() {
 		across = max(across, w.distance(v, n))
