@@ -101,7 +101,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 }
 
 // complete checks the flags against each other, and fills in the plan.
-func (f *benchFlags) complete(cmd *cobra.Command) error {
+func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	seeded := cmd.Flags().Changed("seed")
 	switch {
 	case f.host != "" && (!seeded || f.startAt == "" || f.out == "" || f.network == "" && f.dir == ""):
@@ -113,12 +113,22 @@ func (f *benchFlags) complete(cmd *cobra.Command) error {
 	case !seeded:
 		f.plan.Seed = uint64(rand.Uint32())
 	}
-	if unix, err := strconv.ParseInt(f.startAt, 10, 64); err == nil {
-		f.plan.Start = chain.TimeOf(time.Unix(unix, 0))
-	} else if f.startAt != "" && f.plan.Start.UnmarshalText([]byte(f.startAt)) != nil {
-		return fmt.Errorf("--start-at is %q: use a time such as 2030-01-01T12:00:00Z, or Unix seconds", f.startAt)
+	if f.startAt != "" {
+		if f.plan.Start, err = parseStart(f.startAt); err != nil {
+			return err
+		}
 	}
 	return f.plan.Validate()
+}
+
+func parseStart(text string) (start chain.Time, err error) {
+	if unix, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return chain.TimeOf(time.Unix(unix, 0)), nil
+	}
+	if start.UnmarshalText([]byte(text)) != nil {
+		return 0, fmt.Errorf("--start-at is %q: use a time such as 2030-01-01T12:00:00Z, or Unix seconds", text)
+	}
+	return start, nil
 }
 
 func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {

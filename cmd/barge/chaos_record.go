@@ -4,25 +4,26 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/audit"
 	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/home"
 	"github.com/barge-chain/barge/internal/node"
 	"github.com/barge-chain/barge/internal/recorder"
 )
 
 type recordFlags struct {
 	recorder.Config
-	network, host, witness, out string
-	duration                    time.Duration
+	network, host, witness, out, startAt string
+	duration                             time.Duration
 }
 
 func chaosRecordCommand() *cobra.Command {
@@ -33,8 +34,13 @@ func chaosRecordCommand() *cobra.Command {
 		Long: `Record loads a network that it did not start, and writes down what it asked and
 what each node answered. Any node may be down for any part of --duration. By its
 end every fault must have healed: each node then has a minute to catch up, and
-must save and serve blobs. 'barge chaos check' judges the record. No two
-recorders may load the same node.
+must save and serve blobs. SIGUSR1 says that they have healed sooner.
+'barge chaos check' judges the record. No two recorders may load the same node.
+
+For a large network, run it on every machine with its --host, and the same --seed
+and --start-at. They then share one load, and ask for each other's blobs. After a
+crash, run it again with another --out. Such records hold no certificates, so keep
+the output of 'barge watch --from 1 --json' in a file called blocks.jsonl.
 
 To record what validators sign, give the network one validator more, start no
 node for it, and run this on its machine with --witness. It counts among the f.`,
@@ -44,15 +50,19 @@ node for it, and run this on its machine with --witness. It counts among the f.`
 			if err := completeLoad(cmd, &f.Config); err != nil {
 				return err
 			}
+			if f.startAt != "" && !cmd.Flags().Changed("seed") {
+				return usageErrorf("--start-at needs the same --seed as the other hosts")
+			}
 			return f.record(cmd)
 		},
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	addNetworkFileFlag(cmd, &f.network)
-	flags.StringVar(&f.out, "out", "record.jsonl.gz", "the new `file` to write")
+	flags.StringVar(&f.out, "out", "record.jsonl.gz", "the new `file` to write; without .gz, a crash loses none of it")
 	flags.DurationVar(&f.duration, "duration", time.Minute, "how long faults may last")
 	flags.StringVar(&f.host, "host", "", "load and watch only the nodes on this `host` of the hosts file (default all)")
+	flags.StringVar(&f.startAt, "start-at", "", "play a share of one load for the whole network, which begins then (RFC 3339 or Unix seconds)")
 	flags.StringVar(&f.witness, "witness", "", "take the place of this `validator`, which must have its home here and not run")
 	flags.StringVar(&f.Token, "token", "", "for posting to other machines; it must allow every namespace")
 	addLoadFlags(flags, &f.Config)
@@ -80,6 +90,17 @@ func (f *recordFlags) record(cmd *cobra.Command) (err error) {
 	if f.witness != "" && witness < 0 {
 		return usageErrorf("the network has no node called %q", f.witness)
 	}
+	end := time.Now().Add(f.duration)
+	if f.startAt != "" {
+		start, err := parseStart(f.startAt)
+		if err != nil {
+			return exitError{exitUsage, err}
+		}
+		f.Share, end = &recorder.Share{Start: start.Std(), All: network.Nodes}, start.Std().Add(f.duration)
+	}
+	healed := make(chan os.Signal, 1)
+	signal.Notify(healed, syscall.SIGUSR1)
+	defer signal.Stop(healed)
 	file, err := recorder.Create(f.out)
 	if err != nil {
 		return err
@@ -94,9 +115,10 @@ func (f *recordFlags) record(cmd *cobra.Command) (err error) {
 		defer stop()
 	}
 	r := recorder.Start(f.Config)
-	stop := showSeconds("seconds", time.Now().Add(f.duration))
+	stop := showSeconds("seconds", end)
 	select {
-	case <-time.After(f.duration):
+	case <-time.After(time.Until(end)):
+	case <-healed:
 	case <-cmd.Context().Done():
 	}
 	stop()
@@ -112,20 +134,22 @@ func chaosCheckCommand() *cobra.Command {
 		Use:   "check FILE...",
 		Short: "Judge records against each promise",
 		Long: `Check merges the records of one network and prints a verdict for each promise.
-It fails if one is broken, or if nothing in the records tests it.
+It fails if one is broken, if nothing in the records tests it, or if they do not
+follow every node to the end.
 
-A file whose name ends in evidence.jsonl is read as a node's data/evidence.jsonl.
+A file whose name ends in evidence.jsonl is read as a node's data/evidence.jsonl,
+and one that ends in blocks.jsonl as the output of 'barge watch --json'.
 If a node got an empty, old or damaged disk, say so in one more file, with a time
 at which it was down:
   {"Started":{"At":"2030-01-01T12:00:00.000Z","Node":"v003","Disk":"empty"}}`,
 		Example: "  barge chaos check --network net/network.json --skew 50ms records/*.jsonl.gz",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
-			g, err := home.ReadGenesis(filepath.Join(filepath.Dir(networkFile), home.GenesisFile))
+			network, err := devnet.Load(filepath.Dir(networkFile))
 			if err != nil {
 				return err
 			}
-			return judgeRecords(cmd.OutOrStdout(), g, files, skew)
+			return judgeRecords(cmd.OutOrStdout(), network, files, skew)
 		},
 	}
 	addNetworkFileFlag(cmd, &networkFile)
@@ -133,9 +157,13 @@ at which it was down:
 	return cmd
 }
 
-func judgeRecords(out io.Writer, g *chain.Genesis, files []string, skew time.Duration) error {
+func judgeRecords(out io.Writer, network *devnet.Network, files []string, skew time.Duration) error {
+	g := network.Genesis
 	checker := audit.New(g)
 	checker.Skew = skew
+	for _, n := range network.Nodes {
+		checker.Expected = append(checker.Expected, n.Name)
+	}
 	for _, path := range files {
 		if strings.HasSuffix(path, "evidence.jsonl") {
 			statements, err := node.ReadEvidence(g, path)
@@ -144,6 +172,10 @@ func judgeRecords(out io.Writer, g *chain.Genesis, files []string, skew time.Dur
 			}
 			for _, s := range statements {
 				checker.Observe(audit.Signed{At: time.Now(), Statement: s})
+			}
+		} else if strings.HasSuffix(path, "blocks.jsonl") {
+			if err := recorder.ReplayBlocks(g, path, checker.Observe); err != nil {
+				return err
 			}
 		} else if whole, err := recorder.Replay(path, checker.Observe); err != nil {
 			return err

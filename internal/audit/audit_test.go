@@ -271,3 +271,28 @@ func TestReportSurvivesJSONAndMerging(t *testing.T) {
 		t.Fatalf("got\n%swant\n%s", got, want)
 	}
 }
+
+func TestALostRecordDoesNotPassForACleanOne(t *testing.T) {
+	s := newStory()
+	c := New(s.Genesis)
+	c.Expected = append([]string{"f000"}, names...)
+	for _, o := range s.record {
+		c.Observe(o)
+	}
+	if report := c.Report(); report.Verdicts[Progress].Breaches != 1 {
+		t.Fatalf("nothing follows f000, but:\n%s", report)
+	}
+}
+
+func TestSkewExcusesNoSilenceInACalm(t *testing.T) {
+	s := newStory()
+	s.add(s.read(10.1, "v002", 7, Unavailable))
+	c := New(s.Genesis)
+	c.Skew = time.Second
+	for _, o := range s.record {
+		c.Observe(o)
+	}
+	if report := c.Report(); report.Verdicts[Progress].Breaches != 1 {
+		t.Fatalf("v002 never answered, but:\n%s", report)
+	}
+}

@@ -18,6 +18,8 @@ import (
 type Checker struct {
 	// Skew is how far apart the observers' clocks may be. Set it before observing.
 	Skew time.Duration
+	// Expected are nodes that the record must follow to its end, so that a lost record does not pass for a clean one.
+	Expected []string
 
 	genesis  *chain.Genesis
 	observed int

@@ -85,6 +85,9 @@ func (r *Recorder) each(work func(*node)) {
 // sweep gives up on a node at the first request that it does not answer in time.
 func (r *Recorder) sweep(ctx context.Context, n *node, saved []chain.Receipt) {
 	last := []chain.Blob{r.note(n.name)}
+	if r.Share != nil {
+		last[0] = r.note("last") // A blob for each of thousands of nodes would fill the chain for minutes.
+	}
 	if !insist(ctx, func() audit.Answer { return r.post(ctx, n, "audit", last).Answer }) {
 		return
 	}

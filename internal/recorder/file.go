@@ -12,28 +12,31 @@ import (
 	"sync"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/audit"
 )
 
 const flushInterval = time.Second
 
-// File is a record being written, as gzipped JSON lines. It is safe for concurrent use.
+// File is a record being written, as JSON lines. It is safe for concurrent use.
 type File struct {
 	mu      sync.Mutex
 	file    *os.File
-	zip     *gzip.Writer
+	zip     *gzip.Writer // nil if the record is plain
 	flushed time.Time
 	err     error // the first
 }
 
-// Create starts a record. It never replaces one.
+// Create starts a record, gzipped if its name ends in .gz. A killed writer loses the
+// last second of that kind, and no whole line of a plain one. It never replaces a record.
 func Create(path string) (*File, error) {
-	if !strings.HasSuffix(path, ".gz") {
-		return nil, fmt.Errorf("a record is compressed, so name it %s.gz", path)
-	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return nil, err
+	}
+	if !strings.HasSuffix(path, ".gz") {
+		return &File{file: file}, nil
 	}
 	return &File{file: file, zip: gzip.NewWriter(file)}, nil
 }
@@ -42,9 +45,14 @@ func Create(path string) (*File, error) {
 func (f *File) Observe(o audit.Observation) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.err == nil {
-		f.err = json.NewEncoder(f.zip).Encode(audit.Line{Observation: o})
+	if f.err != nil {
+		return
 	}
+	if f.zip == nil {
+		f.err = json.NewEncoder(f.file).Encode(audit.Line{Observation: o})
+		return
+	}
+	f.err = json.NewEncoder(f.zip).Encode(audit.Line{Observation: o})
 	if f.err == nil && time.Since(f.flushed) > flushInterval {
 		f.flushed, f.err = time.Now(), f.zip.Flush()
 	}
@@ -54,7 +62,10 @@ func (f *File) Observe(o audit.Observation) {
 func (f *File) Close() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return errors.Join(f.err, f.zip.Close(), f.file.Close())
+	if f.zip != nil {
+		f.err = errors.Join(f.err, f.zip.Close())
+	}
+	return errors.Join(f.err, f.file.Close())
 }
 
 // Replay passes on each observation of a record, gzipped if its name ends in
@@ -82,5 +93,29 @@ func Replay(path string, observe func(audit.Observation)) (whole bool, err error
 		default:
 			return false, fmt.Errorf("%s, line %d: %w", path, number, err)
 		}
+	}
+}
+
+// ReplayBlocks passes on the header and certificate of each block that
+// 'barge watch --json' printed, as far as the file goes.
+func ReplayBlocks(g *chain.Genesis, path string, observe func(audit.Observation)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for lines := json.NewDecoder(file); ; {
+		var block client.Block
+		var certified chain.Certified
+		err := lines.Decode(&block)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil
+		} else if err == nil {
+			certified, err = block.Verify(g)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		observe(audit.Block{Proof: certified.Proof()})
 	}
 }

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -34,24 +35,28 @@ func (r *Recorder) anyNode(random *rand.Rand) *node { return r.nodes[random.IntN
 
 // sendPosts plays Tidewater's posts, with what careless and unlucky sequencers add to them.
 func (r *Recorder) sendPosts(ctx context.Context) {
-	began, busy := time.Now(), make(chan struct{}, maxSequencers)
+	joined, busy := time.Now(), make(chan struct{}, maxSequencers)
 	seeds := rand.New(rand.NewPCG(r.Seed, postStream))
-	send := func(delay time.Duration, ns chain.Namespace, blobs []chain.Blob) {
-		random := rand.New(rand.NewPCG(seeds.Uint64(), postStream))
+	send := func(due time.Time, ns chain.Namespace, blobs []chain.Blob) {
+		random, first := rand.New(rand.NewPCG(seeds.Uint64(), postStream)), r.entry(seeds)
+		if first == nil || r.Share != nil && due.Before(joined) {
+			return
+		}
 		r.load.run(func(ctx context.Context) {
-			if !sleep(ctx, delay) {
+			if !sleep(ctx, time.Until(due)) {
 				return
 			}
 			select {
 			case busy <- struct{}{}:
-				r.save(ctx, random, ns, blobs)
+				r.save(ctx, random, first, ns, blobs)
 				<-busy
 			default:
 			}
 		})
 	}
 	for p := range traffic.Tidewater(r.Seed, r.PostRate) {
-		if !sleep(ctx, time.Until(began.Add(p.At))) {
+		due := r.began.Add(p.At)
+		if !sleep(ctx, time.Until(due)) {
 			return
 		}
 		blobs := []chain.Blob{p.Blob(r.salt)}
@@ -60,12 +65,15 @@ func (r *Recorder) sendPosts(ctx context.Context) {
 				blobs = append(blobs, r.note(seeds.Uint64()))
 			}
 		}
-		send(0, p.Namespace, blobs)
+		send(due, p.Namespace, blobs)
+		if r.Share != nil && due.After(joined) {
+			r.askAround(blobs[0].Commitment())
+		}
 		if seeds.Float64() < oddShare {
-			send(0, p.Namespace, blobs)
+			send(due, p.Namespace, blobs)
 		}
 		if seeds.Float64() < oddShare { // inside the retry window or after it
-			send(time.Duration(seeds.Int64N(int64(min(2*r.Genesis.RetryWindow(), longestRepeat)))), p.Namespace, blobs)
+			send(due.Add(time.Duration(seeds.Int64N(int64(min(2*r.Genesis.RetryWindow(), longestRepeat))))), p.Namespace, blobs)
 		}
 	}
 }
@@ -78,8 +86,8 @@ func (r *Recorder) note(about any) chain.Blob {
 
 // save posts to one node after another until one answers. Then it asks others
 // for the blob at once, which is when a false 404 is most likely.
-func (r *Recorder) save(ctx context.Context, random *rand.Rand, ns chain.Namespace, blobs []chain.Blob) {
-	for unsettled(r.post(ctx, r.anyNode(random), ns, blobs).Answer) {
+func (r *Recorder) save(ctx context.Context, random *rand.Rand, first *node, ns chain.Namespace, blobs []chain.Blob) {
+	for n := first; unsettled(r.post(ctx, n, ns, blobs).Answer); n = r.anyNode(random) {
 		if !sleep(ctx, retryPause) {
 			return
 		}
@@ -94,7 +102,9 @@ func (r *Recorder) save(ctx context.Context, random *rand.Rand, ns chain.Namespa
 
 // sendReads asks any node for any saved blob, expired ones too, in every way that there is.
 func (r *Recorder) sendReads(ctx context.Context) {
-	reader, random := traffic.NewReader(r.Seed), rand.New(rand.NewPCG(r.Seed, readStream))
+	own := chain.Sum([]byte(r.nodes[0].name)) // or all recorders of a share would read in step
+	seed := r.Seed ^ binary.BigEndian.Uint64(own[:])
+	reader, random := traffic.NewReader(seed), rand.New(rand.NewPCG(seed, readStream))
 	for sleep(ctx, reader.Pause(r.ReadRate)) {
 		r.mu.Lock()
 		saved := r.saved

@@ -24,8 +24,9 @@ type Config struct {
 	Nodes   []devnet.Node
 	Token   string // for posting, if the nodes ask for one
 	Seed    uint64
-	// PostRate and ReadRate are for all of Nodes together, a second. Both must be positive.
+	// PostRate and ReadRate are for all of Nodes together, or all of a Share, a second. Both must be positive.
 	PostRate, ReadRate float64
+	Share              *Share // nil if the load is this recorder's alone
 	// Observe is called from many goroutines.
 	Observe func(audit.Observation)
 }
@@ -34,6 +35,7 @@ type Config struct {
 type Recorder struct {
 	Config
 	nodes  []*node
+	began  time.Time
 	salt   uint64 // makes this run's blobs new to the chain
 	blocks sync.Map
 
@@ -74,7 +76,12 @@ func (c *crew) stop() {
 
 // Start begins to watch and load the nodes.
 func Start(cfg Config) *Recorder {
-	r := &Recorder{Config: cfg, salt: uint64(time.Now().UnixNano()), load: newCrew(), watchers: newCrew()}
+	r := &Recorder{Config: cfg, began: time.Now(), load: newCrew(), watchers: newCrew()}
+	if cfg.Share != nil {
+		r.began = cfg.Share.Start
+		r.ReadRate *= float64(len(cfg.Nodes)) / float64(len(cfg.Share.All))
+	}
+	r.salt = uint64(r.began.UnixNano())
 	web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second}}
 	for _, n := range cfg.Nodes {
 		r.nodes = append(r.nodes, &node{name: n.Name, api: client.Node{URL: n.API, Token: cfg.Token, HTTP: web}})
@@ -91,9 +98,16 @@ func Start(cfg Config) *Recorder {
 
 // Status returns what a node last said of itself, or nil if it did not answer.
 func (r *Recorder) Status(name string) *client.Status {
+	if n := r.node(name); n != nil {
+		return n.status.Load()
+	}
+	return nil
+}
+
+func (r *Recorder) node(name string) *node {
 	for _, n := range r.nodes {
 		if n.name == name {
-			return n.status.Load()
+			return n
 		}
 	}
 	return nil

@@ -112,7 +112,7 @@ func (r *Recorder) block(ctx context.Context, n *node, height uint64) (*chain.He
 }
 
 // verify completes and records the request for a block. Most certificates say
-// the same, so only the first of each round is kept.
+// the same, so only the first of each round is kept, and in a share none.
 func (r *Recorder) verify(o audit.BlockRead, block client.Block, err error) (*chain.Header, audit.Answer) {
 	o.Ended = time.Now()
 	var certified chain.Certified
@@ -126,7 +126,11 @@ func (r *Recorder) verify(o audit.BlockRead, block client.Block, err error) (*ch
 			round int
 		}
 		if _, known := r.blocks.LoadOrStore(decision{o.Got, certified.Certificate().Round}, true); !known {
-			r.Observe(audit.Block{Proof: certified.Proof()})
+			if r.Share == nil {
+				r.Observe(audit.Block{Proof: certified.Proof()})
+			} else {
+				r.learn(certified.Header())
+			}
 		}
 	}
 	r.Observe(o)

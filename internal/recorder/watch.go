@@ -10,6 +10,8 @@ import (
 
 const (
 	pollInterval = 200 * time.Millisecond
+	// outagePoll is short, to see what a restarted node found on its disk before its peers make up for it.
+	outagePoll = 10 * time.Millisecond
 	// rewalk bounds how far back a node is read again after an outage.
 	rewalk = 100
 	// subscription is how long one stream of events is followed.
@@ -17,8 +19,11 @@ const (
 )
 
 func (r *Recorder) poll(ctx context.Context, n *node) {
-	for r.refresh(ctx, n); sleep(ctx, pollInterval); {
+	for pause := time.Duration(0); sleep(ctx, pause); {
 		r.refresh(ctx, n)
+		if pause = pollInterval; n.status.Load() == nil {
+			pause = outagePoll
+		}
 	}
 }
 
