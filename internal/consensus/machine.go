@@ -56,10 +56,9 @@ type Proposal struct {
 // Machine is one validator's view of one height. Until [Machine.Start] it only
 // watches: it follows rounds and finds the decision, but casts no vote.
 type Machine struct {
-	genesis *chain.Genesis
-	height  uint64
-	votes   *tally
-	voting  bool
+	height uint64
+	votes  *tally
+	voting bool
 
 	lock     Lock
 	polka    *chain.Certificate // the latest that is known
@@ -81,7 +80,7 @@ type roundState struct {
 
 // New returns a Machine that watches a height.
 func New(g *chain.Genesis, height uint64) *Machine {
-	return &Machine{genesis: g, height: height, votes: newTally(g), lock: Unlocked}
+	return &Machine{height: height, votes: newTally(g), lock: Unlocked}
 }
 
 // Start lets the Machine vote, going on from the last thing that this

@@ -54,10 +54,9 @@ type Emulator struct {
 	connections, unanswered quota
 	warnOfFiles             sync.Once
 
-	mu        sync.RWMutex
-	longLinks Conditions
-	impaired  map[*host]Conditions
-	sides     map[*host]int
+	mu       sync.RWMutex
+	impaired map[*host]Conditions
+	sides    map[*host]int
 }
 
 type host struct {
@@ -132,14 +131,6 @@ func (e *Emulator) Impair(c Conditions, names ...string) {
 	}
 }
 
-// ImpairLongLinks sets the conditions between all nodes of different regions,
-// on top of those of [Emulator.Impair].
-func (e *Emulator) ImpairLongLinks(c Conditions) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.longLinks = c
-}
-
 // Partition lets nothing pass between nodes of different sides, not even word
 // that a connection was closed. A node on no side reaches all. It replaces the
 // last partition, and panics on an unknown name.
@@ -172,9 +163,6 @@ func (e *Emulator) path(a, b *host) path {
 	p := path{delay: RoundTrip(a.region, b.region) / 2}
 	p.add(e.impaired[a])
 	p.add(e.impaired[b])
-	if a.region != b.region {
-		p.add(e.longLinks)
-	}
 	p.cut = e.sides[a] != 0 && e.sides[b] != 0 && e.sides[a] != e.sides[b]
 	return p
 }

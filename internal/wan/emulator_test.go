@@ -109,7 +109,7 @@ func TestDistanceDelayAndLossAddUp(t *testing.T) {
 	atLeast(t, "the way back", w.transfer(b, a, 1), 32*ms)
 	w.Impair(Conditions{Delay: 18 * ms}, "1")
 	atLeast(t, "a delayed way", w.transfer(a, b, 1), 50*ms)
-	w.ImpairLongLinks(Conditions{Loss: 1})
+	w.Impair(Conditions{Loss: 1}, "0")
 	atLeast(t, "a lost packet", w.transfer(a, b, 1), 450*ms)
 	a.Close()
 	if _, err := b.Read(make([]byte, 1)); err != io.EOF {
