@@ -40,7 +40,7 @@ type Status struct {
 	Streams      int    `json:"streams" doc:"Proposal streams held in memory"`
 	StreamBytes  int    `json:"stream_bytes"`
 	PendingBlobs int    `json:"pending_blobs" doc:"Posted here and not yet committed"`
-	Backlog      int    `json:"backlog" doc:"Blobs waiting in the whole network, as far as this node knows"`
+	Backlog      int    `json:"backlog" doc:"Blobs waiting in the whole network, as far as this validator knows; 0 on a follower"`
 
 	Sync *Sync `json:"sync,omitempty" doc:"Present while the node is catching up"`
 }

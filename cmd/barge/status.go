@@ -89,6 +89,9 @@ func describeStatus(s client.Status) string {
 		line("upstream", "%s", s.Upstream)
 	}
 	line("peers", "%d", s.Peers)
-	line("waiting", "%d blobs posted here, %d in the network", s.PendingBlobs, s.Backlog)
+	line("waiting", "%d blobs posted here", s.PendingBlobs)
+	if s.Role == "validator" { // A follower does not see the queue.
+		fmt.Fprintf(&b, ", %d in the network", s.Backlog)
+	}
 	return b.String()
 }

@@ -46,9 +46,9 @@ type API struct {
 	ReadsPerSecond       int    `toml:"reads_per_second" comment:"Likewise."`
 }
 
-// Admin configures the server for profiling.
+// Admin configures the server for profiles and traces.
 type Admin struct {
-	Listen string `toml:"listen" comment:"Serves /debug/pprof. Loopback only; empty turns it off."`
+	Listen string `toml:"listen" comment:"Serves /debug/pprof and /debug/trace. Loopback only; empty turns it off."`
 }
 
 // Storage says how long blobs are kept.

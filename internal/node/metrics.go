@@ -76,7 +76,7 @@ func (r registry) addStatus(n *node) {
 	r.gauge("streams", "Proposal streams held in memory.", func() int { return status().Streams })
 	r.gauge("stream_bytes", "Bytes buffered for proposal streams.", func() int { return status().StreamBytes })
 	r.gauge("pending_blobs", "Blobs posted here and not yet committed.", func() int { return status().PendingBlobs })
-	r.gauge("backlog_blobs", "Blobs waiting in the whole network, as far as this node knows.", func() int { return status().Backlog })
+	r.gauge("backlog_blobs", "Blobs waiting in the whole network, as far as this validator knows; 0 on a follower.", func() int { return status().Backlog })
 	r.gauge("sync_target_height", "The highest height known to be committed.", func() int { s := status(); return int(max(s.Height, s.Sync.Target)) })
 	r.gauge("repairs_pending", "Damaged blocks that are still to be fetched again.", func() int { return status().Sync.Repairs })
 }

@@ -47,6 +47,7 @@ func (n *node) observeCommit(event replica.Event) {
 		"proposer", n.home.Genesis.Validators[h.Proposer].Name, "blobs", len(h.Blobs), "bytes", bytes, "age", age.Round(time.Millisecond))
 }
 
+// recent is the age up to which a block is news, even to a node that is syncing.
 const recent = time.Second
 
 // publish shows the replica's status to other goroutines, and logs a change of state.
