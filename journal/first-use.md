@@ -20,7 +20,7 @@ The README worked as written. So did the launch, tokens, a later follower, a res
 | `barge post frame.bin`, without a namespace, read standard input first | It says that the first argument is the namespace |
 | `barge evidence` on an honest network: `no such file or directory` | It says when that file is written |
 | The API's first example needed a file that did not exist, and there was none for a batch or for Alt-DA | Added |
-| Looking up a receipt always took one to two seconds | At once, inside the retry window: see [reads.md](reads.md) |
+| Looking up a receipt always took one to two seconds | It still does: answering at once was [a bug](bugs.md#a-receipt-that-was-not-the-newest) |
 | Events from 0 began at the next block | At the earliest |
 | An empty namespace got a redirect with no body | 400 `invalid` |
 | `barge verify` had no `--json` | It has |

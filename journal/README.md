@@ -1,0 +1,35 @@
+# The journal
+
+Why Barge is as it is: each problem, what was tried, and what lost. Figures are as of the commits that they name.
+[docs/](../docs/architecture.md) says how it works now.
+
+| Entry | Question |
+|---|---|
+| **Consensus** | |
+| [engine.md](engine.md) | Why a state machine of our own, in a level-triggered replica? |
+| [sealing.md](sealing.md) | When does a proposer seal, and when do the others give up on it? |
+| [eager.md](eager.md) | Can the wait be shorter than a block? |
+| [recovery.md](recovery.md) | How does a validator with an old or empty disk avoid signing twice? |
+| **Moving blobs** | |
+| [stream.md](stream.md) | How does a blob reach every validator before its block is due? |
+| [followers.md](followers.md) | How does a follower find an upstream, and leave one that fails it? |
+| [sync.md](sync.md) | How does a node catch up from peers that may lie? |
+| [transport.md](transport.md) | What carries a message? |
+| [overload.md](overload.md) | Who is served when too much is posted? |
+| **One node** | |
+| [node.md](node.md) | How is its one loop kept free? |
+| [store.md](store.md) | How are 66 GB a day written? |
+| [retention.md](retention.md) | How are they deleted, under readers and crashes? |
+| [reads.md](reads.md) | When may it say 404? |
+| [explorer.md](explorer.md) | Why is the explorer an ordinary client? |
+| **Speed and scale** | |
+| [measuring.md](measuring.md) | How much of a p99 is the engine's? |
+| [baseline.md](baseline.md) | How fast was the first version that worked? |
+| [one-machine.md](one-machine.md) | Do 520 nodes fit on one machine? |
+| [validators.md](validators.md) | How far do all-to-all votes go? |
+| [volume.md](volume.md) | What breaks at 60 blobs a block? |
+| **Checking** | |
+| [simulator.md](simulator.md) | How are rare schedules found and replayed? |
+| [audit.md](audit.md) | How are the promises checked, in the simulator and on real networks? |
+| [first-use.md](first-use.md) | What tripped a newcomer? |
+| [bugs.md](bugs.md) | What was broken, how was it found, and which test guards it? |
