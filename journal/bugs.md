@@ -418,3 +418,11 @@ Every bug that a test or a check found in the system.
 - **Found by** an independent review's own client.
 - **Cause:** `17f195f` answered at once inside the retry window, to save the caller a second or two, and weakened the documents to match.
 - **Fix:** reverted. A fault may cost time, never a right answer.
+
+## A stall of the chain counted as a famine
+
+- **Symptom:** at the first commit after a stall of 10 s, a validator could give its honest child's place away, if most of its followers were unfed at that one moment.
+- **Found by** an independent review.
+- **Cause:** it looks at its followers only when it commits, and dated the famine from the last look at which all was well.
+- **Fix:** the famine begins with the first look that shows it.
+- **Test:** `TestAStallOfTheChainIsNoFamine`.

@@ -112,6 +112,21 @@ func TestAValidatorsChildIsOustedOnlyIfMostAreUnfedForLong(t *testing.T) {
 	}
 }
 
+// A validator looks at its followers only when it commits, and they are often unfed just after a stall.
+func TestAStallOfTheChainIsNoFamine(t *testing.T) {
+	var children feed.Children
+	child, other, validator := chain.PublicKey{1}, chain.PublicKey{2}, []chain.PublicKey{{9}}
+	children.Request(wire.Contact{Key: child}, &wire.Follow{Feed: true}, validator)
+	random := rand.New(rand.NewPCG(1, 2))
+	children.Heard(other, &wire.Heartbeat{Lineage: append(validator, child, other)})
+	children.Review(time.Unix(1, 0), random)
+	children.Heard(other, &wire.Heartbeat{})
+	children.Review(time.Unix(60, 0), random)
+	if children.Request(wire.Contact{Key: other}, &wire.Follow{Feed: true}, validator).Accepted {
+		t.Error("the child was ousted at the first commit after the stall")
+	}
+}
+
 func TestARegionOutlivesItsValidatorsAndReturnsToThem(t *testing.T) {
 	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze} {
 		t.Run(name, func(t *testing.T) {

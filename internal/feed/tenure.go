@@ -45,8 +45,10 @@ func (t *tenure) Review(now time.Time, random *rand.Rand) {
 		}
 	}
 	switch {
-	case 2*len(unfed) <= len(t.reports) || t.since.IsZero():
-		t.since, t.heir = now, nil
+	case 2*len(unfed) <= len(t.reports):
+		t.since, t.heir = time.Time{}, nil
+	case t.since.IsZero():
+		t.since = now // Not the last commit's time: the chain may have stalled since.
 	case now.Sub(t.since) >= famine:
 		t.since, t.heir = now, &unfed[random.IntN(len(unfed))]
 	}
