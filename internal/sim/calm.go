@@ -82,9 +82,12 @@ func (w *world) unsettled(goal uint64) error {
 	return nil
 }
 
-// lead is how far the chain may be ahead of a node that keeps up: a block, and those
-// made while that one travels to it, from the furthest validator and down its own tree.
+// lead is how far the chain may be ahead of a node that keeps up: a block, and for a follower
+// those made while that one travels to it, from the furthest validator and down its own tree.
 func (w *world) lead(n *node) uint64 {
+	if n.validates() {
+		return 1
+	}
 	var down, across time.Duration
 	for range w.followers {
 		i := slices.IndexFunc(w.nodes, n.isFedBy)

@@ -106,19 +106,23 @@ func TestARetriedBatchGetsNoReceiptFromBeforeTheWindow(t *testing.T) {
 
 func TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip(t *testing.T) {
 	for seed := range uint64(farSeeds) {
-		for _, down := range []time.Duration{2 * time.Second, 3 * time.Second} {
-			t.Run(fmt.Sprintf("seed %d, down for %s", seed+1, down), func(t *testing.T) {
+		for _, c := range []struct {
+			down    time.Duration
+			watched int // intervals, under load
+		}{{2 * time.Second, 0}, {2 * time.Second, 300}, {3 * time.Second, 300}} {
+			t.Run(fmt.Sprintf("seed %d, down for %s, watched for %d", seed+1, c.down, c.watched), func(t *testing.T) {
 				t.Parallel()
 				s := plain(seed+1, 4, 0)
 				s.interval, s.latency = 100*time.Millisecond, 120*time.Millisecond
-				stage(t, s, func(w *world) { rejoinFromAfar(w, down) })
+				stage(t, s, func(w *world) { rejoinFromAfar(w, c.down, c.watched) })
 			})
 		}
 	}
 }
 
 // rejoinFromAfar gives a validator one second from its restart, and from then on a lag of three heights.
-func rejoinFromAfar(w *world, down time.Duration) {
+// In the calm it must come within one.
+func rejoinFromAfar(w *world, down time.Duration, watched int) {
 	for _, n := range w.nodes {
 		n.contact.Region = "here"
 	}
@@ -127,7 +131,7 @@ func rejoinFromAfar(w *world, down time.Duration) {
 	w.run(2 * time.Second)
 	far.process.kill(down)
 	w.run(down + time.Second)
-	for range 300 {
+	for range watched {
 		if w.run(w.interval); far.tip()+3 < w.witness.height {
 			w.fail("it is at height %d, and the chain at %d", far.tip(), w.witness.height)
 			return
