@@ -56,6 +56,7 @@ The check used to pass without the record of a node; now it fails. Seven false l
 |---|---|
 | Simulated: `TestManyFollowersGetOverFaults -followers 1880`, 4 minutes and 5 GB | Every promise held. 1,877 followers were within three hops before the faults, and 1,868 after |
 | 2,000 processes and 1,000 recorders on 32 cores, a block every 4 s | It does not fit: 0.15 blocks/s before any fault, and after them sessions timed out faster than they were made. *Progress* broke; no answer was wrong |
+| 1,000 processes and 1,000 recorders, the same | Kept its pace, and no answer was wrong. *Progress* broke: 31 nodes had no record to the end, it seems because the script mistook reused process ids for running programs |
 
 ### A healed region and 1% loss together swamp cubic
 
