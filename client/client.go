@@ -13,7 +13,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,18 +30,14 @@ type Config struct {
 	Nodes   []string     // URLs, nearest first
 	Token   string       // for posting, if the nodes ask for one
 	HTTP    *http.Client // nil means http.DefaultClient
-
-	// HedgeAfter is how long to wait for one node before also asking the next.
-	// The default is two block intervals and a second.
-	HedgeAfter time.Duration
 }
 
 // Client is safe for concurrent use.
 type Client struct {
 	genesis    *chain.Genesis
 	nodes      []Node
-	hedgeAfter time.Duration
-	preferred  atomic.Int32 // the node that last gave a good answer
+	hedgeAfter time.Duration // how long to wait for one node before also asking the next
+	preferred  atomic.Int32  // the node that last gave a good answer
 }
 
 // New checks cfg. It makes no request.
@@ -50,7 +45,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Genesis == nil || len(cfg.Nodes) == 0 {
 		return nil, errors.New("a client needs a genesis and at least one node")
 	}
-	c := &Client{genesis: cfg.Genesis, hedgeAfter: cmp.Or(cfg.HedgeAfter, 2*cfg.Genesis.BlockInterval.Duration+time.Second)}
+	c := &Client{genesis: cfg.Genesis, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
 	for _, node := range cfg.Nodes {
 		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not the URL of a node, such as http://127.0.0.1:7001", node)
