@@ -105,7 +105,7 @@ func draw(seed uint64) scenario {
 	if d.chance(0.04) {
 		s.faults = append(s.faults, ambush.name, ambush.name)
 	}
-	if seed%25 == 3 && validators < 8 { // None of these is among the seeds that had failed by then, which so stay as they were.
+	if seed%25 == 3 && validators < 8 { // That remainder leaves the seeds in testdata/failed-seeds.txt as they are.
 		s.enlargeBlocks(d)
 	}
 	return s

@@ -7,7 +7,8 @@
 //
 //	scenario.go  the chain, the nodes and the kinds of fault that a seed picks
 //	history.go   a past, so that a short run can reach the pruning edge
-//	node.go      processes: a replica's host, its start and its end
+//	node.go      a machine: its disk, its clock, and starting it
+//	process.go   one run of a node: a replica's host, and how it ends
 //	session.go, network.go, disk.go   what a process runs on
 //	faults.go    crashes, partitions, clocks and lost disks
 //	contest.go   a schedule of votes that forces locks and further rounds

@@ -75,3 +75,15 @@ func short(h chain.Hash) string {
 	}
 	return h.String()[:6]
 }
+
+// statuses says what the first few nodes are doing, for the report of a failure.
+func (w *world) statuses() (all string) {
+	for _, n := range w.nodes[:min(len(w.nodes), 20)] {
+		if n.up() {
+			all += fmt.Sprintf("  %s %v %+v\n", n, w.liars[n.id], n.process.replica.Status())
+		} else {
+			all += fmt.Sprintf("  %s is down\n", n)
+		}
+	}
+	return all
+}
