@@ -64,7 +64,7 @@ func (v *validator) lacks() (lack, time.Time) {
 // we do not hear. Waiting for it would leave us behind, and cost our own turn.
 func (v *validator) isCutOff(lack lack) bool {
 	if lack == lacksOpen || lack == lacksSeal {
-		proposer := v.byKey[v.genesis.Validators[v.proposerAt(v.now)].Key]
+		proposer := v.fellow(v.proposerAt(v.now))
 		return !v.isProposer() && (proposer == nil || !v.isLive(proposer)) && v.ballot.Voters(chain.Prevote).Len() > 0
 	}
 	voters := v.ballot.Voters(max(chain.Prevote, v.ballot.Awaits()))

@@ -6,6 +6,17 @@
 // [Replica.Advance] looks at all the facts and does whatever they allow. No
 // order of arrival can make it miss a step. It writes to disk in place, so
 // "durable before it is sent" is just the order of two lines.
+//
+// What every node does is in these files, and the rest starts from validator.go
+// or follower.go:
+//
+//	height.go, early.go  the streams and decisions of heights that are not yet committed
+//	blobs.go             their bytes, in memory and on their way to the disk
+//	commit.go            the one way forward
+//	posts.go             taking posts on
+//	peers.go             sessions, and their rations
+//	feeding.go           passing each height on to followers
+//	sync.go, serving.go  catching up, and helping others to
 package replica
 
 import (
@@ -68,7 +79,9 @@ type role interface {
 	rank(cargo.Ranks)
 	// busy reports whether the uplink should be left to votes.
 	busy() bool
+	// lineage returns the nodes through which this one is fed, itself last.
 	lineage() []chain.PublicKey
+	// describe completes a status.
 	describe(*Status)
 }
 
@@ -84,7 +97,7 @@ type Replica struct {
 
 	tip       chain.Anchor
 	tipProof  *chain.Proof // nil before the first block
-	now, next *height      // the two heights above the tip
+	now, next *height      // the height being decided, and the one after it
 	rota      *rota.Rota
 
 	peers    []*peer

@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -20,8 +18,11 @@ import (
 //
 //	voting.go     running the consensus machine
 //	proposing.go  signing a stream, and judging another's
-//	progress.go   getting what the network lost
-//	spreading.go  moving blobs among the validators
+//	patience.go   when to give up on a proposer
+//	progress.go   asking for the votes and streams that the network lost
+//	spreading.go  sending blobs to all, as shards
+//	pulling.go    asking for the blobs that did not come
+//	fellows.go    which other validators are live, and whom to ask
 //	recall.go     finding out whether it is safe to sign
 type validator struct {
 	*Replica
@@ -141,65 +142,6 @@ func (v *validator) disconnected(p *peer) {
 	}
 }
 
-// listFellows puts the far validators first, because their copy takes longest.
-func (v *validator) listFellows() {
-	v.fellows = slices.DeleteFunc(slices.Clone(v.peers), func(p *peer) bool { return !p.isValidator() })
-	slices.SortFunc(v.fellows, func(a, b *peer) int {
-		return cmp.Or(syncCost(b)-syncCost(a), cmp.Compare(a.Region, b.Region), a.validator-b.validator)
-	})
-	v.everyone, v.farRegions = nil, nil
-	for i, p := range v.fellows {
-		v.everyone = append(v.everyone, p.Key)
-		if p.near {
-			continue
-		}
-		if i == 0 || p.Region != v.fellows[i-1].Region {
-			v.farRegions = append(v.farRegions, nil)
-		}
-		last := &v.farRegions[len(v.farRegions)-1]
-		*last = append(*last, p)
-	}
-}
-
-func (v *validator) broadcast(m wire.Message) { v.host.Send(m, v.everyone...) }
-
-// isLive reports whether a fellow has spoken within about two blocks.
-func (v *validator) isLive(p *peer) bool {
-	return v.host.Now().Sub(p.heard) <= v.genesis.BlockInterval.Duration+time.Second
-}
-
-// keepsUp reports whether a fellow is live and votes at the chain's pace. One
-// behind a slow link is heard as often as any, but late.
-func (v *validator) keepsUp(p *peer) bool {
-	voted := v.signer.Witnessed(p.validator).Height
-	return v.isLive(p) && (voted >= v.tip.Height || voted+1 == v.tip.Height && v.host.Now().Sub(v.committedAt) < votesGrace)
-}
-
-// preferLive returns those of some fellows that keep up, or all of them if none does.
-func (v *validator) preferLive(fellows []*peer) []*peer {
-	if live := slices.DeleteFunc(slices.Clone(fellows), func(p *peer) bool { return !v.keepsUp(p) }); len(live) > 0 {
-		return live
-	}
-	return slices.Clone(fellows)
-}
-
-// anyFellow picks at random among the fellows that meet a condition, live ones if there are any.
-func (v *validator) anyFellow(ok func(*peer) bool) *peer {
-	fit := v.preferLive(slices.DeleteFunc(slices.Clone(v.fellows), func(p *peer) bool { return !ok(p) }))
-	if len(fit) == 0 {
-		return nil
-	}
-	return fit[v.rand.IntN(len(fit))]
-}
-
-// neighbour picks a live fellow, a near one if it can. A near one that is silent is no help.
-func (v *validator) neighbour() *peer {
-	if near := v.anyFellow(func(p *peer) bool { return p.near && v.keepsUp(p) }); near != nil {
-		return near
-	}
-	return v.anyFellow(func(*peer) bool { return true })
-}
-
 func (v *validator) receive(p *peer, m wire.Message) error {
 	if _, ok := m.(*wire.Heartbeat); ok {
 		return nil
@@ -273,9 +215,12 @@ func (v *validator) votedFor() (refs []chain.BlobRef) {
 	return refs
 }
 
-// busy lasts from the seal to the commit, but not through a stall.
+// longestBusy keeps a validator serving sync through a stall.
+const longestBusy = 500 * time.Millisecond
+
+// busy lasts from the seal to the commit.
 func (v *validator) busy() bool {
-	return !v.round.sealSeen.IsZero() && !v.reached(v.round.sealSeen.Add(500*time.Millisecond))
+	return !v.round.sealSeen.IsZero() && !v.reached(v.round.sealSeen.Add(longestBusy))
 }
 
 func (v *validator) lineage() []chain.PublicKey { return []chain.PublicKey{v.self.Key} }
