@@ -12,8 +12,8 @@ import (
 const (
 	replyBytes  = 1280 << 10                  // a reply ends with the block or header that reaches this
 	frameBytes  = wire.MaxSyncBytes * 15 / 16 // only a lone block may pass this; sizes here are estimates
-	maxBlocks   = 256                         // in a reply
-	maxHeaders  = 4096                        // in a reply
+	maxBlocks   = wire.MaxSyncBlocks          // in a reply
+	maxHeaders  = wire.MaxSyncHeaders         // in a reply
 	overshoot   = 16                          // heights asked for beyond a peer's claim
 	windowBytes = 24 << 20                    // or peerDepth blocks, if that is more
 	batchBytes  = 8 << 20                     // handed to the store in one Step, which blocks the caller

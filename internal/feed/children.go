@@ -3,7 +3,8 @@
 // A follower takes the proposal stream from one upstream, which [Seeker]
 // chooses. An upstream feeds at most a few [Children] and points the rest at
 // those, so a validator's load does not grow with the number of followers and
-// nobody needs a list of them all.
+// nobody needs a list of them all. A validator feeds only one, and tenure.go
+// says when that one must give up its place.
 package feed
 
 import (
@@ -42,7 +43,8 @@ type Children struct {
 	tenure
 }
 
-// Request answers a follower that wants to be fed, or no longer to be, or to know who is. lineage is this node's own.
+// Request answers a follower that wants to be fed, or no longer to be, or only
+// to know whom we feed. lineage is this node's own.
 func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.PublicKey) *wire.FollowReply {
 	cs.drop(from.Key)
 	if !m.Feed && !m.Peek {

@@ -15,13 +15,29 @@ const (
 	replyWait = time.Second
 	// searchEvery is how often a follower without an upstream starts a search.
 	searchEvery = time.Second
-	maxLeads    = 8 * fanOut
+	// maxLeads bounds what other nodes can make us remember.
+	maxLeads = 8 * fanOut
 
 	// maxPeeks bounds the dials of a wary search, as searchEvery does its time.
 	maxPeeks = 24
 	// waryRoots is how many trees it looks into. Those of its standbys may all be rotten at the top.
 	waryRoots = standbys + 8
 )
+
+// searchState is how far the search for an upstream has come.
+type searchState struct {
+	leads []lead // that are left to ask
+	peeks int    // that are left to take
+
+	asking   *link // the one lead that is being asked, or nil
+	depth    int   // its hops from a validator
+	peeking  bool  // It is asked only whom it feeds.
+	asked    bool  // It has connected, and the request is sent.
+	deadline time.Time
+
+	nextSearch time.Time
+	climbWait  time.Duration // the mean pause before the climb after that
+}
 
 // lead is a node that might feed us.
 type lead struct {

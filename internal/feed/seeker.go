@@ -18,6 +18,7 @@ const (
 	firstClimb, longestClimb = 2 * time.Second, time.Minute
 	// maxMisses is how many blocks in a row an upstream may leave us to fetch.
 	maxMisses = 2
+	// excuseFor is how long after an excuse a fetched block is no miss.
 	excuseFor = time.Second
 	// A node that failed to feed us is not asked for a while if there are others
 	// to try. It is the last resort for much longer, because such a node always has room.
@@ -36,34 +37,26 @@ type Seeker struct {
 	rand *rand.Rand
 
 	known    []*link // the contacts
-	held     []*link
+	held     []*link // those that we dial
 	sessions map[chain.PublicKey]bool
 	lost     []chain.PublicKey // since the last Step
 
-	scouted, roamed time.Time
+	scouted, roamed time.Time // when we last tried further standbys, and last swapped one
 	tips            [2]uint64 // ours at the last two samples, the older first
 	sampled         time.Time
 
 	upstream *link
-	joined   time.Time
-	fed      time.Time // when a block last came from an upstream
-	rooted   time.Time // when its lineage last led to a validator
-	misses   int
-	excused  time.Time
+	joined   time.Time                     // when it accepted us
+	fed      time.Time                     // when a block last came from an upstream
+	rooted   time.Time                     // when its lineage last led to a validator
+	misses   int                           // blocks fetched in a row
+	excused  time.Time                     // see [Seeker.Excuse]
 	missed   time.Time                     // when the last block was fetched, if it was
 	starved  time.Time                     // when we last left an upstream for its misses
 	duped    bool                          // That one said it was fed and never fed us, which is hardly a lost packet.
 	shunned  map[chain.PublicKey]time.Time // since when
 
-	leads      []lead // what is left of the current search
-	asking     *link
-	depth      int // of asking
-	asked      bool
-	peeking    bool // We only ask whom it feeds.
-	peeks      int  // left to the current search
-	deadline   time.Time
-	nextSearch time.Time
-	climbWait  time.Duration
+	searchState
 }
 
 // NewSeeker returns a Seeker that starts from at least one contact, usually all the validators.

@@ -16,7 +16,7 @@ const (
 	overdue = 1500 * time.Millisecond
 	// silence is how long it may do so, or take to connect, and still be kept.
 	silence = 3 * time.Second
-	// maxDelay is how long after us a standby may commit, at the least, and stay in favour.
+	// A standby that commits within maxDelay after us stays in favour.
 	maxDelay = 500 * time.Millisecond
 	// disfavour is how long a contact that failed us is the last resort.
 	disfavour = 30 * time.Second
@@ -29,8 +29,8 @@ const (
 // each neighbour in turn would take half a minute.
 var scoutEvery = [standbys]time.Duration{500 * time.Millisecond, 2 * time.Second, 4 * time.Second}
 
-// compare puts the better standby first: one that has not lately failed us, then a near one.
-func compare(a, b *link, now time.Time) int {
+// compareStandbys puts the better standby first: one that has not lately failed us, then a near one.
+func compareStandbys(a, b *link, now time.Time) int {
 	left := func(l *link) time.Duration { return max(0, l.failed.Add(disfavour).Sub(now)) }
 	return cmp.Or(cmp.Compare(left(a), left(b)), falseFirst(a.far, b.far))
 }
@@ -79,7 +79,7 @@ func (s *Seeker) answering(now time.Time) (links []*link) {
 			links = append(links, l)
 		}
 	}
-	slices.SortStableFunc(links, func(a, b *link) int { return compare(a, b, now) })
+	slices.SortStableFunc(links, func(a, b *link) int { return compareStandbys(a, b, now) })
 	return links
 }
 
@@ -113,13 +113,13 @@ func (s *Seeker) keepStandbys(now time.Time) {
 
 // dialBetter dials the best other contact, unless enough standbys are as good.
 func (s *Seeker) dialBetter(now time.Time) bool {
-	best := s.spare(func(a, b *link) int { return compare(a, b, now) })
+	best := s.spare(func(a, b *link) int { return compareStandbys(a, b, now) })
 	if best == nil {
 		return false
 	}
 	asGood := 0
 	for _, l := range s.held {
-		if l.standby && l.state != quiet && compare(l, best, now) <= 0 {
+		if l.standby && l.state != quiet && compareStandbys(l, best, now) <= 0 {
 			asGood++
 		}
 	}

@@ -7,6 +7,7 @@
 //
 //	scenario.go  the chain, the nodes and the kinds of fault that a seed picks
 //	history.go   a past, so that a short run can reach the pruning edge
+//	agenda.go    simulated time
 //	node.go      a machine: its disk, its clock, and starting it
 //	process.go   one run of a node: a replica's host, and how it ends
 //	session.go, network.go, disk.go   what a process runs on
@@ -16,6 +17,10 @@
 //	clients.go   posts and reads
 //	witness.go   what is shown to package audit, and the rules that only a simulator can see
 //	calm.go      what must be true in the end
+//	trace.go     what a replay prints
+//
+// The tests that end in _linux_test.go put the same replicas on another host,
+// which never fails but charges for the processor, to measure large networks.
 package sim
 
 import (
