@@ -19,12 +19,15 @@ type session struct {
 	inbound bool
 	outbox  *outbox
 
+	congestion congestion // the writer's
+
 	ctx    context.Context
 	cancel context.CancelFunc
 }
 
 func (n *Network) newSession(l link, hello wire.Greeting, inbound bool) *session {
 	s := &session{network: n, link: l, peer: hello.Contact, epoch: hello.Epoch, inbound: inbound, outbox: newOutbox(n.limits)}
+	s.congestion.socket = tunableOf(l.socket)
 	s.ctx, s.cancel = context.WithCancel(n.ctx)
 	return s
 }
@@ -98,7 +101,9 @@ func (s *session) flush() error {
 
 func (s *session) put(chunks []byte) error {
 	s.network.bytesSent.Add(uint64(len(chunks)))
-	s.link.SetWriteDeadline(time.Now().Add(writeTimeout))
+	now := time.Now()
+	s.congestion.adapt(s.outbox.queued(), now)
+	s.link.SetWriteDeadline(now.Add(writeTimeout))
 	_, err := s.link.Write(chunks)
 	return err
 }

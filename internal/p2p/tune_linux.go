@@ -1,12 +1,44 @@
 package p2p
 
-import "golang.org/x/sys/unix"
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // tune sets a socket's options. A kernel that refuses one only makes the node slower.
 func tune(socket uintptr) {
-	// The system's default may be BBR, which takes a link that carries only votes
-	// for a slow one, and paces a shard over 45 ms: see journal/stream.md.
-	_ = unix.SetsockoptString(int(socket), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+	setCongestion(socket, whileIdle)
 	// What has yet to be sent stays in the outbox, where urgent frames can overtake it.
 	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+}
+
+func setCongestion(socket uintptr, algorithm string) {
+	_ = unix.SetsockoptString(int(socket), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
+}
+
+type tcpSocket struct{ syscall.RawConn }
+
+// tunableOf returns nil for a socket behind a proxy.
+func tunableOf(socket net.Conn) tunable {
+	if direct, ok := socket.(syscall.Conn); ok {
+		if raw, err := direct.SyscallConn(); err == nil {
+			return tcpSocket{raw}
+		}
+	}
+	return nil
+}
+
+func (s tcpSocket) use(algorithm string) {
+	_ = s.Control(func(socket uintptr) { setCongestion(socket, algorithm) })
+}
+
+func (s tcpSocket) isLongAndLossy() (is bool) {
+	_ = s.Control(func(socket uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO)
+		is = err == nil && info.Total_retrans > 0 && time.Duration(info.Min_rtt)*time.Microsecond > longLink
+	})
+	return is
 }
