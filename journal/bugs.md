@@ -426,3 +426,11 @@ Every bug that a test or a check found in the system.
 - **Cause:** it looks at its followers only when it commits, and dated the famine from the last look at which all was well.
 - **Fix:** the famine begins with the first look that shows it.
 - **Test:** `TestAStallOfTheChainIsNoFamine`.
+
+## A token's default share was less than a block
+
+- **Symptom:** on a chain of 60 blobs a block, 42 valid batches got 413 at the node that took tokens.
+- **Found by** an independent review's own client.
+- **Cause:** `barge token add` defaulted to 24 blobs, which is four blocks only if a block has six.
+- **Fix:** the default is four full blocks of the home's genesis.
+- **Test:** the end of `test/testdata/client.txt`.

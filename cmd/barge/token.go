@@ -35,14 +35,14 @@ a hash: copy it to other homes to make the token work at those nodes too.`,
 }
 
 // onTokens completes a command that works on the tokens of the home that --home names.
-func onTokens(cmd *cobra.Command, work func(tokens token.Folder, args []string) error) *cobra.Command {
+func onTokens(cmd *cobra.Command, work func(dir home.Dir, args []string) error) *cobra.Command {
 	var dir home.Dir
 	addHomeFlag(cmd, &dir)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if _, err := home.ReadConfig(dir); err != nil {
 			return fmt.Errorf("--home must name a node's home: %w", err)
 		}
-		return work(dir.Tokens(), args)
+		return work(dir, args)
 	}
 	return cmd
 }
@@ -55,14 +55,21 @@ func tokenAddCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	namespaces := cmd.Flags().StringSlice("namespace", nil, "a `namespace` that it may post to; repeat it for more")
-	share := cmd.Flags().Int("share", 24, "how many of its `blobs` may wait at the node at a time")
+	share := cmd.Flags().Int("share", 0, "how many of its `blobs` may wait at the node at a time (default four full blocks)")
 	requireFlags(cmd, "namespace")
-	return onTokens(cmd, func(tokens token.Folder, args []string) error {
+	return onTokens(cmd, func(dir home.Dir, args []string) error {
 		grant := token.Grant{Name: args[0], Share: *share}
+		if !cmd.Flags().Changed("share") {
+			g, err := home.ReadGenesis(dir.Path(home.GenesisFile))
+			if err != nil {
+				return err
+			}
+			grant.Share = 4 * g.MaxBlobs
+		}
 		for _, ns := range *namespaces {
 			grant.Namespaces = append(grant.Namespaces, chain.Namespace(ns))
 		}
-		secret, err := tokens.Add(grant)
+		secret, err := dir.Tokens().Add(grant)
 		if err == nil {
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), secret)
 		}
@@ -78,8 +85,8 @@ func tokenListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	return onTokens(cmd, func(tokens token.Folder, _ []string) error {
-		grants, err := tokens.List()
+	return onTokens(cmd, func(dir home.Dir, _ []string) error {
+		grants, err := dir.Tokens().List()
 		if err != nil {
 			return err
 		}
@@ -101,8 +108,8 @@ func tokenRevokeCommand() *cobra.Command {
 		Short:   "Remove a token from this node",
 		Example: "  barge token revoke acme --home f000",
 		Args:    cobra.ExactArgs(1),
-	}, func(tokens token.Folder, args []string) error {
-		err := tokens.Revoke(args[0])
+	}, func(dir home.Dir, args []string) error {
+		err := dir.Tokens().Revoke(args[0])
 		if errors.Is(err, token.ErrUnknown) {
 			return fmt.Errorf("there is no token named %q: see 'barge token list'", args[0])
 		}
