@@ -2,13 +2,13 @@
 
 ## The problem
 
-T18 asks for 60 blobs a block: 7.9 MB a second to every node. Nothing had ever run with more than 6.
+[Our target](../BENCHMARKS.md#ten-times-the-volume) is 60 blobs a block: 7.9 MB a second to every node. Nothing had ever run with more than 6.
 
 We expected fixed limits to refuse it, and loops over a block's blobs to fill the replica's goroutine. Both guesses were mostly wrong. On loopback,
 the code as it was (`dca01ea`) carried 60 and even 240 blobs a second among 10 validators and 5 followers. It broke only once links had a limit,
 and then **well below that limit**: the timers that recover lost bytes took a queue for a loss, and asked for copies of what was in the queue.
 
-All runs here are on one machine, most on a RAM disk with 8 s of retention. The emulated links have no slow start.
+All runs but [the last](#on-real-machines) are on one machine, most on a RAM disk with 8 s of retention. The emulated links have no slow start.
 
 ## Bottlenecks, in the order found
 
@@ -94,3 +94,17 @@ The model is too hard here: it charges every message a system call on the replic
 Only real machines can say whether parts need to travel several to a message.
 
 **Headers are kept for good**, and at 60 blobs they are about 250 MB a day.
+
+## On real machines
+
+[The figures](../BENCHMARKS.md#ten-times-the-volume) are from 219 two-core VMs, with no tuning of the kernel. 60 blobs took 40% of a validator's VM and 53% of
+one with four followers, tunnels included. We had predicted that 120 would be marginal, followers first, and that 240 would fail.
+
+- **At 120 the cores go first, not the links:** 76% on the median validator's VM and 86% on the followers', up to 98%. Followers fell behind and fetched
+  blocks that they were also being fed, 1.3 bytes a byte, which raised a validator's sending from 3.0 to 4.2. Ten of 35 heights needed a second round.
+- **The proposer's parts were a wrong guess.** In the three failed rounds that we looked at, the next proposer sent all 120 parts and its seal within
+  15 ms, and had its block committed 0.28 s later. So the first had most likely named blobs that others were still receiving.
+- **At 240 recovery feeds the overload.** Validators received 5.5 bytes a byte instead of 2, as pulls and fresh spreads, and the chain carried no more than at 60.
+
+So the next step is not a faster path but a gentler failure: a proposer that names fewer blobs after a failed round, and a sync that skips the blobs already held. Neither is built.
+Until then `max_blobs` is the only brake, and must be set to what the machines can carry.
