@@ -6,34 +6,38 @@ import (
 )
 
 type fakeSocket struct {
-	lossy     bool
-	algorithm string
+	retransmitted uint32
+	roundTrip     time.Duration
+	algorithm     string
 }
 
-func (s *fakeSocket) isLongAndLossy() bool { return s.lossy }
-func (s *fakeSocket) use(algorithm string) { s.algorithm = algorithm }
+func (s *fakeSocket) state() (uint32, time.Duration) { return s.retransmitted, s.roundTrip }
+func (s *fakeSocket) use(algorithm string)           { s.algorithm = algorithm }
 
-func TestOnlyABacklogOnALossyLinkLeavesCubic(t *testing.T) {
-	const shard, blob = 11 << 10, 128 << 10
-	socket, now := &fakeSocket{algorithm: whileIdle}, time.Now()
-	c := congestion{socket: socket}
-	for _, step := range []struct {
-		what   string
-		after  time.Duration
-		lossy  bool
-		queued int
-		want   string
+func TestOnlyABacklogOnALongLossyLinkLeavesCubic(t *testing.T) {
+	const shard, blob, near, far = 11 << 10, 128 << 10, 4 * time.Millisecond, 160 * time.Millisecond
+	for name, c := range map[string]struct {
+		roundTrip time.Duration
+		lostAt    int // the second, of 100
+		queued    int // at the end
+		want      string
 	}{
-		{"a backlog without loss", 0, false, blob, whileIdle},
-		{"loss without a backlog", time.Second, true, shard, whileIdle},
-		{"both", time.Second, true, blob, whileLossy},
-		{"a pause between two replies", 2 * time.Second, true, 0, whileLossy},
-		{"only votes for a while", backlogEnds, true, 200, whileIdle},
-		{"a new backlog", time.Second, true, blob, whileLossy},
+		"all three":       {far, 90, blob, whenLossy},
+		"no backlog":      {far, 90, shard, atFirst},
+		"a short link":    {near, 90, blob, atFirst},
+		"no loss":         {far, -1, blob, atFirst},
+		"a loss long ago": {far, 5, blob, atFirst},
 	} {
-		now, socket.lossy = now.Add(step.after), step.lossy
-		if c.adapt(step.queued, now); socket.algorithm != step.want {
-			t.Fatalf("after %s the socket uses %s", step.what, socket.algorithm)
+		socket, start := &fakeSocket{roundTrip: c.roundTrip, algorithm: atFirst}, time.Now()
+		link := congestion{socket: socket}
+		for second := range 99 {
+			if second == c.lostAt {
+				socket.retransmitted++
+			}
+			link.adapt(0, start.Add(time.Duration(second)*time.Second))
+		}
+		if link.adapt(c.queued, start.Add(100*time.Second)); socket.algorithm != c.want {
+			t.Errorf("with %s the socket uses %s", name, socket.algorithm)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // tune sets a socket's options. A kernel that refuses one only makes the node slower.
 func tune(socket uintptr) {
-	setCongestion(socket, whileIdle)
+	setCongestion(socket, atFirst)
 	// What has yet to be sent stays in the outbox, where urgent frames can overtake it.
 	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 }
@@ -35,10 +35,11 @@ func (s tcpSocket) use(algorithm string) {
 	_ = s.Control(func(socket uintptr) { setCongestion(socket, algorithm) })
 }
 
-func (s tcpSocket) isLongAndLossy() (is bool) {
+func (s tcpSocket) state() (retransmitted uint32, roundTrip time.Duration) {
 	_ = s.Control(func(socket uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO)
-		is = err == nil && info.Total_retrans > 0 && time.Duration(info.Min_rtt)*time.Microsecond > longLink
+		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			retransmitted, roundTrip = info.Total_retrans, time.Duration(info.Min_rtt)*time.Microsecond
+		}
 	})
-	return is
+	return retransmitted, roundTrip
 }
