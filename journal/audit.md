@@ -58,16 +58,4 @@ The check used to pass without the record of a node; now it fails. Seven false l
 | 2,000 processes and 1,000 recorders on 32 cores, a block every 4 s | It does not fit: 0.15 blocks/s before any fault, and after them sessions timed out faster than they were made. *Progress* broke; no answer was wrong |
 | 1,000 processes and 1,000 recorders, the same | Kept its pace, and no answer was wrong. *Progress* broke: 31 nodes had no record to the end, it seems because the script mistook reused process ids for running programs |
 
-### A healed region and 1% loss together swamp cubic
-
-Ten one-core VMs in five regions, with 1% loss on every long link and 2.5 posts a second. Singapore is cut off for a minute. One run each.
-
-| Validators, sockets | Blocks after the heal | Singapore's validators at the tip after | |
-|---|---|---|---|
-| 10, cubic, `dca01ea` | 14 in 30 s | 47 and 53 s | Power cuts followed. A minute after the last, with the load ended, a block still took 3 s |
-| 35, seven to a core, cubic, `01516b2` | 18 in 36 s | 157 s at the median | The cores were full too. Two power cuts then left no quorum, and *progress* broke |
-| 10, BBR, `01516b2` | 35 in 35 s | 7 s | No power cuts followed |
-
-In the first, `ss` showed windows of 4 to 16 packets and full send queues on the long links, about 70 KB/s each, and a validator sent 1.5 MB/s for 0.3 blocks a second.
-The region's held posts and its sync fill those links, rounds fail, and pulls of whole blobs seem to keep them full. With 120 validators there are 576 links between
-two regions instead of 4, which should help shards but not one node's sync. That has not been measured, and nothing has been changed: [BBR was slower](stream.md) on a healthy network.
+The rehearsal on ten VMs found that [a healed region and 1% loss together swamped cubic](transport.md#cubic-or-bbr).

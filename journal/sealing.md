@@ -62,4 +62,8 @@ One dead validator in 120 would spoil 0.8% of heights, which is the p99. The def
    proposer that has no session with us *and* was missing from the last votes gets only 50 ms.
 4. **Lost time is made up.** The schedule may trail the clock by ten intervals.
 
+**When giving up is useless** (`54887aa`). With exactly a quorum alive, one validator's nil prevote fails a round, and a run on noisy VMs lost seven that way in 210 s.
+No later round can end without the proposer either, so a validator now waits a second longer for a live one that the quorum needs. In the simulator, pauses of up to 0.9 s
+cost rounds before and none after. On 220 quieter VMs it showed nothing: neither build lost a round once the dead had lost their turns, and the p99 was 0.98 and 0.93 s above ideal.
+
 A proposer that freezes after its open is the expensive case: nothing shows until its seal is 500 ms late.

@@ -58,6 +58,31 @@ and votes alone, the median is 62 ms where the distances give 59, and the p99 is
 The emulator needs two files a connection, and crossed calls double that for a moment. With a limit of 20,000 it
 turned some calls away while the 520 nodes started, and they were repeated.
 
+## Cubic or BBR
+
+We had chosen cubic, because [BBR paces a shard slowly](stream.md) on a link that carries only votes, and had tested loss and partitions each alone.
+Together they brought the chain down. Ten one-core VMs in five regions, 1% loss on every long link, 2.5 posts a second. Singapore is cut off for a minute,
+and two power cuts follow the heal. One run each.
+
+| Validators, sockets | Blocks after the heal | Singapore's validators at the tip after | Then |
+|---|---|---|---|
+| 10, cubic, `dca01ea` | 14 in 30 s | 47 and 53 s | A block took 3 s even after the load had ended |
+| 35, seven to a core, cubic, `01516b2` | 18 in 36 s | 157 s at the median | The cores were full too. The power cuts left no quorum, and *progress* broke |
+| 10, always BBR, `01516b2` | 35 in 35 s | 7 s | No power cuts were made |
+| 10, **BBR for a lossy backlog**, `ef8359d` | 21 in 38 s | 7 and 10 s | A block a second through both power cuts, and waits under 5 s |
+
+In the first, `ss` showed windows of 4 to 16 packets and full send queues on the long links, about 70 KB/s each. Sync and the region's held posts
+fill those links, rounds fail, and pulls of whole blobs seem to keep them full.
+
+A socket now starts on cubic, and moves to BBR if its round trip is over 20 ms, it has lost a packet in the last 30 s, and 64 KiB wait for it.
+That leaves a healthy network as it was. Always BBR got through the heal better here, where posts still waited up to 33 s, but costs every healthy block.
+
+`ef8359d` went back to cubic ten seconds after the backlog, and counted any loss in the socket's life. An independent review measured what that does: Linux
+goes on pacing cubic once BBR has had the socket. On a path of 100 ms a shard took 51 ms with cubic, 58 with BBR, and 75 with cubic after BBR. So since `d005a21` a socket
+stays on BBR until its session ends. We have not measured what that costs after days, when many links may have moved.
+
+Without BBR in the kernel the collapse remains, since nothing above TCP holds back pulls on a link that is full.
+
 ## Decisions that were reasoned, not measured
 
 - **One connection, not one a lane.** A second would keep a lost shard from holding up a vote, but doubles
