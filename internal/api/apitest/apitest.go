@@ -67,6 +67,8 @@ func (n *Network) Close() {
 	n.HTTP.CloseIdleConnections()
 	n.stop()
 	n.running.Wait()
+	n.mu.Lock() // A Heal on a timer may have woken the test, and still be writing.
+	defer n.mu.Unlock()
 	for _, node := range n.nodes {
 		check(node.Store.Close())
 	}
