@@ -59,7 +59,8 @@ func (r *Recorder) awaitRecovery(ctx context.Context) audit.Healed {
 	var goal uint64 // Unknown until a node that is live says how far the chain goes.
 	behind := func(n *node) bool {
 		s := n.status.Load()
-		return s == nil || s.State != client.Live || s.Height < goal
+		// A live node may be a few blocks behind, and a recorder of one share sees no other that could tell.
+		return s == nil || s.State != client.Live || s.Height < goal || r.Share != nil && s.Time.Std().Before(healed.At)
 	}
 	for sleep(ctx, pollInterval) {
 		if slices.ContainsFunc(r.nodes, behind) {
