@@ -153,3 +153,15 @@ The rest was relays: a slow validator is heard as often as any, so it counted as
 One that is only 0.3 s slower does keep up, and still costs the median a quarter of a second.
 
 With real processes, two of seven validators behind an extra second each way left 40 blocks in 40 s, and a longest wait of 1.04 s.
+
+## On 740 machines
+
+The trees of 1,880 real followers looked like the model's, and stood still: 1,863 within three hops, the same in every sample until the first partition.
+After a power cut of 30% of all nodes, every survivor was fed again at the next sample but one, 10 s later. [The figures.](../BENCHMARKS.md#two-thousand-nodes)
+
+What the model could not show is **a whole region that returns at once**, over links with 1% loss. Its 400 nodes took 24 to 40 s at the median and up to 77 s to
+reach the tip, where nodes with a live neighbour took 3 s. Meanwhile up to 270 followers had no upstream, and validators dropped followers for reading too slowly.
+The rest of the chain kept a block a second.
+
+We have not traced it. Our guess is that all 24 validators fetch the same blocks across the ocean, each over a few lossy connections, while each also serves 47 followers
+that ask it for whole blocks. If so, a follower that is catching up should ask its upstream and not its standbys, and a validator should catch up before it serves.
