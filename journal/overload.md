@@ -30,6 +30,19 @@ Each p99 is the worst of the three namespaces, and is really a maximum: each pos
 
 Every run committed 366 blobs in 61 blocks. The most resident memory in the last was 81 MB on a validator and 74 MB on the flooded follower.
 
+## A follower that blamed honest validators
+
+The test later failed now and then: a validator grew from 68 to 79 MB, late in the run. It looked like the collector's noise. But sampling each node's pool showed the flood's
+96 blobs moving from one validator to the next, until all four had held them. The flooded follower took two things for its origin's fault that are normal in a full queue:
+
+- **A wait of 20 s.** The flood's own posts take up to 23 s, so the oldest were sent a second time, to another validator. The 20 s now count from the last commit of a post that
+  the same validator was handed *earlier*. Later posts earn it nothing, or it could sit on one for ever.
+- **A refusal.** Now one is not held against a validator if the namespace has more than its share by the follower's own count.
+
+With either rule alone, all four validators still hold the flood within 70 simulated seconds; with both, one does (`TestAFloodedFollowerKeepsAnHonestOrigin`).
+We did not just raise the 20 s, because polite posts go ahead of a flood and so no wait is too long to be honest. The price: a validator that drops one post and delivers those before it
+can delay that post by one more queue's length, if its namespace is served meanwhile. A follower that sees only a part of the flood still changes its origin on a refusal.
+
 ## Readers, and a peer that syncs
 
 `TestReadersAndASyncingPeerDoNotHoldUpPosts` posts 54 blobs in each phase, over emulated links of 100 Mbit/s. Reads go over loopback, to the entry follower and a validator, so they compete for the processor but not for the link. Two runs:

@@ -17,7 +17,7 @@ const (
 	ackWait = 400 * time.Millisecond
 	// overlookedAfter is the age at which a block sealed with room should have had the post.
 	overlookedAfter = 750 * time.Millisecond
-	// fullWait is the age at which it is sent again although no block has overlooked it.
+	// fullWait is how long it may get no nearer to a block, although none has overlooked it.
 	fullWait = 20 * time.Second
 )
 
@@ -46,7 +46,8 @@ type Attempt struct {
 	Refused  bool
 	Spread   bool
 
-	passed []chain.Namespace // of the blobs committed since its own namespace was last served
+	advanced time.Time         // when a post that was handed to Via before it was last committed
+	passed   []chain.Namespace // of the blobs committed since its own namespace was last served
 }
 
 // Waiter is told once how a post ended.
@@ -78,7 +79,7 @@ func (p *Post) Wait(w Waiter) (forget func()) {
 
 // Try records a new attempt.
 func (p *Post) Try(via chain.PublicKey, now time.Time) {
-	p.Attempt = Attempt{At: now, Via: via}
+	p.Attempt = Attempt{At: now, Via: via, advanced: now}
 	p.attempts++
 }
 
@@ -88,14 +89,12 @@ func (p *Post) Due() time.Time {
 	case p.Attempt.At.IsZero():
 		return time.Time{}
 	case !p.Attempt.Accepted:
-		return p.after(ackWait)
+		return p.Attempt.At.Add(p.stretch(ackWait))
 	}
-	return p.after(fullWait)
+	return p.Attempt.advanced.Add(p.stretch(fullWait))
 }
 
-func (p *Post) after(wait time.Duration) time.Time {
-	return p.Attempt.At.Add(wait << min(max(p.attempts-2, 0), 3))
-}
+func (p *Post) stretch(wait time.Duration) time.Duration { return wait << min(max(p.attempts-2, 0), 3) }
 
 // Pool is a bounded set of posts.
 type Pool struct {
@@ -141,6 +140,9 @@ func (p *Pool) Admits(ns chain.Namespace, blobs int) bool {
 	return p.load.Total()+blobs <= p.load.Limit() && p.load.Fair(ns, blobs)
 }
 
+// Crowds reports whether a namespace has more than its share here, which gives any validator cause to refuse it.
+func (p *Pool) Crowds(ns chain.Namespace) bool { return p.load.Crowds(ns) }
+
 // Add takes on a post. receipts has an element for each blob, which is zero
 // unless that blob is already committed.
 func (p *Pool) Add(ns chain.Namespace, blobs []chain.Blob, receipts []chain.Receipt, now time.Time) *Post {
@@ -176,11 +178,23 @@ func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
 		switch pending := len(post.Pending()); {
 		case pending == 0:
 			p.finish(post, post.receipts, nil)
-		case !sealed.After(post.after(overlookedAfter)):
+			p.advanceBehind(post.Attempt, now)
+		case !sealed.After(post.Attempt.At.Add(post.stretch(overlookedAfter))):
 		case len(h.Blobs)+pending <= p.genesis.MaxBlobs:
 			post.Attempt.At = time.Time{}
 		case p.passesOver(h, post):
 			p.Withdraw(post.Attempt.Via) // It took long to tell, and the others may be lost too.
+		}
+	}
+}
+
+// advanceBehind credits a validator with an attempt that has succeeded: the posts
+// that it was handed later are in a queue that moves. Earlier ones gain nothing,
+// or it could keep one waiting for ever by delivering the rest.
+func (p *Pool) advanceBehind(done Attempt, now time.Time) {
+	for _, post := range p.posts {
+		if a := &post.Attempt; a.Via == done.Via && !done.At.IsZero() && !a.At.Before(done.At) {
+			a.advanced = now
 		}
 	}
 }

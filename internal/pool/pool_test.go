@@ -93,3 +93,30 @@ func TestFullBlocksGiveALostPostAwayOnlyByServingAnotherTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestAPostIsNotSentAgainWhileThoseAheadOfItAreCommitted(t *testing.T) {
+	ours, other := net.Validators[0].Key, net.Validators[1].Key
+	for name, c := range map[string]struct {
+		via    chain.PublicKey // of the post that is committed
+		handed time.Duration   // after the one that waits
+		due    bool
+	}{
+		"an earlier post at the same validator": {ours, -time.Second, false},
+		"a later one":                           {ours, time.Second, true},
+		"an earlier one at another":             {other, -time.Second, true},
+	} {
+		p, full := pool.New(net.Genesis), []chain.Blob{blobs[1]}
+		for i := range net.MaxBlobs - 1 {
+			full = append(full, chaintest.Blob([]byte{byte(i)}))
+		}
+		waiting := p.Add("a", blobs[:1], make([]chain.Receipt, 1), start)
+		waiting.Try(ours, start)
+		waiting.Attempt.Accepted = true
+		p.Add("a", blobs[1:], make([]chain.Receipt, 1), start).Try(c.via, start.Add(c.handed))
+
+		h := net.Header(net.Anchor(), "a", full...)
+		if p.Commit(h, h.Time, start.Add(15*time.Second)); waiting.Due().Before(start.Add(25*time.Second)) != c.due {
+			t.Errorf("with %s committed, the post is due after %v", name, waiting.Due().Sub(start))
+		}
+	}
+}

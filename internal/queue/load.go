@@ -38,9 +38,13 @@ func (l *Load) Limit() int { return limitBlocks * l.perBlock }
 // Fair reports whether a namespace may add blobs without crowding out others.
 // One with nothing waiting always may, so that no flood can shut it out.
 func (l *Load) Fair(ns chain.Namespace, blobs int) bool {
-	shared := sharedBlocks * l.perBlock
 	if l.blobs[ns]+blobs > ownBlocks*l.perBlock {
 		return false
 	}
-	return l.total+blobs <= shared || l.blobs[ns] == 0 || l.blobs[ns]+blobs <= shared/len(l.blobs)
+	return l.total+blobs <= sharedBlocks*l.perBlock || l.blobs[ns] == 0 || l.blobs[ns]+blobs <= l.share()
 }
+
+// Crowds reports whether a namespace has more waiting than a full queue would let it.
+func (l *Load) Crowds(ns chain.Namespace) bool { return l.blobs[ns] > 0 && l.blobs[ns] > l.share() }
+
+func (l *Load) share() int { return sharedBlocks * l.perBlock / len(l.blobs) }

@@ -103,7 +103,9 @@ func (f *follower) onPostReply(p *peer, m *wire.PostReply) {
 	case m.Accepted:
 		post.Attempt.Accepted, post.Promised = true, true
 	case !post.Promised:
-		f.seeker.Disappointed(p.Key, f.host.Now())
+		if !f.pool.Crowds(post.Namespace) {
+			f.seeker.Disappointed(p.Key, f.host.Now())
+		}
 		f.pool.Fail(post, ErrOverloaded)
 	default:
 		post.Attempt.Refused = true // It must not hold up the posts behind it.

@@ -182,3 +182,31 @@ func TestAnEagerProposerWaitsForTheRestOfABurst(t *testing.T) {
 		})
 	}
 }
+
+// In a full queue an honest validator refuses posts, and takes over 20 s for others. Neither is a reason to leave it.
+func TestAFloodedFollowerKeepsAnHonestOrigin(t *testing.T) {
+	stage(t, plain(1, 4, 1), func(w *world) {
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		post := func(n *node, ns string) {
+			n.process.do(func() {
+				n.process.replica.Post(chain.Namespace(ns), []chain.Blob{chaintest.Blob(w.fate.bytes(200))}, func([]chain.Receipt, error) {})
+			})
+		}
+		origins := map[*node]bool{}
+		for i := range 18 * 70 {
+			if post(w.nodes[4], fmt.Sprint("flood-", i%40)); i%50 == 49 {
+				post(w.nodes[0], "polite")
+			}
+			w.run(time.Second / 18)
+			for _, n := range w.nodes[:4] {
+				if n.process.replica.Status().PendingBlobs > w.maxBlobs {
+					origins[n] = true
+				}
+			}
+		}
+		if len(origins) != 1 {
+			w.fail("the flood was held by %d validators", len(origins))
+		}
+	})
+}
