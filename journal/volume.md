@@ -34,6 +34,8 @@ We thought of a longer grace for larger blocks, and did not build it: it has to 
 **4. Two limits, found by reading.** The 60 parts of one early height filled a peer's 64 places, and shut out the seal and the votes; parts now give way.
 An outbox held four blocks, which three sync replies and the feed can pass; it holds seven. We did not measure either alone.
 
+These two and the window on pulls have tests of their own, in `early_test.go`, `outbox_test.go` and `pulling_test.go`. Each of 21 ways to remove or bend the rules failed one.
+
 Left alone, since they did not show: the signer (parts that are ready together share one fsync), the store (1.01 bytes written a byte on a real disk),
 the API's budgets, which already grew with the block, and the collector (7% of a follower's CPU at 240).
 
