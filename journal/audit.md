@@ -59,3 +59,6 @@ The check used to pass without the record of a node; now it fails. Seven false l
 | 1,000 processes and 1,000 recorders, the same | Kept its pace, and no answer was wrong. *Progress* broke: 31 nodes had no record to the end, it seems because the script mistook reused process ids for running programs |
 
 The rehearsal on ten VMs found that [a healed region and 1% loss together swamped cubic](transport.md#cubic-or-bbr).
+
+On 740 VMs, [two recorders ended their minute early](../docs/testing.md#two-thousand-nodes), and `5c7f33f` mended that for a share. A recorder with `--host` but no `--start-at`
+still had the defect, and is now refused. We could have let it wait like a share instead, but its load is one of the separate ones that were rejected above.

@@ -37,10 +37,10 @@ end every fault must have healed: each node then has a minute to catch up, and
 must save and serve blobs. SIGUSR1 says that they have healed sooner.
 'barge chaos check' judges the record. No two recorders may load the same node.
 
-For a large network, run it on every machine with its --host, and the same --seed
-and --start-at. They then share one load, and ask for each other's blobs. After a
-crash, run it again with another --out. Such records hold no certificates, so keep
-the output of 'barge watch --from 1 --json' in a file called blocks.jsonl.
+For a large network, run it on every machine with its --host. All must have the
+same --seed and --start-at: they share one load, and ask for each other's blobs.
+After a crash, run it again with another --out. Such records hold no certificates,
+so keep the output of 'barge watch --from 1 --json' in a file called blocks.jsonl.
 
 To record what validators sign, give the network one validator more, start no
 node for it, and run this on its machine with --witness. It counts among the f.`,
@@ -61,7 +61,7 @@ node for it, and run this on its machine with --witness. It counts among the f.`
 	addNetworkFileFlag(cmd, &f.network)
 	flags.StringVar(&f.out, "out", "record.jsonl.gz", "the new `file` to write; without .gz, a crash loses none of it")
 	flags.DurationVar(&f.duration, "duration", time.Minute, "how long faults may last")
-	flags.StringVar(&f.host, "host", "", "load and watch only the nodes on this `host` of the hosts file (default all)")
+	flags.StringVar(&f.host, "host", "", "load and watch only the nodes on this `host` of the hosts file; needs --start-at if there are others (default all)")
 	flags.StringVar(&f.startAt, "start-at", "", "play a share of one load for the whole network, which begins then (RFC 3339 or Unix seconds)")
 	flags.StringVar(&f.witness, "witness", "", "take the place of this `validator`, which must have its home here and not run")
 	flags.StringVar(&f.Token, "token", "", "for posting to other machines; it must allow every namespace")
@@ -89,6 +89,11 @@ func (f *recordFlags) record(cmd *cobra.Command) (err error) {
 	witness := slices.IndexFunc(network.Nodes, isWitness)
 	if f.witness != "" && witness < 0 {
 		return usageErrorf("the network has no node called %q", f.witness)
+	}
+	// Only a share knows that its nodes may all be behind. Any other recorder takes the highest for the tip.
+	unseen := func(n devnet.Node) bool { return f.host != "" && n.Host() != f.host && !isWitness(n) }
+	if f.startAt == "" && slices.ContainsFunc(network.Nodes, unseen) {
+		return usageErrorf("--host %s has only some of the nodes, so it needs the same --start-at and --seed as the other hosts", f.host)
 	}
 	end := time.Now().Add(f.duration)
 	if f.startAt != "" {
