@@ -46,6 +46,60 @@ says little about the handshake, and the simulator and `test/recall_test.go` hav
 An early run on 31 validators kept every promise while honest validators banned each other three times, for a list of votes that
 passed a size limit. The protocol rides out a ten-second ban, so only the logs showed it. Since then a ban fails a run.
 
+## An independent review
+
+Someone who wrote none of the node listed [the promises](../docs/promises.md), and checked them with a throwaway client that shares no code with Barge. It verified
+blocks and signatures itself, and recorded posts, batches, reads, receipts, lists, events, Alt-DA and Nitro. Meanwhile real nodes were killed, paused,
+cut off (also one way), delayed, flooded, wiped, restored, corrupted, kept away for longer than the window, and stalled for longer than it.
+A second reviewer extended that client, and a third ran it at commit `d005a21`, six minutes on each of these networks, on one overloaded machine. **No check failed.**
+Twelve kinds of false answer, planted in one record, were each caught.
+
+| Network | Validators, followers | Faults | Heights | Blobs |
+|---|---|---|---|---|
+| Steady | 10, 6 | 171 | 777 | 4,222 |
+| Eager, at 92% of the budget | 4, 3 | 641 | 2,295 | 10,357 |
+| 60 blobs a block, overloaded | 4, 2 | 159 | 392 | 20,223 |
+| Eager, three regions with round trips of 120 ms, cut off at random | 7, 6 | 194 | 2,448 | 5,897 |
+| Many followers, a third of them failing at once | 4, 32 | 185 | 429 | 1,642 |
+| TCP with 1% loss and a round trip of 40 ms | 4, 3 | 162 | 364 | 1,029 |
+
+| Promise | Checks, in 1,313,456 answers |
+|---|---|
+| 1. One block at each height; each block verifies against the genesis | 502,513; 107,503 |
+| 2. Receipts are true; a node serves every blob of its blocks | 598,041; 570,260 |
+| 3. Heights only move forward; `earliest_height` passes only expired blocks | 396,639; 370,845 |
+| 4. One signature for each position | 74,168 |
+| 5. Exact bytes; no 404 for a saved blob; 410 only after the window; no bytes after it | 631,389; 720,836; 52,366; 28,791 |
+| Progress within a minute of healing, with every follower fed (the slowest took 7.7 s) | 249 |
+| The long-run budget holds, and no burst is over 11 intervals (the largest was 10.97) | 6,705 |
+| No second slot; a batch shares a block, in order; a refused post takes no slot | 43,370; 4,514; 2,412 |
+| Lists are whole; events have no gap; rollups' pointers are true | 13,920; 106,808; 6,971 |
+| A receipt that is looked up is the newest in its namespace | 36,549 |
+| Errors are clear; caches end at `expires_at` | 101,065; 584,962 |
+
+Earlier runs found two bugs: [an older receipt](bugs.md#a-receipt-that-was-not-the-newest), and, with these same seeds, [a token's share](bugs.md#a-tokens-default-share-was-less-than-a-block).
+The check of bursts was also wrong at first: it counted from before a run's first block, but timed from that block. Corrected, it passed on the same record.
+The check of signatures is a sample: certificates, what peers had saved of each other's statements, and evidence files. No node lied, and no unsynced write was lost; the simulator covers those.
+
+The first review also ran each of the 12 fuzzers for 45 s, each with a cap on allocation, which found [one loose decoder](bugs.md#a-layout-could-list-any-number-of-blobs).
+And it checked the fault tests that their authors had changed, mostly by undoing the fix that each guards. Three allowed more than their reasons called for, and were tightened.
+
+## Runs of chaos
+
+`barge chaos` held every promise in these runs, and no node crashed or failed to rejoin. A node that stopped on a corrupt index had its store removed, as the runbook says (about 45 times an hour).
+
+| Commit | Validators, followers | Time | Faults | Of the rarest kind | Heights | Blobs |
+|---|---|---|---|---|---|---|
+| `9e5b4f4` | 31, 20 | an hour | 1,053 | 39 | 3,620 | 10,620 |
+| `d845c03` | 31, 20 | an hour | 1,053 | 39 | 3,590 | 10,840 |
+| `0976281` | 12, 4 | 6 minutes | 135 | 5 | 438 | 1,387 |
+| `ef8359d` | 31, 20 | an hour | 1,080 | 40 | 3,657 | 11,060 |
+| `d005a21` | 31, 20 | an hour | 1,080 | 40 | 3,585 | 10,619 |
+
+**On real machines**, at `a473e98`: 12 validators and 3 followers on 15 VMs in four regions, with 64 to 227 ms between them, recorded from a sixteenth for nine minutes. There were 42 faults:
+12 power cuts that dropped unsynced writes (3 of every machine at once, 3 followed by a wipe), 21 partitions (6 one way), 4 spells of 5% loss and jitter, and 5 pauses.
+658 heights and 1,598 blobs were committed, and every promise held.
+
 ## Recording thousands of nodes
 
 One recorder reads every blob from every node, which cannot work for 2,000. Separate loads for each machine would never ask for a blob that was saved elsewhere,

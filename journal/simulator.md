@@ -67,3 +67,18 @@ Each check was corrected, and its seeds are kept.
 
 The bugs that it found in the system are in [bugs.md](bugs.md). None broke agreement: they were about getting a post
 answered or a node back.
+
+## Long runs
+
+At `ef8359d`, 200,000 seeds committed 2,785,732 heights, and none failed. Nothing that the simulator runs changed from there to `d005a21`. So many reached:
+
+| Path | Runs | Path | Runs |
+|---|---|---|---|
+| A re-proposal | 39,675 | Sync at the pruning edge | 38,675 |
+| Two conflicting locks | 9,070 | A rebase | 24,513 |
+| A skipped round | 14,092 | A damaged block repaired | 10,520 |
+| Votes or streams resent on request | 195,936 | A floor after a lost record | 31,968 |
+| A blob pulled by hash | 149,086 | `barge recover` | 6,905 |
+| Signed messages resent after a restart | 75,347 | Evidence of equivocation | 28,657 |
+
+Earlier long runs failed on seeds 108690, 134666, 152162 and 196914. Each was fixed, and stays as a regression test.
