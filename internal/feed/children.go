@@ -76,6 +76,11 @@ func hasRoom(lineage []chain.PublicKey, children int, another chain.PublicKey) b
 	return children < room && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, another)
 }
 
+// Has reports whether a follower is fed by this node.
+func (cs *Children) Has(key chain.PublicKey) bool {
+	return slices.ContainsFunc(cs.all, func(c *child) bool { return c.Key == key })
+}
+
 // Remove forgets a peer whose session has ended.
 func (cs *Children) Remove(key chain.PublicKey) {
 	cs.drop(key)

@@ -21,10 +21,9 @@ func (r *Replica) sendHeartbeats() {
 		return
 	}
 	r.heartbeatAt = r.host.Now().Add(heartbeatEvery)
-	amValidator := r.genesis.IndexOf(r.self.Key) >= 0
 	var to []chain.PublicKey
 	for _, p := range r.peers {
-		if !amValidator || !p.isValidator() {
+		if !r.isValidator() || !p.isValidator() {
 			to = append(to, p.Key)
 		}
 	}

@@ -11,10 +11,6 @@ import (
 	"github.com/barge-chain/barge/internal/wire"
 )
 
-// shortLag is how many heights behind a node still takes posts. One slow fsync
-// puts it a few behind, and it has made them up before a client could retry.
-const shortLag = 8
-
 // Why a post was not taken on.
 var (
 	ErrInvalid     = errors.New("a post is one block's worth of different blobs at most, in one namespace")
@@ -57,7 +53,7 @@ func (r *Replica) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 	if !r.isPost(refs) {
 		return nil, nil, ErrInvalid
 	}
-	if r.err != nil || r.syncer.Progress().Target > r.tip.Height+shortLag {
+	if r.err != nil || r.farBehind() {
 		return nil, nil, ErrUnavailable
 	}
 	receipts, pending := make([]chain.Receipt, len(refs)), 0

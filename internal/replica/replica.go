@@ -213,6 +213,8 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 	return r.wake, r.err
 }
 
+func (r *Replica) isValidator() bool { return r.genesis.IndexOf(r.self.Key) >= 0 }
+
 // reached reports whether a moment has come, and otherwise asks to be woken then.
 func (r *Replica) reached(moment time.Time) bool {
 	if !r.host.Now().Before(moment) {

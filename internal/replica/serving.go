@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/internal/catchup"
 	"github.com/barge-chain/barge/internal/store"
@@ -14,13 +15,16 @@ const (
 	maxServing = 4
 	// maxWaiting is how many requests of one peer may wait for that.
 	maxWaiting = 16
+	// treeLag is how long after a validator the followers under it should have caught up too.
+	treeLag = 3 * time.Second
 )
 
 // syncServer is the requests of peers that are catching up from us.
 type syncServer struct {
 	waiting []syncRequest // oldest first
 	serving int
-	turns   uint64 // counts the requests taken
+	turns   uint64    // counts the requests taken
+	lagged  time.Time // when this node was last far behind
 }
 
 type syncRequest struct {
@@ -29,6 +33,10 @@ type syncRequest struct {
 }
 
 func (r *Replica) onSyncRequest(p *peer, m *wire.SyncRequest) {
+	if r.leavesToTree(p, m) {
+		r.host.Send(&wire.SyncReply{ID: m.ID, Height: r.tip.Height}, p.Key)
+		return
+	}
 	waiting := 0
 	for _, request := range r.server.waiting {
 		if request.from.Key == p.Key {
@@ -38,6 +46,14 @@ func (r *Replica) onSyncRequest(p *peer, m *wire.SyncRequest) {
 	if waiting < maxWaiting {
 		r.server.waiting = append(r.server.waiting, syncRequest{p, m})
 	}
+}
+
+// leavesToTree reports whether a follower should get old blocks from its upstream
+// instead. If a validator was away, its whole region may have been, and dozens of
+// copies would fill the uplink that it needs to catch up and to vote.
+func (r *Replica) leavesToTree(p *peer, m *wire.SyncRequest) bool {
+	return r.isValidator() && !p.isValidator() && !r.children.Has(p.Key) &&
+		r.host.Now().Sub(r.server.lagged) < treeLag && m.From+1 < r.syncer.Progress().Target
 }
 
 // next takes the oldest request of the peer whose last turn was longest ago. A
@@ -54,6 +70,9 @@ func (s *syncServer) next() syncRequest {
 // serveSync answers off the loop, and only while no vote needs the uplink.
 func (r *Replica) serveSync() {
 	s := &r.server
+	if r.farBehind() {
+		s.lagged = r.host.Now()
+	}
 	for len(s.waiting) > 0 && s.serving < maxServing && !r.role.busy() {
 		request := s.next()
 		if r.byKey[request.from.Key] != request.from {

@@ -26,6 +26,12 @@ func (r *Replica) inspect(height uint64) {
 // behind reports whether a certificate proves that we lack more than the current height.
 func (r *Replica) behind() bool { return r.syncer.Progress().Target > r.now.number }
 
+// shortLag is how many heights behind a node carries on as usual. One slow fsync
+// puts it a few behind, and it has made them up before a client could retry.
+const shortLag = 8
+
+func (r *Replica) farBehind() bool { return r.syncer.Progress().Target > r.tip.Height+shortLag }
+
 // catchUp does what the syncer asks, and reports whether the tip moved.
 func (r *Replica) catchUp() (moved bool) {
 	if r.err != nil {
