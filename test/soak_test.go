@@ -51,6 +51,9 @@ func TestSoak(t *testing.T) {
 	n := harness.Start(t, harness.Size(7, 5), withRetention(soakWindow), oneBlockASecond)
 	steady := slices.Concat(n.Validators[:2], n.Followers[:2])
 	restarting := harness.Without(n.All, steady...)
+	for _, p := range steady {
+		n.Post(p, "first", harness.RandomBytes(1000)) // A node has no files to measure before its first blob.
+	}
 	load := n.FullLoad(n.All...)
 	w := newWatch(t, n, steady, residentMB, goroutines, fileHandles, storedMB)
 	first := n.Status(steady[0]).Height
