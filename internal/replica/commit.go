@@ -35,7 +35,8 @@ func (r *Replica) commitDecision() bool {
 func (r *Replica) commit(how arrival, blocks ...chain.Block) bool {
 	for _, b := range blocks {
 		// Followers check everything themselves, so they need not wait for our disk.
-		if how == bySync {
+		// An old block they fetch by themselves, so it would reach them twice.
+		if how == bySync && b.Header().Height+1 >= r.syncer.Progress().Target {
 			r.feed(b.Header().Height, []wire.Message{&wire.Quorum{Proof: b.Proof()}}, b.Blobs())
 		}
 		r.children.NextHeight()
