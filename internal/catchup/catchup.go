@@ -75,6 +75,7 @@ type Syncer struct {
 
 // target is the highest commit that is known for certain.
 type target struct {
+	proof  chain.Proof
 	height uint64
 	time   chain.Time
 	bytes  int       // of its blobs
@@ -94,12 +95,15 @@ func (s *Syncer) Certified(c chain.Certified) {
 	if c.IsZero() || c.Certificate().Step != chain.Precommit || c.Header().Height <= s.target.height {
 		return
 	}
-	s.target = target{height: c.Header().Height, time: c.Header().Time}
+	s.target = target{proof: c.Proof(), height: c.Header().Height, time: c.Header().Time}
 	for _, ref := range c.Header().Blobs {
 		s.target.bytes += ref.Size
 	}
 	s.changed = true
 }
+
+// Goal returns the proof of the highest commit that is known.
+func (s *Syncer) Goal() chain.Proof { return s.target.proof }
 
 // Fed reports that live traffic has brought a blob that the next height needs.
 func (s *Syncer) Fed(now time.Time) { s.fedAt = now }

@@ -73,8 +73,8 @@ func (s *Syncer) ban(p *peer, reason error) {
 	s.chunks = slices.DeleteFunc(s.chunks, func(c chunk) bool { return c.peer == p && c.headers != nil })
 }
 
-// strike benches the peer that disappointed r. Requests that were under way
-// together count once.
+// strike rests the peer that disappointed r, and benches it unless it only said
+// that it lacks what it never claimed. Requests that were under way together count once.
 func (s *Syncer) strike(r *request) {
 	p := r.peer
 	if r.sent.Before(p.struckAt) {
@@ -83,7 +83,9 @@ func (s *Syncer) strike(r *request) {
 	if s.now.Sub(p.struckAt) > 2*longestBench {
 		p.strikes = 0
 	}
-	p.benchedUntil = s.now.Add(min(firstBench<<p.strikes, longestBench))
+	if r.claim >= r.first || !r.answered {
+		p.benchedUntil = s.now.Add(min(firstBench<<p.strikes, longestBench))
+	}
 	p.restingUntil = s.now.Add(min(firstRest<<p.strikes, longestRest))
 	p.strikes, p.struckAt = min(p.strikes+1, 8), s.now
 }

@@ -34,7 +34,7 @@ type syncRequest struct {
 
 func (r *Replica) onSyncRequest(p *peer, m *wire.SyncRequest) {
 	if r.leavesToTree(p, m) {
-		r.host.Send(&wire.SyncReply{ID: m.ID, Height: r.tip.Height}, p.Key)
+		r.reply(p, &wire.SyncReply{ID: m.ID, Height: r.tip.Height})
 		return
 	}
 	waiting := 0
@@ -86,12 +86,21 @@ func (r *Replica) serveSync() {
 				s.serving--
 				// A peer that has restarted meanwhile may have given this ID to another request.
 				if r.byKey[request.from.Key] == request.from {
-					r.host.Send(reply, request.from.Key)
+					r.reply(request.from, reply)
 				}
 				r.repairUnserved(held, request.SyncRequest, reply)
 			}
 		})
 	}
+}
+
+// reply tells the asker how far the chain really goes. One that took our tip
+// for the chain's would treat old blocks as live ones that keep coming late.
+func (r *Replica) reply(to *peer, m *wire.SyncReply) {
+	if r.behind() {
+		m.Tip = new(r.syncer.Goal())
+	}
+	r.host.Send(m, to.Key)
 }
 
 // repairUnserved mends a block that was held and yet could not be served. The

@@ -155,7 +155,7 @@ type (
 	SyncReply struct {
 		ID      uint64
 		Height  uint64       // the sender's tip, as a hint
-		Tip     *chain.Proof // if it was asked for, or Pruned is set
+		Tip     *chain.Proof // the highest commit that the server knows of, if it was asked for, Pruned is set, or the server is behind
 		Pruned  bool
 		Blocks  []Block
 		Headers []*chain.Header
