@@ -232,3 +232,21 @@ func TestRepairFindsThePeerThatHasTheBlock(t *testing.T) {
 	}
 	w.wantBanned()
 }
+
+// The cheap peer is catching up too, and is asked for a height before it has it.
+func TestAPeerIsNotBenchedForLackingWhatItNeverClaimed(t *testing.T) {
+	parent := &server{name: "parent", tip: 10, delay: tick}
+	w := newWorld(t, full(), parent)
+	w.Certified(w.history.blocks[19].Certified)
+	w.reach(10, time.Second)
+	w.run(time.Second)
+
+	dear := honest(1)[0]
+	parent.tip, dear.tip = 12, 12
+	w.Hint(parent.key(), parent.tip, w.clock)
+	w.connect(dear)
+	asked := parent.asked
+	if w.run(tick); parent.asked == asked {
+		t.Error("the cheap peer was passed over")
+	}
+}

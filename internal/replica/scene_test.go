@@ -28,10 +28,12 @@ type scene struct {
 	t      *testing.T
 	others []int
 	wanted map[chain.Hash]bool // every blob that it has pulled
+	sent   map[chain.PublicKey][]wire.Message
+	work   []func() func() // for the background
 }
 
 func newScene(t *testing.T, index int) *scene {
-	s := &scene{deafHost: deafHost{wideNetwork.Time}, t: t, wanted: map[chain.Hash]bool{}}
+	s := &scene{deafHost: deafHost{wideNetwork.Time}, t: t, wanted: map[chain.Hash]bool{}, sent: map[chain.PublicKey][]wire.Message{}}
 	disk, key := vfs.NewMem(), wideNetwork.Keys[index]
 	blocks, err := store.Open(disk, "store", wideNetwork.Genesis, store.Options{})
 	if err != nil {
@@ -58,11 +60,16 @@ func newScene(t *testing.T, index int) *scene {
 	return s
 }
 
-func (s *scene) Send(m wire.Message, _ ...chain.PublicKey) {
+func (s *scene) Send(m wire.Message, to ...chain.PublicKey) {
+	for _, key := range to {
+		s.sent[key] = append(s.sent[key], m)
+	}
 	if want, ok := m.(*wire.Want); ok {
 		s.wanted[want.Commitment] = true
 	}
 }
+
+func (s *scene) Background(work func() func()) { s.work = append(s.work, work) }
 
 func (s *scene) Ban(_ chain.PublicKey, reason error) { s.t.Errorf("it banned a fellow: %v", reason) }
 
@@ -77,6 +84,13 @@ func (s *scene) wait(d time.Duration) {
 		wake, err := s.Advance()
 		if err != nil {
 			s.t.Fatal(err)
+		}
+		if len(s.work) > 0 {
+			then := s.work[0]()
+			if s.work = s.work[1:]; then != nil {
+				then()
+			}
+			continue
 		}
 		if wake.After(end.Std()) {
 			s.at = end

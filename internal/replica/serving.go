@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/barge-chain/barge/internal/catchup"
 	"github.com/barge-chain/barge/internal/store"
@@ -15,16 +14,13 @@ const (
 	maxServing = 4
 	// maxWaiting is how many requests of one peer may wait for that.
 	maxWaiting = 16
-	// treeLag is how long after a validator the followers under it should have caught up too.
-	treeLag = 3 * time.Second
 )
 
 // syncServer is the requests of peers that are catching up from us.
 type syncServer struct {
 	waiting []syncRequest // oldest first
 	serving int
-	turns   uint64    // counts the requests taken
-	lagged  time.Time // when this node was last far behind
+	turns   uint64 // counts the requests taken
 }
 
 type syncRequest struct {
@@ -33,8 +29,10 @@ type syncRequest struct {
 }
 
 func (r *Replica) onSyncRequest(p *peer, m *wire.SyncRequest) {
-	if r.leavesToTree(p, m) {
-		r.reply(p, &wire.SyncReply{ID: m.ID, Height: r.tip.Height})
+	if r.leavesToTree(p) {
+		if r.mayAnswer(p) {
+			r.reply(p, &wire.SyncReply{ID: m.ID, Height: r.tip.Height})
+		}
 		return
 	}
 	waiting := 0
@@ -49,11 +47,10 @@ func (r *Replica) onSyncRequest(p *peer, m *wire.SyncRequest) {
 }
 
 // leavesToTree reports whether a follower should get old blocks from its upstream
-// instead. If a validator was away, its whole region may have been, and dozens of
-// copies would fill the uplink that it needs to catch up and to vote.
-func (r *Replica) leavesToTree(p *peer, m *wire.SyncRequest) bool {
-	return r.isValidator() && !p.isValidator() && !r.children.Has(p.Key) &&
-		r.host.Now().Sub(r.server.lagged) < treeLag && m.From+1 < r.syncer.Progress().Target
+// instead. If a validator is far behind, its whole region may be, and dozens of
+// copies would fill the link that it needs to catch up.
+func (r *Replica) leavesToTree(p *peer) bool {
+	return r.isValidator() && r.farBehind() && !p.isValidator() && !r.children.Has(p.Key)
 }
 
 // next takes the oldest request of the peer whose last turn was longest ago. A
@@ -70,9 +67,6 @@ func (s *syncServer) next() syncRequest {
 // serveSync answers off the loop, and only while no vote needs the uplink.
 func (r *Replica) serveSync() {
 	s := &r.server
-	if r.farBehind() {
-		s.lagged = r.host.Now()
-	}
 	for len(s.waiting) > 0 && s.serving < maxServing && !r.role.busy() {
 		request := s.next()
 		if r.byKey[request.from.Key] != request.from {
