@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/internal/catchup"
 	"github.com/barge-chain/barge/internal/store"
@@ -14,13 +15,17 @@ const (
 	maxServing = 4
 	// maxWaiting is how many requests of one peer may wait for that.
 	maxWaiting = 16
+	// recovery is how long a validator that was far behind goes on sparing its link.
+	// It has the last few blocks to fetch, and the posts that it held to spread.
+	recovery = 3 * time.Second
 )
 
 // syncServer is the requests of peers that are catching up from us.
 type syncServer struct {
 	waiting []syncRequest // oldest first
 	serving int
-	turns   uint64 // counts the requests taken
+	turns   uint64    // counts the requests taken
+	lagged  time.Time // when this node was last far behind
 }
 
 type syncRequest struct {
@@ -29,7 +34,7 @@ type syncRequest struct {
 }
 
 func (r *Replica) onSyncRequest(p *peer, m *wire.SyncRequest) {
-	if r.leavesToTree(p) {
+	if r.leavesToTree(p, m) {
 		if r.mayAnswer(p) {
 			r.reply(p, &wire.SyncReply{ID: m.ID, Height: r.tip.Height})
 		}
@@ -47,10 +52,11 @@ func (r *Replica) onSyncRequest(p *peer, m *wire.SyncRequest) {
 }
 
 // leavesToTree reports whether a follower should get old blocks from its upstream
-// instead. If a validator is far behind, its whole region may be, and dozens of
+// instead. If a validator was far behind, its whole region may be, and dozens of
 // copies would fill the link that it needs to catch up.
-func (r *Replica) leavesToTree(p *peer) bool {
-	return r.isValidator() && r.farBehind() && !p.isValidator() && !r.children.Has(p.Key)
+func (r *Replica) leavesToTree(p *peer, m *wire.SyncRequest) bool {
+	old, recovering := m.From+1 < r.syncer.Progress().Target, r.host.Now().Sub(r.server.lagged) < recovery
+	return old && recovering && r.isValidator() && !p.isValidator() && !r.children.Has(p.Key)
 }
 
 // next takes the oldest request of the peer whose last turn was longest ago. A
@@ -67,6 +73,9 @@ func (s *syncServer) next() syncRequest {
 // serveSync answers off the loop, and only while no vote needs the uplink.
 func (r *Replica) serveSync() {
 	s := &r.server
+	if r.farBehind() {
+		s.lagged = r.host.Now()
+	}
 	for len(s.waiting) > 0 && s.serving < maxServing && !r.role.busy() {
 		request := s.next()
 		if r.byKey[request.from.Key] != request.from {

@@ -44,33 +44,38 @@ func TestAValidatorThatIsFarBehindLeavesOldBlocksToItsTree(t *testing.T) {
 				t.Fatalf("it does not get past height %d", s.Status().Height)
 			}
 			s.Receive(child, &wire.Heartbeat{Height: s.Status().Height})
-			for _, r := range take[*wire.SyncRequest](s, fellow) {
-				if r.From <= height {
-					s.hear(1, &wire.SyncReply{ID: r.ID, Height: goal, Blocks: blocks[r.From-1 : min(height, r.From-1+uint64(r.Count))]})
+			for _, peer := range []chain.PublicKey{child, stranger, fellow, wideNetwork.Validators[2].Key, wideNetwork.Validators[3].Key} {
+				for _, r := range take[*wire.SyncRequest](s, peer) {
+					has := blocks[min(height, r.From-1):min(height, r.From-1+uint64(r.Count))]
+					s.Receive(peer, &wire.SyncReply{ID: r.ID, Height: height, Blocks: has})
 				}
 			}
 			s.wait(100 * time.Millisecond)
 		}
 	}
-	ask := func(peer chain.PublicKey) *wire.SyncReply {
-		s.Receive(peer, &wire.SyncRequest{From: 1, Count: 1})
+	ask := func(peer chain.PublicKey, height uint64) *wire.SyncReply {
+		s.Receive(peer, &wire.SyncRequest{From: height, Count: 1})
 		s.wait(0)
 		return take[*wire.SyncReply](s, peer)[0]
 	}
 
 	syncTo(4)
 	for peer, want := range map[chain.PublicKey]int{child: 1, fellow: 1, stranger: 0} {
-		if reply := ask(peer); len(reply.Blocks) != want || reply.Tip == nil || reply.Tip.Header.Height != goal {
+		if reply := ask(peer, 1); len(reply.Blocks) != want || reply.Tip == nil || reply.Tip.Header.Height != goal {
 			t.Errorf("want %d blocks and the proof of height %d, got %+v", want, goal, reply)
 		}
 	}
 	if pushed := take[*wire.Blob](s, child); len(pushed) > 0 {
 		t.Errorf("the child was fed %d old blobs, which it fetches too", len(pushed))
 	}
-	if syncTo(goal - 4); len(ask(stranger).Blocks) != 1 {
-		t.Error("it still refuses, though it is near the tip")
-	}
+	syncTo(goal - 4) // Near enough for the child, which keeps up, to be fed.
 	if syncTo(goal); len(take[*wire.Blob](s, child)) == 0 {
 		t.Error("the child was not fed the newest block")
+	}
+	if len(ask(stranger, 1).Blocks) != 0 || len(ask(stranger, goal).Blocks) != 1 {
+		t.Error("having just caught up, it should serve new blocks and no old ones")
+	}
+	if s.wait(3 * time.Second); len(ask(stranger, 1).Blocks) != 1 {
+		t.Error("it goes on refusing")
 	}
 }
