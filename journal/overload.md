@@ -40,8 +40,18 @@ The test later failed now and then: a validator grew from 68 to 79 MB, late in t
 - **A refusal.** Now one is not held against a validator if the namespace has more than its share by the follower's own count.
 
 With either rule alone, all four validators still hold the flood within 70 simulated seconds; with both, one does (`TestAFloodedFollowerKeepsAnHonestOrigin`).
-We did not just raise the 20 s, because polite posts go ahead of a flood and so no wait is too long to be honest. The price: a validator that drops one post and delivers those before it
-can delay that post by one more queue's length, if its namespace is served meanwhile. A follower that sees only a part of the flood still changes its origin on a refusal.
+A follower that sees only a part of the flood still changes its origin on a refusal.
+
+We reasoned that a liar could gain only one queue's length, since few posts are ahead of any other. That was wrong, and an independent review showed it: the liar sets the queue's speed.
+It keeps the blocks full in the victim's namespace, and releases one post every 15 s. So a post is now sent again after 30 s in any case. The longest wait under such an origin, simulated:
+
+| | 12 posts | 40 posts |
+|---|---|---|
+| A flat 20 s | 25 s | 27 s |
+| 20 s from the last advance (bff2607) | 175 s | 589 s |
+| The same, and 30 s at most | 35 s | 37 s |
+
+That liar so costs 10 s more than it did. A flat 30 s would be simpler, but would give the same to one that merely drops everything.
 
 ## Readers, and a peer that syncs
 

@@ -19,6 +19,8 @@ const (
 	overlookedAfter = 750 * time.Millisecond
 	// fullWait is how long it may get no nearer to a block, although none has overlooked it.
 	fullWait = 20 * time.Second
+	// longestWait is more than a full queue takes. A liar could otherwise move its queue as slowly as it liked.
+	longestWait = 30 * time.Second
 )
 
 // Post is blobs of one namespace that must share a block.
@@ -91,7 +93,7 @@ func (p *Post) Due() time.Time {
 	case !p.Attempt.Accepted:
 		return p.Attempt.At.Add(p.stretch(ackWait))
 	}
-	return p.Attempt.advanced.Add(p.stretch(fullWait))
+	return p.Attempt.At.Add(min(p.Attempt.advanced.Sub(p.Attempt.At)+p.stretch(fullWait), p.stretch(longestWait)))
 }
 
 func (p *Post) stretch(wait time.Duration) time.Duration { return wait << min(max(p.attempts-2, 0), 3) }
@@ -189,8 +191,7 @@ func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
 }
 
 // advanceBehind credits a validator with an attempt that has succeeded: the posts
-// that it was handed later are in a queue that moves. Earlier ones gain nothing,
-// or it could keep one waiting for ever by delivering the rest.
+// that it was handed later are in a queue that moves.
 func (p *Pool) advanceBehind(done Attempt, now time.Time) {
 	for _, post := range p.posts {
 		if a := &post.Attempt; a.Via == done.Via && !done.At.IsZero() && !a.At.Before(done.At) {

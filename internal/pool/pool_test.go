@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -118,5 +119,28 @@ func TestAPostIsNotSentAgainWhileThoseAheadOfItAreCommitted(t *testing.T) {
 		if p.Commit(h, h.Time, start.Add(15*time.Second)); waiting.Due().Before(start.Add(25*time.Second)) != c.due {
 			t.Errorf("with %s committed, the post is due after %v", name, waiting.Due().Sub(start))
 		}
+	}
+}
+
+func TestAValidatorCannotHoldPostsByDeliveringThemSlowly(t *testing.T) {
+	p, tip, now := pool.New(net.Genesis), net.Anchor(), start
+	var posts []*pool.Post
+	for i := range 10 {
+		post := p.Add("a", []chain.Blob{chaintest.Blob([]byte{byte(i)})}, make([]chain.Receipt, 1), start)
+		post.Try(net.Validators[0].Key, start)
+		post.Attempt.Accepted = true
+		posts = append(posts, post)
+	}
+	for i, post := range posts[:2] {
+		full := slices.Clone(post.Blobs) // Its own blobs in the same namespace fill the block.
+		for j := range net.MaxBlobs - 1 {
+			full = append(full, chaintest.Blob([]byte{byte(i), byte(j)}))
+		}
+		h := net.Header(tip, "a", full...)
+		tip, now = h.Anchor(), now.Add(15*time.Second)
+		p.Commit(h, h.Time, now)
+	}
+	if due := posts[9].Due(); p.Blobs() != 8 || due.After(now) {
+		t.Errorf("%d posts are left, and the last is due after %v", p.Blobs(), due.Sub(start))
 	}
 }
