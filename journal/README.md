@@ -14,6 +14,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [stream.md](stream.md) | How does a blob reach every validator before its block is due? |
 | [followers.md](followers.md) | How does a follower find an upstream, and leave one that fails it? |
 | [sync.md](sync.md) | How does a node catch up from peers that may lie? |
+| [return.md](return.md) | What happens when a whole region catches up at once? |
 | [transport.md](transport.md) | What carries a message? |
 | [overload.md](overload.md) | Who is served when too much is posted? |
 | **One node** | |

@@ -163,5 +163,4 @@ What the model could not show is **a whole region that returns at once**, over l
 reach the tip, where nodes with a live neighbour took 3 s. Meanwhile up to 270 followers had no path to a validator, and some were dropped for reading too slowly.
 The rest of the chain kept a block a second.
 
-We have not traced it. Our guess is that all 24 validators fetch the same blocks across the ocean, each over a few lossy connections, while each also serves 47 followers
-that ask it for whole blocks. If so, a follower that is catching up should ask its upstream and not its standbys, and a validator should catch up before it serves.
+[return.md](return.md) traces it, and mends the validators' part.
