@@ -56,11 +56,17 @@ func (s *Syncer) planRebase() {
 	if s.edge.tip != s.tip {
 		s.edge.tip, s.edge.since = s.tip, s.now
 	}
-	hope := slices.ContainsFunc(s.peers, func(p *peer) bool { return s.mayHoldNext(p) && !s.benched(p) })
+	hope := slices.ContainsFunc(s.peers, s.isWorthWaitingFor)
 	held := slices.ContainsFunc(s.chunks, func(c chunk) bool { return c.has(s.tip + 1) })
 	if s.descent == nil && !held && (!hope || s.due(s.edge.since.Add(survey))) {
 		s.descent, s.chunks = &descent{h.Height - 1, h.Parent}, nil
 	}
+}
+
+// isWorthWaitingFor excludes a peer that has just said that it lacks the next block.
+// With a short window, the edge would expire while we waited for it.
+func (s *Syncer) isWorthWaitingFor(p *peer) bool {
+	return s.mayHoldNext(p) && !s.benched(p) && (p.claim > s.tip || s.now.Sub(p.struckAt) > firstBench)
 }
 
 func (s *Syncer) endRebase() {

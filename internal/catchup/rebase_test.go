@@ -139,3 +139,10 @@ func TestRepairOfAnExpiredBlockIsGivenUp(t *testing.T) {
 		t.Fatalf("repaired %v: %+v", w.repaired, w.Progress())
 	}
 }
+
+// Our own children are peers too, and as far behind as we are.
+func TestAPeerThatIsBehindDoesNotHoldUpARebase(t *testing.T) {
+	w := newWorld(t, old(), append(honest(1), &server{name: "child", tip: 5000})...)
+	w.startAt(5000)
+	w.reach(oldTip, 2*time.Second)
+}
