@@ -434,3 +434,19 @@ Every bug that a test or a check found in the system.
 - **Cause:** `barge token add` defaulted to 24 blobs, which is four blocks only if a block has six.
 - **Fix:** the default is four full blocks of the home's genesis.
 - **Test:** the end of `test/testdata/client.txt`.
+
+## An origin that delivered slowly kept its posts
+
+- **Symptom:** a lying validator held a follower's posts for ten minutes, where 20 s had been the limit.
+- **Found by** an independent review of `bff2607`.
+- **Cause and fix:** see [overload.md](overload.md#a-follower-that-blamed-honest-validators).
+- **Test:** `TestAValidatorCannotHoldPostsByDeliveringThemSlowly`.
+
+## A rebase waited for the node's own child
+
+- **Symptom:** on fast chains with a window of a few blocks, a follower trailed the tip by 12 to 60 heights for good.
+- **Found by** ten seeds of the first 180,000, at `8fdffca`. The first was 44663, so the 2,000 of `make test` saw nothing.
+- **Cause:** before a rebase, a node waits up to 3 s for any peer that is not benched and may still have the next block. Since `0b9aaa3` a peer that lacks
+  what it never claimed is not benched, so a child that was just as far behind counted. By the end of the wait the new edge had expired too.
+- **Fix:** a peer that has just said that it lacks the block is not waited for.
+- **Test:** `TestAPeerThatIsBehindDoesNotHoldUpARebase`, and four of the seeds.

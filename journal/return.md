@@ -24,6 +24,7 @@ Four changes, [as the protocol now has them](../docs/protocol.md#sync):
 2. Old blocks are not fed.
 3. A node that is behind adds the highest certificate that it knows to its sync replies.
 4. A peer is not benched for lacking a height that it never claimed. Without this, the third change made a follower bench its own upstream, and cost about a second in the simulator.
+   It also [broke the rebase](bugs.md#a-rebase-waited-for-the-nodes-own-child) until `e8c53e1`.
 
 Seconds from the return until a node was live at the tip, to the nearest second or so. Every run is listed; old and new alternated on the same VMs.
 Three of 19 validators return, with 36 followers at two to a VM. The posts are those that the region's clients held or retried through the outage.
