@@ -96,7 +96,7 @@ And it checked the fault tests that their authors had changed, mostly by undoing
 | `ef8359d` | 31, 20 | an hour | 1,080 | 40 | 3,657 | 11,060 |
 | `d005a21` | 31, 20 | an hour | 1,080 | 40 | 3,585 | 10,619 |
 
-Runs at `9522168` and `8fdffca` were stopped by hand, after 10 and 46 minutes, because the node had changed again. They had no wrong answer, and say nothing about progress at the end.
+Runs at `9522168` and `8fdffca` were stopped by hand, after 10 and 46 minutes, because the node had changed again. The first had no wrong answer. In the second no node crashed, but its verdict was not kept.
 
 **On real machines**, at `a473e98`: 12 validators and 3 followers on 15 VMs in four regions, with 64 to 227 ms between them, recorded from a sixteenth for nine minutes. There were 42 faults:
 12 power cuts that dropped unsynced writes (3 of every machine at once, 3 followed by a wipe), 21 partitions (6 one way), 4 spells of 5% loss and jitter, and 5 pauses.
