@@ -65,9 +65,10 @@ func (p *Post) Pending() (refs []chain.BlobRef) {
 	return refs
 }
 
-// Renew replaces the receipts of the blobs that are already committed, for a
-// new waiter: those that were good for an earlier one may have grown too old.
-func (p *Post) Renew(receipts []chain.Receipt) {
+// Renew makes a post as new for another waiter. A block that was an answer for
+// an earlier one may have grown too old, whether it is committed here or still to come.
+func (p *Post) Renew(receipts []chain.Receipt, now time.Time) {
+	p.arrived = now
 	if !slices.Equal(p.receipts, receipts) {
 		p.receipts, p.Attempt = receipts, Attempt{}
 	}

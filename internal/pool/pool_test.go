@@ -45,6 +45,16 @@ func TestAnAncientBlockIsNoAnswer(t *testing.T) {
 	}
 }
 
+// The node is behind. It meets the block only after the same bytes have been posted again, past the window.
+func TestABlockMustBeAnAnswerToTheLastWaiterToo(t *testing.T) {
+	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
+	late := net.RetryWindow() + time.Second
+	p.Add("a", blobs, make([]chain.Receipt, 2), start).Renew(make([]chain.Receipt, 2), start.Add(late))
+	if p.Commit(h, h.Time.Add(late), start.Add(late)); p.Blobs() != 2 {
+		t.Fatal("a post got a receipt from before its retry window")
+	}
+}
+
 func TestABlockSealedAfterThePostAnswersItHoweverLateItCommits(t *testing.T) {
 	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
 	p.Add("a", blobs, make([]chain.Receipt, 2), start)

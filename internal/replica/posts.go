@@ -68,7 +68,7 @@ func (r *Replica) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 	case pending == 0:
 		return nil, receipts, nil
 	case post != nil:
-		post.Renew(receipts)
+		post.Renew(receipts, r.host.Now())
 		return post, nil, nil
 	case !r.pool.Admits(ns, len(blobs)) || !r.role.admits(ns, pending):
 		return nil, nil, ErrOverloaded
