@@ -450,3 +450,12 @@ Every bug that a test or a check found in the system.
   what it never claimed is not benched, so a child that was just as far behind counted. By the end of the wait the new edge had expired too.
 - **Fix:** a peer that has just said that it lacks the block is not waited for.
 - **Test:** `TestAPeerThatIsBehindDoesNotHoldUpARebase`, and four of the seeds.
+
+## A repeat that joined a waiting post got an expired receipt
+
+- **Symptom:** a follower was cut off, and was posted the same bytes twice: inside the retry window of a block that it lacked, and after it. When it caught up it gave both
+  that block's receipt, which with a retention of 12 s had expired. It was one answer in 2.4 million.
+- **Found by** an independent review's own client, at `e8c53e1`. Our audit cannot see it: it measures the window from the answering node's own tip, which was stale.
+- **Cause:** the second post joined the first in the pool, and the block was judged by when the first had arrived.
+- **Fix:** joining a post renews its time of arrival.
+- **Test:** `TestABlockMustBeAnAnswerToTheLastWaiterToo`.
