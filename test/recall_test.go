@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/devnet"
 	"github.com/barge-chain/barge/internal/replica"
@@ -42,6 +44,7 @@ func forgetMidHeight(t *testing.T, n *harness.Network, changeDisk func() error) 
 	p := n.Validators[3]
 	anyInstant(n)
 	n.Kill(n.Validators[:2]...)
+	killed := chain.TimeOf(time.Now())
 	height := n.WaitStatus(p, "stalls", func(s client.Status) bool { return s.State == client.Stalled }).Height + 1
 	n.Eventually("it has voted in the open height", func() error {
 		if !slices.ContainsFunc(events(n, p), func(e trace.Event) bool { return e.Kind == replica.Prevoted.String() && e.Height == height }) {
@@ -54,7 +57,9 @@ func forgetMidHeight(t *testing.T, n *harness.Network, changeDisk func() error) 
 	n.Start(p, n.Validators[0])
 
 	floor = n.WaitStatus(p, "catches up and explains the stall", func(s client.Status) bool {
-		return s.Height == height-1 && s.State == client.Stalled && strings.Contains(s.Reason, "barge recover")
+		// The kill may have cut off the last precommit of a block, which v000 then sends again.
+		caughtUp := s.Height == height-1 || s.Height == height && s.Time <= killed
+		return caughtUp && s.State == client.Stalled && strings.Contains(s.Reason, "barge recover")
 	}).Floor
 	if floor < height || signedThrough(n, p, floor) {
 		t.Fatalf("it had signed at height %d, and has a floor of %d: %+v", height, floor, events(n, p))
