@@ -77,6 +77,10 @@ Twelve kinds of false answer, planted in one record, were each caught.
 | A receipt that is looked up is the newest in its namespace | 36,549 |
 | Errors are clear; caches end at `expires_at` | 101,065; 584,962 |
 
+Later reviewers added three networks in which a third of the validators and all the followers leave and return together, and ran all nine at four commits.
+No check failed at `9522168` or `8fdffca`. At `e8c53e1` one did: [a repeat got an expired receipt](bugs.md#a-repeat-that-joined-a-waiting-post-got-an-expired-receipt).
+With its fix, `f9e92ea`, and the same seeds, none failed in 2,422,822 answers through 1,638 faults, and the same pattern came up twice. The slowest return took 16.4 s.
+
 Earlier runs found two bugs: [an older receipt](bugs.md#a-receipt-that-was-not-the-newest), and, with these same seeds, [a token's share](bugs.md#a-tokens-default-share-was-less-than-a-block).
 The check of bursts was also wrong at first: it counted from before a run's first block, but timed from that block. Corrected, it passed on the same record.
 The check of signatures is a sample: certificates, what peers had saved of each other's statements, and evidence files. No node lied, and no unsynced write was lost; the simulator covers those.
@@ -96,7 +100,7 @@ And it checked the fault tests that their authors had changed, mostly by undoing
 | `ef8359d` | 31, 20 | an hour | 1,080 | 40 | 3,657 | 11,060 |
 | `d005a21` | 31, 20 | an hour | 1,080 | 40 | 3,585 | 10,619 |
 
-Runs at `9522168` and `8fdffca` were stopped by hand, after 10 and 46 minutes, because the node had changed again. The first had no wrong answer. In the second no node crashed, but its verdict was not kept.
+Runs at `9522168`, `8fdffca` and `e8c53e1` were stopped by hand, after 10, 46 and 21 minutes, because the node had changed again. The first and last had no wrong answer. In the second no node crashed, but its verdict was not kept.
 
 **On real machines**, at `a473e98`: 12 validators and 3 followers on 15 VMs in four regions, with 64 to 227 ms between them, recorded from a sixteenth for nine minutes. There were 42 faults:
 12 power cuts that dropped unsynced writes (3 of every machine at once, 3 followed by a wipe), 21 partitions (6 one way), 4 spells of 5% loss and jitter, and 5 pauses.
