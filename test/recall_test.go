@@ -57,7 +57,7 @@ func forgetMidHeight(t *testing.T, n *harness.Network, changeDisk func() error) 
 	n.Start(p, n.Validators[0])
 
 	floor = n.WaitStatus(p, "catches up and explains the stall", func(s client.Status) bool {
-		// The kill may have cut off the last precommit of a block, which v000 then sends again.
+		// v000 may return with the last precommit, or the commit, of a block sealed before the kill.
 		caughtUp := s.Height == height-1 || s.Height == height && s.Time <= killed
 		return caughtUp && s.State == client.Stalled && strings.Contains(s.Reason, "barge recover")
 	}).Floor
