@@ -99,6 +99,7 @@ And it checked the fault tests that their authors had changed, mostly by undoing
 | `0976281` | 12, 4 | 6 minutes | 135 | 5 | 438 | 1,387 |
 | `ef8359d` | 31, 20 | an hour | 1,080 | 40 | 3,657 | 11,060 |
 | `d005a21` | 31, 20 | an hour | 1,080 | 40 | 3,585 | 10,619 |
+| `f9e92ea` | 31, 20 | 28 minutes | 540 | 20 | 1,762 | 4,911 |
 
 Runs at `9522168`, `8fdffca` and `e8c53e1` were stopped by hand, after 10, 46 and 21 minutes, because the node had changed again. The first and last had no wrong answer. In the second no node crashed, but its verdict was not kept.
 
