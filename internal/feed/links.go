@@ -34,6 +34,9 @@ const (
 	quiet // It was answering.
 )
 
+// claimsFed reports whether its last heartbeat said that blocks reach it from a validator.
+func (l *link) claimsFed() bool { return len(l.lineage) > 0 }
+
 func (s *Seeker) newLink(c wire.Contact) *link {
 	return &link{Contact: c, far: c.Region != s.self.Region}
 }
@@ -49,7 +52,8 @@ func find(links []*link, key chain.PublicKey) *link {
 func (s *Seeker) hold(l *link, now time.Time) *link {
 	if !slices.Contains(s.held, l) {
 		s.held = append(s.held, l)
-		if l.state, l.dialed, l.heard = connecting, now, now; s.sessions[l.Key] {
+		l.state, l.dialed, l.heard = connecting, now, now
+		if s.sessions[l.Key] {
 			l.state = answering
 		}
 		s.net.Dial(l.Contact)
@@ -60,7 +64,7 @@ func (s *Seeker) hold(l *link, now time.Time) *link {
 // release hangs up the links that are none of these.
 func (s *Seeker) release() {
 	s.held = slices.DeleteFunc(s.held, func(l *link) bool {
-		idle := !l.standby && l != s.upstream && l != s.asking &&
+		idle := !l.standby && l != s.upstream && l != s.asking.to &&
 			!slices.ContainsFunc(s.leads, func(kept lead) bool { return kept.link == l && kept.repute != unseen })
 		if idle {
 			s.net.Hangup(l.Key)

@@ -10,13 +10,19 @@ import (
 	"github.com/barge-chain/barge/internal/wire"
 )
 
+// A search starts from the standbys, and asks one lead at a time to feed us. A
+// lead with no room names its children, which become leads. There are three kinds:
+//
+//   - A follower without an upstream takes the first node that accepts it.
+//   - One that is fed from afar or too deep climbs: it asks only at better places.
+//   - One that has been starved is wary: it peeks at leads before it asks any.
 const (
 	// replyWait is how long a node may take to connect, and then to say whether it will feed us.
 	replyWait = time.Second
 	// searchEvery is how often a follower without an upstream starts a search.
 	searchEvery = time.Second
-	// maxLeads bounds what other nodes can make us remember.
-	maxLeads = 8 * fanOut
+	// Climbs come soon at first, and then less and less often.
+	firstClimb, longestClimb = 2 * time.Second, time.Minute
 
 	// maxPeeks bounds the dials of a wary search, as searchEvery does its time.
 	maxPeeks = 24
@@ -26,49 +32,49 @@ const (
 
 // searchState is how far the search for an upstream has come.
 type searchState struct {
-	leads []lead // that are left to ask
-	peeks int    // that are left to take
+	leads  []lead // that are left to ask
+	peeks  int    // that are left to take
+	asking request
 
-	asking   *link // the one lead that is being asked, or nil
-	depth    int   // its hops from a validator
-	peeking  bool  // It is asked only whom it feeds.
-	asked    bool  // It has connected, and the request is sent.
-	deadline time.Time
-
-	nextSearch time.Time
+	nextSearch time.Time     // zero until the first search since we last had an upstream
 	climbWait  time.Duration // the mean pause before the climb after that
 }
 
-// lead is a node that might feed us.
-type lead struct {
-	*link
-	depth    int // its hops from a validator
-	repute   repute
-	onlyPeek bool // It is a contact that is not a standby.
-	witness  bool // It is worth a peek, since it could vouch for its upstream.
+// request is the question that one lead has yet to answer.
+type request struct {
+	to       *link // nil if there is none
+	depth    int   // its hops from a validator
+	peek     bool  // It is asked only whom it feeds.
+	sent     bool  // That waits until it has connected.
+	deadline time.Time
 }
-
-// repute is what peeking has shown of a lead.
-type repute int
-
-const (
-	unseen   repute = iota
-	unproven        // It has room, as one that withholds always does.
-	vouched         // It has room, and another follower gets its blocks through it.
-)
-
-func leadOf(l *link) lead { return lead{link: l, depth: max(0, len(l.lineage)-1)} }
-
-// comparePlaces puts first the upstream through which a block would come sooner.
-func comparePlaces(a, b lead) int { return cmp.Or(falseFirst(a.far, b.far), a.depth-b.depth) }
 
 // wary reports whether to look for a node that feeds somebody. Near the top honest
 // nodes are full, so if some withhold, those are the ones that have room.
 func (s *Seeker) wary(now time.Time) bool {
 	if s.upstream == nil {
-		return s.duped && s.starved.After(s.fed)
+		return s.service.duped && s.service.starving()
 	}
-	return !s.upstream.far && now.Sub(s.starved) < shunFor
+	return !s.upstream.far && now.Sub(s.service.starvedAt) < shunFor
+}
+
+// search takes the next step, while the upstream, if there is one, goes on feeding us.
+func (s *Seeker) search(now time.Time, tip uint64) {
+	if s.upstream == nil && s.asking.to == nil && len(s.leads) == 0 && now.After(s.nextSearch) {
+		if !s.nextSearch.IsZero() {
+			s.roamed = time.Time{}
+			s.Roam(now) // The last search failed: each standby may head a tree that is rotten at the top.
+		}
+		s.beginSearch(now)
+		s.nextSearch = now.Add(searchEvery)
+	}
+	if s.asking.to == nil {
+		s.dialLead(now)
+	}
+	if r := &s.asking; r.to != nil && !r.sent && r.to.state == answering {
+		r.sent, r.deadline = true, now.Add(replyWait)
+		s.net.Send(&wire.Follow{Feed: !r.peek, Peek: r.peek, Height: tip}, r.to.Key)
+	}
 }
 
 func (s *Seeker) beginSearch(now time.Time) {
@@ -81,13 +87,17 @@ func (s *Seeker) beginSearch(now time.Time) {
 	for _, l := range s.answering(now) {
 		s.leads = append(s.leads, leadOf(l))
 	}
-	if s.wary(now) {
-		s.peeks = maxPeeks
-	}
-	// Only in the first search: if nobody has room, the validators must be spared.
-	if s.peeks == 0 || s.upstream != nil || !s.nextSearch.IsZero() {
+	if !s.wary(now) {
 		return
 	}
+	s.peeks = maxPeeks
+	// Only in the first search: if nobody has room, the validators must be spared.
+	if s.upstream == nil && s.nextSearch.IsZero() {
+		s.addOtherRoots()
+	}
+}
+
+func (s *Seeker) addOtherRoots() {
 	for _, i := range s.rand.Perm(len(s.known)) {
 		if l := s.known[i]; !l.far && !l.standby && len(s.leads) < waryRoots {
 			s.leads = append(s.leads, lead{link: l, onlyPeek: true})
@@ -95,106 +105,69 @@ func (s *Seeker) beginSearch(now time.Time) {
 	}
 }
 
-// search asks one lead after another, while the upstream, if there is one, goes on feeding us.
-func (s *Seeker) search(now time.Time, tip uint64) {
-	if s.upstream == nil && s.asking == nil && len(s.leads) == 0 && now.After(s.nextSearch) {
-		if !s.nextSearch.IsZero() {
-			s.roamed = time.Time{}
-			s.Roam(now) // The last search failed: each standby may head a tree that is rotten at the top.
-		}
-		s.beginSearch(now)
-		s.nextSearch = now.Add(searchEvery)
+func (s *Seeker) planClimb(now time.Time) {
+	s.nextSearch = now.Add(s.climbWait/2 + time.Duration(s.rand.Int64N(int64(s.climbWait))))
+	s.climbWait = min(2*s.climbWait, longestClimb)
+}
+
+// dialLead begins a request to the next lead, if one is left.
+func (s *Seeker) dialLead(now time.Time) {
+	if now.After(s.nextSearch) {
+		s.peeks = 0 // The search has had its time.
 	}
-	if s.asking == nil {
-		if now.After(s.nextSearch) {
-			s.peeks = 0
-		}
-		next, ok := s.takeLead(now)
-		if !ok {
-			return
-		}
-		l := cmp.Or(find(s.held, next.Key), find(s.known, next.Key), next.link)
-		s.asking, s.depth, s.asked, s.deadline = s.hold(l, now), next.depth, false, now.Add(replyWait)
-		if s.peeking = s.peeksAt(next); s.peeking {
-			s.peeks--
-		}
+	next, ok := s.takeLead(now)
+	if !ok {
+		return
 	}
-	if !s.asked && s.asking.state == answering {
-		s.asked, s.deadline = true, now.Add(replyWait)
-		s.net.Send(&wire.Follow{Feed: !s.peeking, Peek: s.peeking, Height: tip}, s.asking.Key)
+	l := cmp.Or(find(s.held, next.Key), find(s.known, next.Key), next.link)
+	s.asking = request{to: s.hold(l, now), depth: next.depth, peek: s.peeksAt(next), deadline: now.Add(replyWait)}
+	if s.asking.peek {
+		s.peeks--
 	}
 }
 
-// refused takes the children that a node has named instead of feeding us.
-func (s *Seeker) refused(l *link, children []wire.Contact) {
-	room := s.peeking && hasRoom(l.lineage, len(children), s.self.Key)
-	if s.peeking {
-		if len(l.lineage) == 0 {
-			return // It is not fed, so neither are they.
-		}
-		// No node's word counts for itself.
-		for i, above := range s.leads {
-			if above.repute == unproven && slices.Contains(l.lineage, above.Key) && above.Key != l.Key {
-				s.leads[i].repute = vouched
-			}
-		}
+// Reply takes the answer to a request to be fed, or to a peek.
+func (s *Seeker) Reply(from chain.PublicKey, m *wire.FollowReply, now time.Time) {
+	r := s.asking
+	if r.to == nil || r.to.Key != from || !r.sent {
+		return // We gave up on that request, and took it back.
 	}
-	if room {
-		s.leads = append(s.leads, lead{link: l, depth: s.depth, repute: unproven})
-	}
-	for _, i := range s.rand.Perm(len(children)) {
-		if c := children[i]; c.Key != s.self.Key && len(s.leads) < maxLeads && s.depth < maxLineage {
-			s.leads = append(s.leads, lead{link: s.newLink(c), depth: s.depth + 1, witness: room})
-		}
-	}
-}
-
-// takeLead picks, for a follower that is fed, the best place that beats its own.
-// One that is not fed is in a hurry: after its standbys it goes straight down a
-// tree, since there is always room at the bottom. So does one that is wary, which
-// settles for a node that nobody vouches for only if it is unfed and has seen enough.
-func (s *Seeker) takeLead(now time.Time) (lead, bool) {
-	fed, wary := s.upstream != nil, s.wary(now)
-	s.leads = slices.DeleteFunc(s.leads, func(l lead) bool {
-		if l.onlyPeek && s.peeks == 0 {
-			return true // Each may be down, and cost a second.
-		}
-		if !fed {
-			return len(s.known) > 1 && now.Sub(s.shunned[l.Key]) < pardonAfter
-		}
-		if l.witness {
-			l.depth-- // It stands for its upstream.
-		}
-		return !s.shunned[l.Key].IsZero() || l.Key == s.upstream.Key || comparePlaces(l, leadOf(s.upstream)) >= 0
-	})
-	if len(s.leads) == 0 {
-		return lead{}, false
-	}
-	slices.SortStableFunc(s.leads, func(a, b lead) int {
-		if fed && !wary {
-			return comparePlaces(a, b)
-		}
-		return cmp.Or(s.shunned[a.Key].Compare(s.shunned[b.Key]), falseFirst(a.far, b.far), s.stage(a)-s.stage(b), b.depth-a.depth)
-	})
-	next := s.leads[0]
-	if s.leads = s.leads[1:]; fed && wary && next.repute != vouched && !s.peeksAt(next) {
-		s.leads = nil
-		return lead{}, false
-	}
-	return next, true
-}
-
-func (s *Seeker) peeksAt(l lead) bool { return s.peeks > 0 && l.repute == unseen }
-
-// stage says how early in a search a lead is tried.
-func (s *Seeker) stage(l lead) int {
+	s.asking = request{}
+	children := m.Others[:min(len(m.Others), fanOut)]
 	switch {
-	case l.repute == vouched:
-		return 0
-	case l.repute == unseen && l.standby:
-		return 1
-	case l.repute == unseen || s.peeks == 0:
-		return 2
+	case r.peek:
+		s.peeked(r, children)
+	case m.Accepted:
+		s.join(r.to, now)
+	default:
+		s.addChildren(r, children, false)
 	}
-	return 3
+}
+
+// peeked learns from a node's lineage who feeds it, and from its children whether it has room.
+func (s *Seeker) peeked(r request, children []wire.Contact) {
+	l := r.to
+	if !l.claimsFed() {
+		return // Then neither are its children fed.
+	}
+	// No node's word counts for itself.
+	for i, above := range s.leads {
+		if above.repute == unproven && slices.Contains(l.lineage, above.Key) && above.Key != l.Key {
+			s.leads[i].repute = vouched
+		}
+	}
+	room := hasRoom(l.lineage, len(children), s.self.Key)
+	if room {
+		s.leads = append(s.leads, lead{link: l, depth: r.depth, repute: unproven})
+	}
+	s.addChildren(r, children, room)
+}
+
+// addChildren makes leads of the followers that the answer to a request has named.
+func (s *Seeker) addChildren(r request, children []wire.Contact, canVouch bool) {
+	for _, i := range s.rand.Perm(len(children)) {
+		if c := children[i]; c.Key != s.self.Key && len(s.leads) < maxLeads && r.depth < maxLineage {
+			s.leads = append(s.leads, lead{link: s.newLink(c), depth: r.depth + 1, canVouch: canVouch})
+		}
+	}
 }

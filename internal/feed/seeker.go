@@ -13,13 +13,6 @@ const (
 	// goodDepth is how many hops from a validator a follower is content with. A
 	// node with room for it may be one that withholds, so a move is a risk.
 	goodDepth = 3
-	// One that is deeper, or fed from afar, searches for a better place: soon at
-	// first, and then less and less often.
-	firstClimb, longestClimb = 2 * time.Second, time.Minute
-	// maxMisses is how many blocks in a row an upstream may leave us to fetch.
-	maxMisses = 2
-	// excuseFor is how long after an excuse a fetched block is no miss.
-	excuseFor = time.Second
 	// A node that failed to feed us is not asked for a while if there are others
 	// to try. It is the last resort for much longer, because such a node always has room.
 	pardonAfter, shunFor = 10 * time.Second, 5 * time.Minute
@@ -29,8 +22,10 @@ const (
 //
 //	links.go     which peers are connected, and which of them answer
 //	standbys.go  which contacts to keep
-//	seeker.go    when to take an upstream, and when to leave it
-//	search.go    the search for one, down the trees under those contacts
+//	seeker.go    when to leave an upstream
+//	service.go   how well it has fed us
+//	search.go    the search for another, down the trees under those contacts
+//	leads.go     whom that search asks next
 type Seeker struct {
 	self wire.Contact
 	net  Links
@@ -46,14 +41,8 @@ type Seeker struct {
 	sampled         time.Time
 
 	upstream *link
-	joined   time.Time                     // when it accepted us
-	fed      time.Time                     // when a block last came from an upstream
-	rooted   time.Time                     // when its lineage last led to a validator
-	misses   int                           // blocks fetched in a row
-	excused  time.Time                     // see [Seeker.Excuse]
-	missed   time.Time                     // when the last block was fetched, if it was
-	starved  time.Time                     // when we last left an upstream for its misses
-	duped    bool                          // That one said it was fed and never fed us, which is hardly a lost packet.
+	rooted   time.Time // when its lineage last led to a validator
+	service  service
 	shunned  map[chain.PublicKey]time.Time // since when
 
 	searchState
@@ -79,8 +68,8 @@ func (s *Seeker) Step(now time.Time, tip uint64) (lost []chain.PublicKey) {
 	if s.upstream != nil && now.Sub(s.rooted) > silence {
 		s.leave(s.upstream)
 	}
-	if s.asking != nil && now.After(s.deadline) {
-		s.shun(s.asking, now)
+	if s.asking.to != nil && now.After(s.asking.deadline) {
+		s.shun(s.asking.to, now)
 	}
 	s.release()
 	s.keepStandbys(now)
@@ -100,7 +89,7 @@ func (s *Seeker) Upstream() (wire.Contact, bool) {
 // Lineage returns the nodes through which we are fed, and last ourselves.
 // It is empty while blocks do not come that way, so that nobody joins us meanwhile.
 func (s *Seeker) Lineage(now time.Time) []chain.PublicKey {
-	if s.upstream == nil || len(s.upstream.lineage) == 0 || now.Sub(s.missed) < silence {
+	if s.upstream == nil || !s.upstream.claimsFed() || now.Sub(s.service.fetchedAt) < silence {
 		return nil
 	}
 	return append(slices.Clone(s.upstream.lineage), s.self.Key)
@@ -112,8 +101,9 @@ func (s *Seeker) Heartbeat(from chain.PublicKey, m *wire.Heartbeat, now time.Tim
 	if l == nil {
 		return
 	}
-	if s.upstream == nil && l.standby && l != s.asking && len(l.lineage) == 0 && len(m.Lineage) > 0 && len(s.leads) < maxLeads {
-		s.leads = append(s.leads, lead{link: l, depth: len(m.Lineage) - 1}) // It has just become able to feed us.
+	becameFed := !l.claimsFed() && len(m.Lineage) > 0
+	if becameFed && l.standby && s.upstream == nil && l != s.asking.to && len(s.leads) < maxLeads {
+		s.leads = append(s.leads, lead{link: l, depth: len(m.Lineage) - 1})
 	}
 	l.state, l.heard, l.lineage = answering, now, m.Lineage
 	if m.Height < s.tips[0] {
@@ -128,57 +118,37 @@ func (s *Seeker) Heartbeat(from chain.PublicKey, m *wire.Heartbeat, now time.Tim
 	}
 }
 
-// Reply takes the answer to a request to be fed.
-func (s *Seeker) Reply(from chain.PublicKey, m *wire.FollowReply, now time.Time) {
-	l := s.asking
-	if l == nil || l.Key != from || !s.asked {
-		return // We gave up on that request, and took it back.
-	}
-	s.asking = nil
-	if m.Accepted && !s.peeking {
-		if s.upstream != nil {
-			s.leave(s.upstream)
-		}
-		s.upstream, s.joined, s.rooted, s.leads = l, now, now, nil
-		starving := s.starved.After(s.fed)
-		if s.Excuse(now); starving {
-			s.misses = maxMisses - 1 // It must bring the first block that is not excused.
-		}
-		s.climbWait = firstClimb
-		s.planClimb(now)
-		return
-	}
-	s.refused(l, m.Others[:min(len(m.Others), fanOut)])
-}
-
-// Excuse notes that the stream under way cannot be expected whole, because we
-// have only just joined the upstream or are still catching up.
-func (s *Seeker) Excuse(now time.Time) { s.misses, s.excused = 0, now }
+// Excuse notes that the stream under way cannot be expected whole, because we are still catching up.
+func (s *Seeker) Excuse(now time.Time) { s.service.excuse(now) }
 
 // Committed notes whether a block near the tip came from the upstream or had to be fetched.
 func (s *Seeker) Committed(fed bool, now time.Time) {
-	if s.missed = now; fed {
-		s.misses, s.missed, s.fed = 0, time.Time{}, now
-	} else if now.Sub(s.excused) > excuseFor {
-		s.misses++
+	s.service.noteBlock(fed, now)
+	if s.upstream == nil {
+		return
 	}
+	wellPlaced := !s.upstream.far && len(s.upstream.lineage) <= goodDepth
 	switch {
-	case s.upstream == nil:
-	case s.misses >= maxMisses:
+	case s.service.misses >= maxMisses:
 		if s.upstream.state == answering {
-			s.starved, s.duped = now, !s.fed.After(s.joined) && len(s.upstream.lineage) > 0
+			s.service.noteStarvedBy(s.upstream, now)
 		}
 		s.shun(s.upstream, now)
-	case !s.upstream.far && len(s.upstream.lineage) <= goodDepth:
-	case now.After(s.nextSearch): // Just after a commit, a move is furthest from the next.
+	case !wellPlaced && now.After(s.nextSearch): // Just after a commit, a move is furthest from the next.
 		s.beginSearch(now)
 		s.planClimb(now)
 	}
 }
 
-func (s *Seeker) planClimb(now time.Time) {
-	s.nextSearch = now.Add(s.climbWait/2 + time.Duration(s.rand.Int64N(int64(s.climbWait))))
-	s.climbWait = min(2*s.climbWait, longestClimb)
+// join takes as upstream a link that has accepted us.
+func (s *Seeker) join(l *link, now time.Time) {
+	if s.upstream != nil {
+		s.leave(s.upstream)
+	}
+	s.upstream, s.rooted, s.leads = l, now, nil
+	s.service.begin(now)
+	s.climbWait = firstClimb
+	s.planClimb(now)
 }
 
 // leave stops being fed by a link, or asking to be.
@@ -186,8 +156,8 @@ func (s *Seeker) leave(l *link) {
 	switch l {
 	case s.upstream:
 		s.upstream, s.leads, s.nextSearch = nil, nil, time.Time{}
-	case s.asking:
-		s.asking = nil
+	case s.asking.to:
+		s.asking = request{}
 	default:
 		return
 	}
