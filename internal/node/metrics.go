@@ -74,7 +74,7 @@ func (r registry) addStatus(n *node) {
 	r.gauge("voting", "1 if this node is a validator that may sign.", func() int { return one(status().Voting) })
 	r.gauge("peers", "Connected peers.", func() int { return status().Peers })
 	r.gauge("streams", "Proposal streams held in memory.", func() int { return status().Streams })
-	r.gauge("stream_bytes", "Bytes buffered for proposal streams.", func() int { return status().StreamBytes })
+	r.gauge("stream_bytes", "Bytes of uncommitted blobs and shards held in memory.", func() int { return status().StreamBytes })
 	r.gauge("pending_blobs", "Blobs posted here and not yet committed.", func() int { return status().PendingBlobs })
 	r.gauge("backlog_blobs", "Blobs waiting in the whole network, as far as this validator knows; 0 on a follower.", func() int { return status().Backlog })
 	r.gauge("sync_target_height", "The highest height known to be committed.", func() int { s := status(); return int(max(s.Height, s.Sync.Target)) })

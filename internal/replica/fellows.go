@@ -44,24 +44,24 @@ func (v *validator) keepsUp(p *peer) bool {
 	return v.isLive(p) && (voted >= v.tip.Height || voted+1 == v.tip.Height && v.host.Now().Sub(v.committedAt) < votesGrace)
 }
 
-// preferLive returns those of some fellows that keep up, or all of them if none does.
-func (v *validator) preferLive(fellows []*peer) []*peer {
-	if live := slices.DeleteFunc(slices.Clone(fellows), func(p *peer) bool { return !v.keepsUp(p) }); len(live) > 0 {
-		return live
+// preferPunctual returns those of some fellows that keep up, or all of them if none does.
+func (v *validator) preferPunctual(fellows []*peer) []*peer {
+	if punctual := slices.DeleteFunc(slices.Clone(fellows), func(p *peer) bool { return !v.keepsUp(p) }); len(punctual) > 0 {
+		return punctual
 	}
 	return slices.Clone(fellows)
 }
 
-// anyFellow picks at random among the fellows that meet a condition, live ones if there are any.
+// anyFellow picks at random among the fellows that meet a condition, one that keeps up if it can.
 func (v *validator) anyFellow(ok func(*peer) bool) *peer {
-	fit := v.preferLive(slices.DeleteFunc(slices.Clone(v.fellows), func(p *peer) bool { return !ok(p) }))
+	fit := v.preferPunctual(slices.DeleteFunc(slices.Clone(v.fellows), func(p *peer) bool { return !ok(p) }))
 	if len(fit) == 0 {
 		return nil
 	}
 	return fit[v.rand.IntN(len(fit))]
 }
 
-// neighbour picks a live fellow, a near one if it can. A near one that is silent is no help.
+// neighbour picks a fellow, a near one if it can. A near one that does not keep up is no help.
 func (v *validator) neighbour() *peer {
 	if near := v.anyFellow(func(p *peer) bool { return p.near && v.keepsUp(p) }); near != nil {
 		return near

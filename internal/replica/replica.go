@@ -17,6 +17,7 @@
 //	peers.go             sessions, and their rations
 //	feeding.go           passing each height on to followers
 //	sync.go, serving.go  catching up, and helping others to
+//	status.go            what the node says of itself
 package replica
 
 import (

@@ -74,7 +74,7 @@ func (v *validator) spreadPosts() {
 
 // spread sends each shard of a blob to one relay, a near one if there are enough.
 func (v *validator) spread(blob chain.Blob) {
-	relays := v.preferLive(v.fellows)
+	relays := v.preferPunctual(v.fellows)
 	if len(relays) == 0 {
 		return
 	}
@@ -150,9 +150,9 @@ func (v *validator) relay(s *wire.Shard, from *peer) {
 			// All relays count from the same place, so each shard of a blob
 			// finds another validator, and each blob of a burst another link.
 			// Never the origin: what it sends is taken for a first hop.
-			live := slices.DeleteFunc(v.preferLive(region), func(p *peer) bool { return p == from })
-			if len(live) > 0 {
-				to = append(to, live[(s.Index+int(s.Manifest.Commitment[0]))%len(live)].Key)
+			relays := slices.DeleteFunc(v.preferPunctual(region), func(p *peer) bool { return p == from })
+			if len(relays) > 0 {
+				to = append(to, relays[(s.Index+int(s.Manifest.Commitment[0]))%len(relays)].Key)
 			}
 		}
 	}

@@ -29,7 +29,7 @@ type Status struct {
 	Round, Proposer int
 	Peers           int
 	Streams         int
-	StreamBytes     int
+	StreamBytes     int // of the blobs and shards in the hold
 	PendingBlobs    int // posted here
 	Backlog         int // in the validators' queue; zero on a follower
 	Voting          bool

@@ -77,17 +77,8 @@ func (r *record) summary() []entry {
 }
 
 func statementOf(m wire.Message) (chain.Statement, bool) {
-	switch m := m.(type) {
-	case *wire.Open:
-		return m.Statement, true
-	case *wire.Part:
-		return m.Statement, true
-	case *wire.Seal:
-		return m.Statement, true
-	case *wire.Votes:
-		if len(m.Votes) == 1 {
-			return m.Votes[0], true
-		}
+	if statements := wire.Statements(m); len(statements) == 1 {
+		return statements[0], true
 	}
 	return chain.Statement{}, false
 }

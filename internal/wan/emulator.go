@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
@@ -31,8 +30,7 @@ type Node struct {
 
 // Options may be left zero.
 type Options struct {
-	Mbit   float64 // of each node's uplink and downlink; 100 by default
-	Logger *slog.Logger
+	Mbit float64 // of each node's uplink and downlink; 100 by default
 }
 
 // Conditions make links worse than the distance alone does.
@@ -44,7 +42,6 @@ type Conditions struct {
 // Emulator carries the connections between nodes. It is safe for concurrent use.
 type Emulator struct {
 	byName, byAddress map[string]*host
-	log               *slog.Logger
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -78,7 +75,6 @@ func Start(nodes []Node, o Options) (*Emulator, error) {
 	}
 	e := &Emulator{
 		byName: map[string]*host{}, byAddress: map[string]*host{}, impaired: map[*host]Conditions{},
-		log: cmp.Or(o.Logger, slog.Default()),
 	}
 	limit := int64(min(files.Cur, 1<<30))
 	e.connections.free.Store((limit - min(spareFiles, limit/4) - int64(len(nodes))) / 2)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
@@ -36,7 +37,7 @@ func (e *Emulator) acceptAll(from *host, listener net.Listener) {
 		case !e.connections.take():
 			caller.Close()
 			e.warnOfFiles.Do(func() {
-				e.log.Warn("the link emulator is near the limit on open files, and turns calls away; if nodes stay unconnected, raise ulimit -n")
+				slog.Warn("the link emulator is near the limit on open files, and turns calls away; if nodes stay unconnected, raise ulimit -n")
 			})
 		default:
 			e.wg.Go(func() {
