@@ -34,10 +34,22 @@ type Post struct {
 	Promised bool
 	Attempt  Attempt
 
-	arrived  time.Time // by the monotonic clock: the wall clock may have been wrong then
+	request  // the latest, which needs the most
 	attempts int
-	receipts []chain.Receipt // of the same length as Refs; Height is zero until committed
-	waiters  []*Waiter
+	waiters  []*waiter
+}
+
+// request is one time that a post was made. Each has its own retry window, so
+// two requests for the same bytes can be owed different receipts.
+type request struct {
+	arrived  time.Time       // by the monotonic clock: the wall clock may have been wrong then
+	receipts []chain.Receipt // one for each blob; Height is zero until committed
+}
+
+// waiter is a request whose sender is told once how it ended.
+type waiter struct {
+	request
+	done func([]chain.Receipt, error)
 }
 
 // Attempt is the latest try at getting a post committed. At is zero if another is due.
@@ -52,8 +64,17 @@ type Attempt struct {
 	passed   []chain.Namespace // of the blobs committed since its own namespace was last served
 }
 
-// Waiter is told once how a post ended.
-type Waiter func([]chain.Receipt, error)
+// collect keeps what the request lacks of some receipts, and reports whether it now has all.
+func (r *request) collect(receipts []chain.Receipt) (answered bool) {
+	answered = true
+	for i := range r.receipts {
+		if r.receipts[i].Height == 0 {
+			r.receipts[i] = receipts[i]
+		}
+		answered = answered && r.receipts[i].Height != 0
+	}
+	return answered
+}
 
 // Pending returns the post's blobs that are not yet committed.
 func (p *Post) Pending() (refs []chain.BlobRef) {
@@ -65,7 +86,7 @@ func (p *Post) Pending() (refs []chain.BlobRef) {
 	return refs
 }
 
-// Renew makes a post as new for another waiter. A block that was an answer for
+// Renew records another request for the post. A block that was an answer for
 // an earlier one may have grown too old, whether it is committed here or still to come.
 func (p *Post) Renew(receipts []chain.Receipt, now time.Time) {
 	p.arrived = now
@@ -74,10 +95,28 @@ func (p *Post) Renew(receipts []chain.Receipt, now time.Time) {
 	}
 }
 
-// Wait adds a waiter, and returns a function that removes it.
-func (p *Post) Wait(w Waiter) (forget func()) {
-	p.waiters = append(p.waiters, &w)
-	return func() { p.waiters = slices.DeleteFunc(p.waiters, func(other *Waiter) bool { return other == &w }) }
+// Wait has done called once, with the answer to the latest request. forget cancels that.
+func (p *Post) Wait(done func([]chain.Receipt, error)) (forget func()) {
+	w := &waiter{request{p.arrived, slices.Clone(p.receipts)}, done}
+	p.waiters = append(p.waiters, w)
+	return func() { p.forget(w) }
+}
+
+func (p *Post) forget(w *waiter) {
+	p.waiters = slices.DeleteFunc(p.waiters, func(other *waiter) bool { return other == w })
+}
+
+// deliver gives receipts to the requests that arrived before a deadline, and answers the waiters that then have all.
+func (p *Post) deliver(receipts []chain.Receipt, deadline time.Time) {
+	if p.arrived.Before(deadline) {
+		p.collect(receipts)
+	}
+	for _, w := range slices.Clone(p.waiters) {
+		if w.arrived.Before(deadline) && w.collect(receipts) {
+			p.forget(w)
+			w.done(w.receipts, nil)
+		}
+	}
 }
 
 // Try records a new attempt.
@@ -149,7 +188,7 @@ func (p *Pool) Crowds(ns chain.Namespace) bool { return p.load.Crowds(ns) }
 // Add takes on a post. receipts has an element for each blob, which is zero
 // unless that blob is already committed.
 func (p *Pool) Add(ns chain.Namespace, blobs []chain.Blob, receipts []chain.Receipt, now time.Time) *Post {
-	post := &Post{Namespace: ns, Blobs: blobs, Refs: Refs(ns, blobs), receipts: receipts, arrived: now}
+	post := &Post{Namespace: ns, Blobs: blobs, Refs: Refs(ns, blobs), request: request{now, receipts}}
 	post.ID = queue.ID(post.Refs)
 	p.posts = append(p.posts, post)
 	p.count(post, 1)
@@ -168,19 +207,14 @@ func Refs(ns chain.Namespace, blobs []chain.Blob) (refs []chain.BlobRef) {
 // posts that it should have had but left out.
 func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
 	sealed := now.Add(-max(0, clock.Sub(h.Time)))
+	// A node that is catching up may meet the same bytes in a block from
+	// long before a request, whose window is no answer to it.
+	windowEnds := now.Add(h.Time.Add(p.genesis.RetryWindow()).Sub(clock))
 	for _, post := range slices.Clone(p.posts) {
-		// A node that is catching up may meet the same bytes in a block from
-		// long before the post, whose window is no answer to it.
-		if clock.Add(-now.Sub(post.arrived)).Sub(h.Time) < p.genesis.RetryWindow() {
-			for i, ref := range post.Refs {
-				if index := slices.IndexFunc(h.Blobs, ref.Repeats); index >= 0 && post.receipts[i].Height == 0 {
-					post.receipts[i] = p.genesis.Receipt(h, index)
-				}
-			}
-		}
+		post.deliver(p.receiptsIn(h, post), windowEnds)
 		switch pending := len(post.Pending()); {
 		case pending == 0:
-			p.finish(post, post.receipts, nil)
+			p.finish(post)
 			p.advanceBehind(post.Attempt, now)
 		case !sealed.After(post.Attempt.At.Add(post.stretch(overlookedAfter))):
 		case len(h.Blobs)+pending <= p.genesis.MaxBlobs:
@@ -189,6 +223,17 @@ func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
 			p.Withdraw(post.Attempt.Via) // It took long to tell, and the others may be lost too.
 		}
 	}
+}
+
+// receiptsIn returns a receipt for each blob of a post, which is zero unless the block has that blob.
+func (p *Pool) receiptsIn(h *chain.Header, post *Post) []chain.Receipt {
+	receipts := make([]chain.Receipt, len(post.Refs))
+	for i, ref := range post.Refs {
+		if index := slices.IndexFunc(h.Blobs, ref.Repeats); index >= 0 {
+			receipts[i] = p.genesis.Receipt(h, index)
+		}
+	}
+	return receipts
 }
 
 // advanceBehind credits a validator with an attempt that has succeeded: the posts
@@ -232,7 +277,7 @@ func (p *Pool) Recheck(receipt func(chain.BlobRef) chain.Receipt) {
 			}
 		}
 		if len(post.Pending()) == 0 {
-			p.finish(post, post.receipts, nil)
+			p.finish(post)
 		}
 	}
 }
@@ -247,14 +292,26 @@ func (p *Pool) Withdraw(via chain.PublicKey) {
 }
 
 // Fail drops a post and tells its waiters why.
-func (p *Pool) Fail(post *Post, err error) { p.finish(post, nil, err) }
+func (p *Pool) Fail(post *Post, err error) {
+	p.remove(post)
+	for _, w := range slices.Clone(post.waiters) {
+		w.done(nil, err)
+	}
+}
 
-func (p *Pool) finish(post *Post, receipts []chain.Receipt, err error) {
+// finish drops a post whose latest request has all its receipts. What is new
+// enough for that one is new enough for any that still waits.
+func (p *Pool) finish(post *Post) {
+	p.remove(post)
+	for _, w := range slices.Clone(post.waiters) {
+		w.collect(post.receipts)
+		w.done(w.receipts, nil)
+	}
+}
+
+func (p *Pool) remove(post *Post) {
 	p.posts = slices.DeleteFunc(p.posts, func(other *Post) bool { return other == post })
 	p.count(post, -1)
-	for _, waiter := range slices.Clone(post.waiters) {
-		(*waiter)(slices.Clone(receipts), err)
-	}
 }
 
 // count counts a post's blobs in, with a sign of 1, or out, with -1.

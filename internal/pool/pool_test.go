@@ -55,6 +55,40 @@ func TestABlockMustBeAnAnswerToTheLastWaiterToo(t *testing.T) {
 	}
 }
 
+// One request came inside the block's retry window and one after it, both before the node had the block.
+func TestEachRequestIsAnsweredByItsOwnRetryWindow(t *testing.T) {
+	p, old := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
+	late := net.RetryWindow() + time.Second
+	var inside, after []chain.Receipt
+	post := p.Add("a", blobs, make([]chain.Receipt, 2), start)
+	post.Wait(func(receipts []chain.Receipt, _ error) { inside = append(inside, receipts...) })
+	post.Renew(make([]chain.Receipt, 2), start.Add(late))
+	post.Wait(func(receipts []chain.Receipt, _ error) { after = append(after, receipts...) })
+
+	p.Commit(old, old.Time.Add(late), start.Add(late))
+	fresh := net.Header(old.Anchor(), "a", blobs...)
+	fresh.Time = old.Time.Add(late)
+	p.Commit(fresh, fresh.Time, start.Add(late))
+	if len(inside) != 2 || inside[0].Height != old.Height || len(after) != 2 || after[0].Height != fresh.Height {
+		t.Fatalf("the request inside the window got %+v, and the one after it %+v", inside, after)
+	}
+}
+
+func TestABatchKeepsItsEarlierReceiptsWhenALaterRequestJoinsIt(t *testing.T) {
+	p, old := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs[0])
+	late := net.RetryWindow() + time.Second
+	var got []chain.Receipt
+	post := p.Add("a", blobs, []chain.Receipt{net.Receipt(old, 0), {}}, start)
+	post.Wait(func(receipts []chain.Receipt, _ error) { got = receipts })
+	post.Renew(make([]chain.Receipt, 2), start.Add(late))
+
+	fresh := net.Header(old.Anchor(), "a", blobs...)
+	fresh.Time = old.Time.Add(late)
+	if p.Commit(fresh, fresh.Time, start.Add(late)); len(got) != 2 || got[0].Height != old.Height || got[1].Height != fresh.Height {
+		t.Fatalf("got %+v", got)
+	}
+}
+
 func TestABlockSealedAfterThePostAnswersItHoweverLateItCommits(t *testing.T) {
 	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
 	p.Add("a", blobs, make([]chain.Receipt, 2), start)
