@@ -157,6 +157,7 @@ func TestEachCheckCanFail(t *testing.T) {
 			s.add(s.post(21, r))
 		}},
 		"receipt from before the retry window": {TrueReceipts, func(s *story) { s.add(s.post(21, s.Receipt(s.headers[2], 0))) }},
+		"the same from a node that lags":       {TrueReceipts, func(s *story) { s.add(s.post(40, s.Receipt(s.headers[20], 0))) }},
 		"receipt looked up wrongly":            {TrueReceipts, func(s *story) { s.add(s.lookup(OK, s.Receipt(s.headers[15], 1))) }},
 		"list with a gap": {TrueReceipts, func(s *story) {
 			s.add(Listing{Node: "v000", Namespace: "ns", From: 15, Through: 15, Receipts: []chain.Receipt{s.Receipt(s.headers[15], 1)}})

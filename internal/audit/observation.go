@@ -90,6 +90,8 @@ type Post struct {
 	Blobs        []chain.BlobRef
 	Answer       Answer
 	Receipts     []chain.Receipt `json:",omitempty"`
+	// WrongClock says that the node's clock may have been outside the genesis's bound.
+	WrongClock bool `json:",omitempty"`
 }
 
 // Read is a request for a blob, by Commitment or else by Height and Index, and its answer.

@@ -16,6 +16,7 @@ func (j *judge) posting() {
 		default:
 			for i, r := range p.what.Receipts {
 				j.receipt(n, p.span, p.what.Blobs[i], r)
+				j.retryWindow(n, p.span, p.what.WrongClock, r)
 			}
 			j.batch(p.what, mixed)
 		}
@@ -31,10 +32,25 @@ func (j *judge) receipt(n *node, s span, posted chain.BlobRef, r chain.Receipt) 
 		j.breach(TrueReceipts, "at %s, %s answered a post of %s with a receipt that the chain does not bear out: %+v",
 			s.ended, n.name, posted.Commitment, r)
 	}
-	tip := j.ledger.header(n.shown(s).height)
-	if tip != nil && !j.holds(TrueReceipts, tip.Time.Sub(h.Time) <= j.genesis.RetryWindow()) {
-		j.breach(TrueReceipts, "%s, at height %d, answered a post of %s with a receipt from before the retry window, of block %d",
-			n.name, tip.Height, posted.Commitment, r.Height)
+}
+
+// retryWindow checks that a post got no receipt whose window had ended, by the
+// node's own chain or by any honest clock. The chain of a node that lags is no measure.
+func (j *judge) retryWindow(n *node, s span, wrongClock bool, r chain.Receipt) {
+	h := j.ledger.header(r.Height)
+	if h == nil {
+		return
+	}
+	posted := h.Time
+	if !wrongClock {
+		posted = s.began.clock().Add(-j.genesis.ClockBound.Duration)
+	}
+	if tip := j.ledger.header(n.shown(s).height); tip != nil {
+		posted = max(posted, tip.Time)
+	}
+	if age := posted.Sub(h.Time); !j.holds(TrueReceipts, age <= j.genesis.RetryWindow()) {
+		j.breach(TrueReceipts, "at %s, %s answered a post of %s with a receipt from before the retry window: block %d was at least %s old",
+			s.ended, n.name, r.Commitment, r.Height, age)
 	}
 }
 

@@ -130,7 +130,7 @@ func (c *clients) answered(r *request, receipts []chain.Receipt, err error) {
 	w.note("post saved", "at %s, %s first", r.entry.node, short(r.blobs[0].Commitment()))
 	w.witness.audit.Observe(audit.Post{
 		Began: r.began, Ended: w.clock(), Node: r.entry.String(),
-		Blobs: pool.Refs(r.namespace, r.blobs), Answer: audit.OK, Receipts: receipts,
+		Blobs: pool.Refs(r.namespace, r.blobs), Answer: audit.OK, Receipts: receipts, WrongClock: r.entry.jumped,
 	})
 }
 

@@ -137,7 +137,7 @@ func (w *world) jumpClock(p *process) {
 	if w.chain.IsQuorum(w.chain.Power(unreliable)) {
 		size = 2 * w.clockBound // They could date a block, and the chain would have to wait for that date.
 	}
-	p.wildClock = p.wildClock || size > 2*w.clockBound
+	p.jumped, p.wildClock = true, p.wildClock || size > 2*w.clockBound
 	p.skew += w.fate.between(-size, size)
 	w.after(w.downtime(), p.setClock)
 }

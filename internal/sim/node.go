@@ -29,7 +29,8 @@ type node struct {
 	backup  *vfs.MemFS
 	process *process // nil while it is down
 
-	wildClock bool // it has had a clock that was far off
+	jumped    bool // it has had a clock that was outside the genesis's bound
+	wildClock bool // it has had one that was far off
 	rotted    bool // it has had bytes damaged in its store
 	forgot    bool // it has had a disk that lacked something it signed or committed
 	// Until it has committed this height it counts among the f, for what it lost.
