@@ -455,7 +455,10 @@ Every bug that a test or a check found in the system.
 
 - **Symptom:** a follower was cut off, and was posted the same bytes twice: inside the retry window of a block that it lacked, and after it. When it caught up it gave both
   that block's receipt, which with a retention of 12 s had expired. It was one answer in 2.4 million.
-- **Found by** an independent review's own client, at `e8c53e1`. Our audit cannot see it: it measures the window from the answering node's own tip, which was stale.
+- **Found by** an independent review's own client, at `e8c53e1`. Our audit could not see it: it measured the window from the answering node's own tip, which was stale.
+  It now measures by the clock too. With the bug planted again, seed 797 fails, so the simulator had been making this mistake unseen all along.
 - **Cause:** the second post joined the first in the pool, and the block was judged by when the first had arrived.
-- **Fix:** joining a post renews its time of arrival.
-- **Test:** `TestABlockMustBeAnAnswerToTheLastWaiterToo`.
+- **First fix:** joining a post renewed its time of arrival. That moved the mistake to the first request, which had come inside the window and now got a new receipt.
+  We wrote this down as an edge for a while. But no single answer is right for both, so the flaw was in sharing one.
+- **Fix:** requests for the same bytes share the sending, and each gathers its own receipts by its own time of arrival.
+- **Tests:** `TestABlockMustBeAnAnswerToTheLastWaiterToo`, `TestEachRequestIsAnsweredByItsOwnRetryWindow`, and the planted bug `repeat-inherits-an-old-window`.
