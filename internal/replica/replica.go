@@ -2,10 +2,10 @@
 // sync work together. It opens no socket or file, reads no clock and starts no
 // goroutine, so the simulator runs exactly the code that a node does.
 //
-// A [Replica] is level-triggered. Its inputs only record facts, and
-// [Replica.Advance] looks at all the facts and does whatever they allow. No
-// order of arrival can make it miss a step. It writes to disk in place, so
-// "durable before it is sent" is just the order of two lines.
+// A [Replica] is level-triggered. Its inputs record facts, and at most answer or
+// relay a message. [Replica.Advance] looks at all the facts and does whatever
+// they allow, so no order of arrival can make it miss a step. It writes to disk
+// in place, so "durable before it is sent" is just the order of two lines.
 //
 // What every node does is in these files, and the rest starts from validator.go
 // or follower.go:
