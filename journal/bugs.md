@@ -462,3 +462,20 @@ Every bug that a test or a check found in the system.
   We wrote this down as an edge for a while. But no single answer is right for both, so the flaw was in sharing one.
 - **Fix:** requests for the same bytes share the sending, and each gathers its own receipts by its own time of arrival.
 - **Tests:** `TestABlockMustBeAnAnswerToTheLastWaiterToo`, `TestEachRequestIsAnsweredByItsOwnRetryWindow`, and the planted bug `repeat-inherits-an-old-window`.
+
+## A batch was split as the window of one of its blobs ended
+
+- **Symptom:** A had been committed an hour before, and the batch [A, B] came just as its retry window ended. B was committed first, and A anew two blocks later. No fault was needed.
+- **Found by** an independent review, in 31 of 1,000 simulated posts around that moment. The audit excuses a blob that was also posted in other company, so it cannot see this.
+- **Cause:** three parties each left out what they took for a repeat: the follower and the origin by their clocks, and the queue by its tip. For a moment they disagree.
+- **Tried:** a margin of the clock bound in the queue. It mended posts at validators, and left 12 at followers. A margin only moves the moment.
+- **Fix:** one party decides. The node that has the client sends only the blobs that it finds new, and the others take that list whole or not at all. The cost is one more attempt, a second or two, for a batch that overlaps a post just committed.
+- **Test:** `TestABatchIsNotSplitAsTheWindowOfOneOfItsBlobsEnds`, which fails without either half of the fix.
+
+## A receipt for a block that a rebase had only crossed
+
+- **Symptom:** a follower with a clock a minute slow, cut off for longer than the retention, gave a receipt for block 3 although its first block was 19.
+- **Found by** the same review, by reading.
+- **Cause:** a rebase fetches the headers of the last retry window, to judge repeats. The search for an earlier receipt took such a header for a commit.
+- **Fix:** only a block inside the node's own window answers a post.
+- **Test:** `TestNoReceiptIsForABlockThatARebaseOnlyCrossed`.

@@ -55,6 +55,7 @@ type waiter struct {
 // Attempt is the latest try at getting a post committed. At is zero if another is due.
 type Attempt struct {
 	At       time.Time
+	ID       chain.Hash      // of the blobs that were pending then
 	Via      chain.PublicKey // who was handed the post; on a validator, itself
 	Accepted bool
 	Refused  bool
@@ -84,6 +85,16 @@ func (p *Post) Pending() (refs []chain.BlobRef) {
 		}
 	}
 	return refs
+}
+
+// PendingBlobs returns their bytes.
+func (p *Post) PendingBlobs() (blobs []chain.Blob) {
+	for i, blob := range p.Blobs {
+		if p.receipts[i].Height == 0 {
+			blobs = append(blobs, blob)
+		}
+	}
+	return blobs
 }
 
 // Renew records another request for the post. A block that was an answer for
@@ -121,7 +132,7 @@ func (p *Post) deliver(receipts []chain.Receipt, deadline time.Time) {
 
 // Try records a new attempt.
 func (p *Post) Try(via chain.PublicKey, now time.Time) {
-	p.Attempt = Attempt{At: now, Via: via, advanced: now}
+	p.Attempt = Attempt{At: now, ID: queue.ID(p.Pending()), Via: via, advanced: now}
 	p.attempts++
 }
 

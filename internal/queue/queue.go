@@ -88,7 +88,7 @@ func (q *Queue) Admits(ns chain.Namespace, blobs int, now time.Time) bool {
 // Add queues an origin's offer of distinct, uncommitted blobs of one namespace.
 func (q *Queue) Add(origin int, refs []chain.BlobRef, now time.Time) {
 	// An honest origin's pool keeps it below this; the slack is for our own lag.
-	if len(refs) == 0 || q.offered[origin]+len(refs) > 2*q.load.Limit() {
+	if q.offered[origin]+len(refs) > 2*q.load.Limit() {
 		return
 	}
 	i := slices.IndexFunc(q.entries, func(e *Entry) bool { return slices.Equal(e.Refs, refs) })

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/cargo"
@@ -87,7 +88,7 @@ func (f *follower) handOnPosts() {
 				return
 			}
 			post.Try(outlet, now)
-			f.host.Send(&wire.Post{Namespace: post.Namespace, Blobs: post.Blobs}, outlet)
+			f.host.Send(&wire.Post{Namespace: post.Namespace, Blobs: post.PendingBlobs()}, outlet)
 			f.reached(post.Due())
 		}
 		if !post.Attempt.Accepted && !post.Attempt.Refused {
@@ -97,18 +98,19 @@ func (f *follower) handOnPosts() {
 }
 
 func (f *follower) onPostReply(p *peer, m *wire.PostReply) {
-	post := f.pool.Find(m.ID)
-	switch {
-	case post == nil || post.Attempt.Via != p.Key:
-	case m.Accepted:
-		post.Attempt.Accepted, post.Promised = true, true
-	case !post.Promised:
-		if !f.pool.Crowds(post.Namespace) {
-			f.seeker.Disappointed(p.Key, f.host.Now())
+	for _, post := range slices.Clone(f.pool.Posts()) {
+		switch {
+		case post.Attempt.ID != m.ID || post.Attempt.Via != p.Key:
+		case m.Accepted:
+			post.Attempt.Accepted, post.Promised = true, true
+		case !post.Promised:
+			if !f.pool.Crowds(post.Namespace) {
+				f.seeker.Disappointed(p.Key, f.host.Now())
+			}
+			f.pool.Fail(post, ErrOverloaded)
+		default:
+			post.Attempt.Refused = true // It must not hold up the posts behind it.
 		}
-		f.pool.Fail(post, ErrOverloaded)
-	default:
-		post.Attempt.Refused = true // It must not hold up the posts behind it.
 	}
 }
 

@@ -34,16 +34,23 @@ func (r *Replica) onPost(p *peer, m *wire.Post) error {
 	if r.behind() {
 		return nil // Silence sends it to another node; a refusal would reach the client.
 	}
-	post, _, err := r.take(m.Namespace, m.Blobs)
-	switch {
-	case errors.Is(err, ErrInvalid):
-		return err
-	case errors.Is(err, ErrUnavailable):
-		return nil
-	case post != nil:
-		post.Promised = true
+	refs := pool.Refs(m.Namespace, m.Blobs)
+	if !r.isPost(refs) {
+		return ErrInvalid
 	}
-	r.host.Send(&wire.PostReply{ID: queue.ID(pool.Refs(m.Namespace, m.Blobs)), Accepted: err == nil}, p.Key)
+	reply := &wire.PostReply{ID: queue.ID(refs), Accepted: true}
+	// What is a repeat here may be new to the sender, who would then find its
+	// batch split. It sends the rest again once one of us has changed its mind.
+	if !slices.ContainsFunc(refs, func(ref chain.BlobRef) bool { return r.earlierReceipt(ref).Height != 0 }) {
+		post, _, err := r.take(m.Namespace, m.Blobs)
+		if errors.Is(err, ErrUnavailable) {
+			return nil
+		}
+		if reply.Accepted = err == nil; post != nil {
+			post.Promised = true
+		}
+	}
+	r.host.Send(reply, p.Key)
 	return nil
 }
 
@@ -83,7 +90,9 @@ func (r *Replica) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 // earlierReceipt returns the receipt that answers a repeated post, or a zero one.
 func (r *Replica) earlierReceipt(ref chain.BlobRef) chain.Receipt {
 	// By our clock too, or a stale tip would hand out a receipt that has expired.
-	if place, ok := r.repeats(ref, max(r.tip.Time, r.host.Clock())); ok {
+	place, ok := r.repeats(ref, max(r.tip.Time, r.host.Clock()))
+	// A rebase leaves headers of blocks that this node never committed.
+	if ok && place.Height >= r.store.Bounds().Earliest {
 		if header, err := r.store.Header(place.Height); r.ok(err) {
 			return r.genesis.Receipt(header, place.Index)
 		}

@@ -37,13 +37,16 @@ func (v *validator) onOffer(p *peer, m *wire.Offer) error {
 	return nil
 }
 
-// enqueue leaves out what is already committed. Each later commit removes its
-// own blobs, so the queue never holds one that would make a block invalid.
+// enqueue ignores an offer with a blob that is already committed. Each later commit
+// removes its own blobs, so the queue never holds one that would make a block invalid.
+// To queue the rest would split a batch whose origin has seen that blob's window end.
 func (v *validator) enqueue(origin int, refs []chain.BlobRef) {
-	v.queue.Add(origin, slices.DeleteFunc(slices.Clone(refs), func(ref chain.BlobRef) bool {
-		_, committed := v.repeats(ref, v.tip.Time)
-		return committed
-	}), v.host.Now())
+	for _, ref := range refs {
+		if _, committed := v.repeats(ref, v.tip.Time); committed {
+			return
+		}
+	}
+	v.queue.Add(origin, refs, v.host.Now())
 }
 
 // spreadPosts sends the bytes of our posts that have neared the front of the queue.

@@ -104,6 +104,58 @@ func TestARetriedBatchGetsNoReceiptFromBeforeTheWindow(t *testing.T) {
 	})
 }
 
+// Around the end of a blob's retry window, the node that has the client, the origin and
+// the proposer disagree on whether it is a repeat, for their clocks and tips differ.
+func TestABatchIsNotSplitAsTheWindowOfOneOfItsBlobsEnds(t *testing.T) {
+	blobs := []chain.Blob{chaintest.Blob([]byte("repeated")), chaintest.Blob([]byte("new"))}
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			t.Parallel()
+			for late := -300 * time.Millisecond; late <= 500*time.Millisecond; late += 100 * time.Millisecond {
+				s := plain(seed+1, 4, 1)
+				s.retention = 4 * time.Second
+				stage(t, s, func(w *world) {
+					w.clients.quiet = true
+					w.run(3 * time.Second)
+					entry := w.nodes[3+seed%2] // a validator, or the follower
+					first := w.save(entry, blobs[0])[0]
+					w.run(first.ExpiresAt.Std().Add(late).Sub(w.clock()))
+					if got := w.save(entry, blobs...); got[0] != first && (got[0].Height != got[1].Height || got[0].Index > got[1].Index) {
+						t.Errorf("posted %s after the window, it is at %d/%d and %d/%d", late, got[0].Height, got[0].Index, got[1].Height, got[1].Index)
+					}
+				})
+			}
+		})
+	}
+}
+
+// save posts blobs at a node, and runs until it has answered.
+func (w *world) save(entry *node, blobs ...chain.Blob) (receipts []chain.Receipt) {
+	entry.process.do(func() {
+		entry.process.replica.Post("a", blobs, func(got []chain.Receipt, _ error) { receipts = got })
+	})
+	w.until("the post is saved", func() bool { return receipts != nil })
+	return receipts
+}
+
+// The post is committed while its follower hears nothing, and has expired by the time it
+// does. By the follower's slow clock the retry window is still open.
+func TestNoReceiptIsForABlockThatARebaseOnlyCrossed(t *testing.T) {
+	s := plain(1, 4, 1)
+	s.retention = 30 * time.Second
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		entry := w.nodes[4]
+		w.block(48*time.Second, func(_, to *node) bool { return to == entry })
+		w.after(5*time.Second, func() { entry.skew, entry.wildClock = -time.Minute, true })
+		got := w.save(entry, chaintest.Blob([]byte("crossed")))[0]
+		if held := entry.process.store.Bounds(); got.Height < held.Kept {
+			t.Errorf("a receipt for block %d, from a node that holds %d to %d", got.Height, held.Kept, held.Tip.Height)
+		}
+	}, replica.Rebased.String())
+}
+
 func TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip(t *testing.T) {
 	for seed := range uint64(farSeeds) {
 		for _, c := range []struct {
