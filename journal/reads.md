@@ -26,7 +26,7 @@ Let B be the clock bound. A read arrives at A by the node's clock, and some bloc
 3. Block times increase. So a block with a time past A + 2B is above h, and a node that has committed it has h in its index.
 
 Step 1 needs the bound on *early* headers to be the same in every round, so only the bound on late ones widens. The node reads its tip before
-its index, so that the index covers at least that tip. If its clock is more than B slow, a 404 can be wrong. If it is fast, the node waits longer or says 503.
+its index, so that the index covers at least that tip. If its clock is more than B slow, a 404 can be wrong, though only at a live node: A is never taken to be before the tip. If it is fast, the node waits longer or says 503.
 
 The same rule guards 410 by hash, since the bytes may have been posted again, and `/receipt`, since they may have a newer one in another namespace.
 That makes every receipt take one to two seconds. Answering at once from inside the retry window would be right only for one namespace, and the route

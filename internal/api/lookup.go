@@ -25,8 +25,9 @@ const (
 )
 
 // horizon returns a block time that no block can have reached if its receipt was issued before now.
+// It is never below the tip, or a slow clock would take an old block for one that is newer than the question.
 func (s *server) horizon() chain.Time {
-	return chain.TimeOf(time.Now()).Add(2 * s.Genesis.ClockBound.Duration)
+	return max(chain.TimeOf(time.Now()), s.Store.Bounds().Tip.Time).Add(2 * s.Genesis.ClockBound.Duration)
 }
 
 // patience is how long a healthy node needs to commit a block past the horizon, with some to spare.

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/api"
 	"github.com/barge-chain/barge/internal/api/apitest"
@@ -309,4 +310,25 @@ func TestADoubledSlashIsAnsweredAndNotRedirected(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The blocks are dated up to ten seconds ahead, which is how they look to a slow clock.
+func TestASlowClockDoesNotLetALaggingNodeDenyAReceipt(t *testing.T) {
+	for _, belief := range []client.State{client.Live, client.Syncing, client.Stalled} {
+		t.Run(string(belief), func(t *testing.T) {
+			run(t, func(t *testing.T, n *apitest.Network) {
+				ctx, node := t.Context(), n.Add()
+				node.CutOff(belief)
+				twice, fresh := chaintest.Blob([]byte("twice")), chaintest.Blob([]byte("new"))
+				blocks := []chain.Block{n.Block(n.Anchor(), "a", twice)}
+				for range 9 {
+					blocks = append(blocks, n.Block(blocks[len(blocks)-1].Header().Anchor(), "a"))
+				}
+				must(0, node.Store.Commit(blocks...))
+				n.Block(blocks[9].Header().Anchor(), "b", twice, fresh) // The others commit this one.
+				wantCode(t, string(belief)+", by hash", errOf(node.Blob(ctx, fresh.Commitment())), client.ErrUnavailable)
+				wantCode(t, string(belief)+", a replaced receipt", errOf(node.Receipt(ctx, twice.Commitment())), client.ErrUnavailable)
+			})
+		})
+	}
 }
