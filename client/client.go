@@ -7,7 +7,7 @@
 //
 // Two things cannot be proved, and are taken on the nodes' word: that an answer
 // is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
-// returned only when every node was asked, none did better, and at least half agree.
+// returned only when every node was asked, none did better, and more than half agree.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
 package client

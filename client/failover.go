@@ -46,7 +46,7 @@ func ask[T any](ctx context.Context, c *Client, timeout time.Duration, try attem
 
 	failures := make([]error, len(c.nodes))
 	hedge := time.Tick(c.hedgeAfter)
-	for hedges := 0; ; {
+	for hedges, pending := 0, false; ; {
 		select {
 		case <-ctx.Done():
 			return value, c.gaveUp(ctx, failures)
@@ -61,11 +61,14 @@ func ask[T any](ctx context.Context, c *Client, timeout time.Duration, try attem
 				return o.value, nil
 			case isFinal(o.err):
 				start(len(c.nodes))
-			case failures[o.node] == nil && !errors.Is(o.err, ErrOverloaded): // The queue is the whole network's.
+			case errors.Is(o.err, ErrOverloaded): // The queue is the whole network's.
+			case failures[o.node] == nil || errors.Is(failures[o.node], ErrOverloaded):
 				start(1)
 			}
-			failures[o.node] = o.err
-			if err := verdict(failures); err != nil {
+			failures[o.node], pending = o.err, pending || errors.Is(o.err, ErrPending)
+			if err := verdict(failures); err != nil && pending {
+				return value, fmt.Errorf("%w: one node took the post, although most refuse it: %v", ErrPending, err)
+			} else if err != nil {
 				return value, err
 			}
 		}
@@ -105,8 +108,8 @@ func isFinal(err error) bool {
 	return ok && p.Code != ErrOverloaded && p.Code != ErrPending && p.Code != ErrUnavailable
 }
 
-// verdict returns a refusal once it stands: every node has failed, and at
-// least half of them gave that refusal, or none is left to ask again.
+// verdict returns a refusal once it stands: every node has failed, and more
+// than half of them gave that refusal, or none is left to ask again.
 func verdict(failures []error) error {
 	var commonest *Problem
 	counts, final := map[Code]int{}, 0
@@ -116,15 +119,13 @@ func verdict(failures []error) error {
 		}
 		if p, _ := errors.AsType[*Problem](err); isFinal(err) {
 			final++
-			// On a tie, "never existed" is the more harmful thing to be wrong about.
-			if counts[p.Code]++; commonest == nil || counts[p.Code] > counts[commonest.Code] ||
-				counts[p.Code] == counts[commonest.Code] && commonest.Code == ErrNotFound {
+			if counts[p.Code]++; commonest == nil || counts[p.Code] > counts[commonest.Code] {
 				commonest = p
 			}
 		}
 	}
 	switch {
-	case commonest != nil && 2*counts[commonest.Code] >= len(failures):
+	case commonest != nil && 2*counts[commonest.Code] > len(failures):
 		return commonest
 	case final == len(failures):
 		return fmt.Errorf("the nodes refuse for different reasons: %v", errors.Join(failures...))

@@ -20,12 +20,14 @@ func (c *Client) Blocks(ctx context.Context, from uint64) iter.Seq2[chain.Certif
 				return
 			}
 			next = block.Header().Height + 1
-			for block := range c.stream(ctx, c.nodes[c.preferred.Load()], next) {
+			node := c.preferred.Load()
+			for block := range c.stream(ctx, c.nodes[node], block.Header()) {
 				if !yield(block, nil) {
 					return
 				}
 				next++
 			}
+			c.preferred.CompareAndSwap(node, (node+1)%int32(len(c.nodes))) // It has let us down.
 		}
 	}
 }
@@ -37,26 +39,29 @@ func (c *Client) blockOrLatest(ctx context.Context, height uint64) (chain.Certif
 	return c.Block(ctx, height)
 }
 
-// stream yields one node's blocks for as long as they are prompt, in order and genuine.
-func (c *Client) stream(ctx context.Context, n Node, from uint64) iter.Seq[chain.Certified] {
+// stream yields one node's blocks after last, for as long as they keep pace with the chain, in order and genuine.
+func (c *Client) stream(ctx context.Context, n Node, last *chain.Header) iter.Seq[chain.Certified] {
 	return func(yield func(chain.Certified) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		patience := c.genesis.BlockInterval.Duration + c.hedgeAfter
 		silence := time.AfterFunc(patience, cancel)
 		defer silence.Stop()
-		next := from
-		for event, err := range n.Events(ctx, from, "") {
+		left, since := patience, time.Now()
+		for event, err := range n.Events(ctx, last.Height+1, "") {
 			if err != nil {
 				return
 			}
 			silence.Stop() // The time that the caller takes is not the node's fault.
-			block, err := c.verify(event, next)
+			left -= time.Since(since)
+			block, err := c.verify(event, last.Height+1)
 			if err != nil || !yield(block) {
 				return
 			}
-			next++
-			silence.Reset(patience)
+			// A block earns back only the time that it covers, so a drip runs out.
+			left = min(left+block.Header().Time.Sub(last.Time), patience)
+			last, since = block.Header(), time.Now()
+			silence.Reset(left)
 		}
 	}
 }

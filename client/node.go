@@ -153,6 +153,10 @@ func (n Node) do(ctx context.Context, method, path, contentType string, body []b
 	if err != nil {
 		return nil, err
 	}
+	if resp.Request.Method != method {
+		resp.Body.Close()
+		return nil, fmt.Errorf("%s redirects to %s, which drops the body of a post; use that address", req.URL.Redacted(), resp.Request.URL.Redacted())
+	}
 	if resp.StatusCode != http.StatusOK {
 		return nil, refusal(resp)
 	}

@@ -479,3 +479,25 @@ Every bug that a test or a check found in the system.
 - **Cause:** a rebase fetches the headers of the last retry window, to judge repeats. The search for an earlier receipt took such a header for a commit.
 - **Fix:** only a block inside the node's own window answers a post.
 - **Test:** `TestNoReceiptIsForABlockThatARebaseOnlyCrossed`.
+
+## With a slow clock, a syncing node said 404
+
+- **Symptom:** a node whose clock was behind its own tip denied a saved blob at once, even while it knew that it was syncing or stalled.
+- **Found by** an independent review. Clocks are assumed to be within the bound, but a machine that boots with an old date is common, and its own chain shows it.
+- **Cause:** the tip was already past the horizon, so the read never came to ask whether the node was live.
+- **Fix:** the horizon counts from the tip if that is later than the clock.
+- **Test:** `TestASlowClockDoesNotLetALaggingNodeDenyAReceipt`.
+
+## Half of two nodes is one liar
+
+All found by the same review, in the Go client. Our tests had one bad node and one good one, but the good one always answered at once. The tests are in `client/failover_test.go`.
+
+| Symptom | Fix |
+|---|---|
+| Given two nodes, the client believed a liar's "not found" or "expired" if the other said 503 once | A refusal needs more than half. With one of two nodes down, a true 404 is now a timeout |
+| A batch that one node had taken was reported as refused, because others had a smaller share for its token | Once any node has said "pending", that is the answer |
+| A node that sent one true block every 3.9 s kept a follower of the chain until its blocks had expired | A block earns the node only the time that it covers |
+| If the first three nodes said 429 and then died, a fourth was never asked | A node's first failure that is not a 429 brings in the next |
+| Behind a redirect to HTTPS, `Node.Post` became a GET and returned an empty receipt | A changed method is an error |
+
+Still open: a node that serves each blob just inside the 3 s hedge stays preferred. That costs time.
