@@ -456,7 +456,7 @@ Every bug that a test or a check found in the system.
 - **Symptom:** a follower was cut off, and was posted the same bytes twice: inside the retry window of a block that it lacked, and after it. When it caught up it gave both
   that block's receipt, which with a retention of 12 s had expired. It was one answer in 2.4 million.
 - **Found by** an independent review's own client, at `e8c53e1`. Our audit could not see it: it measured the window from the answering node's own tip, which was stale.
-  It now measures by the clock too. With the bug planted again, seed 797 fails, so the simulator had been making this mistake unseen all along.
+  It now measures by the clock too. With the bug planted again, a seed below 1,000 fails, so the simulator had been making this mistake unseen all along.
 - **Cause:** the second post joined the first in the pool, and the block was judged by when the first had arrived.
 - **First fix:** joining a post renewed its time of arrival. That moved the mistake to the first request, which had come inside the window and now got a new receipt.
   We wrote this down as an edge for a while. But no single answer is right for both, so the flaw was in sharing one.
@@ -469,8 +469,11 @@ Every bug that a test or a check found in the system.
 - **Found by** an independent review, in 31 of 1,000 simulated posts around that moment. The audit excuses a blob that was also posted in other company, so it cannot see this.
 - **Cause:** three parties each left out what they took for a repeat: the follower and the origin by their clocks, and the queue by its tip. For a moment they disagree.
 - **Tried:** a margin of the clock bound in the queue. It mended posts at validators, and left 12 at followers. A margin only moves the moment.
-- **Fix:** one party decides. The node that has the client sends only the blobs that it finds new, and the others take that list whole or not at all. The cost is one more attempt, a second or two, for a batch that overlaps a post just committed.
-- **Test:** `TestABatchIsNotSplitAsTheWindowOfOneOfItsBlobsEnds`, which fails without either half of the fix.
+- **Fix:** one party decides. The node that has the client sends only the blobs that it finds new, and the others take that list whole or not at all.
+- **Wrong guess:** that this would cost a second or two for a batch that overlaps a block just committed. With full blocks nothing showed that it had been ignored, and a second review measured 22 s.
+  A post is now sent again as soon as a part of it is committed, which brought that back to 2 or 3 s, as before the fix.
+- **Left:** a repeat posted within a second after its window ends is ignored by validators whose tip is still inside it. With full blocks, one of five such posts waited 22 s for its next attempt.
+- **Test:** `TestABatchIsNotSplitAsTheWindowOfOneOfItsBlobsEnds`, which fails without either half of the fix, and `TestABatchThatOverlapsAFreshBlockIsSentAgainAtOnce`.
 
 ## A receipt for a block that a rebase had only crossed
 

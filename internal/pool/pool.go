@@ -222,11 +222,14 @@ func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
 	// long before a request, whose window is no answer to it.
 	windowEnds := now.Add(h.Time.Add(p.genesis.RetryWindow()).Sub(clock))
 	for _, post := range slices.Clone(p.posts) {
+		before := len(post.Pending())
 		post.deliver(p.receiptsIn(h, post), windowEnds)
 		switch pending := len(post.Pending()); {
 		case pending == 0:
 			p.finish(post)
 			p.advanceBehind(post.Attempt, now)
+		case pending < before:
+			post.Attempt = Attempt{} // Whoever had this block first ignored the post, and is not to blame.
 		case !sealed.After(post.Attempt.At.Add(post.stretch(overlookedAfter))):
 		case len(h.Blobs)+pending <= p.genesis.MaxBlobs:
 			post.Attempt.At = time.Time{}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -127,6 +128,49 @@ func TestABatchIsNotSplitAsTheWindowOfOneOfItsBlobsEnds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A validator that has committed the first blob ignores the batch, and full blocks are slow to give that away.
+func TestABatchThatOverlapsAFreshBlockIsSentAgainAtOnce(t *testing.T) {
+	blobs := []chain.Blob{chaintest.Blob([]byte("just committed")), chaintest.Blob([]byte("new"))}
+	for seed := range uint64(5) {
+		stage(t, plain(seed+1, 4, 1), func(w *world) {
+			w.clients.quiet = true
+			w.run(3 * time.Second)
+			for i := range 7 * w.maxBlobs {
+				if i == w.maxBlobs {
+					w.clients.sendTo(w.nodes[1], &post{namespace: "a", blobs: blobs[:1]})
+				}
+				w.clients.sendTo(w.nodes[1], &post{namespace: "a", blobs: []chain.Blob{chaintest.Blob([]byte{byte(i)})}})
+			}
+			w.until("a validator has the first blob", func() bool {
+				return slices.ContainsFunc(w.validators(), func(n *node) bool {
+					_, found, _ := n.process.store.NewestIn("a", blobs[0].Commitment())
+					return found
+				})
+			})
+			entry := w.nodes[4]
+			before := w.coverage[replica.Posted.String()]
+			entry.process.do(func() { entry.process.replica.Post("a", blobs, func([]chain.Receipt, error) {}) })
+			if w.run(time.Second); w.coverage[replica.Posted.String()]-before < 3 {
+				t.Errorf("seed %d: after a second no validator has taken on the rest", seed+1)
+			}
+		})
+	}
+}
+
+func TestAFollowerHandsOnTheNewPartOfABatchOnce(t *testing.T) {
+	blobs := []chain.Blob{chaintest.Blob([]byte("repeated")), chaintest.Blob([]byte("new"))}
+	stage(t, plain(1, 4, 1), func(w *world) {
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		w.save(w.nodes[4], blobs[0])
+		before := w.coverage[replica.Posted.String()]
+		w.save(w.nodes[4], blobs...)
+		if taken := w.coverage[replica.Posted.String()] - before; taken != 3 {
+			t.Errorf("blobs were taken on %d times, not twice at the follower and once at a validator", taken)
+		}
+	})
 }
 
 // save posts blobs at a node, and runs until it has answered.
