@@ -149,6 +149,31 @@ func TestAnArchiveSkipsNothing(t *testing.T) {
 	compareDisks(t, n, load, archive, source)
 }
 
+func TestARebaseDropsNothingInsideALongerKeep(t *testing.T) {
+	t.Parallel()
+	const keep = 25 * time.Second
+	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))
+	keeper := n.Followers[0]
+	n.Configure(keeper, func(c *home.Config) { c.Storage.Keep.Duration = keep })
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
+	old := n.Post(keeper, "old", harness.RandomBytes(1000))[0]
+	n.WaitBlocks(4, keeper)
+	n.Kill(keeper)
+	waitExpired(n, n.All[0], old.Height+25)
+
+	n.Start(keeper)
+	status := n.WaitStatus(keeper, "jumps, or says why not", func(s client.Status) bool {
+		return s.EarliestHeight > old.Height || strings.Contains(s.Reason, "storage.keep")
+	})
+	expectServed(t, keeper, old, nil)
+	if status.EarliestHeight > old.Height {
+		t.Fatalf("it dropped a blob that it was to keep for %s: %+v", keep, status)
+	}
+	n.WaitReady(keeper) // Its own window passes too.
+	expectServed(t, keeper, old, client.ErrExpired)
+}
+
 func TestAStallLongerThanTheWindow(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, withRetention(shortWindow))

@@ -49,6 +49,7 @@ type Ban struct {
 type Syncer struct {
 	g       *chain.Genesis
 	archive bool
+	window  time.Duration // this node's own window, if that is longer than the chain's
 
 	now     time.Time
 	tip     uint64 // the store's, once the actions so far are applied
@@ -69,6 +70,8 @@ type Syncer struct {
 
 	edge    edge
 	descent *descent // nil unless headers are being fetched
+	keeping bool     // a rebase would drop blocks that are inside the window
+	jumped  bool     // it has rebased and not caught up since, so it holds nothing that its peers lacked
 	repairs []repair
 	meter   meter
 }
@@ -82,10 +85,11 @@ type target struct {
 	since  time.Time // when Step first saw it
 }
 
-// New returns a Syncer with no peers. An archive never skips expired blocks.
-func New(g *chain.Genesis, archive bool) *Syncer {
+// New returns a Syncer with no peers. An archive never skips expired blocks,
+// and another node only once all that it holds is older than keep.
+func New(g *chain.Genesis, archive bool, keep time.Duration) *Syncer {
 	return &Syncer{
-		g: g, archive: archive, byKey: map[chain.PublicKey]*peer{}, depth: minDepth,
+		g: g, archive: archive, window: keep, byKey: map[chain.PublicKey]*peer{}, depth: minDepth,
 		blockBytes: g.MaxBlockBytes(), headerBytes: headerSize(g.MaxBlobs),
 	}
 }
@@ -118,6 +122,7 @@ func (s *Syncer) Step(now time.Time, tip chain.Anchor) Actions {
 		s.target.since = now
 	}
 
+	s.guardWindow(tip)
 	s.expireRequests()
 	s.planRebase()
 	if s.descent != nil {

@@ -41,6 +41,9 @@ func (s *Syncer) obstacle() string {
 	case s.archive && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and an archive skips nothing: "+
 			"connect it to another archive, or stop running it as one", next)
+	case s.keeping && !slices.ContainsFunc(s.peers, s.mayHoldNext):
+		return fmt.Sprintf("every peer has pruned block %d, and skipping it would drop blobs that are within storage.keep: "+
+			"connect it to a node that has the block, or lower that setting", next)
 	case s.now.Sub(s.meter.movedAt) > 2*patience:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
 	}

@@ -32,7 +32,7 @@ func (s *Syncer) receivePruned(r *request, reply Checked) {
 		return
 	}
 	r.peer.pruned = max(r.peer.pruned, r.first)
-	if s.archive || r.purpose == forRepair || s.descent != nil {
+	if s.archive || s.keeping || r.purpose == forRepair || s.descent != nil {
 		return
 	}
 	if s.edge.blocks == nil {
@@ -40,6 +40,19 @@ func (s *Syncer) receivePruned(r *request, reply Checked) {
 	} else if reply.first > s.edge.first {
 		s.edge.chunk = reply.chunk(r.peer) // The freshest is the furthest from the pruners.
 	}
+}
+
+// guardWindow holds off a rebase, which gives up every block that is held,
+// until the last of them has left this node's own window.
+func (s *Syncer) guardWindow(tip chain.Anchor) {
+	s.jumped = s.jumped && tip.Height < s.target.height
+	keeping := s.window > s.g.Retention.Duration && tip.Height > 0 && !s.jumped && s.target.time.Sub(tip.Time) <= s.window
+	if s.keeping && !keeping {
+		for _, p := range s.peers {
+			p.pruned = 0 // So that they are asked for an edge again.
+		}
+	}
+	s.keeping = keeping
 }
 
 // planRebase starts a descent once no peer seems to have the next block, and
@@ -84,6 +97,7 @@ func (s *Syncer) descend() {
 		return
 	}
 	s.out.Rebase, s.tip = &s.edge.blocks[0], s.edge.first
+	s.jumped = true
 	s.endRebase()
 }
 

@@ -110,7 +110,7 @@ const tick = 10 * time.Millisecond
 
 func newWorld(t *testing.T, h *history, servers ...*server) *world {
 	w := &world{
-		Syncer: New(h.Genesis, false), t: t, history: h,
+		Syncer: New(h.Genesis, false, 0), t: t, history: h,
 		clock: time.Unix(1e9, 0), anchor: h.Anchor(), backfilled: map[uint64]bool{},
 	}
 	for _, s := range servers {

@@ -80,7 +80,7 @@ func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 
 	return n.run(ctx, replica.Config{
 		Genesis: h.Genesis, Key: h.Key, Self: h.Self(), Contacts: h.Contacts(),
-		Store: n.store, Log: signingLog, Frames: frames, Archive: h.Config.Storage.Archive,
+		Store: n.store, Log: signingLog, Frames: frames, Archive: h.Config.Storage.Archive, Keep: h.Config.Storage.Keep.Duration,
 		Host: host{n.network, n}, Logger: n.log, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 }

@@ -53,6 +53,7 @@ type Config struct {
 	Log      *wal.Log // the signing record, with its Frames; followers need none
 	Frames   [][]byte
 	Archive  bool
+	Keep     time.Duration
 	Host     Host
 	Logger   *slog.Logger
 	Rand     *rand.Rand
@@ -126,7 +127,7 @@ func New(c Config) (*Replica, error) {
 	r := &Replica{
 		genesis: g, self: c.Self, host: c.Host, store: c.Store, logger: c.Logger, rand: c.Rand,
 		byKey: map[chain.PublicKey]*peer{}, hold: cargo.New(g), pool: pool.New(g),
-		syncer: catchup.New(g, c.Archive), caught: make([]uint64, len(g.Validators)), startedAt: c.Host.Now(),
+		syncer: catchup.New(g, c.Archive, c.Keep), caught: make([]uint64, len(g.Validators)), startedAt: c.Host.Now(),
 	}
 	if r.anchor(); r.err != nil {
 		return nil, r.err
