@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -22,7 +21,8 @@ const (
 type recall struct {
 	*signer.Recall
 	retryAt    time.Time
-	recovering time.Time // since when; zero unless the operator asked
+	recovering bool      // the operator asked
+	quorumAt   time.Time // when a recovery first had enough answers
 	saveAt     time.Time // of what we witnessed; zero if it is saved
 }
 
@@ -30,12 +30,12 @@ type recall struct {
 // lost its record. It trusts the peers' memory in place of the floor.
 func (r *Replica) Recover() {
 	v, ok := r.role.(*validator)
-	if !ok || v.recall.Complete() && v.signer.Floor() < r.now.number {
+	if !ok || v.recall.Complete() && !v.recall.Lost() && v.signer.Floor() < r.now.number {
 		r.logger.Info("nothing to recover: no lost signing record holds this node back")
 		return
 	}
 	own := v.recall.Own
-	v.recall = recall{Recall: v.signer.Recall(r.rand.Uint64()), recovering: r.host.Now()}
+	v.recall = recall{Recall: v.signer.Recall(r.rand.Uint64()), recovering: true}
 	if own != nil {
 		v.recall.Note(*own)
 	}
@@ -91,7 +91,7 @@ func (v *validator) settleRecall() {
 		v.learn(r.Tip)
 	}
 	switch {
-	case !r.Complete() || !r.recovering.IsZero() && !v.adopt():
+	case !r.Complete() || r.recovering && !v.adopt():
 		if v.reached(r.retryAt) {
 			r.retryAt = v.host.Now().Add(recallRetry)
 			for _, p := range v.fellows {
@@ -116,11 +116,17 @@ func (v *validator) settleRecall() {
 // adopt carries out a recovery once we have caught up and heard from all who can answer.
 func (v *validator) adopt() bool {
 	r := &v.recall
-	silent := slices.ContainsFunc(v.fellows, func(p *peer) bool { return !r.Answered(p.validator) })
-	if v.tip.Height < r.Height() || silent && !v.reached(r.recovering.Add(recoverPatience)) {
+	if r.quorumAt.IsZero() {
+		r.quorumAt = v.host.Now()
+	}
+	silent := false
+	for i := range v.genesis.Validators { // Not only fellows: after a start, the far ones are still connecting.
+		silent = silent || !r.Answered(i)
+	}
+	if v.tip.Height < r.Height() || silent && !v.reached(r.quorumAt.Add(recoverPatience)) {
 		return false
 	}
-	r.recovering = time.Time{}
+	r.recovering = false
 	if !r.Lost() && v.signer.Floor() < v.now.number {
 		return true
 	}
