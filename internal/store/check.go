@@ -88,10 +88,14 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	if err := s.load(fs, dir, true); err != nil {
 		return err
 	}
+	defer s.Close() // It can only repeat damage that has been reported.
 	bounds := s.Bounds()
 	for height := uint64(1); height <= bounds.Tip.Height; height++ {
-		report(height, bounds, s.Check(height))
+		err := s.Check(height)
+		if isTransient(err) {
+			return fmt.Errorf("the check ended early, at what is no damage: %w", err)
+		}
+		report(height, bounds, err)
 	}
-	_ = s.Close() // It can only repeat damage that has been reported.
 	return nil
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/durable"
@@ -195,6 +197,22 @@ func TestVerifyReportsEveryDamagedHeightAndChangesNothing(t *testing.T) {
 	}
 	_, err = c.verify(vfs.NewMem())
 	fails(t, err, nil)
+}
+
+// The remedy for damage to anything but a blob is to give the store up.
+func TestVerifyTakesNoUnreadableFileForDamage(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100))), s.Close()))
+	damaged, err := c.verify(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Path == s.segments.path(1) {
+			return os.ErrPermission
+		}
+		return nil
+	})))
+	if len(damaged) > 0 || !errors.Is(err, os.ErrPermission) {
+		t.Errorf("damage: %v; error: %v", damaged, err)
+	}
 }
 
 func TestPeekFindsDamageToWhatItHasAlreadyChecked(t *testing.T) {
