@@ -504,3 +504,23 @@ All found by the same review, in the Go client. Our tests had one bad node and o
 | Behind a redirect to HTTPS, `Node.Post` became a GET and returned an empty receipt | A changed method is an error |
 
 Still open: a node that serves each blob just inside the 3 s hedge stays preferred. That costs time.
+
+## A rebase dropped what `storage.keep` was to keep
+
+- **Symptom:** a node set to keep 30 days, and away for a little over the chain's retention, came back with none of its blobs. It may have had the only copies.
+- **Found by** an independent review of what is durable, by reading. The simulator never sets `keep`.
+- **Cause:** a rebase gives up every block below the edge, and asked only whether the *chain* had expired them.
+- **Options:** keep the old blobs beside a gap, which breaks the one contiguous range that every answer relies on; warn in the docs; or wait.
+- **Fix:** it waits like an archive, says why, and jumps by itself once its own window has passed. That can be days of downtime, but the operator can end it by lowering the setting, and could not have undone the deletion.
+- **Test:** `TestARebaseDropsNothingInsideALongerKeep`.
+
+## `barge recover` did not wait for a validator that was still connecting
+
+- **Symptom:** a validator that started with the order to recover signed a prevote twice, although a running, honest peer held the first.
+- **Found by** the same review.
+- **Cause:** it waited only for silent peers that it was connected to, and just after a start the far ones are not. The 2 s also ran from the order, so a slow quorum left none.
+- **Fix:** any validator of the genesis that has not answered is waited for, and from the moment that a quorum has.
+- **Test:** `TestARecoveryWaitsForAFellowThatIsStillConnecting`.
+
+The review found four smaller faults. `barge verify` took a file that it might not read for damage, and advised removing the store. An order to recover, given as root under a strict umask,
+stopped the node at every start. One that came together with the last answer of the handshake was dropped. And the names of a new key and of the first token were not synced. The last two have no test.

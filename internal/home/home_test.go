@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -129,6 +130,18 @@ func TestAnOrderToRecoverActsOnceAndOnlySoon(t *testing.T) {
 		if again, err := dir.TakeRecovery(given); again || err != nil {
 			t.Errorf("the order was still there: %t, %v", again, err)
 		}
+	}
+}
+
+// An operator may give the order as root, and a node that cannot read it stops at every start.
+func TestAnOrderIsReadableWhateverTheUmask(t *testing.T) {
+	dir := home.Dir(t.TempDir())
+	defer syscall.Umask(syscall.Umask(0o077))
+	if err := dir.OrderRecovery(time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	if info, err := os.Stat(filepath.Join(dir.Data(), "recover")); err != nil || info.Mode().Perm() != 0o644 {
+		t.Errorf("%v, %v", info.Mode(), err)
 	}
 }
 

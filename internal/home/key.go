@@ -8,8 +8,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/durable"
 )
 
 // NewKey makes a random private key.
@@ -29,7 +33,7 @@ func WriteKey(path string, key chain.PrivateKey) error {
 		return err
 	}
 	_, err = fmt.Fprintf(file, "%x\n", key.Seed())
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path)))
 }
 
 // ReadKey reads what [WriteKey] wrote, and refuses a key that others can read.

@@ -28,6 +28,9 @@ func (d Dir) OrderRecovery(now time.Time) error {
 	if err := os.WriteFile(draft, []byte(now.UTC().Format(time.RFC3339)), 0o644); err != nil {
 		return err
 	}
+	if err := os.Chmod(draft, 0o644); err != nil { // The node may be another user, and the umask strict.
+		return err
+	}
 	return os.Rename(draft, d.recovery())
 }
 

@@ -17,7 +17,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/durable"
 )
 
 // ErrUnknown means that a secret or a name belongs to no token.
@@ -81,7 +84,7 @@ func (f Folder) Add(g Grant) (secret string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if err := os.MkdirAll(string(f), 0o700); err != nil {
+	if err := durable.MkdirAll(vfs.Default, string(f)); err != nil {
 		return "", err
 	}
 	file, err := os.OpenFile(f.path(g.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -161,10 +164,4 @@ func (f Folder) read(name string) (record, error) {
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), name+extension) }
 
-func (f Folder) sync() error {
-	dir, err := os.Open(string(f))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (f Folder) sync() error { return durable.SyncDir(vfs.Default, string(f)) }
