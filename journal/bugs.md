@@ -524,3 +524,12 @@ Still open: a node that serves each blob just inside the 3 s hedge stays preferr
 
 The review found four smaller faults. `barge verify` took a file that it might not read for damage, and advised removing the store. An order to recover, given as root under a strict umask,
 stopped the node at every start. One that came together with the last answer of the handshake was dropped. And the names of a new key and of the first token were not synced. The last two have no test.
+
+## One liar could halt the chain
+
+- **Symptom:** with four validators on a perfect network, one liar kept every round from committing: 104 rounds in five minutes, until the test gave up.
+- **Found by** an independent review, by comparing our rules with the paper's proof of termination. Every long run had passed, because none of the simulator's liars times its messages by its victims' timers.
+- **Cause:** our own shortcut. A quorum of nil precommits ended a round at once, since no block can then be decided in it. That is safe, but the wait that it skips is when the next proposer hears of a late lock.
+  The liar splits the prevotes, shows the polka to one validator just before its timeout, and precommits nil. That one locks, and refuses the next proposal. So the prevotes are split again, for ever.
+- **Fix:** a round ends at once only if the prevotes had a quorum for nil too, so that nobody can have locked. A dead proposer's round is as short as before. One with split prevotes costs 300 ms more.
+- **Test:** `TestALiarCannotHideAPolkaInEveryRound` now commits after 1.6 s. Two transcripts of the machine that had pinned the shortcut now have the wait.

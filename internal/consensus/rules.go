@@ -34,11 +34,12 @@ var rules = [...]func(*Machine) Action{
 }
 
 // roundIsOver is lines 55 (an honest validator is in a later round) and 65
-// (the wait for precommits ran out). A quorum of nil precommits needs no wait:
-// no block can get one too.
+// (the wait for precommits ran out). Quorums for nil in both steps need no wait:
+// nobody can have locked. After split prevotes somebody may have, and the wait
+// is the next proposer's time to hear of it.
 func (m *Machine) roundIsOver() bool {
-	return m.decision == nil &&
-		(m.votes.honestRound() > m.round || m.now.expired[chain.Precommit] || m.votes.nilQuorum(m.at(chain.Precommit)))
+	failed := m.votes.nilQuorum(m.at(chain.Prevote)) && m.votes.nilQuorum(m.at(chain.Precommit))
+	return m.decision == nil && (m.votes.honestRound() > m.round || m.now.expired[chain.Precommit] || failed)
 }
 
 // prevoteProposal is lines 22 to 33. A fresh proposal has no polka round, so
