@@ -174,6 +174,22 @@ func TestARebaseDropsNothingInsideALongerKeep(t *testing.T) {
 	expectServed(t, keeper, old, client.ErrExpired)
 }
 
+func TestAValidatorJumpsOnceItsKeepHasPassed(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))
+	keeper := n.Validators[3]
+	n.Configure(keeper, func(c *home.Config) { c.Storage.Keep.Duration = 30 * time.Second })
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
+	old := n.Post(keeper, "old", harness.RandomBytes(1000))[0]
+	n.WaitBlocks(4, keeper)
+	n.Kill(keeper)
+	waitExpired(n, n.All[0], old.Height+25)
+	n.Start(keeper)
+	t.Logf("%+v", n.WaitStatus(keeper, "says why it waits", func(s client.Status) bool { return strings.Contains(s.Reason, "storage.keep") }))
+	n.WaitReady(keeper)
+}
+
 func TestAStallLongerThanTheWindow(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, withRetention(shortWindow))

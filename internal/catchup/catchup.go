@@ -68,12 +68,13 @@ type Syncer struct {
 
 	blockBytes, headerBytes int // the mean size in the latest reply
 
-	edge    edge
-	descent *descent // nil unless headers are being fetched
-	keeping bool     // a rebase would drop blocks that are inside the window
-	jumped  bool     // it has rebased and not caught up since, so it holds nothing that its peers lacked
-	repairs []repair
-	meter   meter
+	edge     edge
+	descent  *descent  // nil unless headers are being fetched
+	keeping  bool      // a rebase would drop blocks that are inside the window
+	jumped   bool      // it has rebased and not caught up since, so it holds nothing that its peers lacked
+	prunedAt time.Time // when the peers were last asked about a block that they have pruned
+	repairs  []repair
+	meter    meter
 }
 
 // target is the highest commit that is known for certain.

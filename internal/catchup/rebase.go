@@ -31,7 +31,7 @@ func (s *Syncer) receivePruned(r *request, reply Checked) {
 		s.strike(r)
 		return
 	}
-	r.peer.pruned = max(r.peer.pruned, r.first)
+	r.peer.pruned, s.prunedAt = max(r.peer.pruned, r.first), s.now
 	if s.archive || s.keeping || r.purpose == forRepair || s.descent != nil {
 		return
 	}
@@ -46,11 +46,17 @@ func (s *Syncer) receivePruned(r *request, reply Checked) {
 // until the last of them has left this node's own window.
 func (s *Syncer) guardWindow(tip chain.Anchor) {
 	s.jumped = s.jumped && tip.Height < s.target.height
-	keeping := s.window > s.g.Retention.Duration && tip.Height > 0 && !s.jumped && s.target.time.Sub(tip.Time) <= s.window
-	if s.keeping && !keeping {
+	left := s.window - s.target.time.Sub(tip.Time)
+	keeping := s.window > s.g.Retention.Duration && tip.Height > 0 && !s.jumped && left >= 0
+	// A validator that is far behind learns the chain's time only by asking.
+	if s.keeping && (!keeping || s.due(s.prunedAt.Add(left+patience))) {
+		s.prunedAt = s.now
 		for _, p := range s.peers {
 			p.pruned = 0 // So that they are asked for an edge again.
 		}
+	}
+	if keeping && s.descent == nil {
+		s.edge = edge{} // It was found before these blocks were fetched.
 	}
 	s.keeping = keeping
 }

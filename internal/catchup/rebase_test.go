@@ -146,3 +146,33 @@ func TestAPeerThatIsBehindDoesNotHoldUpARebase(t *testing.T) {
 	w.startAt(5000)
 	w.reach(oldTip, 2*time.Second)
 }
+
+// Nothing but sync tells this node of new commits, as with a validator that is far behind.
+func TestAKeeperJumpsOnceItsWindowHasPassed(t *testing.T) {
+	w := newWorld(t, old(), &server{name: "a", tip: 11100}, &server{name: "b", tip: 11100})
+	w.window, w.growing = 2*time.Minute, true
+	w.startAt(11000)
+	if w.run(15 * time.Second); len(w.rebases) > 0 {
+		t.Fatalf("rebased on %v", w.rebases)
+	}
+	w.reach(11100, time.Minute)
+}
+
+func TestAnEdgeFoundEarlierDropsNothingThatIsToBeKept(t *testing.T) {
+	archive := &server{name: "archive", cost: 9, archive: true, tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		if len(r.Blocks) > 0 && r.Blocks[0].Proof.Header.Height > 11000 {
+			return nil
+		}
+		return r
+	}}
+	w := newWorld(t, old(), append(honest(3), archive)...)
+	w.window = time.Hour
+	w.startAt(8398)
+	var last uint64
+	for end := w.clock.Add(time.Minute); w.clock.Before(end) && len(w.rebases) == 0; w.run(tick) {
+		last = w.anchor.Height
+	}
+	if len(w.rebases) > 0 {
+		t.Fatalf("rebased from %d on %v", last, w.rebases)
+	}
+}
