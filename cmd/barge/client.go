@@ -143,7 +143,8 @@ func (f *clientFlags) loadGenesis(ctx context.Context, cmd *cobra.Command) (*cha
 func withExitCode(err error) error {
 	for cause, code := range map[error]int{
 		client.ErrInvalid: exitUsage, client.ErrTooLarge: exitUsage,
-		client.ErrNotFound: exitNotFound, client.ErrExpired: exitExpired, context.DeadlineExceeded: exitTryAgain,
+		client.ErrNotFound: exitNotFound, client.ErrExpired: exitExpired,
+		client.ErrPending: exitTryAgain, context.DeadlineExceeded: exitTryAgain,
 		client.ErrUnauthorized: exitDenied, client.ErrForbidden: exitDenied,
 	} {
 		if errors.Is(err, cause) {

@@ -61,6 +61,9 @@ does not exist.`,
 		Example: "  barge genesis --dir charter --chain-id tidewater --operator-key operator.key contacts/*.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
+			if isInside(dir, keyFile) {
+				return usageErrorf("%s is sent to every validator: keep --operator-key outside it", dir)
+			}
 			validators := make([]home.Contact, len(files))
 			for i, file := range files {
 				if err := home.ReadJSON(file, &validators[i]); err != nil {
@@ -93,6 +96,13 @@ does not exist.`,
 	addRuleFlags(cmd.Flags(), &rules)
 	requireFlags(cmd, "dir", "chain-id", "operator-key")
 	return cmd
+}
+
+func isInside(dir, file string) bool {
+	dir, _ = filepath.Abs(dir)
+	file, _ = filepath.Abs(file)
+	path, err := filepath.Rel(dir, file)
+	return err == nil && filepath.IsLocal(path)
 }
 
 func joinCommand() *cobra.Command {

@@ -30,6 +30,9 @@ fails. With --json, a blob's line has its bytes in base64 as "data".` + clientEx
   barge watch --count 10 --timeout 30s   # fails unless the chain moves`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if from == 0 && cmd.Flags().Changed("from") {
+				return usageErrorf("heights start at 1: give --from 1, or leave it out for the latest")
+			}
 			return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 				if len(args) == 1 {
 					return printEach(c.Follow(ctx, chain.Namespace(args[0]), from), count, func(b client.Blob) error {

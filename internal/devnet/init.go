@@ -88,7 +88,7 @@ func Init(dir string, o Options) (*Network, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(filepath.Join(dir, NetworkFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(dir, home.GenesisFile)); err == nil {
 		return nil, fmt.Errorf("%s already holds a network: choose another folder, or remove this one", dir)
 	}
 	operator := home.NewKey()
