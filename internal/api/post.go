@@ -60,6 +60,9 @@ func (s *server) post(w http.ResponseWriter, r *http.Request, limit int, read fu
 	if err != nil {
 		return nil, err
 	}
+	if _, err := s.authorize(r); err != nil { // The token may have been revoked during a slow upload.
+		return nil, err
+	}
 	return s.commit(p, blobs)
 }
 

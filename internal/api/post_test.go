@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -154,7 +155,18 @@ func TestNoRouteTakesAPostWithoutTheRightToken(t *testing.T) {
 		for _, valid := range []string{"Bearer " + right, basic("anyone:" + right), basic(right + ":")} {
 			postEverywhere(t, node, valid, http.StatusOK)
 		}
-		must(0, tokens.Revoke("right"))
+		body, upload := io.Pipe()
+		go func() {
+			upload.Write([]byte("begun "))
+			time.Sleep(time.Second)
+			must(0, tokens.Revoke("right"))
+			upload.Close()
+		}()
+		slow := must(http.NewRequest(http.MethodPost, node.URL+"/v1/namespaces/a/blobs", body))
+		slow.Header.Set("Authorization", "Bearer "+right)
+		if resp := must(n.HTTP.Do(slow)); resp.Body.Close() != nil || resp.StatusCode != http.StatusUnauthorized {
+			t.Errorf("an upload that outlasted its token got %s", resp.Status)
+		}
 		must(0, tokens.Revoke("other"))
 		postEverywhere(t, node, "Bearer "+right, http.StatusUnauthorized)
 		postEverywhere(t, node, "", http.StatusUnauthorized)
