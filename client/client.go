@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"sync/atomic"
@@ -87,8 +88,12 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 	}
 	// A node could pass off the receipt of an earlier post, with little of its window left.
 	oldest := chain.TimeOf(time.Now()).Add(c.genesis.Retention.Duration - c.genesis.RetryWindow() - time.Minute)
-	return ask(ctx, c, postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
+	var taken atomic.Bool
+	receipts, err := ask(ctx, c, postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
 		receipts, err := send(ctx, n)
+		if mayBeTaken(err) {
+			taken.Store(true)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -102,6 +107,20 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 		}
 		return receipts, c.confirm(ctx, n, receipts...)
 	})
+	if err != nil && ctx.Err() == nil && taken.Load() {
+		return nil, fmt.Errorf("%w: one node may have taken the post, although most refuse it: %v", ErrPending, err)
+	}
+	return receipts, err
+}
+
+// mayBeTaken reports whether a node may have a post after an attempt that ended so.
+// Only its own refusal, or a failure to reach it, rules that out.
+func mayBeTaken(err error) bool {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p.Code == ErrPending
+	}
+	op, ok := errors.AsType[*net.OpError](err)
+	return !ok || op.Op != "dial"
 }
 
 func describe(ns chain.Namespace, blobs [][]byte) ([]chain.BlobRef, error) {

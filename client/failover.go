@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"strings"
 	"time"
 )
@@ -46,7 +47,7 @@ func ask[T any](ctx context.Context, c *Client, timeout time.Duration, try attem
 
 	failures := make([]error, len(c.nodes))
 	hedge := time.Tick(c.hedgeAfter)
-	for hedges, pending := 0, false; ; {
+	for hedges := 0; ; {
 		select {
 		case <-ctx.Done():
 			return value, c.gaveUp(ctx, failures)
@@ -65,10 +66,8 @@ func ask[T any](ctx context.Context, c *Client, timeout time.Duration, try attem
 			case failures[o.node] == nil || errors.Is(failures[o.node], ErrOverloaded):
 				start(1)
 			}
-			failures[o.node], pending = o.err, pending || errors.Is(o.err, ErrPending)
-			if err := verdict(failures); err != nil && pending {
-				return value, fmt.Errorf("%w: one node took the post, although most refuse it: %v", ErrPending, err)
-			} else if err != nil {
+			failures[o.node] = o.err
+			if err := verdict(failures); err != nil {
 				return value, err
 			}
 		}
@@ -138,7 +137,9 @@ func (c *Client) gaveUp(ctx context.Context, failures []error) error {
 	var quotes strings.Builder
 	for i, err := range failures {
 		if err != nil {
-			fmt.Fprintf(&quotes, "\n  %s: %v", c.nodes[i].URL, err)
+			u, _ := url.Parse(c.nodes[i].URL) // New has checked it.
+			u.User = nil                      // It may hold a token.
+			fmt.Fprintf(&quotes, "\n  %s: %v", u, err)
 		}
 	}
 	return fmt.Errorf("no node gave a good answer: %w%s", ctx.Err(), &quotes)

@@ -7,9 +7,11 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/api/apitest"
 )
@@ -179,4 +181,135 @@ func TestANodeThatDripsEventsDoesNotKeepAFollower(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAReadDoesNotShowTheToken(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add().Node
+		node.Token = "acme.secret"
+		node.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+			if sent := r.Header.Get("Authorization"); (sent != "") != (r.Method == http.MethodPost) {
+				t.Errorf("%s %s carried %q", r.Method, r.URL.Path, sent)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		})}
+		must(node.Blob(ctx, must(node.Post(ctx, "a", []byte("x"))).Commitment))
+	})
+}
+
+func TestAnErrorDoesNotQuoteATokenInAURL(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := must(client.New(client.Config{
+			Genesis: n.Genesis, Nodes: []string{"http://batcher:secret@a"}, HTTP: &http.Client{Transport: refusing(client.ErrUnavailable)},
+		}))
+		if _, err := c.Post(ctx, "a", []byte("x")); strings.Contains(err.Error(), "secret") {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAPostWhoseAnswerWasLostIsNotCalledRefused(t *testing.T) {
+	for name, lost := range map[string]string{"receipt": http.MethodPost, "proof": http.MethodGet} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+				node := n.Add()
+				c := must(client.New(client.Config{
+					Genesis: n.Genesis, Nodes: []string{node.URL, "http://b", "http://c"},
+					HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+						if "http://"+r.URL.Host != node.URL {
+							return refusing(client.ErrTooLarge)(r) // The token's share is smaller there.
+						}
+						resp, err := n.HTTP.Transport.RoundTrip(r)
+						if err == nil && r.Method == lost {
+							resp.Body.Close()
+							return nil, io.ErrUnexpectedEOF
+						}
+						return resp, err
+					})},
+				}))
+				_, err := c.PostBatch(ctx, "a", []byte("x"), []byte("y"))
+				time.Sleep(3 * time.Second)
+				if r := must(node.Receipt(ctx, chain.Sum([]byte("x")))); !errors.Is(err, client.ErrPending) {
+					t.Errorf("committed at height %d, and the caller heard: %v", r.Height, err)
+				}
+			})
+		})
+	}
+}
+
+func TestOneNodeCannotCallAReadPending(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := connect(n, refusing(client.ErrPending), n.Add(), n.Add(), n.Add(), n.Add())
+		if _, err := c.Get(ctx, chain.Sum([]byte("never posted"))); !errors.Is(err, client.ErrNotFound) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestFollowingLeavesPostsAtANearNodeThatDidNoWrong(t *testing.T) {
+	for name, stall := range map[string]time.Duration{"the follow is cancelled": 0, "the chain pauses": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+				near, far := n.Add(), n.Add()
+				var posts atomic.Int32
+				c := connect(n, func(r *http.Request) (*http.Response, error) {
+					if r.Method == http.MethodPost {
+						posts.Add(1)
+					}
+					return n.HTTP.Transport.RoundTrip(r)
+				}, near, far)
+				following, cancel := context.WithTimeout(ctx, 20*time.Second)
+				defer cancel()
+				if stall > 0 {
+					time.AfterFunc(3*time.Second, func() { n.Halt(stall) })
+				}
+				for block, err := range c.Blocks(following, 1) {
+					if err != nil || stall > 0 && block.Header().Height == 15 {
+						break
+					}
+				}
+				if must(c.Post(ctx, "a", []byte("x"))); posts.Load() == 0 {
+					t.Error("the post went to the far node")
+				}
+			})
+		})
+	}
+}
+
+func TestAPauseOfTheChainDoesNotSendPostsToAFrozenNode(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		near := n.Add()
+		c := must(client.New(client.Config{
+			Genesis: n.Genesis, Nodes: []string{near.URL, "http://frozen"},
+			HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+				if r.URL.Host == "frozen" {
+					<-r.Context().Done()
+					return nil, r.Context().Err()
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			})},
+		}))
+		following, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			for range c.Blocks(following, 1) {
+			}
+		}()
+		time.Sleep(3 * time.Second)
+		n.Halt(4 * time.Second)
+		time.Sleep(4 * time.Second)
+		start := time.Now()
+		if must(c.Post(ctx, "a", []byte("x"))); time.Since(start) > time.Second {
+			t.Errorf("the post took %v", time.Since(start))
+		}
+	})
+}
+
+func TestATransportNeedNotEchoTheRequest(t *testing.T) {
+	node := client.Node{URL: "http://a", HTTP: &http.Client{Transport: transport(func(*http.Request) (*http.Response, error) {
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{}`))}, nil
+	})}}
+	if _, err := node.Status(t.Context()); err != nil {
+		t.Error(err)
+	}
 }

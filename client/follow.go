@@ -13,21 +13,23 @@ import (
 // an error when ctx does, or when the next block has expired.
 func (c *Client) Blocks(ctx context.Context, from uint64) iter.Seq2[chain.Certified, error] {
 	return func(yield func(chain.Certified, error) bool) {
-		for next := from; ; {
+		for next, node := from, int32(0); ; {
 			// Asking for one block finds a node that has it. That node's stream gives the rest.
 			block, err := c.blockOrLatest(ctx, next)
+			// If the chain had merely paused, the block is fresh. If not, the last stream held it back.
+			if err == nil && next != from && time.Since(block.Header().Time.Std()) > c.hedgeAfter {
+				c.preferred.CompareAndSwap(node, (node+1)%int32(len(c.nodes)))
+			}
 			if !yield(block, err) || err != nil {
 				return
 			}
-			next = block.Header().Height + 1
-			node := c.preferred.Load()
+			next, node = block.Header().Height+1, c.preferred.Load()
 			for block := range c.stream(ctx, c.nodes[node], block.Header()) {
 				if !yield(block, nil) {
 					return
 				}
 				next++
 			}
-			c.preferred.CompareAndSwap(node, (node+1)%int32(len(c.nodes))) // It has let us down.
 		}
 	}
 }

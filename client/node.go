@@ -142,7 +142,7 @@ func (n Node) do(ctx context.Context, method, path, contentType string, body []b
 	if contentType != "" {
 		req.Header.Set("Content-Type", contentType)
 	}
-	if n.Token != "" {
+	if n.Token != "" && method == http.MethodPost { // A node that is only read from must not learn it.
 		req.Header.Set("Authorization", "Bearer "+n.Token)
 	}
 	httpClient := n.HTTP
@@ -153,7 +153,7 @@ func (n Node) do(ctx context.Context, method, path, contentType string, body []b
 	if err != nil {
 		return nil, err
 	}
-	if resp.Request.Method != method {
+	if resp.Request != nil && resp.Request.Method != method {
 		resp.Body.Close()
 		return nil, fmt.Errorf("%s redirects to %s, which drops the body of a post; use that address", req.URL.Redacted(), resp.Request.URL.Redacted())
 	}

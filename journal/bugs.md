@@ -503,6 +503,9 @@ All found by the same review, in the Go client. Our tests had one bad node and o
 | If the first three nodes said 429 and then died, a fourth was never asked | A node's first failure that is not a 429 brings in the next |
 | Behind a redirect to HTTPS, `Node.Post` became a GET and returned an empty receipt | A changed method is an error |
 
+The fixes were reviewed in turn, and had faults of their own. Any end of a stream, even a pause of the chain, moved the client's posts off its nearest node. One liar could call a *read* pending.
+A post whose answer was lost was still reported as refused. That review also found that reads carried the token to any node, and that an upload could outlast its token's revocation.
+
 Still open: a node that serves each blob just inside the 3 s hedge stays preferred. That costs time.
 
 ## A rebase dropped what `storage.keep` was to keep
@@ -512,7 +515,8 @@ Still open: a node that serves each blob just inside the 3 s hedge stays preferr
 - **Cause:** a rebase gives up every block below the edge, and asked only whether the *chain* had expired them.
 - **Options:** keep the old blobs beside a gap, which breaks the one contiguous range that every answer relies on; warn in the docs; or wait.
 - **Fix:** it waits like an archive, says why, and jumps by itself once its own window has passed. That can be days of downtime, but the operator can end it by lowering the setting, and could not have undone the deletion.
-- **Test:** `TestARebaseDropsNothingInsideALongerKeep`.
+- **The first fix was not enough:** a validator that far behind hears of no new block, so its window never passed. It now asks again when that should have happened. And an edge that it had found earlier could still be used.
+- **Tests:** `TestARebaseDropsNothingInsideALongerKeep`, `TestAValidatorJumpsOnceItsKeepHasPassed`, `TestAnEdgeFoundEarlierDropsNothingThatIsToBeKept`.
 
 ## `barge recover` did not wait for a validator that was still connecting
 

@@ -34,6 +34,7 @@ type Network struct {
 	mu       sync.Mutex
 	nodes    []*Node
 	blocks   []chain.Block
+	resumes  time.Time
 	queue    []post
 	receipts map[chain.BlobRef]chain.Receipt
 }
@@ -81,9 +82,19 @@ func (n *Network) Blocks() []chain.Block {
 	return slices.Clip(n.blocks)
 }
 
+// Halt seals no block for a while.
+func (n *Network) Halt(d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.resumes = time.Now().Add(d)
+}
+
 func (n *Network) seal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if time.Now().Before(n.resumes) {
+		return
+	}
 	parent := n.Anchor()
 	if len(n.blocks) > 0 {
 		parent = n.blocks[len(n.blocks)-1].Header().Anchor()
