@@ -537,3 +537,30 @@ stopped the node at every start. One that came together with the last answer of 
   The liar splits the prevotes, shows the polka to one validator just before its timeout, and precommits nil. That one locks, and refuses the next proposal. So the prevotes are split again, for ever.
 - **Fix:** a round ends at once only if the prevotes had a quorum for nil too, so that nobody can have locked. A dead proposer's round is as short as before. One with split prevotes costs 300 ms more.
 - **Test:** `TestALiarCannotHideAPolkaInEveryRound` now commits after 1.6 s. Two transcripts of the machine that had pinned the shortcut now have the wait.
+
+## Three more ways to hide a lock
+
+An independent review of that fix went through our other departures from the paper. The proof needs every lock to be known to the next proposer, and gets that from gossip, which we only imitate.
+The attacks are in `internal/replica/collusion_test.go` and `relay_test.go`. The network loses nothing, and each message takes 10 ms.
+
+**A lock at the very end of a round.** A lying proposer gives its victim another header, whose blob never comes. The victim does not prevote, so its wait for prevotes never starts,
+and it can be made to lock just as the round ends, however long the waits have grown. That spoils the next round too. With equal power two honest turns in a row always come. With unequal power
+they need not: five liars with 10 of 35 had every other turn, and nothing was committed in five minutes and 71 rounds.
+Now a validator that has seen a third precommit nil does not lock, which could decide nothing. No wait for precommits starts before an honest third has precommitted, so every lock is about that whole wait old
+when the round ends. The same attack now ends in round 1. Starting the wait for prevotes before one's own prevote was not built: it would give up on slow blobs sooner.
+
+**Asking is too slow among many.** The first `Progress` goes out after 350 ms, to two others, and the first waits are shorter than that. So a lock taken as the wait for prevotes ends stayed hidden until the waits had grown.
+Now whoever has the round's polka sends it to the next proposer while its wait for precommits runs. That wait does not start if the first quorum of precommits agrees.
+Five orders each, a liar first; times count from the start of the height, whose block is due after a second:
+
+| Validators, liars | Committed in round, before | After | Seconds, before | After |
+|---|---|---|---|---|
+| 31, 10 | 8, 8, 5, 13, 4 | 1, 2, 1, 1, 3 | 3.6 to 16.8 | 1.2 to 2.7 |
+| 120, 39 | 10, 3, 16, 22, 14 | 1, 1, 1, 1, 1 | 2.8 to 37.5 | 1.2 |
+
+Each is now the first honest proposer's round. The price is up to a polka from every validator to one, about 0.6 MB at 120, in a round whose first quorum of precommits is split.
+Still open, from reading: in their own round, liars can keep the wait of the one that locked from starting. The lock then spreads by asking alone, which can cost the next round until the waits have grown.
+
+**A swapped polka.** A liar passes on an honest re-proposal with an older polka for the same block, and overtakes the proposer. A validator that locked between the two prevoted nil, and dropped the true seal as a repeat.
+Now it ignores a passed-on seal that its lock would refuse. If the true one would be refused too, and the link to the proposer is broken, its nil prevote waits for the timeout.
+The test shows one lost prevote. That liars with every other turn could repeat it for ever is from reading.

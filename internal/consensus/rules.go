@@ -69,9 +69,14 @@ func (m *Machine) prevoteNil() Action {
 
 // precommitPolka is lines 36 to 41: lock a held block that has a polka in this
 // round. Our own prevote adds nothing to a polka, so it is not required.
+// Once a third has precommitted nil, a lock could decide nothing, and might come
+// too late for the next proposer to hear of it.
 func (m *Machine) precommitPolka() Action {
 	if m.now.cast == chain.Precommit || m.valid == nil || m.valid.Round != m.round {
 		return nil
+	}
+	if m.votes.nilThird(m.at(chain.Precommit)) {
+		return m.cast(chain.Precommit, chain.Hash{})
 	}
 	m.lock = Lock{m.round, m.valid.Digest}
 	return m.cast(chain.Precommit, m.valid.Digest)

@@ -143,6 +143,11 @@ func (t *tally) nilQuorum(at chain.Position) bool {
 	return b != nil && t.genesis.IsQuorum(b.power[chain.Hash{}])
 }
 
+func (t *tally) nilThird(at chain.Position) bool {
+	b := t.ballots[at]
+	return b != nil && t.genesis.IncludesHonest(b.power[chain.Hash{}])
+}
+
 func (t *tally) certificate(at chain.Position) *chain.Certificate {
 	if b := t.ballots[at]; b != nil {
 		return b.certificate

@@ -40,6 +40,8 @@ func (f *follower) receive(p *peer, m wire.Message) error {
 	return nil
 }
 
+func (f *follower) distrusts(*wire.Seal) bool { return false }
+
 // streamed follows the upstream from round to round, since a follower sees no votes.
 func (f *follower) streamed(p *peer, h *height, s chain.Statement) {
 	if upstream, _ := f.seeker.Upstream(); p.Key != upstream.Key || s.Round <= h.streams.Round() {

@@ -94,6 +94,9 @@ func (r *Replica) onStream(p *peer, m wire.Message) error {
 		if _, err := r.genesis.Certify(chain.Proof{Header: seal.Header, Certificate: seal.Polka}); err != nil {
 			return err
 		}
+		if p.validator != s.Signer && r.role.distrusts(seal) {
+			return nil
+		}
 	}
 	r.role.streamed(p, h, s)
 	h.streams.Add(s.Position, m)

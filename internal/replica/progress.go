@@ -112,6 +112,19 @@ func (v *validator) askIfOverdue() {
 	}
 }
 
+// showPolka tells the next proposer of the polka of a round that seems to be failing.
+// Liars may have shown it to us alone, and among many, asking would not find us in time.
+func (v *validator) showPolka() {
+	round := v.ballot.Round()
+	if v.round.waits[chain.Precommit].IsZero() || v.round.polkaShown || v.now.decision != nil || v.polkaRound() != round {
+		return
+	}
+	if next := v.fellow(v.orderAt(v.now).Proposer(round + 1)); next != nil {
+		v.round.polkaShown = true
+		v.host.Send(&wire.Quorum{Proof: *v.polka()}, next.Key)
+	}
+}
+
 func (v *validator) onProgress(p *peer, theirs *wire.Progress) {
 	v.hint(p, max(theirs.Height, 1)-1)
 	if !v.mayAnswer(p) {

@@ -65,6 +65,8 @@ type role interface {
 	disconnected(*peer)
 	// receive takes the messages that only this role understands.
 	receive(*peer, wire.Message) error
+	// distrusts reports whether a re-proposal that another has passed on must not take the place of the proposer's own.
+	distrusts(*wire.Seal) bool
 	// streamed sees each verified statement of a stream, before it is kept.
 	streamed(*peer, *height, chain.Statement)
 	// decide works toward the current height's decision.

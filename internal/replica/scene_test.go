@@ -21,21 +21,25 @@ import (
 // wideNetwork has four validators, and blocks of as many blobs as can be.
 var wideNetwork = chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = 255 })
 
-// scene is one validator of wideNetwork. The test plays the other three, and the clock.
+// scene is one validator, as a rule of wideNetwork. The test plays the others, and the clock.
 type scene struct {
 	deafHost
 	*replica.Replica
 	t      *testing.T
+	g      *chaintest.Network
+	wake   time.Time
 	others []int
 	wanted map[chain.Hash]bool // every blob that it has pulled
 	sent   map[chain.PublicKey][]wire.Message
 	work   []func() func() // for the background
 }
 
-func newScene(t *testing.T, index int) *scene {
-	s := &scene{deafHost: deafHost{wideNetwork.Time}, t: t, wanted: map[chain.Hash]bool{}, sent: map[chain.PublicKey][]wire.Message{}}
-	disk, key := vfs.NewMem(), wideNetwork.Keys[index]
-	blocks, err := store.Open(disk, "store", wideNetwork.Genesis, store.Options{})
+func newScene(t *testing.T, index int) *scene { return newSceneOf(t, wideNetwork, index, 2) }
+
+func newSceneOf(t *testing.T, g *chaintest.Network, index int, seed uint64) *scene {
+	s := &scene{deafHost: deafHost{g.Time}, t: t, g: g, wanted: map[chain.Hash]bool{}, sent: map[chain.PublicKey][]wire.Message{}}
+	disk, key := vfs.NewMem(), g.Keys[index]
+	blocks, err := store.Open(disk, "store", g.Genesis, store.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,13 +49,13 @@ func newScene(t *testing.T, index int) *scene {
 		t.Fatal(err)
 	}
 	s.Replica, err = replica.New(replica.Config{
-		Genesis: wideNetwork.Genesis, Key: key, Self: wire.Contact{Key: key.Public()},
-		Store: blocks, Log: log, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
+		Genesis: g.Genesis, Key: key, Self: wire.Contact{Key: key.Public()},
+		Store: blocks, Log: log, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for other, v := range wideNetwork.Validators {
+	for other, v := range g.Validators {
 		if other != index {
 			s.others = append(s.others, other)
 			s.Connected(wire.Contact{Key: v.Key})
@@ -74,7 +78,7 @@ func (s *scene) Background(work func() func()) { s.work = append(s.work, work) }
 func (s *scene) Ban(_ chain.PublicKey, reason error) { s.t.Errorf("it banned a fellow: %v", reason) }
 
 func (s *scene) hear(from int, m wire.Message) {
-	s.Receive(wideNetwork.Validators[from].Key, m)
+	s.Receive(s.g.Validators[from].Key, m)
 	s.wait(0)
 }
 
@@ -93,7 +97,7 @@ func (s *scene) wait(d time.Duration) {
 			continue
 		}
 		if wake.After(end.Std()) {
-			s.at = end
+			s.at, s.wake = end, wake
 			return
 		}
 		s.at = max(s.at, chain.TimeOf(wake.Add(time.Millisecond-1))) // Its clock has whole milliseconds.

@@ -172,6 +172,12 @@ func (v *validator) receive(p *peer, m wire.Message) error {
 	return nil
 }
 
+// distrusts a seal that our lock would refuse. Its signature does not cover its polka, which may have been a later one.
+func (v *validator) distrusts(seal *wire.Seal) bool {
+	lock := v.signer.Lock(seal.Statement.Height)
+	return lock != nil && lock.At.Round > seal.Polka.Round && lock.Digest != seal.Statement.Digest
+}
+
 func (v *validator) streamed(p *peer, h *height, s chain.Statement) {
 	v.witness(s)
 	if h != v.now || s.Round != h.streams.Round() {
@@ -188,6 +194,7 @@ func (v *validator) tend() {
 	v.spreadPosts()
 	v.pullMissing()
 	v.askIfOverdue()
+	v.showPolka()
 	v.saveWitnessed()
 }
 

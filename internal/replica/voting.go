@@ -23,6 +23,7 @@ type round struct {
 	fault        error                          // what is wrong with the sealed header
 	judged       bool                           // the machine has our verdict on it
 	waits        [chain.Precommit + 1]time.Time // for stragglers, by step
+	polkaShown   bool                           // to the next proposer
 	asking       asking
 	pulls        map[chain.Hash]*pull
 	wanters      map[chain.Hash]chain.Set // who has asked us for a blob of our own stream
