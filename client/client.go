@@ -88,11 +88,12 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 	}
 	// A node could pass off the receipt of an earlier post, with little of its window left.
 	oldest := chain.TimeOf(time.Now()).Add(c.genesis.Retention.Duration - c.genesis.RetryWindow() - time.Minute)
-	var taken atomic.Bool
+	var taken atomic.Int32 // attempts that are under way, or that a node may have taken
 	receipts, err := ask(ctx, c, postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
+		taken.Add(1)
 		receipts, err := send(ctx, n)
-		if mayBeTaken(err) {
-			taken.Store(true)
+		if !mayBeTaken(err) {
+			taken.Add(-1)
 		}
 		if err != nil {
 			return nil, err
@@ -107,7 +108,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 		}
 		return receipts, c.confirm(ctx, n, receipts...)
 	})
-	if err != nil && ctx.Err() == nil && taken.Load() {
+	if err != nil && ctx.Err() == nil && taken.Load() > 0 {
 		return nil, fmt.Errorf("%w: one node may have taken the post, although most refuse it: %v", ErrPending, err)
 	}
 	return receipts, err

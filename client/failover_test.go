@@ -307,9 +307,34 @@ func TestAPauseOfTheChainDoesNotSendPostsToAFrozenNode(t *testing.T) {
 
 func TestATransportNeedNotEchoTheRequest(t *testing.T) {
 	node := client.Node{URL: "http://a", HTTP: &http.Client{Transport: transport(func(*http.Request) (*http.Response, error) {
-		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{}`))}, nil
+		return &http.Response{StatusCode: http.StatusBadGateway, Body: http.NoBody}, nil
 	})}}
-	if _, err := node.Status(t.Context()); err != nil {
-		t.Error(err)
+	if _, err := node.Status(t.Context()); err == nil {
+		t.Error("no error")
 	}
+}
+
+func TestAPostStillUnderWayIsNotCalledRefused(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		var tries atomic.Int32
+		c := must(client.New(client.Config{
+			Genesis: n.Genesis, Nodes: []string{node.URL, "http://b", "http://c"},
+			HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+				if "http://"+r.URL.Host != node.URL {
+					time.Sleep(200 * time.Millisecond)
+					return refusing(client.ErrTooLarge)(r)
+				}
+				if tries.Add(1) == 1 {
+					return refusing(client.ErrUnavailable)(r)
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			})},
+		}))
+		_, err := c.PostBatch(ctx, "a", []byte("x"), []byte("y"))
+		time.Sleep(3 * time.Second)
+		if r := must(node.Receipt(ctx, chain.Sum([]byte("x")))); err != nil && !errors.Is(err, client.ErrPending) {
+			t.Errorf("committed at height %d, and the caller heard: %v", r.Height, err)
+		}
+	})
 }

@@ -153,7 +153,10 @@ func (n Node) do(ctx context.Context, method, path, contentType string, body []b
 	if err != nil {
 		return nil, err
 	}
-	if resp.Request != nil && resp.Request.Method != method {
+	if resp.Request == nil {
+		resp.Request = req
+	}
+	if resp.Request.Method != method {
 		resp.Body.Close()
 		return nil, fmt.Errorf("%s redirects to %s, which drops the body of a post; use that address", req.URL.Redacted(), resp.Request.URL.Redacted())
 	}

@@ -562,5 +562,5 @@ Each is now the first honest proposer's round. The price is up to a polka from e
 Still open, from reading: in their own round, liars can keep the wait of the one that locked from starting. The lock then spreads by asking alone, which can cost the next round until the waits have grown.
 
 **A swapped polka.** A liar passes on an honest re-proposal with an older polka for the same block, and overtakes the proposer. A validator that locked between the two prevoted nil, and dropped the true seal as a repeat.
-Now it ignores a passed-on seal that its lock would refuse. If the true one would be refused too, and the link to the proposer is broken, its nil prevote waits for the timeout.
+Now it ignores a passed-on seal whose polka is older than its lock, even if it knows a later one. If the true seal would be refused too, and the link to the proposer is broken, its nil prevote waits for the timeout.
 The test shows one lost prevote. That liars with every other turn could repeat it for ever is from reading.
