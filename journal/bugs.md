@@ -564,3 +564,13 @@ Still open, from reading: in their own round, liars can keep the wait of the one
 **A swapped polka.** A liar passes on an honest re-proposal with an older polka for the same block, and overtakes the proposer. A validator that locked between the two prevoted nil, and dropped the true seal as a repeat.
 Now it ignores a passed-on seal whose polka is older than its lock, even if it knows a later one. If the true seal would be refused too, and the link to the proposer is broken, its nil prevote waits for the timeout.
 The test shows one lost prevote. That liars with every other turn could repeat it for ever is from reading.
+
+## A repeat that waited at a cut-off node took a second slot
+
+- **Symptom:** a node that lacked a block was posted its blob again, inside the retry window, and was reconnected after the window. The blob was committed anew: 67 times in one run with 8 s of retention.
+  Mostly the client still got the first receipt. Where the node had to rebase it got a new one.
+- **Found by** the independent check at `e99604d`, once it asked whether each second slot had a post that came after the window. Our audit asks only that the two be a window apart.
+- **Cause:** the node sent its waiting posts as soon as it had a session, before it knew what it had missed. By then the validators took them for new.
+- **Fix:** a node whose tip is over half a window old, and that is behind or has heard nothing for as long, holds its posts back. Holding them whenever it is behind was not built: it would slow every post at a node that lags a little.
+  A rebase ends the waiting posts with 503, since it cannot give a crossed block's receipt. A post that then spends half a window on its way can still take a second slot.
+- **Test:** `TestARepeatThatWaitsAtACutOffNodeTakesNoSecondSlot`, which fails without either part.

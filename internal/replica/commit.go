@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -91,6 +92,12 @@ func (r *Replica) anchor() {
 // settle tells everyone who waits that blocks are durable. Only here is a post ever called saved.
 func (r *Replica) settle(how arrival, blocks ...chain.Block) {
 	r.committedAt, r.heartbeatAt = r.host.Now(), time.Time{}
+	if how == byRebase {
+		// A post may be owed the receipt of a block that we crossed, which we cannot give.
+		for _, post := range slices.Clone(r.pool.Posts()) {
+			r.pool.Fail(post, ErrUnavailable)
+		}
+	}
 	for _, b := range blocks {
 		h := b.Header()
 		r.host.Notify(Event{Kind: Committed, Height: h.Height, Round: b.Certificate().Round, Hash: b.Hash(), Header: h})

@@ -81,6 +81,9 @@ func (f *follower) tend() {
 // handOnPosts sends the posts that are due, a block's worth at a time, so that
 // a wait for an answer measures the validator and not our own backlog.
 func (f *follower) handOnPosts() {
+	if f.holdsPostsBack() {
+		return
+	}
 	now, unanswered := f.host.Now(), 0
 	for _, post := range f.pool.Posts() {
 		if f.reached(post.Due()) && unanswered < f.genesis.MaxBlobs {

@@ -100,6 +100,13 @@ func (r *Replica) earlierReceipt(ref chain.BlobRef) chain.Receipt {
 	return chain.Receipt{}
 }
 
+// holdsPostsBack reports whether we may lack a block whose retry window is ending. A post that
+// repeats it would then take a second slot, although that block will answer it.
+func (r *Replica) holdsPostsBack() bool {
+	long := r.genesis.RetryWindow() / 2 // The other half is for the post's way to a proposer.
+	return r.host.Clock().Sub(r.tip.Time) > long && (r.behind() || r.host.Now().Sub(r.committedAt) > long)
+}
+
 // isPost reports whether some blobs could share a block as one post.
 func (r *Replica) isPost(refs []chain.BlobRef) bool {
 	if len(refs) == 0 || len(refs) > r.genesis.MaxBlobs || refs[0].Namespace.Validate() != nil {

@@ -15,7 +15,7 @@ const nameGrace = 500 * time.Millisecond
 // offerPosts announces the posts that are new, or that seem to have been lost.
 func (v *validator) offerPosts() {
 	for _, post := range v.pool.Posts() {
-		if v.reached(post.Due()) && !v.behind() {
+		if v.reached(post.Due()) && !v.behind() && !v.holdsPostsBack() {
 			post.Try(v.self.Key, v.host.Now())
 			post.Attempt.Accepted = true
 			refs := post.Pending()

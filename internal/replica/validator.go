@@ -126,6 +126,9 @@ func (v *validator) connected(p *peer) {
 	for _, m := range v.signer.Signed(v.now.number, v.ballot.Round()) {
 		v.host.Send(m, p.Key)
 	}
+	if v.holdsPostsBack() {
+		return
+	}
 	for _, post := range v.pool.Posts() {
 		v.host.Send(&wire.Offer{Refs: post.Pending()}, p.Key)
 	}

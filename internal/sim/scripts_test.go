@@ -173,11 +173,50 @@ func TestAFollowerHandsOnTheNewPartOfABatchOnce(t *testing.T) {
 	})
 }
 
-// save posts blobs at a node, and runs until it has answered.
+// A node that is cut off lacks a block, and is posted its blob again inside the retry window. It returns after
+// the window, in time to fetch the block or too late for that. Either way the blob must not be committed anew.
+func TestARepeatThatWaitsAtACutOffNodeTakesNoSecondSlot(t *testing.T) {
+	blobs := []chain.Blob{chaintest.Blob([]byte("repeated"))}
+	for _, away := range []time.Duration{21 * time.Second, time.Minute} {
+		for seed := range uint64(6) {
+			s := plain(seed+1, 4, 1)
+			s.retention = 20 * time.Second
+			stage(t, s, func(w *world) {
+				w.clients.quiet = true
+				w.run(3 * time.Second)
+				entry, witness := w.nodes[3+seed%2], w.nodes[0] // a validator, or the follower
+				w.block(away+2*time.Second, func(from, to *node) bool { return from == entry || to == entry })
+				first, answered := w.save(witness, blobs...)[0], false
+				entry.process.do(func() {
+					entry.process.replica.Post("a", blobs, func(got []chain.Receipt, err error) {
+						if answered = true; err == nil && got[0] != first {
+							t.Errorf("seed %d, away for %s: a receipt for block %d, not %d", seed+1, away, got[0].Height, first.Height)
+						}
+					})
+				})
+				w.until("the repeat is answered", func() bool { return answered })
+				w.run(5 * time.Second)
+				if place, _, _ := witness.process.store.NewestIn("a", first.Commitment); place.Height != first.Height {
+					t.Errorf("seed %d, away for %s: it is in blocks %d and %d", seed+1, away, first.Height, place.Height)
+				}
+			})
+		}
+	}
+}
+
+// save posts blobs at a node, again after any refusal, and runs until it has their receipts.
 func (w *world) save(entry *node, blobs ...chain.Blob) (receipts []chain.Receipt) {
-	entry.process.do(func() {
-		entry.process.replica.Post("a", blobs, func(got []chain.Receipt, _ error) { receipts = got })
-	})
+	var send func()
+	send = func() {
+		entry.process.do(func() {
+			entry.process.replica.Post("a", blobs, func(got []chain.Receipt, err error) {
+				if receipts = got; err != nil {
+					w.after(time.Millisecond, send)
+				}
+			})
+		})
+	}
+	send()
 	w.until("the post is saved", func() bool { return receipts != nil })
 	return receipts
 }
