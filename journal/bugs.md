@@ -574,3 +574,9 @@ The test shows one lost prevote. That liars with every other turn could repeat i
 - **Fix:** a node whose tip is over half a window old, and that is behind or has heard nothing for as long, holds its posts back. Holding them whenever it is behind was not built: it would slow every post at a node that lags a little.
   A rebase ends the waiting posts with 503, since it cannot give a crossed block's receipt. A post that then spends half a window on its way can still take a second slot.
 - **Test:** `TestARepeatThatWaitsAtACutOffNodeTakesNoSecondSlot`, which fails without either part.
+
+## The simulator's check was a stroboscope
+
+- **Symptom:** seed 192299, alone of 200,000 at `e99604d`, said that a validator never got back to the tip. It had been voting for over 80 s.
+- **Cause:** the check, not the node. That validator was 120 ms from the others, with a block every 100 ms, so for a third of each interval it was two behind. The check looked every 100 ms, always in that third: 877 times.
+- **Fix:** it looks every 113 ms, which is fewer times, with the same limits. The seed passes with only that change. An independent review checked that it is as strict.

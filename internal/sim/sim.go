@@ -128,7 +128,8 @@ func (w *world) run(d time.Duration) {
 
 // await runs until unmet returns nil, and fails with its error if that takes too long.
 func (w *world) await(limit time.Duration, unmet func() error) {
-	for deadline := w.now + limit; len(w.failures) == 0; w.run(100 * time.Millisecond) {
+	const period = 113 * time.Millisecond // In step with no block interval, or every look could fall at the same bad moment.
+	for deadline := w.now + limit; len(w.failures) == 0; w.run(min(period, deadline-w.now)) {
 		err := unmet()
 		if err == nil {
 			return
