@@ -54,3 +54,12 @@ reaches a node that commits h a moment later, sees a time far past the read's ar
 
 So only the past side widens. A header from the future is not refused: the prevote waits until the clock is within the
 bound, and it is the *wait* that grows with the round. No block is ever certified more than the bound before its time.
+
+## Shortcuts that cost us termination
+
+Each departure from the paper was safe, and we took that to be enough. Two of them let liars [halt the chain for good](bugs.md#one-liar-could-halt-the-chain), on a perfect network:
+ending a round at once on nil precommits, and [locking however late a polka came](bugs.md#three-more-ways-to-hide-a-lock). The paper's waits are not only for stragglers.
+They are the time in which gossip carries a late lock to the next proposer, and our repair by asking is slower than that gossip.
+
+Neither the seeds nor the specification could find this. The specification has no notion of progress, and the simulator's liars act at random times, where these attacks must hit
+a few milliseconds in every round. Reading the proof against the rules found both within one review each. A liar in the simulator that watches its victims' timers is not built.
