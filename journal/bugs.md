@@ -578,5 +578,5 @@ The test shows one lost prevote. That liars with every other turn could repeat i
 ## The simulator's check was a stroboscope
 
 - **Symptom:** seed 192299, alone of 200,000 at `e99604d`, said that a validator never got back to the tip. It had been voting for over 80 s.
-- **Cause:** the check, not the node. That validator was 120 ms from the others, with a block every 100 ms, so for a third of each interval it was two behind. The check looked every 100 ms, always in that third: 877 times.
+- **Cause:** the check, not the node. That validator was 120 ms from the others, with a block every 100 ms, so for two fifths of each interval it was two behind. The check looked every 100 ms, always in that part: 877 times.
 - **Fix:** it looks every 113 ms, which is fewer times, with the same limits. The seed passes with only that change. An independent review checked that it is as strict.
