@@ -118,7 +118,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 // Only its own refusal, or a failure to reach it, rules that out.
 func mayBeTaken(err error) bool {
 	if p, ok := errors.AsType[*Problem](err); ok {
-		return p.Code == ErrPending
+		return p.Code == ErrPending || p.Code == ErrUnavailable // The second if it stops or rebases meanwhile.
 	}
 	op, ok := errors.AsType[*net.OpError](err)
 	return !ok || op.Op != "dial"

@@ -87,7 +87,12 @@ func TestAPostThatIsPendingAtOneNodeIsNotCalledRefused(t *testing.T) {
 }
 
 func TestAPostThatOneNodeTookIsPendingEvenIfMostRefuseIt(t *testing.T) {
-	answers := map[string]client.Code{"a": client.ErrTooLarge, "b": client.ErrTooLarge, "c": client.ErrPending}
+	for _, code := range []client.Code{client.ErrPending, client.ErrUnavailable} {
+		expectPending(t, map[string]client.Code{"a": client.ErrTooLarge, "b": client.ErrTooLarge, "c": code})
+	}
+}
+
+func expectPending(t *testing.T, answers map[string]client.Code) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		c := must(client.New(client.Config{
 			Genesis: n.Genesis, Nodes: []string{"http://a", "http://b", "http://c"},

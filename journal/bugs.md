@@ -481,7 +481,7 @@ Every bug that a test or a check found in the system.
 - **Found by** the same review, by reading.
 - **Cause:** a rebase fetches the headers of the last retry window, to judge repeats. The search for an earlier receipt took such a header for a commit.
 - **Fix:** only a block inside the node's own window answers a post.
-- **Test:** `TestNoReceiptIsForABlockThatARebaseOnlyCrossed`.
+- **Test:** `TestARepeatAfterARebaseGetsNoReceiptForACrossedBlock`.
 
 ## With a slow clock, a syncing node said 404
 
@@ -573,7 +573,9 @@ The test shows one lost prevote. That liars with every other turn could repeat i
 - **Cause:** the node sent its waiting posts as soon as it had a session, before it knew what it had missed. By then the validators took them for new.
 - **Fix:** a node whose tip is over half a window old, and that is behind or has heard nothing for as long, holds its posts back. Holding them whenever it is behind was not built: it would slow every post at a node that lags a little.
   A rebase ends the waiting posts with 503, since it cannot give a crossed block's receipt. A post that then spends half a window on its way can still take a second slot.
-- **Test:** `TestARepeatThatWaitsAtACutOffNodeTakesNoSecondSlot`, which fails without either part.
+- **That left a hole,** in 20 of 80 staged runs: the node first met another stale one, committed its old blocks, and so seemed current. Now the doubt lasts for half a window after a silence.
+  The tip's age alone would be simpler, but failed old seeds. The price: a node whose clock is over half a window fast holds its posts for that long after each start.
+- **Tests:** `TestARepeatThatWaitsAtACutOffNodeTakesNoSecondSlot` and `TestARepeatIsStillHeldBackAfterOldBlocksFromAStalePeer`.
 
 ## The simulator's check was a stroboscope
 

@@ -91,6 +91,10 @@ func (r *Replica) anchor() {
 
 // settle tells everyone who waits that blocks are durable. Only here is a post ever called saved.
 func (r *Replica) settle(how arrival, blocks ...chain.Block) {
+	usualGap := 2*r.genesis.BlockInterval.Duration + 2*time.Second
+	if r.host.Now().Sub(r.committedAt) > max(r.halfWindow(), usualGap) {
+		r.resumedAt = r.host.Now()
+	}
 	r.committedAt, r.heartbeatAt = r.host.Now(), time.Time{}
 	if how == byRebase {
 		// A post may be owed the receipt of a block that we crossed, which we cannot give.

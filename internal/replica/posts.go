@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/pool"
@@ -103,9 +104,14 @@ func (r *Replica) earlierReceipt(ref chain.BlobRef) chain.Receipt {
 // holdsPostsBack reports whether we may lack a block whose retry window is ending. A post that
 // repeats it would then take a second slot, although that block will answer it.
 func (r *Replica) holdsPostsBack() bool {
-	long := r.genesis.RetryWindow() / 2 // The other half is for the post's way to a proposer.
-	return r.host.Clock().Sub(r.tip.Time) > long && (r.behind() || r.host.Now().Sub(r.committedAt) > long)
+	now, long := r.host.Now(), r.halfWindow()
+	// An old tip alone may be a fast clock. The first blocks after a silence may be old ones from a stale peer.
+	doubt := r.behind() || now.Sub(r.committedAt) > long || now.Sub(r.resumedAt) <= long
+	return doubt && r.host.Clock().Sub(r.tip.Time) > long
 }
+
+// halfWindow leaves the other half of the retry window for a post's way to a proposer.
+func (r *Replica) halfWindow() time.Duration { return r.genesis.RetryWindow() / 2 }
 
 // isPost reports whether some blobs could share a block as one post.
 func (r *Replica) isPost(refs []chain.BlobRef) bool {

@@ -118,6 +118,7 @@ type Replica struct {
 
 	startedAt, committedAt, heartbeatAt time.Time
 	receivedAt                          time.Time // when a blob last came from a peer
+	resumedAt                           time.Time // when a commit last ended a long silence
 
 	wake time.Time
 	err  error // the first failure of the disk; nothing is done after it

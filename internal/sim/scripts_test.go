@@ -204,14 +204,42 @@ func TestARepeatThatWaitsAtACutOffNodeTakesNoSecondSlot(t *testing.T) {
 	}
 }
 
-// save posts blobs at a node, again after any refusal, and runs until it has their receipts.
+// The same, but the node first meets another that was cut off a little later. It commits that one's old blocks, and knows of no more.
+func TestARepeatIsStillHeldBackAfterOldBlocksFromAStalePeer(t *testing.T) {
+	blobs := []chain.Blob{chaintest.Blob([]byte("repeated"))}
+	for seed := range uint64(4) {
+		s := plain(seed+1, 7, 1)
+		s.retention = 20 * time.Second
+		stage(t, s, func(w *world) {
+			w.clients.quiet = true
+			w.run(3 * time.Second)
+			entry, stale, witness := w.nodes[6+seed%2], w.nodes[5], w.nodes[0] // a validator, or the follower
+			w.block(25*time.Second, func(from, to *node) bool { return from == entry || to == entry })
+			w.run(3 * time.Second)
+			w.block(22*time.Second, func(from, to *node) bool { return from == stale || to == stale })
+			w.block(26*time.Second, func(from, to *node) bool { return (from == entry || from == stale) != (to == entry || to == stale) })
+			w.run(time.Second)
+			first := w.save(witness, blobs...)[0]
+			w.run(12 * time.Second)
+			entry.process.do(func() { entry.process.replica.Post("a", blobs, func([]chain.Receipt, error) {}) })
+			w.run(30 * time.Second)
+			if place, _, _ := witness.process.store.NewestIn("a", first.Commitment); place.Height != first.Height {
+				t.Errorf("seed %d: it is in blocks %d and %d", seed+1, first.Height, place.Height)
+			}
+		})
+	}
+}
+
+// save posts blobs at a node, and runs until it has their receipts. Only a rebase excuses a refusal.
 func (w *world) save(entry *node, blobs ...chain.Blob) (receipts []chain.Receipt) {
 	var send func()
 	send = func() {
 		entry.process.do(func() {
 			entry.process.replica.Post("a", blobs, func(got []chain.Receipt, err error) {
-				if receipts = got; err != nil {
+				if receipts = got; errors.Is(err, replica.ErrUnavailable) && w.coverage[replica.Rebased.String()] > 0 {
 					w.after(time.Millisecond, send)
+				} else if err != nil {
+					w.fail("%s refused a post: %v", entry, err)
 				}
 			})
 		})
@@ -237,6 +265,52 @@ func TestNoReceiptIsForABlockThatARebaseOnlyCrossed(t *testing.T) {
 			t.Errorf("a receipt for block %d, from a node that holds %d to %d", got.Height, held.Kept, held.Tip.Height)
 		}
 	}, replica.Rebased.String())
+}
+
+// A follower is posted again the blobs of the last blocks that it has just crossed. By its slow clock they are still repeats.
+// The blocks are full, so that it is not at the tip at once, and the window is short, so that it is near enough to take posts.
+func TestARepeatAfterARebaseGetsNoReceiptForACrossedBlock(t *testing.T) {
+	for seed := range uint64(2) {
+		s := plain(seed+1, 4, 1)
+		s.retention = 6 * time.Second
+		stage(t, s, func(w *world) {
+			w.clients.quiet = true
+			w.run(3 * time.Second)
+			entry := w.nodes[4]
+			entry.skew, entry.wildClock = -time.Minute, true
+			w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool { return from == entry || to == entry }}}
+			var blobs []chain.Blob
+			for i := range 30 {
+				for j := range w.maxBlobs {
+					blobs = append(blobs, chaintest.Blob(slices.Repeat([]byte{byte(i), byte(j)}, chain.MaxBlobSize/2)))
+				}
+				w.save(w.nodes[0], blobs[i*w.maxBlobs:]...)
+			}
+			w.barriers = nil
+			w.until("it has rebased", func() bool { return w.coverage[replica.Rebased.String()] > 0 })
+			held, tempted := entry.process.store.Bounds(), false
+			for _, blob := range blobs {
+				place, found, _ := entry.process.store.NewestIn("a", blob.Commitment())
+				if !found || place.Height >= held.Kept || held.Tip.Time.Sub(place.Time) >= s.retention {
+					continue
+				}
+				tempted = true
+				entry.process.do(func() {
+					entry.process.replica.Post("a", []chain.Blob{blob}, func(got []chain.Receipt, err error) {
+						if err != nil {
+							t.Errorf("seed %d: the post was refused, which tests nothing: %v", seed+1, err)
+						} else if got[0].Height < held.Kept {
+							t.Errorf("seed %d: a receipt for block %d, from a node that holds %d to %d", seed+1, got[0].Height, held.Kept, held.Tip.Height)
+						}
+					})
+				})
+			}
+			if !tempted {
+				t.Errorf("seed %d: no crossed block is inside the retry window", seed+1)
+			}
+			w.run(5 * time.Second)
+		})
+	}
 }
 
 func TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip(t *testing.T) {
