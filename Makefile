@@ -3,7 +3,7 @@
 # Modules of their own keep the dependencies of tests and comparisons out of the node.
 MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
 
-.PHONY: build test lint unit modules long simulated planted spec tools
+.PHONY: build test lint unit modules long simulated raced planted spec tools
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -11,7 +11,7 @@ build:
 # The steps with real processes and clocks each want the machine to themselves. The rest can share it.
 test:
 	$(MAKE) -j1 tools lint unit modules long
-	$(MAKE) -j3 -O simulated planted spec
+	$(MAKE) -j4 -O simulated raced planted spec
 
 tools:
 	.ci/install
@@ -29,7 +29,11 @@ lint: bin/staticcheck
 
 # With the race detector, which the nodes that test/ starts then have too.
 unit:
-	go test -race -count=1 -timeout 30m ./...
+	go test -race -count=1 -timeout 30m $$(go list ./... | grep -v /internal/sim$$)
+
+# The simulator's share of that is slow, but needs no real clock.
+raced:
+	go test -race -count=1 -timeout 30m ./internal/sim
 
 modules:
 	@set -ex; for module in $(MODULES); do go -C $$module vet ./...; go -C $$module test -count=1 ./...; done
