@@ -81,6 +81,13 @@ Later reviewers added three networks in which a third of the validators and all 
 No check failed at `9522168` or `8fdffca`. At `e8c53e1` one did: [a repeat got an expired receipt](bugs.md#a-repeat-that-joined-a-waiting-post-got-an-expired-receipt).
 With its fix, `f9e92ea`, and the same seeds, none failed in 2,422,822 answers through 1,638 faults, and the same pattern came up twice. The slowest return took 16.4 s.
 
+Then five stricter checks of repeats were added, and a tenth network that is cut off as retry windows end. At `e99604d` they found that [a waiting repeat could take a second slot](bugs.md#a-repeat-that-waited-at-a-cut-off-node-took-a-second-slot).
+At `a7a26ce`, with the same seeds, the ten networks gave 2,477,190 answers through 1,655 faults. Fifteen kinds of planted false answer were each caught, and the slowest return took 14.7 s.
+
+**One of the new checks was itself wrong.** It flagged three posts at `c98b7ae` and two at `a7a26ce`, all made *after* the window, because it took a 503 to mean that a post was not accepted.
+A node that stops or rebases says 503 to a post that may still commit. The check was amended, each time by one reviewer and read by another, who once found it too lenient.
+As it stands it flags nothing in the same ten records, and still fails the record of `e99604d`. No network was run twice on one commit. None of them stages old blocks from a stale peer; only the simulator does.
+
 Earlier runs found two bugs: [an older receipt](bugs.md#a-receipt-that-was-not-the-newest), and, with these same seeds, [a token's share](bugs.md#a-tokens-default-share-was-less-than-a-block).
 The check of bursts was also wrong at first: it counted from before a run's first block, but timed from that block. Corrected, it passed on the same record.
 The check of signatures is a sample: certificates, what peers had saved of each other's statements, and evidence files. No node lied, and no unsynced write was lost; the simulator covers those.

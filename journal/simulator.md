@@ -70,15 +70,18 @@ answered or a node back.
 
 ## Long runs
 
-At `ef8359d`, 200,000 seeds committed 2,785,732 heights, and none failed. Nothing that the simulator runs changed from there to `d005a21`. So many reached:
+At `a7a26ce`, 200,000 seeds committed 2,801,965 heights, and none failed. So many reached:
 
 | Path | Runs | Path | Runs |
 |---|---|---|---|
-| A re-proposal | 39,675 | Sync at the pruning edge | 38,675 |
-| Two conflicting locks | 9,070 | A rebase | 24,513 |
-| A skipped round | 14,092 | A damaged block repaired | 10,520 |
-| Votes or streams resent on request | 195,936 | A floor after a lost record | 31,968 |
-| A blob pulled by hash | 149,086 | `barge recover` | 6,905 |
-| Signed messages resent after a restart | 75,347 | Evidence of equivocation | 28,657 |
+| A re-proposal | 41,492 | Sync at the pruning edge | 38,411 |
+| Two conflicting locks | 7,937 | A rebase | 24,509 |
+| A skipped round | 12,520 | A damaged block repaired | 10,467 |
+| Votes or streams resent on request | 195,941 | A floor after a lost record | 31,879 |
+| A blob pulled by hash | 141,237 | `barge recover` | 6,811 |
+| Signed messages resent after a restart | 75,928 | Evidence of equivocation | 29,043 |
 
-Earlier long runs failed on seeds 108690, 134666, 152162 and 196914. Each was fixed, and stays as a regression test.
+Earlier long runs failed on seeds 108690, 134666, 152162 and 196914. Each was fixed, and stays as a regression test. Seed 192299 was [a fault of the check](bugs.md#the-simulators-check-was-a-stroboscope).
+
+Seed 176828 passes, but takes over seven minutes: it has thousands of tiny blobs waiting for blocks of 255. A profile put 83% in `spreadPosts`, which compares every waiting blob with the whole front of the queue
+on each pass. With six blobs a block that is nothing. It is not mended, and would be the first thing to try for much larger blocks.
