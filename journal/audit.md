@@ -107,8 +107,10 @@ And it checked the fault tests that their authors had changed, mostly by undoing
 | `ef8359d` | 31, 20 | an hour | 1,080 | 40 | 3,657 | 11,060 |
 | `d005a21` | 31, 20 | an hour | 1,080 | 40 | 3,585 | 10,619 |
 | `f9e92ea` | 31, 20 | 28 minutes | 540 | 20 | 1,762 | 4,911 |
+| `a7a26ce` | 31, 20 | an hour | 1,053 | 39 | 3,619 | 10,427 |
 
 Runs at `9522168`, `8fdffca` and `e8c53e1` were stopped by hand, after 10, 46 and 21 minutes, because the node had changed again. The first and last had no wrong answer. In the second no node crashed, but its verdict was not kept.
+So were runs at `e99604d` and `c98b7ae`, after 45 and 35 minutes. Neither had a wrong answer or a crash. Each failed *progress* once for every node, as an interrupted run does.
 
 **On real machines**, at `a473e98`: 12 validators and 3 followers on 15 VMs in four regions, with 64 to 227 ms between them, recorded from a sixteenth for nine minutes. There were 42 faults:
 12 power cuts that dropped unsynced writes (3 of every machine at once, 3 followed by a wipe), 21 partitions (6 one way), 4 spells of 5% loss and jitter, and 5 pauses.
