@@ -149,11 +149,8 @@ func TestAnArchiveSkipsNothing(t *testing.T) {
 	compareDisks(t, n, load, archive, source)
 }
 
-func TestARebaseDropsNothingInsideALongerKeep(t *testing.T) {
-	t.Parallel()
-	const keep = 25 * time.Second
-	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))
-	keeper := n.Followers[0]
+// returnAfterTheWindow has a node with a longer keep save a blob, and stay away until its peers have pruned what it lacks.
+func returnAfterTheWindow(n *harness.Network, keeper *devnet.Process, keep time.Duration) chain.Receipt {
 	n.Configure(keeper, func(c *home.Config) { c.Storage.Keep.Duration = keep })
 	n.Start(n.All...)
 	n.WaitReady(n.All...)
@@ -161,8 +158,16 @@ func TestARebaseDropsNothingInsideALongerKeep(t *testing.T) {
 	n.WaitBlocks(4, keeper)
 	n.Kill(keeper)
 	waitExpired(n, n.All[0], old.Height+25)
-
 	n.Start(keeper)
+	return old
+}
+
+func TestARebaseDropsNothingInsideALongerKeep(t *testing.T) {
+	t.Parallel()
+	const keep = 25 * time.Second
+	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))
+	keeper := n.Followers[0]
+	old := returnAfterTheWindow(n, keeper, keep)
 	status := n.WaitStatus(keeper, "jumps, or says why not", func(s client.Status) bool {
 		return s.EarliestHeight > old.Height || strings.Contains(s.Reason, "storage.keep")
 	})
@@ -178,14 +183,7 @@ func TestAValidatorJumpsOnceItsKeepHasPassed(t *testing.T) {
 	t.Parallel()
 	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))
 	keeper := n.Validators[3]
-	n.Configure(keeper, func(c *home.Config) { c.Storage.Keep.Duration = 30 * time.Second })
-	n.Start(n.All...)
-	n.WaitReady(n.All...)
-	old := n.Post(keeper, "old", harness.RandomBytes(1000))[0]
-	n.WaitBlocks(4, keeper)
-	n.Kill(keeper)
-	waitExpired(n, n.All[0], old.Height+25)
-	n.Start(keeper)
+	returnAfterTheWindow(n, keeper, 30*time.Second)
 	t.Logf("%+v", n.WaitStatus(keeper, "says why it waits", func(s client.Status) bool { return strings.Contains(s.Reason, "storage.keep") }))
 	n.WaitReady(keeper)
 }
