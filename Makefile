@@ -29,11 +29,11 @@ lint: bin/staticcheck
 
 # With the race detector, which the nodes that test/ starts then have too.
 unit:
-	go test -race -count=1 -timeout 30m $$(go list ./... | grep -v /internal/sim$$)
+	go test -race -count=1 -timeout 30m $$(go list ./... | grep -v /internal/lab/sim$$)
 
 # The simulator's share of that is slow, but needs no real clock.
 raced:
-	go test -race -count=1 -timeout 30m ./internal/sim
+	go test -race -count=1 -timeout 30m ./internal/lab/sim
 
 modules:
 	@set -ex; for module in $(MODULES); do go -C $$module vet ./...; go -C $$module test -count=1 ./...; done
@@ -48,7 +48,7 @@ simulated:
 
 # Each planted bug must be caught by the simulator.
 planted:
-	internal/sim/planted.sh
+	internal/lab/sim/planted.sh
 
 spec/node_modules/.package-lock.json: spec/package-lock.json
 	npm --prefix spec ci --ignore-scripts --no-audit --no-fund

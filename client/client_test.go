@@ -18,8 +18,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/api"
-	"github.com/barge-chain/barge/internal/api/apitest"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 func must[T any](value T, err error) T {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/api/apitest"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 // testNetwork stands in for a real one, whose Config would be:

@@ -13,7 +13,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/api/apitest"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 func refusing(code client.Code) transport {

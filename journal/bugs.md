@@ -291,7 +291,7 @@ Every bug that a test or a check found in the system.
 ## Followers did not get over the loss of their validators
 
 - **Symptom:** with a region's validators down, its followers could neither post nor read for over 20 s, and never came back. Rolling restarts left trees 9 deep.
-- **Found by** the first tests of `internal/feed`.
+- **Found by** the first tests of `internal/protocol/feed`.
 - **Cause:** standbys were tried three at a time for 3 s each, nearest first, and nothing ever looked for a better place.
 - **Fix:** see [followers.md](followers.md).
 - **Tests:** `TestARegionOutlivesItsValidatorsAndReturnsToThem`, `TestTreesStayShallowThroughRollingRestarts`, `TestTreesMendWhenAThirdOfTheParentsFail`.
@@ -541,7 +541,7 @@ stopped the node at every start. One that came together with the last answer of 
 ## Three more ways to hide a lock
 
 An independent review of that fix went through our other departures from the paper. The proof needs every lock to be known to the next proposer, and gets that from gossip, which we only imitate.
-The attacks are in `internal/replica/collusion_test.go` and `relay_test.go`. The network loses nothing, and each message takes 10 ms.
+The attacks are in `internal/protocol/replica/collusion_test.go` and `relay_test.go`. The network loses nothing, and each message takes 10 ms.
 
 **A lock at the very end of a round.** A lying proposer gives its victim another header, whose blob never comes. The victim does not prevote, so its wait for prevotes never starts,
 and it can be made to lock just as the round ends, however long the waits have grown. That spoils the next round too. With equal power two honest turns in a row always come. With unequal power

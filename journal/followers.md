@@ -7,7 +7,7 @@ The first design kept three standbys, and searched for an upstream only when it 
 
 ## What a model of 2,000 nodes showed
 
-The tests of `internal/feed` run the real code for 120 validators and 1,880 followers in five regions, on a simulated clock, without blocks.
+The tests of `internal/protocol/feed` run the real code for 120 validators and 1,880 followers in five regions, on a simulated clock, without blocks.
 
 | | First design (ce3769c) | Now |
 |---|---|---|

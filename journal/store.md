@@ -3,7 +3,7 @@
 **The problem.** 66 GB of blobs a day, each written at most 1.2 times, on a node that must start in 2 s and
 stay under 80 MB however long the chain is. [docs/storage.md](../docs/storage.md) has the formats.
 
-All figures are from the benchmarks in `internal/store`, on a 32-core VM that other work kept busy, with
+All figures are from the benchmarks in `internal/storage/store`, on a 32-core VM that other work kept busy, with
 `GOMAXPROCS=4`, 81 signatures a certificate and six blobs a block. Where there are two, the first was taken
 before the tuning below, and the second after it, with the machine's load average near 100.
 

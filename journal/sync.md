@@ -2,7 +2,7 @@
 
 **The problem.** A node may be one height behind, 50,000, or past the window, and its peers may lie. Peer projects went wrong
 in three places: at the switch from sync to voting, in retries that lost track of a range, and in chasing a height that a peer
-only claimed. The code is `internal/catchup`.
+only claimed. The code is `internal/protocol/catchup`.
 
 ## Decisions
 

@@ -5,7 +5,7 @@ Measurements before the design had shown that a message costs more than its sign
 little can stand between a message and the socket.
 
 All numbers here are from one shared 32-core VM, over loopback, with other work running. Read them as ratios. They
-come from a throwaway program around `internal/p2p` that does no consensus.
+come from a throwaway program around `internal/net/p2p` that does no consensus.
 
 ## What carries a message
 

@@ -7,8 +7,8 @@ stops being right. **Everything here is simulated.**
 ## Method
 
 ```sh
-go test ./internal/sim -run '^$' -bench Validators -benchtime 1x -timeout 0                 # on Linux; 20 minutes, over 8 GB
-go test ./internal/sim -run '^$' -bench Validators -benchtime 1x -timeout 0 -slowdown 2.5
+go test ./internal/lab/sim -run '^$' -bench Validators -benchtime 1x -timeout 0                 # on Linux; 20 minutes, over 8 GB
+go test ./internal/lab/sim -run '^$' -bench Validators -benchtime 1x -timeout 0 -slowdown 2.5
 ```
 
 The real replica, codec, store and log run in simulated time, evenly over the five regions. Each validator has 100 Mbit/s each way

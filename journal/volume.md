@@ -79,7 +79,7 @@ The remedy would be a sync request that names the blobs that the asker already h
 one core as slow as a VM's, and 4 s of posts, one run each, at `9161beb`:
 
 ```sh
-go test ./internal/sim -run '^$' -bench Validators/120 -benchtime 1x -timeout 0 -length 4s -slowdown 2.5 -mbit 1000 -max-blobs 60 -rate 60
+go test ./internal/lab/sim -run '^$' -bench Validators/120 -benchtime 1x -timeout 0 -length 4s -slowdown 2.5 -mbit 1000 -max-blobs 60 -rate 60
 ```
 
 | Blobs a block, posts a second | Wait p50 / p99, s | Seal to commit p50 / p99, ms |

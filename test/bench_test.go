@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/barge-chain/barge/internal/bench/report"
+	"github.com/barge-chain/barge/internal/lab/bench/report"
 	"github.com/barge-chain/barge/test/harness"
 )
 

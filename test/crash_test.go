@@ -13,9 +13,9 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/replica"
-	"github.com/barge-chain/barge/internal/trace"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/trace"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/test/harness"
 )
 

@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/home"
-	"github.com/barge-chain/barge/internal/launch"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/launch"
 	"github.com/barge-chain/barge/test/harness"
 )
 

@@ -14,13 +14,13 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/home"
-	"github.com/barge-chain/barge/internal/p2p"
-	"github.com/barge-chain/barge/internal/pool"
-	"github.com/barge-chain/barge/internal/queue"
-	"github.com/barge-chain/barge/internal/wan"
-	"github.com/barge-chain/barge/internal/wire"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/net/p2p"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/pool"
+	"github.com/barge-chain/barge/internal/protocol/queue"
 	"github.com/barge-chain/barge/test/harness"
 )
 

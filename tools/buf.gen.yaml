@@ -1,8 +1,8 @@
-# Run by `go generate ./internal/wire`.
+# Run by `go generate ./internal/net/wire`.
 version: v2
 inputs:
-  - directory: ../internal/wire/pb
+  - directory: ../internal/net/wire/pb
 plugins:
   - local: [go, tool, protoc-gen-go]
-    out: ../internal/wire/pb
+    out: ../internal/net/wire/pb
     opt: paths=source_relative

@@ -12,8 +12,8 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/replica"
-	"github.com/barge-chain/barge/internal/trace"
+	"github.com/barge-chain/barge/internal/node/trace"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 // creditIntervals is how far the schedule may trail block time, as in Barge.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 func main() {

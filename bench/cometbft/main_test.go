@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/bench"
-	"github.com/barge-chain/barge/internal/bench/report"
-	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/internal/lab/bench"
+	"github.com/barge-chain/barge/internal/lab/bench/report"
+	"github.com/barge-chain/barge/internal/lab/devnet"
 )
 
 func TestBenchFindsEveryAnswerRight(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 // settingsFile is all that a home has beyond Barge's files.

@@ -27,7 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 // runNode serves until ctx ends.

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/bench"
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/traffic"
+	"github.com/barge-chain/barge/internal/lab/bench"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/lab/traffic"
 )
 
 func init() { register(benchCommand) }

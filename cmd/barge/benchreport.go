@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/barge-chain/barge/internal/bench"
-	"github.com/barge-chain/barge/internal/bench/report"
+	"github.com/barge-chain/barge/internal/lab/bench"
+	"github.com/barge-chain/barge/internal/lab/bench/report"
 )
 
 func benchReportCommand() *cobra.Command {

@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/barge-chain/barge/internal/chaos"
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/recorder"
-	"github.com/barge-chain/barge/internal/wan"
+	"github.com/barge-chain/barge/internal/lab/chaos"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/lab/recorder"
+	"github.com/barge-chain/barge/internal/lab/wan"
 )
 
 func init() { register(chaosCommand) }

@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/barge-chain/barge/internal/audit"
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/node"
-	"github.com/barge-chain/barge/internal/recorder"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/lab/recorder"
+	"github.com/barge-chain/barge/internal/node/node"
 )
 
 type recordFlags struct {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 // Exit codes of the commands that talk to a network.

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 func init() { register(devnetCommand) }

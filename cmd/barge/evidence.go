@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/home"
-	"github.com/barge-chain/barge/internal/node"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/node"
 )
 
 func init() { register(evidenceCommand) }

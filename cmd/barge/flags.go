@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 // addHomeFlag adds the --home of every command that works on one node's folder.

@@ -6,9 +6,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/launch"
-	"github.com/barge-chain/barge/internal/wan"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/node/launch"
 )
 
 func init() { register(initCommand) }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/home"
-	"github.com/barge-chain/barge/internal/launch"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/launch"
 )
 
 func init() {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/barge-chain/barge/internal/home"
-	"github.com/barge-chain/barge/internal/node"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/node"
 )
 
 func init() { register(nodeCommand) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/barge-chain/barge/internal/home"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 func init() { register(recoverCommand) }

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/home"
-	"github.com/barge-chain/barge/internal/token"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/token"
 )
 
 func init() { register(tokenCommand) }

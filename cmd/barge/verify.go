@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/barge-chain/barge/internal/home"
-	"github.com/barge-chain/barge/internal/store"
-	"github.com/barge-chain/barge/internal/wal"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/store"
+	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
 func init() { register(verifyCommand) }

@@ -16,26 +16,17 @@ import (
 
 const module = "github.com/barge-chain/barge/"
 
-// layers lists every package, lowest first. One may import only from the layers before its own.
-var layers = []string{
-	"chain pb durable wan explorer",
-	"client chaintest wire wal store token trace traffic audit consensus rota queue",
-	"p2p api home signer stream shard pool feed catchup",
-	"cargo apitest launch history",
-	"replica devnet",
-	"node sim bench recorder",
-	"report chaos",
-	"barge",
-}
+// layers lists the folders, lowest first. A package may import from its own folder and from those before it.
+var layers = strings.Fields("chain client internal/storage internal/net internal/protocol internal/node internal/lab cmd")
 
-// protocol lists the packages that the simulator must be able to replay from a seed.
-var protocol = strings.Fields("chain consensus rota stream cargo shard queue pool feed signer catchup replica")
+// replayed lists the folders whose code the simulator must be able to replay from a seed.
+var replayed = strings.Fields("chain internal/protocol")
 
 // Ambient inputs that a protocol package may not touch: whole packages with
 // those below them, and single functions.
 var (
 	ambientPackages = strings.Fields("os net syscall io/ioutil io/fs path/filepath crypto/rand hash/maphash runtime unsafe context " +
-		module + "internal/p2p " + module + "internal/home")
+		module + "internal/net/p2p")
 	clocks = strings.Fields("Now Since Until Sleep After AfterFunc Tick NewTimer NewTicker")
 )
 
@@ -43,8 +34,6 @@ type source struct {
 	name   string // relative to the repository
 	syntax *ast.File
 }
-
-func (s source) pkg() string { return path.Base(path.Dir(s.name)) }
 
 // sources parses the product's code, which excludes tests and other modules.
 func sources(t *testing.T) []source {
@@ -81,19 +70,21 @@ func importPath(spec *ast.ImportSpec) string {
 	return unquoted
 }
 
-func layer(pkg string) int {
-	return slices.IndexFunc(layers, func(names string) bool { return slices.Contains(strings.Fields(names), pkg) })
+// folderOf returns the index of the folder that holds a file or package, or -1.
+func folderOf(folders []string, name string) int {
+	return slices.IndexFunc(folders, func(folder string) bool { return strings.HasPrefix(name+"/", folder+"/") })
 }
 
 func TestImportsPointDown(t *testing.T) {
 	for _, s := range sources(t) {
-		if layer(s.pkg()) < 0 {
-			t.Errorf("%s: give the package %s its place in layers", s.name, s.pkg())
+		layer := folderOf(layers, s.name)
+		if layer < 0 {
+			t.Errorf("%s is in none of the layers' folders", s.name)
 			continue
 		}
 		for _, spec := range s.syntax.Imports {
-			if imported, ours := strings.CutPrefix(importPath(spec), module); ours && layer(path.Base(imported)) >= layer(s.pkg()) {
-				t.Errorf("%s imports %s, which is not below it", s.name, imported)
+			if imported, ours := strings.CutPrefix(importPath(spec), module); ours && folderOf(layers, imported) > layer {
+				t.Errorf("%s imports %s, which is in a layer above it", s.name, imported)
 			}
 		}
 	}
@@ -101,7 +92,7 @@ func TestImportsPointDown(t *testing.T) {
 
 func TestProtocolHasNoAmbientInput(t *testing.T) {
 	for _, s := range sources(t) {
-		if slices.Contains(protocol, s.pkg()) {
+		if folderOf(replayed, s.name) >= 0 && !strings.HasPrefix(s.name, "chain/chaintest/") {
 			for _, use := range ambientUses(s) {
 				t.Errorf("%s uses %s: take it from the replica's Host instead", s.name, use)
 			}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/test/harness"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/test/harness"
 )
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/devnet"
+	"github.com/barge-chain/barge/internal/lab/devnet"
 )
 
 // A connection is never reused, so that one to a killed node cannot fail a request to its successor.

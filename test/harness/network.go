@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/devnet"
-	"github.com/barge-chain/barge/internal/home"
-	"github.com/barge-chain/barge/internal/wan"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 // Patience is how long anything may take. It only turns a hang into a failure:

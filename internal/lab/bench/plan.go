@@ -1,0 +1,111 @@
+// Package bench plays Tidewater's traffic against a network, checks every
+// answer, and writes down what happened and when.
+//
+// A run is one [Plan] played on any number of hosts at once. Each host drives
+// and watches only its own nodes, needs no word from the others, and leaves a
+// [Record]. Package report turns the records into figures.
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/lab/traffic"
+)
+
+// Plan is all that the hosts of a run must have in common.
+type Plan struct {
+	Seed  uint64     `json:"seed"`
+	Start chain.Time `json:"start"` // the zero of every [Seconds]
+
+	// Rate is the mean number of posts a second, unless Saturate is set, which
+	// keeps several blocks' worth waiting at all times.
+	Rate     float64 `json:"rate"`
+	Saturate bool    `json:"saturate"`
+	// The run ends after Posts posts, or if that is zero after Duration.
+	Posts    int     `json:"posts"`
+	Duration Seconds `json:"duration"`
+	// Drain is how long after the end a post may still be saved.
+	Drain Seconds `json:"drain"`
+
+	Flood float64 `json:"flood"` // posts a second of a namespace that never retries
+	Reads float64 `json:"reads"` // a second, in the whole network
+
+	// ProposerFault, if set, hits the current proposer once in every
+	// FaultEvery, and is undone half of that later.
+	ProposerFault FaultKind `json:"proposer_fault"`
+	FaultEvery    Seconds   `json:"fault_every"`
+	// KillValidators is how many validators die for good at KillAt.
+	KillValidators int     `json:"kill_validators"`
+	KillAt         Seconds `json:"kill_at"`
+}
+
+// Validate says what is wrong with p, in the words of the command line.
+func (p Plan) Validate() error {
+	switch {
+	case !(p.Rate > 0) || !(p.Flood >= 0) || !(p.Reads >= 0):
+		return errors.New("--rate must be positive, and --flood and --reads must not be negative")
+	case p.Posts < 0 || p.Posts == 0 && p.Duration <= 0 || p.Drain <= 0:
+		return errors.New("--posts, --duration and --drain must be positive")
+	case p.Saturate && p.Posts > 0:
+		return errors.New("--saturate runs for a --duration, not for a number of --posts")
+	case p.ProposerFault != "" && p.ProposerFault != Kill && p.ProposerFault != Freeze:
+		return fmt.Errorf("--proposer-fault must be %s or %s, not %q", Kill, Freeze, p.ProposerFault)
+	case p.ProposerFault != "" && p.KillValidators > 0:
+		return errors.New("choose one of --proposer-fault and --kill-validators")
+	case p.ProposerFault != "" && (p.FaultEvery <= 0 || p.FaultEvery >= p.Length()):
+		return errors.New("--fault-every must be positive and shorter than the run")
+	case p.KillValidators < 0 || p.KillValidators > 0 && (p.KillAt < 0 || p.KillAt >= p.Length()):
+		return errors.New("--kill-validators must be positive, and --kill-at within the run")
+	}
+	return nil
+}
+
+// HasFaults reports whether the run needs control over the nodes' processes.
+func (p Plan) HasFaults() bool { return p.ProposerFault != "" || p.KillValidators > 0 }
+
+// Schedule returns the posts whose waits are measured, on all hosts together.
+func (p Plan) Schedule() (posts []traffic.Post) {
+	if p.Saturate {
+		return nil
+	}
+	for post := range traffic.Tidewater(p.Seed, p.Rate) {
+		if p.Posts > 0 && len(posts) == p.Posts || p.Posts == 0 && secondsOf(post.At) >= p.Duration {
+			break
+		}
+		posts = append(posts, post)
+	}
+	return posts
+}
+
+// Length is how long the load lasts.
+func (p Plan) Length() Seconds {
+	if p.Posts == 0 {
+		return p.Duration
+	}
+	return secondsOf(p.Schedule()[p.Posts-1].At)
+}
+
+// End is when the last host stops waiting for its posts.
+func (p Plan) End() time.Time { return p.Start.Std().Add((p.Length() + p.Drain).Duration()) }
+
+func (p Plan) floodSchedule() iter.Seq[traffic.Post] {
+	return func(yield func(traffic.Post) bool) {
+		if p.Flood == 0 {
+			return
+		}
+		length := p.Length()
+		for post := range traffic.Flood(p.Seed, p.Flood) {
+			if secondsOf(post.At) >= length || !yield(post) {
+				return
+			}
+		}
+	}
+}
+
+// LeadIn is how long before [Plan.Start] a host begins, so that it has seen the
+// chain's schedule and its last commit by then.
+func LeadIn(g *chain.Genesis) time.Duration { return time.Second + 2*g.BlockInterval.Duration }

@@ -1,0 +1,131 @@
+package report
+
+import (
+	"encoding/xml"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/barge-chain/barge/internal/lab/bench"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// steady is the record of a minute with a full block each second, sealed at
+// x.25 s and committed at x.5 s, except at the heights that are left out.
+func steady(skip func(height int) bool) *bench.Record {
+	node := &bench.Log{Name: "v000", Role: home.Validator}
+	r := &bench.Record{Plan: bench.Plan{Saturate: true, Duration: 60}, Interval: 1, MaxBlobs: 2, AllNodes: 1, Nodes: []*bench.Log{node}}
+	for height := 1; height <= 63; height++ {
+		if second := Seconds(height - 3); skip == nil || !skip(height) {
+			r.Blocks = append(r.Blocks, bench.Block{Height: uint64(height), Slot: second + 0.25, Proposer: "v000", Blobs: 2, Bytes: 1000})
+			node.Commits = append(node.Commits, bench.Event{At: second + 0.5, Height: uint64(height)})
+		}
+	}
+	return r
+}
+
+func mustReport(t *testing.T, record *bench.Record) *Report {
+	t.Helper()
+	r, err := New([]*bench.Record{record})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func expect[T ~float64](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if got != want && !(math.Abs(float64(got-want)) < 1e-9) {
+		t.Errorf("%s is %v, want %v", what, got, want)
+	}
+}
+
+func TestIdealIsAQueueServedOnTheChainsSchedule(t *testing.T) {
+	record := steady(nil)
+	for _, due := range []Seconds{0.1, 0.3, 0.3, 0.3, 1.0, 1.2, 7.25} {
+		record.Posts = append(record.Posts, bench.Post{Due: due})
+	}
+	posts := mustReport(t, record).posts
+	for i, want := range []Seconds{0.15, 0.95, 0.95, 1.95, 1.25, 2.05, 0} {
+		expect(t, fmt.Sprint("the ideal wait of post ", i), posts[i].Ideal, want)
+	}
+}
+
+func TestP99CountsTheUnsaved(t *testing.T) {
+	for unsaved, want := range map[int]Seconds{10: 1, 11: bench.Never} {
+		record := steady(nil)
+		for i := range 1000 {
+			record.Posts = append(record.Posts, bench.Post{Answered: 1, Height: uint64(max(i+1-unsaved, 0))})
+		}
+		expect(t, fmt.Sprint("the p99 with ", unsaved, " of 1000 unsaved"), mustReport(t, record).Wait.P99, want)
+	}
+}
+
+func TestPace(t *testing.T) {
+	r := mustReport(t, steady(nil))
+	expect(t, "blocks a second", r.BlocksPerSecond, 1)
+	expect(t, "blobs a second", r.BlobsPerSecond, 2)
+	expect(t, "the longest gap", r.LongestGap, 1)
+
+	hiccups := steady(func(height int) bool { return height >= 23 && height <= 25 || height == 30 })
+	hiccups.Plan.KillValidators, hiccups.Plan.KillAt = 1, 20
+	r = mustReport(t, hiccups)
+	expect(t, "blocks a second with four missing", r.BlocksPerSecond, 56.0/60)
+	expect(t, "the longest gap with three missing", r.LongestGap, 4)
+	expect(t, "the recovery", r.Recovery, 8.5)
+
+	halt := steady(func(height int) bool { return height >= 23 })
+	halt.Plan = hiccups.Plan
+	r = mustReport(t, halt)
+	expect(t, "the longest gap of a halted chain", r.LongestGap, 40.5)
+	expect(t, "its recovery", r.Recovery, bench.Never)
+}
+
+func TestUsageIsPerBlockAndPerByte(t *testing.T) {
+	record := steady(nil)
+	record.Nodes[0].Samples = []bench.Sample{{At: 0, CPU: 5, Received: 100}, {At: 15, RSS: 9e6}, {At: 30, CPU: 5.6, Received: 75_100, Written: 36_000}}
+	u := mustReport(t, record).Usage[0]
+	expect(t, "CPU a block", u.CPUPerBlock.Mean, 20)
+	expect(t, "peak memory", u.MemoryPeak.Max, 9)
+	expect(t, "bytes received a byte", u.Received.Mean, 2.5)
+	expect(t, "bytes written a byte", u.Written.Mean, 1.2)
+
+	record.Nodes[0].Samples[2].Started++
+	if usage := mustReport(t, record).Usage; len(usage) > 0 {
+		t.Errorf("the counters of a restarted node gave %v", usage)
+	}
+}
+
+func TestStagesFollowABlobAndPlot(t *testing.T) {
+	record := steady(nil)
+	record.Posts = []bench.Post{{Blob: "b", Due: 1.5, Answered: 2.75, Node: "v000", Height: 5}}
+	record.Nodes[0].Trace = []bench.Event{
+		{At: 1.51, Kind: replica.Offered, Hash: "b"},
+		{At: 1.6, Kind: replica.PartSigned, Height: 5, Hash: "another"},
+		{At: 1.7, Kind: replica.PartSigned, Height: 5, Hash: "b"},
+		{At: 2.25, Kind: replica.Sealed, Height: 5},
+		{At: 2.35, Kind: replica.Precommitted, Height: 5},
+		{At: 2.47, Kind: replica.Decided, Height: 5},
+		{At: 2.5, Kind: replica.Committed, Height: 5},
+	}
+	r := mustReport(t, record)
+	for i, want := range []Seconds{0.01, 0.19, 0.55, 0.1, 0.12, 0.03, 0.25} {
+		expect(t, "the stage "+StageNames[i], r.Stages[0].Stages[i], want)
+	}
+	expect(t, "seal to commit", r.SealToCommit.P50, 0.25)
+	for _, svg := range []string{r.plotWaits(), r.plotTimeline(), r.plotStages()} {
+		if err := xml.Unmarshal([]byte(svg), new(struct{})); err != nil || strings.Contains(svg, "%!") {
+			t.Errorf("a plot is malformed: %v\n%s", err, svg)
+		}
+	}
+}
+
+func TestRecordsOfTwoRunsAreRefused(t *testing.T) {
+	other := steady(nil)
+	other.Host, other.Plan.Seed = "other", 2
+	if _, err := New([]*bench.Record{steady(nil), other}); err == nil {
+		t.Error("they were merged")
+	}
+}

@@ -1,0 +1,127 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/barge-chain/barge/internal/lab/bench"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// StageNames are the consecutive parts of a wait. They end when:
+var StageNames = []string{
+	"origin",    // a validator has the blob
+	"queue",     // the proposer streams it as a part
+	"seal",      // the proposer seals the block
+	"prevote",   // the validators near the entry node have a quorum of prevotes, and precommit
+	"precommit", // they have a quorum of precommits
+	"disk",      // they have committed
+	"follower",  // the entry node has committed and answered
+}
+
+// StageSplit is the mean length of each stage in a group of posts.
+type StageSplit struct {
+	Group  string    `json:"group"`
+	Posts  int       `json:"posts"` // of which the whole trace is known
+	Stages []Seconds `json:"stages"`
+	Ideal  Seconds   `json:"ideal"`
+}
+
+// milestone names something that happened, to a blob, to a height, or to a height in a region.
+type milestone struct {
+	kind   replica.EventKind
+	height uint64
+	blob   bench.ID
+	region string
+}
+
+// milestones says when, once for each validator that traced it.
+type milestones struct {
+	*run
+	times   map[milestone][]Seconds
+	regions map[string]string // of nodes
+}
+
+func (r *run) milestones() milestones {
+	m := milestones{r, map[milestone][]Seconds{}, map[string]string{}}
+	for _, node := range r.Nodes {
+		m.regions[node.Name] = node.Region
+		victim := slices.ContainsFunc(r.Faults, func(f bench.Fault) bool { return f.Node == node.Name })
+		for _, e := range node.Trace {
+			key := milestone{kind: e.Kind, height: e.Height, blob: e.Hash}
+			switch block := r.blocks[e.Height]; e.Kind {
+			case replica.Offered:
+				key.height = 0
+			case replica.PartSigned, replica.Sealed:
+				if node.Name != block.Proposer {
+					continue
+				}
+			default:
+				// What a victim commits when it comes back only says how long it was down.
+				if key.region = node.Region; victim || e.Round != block.Round && e.Kind == replica.Precommitted {
+					continue
+				}
+			}
+			m.times[key] = append(m.times[key], e.At)
+		}
+	}
+	return m
+}
+
+// split returns the stages of a post's wait, or nil if it was not traced all the
+// way. They add up to the wait, but each may be off by the skew of two clocks.
+func (m milestones) split(p bench.Post) []Seconds {
+	region := m.regions[p.Node]
+	stages, last := make([]Seconds, 0, len(StageNames)), p.Due
+	for _, key := range []milestone{
+		{kind: replica.Offered, blob: p.Blob},
+		{kind: replica.PartSigned, height: p.Height, blob: p.Blob},
+		{kind: replica.Sealed, height: p.Height},
+		{kind: replica.Precommitted, height: p.Height, region: region},
+		{kind: replica.Decided, height: p.Height, region: region},
+		{kind: replica.Committed, height: p.Height, region: region},
+	} {
+		times := spreadOf(m.times[key])
+		if times.Count == 0 {
+			return nil
+		}
+		stages, last = append(stages, times.P50-last), times.P50
+	}
+	return append(stages, p.Answered-last)
+}
+
+func (m milestones) sealToCommit() Spread {
+	var spans []Seconds
+	for key, commits := range m.times {
+		seals := m.times[milestone{kind: replica.Sealed, height: key.height}]
+		if key.kind != replica.Committed || len(seals) == 0 || seals[0] < 0 || seals[0] > m.length {
+			continue
+		}
+		for _, at := range commits {
+			spans = append(spans, at-seals[0])
+		}
+	}
+	return spreadOf(spans)
+}
+
+func stageSplits(posts []post) (splits []StageSplit) {
+	posts = slowestFirst(posts)
+	for _, percent := range []int{100, 5, 1} {
+		group := slices.DeleteFunc(slices.Clone(posts[:(len(posts)*percent+99)/100]), func(p post) bool { return p.Stages == nil })
+		if len(group) == 0 {
+			continue
+		}
+		split := StageSplit{Group: fmt.Sprintf("slowest %d%%", percent), Posts: len(group), Stages: make([]Seconds, len(StageNames))}
+		if percent == 100 {
+			split.Group = "all"
+		}
+		for _, p := range group {
+			split.Ideal += p.Ideal / Seconds(len(group))
+			for i, stage := range p.Stages {
+				split.Stages[i] += stage / Seconds(len(group))
+			}
+		}
+		splits = append(splits, split)
+	}
+	return splits
+}

@@ -1,0 +1,190 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/lab/traffic"
+	"github.com/barge-chain/barge/internal/node/home"
+)
+
+const (
+	maxFailures = 20
+	// retryPause follows a request that reached no node, or one that could not help.
+	retryPause = 100 * time.Millisecond
+)
+
+// Site is the network as one host sees it.
+type Site struct {
+	*devnet.Network
+	// Host names the machine whose nodes this run drives, over loopback. If it is
+	// empty, the run drives every node at the address that the network lists.
+	Host  string
+	Token string
+	Fleet devnet.Fleet // the processes of those nodes; needed only for faults
+}
+
+// Local returns the nodes that the run drives.
+func (s Site) Local() []devnet.Node {
+	if s.Host == "" {
+		return s.Nodes
+	}
+	return s.On(s.Host)
+}
+
+// local is a node of this host.
+type local struct {
+	client.Node
+	admin string // empty if out of reach
+	log   *Log
+}
+
+// run is one host playing its share of a plan.
+type run struct {
+	Site
+	plan   Plan
+	length Seconds
+	start  time.Time // carries the monotonic clock
+	end    time.Time // of the drain
+
+	nodes   []*local
+	entries []*local // those of nodes that take posts and reads
+	// entryOf is each sequencer's place in entries, or -1 if it is at another host.
+	entryOf   [traffic.Sequencers]int
+	readShare float64
+
+	ledger  ledger
+	load    sync.WaitGroup // posts, reads and faults
+	reading chan struct{}  // holds a token for each read in flight
+
+	mu       sync.Mutex
+	record   Record
+	receipts []chain.Receipt
+}
+
+// Run plays this host's share of a valid plan. Wrong answers are not errors:
+// they are in the record.
+func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
+	transport := &http.Transport{MaxIdleConnsPerHost: maxReadsInFlight, DisableCompression: true}
+	defer transport.CloseIdleConnections()
+	r := newRun(plan, site, &http.Client{Transport: transport})
+	if r.now() > 0 {
+		return nil, fmt.Errorf("the start, %s, has passed; choose a later --start-at", plan.Start)
+	}
+	r.sleepUntil(ctx, -secondsOf(LeadIn(site.Genesis)))
+
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	var watchers sync.WaitGroup
+	for _, node := range r.nodes {
+		watchers.Go(func() { r.watch(watching, node) })
+		watchers.Go(func() { r.sample(watching, node) })
+	}
+
+	loading, stopLoading := context.WithDeadline(ctx, r.end)
+	defer stopLoading()
+	r.startPosts(loading)
+	r.load.Go(func() { r.readAll(loading) })
+	r.load.Go(func() { r.killValidators(loading) })
+	r.load.Go(func() { r.hitProposers(loading) })
+	r.load.Wait()
+	r.awaitEmptyQueue(loading)
+	r.checkReceipts(ctx)
+	r.checkProcesses()
+	stopWatching()
+	watchers.Wait()
+
+	r.record.Blocks = r.ledger.summary(plan.Start)
+	return &r.record, ctx.Err()
+}
+
+func newRun(plan Plan, site Site, httpClient *http.Client) *run {
+	r := &run{
+		Site: site, plan: plan, length: plan.Length(), end: plan.End(),
+		start:   time.Now().Add(time.Until(plan.Start.Std())),
+		ledger:  ledger{genesis: site.Genesis, blocks: map[uint64]client.Block{}, placed: map[chain.BlobRef]chain.Time{}},
+		reading: make(chan struct{}, maxReadsInFlight),
+		record: Record{
+			Plan: plan, Host: site.Host, AllNodes: len(site.Nodes),
+			Interval: secondsOf(site.Genesis.BlockInterval.Duration), MaxBlobs: site.Genesis.MaxBlobs,
+			Reads: Reads{Micros: map[int64]int{}, Unanswered: map[string]int{}},
+		},
+	}
+	for _, node := range site.Local() {
+		l := &local{
+			Node: client.Node{URL: node.API, Token: site.Token, HTTP: httpClient},
+			log:  &Log{Name: node.Name, Role: node.Role, Region: node.Region},
+		}
+		if site.Host != "" && !home.IsLoopback(node.P2P) {
+			l.URL = strings.Replace(node.API, "//"+node.Host()+":", "//127.0.0.1:", 1)
+		}
+		if site.Host != "" || home.IsLoopback(node.P2P) {
+			l.admin = node.Admin
+		}
+		r.nodes, r.record.Nodes = append(r.nodes, l), append(r.record.Nodes, l.log)
+	}
+	r.seatSequencers()
+	return r
+}
+
+// seatSequencers deals the sequencers to the followers of all hosts, or for lack of any to the validators.
+func (r *run) seatSequencers() {
+	all := r.Followers()
+	if len(all) == 0 {
+		all = r.Validators()
+	}
+	r.entries = slices.DeleteFunc(slices.Clone(r.nodes), func(l *local) bool { return l.log.Role != all[0].Role })
+	r.readShare = float64(len(r.entries)) / float64(len(all))
+	order := r.commonRandom().Perm(len(all))
+	for sequencer := range r.entryOf {
+		name := all[order[sequencer%len(all)]].Name
+		r.entryOf[sequencer] = slices.IndexFunc(r.entries, func(l *local) bool { return l.log.Name == name })
+	}
+}
+
+// commonRandom draws the same numbers on every host.
+func (r *run) commonRandom() *rand.Rand { return rand.New(rand.NewPCG(r.plan.Seed, r.plan.Seed)) }
+
+// awaitEmptyQueue waits for a block with room that was sealed after the load
+// ended. That is how a host knows that the others' posts are through as well.
+func (r *run) awaitEmptyQueue(ctx context.Context) {
+	end := r.plan.Start.Add((r.length + r.record.Interval).Duration())
+	for sleep(ctx, retryPause) {
+		if tip := r.ledger.last(); tip.Time > end && len(tip.Blobs) < r.Genesis.MaxBlobs {
+			return
+		}
+	}
+}
+
+// failf records a wrong answer.
+func (r *run) failf(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.record.Failures) < maxFailures {
+		r.record.Failures = append(r.record.Failures, fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *run) now() Seconds { return secondsOf(time.Since(r.start)) }
+
+func (r *run) sleepUntil(ctx context.Context, at Seconds) bool {
+	return sleep(ctx, (at - r.now()).Duration())
+}
+
+// sleep reports whether ctx is still alive afterwards.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/trace"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+const (
+	// samplePeriod is long enough to cost a node little, and short enough that its trace is still there.
+	samplePeriod  Seconds = 15
+	sampleTimeout         = 3 * time.Second
+)
+
+// sample reads a node's metrics, and a validator's trace, from the start of the load to its
+// end, and the rest of the trace when ctx ends. A node that is down just leaves a gap.
+func (r *run) sample(ctx context.Context, node *local) {
+	early := Seconds(rand.Float64()) // so that a host's nodes are not all asked at once
+	periods := math.Ceil(float64(r.length / samplePeriod))
+	traced := time.Now().UnixNano()
+	for i := 0.0; i <= periods && r.sleepUntil(ctx, r.length*Seconds(i/periods)-early); i++ {
+		if text, ok := node.fetch(node.URL + "/metrics"); ok {
+			node.log.Samples = append(node.log.Samples, parseSample(r.now(), string(text)))
+		}
+		traced = r.collectTrace(node, traced)
+	}
+	<-ctx.Done()
+	r.collectTrace(node, traced)
+}
+
+// collectTrace keeps the events after a time that end a stage of a wait, and returns the time of the last.
+func (r *run) collectTrace(node *local, after int64) int64 {
+	if node.admin == "" || node.log.Role != home.Validator {
+		return after
+	}
+	var events []trace.Event
+	if text, ok := node.fetch(fmt.Sprintf("http://%s/debug/trace?after=%d", node.admin, after)); !ok || json.Unmarshal(text, &events) != nil {
+		return after
+	}
+	for _, e := range events {
+		after = e.At
+		kept := Event{At: secondsOf(time.Unix(0, e.At).Sub(r.plan.Start.Std())), Kind: replica.EventKind(e.Kind), Height: e.Height, Round: e.Round}
+		switch kept.Kind {
+		case replica.Offered, replica.PartSigned:
+			kept.Hash = idOf(e.Hash)
+		case replica.Sealed, replica.Precommitted, replica.Decided, replica.Committed:
+		default:
+			continue
+		}
+		node.log.Trace = append(node.log.Trace, kept)
+	}
+	return after
+}
+
+func (l *local) fetch(url string) ([]byte, bool) {
+	impatient := *l.HTTP
+	impatient.Timeout = sampleTimeout
+	response, err := impatient.Get(url)
+	if err != nil {
+		return nil, false
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return body, err == nil && response.StatusCode == http.StatusOK
+}
+
+// parseSample picks a few series out of Prometheus's text, each summed over its labels.
+func parseSample(at Seconds, text string) Sample {
+	s := Sample{At: at}
+	fields := map[string]*float64{
+		"process_start_time_seconds":     &s.Started,
+		"process_cpu_seconds_total":      &s.CPU,
+		"process_resident_memory_bytes":  &s.RSS,
+		"barge_p2p_received_bytes_total": &s.Received,
+		"barge_p2p_sent_bytes_total":     &s.Sent,
+		"barge_disk_written_bytes_total": &s.Written,
+	}
+	for line := range strings.Lines(text) {
+		if field := fields[line[:max(strings.IndexAny(line, "{ "), 0)]]; field != nil {
+			value, _ := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndexByte(line, ' ')+1:]), 64)
+			*field += value
+		}
+	}
+	return s
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/shard"
+)
+
+// These are messages that are valid, and cost their receiver far more than their sender.
+
+// worstBacklog runs for a while, and returns the longest queue on an honest validator's uplink.
+func (w *world) worstBacklog(d time.Duration) (worst time.Duration) {
+	for end := w.now + d; w.now < end && len(w.failures) == 0; w.run(10 * time.Millisecond) {
+		for _, n := range w.running() {
+			worst = max(worst, n.process.uplinkFree-w.now)
+		}
+	}
+	return worst
+}
+
+func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
+	s := plain(1, 16, 0)
+	s.codec = false
+	for id := range 5 {
+		s.liars[id] = []string{}
+	}
+	stage(t, s, func(w *world) {
+		w.run(2 * time.Second)
+		for i, l := range w.plot.liars {
+			blob := smallBallast()[i]
+			piece := shard.NewCoder(w.chain.Genesis).Split(blob, l.node.key)[0]
+			l.broadcast(&wire.Offer{Refs: []chain.BlobRef{blob.Ref("junk")}})
+			w.every(w.fate, 40*time.Millisecond, func() bool {
+				for _, s := range l.node.process.sockets() {
+					s.far.deliver(piece) // It does no relaying itself, so its link has room for this.
+				}
+				return true
+			})
+		}
+		if backlog := w.worstBacklog(8 * time.Second); backlog > 3*time.Second {
+			t.Errorf("an honest validator had %s of sending to do", backlog)
+		}
+		w.calm()
+	})
+}
+
+func TestAFollowerThatKeepsAskingIsNotFedAgainAndAgain(t *testing.T) {
+	s := plain(1, 4, 1)
+	s.load, s.blobSize, s.liars[4] = 0.8, chain.MaxBlobSize, []string{}
+	stage(t, s, func(w *world) {
+		w.run(2 * time.Second)
+		l := w.plot.liars[0]
+		w.every(w.fate, 2*time.Millisecond, func() bool {
+			l.broadcast(&wire.Follow{Feed: true, Height: l.tip().Height})
+			return true
+		})
+		if backlog := w.worstBacklog(3 * time.Second); backlog > time.Second {
+			t.Errorf("a validator had %s of sending to do", backlog)
+		}
+	})
+}
+
+// Each vote that is later than the last costs a signature check on the replica's one goroutine.
+func TestAMessageStuffedWithOneValidatorsVotesGetsItsSenderBanned(t *testing.T) {
+	s := plain(1, 4, 0)
+	s.liars[0] = []string{}
+	stage(t, s, func(w *world) {
+		w.run(2 * time.Second)
+		l, stuffed := w.plot.liars[0], &wire.Votes{}
+		for round := range wire.MaxVotes {
+			stuffed.Votes = append(stuffed.Votes, l.sign(chain.Position{Height: 1000, Round: round, Step: chain.Prevote}, chain.Hash{}))
+		}
+		l.broadcast(stuffed)
+		w.calm()
+	}, "ban")
+}
+
+func TestAFollowerThatWithholdsLosesTheValidatorsOnePlace(t *testing.T) {
+	s := plain(1, 1, 5)
+	s.liars[1] = []string{"withheld feed"}
+	stage(t, s, func(w *world) {
+		validator, liar, honest := w.nodes[0], w.nodes[1], w.nodes[2:]
+		w.run(time.Second)
+		for _, n := range honest {
+			n.contacts = []wire.Contact{validator.contact}
+			n.process.kill(3 * time.Second)
+		}
+		w.run(8 * time.Second)
+		if upstream := liar.process.replica.Status().Upstream; upstream != validator.contact.Name {
+			t.Fatalf("the liar follows %q", upstream)
+		}
+		w.run(30 * time.Second)
+		validatorsChild := func(n *node) bool { return n.process.replica.Status().Upstream == validator.contact.Name }
+		if !slices.ContainsFunc(honest, validatorsChild) {
+			t.Error("the liar has kept its place")
+		}
+	})
+}

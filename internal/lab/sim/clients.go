@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/protocol/pool"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+var namespaces = []chain.Namespace{"alpha", "alpha", "beta", "gamma"}
+
+// clients post to honest nodes and read from them.
+type clients struct {
+	world *world
+	dice
+	quiet   bool  // no new posts
+	shunned *node // gets no posts but a script's
+	posts   []*post
+	waiting []*request
+}
+
+// post is blobs that a client keeps sending until it has their receipts.
+type post struct {
+	namespace chain.Namespace
+	blobs     []chain.Blob
+	saved     bool
+}
+
+// request is a post that a process has taken on, and so must answer.
+type request struct {
+	*post
+	entry *process
+	began time.Time
+}
+
+func newClients(w *world) *clients { return &clients{world: w, dice: newDice(w.seed, 4)} }
+
+func (c *clients) start() {
+	w := c.world
+	w.every(c.dice, time.Duration(float64(w.interval)/w.load/float64(w.maxBlobs)), func() bool {
+		if !c.quiet {
+			p := c.compose()
+			if c.send(p); c.chance(0.1) { // An impatient client does not wait to be refused.
+				c.retry(p)
+			}
+		}
+		return !c.quiet
+	})
+	w.every(c.dice, w.interval/2, func() bool {
+		if running := w.running(); len(running) > 0 {
+			p := oneOf(c.dice, running...).process
+			p.do(func() { c.read(p, 1+c.Uint64N(p.tip()+1)) })
+		}
+		return true
+	})
+}
+
+// compose makes a post or a batch. Some repeat an earlier one, or one of its blobs.
+func (c *clients) compose() *post {
+	w := c.world
+	p := &post{namespace: oneOf(c.dice, namespaces...)}
+	if len(c.posts) > 0 && c.chance(0.2) {
+		earlier := oneOf(c.dice, c.posts...)
+		if p.blobs = slices.Clone(earlier.blobs[:1+c.IntN(len(earlier.blobs))]); c.chance(0.7) {
+			p.namespace = earlier.namespace
+		}
+	}
+	for want := oneOf(c.dice, 1, 1, 1, 1+c.IntN(w.maxBlobs)); len(p.blobs) < want; {
+		blob := chaintest.Blob(c.bytes(oneOf(c.dice, w.blobSize, 1+c.IntN(w.blobSize))))
+		if !slices.ContainsFunc(p.blobs, blob.Ref("").Matches) {
+			p.blobs = append(p.blobs, blob)
+		}
+	}
+	c.posts = append(c.posts, p)
+	return p
+}
+
+func (c *clients) send(p *post) {
+	w := c.world
+	// An archive that has missed a pruned block can never answer.
+	entries := slices.DeleteFunc(w.running(), func(n *node) bool { return n.archive || n == c.shunned })
+	if len(entries) == 0 {
+		c.retry(p)
+		return
+	}
+	c.sendTo(oneOf(c.dice, entries...), p)
+}
+
+func (c *clients) sendTo(n *node, p *post) {
+	w := c.world
+	r := &request{p, n.process, w.clock()}
+	c.waiting = append(c.waiting, r)
+	r.entry.do(func() {
+		w.log("%s is posted %d blobs, %s first", r.entry.node, len(p.blobs), short(p.blobs[0].Commitment()))
+		r.entry.replica.Post(p.namespace, p.blobs, func(receipts []chain.Receipt, err error) { c.answered(r, receipts, err) })
+	})
+}
+
+func (c *clients) retry(p *post) {
+	c.world.after(c.between(c.world.interval/4, 2*c.world.interval), func() {
+		if !p.saved {
+			c.world.coverage["post retried"]++
+			c.send(p)
+		}
+	})
+}
+
+func (c *clients) answered(r *request, receipts []chain.Receipt, err error) {
+	w := c.world
+	if r.entry.dead {
+		return
+	}
+	i := slices.Index(c.waiting, r)
+	if i < 0 {
+		w.fail("%s answered a post twice", r.entry.node)
+		return
+	}
+	c.waiting = slices.Delete(c.waiting, i, i+1)
+	if err != nil {
+		w.note("post refused", "by %s: %v", r.entry.node, err)
+		c.retry(r.post)
+		return
+	}
+	r.saved = true
+	w.note("post saved", "at %s, %s first", r.entry.node, short(r.blobs[0].Commitment()))
+	w.witness.audit.Observe(audit.Post{
+		Began: r.began, Ended: w.clock(), Node: r.entry.String(),
+		Blobs: pool.Refs(r.namespace, r.blobs), Answer: audit.OK, Receipts: receipts, WrongClock: r.entry.jumped,
+	})
+}
+
+// abandon tries elsewhere the posts of a process that has ended.
+func (c *clients) abandon(p *process) {
+	c.waiting = slices.DeleteFunc(c.waiting, func(r *request) bool {
+		if r.entry == p {
+			c.retry(r.post)
+		}
+		return r.entry == p
+	})
+}
+
+// read asks a store for a block's blobs, as the API would, and reports whether none was damaged.
+func (c *clients) read(p *process, height uint64) (sound bool) {
+	w := c.world
+	bounds := p.store.Bounds()
+	if height > bounds.Tip.Height {
+		return true
+	}
+	h, err := p.store.Header(height)
+	if err != nil {
+		w.fail("%s has no header %d below its tip: %v", p.node, height, err)
+		return false
+	}
+	w.witness.audit.Observe(audit.BlockRead{Began: w.clock(), Ended: w.clock(), Node: p.String(), Height: height, Answer: audit.OK, Got: h.Hash()})
+	for i := range h.Blobs {
+		read := audit.Read{Began: w.clock(), Ended: w.clock(), Node: p.String(), Height: height, Index: i, Answer: audit.Unclear}
+		switch blob, err := p.store.Blob(height, i); {
+		case height < bounds.Earliest:
+			read.Answer = audit.Expired
+		case err == nil:
+			read.Answer, read.Got = audit.OK, chain.Sum(blob.Bytes())
+		case errors.Is(err, store.ErrDamaged) && p.rotted:
+			w.note("damage found", "in block %d of %s", height, p.node)
+			p.do(func() { p.replica.Repair(height) })
+			return false
+		}
+		w.witness.audit.Observe(read)
+	}
+	return true
+}

@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"errors"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+// invent gives the chain a past that ends at the present. The validators
+// that signed it hold all of it, and the other nodes may have left early.
+func (w *world) invent() {
+	blocks, tip := make([]chain.Block, w.history), w.chain.Anchor()
+	for i := range blocks {
+		blocks[i] = w.chain.Block(tip, "past", chaintest.Blob(w.fate.bytes(16)))
+		tip = blocks[i].Header().Anchor()
+		w.witness.headers[tip.Height] = blocks[i].Header()
+		w.witness.audit.Observe(audit.Block{Proof: blocks[i].Proof()})
+	}
+	w.witness.height = tip.Height
+	last := blocks[len(blocks)-1].Certificate()
+	for _, n := range w.nodes {
+		held := blocks
+		if last.Signers.Has(n.id) {
+			log, _, err := wal.Open(n.disk, logPath)
+			check(err)
+			must(must(signer.Open(w.chain.Genesis, n.key, log, nil)).Vote(last.Position, last.Digest))
+			check(log.Close())
+		} else if w.fate.chance(0.7) {
+			held = blocks[:w.fate.IntN(len(blocks)/4)]
+		}
+		s := must(n.openStore(n.disk))
+		check(errors.Join(s.Commit(held...), s.Close()))
+	}
+}

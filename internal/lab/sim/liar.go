@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// liar makes a node Byzantine from the outside. An honest replica keeps it in
+// step with the chain, and its tactics change what that replica says.
+type liar struct {
+	*plot
+	node    *node
+	tactics []string
+	forged  map[wire.Message]wire.Message // so that a camp is told one story
+}
+
+// tactic is one way of lying.
+type tactic struct {
+	// rewrite returns what a node is sent in place of m, or nil.
+	rewrite func(l *liar, to *node, m wire.Message) wire.Message
+	// act is called about once a block.
+	act func(l *liar)
+}
+
+func (l *liar) uses(name string) bool { return slices.Contains(l.tactics, name) }
+
+// targets reports whether n is in the camp that is treated worse.
+func (l *liar) targets(n *node) bool { return l.camps[n.id] }
+
+// relay sends on what the liar's replica, or its twin, wants to say.
+func (l *liar) relay(from *process, to *node, m wire.Message) {
+	if l.uses("twins") && len(wire.Statements(m)) > 0 && from.shadow != l.targets(to) {
+		l.world.coverage["lie: twins"]++
+		return
+	}
+	for _, name := range l.tactics {
+		if rewrite := tactics[name].rewrite; rewrite != nil && m != nil {
+			truth := m
+			if m = rewrite(l, to, m); m != truth {
+				l.world.coverage["lie: "+name]++
+			}
+		}
+	}
+	if m != nil {
+		l.send(to, m)
+	}
+}
+
+// send lets through only what p2p would hand to a replica.
+func (l *liar) send(to *node, m wire.Message) {
+	if m, err := l.world.limits.Decode(wire.Encode(m)); err == nil {
+		l.world.witness.sent(l.node, m)
+		l.node.process.transmit(to, m)
+	}
+}
+
+// broadcast sends m to every peer.
+func (l *liar) broadcast(m wire.Message) {
+	for _, s := range l.node.process.sockets() {
+		l.send(s.far.owner.node, m)
+	}
+}
+
+// intercept returns what the liar's replica gets to see of a message, or nil.
+func (l *liar) intercept(from *node, m wire.Message) wire.Message {
+	switch m := m.(type) {
+	case *wire.Recollection: // Its own lies would scare it into silence.
+		return &wire.Recollection{Nonce: m.Nonce, Tip: m.Tip}
+	case *wire.Post:
+		if l.uses("swallowed posts") {
+			l.world.coverage["lie: swallowed posts"]++
+			l.send(from, &wire.PostReply{ID: postID(m), Accepted: true})
+			return nil
+		}
+	}
+	return m
+}
+
+func (l *liar) sign(at chain.Position, digest chain.Hash) chain.Statement {
+	c := claim{l.node.id, at, digest}
+	if _, ok := l.signed[c]; !ok {
+		l.signed[c] = l.world.chain.SignStatement(l.node.key, at, digest)
+	}
+	return l.signed[c]
+}
+
+// reseal replaces the liar's own seal with one for a fresh header, after change has edited it.
+func (l *liar) reseal(m wire.Message, change func(*chain.Header)) wire.Message {
+	seal, ok := m.(*wire.Seal)
+	if !ok || seal.Statement.Signer != l.node.id {
+		return m
+	}
+	if l.forged[m] == nil {
+		w, at := l.world, seal.Statement.Position
+		parent, known := w.witness.anchor(at.Height - 1)
+		if !known {
+			return m
+		}
+		draft := *seal.Header
+		draft.Round, draft.Proposer, draft.Missed = at.Round, l.node.id, w.witness.order(at.Height).Before(at.Round)
+		draft.Time = max(draft.Time, l.node.process.Clock())
+		change(&draft)
+		h := w.chain.Extend(parent, draft)
+		l.forged[m] = &wire.Seal{Statement: l.sign(at, h.Hash()), Header: h}
+	}
+	return l.forged[m]
+}
+
+// meddle records that the liar has, in effect, posted some blobs singly. Anyone
+// who does that can take them out of a batch.
+func (l *liar) meddle(refs ...chain.BlobRef) {
+	w := l.world
+	for _, ref := range refs {
+		w.witness.audit.Observe(audit.Post{Began: w.clock(), Ended: w.clock(), Node: l.node.String(), Blobs: []chain.BlobRef{ref}, Answer: audit.Silent})
+	}
+}
+
+func (l *liar) tip() chain.Anchor { return l.node.process.store.Bounds().Tip }

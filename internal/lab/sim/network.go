@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// weather is how badly the network treats every message for now.
+type weather struct {
+	loss, duplication, reordering float64
+	delay                         time.Duration // at most, on top of the distance
+}
+
+// barrier stops messages for a while.
+type barrier struct {
+	blocks func(from, to *node) bool
+	until  time.Duration
+	holds  bool // They arrive when it lifts, as over TCP, and are not lost.
+}
+
+func (w *world) barrierBetween(from, to *node) *barrier {
+	i := slices.IndexFunc(w.barriers, func(b *barrier) bool { return w.now < b.until && b.blocks(from, to) })
+	if i < 0 {
+		return nil
+	}
+	return w.barriers[i]
+}
+
+// distance is the delay of one way.
+func (w *world) distance(a, b *node) time.Duration {
+	if a.contact.Region == b.contact.Region {
+		return time.Millisecond + a.detour + b.detour
+	}
+	return w.latency + a.detour + b.detour
+}
+
+// Send is where a replica's message leaves its node, unless the power is off.
+func (p *process) Send(m wire.Message, to ...chain.PublicKey) {
+	if p.dead {
+		return
+	}
+	w := p.world
+	if p.liar == nil {
+		w.witness.sent(p.node, m)
+		if w.codec {
+			m = w.recode(p.node, m)
+		}
+	}
+	w.plot.overhear(p.node, m)
+	for _, key := range to {
+		switch n := w.byKey[key]; {
+		case p.liar != nil:
+			p.liar.relay(p, n, m)
+		default:
+			p.transmit(n, m)
+		}
+	}
+}
+
+// recode passes m through the codec, which must accept all that honest nodes send.
+func (w *world) recode(from *node, m wire.Message) wire.Message {
+	decoded, err := w.limits.Decode(wire.Encode(m))
+	if err != nil {
+		w.fail("%s sent %s, which does not decode: %v", from, describe(m), err)
+		return m
+	}
+	return decoded
+}
+
+func (p *process) transmit(to *node, m wire.Message) {
+	w, s := p.world, p.peering(to).socket
+	if s == nil {
+		return
+	}
+	bulk := blobBytes(m)
+	leaves := w.now
+	if bulk > 0 {
+		p.uplinkFree = max(p.uplinkFree, w.now) + time.Duration(bulk)*time.Second/time.Duration(w.bandwidth)
+		leaves = p.uplinkFree
+	}
+	b := w.barrierBetween(p.node, to)
+	if b != nil && !b.holds || w.weather.loss > 0 && w.net.chance(w.weather.loss) {
+		return
+	}
+	if b != nil {
+		leaves = max(leaves, b.until)
+	}
+	distance := w.distance(p.node, to)
+	arrives := leaves + distance + w.net.between(0, distance/4+w.weather.delay)
+	if lane := &s.drained[min(bulk, 1)]; !w.net.chance(w.weather.reordering) {
+		arrives = max(arrives, *lane)
+		*lane = arrives
+	}
+	deliver := func() { s.far.deliver(m) }
+	w.after(arrives-w.now, deliver)
+	if w.net.chance(w.weather.duplication) {
+		w.after(arrives-w.now+w.net.between(0, 2*w.interval), deliver)
+	}
+}
+
+func (s *socket) deliver(m wire.Message) {
+	p, from := s.owner, s.far.owner.node
+	if s.closed || p.dead {
+		return
+	}
+	w := p.world
+	if p.liar != nil {
+		m = p.liar.intercept(from, m)
+	} else if w.contest != nil {
+		m = w.contest.censor(p.node, m)
+	}
+	if m == nil {
+		return
+	}
+	p.tell(func(p *process) {
+		if w.trace != nil {
+			w.log("%s <- %s  %s", p.node, from, describe(m))
+		}
+		w.witness.arrived(from, p.node, m)
+		p.replica.Receive(from.contact.Key, m)
+	})
+}
+
+// blobBytes is what a message costs of its sender's bandwidth.
+func blobBytes(m wire.Message) int {
+	var blobs []chain.Blob
+	switch m := m.(type) {
+	case *wire.Shard:
+		return len(m.Data)
+	case *wire.Blob:
+		return m.Blob.Size()
+	case *wire.Post:
+		blobs = m.Blobs
+	case *wire.SyncReply:
+		for _, b := range m.Blocks {
+			blobs = append(blobs, b.Blobs...)
+		}
+	}
+	size := 0
+	for _, b := range blobs {
+		size += b.Size()
+	}
+	return size
+}

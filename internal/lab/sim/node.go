@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// node is a machine: what outlives a process.
+type node struct {
+	world    *world
+	id       int
+	key      chain.PrivateKey
+	contact  wire.Contact
+	contacts []wire.Contact
+	archive  bool
+	liar     *liar // nil if it is honest
+
+	skew    time.Duration // of its wall clock
+	detour  time.Duration // added to its links, each way
+	disk    *vfs.MemFS
+	found   audit.Disk // what the next process will find
+	backup  *vfs.MemFS
+	process *process // nil while it is down
+
+	jumped    bool // it has had a clock that was outside the genesis's bound
+	wildClock bool // it has had one that was far off
+	rotted    bool // it has had bytes damaged in its store
+	forgot    bool // it has had a disk that lacked something it signed or committed
+	// Until it has committed this height it counts among the f, for what it lost.
+	suspectBelow uint64
+}
+
+func newNode(w *world, id int, name string) *node {
+	key := chaintest.Key(name)
+	n := &node{
+		world: w, id: id, key: key, disk: vfs.NewCrashableMem(), found: audit.OwnDisk,
+		contact: wire.Contact{Key: key.Public(), Name: name, Region: oneOf(w.fate, "east", "west", "south"), Address: name + ":7000"},
+	}
+	n.setClock()
+	return n
+}
+
+func (n *node) String() string { return n.contact.Name }
+
+func (n *node) validates() bool { return n.id < len(n.world.powers) }
+
+func (n *node) up() bool { return n.process != nil && !n.process.dead }
+
+// setClock makes the wall clock as good as the genesis demands.
+func (n *node) setClock() {
+	bound := n.world.clockBound
+	n.skew = n.world.fate.between(-bound/2, bound/2)
+}
+
+// startAfter starts the node later, unless something else has by then.
+func (n *node) startAfter(d time.Duration) { n.world.after(d, func() { n.start(nil) }) }
+
+// start boots a process, which may already be doomed by a fuse.
+func (n *node) start(f *fuse) {
+	if n.process != nil {
+		return
+	}
+	w := n.world
+	w.log("%s starts on its %s disk", n, n.found)
+	w.witness.starting(n)
+	p := newProcess(n, n.disk)
+	n.process, n.found, p.fuse = p, audit.OwnDisk, f
+	if n.liar != nil && n.liar.uses("twins") {
+		p.twin = newProcess(n, synced(p.disk))
+		p.twin.shadow, p.twin.peers = true, p.peers
+		p.twin.boot()
+	}
+	if p.boot(); !p.dead {
+		w.witness.started(p)
+	}
+}
+
+func (n *node) openStore(fs vfs.FS) (*store.Store, error) {
+	return store.Open(fs, storeDir, n.world.chain.Genesis, store.Options{Archive: n.archive, SegmentBytes: n.world.segmentBytes})
+}

@@ -1,0 +1,245 @@
+package sim
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/store"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+// maxSpins is how often in a row a replica may ask to be woken at once.
+const maxSpins = 1000
+
+// process is one run of a node, and its replica's [replica.Host].
+type process struct {
+	*node
+	store   *store.Store
+	log     *wal.Log
+	replica *replica.Replica
+	fs      *mount
+	peers   []peering // by node
+
+	twin   *process // a liar's second replica, which hears all that the first does
+	shadow bool     // this is such a twin
+
+	uplinkFree  time.Duration
+	pausedUntil time.Duration
+	inbox       []func() // what came during a pause
+	wake        time.Duration
+	spins       int
+
+	fuse    *fuse
+	dead    bool // Nothing that it does has any effect outside its memory.
+	fenced  bool // Nor do its writes reach the disk, which the next process will have.
+	failing bool // A write has failed, so it must stop.
+}
+
+const never = time.Duration(1<<63 - 1)
+
+func newProcess(n *node, disk *vfs.MemFS) *process {
+	p := &process{node: n, peers: make([]peering, len(n.world.nodes)), wake: never}
+	p.fs = &mount{disk, p.write}
+	return p
+}
+
+func (p *process) boot() {
+	w, g, quiet := p.world, p.world.chain.Genesis, slog.New(slog.DiscardHandler)
+	var frames [][]byte
+	var err error
+	p.store, err = p.openStore(p.fs)
+	if err == nil {
+		p.log, frames, err = wal.Open(p.fs, logPath)
+	}
+	if err == nil {
+		p.replica, err = replica.New(replica.Config{
+			Genesis: g, Key: p.key, Self: p.contact, Contacts: p.contacts, Archive: p.archive,
+			Store: p.store, Log: p.log, Frames: frames, Host: p, Logger: quiet, Rand: newDice(w.net.Uint64(), 0).Rand,
+		})
+	}
+	if err != nil {
+		p.exit(err)
+		return
+	}
+	p.wakeAt(w.now)
+	w.every(w.net, w.interval, func() bool {
+		p.do(func() {
+			if p.liar == nil {
+				w.witness.inspect(p)
+			}
+			if err := p.store.Prune(); err != nil {
+				p.exit(err)
+			}
+		})
+		return !p.dead
+	})
+}
+
+// do runs f on the process's loop, now or when its pause ends, and then has the replica act.
+func (p *process) do(f func()) {
+	switch w := p.world; {
+	case p.dead:
+	case w.now < p.pausedUntil:
+		p.inbox = append(p.inbox, f)
+	default:
+		f()
+		p.wakeAt(w.now + w.net.between(0, w.lag))
+	}
+}
+
+// tell passes news from the network to the process, and to its twin.
+func (p *process) tell(news func(*process)) {
+	p.do(func() { news(p) })
+	if p.twin != nil {
+		p.twin.tell(news)
+	}
+}
+
+func (p *process) pause(d time.Duration) {
+	w := p.world
+	if w.now < p.pausedUntil {
+		return
+	}
+	p.pausedUntil = w.now + d
+	w.after(d, func() {
+		inbox := p.inbox
+		p.inbox = nil
+		for _, f := range inbox {
+			p.do(f)
+		}
+	})
+}
+
+func (p *process) wakeAt(t time.Duration) {
+	if t >= p.wake {
+		return
+	}
+	p.wake = t
+	p.world.after(t-p.world.now, func() {
+		if p.wake == t && !p.dead {
+			p.wake = never
+			p.advance()
+		}
+	})
+}
+
+func (p *process) advance() {
+	w := p.world
+	if w.now < p.pausedUntil {
+		p.wakeAt(p.pausedUntil)
+		return
+	}
+	wake, err := p.replica.Advance()
+	if err != nil {
+		p.exit(err)
+		return
+	}
+	wait := wake.Sub(p.Now())
+	if p.spins++; wait > 0 {
+		p.spins = 0
+	} else if p.spins > maxSpins && p.liar == nil {
+		w.fail("%s spins: it keeps asking to be woken at a time that has passed", p.node)
+	}
+	p.wakeAt(w.now + max(wait, 100*time.Microsecond))
+}
+
+// exit ends a process that has met an error, as the node's main loop would.
+func (p *process) exit(err error) {
+	if p.dead {
+		return
+	}
+	if !(p.failing && errors.Is(err, errDisk)) && p.liar == nil {
+		p.world.fail("%s stopped: %v", p.node, err)
+	}
+	p.world.log("%s exits: %v", p.node, err)
+	if p.dead = true; !p.shadow {
+		p.kill(p.world.downtime())
+	}
+}
+
+// kill ends the process at once. What it wrote stays in the page cache, unsynced.
+func (p *process) kill(down time.Duration) {
+	p.fenced = true
+	p.end(down, time.Millisecond)
+}
+
+// cutPower ends the process at once, with some or all of its unsynced writes.
+// If it is in the middle of a call it runs on to the end, unheard, on a disk that nobody will read.
+func (p *process) cutPower(down time.Duration) {
+	w := p.world
+	if w.fate.chance(0.5) {
+		p.disk = torn(w.fate, p.disk)
+	} else {
+		p.disk = synced(p.disk)
+	}
+	p.end(down, lastTimeout)
+}
+
+func (p *process) end(down, silence time.Duration) {
+	w := p.world
+	p.dead = true
+	for _, s := range p.sockets() {
+		s.far.closeAfter(w.distance(p.node, s.far.owner.node) + w.net.between(0, silence))
+	}
+	w.after(0, func() {
+		p.release()
+		p.process = nil
+		w.clients.abandon(p)
+		p.startAfter(down)
+	})
+}
+
+// release frees what the process holds in the simulator's own memory.
+func (p *process) release() {
+	p.dead, p.fuse = true, nil
+	// A process that was cut off cannot close cleanly, and need not.
+	if p.store != nil {
+		_ = p.store.Close()
+	}
+	if p.log != nil {
+		_ = p.log.Close()
+	}
+	if p.store, p.log = nil, nil; p.twin != nil {
+		p.twin.release()
+	}
+}
+
+// Now is the monotonic clock.
+func (p *process) Now() time.Time { return time.Unix(1e6*int64(1+p.id), 0).Add(p.world.now) }
+
+// Clock is the wall clock.
+func (p *process) Clock() chain.Time {
+	if p.shadow {
+		return chain.TimeOf(p.world.clock().Add(p.skew + 3*time.Millisecond)) // Twins must differ.
+	}
+	return chain.TimeOf(p.world.clock().Add(p.skew))
+}
+
+// Background runs work a little later, and what follows it later still.
+func (p *process) Background(work func() (then func())) {
+	w := p.world
+	w.after(w.net.between(0, 2*w.lag), func() {
+		p.do(func() {
+			if then := work(); then != nil {
+				w.after(w.net.between(0, 2*w.lag), func() { p.do(then) })
+			}
+		})
+	})
+}
+
+// Notify records what an honest replica says it did.
+func (p *process) Notify(e replica.Event) {
+	if p.dead || p.liar != nil {
+		return
+	}
+	w := p.world
+	if w.coverage[e.Kind.String()]++; w.trace != nil {
+		w.log("%s: %s %d/%d %s", p.node, e.Kind, e.Height, e.Round, short(e.Hash))
+	}
+	w.witness.notified(p, e)
+}

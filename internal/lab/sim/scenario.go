@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// scenario is everything that is settled before a run starts.
+type scenario struct {
+	seed uint64
+
+	powers     []uint64 // of the validators
+	followers  int
+	archives   int // of the followers
+	pace       chain.Pace
+	interval   time.Duration
+	maxBlobs   int
+	retention  time.Duration
+	clockBound time.Duration
+
+	history int // blocks that exist before the run
+
+	latency      time.Duration // between regions
+	bandwidth    int           // of each node, in bytes a second
+	lag          time.Duration // how long a node may take to act
+	codec        bool          // messages are encoded and decoded
+	segmentBytes int64
+
+	load     float64 // posts for each slot in a block
+	blobSize int     // at most
+
+	stormLength time.Duration
+	faultGap    time.Duration
+	faults      []string
+	liars       map[int][]string // tactics, by node
+}
+
+// plain returns a healthy network for scripts to start from.
+func plain(seed uint64, validators, followers int) scenario {
+	return scenario{
+		seed: seed, powers: slices.Repeat([]uint64{1}, validators), followers: followers,
+		pace: chain.Steady, interval: time.Second, maxBlobs: 6, retention: time.Hour, clockBound: 500 * time.Millisecond,
+		latency: 20 * time.Millisecond, bandwidth: 12_500_000, lag: time.Millisecond, codec: true, segmentBytes: 1 << 20,
+		load: 0.3, blobSize: 200, liars: map[int][]string{},
+	}
+}
+
+// draw picks a scenario. Each has only some kinds of fault and lie, because
+// with all of them at once a chain mostly stands still and shows nothing.
+func draw(seed uint64) scenario {
+	d := newDice(seed, 0)
+	validators := drawSize(d)
+	s := plain(seed, validators, oneOf(d, 0, 0, 0, 1, 1, 2, 4))
+	if d.chance(0.25) {
+		for i := range s.powers {
+			s.powers[i] = oneOf[uint64](d, 1, 1, 2, 3, 5)
+		}
+	}
+	if s.followers > 0 && d.chance(0.25) {
+		s.archives = 1
+	}
+	s.pace = oneOf(d, chain.Steady, chain.Steady, chain.Eager)
+	s.interval = oneOf(d, 500*time.Millisecond, time.Second, time.Second)
+	s.maxBlobs = oneOf(d, 1, 2, 3, 6)
+	s.retention = oneOf[time.Duration](d, 2, 3, 5, 3600, 3600) * s.interval
+	s.clockBound = oneOf(d, 50*time.Millisecond, 500*time.Millisecond)
+	if s.retention < time.Minute && validators < 20 && d.chance(0.4) {
+		s.history = 12 + d.IntN(16) // Blobs are held for ten blocks past their window.
+	}
+
+	s.latency = oneOf[time.Duration](d, 2, 20, 60, 120) * time.Millisecond
+	s.lag = oneOf[time.Duration](d, 0, 1, 5, 20) * time.Millisecond
+	s.codec = d.chance(0.25)
+	s.segmentBytes = oneOf[int64](d, 512, 4<<10, 1<<20)
+	s.load = oneOf(d, 0.3, 0.6, 1.2) / float64(max(s.maxBlobs/2, 1))
+	if s.blobSize = oneOf(d, 1, 40, 300, 300); d.chance(0.02) {
+		s.blobSize = chain.MaxBlobSize
+	}
+	s.bandwidth = oneOf(d, 100, 1000) * max(s.blobSize, 300) * min(validators, 10)
+
+	s.stormLength = d.between(6*s.interval, 18*s.interval)
+	if validators > 20 {
+		s.stormLength = 4 * s.interval // One height of 120 costs as much as a thousand of 4.
+	}
+	s.faultGap = oneOf(d, s.interval/2, s.interval, 3*s.interval)
+	for _, f := range shuffled(d, faults)[:1+d.IntN(6)] {
+		s.faults = append(s.faults, f.name)
+	}
+	if d.chance(0.35) {
+		s.faults = append(s.faults, "contest", "contest")
+	}
+	s.drawLiars(d)
+	if d.chance(0.02) {
+		s.load = 2.5 // The queue overflows.
+	}
+	if d.chance(0.03) {
+		s.interval, s.retention, s.stormLength = s.interval/5, s.retention/5, s.stormLength/3 // Blocks outrun the timeouts.
+		s.faultGap /= 3
+	}
+	if d.chance(0.04) {
+		s.faults = append(s.faults, ambush.name, ambush.name)
+	}
+	if seed%25 == 3 && validators < 8 { // That remainder leaves the seeds in testdata/failed-seeds.txt as they are.
+		s.enlargeBlocks(d)
+	}
+	return s
+}
+
+// enlargeBlocks gives blocks room for many small blobs, and posts enough to fill a quarter of it, or twice over.
+func (s *scenario) enlargeBlocks(d dice) {
+	s.maxBlobs, s.blobSize = oneOf(d, 20, 60, 60, 60, chain.MaxBlobsPerBlock), oneOf(d, 40, 300)
+	s.load = oneOf(d, 2.0, 4, 8, 16) / float64(s.maxBlobs) // A quarter of the posts are batches, of half a block on average.
+	s.bandwidth = s.bandwidth * s.maxBlobs / 6
+}
+
+// drawSize favours small networks: they have the same races at a fraction of the cost.
+func drawSize(d dice) int {
+	switch lot := d.IntN(4000); {
+	case lot < 1:
+		return 120
+	case lot < 6:
+		return 21 + d.IntN(30)
+	case lot < 80:
+		return 8 + d.IntN(9)
+	case lot < 1000:
+		return 5 + d.IntN(3)
+	case lot < 1060:
+		return 1 + d.IntN(3)
+	}
+	return 4
+}
+
+func (s *scenario) drawLiars(d dice) {
+	g := s.network()
+	if d.chance(0.55) {
+		var liars chain.Set
+		shared, allAlike := drawTactics(d, validatorTactics), d.chance(0.5)
+		for _, i := range d.Perm(len(s.powers)) {
+			if g.IncludesHonest(g.Power(liars) + s.powers[i]) {
+				continue
+			}
+			liars.Add(i)
+			if s.liars[i] = shared; !allAlike {
+				s.liars[i] = drawTactics(d, validatorTactics)
+			}
+			if d.chance(1 / float64(len(s.powers))) {
+				break // Leave some of the f to lost disks.
+			}
+		}
+	}
+	if s.followers > s.archives && d.chance(0.3) {
+		s.liars[len(s.powers)] = drawTactics(d, followerTactics)
+	}
+}
+
+func drawTactics(d dice, from []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(shuffled(d, from)[:1+d.IntN(3)])))
+}
+
+func (s scenario) network() *chaintest.Network {
+	return chaintest.New(len(s.powers), func(p *chain.Params) {
+		p.ChainID = fmt.Sprintf("sim-%d", s.seed) // It shuffles the proposers.
+		p.Pace, p.MaxBlobs = s.pace, s.maxBlobs
+		p.BlockInterval.Duration, p.Retention.Duration, p.ClockBound.Duration = s.interval, s.retention, s.clockBound
+		for i, power := range s.powers {
+			p.Validators[i].Power = power
+		}
+	})
+}
+
+// populate makes the nodes, and starts them at about the same time.
+func (w *world) populate() {
+	for id := range len(w.powers) + w.followers {
+		name := fmt.Sprintf("v%03d", id)
+		if id >= len(w.powers) {
+			name = fmt.Sprintf("f%03d", id-len(w.powers))
+		}
+		n := newNode(w, id, name)
+		n.archive = id >= len(w.powers)+w.followers-w.archives
+		w.nodes, w.byKey[n.contact.Key] = append(w.nodes, n), n
+		if tactics := w.liars[id]; tactics != nil {
+			w.plot.enlist(n, tactics)
+		}
+	}
+	if w.history > 0 {
+		w.invent()
+	}
+	for _, n := range w.nodes {
+		n.contacts = w.contactsOf(n)
+		n.startAfter(w.fate.between(0, 100*time.Millisecond))
+	}
+	w.clients.start()
+}
+
+// contactsOf gives some followers only other followers to start from, though
+// always an honest one that is not an archive, which might never catch up.
+func (w *world) contactsOf(n *node) (contacts []wire.Contact) {
+	known := w.validators()
+	earlier := w.nodes[len(known):max(n.id, len(known))]
+	if slices.ContainsFunc(earlier, func(f *node) bool { return f.liar == nil && !f.archive }) && w.fate.chance(0.5) {
+		known = earlier
+	} else if w.fate.chance(0.5) {
+		known = slices.Concat(known, earlier)
+	}
+	for _, peer := range known {
+		contacts = append(contacts, peer.contact)
+	}
+	return contacts
+}
+
+func (w *world) validators() []*node { return w.nodes[:len(w.powers)] }
+
+func (w *world) honest() []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.liar != nil })
+}
+
+// running returns the honest nodes that are up.
+func (w *world) running() []*node {
+	return slices.DeleteFunc(w.honest(), func(n *node) bool { return !n.up() })
+}

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// Sessions behave as package p2p's do, on a shorter scale.
+const (
+	banTime                     = 4 * time.Second
+	firstRedial, longestRedial  = 50 * time.Millisecond, time.Second
+	firstKeepalive, lastTimeout = 500 * time.Millisecond, 3 * time.Second
+)
+
+// socket is one end of a session. The ends close separately, so that a node can
+// go on talking to a peer that is long gone.
+type socket struct {
+	owner  *process
+	far    *socket
+	closed bool
+	// When the last message will have arrived, in each of p2p's two lanes.
+	drained [2]time.Duration
+}
+
+// peering is what a process has to do with one other node.
+type peering struct {
+	socket      *socket // nil unless connected
+	wanted      bool
+	dialing     bool
+	bannedUntil time.Duration
+}
+
+func (p *process) peering(n *node) *peering { return &p.peers[n.id] }
+
+// Dial keeps a peer connected until Hangup.
+func (p *process) Dial(c wire.Contact) {
+	if n := p.world.byKey[c.Key]; n != nil && n.contact.Key != p.contact.Key && !p.shadow {
+		p.peering(n).wanted = true
+		p.redial(n, firstRedial)
+	}
+}
+
+// Hangup ends a session, and stops dialing.
+func (p *process) Hangup(key chain.PublicKey) {
+	if n := p.world.byKey[key]; n != nil && !p.shadow && !p.dead {
+		p.peering(n).wanted = false
+		p.drop(n)
+	}
+}
+
+// Ban ends a session and refuses the peer for a while.
+func (p *process) Ban(key chain.PublicKey, reason error) {
+	n := p.world.byKey[key]
+	if p.dead || p.liar != nil {
+		return
+	}
+	p.world.note("ban", "%s bans %s: %v", p.node, n, reason)
+	if n.liar == nil {
+		p.world.fail("%s banned %s, which is honest: %v", p.node, n, reason)
+	}
+	p.peering(n).bannedUntil = p.world.now + banTime
+	p.drop(n)
+}
+
+func (p *process) redial(n *node, backoff time.Duration) {
+	w, peer := p.world, p.peering(n)
+	if peer.dialing || !peer.wanted || peer.socket != nil {
+		return
+	}
+	peer.dialing = true
+	w.after(w.net.between(backoff/2, backoff)+2*w.distance(p.node, n), func() {
+		if peer.dialing = false; p.dead || !peer.wanted || peer.socket != nil {
+			return
+		}
+		if q := n.process; q != nil && p.admits(n) && q.admits(p.node) {
+			connect(p, q)
+			return
+		}
+		p.redial(n, min(2*backoff, longestRedial))
+	})
+}
+
+func (p *process) admits(n *node) bool {
+	w := p.world
+	return !p.dead && w.now >= p.pausedUntil && w.now >= p.peering(n).bannedUntil && w.barrierBetween(n, p.node) == nil
+}
+
+func connect(p, q *process) {
+	a, b := &socket{owner: p}, &socket{owner: q}
+	a.far, b.far = b, a
+	for _, s := range []*socket{a, b} {
+		n := s.far.owner.node
+		peer := s.owner.peering(n)
+		if peer.socket != nil {
+			peer.socket.close()
+		}
+		peer.socket = s
+		s.owner.tell(func(p *process) { p.replica.Connected(n.contact) })
+	}
+	p.world.log("%s and %s connect", p.node, q.node)
+}
+
+// drop ends the session with n, and lets n know.
+func (p *process) drop(n *node) {
+	if s := p.peering(n).socket; s != nil {
+		s.close()
+		s.far.closeAfter(p.world.distance(p.node, n))
+	}
+}
+
+func (s *socket) closeAfter(d time.Duration) { s.owner.world.after(d, s.close) }
+
+func (s *socket) close() {
+	p, n := s.owner, s.far.owner.node
+	if s.closed || p.dead {
+		return
+	}
+	s.closed, p.peering(n).socket = true, nil
+	p.tell(func(p *process) { p.replica.Disconnected(n.contact.Key) })
+	p.redial(n, firstRedial)
+}
+
+// sockets returns the process's open sessions.
+func (p *process) sockets() []*socket {
+	open := make([]*socket, len(p.peers))
+	for i, peer := range p.peers {
+		open[i] = peer.socket
+	}
+	return slices.DeleteFunc(open, func(s *socket) bool { return s == nil })
+}

@@ -1,0 +1,155 @@
+// Package sim runs a whole network from one seed, breaks it in every way that
+// the promises allow for, and checks that they hold.
+//
+// The replicas, stores and logs are the ones that a node runs. Time, network
+// and disks are simulated on one goroutine, so a seed replays a run exactly.
+// A run is a storm and then a calm, in which only the liars carry on:
+//
+//	scenario.go  the chain, the nodes and the kinds of fault that a seed picks
+//	history.go   a past, so that a short run can reach the pruning edge
+//	agenda.go    simulated time
+//	node.go      a machine: its disk, its clock, and starting it
+//	process.go   one run of a node: a replica's host, and how it ends
+//	session.go, network.go, disk.go   what a process runs on
+//	faults.go    crashes, partitions, clocks and lost disks
+//	contest.go   a schedule of votes that forces locks and further rounds
+//	liar.go, tactics.go, plot.go      Byzantine nodes
+//	clients.go   posts and reads
+//	witness.go   what is shown to package audit, and the rules that only a simulator can see
+//	calm.go      what must be true in the end
+//	trace.go     what a replay prints
+//
+// The tests that end in _linux_test.go put the same replicas on another host,
+// which never fails but charges for the processor, to measure large networks.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// Result is the outcome of a run.
+type Result struct {
+	// Err lists the promises and rules that were broken. It is nil if none was.
+	Err    error
+	Report audit.Report
+	// Coverage counts faults, lies and the replicas' events, by kind.
+	Coverage map[string]int
+}
+
+// Run plays a seed. If trace is not nil it gets a line for everything that happens.
+func Run(seed uint64, trace io.Writer) Result {
+	return play(draw(seed), trace, func(w *world) {
+		w.storm()
+		w.calm()
+	})
+}
+
+// world is the state of one run.
+type world struct {
+	scenario
+	agenda
+	chain  *chaintest.Network
+	limits wire.Limits
+	nodes  []*node // validators first, by index
+	byKey  map[chain.PublicKey]*node
+
+	// Separate streams, so that a change in the number of messages leaves a
+	// seed's faults much as they were.
+	net, fate dice
+
+	weather  weather
+	barriers []*barrier
+	contest  *contest
+	stormy   bool
+
+	plot    *plot
+	clients *clients
+	witness *witness
+
+	trace    io.Writer
+	coverage map[string]int
+	failures []error
+}
+
+// play starts the nodes of a scenario, lets a script run them, and judges the record.
+func play(s scenario, trace io.Writer, script func(*world)) Result {
+	w := &world{
+		scenario: s, chain: s.network(), byKey: map[chain.PublicKey]*node{},
+		net: newDice(s.seed, 1), fate: newDice(s.seed, 2), trace: trace, coverage: map[string]int{},
+	}
+	w.limits = wire.LimitsOf(w.chain.Genesis)
+	w.witness, w.plot, w.clients = newWitness(w), newPlot(w), newClients(w)
+	w.log("%+v", s)
+	w.guard(func() {
+		w.populate()
+		script(w)
+	})
+	for _, n := range w.nodes {
+		if n.process != nil {
+			w.guard(n.process.release)
+		}
+	}
+	report := w.witness.audit.Report()
+	if report.Broken() {
+		w.failures = append(w.failures, fmt.Errorf("a promise was broken:\n%s", report))
+	}
+	return Result{errors.Join(w.failures...), report, w.coverage}
+}
+
+// guard turns a panic into a failure of this seed alone.
+func (w *world) guard(f func()) {
+	defer func() {
+		if r := recover(); r != nil {
+			w.fail("panic: %v\n%s", r, debug.Stack())
+		}
+	}()
+	f()
+}
+
+// fail records a broken rule, which ends the run.
+func (w *world) fail(format string, args ...any) {
+	w.log("FAILED: "+format, args...)
+	w.failures = append(w.failures, fmt.Errorf("at %.3f s: %s", w.now.Seconds(), fmt.Sprintf(format, args...)))
+}
+
+func (w *world) run(d time.Duration) {
+	for deadline := w.now + d; len(w.failures) == 0 && w.step(deadline); {
+	}
+}
+
+// await runs until unmet returns nil, and fails with its error if that takes too long.
+func (w *world) await(limit time.Duration, unmet func() error) {
+	const period = 113 * time.Millisecond // In step with no block interval, or every look could fall at the same bad moment.
+	for deadline := w.now + limit; len(w.failures) == 0; w.run(min(period, deadline-w.now)) {
+		err := unmet()
+		if err == nil {
+			return
+		}
+		if w.now >= deadline {
+			w.fail("after %s, %v\n%s", limit, err, w.statuses())
+		}
+	}
+}
+
+// every calls f at irregular times, mean apart on average, for as long as it returns true.
+func (w *world) every(d dice, mean time.Duration, f func() bool) {
+	w.after(d.between(0, 2*mean), func() {
+		if f() {
+			w.every(d, mean, f)
+		}
+	})
+}
+
+// clock is the true time, which no node can see.
+func (w *world) clock() time.Time {
+	return w.chain.Time.Std().Add(time.Duration(w.history)*w.interval + w.now)
+}

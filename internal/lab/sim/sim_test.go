@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+var (
+	firstSeed = flag.Uint64("from", 1, "the first seed of TestSeeds")
+	seedCount = flag.Uint64("seeds", defaultSeeds, "how many seeds TestSeeds runs")
+	giveUp    = flag.Int("failures", 10, "after how many failing seeds TestSeeds stops")
+	replayed  = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
+)
+
+// survey is the sum of many runs.
+type survey struct {
+	runs, failures int
+	report         audit.Report
+	reached        map[string]int // how many runs, by kind of event
+	counts         map[string]int
+}
+
+// runSeeds plays seeds on every core.
+func runSeeds(t *testing.T, count uint64, seed func(i uint64) uint64) survey {
+	s := survey{reached: map[string]int{}, counts: map[string]int{}}
+	var next atomic.Uint64
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
+				result := Run(seed(i), nil)
+				mu.Lock()
+				if s.add(result); result.Err != nil {
+					t.Errorf("seed %d: %v", seed(i), result.Err)
+				}
+				if s.failures >= *giveUp {
+					next.Store(count)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	if s.failures > 0 {
+		t.Log("For a trace: go test ./internal/lab/sim -run TestReplay -v -seed N")
+	}
+	return s
+}
+
+func (s *survey) add(r Result) {
+	if s.runs++; r.Err != nil {
+		s.failures++
+	}
+	s.report.Add(r.Report)
+	for kind, count := range r.Coverage {
+		s.reached[kind]++
+		s.counts[kind] += count
+	}
+}
+
+func (s survey) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d seeds, %d failed\n%s\n%-40s %8s %10s\n", s.runs, s.failures, s.report, "", "runs", "times")
+	for _, kind := range slices.Sorted(maps.Keys(s.counts)) {
+		fmt.Fprintf(&b, "%-40s %8d %10d\n", kind, s.reached[kind], s.counts[kind])
+	}
+	return b.String()
+}
+
+func TestSeeds(t *testing.T) {
+	s := runSeeds(t, *seedCount, func(i uint64) uint64 { return *firstSeed + i })
+	t.Log(s)
+	if *seedCount < 2000 || t.Failed() {
+		return // Too few for the rarer paths.
+	}
+	if !s.report.Passed() {
+		t.Error("some promise was never put to the test")
+	}
+	for _, kind := range hardPaths() {
+		if s.reached[kind] == 0 {
+			t.Errorf("no run reached %q", kind)
+		}
+	}
+}
+
+// hardPaths lists what the runs are worthless without.
+func hardPaths() []string {
+	kinds := []string{
+		"split locks", "lock given up", "locked blob after a restart", "committed in a later round than built",
+		"sync at the pruning edge", "sync of a pruned block", "post refused", "ban", "lost a lone commit",
+		"crash in " + indexDir, "crash in " + segmentDir, "crash in " + path.Dir(logPath),
+	}
+	for _, event := range []replica.EventKind{
+		replica.Reproposed, replica.RoundSkipped, replica.Helped, replica.Pulled, replica.Resumed, replica.Synced, replica.Rebased,
+		replica.BlockRepaired, replica.FloorRaised, replica.Recovered, replica.Equivocation, replica.UpstreamChanged,
+	} {
+		kinds = append(kinds, event.String())
+	}
+	for _, f := range faults {
+		kinds = append(kinds, "fault: "+f.name)
+	}
+	for name := range tactics {
+		kinds = append(kinds, "lie: "+name)
+	}
+	return kinds
+}
+
+// TestSeedsThatOnceFailed keeps every seed that has ever failed.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	var seeds []uint64
+	for line := range strings.Lines(string(must(os.ReadFile("testdata/failed-seeds.txt")))) {
+		numbers, _, _ := strings.Cut(line, "#")
+		for _, number := range strings.Fields(numbers) {
+			if seed := must(strconv.ParseUint(number, 10, 64)); len(draw(seed).powers) <= largestReplayed {
+				seeds = append(seeds, seed)
+			}
+		}
+	}
+	runSeeds(t, uint64(len(seeds)), func(i uint64) uint64 { return seeds[i] })
+}
+
+func TestReplay(t *testing.T) {
+	if *replayed == 0 {
+		t.Skip("needs -seed")
+	}
+	out := bufio.NewWriter(os.Stdout)
+	defer out.Flush()
+	if err := Run(*replayed, out).Err; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/10; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var first, second strings.Builder
+			traced, untraced := Run(seed, &first), Run(seed, nil)
+			Run(seed, &second)
+			a, b := strings.Split(first.String()+"end", "\n"), strings.Split(second.String()+"end", "\n")
+			for i := range a {
+				if a[i] != b[i] {
+					t.Fatalf("two runs part ways after\n%s\none has\n%s\nand the other\n%s", strings.Join(a[max(0, i-5):i], "\n"), a[i], b[i])
+				}
+			}
+			if !maps.Equal(traced.Coverage, untraced.Coverage) {
+				t.Error("tracing changes the run")
+			}
+		})
+	}
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// log adds a line to the trace, if one was asked for.
+func (w *world) log(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%11.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// note logs something, and counts it as covered.
+func (w *world) note(kind, format string, args ...any) {
+	w.coverage[kind]++
+	w.log("["+kind+"] "+format, args...)
+}
+
+// describe puts a message on one line.
+func describe(m wire.Message) string {
+	switch m := m.(type) {
+	case *wire.Open:
+		return describeStatements(m.Statement)
+	case *wire.Part:
+		return describeStatements(m.Statement) + " blob " + short(m.Ref.Commitment)
+	case *wire.Seal:
+		return fmt.Sprintf("%s, built in round %d with %d blobs", describeStatements(m.Statement), m.Header.Round, len(m.Header.Blobs))
+	case *wire.Votes:
+		return describeStatements(m.Votes...)
+	case *wire.Quorum:
+		return fmt.Sprintf("quorum %s %s", m.Proof.Certificate.Position, short(m.Proof.Certificate.Digest))
+	case *wire.Post:
+		return fmt.Sprintf("post of %d, blob %s first", len(m.Blobs), short(m.Blobs[0].Commitment()))
+	case *wire.PostReply:
+		return fmt.Sprintf("post reply %s, accepted %t", short(m.ID), m.Accepted)
+	case *wire.Offer:
+		return fmt.Sprintf("offer of %d, blob %s first", len(m.Refs), short(m.Refs[0].Commitment))
+	case *wire.Shard:
+		return fmt.Sprintf("shard %d of blob %s, coded by %d", m.Index, short(m.Manifest.Commitment), m.Manifest.Origin)
+	case *wire.Want:
+		return "want blob " + short(m.Commitment)
+	case *wire.Blob:
+		return "blob " + short(m.Blob.Commitment())
+	case *wire.Heartbeat:
+		return fmt.Sprintf("heartbeat %d, lineage of %d", m.Height, len(m.Lineage))
+	case *wire.FollowReply:
+		return fmt.Sprintf("follow reply, accepted %t, %d others", m.Accepted, len(m.Others))
+	case *wire.Recollection:
+		if m.Last == nil {
+			return "recollection of nothing"
+		}
+		return "recollection of " + describeStatements(*m.Last)
+	case *wire.SyncReply:
+		return fmt.Sprintf("sync reply %d from height %d: %d blocks, %d headers, pruned %t", m.ID, m.Height, len(m.Blocks), len(m.Headers), m.Pruned)
+	}
+	return strings.TrimPrefix(fmt.Sprintf("%T%+v", m, m), "*wire.")
+}
+
+func describeStatements(statements ...chain.Statement) string {
+	texts := make([]string, len(statements))
+	for i, s := range statements {
+		texts[i] = fmt.Sprintf("%s %s by %d", s.Position, short(s.Digest), s.Signer)
+	}
+	return strings.Join(texts, "; ")
+}
+
+func short(h chain.Hash) string {
+	if h.IsZero() {
+		return "nil"
+	}
+	return h.String()[:6]
+}
+
+// statuses says what the first few nodes are doing, for the report of a failure.
+func (w *world) statuses() (all string) {
+	for _, n := range w.nodes[:min(len(w.nodes), 20)] {
+		if n.up() {
+			all += fmt.Sprintf("  %s %v %+v\n", n, w.liars[n.id], n.process.replica.Status())
+		} else {
+			all += fmt.Sprintf("  %s is down\n", n)
+		}
+	}
+	return all
+}

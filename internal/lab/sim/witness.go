@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/rota"
+)
+
+// streamBudget is the most that a node may hold of uncommitted streams: 16 MiB for every six blobs of a block.
+func streamBudget(maxBlobs int) int { return maxBlobs * (16 << 20) / 6 }
+
+// witness tells package audit what the nodes do. It also holds them to the
+// rules behind the promises, because a broken rule takes a rare schedule to
+// break a promise, and is plain to see long before.
+type witness struct {
+	world *world
+	audit *audit.Checker
+
+	height   uint64 // the highest that an honest node has committed
+	headers  map[uint64]*chain.Header
+	proposed map[chain.Hash]*chain.Header
+	seen     map[chain.Statement]bool
+	prevotes map[ballot]chain.Set
+	last     []chain.Position  // by validator, the furthest that it has signed
+	locks    []chain.Statement // by validator, its latest precommit for a block
+}
+
+type ballot struct {
+	height uint64
+	round  int
+	digest chain.Hash
+}
+
+func newWitness(w *world) *witness {
+	return &witness{
+		world: w, audit: audit.New(w.chain.Genesis),
+		headers: map[uint64]*chain.Header{}, proposed: map[chain.Hash]*chain.Header{},
+		seen: map[chain.Statement]bool{}, prevotes: map[ballot]chain.Set{},
+		last: make([]chain.Position, len(w.powers)), locks: make([]chain.Statement, len(w.powers)),
+	}
+}
+
+// sent sees every message as it leaves a node.
+func (x *witness) sent(from *node, m wire.Message) {
+	if seal, ok := m.(*wire.Seal); ok {
+		x.proposed[seal.Statement.Digest] = seal.Header
+	}
+	if from.liar != nil {
+		return
+	}
+	statements := wire.Statements(m)
+	switch m := m.(type) {
+	case *wire.Quorum:
+		statements = m.Proof.Certificate.Votes()
+	case *wire.SyncReply:
+		if m.Pruned {
+			x.world.coverage["sync of a pruned block"]++
+		} else if len(m.Blocks) > 0 && m.Blocks[0].Proof.Header.Height < from.process.store.Bounds().Earliest {
+			x.world.coverage["sync at the pruning edge"]++
+		}
+	}
+	for _, s := range statements {
+		if s.Signer == from.id && !x.seen[s] {
+			x.seen[s] = true
+			x.signed(from, s)
+		}
+	}
+}
+
+func (x *witness) signed(n *node, s chain.Statement) {
+	w := x.world
+	x.audit.Observe(audit.Signed{At: w.clock(), Statement: s})
+	if s.Step == chain.Prevote {
+		b := ballot{s.Height, s.Round, s.Digest}
+		voters := x.prevotes[b]
+		voters.Add(n.id)
+		x.prevotes[b] = voters
+	}
+	if s.Compare(x.last[n.id]) <= 0 {
+		return
+	}
+	x.last[n.id] = s.Position
+	if n.process.failing {
+		w.fail("%s signed %s after a write had failed", n, s.Position)
+	}
+	if !s.Step.IsVote() || s.Digest.IsZero() {
+		return
+	}
+	lock := x.locks[n.id]
+	if lock.Height == s.Height && lock.Digest != s.Digest && !n.forgot {
+		if w.coverage["lock given up"]++; !x.outbid(lock, s.Digest, s.Round) {
+			w.fail("%s was locked by %s, and no later polka allows %s", n, describeStatements(lock), describeStatements(s))
+		}
+	}
+	if s.Step == chain.Precommit {
+		x.locks[n.id] = s
+		if slices.ContainsFunc(x.locks, func(other chain.Statement) bool { return other.Height == s.Height && other.Digest != s.Digest }) {
+			w.coverage["split locks"]++
+		}
+	}
+}
+
+// outbid reports whether a block can have had a polka since a lock, by some round.
+func (x *witness) outbid(lock chain.Statement, digest chain.Hash, by int) bool {
+	w := x.world
+	for round := lock.Round; round <= by; round++ {
+		voters := w.plot.members()
+		for id := range x.prevotes[ballot{lock.Height, round, digest}].All() {
+			voters.Add(id)
+		}
+		if w.chain.IsQuorum(w.chain.Power(voters)) {
+			return true
+		}
+	}
+	return false
+}
+
+// arrived sees every message as a replica does. What validators were told
+// decides whether a signature lost with a disk could have been detected.
+func (x *witness) arrived(from, to *node, m wire.Message) {
+	if !to.validates() {
+		return
+	}
+	if _, ok := m.(*wire.Recollection); ok {
+		x.audit.Observe(audit.Recalled{At: x.world.clock(), Node: to.String(), Peer: from.String()})
+	}
+	for _, s := range wire.Statements(m) {
+		if s.Signer == from.id && from.liar == nil {
+			x.audit.Observe(audit.Signed{At: x.world.clock(), Statement: s, To: to.String()})
+		}
+	}
+}
+
+func (x *witness) starting(n *node) {
+	x.audit.Observe(audit.Started{At: x.world.clock(), Node: n.String(), Disk: n.found, Archive: n.archive})
+}
+
+// started checks that what a node had vouched for has survived.
+func (x *witness) started(p *process) {
+	x.noteRange(p)
+	if !p.validates() || p.liar != nil || p.forgot || p.rotted {
+		return
+	}
+	lock := x.locks[p.id]
+	h := x.proposed[lock.Digest]
+	if h == nil || lock.Height != p.tip()+1 {
+		return
+	}
+	for b := range x.prevotes { // It may have locked another block, and died before it could say so.
+		if b.height == lock.Height && b.digest != lock.Digest && !b.digest.IsZero() && x.outbid(lock, b.digest, b.round) {
+			return
+		}
+	}
+	for _, ref := range h.Blobs {
+		x.world.coverage["locked blob after a restart"]++
+		if _, ok := p.store.Staged(ref.Commitment); !ok {
+			x.world.fail("%s sent %s, but has lost blob %s of that block", p.node, describeStatements(lock), short(ref.Commitment))
+		}
+	}
+}
+
+func (x *witness) noteRange(p *process) {
+	b, now := p.store.Bounds(), x.world.clock()
+	if p.liar == nil {
+		x.height = max(x.height, b.Tip.Height) // A crash may have hidden the commit.
+	}
+	x.audit.Observe(audit.Range{Began: now, Ended: now, Node: p.String(), Earliest: b.Earliest, Height: b.Tip.Height, Hash: b.Tip.Hash})
+}
+
+func (x *witness) notified(p *process, e replica.Event) {
+	w := x.world
+	for _, s := range e.Evidence {
+		if n := w.nodes[s.Signer]; n.liar == nil && !n.forgot {
+			w.fail("%s holds evidence against %s, which is honest: %s", p.node, n, describeStatements(e.Evidence...))
+		}
+	}
+	switch e.Kind {
+	case replica.Committed:
+		x.committed(p, e.Header)
+	case replica.FloorRaised: // A loss that was noticed is no excuse for signing twice.
+		if last := x.last[p.id]; e.Height < last.Height {
+			w.fail("%s set its floor at %d, but had signed %s", p.node, e.Height, last)
+		}
+	}
+}
+
+func (x *witness) committed(p *process, h *chain.Header) {
+	w := x.world
+	var held []chain.Hash
+	for i, ref := range h.Blobs {
+		if blob, err := p.store.Blob(h.Height, i); err == nil {
+			held = append(held, chain.Sum(blob.Bytes()))
+		} else if p.rotted || h.Height < p.store.Bounds().Kept {
+			// It was damaged after the check, or pruned by a later block of the same write.
+			held = append(held, ref.Commitment)
+		}
+	}
+	x.audit.Observe(audit.Commit{At: w.clock(), Node: p.String(), Header: h, Held: held})
+	if h.Height == p.tip() {
+		x.noteRange(p)
+	}
+	if p.failing {
+		w.fail("%s committed block %d after a write had failed", p.node, h.Height)
+	}
+	if first := x.headers[h.Height]; first != nil {
+		if first.Hash() != h.Hash() {
+			w.fail("the chain has forked at height %d", h.Height)
+		}
+		return
+	}
+	x.headers[h.Height], x.height = h, max(x.height, h.Height)
+	w.coverage["heights"]++
+	if proof, err := p.store.Proof(h.Height); err == nil {
+		x.audit.Observe(audit.Block{Proof: proof})
+		if proof.Certificate.Round > h.Round {
+			w.coverage["committed in a later round than built"]++
+		}
+	}
+	// The bound on a proposer's clock widens with the round, but stays far below its lies.
+	if ahead := h.Time.Std().Sub(w.clock()); ahead > 30*time.Second {
+		w.fail("block %d is dated %s into the future", h.Height, ahead)
+	}
+}
+
+// inspect checks what a node says of itself.
+func (x *witness) inspect(p *process) {
+	w, s := x.world, p.replica.Status()
+	if s.StreamBytes > streamBudget(w.maxBlobs) {
+		w.fail("%s holds %d bytes of streams", p.node, s.StreamBytes)
+	}
+	if s.Floor > 0 && !p.forgot {
+		w.fail("%s has a floor at %d, though it has never lost its disk", p.node, s.Floor)
+	}
+}
+
+// anchor returns what the block after a height builds on, if that is known.
+func (x *witness) anchor(height uint64) (chain.Anchor, bool) {
+	if h := x.headers[height]; h != nil {
+		return h.Anchor(), true
+	}
+	return x.world.chain.Anchor(), height == 0
+}
+
+// order returns who proposes at a height.
+func (x *witness) order(height uint64) rota.Order {
+	r := rota.New(x.world.chain.Genesis)
+	for below := uint64(1); below < height && x.headers[below] != nil; below++ {
+		r.Add(x.headers[below])
+	}
+	return r.Order(height)
+}

@@ -1,0 +1,115 @@
+package p2p
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// dialer calls one peer whenever there is no session with it.
+type dialer struct {
+	network *Network
+	peer    wire.Contact
+	stop    context.CancelFunc
+}
+
+func (d *dialer) run(ctx context.Context) {
+	for pause := firstRedial; ctx.Err() == nil; pause = min(2*pause, redialInterval) {
+		err := d.call(ctx)
+		if s := d.network.session(d.peer.Key); s != nil {
+			began := time.Now()
+			select {
+			case <-s.ctx.Done():
+			case <-ctx.Done():
+			}
+			if time.Since(began) > redialInterval {
+				pause = firstRedial
+			}
+		} else if _, refused := errors.AsType[refusal](err); refused || errors.Is(err, errRefused) {
+			pause = refusedRedial
+		} else if err != nil && pause == redialInterval && ctx.Err() == nil {
+			d.complain(err) // Not at once: nodes that start together miss each other at first.
+		}
+		sleep(ctx, pause/2+rand.N(pause/2))
+	}
+}
+
+func (d *dialer) complain(err error) {
+	d.network.log.warn("cannot reach a peer; still trying", "peer", d.peer.Name, "address", d.peer.Address, "error", err)
+}
+
+func (d *dialer) call(ctx context.Context) error {
+	if !d.needed() {
+		return nil
+	}
+	socket, err := d.connect(ctx)
+	if socket == nil {
+		return err
+	}
+	if !d.needed() {
+		socket.Close()
+		return nil
+	}
+	return d.network.handshake(ctx, socket, &d.peer.Key)
+}
+
+func (d *dialer) needed() bool {
+	n := d.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.sessions[d.peer.Key] == nil && time.Now().After(n.bans[d.peer.Key])
+}
+
+// connect starts an attempt every silentRedial until one is answered, without
+// giving up on the earlier ones: silence may be a partition that has just
+// healed, or a long way. It returns nothing if the peer has called meanwhile.
+func (d *dialer) connect(ctx context.Context) (net.Conn, error) {
+	type answer struct {
+		socket net.Conn
+		err    error
+	}
+	answers := make(chan answer)
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for d.needed() {
+		attempts.Go(func() {
+			deadline := time.Now().Add(connectTimeout)
+			attempt, cancel := context.WithDeadline(ctx, deadline)
+			defer cancel()
+			socket, err := d.network.endpoint.DialContext(attempt, "tcp", d.peer.Address)
+			if err != nil && !time.Now().Before(deadline) {
+				d.complain(err)
+				return
+			}
+			select {
+			case answers <- answer{socket, err}:
+			case <-ctx.Done():
+				if err == nil {
+					socket.Close()
+				}
+			}
+		})
+		select {
+		case a := <-answers:
+			return a.socket, a.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(silentRedial):
+		}
+	}
+	return nil, nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,187 @@
+package p2p
+
+import (
+	"errors"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+func TestNamesComeFromTheGenesisOrTheTicket(t *testing.T) {
+	t.Parallel()
+	cfg := follower(0)
+	cfg.Self = wire.Contact{Name: "liar", Region: "tokyo", Address: "example.org:1"}
+	v, f := start(t, validator(0)), start(t, cfg)
+	v.hello.Contact.Name = "liar"
+	f.Dial(v.Self())
+	if got := f.expect(Connected, v).Peer.Name; got != testChain.Validators[0].Name {
+		t.Errorf("the validator is called %q", got)
+	}
+	if got := v.expect(Connected, f).Peer; got != (wire.Contact{Key: f.key, Name: "f0", Region: "tokyo", Address: "example.org:1"}) {
+		t.Errorf("the follower is %+v", got)
+	}
+}
+
+func TestOutsidersAreRefusedAndBothSidesSayWhy(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		reason refusal
+		cfg    Config
+		forge  func(*wire.Greeting)
+	}{
+		{otherGenesis, validator(1), func(g *wire.Greeting) { g.Genesis[0]++ }},
+		{otherProtocol, validator(1), func(g *wire.Greeting) { g.Protocol = "/barge/0" }},
+		{stranger, follower(0), func(g *wire.Greeting) { g.Contact.Name = "f1" }},
+		{stranger, follower(0), func(g *wire.Greeting) { g.Contact.Key = testChain.Validators[1].Key; g.Ticket[0]++ }},
+		{stranger, follower(0), func(g *wire.Greeting) {
+			other := follower(1).Ticket
+			g.Contact.Name, g.Contact.Key, g.Ticket = other.Name, other.Key, other.Signature
+		}},
+	} {
+		v, outsider := start(t, validator(0)), start(t, c.cfg)
+		c.forge(&outsider.hello)
+		outsider.Dial(v.Self())
+		v.expectLog(string(c.reason))
+		outsider.expectLog(string(c.reason))
+		v.expectNothing()
+		outsider.expectNothing()
+	}
+}
+
+func TestDialingTheWrongNodeFails(t *testing.T) {
+	t.Parallel()
+	a, b := start(t, validator(0)), start(t, validator(1))
+	a.Dial(wire.Contact{Key: testChain.Validators[2].Key, Address: b.Self().Address})
+	a.expectLog("peer id mismatch")
+	a.expectNothing()
+	b.expectNothing()
+}
+
+func TestListenSaysWhatIsWrong(t *testing.T) {
+	taken := start(t, validator(0)).Self().Address
+	key := testChain.Keys[1]
+	for _, c := range []struct {
+		want string
+		cfg  Config
+	}{
+		{"choose another", Config{Key: key, Listen: taken}},
+		{"no valid ticket", Config{Key: chaintest.Key("stranger")}},
+		{"no valid ticket", Config{Key: chaintest.Key("stranger"), Ticket: follower(0).Ticket}},
+		{"printable ASCII", Config{Key: key, Self: wire.Contact{Region: "\xff"}}},
+	} {
+		c.cfg.Genesis = testChain.Genesis
+		if _, err := Listen(c.cfg); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("got %v; want an error with %q", err, c.want)
+		}
+	}
+}
+
+func TestCrossedCallsGiveOneSession(t *testing.T) {
+	t.Parallel()
+	var nodes []*node
+	for i := range 12 {
+		nodes = append(nodes, start(t, validator(i)))
+	}
+	for i, a := range nodes {
+		for _, b := range nodes[:i+1] {
+			a.Dial(b.Self())
+			b.Dial(a.Self())
+		}
+	}
+	for _, n := range nodes {
+		for range len(nodes) - 1 {
+			if e := n.next(); e.Kind != Connected {
+				t.Fatalf("the session with %s flapped", e.Peer.Name)
+			}
+		}
+	}
+	time.Sleep(redialInterval) // Time for a losing connection to do harm.
+	for i, a := range nodes {
+		for _, b := range nodes[:i] {
+			talk(a, b)
+			talk(b, a)
+		}
+	}
+}
+
+func TestARestartedPeerReplacesItsSession(t *testing.T) {
+	t.Parallel()
+	for i := range 2 { // once as the arbiter, once not
+		stays, old := start(t, validator(i)), start(t, validator(1-i))
+		old.impersonate(stays)
+		restarted := start(t, validator(1-i))
+		if err := (&dialer{network: restarted.Network, peer: stays.Self()}).call(t.Context()); err != nil {
+			t.Fatalf("the first call failed: %v", err)
+		}
+		stays.expect(Disconnected, old)
+		stays.expect(Connected, restarted)
+		talk(restarted, stays)
+	}
+}
+
+func TestFollowersCannotLockValidatorsOut(t *testing.T) {
+	t.Parallel()
+	v := start(t, validator(0))
+	var first *node
+	for i := range maxFollowers {
+		first = start(t, follower(maxFollowers-i))
+		connect(first, v)
+	}
+	late := start(t, follower(0))
+	late.Dial(v.Self())
+	late.expectLog(string(crowded))
+	connect(start(t, validator(1)), v)
+
+	first.Close()
+	v.expect(Disconnected, first)
+	v.expect(Connected, late)
+}
+
+func TestIdleSocketsCannotLockValidatorsOut(t *testing.T) {
+	t.Parallel()
+	a, b := start(t, validator(0)), start(t, validator(1))
+	for range maxHandshakes {
+		socket, err := net.Dial("tcp", b.Self().Address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+	}
+	if err := (&dialer{network: a.Network, peer: b.Self()}).call(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	b.expect(Connected, a)
+	b.handshakes.mu.Lock()
+	defer b.handshakes.mu.Unlock()
+	if b.handshakes.free > maxHandshakes/2 {
+		t.Error("the validator had to wait for the idle sockets to time out")
+	}
+}
+
+func TestABanDropsWaitingMessagesAndEnds(t *testing.T) {
+	t.Parallel()
+	a, b := start(t, validator(0)), start(t, validator(1))
+	connect(a, b)
+	a.Send(&wire.Recall{}, b.key)
+	eventually(t, "the message waits", func() bool { return b.inbox.waiting() > 0 })
+	b.Ban(a.key, errors.New("a bad signature"))
+	b.expect(Disconnected, a)
+	b.expectLog("a bad signature")
+	a.expectLog(string(banned))
+	b.expectNothing()
+
+	b.mu.Lock()
+	b.bans[a.key] = b.bans[a.key].Add(-banTime)
+	b.mu.Unlock()
+	b.expect(Connected, a)
+}
+
+func (in *inbox) waiting() int {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.bytes
+}

@@ -1,0 +1,237 @@
+// Package p2p keeps one authenticated session with each peer, and moves
+// messages over it. docs/wire.md describes the protocol.
+//
+// Nothing here blocks the caller, and no peer can delay another or take more
+// than a bounded amount of memory. A session that cannot keep its promise, to
+// deliver each lane's messages in order and soon, is closed. The caller then
+// sees Disconnected, and sends its state again on the next Connected.
+package p2p
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// Config says who a node is and how it reaches others.
+type Config struct {
+	Genesis *chain.Genesis
+	Key     chain.PrivateKey
+	// Ticket admits a follower. A validator needs none.
+	Ticket *chain.Ticket
+	// Self gives the region and the address to advertise, by default the one
+	// listened on. The key and the name follow from the fields above.
+	Self   wire.Contact
+	Listen string // host:port
+	Proxy  string // host:port of a SOCKS5 proxy to dial through, if any
+	Logger *slog.Logger
+}
+
+// Counters are totals since [Listen]. Bytes are counted before encryption.
+type Counters struct{ BytesSent, BytesReceived, MessagesSent, MessagesReceived uint64 }
+
+// Network is a node's connections. It is safe for concurrent use.
+type Network struct {
+	genesis  *chain.Genesis
+	limits   wire.Limits
+	hello    wire.Greeting // with an epoch that is new at every start
+	endpoint *endpoint
+	log      *quietLogger
+
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	wg   sync.WaitGroup
+
+	inbox       *inbox
+	handshakes  *budget
+	largeFrames *budget
+	queued      atomic.Int64 // bytes in all outboxes, counting a shared frame once
+
+	bytesSent, bytesReceived, messagesSent, messagesReceived atomic.Uint64
+
+	mu       sync.Mutex
+	sessions map[chain.PublicKey]*session
+	lost     map[chain.PublicKey]uint64 // how many sessions have ended
+	dialers  map[chain.PublicKey]*dialer
+	bans     map[chain.PublicKey]time.Time // until when
+}
+
+var (
+	errClosed   = errors.New("this node is stopping")
+	errHangup   = errors.New("this node hung up")
+	errOverflow = errors.New("the peer reads too slowly")
+)
+
+// Listen starts to accept peers.
+func Listen(cfg Config) (*Network, error) {
+	hello, err := helloOf(cfg)
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := newEndpoint(cfg)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen for peers on %s: %w", cfg.Listen, err)
+	}
+	hello.Contact.Address, hello.Epoch = cmp.Or(hello.Contact.Address, endpoint.Addr().String()), rand.Uint64()
+	limits := wire.LimitsOf(cfg.Genesis)
+	n := &Network{
+		genesis: cfg.Genesis, limits: limits, hello: hello, endpoint: endpoint, log: newQuietLogger(cfg.Logger),
+		inbox:       newInbox(),
+		handshakes:  newBudget(maxHandshakes, handshakeGrace),
+		largeFrames: newBudget(max(largeFrameBytes, 3*limits.Largest()), largeFrameGrace),
+		sessions:    map[chain.PublicKey]*session{},
+		lost:        map[chain.PublicKey]uint64{},
+		dialers:     map[chain.PublicKey]*dialer{},
+		bans:        map[chain.PublicKey]time.Time{},
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.wg.Go(n.acceptAll)
+	return n, nil
+}
+
+// Close ends every session, and waits until nothing of n is running.
+func (n *Network) Close() error {
+	n.mu.Lock()
+	n.stop(errClosed)
+	n.mu.Unlock()
+	err := n.endpoint.Close()
+	n.wg.Wait()
+	return err
+}
+
+// Self returns this node as its peers see it.
+func (n *Network) Self() wire.Contact { return n.hello.Contact }
+
+// Counters returns the traffic so far.
+func (n *Network) Counters() Counters {
+	return Counters{n.bytesSent.Load(), n.bytesReceived.Load(), n.messagesSent.Load(), n.messagesReceived.Load()}
+}
+
+// Ready signals that [Network.Next] may have an event. It keeps doing so while any are left.
+func (n *Network) Ready() <-chan struct{} { return n.inbox.ready }
+
+// Next returns an event, if there is one. Peers take turns, and each one's events are in order.
+func (n *Network) Next() (Event, bool) { return n.inbox.next() }
+
+// Send queues m for each of the peers that is connected, in the order given.
+func (n *Network) Send(m wire.Message, to ...chain.PublicKey) {
+	if len(to) == 0 {
+		return
+	}
+	f := newFrame(m, &n.queued)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, key := range to {
+		if s := n.sessions[key]; s != nil && !s.outbox.push(f) {
+			n.end(s, errOverflow)
+		}
+	}
+	f.release()
+	n.shed()
+}
+
+// shed closes the sessions that are furthest behind until the outboxes fit their common bound.
+func (n *Network) shed() {
+	for n.queued.Load() > int64(max(outboxTotalBytes, outboxTotalFrames*n.limits.Largest())) {
+		var slowest *session
+		most := 0
+		for _, s := range n.sessions {
+			if queued := s.outbox.queued(); queued > most {
+				slowest, most = s, queued
+			}
+		}
+		if slowest == nil {
+			return
+		}
+		n.end(slowest, errOverflow)
+	}
+}
+
+// Dial keeps a session with c until [Network.Hangup]. A second call may change the address.
+func (n *Network) Dial(c wire.Contact) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	old := n.dialers[c.Key]
+	if c.Key == n.Self().Key || n.ctx.Err() != nil || old != nil && old.peer.Address == c.Address {
+		return
+	}
+	if old != nil {
+		old.stop()
+	}
+	ctx, stop := context.WithCancel(n.ctx)
+	d := &dialer{n, c, stop}
+	n.dialers[c.Key] = d
+	n.wg.Go(func() { d.run(ctx) })
+}
+
+// Hangup stops dialing a peer, and closes its session once all that is queued
+// has been written. The peer is free to call again.
+func (n *Network) Hangup(key chain.PublicKey) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if d := n.dialers[key]; d != nil {
+		d.stop()
+		delete(n.dialers, key)
+	}
+	if s := n.sessions[key]; s != nil {
+		s.outbox.finish()
+	}
+}
+
+// Ban closes a peer's session, drops its waiting messages, and keeps it out for some seconds.
+func (n *Network) Ban(key chain.PublicKey, reason error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(n.bans, func(_ chain.PublicKey, until time.Time) bool { return now.After(until) })
+	n.bans[key] = now.Add(banTime)
+	name := key.String()
+	if s := n.sessions[key]; s != nil {
+		name = s.peer.Name
+		n.end(s, fmt.Errorf("banned: %w", reason))
+	}
+	n.inbox.dropMessages(key)
+	n.log.warn("banned a peer", "peer", name, "for", banTime, "reason", reason)
+}
+
+// session returns the current session with a peer, or nil.
+func (n *Network) session(key chain.PublicKey) *session {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.sessions[key]
+}
+
+// begin makes s the session with its peer. n.mu is held.
+func (n *Network) begin(s *session) {
+	if old := n.sessions[s.peer.Key]; old != nil {
+		n.end(old, errors.New("the peer connected anew"))
+	}
+	n.sessions[s.peer.Key] = s
+	n.inbox.announce(Connected, s.peer)
+	n.log.Debug("connected", "peer", s.peer.Name, "inbound", s.inbound)
+}
+
+// end closes s, unless that has been done. n.mu is held.
+func (n *Network) end(s *session, cause error) {
+	if n.sessions[s.peer.Key] != s {
+		return
+	}
+	delete(n.sessions, s.peer.Key)
+	n.lost[s.peer.Key]++
+	s.close() // From here on the inbox takes no message of s.
+	n.inbox.announce(Disconnected, s.peer)
+	if errors.Is(cause, errOverflow) {
+		n.log.warn("dropped a peer that reads too slowly", "peer", s.peer.Name)
+	}
+	n.log.Debug("disconnected", "peer", s.peer.Name, "reason", cause)
+}

@@ -1,0 +1,155 @@
+package p2p
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// A connection carries chunks, so that an urgent frame can cut into a long one:
+//
+//	lane u8 | length u16 | the next bytes of that lane's current frame
+//
+// A frame starts with a new chunk, which holds at least frameStart bytes of it,
+// or all. An empty chunk is a keepalive.
+const (
+	chunkHeader = 3
+	frameStart  = 8 // enough for [wire.Peek]
+)
+
+type lane byte
+
+const (
+	urgent lane = iota
+	bulk
+	lanes
+)
+
+func laneOf(kind wire.Kind) lane {
+	if kind.IsBulk() {
+		return bulk
+	}
+	return urgent
+}
+
+// frame is an encoded message, shared by the outboxes of all its receivers.
+// It counts toward a total until the last of them lets go.
+type frame struct {
+	data    []byte
+	lane    lane
+	holders atomic.Int32
+	total   *atomic.Int64
+}
+
+// newFrame returns a frame that the caller holds.
+func newFrame(m wire.Message, total *atomic.Int64) *frame {
+	f := &frame{data: wire.Encode(m), total: total}
+	kind, _, _ := wire.Peek(f.data)
+	f.lane = laneOf(kind)
+	f.holders.Store(1)
+	total.Add(int64(f.cost()))
+	return f
+}
+
+func (f *frame) cost() int { return len(f.data) + 64 }
+
+func (f *frame) release() {
+	if f.holders.Add(-1) == 0 {
+		f.total.Add(-int64(f.cost()))
+	}
+}
+
+// outbox holds the frames that wait for one peer.
+type outbox struct {
+	wake chan struct{}
+
+	mu       sync.Mutex
+	lanes    [lanes]laneQueue
+	finished bool
+}
+
+type laneQueue struct {
+	frames       fifo[*frame]
+	sent         int // bytes of the first frame
+	bytes, limit int
+}
+
+func newOutbox(limits wire.Limits) *outbox {
+	o := &outbox{wake: make(chan struct{}, 1)}
+	o.lanes[urgent].limit = outboxUrgentBytes
+	o.lanes[bulk].limit = max(outboxBulkBytes, outboxBulkFrames*limits.Largest())
+	return o
+}
+
+// push reports whether f fits.
+func (o *outbox) push(f *frame) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	q := &o.lanes[f.lane]
+	if q.bytes+f.cost() > q.limit {
+		return false
+	}
+	if !o.finished {
+		f.holders.Add(1)
+		q.frames.push(f)
+		q.bytes += f.cost()
+		signal(o.wake)
+	}
+	return true
+}
+
+// fill adds chunks to batch up to its capacity, urgent ones first. It returns
+// how many frames that completed, and whether more can ever follow.
+func (o *outbox) fill(batch []byte) (filled []byte, frames int, open bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for l := range lanes {
+		q := &o.lanes[l]
+		for len(q.frames) > 0 {
+			room := cap(batch) - len(batch) - chunkHeader
+			if room < frameStart {
+				return batch, frames, true
+			}
+			rest := q.frames[0].data[q.sent:]
+			size := min(room, len(rest))
+			batch = append(binary.BigEndian.AppendUint16(append(batch, byte(l)), uint16(size)), rest[:size]...)
+			if q.sent += size; size == len(rest) {
+				q.drop()
+				frames++
+			}
+		}
+	}
+	return batch, frames, !o.finished
+}
+
+func (q *laneQueue) drop() {
+	f := q.frames.pop()
+	q.bytes, q.sent = q.bytes-f.cost(), 0
+	f.release()
+}
+
+// finish makes the frames that are queued the last.
+func (o *outbox) finish() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.finished = true
+	signal(o.wake)
+}
+
+func (o *outbox) discard() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for l := range lanes {
+		for len(o.lanes[l].frames) > 0 {
+			o.lanes[l].drop()
+		}
+	}
+}
+
+func (o *outbox) queued() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.lanes[urgent].bytes + o.lanes[bulk].bytes
+}

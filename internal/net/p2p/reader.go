@@ -1,0 +1,127 @@
+package p2p
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// reusedBytes is the largest buffer that a lane keeps between frames. A shard fits.
+const reusedBytes = 8 << 10
+
+var errHoarding = errors.New("the peer was too slow with a large frame while others waited")
+
+// reader turns a session's chunks into messages.
+type reader struct {
+	*session
+	scratch [frameStart]byte
+	partial [lanes]partialFrame
+}
+
+type partialFrame struct {
+	data  []byte // what has arrived
+	size  int    // zero between frames
+	lease *lease
+}
+
+func (r *reader) run() error {
+	defer func() {
+		for _, f := range r.partial {
+			f.lease.release()
+		}
+	}()
+	for {
+		if err := r.readChunk(); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *reader) readChunk() error {
+	r.expectSoon()
+	header := r.scratch[:chunkHeader]
+	if err := r.read(header); err != nil {
+		return err
+	}
+	l, length := lane(header[0]), int(binary.BigEndian.Uint16(header[1:]))
+	if l >= lanes {
+		return fmt.Errorf("%w chunk: there is no lane %d", chain.ErrMalformed, l)
+	}
+	if length == 0 {
+		return nil
+	}
+	f := &r.partial[l]
+	end := len(f.data) + length
+	if f.size == 0 {
+		if err := r.beginFrame(l, r.scratch[:min(length, frameStart)]); err != nil {
+			return err
+		}
+	}
+	if end > f.size {
+		return fmt.Errorf("%w chunk: it runs past the end of its frame", chain.ErrMalformed)
+	}
+	if err := r.read(f.data[len(f.data):end]); err != nil {
+		return err
+	}
+	if f.data = f.data[:end]; end < f.size {
+		return nil
+	}
+	return r.endFrame(f)
+}
+
+// beginFrame reads the start of a frame, and finds memory for it if it is within limits.
+func (r *reader) beginFrame(l lane, start []byte) error {
+	if err := r.read(start); err != nil {
+		return err
+	}
+	kind, size, err := wire.Peek(start)
+	if err != nil {
+		return err
+	}
+	if size > r.network.limits.Size(kind) || laneOf(kind) != l {
+		return fmt.Errorf("%w %s frame: %d bytes in lane %d", chain.ErrMalformed, kind, size, l)
+	}
+	f := &r.partial[l]
+	if size > largeFrame {
+		if f.lease, err = r.network.largeFrames.acquire(r.ctx, size, func() { r.fail(errHoarding) }); err != nil {
+			return err
+		}
+		r.expectSoon()
+	}
+	if cap(f.data) < size {
+		f.data = make([]byte, 0, size)
+	}
+	f.data, f.size = append(f.data, start...), size
+	return nil
+}
+
+func (r *reader) endFrame(f *partialFrame) error {
+	f.lease.settle()
+	m, err := r.network.limits.Decode(f.data)
+	if err != nil {
+		return err
+	}
+	e := entry{Event{Message, r.peer, m}, f.size + eventBytes, f.lease}
+	if *f = (partialFrame{data: f.data[:0]}); cap(f.data) > reusedBytes {
+		f.data = nil
+	}
+	r.network.messagesReceived.Add(1)
+	return r.network.inbox.deliver(r.ctx, e)
+}
+
+// expectSoon starts the silence timeout anew, so that time in which this node
+// chose not to read is not held against the peer.
+func (r *reader) expectSoon() {
+	r.link.SetReadDeadline(time.Now().Add(silenceTimeout))
+}
+
+func (r *reader) read(into []byte) error {
+	count, err := io.ReadFull(r.link, into)
+	r.network.bytesReceived.Add(uint64(count))
+	return err
+}

@@ -1,0 +1,207 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire/pb"
+)
+
+var longName = strings.Repeat("n", chain.MaxNamespaceLength)
+
+func blobs(count, size int) (list []chain.Blob) {
+	for i := range count {
+		list = append(list, chaintest.Blob(bytes.Repeat([]byte{byte(i)}, size)))
+	}
+	return list
+}
+
+// samples returns every kind of message, with its lists as long as n's chain allows.
+func samples(n *chaintest.Network, blobSize int) map[Kind]Message {
+	block := n.Block(n.Anchor(), chain.Namespace(longName), blobs(n.MaxBlobs, blobSize)...)
+	proof, header := block.Proof(), block.Header()
+	vote := block.Certificate().Votes()[0]
+	for i := block.Certificate().Signers.Len(); i < len(n.Validators); i++ {
+		proof.Certificate.Signers.Add(i)
+		proof.Certificate.Signatures = append(proof.Certificate.Signatures, vote.Signature)
+	}
+	hash, key := header.Hash(), n.Operator
+	contact := Contact{key, longName, strings.Repeat("r", maxRegion), strings.Repeat("a", maxAddress)}
+	return map[Kind]Message{
+		kindVotes: &Votes{slices.Repeat([]chain.Statement{vote}, MaxVotes)},
+		kindShard: &Shard{
+			Manifest{3, hash, blobSize, header.Parent, vote.Signature}, 7,
+			block.Blobs()[0].Bytes(), slices.Repeat([]chain.Hash{hash}, maxPath),
+		},
+		kindOpen:         &Open{vote},
+		kindPart:         &Part{vote, header.Blobs[0]},
+		kindSeal:         &Seal{vote, header, proof.Certificate},
+		kindQuorum:       &Quorum{proof},
+		kindProgress:     &Progress{math.MaxUint64, chain.MaxRound, true, true, -1, header.Heard, proof.Certificate.Signers},
+		kindPost:         &Post{"rollup", block.Blobs()},
+		kindPostReply:    &PostReply{hash, true},
+		kindOffer:        &Offer{header.Blobs},
+		kindWant:         &Want{hash},
+		kindBlob:         &Blob{block.Blobs()[0]},
+		kindHeartbeat:    &Heartbeat{9, slices.Repeat([]chain.PublicKey{key}, MaxLineage)},
+		kindFollow:       &Follow{true, 9, true},
+		kindFollowReply:  &FollowReply{true, slices.Repeat([]Contact{contact}, MaxOthers)},
+		kindRecall:       &Recall{5},
+		kindRecollection: &Recollection{5, &vote, &proof, &proof},
+		kindSyncRequest:  &SyncRequest{1, 2, 3, true, true},
+		kindSyncReply:    &SyncReply{1, 2, &proof, true, []Block{{proof, block.Blobs()}}, []*chain.Header{header}},
+	}
+}
+
+func roundTrip(t *testing.T, limits Limits, m Message) Kind {
+	t.Helper()
+	frame := Encode(m)
+	kind, size, err := Peek(frame[:min(len(frame), 8)])
+	if err != nil || size != len(frame) || size > limits.Size(kind) || size > limits.Largest() {
+		t.Fatalf("%T of %d bytes: Peek = %d, %v; the limit is %d", m, len(frame), size, err, limits.Size(kind))
+	}
+	got, err := limits.Decode(frame)
+	clear(frame) // The message must not refer to it.
+	if err != nil || !reflect.DeepEqual(got, m) {
+		t.Fatalf("%T came back changed, with error %v", m, err)
+	}
+	return kind
+}
+
+func TestEveryKindRoundTripsWithinItsLimit(t *testing.T) {
+	for _, c := range []struct{ validators, blobs, size int }{
+		{4, 1, 1}, {120, 6, chain.MaxBlobSize}, {4, 60, chain.MaxBlobSize}, {chain.MaxValidators, chain.MaxBlobsPerBlock, 1},
+	} {
+		n := chaintest.New(c.validators, func(p *chain.Params) { p.MaxBlobs, p.ChainID = c.blobs, longName })
+		all := samples(n, c.size)
+		if len(all) != frameFields.Len() {
+			t.Fatalf("there are samples of %d kinds out of %d", len(all), frameFields.Len())
+		}
+		for want, m := range all {
+			if got := roundTrip(t, LimitsOf(n.Genesis), m); got != want {
+				t.Errorf("%T travels as %s, not as %s", m, got, want)
+			}
+		}
+	}
+}
+
+func TestOptionalFieldsMayBeAbsent(t *testing.T) {
+	n := chaintest.New(4)
+	seal := *samples(n, 1)[kindSeal].(*Seal)
+	seal.Polka = nil
+	for _, m := range []Message{&seal, &Progress{}, &Heartbeat{}, &FollowReply{}, &Recollection{}, &SyncReply{}} {
+		roundTrip(t, LimitsOf(n.Genesis), m)
+	}
+}
+
+func TestTheDensestSyncRepliesAreAccepted(t *testing.T) {
+	n := chaintest.New(1, func(p *chain.Params) { p.MaxBlobs = chain.MaxBlobsPerBlock })
+	tiny, empty := n.Block(n.Anchor(), "a", blobs(n.MaxBlobs, 1)...), n.Block(n.Anchor(), "a")
+	size := len(tiny.Header().Append(nil)) + len(tiny.Certificate().Append(nil)) + n.MaxBlobs
+	for _, m := range []*SyncReply{
+		{Blocks: slices.Repeat([]Block{{tiny.Proof(), tiny.Blobs()}}, MaxSyncBytes/size)},
+		{Blocks: slices.Repeat([]Block{{Proof: empty.Proof()}}, MaxSyncBlocks)},
+		{Headers: slices.Repeat([]*chain.Header{empty.Header()}, MaxSyncHeaders)},
+	} {
+		roundTrip(t, LimitsOf(n.Genesis), m)
+	}
+}
+
+func TestMalformedFramesAreRefused(t *testing.T) {
+	n := chaintest.New(4)
+	block := n.Block(n.Anchor(), "a")
+	vote, one := block.Certificate().Votes()[0], []byte{1}
+	for name, frame := range map[string][]byte{
+		"empty":              nil,
+		"unknown kind":       field(99, nil),
+		"two frames":         append(Encode(&Recall{}), Encode(&Recall{})...),
+		"cut short":          Encode(&Want{})[:20],
+		"short hash":         field(kindWant, field(1, one)),
+		"no header":          marshal(&pb.Frame{Message: &pb.Frame_Seal{Seal: &pb.Seal{Statement: canonical(vote)}}}),
+		"no proof":           field(kindSyncReply, field(5, nil)),
+		"negative round":     Encode(&Progress{Round: -1}),
+		"polka round":        Encode(&Progress{PolkaRound: -2}),
+		"padded set":         Encode(&Progress{Prevotes: chain.Set{1, 0}}),
+		"negative count":     Encode(&SyncRequest{Count: -1}),
+		"empty post":         Encode(&Post{Namespace: "a"}),
+		"long post":          Encode(&Post{"a", blobs(n.MaxBlobs+1, 1)}),
+		"namespace":          Encode(&Post{"A", blobs(1, 1)}),
+		"empty offer":        Encode(&Offer{}),
+		"empty blob":         Encode(&Blob{}),
+		"large blob":         field(kindBlob, field(1, make([]byte, chain.MaxBlobSize+1))),
+		"empty shard":        Encode(&Shard{Manifest: Manifest{Size: 1}}),
+		"shard index":        Encode(&Shard{Manifest: Manifest{Size: 1}, Data: one, Index: chain.MaxValidators}),
+		"many votes":         Encode(&Votes{slices.Repeat([]chain.Statement{vote}, MaxVotes+1)}),
+		"long lineage":       Encode(&Heartbeat{Lineage: make([]chain.PublicKey, MaxLineage+1)}),
+		"many others":        Encode(&FollowReply{Others: make([]Contact, MaxOthers+1)}),
+		"control characters": Encode(&FollowReply{Others: []Contact{{Region: "\x1b[2J"}}}),
+		"many blocks":        Encode(&SyncReply{Blocks: slices.Repeat([]Block{{Proof: block.Proof()}}, MaxSyncBlocks+1)}),
+		"many headers":       Encode(&SyncReply{Headers: slices.Repeat([]*chain.Header{block.Header()}, MaxSyncHeaders+1)}),
+	} {
+		if _, err := LimitsOf(n.Genesis).Decode(frame); !errors.Is(err, chain.ErrMalformed) {
+			t.Errorf("%s: got error %v", name, err)
+		}
+	}
+}
+
+func field(number Kind, content []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, protowire.Number(number), protowire.BytesType), content)
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range samples(chaintest.New(4), 40) {
+		f.Add(Encode(m))
+	}
+	f.Add(field(kindSyncReply, bytes.Repeat(field(5, nil), 50_000)))
+	f.Add(field(kindSyncReply, bytes.Repeat(field(5, bytes.Repeat(field(2, nil), 255)), 200)))
+	f.Add(field(kindFollowReply, bytes.Repeat(field(2, make([]byte, 0)), 280)))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		chaintest.CapAllocation(t, 64<<10+12*len(frame), func() { Decode(frame) })
+		m, err := Decode(frame)
+		if err != nil {
+			return
+		}
+		if again, err := Decode(Encode(m)); err != nil || !reflect.DeepEqual(again, m) {
+			t.Fatalf("an accepted %T does not round-trip: %v", m, err)
+		}
+	})
+}
+
+func FuzzDecodeGreeting(f *testing.F) {
+	f.Add(EncodeGreeting(Greeting{Protocol: Protocol, Contact: Contact{Name: "v0", Address: "host:1"}, Epoch: 7}))
+	f.Add(EncodeGreeting(Greeting{Refusal: "no"}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		chaintest.CapAllocation(t, 4<<10+12*len(data), func() { DecodeGreeting(data) })
+		if g, err := DecodeGreeting(data); err == nil {
+			if again, err := DecodeGreeting(EncodeGreeting(g)); err != nil || again != g {
+				t.Fatalf("%+v came back as %+v, %v", g, again, err)
+			}
+		}
+	})
+}
+
+func BenchmarkCodec(b *testing.B) {
+	all := samples(chaintest.New(4), chain.MaxBlobSize/20)
+	for name, m := range map[string]Message{"vote": &Votes{all[kindVotes].(*Votes).Votes[:1]}, "shard": all[kindShard]} {
+		frame := Encode(m)
+		b.Run("encode/"+name, func(b *testing.B) {
+			for b.Loop() {
+				Encode(m)
+			}
+		})
+		b.Run("decode/"+name, func(b *testing.B) {
+			for b.Loop() {
+				Decode(frame)
+			}
+		})
+	}
+}

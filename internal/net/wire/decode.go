@@ -1,0 +1,260 @@
+package wire
+
+import (
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire/pb"
+)
+
+var frameFields = (&pb.Frame{}).ProtoReflect().Descriptor().Fields()
+
+// Decode is the inverse of [Encode]. In its result every pointer that is not
+// documented as optional is set, and every number and list is within bounds.
+// It allocates a small multiple of the frame's size, and keeps no reference to
+// the frame. Every error wraps [chain.ErrMalformed].
+func Decode(frame []byte) (Message, error) { return decode(frame, chain.MaxBlobsPerBlock) }
+
+func decode(frame []byte, maxBlobs int) (Message, error) {
+	kind, size, err := Peek(frame)
+	if err != nil {
+		return nil, err
+	}
+	var f pb.Frame
+	if size != len(frame) || !unmarshal(frame, &f) {
+		return nil, fmt.Errorf("%w %s frame", chain.ErrMalformed, kind)
+	}
+	d := decoder{maxBlobs: maxBlobs}
+	m := d.message(&f)
+	if d.fault != "" {
+		return nil, fmt.Errorf("%w %s frame: bad %s", chain.ErrMalformed, kind, d.fault)
+	}
+	return m, nil
+}
+
+// unmarshal counts fields first, because protobuf turns an empty list item of
+// two bytes into a hundred bytes of memory. Only a post of tiny blobs has many
+// short fields by right; in any other long list they average over 32 bytes.
+func unmarshal(data []byte, m proto.Message) bool {
+	allowance := chain.MaxBlobsPerBlock + 32 + len(data)/32
+	return countFields(data, m.ProtoReflect().Descriptor().Fields(), &allowance) &&
+		proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m) == nil
+}
+
+func countFields(data []byte, fields protoreflect.FieldDescriptors, allowance *int) bool {
+	for len(data) > 0 {
+		number, wireType, tag := protowire.ConsumeTag(data)
+		if *allowance--; *allowance < 0 || tag < 0 || wireType == protowire.StartGroupType {
+			return false
+		}
+		size := protowire.ConsumeFieldValue(number, wireType, data[tag:])
+		if size < 0 {
+			return false
+		}
+		if field := fields.ByNumber(number); field != nil && field.Message() != nil && wireType == protowire.BytesType {
+			nested, _ := protowire.ConsumeBytes(data[tag:])
+			if !countFields(nested, field.Message().Fields(), allowance) {
+				return false
+			}
+		}
+		data = data[tag+size:]
+	}
+	return true
+}
+
+// decoder checks values as it converts them. It remembers the first fault, so
+// that a message reads as a list of fields with one check at the end.
+type decoder struct {
+	maxBlobs int
+	fault    string
+}
+
+func (d *decoder) message(frame *pb.Frame) Message {
+	switch f := frame.Message.(type) {
+	case *pb.Frame_Open:
+		return &Open{Statement: d.statement(f.Open.Statement)}
+	case *pb.Frame_Part:
+		return &Part{Statement: d.statement(f.Part.Statement), Ref: d.ref(f.Part.Ref)}
+	case *pb.Frame_Seal:
+		return d.seal(f.Seal)
+	case *pb.Frame_Votes:
+		return &Votes{Votes: list(d, f.Votes.Votes, 0, MaxVotes, d.statement)}
+	case *pb.Frame_Quorum:
+		return &Quorum{Proof: *d.proof(f.Quorum)}
+	case *pb.Frame_Progress:
+		return d.progress(f.Progress)
+	case *pb.Frame_Post:
+		return &Post{Namespace: d.namespace(f.Post.Namespace), Blobs: list(d, f.Post.Blobs, 1, d.maxBlobs, d.blob)}
+	case *pb.Frame_PostReply:
+		return &PostReply{ID: d.hash(f.PostReply.Id), Accepted: f.PostReply.Accepted}
+	case *pb.Frame_Offer:
+		return &Offer{Refs: list(d, f.Offer.Refs, 1, d.maxBlobs, d.ref)}
+	case *pb.Frame_Shard:
+		return d.shard(f.Shard)
+	case *pb.Frame_Want:
+		return &Want{Commitment: d.hash(f.Want.Commitment)}
+	case *pb.Frame_Blob:
+		return &Blob{Blob: d.blob(f.Blob.Data)}
+	case *pb.Frame_Heartbeat:
+		return &Heartbeat{Height: f.Heartbeat.Height, Lineage: split[chain.PublicKey](d, f.Heartbeat.Lineage, MaxLineage)}
+	case *pb.Frame_Follow:
+		return &Follow{Feed: f.Follow.Feed, Height: f.Follow.Height, Peek: f.Follow.Peek}
+	case *pb.Frame_FollowReply:
+		return &FollowReply{Accepted: f.FollowReply.Accepted, Others: list(d, f.FollowReply.Others, 0, MaxOthers, d.contact)}
+	case *pb.Frame_Recall:
+		return &Recall{Nonce: f.Recall.Nonce}
+	case *pb.Frame_Recollection:
+		return d.recollection(f.Recollection)
+	case *pb.Frame_SyncRequest:
+		return d.syncRequest(f.SyncRequest)
+	case *pb.Frame_SyncReply:
+		return d.syncReply(f.SyncReply)
+	default:
+		panic(fmt.Sprintf("wire: no decoding for %T", f))
+	}
+}
+
+func (d *decoder) seal(m *pb.Seal) *Seal {
+	seal := &Seal{Statement: d.statement(m.Statement), Header: d.header(m.Header)}
+	if len(m.Polka) > 0 {
+		seal.Polka = d.certificate(m.Polka)
+	}
+	return seal
+}
+
+func (d *decoder) progress(m *pb.Progress) *Progress {
+	return &Progress{
+		Height: m.Height, Round: d.number(m.Round, chain.MaxRound), Opened: m.Opened, Sealed: m.Sealed,
+		PolkaRound: d.number(uint64(m.PolkaRound+1), chain.MaxRound+1) - 1,
+		Prevotes:   d.set(m.Prevotes), Precommits: d.set(m.Precommits),
+	}
+}
+
+func (d *decoder) shard(m *pb.Shard) *Shard {
+	d.require(m.Size > 0 && len(m.Data) > 0 && len(m.Data) <= chain.MaxBlobSize, "size")
+	return &Shard{
+		Manifest: Manifest{
+			Origin: d.number(m.Origin, chain.MaxValidators-1), Commitment: d.hash(m.Commitment),
+			Size: d.number(m.Size, chain.MaxBlobSize), Root: d.hash(m.Root), Signature: d.signature(m.Signature),
+		},
+		Index: d.number(m.Index, chain.MaxValidators-1), Data: m.Data, Path: split[chain.Hash](d, m.Path, maxPath),
+	}
+}
+
+func (d *decoder) recollection(m *pb.Recollection) *Recollection {
+	r := &Recollection{Nonce: m.Nonce, Tip: ifSet(m.Tip, d.proof), Polka: ifSet(m.Polka, d.proof)}
+	if len(m.Last) > 0 {
+		r.Last = new(d.statement(m.Last))
+	}
+	return r
+}
+
+func (d *decoder) syncRequest(m *pb.SyncRequest) *SyncRequest {
+	return &SyncRequest{
+		ID: m.Id, From: m.From, Count: d.number(m.Count, math.MaxInt32), HeadersOnly: m.HeadersOnly, WantTip: m.WantTip,
+	}
+}
+
+func (d *decoder) syncReply(m *pb.SyncReply) *SyncReply {
+	return &SyncReply{
+		ID: m.Id, Height: m.Height, Tip: ifSet(m.Tip, d.proof), Pruned: m.Pruned,
+		Blocks: list(d, m.Blocks, 0, MaxSyncBlocks, d.block), Headers: list(d, m.Headers, 0, MaxSyncHeaders, d.header),
+	}
+}
+
+func (d *decoder) block(m *pb.Block) Block {
+	return Block{Proof: *d.proof(m.Proof), Blobs: list(d, m.Blobs, 0, d.maxBlobs, d.blob)}
+}
+
+func (d *decoder) proof(m *pb.Proof) *chain.Proof {
+	return &chain.Proof{Header: d.header(m.GetHeader()), Certificate: d.certificate(m.GetCertificate())}
+}
+
+func (d *decoder) contact(m *pb.Contact) Contact {
+	c := Contact{Key: chain.PublicKey(d.hash(m.GetKey())), Name: m.GetName(), Region: m.GetRegion(), Address: m.GetAddress()}
+	d.require(c.Validate() == nil, "contact")
+	return c
+}
+
+func (d *decoder) statement(b []byte) chain.Statement {
+	return parse(d, b, "statement", chain.DecodeStatement)
+}
+
+func (d *decoder) certificate(b []byte) *chain.Certificate {
+	return parse(d, b, "certificate", chain.DecodeCertificate)
+}
+
+func (d *decoder) header(b []byte) *chain.Header { return parse(d, b, "header", chain.DecodeHeader) }
+func (d *decoder) ref(b []byte) chain.BlobRef    { return parse(d, b, "reference", chain.DecodeBlobRef) }
+func (d *decoder) blob(b []byte) chain.Blob      { return parse(d, b, "blob", chain.NewBlob) }
+
+func (d *decoder) namespace(s string) chain.Namespace {
+	d.require(chain.Namespace(s).Validate() == nil, "namespace")
+	return chain.Namespace(s)
+}
+
+func (d *decoder) hash(b []byte) (h chain.Hash) {
+	d.require(len(b) == len(h), "hash")
+	copy(h[:], b)
+	return h
+}
+
+func (d *decoder) signature(b []byte) (s chain.Signature) {
+	d.require(len(b) == len(s), "signature")
+	copy(s[:], b)
+	return s
+}
+
+func (d *decoder) set(b []byte) chain.Set {
+	if len(b) == 0 {
+		return nil
+	}
+	d.require(len(b) <= chain.MaxValidators/8 && b[len(b)-1] != 0, "set")
+	return b
+}
+
+func (d *decoder) number(n, most uint64) int {
+	d.require(n <= most, "number")
+	return int(n)
+}
+
+// require reports whether all is still well.
+func (d *decoder) require(ok bool, what string) bool {
+	if !ok && d.fault == "" {
+		d.fault = what
+	}
+	return d.fault == ""
+}
+
+func parse[T any](d *decoder, b []byte, what string, from func([]byte) (T, error)) (value T) {
+	if d.fault == "" {
+		var err error
+		value, err = from(b)
+		d.require(err == nil, what)
+	}
+	return value
+}
+
+func list[From, To any](d *decoder, items []From, least, most int, convert func(From) To) []To {
+	if !d.require(len(items) >= least && len(items) <= most, "list length") {
+		return nil
+	}
+	return each(items, convert)
+}
+
+// split is the inverse of join.
+func split[T ~[32]byte](d *decoder, joined []byte, most int) []T {
+	if !d.require(len(joined)%32 == 0 && len(joined) <= 32*most, "list length") || len(joined) == 0 {
+		return nil
+	}
+	values := make([]T, len(joined)/32)
+	for i := range values {
+		values[i] = T(joined[32*i:])
+	}
+	return values
+}

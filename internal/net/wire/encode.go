@@ -1,0 +1,129 @@
+package wire
+
+//go:generate go -C ../../../tools tool buf generate
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire/pb"
+)
+
+// Encode returns m's frame.
+func Encode(m Message) []byte { return marshal(frameOf(m)) }
+
+func marshal(m proto.Message) []byte {
+	data, err := proto.Marshal(m)
+	if err != nil {
+		panic(err) // Only a string that is not UTF-8 can fail, and all are checked where they enter.
+	}
+	return data
+}
+
+func frameOf(m Message) *pb.Frame {
+	f := &pb.Frame{}
+	switch m := m.(type) {
+	case *Open:
+		f.Message = &pb.Frame_Open{Open: &pb.Open{Statement: canonical(m.Statement)}}
+	case *Part:
+		f.Message = &pb.Frame_Part{Part: &pb.Part{Statement: canonical(m.Statement), Ref: canonical(m.Ref)}}
+	case *Seal:
+		f.Message = &pb.Frame_Seal{Seal: &pb.Seal{
+			Statement: canonical(m.Statement), Header: canonical(m.Header), Polka: ifSet(m.Polka, canonical),
+		}}
+	case *Votes:
+		f.Message = &pb.Frame_Votes{Votes: &pb.Votes{Votes: each(m.Votes, canonical)}}
+	case *Quorum:
+		f.Message = &pb.Frame_Quorum{Quorum: encodeProof(&m.Proof)}
+	case *Progress:
+		f.Message = &pb.Frame_Progress{Progress: &pb.Progress{
+			Height: m.Height, Round: uint64(m.Round), Opened: m.Opened, Sealed: m.Sealed,
+			PolkaRound: int64(m.PolkaRound), Prevotes: m.Prevotes, Precommits: m.Precommits,
+		}}
+	case *Post:
+		f.Message = &pb.Frame_Post{Post: &pb.Post{Namespace: string(m.Namespace), Blobs: each(m.Blobs, chain.Blob.Bytes)}}
+	case *PostReply:
+		f.Message = &pb.Frame_PostReply{PostReply: &pb.PostReply{Id: m.ID[:], Accepted: m.Accepted}}
+	case *Offer:
+		f.Message = &pb.Frame_Offer{Offer: &pb.Offer{Refs: each(m.Refs, canonical)}}
+	case *Shard:
+		f.Message = &pb.Frame_Shard{Shard: &pb.Shard{
+			Origin: uint64(m.Manifest.Origin), Commitment: m.Manifest.Commitment[:], Size: uint64(m.Manifest.Size),
+			Root: m.Manifest.Root[:], Signature: m.Manifest.Signature[:],
+			Index: uint64(m.Index), Data: m.Data, Path: join(m.Path),
+		}}
+	case *Want:
+		f.Message = &pb.Frame_Want{Want: &pb.Want{Commitment: m.Commitment[:]}}
+	case *Blob:
+		f.Message = &pb.Frame_Blob{Blob: &pb.Blob{Data: m.Blob.Bytes()}}
+	case *Heartbeat:
+		f.Message = &pb.Frame_Heartbeat{Heartbeat: &pb.Heartbeat{Height: m.Height, Lineage: join(m.Lineage)}}
+	case *Follow:
+		f.Message = &pb.Frame_Follow{Follow: &pb.Follow{Feed: m.Feed, Height: m.Height, Peek: m.Peek}}
+	case *FollowReply:
+		f.Message = &pb.Frame_FollowReply{FollowReply: &pb.FollowReply{Accepted: m.Accepted, Others: each(m.Others, encodeContact)}}
+	case *Recall:
+		f.Message = &pb.Frame_Recall{Recall: &pb.Recall{Nonce: m.Nonce}}
+	case *Recollection:
+		f.Message = &pb.Frame_Recollection{Recollection: &pb.Recollection{
+			Nonce: m.Nonce, Last: ifSet(m.Last, canonical), Tip: ifSet(m.Tip, encodeProof), Polka: ifSet(m.Polka, encodeProof),
+		}}
+	case *SyncRequest:
+		f.Message = &pb.Frame_SyncRequest{SyncRequest: &pb.SyncRequest{
+			Id: m.ID, From: m.From, Count: uint64(m.Count), HeadersOnly: m.HeadersOnly, WantTip: m.WantTip,
+		}}
+	case *SyncReply:
+		f.Message = &pb.Frame_SyncReply{SyncReply: &pb.SyncReply{
+			Id: m.ID, Height: m.Height, Tip: ifSet(m.Tip, encodeProof), Pruned: m.Pruned,
+			Blocks: each(m.Blocks, encodeBlock), Headers: each(m.Headers, canonical),
+		}}
+	default:
+		panic(fmt.Sprintf("wire: no encoding for %T", m))
+	}
+	return f
+}
+
+func encodeProof(p *chain.Proof) *pb.Proof {
+	return &pb.Proof{Header: canonical(p.Header), Certificate: canonical(p.Certificate)}
+}
+
+func encodeBlock(b Block) *pb.Block {
+	return &pb.Block{Proof: encodeProof(&b.Proof), Blobs: each(b.Blobs, chain.Blob.Bytes)}
+}
+
+func encodeContact(c Contact) *pb.Contact {
+	return &pb.Contact{Key: c.Key[:], Name: c.Name, Region: c.Region, Address: c.Address}
+}
+
+// canonical starts with room for a statement, by far the most common value.
+func canonical[T interface{ Append([]byte) []byte }](value T) []byte {
+	return value.Append(make([]byte, 0, 112))
+}
+
+func join[T ~[32]byte](values []T) []byte {
+	joined := make([]byte, 0, 32*len(values))
+	for _, value := range values {
+		joined = append(joined, value[:]...)
+	}
+	return joined
+}
+
+func each[From, To any](values []From, convert func(From) To) []To {
+	if len(values) == 0 {
+		return nil
+	}
+	converted := make([]To, len(values))
+	for i, value := range values {
+		converted[i] = convert(value)
+	}
+	return converted
+}
+
+func ifSet[From, To any](value *From, convert func(*From) To) (converted To) {
+	if value != nil {
+		converted = convert(value)
+	}
+	return converted
+}

@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire/pb"
+)
+
+// Protocol names this version of the messages. Nodes that differ in it do not talk.
+const Protocol = "/barge/1"
+
+// Greeting is what nodes exchange before any frame: a hello or a refusal.
+type Greeting struct {
+	Protocol string
+	Genesis  chain.Hash
+	Contact  Contact
+	// Ticket is the operator's signature on a follower's name and key.
+	Ticket chain.Signature
+	// Epoch changes when the sender restarts, or loses a session with the receiver.
+	Epoch uint64
+	// Refusal, if set, says why the sender hangs up. The other fields are then unset.
+	Refusal string
+}
+
+// EncodeGreeting returns g's bytes.
+func EncodeGreeting(g Greeting) []byte {
+	if g.Refusal != "" {
+		return marshal(&pb.Greeting{Refusal: g.Refusal})
+	}
+	return marshal(&pb.Greeting{
+		Protocol: g.Protocol, Genesis: g.Genesis[:], Contact: encodeContact(g.Contact), Ticket: g.Ticket[:], Epoch: g.Epoch,
+	})
+}
+
+// DecodeGreeting is the inverse of [EncodeGreeting].
+func DecodeGreeting(data []byte) (Greeting, error) {
+	var m pb.Greeting
+	if !unmarshal(data, &m) {
+		return Greeting{}, fmt.Errorf("%w greeting", chain.ErrMalformed)
+	}
+	if m.Refusal != "" {
+		return Greeting{Refusal: m.Refusal}, nil
+	}
+	var d decoder
+	g := Greeting{
+		Protocol: m.Protocol, Genesis: d.hash(m.Genesis), Contact: d.contact(m.Contact), Ticket: d.signature(m.Ticket), Epoch: m.Epoch,
+	}
+	if d.fault != "" {
+		return Greeting{}, fmt.Errorf("%w greeting: bad %s", chain.ErrMalformed, d.fault)
+	}
+	return g, nil
+}
+
+// Validate checks that c's texts are short, and safe to show. Any may be empty.
+func (c Contact) Validate() error {
+	for _, field := range []struct {
+		what, text string
+		most       int
+	}{{"name", c.Name, chain.MaxNamespaceLength}, {"region", c.Region, maxRegion}, {"address", c.Address, maxAddress}} {
+		if len(field.text) > field.most || strings.ContainsFunc(field.text, func(r rune) bool { return r < ' ' || r > '~' }) {
+			return fmt.Errorf("a node's %s is at most %d characters of printable ASCII, not %q", field.what, field.most, field.text)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"net/http"
+	"strings"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/token"
+)
+
+// permit is leave to post to one namespace. Only authorize makes one, and
+// commit needs one, so no route can take a post without the check.
+type permit struct {
+	namespace chain.Namespace
+	holder    string // the token's name
+	share     int
+}
+
+func (s *server) authorize(r *http.Request) (permit, error) {
+	ns, err := parseNamespace(r.PathValue("namespace"))
+	switch {
+	case err != nil:
+		return permit{}, err
+	case s.Tokens.InUse():
+		return s.checkToken(secretOf(r), ns)
+	case s.OpenPosts:
+		return permit{namespace: ns, share: math.MaxInt}, nil
+	}
+	return permit{}, refuse(client.ErrUnauthorized, "This node is on a public address and takes no posts until its operator adds a token with 'barge token add'.")
+}
+
+func (s *server) checkToken(secret string, ns chain.Namespace) (permit, error) {
+	grant, err := s.Tokens.Check(secret)
+	switch {
+	case errors.Is(err, token.ErrUnknown):
+		return permit{}, refuse(client.ErrUnauthorized, "Send a valid token, as a Bearer token or as the password of Basic authentication.")
+	case err != nil:
+		return permit{}, err
+	case !grant.Allows(ns):
+		return permit{}, refuse(client.ErrForbidden, "This token is not for the namespace %s. Ask the node's operator for one that is.", ns)
+	}
+	return permit{ns, grant.Name, grant.Share}, nil
+}
+
+// secretOf takes Basic too, because credentials in the URL are all that OP's client can send.
+func secretOf(r *http.Request) string {
+	if user, password, ok := r.BasicAuth(); ok {
+		return cmp.Or(password, user)
+	}
+	if scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(secret)
+	}
+	return ""
+}

@@ -1,0 +1,261 @@
+// Package apitest runs the real API over real stores, with a ticker in place of
+// consensus and pipes in place of sockets. It works inside testing/synctest, so
+// a test of a 30-second timeout takes no time.
+package apitest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// Network is a chain that seals a block each interval, and nodes that follow it.
+type Network struct {
+	*chaintest.Network
+	HTTP *http.Client // reaches the nodes
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	nodes    []*Node
+	blocks   []chain.Block
+	resumes  time.Time
+	queue    []post
+	receipts map[chain.BlobRef]chain.Receipt
+}
+
+type post struct {
+	ref  chain.BlobRef
+	blob chain.Blob
+}
+
+// New starts a chain of four validators, with no nodes yet.
+func New(adjust ...func(*chain.Params)) *Network {
+	startNow := func(p *chain.Params) { p.Time = chain.TimeOf(time.Now()) }
+	n := &Network{Network: chaintest.New(4, append(adjust, startNow)...), receipts: map[chain.BlobRef]chain.Receipt{}}
+	n.HTTP = &http.Client{Transport: &http.Transport{DialContext: n.dial}}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.running.Go(func() {
+		for tick := time.Tick(n.BlockInterval.Duration); ; {
+			select {
+			case <-tick:
+				n.seal()
+			case <-n.ctx.Done():
+				return
+			}
+		}
+	})
+	return n
+}
+
+// Close stops the chain and its nodes.
+func (n *Network) Close() {
+	n.HTTP.CloseIdleConnections()
+	n.stop()
+	n.running.Wait()
+	n.mu.Lock() // A Heal on a timer may have woken the test, and still be writing.
+	defer n.mu.Unlock()
+	for _, node := range n.nodes {
+		check(node.Store.Close())
+	}
+}
+
+// Blocks returns the chain so far.
+func (n *Network) Blocks() []chain.Block {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clip(n.blocks)
+}
+
+// Halt seals no block for a while.
+func (n *Network) Halt(d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.resumes = time.Now().Add(d)
+}
+
+func (n *Network) seal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if time.Now().Before(n.resumes) {
+		return
+	}
+	parent := n.Anchor()
+	if len(n.blocks) > 0 {
+		parent = n.blocks[len(n.blocks)-1].Header().Anchor()
+	}
+	draft := *n.Header(parent, "")
+	draft.Time = max(draft.Time, chain.TimeOf(time.Now()))
+	var blobs []chain.Blob
+	for ; len(n.queue) > 0 && len(blobs) < n.MaxBlobs; n.queue = n.queue[1:] {
+		draft.Blobs, blobs = append(draft.Blobs, n.queue[0].ref), append(blobs, n.queue[0].blob)
+	}
+	header := n.Extend(parent, draft)
+	n.blocks = append(n.blocks, n.Commit(header, blobs...))
+	for i, ref := range header.Blobs {
+		n.receipts[ref] = n.Receipt(header, i)
+	}
+	for _, node := range n.nodes {
+		node.catchUp()
+	}
+}
+
+// Node is one API server. As a [client.Node] it can be asked things.
+type Node struct {
+	client.Node
+	Store *store.Store
+	FS    vfs.FS
+
+	network  *Network
+	listener *listener
+
+	// Guarded by the network's mutex.
+	state   client.State
+	cutOff  bool
+	refusal error
+	commit  chan struct{}
+	repairs []uint64
+}
+
+// Add starts a live node on a public address, which takes posts from anybody
+// unless adjust says otherwise.
+func (n *Network) Add(adjust ...func(*api.Config)) *Node {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	address := &net.TCPAddr{IP: net.IPv4(192, 0, 2, byte(len(n.nodes)+1)), Port: 7001}
+	node := &Node{
+		Node: client.Node{URL: "http://" + address.String(), HTTP: n.HTTP}, FS: vfs.NewMem(),
+		network: n, listener: newListener(address), state: client.Live, commit: make(chan struct{}),
+	}
+	cfg := api.Config{Genesis: n.Genesis, Backend: backend{node}, Logger: slog.New(slog.DiscardHandler), OpenPosts: true}
+	for _, change := range adjust {
+		change(&cfg)
+	}
+	var err error
+	node.Store, err = store.Open(node.FS, "store", n.Genesis, store.Options{Keep: cfg.Keep, Archive: cfg.Archive})
+	check(err)
+	cfg.Store = node.Store
+	node.catchUp()
+	n.nodes = append(n.nodes, node)
+	n.running.Go(func() { check(api.Serve(n.ctx, node.listener, cfg)) })
+	return node
+}
+
+// CutOff stops blocks and posts from crossing to the node, and sets what it believes its state to be.
+func (node *Node) CutOff(state client.State) {
+	node.network.mu.Lock()
+	defer node.network.mu.Unlock()
+	node.cutOff, node.state = true, state
+}
+
+// Heal undoes [Node.CutOff].
+func (node *Node) Heal() {
+	node.network.mu.Lock()
+	defer node.network.mu.Unlock()
+	node.cutOff, node.state = false, client.Live
+	node.catchUp()
+}
+
+// RefusePosts makes the node's backend fail every post with err, until that is nil.
+func (node *Node) RefusePosts(err error) {
+	node.network.mu.Lock()
+	defer node.network.mu.Unlock()
+	node.refusal = err
+}
+
+// catchUp commits the blocks that the node lacks, and makes the repairs that it asked for.
+func (node *Node) catchUp() {
+	if node.cutOff {
+		return
+	}
+	blocks := node.network.blocks
+	for _, height := range node.repairs {
+		check(node.Store.Repair(blocks[height-1]))
+	}
+	node.repairs = nil
+	if missing := blocks[node.Store.Bounds().Tip.Height:]; len(missing) > 0 {
+		check(node.Store.Commit(missing...))
+		close(node.commit)
+		node.commit = make(chan struct{})
+	}
+}
+
+type backend struct{ *Node }
+
+func (b backend) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+	for {
+		commit := b.NextCommit()
+		if receipts, err := b.offer(ns, blobs); err != nil || len(receipts) == len(blobs) {
+			return receipts, err
+		}
+		select {
+		case <-commit:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// offer queues the blobs that are new, and returns the receipts of those that are committed.
+func (b backend) offer(ns chain.Namespace, blobs []chain.Blob) (receipts []chain.Receipt, err error) {
+	n := b.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if b.refusal != nil || b.cutOff {
+		return nil, b.refusal
+	}
+	for _, blob := range blobs {
+		ref := blob.Ref(ns)
+		if receipt, ok := n.receipts[ref]; ok {
+			receipts = append(receipts, receipt)
+		} else if !slices.ContainsFunc(n.queue, func(p post) bool { return p.ref == ref }) {
+			n.queue = append(n.queue, post{ref, blob})
+		}
+	}
+	return receipts, nil
+}
+
+func (b backend) Status() client.Status {
+	b.network.mu.Lock()
+	defer b.network.mu.Unlock()
+	return client.Status{Name: "f000", Role: "follower", State: b.state}
+}
+
+func (b backend) NextCommit() <-chan struct{} {
+	b.network.mu.Lock()
+	defer b.network.mu.Unlock()
+	return b.commit
+}
+
+func (b backend) Repair(height uint64) {
+	b.network.mu.Lock()
+	defer b.network.mu.Unlock()
+	b.repairs = append(b.repairs, height)
+}
+
+func (b backend) Metrics() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, "barge_height", b.Store.Bounds().Tip.Height)
+	})
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,272 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// This file decides what a node may claim. That the chain holds something is
+// true for good. That it does not is true only as of some block, and is said
+// only if that block is newer than the question. journal/reads.md has the argument.
+
+const (
+	// nearHeights is how far above the tip a height counts as about to arrive.
+	nearHeights = 16
+	// repairPoll is how often a read looks whether a repair has arrived.
+	repairPoll = 50 * time.Millisecond
+)
+
+// horizon returns a block time that no block can have reached if its receipt was issued before now.
+// It is never below the tip, or a slow clock would take an old block for one that is newer than the question.
+func (s *server) horizon() chain.Time {
+	return max(chain.TimeOf(time.Now()), s.Store.Bounds().Tip.Time).Add(2 * s.Genesis.ClockBound.Duration)
+}
+
+// patience is how long a healthy node needs to commit a block past the horizon, with some to spare.
+func (s *server) patience() time.Duration {
+	return min(2*s.Genesis.ClockBound.Duration+2*s.Genesis.BlockInterval.Duration+2*time.Second, postTimeout)
+}
+
+// await calls settled now and after each commit, until it says yes or fails.
+// A node that is not live does not wait, so that its client can ask another.
+func (s *server) await(ctx context.Context, settled func(store.Bounds) (bool, error)) error {
+	if ok, err := settled(s.Store.Bounds()); ok || err != nil {
+		return err
+	}
+	if err := s.requireLive(); err != nil {
+		return err
+	}
+	if !s.waiters.tryTake() {
+		return tooManyReaders()
+	}
+	defer s.waiters.release()
+	ctx, cancel := context.WithTimeout(ctx, s.patience())
+	defer cancel()
+	for {
+		commit := s.Backend.NextCommit() // Taken before looking, so that none is missed.
+		bounds := s.Store.Bounds()
+		if ok, err := settled(bounds); ok || err != nil {
+			return err
+		}
+		select {
+		case <-commit:
+		case <-ctx.Done():
+			return refuse(client.ErrUnavailable, "This node is at height %d and cannot know yet. Ask again, or ask another node.", bounds.Tip.Height)
+		}
+	}
+}
+
+func (s *server) requireLive() error {
+	status := s.Backend.Status()
+	if status.State == client.Live {
+		return nil
+	}
+	state := string(status.State)
+	if status.Reason != "" {
+		state += " (" + status.Reason + ")"
+	}
+	return refuse(client.ErrUnavailable, "This node is %s. Ask again, or ask another node.", state)
+}
+
+// awaitHeight returns once a height is committed here.
+func (s *server) awaitHeight(ctx context.Context, height uint64) error {
+	return s.await(ctx, func(b store.Bounds) (bool, error) {
+		if height > b.Tip.Height+nearHeights {
+			return false, refuse(client.ErrUnavailable, "This node is at height %d, and %d is still to come. Ask again later, or ask another node.", b.Tip.Height, height)
+		}
+		return height <= b.Tip.Height, nil
+	})
+}
+
+// requireWindow refuses a height whose window has passed.
+func (s *server) requireWindow(height uint64) error {
+	if earliest := s.Store.Bounds().Earliest; height < earliest {
+		return expired(height, earliest)
+	}
+	return nil
+}
+
+func expired(height, earliest uint64) error {
+	p := refuse(client.ErrExpired, "Block %d has left the retention window, which here starts at height %d. Only an archive node may still have it.", height, earliest)
+	p.EarliestHeight = earliest
+	return p
+}
+
+// newest finds where a commitment was last committed. With anyCopy, the first
+// place seen inside the window will do. Every other answer waits for the horizon.
+func (s *server) newest(ctx context.Context, commitment chain.Hash, anyCopy bool) (store.Placement, error) {
+	var place store.Placement
+	horizon := s.horizon()
+	err := s.await(ctx, func(b store.Bounds) (bool, error) {
+		// The index is read after the bounds, so it covers at least their tip.
+		var found bool
+		var err error
+		place, found, err = s.Store.Newest(commitment)
+		held := found && place.Height >= b.Earliest
+		switch {
+		case err != nil:
+			return false, err
+		case b.Tip.Time <= horizon:
+			return held && anyCopy, nil
+		case held:
+			return true, nil
+		case found:
+			return false, expired(place.Height, b.Earliest)
+		}
+		return false, refuse(client.ErrNotFound, "The chain has no such blob as of height %d. A post that is still pending may yet add it.", b.Tip.Height)
+	})
+	return place, err
+}
+
+// newestReceipt always waits for the horizon, since the same bytes may just have been posted again.
+func (s *server) newestReceipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
+	place, err := s.newest(ctx, commitment, false)
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	header, err := load(ctx, s, place.Height, s.Store.Header)
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	return s.Genesis.Receipt(header, place.Index), nil
+}
+
+// withBlobOf is withBlob for a commitment. Any copy will do, since all are the same.
+func (s *server) withBlobOf(ctx context.Context, commitment chain.Hash, send sender) error {
+	for {
+		place, err := s.newest(ctx, commitment, true)
+		if err != nil {
+			return err
+		}
+		// If this copy has expired since it was found, only newest may say whether there is another.
+		if err := s.withBlob(ctx, place, send); !errors.Is(err, client.ErrExpired) {
+			return err
+		}
+	}
+}
+
+// locateIndex finds a blob by its place in the chain.
+func (s *server) locateIndex(ctx context.Context, height, index uint64) (store.Placement, error) {
+	if err := s.awaitHeight(ctx, height); err != nil {
+		return store.Placement{}, err
+	}
+	header, err := load(ctx, s, height, s.Store.Header)
+	if err != nil {
+		return store.Placement{}, err
+	}
+	if index >= uint64(len(header.Blobs)) {
+		return store.Placement{}, refuse(client.ErrNotFound, "Block %d has %d blobs, counted from 0.", height, len(header.Blobs))
+	}
+	return store.Placement{Height: height, Index: int(index), Time: header.Time}, nil
+}
+
+// sender answers a request with a blob's bytes, which it must not keep.
+type sender func(data []byte, commitment chain.Hash, blockTime chain.Time) error
+
+var buffers = sync.Pool{New: func() any { return new(store.Buffer) }}
+
+// withBlob loads a blob and passes it to send, so that it can bound how many are in memory.
+func (s *server) withBlob(ctx context.Context, place store.Placement, send sender) error {
+	// A node that is behind cannot tell whether the chain has expired the blob meanwhile.
+	age := chain.TimeOf(time.Now()).Sub(place.Time)
+	if !s.Archive && age > max(s.Keep, s.Genesis.Retention.Duration) {
+		if err := s.requireLive(); err != nil {
+			return err
+		}
+	}
+	_, err := load(ctx, s, place.Height, func(height uint64) (none struct{}, err error) {
+		// Taken for each try, so that waiting for a repair holds up no other read.
+		if !s.senders.take(ctx, senderTimeout) {
+			return none, tooManyReaders()
+		}
+		defer s.senders.release()
+		buf := buffers.Get().(*store.Buffer)
+		defer buffers.Put(buf)
+		data, commitment, err := s.Store.Peek(height, place.Index, buf)
+		if err != nil {
+			return none, err
+		}
+		return none, send(data, commitment, place.Time)
+	})
+	return err
+}
+
+// load reads from a committed block if that is inside the window. If the bytes
+// are damaged it has them fetched again, and waits a little for that.
+func load[T any](ctx context.Context, s *server, height uint64, read func(height uint64) (T, error)) (value T, err error) {
+	if err := s.requireWindow(height); err != nil {
+		return value, err
+	}
+	value, err = read(height)
+	if errors.Is(err, store.ErrDamaged) {
+		s.awaitRepair(ctx, height, func() bool {
+			value, err = read(height)
+			return !errors.Is(err, store.ErrDamaged)
+		})
+	}
+	switch {
+	case errors.Is(err, store.ErrDamaged):
+		err = refuse(client.ErrUnavailable, "This node's copy of block %d is damaged and is being fetched again. Ask again, or ask another node.", height)
+	case errors.Is(err, store.ErrPruned):
+		err = cmp.Or(s.requireWindow(height), err) // The window has moved meanwhile.
+	}
+	return value, err
+}
+
+func (s *server) awaitRepair(ctx context.Context, height uint64, repaired func() bool) {
+	s.Backend.Repair(height)
+	if !s.waiters.tryTake() {
+		return
+	}
+	defer s.waiters.release()
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	for tick := time.Tick(repairPoll); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+			if repaired() {
+				return
+			}
+		}
+	}
+}
+
+// page lists a namespace from one committed height through another, or through
+// as many whole blocks as fit. If from is zero it starts with the window.
+func (s *server) page(ns chain.Namespace, from, to uint64) (client.Page, error) {
+	first := cmp.Or(from, min(s.Store.Bounds().Earliest, to))
+	places, err := s.Store.List(ns, first, 0, to, pageSize+1)
+	// The window is checked afterwards, so that pruning cannot have left a gap.
+	if err := cmp.Or(s.requireWindow(first), err); err != nil {
+		if from == 0 && errors.Is(err, client.ErrExpired) && first < to {
+			return s.page(ns, from, to)
+		}
+		return client.Page{}, err
+	}
+	page := client.Page{Receipts: []chain.Receipt{}, Through: to}
+	if len(places) > pageSize {
+		page.Next = places[pageSize].Height
+		page.Through = page.Next - 1
+		places = slices.DeleteFunc(places, func(p store.Placement) bool { return p.Height == page.Next })
+	}
+	var header *chain.Header
+	for _, place := range places {
+		if header == nil || header.Height != place.Height {
+			if header, err = s.Store.Header(place.Height); err != nil {
+				return client.Page{}, err
+			}
+		}
+		page.Receipts = append(page.Receipts, s.Genesis.Receipt(header, place.Index))
+	}
+	return page, nil
+}

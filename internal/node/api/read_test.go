@@ -1,0 +1,334 @@
+package api_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+var unknown = chain.Sum([]byte("never posted"))
+
+func TestAnyNodeReturnsWhatWasPosted(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, a, b := t.Context(), n.Add(), n.Add()
+		r := must(a.Post(ctx, "demo", full(1)))
+		if !bytes.Equal(must(b.Blob(ctx, r.Commitment)), full(1)) || !bytes.Equal(must(b.BlobAt(ctx, r.Height, r.Index)), full(1)) {
+			t.Error("other bytes came back")
+		}
+		for _, block := range []client.Block{must(b.Latest(ctx)), must(b.Block(ctx, r.Height))} {
+			if got := n.Receipt(must(block.Verify(must(b.Genesis(ctx)))).Header(), r.Index); got != r {
+				t.Errorf("the block gives %+v, and the post gave %+v", got, r)
+			}
+		}
+		if s := must(b.Status(ctx)); s.Height != r.Height || s.Hash != r.BlockHash || s.EarliestHeight != 1 {
+			t.Errorf("status %+v", s)
+		}
+		if got := must(b.Receipt(ctx, r.Commitment)); got != r {
+			t.Errorf("receipt %+v, want %+v", got, r)
+		}
+		wantCode(t, "an index past the end", errOf(b.BlobAt(ctx, r.Height, 1)), client.ErrNotFound)
+	})
+}
+
+func TestNotFoundWaitsForABlockPastTheHorizon(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		for _, leaf := range []string{"", "/receipt"} {
+			horizon := chain.TimeOf(time.Now()).Add(2 * n.ClockBound.Duration)
+			ask(node, "GET /v1/blobs/"+unknown.String()+leaf, nil).want(t, http.StatusNotFound)
+			if tip := node.Store.Bounds().Tip.Time; tip <= horizon || tip.Sub(horizon) > n.BlockInterval.Duration {
+				t.Errorf("404 came with the tip at %s; the horizon was %s", tip, horizon)
+			}
+		}
+	})
+}
+
+func TestALaggingNodeNeverDeniesAReceipt(t *testing.T) {
+	for _, belief := range []client.State{client.Live, client.Syncing, client.Stalled} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			ctx, ahead, behind := t.Context(), n.Add(), n.Add()
+			old := must(ahead.Post(ctx, "a", []byte("twice")))
+			behind.CutOff(belief)
+			r := must(ahead.Post(ctx, "a", []byte("new")))
+			must(ahead.Post(ctx, "b", []byte("twice")))
+			for what, err := range map[string]error{
+				"by hash":            errOf(behind.Blob(ctx, r.Commitment)),
+				"by place":           errOf(behind.BlobAt(ctx, r.Height, 0)),
+				"its block":          errOf(behind.Block(ctx, r.Height)),
+				"its receipt":        errOf(behind.Receipt(ctx, r.Commitment)),
+				"a replaced receipt": errOf(behind.Receipt(ctx, old.Commitment)),
+				"a list":             errOf(behind.List(ctx, "a", 1, r.Height)),
+			} {
+				wantCode(t, string(belief)+", "+what, err, client.ErrUnavailable)
+			}
+		})
+	}
+}
+
+func TestAReadWaitsForWhatIsAboutToArrive(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, ahead, behind := t.Context(), n.Add(), n.Add()
+		must(ahead.Post(ctx, "a", []byte("twice")))
+		behind.CutOff(client.Live)
+		r := must(ahead.Post(ctx, "b", []byte("twice")))
+		fresh := must(ahead.Post(ctx, "b", []byte("new")))
+		time.AfterFunc(time.Second, behind.Heal)
+		var reads sync.WaitGroup
+		reads.Go(func() { must(behind.Blob(ctx, fresh.Commitment)) })
+		reads.Go(func() { must(behind.BlobAt(ctx, fresh.Height, 0)) })
+		if got := must(behind.Receipt(ctx, r.Commitment)); got != r {
+			t.Errorf("the stale receipt %+v", got)
+		}
+		reads.Wait()
+
+		start := time.Now()
+		wantCode(t, "a far height", errOf(behind.Block(ctx, 1000)), client.ErrUnavailable)
+		if time.Since(start) > 0 {
+			t.Error("waited for a far height")
+		}
+	})
+}
+
+func TestAStalledNodeSaysOnlyWhatCannotBeStale(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, archive := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Archive = true })
+		r := must(node.Post(ctx, "a", []byte("x")))
+		node.CutOff(client.Stalled)
+		archive.CutOff(client.Stalled)
+		must(node.Blob(ctx, r.Commitment))
+		must(node.List(ctx, "a", 1, r.Height))
+		ask(node, "GET /livez", nil).want(t, http.StatusOK)
+		for _, path := range []string{"/readyz", "/v1/blocks/latest", "/v1/namespaces/a/blobs", "/v1/events"} {
+			if a := ask(node, "GET "+path, nil).want(t, http.StatusServiceUnavailable); !bytes.Contains(a.body, []byte("stalled")) {
+				t.Errorf("%s gives no reason: %s", path, a.body)
+			}
+		}
+		time.Sleep(time.Until(r.ExpiresAt.Std()) + time.Millisecond)
+		wantCode(t, "by hash, past expires_at", errOf(node.Blob(ctx, r.Commitment)), client.ErrUnavailable)
+		wantCode(t, "by place, past expires_at", errOf(node.BlobAt(ctx, r.Height, 0)), client.ErrUnavailable)
+		must(node.Block(ctx, r.Height))
+		must(archive.Blob(ctx, r.Commitment))
+	})
+}
+
+func TestExpiry(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, other := t.Context(), n.Add(), n.Add()
+		r := must(node.Post(ctx, "a", []byte("x")))
+		time.Sleep(time.Until(r.ExpiresAt.Std()))
+		must(node.Blob(ctx, r.Commitment))
+		time.Sleep(3 * time.Second)
+		if b := node.Store.Bounds(); b.Kept > r.Height {
+			t.Fatalf("the bytes must still be on disk, for peers: %+v", b)
+		}
+		next, stop := iter.Pull2(node.Events(ctx, r.Height, ""))
+		defer stop()
+		_, errEvents, _ := next()
+		for what, err := range map[string]error{
+			"by hash":  errOf(node.Blob(ctx, r.Commitment)),
+			"receipt":  errOf(node.Receipt(ctx, r.Commitment)),
+			"by place": errOf(node.BlobAt(ctx, r.Height, 0)),
+			"block":    errOf(node.Block(ctx, r.Height)),
+			"list":     errOf(node.List(ctx, "a", r.Height, 0)),
+			"old list": errOf(node.List(ctx, "a", 0, r.Height)),
+			"events":   errEvents,
+		} {
+			if p, ok := errors.AsType[*client.Problem](err); !ok || p.Code != client.ErrExpired || p.EarliestHeight <= r.Height {
+				t.Errorf("%s: %v", what, err)
+			}
+		}
+		if page := must(node.List(ctx, "a", 0, 0)); len(page.Receipts) != 0 {
+			t.Errorf("the window lists %+v", page)
+		}
+
+		// The same bytes come back, and a node that has not heard must not call them expired.
+		node.CutOff(client.Live)
+		must(other.Post(ctx, "b", []byte("x")))
+		wantCode(t, "posted again elsewhere", errOf(node.Blob(ctx, r.Commitment)), client.ErrUnavailable)
+		node.Heal()
+		must(node.Blob(ctx, r.Commitment))
+	})
+}
+
+func TestCachesKeepABlobUntilItExpires(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		r := must(node.Post(t.Context(), "a", []byte("x")))
+		time.Sleep(5 * time.Second)
+		for _, path := range []string{"/v1/blobs/" + r.Commitment.String(), "/v1/blocks/1/blobs/0", "/v1/blocks/1"} {
+			a := ask(node, "GET "+path, nil).want(t, http.StatusOK)
+			if got := a.Header.Get("Cache-Control"); !strings.Contains(got, "public, max-age=15,") {
+				t.Errorf("%s: %s", path, got)
+			}
+			if tag := a.Header.Get("ETag"); strings.Contains(path, "blobs") {
+				ask(node, "GET "+path, nil, "If-None-Match", tag).want(t, http.StatusNotModified)
+			}
+		}
+		for _, path := range []string{"/v1/blobs/" + r.Commitment.String() + "/receipt", "/v1/blocks/latest", "/v1/status", "/v1/namespaces/a/blobs"} {
+			if got := ask(node, "GET "+path, nil).want(t, http.StatusOK).Header.Get("Cache-Control"); got != "no-store" {
+				t.Errorf("%s: %s", path, got)
+			}
+		}
+	})
+}
+
+func TestDamagedBytesAreRepairedAndNeverServed(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node := t.Context(), n.Add()
+		r := must(node.Post(ctx, "a", full(1)))
+		must(node.Blob(ctx, r.Commitment)) // Having been right once must not vouch for them.
+		file := must(node.FS.OpenReadWrite("store/blobs/"+must(node.FS.List("store/blobs"))[0], vfs.WriteCategoryUnspecified))
+		must(file.WriteAt([]byte("rot"), 1000))
+		file.Close()
+
+		node.CutOff(client.Live)
+		wantCode(t, "with no peer to repair from", errOf(node.Blob(ctx, r.Commitment)), client.ErrUnavailable)
+		time.AfterFunc(time.Second, node.Heal)
+		if !bytes.Equal(must(node.Blob(ctx, r.Commitment)), full(1)) {
+			t.Error("other bytes came back")
+		}
+	})
+}
+
+func TestPagesHoldWholeBlocksAndLeaveNothingOut(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node := t.Context(), n.Add()
+		var want, got []chain.Receipt
+		for block := range 5 {
+			var blobs [][]byte
+			for i := range 240 {
+				blobs = append(blobs, fmt.Append(nil, block, i))
+			}
+			want = append(want, must(node.PostBatch(ctx, "a", blobs...))...)
+			must(node.Post(ctx, "b", blobs[0]))
+		}
+		first := must(node.List(ctx, "a", 0, 0))
+		last := must(node.List(ctx, "a", first.Next, 0))
+		got = append(first.Receipts, last.Receipts...)
+		if !slices.Equal(got, want) || first.Through+1 != first.Next || last.Next != 0 || last.Through != 10 {
+			t.Errorf("%d of %d receipts; pages through %d and %d", len(got), len(want), first.Through, last.Through)
+		}
+		if page := must(node.List(ctx, "a", 3, 3)); !slices.Equal(page.Receipts, want[240:480]) {
+			t.Errorf("one height lists %d receipts", len(page.Receipts))
+		}
+	}, func(p *chain.Params) { p.MaxBlobs = 240 })
+}
+
+func TestEventsResumeWithNoGap(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node := t.Context(), n.Add()
+		must(node.Post(ctx, "a", []byte("x")))
+		must(node.Post(ctx, "b", []byte("x")))
+		node.CutOff(client.Stalled)
+		time.AfterFunc(16*time.Second, node.Heal) // Long enough for a keep-alive.
+		height := uint64(1)
+		for block, err := range node.Events(ctx, 1, "b") {
+			if err != nil || block.Height != height || (len(block.Blobs) == 1) != (height == 2) {
+				t.Fatalf("event %d is %+v, %v", height, block, err)
+			}
+			if height++; height > 100 { // Past every timeout of the server.
+				break
+			}
+		}
+
+		if id := firstEvent(node, "from=1", "97"); id != 98 {
+			t.Errorf("resumed at %d", id)
+		}
+	})
+}
+
+func TestEventsFromZeroSkipNothing(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		time.Sleep(3 * time.Second)
+		got := []int{firstEvent(node, "from=0", ""), firstEvent(node, "", "0"), firstEvent(node, "from=", "")}
+		if want := []int{1, 1, 4}; !slices.Equal(got, want) {
+			t.Errorf("streams began at %v, want %v", got, want)
+		}
+	})
+}
+
+func firstEvent(node *apitest.Node, query, lastID string) (id int) {
+	req := must(http.NewRequest("GET", node.URL+"/v1/events?"+query, nil))
+	req.Header.Set("Last-Event-ID", lastID)
+	resp := must(node.HTTP.Do(req))
+	defer resp.Body.Close()
+	must(fmt.Fscanf(resp.Body, "id: %d", &id))
+	return id
+}
+
+func TestAStreamEndsRatherThanSkipExpiredBlocks(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		time.Sleep(2 * time.Second)
+		node.CutOff(client.Stalled)
+		time.AfterFunc(2*retention, node.Heal)
+		for block, err := range node.Events(t.Context(), 1, "") {
+			if err == nil && block.Height > 2 {
+				t.Fatalf("went from block 2 to %d", block.Height)
+			}
+		}
+	})
+}
+
+func TestMalformedReadsAreInvalidAndNeverNotFound(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		for _, request := range []string{
+			"GET /v1/blobs/abc", "GET /v1/blobs/", "GET /v1/blobs/" + strings.Repeat("g", 64) + "/receipt",
+			"GET /v1/blocks/0", "GET /v1/blocks/-1", "GET /v1/blocks/18446744073709551615", "GET /v1/blocks/1/blobs/x",
+			"GET /v1/namespaces/A/blobs", "GET /v1/namespaces/a/blobs?from=3&to=2", "GET /v1/namespaces/a/blobs?to=x",
+			"GET /v1/events?from=x", "GET /v1/events?namespace=_", "DELETE /v1/status", "GET /debug/pprof/",
+			"GET /get/0x0162", "GET /altda/get/0x0162", "GET /altda/a/get/0x00" + unknown.String(), "GET /altda/a/get/0xzz",
+		} {
+			ask(node, request, nil).want(t, http.StatusBadRequest)
+		}
+	})
+}
+
+func TestADoubledSlashIsAnsweredAndNotRedirected(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		for request, status := range map[string]int{"POST /v1/namespaces//blobs": http.StatusBadRequest, "POST /altda/a//put": http.StatusOK} {
+			if ask(node, request, []byte("x")).want(t, status).Request.Response != nil {
+				t.Errorf("%s was redirected", request)
+			}
+		}
+	})
+}
+
+// The blocks are dated up to ten seconds ahead, which is how they look to a slow clock.
+func TestASlowClockDoesNotLetALaggingNodeDenyAReceipt(t *testing.T) {
+	for _, belief := range []client.State{client.Live, client.Syncing, client.Stalled} {
+		t.Run(string(belief), func(t *testing.T) {
+			run(t, func(t *testing.T, n *apitest.Network) {
+				ctx, node := t.Context(), n.Add()
+				node.CutOff(belief)
+				twice, fresh := chaintest.Blob([]byte("twice")), chaintest.Blob([]byte("new"))
+				blocks := []chain.Block{n.Block(n.Anchor(), "a", twice)}
+				for range 9 {
+					blocks = append(blocks, n.Block(blocks[len(blocks)-1].Header().Anchor(), "a"))
+				}
+				must(0, node.Store.Commit(blocks...))
+				n.Block(blocks[9].Header().Anchor(), "b", twice, fresh) // The others commit this one.
+				wantCode(t, string(belief)+", by hash", errOf(node.Blob(ctx, fresh.Commitment())), client.ErrUnavailable)
+				wantCode(t, string(belief)+", a replaced receipt", errOf(node.Receipt(ctx, twice.Commitment())), client.ErrUnavailable)
+			})
+		})
+	}
+}

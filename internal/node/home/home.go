@@ -1,0 +1,246 @@
+// Package home reads and writes the folder that makes a node what it is:
+//
+//	config.toml    its settings
+//	genesis.json   its chain
+//	node.key       its private key
+//	ticket.json    a follower's permission to join
+//	tokens/        who may post, if not everybody
+//	data/          everything that it writes while running
+//
+// A home names nothing outside itself, so it can be copied to another machine.
+package home
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/node/token"
+)
+
+// The files of a home.
+const (
+	ConfigFile  = "config.toml"
+	GenesisFile = "genesis.json"
+	KeyFile     = "node.key"
+	TicketFile  = "ticket.json"
+)
+
+// Role says whether a node votes.
+type Role string
+
+// The roles.
+const (
+	Validator Role = "validator"
+	Follower  Role = "follower"
+)
+
+// Home is the content of a node's folder.
+type Home struct {
+	Dir     Dir
+	Config  Config
+	Genesis *chain.Genesis
+	Key     chain.PrivateKey
+	Ticket  *chain.Ticket // nil for a validator
+}
+
+// Dir is the path of a home.
+type Dir string
+
+// Path returns the path of a file, which unless absolute is relative to the home.
+func (d Dir) Path(file string) string {
+	if filepath.IsAbs(file) {
+		return file
+	}
+	return filepath.Join(string(d), file)
+}
+
+// Data returns the folder of everything that a running node writes.
+func (d Dir) Data() string { return d.Path("data") }
+
+// Tokens returns the folder of the sequencers' tokens.
+func (d Dir) Tokens() token.Folder { return token.Folder(d.Path("tokens")) }
+
+// Store returns the folder of the blocks and blobs.
+func (d Dir) Store() string { return filepath.Join(d.Data(), "store") }
+
+// SigningLog returns the file in which the node records what it and its peers signed.
+func (d Dir) SigningLog() string { return filepath.Join(d.Data(), "signing.log") }
+
+// Evidence returns the file in which the node keeps proofs of double signing.
+func (d Dir) Evidence() string { return filepath.Join(d.Data(), "evidence.jsonl") }
+
+// Lock claims the home until unlock is called or the process ends. The lock is
+// on the folder itself, so emptying data/ under a running node does not let a
+// second one start with the same key.
+func (d Dir) Lock() (unlock func(), err error) {
+	folder, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		folder.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("the home %s is in use by another barge process: stop that one first", d)
+		}
+		return nil, fmt.Errorf("lock %s: %w", d, err)
+	}
+	return func() { folder.Close() }, nil
+}
+
+// Load reads a home and checks that its files belong together.
+func Load(dir Dir) (*Home, error) {
+	h := &Home{Dir: dir}
+	var err error
+	if h.Config, err = ReadConfig(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a node's home, for it has no %s: name a folder that 'barge init' or 'barge join' made", dir, ConfigFile)
+	} else if err != nil {
+		return nil, err
+	}
+	if h.Genesis, err = ReadGenesis(dir.Path(GenesisFile)); err != nil {
+		return nil, err
+	}
+	if h.Key, err = ReadKey(dir.Path(KeyFile)); err != nil {
+		return nil, err
+	}
+	if h.Role() == Follower {
+		h.Ticket = new(chain.Ticket)
+		if err := ReadJSON(dir.Path(TicketFile), h.Ticket); errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%s: the key is not a validator's in %s, and there is no %s for a follower: check that the genesis is this network's", dir, GenesisFile, TicketFile)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if err := h.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return h, nil
+}
+
+// check compares the name, the key and the contacts with the genesis and the ticket.
+func (h *Home) check() error {
+	var name string
+	if h.Role() == Validator {
+		name = h.Genesis.Validators[h.Genesis.IndexOf(h.Key.Public())].Name
+	} else {
+		if err := h.Genesis.VerifyTicket(*h.Ticket); err != nil {
+			return fmt.Errorf("%w: check that %s is this network's", err, GenesisFile)
+		}
+		if h.Ticket.Key != h.Key.Public() {
+			return fmt.Errorf("%s is for another key than %s: ask the operator for a new ticket", TicketFile, KeyFile)
+		}
+		name = h.Ticket.Name
+	}
+	if h.Config.Name != name {
+		return fmt.Errorf("%s says name = %q, but the network knows this key as %q: change the name", ConfigFile, h.Config.Name, name)
+	}
+	return h.checkContacts()
+}
+
+func (h *Home) checkContacts() error {
+	listed := map[chain.PublicKey]bool{h.Key.Public(): true}
+	for _, c := range h.Config.Contacts {
+		listed[c.Key] = true
+	}
+	if h.Role() == Follower {
+		if len(listed) == 1 {
+			return fmt.Errorf("a follower needs a node to start from: add one to the contacts in %s", ConfigFile)
+		}
+		return nil
+	}
+	for _, v := range h.Genesis.Validators {
+		if !listed[v.Key] {
+			return fmt.Errorf("a validator needs the address of every other: add %s, with key %s, to the contacts in %s", v.Name, v.Key, ConfigFile)
+		}
+	}
+	return nil
+}
+
+// Create writes a new home. A key that is already there stays, if it is h's.
+func (h *Home) Create() error {
+	if err := errors.Join(h.Config.Validate(), h.check()); err != nil {
+		return fmt.Errorf("%s: %w", h.Dir, err)
+	}
+	if _, err := os.Stat(h.Dir.Path(ConfigFile)); err == nil {
+		return fmt.Errorf("%s is already a node's home: choose another folder", h.Dir)
+	}
+	if err := os.MkdirAll(h.Dir.Data(), 0o755); err != nil {
+		return err
+	}
+	if key, err := ReadKey(h.Dir.Path(KeyFile)); err != nil || key.Public() != h.Key.Public() {
+		if err := WriteKey(h.Dir.Path(KeyFile), h.Key); err != nil {
+			return err
+		}
+	}
+	if h.Ticket != nil {
+		if err := WriteJSON(h.Dir.Path(TicketFile), h.Ticket); err != nil {
+			return err
+		}
+	}
+	if err := WriteJSON(h.Dir.Path(GenesisFile), h.Genesis); err != nil {
+		return err
+	}
+	return h.Config.Write(h.Dir)
+}
+
+// Role follows from whether the genesis lists the node's key.
+func (h *Home) Role() Role {
+	if h.Genesis.IndexOf(h.Key.Public()) >= 0 {
+		return Validator
+	}
+	return Follower
+}
+
+// Self is what the node tells its peers about itself.
+func (h *Home) Self() wire.Contact {
+	return wire.Contact{Key: h.Key.Public(), Name: h.Config.Name, Region: h.Config.Region, Address: h.Config.P2P.Advertise}
+}
+
+// Contacts lists the nodes that the configuration names.
+func (h *Home) Contacts() []wire.Contact {
+	contacts := make([]wire.Contact, len(h.Config.Contacts))
+	for i, c := range h.Config.Contacts {
+		contacts[i] = wire.Contact(c)
+	}
+	return contacts
+}
+
+// ReadGenesis reads and checks a genesis file.
+func ReadGenesis(path string) (*chain.Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	g, err := chain.ParseGenesis(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return g, nil
+}
+
+// ReadJSON decodes a file into value.
+func ReadJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, value); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteJSON writes a public file that people can read.
+func WriteJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o644)
+}

@@ -1,0 +1,57 @@
+package home
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// NewKey makes a random private key.
+func NewKey() chain.PrivateKey {
+	var seed [32]byte
+	rand.Read(seed[:])
+	return chain.NewPrivateKey(seed)
+}
+
+// WriteKey writes a key that only its owner can read. It never replaces a file,
+// because a lost validator key cannot be made again.
+func WriteKey(path string, key chain.PrivateKey) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already exists, and a key is never overwritten: choose another path", path)
+	} else if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "%x\n", key.Seed())
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path)))
+}
+
+// ReadKey reads what [WriteKey] wrote, and refuses a key that others can read.
+func ReadKey(path string) (chain.PrivateKey, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return chain.PrivateKey{}, err
+	}
+	if info.Mode().Perm()&0o077 != 0 {
+		return chain.PrivateKey{}, fmt.Errorf("other users can read the key %s: run 'chmod 600 %[1]s'", path)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return chain.PrivateKey{}, err
+	}
+	seed, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
+	if err != nil || len(seed) != 32 {
+		return chain.PrivateKey{}, fmt.Errorf("%s is not a key, which is 64 hex digits: restore it from your backup", path)
+	}
+	return chain.NewPrivateKey([32]byte(seed)), nil
+}

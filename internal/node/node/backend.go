@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// The methods of this file make a node an [api.Backend].
+
+var errStopping = errors.New("this node is stopping")
+
+func (n *node) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+	began := time.Now()
+	receipts, err := n.post(ctx, ns, blobs)
+	switch {
+	case err == nil:
+		n.metrics.postWait.Observe(time.Since(began).Seconds())
+		n.metrics.posts.WithLabelValues("saved").Inc()
+	case errors.Is(err, replica.ErrOverloaded):
+		n.metrics.posts.WithLabelValues("overloaded").Inc()
+		err = fmt.Errorf("%w: %w", client.ErrOverloaded, err)
+	case errors.Is(err, ctx.Err()):
+		n.metrics.posts.WithLabelValues("pending").Inc()
+	default:
+		n.metrics.posts.WithLabelValues("unavailable").Inc()
+		err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
+	}
+	return receipts, err
+}
+
+func (n *node) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+	type outcome struct {
+		receipts []chain.Receipt
+		err      error
+	}
+	done := make(chan outcome, 1)
+	var forget func() // only on the loop
+	select {
+	case n.calls <- func() {
+		forget = n.replica.Post(ns, blobs, func(receipts []chain.Receipt, err error) { done <- outcome{receipts, err} })
+	}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-n.stopping:
+		return nil, errStopping
+	}
+	select {
+	case o := <-done:
+		return o.receipts, o.err
+	case <-ctx.Done():
+		n.call(func() { forget() })
+		return nil, ctx.Err()
+	case <-n.stopping:
+		return nil, errStopping
+	}
+}
+
+func (n *node) Status() client.Status {
+	s := n.view.status()
+	status := client.Status{
+		Name: n.home.Config.Name, Role: string(n.home.Role()), State: client.State(s.State), Reason: s.Reason,
+		Round: s.Round, Proposer: n.home.Genesis.Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
+		Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
+		PendingBlobs: s.PendingBlobs, Backlog: s.Backlog,
+	}
+	if s.State == replica.Syncing {
+		status.Sync = &client.Sync{
+			Target: s.Sync.Target, BlocksPerSecond: s.Sync.Rate,
+			RemainingSeconds: s.Sync.Remaining.Seconds(), HeadersLeft: s.Sync.HeadersLeft,
+		}
+	}
+	return status
+}
+
+func (n *node) NextCommit() <-chan struct{} { return n.view.nextCommit() }
+
+// Repair drops the request if the loop is swamped: the next read or scrub asks again.
+func (n *node) Repair(height uint64) {
+	select {
+	case n.calls <- func() { n.replica.Repair(height) }:
+		n.metrics.damaged.Inc()
+	default:
+	}
+}
+
+func (n *node) Metrics() http.Handler { return n.metrics.handler }

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+const (
+	choreInterval = time.Second
+	// The scrub rests this many times as long as it works, so it takes a
+	// hundredth of a core or of the disk's time, whichever is slower.
+	scrubRest = 100
+	// scrubPause between passes keeps a short chain from being read over and over.
+	scrubPause = time.Hour
+)
+
+// doChores does what is due every so often and could keep the loop waiting.
+func (n *node) doChores(ctx context.Context) error {
+	for {
+		if err := errors.Join(n.store.Err(), n.store.Prune(), n.obeyRecovery()); err != nil {
+			return err
+		}
+		if !sleep(ctx, choreInterval) {
+			return nil
+		}
+	}
+}
+
+func (n *node) obeyRecovery() error {
+	ordered, err := n.home.Dir.TakeRecovery(time.Now())
+	if errors.Is(err, home.ErrStaleRecovery) {
+		n.log.Warn(err.Error())
+		return nil
+	}
+	if ordered {
+		n.log.Warn("the operator has ordered this validator to recover")
+		n.call(n.replica.Recover)
+	}
+	return err
+}
+
+// scrub reads every block that is held, again and again, so that damage is
+// found and mended while peers still have the bytes.
+func (n *node) scrub(ctx context.Context) error {
+	for {
+		// Each pass starts anywhere, so that frequent restarts leave nothing unread.
+		held := n.store.Bounds()
+		count := held.Tip.Height + 1 - held.Kept
+		start := rand.Uint64N(max(count, 1))
+		for i := range count {
+			began := time.Now()
+			if err := n.scrubBlock(held.Kept + (start+i)%count); err != nil {
+				return err
+			}
+			if !sleep(ctx, min(scrubRest*time.Since(began), 5*time.Second)) {
+				return nil
+			}
+		}
+		if !sleep(ctx, scrubPause) {
+			return nil
+		}
+	}
+}
+
+func (n *node) scrubBlock(height uint64) error {
+	err := n.store.Check(height)
+	n.metrics.scrubbed.Inc()
+	if errors.Is(err, store.ErrDamaged) {
+		n.log.Warn("the scrub found damage", "height", height, "error", err)
+		n.Repair(height)
+		return nil
+	}
+	return err
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

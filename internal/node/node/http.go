@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"syscall"
+	"time"
+
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/home"
+)
+
+func (n *node) serveAPI(ctx context.Context) error {
+	settings, dir := n.home.Config.API, n.home.Dir
+	config := api.Config{
+		Genesis: n.home.Genesis, Store: n.store, Backend: n, Logger: n.log,
+		Keep: n.home.Config.Storage.Keep.Duration, Archive: n.home.Config.Storage.Archive,
+		Tokens: dir.Tokens(), OpenPosts: settings.OpenPosts,
+		ConnectionsPerClient: settings.ConnectionsPerClient, ReadsPerSecond: settings.ReadsPerSecond,
+	}
+	if settings.TLSCert != "" {
+		var err error
+		if config.TLS, err = api.LoadTLS(dir.Path(settings.TLSCert), dir.Path(settings.TLSKey), n.log); err != nil {
+			return err
+		}
+	}
+	listener, err := n.listen("api.listen", settings.Listen)
+	if err != nil {
+		return err
+	}
+	return api.Serve(ctx, listener, config)
+}
+
+// serveAdmin serves what is never public: profiles, and the trace of recent events.
+func (n *node) serveAdmin(ctx context.Context) error {
+	if n.home.Config.Admin.Listen == "" {
+		return nil
+	}
+	listener, err := n.listen("admin.listen", n.home.Config.Admin.Listen)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.Handle("/debug/trace", &n.trace)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (n *node) listen(setting, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("cannot listen on %s: %w; stop the program that has the port, or change %s in %s",
+			address, syscall.EADDRINUSE, setting, n.home.Dir.Path(home.ConfigFile))
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", setting, err)
+	}
+	return listener, nil
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/p2p"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+const (
+	callQueue = 256
+	// batchTime is how long the replica may take in what has piled up before it
+	// gets to act. A limit in time, not in messages, bounds what a flood of
+	// expensive ones can add to a vote.
+	batchTime = 500 * time.Microsecond
+)
+
+// loop lets the replica act, sleeps until there is more for it, and repeats.
+func (n *node) loop(ctx context.Context) error {
+	alarm := time.NewTimer(0)
+	defer alarm.Stop()
+	for {
+		wake, err := n.replica.Advance()
+		if err != nil {
+			return err
+		}
+		n.publish(n.replica.Status(), wake)
+		alarm.Reset(time.Until(wake))
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-alarm.C:
+		case <-n.network.Ready():
+		case call := <-n.calls:
+			call()
+		}
+		// Also after the alarm: a timeout must not fire on a message that has arrived.
+		n.drain()
+	}
+}
+
+// drain takes local calls and peers' events in turn, so that neither starves the other.
+func (n *node) drain() {
+	for began := time.Now(); time.Since(began) < batchTime; {
+		event, received := n.network.Next()
+		if received {
+			n.deliver(event)
+		}
+		if len(n.calls) > 0 {
+			(<-n.calls)()
+		} else if !received {
+			return
+		}
+	}
+}
+
+func (n *node) deliver(event p2p.Event) {
+	switch event.Kind {
+	case p2p.Connected:
+		n.replica.Connected(event.Peer)
+	case p2p.Message:
+		n.replica.Receive(event.Peer.Key, event.Message)
+	case p2p.Disconnected:
+		n.replica.Disconnected(event.Peer.Key)
+	}
+}
+
+// call has the loop run f, unless the node stops first. It is never used on the loop.
+func (n *node) call(f func()) {
+	select {
+	case n.calls <- f:
+	case <-n.stopping:
+	}
+}
+
+// host is the world as the replica sees it. Send, Dial, Hangup and Ban are the network's.
+type host struct {
+	*p2p.Network
+	node *node
+}
+
+func (host) Now() time.Time { return time.Now() }
+
+func (host) Clock() chain.Time { return chain.TimeOf(time.Now()) }
+
+func (h host) Notify(event replica.Event) { h.node.observe(event) }
+
+func (h host) Background(work func() (then func())) {
+	h.node.background.Go(func() {
+		if then := work(); then != nil {
+			h.node.call(then)
+		}
+	})
+}

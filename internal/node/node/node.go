@@ -1,0 +1,126 @@
+// Package node runs a replica in the real world. It is the only package that
+// owns sockets, files and clocks together, and it makes no protocol decision.
+//
+// One goroutine, the loop, owns the replica. Peers reach it through the p2p
+// network's inboxes, and everything else through [node.call]. What others want
+// to know they read from the store or from a snapshot, never waiting for the loop.
+package node
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/barge-chain/barge/internal/net/p2p"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/trace"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/store"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+type node struct {
+	home    *home.Home
+	log     *slog.Logger
+	store   *store.Store
+	network *p2p.Network
+	replica *replica.Replica // only on the loop
+
+	calls      chan func()
+	stopping   <-chan struct{}
+	background sync.WaitGroup
+
+	view     view
+	metrics  *metrics
+	trace    trace.Ring
+	evidence evidenceFile
+}
+
+// Run runs the node of a home until ctx ends, and logs to out. An error means
+// that it could not start, or that its disk failed. It tunes the garbage
+// collector, so a process runs one node.
+func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
+	h, err := home.Load(dir)
+	if err != nil {
+		return err
+	}
+	unlock, err := dir.Lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	defer runtime.KeepAlive(tuneCollector(h.Role()))
+
+	n := &node{home: h, log: newLogger(out, h.Config.Log), calls: make(chan func(), callQueue)}
+	n.metrics, n.evidence = newMetrics(n), evidenceFile{dir.Evidence(), map[string]int{}}
+	if n.store, err = store.Open(vfs.Default, dir.Store(), h.Genesis, store.Options{
+		Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive, Logger: n.log,
+	}); err != nil {
+		return err
+	}
+	defer closeInto(&err, n.store)
+	signingLog, frames, err := wal.Open(vfs.Default, dir.SigningLog())
+	if err != nil {
+		return err
+	}
+	defer closeInto(&err, signingLog)
+	if n.network, err = p2p.Listen(p2p.Config{
+		Genesis: h.Genesis, Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Logger: n.log,
+		Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy,
+	}); err != nil {
+		return err
+	}
+	defer closeInto(&err, n.network)
+
+	return n.run(ctx, replica.Config{
+		Genesis: h.Genesis, Key: h.Key, Self: h.Self(), Contacts: h.Contacts(),
+		Store: n.store, Log: signingLog, Frames: frames, Archive: h.Config.Storage.Archive, Keep: h.Config.Storage.Keep.Duration,
+		Host: host{n.network, n}, Logger: n.log, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+}
+
+// run returns once nothing uses the store, the log or the network any more.
+func (n *node) run(ctx context.Context, config replica.Config) (err error) {
+	defer n.background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks, ctx := errgroup.WithContext(ctx)
+	n.stopping = ctx.Done()
+
+	if n.replica, err = replica.New(config); err != nil {
+		return err
+	}
+	n.log.Info("started", "name", n.home.Config.Name, "role", n.home.Role(), "chain", n.home.Genesis.ChainID,
+		"height", n.store.Bounds().Tip.Height, "p2p", n.home.Config.P2P.Listen, "api", n.home.Config.API.Listen)
+
+	for _, task := range []func(context.Context) error{n.loop, n.serveAPI, n.serveAdmin, n.doChores, n.scrub, n.report} {
+		tasks.Go(func() error { return task(ctx) })
+	}
+	if err := tasks.Wait(); err != nil {
+		n.log.Error("stopped by a failure", "error", err)
+		return err
+	}
+	n.log.Info("stopped", "height", n.store.Bounds().Tip.Height)
+	return nil
+}
+
+func newLogger(out io.Writer, config home.Log) *slog.Logger {
+	options := &slog.HandlerOptions{Level: config.Level}
+	if config.Format == "json" {
+		return slog.New(slog.NewJSONHandler(out, options))
+	}
+	return slog.New(slog.NewTextHandler(out, options))
+}
+
+// closeInto keeps the first error, since those of closing mostly follow from it.
+func closeInto(err *error, resource io.Closer) {
+	if failure := resource.Close(); *err == nil {
+		*err = failure
+	}
+}

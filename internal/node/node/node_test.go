@@ -1,0 +1,89 @@
+package node
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+func TestALoopThatDoesNotRunIsNotLive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var v view
+		expect := func(want replica.State) {
+			t.Helper()
+			if got := v.status(); got.State != want {
+				t.Errorf("the status is %+v, want %s", got, want)
+			}
+		}
+		expect(replica.Syncing)
+		v.set(replica.Status{State: replica.Live}, time.Now().Add(time.Second))
+		time.Sleep(time.Second + overdue)
+		expect(replica.Live)
+		time.Sleep(time.Millisecond)
+		expect(replica.Stalled)
+	})
+}
+
+func TestEvidenceIsBoundedForEachValidatorAcrossRestarts(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "evidence")
+	for restart, liars := range [][]string{{"v001"}, {"v001"}, {"v001", "v002"}} {
+		file := evidenceFile{path, map[string]int{}}
+		for _, liar := range liars {
+			for i := range 100 {
+				logged, err := file.add(evidence{Validator: liar, Height: uint64(100*restart + i)})
+				if err != nil || logged != (i < evidencePerValidator) {
+					t.Fatalf("case %d against %s: logged %t, %v", i, liar, logged, err)
+				}
+			}
+		}
+	}
+	text, err := os.ReadFile(path)
+	if err != nil || bytes.Count(text, []byte("v001")) != evidencePerValidator || bytes.Count(text, []byte("v002")) != evidencePerValidator {
+		t.Errorf("the file holds %s, %v", text, err)
+	}
+}
+
+func TestEvidenceIsReadBackAsTheStatementsThatWereSigned(t *testing.T) {
+	n := chaintest.New(4)
+	file := evidenceFile{filepath.Join(t.TempDir(), "evidence"), map[string]int{}}
+	var want []chain.Statement
+	for signer, at := range []chain.Position{{Height: 7, Round: 2, Step: chain.Part, Index: 3}, {Height: 8, Step: chain.Precommit}} {
+		a, b := n.SignStatement(n.Keys[signer], at, chain.Hash{1}), n.SignStatement(n.Keys[signer], at, chain.Hash{2})
+		if _, err := file.add(newEvidence(n.Genesis, a, b)); err != nil {
+			t.Fatal(err)
+		}
+		want = append(want, a, b)
+	}
+	if got, err := ReadEvidence(n.Genesis, file.path); err != nil || !slices.Equal(got, want) {
+		t.Errorf("read %v, %v", got, err)
+	}
+}
+
+func FuzzEvidence(f *testing.F) {
+	n, at := chaintest.New(4), chain.Position{Height: 7, Step: chain.Prevote}
+	a, b := n.SignStatement(n.Keys[1], at, chain.Hash{1}), n.SignStatement(n.Keys[1], at, chain.Hash{2})
+	line, _ := json.Marshal(newEvidence(n.Genesis, a, b))
+	f.Add(line)
+	path := filepath.Join(f.TempDir(), "evidence")
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if err := os.WriteFile(path, file, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		var statements []chain.Statement
+		chaintest.CapAllocation(t, 64<<10+1024*len(file), func() { statements, _ = ReadEvidence(n.Genesis, path) })
+		for _, s := range statements {
+			if n.VerifyStatement(s) == nil && s.Signature != a.Signature && s.Signature != b.Signature {
+				t.Fatalf("%+v verifies, and was never signed", s)
+			}
+		}
+	})
+}

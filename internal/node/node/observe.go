@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// observe turns what the replica has just done into traces, metrics and log lines.
+func (n *node) observe(event replica.Event) {
+	kind := event.Kind.String()
+	n.trace.Add(kind, event.Height, event.Round, event.Hash)
+	n.metrics.events.WithLabelValues(kind).Inc()
+	switch event.Kind {
+	case replica.Committed:
+		n.observeCommit(event)
+	case replica.Equivocation:
+		n.observeEvidence(event.Evidence)
+	case replica.Rebased:
+		n.view.announceCommit()
+	default:
+		n.log.Debug(kind, "height", event.Height, "round", event.Round)
+	}
+}
+
+func (n *node) observeCommit(event replica.Event) {
+	n.view.announceCommit()
+	h := event.Header
+	bytes := 0
+	for _, ref := range h.Blobs {
+		bytes += ref.Size
+	}
+	n.metrics.blobs.Add(float64(len(h.Blobs)))
+	n.metrics.blobBytes.Add(float64(bytes))
+
+	// A node that catches up commits thousands of old blocks a second, which
+	// say nothing about how the chain is doing now.
+	level, age := slog.LevelDebug, time.Since(h.Time.Std())
+	if n.view.status().State != replica.Syncing || age < recent {
+		level = slog.LevelInfo
+		n.metrics.sealToCommit.Observe(age.Seconds())
+		n.metrics.failedRounds.Add(float64(event.Round))
+	}
+	n.log.Log(context.Background(), level, "committed", "height", h.Height, "hash", event.Hash, "round", event.Round,
+		"proposer", n.home.Genesis.Validators[h.Proposer].Name, "blobs", len(h.Blobs), "bytes", bytes, "age", age.Round(time.Millisecond))
+}
+
+// recent is the age up to which a block is news, even to a node that is syncing.
+const recent = time.Second
+
+// publish shows the replica's status to other goroutines, and logs a change of state.
+func (n *node) publish(status replica.Status, wake time.Time) {
+	previous := n.view.set(status, wake)
+	if status.State == previous.State && status.Voting == previous.Voting {
+		return
+	}
+	level := slog.LevelInfo
+	if status.State == replica.Stalled {
+		level = slog.LevelWarn
+	}
+	n.log.Log(context.Background(), level, status.State.String(), "height", status.Height, "voting", status.Voting, "reason", status.Reason)
+}
+
+// report keeps saying why a node is not live, and how far it has come.
+func (n *node) report(ctx context.Context) error {
+	for sleep(ctx, 5*time.Second) {
+		switch s := n.view.status(); s.State {
+		case replica.Syncing:
+			n.log.Info("still syncing", "height", s.Height, "target", s.Sync.Target, "blocks_per_second", int(s.Sync.Rate),
+				"remaining", s.Sync.Remaining.Round(time.Second), "reason", s.Reason)
+		case replica.Stalled:
+			n.log.Warn("still stalled", "height", s.Height, "round", s.Round, "peers", s.Peers, "reason", s.Reason)
+		}
+	}
+	return nil
+}

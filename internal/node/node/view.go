@@ -1,0 +1,60 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// overdue is how late the loop may be before its last word is no longer believed.
+const overdue = 2 * time.Second
+
+// view is what other goroutines may know of the replica.
+type view struct {
+	mu        sync.Mutex
+	latest    replica.Status
+	wake      time.Time
+	committed chan struct{} // made when somebody waits
+}
+
+// set stores the status that holds until wake, and returns the one before.
+func (v *view) set(status replica.Status, wake time.Time) (previous replica.Status) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	previous, v.latest, v.wake = v.latest, status, wake
+	return previous
+}
+
+// status never says "live" on behalf of a loop that has not run for a while,
+// because the process was frozen or its disk hangs.
+func (v *view) status() replica.Status {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	status := v.latest
+	switch {
+	case v.wake.IsZero():
+		status.State, status.Reason = replica.Syncing, "this node is starting"
+	case status.State == replica.Live && time.Since(v.wake) > overdue:
+		status.State, status.Reason = replica.Stalled, "this node has not been running: it was frozen, or its disk or processor is overloaded"
+	}
+	return status
+}
+
+func (v *view) nextCommit() <-chan struct{} {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.committed == nil {
+		v.committed = make(chan struct{})
+	}
+	return v.committed
+}
+
+func (v *view) announceCommit() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.committed != nil {
+		close(v.committed)
+		v.committed = nil
+	}
+}

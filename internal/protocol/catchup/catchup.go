@@ -1,0 +1,157 @@
+// Package catchup fetches the committed blocks that a node lacks, and serves
+// them to others.
+//
+// A [Syncer] always runs beside consensus, so there is no mode to switch. It
+// has no I/O, clock or goroutine: [Syncer.Step] is told the time and the store's
+// tip, and answers with what to send and store. It does three jobs:
+//
+//	blocks.go   fetch the heights above the tip, from several peers at once
+//	rebase.go   cross heights that have expired everywhere by their headers alone
+//	repair.go   fetch again a block whose bytes were damaged on disk
+//
+// A peer's word decides only whom to ask. A peer that sends what no honest node
+// would is banned. One that merely disappoints is benched: asked only when
+// nobody better is left.
+package catchup
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// Actions are to be applied at once, in the order of the fields. Requests come
+// first so that the network works while the disk does.
+type Actions struct {
+	Requests []Request
+	Bans     []Ban
+	Backfill []*chain.Header // consecutive, lowest first, linked to a certified header above
+	Rebase   *chain.Block
+	Commit   []chain.Block // consecutive, from the tip on
+	Repairs  []chain.Block
+	Wake     time.Time // when to call Step again at the latest; zero if only events matter
+}
+
+// Request is a message to send.
+type Request struct {
+	To      chain.PublicKey
+	Message *wire.SyncRequest
+}
+
+// Ban names a peer that sent what no honest node would.
+type Ban struct {
+	Peer   chain.PublicKey
+	Reason error
+}
+
+// Syncer decides what to fetch from whom. It is not safe for concurrent use.
+type Syncer struct {
+	g       *chain.Genesis
+	archive bool
+	window  time.Duration // this node's own window, if that is longer than the chain's
+
+	now     time.Time
+	tip     uint64 // the store's, once the actions so far are applied
+	target  target
+	fedAt   time.Time // see [Syncer.Fed]
+	changed bool      // something happened since the last Step that it must look at
+	out     Actions   // gathered for the next Step
+	wake    time.Time
+
+	peers    []*peer // cheapest first
+	byKey    map[chain.PublicKey]*peer
+	requests []*request // oldest first
+	lastID   uint64
+	depth    int     // how many requests may be under way
+	chunks   []chunk // replies that wait for their turn
+
+	blockBytes, headerBytes int // the mean size in the latest reply
+
+	edge     edge
+	descent  *descent  // nil unless headers are being fetched
+	keeping  bool      // a rebase would drop blocks that are inside the window
+	jumped   bool      // it has rebased and not caught up since, so it holds nothing that its peers lacked
+	prunedAt time.Time // when the peers were last asked about a block that they have pruned
+	repairs  []repair
+	meter    meter
+}
+
+// target is the highest commit that is known for certain.
+type target struct {
+	proof  chain.Proof
+	height uint64
+	time   chain.Time
+	bytes  int       // of its blobs
+	since  time.Time // when Step first saw it
+}
+
+// New returns a Syncer with no peers. An archive never skips expired blocks,
+// and another node only once all that it holds is older than keep.
+func New(g *chain.Genesis, archive bool, keep time.Duration) *Syncer {
+	return &Syncer{
+		g: g, archive: archive, window: keep, byKey: map[chain.PublicKey]*peer{}, depth: minDepth,
+		blockBytes: g.MaxBlockBytes(), headerBytes: headerSize(g.MaxBlobs),
+	}
+}
+
+// Certified reports a verified commit, wherever it was seen.
+func (s *Syncer) Certified(c chain.Certified) {
+	if c.IsZero() || c.Certificate().Step != chain.Precommit || c.Header().Height <= s.target.height {
+		return
+	}
+	s.target = target{proof: c.Proof(), height: c.Header().Height, time: c.Header().Time}
+	for _, ref := range c.Header().Blobs {
+		s.target.bytes += ref.Size
+	}
+	s.changed = true
+}
+
+// Goal returns the proof of the highest commit that is known.
+func (s *Syncer) Goal() chain.Proof { return s.target.proof }
+
+// Fed reports that live traffic has brought a blob that the next height needs.
+func (s *Syncer) Fed(now time.Time) { s.fedAt = now }
+
+// Step acts on all that has happened. It costs a few comparisons if nothing has.
+func (s *Syncer) Step(now time.Time, tip chain.Anchor) Actions {
+	if !s.changed && tip.Height == s.tip && (s.wake.IsZero() || now.Before(s.wake)) {
+		return Actions{Wake: s.wake}
+	}
+	s.now, s.tip, s.changed, s.wake = now, tip.Height, false, time.Time{}
+	if s.target.since.IsZero() {
+		s.target.since = now
+	}
+
+	s.guardWindow(tip)
+	s.expireRequests()
+	s.planRebase()
+	if s.descent != nil {
+		s.descend()
+	}
+	if s.descent == nil {
+		s.commitBlocks()
+		s.requestBlocks()
+	}
+	s.requestRepairs()
+	s.measure()
+
+	acts := s.out
+	s.out, acts.Wake = Actions{}, s.wake
+	return acts
+}
+
+// due reports whether t has come, and otherwise arranges a Step for then.
+func (s *Syncer) due(t time.Time) bool {
+	if !s.now.Before(t) {
+		return true
+	}
+	s.wakeAt(t)
+	return false
+}
+
+func (s *Syncer) wakeAt(t time.Time) {
+	if s.wake.IsZero() || t.Before(s.wake) {
+		s.wake = t
+	}
+}

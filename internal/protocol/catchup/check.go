@@ -1,0 +1,94 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// Checked is the verdict on a reply, and what was verified in it.
+type Checked struct {
+	id     uint64
+	err    error
+	height uint64
+	tip    chain.Certified
+	pruned bool
+
+	first   uint64 // the height of the first block or header
+	blocks  []chain.Block
+	headers []*chain.Header // linked to each other, but not yet to the chain
+	bytes   int
+}
+
+func (c *Checked) count() int { return len(c.blocks) + len(c.headers) }
+
+func (c *Checked) chunk(from *peer) chunk {
+	return chunk{span{c.first, c.first + uint64(c.count()) - 1}, from, c.blocks, c.headers, c.bytes}
+}
+
+// Check verifies all that a reply can prove by itself. This is where the time
+// goes, so it shares nothing with a [Syncer] and may run on any goroutine.
+func Check(g *chain.Genesis, reply *wire.SyncReply) Checked {
+	c := Checked{id: reply.ID, height: reply.Height, pruned: reply.Pruned}
+	if len(reply.Blocks) > maxBlocks || len(reply.Headers) > maxHeaders {
+		c.err = errors.New("too many heights")
+	} else {
+		c.err = errors.Join(c.addTip(g, reply.Tip), c.addBlocks(g, reply.Blocks), c.addHeaders(reply.Headers))
+	}
+	return c
+}
+
+func (c *Checked) addTip(g *chain.Genesis, tip *chain.Proof) (err error) {
+	if tip != nil {
+		c.tip, err = g.CertifyCommit(*tip)
+	}
+	return err
+}
+
+func (c *Checked) addBlocks(g *chain.Genesis, claimed []wire.Block) error {
+	for _, b := range claimed {
+		certified, err := g.CertifyCommit(b.Proof)
+		if err != nil {
+			return err
+		}
+		block, err := certified.Fill(b.Blobs)
+		if err != nil {
+			return err
+		}
+		if err := c.admit(block.Header(), blockSize(b)); err != nil {
+			return err
+		}
+		c.blocks = append(c.blocks, block)
+	}
+	return nil
+}
+
+func (c *Checked) addHeaders(headers []*chain.Header) error {
+	for i, h := range headers {
+		if i > 0 && h.Parent != headers[i-1].Hash() {
+			return fmt.Errorf("header %d does not follow from the one before it", h.Height)
+		}
+		if err := c.admit(h, headerSize(len(h.Blobs))); err != nil {
+			return err
+		}
+		c.headers = headers[:i+1]
+	}
+	return nil
+}
+
+// admit accounts for the reply's next block or header.
+func (c *Checked) admit(h *chain.Header, size int) error {
+	if c.count() == 0 {
+		c.first = h.Height
+	}
+	if want := c.first + uint64(c.count()); h.Height != want {
+		return fmt.Errorf("height %d stands where %d belongs", h.Height, want)
+	}
+	if c.bytes >= replyBytes {
+		return errors.New("too many bytes")
+	}
+	c.bytes += size
+	return nil
+}

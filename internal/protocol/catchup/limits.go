@@ -1,0 +1,64 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// Sizes. What a Syncer holds and has asked for stays near windowBytes, and one
+// batch on its way to the disk comes on top.
+const (
+	replyBytes  = 1280 << 10                  // a reply ends with the block or header that reaches this
+	frameBytes  = wire.MaxSyncBytes * 15 / 16 // only a lone block may pass this; sizes here are estimates
+	maxBlocks   = wire.MaxSyncBlocks          // in a reply
+	maxHeaders  = wire.MaxSyncHeaders         // in a reply
+	overshoot   = 16                          // heights asked for beyond a peer's claim
+	windowBytes = 24 << 20                    // or peerDepth blocks, if that is more
+	batchBytes  = 8 << 20                     // handed to the store in one Step, which blocks the caller
+
+	// The pipeline deepens while replies are prompt, so it fills a fast link and
+	// does not bury live traffic on a slow one.
+	minDepth, maxDepth = 2, 12
+	peerDepth          = 3 // requests under way to one peer
+
+	maxRepairs  = 4096 // waiting; the scrub finds the others again
+	repairDepth = 4
+)
+
+// Times.
+const (
+	grace    = 150 * time.Millisecond // live traffic's head start on the next height
+	hedge    = 300 * time.Millisecond // near the tip, until a second peer is asked
+	prompt   = time.Second            // a reply that takes longer shrinks the pipeline
+	patience = 2 * time.Second        // far from the tip, until a second peer is asked
+	lifetime = time.Minute            // for so long a late reply is still welcome
+	survey   = 3 * time.Second        // spent looking for a peer that kept expired blocks
+
+	// Both double with each strike.
+	firstBench, longestBench = 10 * time.Second, time.Minute
+	firstRest, longestRest   = 50 * time.Millisecond, 2 * time.Second
+)
+
+// transit is what a block larger than a usual reply adds to the times above: the rest of it at 100 Mbit/s.
+// To ask again for what is still under way would only take the link from it.
+func transit(blockBytes int) time.Duration {
+	return time.Duration(max(0, blockBytes-replyBytes)) * 80 * time.Nanosecond
+}
+
+// headerSize and blockSize estimate bytes, on the wire and in memory alike. The
+// asker and the server must agree on them, to agree on when a reply is full.
+func headerSize(blobs int) int { return 200 + 72*blobs }
+
+func blockSize(b wire.Block) int {
+	size := headerSize(len(b.Blobs)) + len(b.Proof.Certificate.Signatures)*len(chain.Signature{})
+	for _, blob := range b.Blobs {
+		size += blob.Size()
+	}
+	return size
+}
+
+// fitting returns how many items of about that size to ask for. It aims a little
+// low, since a short reply leaves a remainder that needs a request of its own.
+func fitting(size, limit int) uint64 { return uint64(min(limit, 1+replyBytes*3/4/size)) }

@@ -1,0 +1,178 @@
+package catchup
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+const oldTip, oldEdge = 12000, oldTip - 61
+
+// old is a chain that has outlived its window many times over.
+var old = sync.OnceValue(func() *history { return newHistory(oldTip, time.Minute, 1, 100) })
+
+func TestCrossesExpiredHeightsByHeaders(t *testing.T) {
+	for _, start := range []uint64{0, 5000, oldEdge - 7} {
+		w := newWorld(t, old(), honest(3)...)
+		if start > 0 {
+			w.startAt(start)
+		}
+		w.reach(oldTip, 2*time.Second)
+		if !slices.Equal(w.rebases, []uint64{oldEdge}) {
+			t.Errorf("from %d it rebased on %v", start, w.rebases)
+		}
+		w.wantBanned()
+	}
+}
+
+func TestPrefersAPeerThatKeptTheBlocks(t *testing.T) {
+	w := newWorld(t, old(), append(honest(3), &server{name: "archive", cost: 9, archive: true})...)
+	w.startAt(11000)
+	w.reach(oldTip, 5*time.Second)
+	if len(w.rebases) > 0 {
+		t.Fatalf("rebased on %v", w.rebases)
+	}
+}
+
+func TestSilentPeersDoNotHoldUpARebase(t *testing.T) {
+	w := newWorld(t, old(), &server{name: "honest"})
+	for i := range 39 {
+		w.connect(&server{name: strings.Repeat("x", i+1), cost: 1, tamper: silent})
+	}
+	w.reach(oldTip, 15*time.Second)
+}
+
+func TestAnArchiveSaysWhyItIsStuck(t *testing.T) {
+	w := newWorld(t, old(), honest(2)...)
+	w.archive = true
+	w.run(time.Minute)
+	if p := w.Progress(); w.anchor.Height != 0 || p.Target != oldTip || !strings.Contains(p.Reason, "pruned block 1") {
+		t.Fatalf("at %d: %+v", w.anchor.Height, p)
+	}
+	w.connect(&server{name: "archive", archive: true})
+	w.reach(500, 5*time.Second)
+	w.wantBanned()
+}
+
+func TestAFalseClaimOfPruningIsNotBelieved(t *testing.T) {
+	h := old()
+	liar := &server{name: "liar", tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		tip, edge := h.blocks[oldTip-1].Proof(), h.blocks[oldEdge] // One height inside the window.
+		return &wire.SyncReply{ID: r.ID, Height: oldTip, Tip: &tip, Pruned: true, Blocks: []wire.Block{{Proof: edge.Proof(), Blobs: edge.Blobs()}}}
+	}}
+	w := newWorld(t, h, liar)
+	w.startAt(oldEdge - 2)
+	w.run(time.Minute)
+	if w.anchor.Height != oldEdge-2 {
+		t.Fatalf("moved to %d", w.anchor.Height)
+	}
+	w.connect(honest(1)[0])
+	w.reach(oldTip, time.Second)
+}
+
+func TestForgedHeadersAreNeverStored(t *testing.T) {
+	h := old()
+	for name, relink := range map[string]bool{"unlinked": false, "a chain of their own": true} {
+		t.Run(name, func(t *testing.T) {
+			liar := &server{name: "liar", tamper: func(r *wire.SyncReply) *wire.SyncReply {
+				for i, header := range r.Headers {
+					forged := *header
+					if forged.Blobs = []chain.BlobRef{{Namespace: "forged", Size: 1}}; relink && i > 0 {
+						forged.Parent = r.Headers[i-1].Hash()
+					}
+					r.Headers[i] = &forged
+				}
+				return r
+			}}
+			w := newWorld(t, h, append(honest(1), liar)...)
+			w.reach(oldTip, 2*time.Second)
+			w.wantBanned("liar")
+		})
+	}
+}
+
+func TestConvergesWhileThePrunerMoves(t *testing.T) {
+	// The headers take longer than the whole window, and a round trip is most of the
+	// time for which the peer keeps blocks past it.
+	peer := &server{name: "slow", tip: 11700, delay: 4 * time.Second, tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		r.Headers = r.Headers[:min(len(r.Headers), 400)]
+		return r
+	}}
+	w := newWorld(t, old(), peer)
+	w.growing = true
+	for w.anchor.Height+20 < peer.tip {
+		if w.run(time.Second); peer.tip == oldTip {
+			t.Fatalf("still at %d, after rebasing on %v", w.anchor.Height, w.rebases)
+		}
+	}
+	if len(w.rebases) < 2 {
+		t.Fatalf("the pruner never got ahead: %v", w.rebases)
+	}
+	w.wantBanned()
+}
+
+func TestResumesADescentAfterACrash(t *testing.T) {
+	// Header 5000 was stored before the crash, and nobody would send it again.
+	w := newWorld(t, old(), &server{name: "peer", tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		if i := slices.IndexFunc(r.Headers, func(h *chain.Header) bool { return h.Height == 5000 }); i >= 0 {
+			r.Headers = r.Headers[:i]
+		}
+		return r
+	}})
+	for h := uint64(10); h < oldEdge-100; h++ {
+		w.backfilled[h] = true
+	}
+	w.reach(oldTip, time.Second)
+}
+
+func TestRepairOfAnExpiredBlockIsGivenUp(t *testing.T) {
+	w := newWorld(t, old(), honest(2)...)
+	w.startAt(oldTip)
+	w.Repair(5)
+	w.run(5 * time.Second)
+	if len(w.repaired) > 0 || w.Progress().Repairs > 0 {
+		t.Fatalf("repaired %v: %+v", w.repaired, w.Progress())
+	}
+}
+
+// Our own children are peers too, and as far behind as we are.
+func TestAPeerThatIsBehindDoesNotHoldUpARebase(t *testing.T) {
+	w := newWorld(t, old(), append(honest(1), &server{name: "child", tip: 5000})...)
+	w.startAt(5000)
+	w.reach(oldTip, 2*time.Second)
+}
+
+// Nothing but sync tells this node of new commits, as with a validator that is far behind.
+func TestAKeeperJumpsOnceItsWindowHasPassed(t *testing.T) {
+	w := newWorld(t, old(), &server{name: "a", tip: 11100}, &server{name: "b", tip: 11100})
+	w.window, w.growing = 2*time.Minute, true
+	w.startAt(11000)
+	if w.run(15 * time.Second); len(w.rebases) > 0 {
+		t.Fatalf("rebased on %v", w.rebases)
+	}
+	w.reach(11100, time.Minute)
+}
+
+func TestAnEdgeFoundEarlierDropsNothingThatIsToBeKept(t *testing.T) {
+	archive := &server{name: "archive", cost: 9, archive: true, tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		if len(r.Blocks) > 0 && r.Blocks[0].Proof.Header.Height > 11000 {
+			return nil
+		}
+		return r
+	}}
+	w := newWorld(t, old(), append(honest(3), archive)...)
+	w.window = time.Hour
+	w.startAt(8398)
+	var last uint64
+	for end := w.clock.Add(time.Minute); w.clock.Before(end) && len(w.rebases) == 0; w.run(tick) {
+		last = w.anchor.Height
+	}
+	if len(w.rebases) > 0 {
+		t.Fatalf("rebased from %d on %v", last, w.rebases)
+	}
+}

@@ -1,0 +1,285 @@
+package catchup
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// history is a made-up chain. Block h is blocks[h-1].
+type history struct {
+	*chaintest.Network
+	blocks []chain.Block
+}
+
+// newHistory makes blocks a second apart, each with so many blobs of one size.
+func newHistory(heights int, retention time.Duration, blobs, size int) *history {
+	h := &history{Network: chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = retention })}
+	var contents []chain.Blob
+	for i := range blobs {
+		contents = append(contents, chaintest.Blob(slices.Repeat([]byte{byte(i)}, size)))
+	}
+	for parent := h.Anchor(); len(h.blocks) < heights; {
+		h.blocks = append(h.blocks, h.Block(parent, "test", contents...))
+		parent = h.blocks[len(h.blocks)-1].Header().Anchor()
+	}
+	return h
+}
+
+// server is a scripted peer: an honest ledger, and whatever is done to its replies.
+type server struct {
+	*history
+	name    string
+	cost    int
+	delay   time.Duration
+	tip     uint64
+	archive bool
+	damaged uint64
+	claim   uint64                                // announced instead of the tip, if set
+	tamper  func(*wire.SyncReply) *wire.SyncReply // returns nil to stay silent
+	asked   int
+	banned  bool
+}
+
+func (s *server) key() chain.PublicKey { return chain.PublicKey(chain.Sum([]byte(s.name))) }
+
+func (s *server) Bounds() store.Bounds {
+	b := store.Bounds{Tip: s.blocks[s.tip-1].Header().Anchor(), Earliest: 1, Kept: 1}
+	if window := uint64(s.Retention.Seconds()); !s.archive && s.tip > window+1 {
+		b.Earliest = s.tip - window - 1
+		b.Kept = max(b.Earliest, 6) - 5
+	}
+	return b
+}
+
+func (s *server) Header(height uint64) (*chain.Header, error) {
+	if height == 0 || height > s.tip {
+		return nil, store.ErrNotFound
+	}
+	return s.blocks[height-1].Header(), nil
+}
+
+func (s *server) Proof(height uint64) (chain.Proof, error) {
+	if height < s.Bounds().Kept || height > s.tip {
+		return chain.Proof{}, store.ErrPruned
+	}
+	return s.blocks[height-1].Proof(), nil
+}
+
+func (s *server) Blobs(height uint64) ([]chain.Blob, error) {
+	if height == s.damaged {
+		return nil, store.ErrDamaged
+	}
+	return s.blocks[height-1].Blobs(), nil
+}
+
+type delivery struct {
+	at       time.Time
+	from     *server
+	reply    *wire.SyncReply
+	expected bool // it has arrived, and at is when its check ends
+}
+
+// world runs a Syncer against scripted peers on a made-up clock. It stands in
+// for the store, and fails the test on any action that a store would refuse.
+type world struct {
+	*Syncer
+	t        *testing.T
+	history  *history
+	servers  []*server
+	clock    time.Time
+	growing  bool          // the peers commit a block a second
+	checking time.Duration // how long it takes to check a reply
+	mail     []*delivery
+
+	anchor     chain.Anchor
+	backfilled map[uint64]bool
+	rebases    []uint64
+	repaired   []uint64
+	peakBytes  int
+}
+
+const tick = 10 * time.Millisecond
+
+func newWorld(t *testing.T, h *history, servers ...*server) *world {
+	w := &world{
+		Syncer: New(h.Genesis, false, 0), t: t, history: h,
+		clock: time.Unix(1e9, 0), anchor: h.Anchor(), backfilled: map[uint64]bool{},
+	}
+	for _, s := range servers {
+		w.connect(s)
+	}
+	return w
+}
+
+func (w *world) connect(s *server) {
+	s.history = w.history
+	if s.tip == 0 {
+		s.tip = uint64(len(s.blocks))
+	}
+	w.servers = append(w.servers, s)
+	w.AddPeer(s.key(), s.cost)
+	w.Hint(s.key(), max(s.tip, s.claim), w.clock)
+}
+
+func (w *world) startAt(height uint64) { w.anchor = w.history.blocks[height-1].Header().Anchor() }
+
+// reach runs until the tip is at a height, which must take no longer than limit.
+func (w *world) reach(height uint64, limit time.Duration) {
+	w.t.Helper()
+	for end := w.clock.Add(limit); w.anchor.Height < height; w.run(tick) {
+		if w.clock.After(end) {
+			w.t.Fatalf("at %d of %d after %s: %+v", w.anchor.Height, height, limit, w.Progress())
+		}
+	}
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.clock.Add(d); w.clock.Before(end); w.clock = w.clock.Add(tick) {
+		if w.clock.Nanosecond() == 0 {
+			w.heartbeats()
+		}
+		w.mail = slices.DeleteFunc(w.mail, w.deliver)
+		held := 0
+		for _, c := range w.chunks {
+			held += c.bytes
+		}
+		w.peakBytes = max(w.peakBytes, held)
+		w.apply(w.Step(w.clock, w.anchor))
+	}
+}
+
+// deliver moves a reply along, and reports whether it is done with.
+func (w *world) deliver(m *delivery) bool {
+	if !m.expected && !m.at.After(w.clock) {
+		if !w.Expects(m.from.key(), m.reply) {
+			return true
+		}
+		m.expected, m.at = true, w.clock.Add(w.checking)
+	}
+	if m.at.After(w.clock) {
+		return false
+	}
+	w.Receive(m.from.key(), Check(w.history.Genesis, m.reply), w.clock)
+	return true
+}
+
+func (w *world) heartbeats() {
+	for _, s := range w.servers {
+		if w.growing {
+			s.tip = min(s.tip+1, uint64(len(s.blocks)))
+		}
+		w.Hint(s.key(), max(s.tip, s.claim), w.clock)
+	}
+}
+
+func (w *world) server(key chain.PublicKey) *server {
+	return w.servers[slices.IndexFunc(w.servers, func(s *server) bool { return s.key() == key })]
+}
+
+func (w *world) apply(acts Actions) {
+	for _, r := range acts.Requests {
+		w.serve(w.server(r.To), r.Message)
+	}
+	for _, ban := range acts.Bans {
+		w.server(ban.Peer).banned = true
+	}
+	for _, h := range acts.Backfill {
+		if h.Height <= w.anchor.Height || h.Hash() != w.history.blocks[h.Height-1].Hash() {
+			w.t.Fatalf("backfilled a wrong header %d at tip %d", h.Height, w.anchor.Height)
+		}
+		w.backfilled[h.Height] = true
+	}
+	if len(acts.Backfill) > 0 {
+		missing := acts.Backfill[0].Height - 1
+		for w.backfilled[missing] {
+			missing--
+		}
+		w.Backfilled(missing, w.history.blocks[missing].Header().Parent)
+	}
+	if acts.Rebase != nil {
+		w.rebase(acts.Rebase.Header())
+	}
+	for _, b := range acts.Commit {
+		if err := w.history.ValidateHeader(w.anchor, b.Header()); err != nil {
+			w.t.Fatal(err)
+		}
+		w.anchor = b.Header().Anchor()
+	}
+	for _, b := range acts.Repairs {
+		w.repaired = append(w.repaired, b.Header().Height)
+	}
+}
+
+func (w *world) serve(s *server, req *wire.SyncRequest) {
+	if req.Count < 1 || req.Count > maxHeaders {
+		w.t.Fatalf("a senseless request: %+v", req)
+	}
+	s.asked++
+	reply := Serve(s, req)
+	if s.tamper != nil {
+		reply = s.tamper(reply)
+	}
+	if reply != nil {
+		w.mail = append(w.mail, &delivery{at: w.clock.Add(s.delay), from: s, reply: reply})
+	}
+}
+
+func (w *world) rebase(edge *chain.Header) {
+	for h := w.anchor.Height + 1; h < edge.Height; h++ {
+		if !w.backfilled[h] {
+			w.t.Fatalf("rebased on %d without header %d", edge.Height, h)
+		}
+	}
+	newest := w.history.blocks[len(w.history.blocks)-1].Header()
+	if edge.Height <= w.anchor.Height || !w.history.Expired(edge.Time, newest.Time) {
+		w.t.Fatalf("rebased from %d on %d, inside the window", w.anchor.Height, edge.Height)
+	}
+	w.anchor, w.rebases = edge.Anchor(), append(w.rebases, edge.Height)
+}
+
+func (w *world) wantBanned(names ...string) {
+	w.t.Helper()
+	for _, s := range w.servers {
+		if s.banned != slices.Contains(names, s.name) {
+			w.t.Errorf("%s: banned is %v", s.name, s.banned)
+		}
+	}
+}
+
+// honest returns n well-behaved peers that cost more than any other.
+func honest(n int) (servers []*server) {
+	for i := range n {
+		servers = append(servers, &server{name: fmt.Sprint("honest", i), cost: 3, delay: 50 * time.Millisecond})
+	}
+	return servers
+}
+
+func silent(*wire.SyncReply) *wire.SyncReply { return nil }
+
+// lossy drops half of all replies.
+func lossy(rng *rand.Rand) func(*wire.SyncReply) *wire.SyncReply {
+	return func(r *wire.SyncReply) *wire.SyncReply {
+		if rng.IntN(2) == 0 {
+			return nil
+		}
+		return r
+	}
+}
+
+// onBlocks changes the blocks of every reply that has at least three.
+func onBlocks(change func([]wire.Block) []wire.Block) func(*wire.SyncReply) *wire.SyncReply {
+	return func(r *wire.SyncReply) *wire.SyncReply {
+		if len(r.Blocks) >= 3 {
+			r.Blocks = change(r.Blocks)
+		}
+		return r
+	}
+}

@@ -1,0 +1,55 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+func TestOnlySixBlobsArePulledAtATimeWhileBlobsKeepArriving(t *testing.T) {
+	h, blobs, stream := propose(wideNetwork.Anchor(), 20)
+	polka := &wire.Quorum{Proof: chain.Proof{Header: h, Certificate: wideNetwork.Certificate(h, 0, chain.Prevote)}}
+	var offers []wire.Message
+	for i := range h.Blobs {
+		offers = append(offers, &wire.Offer{Refs: h.Blobs[i : i+1]})
+	}
+	for _, c := range []struct {
+		namedBy  string
+		self     int
+		messages []wire.Message
+	}{
+		{"a stream", bystander(1), stream},
+		{"a polka", bystander(1), []wire.Message{polka}},
+		{"a commit", bystander(1), []wire.Message{commitOf(h)}},
+		{"offers to the proposer", h.Proposer, offers},
+	} {
+		t.Run(c.namedBy, func(t *testing.T) {
+			s := newScene(t, c.self)
+			arrive := func(blob chain.Blob) { s.hear(s.others[0], &wire.Blob{Blob: blob}) }
+			expect := func(want int, when string) {
+				t.Helper()
+				if len(s.wanted) != want {
+					t.Fatalf("%s, %d blobs have been pulled, not %d", when, len(s.wanted), want)
+				}
+			}
+			arrive(chaintest.Blob([]byte("another")))
+			for _, m := range c.messages {
+				s.hear(s.others[0], m)
+			}
+			for i := range 6 { // for longer than any grace, and through some retries
+				s.wait(100 * time.Millisecond)
+				arrive(chaintest.Blob([]byte{byte(i)}))
+			}
+			expect(6, "while other blobs arrive")
+			arrive(blobs[0])
+			expect(7, "after one answer")
+			s.wait(149 * time.Millisecond)
+			expect(7, "after 149 ms of silence")
+			s.wait(time.Millisecond)
+			expect(20, "after 150 ms of silence")
+		})
+	}
+}

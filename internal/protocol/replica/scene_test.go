@@ -1,0 +1,138 @@
+package replica_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/rota"
+	"github.com/barge-chain/barge/internal/storage/store"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+// wideNetwork has four validators, and blocks of as many blobs as can be.
+var wideNetwork = chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = 255 })
+
+// scene is one validator, as a rule of wideNetwork. The test plays the others, and the clock.
+type scene struct {
+	deafHost
+	*replica.Replica
+	t      *testing.T
+	g      *chaintest.Network
+	wake   time.Time
+	others []int
+	wanted map[chain.Hash]bool // every blob that it has pulled
+	sent   map[chain.PublicKey][]wire.Message
+	work   []func() func() // for the background
+}
+
+func newScene(t *testing.T, index int) *scene { return newSceneOf(t, wideNetwork, index, 2) }
+
+func newSceneOf(t *testing.T, g *chaintest.Network, index int, seed uint64) *scene {
+	s := &scene{deafHost: deafHost{g.Time}, t: t, g: g, wanted: map[chain.Hash]bool{}, sent: map[chain.PublicKey][]wire.Message{}}
+	disk, key := vfs.NewMem(), g.Keys[index]
+	blocks, err := store.Open(disk, "store", g.Genesis, store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { blocks.Close() })
+	log, _, err := wal.Open(disk, "signing.log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Replica, err = replica.New(replica.Config{
+		Genesis: g.Genesis, Key: key, Self: wire.Contact{Key: key.Public()},
+		Store: blocks, Log: log, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for other, v := range g.Validators {
+		if other != index {
+			s.others = append(s.others, other)
+			s.Connected(wire.Contact{Key: v.Key})
+		}
+	}
+	return s
+}
+
+func (s *scene) Send(m wire.Message, to ...chain.PublicKey) {
+	for _, key := range to {
+		s.sent[key] = append(s.sent[key], m)
+	}
+	if want, ok := m.(*wire.Want); ok {
+		s.wanted[want.Commitment] = true
+	}
+}
+
+func (s *scene) Background(work func() func()) { s.work = append(s.work, work) }
+
+func (s *scene) Ban(_ chain.PublicKey, reason error) { s.t.Errorf("it banned a fellow: %v", reason) }
+
+func (s *scene) hear(from int, m wire.Message) {
+	s.Receive(s.g.Validators[from].Key, m)
+	s.wait(0)
+}
+
+// wait lets time pass, and wakes the validator only when it has asked to be.
+func (s *scene) wait(d time.Duration) {
+	for end := s.at.Add(d); ; {
+		wake, err := s.Advance()
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		if len(s.work) > 0 {
+			then := s.work[0]()
+			if s.work = s.work[1:]; then != nil {
+				then()
+			}
+			continue
+		}
+		if wake.After(end.Std()) {
+			s.at, s.wake = end, wake
+			return
+		}
+		s.at = max(s.at, chain.TimeOf(wake.Add(time.Millisecond-1))) // Its clock has whole milliseconds.
+	}
+}
+
+// proposerOf holds for round 0, while nobody has been silent or missed a turn.
+func proposerOf(height uint64) int { return rota.New(wideNetwork.Genesis).Order(height).Proposer(0) }
+
+// bystander returns a validator that proposes at neither a height nor the next.
+func bystander(height uint64) (index int) {
+	for index == proposerOf(height) || index == proposerOf(height+1) {
+		index++
+	}
+	return index
+}
+
+// propose returns the child of parent with so many new blobs, and its open, parts and seal.
+func propose(parent chain.Anchor, count int) (h *chain.Header, blobs []chain.Blob, stream []wire.Message) {
+	for i := range count {
+		blobs = append(blobs, chaintest.Blob(fmt.Append(nil, parent.Height, i)))
+	}
+	draft := *wideNetwork.Header(parent, "demo", blobs...)
+	draft.Proposer = proposerOf(draft.Height)
+	h = wideNetwork.Extend(parent, draft)
+	sign := func(step chain.Step, index int, digest chain.Hash) chain.Statement {
+		return wideNetwork.SignStatement(wideNetwork.Keys[h.Proposer], chain.Position{Height: h.Height, Step: step, Index: index}, digest)
+	}
+	stream = append(stream, &wire.Open{Statement: sign(chain.Open, 0, chain.Hash{})})
+	for i, ref := range h.Blobs {
+		stream = append(stream, &wire.Part{Statement: sign(chain.Part, i, ref.Hash()), Ref: ref})
+	}
+	return h, blobs, append(stream, &wire.Seal{Statement: sign(chain.Seal, 0, h.Hash()), Header: h})
+}
+
+func commitOf(h *chain.Header) *wire.Quorum {
+	return &wire.Quorum{Proof: chain.Proof{Header: h, Certificate: wideNetwork.Certificate(h, 0, chain.Precommit)}}
+}

@@ -1,0 +1,173 @@
+package signer
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// Lock is the latest precommit for a block.
+type Lock struct {
+	At     chain.Position
+	Digest chain.Hash
+	Polka  *chain.Proof // nil only if the lock was adopted and no peer had its polka
+}
+
+// record is the state that the log's entries add up to.
+type record struct {
+	last      chain.Statement
+	round     []wire.Message // all that was signed in last's round
+	lock      *Lock
+	floor     uint64
+	witnessed []chain.Statement // by signer
+}
+
+// entry is one change to the record. Exactly one field is set.
+type entry struct {
+	message   wire.Message     // signed here
+	adopted   *chain.Statement // signed before the record was lost
+	lock      *Lock
+	floor     *uint64
+	witnessed *chain.Statement
+}
+
+func (r *record) apply(e entry) {
+	switch {
+	case e.message != nil:
+		signed, _ := statementOf(e.message)
+		if signed.Height != r.last.Height || signed.Round != r.last.Round {
+			r.round = nil
+		}
+		r.last, r.round = signed, append(r.round, e.message)
+	case e.adopted != nil:
+		// A vote can be sent again. A stream cannot, for its other parts are lost.
+		r.last, r.round = *e.adopted, nil
+		if r.last.Step.IsVote() {
+			r.round = []wire.Message{&wire.Votes{Votes: []chain.Statement{r.last}}}
+		}
+	case e.lock != nil:
+		r.lock = e.lock
+	case e.floor != nil:
+		r.floor = *e.floor
+	case e.witnessed.Signer < len(r.witnessed):
+		r.witnessed[e.witnessed.Signer] = *e.witnessed
+	}
+}
+
+// summary returns entries that add up to the whole record.
+func (r *record) summary() []entry {
+	entries := []entry{{floor: &r.floor}}
+	if r.last.Step != 0 && len(r.round) == 0 {
+		entries = append(entries, entry{adopted: &r.last})
+	}
+	for _, m := range r.round {
+		entries = append(entries, entry{message: m})
+	}
+	if r.lock != nil {
+		entries = append(entries, entry{lock: r.lock})
+	}
+	for i, statement := range r.witnessed {
+		if statement.Step != 0 {
+			entries = append(entries, entry{witnessed: &r.witnessed[i]})
+		}
+	}
+	return entries
+}
+
+func statementOf(m wire.Message) (chain.Statement, bool) {
+	if statements := wire.Statements(m); len(statements) == 1 {
+		return statements[0], true
+	}
+	return chain.Statement{}, false
+}
+
+// A frame of the log is a run of entries, each
+//
+//	kind u8 | length u32 | body
+const (
+	kindMessage   = iota + 1 // a message as on the wire
+	kindAdopted              // a statement
+	kindLock                 // a Quorum message with the polka
+	kindBareLock             // a statement, unsigned
+	kindFloor                // u64
+	kindWitnessed            // a statement
+)
+
+var errEntry = errors.New("an entry of a kind or shape that this version does not know")
+
+func encodeFrame(entries []entry) (frame []byte) {
+	for _, e := range entries {
+		kind, body := e.encode()
+		frame = append(binary.BigEndian.AppendUint32(append(frame, kind), uint32(len(body))), body...)
+	}
+	return frame
+}
+
+func (e entry) encode() (kind byte, body []byte) {
+	switch {
+	case e.message != nil:
+		return kindMessage, wire.Encode(e.message)
+	case e.adopted != nil:
+		return kindAdopted, e.adopted.Append(nil)
+	case e.lock != nil && e.lock.Polka != nil:
+		return kindLock, wire.Encode(&wire.Quorum{Proof: *e.lock.Polka})
+	case e.lock != nil:
+		return kindBareLock, chain.Statement{Position: e.lock.At, Digest: e.lock.Digest}.Append(nil)
+	case e.floor != nil:
+		return kindFloor, binary.BigEndian.AppendUint64(nil, *e.floor)
+	}
+	return kindWitnessed, e.witnessed.Append(nil)
+}
+
+func decodeFrame(frame []byte) (entries []entry, err error) {
+	for len(frame) > 0 {
+		if len(frame) < 5 || uint64(binary.BigEndian.Uint32(frame[1:])) > uint64(len(frame)-5) {
+			return nil, errEntry
+		}
+		end := 5 + int(binary.BigEndian.Uint32(frame[1:]))
+		e, err := decodeEntry(frame[0], frame[5:end])
+		if err != nil {
+			return nil, err
+		}
+		entries, frame = append(entries, e), frame[end:]
+	}
+	return entries, nil
+}
+
+func decodeEntry(kind byte, body []byte) (entry, error) {
+	switch kind {
+	case kindMessage:
+		m, _ := wire.Decode(body)
+		if _, ok := statementOf(m); ok {
+			return entry{message: m}, nil
+		}
+	case kindLock:
+		m, _ := wire.Decode(body)
+		if q, ok := m.(*wire.Quorum); ok {
+			return entry{lock: lockOn(q.Proof)}, nil
+		}
+	case kindFloor:
+		if len(body) == 8 {
+			return entry{floor: new(binary.BigEndian.Uint64(body))}, nil
+		}
+	case kindAdopted:
+		s, err := chain.DecodeStatement(body)
+		return entry{adopted: &s}, err
+	case kindBareLock:
+		s, err := chain.DecodeStatement(body)
+		return entry{lock: &Lock{At: s.Position, Digest: s.Digest}}, err
+	case kindWitnessed:
+		s, err := chain.DecodeStatement(body)
+		return entry{witnessed: &s}, err
+	}
+	return entry{}, errEntry
+}
+
+// lockOn returns the lock that precommitting in a polka's round takes.
+func lockOn(polka chain.Proof) *Lock {
+	at := polka.Certificate.Position
+	at.Step = chain.Precommit
+	return &Lock{at, polka.Certificate.Digest, &polka}
+}

@@ -1,0 +1,178 @@
+// Package stream keeps the proposal streams that a node has been sent: for
+// each round an open, some ordered parts and a seal.
+//
+// A stream is identified by its height and round, which fix its proposer, so
+// streams cannot collide. It holds signed names of blobs, not their bytes, and
+// only a few rounds around the current one are kept, so a [Buffer] is small
+// whatever is sent to it. It is a cache: what it drops is asked for again.
+package stream
+
+import (
+	"errors"
+	"maps"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// window is how many rounds are kept on each side of the current one.
+const window = 2
+
+// Stream is what has arrived of one round's proposal.
+type Stream struct {
+	Open  *wire.Open
+	Parts []*wire.Part // by index; nil where one is missing
+	Seal  *wire.Seal
+
+	named []chain.BlobRef // by the parts
+	added int
+}
+
+// Added counts the messages that have arrived.
+func (s *Stream) Added() int { return s.added }
+
+// Messages returns what has arrived, in the order in which it was signed.
+func (s *Stream) Messages() (messages []wire.Message) {
+	if s.Open != nil {
+		messages = append(messages, s.Open)
+	}
+	for _, part := range s.Parts {
+		if part != nil {
+			messages = append(messages, part)
+		}
+	}
+	if s.Seal != nil {
+		messages = append(messages, s.Seal)
+	}
+	return messages
+}
+
+// Opened reports whether the proposer has shown any sign of life.
+func (s *Stream) Opened() bool { return s.Open != nil || s.Parts != nil || s.Seal != nil }
+
+// Refs returns the blobs that the stream names. Parts only announce them
+// early: once there is a seal, its header alone counts.
+func (s *Stream) Refs() []chain.BlobRef {
+	if s.Seal != nil {
+		return s.Seal.Header.Blobs
+	}
+	return s.named
+}
+
+// At returns the statement that is held for a position of this stream, or nil.
+func (s *Stream) At(at chain.Position) *chain.Statement {
+	switch {
+	case at.Step == chain.Open && s.Open != nil:
+		return &s.Open.Statement
+	case at.Step == chain.Part && at.Index < len(s.Parts) && s.Parts[at.Index] != nil:
+		return &s.Parts[at.Index].Statement
+	case at.Step == chain.Seal && s.Seal != nil:
+		return &s.Seal.Statement
+	}
+	return nil
+}
+
+// Statement returns the statement of a stream's message, after checking that
+// it covers the rest of the message. The signature is the caller's to verify.
+func Statement(g *chain.Genesis, m wire.Message) (s chain.Statement, err error) {
+	var ok bool
+	switch m := m.(type) {
+	case *wire.Open:
+		s = m.Statement
+		ok = s.Step == chain.Open && s.Digest.IsZero()
+	case *wire.Part:
+		s = m.Statement
+		ok = s.Step == chain.Part && s.Index < g.MaxBlobs && s.Digest == m.Ref.Hash()
+	case *wire.Seal:
+		s = m.Statement
+		ok = s.Step == chain.Seal && s.Digest == m.Header.Hash() && fits(g, m)
+	}
+	if !ok || s.Signer >= len(g.Validators) {
+		return s, errors.New("a stream message does not match its statement")
+	}
+	return s, nil
+}
+
+// fits reports whether a sealed header is either the proposer's own for this
+// round, or an older one with a polka from before this round.
+func fits(g *chain.Genesis, seal *wire.Seal) bool {
+	s, h := seal.Statement, seal.Header
+	if h.Height != s.Height || len(h.Blobs) > g.MaxBlobs {
+		return false
+	}
+	if seal.Polka == nil {
+		return h.Round == s.Round && h.Proposer == s.Signer
+	}
+	return seal.Polka.Step == chain.Prevote && seal.Polka.Round < s.Round
+}
+
+// Buffer holds the streams of one height. The zero Buffer is empty, at round 0.
+type Buffer struct {
+	round   int
+	streams map[int]*Stream
+}
+
+// MoveTo makes a round the current one, and drops the streams far from it.
+func (b *Buffer) MoveTo(round int) {
+	b.round = round
+	maps.DeleteFunc(b.streams, func(round int, _ *Stream) bool { return !b.Covers(round) })
+}
+
+// Round returns the current round.
+func (b *Buffer) Round() int { return b.round }
+
+// Covers reports whether a round's stream would be kept.
+func (b *Buffer) Covers(round int) bool { return round >= b.round-window && round <= b.round+window }
+
+// Len returns the number of streams held.
+func (b *Buffer) Len() int { return len(b.streams) }
+
+// Current returns the current round's stream.
+func (b *Buffer) Current() *Stream { return b.Stream(b.round) }
+
+// Stream returns a round's stream, which is empty if nothing of it is held.
+func (b *Buffer) Stream(round int) *Stream {
+	if s := b.streams[round]; s != nil {
+		return s
+	}
+	return &Stream{}
+}
+
+// Header returns a sealed header by its hash, or nil.
+func (b *Buffer) Header(digest chain.Hash) *chain.Header {
+	for _, s := range b.streams {
+		if s.Seal != nil && s.Seal.Statement.Digest == digest {
+			return s.Seal.Header
+		}
+	}
+	return nil
+}
+
+// Add keeps a message that was verified as the proposer's, if its round is covered.
+func (b *Buffer) Add(at chain.Position, m wire.Message) {
+	if !b.Covers(at.Round) {
+		return
+	}
+	if b.streams == nil {
+		b.streams = map[int]*Stream{}
+	}
+	s := b.Stream(at.Round)
+	b.streams[at.Round] = s
+	s.added++
+	switch m := m.(type) {
+	case *wire.Open:
+		s.Open = m
+	case *wire.Part:
+		for len(s.Parts) <= at.Index {
+			s.Parts = append(s.Parts, nil)
+		}
+		s.Parts[at.Index], s.named = m, make([]chain.BlobRef, 0, len(s.Parts))
+		for _, part := range s.Parts {
+			if part != nil {
+				s.named = append(s.named, part.Ref)
+			}
+		}
+	case *wire.Seal:
+		s.Seal = m
+	}
+}

@@ -1,0 +1,265 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// The index's memory. Memtables are charged to the cache.
+const (
+	memtableBytes = 1 << 20
+	cacheBytes    = 6 << 20
+	maxOpenTables = 256
+)
+
+// maxSublevels bounds how many tables of level 0 a read may have to consult.
+const maxSublevels = 24
+
+// comparer orders keys bytewise. Its name is on disk, and versions the format.
+var comparer = func() *pebble.Comparer {
+	c := *pebble.DefaultComparer
+	c.Name = "barge.store.1"
+	c.Split = func(key []byte) int { return min(len(key), prefixSize) }
+	return &c
+}()
+
+// index is Pebble, with its failures turned into errors.
+type index struct {
+	db      *pebble.DB
+	fuse    *fuse
+	witness *witness
+	flushed atomic.Bool // since the last commit
+}
+
+func openIndex(fs vfs.FS, dir string, fuse *fuse, readOnly bool) (*index, error) {
+	path := fs.PathJoin(dir, "index")
+	if !readOnly {
+		if err := durable.MkdirAll(fs, path); err != nil {
+			return nil, fuse.writeFailed(err)
+		}
+	}
+	x := &index{fuse: fuse, witness: &witness{fs: fs, path: fs.PathJoin(dir, "witness")}}
+	var err error
+	if !readOnly {
+		err = flushLog(path, x.options(fs, readOnly))
+	}
+	if err == nil {
+		x.db, err = pebble.Open(path, x.options(fs, readOnly))
+	}
+	if err != nil {
+		return nil, x.explain(err)
+	}
+	return x, nil
+}
+
+// flushLog leaves the next Open nothing to replay. Pebble's Open flushes what it
+// replays, and then waits for any compaction that this sets off, which can take seconds.
+func flushLog(path string, o *pebble.Options) error {
+	o.DisableAutomaticCompactions = true
+	db, err := pebble.Open(path, o)
+	if err != nil {
+		return err
+	}
+	return db.Close()
+}
+
+func (x *index) options(fs vfs.FS, readOnly bool) *pebble.Options {
+	o := &pebble.Options{
+		FS: fusedFS{fs, x.fuse}, ReadOnly: readOnly, Comparer: comparer, Logger: pebbleLogger{x.fuse},
+		// It tells a damaged log from a torn one, and checksums a table's footer too.
+		FormatMajorVersion:  pebble.FormatTableFormatV6,
+		MemTableSize:        memtableBytes,
+		CacheSize:           cacheBytes,
+		MaxOpenFiles:        maxOpenTables,
+		MaxManifestFileSize: 1 << 20, // It is replayed at every start.
+		// Hints come at random, so every few flushes rewrite all of the first level.
+		LBaseMaxBytes:         4 * memtableBytes,
+		L0StopWritesThreshold: math.MaxInt32, // See awaitCompactions.
+		EventListener: &pebble.EventListener{
+			FlushEnd:        func(pebble.FlushInfo) { x.flushed.Store(true) },
+			BackgroundError: x.backgroundError,
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = x.fuse.corrupt(fmt.Errorf("%s: %w", info.Path, info.Details))
+			},
+		},
+	}
+	o.Experimental.FileCacheShards = 1
+	// A filter is read whole. Those of the deeper levels would not stay in the
+	// cache, and cost more to read than the lookup that they save.
+	o.Levels[0].FilterPolicy, o.Levels[1].FilterPolicy = bloom.FilterPolicy(10), pebble.NoFilterPolicy
+	return o
+}
+
+// backgroundError fails the store where Pebble would retry for ever.
+func (x *index) backgroundError(err error) {
+	if !errors.Is(err, pebble.ErrCancelledCompaction) && isTransient(x.explain(err)) {
+		x.fuse.logger.Warn("the store's index will try again", "error", err)
+	}
+}
+
+// awaitCompactions holds a writer back while compactions are far behind. Pebble
+// can do that itself, but would never let go if they then began to fail.
+func (x *index) awaitCompactions() {
+	if !x.flushed.Swap(false) {
+		return
+	}
+	for x.fuse.err() == nil && x.db.Metrics().Levels[0].Sublevels >= maxSublevels {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (x *index) close() error {
+	return errors.Join(x.witness.close(), x.db.Close())
+}
+
+// explain turns an error of Pebble's into one of the store's.
+func (x *index) explain(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case isTransient(err):
+		return fmt.Errorf("cannot read the store in %s: %w", x.fuse.dir, err)
+	}
+	return x.fuse.corrupt(err)
+}
+
+// get decodes the value of a key that must exist, unless excused says otherwise.
+func get[T any](x *index, key []byte, decode func([]byte) (T, error), excused func() error) (value T, err error) {
+	data, closer, err := x.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) && excused != nil {
+		if err := excused(); err != nil {
+			return value, err
+		}
+	}
+	if err == nil {
+		value, err = decode(data)
+		err = errors.Join(err, closer.Close())
+	}
+	if err != nil {
+		return value, x.explain(fmt.Errorf("record %c/%d: %w", key[0], binary.BigEndian.Uint64(key[1:]), err))
+	}
+	return value, nil
+}
+
+func (x *index) header(height uint64) (*chain.Header, error) {
+	return get(x, key(tagHeader, height), chain.DecodeHeader, nil)
+}
+
+// hints visits the heights hinted for a topic, in its order, for as long as visit asks for more.
+func (x *index) hints(t topic, from uint64, visit func(height uint64) (more bool, err error)) error {
+	iter, err := x.db.NewIter(nil)
+	if err != nil {
+		return x.explain(err)
+	}
+	for more := iter.SeekPrefixGE(t.hint(from)); more; more = more && iter.Next() {
+		if more, err = visit(t.order(binary.BigEndian.Uint64(iter.Key()[prefixSize:]))); err != nil {
+			return errors.Join(err, iter.Close())
+		}
+	}
+	return x.explain(iter.Close())
+}
+
+// loadState returns nil for a new index.
+//
+// Pebble takes some damage to its log or manifest for a torn write, and silently
+// drops a run of batches. So the first batch leaves a state record 0 for good,
+// and every batch replaces the record of the one before. If the first batches
+// are lost, so is record 0; lost ones in the middle leave a record too many;
+// and lost ones at the end are known from the witness.
+func (x *index) loadState() (st *state, err error) {
+	iter, err := x.db.NewIter(&pebble.IterOptions{LowerBound: key(tagState, 0), UpperBound: key(tagState+1, 0)})
+	if err != nil {
+		return nil, x.explain(err)
+	}
+	var records []uint64
+	for iter.First(); iter.Valid() && err == nil; iter.Next() {
+		records = append(records, binary.BigEndian.Uint64(iter.Key()[1:]))
+		st, err = decodeState(iter.Value())
+	}
+	switch err = errors.Join(err, iter.Close()); {
+	case err != nil:
+	case len(records) == 0:
+		err = x.witness.check(0)
+	case len(records) == 2 && records[0] == 0:
+		err = x.witness.check(st.Sequence)
+	default:
+		err = fmt.Errorf("batches are lost, leaving the state records %v", records)
+	}
+	return st, cmp.Or(x.fuse.err(), x.explain(err))
+}
+
+// batch collects changes. Pebble's methods for them fail only on an indexed
+// batch, which this is not.
+type batch struct{ changes *pebble.Batch }
+
+func (x *index) newBatch() *batch { return &batch{x.db.NewBatch()} }
+
+func (b *batch) set(key, value []byte) { _ = b.changes.Set(key, value, nil) }
+
+// setHeader adds a header with its hints.
+func (b *batch) setHeader(h *chain.Header) {
+	b.set(key(tagHeader, h.Height), h.Append(nil))
+	for _, t := range topicsOf(h) {
+		b.set(t.hint(h.Height), nil)
+	}
+}
+
+// deleteHeights removes a tag's records for the heights in [from, to).
+func (b *batch) deleteHeights(tag byte, from, to uint64) {
+	const few = 16 // Range deletions slow every read until they are flushed.
+	if to-from > few {
+		_ = b.changes.DeleteRange(key(tag, from), key(tag, to), nil)
+		return
+	}
+	for height := from; height < to; height++ {
+		_ = b.changes.Delete(key(tag, height), nil)
+	}
+}
+
+// commit writes b and the state after it, with one fsync.
+func (x *index) commit(b *batch, next *state) error {
+	x.awaitCompactions()
+	if next.Sequence == 1 {
+		b.set(key(tagState, 0), next.encode())
+	} else {
+		_ = b.changes.SingleDelete(key(tagState, next.Sequence-1), nil)
+	}
+	b.set(key(tagState, next.Sequence), next.encode())
+	if err := errors.Join(b.changes.Commit(pebble.Sync), b.changes.Close()); err != nil {
+		return x.fuse.writeFailed(err)
+	}
+	if err := x.fuse.err(); err != nil {
+		return err
+	}
+	return x.fuse.writeFailed(x.witness.note(next.Sequence))
+}
+
+type pebbleLogger struct{ fuse *fuse }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.fuse.logger.Debug("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	if l.fuse.err() == nil {
+		l.fuse.logger.Error("pebble: " + fmt.Sprintf(format, args...))
+	}
+}
+
+// Fatalf must not return. With failed writes and corruption dealt with
+// elsewhere, what is left is Pebble's own broken invariants.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	panic(l.fuse.corrupt(fmt.Errorf(format, args...)))
+}

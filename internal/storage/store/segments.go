@@ -1,0 +1,270 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// A segment is a run of records. A record describes itself, so staged blobs
+// are found again without the index:
+//
+//	size u32 | first 4 bytes of the commitment | blob
+const (
+	recordHeadSize = 8
+	segmentSuffix  = ".seg"
+)
+
+func recordHead(b chain.Blob) []byte {
+	c := b.Commitment()
+	return append(binary.BigEndian.AppendUint32(make([]byte, 0, recordHeadSize), uint32(b.Size())), c[:4]...)
+}
+
+// decodeRecord returns the blob of exactly one intact record. It refers to data.
+func decodeRecord(data []byte) (chain.Blob, bool) {
+	b, err := chain.NewBlob(data[min(recordHeadSize, len(data)):])
+	return b, err == nil && bytes.HasPrefix(data, recordHead(b))
+}
+
+// segments is the folder of segment files. One caller at a time may append or
+// roll. A read opens the file by name and shares nothing with them.
+type segments struct {
+	fs     vfs.FS
+	dir    string
+	fuse   *fuse
+	end    location // of the next record
+	buffer []byte
+
+	syncing sync.Mutex // held across an fsync, which appends do not wait for
+
+	mu      sync.Mutex
+	file    vfs.File // the active segment, once it has a record
+	dirty   bool     // file has unsynced bytes
+	unnamed bool     // its name is not yet durable
+}
+
+func (s *segments) path(segment uint64) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf("%010d%s", segment, segmentSuffix))
+}
+
+// list returns the numbers of the segments, in order.
+func (s *segments) list() ([]uint64, error) {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return nil, fmt.Errorf("list the segments: %w", err)
+	}
+	var numbers []uint64
+	for _, name := range names {
+		digits, ok := strings.CutSuffix(name, segmentSuffix)
+		if n, err := strconv.ParseUint(digits, 10, 63); ok && err == nil {
+			numbers = append(numbers, n)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, nil
+}
+
+// append adds a record for each blob to the active segment, without an fsync.
+func (s *segments) append(blobs []chain.Blob) ([]location, error) {
+	if len(blobs) == 0 {
+		return nil, nil
+	}
+	file, created := s.file, s.file == nil
+	if created {
+		var err error
+		if file, err = s.fs.Create(s.path(s.end.Segment), vfs.WriteCategoryUnspecified); err != nil {
+			return nil, s.fuse.writeFailed(err)
+		}
+	}
+	places, err := s.write(file, blobs)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.file, s.dirty, s.unnamed = file, true, s.unnamed || created
+	return places, s.fuse.writeFailed(err)
+}
+
+// write gathers small records into few writes. Large ones are copied too,
+// because a vfs.File may change what it is given.
+func (s *segments) write(file vfs.File, blobs []chain.Blob) ([]location, error) {
+	const gather = 32 << 10
+	places := make([]location, len(blobs))
+	for i, b := range blobs {
+		places[i] = s.end
+		s.end.Offset += uint64(recordHeadSize + b.Size())
+		s.buffer = append(append(s.buffer, recordHead(b)...), b.Bytes()...)
+		if len(s.buffer) >= gather || i == len(blobs)-1 {
+			_, err := file.Write(s.buffer)
+			if s.buffer = s.buffer[:0]; err != nil {
+				return nil, err
+			}
+		}
+	}
+	return places, nil
+}
+
+// sync makes all that was appended durable. The caller holds s.syncing.
+func (s *segments) sync() error {
+	s.mu.Lock()
+	file, dirty, unnamed := s.file, s.dirty, s.unnamed
+	s.dirty, s.unnamed = false, false
+	s.mu.Unlock()
+
+	var err error
+	if dirty {
+		err = file.SyncData()
+	}
+	if unnamed && err == nil {
+		err = durable.SyncDir(s.fs, s.dir)
+	}
+	_ = s.fuse.writeFailed(err)
+	return s.fuse.err() // An fsync that we waited for may have failed with our bytes.
+}
+
+// settle is sync for a caller that does not hold s.syncing.
+func (s *segments) settle() error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	return s.sync()
+}
+
+// roll ends the active segment, without an fsync.
+func (s *segments) roll() error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	if s.file == nil {
+		return nil
+	}
+	err := s.file.Close()
+	s.file, s.dirty, s.unnamed = nil, false, false
+	s.end = location{Segment: s.end.Segment + 1}
+	return s.fuse.writeFailed(err)
+}
+
+// read returns the blob that ref describes, or ErrDamaged if it is not at its place.
+func (s *segments) read(at location, ref chain.BlobRef) (chain.Blob, error) {
+	data := make([]byte, recordHeadSize+ref.Size)
+	err := s.readAt(data, at)
+	if isTransient(err) {
+		return chain.Blob{}, err
+	}
+	if err == nil {
+		if b, ok := decodeRecord(data); ok && ref.Matches(b) {
+			return b, nil
+		}
+		err = errors.New("the bytes do not match their commitment")
+	}
+	return chain.Blob{}, fmt.Errorf("%w, at byte %d of %s: %w", ErrDamaged, at.Offset, s.path(at.Segment), err)
+}
+
+func (s *segments) readAt(data []byte, at location) error {
+	file, err := s.fs.Open(s.path(at.Segment))
+	if err != nil {
+		return err
+	}
+	_, err = file.ReadAt(data, int64(at.Offset))
+	return errors.Join(err, file.Close())
+}
+
+// scan visits the intact records of one segment, from a record's start on.
+func (s *segments) scan(from location, visit func(location, chain.Blob) error) error {
+	file, err := s.fs.Open(s.path(from.Segment))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	r := bufio.NewReader(io.NewSectionReader(file, int64(from.Offset), math.MaxInt64))
+	for at := from; ; {
+		data, err := nextRecord(r)
+		if data == nil {
+			return err
+		}
+		if b, ok := decodeRecord(data); ok {
+			if err := visit(at, b); err != nil {
+				return err
+			}
+		}
+		at.Offset += uint64(len(data))
+	}
+}
+
+// nextRecord returns nil where the records end, cleanly or torn.
+func nextRecord(r *bufio.Reader) (data []byte, err error) {
+	head, err := r.Peek(recordHeadSize)
+	if err == nil {
+		size := binary.BigEndian.Uint32(head)
+		if size == 0 || size > chain.MaxBlobSize {
+			return nil, nil
+		}
+		data = make([]byte, recordHeadSize+size)
+		if _, err = io.ReadFull(r, data); err == nil {
+			return data, nil
+		}
+	}
+	if isTransient(err) {
+		return nil, err
+	}
+	return nil, nil
+}
+
+// overwrite puts a record back in its place, and makes the file if it is gone.
+// It is durable after [segments.flush].
+func (s *segments) overwrite(at location, b chain.Blob) error {
+	return s.change(at.Segment, func(file vfs.File) error {
+		_, err := file.WriteAt(append(recordHead(b), b.Bytes()...), int64(at.Offset))
+		return err
+	})
+}
+
+// flush makes an overwritten segment durable.
+func (s *segments) flush(segment uint64) error {
+	return s.change(segment, func(file vfs.File) error {
+		return errors.Join(file.SyncData(), durable.SyncDir(s.fs, s.dir))
+	})
+}
+
+func (s *segments) change(segment uint64, f func(vfs.File) error) error {
+	file, err := s.fs.OpenReadWrite(s.path(segment), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(f(file), file.Close())
+	}
+	return s.fuse.writeFailed(err)
+}
+
+// remove unlinks the segments in [from, to). If a crash brings one back, the
+// next start finds it and it is removed again.
+func (s *segments) remove(from, to uint64) error {
+	for n := from; n < to; n++ {
+		if err := removeIfExists(s.fs, s.path(n)); err != nil {
+			return s.fuse.writeFailed(err)
+		}
+	}
+	return nil
+}
+
+func removeIfExists(fs vfs.FS, path string) error {
+	if err := fs.Remove(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// isTransient reports whether a read failed for a reason that says nothing about the bytes.
+func isTransient(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) ||
+		errors.Is(err, syscall.ENOMEM) || errors.Is(err, os.ErrPermission)
+}

@@ -1,0 +1,208 @@
+// Package store keeps a node's committed blocks on disk.
+//
+// Blobs are written once, into append-only segment files, and pruned by
+// unlinking whole files. Headers, certificates and lookup hints live in Pebble,
+// the index. A block is committed by one synced batch in the index, written
+// after its blobs are durable. Readers look no further than [Store.Bounds],
+// which moves only after that, so they never see what a crash could take back.
+//
+// docs/storage.md has the formats.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// Why a read has no answer.
+var (
+	ErrNotFound = errors.New("not in this node's chain")
+	ErrPruned   = errors.New("pruned after its retention window")
+	// ErrDamaged is about one blob. [Store.Repair] mends it.
+	ErrDamaged = errors.New("damaged on disk")
+)
+
+// Why a store is of no further use.
+var (
+	ErrCorrupt    = errors.New("the store's index is corrupt")
+	ErrWrite      = errors.New("cannot write to the store")
+	ErrOtherChain = errors.New("the store belongs to another chain")
+	ErrClosed     = errors.New("the store is closed")
+)
+
+const defaultSegmentBytes = 128 << 20
+
+// Options are one node's own choices. The zero value is the default.
+type Options struct {
+	// Keep is how long blobs are served, if that is longer than the chain's retention.
+	Keep time.Duration
+	// Archive keeps blobs for good.
+	Archive bool
+	// SegmentBytes is the size past which a commit starts a new segment file.
+	SegmentBytes int64
+	Logger       *slog.Logger
+}
+
+// Bounds says which heights a store holds. All three only move forward.
+type Bounds struct {
+	Tip chain.Anchor
+	// Earliest is the first height inside this node's window; 1 on an empty chain.
+	Earliest uint64
+	// Kept is the first height whose blobs and certificate are still held.
+	// It trails Earliest a little, for peers that sync at the window's edge.
+	Kept uint64
+}
+
+// Store is safe for concurrent use, and its reads never wait for an fsync.
+// After a failed write, or once the index is found corrupt, every write fails.
+type Store struct {
+	genesis  *chain.Genesis
+	options  Options
+	fuse     *fuse
+	index    *index
+	segments *segments
+	current  atomic.Pointer[state]
+
+	open   sync.RWMutex // shared by every call, so that Close waits for them
+	closed bool
+
+	writing sync.Mutex // held by whatever appends blobs or changes the state
+	staged  staged
+
+	pruning sync.Mutex
+	oldest  uint64 // no segment has a lower number
+}
+
+// Open opens the store in dir, or creates it.
+func Open(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*Store, error) {
+	s := newStore(fs, dir, g, options)
+	if err := durable.MkdirAll(fs, s.segments.dir); err != nil {
+		return nil, s.fuse.writeFailed(err)
+	}
+	if err := s.load(fs, dir, false); err != nil {
+		return nil, err
+	}
+	if err := s.resume(); err != nil {
+		_ = s.Close() // It can only repeat the failure.
+		return nil, err
+	}
+	return s, nil
+}
+
+func newStore(fs vfs.FS, dir string, g *chain.Genesis, options Options) *Store {
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	fuse := &fuse{dir: dir, logger: options.Logger}
+	return &Store{
+		genesis: g, options: options, fuse: fuse,
+		segments: &segments{fs: fs, dir: fs.PathJoin(dir, "blobs"), fuse: fuse},
+	}
+}
+
+// load opens the index and reads the state from it.
+func (s *Store) load(fs vfs.FS, dir string, readOnly bool) (err error) {
+	if s.index, err = openIndex(fs, dir, s.fuse, readOnly); err != nil {
+		return err
+	}
+	st, err := s.index.loadState()
+	switch {
+	case err != nil:
+	case st == nil:
+		st = &state{Genesis: s.genesis.Hash(), Bounds: Bounds{s.genesis.Anchor(), 1, 1}, Swept: 1}
+	case st.Genesis != s.genesis.Hash():
+		err = fmt.Errorf("%w: %s was made for genesis %s, not %s; use that genesis file, or another home",
+			ErrOtherChain, dir, st.Genesis, s.genesis.Hash())
+	}
+	if err != nil {
+		_ = s.index.close() // The first error says more.
+		return err
+	}
+	s.current.Store(st)
+	return nil
+}
+
+// resume makes a loaded store ready for writing.
+func (s *Store) resume() error {
+	st := *s.current.Load()
+	if st.Sequence == 0 { // Claim a new store for this genesis.
+		if err := s.apply(s.index.newBatch(), st); err != nil {
+			return err
+		}
+	}
+	numbers, err := s.segments.list()
+	if err != nil {
+		return err
+	}
+	// A file that a crash may have torn is never appended to again.
+	s.oldest, s.segments.end = st.Staging.Segment, location{Segment: st.Staging.Segment + 1}
+	for _, n := range numbers {
+		s.oldest, s.segments.end.Segment = min(s.oldest, n), max(s.segments.end.Segment, n+1)
+	}
+	return s.recoverStaged(st.Staging, numbers)
+}
+
+// Close waits for calls in progress and releases the files. It does not sync
+// staged blobs. If the store has failed, it says why.
+func (s *Store) Close() error {
+	s.open.Lock()
+	defer s.open.Unlock()
+	if s.closed {
+		return nil
+	}
+	s.closed = true
+	err := errors.Join(s.segments.roll(), s.index.close())
+	return cmp.Or(s.fuse.err(), err)
+}
+
+// Bounds returns the heights held. It does not touch the disk.
+func (s *Store) Bounds() Bounds { return s.current.Load().Bounds }
+
+// Err returns why writes fail, if they do. The index also works in the
+// background, so this can change between calls.
+func (s *Store) Err() error { return s.fuse.err() }
+
+// read runs f unless the store is closed.
+func read[T any](s *Store, f func() (T, error)) (T, error) {
+	s.open.RLock()
+	defer s.open.RUnlock()
+	if s.closed {
+		var zero T
+		return zero, ErrClosed
+	}
+	return f()
+}
+
+// write runs f with turn held, unless the store is closed or has failed.
+func (s *Store) write(turn *sync.Mutex, f func() error) error {
+	s.open.RLock()
+	defer s.open.RUnlock()
+	if s.closed {
+		return ErrClosed
+	}
+	turn.Lock()
+	defer turn.Unlock()
+	if err := s.fuse.err(); err != nil {
+		return err
+	}
+	return f()
+}
+
+// apply makes a batch and the next state durable together, and only then visible.
+func (s *Store) apply(b *batch, next state) error {
+	next.Sequence++
+	if err := s.index.commit(b, &next); err != nil {
+		return err
+	}
+	s.current.Store(&next)
+	return nil
+}
