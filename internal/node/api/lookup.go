@@ -206,15 +206,15 @@ func load[T any](ctx context.Context, s *server, height uint64, read func(height
 		return value, err
 	}
 	value, err = read(height)
-	if errors.Is(err, store.ErrDamaged) {
+	if store.Repairable(err) {
 		s.awaitRepair(ctx, height, func() bool {
 			value, err = read(height)
-			return !errors.Is(err, store.ErrDamaged)
+			return !store.Repairable(err)
 		})
 	}
 	switch {
-	case errors.Is(err, store.ErrDamaged):
-		err = refuse(client.ErrUnavailable, "This node's copy of block %d is damaged and is being fetched again. Ask again, or ask another node.", height)
+	case store.Repairable(err):
+		err = refuse(client.ErrUnavailable, "This node's copy of block %d is damaged or unreadable, and is being fetched again. Ask again, or ask another node.", height)
 	case errors.Is(err, store.ErrPruned):
 		err = cmp.Or(s.requireWindow(height), err) // The window has moved meanwhile.
 	}

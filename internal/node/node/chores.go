@@ -70,8 +70,8 @@ func (n *node) scrub(ctx context.Context) error {
 func (n *node) scrubBlock(height uint64) error {
 	err := n.store.Check(height)
 	n.metrics.scrubbed.Inc()
-	if errors.Is(err, store.ErrDamaged) {
-		n.log.Warn("the scrub found damage", "height", height, "error", err)
+	if store.Repairable(err) {
+		n.log.Warn("the scrub cannot read a block, which will be fetched again", "height", height, "error", err)
 		n.Repair(height)
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
 // Check reads and checks all that is held of one committed block: its place in
@@ -92,7 +93,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	bounds := s.Bounds()
 	for height := uint64(1); height <= bounds.Tip.Height; height++ {
 		err := s.Check(height)
-		if isTransient(err) {
+		if diskerr.Is(err) {
 			return fmt.Errorf("the check ended early, at what is no damage: %w", err)
 		}
 		report(height, bounds, err)

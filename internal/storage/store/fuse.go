@@ -8,9 +8,11 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -41,11 +43,23 @@ func (f *fuse) writeFailed(cause error) error {
 	if cause == nil {
 		return nil
 	}
-	return f.blow(fmt.Errorf("%w: %w; free some space or mend the disk under %s, then start the node again", ErrWrite, cause, f.dir))
+	return f.blow(fmt.Errorf("%w in %s: %w", ErrWrite, f.dir, diskerr.Explain(cause)))
 }
 
-// corrupt blows the fuse. After a failed write, what looks corrupt is only unwritten.
+// readFailed explains a read that the system refused. It leaves the fuse
+// whole, because the same read may succeed later.
+func (f *fuse) readFailed(cause error) error {
+	return fmt.Errorf("cannot read the store in %s: %w", f.dir, diskerr.Explain(cause))
+}
+
+// corrupt blows the fuse, for an index whose bytes were read and are wrong, or
+// that has lost a file. It is the only source of [ErrCorrupt], and never gives
+// it for a call that the system refused. After a failed write, what looks
+// corrupt is only unwritten.
 func (f *fuse) corrupt(cause error) error {
+	if diskerr.Is(cause) {
+		return f.readFailed(cause)
+	}
 	err := fmt.Errorf("%w: %w; check the disk, move %s away and start the node again, which will sync from its peers",
 		ErrCorrupt, cause, f.dir)
 	if first := f.blow(err); !errors.Is(first, ErrCorrupt) {
@@ -101,6 +115,16 @@ func (fs fusedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory)
 	return fs.create(func() (vfs.File, error) { return fs.FS.ReuseForWrite(from, to, category) })
 }
 
+// Open shows Pebble its OPTIONS file as empty. That file is only a note of the
+// last run's settings, which has no checksum and is written anew at each start,
+// but Pebble would refuse a sound index if it could not parse it.
+func (fs fusedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(name), "OPTIONS-") {
+		return vfs.NewMemFile(nil), nil
+	}
+	return fs.FS.Open(name, options...)
+}
+
 func (fs fusedFS) OpenDir(name string) (vfs.File, error) {
 	dir, err := fs.FS.OpenDir(name)
 	if err != nil {
@@ -131,10 +155,13 @@ func (fs fusedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 func (fs fusedFS) Lock(name string) (io.Closer, error) {
 	lock, err := fs.FS.Lock(name)
-	if err != nil {
-		return nil, fs.fuse.blow(fmt.Errorf("cannot lock the store in %s: %w; stop the node that uses it, if any, and check that the disk can be written", fs.fuse.dir, err))
+	switch {
+	case err == nil:
+		return lock, nil
+	case diskerr.Is(err) && !errors.Is(err, syscall.EAGAIN):
+		return nil, fs.fuse.writeFailed(err)
 	}
-	return lock, nil
+	return nil, fs.fuse.blow(fmt.Errorf("cannot lock the store in %s: %w; stop the node that uses it", fs.fuse.dir, err))
 }
 
 type fusedFile struct {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -102,11 +104,17 @@ func (x *index) options(fs vfs.FS, readOnly bool) *pebble.Options {
 	return o
 }
 
-// backgroundError fails the store where Pebble would retry for ever.
+// backgroundError fails the store where Pebble would retry for ever. Only a
+// lack of descriptors or memory can be expected to pass by itself.
 func (x *index) backgroundError(err error) {
-	if !errors.Is(err, pebble.ErrCancelledCompaction) && isTransient(x.explain(err)) {
-		x.fuse.logger.Warn("the store's index will try again", "error", err)
+	if errors.Is(err, pebble.ErrCancelledCompaction) {
+		return
 	}
+	if err = x.explain(err); errors.Is(err, diskerr.ErrNoFiles) || errors.Is(err, diskerr.ErrNoMemory) {
+		x.fuse.logger.Warn("the store's index will try again", "error", err)
+		return
+	}
+	_ = x.fuse.blow(err) // The store asks the fuse.
 }
 
 // awaitCompactions holds a writer back while compactions are far behind. Pebble
@@ -129,10 +137,17 @@ func (x *index) explain(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case isTransient(err):
-		return fmt.Errorf("cannot read the store in %s: %w", x.fuse.dir, err)
+	case isOtherFormat(err):
+		err = fmt.Errorf("%w: %w", diskerr.ErrFormat, err)
 	}
 	return x.fuse.corrupt(err)
+}
+
+// isOtherFormat reports whether Pebble refused an index for its own version or
+// for that of our [comparer]. Pebble has only words for these, so a test pins them.
+// Neither comes from damage: one is in a file's name, and the other under a checksum.
+func isOtherFormat(err error) bool {
+	return strings.Contains(err.Error(), "format major version") || strings.Contains(err.Error(), "comparer name from file")
 }
 
 // get decodes the value of a key that must exist, unless excused says otherwise.

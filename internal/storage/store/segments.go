@@ -13,11 +13,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -66,7 +66,7 @@ func (s *segments) path(segment uint64) string {
 func (s *segments) list() ([]uint64, error) {
 	names, err := s.fs.List(s.dir)
 	if err != nil {
-		return nil, fmt.Errorf("list the segments: %w", err)
+		return nil, s.fuse.readFailed(err)
 	}
 	var numbers []uint64
 	for _, name := range names {
@@ -155,12 +155,13 @@ func (s *segments) roll() error {
 	return s.fuse.writeFailed(err)
 }
 
-// read returns the blob that ref describes, or ErrDamaged if it is not at its place.
+// read returns the blob that ref describes, or ErrDamaged if it is not at its
+// place. A read that the system refused is not ErrDamaged.
 func (s *segments) read(at location, ref chain.BlobRef) (chain.Blob, error) {
 	data := make([]byte, recordHeadSize+ref.Size)
 	err := s.readAt(data, at)
-	if isTransient(err) {
-		return chain.Blob{}, err
+	if diskerr.Is(err) {
+		return chain.Blob{}, s.fuse.readFailed(err)
 	}
 	if err == nil {
 		if b, ok := decodeRecord(data); ok && ref.Matches(b) {
@@ -184,14 +185,16 @@ func (s *segments) readAt(data []byte, at location) error {
 func (s *segments) scan(from location, visit func(location, chain.Blob) error) error {
 	file, err := s.fs.Open(s.path(from.Segment))
 	if err != nil {
-		return err
+		return s.fuse.readFailed(err)
 	}
 	defer file.Close()
 	r := bufio.NewReader(io.NewSectionReader(file, int64(from.Offset), math.MaxInt64))
 	for at := from; ; {
 		data, err := nextRecord(r)
-		if data == nil {
-			return err
+		if err != nil {
+			return s.fuse.readFailed(err)
+		} else if data == nil {
+			return nil
 		}
 		if b, ok := decodeRecord(data); ok {
 			if err := visit(at, b); err != nil {
@@ -202,7 +205,8 @@ func (s *segments) scan(from location, visit func(location, chain.Blob) error) e
 	}
 }
 
-// nextRecord returns nil where the records end, cleanly or torn.
+// nextRecord returns nil where the records end, cleanly or torn. A failed read
+// is an error and not the end, or the records after it would be given up.
 func nextRecord(r *bufio.Reader) (data []byte, err error) {
 	head, err := r.Peek(recordHeadSize)
 	if err == nil {
@@ -215,10 +219,10 @@ func nextRecord(r *bufio.Reader) (data []byte, err error) {
 			return data, nil
 		}
 	}
-	if isTransient(err) {
-		return nil, err
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, nil
 	}
-	return nil, nil
+	return nil, err
 }
 
 // overwrite puts a record back in its place, and makes the file if it is gone.
@@ -261,10 +265,4 @@ func removeIfExists(fs vfs.FS, path string) error {
 		return err
 	}
 	return nil
-}
-
-// isTransient reports whether a read failed for a reason that says nothing about the bytes.
-func isTransient(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) ||
-		errors.Is(err, syscall.ENOMEM) || errors.Is(err, os.ErrPermission)
 }

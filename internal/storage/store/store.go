@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -32,8 +33,17 @@ var (
 	ErrDamaged = errors.New("damaged on disk")
 )
 
-// Why a store is of no further use.
+// Repairable reports whether [Store.Repair] may cure a failed read: the blob is
+// damaged, or the disk cannot read it, and writing a bad sector anew mends it.
+func Repairable(err error) bool {
+	return errors.Is(err, ErrDamaged) || errors.Is(err, diskerr.ErrDevice)
+}
+
+// Why a store is of no further use. A call that the system refused, and a format
+// that this release does not know, have the errors of package diskerr instead.
+// [ErrWrite] wraps one of those.
 var (
+	// ErrCorrupt means that bytes of the index were read and are wrong, or that it has lost a file.
 	ErrCorrupt    = errors.New("the store's index is corrupt")
 	ErrWrite      = errors.New("cannot write to the store")
 	ErrOtherChain = errors.New("the store belongs to another chain")

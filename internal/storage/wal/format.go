@@ -53,11 +53,20 @@ func encodeLog(frames [][]byte) []byte {
 	return append(binary.BigEndian.AppendUint32(b, check(b, 0)), body...)
 }
 
+// formatOf returns the name that a log begins with, unless its preamble is damaged.
+func formatOf(data []byte) (string, bool) {
+	preamble, ok := checked(data, 0, preambleSize)
+	if !ok {
+		return "", false
+	}
+	return string(preamble[:len(magic)]), true
+}
+
 // decodeLog returns the frames up to the first bad one, and whether a power cut
 // fails to explain the rest.
 func decodeLog(data []byte) (frames [][]byte, damaged bool) {
 	preamble, ok := checked(data, 0, preambleSize)
-	if !ok || string(preamble[:len(magic)]) != magic {
+	if !ok {
 		return nil, true
 	}
 	sealed := int(binary.BigEndian.Uint32(preamble[len(magic):]))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -36,13 +37,13 @@ type Log struct {
 func Open(fs vfs.FS, path string) (*Log, [][]byte, error) {
 	l := &Log{fs: fs, path: path}
 	var frames [][]byte
-	data, err := durable.ReadFile(fs, path)
+	data, err := readLog(fs, path)
 	switch {
 	case err == nil:
 		frames, l.damaged = decodeLog(data)
 		l.size = len(data)
 	case !errors.Is(err, os.ErrNotExist):
-		return nil, nil, fmt.Errorf("read the write-ahead log: %w", err)
+		return nil, nil, err
 	}
 	if l.damaged {
 		return l, frames, nil
@@ -61,7 +62,7 @@ func Open(fs vfs.FS, path string) (*Log, [][]byte, error) {
 // Verify reads a log that is not open and changes nothing. It returns
 // [ErrDamaged] if [Open] would find damage.
 func Verify(fs vfs.FS, path string) error {
-	data, err := durable.ReadFile(fs, path)
+	data, err := readLog(fs, path)
 	if err != nil {
 		return err
 	}
@@ -69,6 +70,19 @@ func Verify(fs vfs.FS, path string) error {
 		return ErrDamaged
 	}
 	return nil
+}
+
+// readLog returns a log's bytes. One that cannot be read, or is in another
+// release's format, is not damaged: it must not be rewritten.
+func readLog(fs vfs.FS, path string) ([]byte, error) {
+	data, err := durable.ReadFile(fs, path)
+	if name, ok := formatOf(data); err == nil && ok && name != magic {
+		err = fmt.Errorf("%w %q", diskerr.ErrFormat, name)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("cannot read %s: %w", path, diskerr.Explain(err))
+	}
+	return data, err
 }
 
 // Damaged reports whether frames that were once durable have been lost.
@@ -132,6 +146,6 @@ func (l *Log) closeFile() error {
 }
 
 func (l *Log) fail(err error) error {
-	l.failure = fmt.Errorf("cannot write %s: %w; free some space or mend the disk, then start the node again", l.path, err)
+	l.failure = fmt.Errorf("cannot write %s: %w", l.path, diskerr.Explain(err))
 	return l.failure
 }
