@@ -188,7 +188,7 @@ func (o Options) node(i int) (Node, home.Config) {
 	c.Name, c.Region = fmt.Sprintf("%c%03d", role[0], number), host.Region
 	c.P2P.Listen, c.P2P.Advertise = home.ListenAddress(at(host.Name, p2pPort)), at(host.Name, p2pPort)
 	c.API.Listen, c.API.OpenPosts = home.ListenAddress(at(host.Name, apiPort)), o.OpenPosts
-	c.API.ConnectionsPerClient, c.API.ReadsPerSecond = 0, 0 // A test's whole load may come from one address.
+	c.API.ReadsPerSecond = 0 // A test's whole load may come from one address.
 	c.Admin.Listen = at(loopback, adminPort)
 	if o.Proxied {
 		c.P2P.Proxy = at(loopback, proxyPort)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"net/netip"
+	"net/url"
 	"strings"
 
 	"github.com/barge-chain/barge/chain"
@@ -27,10 +29,30 @@ func (s *server) authorize(r *http.Request) (permit, error) {
 		return permit{}, err
 	case s.Tokens.InUse():
 		return s.checkToken(secretOf(r), ns)
-	case s.OpenPosts:
+	case s.OpenPosts, s.loopback && isLoopbackHost(r.Host):
 		return permit{namespace: ns, share: math.MaxInt}, nil
+	case s.loopback:
+		return permit{}, refuse(client.ErrForbidden, "This node has no tokens, so it takes only posts that are addressed to localhost or a loopback address. To post under another name, add a token with 'barge token add'.")
 	}
 	return permit{}, refuse(client.ErrUnauthorized, "This node is on a public address and takes no posts until its operator adds a token with 'barge token add'.")
+}
+
+// isLoopbackHost reports whether a Host header can only mean this machine. A web page can
+// point any other name at 127.0.0.1 (DNS rebinding), and the browser then sees no foreign origin.
+func isLoopbackHost(host string) bool {
+	name := (&url.URL{Host: host}).Hostname()
+	addr, err := netip.ParseAddr(name)
+	return err == nil && addr.IsLoopback() || strings.EqualFold(name, "localhost")
+}
+
+// callerOf says who is charged for a request: its token if that is valid, and otherwise its address.
+func (s *server) callerOf(r *http.Request) caller {
+	if secret := secretOf(r); secret != "" && s.Tokens.InUse() {
+		if grant, err := s.Tokens.Check(secret); err == nil {
+			return holderOf(grant.Name)
+		}
+	}
+	return connectionOf(r.Context()).stranger
 }
 
 func (s *server) checkToken(secret string, ns chain.Namespace) (permit, error) {

@@ -29,10 +29,6 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if !s.listeners.tryTake() {
-		return tooManyReaders()
-	}
-	defer s.listeners.release()
 
 	w.Header().Set("Content-Type", typeEvents)
 	w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds events back.
@@ -62,11 +58,14 @@ func (s *server) firstEvent(r *http.Request) (uint64, error) {
 }
 
 // awaitEvent reports whether a height was committed while the listener was still there.
+// It then takes a turn, so each event is charged like a read of its block.
 func (s *server) awaitEvent(ctx context.Context, w http.ResponseWriter, height uint64) bool {
+	c := connectionOf(ctx)
+	c.rest()
 	for tick := time.Tick(keepAlive); ctx.Err() == nil; {
 		commit := s.Backend.NextCommit()
 		if s.Store.Bounds().Tip.Height >= height {
-			return true
+			return c.work() == nil
 		}
 		select {
 		case <-commit:

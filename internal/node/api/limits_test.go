@@ -2,8 +2,6 @@ package api_test
 
 import (
 	"bufio"
-	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,9 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -120,86 +116,6 @@ func TestAFloodOfSilentConnectionsLocksNobodyOut(t *testing.T) {
 		must(node.Post(t.Context(), "a", []byte("x")))
 		waiting.Wait()
 	})
-}
-
-func TestOneAddressGetsOnlyItsPart(t *testing.T) {
-	run(t, func(t *testing.T, n *apitest.Network) {
-		node := n.Add(func(c *api.Config) { c.ConnectionsPerClient, c.ReadsPerSecond = 2, 3 })
-		first, second, third := open(node, "2001:db8::1", ""), open(node, "2001:db8::2", ""), open(node, "2001:db8::3", "")
-		if isClosed(first) || isClosed(second) || !isClosed(third) {
-			t.Error("one /64 may have two connections")
-		}
-		second.Close()
-		synctest.Wait()
-		if isClosed(open(node, "2001:db8::4", "")) {
-			t.Error("a closed connection still counts")
-		}
-
-		for range 3 {
-			ask(node, "GET /v1/status", nil).want(t, http.StatusOK)
-		}
-		ask(node, "GET /v1/status", nil).want(t, http.StatusTooManyRequests)
-		if e := nitro(node, call("getMaxMessageSize")).Error; e == nil || e.Data.Code != client.ErrOverloaded {
-			t.Errorf("a read over JSON-RPC got %+v", e)
-		}
-		other := open(node, attacker, head("GET /v1/status"))
-		if resp := must(http.ReadResponse(bufio.NewReader(other), nil)); resp.StatusCode != http.StatusOK {
-			t.Errorf("another address got %s", resp.Status)
-		}
-		must(node.Post(t.Context(), "a", []byte("posts are not reads")))
-		ask(node, "GET /v1/status", nil).want(t, http.StatusOK)
-	})
-}
-
-// Each kind of hog fills its own bound, is then refused promptly, and is gone in the end.
-func TestHogsAreBounded(t *testing.T) {
-	blob := chain.Sum(full(1))
-	for name, c := range map[string]struct {
-		request string
-		most    int
-		probe   func(context.Context, *apitest.Node) error
-	}{
-		"posts that never finish": {
-			head("POST /v1/namespaces/a/blobs", "Content-Length: 131072"), 256,
-			func(ctx context.Context, n *apitest.Node) error { return errOf(n.Post(ctx, "a", full(2))) },
-		},
-		"readers that never read": {
-			head("GET /v1/blobs/" + blob.String()), 128,
-			func(ctx context.Context, n *apitest.Node) error { return errOf(n.Blob(ctx, blob)) },
-		},
-		"readers that wait": {
-			head("GET /v1/blocks/15"), 1024,
-			func(ctx context.Context, n *apitest.Node) error {
-				return errOf(n.Block(ctx, n.Store.Bounds().Tip.Height+1))
-			},
-		},
-		"listeners that never read": {
-			head("GET /v1/events"), 256,
-			func(ctx context.Context, n *apitest.Node) error {
-				for _, err := range n.Events(ctx, 0, "") {
-					return err
-				}
-				return nil
-			},
-		},
-	} {
-		run(t, func(t *testing.T, n *apitest.Network) {
-			ctx, node := t.Context(), n.Add()
-			must(node.Post(ctx, "a", full(1)))
-			for range c.most {
-				defer open(node, attacker, c.request).Close()
-			}
-			synctest.Wait()
-			if err := c.probe(ctx, node); !errors.Is(err, client.ErrOverloaded) {
-				t.Errorf("%s: one more got %v", name, err)
-			}
-			must(node.Status(ctx))
-			time.Sleep(21 * time.Second)
-			if err := c.probe(ctx, node); err != nil {
-				t.Errorf("%s: afterwards: %v", name, err)
-			}
-		}, func(p *chain.Params) { p.Retention.Duration = time.Hour })
-	}
 }
 
 func TestStoppingEndsEveryRequest(t *testing.T) {

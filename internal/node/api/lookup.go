@@ -44,10 +44,7 @@ func (s *server) await(ctx context.Context, settled func(store.Bounds) (bool, er
 	if err := s.requireLive(); err != nil {
 		return err
 	}
-	if !s.waiters.tryTake() {
-		return tooManyReaders()
-	}
-	defer s.waiters.release()
+	c := connectionOf(ctx)
 	ctx, cancel := context.WithTimeout(ctx, s.patience())
 	defer cancel()
 	for {
@@ -56,8 +53,12 @@ func (s *server) await(ctx context.Context, settled func(store.Bounds) (bool, er
 		if ok, err := settled(bounds); ok || err != nil {
 			return err
 		}
+		c.rest()
 		select {
 		case <-commit:
+			if err := c.work(); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return refuse(client.ErrUnavailable, "This node is at height %d and cannot know yet. Ask again, or ask another node.", bounds.Tip.Height)
 		}
@@ -173,7 +174,7 @@ type sender func(data []byte, commitment chain.Hash, blockTime chain.Time) error
 
 var buffers = sync.Pool{New: func() any { return new(store.Buffer) }}
 
-// withBlob loads a blob and passes it to send, so that it can bound how many are in memory.
+// withBlob loads a blob and passes it to send, so that its buffer can be used again.
 func (s *server) withBlob(ctx context.Context, place store.Placement, send sender) error {
 	// A node that is behind cannot tell whether the chain has expired the blob meanwhile.
 	age := chain.TimeOf(time.Now()).Sub(place.Time)
@@ -183,11 +184,6 @@ func (s *server) withBlob(ctx context.Context, place store.Placement, send sende
 		}
 	}
 	_, err := load(ctx, s, place.Height, func(height uint64) (none struct{}, err error) {
-		// Taken for each try, so that waiting for a repair holds up no other read.
-		if !s.senders.take(ctx, senderTimeout) {
-			return none, tooManyReaders()
-		}
-		defer s.senders.release()
 		buf := buffers.Get().(*store.Buffer)
 		defer buffers.Put(buf)
 		data, commitment, err := s.Store.Peek(height, place.Index, buf)
@@ -223,18 +219,16 @@ func load[T any](ctx context.Context, s *server, height uint64, read func(height
 
 func (s *server) awaitRepair(ctx context.Context, height uint64, repaired func() bool) {
 	s.Backend.Repair(height)
-	if !s.waiters.tryTake() {
-		return
-	}
-	defer s.waiters.release()
+	c := connectionOf(ctx)
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
 	for tick := time.Tick(repairPoll); ; {
+		c.rest()
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
-			if repaired() {
+			if c.work() != nil || repaired() {
 				return
 			}
 		}

@@ -101,6 +101,7 @@ func (s *server) nitro(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) nitroCall(w http.ResponseWriter, r *http.Request, reply *rpcReply) error {
+	connectionOf(r.Context()).rest()
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxReadCall+1))
 	if err != nil {
 		return unreadable(err)
@@ -158,7 +159,9 @@ func readStoreCall(body io.Reader, reply *rpcReply) ([]chain.Blob, error) {
 }
 
 func (s *server) nitroRead(r *http.Request, call rpcCall, answer func(result any) error) error {
-	if err := s.countRead(r); err != nil {
+	c := connectionOf(r.Context())
+	c.chargeTo(c.caller, reading)
+	if err := c.work(); err != nil {
 		return err
 	}
 	switch call.Method {

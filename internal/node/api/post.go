@@ -43,17 +43,31 @@ func (s *server) postBatch(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, client.Batch{Receipts: receipts})
 }
 
-// post checks who is asking before it spends memory on the body.
+// post checks who is asking, and sets aside memory and a place in the sender's share, before it
+// reads the body. A slow upload loses its memory to another sender who holds less.
 func (s *server) post(w http.ResponseWriter, r *http.Request, limit int, read func(*http.Request) ([]chain.Blob, error)) ([]chain.Receipt, error) {
 	p, err := s.authorize(r)
 	if err != nil {
 		return nil, err
 	}
-	release, err := s.admit(p, r.ContentLength, limit)
+	size := int64(limit)
+	if r.ContentLength > size {
+		return nil, tooLarge(limit)
+	} else if r.ContentLength >= 0 {
+		size = r.ContentLength
+	}
+	releaseShare, err := s.shares.take(p, 1)
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer releaseShare()
+	c := connectionOf(r.Context())
+	memory := s.limits.postBytes.Take(c.client(), int(size)+postOverhead, c.evict)
+	if memory == nil {
+		return nil, queueFull()
+	}
+	defer memory.Release()
+	c.rest()
 	bounded := *r // The server needs its own body back, to see how much is unread.
 	bounded.Body = http.MaxBytesReader(w, r.Body, int64(limit))
 	blobs, err := read(&bounded)
@@ -63,36 +77,10 @@ func (s *server) post(w http.ResponseWriter, r *http.Request, limit int, read fu
 	if _, err := s.authorize(r); err != nil { // The token may have been revoked during a slow upload.
 		return nil, err
 	}
-	return s.commit(p, blobs)
-}
-
-// admit sets aside memory for a body, whose length may be unknown, and a place
-// in its sender's share. So one sequencer's slow uploads cannot crowd out another's.
-func (s *server) admit(p permit, length int64, limit int) (release func(), err error) {
-	if length > int64(limit) {
-		return nil, tooLarge(limit)
-	}
-	if length >= 0 {
-		limit = int(length)
-	}
-	releaseShare, err := s.takeShare(p, 1)
-	if err != nil {
-		return nil, err
-	}
-	releaseBytes, ok := s.posts.take("", limit+postOverhead, postBudget(s.Genesis))
-	if !ok {
-		releaseShare()
+	if !memory.Pin() { // Closing the connection would no longer free the blobs.
 		return nil, queueFull()
 	}
-	return func() { releaseBytes(); releaseShare() }, nil
-}
-
-func (s *server) takeShare(p permit, blobs int) (release func(), err error) {
-	release, ok := s.shares.take(p.holder, blobs, p.share)
-	if !ok {
-		return nil, refuse(client.ErrOverloaded, "This token may have %d blobs waiting at a time. Retry when some are committed.", p.share)
-	}
-	return release, nil
+	return s.commit(p, blobs)
 }
 
 // commit hands an admitted post to the chain. It waits even if the client
@@ -101,7 +89,7 @@ func (s *server) commit(p permit, blobs []chain.Blob) ([]chain.Receipt, error) {
 	if len(blobs) > p.share {
 		return nil, refuse(client.ErrTooLarge, "This token may have %d blobs waiting at a time. Send smaller batches.", p.share)
 	}
-	release, err := s.takeShare(p, len(blobs)-1) // admit took the first.
+	release, err := s.shares.take(p, len(blobs)-1) // post took the first.
 	if err != nil {
 		return nil, err
 	}

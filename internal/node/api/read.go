@@ -111,10 +111,6 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 	if err := s.awaitHeight(r.Context(), to); err != nil {
 		return err
 	}
-	if !s.senders.take(r.Context(), senderTimeout) {
-		return tooManyReaders()
-	}
-	defer s.senders.release()
 	page, err := s.page(ns, from, to)
 	if err != nil {
 		return err

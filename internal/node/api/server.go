@@ -4,7 +4,8 @@
 //
 // routes.go lists the routes, and both the router and the OpenAPI document are
 // built from that list. lookup.go holds the rules for what a node may claim to
-// know, post.go the one way in for blobs, and limits.go every bound.
+// know, post.go the one way in for blobs, and limits.go every bound and who
+// is charged for what. connection.go applies those bounds to one request.
 package api
 
 import (
@@ -37,46 +38,44 @@ type Config struct {
 	Keep    time.Duration
 	Archive bool
 
-	// Tokens, once in use, decide who may post. Until then anybody may, if the
-	// listener is on loopback or OpenPosts is set, and otherwise nobody.
+	// Tokens, once in use, decide who may post. Until then anybody may if OpenPosts
+	// is set, programs on this machine if the listener is on loopback, and otherwise nobody.
 	Tokens    token.Folder
 	OpenPosts bool
 	// TLS, if not nil, is served instead of plain HTTP.
 	TLS *tls.Config
-	// What one client address may use. Zero means no limit.
-	ConnectionsPerClient, ReadsPerSecond int
+	// MaxConnections bounds the open connections. Zero means [DefaultMaxConnections].
+	MaxConnections int
+	// ReadsPerSecond is what one address or token may read, where a slow read counts as several. Zero means no limit.
+	ReadsPerSecond int
 }
 
 type server struct {
 	Config
 	stopping context.Context // ends when the node does
 	openAPI  func() ([]byte, error)
-
-	posts                       *budget // bytes
-	shares                      *budget // blobs, by token
-	waiters, senders, listeners slots
-	reads                       rateLimit
+	loopback bool // whether the listener is
+	limits   *limits
+	shares   *shares
 }
 
 // Serve answers requests on l until ctx ends. When it returns, nothing uses the store.
 func Serve(ctx context.Context, l net.Listener, cfg Config) error {
-	if addr, ok := l.Addr().(*net.TCPAddr); ok && addr.IP.IsLoopback() {
-		cfg.OpenPosts = true
-	}
-	if !cfg.OpenPosts && !cfg.Tokens.InUse() {
-		cfg.Logger.Warn("refusing posts on a public address until a token is added with 'barge token add' or api.open_posts is set", "address", l.Addr())
-	}
-	l = meteredListener{l, requestBudget(cfg.Genesis)}
-	if cfg.TLS != nil {
-		// This offers HTTP/1.1 only, so a bound on connections is one on requests.
-		l = tls.NewListener(l, cfg.TLS)
-	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	conns := newConnections(maxConnections, cfg.ConnectionsPerClient)
+	s := newServer(ctx, l.Addr(), cfg)
+	if !s.loopback && !cfg.OpenPosts && !cfg.Tokens.InUse() {
+		cfg.Logger.Warn("refusing posts on a public address until a token is added with 'barge token add' or api.open_posts is set", "address", l.Addr())
+	}
+	conns := &listener{Listener: l, limits: s.limits, stopping: ctx}
+	l = conns
+	if cfg.TLS != nil {
+		// This offers HTTP/1.1 only, so a bound on connections is one on requests.
+		l = tls.NewListener(l, takingTurns(cfg.TLS))
+	}
 	httpServer := &http.Server{
-		Handler:           newServer(ctx, cfg).handler(),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		Handler:           s.handler(),
+		ConnContext:       func(_ context.Context, conn net.Conn) context.Context { return unwrap(conn).ctx },
 		ConnState:         conns.track,
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -84,6 +83,8 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 		ReadTimeout:       requestTimeout,
 		WriteTimeout:      requestTimeout + postTimeout + sendTimeout,
 		IdleTimeout:       idleTimeout,
+
+		DisableGeneralOptionsHandler: true, // It would answer without taking a turn.
 	}
 	var shutdown sync.WaitGroup
 	shutdown.Go(func() {
@@ -96,19 +97,16 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 	err := httpServer.Serve(l)
 	stop()
 	shutdown.Wait()
-	conns.wait()
+	conns.open.Wait()
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
 	return err
 }
 
-func newServer(stopping context.Context, cfg Config) *server {
-	s := &server{
-		Config: cfg, stopping: stopping,
-		posts: newBudget(), shares: newBudget(),
-		waiters: make(slots, maxWaiters), senders: make(slots, maxSenders), listeners: make(slots, maxListeners),
-	}
+func newServer(stopping context.Context, address net.Addr, cfg Config) *server {
+	tcp, ok := address.(*net.TCPAddr)
+	s := &server{Config: cfg, stopping: stopping, loopback: ok && tcp.IP.IsLoopback(), limits: newLimits(cfg), shares: newShares()}
 	s.openAPI = sync.OnceValues(func() ([]byte, error) { return describe(s.routes()) })
 	return s
 }
@@ -127,61 +125,64 @@ func (s *server) handler() http.Handler {
 		mux.Handle(pattern, s.adapt(func(w http.ResponseWriter, r *http.Request) error { file(w, r); return nil }))
 	}
 	mux.Handle("/", s.adapt(unknownRoute))
-	// The mux would redirect a path with a doubled slash, such as one with an empty namespace.
+	return s.metered(mux)
+}
+
+// metered makes every request wait for its turn, even one that the mux or the handler will refuse.
+func (s *server) metered(mux http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The mux would redirect a path with a doubled slash, such as one with an empty namespace.
 		for strings.Contains(r.URL.Path, "//") {
 			r.URL.Path = strings.ReplaceAll(r.URL.Path, "//", "/")
 		}
-		mux.ServeHTTP(w, r)
-	})
-}
-
-// adapt applies what all routes share.
-func (s *server) adapt(serve handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		if r.Method == http.MethodPost {
-			_ = http.NewResponseController(w).EnableFullDuplex() // A refusal need not wait for the body.
-		}
-		err := s.screen(r)
-		if err == nil {
-			err = serve(w, r)
-		}
-		if err != nil {
+		// Otherwise the first write of an answer would wait for a body that may never come.
+		_ = http.NewResponseController(w).EnableFullDuplex()
+
+		c := connectionOf(r.Context())
+		c.chargeTo(s.callerOf(r), purposeOf(r))
+		if err := c.work(); err != nil {
 			writeProblem(w, s.problemOf(err))
+		} else {
+			mux.ServeHTTP(w, r)
 		}
-		if r.Method == http.MethodPost {
-			s.discardRest(w, r)
+		c.rest()
+		if r.ContentLength != 0 {
+			discardRest(w, r)
 		}
 	})
 }
 
 var browsers = http.NewCrossOriginProtection()
 
-func (s *server) screen(r *http.Request) error {
-	if r.Method != http.MethodPost {
-		return s.countRead(r)
-	}
-	if browsers.Check(r) != nil {
-		return refuse(client.ErrForbidden, "A web page of another origin may not post here.")
-	}
-	return nil
+// adapt applies what all routes share.
+func (s *server) adapt(serve handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && browsers.Check(r) != nil {
+			writeProblem(w, refuse(client.ErrForbidden, "A web page of another origin may not post here."))
+		} else if err := serve(w, r); err != nil {
+			writeProblem(w, s.problemOf(err))
+		}
+	})
 }
 
-// discardRest reads what is left of a post that has its answer. Many clients
+// discardRest reads what is left of a request that has its answer. Many clients
 // look for the answer only after sending everything, and would see a reset instead.
-func (s *server) discardRest(w http.ResponseWriter, r *http.Request) {
+func discardRest(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).Flush()
-	_, err := io.Copy(io.Discard, r.Body)
-	if errors.Is(err, errOverBudget) {
-		// The others read while they send. Hanging up at once could reset them first.
-		select {
-		case <-time.After(lingerTime):
-		case <-s.stopping.Done():
+	c := connectionOf(r.Context())
+	var err error
+	for err == nil {
+		if _, err = io.CopyN(io.Discard, r.Body, discardBytes); err == nil {
+			err = c.work() // Reading may block, so each piece is paid for after it.
+			c.rest()
 		}
 	}
-	if err != nil {
+	if errors.Is(err, errOverBudget) {
+		c.sleep(lingerTime) // The others read while they send. Hanging up at once could reset them first.
+	}
+	if err != io.EOF {
 		panic(http.ErrAbortHandler) // Hang up, or the rest would be read as the next request.
 	}
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -10,6 +11,18 @@ import (
 
 // reloadInterval is how soon a renewed certificate comes into use.
 const reloadInterval = time.Minute
+
+// takingTurns makes each handshake wait for a turn, once the client's hello has arrived.
+func takingTurns(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if !unwrap(hello.Conn).takeTurn(time.Now().Add(turnTimeout)) {
+			return nil, errors.New("this address asks for more handshakes than its share")
+		}
+		return nil, nil
+	}
+	return config
+}
 
 // LoadTLS serves the certificate in a pair of PEM files, and notices when they are replaced.
 func LoadTLS(certFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {

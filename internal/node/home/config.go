@@ -38,12 +38,11 @@ type P2P struct {
 
 // API configures the HTTP server.
 type API struct {
-	Listen               string `toml:"listen"`
-	OpenPosts            bool   `toml:"open_posts" comment:"Take posts without a token even on a public address."`
-	TLSCert              string `toml:"tls_cert" comment:"With tls_key, serve HTTPS. PEM files, relative to the home; a renewed pair needs no restart."`
-	TLSKey               string `toml:"tls_key"`
-	ConnectionsPerClient int    `toml:"connections_per_client" comment:"For one address. 0 is no limit, as needed behind a proxy or a CDN."`
-	ReadsPerSecond       int    `toml:"reads_per_second" comment:"Likewise."`
+	Listen         string `toml:"listen"`
+	OpenPosts      bool   `toml:"open_posts" comment:"Take posts without a token even on a public address."`
+	TLSCert        string `toml:"tls_cert" comment:"With tls_key, serve HTTPS. PEM files, relative to the home; a renewed pair needs no restart."`
+	TLSKey         string `toml:"tls_key"`
+	ReadsPerSecond int    `toml:"reads_per_second" comment:"For one address or token; a slow read counts as several. 0 is no limit, as needed behind a proxy or a CDN."`
 }
 
 // Admin configures the server for profiles and traces.
@@ -76,7 +75,7 @@ func DefaultConfig() Config {
 	return Config{
 		Region: "local",
 		P2P:    P2P{Listen: "0.0.0.0:7000"},
-		API:    API{Listen: "127.0.0.1:7001", ConnectionsPerClient: 64, ReadsPerSecond: 1000},
+		API:    API{Listen: "127.0.0.1:7001", ReadsPerSecond: 1000},
 		Log:    Log{Level: slog.LevelInfo, Format: "text"},
 	}
 }
@@ -139,8 +138,8 @@ func (c Config) Validate() error {
 	if (c.API.TLSCert == "") != (c.API.TLSKey == "") {
 		problems = append(problems, errors.New("api.tls_cert and api.tls_key go together: set both or neither"))
 	}
-	if c.API.ConnectionsPerClient < 0 || c.API.ReadsPerSecond < 0 {
-		problems = append(problems, errors.New("api.connections_per_client or api.reads_per_second is negative: use 0 for no limit"))
+	if c.API.ReadsPerSecond < 0 {
+		problems = append(problems, errors.New("api.reads_per_second is negative: use 0 for no limit"))
 	}
 	if c.Storage.Keep.Duration < 0 {
 		problems = append(problems, errors.New("storage.keep is negative: use a duration such as \"720h\""))

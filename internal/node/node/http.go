@@ -20,7 +20,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		Genesis: n.home.Genesis, Store: n.store, Backend: n, Logger: n.log,
 		Keep: n.home.Config.Storage.Keep.Duration, Archive: n.home.Config.Storage.Archive,
 		Tokens: dir.Tokens(), OpenPosts: settings.OpenPosts,
-		ConnectionsPerClient: settings.ConnectionsPerClient, ReadsPerSecond: settings.ReadsPerSecond,
+		ReadsPerSecond: settings.ReadsPerSecond,
 	}
 	if settings.TLSCert != "" {
 		var err error

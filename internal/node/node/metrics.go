@@ -35,7 +35,7 @@ func newMetrics(n *node) *metrics {
 		validators = append(validators, v.Name)
 	}
 	return &metrics{
-		handler: promhttp.HandlerFor(all, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}),
+		handler: promhttp.HandlerFor(all, promhttp.HandlerOpts{DisableCompression: true}),
 
 		events:        r.counters("events_total", "Things that the replica did.", "kind"),
 		posts:         r.counters("posts_total", "Posts and batches that entered at this node.", "outcome", "saved", "pending", "overloaded", "unavailable"),

@@ -135,9 +135,14 @@ type Node struct {
 // Add starts a live node on a public address, which takes posts from anybody
 // unless adjust says otherwise.
 func (n *Network) Add(adjust ...func(*api.Config)) *Node {
+	return n.AddAt(net.IPv4(192, 0, 2, 1), adjust...)
+}
+
+// AddAt is [Network.Add] for a node that listens on a given address.
+func (n *Network) AddAt(ip net.IP, adjust ...func(*api.Config)) *Node {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	address := &net.TCPAddr{IP: net.IPv4(192, 0, 2, byte(len(n.nodes)+1)), Port: 7001}
+	address := &net.TCPAddr{IP: ip, Port: 7001 + len(n.nodes)}
 	node := &Node{
 		Node: client.Node{URL: "http://" + address.String(), HTTP: n.HTTP}, FS: vfs.NewMem(),
 		network: n, listener: newListener(address), state: client.Live, commit: make(chan struct{}),

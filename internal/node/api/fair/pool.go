@@ -1,0 +1,135 @@
+package fair
+
+import (
+	"cmp"
+	"container/list"
+	"sync"
+)
+
+// Pool is a fixed amount of something that clients hold for a while. When it is
+// full, a new claim evicts the oldest claims of whoever holds the most. So a
+// client that stays within its share is never refused and never evicted.
+type Pool struct {
+	mu     sync.Mutex
+	free   int64
+	ledger ledger
+	clock  uint64 // counts claims, to tell which is older
+}
+
+// Claim is a part of a [Pool].
+type Claim struct {
+	pool   *Pool
+	amount int64
+	evict  func()
+
+	// Guarded by the pool's mutex.
+	owner  *entry // nil once the claim cannot be evicted
+	place  *list.Element
+	since  uint64
+	pinned bool
+}
+
+// NewPool returns a pool of a given size.
+func NewPool(size int) *Pool { return &Pool{free: int64(size), ledger: newLedger()} }
+
+// Take claims an amount for a client. It returns nil if the pool is full and
+// the client itself would hold the most. If the claim is evicted later, evict
+// is called, and must make the holder let go promptly.
+func (p *Pool) Take(client Client, amount int, evict func()) *Claim {
+	return p.take(client, amount, evict, false)
+}
+
+// Displace is [Pool.Take], except that a client that holds the most loses its
+// own oldest claim and keeps the new one. It suits claims that are made before
+// it is known who is really asking.
+func (p *Pool) Displace(client Client, amount int, evict func()) *Claim {
+	return p.take(client, amount, evict, true)
+}
+
+func (p *Pool) take(client Client, amount int, evict func(), displaceOwn bool) *Claim {
+	var evicted []*Claim
+	defer func() { // After the unlock, since a holder lets go by calling the pool.
+		for _, c := range evicted {
+			c.evict()
+		}
+	}()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	claim := &Claim{pool: p, amount: int64(amount), evict: evict}
+	claim.enter(client)
+	for p.free < 0 {
+		victim := p.oldestOfLargest()
+		if victim == claim || !displaceOwn && victim.owner.compare(claim.owner) <= 0 {
+			claim.leave()
+			return nil
+		}
+		victim.leave()
+		evicted = append(evicted, victim)
+	}
+	return claim
+}
+
+func (p *Pool) oldestOfLargest() *Claim {
+	var found *Claim
+	for _, e := range p.ledger.entries {
+		oldest := e.queue.Front().Value.(*Claim)
+		if found == nil || cmp.Or(e.compare(found.owner), cmp.Compare(found.since, oldest.since)) > 0 {
+			found = oldest
+		}
+	}
+	return found
+}
+
+func (c *Claim) enter(client Client) {
+	p := c.pool
+	p.clock++
+	p.free -= c.amount
+	c.owner, c.since = p.ledger.open(client), p.clock
+	c.owner.add(c.amount)
+	c.place = c.owner.queue.PushBack(c)
+}
+
+// leave reports whether the claim was still open to eviction.
+func (c *Claim) leave() bool {
+	if c.owner == nil {
+		return false
+	}
+	c.pool.free += c.amount
+	c.owner.add(-c.amount)
+	c.owner.queue.Remove(c.place)
+	c.pool.ledger.closeIfUnused(c.owner)
+	c.owner = nil
+	return true
+}
+
+// Renew makes the claim the newest one of a client, who need not be the one that took it.
+func (c *Claim) Renew(client Client) {
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	if c.leave() {
+		c.enter(client)
+	}
+}
+
+// Pin is for a holder that can no longer let go on demand. The amount stays
+// taken, but the claim will not be evicted. Pin reports false if it already has been.
+func (c *Claim) Pin() bool {
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	if c.leave() {
+		c.pinned = true
+		c.pool.free -= c.amount
+	}
+	return c.pinned
+}
+
+// Release gives the amount back. It does nothing after an eviction or a second time.
+func (c *Claim) Release() {
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	if c.pinned {
+		c.pinned = false
+		c.pool.free += c.amount
+	}
+	c.leave()
+}

@@ -1,0 +1,140 @@
+package fair
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// period is how often the limits start anew and the time that clients have used is halved.
+	period = time.Second
+	// overhead is charged for each turn on top of its length. It stands for the
+	// work around it, such as parsing a request and writing the answer.
+	overhead = 20 * time.Microsecond
+	// standardTurn is the most that counts as one turn against the limit. A longer turn counts as several.
+	standardTurn = 500 * time.Microsecond
+)
+
+// Turns lets a fixed number of requests work at once. The next turn goes to the
+// client that has recently used the least time, so a client that asks for little
+// waits only for a turn that has already begun, however much the others ask for.
+type Turns struct {
+	limit int
+
+	mu      sync.Mutex
+	free    int
+	ledger  ledger
+	waiting map[*entry]struct{}
+	ticking bool
+}
+
+// Turn is leave to work. Its holder must end it before waiting for a client or for anything else that may be slow.
+type Turn struct {
+	turns   *Turns
+	client  Client
+	granted chan struct{}
+	began   time.Time
+}
+
+// NewTurns allows a number of turns at once, and each client a limit of turns a second. Zero is no limit.
+func NewTurns(atOnce, limit int) *Turns {
+	return &Turns{limit: limit, free: atOnce, ledger: newLedger(), waiting: map[*entry]struct{}{}}
+}
+
+// Take waits for a turn. It returns nil if the deadline comes or ctx ends first.
+func (ts *Turns) Take(ctx context.Context, client Client, deadline time.Time) *Turn {
+	turn := &Turn{turns: ts, client: client}
+	ts.mu.Lock()
+	e := ts.open(client)
+	if ts.free > 0 && ts.isWithinLimit(e) { // Then nobody who may have a turn is waiting.
+		ts.free--
+		e.count++
+		ts.mu.Unlock()
+		turn.began = time.Now()
+		return turn
+	}
+	turn.granted = make(chan struct{})
+	place := e.queue.PushBack(turn)
+	ts.waiting[e] = struct{}{}
+	ts.mu.Unlock()
+
+	timeout := time.NewTimer(time.Until(deadline))
+	defer timeout.Stop()
+	select {
+	case <-turn.granted:
+		turn.began = time.Now()
+		return turn
+	case <-timeout.C:
+	case <-ctx.Done():
+	}
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	select {
+	case <-turn.granted: // It came meanwhile, so pass it on.
+		ts.free++
+		ts.grant()
+	default:
+		if e.queue.Remove(place); e.queue.Len() == 0 {
+			delete(ts.waiting, e)
+		}
+	}
+	return nil
+}
+
+// End charges the client for the turn, and starts the next. Call it once.
+func (t *Turn) End() {
+	// A turn may have spanned a pause of the whole process, which is not the client's doing.
+	took, ts := min(time.Since(t.began), period), t.turns
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	e := ts.open(t.client)
+	e.add((took + overhead).Microseconds())
+	e.count += int(took / standardTurn)
+	ts.free++
+	ts.grant()
+}
+
+func (ts *Turns) isWithinLimit(e *entry) bool { return ts.limit == 0 || e.count < ts.limit }
+
+func (ts *Turns) grant() {
+	for ; ts.free > 0; ts.free-- {
+		var least *entry
+		for e := range ts.waiting {
+			if ts.isWithinLimit(e) && (least == nil || e.compare(least) < 0) {
+				least = e
+			}
+		}
+		if least == nil {
+			return
+		}
+		least.count++
+		close(least.queue.Remove(least.queue.Front()).(*Turn).granted)
+		if least.queue.Len() == 0 {
+			delete(ts.waiting, least)
+		}
+	}
+}
+
+// open also keeps the periods going, which stop while the ledger is empty.
+func (ts *Turns) open(client Client) *entry {
+	if !ts.ticking {
+		ts.ticking = true
+		time.AfterFunc(period, ts.nextPeriod)
+	}
+	return ts.ledger.open(client)
+}
+
+func (ts *Turns) nextPeriod() {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for _, e := range ts.ledger.entries {
+		e.add(-min(e.amount(), e.amount()/2+overhead.Microseconds()))
+		e.count = min(max(0, e.count-ts.limit), ts.limit) // An excess is carried over, but costs at most one period.
+		ts.ledger.closeIfUnused(e)
+	}
+	ts.grant()
+	if ts.ticking = len(ts.ledger.entries) > 0; ts.ticking {
+		time.AfterFunc(period, ts.nextPeriod)
+	}
+}
