@@ -37,8 +37,8 @@ func (s *Store) expire(b *Bounds, fresh []chain.Block) (err error) {
 }
 
 func (s *Store) headerAmong(fresh []chain.Block, height uint64) (*chain.Header, error) {
-	if first := fresh[0].Header().Height; height >= first {
-		return fresh[height-first].Header(), nil
+	if stored := s.Bounds().Tip.Height; height > stored {
+		return fresh[height-stored-1].Header(), nil
 	}
 	return s.index.header(height)
 }

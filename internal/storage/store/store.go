@@ -93,8 +93,20 @@ type Store struct {
 	oldest  uint64 // no segment has a lower number
 }
 
-// Open opens the store in dir, or creates it.
+// Open opens the store in dir, or creates it. It prunes what has expired under
+// these options, even if the disk is too full for any write until it has.
 func Open(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*Store, error) {
+	s, err := openWritable(fs, dir, g, options)
+	if errors.Is(err, diskerr.ErrFull) {
+		// If it cannot make room, the full disk is what the operator must mend first.
+		if freed, _ := makeRoom(fs, dir, g, options); freed {
+			return openWritable(fs, dir, g, options)
+		}
+	}
+	return s, err
+}
+
+func openWritable(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*Store, error) {
 	s := newStore(fs, dir, g, options)
 	if err := durable.MkdirAll(fs, s.segments.dir); err != nil {
 		return nil, s.fuse.writeFailed(err)
@@ -157,6 +169,9 @@ func (s *Store) resume() error {
 	s.oldest, s.segments.end = st.Staging.Segment, location{Segment: st.Staging.Segment + 1}
 	for _, n := range numbers {
 		s.oldest, s.segments.end.Segment = min(s.oldest, n), max(s.segments.end.Segment, n+1)
+	}
+	if err := s.pruneAtStart(); err != nil {
+		return err
 	}
 	return s.recoverStaged(st.Staging, numbers)
 }

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"maps"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/barge-chain/barge/internal/storage/diskerr"
+)
+
+// fullDisk refuses whatever needs room, until a segment has been removed.
+func fullDisk(fs vfs.FS) vfs.FS {
+	var freed atomic.Bool
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch op.Kind {
+		case errorfs.OpRemove:
+			if _, err := fs.Stat(op.Path); err == nil && strings.HasSuffix(op.Path, segmentSuffix) {
+				freed.Store(true)
+			}
+		case errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+			if !freed.Load() {
+				return &os.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
+			}
+		}
+		return nil
+	}))
+}
+
+func TestAStartPrunesEvenAFullDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		before Options
+		disk   func(vfs.FS) vfs.FS
+	}{
+		"a lowered keep":            {Options{Keep: time.Hour, SegmentBytes: 1}, fullDisk},
+		"no longer an archive":      {Options{Archive: true, SegmentBytes: 1}, fullDisk},
+		"expired, but not unlinked": {Options{SegmentBytes: 1}, fullDisk},
+		"room for the index alone":  {Options{Keep: time.Hour, SegmentBytes: 1}, func(fs vfs.FS) vfs.FS { return fs }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, fs := newHistory(1), vfs.NewCrashableMem()
+			s := c.open(t, fs, test.before)
+			for range 100 {
+				ok(t, s.Commit(c.add(0, c.blob(100))))
+			}
+			ok(t, s.Close())
+
+			s = c.open(t, test.disk(fs), Options{})
+			bounds := s.Bounds()
+			if left := len(files(t, fs, testDir, segmentSuffix)); bounds.Kept < 60 || left != int(101-bounds.Kept) {
+				t.Errorf("%d segments are left, and the bounds are %+v", left, bounds)
+			}
+			c.agrees(t, s)
+			// What was given up stays so, also after a power cut and with the old setting.
+			c.agrees(t, c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), test.before))
+			ok(t, s.Commit(c.add(0, c.blob(100))))
+		})
+	}
+}
+
+func TestAFullDiskLosesNothingThatIsToBeKept(t *testing.T) {
+	for _, options := range []Options{{Keep: time.Hour, SegmentBytes: 1}, {Archive: true, SegmentBytes: 1}} {
+		c, fs := newHistory(1), vfs.NewMem()
+		s := c.open(t, fs, options)
+		c.commitTo(t, s, 100)
+		ok(t, s.Close())
+		before := files(t, fs, testDir, "")
+		_, err := Open(fullDisk(fs), testDir, c.Genesis, options)
+		if fails(t, err, diskerr.ErrFull); !maps.Equal(before, files(t, fs, testDir, "")) {
+			t.Errorf("%+v: the files have changed", options)
+		}
+	}
+}
