@@ -93,10 +93,12 @@ func (r *diskReport) checkStore(h *home.Home) error {
 		return nil
 	}
 	remedy := "start the node, and it fetches them again from its peers"
-	bar := newProgressBar("blocks", 1)
+	bar := newProgressBar("reading the lookups", 1)
+	_ = bar.RenderBlank()
 	err := store.Verify(vfs.Default, h.Dir.Store(), h.Genesis, func(height uint64, bounds store.Bounds, damage error) {
 		if height == 1 {
 			r.Headers, r.Blocks = bounds.Tip.Height, bounds.Tip.Height+1-bounds.Kept
+			bar.Describe("blocks")
 			bar.ChangeMax64(int64(bounds.Tip.Height))
 		}
 		_ = bar.Add(1)

@@ -21,7 +21,10 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 )
 
-var longChain = flag.String("chain", "", "a folder for BenchmarkLongChain's store, which is built there on the first run")
+var (
+	longChain      = flag.String("chain", "", "a folder for the store of BenchmarkLongChain or BenchmarkVerifyExpired, which is built there on the first run")
+	expiredHeights = flag.Uint64("expired", 3_000_000, "how many heights BenchmarkVerifyExpired's store has, at 600 bytes each")
+)
 
 // producer makes blocks of the size that 120 validators would, without their signing.
 type producer struct {
@@ -61,6 +64,21 @@ func (p *producer) blocks(count, size int) []chain.Block {
 		}
 	}
 	return blocks
+}
+
+// expire fills an empty store with expired headers, each with six blobs from 40 namespaces, and a tip.
+func (p *producer) expire(t testing.TB, s *Store, heights uint64) {
+	for headers := make([]*chain.Header, 500); p.tip.Height < heights; {
+		for i := range headers {
+			h := p.Header(p.tip, "")
+			for range p.MaxBlobs {
+				h.Blobs = append(h.Blobs, randomBlob(16).Ref(chain.Namespace(fmt.Sprintf("rollup-%02d", mathrand.N(40)))))
+			}
+			headers[i], p.tip = h, h.Anchor()
+		}
+		ok(t, s.Backfill(headers))
+	}
+	ok(t, s.Rebase(p.Commit(p.Header(p.tip, ""))))
 }
 
 func (p *producer) open(b *testing.B, fs vfs.FS, dir string) *Store {
@@ -203,4 +221,26 @@ func BenchmarkLongChain(b *testing.B) {
 		ok(b, err)
 		b.ReportMetric(float64(size)/heights, string(tag)+"-B/height")
 	}
+}
+
+// BenchmarkVerifyExpired verifies a store of which only the tip has not expired.
+func BenchmarkVerifyExpired(b *testing.B) {
+	if *longChain == "" {
+		b.Skip("needs -chain")
+	}
+	p := newProducer()
+	s := p.open(b, vfs.Default, *longChain)
+	if s.Bounds().Tip.Height == 0 {
+		p.expire(b, s, *expiredHeights)
+	}
+	ok(b, s.Close())
+	for b.Loop() {
+		ok(b, Verify(vfs.Default, *longChain, p.Genesis, func(_ uint64, _ Bounds, damage error) {
+			if damage != nil {
+				b.Fatal(damage)
+			}
+		}))
+	}
+	b.ReportMetric(float64(s.Bounds().Tip.Height)*float64(b.N)/b.Elapsed().Seconds(), "heights/s")
+	b.ReportMetric(procCounter("status", "VmHWM")/1e3, "peak-rss-MB")
 }
