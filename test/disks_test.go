@@ -39,7 +39,7 @@ func compareDisks(t *testing.T, n *harness.Network, load *harness.Load, nodes ..
 	n.Must(verifiers.Wait())
 	var first *store.Store
 	for _, p := range nodes {
-		s, err := store.Open(vfs.Default, p.Dir.Store(), n.Genesis, store.Options{})
+		s, err := store.Open(vfs.Default, p.Dir.Store(), n.Genesis, store.Options{Archive: true}) // so that opening prunes nothing
 		n.Must(err)
 		defer s.Close()
 		if first == nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -27,7 +29,8 @@ func verifyCommand() *cobra.Command {
 		Short:   "Check a stopped node's whole disk",
 		Long: `Verify checks every header against its parent, every certificate against the
 genesis, every blob against its commitment, and the signing log against its
-checksums. It changes nothing, and exits with 1 if it finds damage.`,
+checksums. It changes nothing, and exits with 1 if it finds damage or cannot
+read something. It says which of the two, and what to do.`,
 		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -66,14 +69,19 @@ type diskReport struct {
 	Blocks     uint64   `json:"blocks"` // with certificate and blobs
 	Damaged    int      `json:"damaged"`
 	Damage     []string `json:"damage,omitempty"`
+	Unreadable int      `json:"unreadable"`  // blocks that the disk would not give, which may be sound
 	SigningLog string   `json:"signing_log"` // sound, absent, damaged or unreadable
+	Error      string   `json:"error,omitempty"`
 }
 
 func verifyDisk(out io.Writer, h *home.Home, asJSON bool) error {
 	var r diskReport
 	errStore := r.checkStore(h)
 	err := errors.Join(errStore, r.checkLog(h))
-	if r.Sound = err == nil; asJSON {
+	if r.Sound = err == nil; !r.Sound {
+		r.Error = err.Error()
+	}
+	if asJSON {
 		return errors.Join(err, json.NewEncoder(out).Encode(r))
 	}
 	for _, damage := range r.Damage {
@@ -93,6 +101,7 @@ func (r *diskReport) checkStore(h *home.Home) error {
 		return nil
 	}
 	remedy := "start the node, and it fetches them again from its peers"
+	var unreadable error // the first
 	bar := newProgressBar("reading the lookups", 1)
 	_ = bar.RenderBlank()
 	err := store.Verify(vfs.Default, h.Dir.Store(), h.Genesis, func(height uint64, bounds store.Bounds, damage error) {
@@ -105,6 +114,10 @@ func (r *diskReport) checkStore(h *home.Home) error {
 		if damage == nil {
 			return
 		}
+		if errors.Is(damage, diskerr.ErrDevice) {
+			r.Unreadable, unreadable = r.Unreadable+1, cmp.Or(unreadable, damage)
+			return
+		}
 		if r.Damaged++; r.Damaged <= listedDamage {
 			r.Damage = append(r.Damage, fmt.Sprintf("block %d: %v", height, damage))
 		}
@@ -112,6 +125,9 @@ func (r *diskReport) checkStore(h *home.Home) error {
 			remedy = fmt.Sprintf("remove %s, and the node fetches the chain again from its peers", h.Dir.Store())
 		}
 	})
+	if err == nil && unreadable != nil { // No remedy for damage is safe on a disk that fails.
+		return fmt.Errorf("%d of %d blocks cannot be read: %w", r.Unreadable, r.Headers, unreadable)
+	}
 	if err == nil && r.Damaged > 0 {
 		return fmt.Errorf("%d of %d blocks are damaged: %s", r.Damaged, r.Headers, remedy)
 	}

@@ -55,3 +55,11 @@ const (
 	largeFrameBytes = 24 << 20
 	largeFrameGrace = 3 * time.Second
 )
+
+// MemberSockets returns how many sockets a node that dials so many peers needs
+// for members: a session with each, its overlapping attempts to connect, and a
+// session with each follower that may call.
+func MemberSockets(dialed int) int {
+	const attempts = int(connectTimeout/silentRedial) + 1
+	return dialed*(1+attempts) + maxFollowers
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -20,11 +21,18 @@ const (
 )
 
 // doChores does what is due every so often and could keep the loop waiting.
+// It ends the node once the store has failed. Any other failure may pass, so it
+// is logged when it begins and the chore is tried again.
 func (n *node) doChores(ctx context.Context) error {
-	for {
-		if err := errors.Join(n.store.Err(), n.store.Prune(), n.obeyRecovery()); err != nil {
-			return err
+	for failing := false; ; {
+		err := errors.Join(n.store.Prune(), n.obeyRecovery())
+		if failure := n.store.Err(); failure != nil {
+			return failure
 		}
+		if err != nil && !failing {
+			n.log.Warn("cannot prune, or look for an order to recover; still trying", "error", err)
+		}
+		failing = err != nil
 		if !sleep(ctx, choreInterval) {
 			return nil
 		}
@@ -41,7 +49,7 @@ func (n *node) obeyRecovery() error {
 		n.log.Warn("the operator has ordered this validator to recover")
 		n.call(n.replica.Recover)
 	}
-	return err
+	return diskerr.Explain(err)
 }
 
 // scrub reads every block that is held, again and again, so that damage is
@@ -73,6 +81,10 @@ func (n *node) scrubBlock(height uint64) error {
 	if store.Repairable(err) {
 		n.log.Warn("the scrub cannot read a block, which will be fetched again", "height", height, "error", err)
 		n.Repair(height)
+		return nil
+	}
+	if diskerr.Is(err) && n.store.Err() == nil {
+		n.log.Warn("the scrub skips a block until its next pass", "height", height, "error", err)
 		return nil
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
 // evidencePerValidator bounds the file and the log. One pair convicts, and a
@@ -84,7 +85,10 @@ func (f *evidenceFile) add(e evidence) (news bool, err error) {
 	if err != nil {
 		return true, err
 	}
-	return true, errors.Join(json.NewEncoder(file).Encode(e), file.Sync(), file.Close())
+	if len(text) > 0 && !bytes.HasSuffix(text, []byte("\n")) {
+		_, err = file.WriteString("\n") // A line that a full disk cut short must not spoil this one.
+	}
+	return true, errors.Join(err, json.NewEncoder(file).Encode(e), file.Sync(), file.Close())
 }
 
 func (n *node) observeEvidence(pair []chain.Statement) {
@@ -96,6 +100,6 @@ func (n *node) observeEvidence(pair []chain.Statement) {
 			"digest_1", e.Digests[0], "signature_1", e.Signatures[0], "digest_2", e.Digests[1], "signature_2", e.Signatures[1])
 	}
 	if err != nil {
-		n.log.Error("cannot keep the evidence", "error", err)
+		n.log.Error("cannot keep the evidence", "error", diskerr.Explain(err))
 	}
 }

@@ -10,7 +10,10 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/files"
 	"github.com/barge-chain/barge/internal/node/home"
 )
 
@@ -20,7 +23,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		Genesis: n.home.Genesis, Store: n.store, Backend: n, Logger: n.log,
 		Keep: n.home.Config.Storage.Keep.Duration, Archive: n.home.Config.Storage.Archive,
 		Tokens: dir.Tokens(), OpenPosts: settings.OpenPosts,
-		ReadsPerSecond: settings.ReadsPerSecond,
+		MaxConnections: n.files.APIConnections, ReadsPerSecond: settings.ReadsPerSecond,
 	}
 	if settings.TLSCert != "" {
 		var err error
@@ -51,7 +54,7 @@ func (n *node) serveAdmin(ctx context.Context) error {
 	mux.Handle("/debug/trace", &n.trace)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { server.Close() })
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(netutil.LimitListener(listener, files.AdminConnections)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

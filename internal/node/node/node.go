@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/barge-chain/barge/internal/net/p2p"
+	"github.com/barge-chain/barge/internal/node/files"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/trace"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -28,6 +29,7 @@ import (
 type node struct {
 	home    *home.Home
 	log     *slog.Logger
+	files   files.Budget
 	store   *store.Store
 	network *p2p.Network
 	replica *replica.Replica // only on the loop
@@ -59,13 +61,17 @@ func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 
 	n := &node{home: h, log: newLogger(out, h.Config.Log), calls: make(chan func(), callQueue)}
 	n.metrics, n.evidence = newMetrics(n), evidenceFile{dir.Evidence(), map[string]int{}}
-	if n.store, err = store.Open(vfs.Default, dir.Store(), h.Genesis, store.Options{
+	if n.files, err = divideFiles(h, n.log); err != nil {
+		return err
+	}
+	disk := files.Waiting(ctx, vfs.Default, n.log)
+	if n.store, err = store.Open(disk, dir.Store(), h.Genesis, store.Options{
 		Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive, Logger: n.log,
 	}); err != nil {
 		return err
 	}
 	defer closeInto(&err, n.store)
-	signingLog, frames, err := wal.Open(vfs.Default, dir.SigningLog())
+	signingLog, frames, err := wal.Open(disk, dir.SigningLog())
 	if err != nil {
 		return err
 	}
@@ -97,7 +103,8 @@ func (n *node) run(ctx context.Context, config replica.Config) (err error) {
 		return err
 	}
 	n.log.Info("started", "name", n.home.Config.Name, "role", n.home.Role(), "chain", n.home.Genesis.ChainID,
-		"height", n.store.Bounds().Tip.Height, "p2p", n.home.Config.P2P.Listen, "api", n.home.Config.API.Listen)
+		"height", n.store.Bounds().Tip.Height, "p2p", n.home.Config.P2P.Listen, "api", n.home.Config.API.Listen,
+		"max_handshakes", n.files.Handshakes, "max_api_connections", n.files.APIConnections)
 
 	for _, task := range []func(context.Context) error{n.loop, n.serveAPI, n.serveAdmin, n.doChores, n.scrub, n.report} {
 		tasks.Go(func() error { return task(ctx) })
@@ -108,6 +115,25 @@ func (n *node) run(ctx context.Context, config replica.Config) (err error) {
 	}
 	n.log.Info("stopped", "height", n.store.Bounds().Tip.Height)
 	return nil
+}
+
+// divideFiles shares out the limit on open files, and warns if it is too low.
+func divideFiles(h *home.Home, log *slog.Logger) (files.Budget, error) {
+	const followerDials = 40 // to its upstream, its standbys and the nodes that it is trying
+	dialed := followerDials
+	if h.Role() == home.Validator {
+		dialed = len(h.Config.Contacts)
+	}
+	limit, err := files.Limit()
+	if err != nil {
+		return files.Budget{}, err
+	}
+	budget := files.Divide(limit, p2p.MemberSockets(dialed))
+	if limit < budget.Needed {
+		log.Warn("the limit on open files is too low, so this node takes few clients and may have to wait for files: raise LimitNOFILE or ulimit -n",
+			"limit", limit, "needed", budget.Needed)
+	}
+	return budget, nil
 }
 
 func newLogger(out io.Writer, config home.Log) *slog.Logger {

@@ -87,3 +87,18 @@ func FuzzEvidence(f *testing.F) {
 		}
 	})
 }
+
+func TestEvidenceIsKeptAfterALineThatWasCutShort(t *testing.T) {
+	n, at := chaintest.New(4), chain.Position{Height: 7, Step: chain.Prevote}
+	file := evidenceFile{filepath.Join(t.TempDir(), "evidence"), map[string]int{}}
+	want := []chain.Statement{n.SignStatement(n.Keys[1], at, chain.Hash{1}), n.SignStatement(n.Keys[1], at, chain.Hash{2})}
+	if err := os.WriteFile(file.path, []byte(`{"validator":"v0`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := file.add(newEvidence(n.Genesis, want[0], want[1])); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := ReadEvidence(n.Genesis, file.path); err != nil || !slices.Equal(got, want) {
+		t.Errorf("read %v, %v", got, err)
+	}
+}

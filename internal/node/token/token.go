@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -94,7 +95,11 @@ func (f Folder) Add(g Grant) (secret string, err error) {
 		return "", err
 	}
 	_, err = file.Write(append(data, '\n'))
-	return secret, errors.Join(err, file.Sync(), file.Close(), f.sync())
+	if err = errors.Join(err, file.Sync(), file.Close(), f.sync()); err != nil {
+		_ = os.Remove(f.path(g.Name)) // Half a file would be taken for a damaged token, and keep the name.
+		return "", diskerr.Explain(err)
+	}
+	return secret, nil
 }
 
 // Revoke removes a token. It stays removed after a power cut.
@@ -150,7 +155,7 @@ func (f Folder) read(name string) (record, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return record{}, ErrUnknown
 	} else if err != nil {
-		return record{}, err
+		return record{}, diskerr.Explain(err)
 	}
 	var r record
 	if err = json.Unmarshal(data, &r); err == nil {

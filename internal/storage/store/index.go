@@ -26,6 +26,10 @@ const (
 	maxOpenTables = 256
 )
 
+// MaxOpenFiles is how many descriptors a store needs for its tables, logs,
+// compactions and active segment. Each read in progress may hold one more.
+const MaxOpenFiles = maxOpenTables + 32
+
 // maxSublevels bounds how many tables of level 0 a read may have to consult.
 const maxSublevels = 24
 

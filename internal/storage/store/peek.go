@@ -22,7 +22,7 @@ func (s *Store) Peek(height uint64, index int, buf *Buffer) (data []byte, commit
 		ref := h.Blobs[index]
 		record := buf[:recordHeadSize+ref.Size]
 		commitment = ref.Commitment
-		if s.segments.readAt(record, at) == nil && checked.matches(ref, record) {
+		if s.segments.readAt(record, at, NoWait) == nil && checked.matches(ref, record) {
 			return record[recordHeadSize:], nil
 		}
 		b, err := s.blob(h, index, at) // The usual way knows what to call the fault.

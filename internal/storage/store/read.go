@@ -168,7 +168,7 @@ func (s *Store) blobs(h *chain.Header) ([]chain.Blob, error) {
 }
 
 func (s *Store) blob(h *chain.Header, index int, at location) (chain.Blob, error) {
-	b, err := s.segments.read(at, h.Blobs[index])
+	b, err := s.segments.read(at, h.Blobs[index], NoWait)
 	if err == nil {
 		return b, nil
 	}

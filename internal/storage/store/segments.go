@@ -41,6 +41,14 @@ func decodeRecord(data []byte) (chain.Blob, bool) {
 	return b, err == nil && bytes.HasPrefix(data, recordHead(b))
 }
 
+// NoWait marks the opening of a segment for a reader who can be told to try
+// again. A file system that would wait for a free descriptor must fail it instead.
+var NoWait vfs.OpenOption = noWait{}
+
+type noWait struct{}
+
+func (noWait) Apply(vfs.File) {}
+
 // segments is the folder of segment files. One caller at a time may append or
 // roll. A read opens the file by name and shares nothing with them.
 type segments struct {
@@ -157,9 +165,9 @@ func (s *segments) roll() error {
 
 // read returns the blob that ref describes, or ErrDamaged if it is not at its
 // place. A read that the system refused is not ErrDamaged.
-func (s *segments) read(at location, ref chain.BlobRef) (chain.Blob, error) {
+func (s *segments) read(at location, ref chain.BlobRef, options ...vfs.OpenOption) (chain.Blob, error) {
 	data := make([]byte, recordHeadSize+ref.Size)
-	err := s.readAt(data, at)
+	err := s.readAt(data, at, options...)
 	if diskerr.Is(err) {
 		return chain.Blob{}, s.fuse.readFailed(err)
 	}
@@ -172,8 +180,8 @@ func (s *segments) read(at location, ref chain.BlobRef) (chain.Blob, error) {
 	return chain.Blob{}, fmt.Errorf("%w, at byte %d of %s: %w", ErrDamaged, at.Offset, s.path(at.Segment), err)
 }
 
-func (s *segments) readAt(data []byte, at location) error {
-	file, err := s.fs.Open(s.path(at.Segment))
+func (s *segments) readAt(data []byte, at location, options ...vfs.OpenOption) error {
+	file, err := s.fs.Open(s.path(at.Segment), options...)
 	if err != nil {
 		return err
 	}

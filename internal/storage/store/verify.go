@@ -17,7 +17,8 @@ import (
 
 // Verify checks every height of a store that is not open, as [Store.Check] does,
 // and changes nothing. It calls report for each height in order, with nil or
-// what is wrong there. Its own error says why it could not check them all.
+// what is wrong there: [ErrDamaged], [ErrCorrupt] or [diskerr.ErrDevice]. Its
+// own error says why it could not check them all.
 //
 // Looking up each hint of each expired header would take hours for a year of
 // them. So Verify reads the hints once and the headers once, both in the order
@@ -48,7 +49,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 			if !sound {
 				damage = s.Check(from)
 			}
-			if diskerr.Is(damage) {
+			if diskerr.Is(damage) && !errors.Is(damage, diskerr.ErrDevice) {
 				return endedEarly(damage)
 			}
 			report(from, bounds, damage)
