@@ -3,6 +3,8 @@ package chain
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -82,11 +84,14 @@ func (g *Genesis) IssueTicket(operator PrivateKey, name string, key PublicKey) T
 	return t
 }
 
-// VerifyTicket checks that this chain's operator issued t.
+// VerifyTicket checks that this chain's operator issued t, and that t does not have a validator's name.
 func (g *Genesis) VerifyTicket(t Ticket) error {
 	if !isName(t.Name) ||
 		!ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes("ticket", t.payload()), t.Signature[:], zip215) {
 		return errors.New("the ticket was not issued by this chain's operator")
+	}
+	if slices.ContainsFunc(g.Validators, func(v Validator) bool { return v.Name == t.Name }) {
+		return fmt.Errorf("the ticket's name, %s, is a validator's", t.Name)
 	}
 	return nil
 }

@@ -52,8 +52,9 @@ func TestARealLaunchAndALaterFollower(t *testing.T) {
 	load.WaitSaved(30)
 
 	edge := n.Followers[0]
-	barge("add-follower", "--dir", charter, "--operator-key", operatorKey, "--home", string(edge.Dir),
-		"--name", edge.Name, "--region", "tokyo", "--address", edge.P2P, "--api", address(4, 1))
+	barge("keygen", "--home", string(edge.Dir), "--name", edge.Name, "--region", "tokyo", "--address", edge.P2P)
+	barge("ticket", "--dir", charter, "--operator-key", operatorKey, edge.Dir.Path(launch.ContactFile))
+	barge("join", "--home", string(edge.Dir), "--dir", charter, "--api", address(4, 1))
 	n.Start(edge)
 	n.WaitReady(edge)
 	receipts := n.Post(edge, "demo", []byte("from the newcomer"))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,7 @@ func init() {
 	register(keygenCommand)
 	register(genesisCommand)
 	register(joinCommand)
-	register(addFollowerCommand)
+	register(ticketCommand)
 }
 
 func keygenCommand() *cobra.Command {
@@ -27,9 +28,10 @@ func keygenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "keygen",
 		GroupID: groupLaunch,
-		Short:   "Step 1, each validator: make a key",
-		Long: `Keygen makes a validator's private key, which never leaves its home, and a public
-contact.json. Send that to the operator, who runs 'barge genesis'.`,
+		Short:   "Step 1, each node: make a key",
+		Long: `Keygen makes a node's private key, which never leaves its home, and a public
+contact.json. Send that to the operator, who runs 'barge genesis' for the
+validators and 'barge ticket' for a follower.`,
 		Example: "  barge keygen --home alice --name alice --region europe --address alice.example.org:7000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -106,78 +108,83 @@ func isInside(dir, file string) bool {
 }
 
 func joinCommand() *cobra.Command {
-	var flags newHomeFlags
+	var dir home.Dir
+	var folder, api string
 	cmd := &cobra.Command{
 		Use:     "join",
 		GroupID: groupLaunch,
-		Short:   "Step 3, each validator: complete the home",
-		Long: `Join adds the genesis and a configuration to the home that 'barge keygen' began.
-Compare the hash that it prints with the operator's. The chain starts once more
-than two thirds of the validators run.`,
+		Short:   "Step 3, each node: complete the home",
+		Long: `Join adds the genesis, a configuration and a follower's ticket to the home that
+'barge keygen' began. Compare the hash that it prints with the operator's. The
+chain starts once more than two thirds of the validators run.`,
 		Example: "  barge join --home alice --dir charter",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return flags.create(cmd, func(c launch.Charter) (*home.Home, error) { return c.Join(flags.home, flags.api) })
+			charter, err := launch.Read(folder)
+			if err != nil {
+				return err
+			}
+			h, err := charter.Join(dir, folder, api)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s is a %s of %s, whose genesis has the hash %s. Run it with:\n  barge node --home %s\n",
+				h.Config.Name, h.Role(), h.Genesis.ChainID, h.Genesis.Hash(), h.Dir)
+			return nil
 		},
 	}
-	flags.add(cmd)
+	addHomeFlag(cmd, &dir)
+	addCharterFlag(cmd, &folder)
+	cmd.Flags().StringVar(&api, "api", home.DefaultConfig().API.Listen, "the `host:port` on which the node serves HTTP")
 	return cmd
 }
 
-func addFollowerCommand() *cobra.Command {
-	var flags newHomeFlags
-	var self home.Contact
-	var keyFile string
+func ticketCommand() *cobra.Command {
+	var folder, keyFile string
 	cmd := &cobra.Command{
-		Use:     "add-follower",
+		Use:     "ticket CONTACT",
 		GroupID: groupLaunch,
-		Short:   "Any time, the operator: make the home of a new follower",
-		Long: `Add-follower writes a follower's key, ticket and configuration. Copy the home to
-its machine and run it. No other node needs a change or a restart.`,
-		Example: `  barge add-follower --dir charter --operator-key operator.key --home edge-7 \
-    --name edge-7 --region tokyo --address edge-7.example.org:7000`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return flags.create(cmd, func(c launch.Charter) (*home.Home, error) {
-				operator, err := home.ReadKey(cmp.Or(keyFile, filepath.Join(flags.charter, devnet.OperatorKeyFile)))
-				if err != nil {
-					return nil, fmt.Errorf("--operator-key: %w", err)
-				}
-				return c.AddFollower(flags.home, operator, self, flags.api)
-			})
+		Short:   "Step 2 for a follower, at any time, the operator: sign its ticket",
+		Long: `Ticket reads the contact.json that a follower made with 'barge keygen', and adds a
+ticket for that name and public key to the network's folder. Keep the folder: it
+is the record of which names are taken. The follower needs a copy of what 'barge
+genesis' wrote there and of its ticket, and then runs 'barge join'. No other node
+needs a change or a restart.`,
+		Example: "  barge ticket --dir charter --operator-key operator.key contacts/edge-7.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, files []string) error {
+			charter, err := launch.Read(folder)
+			if err != nil {
+				return err
+			}
+			var follower home.Contact
+			if err := home.ReadJSON(files[0], &follower); err != nil {
+				return err
+			}
+			// The followers that 'barge init' made have their tickets only in their homes.
+			if network, err := devnet.Load(folder); err == nil && slices.ContainsFunc(network.Nodes, func(n devnet.Node) bool { return n.Name == follower.Name }) {
+				return fmt.Errorf("%s already has a node named %s: choose another name", folder, follower.Name)
+			}
+			operator, err := home.ReadKey(cmp.Or(keyFile, filepath.Join(folder, devnet.OperatorKeyFile)))
+			if err != nil {
+				return fmt.Errorf("--operator-key: %w", err)
+			}
+			path, err := charter.Admit(folder, operator, follower)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. With it in a copy of the folder, %s can run 'barge join'.\n", path, follower.Name)
+			return nil
 		},
 	}
-	flags.add(cmd)
-	addContactFlags(cmd, &self)
+	addCharterFlag(cmd, &folder)
 	cmd.Flags().StringVar(&keyFile, "operator-key", "", "the operator's key `file` (default: the one that 'barge init' left in --dir)")
 	return cmd
 }
 
-// newHomeFlags are the flags of the commands that make a home from a charter.
-type newHomeFlags struct {
-	home         home.Dir
-	charter, api string
-}
-
-func (f *newHomeFlags) add(cmd *cobra.Command) {
-	addHomeFlag(cmd, &f.home)
-	cmd.Flags().StringVar(&f.charter, "dir", "", "the `folder` with the network's genesis.json and contacts.json")
-	cmd.Flags().StringVar(&f.api, "api", home.DefaultConfig().API.Listen, "the `host:port` on which the node serves HTTP")
+func addCharterFlag(cmd *cobra.Command, folder *string) {
+	cmd.Flags().StringVar(folder, "dir", "", "the `folder` with the network's genesis.json and contacts.json")
 	requireFlags(cmd, "dir")
-}
-
-func (f *newHomeFlags) create(cmd *cobra.Command, create func(launch.Charter) (*home.Home, error)) error {
-	charter, err := launch.Read(f.charter)
-	if err != nil {
-		return err
-	}
-	h, err := create(charter)
-	if err != nil {
-		return err
-	}
-	fmt.Fprintf(cmd.OutOrStdout(), "%s is a %s of %s, whose genesis has the hash %s. Run it with:\n  barge node --home %s\n",
-		h.Config.Name, h.Role(), h.Genesis.ChainID, h.Genesis.Hash(), h.Dir)
-	return nil
 }
 
 func addContactFlags(cmd *cobra.Command, self *home.Contact) {

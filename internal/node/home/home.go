@@ -130,7 +130,7 @@ func (h *Home) check() error {
 		name = h.Genesis.Validators[h.Genesis.IndexOf(h.Key.Public())].Name
 	} else {
 		if err := h.Genesis.VerifyTicket(*h.Ticket); err != nil {
-			return fmt.Errorf("%w: check that %s is this network's", err, GenesisFile)
+			return fmt.Errorf("%w: check that %s is this network's, or ask the operator for a new ticket", err, GenesisFile)
 		}
 		if h.Ticket.Key != h.Key.Public() {
 			return fmt.Errorf("%s is for another key than %s: ask the operator for a new ticket", TicketFile, KeyFile)

@@ -4,7 +4,8 @@
 //  2. The operator assembles a [Charter] from those, and publishes it.
 //  3. Each validator completes its home with [Charter.Join].
 //
-// At any later time the operator can [Charter.AddFollower].
+// A follower can come at any later time. It enrols in the same way, the operator
+// signs its public key with [Charter.Admit], and it joins with that ticket.
 package launch
 
 import (
@@ -20,10 +21,12 @@ import (
 )
 
 const (
-	// ContactFile is the public half of a validator's home before the launch.
+	// ContactFile is the public half of a home that has not joined yet.
 	ContactFile = "contact.json"
 	// ContactsFile lies beside genesis.json, and says where the validators listen.
 	ContactsFile = "contacts.json"
+	// ticketsDir lies there too, and has every ticket that was issued, under its name.
+	ticketsDir = "tickets"
 )
 
 // Rules are the operator's choices in a genesis.
@@ -51,7 +54,7 @@ type Charter struct {
 	Contacts []home.Contact // of the validators
 }
 
-// Enrol makes a validator's key in dir, and writes its public contact beside it.
+// Enrol makes a node's key in dir, and writes its public contact beside it.
 func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 	key := home.NewKey()
 	self.Key = key.Public()
@@ -111,8 +114,9 @@ func Read(dir string) (c Charter, err error) {
 	return c, err
 }
 
-// Join completes the home of a validator that has enrolled. api is where it will serve HTTP.
-func (c Charter) Join(dir home.Dir, api string) (*home.Home, error) {
+// Join completes the home of a node that has enrolled. A follower's ticket must be
+// in the charter's folder. api is where the node will serve HTTP.
+func (c Charter) Join(dir home.Dir, folder, api string) (*home.Home, error) {
 	key, err := home.ReadKey(dir.Path(home.KeyFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no key: name the folder that 'barge keygen' wrote", dir)
@@ -125,24 +129,55 @@ func (c Charter) Join(dir home.Dir, api string) (*home.Home, error) {
 			return h, h.Create()
 		}
 	}
-	return nil, fmt.Errorf("the key in %s is not a validator of %s: ask the operator whether your %s arrived", dir, c.Genesis.ChainID, ContactFile)
-}
-
-// AddFollower writes the whole home of a new follower. Its ticket is all that
-// other nodes need to admit it, so none of them has to be told.
-func (c Charter) AddFollower(dir home.Dir, operator chain.PrivateKey, self home.Contact, api string) (*home.Home, error) {
-	if operator.Public() != c.Genesis.Operator {
-		return nil, fmt.Errorf("that is not the operator key of %s: use the one that the genesis was made with", c.Genesis.ChainID)
+	var self home.Contact
+	var ticket chain.Ticket
+	if err = home.ReadJSON(dir.Path(ContactFile), &self); err == nil {
+		err = home.ReadJSON(ticketPath(folder, self.Name), &ticket)
 	}
-	key := home.NewKey()
-	self.Key = key.Public()
-	if err := self.Validate(); err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("the key in %s is not a validator of %s, and has no ticket (%w): ask the operator whether your %s arrived",
+			dir, c.Genesis.ChainID, err, ContactFile)
+	} else if err != nil {
 		return nil, err
 	}
 	h := c.home(dir, key, self, api)
-	h.Ticket = new(c.Genesis.IssueTicket(operator, self.Name, self.Key))
+	h.Ticket = &ticket
 	return h, h.Create()
 }
+
+// Admit signs a ticket for a follower that has enrolled, and returns its path in
+// the charter's folder. A name that has a ticket there gets no second one. The
+// ticket is all that other nodes need, so none of them has to be told.
+func (c Charter) Admit(folder string, operator chain.PrivateKey, follower home.Contact) (path string, err error) {
+	g := c.Genesis
+	if operator.Public() != g.Operator {
+		return "", fmt.Errorf("that is not the operator key of %s: use the one that the genesis was made with", g.ChainID)
+	}
+	if err := follower.Validate(); err != nil {
+		return "", err
+	}
+	if g.IndexOf(follower.Key) >= 0 {
+		return "", fmt.Errorf("the key of %s is a validator's, which needs no ticket", follower.Name)
+	}
+	ticket := g.IssueTicket(operator, follower.Name, follower.Key)
+	if err := g.VerifyTicket(ticket); err != nil {
+		return "", fmt.Errorf("%w: have the follower choose another", err)
+	}
+	path = ticketPath(folder, follower.Name)
+	var earlier chain.Ticket
+	switch err := home.ReadJSON(path, &earlier); {
+	case err == nil && earlier != ticket:
+		return "", fmt.Errorf("another key has a ticket with the name %s, in %s: have the follower choose another", follower.Name, path)
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return "", err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return "", err
+	}
+	return path, home.WriteJSON(path, ticket)
+}
+
+func ticketPath(folder, name string) string { return filepath.Join(folder, ticketsDir, name+".json") }
 
 func (c Charter) home(dir home.Dir, key chain.PrivateKey, self home.Contact, api string) *home.Home {
 	config := home.DefaultConfig()
