@@ -16,6 +16,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [sync.md](sync.md) | How does a node catch up from peers that may lie? |
 | [return.md](return.md) | What happens when a whole region catches up at once? |
 | [transport.md](transport.md) | What carries a message? |
+| [peer-port.md](peer-port.md) | How does a member get past strangers at the peer port? |
 | [overload.md](overload.md) | Who is served when too much is posted? |
 | **One node** | |
 | [node.md](node.md) | How is its one loop kept free? |

@@ -7,6 +7,8 @@ little can stand between a message and the socket.
 All numbers here are from one shared 32-core VM, over loopback, with other work running. Read them as ratios. They
 come from a throwaway program around `internal/net/p2p` that does no consensus.
 
+Since 2027-01-05 the handshake is Go's own TLS 1.3, without libp2p: [peer-port.md](peer-port.md) says why.
+
 ## What carries a message
 
 30 processes on 8 cores, each sending a vote to the 29 others ten times a second. The session code is the same in

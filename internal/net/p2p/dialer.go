@@ -40,7 +40,12 @@ func (d *dialer) run(ctx context.Context) {
 }
 
 func (d *dialer) complain(err error) {
-	d.network.log.warn("cannot reach a peer; still trying", "peer", d.peer.Name, "address", d.peer.Address, "error", err)
+	// Until a handshake has shown its ticket, a follower's name is only another peer's word.
+	name := d.peer.Key.String()
+	if g := d.network.genesis; g.IndexOf(d.peer.Key) >= 0 {
+		name = g.Validators[g.IndexOf(d.peer.Key)].Name
+	}
+	d.network.log.warn("cannot reach a peer; still trying", "peer", name, "address", d.peer.Address, "error", err)
 }
 
 func (d *dialer) call(ctx context.Context) error {
@@ -55,7 +60,7 @@ func (d *dialer) call(ctx context.Context) error {
 		socket.Close()
 		return nil
 	}
-	return d.network.handshake(ctx, socket, &d.peer.Key)
+	return d.network.handshake(ctx, socket, d.peer.Key, false)
 }
 
 func (d *dialer) needed() bool {

@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
-// A handshake is two or three greetings:
+// After the knock and TLS, a handshake is two or three greetings:
 //
 //	dialer    hello ──▶
 //	acceptor        ◀── hello
@@ -33,6 +34,8 @@ const (
 	otherProtocol refusal = "the two nodes speak different protocols; run the same release on both"
 	otherGenesis  refusal = "the two nodes have different genesis files; copy the network's genesis.json to both"
 	stranger      refusal = "the key is not a validator's and has no valid ticket; ask the operator for one"
+	otherKey      refusal = "the node at the address has another key than the one dialed; check the dialer's contacts"
+	nameTaken     refusal = "another follower with the same name is connected; ask the operator for a ticket with a new name"
 	ownKey        refusal = "the two nodes have the same key; give each its own"
 	banned        refusal = "banned for a few seconds"
 	crowded       refusal = "no room for another follower"
@@ -40,8 +43,22 @@ const (
 	duplicate     refusal = "already connected"
 )
 
+// refusals lists every reason. A knock is refused by a reason's number here, counted from 1.
+var refusals = []refusal{otherProtocol, otherGenesis, stranger, otherKey, nameTaken, ownKey, banned, crowded, restless, duplicate}
+
 // errRefused wraps a peer's refusal.
 var errRefused = errors.New("the peer refused")
+
+// refusedBy logs a peer's refusal, given by its index in refusals, and returns it
+// as an error. The words are always this node's own, since the peer may be anybody.
+func (n *Network) refusedBy(key chain.PublicKey, index int) error {
+	reason := "a reason that this release does not know"
+	if index >= 0 && index < len(refusals) {
+		reason = string(refusals[index])
+	}
+	n.log.warn("a peer refused this node", "key", key, "reason", reason)
+	return fmt.Errorf("%w: %s", errRefused, reason)
+}
 
 // helloOf checks that peers would admit this node.
 func helloOf(cfg Config) (wire.Greeting, error) {
@@ -73,40 +90,17 @@ func identify(g *chain.Genesis, hello *wire.Greeting) error {
 	return nil
 }
 
-func (n *Network) acceptAll() {
-	for n.ctx.Err() == nil {
-		socket, err := n.endpoint.Accept()
-		if err != nil {
-			if n.ctx.Err() == nil {
-				n.log.warn("cannot accept peers", "error", err)
-				sleep(n.ctx, firstRedial) // Most likely the process is out of files.
-			}
-			continue
-		}
-		slot, err := n.handshakes.acquire(n.ctx, 1, func() { socket.Close() })
-		if err != nil {
-			socket.Close()
-			return
-		}
-		n.wg.Go(func() {
-			defer slot.release()
-			if err := n.handshake(n.ctx, socket, nil); err != nil {
-				n.log.Debug("an inbound handshake failed", "from", socket.RemoteAddr(), "error", err)
-			}
-		})
-	}
-}
-
-// handshake turns a socket into a running session, or closes it. dialed is nil if the peer called.
-func (n *Network) handshake(ctx context.Context, socket net.Conn, dialed *chain.PublicKey) error {
+// handshake turns a socket into a running session with the holder of key, or closes it.
+// An inbound socket's knock has been accepted.
+func (n *Network) handshake(ctx context.Context, socket net.Conn, key chain.PublicKey, inbound bool) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	spare := context.AfterFunc(ctx, func() { socket.Close() })
-	l, err := n.endpoint.secure(ctx, socket, dialed)
+	l, err := n.secure(ctx, socket, key, inbound)
 	if err != nil {
 		return err
 	}
-	s, err := n.greet(l, dialed == nil)
+	s, err := n.greet(l, inbound)
 	if reason, ok := errors.AsType[refusal](err); ok {
 		if reason != duplicate {
 			n.log.warn("refused a peer: "+string(reason), "key", l.key, "address", socket.RemoteAddr())
@@ -123,6 +117,18 @@ func (n *Network) handshake(ctx context.Context, socket net.Conn, dialed *chain.
 	return nil
 }
 
+// secure knocks if this node is the dialer, and has each side prove its key.
+func (n *Network) secure(ctx context.Context, socket net.Conn, key chain.PublicKey, inbound bool) (l link, err error) {
+	l = link{socket, socket, key}
+	if !inbound {
+		if l.Conn, err = n.knock(socket, key); err != nil {
+			return l, err
+		}
+	}
+	l.Conn, err = n.identity.secure(ctx, l.Conn, key, inbound)
+	return l, err
+}
+
 func (n *Network) greet(l link, inbound bool) (*session, error) {
 	self := n.Self().Key
 	arbiter := bytes.Compare(self[:], l.key[:]) < 0
@@ -136,7 +142,7 @@ func (n *Network) greet(l link, inbound bool) (*session, error) {
 		return nil, err
 	}
 	if inbound && !arbiter {
-		if err := n.awaitVerdict(l); err != nil {
+		if err := n.awaitVerdict(l, hello.Contact); err != nil {
 			return nil, err
 		}
 	}
@@ -152,9 +158,9 @@ func (n *Network) greet(l link, inbound bool) (*session, error) {
 }
 
 // awaitVerdict answers an arbiter's hello, and waits for its last word.
-func (n *Network) awaitVerdict(l link) error {
+func (n *Network) awaitVerdict(l link, peer wire.Contact) error {
 	n.mu.Lock()
-	err := n.vet(l.key, true)
+	err := n.vet(peer, true)
 	n.mu.Unlock()
 	if err == nil {
 		err = n.sayHello(l)
@@ -181,8 +187,7 @@ func (n *Network) hearHello(l link) (wire.Greeting, error) {
 	case hello.Refusal == string(duplicate):
 		return hello, errors.New(hello.Refusal)
 	case hello.Refusal != "":
-		n.log.warn("a peer refused this node", "key", l.key, "reason", hello.Refusal)
-		return hello, fmt.Errorf("%w: %q", errRefused, hello.Refusal)
+		return hello, n.refusedBy(l.key, slices.Index(refusals, refusal(hello.Refusal)))
 	}
 	hello.Contact.Key = l.key
 	err = identify(n.genesis, &hello)
@@ -195,7 +200,7 @@ func (n *Network) hearHello(l link) (wire.Greeting, error) {
 func (n *Network) admit(l link, hello wire.Greeting, inbound, arbiter bool) (*session, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if err := n.vet(l.key, inbound); err != nil {
+	if err := n.vet(hello.Contact, inbound); err != nil {
 		return nil, err
 	}
 	if old := n.sessions[l.key]; arbiter && old != nil && old.epoch == hello.Epoch {
@@ -207,7 +212,8 @@ func (n *Network) admit(l link, hello wire.Greeting, inbound, arbiter bool) (*se
 }
 
 // vet says whether a peer that belongs to the network is welcome now. n.mu is held.
-func (n *Network) vet(key chain.PublicKey, inbound bool) error {
+func (n *Network) vet(peer wire.Contact, inbound bool) error {
+	key := peer.Key
 	switch {
 	case key == n.Self().Key:
 		return ownKey
@@ -215,16 +221,20 @@ func (n *Network) vet(key chain.PublicKey, inbound bool) error {
 		return banned
 	case n.inbox.swamped(key):
 		return restless
-	case !inbound || n.genesis.IndexOf(key) >= 0:
+	case n.genesis.IndexOf(key) >= 0:
 		return nil
 	}
 	others := 0
 	for other, s := range n.sessions {
-		if s.inbound && other != key && n.genesis.IndexOf(other) < 0 {
+		switch {
+		case other == key:
+		case s.peer.Name == peer.Name:
+			return nameTaken
+		case s.inbound && n.genesis.IndexOf(other) < 0:
 			others++
 		}
 	}
-	if others >= maxFollowers {
+	if inbound && others >= maxFollowers {
 		return crowded
 	}
 	return nil

@@ -3,6 +3,7 @@ package p2p
 import (
 	"errors"
 	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -56,7 +57,7 @@ func TestDialingTheWrongNodeFails(t *testing.T) {
 	t.Parallel()
 	a, b := start(t, validator(0)), start(t, validator(1))
 	a.Dial(wire.Contact{Key: testChain.Validators[2].Key, Address: b.Self().Address})
-	a.expectLog("peer id mismatch")
+	a.expectLog(string(otherKey))
 	a.expectNothing()
 	b.expectNothing()
 }
@@ -144,20 +145,22 @@ func TestFollowersCannotLockValidatorsOut(t *testing.T) {
 func TestIdleSocketsCannotLockValidatorsOut(t *testing.T) {
 	t.Parallel()
 	a, b := start(t, validator(0)), start(t, validator(1))
-	for range maxHandshakes {
+	var idle []net.Conn
+	for range defaultHandshakes / 8 * silentEighths {
 		socket, err := net.Dial("tcp", b.Self().Address)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer socket.Close()
+		idle = append(idle, socket)
 	}
 	if err := (&dialer{network: a.Network, peer: b.Self()}).call(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	b.expect(Connected, a)
-	b.handshakes.mu.Lock()
-	defer b.handshakes.mu.Unlock()
-	if b.handshakes.free > maxHandshakes/2 {
+	halfway := idle[len(idle)/2]
+	halfway.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+	if _, err := halfway.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the validator had to wait for the idle sockets to time out")
 	}
 }

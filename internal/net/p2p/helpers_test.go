@@ -48,7 +48,7 @@ func start(t testing.TB, cfg Config) *node {
 	if cfg.Genesis == nil {
 		cfg.Genesis = testChain.Genesis
 	}
-	cfg.Listen, cfg.Logger = "127.0.0.1:0", slog.New(slog.NewTextHandler(logs, nil))
+	cfg.Listen, cfg.Logger = "127.0.0.1:0", slog.New(slog.NewTextHandler(logs, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	n, err := Listen(cfg)
 	if err != nil {
 		t.Fatal(err)
@@ -114,7 +114,7 @@ func (n *node) impersonate(target *node) link {
 		n.t.Fatal(err)
 	}
 	n.t.Cleanup(func() { socket.Close() })
-	l, err := n.endpoint.secure(n.ctx, socket, &target.key)
+	l, err := n.secure(n.ctx, socket, target.key, false)
 	if err == nil {
 		_, err = n.greet(l, false)
 	}

@@ -5,11 +5,28 @@ import "time"
 // Who gets in.
 const (
 	maxFollowers     = 96 // that have dialed this node; validators are not counted
-	maxHandshakes    = 128
-	handshakeGrace   = time.Second // after which a handshake may have to make room for another
 	handshakeTimeout = 8 * time.Second
 	maxGreeting      = 1024 // bytes
 	banTime          = 10 * time.Second
+)
+
+// Inbound connections that are not sessions yet; see [acceptor].
+const (
+	defaultHandshakes = 1024
+	// The places of each stage, in eighths of Config.MaxHandshakes. The last
+	// eighth is for sockets that have been evicted and are about to be closed.
+	silentEighths, uncheckedEighths, validatorEighths, followerEighths = 3, 1, 2, 1
+
+	knockTimeout = 3 * time.Second
+
+	// How often a stage begins its costly work. A handshake takes about 0.5 ms of a
+	// core. Checking a ticket takes about as long as accepting its connection did,
+	// so a stricter limit would save little, and keep out a new follower that
+	// shares its address with a forger.
+	checkInterval     = 100 * time.Microsecond
+	validatorInterval = 2500 * time.Microsecond
+	followerInterval  = 5 * time.Millisecond
+	burstTime         = 100 * time.Millisecond // how much of its unused time a stage may make up
 )
 
 // Noticing a dead session, and getting a new one. A session survives a stall of

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"sync"
 	"time"
@@ -9,7 +10,7 @@ import (
 
 const quietTime = 10 * time.Second
 
-// quietLogger repeats a warning only every quietTime, so that peers cannot fill the log.
+// quietLogger repeats a message only every quietTime, so that peers cannot fill the log.
 type quietLogger struct {
 	*slog.Logger
 	mu     sync.Mutex
@@ -25,8 +26,10 @@ func newQuietLogger(log *slog.Logger) *quietLogger {
 	return &quietLogger{Logger: cmp.Or(log, slog.New(slog.DiscardHandler)), topics: map[string]topic{}}
 }
 
-// warn takes a message from a fixed set: each is remembered for good.
-func (l *quietLogger) warn(message string, args ...any) {
+func (l *quietLogger) warn(message string, args ...any) { l.rarely(slog.LevelWarn, message, args...) }
+
+// rarely takes a message from a fixed set: each is remembered for good.
+func (l *quietLogger) rarely(level slog.Level, message string, args ...any) {
 	l.mu.Lock()
 	last := l.topics[message]
 	if time.Since(last.logged) < quietTime {
@@ -39,5 +42,5 @@ func (l *quietLogger) warn(message string, args ...any) {
 	if last.skipped > 0 {
 		args = append(args, "similar", last.skipped)
 	}
-	l.Warn(message, args...)
+	l.Log(context.Background(), level, message, args...)
 }

@@ -34,7 +34,9 @@ type Config struct {
 	Self   wire.Contact
 	Listen string // host:port
 	Proxy  string // host:port of a SOCKS5 proxy to dial through, if any
-	Logger *slog.Logger
+	// MaxHandshakes bounds the inbound sockets that are not sessions yet. It is 1,024 if zero, and at least 8.
+	MaxHandshakes int
+	Logger        *slog.Logger
 }
 
 // Counters are totals since [Listen]. Bytes are counted before encryption.
@@ -45,6 +47,7 @@ type Network struct {
 	genesis  *chain.Genesis
 	limits   wire.Limits
 	hello    wire.Greeting // with an epoch that is new at every start
+	identity *identity
 	endpoint *endpoint
 	log      *quietLogger
 
@@ -53,7 +56,6 @@ type Network struct {
 	wg   sync.WaitGroup
 
 	inbox       *inbox
-	handshakes  *budget
 	largeFrames *budget
 	queued      atomic.Int64 // bytes in all outboxes, counting a shared frame once
 
@@ -78,6 +80,10 @@ func Listen(cfg Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	identity, err := newIdentity(cfg.Key)
+	if err != nil {
+		return nil, err
+	}
 	endpoint, err := newEndpoint(cfg)
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for peers on %s: %w", cfg.Listen, err)
@@ -85,9 +91,8 @@ func Listen(cfg Config) (*Network, error) {
 	hello.Contact.Address, hello.Epoch = cmp.Or(hello.Contact.Address, endpoint.Addr().String()), rand.Uint64()
 	limits := wire.LimitsOf(cfg.Genesis)
 	n := &Network{
-		genesis: cfg.Genesis, limits: limits, hello: hello, endpoint: endpoint, log: newQuietLogger(cfg.Logger),
+		genesis: cfg.Genesis, limits: limits, hello: hello, identity: identity, endpoint: endpoint, log: newQuietLogger(cfg.Logger),
 		inbox:       newInbox(),
-		handshakes:  newBudget(maxHandshakes, handshakeGrace),
 		largeFrames: newBudget(max(largeFrameBytes, 3*limits.Largest()), largeFrameGrace),
 		sessions:    map[chain.PublicKey]*session{},
 		lost:        map[chain.PublicKey]uint64{},
@@ -95,7 +100,7 @@ func Listen(cfg Config) (*Network, error) {
 		bans:        map[chain.PublicKey]time.Time{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	n.wg.Go(n.acceptAll)
+	n.wg.Go(newAcceptor(n, cmp.Or(cfg.MaxHandshakes, defaultHandshakes)).run)
 	return n, nil
 }
 

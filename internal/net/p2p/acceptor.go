@@ -1,0 +1,187 @@
+package p2p
+
+import (
+	"context"
+	"crypto/hmac"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// acceptor takes inbound connections through up to three stages:
+//
+//	silent                 until the knock has arrived; shared by address
+//	unchecked              only for a ticket that is new here, until it is checked; shared by address
+//	validators, followers  TLS and the greetings; shared by key, and then by address
+//
+// A stranger never reaches the last stage, and a follower never the validators'.
+// A validator's knock is checked by one comparison, so all that a validator
+// shares with strangers is the moment before its first packet arrives.
+type acceptor struct {
+	network *Network
+
+	silent, unchecked, validators, followers *stage
+	// open has a token for each socket that is in a stage, or evicted and not closed yet.
+	open chan struct{}
+	// proofs has the proof to expect from each validator and each ticket's holder that has called.
+	proofs sync.Map // chain.PublicKey to [32]byte
+}
+
+func newAcceptor(n *Network, sockets int) *acceptor {
+	eighth := max(1, sockets/8)
+	return &acceptor{
+		network:    n,
+		silent:     newStage(silentEighths * eighth),
+		unchecked:  newStage(uncheckedEighths * eighth),
+		validators: newStage(validatorEighths * eighth),
+		followers:  newStage(followerEighths * eighth),
+		open:       make(chan struct{}, 8*eighth),
+	}
+}
+
+func (a *acceptor) run() {
+	n := a.network
+	n.wg.Go(func() { a.unchecked.giveTurns(n.ctx, checkInterval) })
+	n.wg.Go(func() { a.validators.giveTurns(n.ctx, validatorInterval) })
+	n.wg.Go(func() { a.followers.giveTurns(n.ctx, followerInterval) })
+	for n.ctx.Err() == nil {
+		a.open <- struct{}{} // This waits only for evicted sockets to close, never for a peer.
+		socket, err := n.endpoint.Accept()
+		if err != nil {
+			<-a.open
+			if n.ctx.Err() == nil {
+				n.log.warn("cannot accept peers", "error", err)
+				sleep(n.ctx, firstRedial) // Most likely the process is out of files.
+			}
+			continue
+		}
+		n.wg.Go(func() {
+			defer func() { <-a.open }()
+			if err := a.serve(socket.(*net.TCPConn)); err != nil {
+				socket.Close()
+				n.log.rarely(slog.LevelDebug, "an inbound handshake failed", "from", socket.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+// serve turns a socket into a running session.
+func (a *acceptor) serve(socket *net.TCPConn) error {
+	n := a.network
+	site, host := originOf(socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+	knock, err := a.awaitKnock(socket, site, host)
+	if err == nil {
+		err = a.check(knock, site, host)
+	}
+	if reason, ok := errors.AsType[refusal](err); ok {
+		// Nothing of the knock is logged, since a stranger may have written it.
+		n.log.warn("refused a connection: "+string(reason), "address", socket.RemoteAddr())
+		_, _ = socket.Write([]byte{byte(1 + slices.Index(refusals, reason))}) // The caller may have gone.
+	}
+	if err != nil {
+		return err
+	}
+	key, handshakes := knock.Ticket.Key, a.followers
+	if n.genesis.IndexOf(key) >= 0 {
+		handshakes = a.validators
+	}
+	p := handshakes.enter(n.ctx, key, site, host)
+	defer p.leave()
+	if err := p.awaitTurn(); err != nil {
+		return err
+	}
+	if _, err := socket.Write([]byte{accepted}); err != nil {
+		return err
+	}
+	return n.handshake(p.ctx, socket, key, true)
+}
+
+// originOf returns the two groups that an address is charged to. A host is an
+// IPv4 address or an IPv6 /64, and a site is the /24 or /48 around it, because
+// one party easily has all the addresses of such a prefix.
+func originOf(address netip.Addr) (site, host netip.Prefix) {
+	siteBits, hostBits := 48, 64
+	if address = address.Unmap(); address.Is4() {
+		siteBits, hostBits = 24, 32
+	}
+	return netip.PrefixFrom(address, siteBits).Masked(), netip.PrefixFrom(address, hostBits).Masked()
+}
+
+// awaitKnock reads a knock. One that has arrived is read even if the socket is
+// evicted first, so that a busy processor does not cost a member its connection.
+func (a *acceptor) awaitKnock(socket *net.TCPConn, site, host netip.Prefix) (wire.Knock, error) {
+	p := a.silent.enter(a.network.ctx, site, host)
+	defer p.leave()
+	socket.SetReadDeadline(time.Now().Add(knockTimeout))
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(p.ctx, func() {
+		socket.SetReadDeadline(time.Now())
+		close(interrupted)
+	})
+	var data [wire.KnockSize]byte
+	count, err := io.ReadFull(socket, data[:])
+	if !stop() {
+		<-interrupted
+	}
+	if err != nil && !readArrived(socket, data[count:]) {
+		return wire.Knock{}, err
+	}
+	return wire.DecodeKnock(&data), socket.SetReadDeadline(time.Time{})
+}
+
+// readArrived reports whether it could fill a buffer without waiting. It ignores the socket's deadline.
+func readArrived(socket *net.TCPConn, into []byte) (filled bool) {
+	raw, err := socket.SyscallConn()
+	return err == nil && raw.Control(func(descriptor uintptr) {
+		count, _ := syscall.Read(int(descriptor), into)
+		filled = count == len(into)
+	}) == nil && filled
+}
+
+// check accepts a knock that a member made for this node.
+func (a *acceptor) check(knock wire.Knock, site, host netip.Prefix) error {
+	n := a.network
+	switch {
+	case knock.Protocol != wire.Protocol:
+		return otherProtocol
+	case knock.Genesis != n.genesis.Hash():
+		return otherGenesis
+	}
+	proof, err := a.proofOf(knock.Ticket, site, host)
+	if err == nil && !hmac.Equal(proof[:], knock.Proof[:]) {
+		return otherKey
+	}
+	return err
+}
+
+// proofOf returns the proof to expect from a member. It computes that once for each.
+func (a *acceptor) proofOf(ticket chain.Ticket, site, host netip.Prefix) ([32]byte, error) {
+	if proof, known := a.proofs.Load(ticket.Key); known {
+		return proof.([32]byte), nil
+	}
+	n := a.network
+	if n.genesis.IndexOf(ticket.Key) < 0 {
+		p := a.unchecked.enter(n.ctx, site, host)
+		defer p.leave()
+		if err := p.awaitTurn(); err != nil {
+			return [32]byte{}, err
+		}
+		if n.genesis.VerifyTicket(ticket) != nil {
+			return [32]byte{}, stranger
+		}
+	}
+	_, proof, err := n.identity.proofs(ticket.Key)
+	if err == nil {
+		a.proofs.Store(ticket.Key, proof)
+	}
+	return proof, err
+}

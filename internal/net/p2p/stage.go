@@ -1,0 +1,156 @@
+package p2p
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+var errEvicted = errors.New("evicted to make room for another connection")
+
+// stage shares a fixed number of places, and turns at some costly work, among
+// connections. Each connection belongs to a path of nested groups, such as a
+// site and a host in it.
+//
+// Entering never waits. A full stage evicts from the group that holds the most
+// places, at each level of the path, so a group with fewer than another loses
+// none. Turns go round the groups, so each gets as many as any other that waits.
+type stage struct {
+	size    int
+	entered chan struct{}
+
+	mu   sync.Mutex
+	root group
+}
+
+// group is a node in a stage's tree. The leaves are single places.
+type group struct {
+	name          any
+	parent        *group
+	children      []*group // the next to get a turn first
+	held, waiting int      // places below it, and those of them that have not had their turn
+	place         *place   // of a leaf
+}
+
+// place is one connection's share of a stage.
+type place struct {
+	ctx   context.Context // ends when the place is lost or left
+	end   context.CancelCauseFunc
+	turn  chan struct{}
+	stage *stage
+	leaf  *group
+}
+
+func newStage(size int) *stage { return &stage{size: size, entered: make(chan struct{}, 1)} }
+
+// enter takes a place for a connection. Every path in a stage has the same length.
+func (s *stage) enter(ctx context.Context, path ...any) *place {
+	p := &place{stage: s, turn: make(chan struct{})}
+	p.ctx, p.end = context.WithCancelCause(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := &s.root
+	for _, name := range path {
+		if i := slices.IndexFunc(g.children, func(child *group) bool { return child.name == name }); i >= 0 {
+			g = g.children[i]
+		} else {
+			g = g.addChild(name)
+		}
+	}
+	p.leaf = g.addChild(nil)
+	p.leaf.place = p
+	p.leaf.count(1, 1)
+	if s.root.held > s.size {
+		s.root.heaviest().remove(errEvicted)
+	}
+	signal(s.entered)
+	return p
+}
+
+// giveTurns gives one turn in each interval, on average, until ctx ends.
+func (s *stage) giveTurns(ctx context.Context, interval time.Duration) {
+	for due := time.Now().Add(-burstTime); ctx.Err() == nil; {
+		if !s.giveTurn() {
+			select {
+			case <-s.entered:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		due = due.Add(interval + max(0, time.Since(due)-burstTime))
+		if wait := time.Until(due); wait > 0 {
+			sleep(ctx, wait)
+		}
+	}
+}
+
+// giveTurn reports whether any place was waiting.
+func (s *stage) giveTurn() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := &s.root
+	if g.waiting == 0 {
+		return false
+	}
+	for g.place == nil {
+		i := slices.IndexFunc(g.children, func(child *group) bool { return child.waiting > 0 })
+		next := g.children[i]
+		g.children = append(slices.Delete(g.children, i, i+1), next)
+		g = next
+	}
+	g.count(0, -1)
+	close(g.place.turn)
+	return true
+}
+
+func (g *group) addChild(name any) *group {
+	child := &group{name: name, parent: g}
+	g.children = append(g.children, child)
+	return child
+}
+
+// count adds to the counts of g and of the groups around it, and forgets any that becomes empty.
+func (g *group) count(held, waiting int) {
+	for ; g != nil; g = g.parent {
+		g.held, g.waiting = g.held+held, g.waiting+waiting
+		if g.held == 0 && g.parent != nil {
+			g.parent.children = slices.DeleteFunc(g.parent.children, func(child *group) bool { return child == g })
+		}
+	}
+}
+
+// heaviest returns the place to evict. Among equal groups it spares those whose
+// work has begun, so that a crowd of members gets through, and then takes the oldest.
+func (g *group) heaviest() *place {
+	for g.place == nil {
+		g = slices.MaxFunc(g.children, func(a, b *group) int { return cmp.Or(a.held-b.held, a.waiting-b.waiting) })
+	}
+	return g.place
+}
+
+// awaitTurn fails if the place is lost first.
+func (p *place) awaitTurn() error {
+	select {
+	case <-p.turn:
+	case <-p.ctx.Done():
+	}
+	return context.Cause(p.ctx)
+}
+
+// leave gives the place back, unless it has been evicted.
+func (p *place) leave() {
+	p.stage.mu.Lock()
+	defer p.stage.mu.Unlock()
+	p.remove(nil)
+}
+
+// remove needs the stage's lock.
+func (p *place) remove(cause error) {
+	if p.leaf.held > 0 {
+		p.leaf.count(-1, -p.leaf.waiting)
+	}
+	p.end(cause)
+}

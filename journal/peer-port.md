@@ -1,0 +1,49 @@
+# The peer port: telling members from strangers by their first packet
+
+2027-01-05
+
+## The problems
+
+An independent review found three faults in how a node admits its peers.
+
+1. **Silent sockets kept members out.** All callers waited in one line for 128 places, and a holder was evicted after a second. One address with
+   1,400 sockets made that line longer than a dialer's patience of 8 s. Running sessions went on, so nothing showed until validators restarted.
+2. **A clock that was two hours ahead at the start cut a node off for two hours.** libp2p dates a certificate when it is made, and peers check the dates.
+3. **Names and the log.** A stranger could finish TLS with any key and send a "refusal", whose text was logged. A ticket could bear a validator's name or
+   another follower's, and the operator made each follower's private key.
+
+The long runs missed all of it. The simulator has no sockets or certificates, and the test with idle sockets opened exactly 128, once, so the line behind them was empty.
+
+## What we chose
+
+A member proves itself in its first packet, the *knock*, with a MAC under the Diffie-Hellman secret of the two nodes' keys.
+Connections then pass through stages that evict from the heaviest group and never make the accept loop wait. [docs/wire.md](../docs/wire.md#the-knock) has the format and the bounds.
+
+These were reasoned about, and not built:
+
+| Option | Why not |
+|---|---|
+| More places, or a shorter grace | It only raises the number of sockets that a stranger needs |
+| Sharing by address alone | It does nothing for a member behind the strangers' NAT, and each stranger still costs a TLS handshake |
+| Places kept for the validators' known addresses | Addresses change, and the address that a node calls from need not be the one that it listens on |
+| A challenge from the acceptor | It stops replays, but every member would be anonymous for a round trip, in which strangers at its address can evict it |
+| A time in the knock, against replays | Sessions would depend on the wall clock again |
+| A signed knock | Every forged knock in a validator's name would cost a signature check, and validators would queue behind them |
+
+libp2p's handshake checks the dates itself, and we used nothing else of libp2p's networking. Go's TLS with a pinned key is some twenty lines, and took 16 modules out of `go.mod`.
+
+## A wrong guess
+
+A ticket that is new to a node does cost a signature check. We first allowed 1,000 of those a second. With 1,400 sockets forging tickets from the
+follower's own address, each back after 100 ms, a new follower did not get in for 30 s. A check costs about as much as accepting the connection did, so
+the limit saved little. At 10,000 a second the same test lets the follower in within 0.1 s. A faster forger at the same address still lowers its chances.
+
+## Siblings
+
+- **Followers against validators.** A ticket's holder could have filled the handshakes just as a stranger did. Followers and validators now have separate stages, shared by key.
+- **A stranger can also be the one who is called**, since any peer may name any address and key as a place to be fed. So a refusal is logged only in this node's words,
+  TLS's errors are replaced, and a peer that cannot be reached is logged by its key unless it is a validator.
+- **Failed handshakes filled the log at the debug level.** They are now limited like warnings.
+- **Other clocks.** Every timeout, ban and pause in `internal/net/p2p` is on the monotonic clock.
+- **Names.** `barge ticket` keeps a record of names, every node refuses a ticket with a validator's name, and none admits two followers with one name at once.
+  Two followers can still have one name at different nodes if the operator discards that record. Routing goes by key, never by name.
