@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/barge-chain/barge/internal/lab/bench"
 	"github.com/barge-chain/barge/internal/lab/bench/report"
 	"github.com/barge-chain/barge/test/harness"
 )
@@ -54,5 +55,13 @@ func TestBenchCausesFaults(t *testing.T) {
 				t.Errorf("there was no fault:\n%s", r.Text())
 			}
 		})
+	}
+}
+
+func TestTokenHoldersAndARestartedValidatorGetPastStrangers(t *testing.T) {
+	t.Parallel()
+	r := runBench(t, "--seed=1", "--followers=0", "--public", "--strangers=16", "--restarts=1")
+	if len(r.Restarts) != 1 || r.Restarts[0].Voted == bench.Never {
+		t.Errorf("the validator did not vote again:\n%s", r.Text())
 	}
 }

@@ -27,6 +27,8 @@ type benchFlags struct {
 	reportFlags
 	plan                                  bench.Plan
 	network, binary, host, startAt, token string
+	public                                bool
+	strangers                             int
 }
 
 func benchCommand() *cobra.Command {
@@ -45,6 +47,7 @@ with its --host and the same other flags, then 'barge bench report'.`,
 		Example: `  barge bench --validators 16 --followers 16 --posts 1000
   barge bench --saturate --duration 10m
   barge bench --proposer-fault freeze --posts 1000
+  barge bench --public --strangers 64 --restarts 3 --posts 1000
   barge bench --network net/network.json --host 192.0.2.7 --seed 1 --start-at 2030-01-01T12:00:00Z --out run1`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -62,7 +65,7 @@ with its --host and the same other flags, then 'barge bench report'.`,
 		},
 	}
 	f.add(cmd)
-	cmd.AddCommand(benchReportCommand())
+	cmd.AddCommand(benchReportCommand(), benchStrangersCommand())
 	return cmd
 }
 
@@ -85,6 +88,9 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	seconds(&p.FaultEvery, "fault-every", 20*time.Second, "time between proposer faults; each lasts half of it")
 	flags.IntVar(&p.KillValidators, "kill-validators", 0, "kill this many validators at once, for good")
 	seconds(&p.KillAt, "kill-at", 20*time.Second, "when to kill them")
+	flags.IntVar(&p.Restarts, "restarts", 0, "after the load, kill and restart a validator this many times, and time its first vote")
+	flags.BoolVar(&f.public, "public", false, "give the nodes the API's default limits, and post with a token")
+	flags.IntVar(&f.strangers, "strangers", 0, "attack both ports of every node from this many loopback addresses")
 	flags.StringVar(&f.network, "network", "", "the network.json `file` of a running network, beside its genesis.json")
 	flags.StringVar(&f.binary, "binary", "", "the `program` that runs the nodes, such as an older barge (default this one)")
 	flags.StringVar(&f.token, "token", "", "for posting to other machines; it must allow every namespace")
@@ -98,6 +104,10 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("posts", "duration")
 	cmd.MarkFlagsMutuallyExclusive("network", "dir")
 	cmd.MarkFlagsMutuallyExclusive("network", "binary")
+	for _, ofOneMachine := range []string{"public", "strangers", "restarts"} {
+		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "network")
+		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "host")
+	}
 }
 
 // complete checks the flags against each other, and fills in the plan.
@@ -152,6 +162,11 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
+	if f.public {
+		if f.token, err = makePublic(network); err != nil {
+			return fmt.Errorf("--public: %w", err)
+		}
+	}
 	nodes, err := localNodes(network, f.host)
 	if err != nil {
 		return err
@@ -197,7 +212,7 @@ func (f *benchFlags) measure(cmd *cobra.Command, network *devnet.Network, fleet 
 	cmd.PrintErrf("Measuring %d validators and %d followers for %.0f s from %s.\n",
 		len(network.Validators()), len(network.Followers()), f.plan.Length(), f.plan.Start)
 	stop := showSeconds("seconds", f.plan.Start.Std().Add(f.plan.Length().Duration()))
-	record, err := bench.Run(cmd.Context(), f.plan, bench.Site{Network: network, Host: f.host, Token: f.token, Fleet: fleet})
+	record, err := f.play(cmd, bench.Site{Network: network, Host: f.host, Token: f.token, Fleet: fleet})
 	stop()
 	if err != nil {
 		return err
@@ -212,6 +227,16 @@ func (f *benchFlags) measure(cmd *cobra.Command, network *devnet.Network, fleet 
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Recorded %d posts and %d blocks.\n", len(record.Posts), len(record.Blocks))
 	return failure(record.Failures)
+}
+
+func (f *benchFlags) play(cmd *cobra.Command, site bench.Site) (record *bench.Record, err error) {
+	if f.strangers == 0 {
+		return bench.Run(cmd.Context(), f.plan, site)
+	}
+	// They come once the run is watching the nodes, which they might otherwise prevent.
+	from := f.plan.Start.Std().Add(time.Second - bench.LeadIn(site.Genesis))
+	attackErr := amidStrangers(cmd, site.Network, f.strangers, from, func() { record, err = bench.Run(cmd.Context(), f.plan, site) })
+	return record, cmp.Or(err, attackErr)
 }
 
 // secondsFlag reads a duration into [bench.Seconds].

@@ -41,6 +41,8 @@ type Plan struct {
 	// KillValidators is how many validators die for good at KillAt.
 	KillValidators int     `json:"kill_validators"`
 	KillAt         Seconds `json:"kill_at"`
+	// Restarts is how many times a validator is killed and restarted once the load has ended.
+	Restarts int `json:"restarts"`
 }
 
 // Validate says what is wrong with p, in the words of the command line.
@@ -60,12 +62,16 @@ func (p Plan) Validate() error {
 		return errors.New("--fault-every must be positive and shorter than the run")
 	case p.KillValidators < 0 || p.KillValidators > 0 && (p.KillAt < 0 || p.KillAt >= p.Length()):
 		return errors.New("--kill-validators must be positive, and --kill-at within the run")
+	case p.Restarts < 0 || p.Restarts > 0 && p.KillValidators > 0:
+		return errors.New("--restarts must be positive, and does not go with --kill-validators")
 	}
 	return nil
 }
 
 // HasFaults reports whether the run needs control over the nodes' processes.
-func (p Plan) HasFaults() bool { return p.ProposerFault != "" || p.KillValidators > 0 }
+func (p Plan) HasFaults() bool {
+	return p.ProposerFault != "" || p.KillValidators > 0 || p.Restarts > 0
+}
 
 // Schedule returns the posts whose waits are measured, on all hosts together.
 func (p Plan) Schedule() (posts []traffic.Post) {

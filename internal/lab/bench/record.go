@@ -28,12 +28,13 @@ type Record struct {
 	MaxBlobs int     `json:"max_blobs"` // in a block
 	AllNodes int     `json:"all_nodes"` // on all hosts
 
-	Posts  []Post  `json:"posts"`
-	Flood  []Post  `json:"flood"`
-	Reads  Reads   `json:"reads"`
-	Blocks []Block `json:"blocks"`
-	Nodes  []*Log  `json:"nodes"`
-	Faults []Fault `json:"faults"`
+	Posts    []Post    `json:"posts"`
+	Flood    []Post    `json:"flood"`
+	Reads    Reads     `json:"reads"`
+	Blocks   []Block   `json:"blocks"`
+	Nodes    []*Log    `json:"nodes"`
+	Faults   []Fault   `json:"faults"`
+	Restarts []Restart `json:"restarts"`
 	// Failures are the first wrong answers. Any one fails the run.
 	Failures []string `json:"failures"`
 }

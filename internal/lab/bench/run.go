@@ -102,6 +102,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	r.checkProcesses()
 	stopWatching()
 	watchers.Wait()
+	r.restartValidators(ctx)
 
 	r.record.Blocks = r.ledger.summary(plan.Start)
 	return &r.record, ctx.Err()

@@ -44,11 +44,7 @@ func (r *run) collectTrace(node *local, after int64) int64 {
 	if node.admin == "" || node.log.Role != home.Validator {
 		return after
 	}
-	var events []trace.Event
-	if text, ok := node.fetch(fmt.Sprintf("http://%s/debug/trace?after=%d", node.admin, after)); !ok || json.Unmarshal(text, &events) != nil {
-		return after
-	}
-	for _, e := range events {
+	for _, e := range node.traceAfter(after) {
 		after = e.At
 		kept := Event{At: secondsOf(time.Unix(0, e.At).Sub(r.plan.Start.Std())), Kind: replica.EventKind(e.Kind), Height: e.Height, Round: e.Round}
 		switch kept.Kind {
@@ -61,6 +57,14 @@ func (r *run) collectTrace(node *local, after int64) int64 {
 		node.log.Trace = append(node.log.Trace, kept)
 	}
 	return after
+}
+
+// traceAfter returns nothing if the node is down.
+func (l *local) traceAfter(after int64) (events []trace.Event) {
+	if text, ok := l.fetch(fmt.Sprintf("http://%s/debug/trace?after=%d", l.admin, after)); !ok || json.Unmarshal(text, &events) != nil {
+		return nil
+	}
+	return events
 }
 
 func (l *local) fetch(url string) ([]byte, bool) {

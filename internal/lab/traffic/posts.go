@@ -97,6 +97,14 @@ func Backlog(seed uint64, lane int) iter.Seq[Post] {
 	}
 }
 
+// Namespaces lists every namespace that is posted in, the busiest sequencer's first.
+func Namespaces() (all []chain.Namespace) {
+	for sequencer := range Sequencers {
+		all = append(all, namespaceOf(sequencer))
+	}
+	return append(all, FloodNamespace)
+}
+
 func namespaceOf(sequencer int) chain.Namespace {
 	return chain.Namespace(fmt.Sprintf("rollup-%02d", sequencer))
 }

@@ -28,10 +28,11 @@ type Report struct {
 
 	Waits
 	Chain
-	Reads  Reads         `json:"reads"`
-	Usage  []Usage       `json:"usage"`
-	Stages []StageSplit  `json:"stages"`
-	Faults []bench.Fault `json:"faults"`
+	Reads    Reads           `json:"reads"`
+	Usage    []Usage         `json:"usage"`
+	Stages   []StageSplit    `json:"stages"`
+	Faults   []bench.Fault   `json:"faults"`
+	Restarts []bench.Restart `json:"restarts"`
 	// SealToCommit spans two machines' clocks, and covers every height on every validator that no fault hit.
 	SealToCommit Spread `json:"seal_to_commit"`
 
@@ -58,7 +59,7 @@ func New(records []*bench.Record) (*Report, error) {
 		return nil, err
 	}
 	report := &Report{
-		Plan: r.Plan, Hosts: len(records), Nodes: len(r.Nodes), Length: r.length, Faults: r.Faults,
+		Plan: r.Plan, Hosts: len(records), Nodes: len(r.Nodes), Length: r.length, Faults: r.Faults, Restarts: r.Restarts,
 		Failures: slices.Concat(r.Failures, r.omissions(), r.forks()),
 		Chain:    r.chain(), Reads: r.reads(), posts: r.againstIdeal(),
 	}
@@ -104,7 +105,7 @@ func merge(records []*bench.Record) (*run, error) {
 func (r *run) add(record *bench.Record) {
 	r.Posts, r.Flood = append(r.Posts, record.Posts...), append(r.Flood, record.Flood...)
 	r.Nodes, r.Faults = append(r.Nodes, record.Nodes...), append(r.Faults, record.Faults...)
-	r.Failures = append(r.Failures, record.Failures...)
+	r.Restarts, r.Failures = append(r.Restarts, record.Restarts...), append(r.Failures, record.Failures...)
 	for micros, n := range record.Reads.Micros {
 		r.Reads.Micros[micros] += n
 	}

@@ -45,6 +45,9 @@ func (r *Report) figures() table {
 	if r.Plan.KillValidators > 0 {
 		t.add("recovery", r.Recovery)
 	}
+	for _, restart := range r.Restarts {
+		t.add("restart_to_vote", restart.Voted)
+	}
 	t.add("failures", len(r.Failures))
 	return t
 }
