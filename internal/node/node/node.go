@@ -78,7 +78,7 @@ func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	defer closeInto(&err, signingLog)
 	if n.network, err = p2p.Listen(p2p.Config{
 		Genesis: h.Genesis, Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Logger: n.log,
-		Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy,
+		Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy, MaxHandshakes: n.files.Handshakes,
 	}); err != nil {
 		return err
 	}
