@@ -113,7 +113,9 @@ func TestAStrangerKeepsNoProbeAndNoTokenOutAtItsOwnAddress(t *testing.T) {
 		wantServed(t, node, attacker, postOf(full(1), bearer), time.Second)
 
 		newcomer := open(node, attacker, "")
-		hold(node, 1000, hogs()["a blob never read"], func(int) string { return attacker })
+		for range 1000 { // One by one, since until its header is parsed each competes with the newcomer.
+			hold(node, 1, hogs()["a blob never read"], func(int) string { return attacker })
+		}
 		if status := statusOf(newcomer, postOf(full(2), bearer)); status != http.StatusOK {
 			t.Errorf("a connection that showed its token late got %d", status)
 		}
