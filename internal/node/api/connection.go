@@ -29,6 +29,9 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		limitUnsent(tcp)
+	}
 	c := &connection{Conn: socket, limits: l.limits, stranger: strangerAt(socket.RemoteAddr())}
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(l.stopping, connectionKey{}, c))
 	c.caller, c.purpose = c.stranger, connecting

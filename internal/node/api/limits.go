@@ -66,7 +66,7 @@ func newLimits(cfg Config) *limits {
 		connections: fair.NewPool(cmp.Or(cfg.MaxConnections, DefaultMaxConnections)),
 		answers:     fair.NewPool(maxAnswers),
 		postBytes:   fair.NewPool(max(minPostBytes, minPostBlocks*cfg.Genesis.MaxBlockBytes())),
-		reads:       fair.NewTurns(max(1, runtime.GOMAXPROCS(0)/2), cfg.ReadsPerSecond),
+		reads:       fair.NewTurns(runtime.GOMAXPROCS(0), cfg.ReadsPerSecond),
 		others:      fair.NewTurns(max(1, runtime.GOMAXPROCS(0)/4), othersPerSecond),
 		// This leaves the largest batch room for the framing of chunks and of TLS.
 		requestBytes: int64(max(minRequestBytes, batchLimit(cfg.Genesis)*5/4)),

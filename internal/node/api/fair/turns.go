@@ -34,7 +34,8 @@ type Turn struct {
 	turns   *Turns
 	client  Client
 	granted chan struct{}
-	began   time.Time
+	// The holder resumes a while after the grant if the processors are busy.
+	grantedAt, resumedAt time.Time
 }
 
 // NewTurns allows a number of turns at once, and each client a limit of turns a second. Zero is no limit.
@@ -51,7 +52,8 @@ func (ts *Turns) Take(ctx context.Context, client Client, deadline time.Time) *T
 		ts.free--
 		e.count++
 		ts.mu.Unlock()
-		turn.began = time.Now()
+		turn.grantedAt = time.Now()
+		turn.resumedAt = turn.grantedAt
 		return turn
 	}
 	turn.granted = make(chan struct{})
@@ -63,7 +65,7 @@ func (ts *Turns) Take(ctx context.Context, client Client, deadline time.Time) *T
 	defer timeout.Stop()
 	select {
 	case <-turn.granted:
-		turn.began = time.Now()
+		turn.resumedAt = time.Now()
 		return turn
 	case <-timeout.C:
 	case <-ctx.Done():
@@ -83,14 +85,17 @@ func (ts *Turns) Take(ctx context.Context, client Client, deadline time.Time) *T
 }
 
 // End charges the client for the turn, and starts the next. Call it once.
+//
+// The client's share pays for all the time that nobody else could have the turn. If some of that
+// went uncharged, a flood could fill the turns and still seem to use less than a modest client.
+// Its limit pays only for the time that it worked.
 func (t *Turn) End() {
-	// A turn may have spanned a pause of the whole process, which is not the client's doing.
-	took, ts := min(time.Since(t.began), period), t.turns
+	now, ts := time.Now(), t.turns
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	e := ts.open(t.client)
-	e.add((took + overhead).Microseconds())
-	e.count += int(took / standardTurn)
+	e.add((min(now.Sub(t.grantedAt), period) + overhead).Microseconds()) // A longer turn spanned a pause of the process.
+	e.count += int(now.Sub(t.resumedAt) / standardTurn)
 	ts.free++
 	ts.grant()
 }
@@ -109,7 +114,9 @@ func (ts *Turns) grant() {
 			return
 		}
 		least.count++
-		close(least.queue.Remove(least.queue.Front()).(*Turn).granted)
+		turn := least.queue.Remove(least.queue.Front()).(*Turn)
+		turn.grantedAt = time.Now()
+		close(turn.granted)
 		if least.queue.Len() == 0 {
 			delete(ts.waiting, least)
 		}
