@@ -107,6 +107,14 @@ func TestUnknownData(t *testing.T) {
 		if _, err := r.await(n, node, unknown); !errors.Is(err, client.ErrNotFound) {
 			t.Errorf("what was never posted: %v", err)
 		}
+		// A pointer that meant nothing still does once somebody has posted its bytes.
+		later := r.save(t, n, node, []byte("later"))
+		if _, err := r.await(n, node, slices.Concat(real[:10], later[10:])); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("what was posted at a later height: %v", err)
+		}
+		if _, err := r.get(n.Context(), r.url(node)+"-other", real); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("what was posted in another namespace: %v", err)
+		}
 		future[2] = 1 // The height's highest byte.
 		if _, err := r.get(n.Context(), r.url(node), future); !errors.Is(err, client.ErrUnavailable) || r.givesUp(err) {
 			t.Errorf("a height still to come: %v", err)

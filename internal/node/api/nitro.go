@@ -185,7 +185,7 @@ func (s *server) nitroRecover(r *http.Request, call rpcCall, payload, preimages 
 		return err
 	}
 	certificate := message[min(nitroHeaderSize, len(message)):]
-	return s.followPointer(r.Context(), certificate, func(data []byte, _ chain.Hash, _ chain.Time) error {
+	return s.followPointer(r, certificate, func(data []byte, _ chain.Hash, _ chain.Time) error {
 		result := map[string]any{}
 		if payload {
 			result["Payload"] = data

@@ -6,10 +6,15 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"golang.org/x/crypto/sha3"
+
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -33,8 +38,10 @@ type rpcReply struct {
 	}
 }
 
-func nitro(node *apitest.Node, body []byte) (reply rpcReply) {
-	must(0, json.Unmarshal(ask(node, "POST /nitro/a", body).body, &reply))
+func nitro(node *apitest.Node, body []byte) rpcReply { return nitroIn(node, "a", body) }
+
+func nitroIn(node *apitest.Node, namespace string, body []byte) (reply rpcReply) {
+	must(0, json.Unmarshal(ask(node, "POST /nitro/"+namespace, body).body, &reply))
 	return reply
 }
 
@@ -69,6 +76,94 @@ func TestRollupsHearAbsentOnlyForWhatNeverExisted(t *testing.T) {
 		time.Sleep(retention)
 		want(node, pointer, client.ErrExpired)
 		want(behind, pointer, client.ErrUnavailable)
+	})
+}
+
+// wantMeaning reads a pointer in every way that there is, and wants either the bytes or a refusal.
+func wantMeaning(t *testing.T, node *apitest.Node, namespace, pointer string, data []byte, code client.Code) {
+	t.Helper()
+	status := http.StatusOK
+	if data == nil {
+		status = code.Status()
+	}
+	if a := ask(node, "GET /altda/"+namespace+"/get/"+pointer, nil); a.StatusCode != status || data != nil && !bytes.Equal(a.body, data) {
+		t.Errorf("%.22s in %s: Alt-DA got %d %.100s, want %d", pointer, namespace, a.StatusCode, a.body, status)
+	}
+	for _, method := range []string{"recoverPayload", "collectPreimages", "recoverPayloadAndPreimages"} {
+		reply := nitroIn(node, namespace, recoverCall(method, pointer))
+		got, gotCode := reply.Result.Payload, client.Code("")
+		for _, preimage := range reply.Result.Preimages[3] {
+			got = preimage
+		}
+		if reply.Error != nil {
+			gotCode = reply.Error.Data.Code
+		}
+		if !bytes.Equal(got, data) || gotCode != code {
+			t.Errorf("%.22s in %s: %s got %q and %q, want %q and %q", pointer, namespace, method, got, gotCode, data, code)
+		}
+	}
+}
+
+func TestAPointerHasOneMeaningForAllTime(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, archive := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Archive = true })
+		data := []byte("a frame")
+		at := func(height uint64) string { return fmt.Sprintf("0x0162%016x%s", height, chain.Sum(data)) }
+
+		must(node.Post(ctx, "a", []byte("something else")))
+		wantMeaning(t, node, "a", at(1), nil, client.ErrNotFound)
+		elsewhere := must(node.Post(ctx, "b", data)).Height
+		posted := must(node.Post(ctx, "a", data)).Height
+		future := posted + 20
+		wantMeaning(t, node, "a", at(posted), data, "")
+		wantMeaning(t, node, "a", at(future), nil, client.ErrUnavailable)
+		wantNothingElse := func(node *apitest.Node) {
+			t.Helper()
+			for _, height := range []uint64{0, 1, elsewhere, posted + 1} {
+				wantMeaning(t, node, "a", at(height), nil, client.ErrNotFound)
+			}
+			wantMeaning(t, node, "b", at(posted), nil, client.ErrNotFound)
+		}
+		wantNothingElse(node)
+
+		// Expiry hides the bytes, and a later copy does not bring them back. What was nothing stays nothing.
+		time.Sleep(2 * retention)
+		must(node.Post(ctx, "c", data))
+		wantMeaning(t, node, "a", at(posted), nil, client.ErrExpired)
+		wantMeaning(t, archive, "a", at(posted), data, "")
+		for _, node := range []*apitest.Node{node, archive} {
+			wantNothingElse(node)
+			wantMeaning(t, node, "a", at(future), nil, client.ErrNotFound)
+		}
+	})
+}
+
+func TestAPointerToAHeightStillToComeIsDecidedByThatBlock(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, data := n.Add(), []byte("a frame")
+		at := func(height uint64) string { return fmt.Sprintf("0x0162%016x%s", height, chain.Sum(data)) }
+		var readers sync.WaitGroup
+		readers.Go(func() { wantMeaning(t, node, "a", at(1), nil, client.ErrNotFound) })
+		readers.Go(func() { wantMeaning(t, node, "a", at(2), data, "") })
+		readers.Go(func() { wantMeaning(t, node, "a", at(3), nil, client.ErrNotFound) })
+		time.Sleep(time.Second)
+		must(node.Post(t.Context(), "a", data))
+		readers.Wait()
+	})
+}
+
+func TestOtherTypesOfCommitmentNeverMeanBytes(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, data := n.Add(), []byte("a frame")
+		pointer := fmt.Sprintf("%#x", ask(node, "POST /altda/a/put", data).want(t, http.StatusOK).body)
+		keccak := sha3.NewLegacyKeccak256()
+		keccak.Write(data)
+		for _, other := range []string{
+			fmt.Sprintf("0x00%x", keccak.Sum(nil)), "0x00" + chain.Sum(data).String(),
+			"0x010c" + pointer[6:], pointer + "00", pointer[:len(pointer)-2],
+		} {
+			wantMeaning(t, node, "a", other, nil, client.ErrInvalid)
+		}
 	})
 }
 
