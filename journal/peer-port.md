@@ -35,7 +35,7 @@ libp2p's handshake checks the dates itself, and we used nothing else of libp2p's
 ## A wrong guess
 
 A ticket that is new to a node does cost a signature check. We first allowed 1,000 of those a second. With 1,400 sockets forging tickets from the
-follower's own address, each back after 100 ms, a new follower did not get in for 30 s. A check costs about as much as accepting the connection did, so
+follower's own address, each back after 100 ms, a new follower did not get in for 30 s. A check costs 26 µs, and the connection that brought it 72 µs at its two ends, so
 the limit saved little. At 10,000 a second the same test lets the follower in within 0.1 s. A faster forger at the same address still lowers its chances.
 
 ## Siblings
@@ -43,7 +43,7 @@ the limit saved little. At 10,000 a second the same test lets the follower in wi
 - **Followers against validators.** A ticket's holder could have filled the handshakes just as a stranger did. Followers and validators now have separate stages, shared by key.
 - **A stranger can also be the one who is called**, since any peer may name any address and key as a place to be fed. So a refusal is logged only in this node's words,
   TLS's errors are replaced, and a peer that cannot be reached is logged by its key unless it is a validator.
-- **Failed handshakes filled the log at the debug level.** They are now limited like warnings.
+- **Failed handshakes filled the log at the debug level.** They are now limited like warnings. At the API they also quoted the client, and are no longer logged.
 - **Other clocks.** Every timeout, ban and pause in `internal/net/p2p` is on the monotonic clock.
 - **Names.** `barge ticket` keeps a record of names, every node refuses a ticket with a validator's name, and none admits two followers with one name at once.
   Two followers can still have one name at different nodes if the operator discards that record. Routing goes by key, never by name.

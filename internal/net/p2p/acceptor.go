@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -151,6 +152,8 @@ func readArrived(socket *net.TCPConn, into []byte) (filled bool) {
 func (a *acceptor) check(knock wire.Knock, site, host netip.Prefix) error {
 	n := a.network
 	switch {
+	case !strings.HasPrefix(knock.Protocol, "/barge/"):
+		return errors.New("the first bytes are not a knock") // A port scanner is not worth a warning.
 	case knock.Protocol != wire.Protocol:
 		return otherProtocol
 	case knock.Genesis != n.genesis.Hash():

@@ -19,7 +19,7 @@ const (
 
 	knockTimeout = 3 * time.Second
 
-	// How often a stage begins its costly work. A handshake takes about 0.5 ms of a
+	// How often a stage begins its costly work. A handshake takes about 0.3 ms of a
 	// core. Checking a ticket takes about as long as accepting its connection did,
 	// so a stricter limit would save little, and keep out a new follower that
 	// shares its address with a forger.

@@ -13,6 +13,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -77,7 +78,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 		Handler:           s.handler(),
 		ConnContext:       func(_ context.Context, conn net.Conn) context.Context { return unwrap(conn).ctx },
 		ConnState:         conns.track,
-		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:          log.New(ownFaults{cfg.Logger}, "", 0),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestTimeout,

@@ -71,3 +71,20 @@ func TestUnderTLSEachRequestHasItsOwnBudget(t *testing.T) {
 		}
 	})
 }
+
+func TestAFailedHandshakeWritesNothingInTheLog(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		certFile, keyFile := filepath.Join(t.TempDir(), "crt"), filepath.Join(t.TempDir(), "key")
+		roots := apitest.WriteCertificate(certFile, keyFile)
+		node := n.Add(func(c *api.Config) {
+			c.Logger = slog.New(slog.NewTextHandler(faultLog{t}, &slog.HandlerOptions{Level: slog.LevelDebug}))
+			c.TLS = must(api.LoadTLS(certFile, keyFile, c.Logger))
+			c.TLS.NextProtos = []string{"http/1.1"}
+		})
+		conn := tls.Client(open(node, attacker, ""), &tls.Config{RootCAs: roots, ServerName: "127.0.0.1", NextProtos: []string{"graffiti"}})
+		if conn.Handshake() == nil {
+			t.Error("the handshake succeeded")
+		}
+		synctest.Wait()
+	})
+}
