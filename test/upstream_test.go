@@ -19,8 +19,8 @@ import (
 	"github.com/barge-chain/barge/internal/net/p2p"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/node/home"
-	"github.com/barge-chain/barge/internal/protocol/pool"
-	"github.com/barge-chain/barge/internal/protocol/queue"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
 	"github.com/barge-chain/barge/test/harness"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
-	"github.com/barge-chain/barge/internal/protocol/rota"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
 const batchBytes = 32 << 20
@@ -17,19 +17,19 @@ const batchBytes = 32 << 20
 // mint makes one batch of blocks after another.
 type mint struct {
 	Options
-	g       *chain.Genesis
-	homes   []*home.Home
-	rota    *rota.Rota
-	heard   chain.Set // the validators that took part
-	signers chain.Set // a quorum of them
-	tip     chain.Anchor
+	g        *chain.Genesis
+	homes    []*home.Home
+	schedule *proposers.Schedule
+	heard    chain.Set // the validators that took part
+	signers  chain.Set // a quorum of them
+	tip      chain.Anchor
 }
 
 // newMint leaves out the validators that are behind, as if they had always been
 // off, unless the quorum needs them.
 func newMint(homes []*home.Home, o Options) *mint {
 	g := homes[0].Genesis
-	m := &mint{Options: o, g: g, homes: homes, rota: rota.New(g), tip: g.Anchor()}
+	m := &mint{Options: o, g: g, homes: homes, schedule: proposers.New(g), tip: g.Anchor()}
 	for _, current := range []bool{true, false} {
 		for i, h := range homes[:len(g.Validators)] {
 			needed := !g.IsQuorum(g.Power(m.signers))
@@ -55,11 +55,11 @@ func (m *mint) next() []chain.Block {
 	for i := range headers {
 		headers[i] = m.g.Extend(m.tip, chain.Header{
 			Time:     m.tip.Time.Add(m.g.BlockInterval.Duration),
-			Proposer: m.rota.Order(m.tip.Height + 1).Proposer(0),
+			Proposer: m.schedule.Order(m.tip.Height + 1).Proposer(0),
 			Heard:    m.heard,
 			Blobs:    refs[i],
 		})
-		m.rota.Add(headers[i])
+		m.schedule.Add(headers[i])
 		m.tip = headers[i].Anchor()
 	}
 	blocks := make([]chain.Block, n)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/shard"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 )
 
 // These are messages that are valid, and cost their receiver far more than their sender.

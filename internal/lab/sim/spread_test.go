@@ -10,8 +10,8 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/replica"
-	"github.com/barge-chain/barge/internal/protocol/shard"
 )
 
 var shardArrival = regexp.MustCompile(`(\w+) <- \w+  shard (\d+) of blob (\w+)`)

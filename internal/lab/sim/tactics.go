@@ -9,9 +9,9 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/pool"
-	"github.com/barge-chain/barge/internal/protocol/queue"
-	"github.com/barge-chain/barge/internal/protocol/shard"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
 )
 
 var tactics = map[string]tactic{

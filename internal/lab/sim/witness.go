@@ -7,8 +7,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
-	"github.com/barge-chain/barge/internal/protocol/rota"
 )
 
 // streamBudget is the most that a node may hold of uncommitted streams: 16 MiB for every six blobs of a block.
@@ -247,8 +247,8 @@ func (x *witness) anchor(height uint64) (chain.Anchor, bool) {
 }
 
 // order returns who proposes at a height.
-func (x *witness) order(height uint64) rota.Order {
-	r := rota.New(x.world.chain.Genesis)
+func (x *witness) order(height uint64) proposers.Order {
+	r := proposers.New(x.world.chain.Genesis)
 	for below := uint64(1); below < height && x.headers[below] != nil; below++ {
 		r.Add(x.headers[below])
 	}

@@ -3,6 +3,8 @@ package catchup
 import (
 	"cmp"
 	"slices"
+
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // commitBlocks hands over the blocks that follow the tip, a batch at a time.
@@ -41,9 +43,9 @@ func (s *Syncer) requestBlocks() {
 		if p.claim >= want.first {
 			reach = p.claim
 		}
-		timeout := patience
+		timeout := timing.SyncTimeout
 		if s.target.height <= s.tip+2 {
-			reach, timeout = min(reach, s.tip+2), hedge
+			reach, timeout = min(reach, s.tip+2), timing.SyncHedge
 		}
 		if p.claim > s.tip+1 {
 			// The peer will have more by the time that it is asked. A node that got only

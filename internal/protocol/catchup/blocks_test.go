@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 const smallTip = 2000
@@ -33,7 +34,7 @@ func TestFetchesFromSeveralPeersAtOnce(t *testing.T) {
 
 func TestSlowChecksDoNotShrinkThePipeline(t *testing.T) {
 	w := newWorld(t, full(), honest(4)...)
-	w.checking = 2 * prompt
+	w.checking = 2 * timing.SyncPrompt
 	w.reach(300, 40*time.Second) // Two replies at a time would take 150 s.
 }
 
@@ -72,7 +73,7 @@ func TestAMissedHeightIsAskedOfASecondPeerSoon(t *testing.T) {
 	near := &server{name: "near", tamper: silent}
 	w := newWorld(t, small(), append(honest(1), near)...)
 	w.startAt(smallTip - 1)
-	w.reach(smallTip, grace+hedge+100*time.Millisecond)
+	w.reach(smallTip, timing.SyncGrace+timing.SyncHedge+100*time.Millisecond)
 	if near.asked != 1 {
 		t.Fatalf("the cheapest peer was asked %d times", near.asked)
 	}
@@ -96,7 +97,7 @@ func TestACertificateAloneIsReasonToAsk(t *testing.T) {
 	w.clock = w.clock.Add(tick) // Between heartbeats.
 	w.AddPeer(w.servers[0].key(), 0)
 	w.Certified(small().blocks[smallTip-1].Certified)
-	w.reach(smallTip, 2*grace)
+	w.reach(smallTip, 2*timing.SyncGrace)
 }
 
 func TestPeersThatSendFalsehoodsAreBanned(t *testing.T) {
@@ -137,7 +138,7 @@ func TestDisappointingPeersCostBoundedTimeAndAreNotBanned(t *testing.T) {
 	for name, peer := range map[string]server{
 		"silent":           {tamper: silent},
 		"late":             {delay: 3 * time.Second},
-		"barely in time":   {delay: patience - 100*time.Millisecond},
+		"barely in time":   {delay: timing.SyncTimeout - 100*time.Millisecond},
 		"dribbling":        {tamper: dribble, delay: 250 * time.Millisecond},
 		"behind":           {tip: 100},
 		"damaged":          {damaged: 150},

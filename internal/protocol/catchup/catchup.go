@@ -9,6 +9,8 @@
 //	rebase.go   cross heights that have expired everywhere by their headers alone
 //	repair.go   fetch again a block whose bytes were damaged on disk
 //
+// A [Server] answers the requests of other nodes' syncers.
+//
 // A peer's word decides only whom to ask. A peer that sends what no honest node
 // would is banned. One that merely disappoints is benched: asked only when
 // nobody better is left.
@@ -106,6 +108,9 @@ func (s *Syncer) Certified(c chain.Certified) {
 	}
 	s.changed = true
 }
+
+// Target returns the highest height that is known to be committed.
+func (s *Syncer) Target() uint64 { return max(s.target.height, s.tip) }
 
 // Goal returns the proof of the highest commit that is known.
 func (s *Syncer) Goal() chain.Proof { return s.target.proof }

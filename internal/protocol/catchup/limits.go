@@ -5,6 +5,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Sizes. What a Syncer holds and has asked for stays near windowBytes, and one
@@ -27,24 +28,10 @@ const (
 	repairDepth = 4
 )
 
-// Times.
-const (
-	grace    = 150 * time.Millisecond // live traffic's head start on the next height
-	hedge    = 300 * time.Millisecond // near the tip, until a second peer is asked
-	prompt   = time.Second            // a reply that takes longer shrinks the pipeline
-	patience = 2 * time.Second        // far from the tip, until a second peer is asked
-	lifetime = time.Minute            // for so long a late reply is still welcome
-	survey   = 3 * time.Second        // spent looking for a peer that kept expired blocks
-
-	// Both double with each strike.
-	firstBench, longestBench = 10 * time.Second, time.Minute
-	firstRest, longestRest   = 50 * time.Millisecond, 2 * time.Second
-)
-
-// transit is what a block larger than a usual reply adds to the times above: the rest of it at 100 Mbit/s.
+// transit is what a block larger than a usual reply adds to the waits of sync: the rest of it at 100 Mbit/s.
 // To ask again for what is still under way would only take the link from it.
 func transit(blockBytes int) time.Duration {
-	return time.Duration(max(0, blockBytes-replyBytes)) * 80 * time.Nanosecond
+	return time.Duration(max(0, blockBytes-replyBytes)) * timing.SyncPerByte
 }
 
 // headerSize and blockSize estimate bytes, on the wire and in memory alike. The

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 type peer struct {
@@ -80,13 +81,13 @@ func (s *Syncer) strike(r *request) {
 	if r.sent.Before(p.struckAt) {
 		return
 	}
-	if s.now.Sub(p.struckAt) > 2*longestBench {
+	if s.now.Sub(p.struckAt) > 2*timing.LongestBench {
 		p.strikes = 0
 	}
 	if r.claim >= r.first || !r.answered {
-		p.benchedUntil = s.now.Add(min(firstBench<<p.strikes, longestBench))
+		p.benchedUntil = s.now.Add(min(timing.FirstBench<<p.strikes, timing.LongestBench))
 	}
-	p.restingUntil = s.now.Add(min(firstRest<<p.strikes, longestRest))
+	p.restingUntil = s.now.Add(min(timing.FirstRest<<p.strikes, timing.LongestRest))
 	p.strikes, p.struckAt = min(p.strikes+1, 8), s.now
 }
 
@@ -137,7 +138,7 @@ func (s *Syncer) liveHadItsChance(p *peer, height uint64) bool {
 
 // graceEnds lets a large block take longer, for as long as its blobs keep coming.
 func (s *Syncer) graceEnds(decided time.Time) time.Time {
-	return decided.Add(grace + min(max(0, s.fedAt.Sub(decided)), transit(s.g.MaxBlockBytes())))
+	return decided.Add(timing.SyncGrace + min(max(0, s.fedAt.Sub(decided)), transit(s.g.MaxBlockBytes())))
 }
 
 // load counts the replies that are expected from p in time.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Progress says how far a node is from having caught up.
@@ -18,7 +20,7 @@ type Progress struct {
 
 // Progress describes the state as of the last Step.
 func (s *Syncer) Progress() Progress {
-	p := Progress{Target: max(s.target.height, s.tip), Rate: s.meter.rate, Repairs: len(s.repairs)}
+	p := Progress{Target: s.Target(), Rate: s.meter.rate, Repairs: len(s.repairs)}
 	left := p.Target - s.tip
 	if left > 0 {
 		p.Reason = s.obstacle()
@@ -44,7 +46,7 @@ func (s *Syncer) obstacle() string {
 	case s.keeping && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and skipping it would drop blobs that are within storage.keep: "+
 			"connect it to a node that has the block, or lower that setting", next)
-	case s.now.Sub(s.meter.movedAt) > 2*patience:
+	case s.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
 	}
 	return ""
@@ -79,7 +81,7 @@ func (m *meter) advance(position uint64, now time.Time) {
 	if position != m.position {
 		m.position, m.movedAt = position, now
 	}
-	if elapsed := now.Sub(m.sampledAt); elapsed >= time.Second {
+	if elapsed := now.Sub(m.sampledAt); elapsed >= timing.SyncRateSample {
 		rate := float64(position-m.sampled) / elapsed.Seconds()
 		if m.rate > 0 {
 			rate = (rate + 2*m.rate) / 3

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // edge starts with a block whose parent has provably expired: a place to rebase
@@ -49,7 +50,7 @@ func (s *Syncer) guardWindow(tip chain.Anchor) {
 	left := s.window - s.target.time.Sub(tip.Time)
 	keeping := s.window > s.g.Retention.Duration && tip.Height > 0 && !s.jumped && left >= 0
 	// A validator that is far behind learns the chain's time only by asking.
-	if s.keeping && (!keeping || s.due(s.prunedAt.Add(left+patience))) {
+	if s.keeping && (!keeping || s.due(s.prunedAt.Add(left+timing.SyncTimeout))) {
 		s.prunedAt = s.now
 		for _, p := range s.peers {
 			p.pruned = 0 // So that they are asked for an edge again.
@@ -77,7 +78,7 @@ func (s *Syncer) planRebase() {
 	}
 	hope := slices.ContainsFunc(s.peers, s.isWorthWaitingFor)
 	held := slices.ContainsFunc(s.chunks, func(c chunk) bool { return c.has(s.tip + 1) })
-	if s.descent == nil && !held && (!hope || s.due(s.edge.since.Add(survey))) {
+	if s.descent == nil && !held && (!hope || s.due(s.edge.since.Add(timing.SyncSurvey))) {
 		s.descent, s.chunks = &descent{h.Height - 1, h.Parent}, nil
 	}
 }
@@ -85,7 +86,7 @@ func (s *Syncer) planRebase() {
 // isWorthWaitingFor excludes a peer that has just said that it lacks the next block.
 // With a short window, the edge would expire while we waited for it.
 func (s *Syncer) isWorthWaitingFor(p *peer) bool {
-	return s.mayHoldNext(p) && !s.benched(p) && (p.claim > s.tip || s.now.Sub(p.struckAt) > firstBench)
+	return s.mayHoldNext(p) && !s.benched(p) && (p.claim > s.tip || s.now.Sub(p.struckAt) > timing.FirstBench)
 }
 
 func (s *Syncer) endRebase() {
@@ -152,7 +153,7 @@ func (s *Syncer) requestHeaders() {
 			return
 		}
 		want.first = want.last + 1 - min(uint64(want.len()), fitting(s.headerBytes, maxHeaders))
-		s.send(p, forHeaders, want, patience)
+		s.send(p, forHeaders, want, timing.SyncTimeout)
 	}
 }
 

@@ -3,6 +3,8 @@ package catchup
 import (
 	"slices"
 	"time"
+
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // repair is a committed block to fetch again. Repairs go round the peers by
@@ -37,8 +39,8 @@ func (s *Syncer) requestRepairs() {
 		if len(holders) == 0 {
 			continue // It has expired, and nobody kept it.
 		}
-		s.send(holders[r.attempts%len(holders)], forRepair, span{r.height, r.height}, patience)
-		r.retryAt = s.now.Add(min(hedge*time.Duration(r.attempts+1), patience))
+		s.send(holders[r.attempts%len(holders)], forRepair, span{r.height, r.height}, timing.SyncTimeout)
+		r.retryAt = s.now.Add(min(timing.SyncHedge*time.Duration(r.attempts+1), timing.SyncTimeout))
 		r.attempts++
 		s.repairs = append(s.repairs, r)
 		s.wakeAt(r.retryAt)

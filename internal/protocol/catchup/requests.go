@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // span is the heights from first to last, both included.
@@ -55,9 +56,9 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 	}
 	s.requests = append(s.requests, &request{
 		span: heights, id: s.lastID, purpose: why, peer: p, claim: p.claim,
-		sent: s.now, slowAt: began.Add(prompt), deadline: began.Add(timeout),
+		sent: s.now, slowAt: began.Add(timing.SyncPrompt), deadline: began.Add(timeout),
 	})
-	s.wakeAt(began.Add(min(timeout, prompt)))
+	s.wakeAt(began.Add(min(timeout, timing.SyncPrompt)))
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
 		ID: s.lastID, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
 		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1),
@@ -77,7 +78,7 @@ func (s *Syncer) expireRequests() {
 		}
 	}
 	s.requests = slices.DeleteFunc(s.requests, func(r *request) bool {
-		return !r.answered && s.now.Sub(r.sent) > lifetime
+		return !r.answered && s.now.Sub(r.sent) > timing.SyncReplyLifetime
 	})
 }
 

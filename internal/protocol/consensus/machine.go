@@ -27,7 +27,7 @@ type (
 		Digest chain.Hash
 	}
 
-	// Wait asks for [Machine.Expire] with this step after [VoteTimeout].
+	// Wait asks for [Machine.Expire] with this step after timing.VoteTimeout.
 	Wait struct{ Step chain.Step }
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/consensus"
-	"github.com/barge-chain/barge/internal/protocol/rota"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Small validators can be half of the proposers with under a third of the power. Where they have every other
@@ -24,7 +24,7 @@ func TestLiarsWithEveryOtherTurnCannotHaltTheChain(t *testing.T) {
 				p.Validators[i].Power = []uint64{2, 5}[i/5]
 			}
 		})
-		if order := rota.New(g.Genesis).Order(1); max(order[0], order[2], order[4], order[6], order[8]) < 5 {
+		if order := proposers.New(g.Genesis).Order(1); max(order[0], order[2], order[4], order[6], order[8]) < 5 {
 			newPlot(t, g, liars, chain.Precommit).mustCommitBy(1)
 			return
 		}
@@ -34,7 +34,7 @@ func TestLiarsWithEveryOtherTurnCannotHaltTheChain(t *testing.T) {
 // Among many, asking two others now and then does not find the one that has locked.
 func TestTheNextProposerHearsOfALateLock(t *testing.T) {
 	g := chaintest.New(31)
-	order := rota.New(g.Genesis).Order(1)
+	order := proposers.New(g.Genesis).Order(1)
 	newPlot(t, g, append(order[:1:1], order[22:]...), chain.Prevote).mustCommitBy(1)
 }
 
@@ -43,7 +43,7 @@ func TestTheNextProposerHearsOfALateLock(t *testing.T) {
 type plot struct {
 	*chaintest.Network
 	t             *testing.T
-	order         rota.Order
+	order         proposers.Order
 	liars, honest []int
 	lateIn        chain.Step // the wait at whose end the victim is shown the polka
 	nodes         map[int]*scene
@@ -65,7 +65,7 @@ const plotDelay, plotMargin = 10, 3 // milliseconds
 
 func newPlot(t *testing.T, g *chaintest.Network, liars []int, lateIn chain.Step) *plot {
 	p := &plot{
-		Network: g, t: t, order: rota.New(g.Genesis).Order(1), liars: liars, lateIn: lateIn, now: g.Time,
+		Network: g, t: t, order: proposers.New(g.Genesis).Order(1), liars: liars, lateIn: lateIn, now: g.Time,
 		nodes: map[int]*scene{}, mail: map[chain.Time][]letter{}, headers: map[chain.Hash]*chain.Header{},
 		votes: map[chain.Position]map[int]chain.Statement{}, polkas: map[int]*wire.Quorum{},
 	}
@@ -185,7 +185,7 @@ func (p *plot) startWait(at chain.Position) {
 		p.lie(starts, p.liars[0], p.polkas[at.Round-1], p.order.Proposer(at.Round+1)) // So it proposes what the victim is about to give up.
 	}
 	if polka := p.polkas[at.Round]; polka != nil && at.Step == p.lateIn {
-		p.lie(starts.Add(consensus.VoteTimeout(at.Round))-plotMargin, p.liars[0], polka, p.victim(at.Round))
+		p.lie(starts.Add(timing.VoteTimeout(at.Round))-plotMargin, p.liars[0], polka, p.victim(at.Round))
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/consensus"
-	"github.com/barge-chain/barge/internal/protocol/rota"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Three honest validators are 10 ms apart and lose nothing. The fourth keeps its prevote to itself,
@@ -15,7 +15,7 @@ import (
 // liar's nil precommit ends the round before the next proposer can hear of the lock.
 func TestALiarCannotHideAPolkaInEveryRound(t *testing.T) {
 	const delay, margin = 10, 3 // milliseconds
-	g, order := wideNetwork, rota.New(wideNetwork.Genesis).Order(1)
+	g, order := wideNetwork, proposers.New(wideNetwork.Genesis).Order(1)
 	liar, honest := order[0], order[1:]
 	nodes := map[int]*scene{}
 	for _, i := range honest {
@@ -59,7 +59,7 @@ func TestALiarCannotHideAPolkaInEveryRound(t *testing.T) {
 			if prevotes[r][vote.Signer] = vote; len(prevotes[r]) < 3 {
 				continue
 			}
-			ends := (now + delay).Add(consensus.VoteTimeout(r))
+			ends := (now + delay).Add(timing.VoteTimeout(r))
 			lie(ends, &wire.Votes{Votes: []chain.Statement{sign(r, chain.Precommit, chain.Hash{})}}, honest...)
 			for digest, header := range headers {
 				c := &chain.Certificate{Position: vote.Position, Digest: digest}

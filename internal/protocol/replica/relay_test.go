@@ -6,13 +6,13 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/rota"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
 // The validator has locked in round 1. Another block has polkas in rounds 0 and 2, and is proposed again in round 3.
 // A seal's signature does not cover its polka, so a liar can overtake the proposer with the older one.
 func TestASwappedPolkaDoesNotCostTheProposerAPrevote(t *testing.T) {
-	g, order := wideNetwork, rota.New(wideNetwork.Genesis).Order(1)
+	g, order := wideNetwork, proposers.New(wideNetwork.Genesis).Order(1)
 	self, liar, proposer := order[0], order[1], order[3]
 	s := newScene(t, self)
 	sent := func() []wire.Message { return s.sent[g.Validators[proposer].Key] }

@@ -1,23 +1,17 @@
-// Package replica is one node's behaviour: how consensus, streams, posts and
-// sync work together. It opens no socket or file, reads no clock and starts no
-// goroutine, so the simulator runs exactly the code that a node does.
+// Package replica is one node's behaviour: it routes messages to the parts of
+// the protocol, runs them in order, and commits blocks. Neither it nor they open a
+// socket or file, read a clock or start a goroutine, so the simulator runs
+// exactly the code that a node does.
 //
 // A [Replica] is level-triggered. Its inputs record facts, and at most answer or
 // relay a message. [Replica.Advance] looks at all the facts and does whatever
 // they allow, so no order of arrival can make it miss a step. It writes to disk
 // in place, so "durable before it is sent" is just the order of two lines.
 //
-// What every node does is in these files, and the rest starts from validator.go
-// or follower.go:
-//
-//	height.go, early.go  the streams and decisions of heights that are not yet committed
-//	blobs.go             their bytes, in memory and on their way to the disk
-//	commit.go            the one way forward
-//	posts.go             taking posts on
-//	peers.go             sessions, and their rations
-//	feeding.go           passing each height on to followers
-//	sync.go, serving.go  catching up, and helping others to
-//	status.go            what the node says of itself
+//	commit.go    the one way forward
+//	sync.go      carrying out what the syncer asks
+//	follower.go  what a node does if it has no validator
+//	status.go    what the node says of itself
 package replica
 
 import (
@@ -27,20 +21,18 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/cargo"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
-	"github.com/barge-chain/barge/internal/protocol/feed"
-	"github.com/barge-chain/barge/internal/protocol/pool"
-	"github.com/barge-chain/barge/internal/protocol/rota"
+	"github.com/barge-chain/barge/internal/protocol/followtree"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/posts"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
-
-// idleTick is the longest sleep. Whatever is not urgent relies on it instead of a timer.
-const idleTick = 250 * time.Millisecond
-
-// longestTurn is how long Advance goes on committing before it lets messages and posts in.
-const longestTurn = 50 * time.Millisecond
 
 // Config is what a replica is made from.
 type Config struct {
@@ -59,191 +51,213 @@ type Config struct {
 	Rand     *rand.Rand
 }
 
-// role is what differs between a validator and a follower.
-type role interface {
-	connected(*peer)
-	disconnected(*peer)
-	// receive takes the messages that only this role understands.
-	receive(*peer, wire.Message) error
-	// distrusts reports whether a re-proposal that another has passed on must not take the place of the proposer's own.
-	distrusts(*wire.Seal) bool
-	// streamed sees each verified statement of a stream, before it is kept.
-	streamed(*peer, *height, chain.Statement)
-	// decide works toward the current height's decision.
-	decide()
-	// committed sees each new block, and moved the tip after a run of them.
-	committed(*chain.Header)
-	moved(how arrival)
-	// tend does what is left once nothing more can be committed.
-	tend()
-
-	// admits reports whether the network has room for a post.
-	admits(ns chain.Namespace, blobs int) bool
-	// rank adds the blobs that this role needs.
-	rank(cargo.Ranks)
-	// busy reports whether the uplink should be left to votes.
-	busy() bool
-	// lineage returns the nodes through which this one is fed, itself last.
-	lineage() []chain.PublicKey
-	// describe completes a status.
-	describe(*Status)
-}
-
 // Replica is one node. All of its methods must be called on one goroutine.
 type Replica struct {
-	genesis *chain.Genesis
-	self    wire.Contact
-	host    Host
-	store   *store.Store
-	logger  *slog.Logger
-	rand    *rand.Rand
-	role    role
+	env       *host.Env
+	peers     *peers.Table
+	heights   *pending.Heights
+	inventory *blobs.Inventory
+	intake    *posts.Intake
+	feeder    *followtree.Feeder
+	syncer    *catchup.Syncer
+	server    *catchup.Server
 
-	tip       chain.Anchor
-	tipProof  *chain.Proof // nil before the first block
-	now, next *height      // the height being decided, and the one after it
-	rota      *rota.Rota
+	validator *validator.Validator // nil on a follower
+	follower  *follower            // nil on a validator
 
-	peers    []*peer
-	byKey    map[chain.PublicKey]*peer
-	children feed.Children
-	hold     *cargo.Hold
-	pool     *pool.Pool
-	syncer   *catchup.Syncer
-	server   syncServer
-	caught   []uint64 // by validator, the last height at which it equivocated
-
-	gained      uint64 // counts the arrivals of blobs, from peers and in posts
-	fed, staged supply // as of the last look
-
-	startedAt, committedAt, heartbeatAt time.Time
-	receivedAt                          time.Time // when a blob last came from a peer
-	resumedAt                           time.Time // when a commit last ended a long silence
-
-	wake time.Time
-	err  error // the first failure of the disk; nothing is done after it
+	startedAt time.Time
 }
 
 // New restores a replica from its disk and starts dialing.
 func New(c Config) (*Replica, error) {
-	g := c.Genesis
-	r := &Replica{
-		genesis: g, self: c.Self, host: c.Host, store: c.Store, logger: c.Logger, rand: c.Rand,
-		byKey: map[chain.PublicKey]*peer{}, hold: cargo.New(g), pool: pool.New(g),
-		syncer: catchup.New(g, c.Archive, c.Keep), caught: make([]uint64, len(g.Validators)), startedAt: c.Host.Now(),
+	env := &host.Env{
+		Host: c.Host, Alarm: timing.NewAlarm(c.Host), Genesis: c.Genesis, Self: c.Self, Index: c.Genesis.IndexOf(c.Key.Public()),
+		Store: c.Store, Logger: c.Logger, Rand: c.Rand,
 	}
-	if r.anchor(); r.err != nil {
-		return nil, r.err
+	r := &Replica{env: env, peers: peers.NewTable(env), syncer: catchup.New(c.Genesis, c.Archive, c.Keep), startedAt: env.Now()}
+	if r.heights = pending.New(env, r.syncer); !r.heights.Restore() {
+		return nil, env.Err()
 	}
-	if g.IndexOf(c.Key.Public()) < 0 {
-		r.role = newFollower(r, c.Contacts)
+	r.intake = posts.NewIntake(env, r.heights)
+	r.inventory = blobs.NewInventory(env, r.heights, r.intake, r.syncer.Fed)
+	r.feeder = followtree.NewFeeder(env, r.heights, r.peers, r.inventory, r.lineage)
+	r.server = catchup.NewServer(env, r.heights, r.peers, r.syncer, r.feeder.Feeds)
+	if !env.IsValidator() {
+		r.follower = newFollower(env, r.heights, r.inventory, r.intake, c.Contacts)
 		return r, nil
 	}
-	v, err := newValidator(r, c)
+	var err error
+	r.validator, err = validator.New(validator.Config{
+		Key: c.Key, Log: c.Log, Frames: c.Frames, Contacts: c.Contacts,
+		Env: env, Heights: r.heights, Peers: r.peers, Inventory: r.inventory, Intake: r.intake, Heartbeat: r.feeder.Heartbeat,
+	})
 	if err != nil {
 		return nil, err
 	}
-	r.role = v
 	return r, nil
+}
+
+// Connected starts a session with an authenticated peer.
+func (r *Replica) Connected(c wire.Contact) {
+	r.Disconnected(c.Key)
+	p := r.peers.Add(c)
+	r.syncer.AddPeer(c.Key, p.Cost())
+	r.env.Send(r.feeder.Heartbeat(), c.Key)
+	if r.validator != nil {
+		r.validator.Connected(p)
+	} else {
+		r.follower.connected(p)
+	}
+}
+
+// Disconnected ends a session.
+func (r *Replica) Disconnected(key chain.PublicKey) {
+	p := r.peers.Get(key)
+	if p == nil {
+		return
+	}
+	r.peers.Remove(p)
+	r.syncer.RemovePeer(key)
+	r.server.Disconnected(p)
+	r.feeder.Disconnected(p)
+	if r.validator != nil {
+		r.validator.Disconnected(p)
+	} else {
+		r.follower.disconnected(p)
+	}
+}
+
+// Post takes on blobs that must share a block, and calls done once, perhaps
+// before it returns. forget cancels that call but not the post.
+func (r *Replica) Post(ns chain.Namespace, batch []chain.Blob, done func([]chain.Receipt, error)) (forget func()) {
+	return r.intake.Post(ns, batch, done)
+}
+
+// Recover is the operator's way out when the quorum needs a validator that has
+// lost its record. It trusts the peers' memory in place of the floor.
+func (r *Replica) Recover() {
+	if r.validator == nil || !r.validator.Recover() {
+		r.env.Logger.Info("nothing to recover: no lost signing record holds this node back")
+	}
 }
 
 // Receive takes a message from a connected peer.
 func (r *Replica) Receive(from chain.PublicKey, m wire.Message) {
-	p := r.byKey[from]
-	if p == nil || r.err != nil {
+	p := r.peers.Get(from)
+	if p == nil || r.env.Err() != nil {
 		return
 	}
-	p.heard = r.host.Now()
+	p.Heard(r.env.Now())
 	if err := r.dispatch(p, m); err != nil {
-		r.host.Ban(from, err)
+		r.env.Ban(from, err)
 	}
-	r.hold.Trim(r.ranks)
+	r.inventory.Trim()
 }
 
 // dispatch returns an error only for what no honest peer sends.
-func (r *Replica) dispatch(p *peer, m wire.Message) error {
+func (r *Replica) dispatch(p *peers.Peer, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Open, *wire.Part, *wire.Seal:
 		return r.onStream(p, m)
 	case *wire.Quorum:
 		if m.Proof.Certificate.Step == chain.Precommit {
-			return r.onCommit(p, m.Proof)
+			return r.heights.OnCommit(p, m.Proof)
 		}
 	case *wire.Blob:
-		r.onBlob(m.Blob)
+		r.inventory.Receive(m.Blob)
 		return nil
 	case *wire.Post:
-		return r.onPost(p, m)
+		return r.intake.OnPost(p, m)
 	case *wire.Follow:
-		return r.onFollow(p, m)
+		return r.feeder.OnFollow(p, m)
 	case *wire.SyncRequest:
-		r.onSyncRequest(p, m)
+		r.server.OnRequest(p, m)
 		return nil
 	case *wire.SyncReply:
 		r.onSyncReply(p, m)
 		return nil
 	case *wire.Heartbeat:
-		r.hint(p, m.Height)
-		if !p.isValidator() {
-			r.children.Heard(p.Key, m)
-		}
-		r.fed = supply{} // A child may have come near enough to be fed.
+		r.heights.Hint(p, m.Height)
+		r.feeder.OnHeartbeat(p, m)
 	}
-	return r.role.receive(p, m)
+	if r.validator != nil {
+		return r.validator.Receive(p, m)
+	}
+	return r.follower.receive(p, m)
+}
+
+// onStream keeps an open, a part or a seal, if it is authentic and new.
+func (r *Replica) onStream(p *peers.Peer, m wire.Message) error {
+	h, s, err := r.heights.CheckStream(p, m)
+	switch {
+	case h == nil:
+		return err
+	case r.validator == nil:
+		r.follower.streamed(p, h, s)
+	case r.validator.Distrusts(p, m):
+		return nil
+	default:
+		r.validator.Streamed(p, h, s)
+	}
+	h.Streams().Add(s.Position, m)
+	return nil
+}
+
+// receivePostponed takes the messages whose height has come.
+func (r *Replica) receivePostponed() {
+	for _, p := range r.peers.All() {
+		for _, m := range p.TakePostponed(r.heights.Current().Number(), r.heights.Next().Number()) {
+			if err := r.dispatch(p, m); err != nil {
+				r.env.Ban(p.Key, err)
+				break
+			}
+		}
+	}
 }
 
 // Advance does everything that has become possible. It must be called after
 // any other method, and again by the time that it returns. An error means that
 // the disk has failed, and the node must stop.
 func (r *Replica) Advance() (wake time.Time, err error) {
-	r.wake = r.host.Now().Add(idleTick)
-	r.ok(r.store.Err())
-	for began := r.host.Now(); r.err == nil; {
-		r.role.decide()
-		r.feedChildren()
+	r.env.ResetWake()
+	r.env.Check(r.env.Store.Err())
+	for began := r.env.Now(); r.env.Err() == nil; {
+		if r.validator != nil {
+			r.validator.Decide()
+		}
+		r.feeder.Feed()
 		if !r.commitDecision() && !r.catchUp() {
 			break
 		}
 		// A validator that is a quorum by itself, and behind its schedule, could go on for ever.
-		if r.host.Now().Sub(began) > longestTurn {
-			r.wake = r.host.Now()
+		if r.env.Now().Sub(began) > timing.LongestTurn {
+			r.env.WakeAt(r.env.Now())
 			break
 		}
 	}
-	for _, chore := range []func(){r.role.tend, r.sendHeartbeats, r.stageEarly, r.serveSync} {
-		if r.err == nil {
+	for _, chore := range []func(){r.tend, r.feeder.SendHeartbeats, r.inventory.StageEarly, r.serveSync} {
+		if r.env.Err() == nil {
 			chore()
 		}
 	}
-	return r.wake, r.err
+	return r.env.NextWake(), r.env.Err()
 }
 
-func (r *Replica) isValidator() bool { return r.genesis.IndexOf(r.self.Key) >= 0 }
-
-// reached reports whether a moment has come, and otherwise asks to be woken then.
-func (r *Replica) reached(moment time.Time) bool {
-	if !r.host.Now().Before(moment) {
-		return true
+// tend does what is left for a validator or a follower once nothing more can be committed.
+func (r *Replica) tend() {
+	if r.validator != nil {
+		r.validator.Tend()
+		return
 	}
-	if moment.Before(r.wake) {
-		r.wake = moment
+	sync := r.syncer.Progress()
+	state, _ := r.state(sync)
+	r.follower.tend(state == Stalled || state == Syncing && sync.Reason != "")
+}
+
+// lineage returns the nodes through which this one is fed, itself last.
+func (r *Replica) lineage() []chain.PublicKey {
+	if r.validator != nil {
+		return []chain.PublicKey{r.env.Self.Key}
 	}
-	return false
-}
-
-// clockReached is [Replica.reached] for the wall clock.
-func (r *Replica) clockReached(t chain.Time) bool {
-	return r.reached(r.host.Now().Add(min(t.Sub(r.host.Clock()), 2*idleTick)))
-}
-
-// ok records a failure of the disk, and reports whether there has been none.
-func (r *Replica) ok(err error) bool {
-	if r.err == nil {
-		r.err = err
-	}
-	return r.err == nil
-}
-
-func (r *Replica) notify(kind EventKind, hash chain.Hash) {
-	r.host.Notify(Event{Kind: kind, Height: r.now.number, Round: r.now.streams.Round(), Hash: hash})
+	return r.follower.seeker.Lineage(r.env.Now())
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
-	"github.com/barge-chain/barge/internal/protocol/rota"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -105,7 +105,9 @@ func (s *scene) wait(d time.Duration) {
 }
 
 // proposerOf holds for round 0, while nobody has been silent or missed a turn.
-func proposerOf(height uint64) int { return rota.New(wideNetwork.Genesis).Order(height).Proposer(0) }
+func proposerOf(height uint64) int {
+	return proposers.New(wideNetwork.Genesis).Order(height).Proposer(0)
+}
 
 // bystander returns a validator that proposes at neither a height nor the next.
 func bystander(height uint64) (index int) {

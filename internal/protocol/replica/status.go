@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/protocol/catchup"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // State says how far a node's answers can be relied on.
@@ -29,7 +30,7 @@ type Status struct {
 	Round, Proposer int
 	Peers           int
 	Streams         int
-	StreamBytes     int // of the blobs and shards in the hold
+	StreamBytes     int // of the blobs and shards in the cache
 	PendingBlobs    int // posted here
 	Backlog         int // in the validators' queue; zero on a follower
 	Voting          bool
@@ -40,38 +41,47 @@ type Status struct {
 
 // Status describes the replica as of the last [Replica.Advance].
 func (r *Replica) Status() Status {
+	current, next := r.heights.Current(), r.heights.Next()
 	s := Status{
-		Height: r.tip.Height, Round: r.now.streams.Round(), Proposer: r.proposerAt(r.now), Peers: len(r.peers),
-		Streams: r.now.streams.Len() + r.next.streams.Len(), StreamBytes: r.hold.Bytes(),
-		PendingBlobs: r.pool.Blobs(), Sync: r.syncer.Progress(),
+		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
+		Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(),
+		PendingBlobs: r.intake.Blobs(), Sync: r.syncer.Progress(),
 	}
 	s.State, s.Reason = r.state(s.Sync)
-	r.role.describe(&s)
+	if r.validator == nil {
+		r.follower.describe(&s)
+		return s
+	}
+	v := r.validator.Status(s.State == Stalled)
+	s.Voting, s.Backlog, s.Floor = v.Voting, v.Backlog, v.Floor
+	s.addReasons(v.Reasons...)
 	return s
 }
 
 func (r *Replica) state(sync catchup.Progress) (State, string) {
-	stale := 2*r.genesis.BlockInterval.Duration + 2*time.Second
-	now := r.host.Now()
-	switch age := r.host.Clock().Sub(r.tip.Time); {
+	stale := timing.StaleAfter(r.env.Genesis.BlockInterval.Duration)
+	now, tip, committedAt := r.env.Now(), r.heights.Tip(), r.heights.CommittedAt()
+	switch age := r.env.Clock().Sub(tip.Time); {
 	case sync.HeadersLeft > 0:
 		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("checking the headers of expired heights; %d are left", sync.HeadersLeft))
-	case r.behind():
-		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("%d heights behind", sync.Target-r.tip.Height))
-	case r.committedAt.IsZero() && now.Sub(r.startedAt) < stale:
+	case r.heights.Behind():
+		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("%d heights behind", sync.Target-tip.Height))
+	case committedAt.IsZero() && now.Sub(r.startedAt) < stale:
 		return Syncing, "just started, and waiting for a first block"
-	case r.committedAt.IsZero() || now.Sub(r.committedAt) > stale:
+	case committedAt.IsZero() || now.Sub(committedAt) > stale:
 		return Stalled, "no block has been committed lately"
-	case age > stale+r.genesis.ClockBound.Duration:
+	case age > stale+r.env.Genesis.ClockBound.Duration:
 		return Stalled, fmt.Sprintf("the latest block is %s old by this machine's clock", age.Round(time.Second))
 	}
 	return Live, ""
 }
 
-// addReason appends to the status's reason.
-func (s *Status) addReason(format string, args ...any) {
-	if s.Reason != "" {
-		s.Reason += "; "
+// addReasons appends to the status's reason.
+func (s *Status) addReasons(reasons ...string) {
+	for _, reason := range reasons {
+		if s.Reason != "" {
+			s.Reason += "; "
+		}
+		s.Reason += reason
 	}
-	s.Reason += fmt.Sprintf(format, args...)
 }

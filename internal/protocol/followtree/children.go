@@ -1,0 +1,123 @@
+// Package followtree arranges followers into shallow trees under the validators.
+//
+// A follower takes the proposal stream from one upstream, which [Seeker]
+// chooses. An upstream feeds at most a few [Children] and points the rest at
+// those, so a validator's load does not grow with the number of followers and
+// nobody needs a list of them all. A validator feeds only one, and tenure.go
+// says when that one must give up its place.
+package followtree
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+const (
+	// fanOut is how many followers a follower feeds.
+	fanOut = 4
+	// rootFanOut is how many a validator does. Shards and votes would queue
+	// behind each further copy of a block on its uplink.
+	rootFanOut = 1
+	// maxLineage is the length of the longest chain of feeding nodes.
+	maxLineage = 10
+	// maxSent bounds what is remembered of a height that has very many rounds.
+	maxSent = 8 * chain.MaxBlobsPerBlock
+)
+
+// child is a follower that this node feeds.
+type child struct {
+	wire.Contact
+	height uint64
+	sent   map[any]bool // messages, and commitments of blobs, at the current height
+}
+
+// Children is the followers that this node feeds. The zero value has none.
+type Children struct {
+	all []*child
+	tenure
+}
+
+// Request answers a follower that wants to be fed, or no longer to be, or only
+// to know whom we feed. lineage is this node's own.
+func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.PublicKey) *wire.FollowReply {
+	cs.drop(from.Key)
+	if !m.Feed && !m.Peek {
+		return nil
+	}
+	if cs.heir != nil && *cs.heir == from.Key {
+		if !m.Feed {
+			return &wire.FollowReply{} // There is room for it.
+		}
+		cs.all, cs.heir, cs.since = nil, nil, time.Time{}
+	}
+	if m.Feed && hasRoom(lineage, len(cs.all), from.Key) {
+		cs.all = append(cs.all, &child{Contact: from, height: m.Height, sent: map[any]bool{}})
+		return &wire.FollowReply{Accepted: true}
+	}
+	refusal := &wire.FollowReply{}
+	for _, c := range cs.all {
+		refusal.Others = append(refusal.Others, c.Contact)
+	}
+	return refusal
+}
+
+// hasRoom reports whether a node with a lineage and so many children would feed another.
+func hasRoom(lineage []chain.PublicKey, children int, another chain.PublicKey) bool {
+	room := fanOut
+	if len(lineage) == 1 {
+		room = rootFanOut
+	}
+	return children < room && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, another)
+}
+
+// Has reports whether a follower is fed by this node.
+func (cs *Children) Has(key chain.PublicKey) bool {
+	return slices.ContainsFunc(cs.all, func(c *child) bool { return c.Key == key })
+}
+
+// Remove forgets a peer whose session has ended.
+func (cs *Children) Remove(key chain.PublicKey) {
+	cs.drop(key)
+	cs.reports = slices.DeleteFunc(cs.reports, func(r report) bool { return r.from == key })
+}
+
+func (cs *Children) drop(key chain.PublicKey) {
+	cs.all = slices.DeleteFunc(cs.all, func(c *child) bool { return c.Key == key })
+}
+
+// Heard notes how far a follower's chain goes, and whether it is fed.
+func (cs *Children) Heard(key chain.PublicKey, m *wire.Heartbeat) {
+	cs.note(report{from: key, fed: len(m.Lineage) > 0})
+	for _, c := range cs.all {
+		if c.Key == key {
+			c.height = m.Height
+		}
+	}
+}
+
+// Lacking returns the children that have yet to be sent an item of a height's
+// stream, a message or a blob's commitment, and assumes that they now will be.
+func (cs *Children) Lacking(height uint64, item any) (keys []chain.PublicKey) {
+	for _, c := range cs.all {
+		if c.height >= height || height-c.height > timing.MaxLag || c.sent[item] {
+			continue
+		}
+		if len(c.sent) > maxSent {
+			clear(c.sent)
+		}
+		c.sent[item] = true
+		keys = append(keys, c.Key)
+	}
+	return keys
+}
+
+// NextHeight forgets what was sent.
+func (cs *Children) NextHeight() {
+	for _, c := range cs.all {
+		clear(c.sent)
+	}
+}

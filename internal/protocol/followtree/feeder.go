@@ -1,0 +1,130 @@
+package followtree
+
+import (
+	"errors"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Feeder passes each height on to this node's children, and tells its peers how far it has come.
+type Feeder struct {
+	env       *host.Env
+	heights   *pending.Heights
+	peers     *peers.Table
+	inventory *blobs.Inventory
+	lineage   func() []chain.PublicKey
+
+	children    Children
+	fedUpTo     blobs.Supply // zero if the children must be looked at again
+	heartbeatAt time.Time    // when the next is due
+}
+
+// NewFeeder returns a Feeder with no children. lineage returns the nodes through which this one is fed, itself last.
+func NewFeeder(env *host.Env, heights *pending.Heights, table *peers.Table, inventory *blobs.Inventory, lineage func() []chain.PublicKey) *Feeder {
+	return &Feeder{env: env, heights: heights, peers: table, inventory: inventory, lineage: lineage}
+}
+
+// Feeds reports whether a follower is one of this node's children.
+func (f *Feeder) Feeds(key chain.PublicKey) bool { return f.children.Has(key) }
+
+// Disconnected forgets a peer whose session has ended.
+func (f *Feeder) Disconnected(p *peers.Peer) { f.children.Remove(p.Key) }
+
+// Heartbeat returns the message that says how far this node has come, and how it is fed.
+func (f *Feeder) Heartbeat() *wire.Heartbeat {
+	return &wire.Heartbeat{Height: f.heights.Tip().Height, Lineage: f.lineage()}
+}
+
+// SendHeartbeats announces each commit, and otherwise shows that we are alive.
+// Two validators need none: their votes say as much.
+func (f *Feeder) SendHeartbeats() {
+	if !f.env.DueOrWake(f.heartbeatAt) {
+		return
+	}
+	f.heartbeatAt = f.env.Now().Add(timing.HeartbeatEvery)
+	var to []chain.PublicKey
+	for _, p := range f.peers.All() {
+		if !f.env.IsValidator() || !p.IsValidator() {
+			to = append(to, p.Key)
+		}
+	}
+	f.env.Send(f.Heartbeat(), to...)
+}
+
+// OnHeartbeat notes how far a follower has come.
+func (f *Feeder) OnHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
+	if !p.IsValidator() {
+		f.children.Heard(p.Key, m)
+	}
+	f.fedUpTo = blobs.Supply{} // A child may have come near enough to be fed.
+}
+
+// OnFollow answers a follower that wants to be fed, or no longer to be, or only to know whom we feed.
+func (f *Feeder) OnFollow(p *peers.Peer, m *wire.Follow) error {
+	if p.IsValidator() {
+		return errors.New("a validator asked to be fed")
+	}
+	if m.Feed && !p.TakeFollow(f.env.Now()) || m.Peek && !p.TakeAnswer(f.env.Now()) {
+		return nil
+	}
+	f.fedUpTo = blobs.Supply{}
+	if reply := f.children.Request(p.Contact, m, f.lineage()); reply != nil {
+		f.env.Send(reply, p.Key)
+		f.env.Send(f.Heartbeat(), p.Key)
+	}
+	return nil
+}
+
+// Feed passes on what is new of the current height: its stream or its decision, and their blobs.
+func (f *Feeder) Feed() {
+	supply := f.inventory.Supply()
+	if supply == f.fedUpTo {
+		return
+	}
+	f.fedUpTo = supply
+	h := f.heights.Current()
+	found, _ := f.inventory.Gather(h.Refs())
+	if d := h.Decision(); d != nil {
+		f.send(h.Number(), []wire.Message{d.Message}, found)
+	} else {
+		f.send(h.Number(), h.Stream().Messages(), found)
+	}
+}
+
+// Committing is called before a block is written: followers check everything
+// themselves, so they need not wait for our disk. It passes on a fetched block
+// if that is one of the newest. Older ones the children fetch too, and would get twice.
+func (f *Feeder) Committing(how pending.Arrival, b chain.Block) {
+	if how == pending.BySync && b.Header().Height+1 >= f.heights.Target() {
+		f.send(b.Header().Height, []wire.Message{&wire.Quorum{Proof: b.Proof()}}, b.Blobs())
+	}
+	f.children.NextHeight()
+}
+
+// TipMoved makes a heartbeat due, and has a validator review its child.
+func (f *Feeder) TipMoved() {
+	f.heartbeatAt = time.Time{}
+	if f.env.IsValidator() {
+		f.children.Review(f.env.Now(), f.env.Rand)
+	}
+}
+
+func (f *Feeder) send(height uint64, messages []wire.Message, found []chain.Blob) {
+	for _, m := range messages {
+		if to := f.children.Lacking(height, m); len(to) > 0 {
+			f.env.Send(m, to...)
+		}
+	}
+	for _, blob := range found {
+		if to := f.children.Lacking(height, blob.Commitment()); len(to) > 0 {
+			f.env.Send(&wire.Blob{Blob: blob}, to...)
+		}
+	}
+}

@@ -1,0 +1,229 @@
+package followtree_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/followtree"
+)
+
+func allFed(s shape) bool     { return s.unfed == 0 }
+func allCanPost(s shape) bool { return s.noOutlet == 0 }
+
+// Three levels under 120 validators hold 2,520 followers, if every tree is perfect.
+func shallowAndLocal(s shape) bool {
+	return allFed(s) && allCanPost(s) && s.deepest() <= 4 && s.farFed == 0 && s.farOutlets == 0
+}
+
+func settled(t *testing.T) *world {
+	t.Parallel()
+	w := newWorld(t, 120, 1880)
+	w.expect("all are fed", 5*time.Second, allFed)
+	w.expect("the trees are shallow and local", time.Minute, shallowAndLocal)
+	return w
+}
+
+func TestFollowersFormShallowTreesAndMoveWithoutMissingABlock(t *testing.T) {
+	w := settled(t)
+	w.misses, w.dials = 0, 0
+	w.run(time.Minute)
+	t.Logf("a minute later, after %d dials: %+v", w.dials, w.shape())
+	if s := w.shape(); w.misses > 0 || !shallowAndLocal(s) {
+		t.Errorf("%d blocks were missed, and the trees are %+v", w.misses, s)
+	}
+	feeds := map[*node]int{}
+	for _, n := range w.followers {
+		path, _ := n.path()
+		feeds[path[0]]++
+	}
+	for n, children := range feeds {
+		if children > 4 || n.seeker == nil && children > 1 || len(n.sessions) > 96 {
+			t.Errorf("%s feeds %d followers, and has %d sessions", n.Name, children, len(n.sessions))
+		}
+	}
+}
+
+func TestTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
+	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze, "withholding": withhold} {
+		t.Run(name, func(t *testing.T) {
+			w := settled(t)
+			for _, n := range slices.Concat(w.validators, w.followers) {
+				if w.rand.IntN(3) == 0 {
+					fail(n)
+				}
+			}
+			w.misses = 0
+			w.expect("all can post", 3*time.Second, allCanPost)
+			w.expect("all are fed", 30*time.Second, allFed)
+			t.Logf("%d blocks had to be fetched", w.misses)
+		})
+	}
+}
+
+func TestFollowersThatWithholdCannotKeepEveryPlaceOfARegion(t *testing.T) {
+	w := settled(t)
+	for _, n := range w.followers {
+		if path, _ := n.path(); len(path) == 1 && n.Region == "0" {
+			withhold(n)
+		}
+	}
+	w.expect("all are fed", time.Minute, allFed)
+	w.run(10 * time.Second)
+	w.misses = 0
+	if w.run(time.Minute); w.misses > 0 {
+		t.Errorf("%d more blocks had to be fetched", w.misses)
+	}
+}
+
+func TestAValidatorsChildIsOustedOnlyIfMostAreUnfedForLong(t *testing.T) {
+	for _, c := range []struct {
+		unfed, seconds int // of six followers
+		ousted         bool
+	}{{3, 60, false}, {4, 9, false}, {4, 12, true}} {
+		var children followtree.Children
+		ask := func(follower byte) bool {
+			return children.Request(wire.Contact{Key: chain.PublicKey{follower}}, &wire.Follow{Feed: true}, []chain.PublicKey{{9}}).Accepted
+		}
+		ask(6)
+		random, taken := rand.New(rand.NewPCG(1, 2)), 0
+		for second := range c.seconds {
+			for follower := range byte(6) {
+				beat := &wire.Heartbeat{}
+				if int(follower) >= c.unfed {
+					beat.Lineage = []chain.PublicKey{{9}, {follower + 1}}
+				}
+				children.Heard(chain.PublicKey{follower + 1}, beat)
+			}
+			children.Review(time.Unix(int64(second), 0), random)
+			for follower := range byte(5) {
+				if ask(follower + 1) {
+					taken++
+					break
+				}
+			}
+		}
+		if taken > 0 != c.ousted {
+			t.Errorf("with %d unfed for %d s, the place was given %d times", c.unfed, c.seconds, taken)
+		}
+	}
+}
+
+// A validator looks at its followers only when it commits, and they are often unfed just after a stall.
+func TestAStallOfTheChainIsNoFamine(t *testing.T) {
+	var children followtree.Children
+	child, other, validator := chain.PublicKey{1}, chain.PublicKey{2}, []chain.PublicKey{{9}}
+	children.Request(wire.Contact{Key: child}, &wire.Follow{Feed: true}, validator)
+	random := rand.New(rand.NewPCG(1, 2))
+	children.Heard(other, &wire.Heartbeat{Lineage: append(validator, child, other)})
+	children.Review(time.Unix(1, 0), random)
+	children.Heard(other, &wire.Heartbeat{})
+	children.Review(time.Unix(60, 0), random)
+	if children.Request(wire.Contact{Key: other}, &wire.Follow{Feed: true}, validator).Accepted {
+		t.Error("the child was ousted at the first commit after the stall")
+	}
+}
+
+func TestARegionOutlivesItsValidatorsAndReturnsToThem(t *testing.T) {
+	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze} {
+		t.Run(name, func(t *testing.T) {
+			w := settled(t)
+			lost := slices.DeleteFunc(slices.Clone(w.validators), func(n *node) bool { return n.Region != "0" })
+			for _, n := range lost {
+				fail(n)
+			}
+			w.expect("all can post", 5*time.Second, allCanPost)
+			w.expect("all are fed", 15*time.Second, allFed)
+			w.run(10 * time.Second)
+			for _, n := range lost {
+				n.down = false
+			}
+			w.expect("the trees are shallow and local", 2*time.Minute, shallowAndLocal)
+		})
+	}
+}
+
+// A restarted validator's tree hangs itself under another. Unless followers
+// climb back, the trees merge and deepen with each restart.
+func TestTreesStayShallowThroughRollingRestarts(t *testing.T) {
+	w := settled(t)
+	for _, n := range w.validators {
+		kill(n)
+		w.run(250 * time.Millisecond)
+		n.down = false
+	}
+	w.expect("the trees are shallow and local", 2*time.Minute, shallowAndLocal)
+}
+
+// Two followers may each take the other for fed, on news that is a second old.
+func TestACycleIsBroken(t *testing.T) {
+	for name, lineage := range map[string]func(self, upstream *node) []chain.PublicKey{
+		"it shows in the lineage": func(self, upstream *node) []chain.PublicKey { return []chain.PublicKey{{1}, self.Key, upstream.Key} },
+		"it has no validator":     func(_, _ *node) []chain.PublicKey { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 1)
+			w.expect("it is fed", time.Second, allFed)
+			self, upstream := w.followers[0], w.validators[0]
+			for now := w.clock(); now.Sub(w.clock()) < 5*time.Second; now = now.Add(time.Second) {
+				self.seeker.Heartbeat(upstream.Key, &wire.Heartbeat{Lineage: lineage(self, upstream)}, now)
+				self.seeker.Step(now, 0)
+			}
+			if _, ok := self.seeker.Upstream(); ok {
+				t.Error("the follower has kept its upstream")
+			}
+		})
+	}
+}
+
+func TestAStandbyIsAskedTheMomentThatItIsFedItself(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	first, second := w.followers[0], w.followers[1]
+	first.Region, second.Region = w.validators[0].Region, w.validators[0].Region
+	second.seeker, w.validators[0].down = followtree.NewSeeker(second.Contact, []wire.Contact{first.Contact}, second, w.rand), true
+	w.run(5 * time.Second)
+	w.validators[0].down = false
+	w.expect("the first is fed", 2*time.Second, func(s shape) bool { return s.unfed == 1 })
+	w.run(time.Second - w.now%time.Second) // to its next heartbeat
+	w.run(5 * nearby)
+	if !allFed(w.shape()) {
+		t.Error("the second is not fed")
+	}
+}
+
+func TestBlocksFetchedJustAfterJoiningAreNotTheUpstreamsFault(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	w.expect("it is fed", time.Second, allFed)
+	for _, c := range []struct {
+		after time.Duration
+		stays bool
+	}{{0, true}, {100 * time.Millisecond, true}, {2 * time.Second, true}, {3 * time.Second, false}} {
+		w.followers[0].seeker.Committed(false, w.clock().Add(c.after))
+		if _, stays := w.followers[0].seeker.Upstream(); stays != c.stays {
+			t.Fatalf("after a miss at %v, it stays: %t", c.after, stays)
+		}
+	}
+}
+
+func TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed(t *testing.T) {
+	var children followtree.Children
+	asker := wire.Contact{Key: chain.PublicKey{1}}
+	for _, lineage := range [][]chain.PublicKey{nil, {{9}, asker.Key, {8}}} {
+		if children.Request(asker, &wire.Follow{Feed: true}, lineage).Accepted {
+			t.Errorf("accepted with the lineage %v", lineage)
+		}
+	}
+}
+
+func TestAChildIsSentEachItemOnceUnlessItIsAheadOrFarBehind(t *testing.T) {
+	var children followtree.Children
+	for i, height := range []uint64{99, 100, 50} {
+		children.Request(wire.Contact{Key: chain.PublicKey{byte(i)}}, &wire.Follow{Feed: true, Height: height}, []chain.PublicKey{{9}, {8}})
+	}
+	if first, again := children.Lacking(100, "seal"), children.Lacking(100, "seal"); !slices.Equal(first, []chain.PublicKey{{0}}) || len(again) > 0 {
+		t.Errorf("it goes to %v, and then to %v", first, again)
+	}
+}

@@ -1,0 +1,123 @@
+package followtree
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Links is how a Seeker acts on the network.
+type Links interface {
+	Dial(wire.Contact)
+	Hangup(chain.PublicKey)
+	Send(m wire.Message, to ...chain.PublicKey)
+}
+
+// link is a contact, or a follower that we were pointed to.
+type link struct {
+	wire.Contact
+	far     bool
+	standby bool
+	state   linkState
+	lineage []chain.PublicKey // as of its last heartbeat
+
+	dialed, heard, failed time.Time
+}
+
+type linkState int
+
+const (
+	connecting linkState = iota
+	answering
+	quiet // It was answering.
+)
+
+// claimsFed reports whether its last heartbeat said that blocks reach it from a validator.
+func (l *link) claimsFed() bool { return len(l.lineage) > 0 }
+
+func (s *Seeker) newLink(c wire.Contact) *link {
+	return &link{Contact: c, far: c.Region != s.self.Region}
+}
+
+func find(links []*link, key chain.PublicKey) *link {
+	if i := slices.IndexFunc(links, func(l *link) bool { return l.Key == key }); i >= 0 {
+		return links[i]
+	}
+	return nil
+}
+
+// hold keeps a link connected for as long as it is a standby, the upstream, being asked, or a lead with room.
+func (s *Seeker) hold(l *link, now time.Time) *link {
+	if !slices.Contains(s.held, l) {
+		s.held = append(s.held, l)
+		l.state, l.dialed, l.heard = connecting, now, now
+		if s.sessions[l.Key] {
+			l.state = answering
+		}
+		s.net.Dial(l.Contact)
+	}
+	return l
+}
+
+// release hangs up the links that are none of these.
+func (s *Seeker) release() {
+	s.held = slices.DeleteFunc(s.held, func(l *link) bool {
+		idle := !l.standby && l != s.upstream && l != s.asking.to &&
+			!slices.ContainsFunc(s.leads, func(kept lead) bool { return kept.link == l && kept.repute != unseen })
+		if idle {
+			s.net.Hangup(l.Key)
+		}
+		return idle
+	})
+}
+
+// Connected notes a new session.
+func (s *Seeker) Connected(key chain.PublicKey, now time.Time) {
+	s.sessions[key] = true
+	if l := find(s.held, key); l != nil {
+		l.state, l.heard = answering, now
+		if l.standby && s.upstream == nil {
+			s.leads = append(s.leads, lead{link: l})
+		}
+	}
+}
+
+// Disconnected notes the end of a session.
+func (s *Seeker) Disconnected(key chain.PublicKey, now time.Time) {
+	delete(s.sessions, key)
+	if l := find(s.held, key); l != nil && l.state != connecting {
+		s.lose(l)
+		s.giveUp(l, now)
+	}
+}
+
+// watch looks for links that have stopped answering.
+func (s *Seeker) watch(now time.Time) {
+	for _, l := range s.held {
+		if now.Sub(l.heard) > timing.HeartbeatOverdue {
+			s.lose(l)
+		}
+		if now.Sub(l.heard) > timing.LinkSilence {
+			s.giveUp(l, now)
+		}
+	}
+}
+
+func (s *Seeker) lose(l *link) {
+	if l.state == answering {
+		l.state, s.lost = quiet, append(s.lost, l.Key)
+	}
+}
+
+// giveUp holds nothing against a contact that could not be reached, so that
+// followers keep trying their neighbours and return as soon as those do.
+func (s *Seeker) giveUp(l *link, now time.Time) {
+	if l.state != connecting {
+		l.failed = now
+	}
+	s.leave(l)
+	l.standby = l.standby && len(s.known) <= standbys // There is no other to try.
+}

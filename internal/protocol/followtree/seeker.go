@@ -1,0 +1,166 @@
+package followtree
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// goodDepth is how many hops from a validator a follower is content with. A
+// node with room for it may be one that withholds, so a move is a risk.
+const goodDepth = 3
+
+// Seeker keeps a follower connected to an upstream and to standbys.
+//
+//	links.go     which peers are connected, and which of them answer
+//	standbys.go  which contacts to keep
+//	seeker.go    when to leave an upstream
+//	service.go   how well it has fed us
+//	search.go    the search for another, down the trees under those contacts
+//	leads.go     whom that search asks next
+type Seeker struct {
+	self wire.Contact
+	net  Links
+	rand *rand.Rand
+
+	known    []*link // the contacts
+	held     []*link // those that we dial
+	sessions map[chain.PublicKey]bool
+	lost     []chain.PublicKey // since the last Step
+
+	scouted, roamed time.Time // when we last tried further standbys, and last swapped one
+	tips            [2]uint64 // ours at the last two samples, the older first
+	sampled         time.Time
+
+	upstream *link
+	rooted   time.Time // when its lineage last led to a validator
+	service  service
+	shunned  map[chain.PublicKey]time.Time // since when
+
+	searchState
+}
+
+// NewSeeker returns a Seeker that starts from at least one contact, usually all the validators.
+func NewSeeker(self wire.Contact, contacts []wire.Contact, net Links, random *rand.Rand) *Seeker {
+	s := &Seeker{self: self, net: net, rand: random, sessions: map[chain.PublicKey]bool{}, shunned: map[chain.PublicKey]time.Time{}}
+	for _, i := range random.Perm(len(contacts)) {
+		s.known = append(s.known, s.newLink(contacts[i]))
+	}
+	return s
+}
+
+// Step mends the links and goes on with the search. It should be called after
+// every event, and a few times a second. It returns the peers that have stopped
+// answering, whose posts should go to another.
+func (s *Seeker) Step(now time.Time, tip uint64) (lost []chain.PublicKey) {
+	if now.Sub(s.sampled) >= timing.StandbyDelay {
+		s.tips, s.sampled = [2]uint64{s.tips[1], tip}, now
+	}
+	s.watch(now)
+	if s.upstream != nil && now.Sub(s.rooted) > timing.LinkSilence {
+		s.leave(s.upstream)
+	}
+	if s.asking.to != nil && now.After(s.asking.deadline) {
+		s.shun(s.asking.to, now)
+	}
+	s.release()
+	s.keepStandbys(now)
+	s.search(now, tip)
+	lost, s.lost = s.lost, nil
+	return lost
+}
+
+// Upstream returns who feeds us.
+func (s *Seeker) Upstream() (wire.Contact, bool) {
+	if s.upstream == nil {
+		return wire.Contact{}, false
+	}
+	return s.upstream.Contact, true
+}
+
+// Lineage returns the nodes through which we are fed, and last ourselves.
+// It is empty while blocks do not come that way, so that nobody joins us meanwhile.
+func (s *Seeker) Lineage(now time.Time) []chain.PublicKey {
+	if s.upstream == nil || !s.upstream.claimsFed() || now.Sub(s.service.fetchedAt) < timing.LinkSilence {
+		return nil
+	}
+	return append(slices.Clone(s.upstream.lineage), s.self.Key)
+}
+
+// Heartbeat notes a sign of life, and leaves an upstream that we turn out to feed.
+func (s *Seeker) Heartbeat(from chain.PublicKey, m *wire.Heartbeat, now time.Time) {
+	l := find(s.held, from)
+	if l == nil {
+		return
+	}
+	becameFed := !l.claimsFed() && len(m.Lineage) > 0
+	if becameFed && l.standby && s.upstream == nil && l != s.asking.to && len(s.leads) < maxLeads {
+		s.leads = append(s.leads, lead{link: l, depth: len(m.Lineage) - 1})
+	}
+	l.state, l.heard, l.lineage = answering, now, m.Lineage
+	if m.Height < s.tips[0] {
+		l.failed = now // It is catching up, or its link is slow.
+	}
+	switch {
+	case l != s.upstream:
+	case slices.Contains(m.Lineage, s.self.Key) || len(m.Lineage) >= maxLineage:
+		s.leave(l)
+	case len(m.Lineage) > 0:
+		s.rooted = now
+	}
+}
+
+// Excuse notes that the stream under way cannot be expected whole, because we are still catching up.
+func (s *Seeker) Excuse(now time.Time) { s.service.excuse(now) }
+
+// Committed notes whether a block near the tip came from the upstream or had to be fetched.
+func (s *Seeker) Committed(fed bool, now time.Time) {
+	s.service.noteBlock(fed, now)
+	if s.upstream == nil {
+		return
+	}
+	wellPlaced := !s.upstream.far && len(s.upstream.lineage) <= goodDepth
+	switch {
+	case s.service.misses >= maxMisses:
+		if s.upstream.state == answering {
+			s.service.noteStarvedBy(s.upstream, now)
+		}
+		s.shun(s.upstream, now)
+	case !wellPlaced && now.After(s.nextSearch): // Just after a commit, a move is furthest from the next.
+		s.beginSearch(now)
+		s.planClimb(now)
+	}
+}
+
+// join takes as upstream a link that has accepted us.
+func (s *Seeker) join(l *link, now time.Time) {
+	if s.upstream != nil {
+		s.leave(s.upstream)
+	}
+	s.upstream, s.rooted, s.leads = l, now, nil
+	s.service.begin(now)
+	s.climbWait = timing.FirstClimb
+	s.planClimb(now)
+}
+
+// leave stops being fed by a link, or asking to be.
+func (s *Seeker) leave(l *link) {
+	switch l {
+	case s.upstream:
+		s.upstream, s.leads, s.nextSearch = nil, nil, time.Time{}
+	case s.asking.to:
+		s.asking = request{}
+	default:
+		return
+	}
+	s.net.Send(&wire.Follow{}, l.Key)
+}
+
+func (s *Seeker) shun(l *link, now time.Time) {
+	s.shunned[l.Key], l.failed = now, now
+	s.leave(l)
+}

@@ -1,0 +1,134 @@
+package followtree
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// standbys is how many of its contacts a follower stays connected to. They
+// announce each commit, take posts, and are the first asked to feed it.
+const standbys = 3
+
+// compareStandbys puts the better standby first: one that has not lately failed us, then a near one.
+func compareStandbys(a, b *link, now time.Time) int {
+	left := func(l *link) time.Duration { return max(0, l.failed.Add(timing.StandbyDisfavour).Sub(now)) }
+	return cmp.Or(cmp.Compare(left(a), left(b)), falseFirst(a.far, b.far))
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}
+
+// Outlet returns the best peer to hand a post to. A standby is usually a
+// validator, and so a hop closer than an upstream deep in a tree.
+func (s *Seeker) Outlet(now time.Time) (chain.PublicKey, bool) {
+	if links := s.answering(now); len(links) > 0 {
+		return links[0].Key, true
+	}
+	if l := s.upstream; l != nil && l.state == answering {
+		return l.Key, true
+	}
+	return chain.PublicKey{}, false
+}
+
+// Disappointed notes that a post handed to a peer came to nothing.
+func (s *Seeker) Disappointed(key chain.PublicKey, now time.Time) {
+	if l := find(s.held, key); l != nil {
+		l.failed = now
+	}
+}
+
+// Roam is for a follower that gets nowhere: its few links may be alive and yet
+// lack or withhold what it needs. It has the oldest standby replaced.
+func (s *Seeker) Roam(now time.Time) {
+	if links := s.answering(now); len(links) > 0 && now.Sub(s.roamed) > timing.RoamEvery {
+		slices.MinFunc(links, func(a, b *link) int { return a.dialed.Compare(b.dialed) }).failed = now
+	}
+}
+
+// answering returns the standbys that can be relied on, the best first.
+func (s *Seeker) answering(now time.Time) (links []*link) {
+	for _, l := range s.held {
+		if l.standby && l.state == answering {
+			links = append(links, l)
+		}
+	}
+	slices.SortStableFunc(links, func(a, b *link) int { return compareStandbys(a, b, now) })
+	return links
+}
+
+// keepStandbys dials contacts that would be better than a standby, and gives
+// that one up only when they answer.
+func (s *Seeker) keepStandbys(now time.Time) {
+	links := s.answering(now)
+	for len(links) > standbys {
+		links[len(links)-1].standby, links = false, links[:len(links)-1]
+	}
+	if len(links) == standbys || s.scouted.IsZero() {
+		s.scouted = now
+	}
+	switch {
+	case len(links) < standbys:
+		for s.dialBetter(now) {
+		}
+		if now.Sub(s.scouted) > timing.ScoutEvery(len(links)) {
+			s.scout(now)
+		}
+	case now.Sub(links[standbys-1].failed) < timing.StandbyDisfavour:
+		// Under overload every validator refuses posts, so this must be slow.
+		if now.Sub(s.roamed) > timing.RoamEvery {
+			s.dialBetter(now)
+			s.roamed = now
+		}
+	case links[standbys-1].far:
+		s.dialBetter(now)
+	}
+}
+
+// dialBetter dials the best other contact, unless enough standbys are as good.
+func (s *Seeker) dialBetter(now time.Time) bool {
+	best := s.spare(func(a, b *link) int { return compareStandbys(a, b, now) })
+	if best == nil {
+		return false
+	}
+	asGood := 0
+	for _, l := range s.held {
+		if l.standby && l.state != quiet && compareStandbys(l, best, now) <= 0 {
+			asGood++
+		}
+	}
+	if asGood < standbys {
+		s.hold(best, now).standby = true
+	}
+	return best.standby
+}
+
+func (s *Seeker) scout(now time.Time) {
+	for _, far := range []bool{false, true} {
+		if l := s.spare(func(a, b *link) int { return falseFirst(a.far != far, b.far != far) }); l != nil {
+			s.hold(l, now).standby = true
+		}
+	}
+	s.scouted = now
+}
+
+// spare returns the first in some order of the contacts that are not standbys,
+// or nil. Equals take turns.
+func (s *Seeker) spare(order func(a, b *link) int) (first *link) {
+	for _, l := range s.known {
+		if !l.standby && (first == nil || cmp.Or(order(l, first), l.dialed.Compare(first.dialed)) < 0) {
+			first = l
+		}
+	}
+	return first
+}

@@ -1,0 +1,41 @@
+package host
+
+import (
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// Env is what every part of one replica is given: the host, the node's fixed
+// facts, and its disk. It holds no state of the protocol.
+type Env struct {
+	Host
+	*timing.Alarm
+
+	Genesis *chain.Genesis
+	Self    wire.Contact
+	Index   int // of this node among the validators, or -1 on a follower
+	Store   *store.Store
+	Logger  *slog.Logger
+	Rand    *rand.Rand
+
+	err error
+}
+
+// IsValidator reports whether the genesis lists this node.
+func (e *Env) IsValidator() bool { return e.Index >= 0 }
+
+// Check records a failure of the disk, if err is one, and reports whether there has been none so far.
+func (e *Env) Check(err error) bool {
+	if e.err == nil {
+		e.err = err
+	}
+	return e.err == nil
+}
+
+// Err returns the first failure of the disk. Nothing may be done after it.
+func (e *Env) Err() error { return e.err }

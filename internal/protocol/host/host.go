@@ -1,0 +1,81 @@
+// Package host is the world as the protocol sees it: clocks, the network, the
+// disk, and somewhere to report events. A real node implements [Host], and so
+// does the simulator.
+package host
+
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Host is the world as a replica sees it: a real node, or the simulator.
+// No method blocks, and none calls back into the replica before it returns.
+type Host interface {
+	timing.Clocks
+
+	// Send queues a message, which is lost if its session ends.
+	Send(m wire.Message, to ...chain.PublicKey)
+	// Dial keeps a peer connected until Hangup.
+	Dial(wire.Contact)
+	Hangup(chain.PublicKey)
+	// Ban drops a peer that sent what no honest node would.
+	Ban(chain.PublicKey, error)
+
+	// Background runs work on another goroutine, and then its result, unless
+	// that is nil, on the replica's.
+	Background(work func() (then func()))
+	// Notify reports an event, for logs, metrics and traces.
+	Notify(Event)
+}
+
+// Event is something that a replica did or saw.
+type Event struct {
+	Kind     EventKind
+	Height   uint64
+	Round    int
+	Hash     chain.Hash        // a blob's commitment or a header's hash; see the kinds
+	Header   *chain.Header     // with Committed
+	Evidence []chain.Statement // with Equivocation: two that conflict
+}
+
+// EventKind says what an [Event] is about.
+type EventKind string
+
+func (k EventKind) String() string { return string(k) }
+
+// The life of a blob. Hash is its commitment.
+const (
+	Posted     EventKind = "posted"      // this node took it on
+	Offered    EventKind = "offered"     // this validator, its origin, put it in the queue
+	Spread     EventKind = "spread"      // this validator sent its shards
+	Received   EventKind = "received"    // its bytes arrived, or were rebuilt
+	Pulled     EventKind = "pulled"      // this validator had to ask for it
+	PartSigned EventKind = "part_signed" // this proposer made it a part of its stream
+)
+
+// The life of a height. Hash, where there is one, is a header's.
+const (
+	RoundEntered EventKind = "round_entered"
+	RoundSkipped EventKind = "round_skipped" // more than one round was left at once
+	Resumed      EventKind = "resumed"       // what was signed before a restart was sent again
+	Sealed       EventKind = "sealed"        // by this proposer
+	Reproposed   EventKind = "reproposed"    // likewise, with a header of an earlier round
+	SealSeen     EventKind = "seal_seen"
+	Prevoted     EventKind = "prevoted"
+	Precommitted EventKind = "precommitted"
+	Helped       EventKind = "helped" // a validator was sent what it lacked of its round
+	Decided      EventKind = "decided"
+	Committed    EventKind = "committed" // durably, by any path
+)
+
+// Falling behind, and faults.
+const (
+	Synced          EventKind = "synced" // blocks through Height were fetched
+	Rebased         EventKind = "rebased"
+	BlockRepaired   EventKind = "block_repaired"
+	FloorRaised     EventKind = "floor_raised" // to Height
+	Recovered       EventKind = "recovered"
+	Equivocation    EventKind = "equivocation"
+	UpstreamChanged EventKind = "upstream_changed"
+)

@@ -1,0 +1,43 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Budget is a token bucket. The zero value is full.
+type Budget struct{ fullAt time.Time }
+
+// Take spends a token if there is one. The bucket holds burst tokens, and gains one each every.
+func (b *Budget) Take(now time.Time, every time.Duration, burst int) bool {
+	return b.Spend(now, every, every*time.Duration(burst))
+}
+
+// Spend is Take for things of unequal cost, which is the time that it takes to earn them.
+func (b *Budget) Spend(now time.Time, cost, limit time.Duration) bool {
+	debt := max(0, b.fullAt.Sub(now)) + cost
+	if debt > limit {
+		return false
+	}
+	b.fullAt = now.Add(debt)
+	return true
+}
+
+// TakeAnswer charges the peer for the answer to a small request, and reports whether it could pay.
+func (p *Peer) TakeAnswer(now time.Time) bool { return p.answers.Take(now, timing.AnswerEvery, 20) }
+
+// TakeFollow charges it for asking to be fed. A new child is sent the current
+// blobs, so each such request may cost us a block.
+func (p *Peer) TakeFollow(now time.Time) bool { return p.follows.Take(now, timing.FollowEvery, 2) }
+
+// TakeBlob charges it for a whole blob. It may pull twice as many as the chain commits.
+func (p *Peer) TakeBlob(now time.Time, g *chain.Genesis) bool {
+	return p.blobs.Take(now, g.BlockInterval.Duration/time.Duration(2*g.MaxBlobs), 4*g.MaxBlobs)
+}
+
+// TakeRelay charges it for a shard that we pass on. It may send twice the perBlock that full blocks need.
+func (p *Peer) TakeRelay(now time.Time, g *chain.Genesis, perBlock int) bool {
+	return p.relays.Take(now, g.BlockInterval.Duration/time.Duration(2*perBlock), 8*perBlock)
+}

@@ -1,0 +1,80 @@
+// Package peers answers whom a node is connected to, what each of them may
+// still ask of it, and which validator is best asked for help.
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+)
+
+// Peer is one session. A node that connects again is a new Peer.
+type Peer struct {
+	wire.Contact
+	index     int
+	near      bool
+	heard     time.Time
+	postponed []postponed
+
+	// Requests that cost us more than they cost the peer have a budget.
+	answers, blobs, relays, follows Budget
+}
+
+// Index returns the peer's place among the validators, or -1.
+func (p *Peer) Index() int { return p.index }
+
+// IsValidator reports whether the genesis lists the peer.
+func (p *Peer) IsValidator() bool { return p.index >= 0 }
+
+// Near reports whether the peer is in this node's region.
+func (p *Peer) Near() bool { return p.near }
+
+// Heard notes that the peer has sent a message.
+func (p *Peer) Heard(now time.Time) { p.heard = now }
+
+// Cost says how dear a peer is to ask for help: a far one more than a near one,
+// and then a validator more than a follower.
+func (p *Peer) Cost() (cost int) {
+	if !p.near {
+		cost += 2
+	}
+	if p.IsValidator() {
+		cost++
+	}
+	return cost
+}
+
+// Table is the open sessions.
+type Table struct {
+	env   *host.Env
+	all   []*Peer
+	byKey map[chain.PublicKey]*Peer
+}
+
+// NewTable returns a table with no sessions.
+func NewTable(env *host.Env) *Table { return &Table{env: env, byKey: map[chain.PublicKey]*Peer{}} }
+
+// All returns the sessions, oldest first.
+func (t *Table) All() []*Peer { return t.all }
+
+// Get returns the session with a node, or nil.
+func (t *Table) Get(key chain.PublicKey) *Peer { return t.byKey[key] }
+
+// IsOpen reports whether a session has not ended.
+func (t *Table) IsOpen(p *Peer) bool { return t.byKey[p.Key] == p }
+
+// Add starts a session with a node that has none.
+func (t *Table) Add(c wire.Contact) *Peer {
+	p := &Peer{Contact: c, index: t.env.Genesis.IndexOf(c.Key), near: c.Region == t.env.Self.Region, heard: t.env.Now()}
+	t.all, t.byKey[c.Key] = append(t.all, p), p
+	return p
+}
+
+// Remove ends a session.
+func (t *Table) Remove(p *Peer) {
+	delete(t.byKey, p.Key)
+	t.all = slices.DeleteFunc(t.all, func(other *Peer) bool { return other == p })
+}

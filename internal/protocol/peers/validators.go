@@ -1,0 +1,94 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Validators is a validator's view of the other validators with which it has a session.
+type Validators struct {
+	env         *host.Env
+	table       *Table
+	votesOnTime func(index int) bool
+
+	all        []*Peer
+	keys       []chain.PublicKey
+	farRegions [][]*Peer
+}
+
+// NewValidators returns a view of a table that is still empty. votesOnTime
+// reports whether a validator's votes arrive at the chain's pace.
+func NewValidators(env *host.Env, table *Table, votesOnTime func(index int) bool) *Validators {
+	return &Validators{env: env, table: table, votesOnTime: votesOnTime}
+}
+
+// Refresh must be called when a session with a validator has started or ended.
+func (v *Validators) Refresh() {
+	v.all = slices.DeleteFunc(slices.Clone(v.table.all), func(p *Peer) bool { return !p.IsValidator() })
+	slices.SortFunc(v.all, func(a, b *Peer) int {
+		return cmp.Or(b.Cost()-a.Cost(), cmp.Compare(a.Region, b.Region), a.index-b.index)
+	})
+	v.keys, v.farRegions = nil, nil
+	for i, p := range v.all {
+		v.keys = append(v.keys, p.Key)
+		if p.near {
+			continue
+		}
+		if i == 0 || p.Region != v.all[i-1].Region {
+			v.farRegions = append(v.farRegions, nil)
+		}
+		last := &v.farRegions[len(v.farRegions)-1]
+		*last = append(*last, p)
+	}
+}
+
+// All returns the far validators first, because their copy of a message takes longest.
+func (v *Validators) All() []*Peer { return v.all }
+
+// FarRegions returns the far validators by region, each in the order of the genesis.
+func (v *Validators) FarRegions() [][]*Peer { return v.farRegions }
+
+// Get returns the session with a validator, or nil.
+func (v *Validators) Get(index int) *Peer { return v.table.Get(v.env.Genesis.Validators[index].Key) }
+
+// Broadcast sends a message to all of them.
+func (v *Validators) Broadcast(m wire.Message) { v.env.Send(m, v.keys...) }
+
+// IsLive reports whether a validator has sent anything within about two blocks.
+func (v *Validators) IsLive(p *Peer) bool {
+	return v.env.Now().Sub(p.heard) <= timing.LiveFor(v.env.Genesis.BlockInterval.Duration)
+}
+
+// keepsUp reports whether a validator is live and votes at the chain's pace. One
+// behind a slow link is heard as often as any, but late.
+func (v *Validators) keepsUp(p *Peer) bool { return v.IsLive(p) && v.votesOnTime(p.index) }
+
+// PreferPunctual returns a new list of those of some validators that keep up, or of all of them if none does.
+func (v *Validators) PreferPunctual(some []*Peer) []*Peer {
+	if punctual := slices.DeleteFunc(slices.Clone(some), func(p *Peer) bool { return !v.keepsUp(p) }); len(punctual) > 0 {
+		return punctual
+	}
+	return slices.Clone(some)
+}
+
+// Pick draws one of the validators that meet a condition, one that keeps up if it can. It returns nil if there is none.
+func (v *Validators) Pick(ok func(*Peer) bool) *Peer {
+	fit := v.PreferPunctual(slices.DeleteFunc(slices.Clone(v.all), func(p *Peer) bool { return !ok(p) }))
+	if len(fit) == 0 {
+		return nil
+	}
+	return fit[v.env.Rand.IntN(len(fit))]
+}
+
+// PickNeighbour draws a near validator that keeps up, and failing that any.
+func (v *Validators) PickNeighbour() *Peer {
+	if near := v.Pick(func(p *Peer) bool { return p.near && v.keepsUp(p) }); near != nil {
+		return near
+	}
+	return v.Pick(func(*Peer) bool { return true })
+}

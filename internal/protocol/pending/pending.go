@@ -1,0 +1,132 @@
+// Package pending answers where a node is in the chain: its tip, and the two
+// open heights above it with their streams and decisions. Whatever is sent about
+// any other height is postponed or dropped, because sync will bring its outcome.
+package pending
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Arrival is how the tip came to move.
+type Arrival int
+
+// The ways in which the tip moves.
+const (
+	ByStream Arrival = iota // the current height was decided, and its blobs were here
+	BySync                  // the blocks were fetched
+	ByRebase                // expired heights were crossed
+)
+
+// Sync is told how far the chain seems to go, and fetches what lies beyond the open heights.
+type Sync interface {
+	// Hint notes that a peer seems to have committed a height.
+	Hint(peer chain.PublicKey, height uint64, now time.Time)
+	// Certified notes a verified commit.
+	Certified(chain.Certified)
+	// Target returns the highest height that is known to be committed.
+	Target() uint64
+}
+
+// Heights is the tip and the two heights above it.
+type Heights struct {
+	env  *host.Env
+	sync Sync
+
+	tip           chain.Anchor
+	tipProof      *chain.Proof
+	committedAt   time.Time
+	schedule      *proposers.Schedule
+	current, next *Height
+	accused       []uint64 // by validator, the last height at which it equivocated
+}
+
+// New returns Heights that must be restored before any other use.
+func New(env *host.Env, sync Sync) *Heights {
+	return &Heights{env: env, sync: sync, accused: make([]uint64, len(env.Genesis.Validators))}
+}
+
+// Restore takes the node's place in the chain from the store's tip, and from
+// nothing else. It reports whether the disk could be read.
+func (hs *Heights) Restore() bool {
+	hs.tip, hs.schedule = hs.env.Store.Bounds().Tip, proposers.New(hs.env.Genesis)
+	hs.current, hs.next = hs.open(hs.tip.Height+1), hs.open(hs.tip.Height+2)
+	for number := hs.current.number - min(hs.tip.Height, uint64(hs.schedule.Depth())); number <= hs.tip.Height; number++ {
+		header, err := hs.env.Store.Header(number)
+		if !hs.env.Check(err) {
+			return false
+		}
+		hs.schedule.Add(header)
+	}
+	if hs.tip.Height > 0 {
+		proof, err := hs.env.Store.Proof(hs.tip.Height)
+		hs.env.Check(err)
+		hs.tipProof = &proof
+	}
+	return hs.env.Err() == nil
+}
+
+// Extend moves the tip over blocks that the store has committed.
+func (hs *Heights) Extend(blocks []chain.Block) {
+	last := blocks[len(blocks)-1]
+	hs.tip, hs.tipProof = last.Header().Anchor(), new(last.Proof())
+	if hs.current = hs.next; hs.current.number != hs.tip.Height+1 {
+		hs.current = hs.open(hs.tip.Height + 1)
+	}
+	hs.next = hs.open(hs.tip.Height + 2)
+	for _, b := range blocks {
+		hs.schedule.Add(b.Header())
+	}
+}
+
+func (hs *Heights) open(number uint64) *Height { return &Height{number: number, schedule: hs.schedule} }
+
+// NoteCommit records that the tip has just moved.
+func (hs *Heights) NoteCommit() { hs.committedAt = hs.env.Now() }
+
+// CommittedAt returns when the tip last moved. It is zero if it has not since the start.
+func (hs *Heights) CommittedAt() time.Time { return hs.committedAt }
+
+// Tip returns the last committed block.
+func (hs *Heights) Tip() chain.Anchor { return hs.tip }
+
+// TipProof returns its header and certificate, or nil before the first block.
+func (hs *Heights) TipProof() *chain.Proof { return hs.tipProof }
+
+// Current returns the height that is being decided.
+func (hs *Heights) Current() *Height { return hs.current }
+
+// Next returns the height after that.
+func (hs *Heights) Next() *Height { return hs.next }
+
+// at returns one of the two open heights, or nil.
+func (hs *Heights) at(number uint64) *Height {
+	switch number {
+	case hs.current.number:
+		return hs.current
+	case hs.next.number:
+		return hs.next
+	}
+	return nil
+}
+
+// IsProposer reports whether this node proposes in the current round.
+func (hs *Heights) IsProposer() bool { return hs.current.Proposer() == hs.env.Index }
+
+// Target returns the highest height that is known to be committed.
+func (hs *Heights) Target() uint64 { return max(hs.tip.Height, hs.sync.Target()) }
+
+// Behind reports whether a certificate proves that this node lacks more than the current height.
+func (hs *Heights) Behind() bool { return hs.Target() > hs.current.number }
+
+// FarBehind reports whether it lacks more than [timing.MaxLag] heights.
+func (hs *Heights) FarBehind() bool { return hs.Target() > hs.tip.Height+timing.MaxLag }
+
+// Notify reports an event of the current height and round.
+func (hs *Heights) Notify(kind host.EventKind, hash chain.Hash) {
+	hs.env.Notify(host.Event{Kind: kind, Height: hs.current.number, Round: hs.current.Round(), Hash: hash})
+}

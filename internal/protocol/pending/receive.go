@@ -1,0 +1,101 @@
+package pending
+
+import (
+	"errors"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/pending/stream"
+)
+
+// CheckStream authenticates an open, a part or a seal, whoever passed it on. It
+// returns the height to whose streams the message is new, or nil if it is not
+// to be kept. An error means that no honest peer would have sent it.
+func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message) (*Height, chain.Statement, error) {
+	g := hs.env.Genesis
+	s, err := stream.Statement(g, m)
+	if err != nil {
+		return nil, s, err
+	}
+	hs.HintBy(p, s)
+	seal, _ := m.(*wire.Seal)
+	hasPolka := seal != nil && seal.Polka != nil
+	h := hs.at(s.Height)
+	if h == nil {
+		if !hasPolka { // With one it is too large to keep unverified.
+			p.Postpone(m, s.Height, hs.next.number)
+		}
+		return nil, s, nil
+	}
+	if s.Signer != h.Order().Proposer(s.Round) {
+		return nil, s, errors.New("a stream message is not from its round's proposer")
+	}
+	held := h.streams.Stream(s.Round).At(s.Position)
+	if held != nil && !hs.IsNewEvidence(*held, s) {
+		return nil, s, nil
+	}
+	if err := g.VerifyStatement(s); err != nil {
+		return nil, s, err
+	}
+	if held != nil {
+		hs.Accuse(*held, s)
+		return nil, s, nil
+	}
+	if hasPolka {
+		if _, err := g.Certify(chain.Proof{Header: seal.Header, Certificate: seal.Polka}); err != nil {
+			return nil, s, err
+		}
+	}
+	return h, s, nil
+}
+
+// OnCommit takes a certificate that another node gathered. It overrides
+// whatever stream is held for its round.
+func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
+	number := proof.Header.Height
+	h := hs.at(number)
+	if h != nil && h.decision != nil || h == nil && number <= hs.Target() {
+		return nil
+	}
+	c, err := hs.env.Genesis.CertifyCommit(proof)
+	if err == nil {
+		hs.Hint(p, number-1)
+		hs.Learn(c)
+	}
+	return err
+}
+
+// Learn takes a verified commit of any height.
+func (hs *Heights) Learn(c chain.Certified) {
+	hs.sync.Certified(c)
+	if h := hs.at(c.Header().Height); h != nil && h.decision == nil {
+		h.Decide(c)
+		hs.env.Notify(host.Event{Kind: host.Decided, Height: h.number, Round: c.Certificate().Round, Hash: c.Hash()})
+	}
+}
+
+// Hint notes that a peer seems to have committed a height.
+func (hs *Heights) Hint(p *peers.Peer, height uint64) { hs.sync.Hint(p.Key, height, hs.env.Now()) }
+
+// HintBy takes a peer's own statement as a hint, because a validator signs only at the height above its tip.
+func (hs *Heights) HintBy(p *peers.Peer, s chain.Statement) {
+	if s.Signer == p.Index() && s.Height > 0 {
+		hs.Hint(p, s.Height-1)
+	}
+}
+
+// IsNewEvidence reports whether two statements conflict, and their signer has not yet
+// been accused at their height. That limits a liar to one report, and one signature check, a height.
+func (hs *Heights) IsNewEvidence(first, second chain.Statement) bool {
+	return first.Conflicts(second) && hs.accused[first.Signer] != first.Height
+}
+
+// Accuse reports two verified statements, if they are new evidence.
+func (hs *Heights) Accuse(first, second chain.Statement) {
+	if hs.IsNewEvidence(first, second) {
+		hs.accused[first.Signer] = first.Height
+		hs.env.Notify(host.Event{Kind: host.Equivocation, Height: first.Height, Round: first.Round, Evidence: []chain.Statement{first, second}})
+	}
+}

@@ -1,0 +1,117 @@
+// Package proposers answers whose turn it is to propose.
+//
+// A dead proposer costs a round, and at 120 validators one of them is already
+// almost a percent of all heights. So the order puts last those that recent
+// headers show as silent or as having missed a turn. It reads committed headers
+// only, so all nodes agree on it, and it drops nobody, so a wrong reputation
+// can cost time but never progress.
+package proposers
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+const (
+	// lag keeps the parent out of a height's order, so that the order is known
+	// one height early and a stream that overtakes the commit can be checked.
+	lag = 2
+	// heardSpan is how many headers in a row must omit a validator to silence it.
+	heardSpan = 3
+)
+
+// Schedule remembers what recent headers say about the validators.
+type Schedule struct {
+	genesis *chain.Genesis
+	recent  []reputation // consecutive, oldest first
+}
+
+type reputation struct {
+	height        uint64
+	heard, missed chain.Set
+}
+
+// New returns a Schedule to which the last [Schedule.Depth] headers must be added.
+func New(g *chain.Genesis) *Schedule { return &Schedule{genesis: g} }
+
+// Depth returns how many headers, counting back from the tip, matter.
+func (s *Schedule) Depth() int { return s.missedSpan() + lag - 1 }
+
+// missedSpan is for how many heights a missed turn is remembered: some four turns.
+func (s *Schedule) missedSpan() int { return min(4*len(s.genesis.Validators), 512) }
+
+// Add takes the next committed header.
+func (s *Schedule) Add(h *chain.Header) {
+	s.recent = append(s.recent, reputation{h.Height, h.Heard, h.Missed})
+	s.recent = s.recent[max(0, len(s.recent)-s.Depth()):]
+}
+
+// Order is every validator, in the order in which they propose at one height.
+type Order []int
+
+// Proposer returns who proposes in a round.
+func (o Order) Proposer(round int) int { return o[round%len(o)] }
+
+// Before returns the proposers of the rounds before a round.
+func (o Order) Before(round int) (s chain.Set) {
+	for _, validator := range o[:min(round, len(o))] {
+		s.Add(validator)
+	}
+	return s
+}
+
+// Order returns the order for one of the two heights after the last header added.
+func (s *Schedule) Order(height uint64) Order {
+	skipped := s.skipped(height)
+	hash := s.genesis.Hash()
+	seed := binary.BigEndian.AppendUint64(hash[:], height)
+	order, lots := make(Order, len(s.genesis.Validators)), make([]chain.Hash, len(s.genesis.Validators))
+	for i := range order {
+		order[i], lots[i] = i, chain.Sum(binary.BigEndian.AppendUint16(seed, uint16(i)))
+	}
+	slices.SortFunc(order, func(a, b int) int {
+		switch {
+		case skipped.Has(a) == skipped.Has(b):
+			return bytes.Compare(lots[a][:], lots[b][:])
+		case skipped.Has(a):
+			return 1
+		}
+		return -1
+	})
+	return order
+}
+
+// skipped returns the silent validators, then those that missed a turn, the
+// most recent first, as far as they stay under a third of the power.
+func (s *Schedule) skipped(height uint64) (skipped chain.Set) {
+	var newestFirst []reputation
+	for _, rep := range slices.Backward(s.recent) {
+		if rep.height+lag <= height && len(newestFirst) < s.missedSpan() {
+			newestFirst = append(newestFirst, rep)
+		}
+	}
+	var power uint64
+	skip := func(validator int) {
+		with := power + s.genesis.Validators[validator].Power
+		if !skipped.Has(validator) && !s.genesis.IncludesHonest(with) {
+			skipped.Add(validator)
+			power = with
+		}
+	}
+	latest := newestFirst[:min(heardSpan, len(newestFirst))]
+	for validator := range s.genesis.Validators {
+		heard := func(rep reputation) bool { return rep.heard.Has(validator) }
+		if len(latest) > 0 && !slices.ContainsFunc(latest, heard) {
+			skip(validator)
+		}
+	}
+	for _, rep := range newestFirst {
+		for validator := range rep.missed.All() {
+			skip(validator)
+		}
+	}
+	return skipped
+}

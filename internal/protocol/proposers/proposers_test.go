@@ -1,0 +1,66 @@
+package proposers_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+)
+
+func span(from, to int) (s chain.Set) {
+	for i := from; i < to; i++ {
+		s.Add(i)
+	}
+	return s
+}
+
+func TestTheSilentGoLastButAtMostF(t *testing.T) {
+	r := proposers.New(chaintest.New(120).Genesis)
+	for height := uint64(1); height <= 20; height++ {
+		// 39 are dead, and five more have missed a turn.
+		r.Add(&chain.Header{Height: height, Heard: span(0, 81), Missed: span(0, 5)})
+	}
+	order := r.Order(21)
+	if slices.Max(order[:81]) != 80 || len(slices.Compact(slices.Sorted(slices.Values(order)))) != 120 {
+		t.Fatalf("the dead are not last, or somebody has no turn: %v", order)
+	}
+}
+
+func TestAMissedTurnIsForgiven(t *testing.T) {
+	r := proposers.New(chaintest.New(4).Genesis)
+	r.Add(&chain.Header{Height: 1, Heard: span(0, 4), Missed: span(2, 3)})
+	var led []uint64
+	for height := uint64(2); height < 60; height++ {
+		if r.Add(&chain.Header{Height: height, Heard: span(0, 4)}); r.Order(height + 1)[3] != 2 {
+			led = append(led, height+1)
+		}
+	}
+	if len(led) == 0 || led[0] <= 18 {
+		t.Fatalf("validator 2 was not last at heights %v", led)
+	}
+}
+
+// A node that looks a height ahead, or that has just restarted, must get the same order.
+func TestEveryNodeGetsTheSameOrder(t *testing.T) {
+	g := chaintest.New(7).Genesis
+	running := proposers.New(g)
+	var headers []*chain.Header
+	for height := uint64(1); height < 100; height++ {
+		early := running.Order(height + 1)
+		h := &chain.Header{Height: height, Heard: span(int(height/9%3), 7)}
+		if height%28 == 1 {
+			h.Missed = span(int(height%5), int(height%5)+1)
+		}
+		headers = append(headers, h)
+		running.Add(h)
+		restarted := proposers.New(g)
+		for _, h := range headers[max(0, len(headers)-restarted.Depth()):] {
+			restarted.Add(h)
+		}
+		if !slices.Equal(early, running.Order(height+1)) || !slices.Equal(early, restarted.Order(height+1)) {
+			t.Fatalf("the orders for height %d differ", height+1)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/posts"
+)
+
+// These are declared beside the parts that use them. They are named here too,
+// so that whoever runs a replica needs no other package of the protocol.
+
+// The world that a replica runs in, and what it reports.
+type (
+	Host      = host.Host
+	Event     = host.Event
+	EventKind = host.EventKind
+)
+
+// Why a post was not taken on.
+var (
+	ErrInvalid     = posts.ErrInvalid
+	ErrOverloaded  = posts.ErrOverloaded
+	ErrUnavailable = posts.ErrUnavailable
+)
+
+// The kinds of event, which package host explains.
+const (
+	Posted          = host.Posted
+	Offered         = host.Offered
+	Spread          = host.Spread
+	Received        = host.Received
+	Pulled          = host.Pulled
+	PartSigned      = host.PartSigned
+	RoundEntered    = host.RoundEntered
+	RoundSkipped    = host.RoundSkipped
+	Resumed         = host.Resumed
+	Sealed          = host.Sealed
+	Reproposed      = host.Reproposed
+	SealSeen        = host.SealSeen
+	Prevoted        = host.Prevoted
+	Precommitted    = host.Precommitted
+	Helped          = host.Helped
+	Decided         = host.Decided
+	Committed       = host.Committed
+	Synced          = host.Synced
+	Rebased         = host.Rebased
+	BlockRepaired   = host.BlockRepaired
+	FloorRaised     = host.FloorRaised
+	Recovered       = host.Recovered
+	Equivocation    = host.Equivocation
+	UpstreamChanged = host.UpstreamChanged
+)

@@ -1,0 +1,170 @@
+// Package timing holds every duration of the protocol, each with what it
+// affects. Its test states how they must relate, so that changing one shows
+// which others depend on it. The timeouts of a round are in rounds.go.
+package timing
+
+import "time"
+
+// MaxLag is how many heights behind a node still counts as keeping up. Within
+// it a node takes posts, is fed by its upstream, and keeps the messages that
+// came early. One slow fsync puts a node a few heights behind, and it has made
+// them up before a client could retry. A node that is further back needs its link for sync.
+const MaxLag = 8
+
+// The replica's loop.
+const (
+	// IdleTick is the longest sleep. Whatever is not urgent relies on it instead of a timer.
+	IdleTick = 250 * time.Millisecond
+	// LongestTurn is how long a replica goes on committing before it lets messages and posts in.
+	LongestTurn = 50 * time.Millisecond
+)
+
+// StaleAfter is how long a node may go without a commit before it calls itself stalled.
+func StaleAfter(blockInterval time.Duration) time.Duration { return 2*blockInterval + 2*time.Second }
+
+// Peers.
+const (
+	// HeartbeatEvery is how often a node shows that it is alive while it commits nothing.
+	HeartbeatEvery = time.Second
+	// AnswerEvery is the steady rate at which one peer's small requests are answered.
+	AnswerEvery = 50 * time.Millisecond
+	// FollowEvery is the steady rate at which one peer may ask to be fed.
+	FollowEvery = time.Second
+	// Crossing is about how long a message takes to cross the world.
+	Crossing = 170 * time.Millisecond
+)
+
+// LiveFor is how long after its last message a validator counts as live.
+func LiveFor(blockInterval time.Duration) time.Duration { return blockInterval + time.Second }
+
+// Asking other validators for what the network lost.
+const (
+	// StreamGrace is how long before its deadline an open is asked for, and how long after it is due a seal is.
+	StreamGrace = 200 * time.Millisecond
+	// VotesGrace is how long the votes of a step may take before they are asked
+	// for. It is also how long after a commit a validator's vote still counts as punctual.
+	VotesGrace = 350 * time.Millisecond
+	// HeaderGrace is how long a header that others have voted on may take before it is asked for.
+	HeaderGrace = 30 * time.Millisecond
+	// FirstRetry is the pause after the first request for votes or a blob. See [Retry].
+	FirstRetry = 100 * time.Millisecond
+	// LastRetry is the longest such pause.
+	LastRetry = 500 * time.Millisecond
+)
+
+// Retry is the pause after so many requests for the same votes or blob.
+func Retry(tries int) time.Duration { return min(time.Duration(tries)*FirstRetry, LastRetry) }
+
+// The handshake that comes before signing.
+const (
+	// RecallRetry is how often the validators that have not answered are asked again.
+	RecallRetry = 500 * time.Millisecond
+	// RecoverWait is how long a recovery waits for answers beyond a quorum.
+	RecoverWait = 2 * time.Second
+	// SaveStatementsAfter is how long another validator's statement may go unsaved while this one signs nothing.
+	SaveStatementsAfter = time.Second
+)
+
+// Blobs on their way between validators.
+const (
+	// PartGrace is how long a blob that a stream names may take to arrive before it is pulled.
+	PartGrace = 150 * time.Millisecond
+	// OfferGrace is how long a proposer waits for an offered blob before it pulls it.
+	OfferGrace = 500 * time.Millisecond
+	// UnnamedGrace is how long bytes are kept while no offer names them, since relayed
+	// shards can overtake their offer. It cannot be counted in heights, which may arrive in a bunch.
+	UnnamedGrace = 500 * time.Millisecond
+	// Linger is how long an eager block stays open for offered bytes that are on their way.
+	Linger = 200 * time.Millisecond
+	// OfferBytesWait is how long an offer may stand at the front of the queue without its bytes.
+	OfferBytesWait = 1500 * time.Millisecond
+	// OriginDistrust is how long the offers of its origin then count only once their bytes are here.
+	OriginDistrust = 30 * time.Second
+)
+
+// Sending a post again. These grow with the number of attempts.
+const (
+	// PostAckWait is how long a validator may take to accept a post.
+	PostAckWait = 400 * time.Millisecond
+	// PostOverlookedAfter is the age from which a post is sent again if a block with room leaves it out.
+	PostOverlookedAfter = 750 * time.Millisecond
+	// PostStuckWait is how long an accepted post waits behind full blocks while
+	// none of those that were handed to the same validator before it is committed.
+	PostStuckWait = 20 * time.Second
+	// PostLongestWait is how long it waits even if they are. It is more than a full
+	// queue takes; without it a liar could move its queue as slowly as it liked.
+	PostLongestWait = 30 * time.Second
+)
+
+// Catching up.
+const (
+	// SyncGrace is how long live traffic has to bring the next height before it is fetched.
+	SyncGrace = 150 * time.Millisecond
+	// SyncHedge is how long a request near the tip may take before a second peer is asked.
+	SyncHedge = 300 * time.Millisecond
+	// SyncTimeout is the same far from the tip.
+	SyncTimeout = 2 * time.Second
+	// SyncPrompt is how long a reply may take without shrinking the pipeline of requests.
+	SyncPrompt = time.Second
+	// SyncPerByte is what each byte of a very large block adds to those waits. It stands for 100 Mbit/s.
+	SyncPerByte = 80 * time.Nanosecond
+	// SyncReplyLifetime is how long a late reply is still used.
+	SyncReplyLifetime = time.Minute
+	// SyncSurvey is how long a node looks for a peer that kept expired blocks before it skips them.
+	SyncSurvey = 3 * time.Second
+	// SyncRateSample is how often the rate in the status is measured.
+	SyncRateSample = time.Second
+	// A peer that disappoints is asked last for FirstBench, which doubles each time up to LongestBench.
+	FirstBench, LongestBench = 10 * time.Second, time.Minute
+	// It is not asked at all for FirstRest, which doubles each time up to LongestRest.
+	FirstRest, LongestRest = 50 * time.Millisecond, 2 * time.Second
+
+	// LongestBusy is how long after a seal a validator serves no sync, to leave
+	// its uplink to votes. The limit keeps it serving through a stall.
+	LongestBusy = 500 * time.Millisecond
+	// SpareLinkFor is how long a validator that was far behind goes on refusing old blocks to
+	// other nodes' followers. It has the last few blocks to fetch, and the posts that it held to spread.
+	SpareLinkFor = 3 * time.Second
+)
+
+// The trees of followers.
+const (
+	// HeartbeatOverdue is how long a link may go without a heartbeat and still be relied on.
+	HeartbeatOverdue = 1500 * time.Millisecond
+	// LinkSilence is how long it may do so, or take to connect, and still be kept.
+	LinkSilence = 3 * time.Second
+	// StandbyDelay is how long after this follower a standby may commit and stay in favour.
+	StandbyDelay = 500 * time.Millisecond
+	// StandbyDisfavour is how long a contact that failed this follower is its last resort.
+	StandbyDisfavour = 30 * time.Second
+	// RoamEvery is how often a standby that is alive may be swapped for having failed.
+	RoamEvery = 5 * time.Second
+	// FollowReplyWait is how long a node may take to connect, and then to say whether it will feed this one.
+	FollowReplyWait = time.Second
+	// SearchEvery is how often a follower without an upstream starts a search.
+	SearchEvery = time.Second
+	// A badly placed follower looks for a better upstream after about FirstClimb, which doubles up to LongestClimb.
+	FirstClimb, LongestClimb = 2 * time.Second, time.Minute
+	// ExcuseFor is how long after joining or catching up a fetched block is not held against the upstream.
+	ExcuseFor = time.Second
+	// PardonAfter is how long a node that failed to feed this one is not asked, if there are others to try.
+	PardonAfter = 10 * time.Second
+	// ShunFor is how long it stays the last resort. That is long, because a node that withholds always has room.
+	ShunFor = 5 * time.Minute
+	// ReplaceChildAfter is how long most of a validator's followers may be unfed before its
+	// child can lose its place. Trees mend sooner than that after any ordinary failure.
+	ReplaceChildAfter = 10 * time.Second
+)
+
+// ScoutEvery is how often a follower tries one more near contact and a far one,
+// while only so many standbys answer. Its whole region may be down, and waiting
+// for each neighbour in turn would take half a minute.
+func ScoutEvery(answering int) time.Duration {
+	switch answering {
+	case 0:
+		return 500 * time.Millisecond
+	case 1:
+		return 2 * time.Second
+	}
+	return 4 * time.Second
+}

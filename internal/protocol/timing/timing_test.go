@@ -1,0 +1,69 @@
+package timing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+func TestDurationsRelate(t *testing.T) {
+	const interval = time.Second
+	growth := func(timeout func(int) time.Duration) time.Duration { return timeout(1) - timeout(0) }
+	for _, c := range []struct {
+		shorter, longer time.Duration
+		why             string
+	}{
+		{2 * growth(VoteTimeout), growth(OpenTimeout), "a proposer that enters a round late must in the end be waited for"},
+		{2 * growth(VoteTimeout), growth(SealTimeout), "so must its seal"},
+		{SealTimeout(0), MaxLateness(0), "a seal that is still waited for must not be refused as old"},
+		{growth(SealTimeout), growth(MaxLateness), "that must hold in every round"},
+		{Crossing, VoteTimeout(0), "a vote from the far side of the world must be waited for"},
+		{2 * Crossing, OpenTimeout(0), "the proposer must hear of the commit, and we of its open"},
+		{2 * Crossing, VotesGrace, "a healthy network must not be asked for votes"},
+		{StreamGrace, OpenTimeout(0), "an open is asked for within its own round"},
+		{StreamGrace + Crossing, SealTimeout(0), "a seal is asked for in time for an answer"},
+		{PartGrace + FirstRetry, SealTimeout(0), "a blob is pulled twice before the prevote is given up"},
+		{Crossing, Linger, "an eager block waits for bytes from the far side of the world"},
+		{Crossing, UnnamedGrace, "shards must outlast the way of their offer"},
+		{OfferGrace + 2*Crossing, OfferBytesWait, "a proposer's pull is answered before the origin is distrusted"},
+		{2 * Crossing, PostAckWait, "a far validator's answer must be waited for"},
+		{PostAckWait, PostOverlookedAfter, "a post is accepted before a block can overlook it"},
+		{PostStuckWait, PostLongestWait, "a queue that moves earns more time than one that does not"},
+		{RecallRetry, RecoverWait, "a recovery asks again before it gives up on an answer"},
+		{LongestTurn, IdleTick, "a busy replica takes messages at least as often as an idle one wakes"},
+		{HeartbeatEvery + IdleTick, HeartbeatOverdue, "a punctual heartbeat must not be overdue"},
+		{HeartbeatOverdue, LinkSilence, "a link is doubted before it is dropped"},
+		{LinkSilence, ReplaceChildAfter, "a tree gets time to mend before its root is replaced"},
+		{2 * Crossing, FollowReplyWait, "a far node's answer must be waited for"},
+		{PardonAfter, ShunFor, "a node is pardoned while it is still remembered"},
+		{LiveFor(interval), StaleAfter(interval), "a silent validator is noticed before a stall is"},
+		{SyncGrace, SyncHedge, "live traffic's head start costs less than a slow peer does"},
+		{SyncPrompt, SyncTimeout, "the pipeline shrinks before requests time out"},
+		{LongestBusy, SyncPrompt, "a validator that is voting must not seem to have a slow link"},
+		{SyncTimeout, SyncSurvey, "a peer that kept expired blocks has time to answer"},
+		{SyncTimeout, SyncReplyLifetime, "a late reply is still used"},
+		{LongestRest, FirstBench, "a peer is asked last for longer than it is not asked"},
+	} {
+		if c.shorter >= c.longer {
+			t.Errorf("%s is not shorter than %s, but %s", c.shorter, c.longer, c.why)
+		}
+	}
+}
+
+type stoppedClocks struct{ at chain.Time }
+
+func (c stoppedClocks) Now() time.Time    { return c.at.Std() }
+func (c stoppedClocks) Clock() chain.Time { return c.at }
+
+func TestAnAlarmKeepsTheEarliestMomentThatIsStillToCome(t *testing.T) {
+	clocks := stoppedClocks{1e12}
+	a, now := NewAlarm(clocks), clocks.Now()
+	a.ResetWake()
+	if !a.DueOrWake(now) || a.ClockDueOrWake(clocks.at.Add(time.Hour)) || a.NextWake().Sub(now) != IdleTick {
+		t.Errorf("with nothing due soon, it wakes after %s", a.NextWake().Sub(now))
+	}
+	if a.DueOrWake(now.Add(time.Millisecond)) || a.DueOrWake(now.Add(2*time.Millisecond)) || a.NextWake().Sub(now) != time.Millisecond {
+		t.Errorf("it wakes after %s, not 1ms", a.NextWake().Sub(now))
+	}
+}

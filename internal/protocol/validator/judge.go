@@ -1,0 +1,86 @@
+package validator
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/posts"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// judge decides whether the current round's sealed header deserves a prevote.
+type judge struct {
+	env       *host.Env
+	heights   *pending.Heights
+	inventory *blobs.Inventory
+	voter     *voter
+	deadline  *deadline
+
+	fault  error // what is wrong with the header
+	judged bool  // the machine has our verdict on it
+}
+
+func (j *judge) beginRound() { j.fault, j.judged = nil, false }
+
+// judgeSeal gives the machine its verdict on the current seal, as soon as there is one to give.
+func (j *judge) judgeSeal() {
+	h := j.heights.Current()
+	seal := h.Stream().Seal
+	if seal == nil || j.judged {
+		return
+	}
+	proposal := consensus.Proposal{Digest: seal.Statement.Digest, PolkaRound: consensus.NoRound}
+	if seal.Polka != nil {
+		proposal.PolkaRound = seal.Polka.Round
+	}
+	if j.deadline.sealSeen().IsZero() {
+		j.deadline.noteSeal()
+		j.fault = j.validate(seal)
+		j.heights.Notify(host.SealSeen, proposal.Digest)
+		if seal.Polka != nil {
+			j.voter.addPolka(chain.Proof{Header: seal.Header, Certificate: seal.Polka})
+		}
+	}
+	if j.fault != nil {
+		j.env.Logger.Warn("rejecting a proposal", "height", h.Number(), "round", j.voter.ballot.Round(),
+			"proposer", j.env.Genesis.Validators[seal.Statement.Signer].Name, "reason", j.fault)
+	} else if _, proposal.Acceptable = j.inventory.Gather(seal.Header.Blobs); !proposal.Acceptable || !j.timeDueOrWake(seal) {
+		return
+	}
+	j.judged = true
+	j.voter.ballot.Propose(proposal)
+}
+
+// timeDueOrWake reports whether a fresh header's time is within the clock bound of ours. The prevote
+// for one from the future is held back, not refused. The wait allowed grows with the round, but the
+// bound does not: a reader's 404 relies on no block being certified much before its time.
+func (j *judge) timeDueOrWake(seal *wire.Seal) bool {
+	return seal.Polka != nil || j.env.ClockDueOrWake(seal.Header.Time.Add(-j.env.Genesis.ClockBound.Duration))
+}
+
+// validate applies the rules that need the chain's history or the clock.
+func (j *judge) validate(seal *wire.Seal) error {
+	g, h, order := j.env.Genesis, seal.Header, j.heights.Current().Order()
+	if err := g.ValidateHeader(j.heights.Tip(), h); err != nil {
+		return err
+	}
+	if h.Proposer != order.Proposer(h.Round) || !bytes.Equal(h.Missed, order.Before(h.Round)) {
+		return errors.New("the header misstates whose turn it was")
+	}
+	for _, ref := range h.Blobs {
+		if place, ok := posts.Repeats(j.env, ref, h.Time); ok {
+			return fmt.Errorf("blob %s was already committed at height %d", ref.Commitment, place.Height)
+		}
+	}
+	if age := j.env.Clock().Sub(h.Time); seal.Polka == nil && age > g.ClockBound.Duration+timing.MaxLateness(h.Round) {
+		return fmt.Errorf("the header is %s old by this machine's clock", age)
+	}
+	return nil
+}

@@ -1,0 +1,174 @@
+package validator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// repair makes up for lost messages. Tendermint assumes that what one honest validator
+// receives, all do, and direct sends do not give that. So a validator that has waited
+// longer than a healthy network takes tells two others what it has, and they send it the rest.
+type repair struct {
+	env        *host.Env
+	heights    *pending.Heights
+	validators *peers.Validators
+	voter      *voter
+	deadline   *deadline
+	heartbeat  func() *wire.Heartbeat
+
+	asking     asking
+	polkaShown bool // to the next proposer, in this round
+}
+
+// lack is what a validator is waiting for.
+type lack int
+
+const (
+	lacksOpen lack = iota + 1
+	lacksSeal
+	lacksPrevotes
+	lacksPrecommits
+	lacksHeader
+)
+
+// asking is the wait for one lack.
+type asking struct {
+	lack    lack
+	next    time.Time
+	tries   int
+	hurried bool
+}
+
+func (r *repair) beginRound() { r.asking, r.polkaShown = asking{}, false }
+
+// lacks returns what we are waiting for, and from when it is overdue.
+func (r *repair) lacks() (lack, time.Time) {
+	now, s, b := r.env.Now(), r.heights.Current().Stream(), r.voter.ballot
+	switch {
+	case b.Decision() != nil || b.Polka() != nil && r.voter.keepHeader(b.Polka()) == nil:
+		return lacksHeader, now.Add(timing.HeaderGrace)
+	case b.Awaits() == chain.Precommit:
+		return lacksPrecommits, now.Add(timing.VotesGrace)
+	case b.Awaits() == chain.Prevote || s.Seal != nil:
+		return lacksPrevotes, now.Add(timing.VotesGrace)
+	case r.env.Genesis.IncludesHonest(r.env.Genesis.Power(b.Voters(chain.Prevote))):
+		return lacksHeader, now.Add(timing.HeaderGrace) // Others are voting on a seal that we lack.
+	case s.Opened():
+		return lacksSeal, latest(now, r.deadline.sealDue()).Add(timing.StreamGrace)
+	}
+	return lacksOpen, r.deadline.forProposal().Add(-timing.StreamGrace)
+}
+
+// isCutOff reports whether what we lack seems to be with a validator that
+// we do not hear. Waiting for it would leave us behind, and cost our own turn.
+func (r *repair) isCutOff(lack lack) bool {
+	b := r.voter.ballot
+	if lack == lacksOpen || lack == lacksSeal {
+		p := r.validators.Get(r.heights.Current().Proposer())
+		return !r.heights.IsProposer() && (p == nil || !r.validators.IsLive(p)) && b.Voters(chain.Prevote).Len() > 0
+	}
+	voters, all := b.Voters(max(chain.Prevote, b.Awaits())), r.validators.All()
+	awaited := func(p *peers.Peer) bool { return !voters.Has(p.Index()) && r.validators.IsLive(p) }
+	// We are cut off if at most one live validator has yet to vote, since its link may have only just gone silent.
+	first := slices.IndexFunc(all, awaited)
+	return !slices.ContainsFunc(all[first+1:], awaited)
+}
+
+// askIfOverdue tells two validators what we have of the current round, if what we lack is overdue.
+func (r *repair) askIfOverdue() {
+	h := r.heights.Current()
+	if h.Decision() != nil || r.heights.Behind() {
+		return
+	}
+	a := &r.asking
+	if lack, overdue := r.lacks(); lack != a.lack {
+		*a = asking{lack: lack, next: overdue}
+	}
+	if !a.hurried && r.isCutOff(a.lack) {
+		*a = asking{lack: a.lack, hurried: true}
+	}
+	if !r.env.DueOrWake(a.next) {
+		return
+	}
+	a.tries++
+	pause := timing.Retry(a.tries)
+	if r.heights.Next().Proposer() == r.env.Index {
+		pause = timing.FirstRetry // Once the others have committed, they will not wait long for our open.
+	}
+	a.next = r.env.Now().Add(pause)
+	r.env.WakeAt(a.next)
+
+	s, b := h.Stream(), r.voter.ballot
+	progress := &wire.Progress{
+		Height: h.Number(), Round: b.Round(), Opened: s.Open != nil, Sealed: s.Seal != nil,
+		PolkaRound: r.voter.polkaRound(), Prevotes: b.Voters(chain.Prevote), Precommits: b.Voters(chain.Precommit),
+	}
+	// A neighbour answers soonest. The other is any validator at all, so that in
+	// the end we ask the only one that knows.
+	near := r.validators.PickNeighbour()
+	if near != nil {
+		r.env.Send(progress, near.Key)
+	}
+	if others := slices.DeleteFunc(slices.Clone(r.validators.All()), func(p *peers.Peer) bool { return p == near }); len(others) > 0 {
+		r.env.Send(progress, others[r.env.Rand.IntN(len(others))].Key)
+	}
+}
+
+// showPolka tells the next proposer of the polka of a round that seems to be failing.
+// Liars may have shown it to us alone, and among many, asking would not find us in time.
+func (r *repair) showPolka() {
+	h, round := r.heights.Current(), r.voter.ballot.Round()
+	if !r.deadline.awaitsVotes(chain.Precommit) || r.polkaShown || h.Decision() != nil || r.voter.polkaRound() != round {
+		return
+	}
+	if next := r.validators.Get(h.Order().Proposer(round + 1)); next != nil {
+		r.polkaShown = true
+		r.env.Send(&wire.Quorum{Proof: *r.voter.polka()}, next.Key)
+	}
+}
+
+func (r *repair) onProgress(p *peers.Peer, theirs *wire.Progress) {
+	r.heights.Hint(p, max(theirs.Height, 1)-1)
+	if !p.TakeAnswer(r.env.Now()) {
+		return
+	}
+	help := r.help(theirs)
+	for _, m := range help {
+		r.env.Send(m, p.Key)
+	}
+	if len(help) > 0 {
+		r.heights.Notify(host.Helped, chain.Hash{})
+	}
+}
+
+// help returns what we have that another validator lacks.
+func (r *repair) help(theirs *wire.Progress) (help []wire.Message) {
+	h := r.heights.Current()
+	switch {
+	case theirs.Height > h.Number():
+		return nil
+	case theirs.Height == r.heights.Tip().Height && r.heights.TipProof() != nil:
+		return []wire.Message{&wire.Quorum{Proof: *r.heights.TipProof()}, r.heartbeat()}
+	case theirs.Height < h.Number():
+		return []wire.Message{r.heartbeat()}
+	case h.Decision() != nil:
+		return []wire.Message{h.Decision().Message}
+	}
+	if s := h.Streams().Stream(theirs.Round); !theirs.Sealed && (s.Seal != nil || !theirs.Opened) {
+		help = s.Messages()
+	}
+	if polka := r.voter.polka(); polka != nil && polka.Certificate.Round > theirs.PolkaRound {
+		help = append(help, &wire.Quorum{Proof: *polka})
+	}
+	if votes := r.voter.ballot.Missing(theirs.Round, theirs.Prevotes, theirs.Precommits); len(votes) > 0 {
+		help = append(help, &wire.Votes{Votes: votes})
+	}
+	return help
+}
