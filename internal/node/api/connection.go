@@ -103,7 +103,7 @@ func (c *connection) work() error {
 			return nil
 		}
 		c.endTurn()
-		if !c.sleep(answerPoll) || time.Now().After(deadline) {
+		if !c.sleep(answerPoll) || time.Until(deadline) <= 0 {
 			break
 		}
 	}

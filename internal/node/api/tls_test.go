@@ -88,3 +88,23 @@ func TestAFailedHandshakeWritesNothingInTheLog(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestHandshakesAreChargedToTheirAddress(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		certFile, keyFile := filepath.Join(t.TempDir(), "crt"), filepath.Join(t.TempDir(), "key")
+		roots := apitest.WriteCertificate(certFile, keyFile)
+		node := n.Add(func(c *api.Config) { c.TLS = must(api.LoadTLS(certFile, keyFile, c.Logger)) })
+		shake := func(from string, times int) time.Duration {
+			start := time.Now()
+			for range times {
+				conn := open(node, from, "")
+				must(0, tls.Client(conn, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1", CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake())
+				conn.Close()
+			}
+			return time.Since(start)
+		}
+		if allowed, other, excess := shake(attacker, 1000), shake(bystander, 1), shake(attacker, 1); allowed > 0 || other > 0 || excess != time.Second {
+			t.Errorf("a second's allowance took %v, another address's handshake %v, and one more %v", allowed, other, excess)
+		}
+	})
+}
