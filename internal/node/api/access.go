@@ -18,7 +18,7 @@ import (
 // commit needs one, so no route can take a post without the check.
 type permit struct {
 	namespace chain.Namespace
-	holder    string // the token's name
+	holder    string // the token's name, or empty if the node asks for none
 	share     int
 }
 
@@ -29,7 +29,7 @@ func (s *server) authorize(r *http.Request) (permit, error) {
 		return permit{}, err
 	case s.Tokens.InUse():
 		return s.checkToken(secretOf(r), ns)
-	case s.OpenPosts, s.loopback && isLoopbackHost(r.Host):
+	case s.OpenPosts, s.loopback && IsLoopbackHost(r.Host):
 		return permit{namespace: ns, share: math.MaxInt}, nil
 	case s.loopback:
 		return permit{}, refuse(client.ErrForbidden, "This node has no tokens, so it takes only posts that are addressed to localhost or a loopback address. To post under another name, add a token with 'barge token add'.")
@@ -37,9 +37,9 @@ func (s *server) authorize(r *http.Request) (permit, error) {
 	return permit{}, refuse(client.ErrUnauthorized, "This node is on a public address and takes no posts until its operator adds a token with 'barge token add'.")
 }
 
-// isLoopbackHost reports whether a Host header can only mean this machine. A web page can
+// IsLoopbackHost reports whether a Host header can only mean this machine. A web page can
 // point any other name at 127.0.0.1 (DNS rebinding), and the browser then sees no foreign origin.
-func isLoopbackHost(host string) bool {
+func IsLoopbackHost(host string) bool {
 	name := (&url.URL{Host: host}).Hostname()
 	addr, err := netip.ParseAddr(name)
 	return err == nil && addr.IsLoopback() || strings.EqualFold(name, "localhost")
