@@ -56,7 +56,7 @@ func (s *server) post(w http.ResponseWriter, r *http.Request, limit int, read fu
 	} else if r.ContentLength >= 0 {
 		size = r.ContentLength
 	}
-	releaseShare, err := s.shares.take(p, 1)
+	releaseShare, err := s.shares.open(p)
 	if err != nil {
 		return nil, err
 	}
@@ -89,14 +89,14 @@ func (s *server) commit(p permit, blobs []chain.Blob) ([]chain.Receipt, error) {
 	if len(blobs) > p.share {
 		return nil, refuse(client.ErrTooLarge, "This token may have %d blobs waiting at a time. Send smaller batches.", p.share)
 	}
-	release, err := s.shares.take(p, len(blobs)-1) // post took the first.
+	release, err := s.shares.queue(p, blobs)
 	if err != nil {
 		return nil, err
 	}
-	defer release()
 	ctx, cancel := context.WithTimeout(s.stopping, postTimeout)
 	defer cancel()
 	receipts, err := s.Backend.Post(ctx, p.namespace, blobs)
+	release(err != nil && ctx.Err() != nil)
 	switch {
 	case err == nil:
 		return receipts, nil

@@ -206,3 +206,25 @@ func TestAShareBoundsOneSequencerAndNotAnother(t *testing.T) {
 		must(greedy.PostBatch(ctx, "a", full(5), full(6)))
 	})
 }
+
+func TestAPostThatTimesOutStaysInItsShare(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		tokens, option := withTokens(t)
+		ctx, node := t.Context(), n.Add(option)
+		node.Token = must(tokens.Add(grant("seq", "a", 2)))
+		n.Halt(65 * time.Second)
+		wantCode(t, "a batch in a stall", errOf(node.PostBatch(ctx, "a", full(1), full(2))), client.ErrPending)
+		wantCode(t, "a third blob", errOf(node.Post(ctx, "a", full(3))), client.ErrOverloaded)
+		wantCode(t, "a retry", errOf(node.Post(ctx, "a", full(2))), client.ErrPending)
+		time.Sleep(7 * time.Second)
+		must(node.PostBatch(ctx, "a", full(3), full(4)))
+
+		// These never reach the chain, as if the queue had dropped them.
+		node.CutOff(client.Live)
+		wantCode(t, "a batch that is lost", errOf(node.PostBatch(ctx, "a", full(5), full(6))), client.ErrPending)
+		node.Heal()
+		wantCode(t, "a blob soon after", errOf(node.Post(ctx, "a", full(7))), client.ErrOverloaded)
+		time.Sleep(20 * time.Second)
+		must(node.Post(ctx, "a", full(7)))
+	})
+}

@@ -107,7 +107,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 
 func newServer(stopping context.Context, address net.Addr, cfg Config) *server {
 	tcp, ok := address.(*net.TCPAddr)
-	s := &server{Config: cfg, stopping: stopping, loopback: ok && tcp.IP.IsLoopback(), limits: newLimits(cfg), shares: newShares()}
+	s := &server{Config: cfg, stopping: stopping, loopback: ok && tcp.IP.IsLoopback(), limits: newLimits(cfg), shares: newShares(cfg.Store)}
 	s.openAPI = sync.OnceValues(func() ([]byte, error) { return describe(s.routes()) })
 	return s
 }

@@ -1,32 +1,118 @@
 package api
 
 import (
+	"maps"
 	"sync"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// shares counts the blobs that each token has waiting at this node.
+// overdueBlocks is for how long a blob counts after its request has timed out: twice what a node's full
+// queue takes. There must be an end, because the API is not told if the queue drops a post that nobody waits for.
+const overdueBlocks = 48
+
+// shares holds each token to its share, which bounds both the blobs in its open requests and its blobs in
+// the queue. In the queue a blob counts once, so a retry after a timeout is not refused on its own account.
 type shares struct {
-	mu      sync.Mutex
-	waiting map[string]int
+	store *store.Store
+
+	mu     sync.Mutex
+	tokens map[string]*usage
 }
 
-func newShares() *shares { return &shares{waiting: map[string]int{}} }
+type usage struct {
+	open  int                      // blobs in open requests, or one for a body that is still unread
+	blobs map[chain.BlobRef]queued // in the queue
+}
 
-// take counts more blobs for a permit's holder, unless that would pass its share.
-func (s *shares) take(p permit, blobs int) (release func(), err error) {
+// queued is a blob that was handed to the chain. The heights are the store's tip at the time.
+type queued struct {
+	waiters    int
+	postedAt   uint64
+	timedOut   bool
+	timedOutAt uint64
+}
+
+func newShares(s *store.Store) *shares { return &shares{store: s, tokens: map[string]*usage{}} }
+
+// open counts a post whose body is still unread. A permit without a token has no share to keep to.
+func (s *shares) open(p permit) (release func(), err error) {
+	if p.holder == "" {
+		return func() {}, nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waiting[p.holder]+blobs > p.share {
-		return nil, refuse(client.ErrOverloaded, "This token may have %d blobs waiting at a time. Retry when some are committed.", p.share)
+	u := s.tokens[p.holder]
+	if u == nil {
+		u = &usage{blobs: map[chain.BlobRef]queued{}}
+		s.tokens[p.holder] = u
 	}
-	s.waiting[p.holder] += blobs
+	if u.open >= p.share {
+		return nil, shareFull(p)
+	}
+	u.open++
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.waiting[p.holder] -= blobs; s.waiting[p.holder] == 0 {
-			delete(s.waiting, p.holder)
+		u.open--
+	}, nil
+}
+
+// queue counts the blobs of an open post. If the post times out they stay in the queue, and so go on counting.
+func (s *shares) queue(p permit, blobs []chain.Blob) (release func(timedOut bool), err error) {
+	if p.holder == "" {
+		return func(bool) {}, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	u, fresh := s.tokens[p.holder], 0
+	maps.DeleteFunc(u.blobs, s.hasLeft)
+	for _, blob := range blobs {
+		if _, ok := u.blobs[blob.Ref(p.namespace)]; !ok {
+			fresh++
+		}
+	}
+	more := len(blobs) - 1 // open has counted the first.
+	if u.open+more > p.share || fresh > 0 && len(u.blobs)+fresh > p.share {
+		return nil, shareFull(p)
+	}
+	u.open += more
+	for _, blob := range blobs {
+		q, ok := u.blobs[blob.Ref(p.namespace)]
+		if !ok {
+			q.postedAt = s.store.Bounds().Tip.Height
+		}
+		q.waiters++
+		u.blobs[blob.Ref(p.namespace)] = q
+	}
+	return func(timedOut bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		u.open -= more
+		for _, blob := range blobs {
+			q := u.blobs[blob.Ref(p.namespace)]
+			if q.waiters--; timedOut {
+				q.timedOut, q.timedOutAt = true, s.store.Bounds().Tip.Height
+			}
+			u.blobs[blob.Ref(p.namespace)] = q
 		}
 	}, nil
+}
+
+// hasLeft reports whether a blob no longer counts.
+func (s *shares) hasLeft(ref chain.BlobRef, q queued) bool {
+	switch {
+	case q.waiters > 0:
+		return false
+	case !q.timedOut, s.store.Bounds().Tip.Height >= q.timedOutAt+overdueBlocks:
+		return true
+	}
+	place, found, err := s.store.NewestIn(ref.Namespace, ref.Commitment)
+	return err == nil && found && place.Height > q.postedAt
+}
+
+func shareFull(p permit) error {
+	return refuse(client.ErrOverloaded, "This token may have %d blobs waiting at a time. Retry when some are committed.", p.share)
 }
