@@ -18,6 +18,7 @@ import (
 
 // fuse holds the first failure of a store, for good.
 type fuse struct {
+	fs      vfs.FS
 	dir     string
 	logger  *slog.Logger
 	failure atomic.Pointer[error]
@@ -59,6 +60,9 @@ func (f *fuse) readFailed(cause error) error {
 func (f *fuse) corrupt(cause error) error {
 	if diskerr.Is(cause) {
 		return f.readFailed(cause)
+	}
+	if _, err := f.fs.Stat(f.dir); err != nil {
+		return f.readFailed(err) // Every file looks lost once its disk has been unmounted.
 	}
 	err := fmt.Errorf("%w: %w; check the disk, move %s away and start the node again, which will sync from its peers",
 		ErrCorrupt, cause, f.dir)

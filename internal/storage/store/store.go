@@ -124,7 +124,7 @@ func openWritable(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*St
 func newStore(fs vfs.FS, dir string, g *chain.Genesis, options Options) *Store {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	fuse := &fuse{dir: dir, logger: options.Logger}
+	fuse := &fuse{fs: fs, dir: dir, logger: options.Logger}
 	return &Store{
 		genesis: g, options: options, fuse: fuse,
 		segments: &segments{fs: fs, dir: fs.PathJoin(dir, "blobs"), fuse: fuse},

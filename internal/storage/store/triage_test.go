@@ -84,6 +84,18 @@ func (c *history) useAll(fs vfs.FS) (errs []error) {
 	return append(errs, err, s.Err(), s.Close())
 }
 
+func TestADiskThatIsUnmountedHasLostNothing(t *testing.T) {
+	c, fs := expiredStore(t, 20)
+	s := newStore(fs, testDir, c.Genesis, Options{})
+	ok(t, s.load(fs, testDir, true)) // Nothing in the background opens its tables.
+	defer s.Close()
+	ok(t, fs.Rename(testDir, "elsewhere"))
+	err := s.Check(c.placements(20, func(chain.BlobRef) bool { return true })[0].Height)
+	if fails(t, err, diskerr.ErrDevice); errors.Is(s.Err(), ErrCorrupt) {
+		t.Error(s.Err())
+	}
+}
+
 func TestOptionalFilesMayBeBrokenOrMissing(t *testing.T) {
 	c, sound, _ := soundStore(t)
 	tried := 0

@@ -29,7 +29,7 @@ func (w *witness) check(sequence uint64) error {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if len(data) != 16 {
+	if len(data) < 16 {
 		return nil
 	}
 	if seen := binary.BigEndian.Uint64(data); seen == ^binary.BigEndian.Uint64(data[8:]) && seen > sequence {
