@@ -22,6 +22,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [node.md](node.md) | How is its one loop kept free? |
 | [store.md](store.md) | How are 66 GB a day written? |
 | [retention.md](retention.md) | How are they deleted, under readers and crashes? |
+| [disk-errors.md](disk-errors.md) | What does it do when its disk fails or fills, or its files run out? |
 | [reads.md](reads.md) | When may it say 404? |
 | [explorer.md](explorer.md) | Why is the explorer an ordinary client? |
 | **Speed and scale** | |
