@@ -25,7 +25,7 @@ The same cause was in other places:
 - **Staged blobs.** A failed read passed for the end of a segment, and a segment that then seemed empty was *deleted*. Copying staged blobs dropped those that could not be read.
 - **Committed blobs.** One that could not be read was "damaged". It is still fetched and written again, which mends a bad sector, but `barge verify` counts it apart.
 - **An unmounted disk** made every table "lost". A verdict of damage now needs the store's folder to be there.
-- **The signing log** of a newer release was "damaged", and so was rewritten. It is now refused and left alone.
+- **The signing log** of a newer release was "damaged", and so was rewritten. It is now refused and left alone. For a log of another key the advice was to empty the data folder, store and all.
 - **The witness** was ignored for good once it had a byte too many.
 - **Evidence.** A line that a full disk had cut short spoiled the next one too. **Tokens.** A failed write left a file that passed for a damaged token.
 
@@ -60,7 +60,7 @@ fails at once, with 503. A limit that is too low gets a warning and not a refusa
 
 ## Verifying a year
 
-Each of a header's 18 hints was looked up in an index that is a thousand times its cache. Now the hints and the headers are each read once, in order, and a keyed sum
+Each of a header's 18 hints was looked up in an index that is far larger than its cache. Now the hints and the headers are each read once, in order, and a keyed sum
 of the hints is compared for each run of heights (`582d4d8`). Sorting the expected hints would have needed 9 GB. A run that disagrees gets the old check, so a stray hint is still harmless and damage
 still has its height.
 
@@ -71,7 +71,7 @@ still has its height.
 | 31,536,000, a year, 16 GB | memory | 308 a second | 93,000 a second: **340 s** | 63 MB |
 
 `BenchmarkVerifyExpired` ran with two threads, on a machine with a load of over 100 on 32 cores. "Before" is a sample of 5,000 heights. The year was measured whole, but its tables were written
-directly and ingested into four levels, because the store would take hours to write them. At the disk's rate a year would take 520 s, which is an extrapolation. The chain had one validator, so its headers are 14 bytes shorter than with 120.
+directly and ingested into four levels, because the store writes them far more slowly. At the disk's rate a year would take 520 s, which is an extrapolation. The chain had one validator, so its headers are 14 bytes shorter than with 120.
 Blocks that are kept are checked as before, and take as long as reading their blobs.
 
 A scan never reads a bloom filter, which every lookup needs, so each table gets a lookup as well. The first two versions of the test for this passed without those

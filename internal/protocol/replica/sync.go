@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -19,7 +18,7 @@ func (r *Replica) Repair(height uint64) { r.syncer.Repair(height) }
 // so each repair inspects its neighbours, and one read mends a whole lost file.
 func (r *Replica) inspect(height uint64) {
 	r.env.Background(func() func() {
-		if _, err := r.env.Store.Blobs(height); !errors.Is(err, store.ErrDamaged) {
+		if _, err := r.env.Store.Blobs(height); !store.Repairable(err) {
 			return nil
 		}
 		return func() { r.Repair(height) }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
 // Log is where a Signer keeps its record. *wal.Log is one.
@@ -44,14 +45,15 @@ func Open(g *chain.Genesis, key chain.PrivateKey, log Log, frames [][]byte) (*Si
 	for _, frame := range frames {
 		entries, err := decodeFrame(frame)
 		if err != nil {
-			return nil, fmt.Errorf("reading the signing record: %w", err)
+			// The log has checked the frame, so these are the bytes that were written.
+			return nil, diskerr.Explain(fmt.Errorf("%w of the signing record: %w", diskerr.ErrFormat, err))
 		}
 		for _, e := range entries {
 			s.apply(e)
 		}
 	}
 	if s.last.Step != 0 && (s.last.Signer != s.self || g.VerifyStatement(s.last) != nil) {
-		return nil, errors.New("the signing record belongs to another key or chain: put back this validator's own data folder, or empty it")
+		return nil, errors.New("the signing record belongs to another key or chain: put back this node's own signing.log, or move that one file away and keep the store")
 	}
 	return s, nil
 }

@@ -2,6 +2,7 @@ package signer_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
 var net = chaintest.New(4)
@@ -89,6 +91,12 @@ func TestTheRecordStaysSmallAndWholeThroughManyRounds(t *testing.T) {
 	}
 	if _, err := signer.Open(net.Genesis, net.Keys[1], log, log.frames); err == nil {
 		t.Fatal("another validator took the record for its own")
+	}
+}
+
+func TestAnEntryOfAnUnknownKindIsAnotherFormat(t *testing.T) {
+	if _, err := signer.Open(net.Genesis, net.Keys[0], &memoryLog{}, [][]byte{{0xff, 0, 0, 0, 0}}); !errors.Is(err, diskerr.ErrFormat) {
+		t.Error(err)
 	}
 }
 
