@@ -1,0 +1,349 @@
+package adversary
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/lab/sim"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/shard"
+)
+
+const (
+	// blobWeight is how many times smaller the blobs of a game are than those whose bandwidth they take.
+	blobWeight = 32
+	// farRounds is how far ahead the far round is.
+	farRounds = 8
+
+	junkNamespace chain.Namespace = "junk"
+)
+
+// forge makes the liars' messages. Each kind is built in one place, here.
+type forge struct {
+	*cast
+	arena  *sim.Arena
+	deaf   bool
+	blobs  map[chain.Hash]chain.Blob // all that exist, honest ones too
+	signed map[chain.Statement]chain.Statement
+	coder  *shard.Coder
+	shards map[chain.Hash][]wire.Message
+}
+
+func newForge(c *cast, arena *sim.Arena, deaf bool) *forge {
+	return &forge{
+		cast: c, arena: arena, deaf: deaf, blobs: map[chain.Hash]chain.Blob{},
+		signed: map[chain.Statement]chain.Statement{}, shards: map[chain.Hash][]wire.Message{},
+	}
+}
+
+// messages returns what a rule sends about a block, which is nothing if it cannot be made.
+func (f *forge) messages(rule *Rule, block Block, r *round, wanted chain.Hash) []wire.Message {
+	if rule.Do == sendPrevote || rule.Do == sendPrecommit {
+		return f.votes(rule, block, r)
+	}
+	if r = shifted(r, rule.Shift); r == nil {
+		return nil
+	}
+	switch rule.Do {
+	case sendOpen:
+		if f.lying.Has(r.proposer()) {
+			return []wire.Message{&wire.Open{Statement: f.sign(r.proposer(), r.at(chain.Open), chain.Hash{})}}
+		}
+	case sendParts:
+		return f.parts(block, r)
+	case sendSeal:
+		return f.seal(block, r)
+	case sendPolka:
+		return quorum(r, r.polkaOf(block))
+	case sendCommit:
+		return quorum(r, r.commit)
+	case sendAnswer:
+		if blob, ok := f.blobs[wanted]; ok {
+			return []wire.Message{&wire.Blob{Blob: blob}}
+		}
+	default:
+		return f.cargo(rule.Do, block, r)
+	}
+	return nil
+}
+
+// shifted returns the round that a shift means, or nil if it is not of this height.
+func shifted(r *round, s Shift) *round {
+	switch {
+	case s == "":
+		return r
+	case s == lastRound && r.index > 0:
+		return r.round(r.index - 1)
+	case s == nextRound:
+		return r.round(r.index + 1)
+	case s == farRound:
+		return r.round(r.index + farRounds)
+	}
+	return nil
+}
+
+func (f *forge) sign(liar int, at chain.Position, digest chain.Hash) chain.Statement {
+	claim := chain.Statement{Position: at, Digest: digest, Signer: liar}
+	s, ok := f.signed[claim]
+	if !ok {
+		s = f.SignStatement(f.Keys[liar], at, digest)
+		f.signed[claim] = s
+	}
+	return s
+}
+
+func (f *forge) votes(rule *Rule, block Block, r *round) []wire.Message {
+	if other := shifted(r, rule.Shift); other != nil {
+		r = other
+	}
+	at, digest := r.at(chain.Prevote), chain.Hash{}
+	if rule.Do == sendPrecommit {
+		at.Step = chain.Precommit
+	}
+	switch rule.Shift {
+	case nextHeight:
+		at.Height, at.Round = at.Height+1, 0
+	case farHeight:
+		at.Height += 1 << 40
+	}
+	if block == junkBlock {
+		digest = chain.Sum([]byte(junkNamespace))
+	} else if header := f.header(block, r); header != nil {
+		digest = header.Hash()
+	} else if block != nilBlock {
+		return nil
+	}
+	m := &wire.Votes{}
+	for _, liar := range f.senders(rule.From, r) {
+		m.Votes = append(m.Votes, f.sign(liar, at, digest))
+	}
+	if len(m.Votes) == 0 {
+		return nil
+	}
+	return []wire.Message{m}
+}
+
+// certificate adds the liars' votes to enough equal honest ones.
+func (f *forge) certificate(honest []chain.Statement) *chain.Certificate {
+	c, votes := &chain.Certificate{Position: honest[0].Position, Digest: honest[0].Digest}, slices.Clone(honest)
+	for _, liar := range f.liars {
+		votes = append(votes, f.sign(liar, c.Position, c.Digest))
+	}
+	slices.SortFunc(votes, func(a, b chain.Statement) int { return a.Signer - b.Signer })
+	for _, vote := range votes {
+		c.Signers.Add(vote.Signer)
+		c.Signatures = append(c.Signatures, vote.Signature)
+	}
+	return c
+}
+
+func quorum(r *round, c *chain.Certificate) []wire.Message {
+	if c == nil {
+		return nil
+	}
+	return []wire.Message{&wire.Quorum{Proof: chain.Proof{Header: r.headers[c.Digest], Certificate: c}}}
+}
+
+// polkaOf returns the polka that a block names, among those of this round and before. Any other block names this round's.
+func (r *round) polkaOf(block Block) *chain.Certificate {
+	polkas := slices.DeleteFunc(slices.Clone(r.polkas), func(c *chain.Certificate) bool { return c.Round > r.index })
+	switch last := len(polkas) - 1; {
+	case last < 0:
+	case block == oldestPolka:
+		return polkas[0]
+	case block == olderPolka:
+		return polkas[max(last-1, 0)]
+	case block == newestPolka || polkas[last].Round == r.index:
+		return polkas[last]
+	}
+	return nil
+}
+
+func isPolka(block Block) bool {
+	return block == newestPolka || block == olderPolka || block == oldestPolka
+}
+
+// header returns the header that a block names in a round, or nil. A fresh one is dated when it is first used.
+func (f *forge) header(block Block, r *round) *chain.Header {
+	switch {
+	case block == nilBlock || block == junkBlock:
+		return nil
+	case isPolka(block):
+		if c := r.polkaOf(block); c != nil {
+			return r.headers[c.Digest]
+		}
+		return nil
+	case block == leading:
+		digest, _ := r.cast[0].leader()
+		return r.headers[digest]
+	case !f.lying.Has(r.proposer()) || block == "" && r.sealed != nil:
+		return r.sealed
+	case block == "":
+		block = blockA
+	}
+	if r.fresh[block] == nil {
+		draft := chain.Header{Round: r.index, Proposer: r.proposer(), Missed: r.order.Before(r.index), Blobs: f.junkRefs(block, r)}
+		// The few milliseconds keep blocks with the same blobs apart.
+		draft.Time = max(f.Time.Add(f.arena.Now()), f.Earliest(r.parent, len(draft.Blobs))) + chain.Time(slices.Index(allBlocks, block))
+		for i, v := range slices.Concat(f.liars, f.honest) {
+			if !f.deaf || i < f.quorum {
+				draft.Heard.Add(v)
+			}
+		}
+		header := f.Extend(r.parent, draft)
+		r.fresh[block], r.headers[header.Hash()] = header, header
+	}
+	return r.fresh[block]
+}
+
+// junkRefs returns the liars' own blobs in a fresh block. Each round has new ones.
+func (f *forge) junkRefs(block Block, r *round) (refs []chain.BlobRef) {
+	count := map[Block]int{oneBlob: 1, fullBlock: f.MaxBlobs}[block]
+	for len(r.junk) < count {
+		data := make([]byte, chain.MaxBlobSize/blobWeight)
+		copy(data, fmt.Sprint(r.number, r.index, len(r.junk)))
+		blob := chaintest.Blob(data)
+		r.junk, f.blobs[blob.Commitment()] = append(r.junk, blob), blob
+	}
+	for _, blob := range r.junk[:count] {
+		refs = append(refs, blob.Ref(junkNamespace))
+	}
+	return refs
+}
+
+// refs returns a block's blobs. The liars have theirs in an honest proposer's round too.
+func (f *forge) refs(block Block, r *round) []chain.BlobRef {
+	if block == oneBlob || block == fullBlock {
+		return f.junkRefs(block, r)
+	}
+	if header := f.header(block, r); header != nil {
+		return header.Blobs
+	}
+	return nil
+}
+
+func (f *forge) parts(block Block, r *round) (parts []wire.Message) {
+	if !f.lying.Has(r.proposer()) {
+		return nil
+	}
+	at := r.at(chain.Part)
+	for i, ref := range f.refs(block, r) {
+		at.Index = i
+		parts = append(parts, &wire.Part{Statement: f.sign(r.proposer(), at, ref.Hash()), Ref: ref})
+	}
+	return parts
+}
+
+// seal proposes a fresh header, or an old one with its polka. In an honest proposer's
+// round it passes that one's seal on, with the oldest polka that fits in place of its own.
+func (f *forge) seal(block Block, r *round) []wire.Message {
+	m := &wire.Seal{}
+	switch {
+	case !f.lying.Has(r.proposer()):
+		if r.honestSeal == nil {
+			return nil
+		}
+		m.Statement, m.Header = *r.honestSeal, r.sealed
+	case isPolka(block) && r.index > 0:
+		if m.Polka = r.round(r.index - 1).polkaOf(block); m.Polka != nil {
+			m.Header = r.headers[m.Polka.Digest]
+		}
+	default:
+		m.Header = f.header(block, r)
+	}
+	if m.Header == nil {
+		return nil
+	}
+	digest := m.Header.Hash()
+	if m.Polka == nil && m.Header.Round != r.index {
+		i := slices.IndexFunc(r.polkas, func(c *chain.Certificate) bool { return c.Digest == digest && c.Round < r.index })
+		if i < 0 {
+			return nil
+		}
+		m.Polka = r.polkas[i]
+	}
+	if f.lying.Has(r.proposer()) {
+		m.Statement = f.sign(r.proposer(), r.at(chain.Seal), digest)
+		if r.sealed == nil {
+			r.sealed, r.reproposed = m.Header, m.Polka != nil
+		}
+	}
+	return []wire.Message{m}
+}
+
+// cargo makes the messages that are about a block's blobs.
+func (f *forge) cargo(move Move, block Block, r *round) (messages []wire.Message) {
+	for _, ref := range f.refs(block, r) {
+		blob := f.blobs[ref.Commitment]
+		if move == sendOffer || move == sendPost {
+			messages = append(messages, &wire.Offer{Refs: []chain.BlobRef{ref}})
+		}
+		switch move {
+		case sendBlobs, sendPost:
+			messages = append(messages, &wire.Blob{Blob: blob})
+		case sendWant:
+			messages = append(messages, &wire.Want{Commitment: ref.Commitment})
+		case sendShards:
+			messages = append(messages, f.split(blob)...)
+		}
+	}
+	return messages
+}
+
+// split returns just enough shards to rebuild a blob, with the first liar as their origin.
+func (f *forge) split(blob chain.Blob) []wire.Message {
+	if f.coder == nil {
+		f.coder = shard.NewCoder(f.Genesis)
+	}
+	if f.shards[blob.Commitment()] == nil {
+		for _, s := range f.coder.Split(blob, f.Keys[f.liars[0]])[:(f.coder.Total()+1)/2] {
+			f.shards[blob.Commitment()] = append(f.shards[blob.Commitment()], s)
+		}
+	}
+	return f.shards[blob.Commitment()]
+}
+
+// senders returns the liars that act together. A lying proposer is the first of them.
+func (f *forge) senders(s Senders, r *round) []int {
+	first := max(slices.Index(f.liars, r.proposer()), 0)
+	liars := slices.Concat(f.liars[first:], f.liars[:first])
+	switch s {
+	case oneLiar:
+		return liars[:1]
+	case allButOne:
+		return liars[:len(liars)-1]
+	case allButTwo:
+		return liars[:max(len(liars)-2, 0)]
+	}
+	return liars
+}
+
+// sender returns the liar whose session carries a rule's messages. Outside their own rounds they take turns.
+func (f *forge) sender(rule *Rule, r *round) int {
+	if other := shifted(r, rule.Shift); other != nil {
+		r = other
+	}
+	i := slices.Index(f.liars, r.proposer())
+	if i < 0 {
+		i = int(r.number) + r.index
+	}
+	if rule.From != "" {
+		i++
+	}
+	return f.liars[i%len(f.liars)]
+}
+
+// liarNear returns a liar in a validator's region, from whom it takes a shard as a last hop. If there is none it returns another.
+func (f *forge) liarNear(validator, otherwise int) int {
+	if sim.RegionOf(otherwise) == sim.RegionOf(validator) {
+		return otherwise
+	}
+	for i := range f.liars {
+		if liar := f.liars[(i+otherwise)%len(f.liars)]; sim.RegionOf(liar) == sim.RegionOf(validator) {
+			return liar
+		}
+	}
+	return otherwise
+}

@@ -1,0 +1,329 @@
+// Package adversary searches for what a third of the validators can do to the rest.
+//
+// The honest validators are real replicas in a [sim.Arena]. The liars have no
+// replicas: one mind holds all their keys, sees every message, and follows a
+// [Genome] of general rules. [Search] mutates genomes and keeps those that do
+// more harm or bring about something new. It knows of no particular attack.
+//
+//	genome.go   the rules that liars can follow
+//	game.go     playing one genome: the seating, and what the liars see
+//	view.go     what they remember of it
+//	rules.go    when a rule fires, and at whom
+//	forge.go    every message that they can send
+//	score.go    what a game cost the honest validators
+//	clients.go  honest posts, and their waits
+//	mutate.go, search.go   the search
+package adversary
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/lab/sim"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/rota"
+)
+
+// Trial is where a genome is played. The same trial of the same genome always has the same outcome.
+type Trial struct {
+	Validators int // of equal power, and as many of them lie as can with less than a third
+	Seed       uint64
+	// The game ends once every honest validator has committed Heights, and Posts have been saved.
+	// With no Heights it ends at the first decision, which is much cheaper. If Posts is set, clients post whatever the genome says.
+	Heights, Posts int
+	// The game is given up when one height has lasted Patience, or has lost MaxLost honest rounds. Zero is no limit.
+	Patience time.Duration
+	MaxLost  int
+	Trace    io.Writer // may be nil
+
+	spares *sim.Spares
+}
+
+// longestAsynchrony bounds the delays, for each round before the timely one, since they can keep that round from coming.
+const longestAsynchrony = 3 * time.Second
+
+// game is one run. It is the arena's [sim.Opponent].
+type game struct {
+	*cast
+	genome    Genome
+	trial     Trial
+	arena     *sim.Arena
+	forge     *forge
+	clients   *clients
+	delays    *delays
+	schedule  *rota.Rota
+	heights   []*height // from height 1
+	standing  []*round  // by validator, the last that it entered
+	lastWants []chain.Hash
+	outcome   Outcome
+}
+
+// cast is who takes part in a game.
+type cast struct {
+	*chaintest.Network
+	lying         chain.Set
+	liars, honest []int
+	quorum        int
+}
+
+// networks keeps the keys of each size and seed, which take longer to derive than a small game takes to play.
+var networks sync.Map
+
+// newCast seats the liars. The order of turns follows from the genesis, so the seating chooses who lies.
+func newCast(genome Genome, trial Trial) *cast {
+	n, key := trial.Validators, fmt.Sprintf("arena-%d-%d", trial.Validators, trial.Seed)
+	network, ok := networks.Load(key)
+	if !ok {
+		network, _ = networks.LoadOrStore(key, chaintest.New(n, func(p *chain.Params) { p.ChainID = key }))
+	}
+	c := &cast{Network: network.(*chaintest.Network), quorum: 2*n/3 + 1}
+	faulty, cycle := (n-1)/3, cmp.Or(genome.Cycle, "H")
+	for turn, validator := range rota.New(c.Genesis).Order(1) {
+		letter := cycle[max(0, turn-len(genome.Opening))%len(cycle)]
+		if turn < len(genome.Opening) {
+			letter = genome.Opening[turn]
+		}
+		if left := faulty - len(c.liars); left > 0 && (letter == 'L' || left == n-turn) {
+			c.liars = append(c.liars, validator)
+			c.lying.Add(validator)
+		} else {
+			c.honest = append(c.honest, validator)
+		}
+	}
+	return c
+}
+
+// enough returns how many honest validators make a quorum with the liars.
+func (c *cast) enough() int { return c.quorum - len(c.liars) }
+
+// third returns how many validators are sure to include an honest one.
+func (c *cast) third() int { return (len(c.Validators) + 2) / 3 }
+
+// Play runs one game.
+func Play(genome Genome, trial Trial) Outcome {
+	g := &game{
+		cast: newCast(genome, trial), genome: genome, trial: trial,
+		standing: make([]*round, trial.Validators), lastWants: make([]chain.Hash, trial.Validators),
+	}
+	g.arena = sim.NewArena(sim.ArenaConfig{
+		Network: g.Network, Liars: g.lying, Opponent: g, Seed: trial.Seed, BlobWeight: blobWeight, Spares: trial.spares, Trace: trial.Trace,
+	})
+	g.forge, g.schedule = newForge(g.cast, g.arena, genome.Deaf), rota.New(g.Genesis)
+	g.clients, g.delays = newClients(g), newDelays(g.arena, trial.Validators)
+	g.arena.After(time.Duration(genome.Timely)*longestAsynchrony, g.delays.end)
+	g.arena.Log("liars %v; honest, in the order of their turns, %v", g.liars, g.honest)
+	g.beginHeight(g.Anchor())
+	if !genome.Mute {
+		g.arena.After(time.Second, g.sendHeartbeats)
+	}
+	g.outcome.Err = g.arena.Run()
+	g.score()
+	return g.outcome
+}
+
+func (g *game) beginHeight(parent chain.Anchor) {
+	h := &height{
+		number: parent.Height + 1, parent: parent, order: g.schedule.Order(parent.Height + 1), began: g.arena.Now(),
+		headers: map[chain.Hash]*chain.Header{}, locks: map[int]chain.Hash{},
+	}
+	g.heights = append(g.heights, h)
+	if g.trial.Patience > 0 {
+		g.arena.After(g.trial.Patience, func() {
+			if h.committed < len(g.honest) {
+				g.giveUp(h)
+			}
+		})
+	}
+}
+
+func (g *game) giveUp(h *height) {
+	g.outcome.Halted = true
+	g.noteLength(h)
+	g.arena.Stop()
+}
+
+func (g *game) sendHeartbeats() {
+	for _, liar := range g.liars {
+		for _, to := range g.honest {
+			g.arena.Transmit(liar, to, &wire.Heartbeat{})
+		}
+	}
+	g.arena.After(1900*time.Millisecond, g.sendHeartbeats) // Just often enough to count as live.
+}
+
+// roundAt returns nil for a height that has not begun, or a round that is far from any that has.
+func (g *game) roundAt(number uint64, index int) *round {
+	if number == 0 || number > uint64(len(g.heights)) || index < 0 || index > len(g.heights[number-1].rounds)+farRounds {
+		return nil
+	}
+	return g.heights[number-1].round(index)
+}
+
+// Sent learns the honest validators' headers and votes.
+func (g *game) Sent(from int, m wire.Message) {
+	if seal, ok := m.(*wire.Seal); ok && seal.Statement.Signer == from {
+		r := g.roundAt(seal.Statement.Height, seal.Statement.Round)
+		r.headers[seal.Statement.Digest], r.sealed = seal.Header, seal.Header
+		r.honestSeal, r.reproposed = &seal.Statement, seal.Polka != nil
+	}
+	for _, vote := range wire.Statements(m) {
+		if vote.Signer == from && vote.Step.IsVote() {
+			g.noteVote(g.roundAt(vote.Height, vote.Round), vote)
+		}
+	}
+	switch m := m.(type) {
+	case *wire.Want:
+		g.lastWants[from] = m.Commitment
+		g.fire(wanted, g.standing[from], from)
+	case *wire.Progress:
+		g.happen(asked, g.standing[from], from)
+	}
+}
+
+func (g *game) noteVote(r *round, vote chain.Statement) {
+	t := &r.cast[vote.Step-chain.Prevote]
+	count := t.add(vote)
+	if count == 0 {
+		return
+	}
+	if count == g.enough() && !vote.Digest.IsZero() {
+		if c := g.forge.certificate(t.votes[vote.Digest]); vote.Step == chain.Precommit {
+			r.commit = c
+		} else {
+			r.polkas = append(r.polkas, c)
+			slices.SortFunc(r.polkas, func(a, b *chain.Certificate) int { return a.Round - b.Round })
+		}
+	}
+	if vote.Step == chain.Prevote {
+		g.happen(prevoted, r, vote.Signer)
+	} else {
+		if !vote.Digest.IsZero() {
+			r.locks[vote.Signer] = vote.Digest
+		}
+		g.happen(precommitted, r, vote.Signer)
+	}
+	g.noteArrival(vote.Signer, vote)
+}
+
+// Intercepts answers what is sent to a liar, and delays what a rule has said to.
+func (g *game) Intercepts(from, to int, m wire.Message) bool {
+	if !g.lying.Has(to) {
+		return g.delays.hold(from, to, m)
+	}
+	switch m := m.(type) {
+	case *wire.Recall:
+		g.arena.Transmit(to, from, &wire.Recollection{Nonce: m.Nonce})
+	case *wire.Shard:
+		// A liar stands in for the honest relay that it might have been.
+		first := m.Manifest.Origin == from
+		if g.genome.Relays && (first || sim.RegionOf(from) != sim.RegionOf(to)) {
+			for _, v := range g.honest {
+				if v != from && (first || sim.RegionOf(v) == sim.RegionOf(to)) {
+					g.arena.Transmit(g.forge.liarNear(v, to), v, m)
+				}
+			}
+		}
+	}
+	return false
+}
+
+// Arrived follows what each honest validator knows, and so when its timers start.
+func (g *game) Arrived(to int, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Votes:
+		for _, vote := range m.Votes {
+			g.noteArrival(to, vote)
+		}
+	case *wire.Quorum:
+		if c := m.Proof.Certificate; c.Step == chain.Prevote {
+			g.roundAt(c.Height, c.Round).informed.Add(to)
+			for _, vote := range c.Votes() {
+				g.noteArrival(to, vote)
+			}
+		}
+	}
+}
+
+func (g *game) noteArrival(to int, vote chain.Statement) {
+	r := g.roundAt(vote.Height, vote.Round)
+	if r == nil || !vote.Step.IsVote() {
+		return
+	}
+	b := &r.received[vote.Step-chain.Prevote][to]
+	if !b.add(vote) || b.count < g.quorum {
+		return
+	}
+	if vote.Step == chain.Precommit {
+		g.happen(gotCommits, r, to)
+		return
+	}
+	if !vote.Digest.IsZero() && b.votes[vote.Digest] >= g.quorum {
+		r.informed.Add(to)
+	}
+	g.happen(gotPrevotes, r, to)
+}
+
+// Noticed follows the honest validators through their rounds and heights.
+func (g *game) Noticed(validator int, e replica.Event) {
+	r := g.roundAt(e.Height, e.Round)
+	if r == nil {
+		return
+	}
+	switch e.Kind {
+	case replica.RoundEntered:
+		g.standing[validator] = r
+		g.beginRound(r)
+		for _, t := range []Trigger{entered, tick, due} {
+			g.happen(t, r, validator)
+		}
+	case replica.SealSeen:
+		g.happen(sawSeal, r, validator)
+	case replica.Decided:
+		if r.decided = true; g.trial.Heights == 0 {
+			g.noteLength(r.height)
+			g.arena.Stop()
+		}
+	case replica.Committed:
+		g.noteCommit(r.height, e.Header)
+	}
+}
+
+func (g *game) beginRound(r *round) {
+	if r.begun || r.decided {
+		return
+	}
+	if r.index >= g.genome.Timely {
+		g.delays.end()
+	}
+	r.begun, r.timely = true, g.delays.ended
+	if _, lost := g.honestRounds(r.height); g.trial.MaxLost > 0 && lost >= g.trial.MaxLost {
+		g.giveUp(r.height)
+	}
+}
+
+func (g *game) noteCommit(h *height, header *chain.Header) {
+	if h.committed++; h.committed == 1 {
+		h.decided = true
+		g.delays.end()
+		g.outcome.Blocks++
+		if g.lying.Has(header.Proposer) {
+			g.outcome.LiarsBlocks++
+		}
+		g.clients.noteBlock(header)
+		g.schedule.Add(header)
+		g.beginHeight(header.Anchor())
+	}
+	if h.committed == len(g.honest) {
+		g.noteLength(h)
+		if h.number >= uint64(g.trial.Heights) && g.clients.done() {
+			g.arena.Stop()
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package adversary
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+)
+
+// Genome is the liars' whole strategy. It names validators by role and counts by
+// threshold, so the same genome can be played among any number of validators.
+// The zero Genome is liars that keep their sessions open and sign nothing.
+type Genome struct {
+	// Opening and Cycle seat the liars at the first height. Each letter is one turn, L for a
+	// liar and H for an honest validator. Cycle repeats after Opening until every liar has a seat.
+	Opening string `json:"opening,omitempty"`
+	Cycle   string `json:"cycle,omitempty"`
+	// Timely is the round of the first height from which no honest message is delayed.
+	Timely int `json:"timely,omitempty"`
+
+	Posts  bool `json:"posts,omitempty"`  // honest clients post meanwhile
+	Mute   bool `json:"mute,omitempty"`   // the liars send no heartbeats
+	Relays bool `json:"relays,omitempty"` // they pass on the shards that they are sent
+	Deaf   bool `json:"deaf,omitempty"`   // their headers show as few honest validators as heard as they may
+
+	Rules []Rule `json:"rules"`
+}
+
+// Rule says: in these rounds, this long after this has happened, do this to those validators.
+type Rule struct {
+	Rounds Rounds  `json:"rounds,omitempty"`
+	Turn   Turn    `json:"turn,omitempty"`
+	On     Trigger `json:"on"`
+	By     Subject `json:"by,omitempty"`
+	Wait   Wait    `json:"wait,omitempty"`
+	Millis int     `json:"millis,omitempty"` // is added to Wait, and may be negative
+
+	Do    Move  `json:"do"`
+	Block Block `json:"block,omitempty"`
+	// Else, if it is set, is the block that those outside the audience get in place of Block.
+	Else  Block    `json:"else,omitempty"`
+	Shift Shift    `json:"shift,omitempty"`
+	From  Senders  `json:"from,omitempty"`
+	To    Audience `json:"to,omitzero"`
+	Lasts int      `json:"lasts,omitempty"` // milliseconds, for a delay or a closed session
+}
+
+// Audience is some of the honest validators: the first Count+Plus of those in a role, in an order.
+type Audience struct {
+	Role   Role  `json:"role,omitempty"`
+	Order  Order `json:"order,omitempty"`
+	Count  Count `json:"count,omitempty"`
+	Plus   int   `json:"plus,omitempty"`
+	Invert bool  `json:"invert,omitempty"` // all the other honest validators instead
+}
+
+// The genes. In each, the empty string is the least selective choice.
+type (
+	// Rounds is a round's number, with "+" for all from there on.
+	Rounds string
+	// Turn selects rounds by who proposes.
+	Turn string
+	// Trigger is something that happens to an honest validator, once a round at most unless it is a request.
+	Trigger string
+	// Subject is whom the trigger must happen to. The empty one is each recipient for itself.
+	Subject string
+	// Wait is one of the protocol's timeouts, as long as it is in the round.
+	Wait string
+	// Move is what the liars do.
+	Move string
+	// Block is what a move is about. The empty one is the round's sealed header, or else blockA.
+	Block string
+	// Shift signs for another round or height than that of the trigger.
+	Shift string
+	// Senders says which liars vote or hang up. With any but the empty one, a stream comes through another liar than its proposer.
+	Senders string
+	// Role selects validators by what they have done.
+	Role string
+	// Order sorts validators. The empty one is by how soon they propose, from the next round on.
+	Order string
+	// Count is a number of validators that follows from the size of the network.
+	Count string
+)
+
+const (
+	liarsTurn, honestTurn    Turn = "liar's", "honest"
+	beforeLiar, beforeHonest Turn = "before a liar's", "before an honest"
+
+	entered      Trigger = "entered"
+	tick         Trigger = "tick" // a full block is due, and the round has begun
+	due          Trigger = "due"  // any block is
+	sawSeal      Trigger = "saw seal"
+	prevoted     Trigger = "prevoted"
+	gotPrevotes  Trigger = "got prevotes" // from a quorum, for anything
+	precommitted Trigger = "precommitted"
+	gotCommits   Trigger = "got precommits"
+	wanted       Trigger = "sent want"
+	asked        Trigger = "sent progress"
+
+	byFirst, byEnough, byLast, byProposer Subject = "first", "enough", "last", "proposer"
+
+	openWait, sealWait, twoSealWaits, voteWait Wait = "open timeout", "seal timeout", "two seal timeouts", "vote timeout"
+
+	sendOpen      Move = "open"
+	sendParts     Move = "parts"
+	sendSeal      Move = "seal" // in an honest proposer's round, its own seal is passed on
+	sendPrevote   Move = "prevote"
+	sendPrecommit Move = "precommit"
+	sendPolka     Move = "polka"
+	sendCommit    Move = "commit"
+	sendOffer     Move = "offer"
+	sendBlobs     Move = "blobs"
+	sendShards    Move = "shards"
+	sendPost      Move = "post"   // an offer with its blobs
+	sendAnswer    Move = "answer" // the blob that the recipient wanted last
+	sendWant      Move = "want"
+	hangUp        Move = "hang up"
+	// The rest delay honest messages, until the network is timely at the latest.
+	delayStream     Move = "delay stream"
+	delayPrevotes   Move = "delay prevotes"
+	delayPrecommits Move = "delay precommits"
+	delayAll        Move = "delay all"
+	delayOwn        Move = "delay own" // what the audience sends
+
+	blockA, blockB      Block = "a", "b"           // two fresh headers without blobs
+	oneBlob, fullBlock  Block = "one blob", "full" // fresh headers with blobs that only the liars have
+	leading             Block = "leading"          // what has the most honest prevotes in the round
+	newestPolka         Block = "newest polka"     // that the liars can assemble
+	olderPolka          Block = "older polka"      // the one before that
+	oldestPolka         Block = "oldest polka"
+	nilBlock, junkBlock Block = "nil", "junk"
+
+	lastRound, nextRound, farRound Shift = "last round", "next round", "far round"
+	nextHeight, farHeight          Shift = "next height", "far height"
+
+	oneLiar, allButOne, allButTwo Senders = "one", "all but one", "all but two"
+
+	proposer, locked, unlocked Role = "proposer", "locked", "unlocked"
+	votedBlock, notVotedBlock  Role = "prevoted a block", "prevoted no block"
+
+	latestTurn, earlySeat, lateSeat Order = "latest turn", "earliest seat", "latest seat" // a seat is a place in the height's order
+	nearest, farthest               Order = "nearest", "farthest"                         // from the proposer
+
+	one    Count = "one"
+	third  Count = "third"  // so many that they include an honest one
+	enough Count = "enough" // so many that they make a quorum with the liars
+)
+
+// The values that each gene can take. One that is listed twice is drawn twice as often.
+var (
+	allRounds   = []Rounds{"", "", "", "0", "0", "1", "1", "2", "3", "1+", "2+"}
+	allTurns    = []Turn{"", "", "", liarsTurn, honestTurn, beforeLiar, beforeHonest}
+	allTriggers = []Trigger{entered, entered, tick, due, sawSeal, prevoted, gotPrevotes, precommitted, gotCommits, wanted, asked}
+	allSubjects = []Subject{"", "", "", byFirst, byEnough, byLast, byProposer}
+	allWaits    = []Wait{"", "", "", "", "", voteWait, voteWait, openWait, sealWait, twoSealWaits}
+	allMoves    = []Move{
+		sendOpen, sendParts, sendSeal, sendSeal, sendSeal, sendPrevote, sendPrevote, sendPrevote, sendPrecommit, sendPrecommit,
+		sendPolka, sendPolka, sendCommit, sendOffer, sendBlobs, sendShards, sendPost, sendAnswer, sendWant, hangUp,
+		delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn,
+	}
+	allBlocks  = []Block{"", blockA, blockB, oneBlob, fullBlock, leading, newestPolka, olderPolka, oldestPolka, nilBlock, junkBlock}
+	allShifts  = []Shift{"", lastRound, nextRound, farRound, nextHeight, farHeight}
+	allSenders = []Senders{"", "", oneLiar, allButOne, allButTwo}
+	allRoles   = []Role{"", "", "", "", "", proposer, locked, unlocked, votedBlock, notVotedBlock}
+	allOrders  = []Order{"", latestTurn, earlySeat, lateSeat, nearest, farthest}
+	allCounts  = []Count{"", one, third, enough}
+)
+
+// Load reads a genome that [Genome.Save] wrote.
+func Load(path string) (g Genome, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return g, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&g); err != nil {
+		return g, fmt.Errorf("%s: %w", path, err)
+	}
+	if strings.Trim(g.Opening+g.Cycle, "LH") != "" {
+		return g, fmt.Errorf("%s: a seating has only the letters L and H", path)
+	}
+	for i, r := range g.Rules {
+		if !r.valid() {
+			return g, fmt.Errorf("%s: rule %d has a value that genome.go does not list", path, i+1)
+		}
+	}
+	return g, nil
+}
+
+// Save writes g as JSON, one rule to a line.
+func (g Genome) Save(path string) error {
+	data, err := json.Marshal(g)
+	if err != nil {
+		return err
+	}
+	text := strings.NewReplacer(`"rules":[{`, "\"rules\":[\n  {", "},{", "},\n  {", "}]}", "}\n]}").Replace(string(data))
+	return os.WriteFile(path, []byte(text+"\n"), 0o644)
+}
+
+func (r Rule) valid() bool {
+	return slices.Contains(allRounds, r.Rounds) && slices.Contains(allTurns, r.Turn) && slices.Contains(allTriggers, r.On) &&
+		slices.Contains(allSubjects, r.By) && slices.Contains(allWaits, r.Wait) && slices.Contains(allMoves, r.Do) &&
+		slices.Contains(allBlocks, r.Block) && slices.Contains(allBlocks, r.Else) && slices.Contains(allShifts, r.Shift) &&
+		slices.Contains(allSenders, r.From) && slices.Contains(allRoles, r.To.Role) && slices.Contains(allOrders, r.To.Order) &&
+		slices.Contains(allCounts, r.To.Count)
+}
+
+func (g Genome) clone() Genome {
+	g.Rules = slices.Clone(g.Rules)
+	return g
+}
+
+// moves lists the kinds of move that g makes, which tells one family of attacks from another.
+func (g Genome) moves() string {
+	var moves []string
+	for _, r := range g.Rules {
+		moves = append(moves, string(r.Do))
+	}
+	slices.Sort(moves)
+	return strings.Join(slices.Compact(moves), ", ")
+}
+
+func (g Genome) String() string {
+	text := fmt.Sprintf("seats %s(%s), timely from round %d", g.Opening, cmp.Or(g.Cycle, "H"), g.Timely) +
+		when(g.Posts, ", with posts") + when(g.Mute, ", no heartbeats") + when(g.Relays, ", relaying") + when(g.Deaf, ", hearing few")
+	for i, r := range g.Rules {
+		text += fmt.Sprintf("\n  %d. %s", i+1, r)
+	}
+	return text
+}
+
+func (r Rule) String() string {
+	return "in " + part("", r.Turn, " ") + "rounds" + part(" ", r.Rounds, "") +
+		fmt.Sprintf(", at [%s: %s]", cmp.Or(r.By, "each"), r.On) + part(" + ", r.Wait, "") + when(r.Millis != 0, fmt.Sprintf(" %+d ms", r.Millis)) +
+		": " + string(r.Do) + part(" <", r.Block, ">") + part(" for the ", r.Shift, "") + when(r.Lasts != 0, fmt.Sprintf(" for %d ms", r.Lasts)) +
+		part(" from ", r.From, "") + " to " + r.To.String() + part(", else <", r.Else, ">")
+}
+
+func (a Audience) String() string {
+	text := string(cmp.Or(a.Count, "all")) + when(a.Plus != 0, fmt.Sprintf("%+d", a.Plus)) + part(" (", a.Role, ")")
+	return when(a.Invert, "all but ") + text + when(a.Count != "" || a.Plus != 0, " by "+string(cmp.Or(a.Order, "next turn")))
+}
+
+// part returns a gene between two texts, or nothing if it is empty.
+func part[T ~string](before string, gene T, after string) string {
+	return when(gene != "", before+string(gene)+after)
+}
+
+func when(condition bool, text string) string {
+	if condition {
+		return text
+	}
+	return ""
+}

@@ -1,0 +1,153 @@
+package adversary
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Outcome is what a game cost the honest validators.
+type Outcome struct {
+	// Err says which rule an honest validator broke, if any did.
+	Err error
+	// Halted is set if the game was given up. The figures are then lower bounds.
+	Halted bool
+
+	// Rounds is the most honest proposers' rounds that one height took: those that began on a timely
+	// network before any honest validator had decided. Lost is the most that also ended before then.
+	Rounds, Lost int
+	AllLost      int // at all heights together
+	// Longest is the longest time from a height's start, or from when the network turned
+	// timely, until every honest validator had committed it.
+	Longest time.Duration
+
+	Blocks, LiarsBlocks int
+	Waits               Waits
+
+	// Story has a line for each round of the height that lost the most.
+	Story []string
+	// situations are the pairs of successive rounds that came about.
+	situations []situation
+}
+
+// Share returns the liars' share of the blocks.
+func (o Outcome) Share() float64 { return float64(o.LiarsBlocks) / float64(max(o.Blocks, 1)) }
+
+func (o Outcome) String() string {
+	text := fmt.Sprintf("%d honest rounds in one height, %d of them lost (%d in all); longest height %.1f s; liars built %d of %d blocks",
+		o.Rounds, o.Lost, o.AllLost, o.Longest.Seconds(), o.LiarsBlocks, o.Blocks) + when(o.Halted, "; given up")
+	if o.Err != nil {
+		text += "; BROKEN: " + o.Err.Error()
+	}
+	return text
+}
+
+// sketch is a round in outline, with each number of validators reduced to which thresholds it passes.
+type sketch struct {
+	lying, timely, reproposed        bool
+	forBlock, informed, locked, held int8
+	polkas                           int8
+}
+
+// situation is a round and the one before it. The search keeps the best genome for each.
+type situation [2]sketch
+
+func (g *game) noteLength(h *height) {
+	if g.delays.ended {
+		g.outcome.Longest = max(g.outcome.Longest, g.arena.Now()-max(h.began, g.delays.endedAt))
+	}
+}
+
+// honestRounds returns how many honest proposers' rounds began on a timely network, and how many of those have ended.
+func (g *game) honestRounds(h *height) (begun, lost int) {
+	for _, r := range h.rounds {
+		if r.begun {
+			if lost = begun; r.timely && !g.lying.Has(r.proposer()) {
+				begun++
+			}
+		}
+	}
+	return begun, lost
+}
+
+func (g *game) score() {
+	o, worst := &g.outcome, g.heights[0]
+	for _, h := range g.heights {
+		begun, lost := g.honestRounds(h)
+		if lost > o.Lost {
+			worst = h
+		}
+		o.Rounds, o.Lost, o.AllLost = max(o.Rounds, begun), max(o.Lost, lost), o.AllLost+lost
+		g.sketch(h)
+	}
+	if g.trial.Trace != nil {
+		o.Story = g.story(worst)
+	}
+	o.Waits = g.clients.waits()
+}
+
+func (g *game) sketch(h *height) {
+	var before sketch
+	var held chain.Set // who has locked, in any round so far
+	for _, r := range h.rounds {
+		if !r.begun {
+			continue
+		}
+		_, forBlock := r.cast[0].leader()
+		lock, locks := r.cast[1].leader()
+		for _, vote := range r.cast[1].votes[lock][:locks] {
+			held.Add(vote.Signer)
+		}
+		now := sketch{
+			lying: g.lying.Has(r.proposer()), timely: r.timely, reproposed: r.reproposed,
+			forBlock: g.class(forBlock), informed: g.class(r.informed.Len()), locked: g.class(locks), held: min(g.class(held.Len()), 2),
+		}
+		for _, polka := range h.polkas {
+			if polka.Round <= r.index {
+				now.polkas = min(now.polkas+1, 2)
+			}
+		}
+		g.outcome.situations, before = append(g.outcome.situations, situation{before, now}), now
+	}
+}
+
+// class says whether some honest validators are none, one, too few for a quorum with the liars, enough, or all.
+func (g *game) class(count int) int8 {
+	switch {
+	case count < 2:
+		return int8(count)
+	case count < g.enough():
+		return 2
+	case count < len(g.honest):
+		return 3
+	}
+	return 4
+}
+
+func (g *game) story(h *height) (lines []string) {
+	for _, r := range h.rounds {
+		if !r.begun {
+			continue
+		}
+		proposal := "nothing"
+		if r.sealed != nil {
+			proposal = fmt.Sprintf("%.6s of round %d, %d blobs", r.sealed.Hash(), r.sealed.Round, len(r.sealed.Blobs))
+		}
+		lines = append(lines, fmt.Sprintf("%d/%d%s: %s%s seals %s; prevotes%s; %d were sent a polka; precommits%s",
+			h.number, r.index, when(!r.timely, " (delays)"), when(g.lying.Has(r.proposer()), "LIAR "), g.Validators[r.proposer()].Name,
+			proposal, &r.cast[0], r.informed.Len(), &r.cast[1]))
+	}
+	return lines
+}
+
+func (t *tally) String() (text string) {
+	for _, digest := range t.digests {
+		name := "nil"
+		if !digest.IsZero() {
+			name = digest.String()[:6]
+		}
+		text += fmt.Sprintf(" %d×%s", len(t.votes[digest]), name)
+	}
+	return text
+}

@@ -1,0 +1,118 @@
+package adversary
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/rota"
+)
+
+// height is what the liars have seen of one height.
+type height struct {
+	number  uint64
+	parent  chain.Anchor
+	order   rota.Order
+	began   time.Duration
+	rounds  []*round
+	headers map[chain.Hash]*chain.Header
+	polkas  []*chain.Certificate // that the liars can assemble, oldest first
+	commit  *chain.Certificate   // likewise, the latest
+	locks   map[int]chain.Hash   // by honest validator, the last block that it precommitted
+
+	decided   bool // by some honest validator
+	committed int  // how many honest validators have
+}
+
+// round is what the liars have seen and made of one round.
+type round struct {
+	*height
+	index    int
+	begun    bool // by an honest validator, while the height was undecided
+	timely   bool // the network was, when it began
+	happened map[Trigger]chain.Set
+
+	sealed     *chain.Header    // the first that was
+	honestSeal *chain.Statement // if the proposer is honest
+	reproposed bool
+	fresh      map[Block]*chain.Header
+	junk       []chain.Blob
+
+	cast     [2]tally   // the honest prevotes and precommits
+	received [2][]inbox // by validator
+	informed chain.Set  // who has been sent a polka of this round, whole or as votes
+}
+
+// tally is the honest votes of one step, by digest in the order of first appearance.
+type tally struct {
+	voters  chain.Set
+	digests []chain.Hash
+	votes   map[chain.Hash][]chain.Statement
+}
+
+// inbox is the votes of one step that one validator has been sent.
+type inbox struct {
+	voters chain.Set
+	count  int
+	votes  map[chain.Hash]int
+}
+
+func (h *height) round(index int) *round {
+	for len(h.rounds) <= index {
+		n := len(h.order)
+		h.rounds = append(h.rounds, &round{
+			height: h, index: len(h.rounds), happened: map[Trigger]chain.Set{}, fresh: map[Block]*chain.Header{},
+			received: [2][]inbox{make([]inbox, n), make([]inbox, n)},
+		})
+	}
+	return h.rounds[index]
+}
+
+func (r *round) proposer() int { return r.order.Proposer(r.index) }
+
+func (r *round) at(step chain.Step) chain.Position {
+	return chain.Position{Height: r.number, Round: r.index, Step: step}
+}
+
+// add returns how many honest validators have now cast the same vote, or zero if this one is a repeat.
+func (t *tally) add(vote chain.Statement) int {
+	if t.voters.Has(vote.Signer) {
+		return 0
+	}
+	if t.voters.Add(vote.Signer); t.votes == nil {
+		t.votes = map[chain.Hash][]chain.Statement{}
+	}
+	if t.votes[vote.Digest] == nil {
+		t.digests = append(t.digests, vote.Digest)
+	}
+	t.votes[vote.Digest] = append(t.votes[vote.Digest], vote)
+	return len(t.votes[vote.Digest])
+}
+
+// leader returns the block with the most votes, and how many it has.
+func (t *tally) leader() (digest chain.Hash, votes int) {
+	for _, d := range t.digests {
+		if !d.IsZero() && len(t.votes[d]) > votes {
+			digest, votes = d, len(t.votes[d])
+		}
+	}
+	return digest, votes
+}
+
+func (t *tally) votedBlock(validator int) bool {
+	isOwn := func(vote chain.Statement) bool { return vote.Signer == validator }
+	return t.voters.Has(validator) && !slices.ContainsFunc(t.votes[chain.Hash{}], isOwn)
+}
+
+// add counts each signer's first vote, as a validator does, and reports whether this was it.
+func (b *inbox) add(vote chain.Statement) bool {
+	if b.voters.Has(vote.Signer) {
+		return false
+	}
+	if b.voters.Add(vote.Signer); b.votes == nil {
+		b.votes = map[chain.Hash]int{}
+	}
+	b.count++
+	b.votes[vote.Digest]++
+	return true
+}
