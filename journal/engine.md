@@ -62,4 +62,4 @@ ending a round at once on nil precommits, and [locking however late a polka came
 They are the time in which gossip carries a late lock to the next proposer, and our repair by asking is slower than that gossip.
 
 Neither the seeds nor the specification could find this. The specification has no notion of progress, and the simulator's liars act at random times, where these attacks must hit
-a few milliseconds in every round. Reading the proof against the rules found both within one review each. A liar in the simulator that watches its victims' timers is not built.
+a few milliseconds in every round. Reading the proof against the rules found both within one review each. Liars that watch their victims' timers [came later](adversary.md).

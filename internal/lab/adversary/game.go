@@ -41,7 +41,9 @@ type Trial struct {
 	// The game is given up when one height has lasted Patience, or has lost MaxLost honest rounds. Zero is no limit.
 	Patience time.Duration
 	MaxLost  int
-	Trace    io.Writer // may be nil
+	// Quiet, unless it is zero, is the round from which the liars do nothing. What is lost then, they left behind.
+	Quiet int
+	Trace io.Writer // may be nil
 
 	spares *sim.Spares
 }
@@ -115,6 +117,7 @@ func Play(genome Genome, trial Trial) Outcome {
 	g.arena = sim.NewArena(sim.ArenaConfig{
 		Network: g.Network, Liars: g.lying, Opponent: g, Seed: trial.Seed, BlobWeight: blobWeight, Spares: trial.spares, Trace: trial.Trace,
 	})
+	g.outcome.used = make([]bool, len(genome.Rules))
 	g.forge, g.schedule = newForge(g.cast, g.arena, genome.Deaf), rota.New(g.Genesis)
 	g.clients, g.delays = newClients(g), newDelays(g.arena, trial.Validators)
 	g.arena.After(time.Duration(genome.Timely)*longestAsynchrony, g.delays.end)
@@ -131,7 +134,7 @@ func Play(genome Genome, trial Trial) Outcome {
 func (g *game) beginHeight(parent chain.Anchor) {
 	h := &height{
 		number: parent.Height + 1, parent: parent, order: g.schedule.Order(parent.Height + 1), began: g.arena.Now(),
-		headers: map[chain.Hash]*chain.Header{}, locks: map[int]chain.Hash{},
+		headers: map[chain.Hash]*chain.Header{}, locks: map[int]chain.Hash{}, shown: map[chain.Hash]chain.Set{},
 	}
 	g.heights = append(g.heights, h)
 	if g.trial.Patience > 0 {
@@ -171,6 +174,7 @@ func (g *game) Sent(from int, m wire.Message) {
 	if seal, ok := m.(*wire.Seal); ok && seal.Statement.Signer == from {
 		r := g.roundAt(seal.Statement.Height, seal.Statement.Round)
 		r.headers[seal.Statement.Digest], r.sealed = seal.Header, seal.Header
+		r.show(seal.Statement.Digest, from)
 		r.honestSeal, r.reproposed = &seal.Statement, seal.Polka != nil
 	}
 	for _, vote := range wire.Statements(m) {
@@ -205,7 +209,7 @@ func (g *game) noteVote(r *round, vote chain.Statement) {
 		g.happen(prevoted, r, vote.Signer)
 	} else {
 		if !vote.Digest.IsZero() {
-			r.locks[vote.Signer] = vote.Digest
+			r.locks[vote.Signer], r.lockRound = vote.Digest, max(r.lockRound, r.index)
 		}
 		g.happen(precommitted, r, vote.Signer)
 	}
@@ -241,8 +245,16 @@ func (g *game) Arrived(to int, m wire.Message) {
 		for _, vote := range m.Votes {
 			g.noteArrival(to, vote)
 		}
+	case *wire.Seal:
+		if r := g.roundAt(m.Statement.Height, m.Statement.Round); !r.sealShown.Has(to) {
+			r.sealShown.Add(to)
+			if r.show(m.Statement.Digest, to); m.Polka != nil {
+				r.round(m.Polka.Round).informed.Add(to)
+			}
+		}
 	case *wire.Quorum:
 		if c := m.Proof.Certificate; c.Step == chain.Prevote {
+			g.roundAt(c.Height, c.Round).show(c.Digest, to)
 			g.roundAt(c.Height, c.Round).informed.Add(to)
 			for _, vote := range c.Votes() {
 				g.noteArrival(to, vote)
@@ -302,6 +314,7 @@ func (g *game) beginRound(r *round) {
 	if r.index >= g.genome.Timely {
 		g.delays.end()
 	}
+	g.noteRoundOver(r.height)
 	r.begun, r.timely = true, g.delays.ended
 	if _, lost := g.honestRounds(r.height); g.trial.MaxLost > 0 && lost >= g.trial.MaxLost {
 		g.giveUp(r.height)

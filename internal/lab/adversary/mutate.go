@@ -16,14 +16,6 @@ type breeder struct {
 
 func pick[T any](b breeder, values []T) T { return values[b.IntN(len(values))] }
 
-// rarely returns one of some values a quarter of the time, and otherwise the zero value.
-func rarely[T any](b breeder, values []T) (value T) {
-	if b.IntN(4) == 0 {
-		return pick(b, values)
-	}
-	return value
-}
-
 // Edges are found by small steps from a timeout, and races by larger ones.
 var (
 	someMillis = []int{0, 0, 0, 0, 0, 0, -1, -3, -10, -30, -100, -200, 10, 30, 100, 150, 200, 300, 500}
@@ -32,12 +24,40 @@ var (
 	cycles     = []string{"", "LH", "HL", "LHH", "LLH"}
 )
 
+// rule draws every gene at random.
 func (b breeder) rule() Rule {
 	return Rule{
-		Rounds: pick(b, allRounds), Turn: rarely(b, allTurns), On: pick(b, allTriggers), By: pick(b, allSubjects),
+		Rounds: pick(b, allRounds), Turn: pick(b, allTurns), On: pick(b, allTriggers), By: pick(b, allSubjects),
 		Wait: pick(b, allWaits), Millis: pick(b, someMillis), Do: pick(b, b.moves), Block: pick(b, allBlocks),
-		Else: rarely(b, allBlocks), Shift: rarely(b, allShifts), From: rarely(b, allSenders), To: b.audience(), Lasts: pick(b, someLasts),
+		Else: pick(b, allBlocks), Shift: pick(b, allShifts), From: pick(b, allSenders), To: b.audience(), Lasts: pick(b, someLasts),
 	}
+}
+
+// plainRule leaves most genes at their plainest, since a rule with many conditions seldom does anything.
+func (b breeder) plainRule() Rule {
+	full := b.rule()
+	r := Rule{On: full.On, Do: full.Do, Block: full.Block, To: full.To}
+	for _, gene := range genes {
+		if b.IntN(3) == 0 {
+			gene(&r, full)
+		}
+	}
+	return r.tidy()
+}
+
+// tidy clears the genes that r's move ignores.
+func (r Rule) tidy() Rule {
+	switch r.Do {
+	case delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn:
+		r.Block, r.Else, r.Shift, r.From = "", "", "", ""
+	case hangUp:
+		r.Block, r.Else, r.Shift = "", "", ""
+	case sendOpen, sendCommit, sendAnswer:
+		r.Block, r.Else, r.Lasts = "", "", 0
+	default:
+		r.Lasts = 0
+	}
+	return r
 }
 
 func (b breeder) audience() Audience {
@@ -58,7 +78,7 @@ func (b breeder) child(parent, mate Genome) Genome {
 		i := b.IntN(max(len(g.Rules), 1))
 		switch {
 		case choice < 4:
-			g.Rules = append(g.Rules, b.rule())
+			g.Rules = append(g.Rules, b.plainRule())
 		case choice < 6:
 			g.Rules = append(g.Rules, b.change(b.change(g.Rules[i])))
 		case choice < 8 && len(mate.Rules) > 0:
@@ -129,6 +149,7 @@ func (b breeder) change(r Rule) Rule {
 	}
 	for before := r; r == before; {
 		pick(b, genes)(&r, b.rule())
+		r = r.tidy()
 	}
 	return r
 }

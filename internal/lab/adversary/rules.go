@@ -49,6 +49,9 @@ func (g *game) fire(t Trigger, r *round, validator int) {
 }
 
 func (g *game) applies(rule *Rule, r *round) bool {
+	if g.trial.Quiet > 0 && r.index >= g.trial.Quiet {
+		return false
+	}
 	if rule.Rounds != "" {
 		digits, onward := strings.CutSuffix(string(rule.Rounds), "+")
 		if first, _ := strconv.Atoi(digits); r.index < first || r.index > first && !onward {
@@ -114,8 +117,10 @@ func (g *game) act(index int, r *round, recipient int) {
 		lasts := time.Duration(rule.Lasts) * time.Millisecond
 		switch rule.Do {
 		case delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn:
+			g.outcome.used[index] = g.outcome.used[index] || !g.delays.ended
 			g.delays.begin(rule.Do, to, lasts)
 		case hangUp:
+			g.outcome.used[index] = true
 			g.arena.Log("rule %d: hang up on %s", index+1, g.Validators[to].Name)
 			for _, liar := range g.forge.senders(rule.From, r) {
 				g.arena.Cut(liar, to, lasts)
@@ -126,6 +131,7 @@ func (g *game) act(index int, r *round, recipient int) {
 				if g.trial.Trace != nil {
 					g.arena.Log("rule %d: %s <- %.90s", index+1, g.Validators[to].Name, sim.Describe(m))
 				}
+				g.outcome.used[index] = true
 				g.arena.Transmit(from, to, m)
 			}
 		}

@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -29,6 +30,9 @@ type Outcome struct {
 	Story []string
 	// situations are the pairs of successive rounds that came about.
 	situations []situation
+	// ignorance adds up the share of honest validators that ended each round unaware of the highest lock.
+	ignorance float64
+	used      []bool // by rule, whether it did anything
 }
 
 // Share returns the liars' share of the blocks.
@@ -45,9 +49,9 @@ func (o Outcome) String() string {
 
 // sketch is a round in outline, with each number of validators reduced to which thresholds it passes.
 type sketch struct {
-	lying, timely, reproposed        bool
-	forBlock, informed, locked, held int8
-	polkas                           int8
+	lying, timely, reproposed           bool
+	forBlock, informed, locked, unaware int8
+	polkas                              int8
 }
 
 // situation is a round and the one before it. The search keeps the best genome for each.
@@ -79,37 +83,53 @@ func (g *game) score() {
 			worst = h
 		}
 		o.Rounds, o.Lost, o.AllLost = max(o.Rounds, begun), max(o.Lost, lost), o.AllLost+lost
-		g.sketch(h)
 	}
+	g.noteRoundOver(worst)
 	if g.trial.Trace != nil {
 		o.Story = g.story(worst)
 	}
 	o.Waits = g.clients.waits()
 }
 
-func (g *game) sketch(h *height) {
-	var before sketch
-	var held chain.Set // who has locked, in any round so far
-	for _, r := range h.rounds {
-		if !r.begun {
-			continue
+// noteRoundOver sketches a height's latest round, as the next begins.
+func (g *game) noteRoundOver(h *height) {
+	var r *round
+	for _, candidate := range h.rounds {
+		if candidate.begun {
+			r = candidate
 		}
-		_, forBlock := r.cast[0].leader()
-		lock, locks := r.cast[1].leader()
-		for _, vote := range r.cast[1].votes[lock][:locks] {
-			held.Add(vote.Signer)
-		}
-		now := sketch{
-			lying: g.lying.Has(r.proposer()), timely: r.timely, reproposed: r.reproposed,
-			forBlock: g.class(forBlock), informed: g.class(r.informed.Len()), locked: g.class(locks), held: min(g.class(held.Len()), 2),
-		}
-		for _, polka := range h.polkas {
-			if polka.Round <= r.index {
-				now.polkas = min(now.polkas+1, 2)
-			}
-		}
-		g.outcome.situations, before = append(g.outcome.situations, situation{before, now}), now
 	}
+	if r == nil {
+		return
+	}
+	_, forBlock := r.cast[0].leader()
+	_, locks := r.cast[1].leader()
+	unaware := g.unaware(h)
+	now := sketch{
+		lying: g.lying.Has(r.proposer()), timely: r.timely, reproposed: r.reproposed, polkas: int8(min(len(h.polkas), 2)),
+		forBlock: max(g.class(forBlock), 2), informed: g.class(r.informed.Len()), locked: min(g.class(locks), 2), unaware: g.class(unaware),
+	}
+	g.outcome.situations, h.last = append(g.outcome.situations, situation{h.last, now}), now
+	if g.delays.ended && !h.decided {
+		g.outcome.ignorance += float64(unaware) / float64(len(g.honest))
+	}
+}
+
+// unaware counts the honest validators that could not propose what the highest lock would accept, for lack
+// of a polka that is as recent, with its header. Tendermint's proof of progress needs a round to end with none.
+func (g *game) unaware(h *height) (count int) {
+	if len(h.locks) == 0 {
+		return 0
+	}
+	for _, v := range g.honest {
+		usable := func(c *chain.Certificate) bool {
+			return c.Round >= h.lockRound && h.round(c.Round).informed.Has(v) && h.shown[c.Digest].Has(v)
+		}
+		if !slices.ContainsFunc(h.polkas, usable) {
+			count++
+		}
+	}
+	return count
 }
 
 // class says whether some honest validators are none, one, too few for a quorum with the liars, enough, or all.

@@ -18,7 +18,9 @@ type Goal func(Outcome) float64
 // Goals are the harms that a search can climb on.
 var Goals = map[string]Goal{
 	"rounds": func(o Outcome) float64 {
-		return float64(o.Lost) + float64(o.AllLost-o.Lost)/float64(2*max(o.Blocks, 1))
+		// A fraction rewards what may lead to one more: rounds lost at other heights, and locks that stay unknown.
+		promise := o.ignorance + float64(o.AllLost-o.Lost)
+		return float64(o.Lost) + math.Floor(20*promise/(promise+2))/20
 	},
 	"length": func(o Outcome) float64 { return math.Round(o.Longest.Seconds()*10) / 10 },
 	// A game that is given up after one block of the liars' says little about their share.
@@ -116,7 +118,7 @@ func (s *Search) judge(genomes []Genome) []*Finding {
 	players.SetLimit(runtime.GOMAXPROCS(0))
 	for i, genome := range genomes {
 		players.Go(func() error {
-			f := &Finding{Genome: genome}
+			f, used := &Finding{Genome: genome}, make([]bool, len(genome.Rules))
 			for _, trial := range s.trials {
 				trial.spares = &s.spares
 				o := Play(genome, trial)
@@ -124,6 +126,16 @@ func (s *Search) judge(genomes []Genome) []*Finding {
 					f.Score = math.Inf(1)
 				}
 				f.situations = append(f.situations, o.situations...)
+				for rule := range used {
+					used[rule] = used[rule] || o.used[rule]
+				}
+			}
+			// Rules that did nothing would only draw mutations away from those that matter.
+			f.Genome.Rules = nil
+			for i, rule := range genome.Rules {
+				if used[i] {
+					f.Genome.Rules = append(f.Genome.Rules, rule)
+				}
 			}
 			findings[i] = f
 			return nil

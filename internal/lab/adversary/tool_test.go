@@ -21,6 +21,7 @@ var (
 	resume     = flag.String("resume", "", "TestSearch: a pattern of files with genomes to go on from")
 	saveTo     = flag.String("save", "", "TestSearch: a folder to save the findings in")
 	maxLost    = flag.Int("max-lost", 10, "give a game up when one height has lost so many honest rounds")
+	quiet      = flag.Int("quiet", 0, "the round from which the liars do nothing; 0 is never")
 	genomeFile = flag.String("genome", "", "TestReplay and TestMeasure: the file of the genome to play")
 	sizes      = flag.String("validators", "", "the sizes of the networks, separated by commas")
 	heights    = flag.Int("heights", 0, "how many heights a game lasts; 0 ends it at the first decision")
@@ -40,7 +41,7 @@ func trials(t *testing.T, defaultSizes string) (all []Trial) {
 			t.Fatalf("-validators: %q is not a number from 4 up", size)
 		}
 		for i := range uint64(*seeds) {
-			all = append(all, Trial{Validators: n, Seed: *seed + i, Heights: *heights, Patience: 5 * time.Minute, MaxLost: *maxLost})
+			all = append(all, Trial{Validators: n, Seed: *seed + i, Heights: *heights, Patience: 5 * time.Minute, MaxLost: *maxLost, Quiet: *quiet})
 		}
 	}
 	return all

@@ -20,8 +20,12 @@ type height struct {
 	commit  *chain.Certificate   // likewise, the latest
 	locks   map[int]chain.Hash   // by honest validator, the last block that it precommitted
 
-	decided   bool // by some honest validator
-	committed int  // how many honest validators have
+	lockRound int                      // the latest in which one did
+	shown     map[chain.Hash]chain.Set // who has been sent each header
+
+	last      sketch // of the round that ended last
+	decided   bool   // by some honest validator
+	committed int    // how many honest validators have
 }
 
 // round is what the liars have seen and made of one round.
@@ -31,16 +35,21 @@ type round struct {
 	begun    bool // by an honest validator, while the height was undecided
 	timely   bool // the network was, when it began
 	happened map[Trigger]chain.Set
-
-	sealed     *chain.Header    // the first that was
-	honestSeal *chain.Statement // if the proposer is honest
-	reproposed bool
-	fresh      map[Block]*chain.Header
-	junk       []chain.Blob
+	proposal
 
 	cast     [2]tally   // the honest prevotes and precommits
 	received [2][]inbox // by validator
 	informed chain.Set  // who has been sent a polka of this round, whole or as votes
+}
+
+// proposal is what has been proposed in a round, or made ready.
+type proposal struct {
+	sealed     *chain.Header    // the first that was
+	honestSeal *chain.Statement // if the proposer is honest
+	reproposed bool
+	sealShown  chain.Set // who has been sent a seal, and so ignores any other
+	fresh      map[Block]*chain.Header
+	junk       []chain.Blob
 }
 
 // tally is the honest votes of one step, by digest in the order of first appearance.
@@ -61,11 +70,17 @@ func (h *height) round(index int) *round {
 	for len(h.rounds) <= index {
 		n := len(h.order)
 		h.rounds = append(h.rounds, &round{
-			height: h, index: len(h.rounds), happened: map[Trigger]chain.Set{}, fresh: map[Block]*chain.Header{},
+			height: h, index: len(h.rounds), happened: map[Trigger]chain.Set{}, proposal: proposal{fresh: map[Block]*chain.Header{}},
 			received: [2][]inbox{make([]inbox, n), make([]inbox, n)},
 		})
 	}
 	return h.rounds[index]
+}
+
+func (h *height) show(digest chain.Hash, validator int) {
+	shown := h.shown[digest]
+	shown.Add(validator)
+	h.shown[digest] = shown
 }
 
 func (r *round) proposer() int { return r.order.Proposer(r.index) }

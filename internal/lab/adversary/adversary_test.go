@@ -1,0 +1,163 @@
+package adversary
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/lab/sim"
+	"github.com/barge-chain/barge/internal/protocol/rota"
+)
+
+var bound = flag.Int("bound", 0, "TestSavedAttacks: fail if a height takes more honest rounds than this; 0 checks only safety")
+
+func small(validators, heights int) Trial {
+	return Trial{Validators: validators, Seed: 1, Heights: heights, Patience: time.Minute, MaxLost: 4}
+}
+
+// Each file in testdata is an attack that the search once found.
+func TestSavedAttacks(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.json")
+	if err != nil || len(paths) == 0 {
+		t.Fatal("no attacks are saved", err)
+	}
+	for _, path := range paths {
+		for _, trial := range trials(t, "4,7,31") {
+			t.Run(fmt.Sprint(strings.TrimSuffix(filepath.Base(path), ".json"), "/", trial.Validators), func(t *testing.T) {
+				t.Parallel()
+				trial.MaxLost, trial.Trace = min(trial.MaxLost, *bound+1), io.Discard
+				if o := Play(load(t, path), trial); o.Err != nil || *bound > 0 && (o.Rounds > *bound || o.Halted) {
+					t.Errorf("%s\n%s", o, strings.Join(o.Story, "\n"))
+				}
+			})
+		}
+	}
+}
+
+func TestSilentLiarsCostNoHonestRoundAndBuildNothing(t *testing.T) {
+	t.Parallel()
+	trial := small(7, 1)
+	trial.Posts = 30
+	o := Play(Genome{Opening: "LL"}, trial)
+	if o.Err != nil || o.Halted || o.Rounds != 1 || o.AllLost != 0 || o.LiarsBlocks != 0 {
+		t.Error(o)
+	}
+	if w := o.Waits; w.Posts != 30 || w.Unsaved != 0 || w.P99 < w.Ideal || w.P99 > w.Ideal+2*time.Second {
+		t.Errorf("%+v", w)
+	}
+}
+
+// The scores can be other than zero: liars that propose get blocks, and delays lose rounds that are not counted.
+func TestScoresCountWhatHappened(t *testing.T) {
+	t.Parallel()
+	if o := Play(Genome{Opening: "L", Rules: []Rule{{On: entered, Do: sendSeal}}}, small(4, 1)); o.LiarsBlocks != 1 {
+		t.Errorf("a liar proposed first: %s", o)
+	}
+	trial := small(7, 1)
+	trial.Trace = io.Discard
+	o := Play(Genome{Timely: 2, Rules: []Rule{{On: entered, Do: delayStream}}}, trial)
+	if len(o.Story) != 3 || o.Rounds != 1 || o.Lost != 0 {
+		t.Errorf("two rounds' streams were delayed: %s\n%s", o, strings.Join(o.Story, "\n"))
+	}
+}
+
+func TestSeatingGivesTheLiarsTheirTurns(t *testing.T) {
+	for want, genome := range map[string]Genome{
+		"HHHHHHHLLL": {}, "LLHHHHHHHL": {Opening: "LL"}, "HLHLHLHHHH": {Opening: "H", Cycle: "LH"}, "LLLHHHHHHH": {Opening: "LLLL"},
+	} {
+		c, got := newCast(genome, small(10, 1)), ""
+		for _, v := range rota.New(c.Genesis).Order(1) {
+			got += map[bool]string{true: "L", false: "H"}[c.lying.Has(v)]
+		}
+		if got != want {
+			t.Errorf("%s: the turns are %s, not %s", genome, got, want)
+		}
+	}
+}
+
+// A liar that is banned is harmless, so a message that forge.go gets wrong would make every search come up empty.
+func TestEveryMoveIsMadeAndNoneGetsALiarBanned(t *testing.T) {
+	t.Parallel()
+	b := breeder{rand.New(rand.NewPCG(1, 1)), allMoves}
+	for _, move := range slices.Compact(slices.Clone(allMoves)) {
+		made := false
+		for try := 0; try < 4 || !made && try < 100; try++ {
+			// The first rule has the honest validators split their prevotes and want blobs, which leaves polkas about.
+			genome := Genome{Opening: "LHL", Timely: 1, Posts: try%2 == 1, Rules: []Rule{
+				{Rounds: "0", On: due, Do: sendSeal, Block: blockA, Else: fullBlock, To: Audience{Count: enough}},
+			}}
+			for range maxRules - 1 {
+				rule := b.plainRule()
+				rule.Do = move
+				genome.Rules = append(genome.Rules, rule)
+			}
+			var trace strings.Builder
+			trial := small(7, 1)
+			trial.Trace = &trace
+			if o := Play(genome, trial); o.Err != nil || strings.Contains(trace.String(), " bans ") {
+				t.Fatalf("%s\n%s\n%s", genome, o, &trace)
+			}
+			made = made || strings.Count(trace.String(), " rule ") > strings.Count(trace.String(), " rule 1:") || strings.Contains(trace.String(), string(move)+" of")
+		}
+		if !made {
+			t.Errorf("no rule ever made the move %q", move)
+		}
+	}
+}
+
+func TestAGameIsTheSameOnStoresThatOthersHaveLeft(t *testing.T) {
+	t.Parallel()
+	b, spares := breeder{rand.New(rand.NewPCG(2, 2)), allMoves}, &sim.Spares{}
+	defer spares.Close()
+	genome := Genome{Cycle: "LH", Timely: 1}
+	for i := range 12 {
+		genome = b.child(genome, genome)
+		genome.Posts = i%3 == 0
+		var fresh, reused strings.Builder
+		trial := small(7, 0)
+		trial.Trace = &fresh
+		Play(genome, trial)
+		trial.Trace, trial.spares = &reused, spares
+		if Play(genome, trial); fresh.String() != reused.String() {
+			t.Fatalf("two games of one genome differ: %s", genome)
+		}
+	}
+}
+
+func TestTheSearchClimbsAndItsFindingReplays(t *testing.T) {
+	t.Parallel()
+	trial, goal := small(7, 0), Goals["length"]
+	s := NewSearch(1, goal, []Trial{trial})
+	defer s.Close()
+	silent := s.Best(1)[0].Score
+	for range 4 {
+		s.Step()
+	}
+	found := s.Shrink(s.Best(1)[0])
+	if found.Score <= silent {
+		t.Fatalf("silent liars hold a height for %.1f s, and the best that was found for %.1f s", silent, found.Score)
+	}
+	path := filepath.Join(t.TempDir(), "found.json")
+	if err := found.Genome.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	loaded := load(t, path)
+	if again := goal(Play(loaded, trial)); !reflect.DeepEqual(loaded, found.Genome) || again != found.Score {
+		t.Errorf("%s\nscored %.1f, and was loaded as %s\nwhich scores %.1f", found.Genome, found.Score, loaded, again)
+	}
+}
+
+func TestTheIdealQueueSkipsTheLiarsBlocks(t *testing.T) {
+	const s = time.Second
+	got := idealWaits([]time.Duration{0, s / 2, s / 2, 3 * s}, []bool{false, true}, s, 2)
+	if want := []time.Duration{s, s / 2, 5 * s / 2, 0}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
