@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/lab/sim"
-	"github.com/barge-chain/barge/internal/protocol/rota"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
 var bound = flag.Int("bound", 0, "TestSavedAttacks: fail if a height takes more honest rounds than this; 0 checks only safety")
@@ -73,7 +73,7 @@ func TestSeatingGivesTheLiarsTheirTurns(t *testing.T) {
 		"HHHHHHHLLL": {}, "LLHHHHHHHL": {Opening: "LL"}, "HLHLHLHHHH": {Opening: "H", Cycle: "LH"}, "LLLHHHHHHH": {Opening: "LLLL"},
 	} {
 		c, got := newCast(genome, small(10, 1)), ""
-		for _, v := range rota.New(c.Genesis).Order(1) {
+		for _, v := range proposers.New(c.Genesis).Order(1) {
 			got += map[bool]string{true: "L", false: "H"}[c.lying.Has(v)]
 		}
 		if got != want {

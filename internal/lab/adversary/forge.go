@@ -8,7 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/sim"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/shard"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 )
 
 const (

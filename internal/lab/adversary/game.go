@@ -27,8 +27,8 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/sim"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
-	"github.com/barge-chain/barge/internal/protocol/rota"
 )
 
 // Trial is where a genome is played. The same trial of the same genome always has the same outcome.
@@ -60,7 +60,7 @@ type game struct {
 	forge     *forge
 	clients   *clients
 	delays    *delays
-	schedule  *rota.Rota
+	schedule  *proposers.Schedule
 	heights   []*height // from height 1
 	standing  []*round  // by validator, the last that it entered
 	lastWants []chain.Hash
@@ -87,7 +87,7 @@ func newCast(genome Genome, trial Trial) *cast {
 	}
 	c := &cast{Network: network.(*chaintest.Network), quorum: 2*n/3 + 1}
 	faulty, cycle := (n-1)/3, cmp.Or(genome.Cycle, "H")
-	for turn, validator := range rota.New(c.Genesis).Order(1) {
+	for turn, validator := range proposers.New(c.Genesis).Order(1) {
 		letter := cycle[max(0, turn-len(genome.Opening))%len(cycle)]
 		if turn < len(genome.Opening) {
 			letter = genome.Opening[turn]
@@ -118,7 +118,7 @@ func Play(genome Genome, trial Trial) Outcome {
 		Network: g.Network, Liars: g.lying, Opponent: g, Seed: trial.Seed, BlobWeight: blobWeight, Spares: trial.spares, Trace: trial.Trace,
 	})
 	g.outcome.used = make([]bool, len(genome.Rules))
-	g.forge, g.schedule = newForge(g.cast, g.arena, genome.Deaf), rota.New(g.Genesis)
+	g.forge, g.schedule = newForge(g.cast, g.arena, genome.Deaf), proposers.New(g.Genesis)
 	g.clients, g.delays = newClients(g), newDelays(g.arena, trial.Validators)
 	g.arena.After(time.Duration(genome.Timely)*longestAsynchrony, g.delays.end)
 	g.arena.Log("liars %v; honest, in the order of their turns, %v", g.liars, g.honest)

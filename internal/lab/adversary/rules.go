@@ -10,7 +10,7 @@ import (
 	"github.com/barge-chain/barge/internal/lab/sim"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // everyone stands for the recipients of a rule that fires once for all of them.
@@ -91,13 +91,13 @@ func (g *game) offset(rule *Rule, r *round) time.Duration {
 	}
 	switch rule.Wait {
 	case openWait:
-		d += consensus.OpenTimeout(r.index)
+		d += timing.OpenTimeout(r.index)
 	case sealWait:
-		d += consensus.SealTimeout(r.index)
+		d += timing.SealTimeout(r.index)
 	case twoSealWaits:
-		d += 2 * consensus.SealTimeout(r.index)
+		d += 2 * timing.SealTimeout(r.index)
 	case voteWait:
-		d += consensus.VoteTimeout(r.index)
+		d += timing.VoteTimeout(r.index)
 	}
 	return d
 }

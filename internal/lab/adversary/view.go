@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/protocol/rota"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
 // height is what the liars have seen of one height.
 type height struct {
 	number  uint64
 	parent  chain.Anchor
-	order   rota.Order
+	order   proposers.Order
 	began   time.Duration
 	rounds  []*round
 	headers map[chain.Hash]*chain.Header
