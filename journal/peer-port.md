@@ -47,3 +47,4 @@ the limit saved little. At 10,000 a second the same test lets the follower in wi
 - **Other clocks.** Every timeout, ban and pause in `internal/net/p2p` is on the monotonic clock.
 - **Names.** `barge ticket` keeps a record of names, every node refuses a ticket with a validator's name, and none admits two followers with one name at once.
   Two followers can still have one name at different nodes if the operator discards that record. Routing goes by key, never by name.
+  A follower also showed its upstream under the name that some peer had given when pointing to it. It now shows the name from the handshake.

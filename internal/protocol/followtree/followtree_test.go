@@ -227,3 +227,14 @@ func TestAChildIsSentEachItemOnceUnlessItIsAheadOrFarBehind(t *testing.T) {
 		t.Errorf("it goes to %v, and then to %v", first, again)
 	}
 }
+
+func TestTheUpstreamsNameComesFromItsHandshake(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	n, hearsay := w.followers[0], w.validators[0].Contact
+	hearsay.Name = "another"
+	n.seeker = followtree.NewSeeker(n.Contact, []wire.Contact{hearsay}, n, w.rand)
+	w.expect("all are fed", 5*time.Second, allFed)
+	if upstream, _ := n.seeker.Upstream(); upstream.Name != w.validators[0].Name {
+		t.Errorf("the upstream is called %q", upstream.Name)
+	}
+}

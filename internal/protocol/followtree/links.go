@@ -54,7 +54,7 @@ func (s *Seeker) hold(l *link, now time.Time) *link {
 	if !slices.Contains(s.held, l) {
 		s.held = append(s.held, l)
 		l.state, l.dialed, l.heard = connecting, now, now
-		if s.sessions[l.Key] {
+		if _, connected := s.sessions[l.Key]; connected {
 			l.state = answering
 		}
 		s.net.Dial(l.Contact)
@@ -75,9 +75,9 @@ func (s *Seeker) release() {
 }
 
 // Connected notes a new session.
-func (s *Seeker) Connected(key chain.PublicKey, now time.Time) {
-	s.sessions[key] = true
-	if l := find(s.held, key); l != nil {
+func (s *Seeker) Connected(peer wire.Contact, now time.Time) {
+	s.sessions[peer.Key] = peer
+	if l := find(s.held, peer.Key); l != nil {
 		l.state, l.heard = answering, now
 		if l.standby && s.upstream == nil {
 			s.leads = append(s.leads, lead{link: l})

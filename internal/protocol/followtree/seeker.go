@@ -27,10 +27,10 @@ type Seeker struct {
 	net  Links
 	rand *rand.Rand
 
-	known    []*link // the contacts
-	held     []*link // those that we dial
-	sessions map[chain.PublicKey]bool
-	lost     []chain.PublicKey // since the last Step
+	known    []*link                          // the contacts
+	held     []*link                          // those that we dial
+	sessions map[chain.PublicKey]wire.Contact // as each handshake showed it
+	lost     []chain.PublicKey                // since the last Step
 
 	scouted, roamed time.Time // when we last tried further standbys, and last swapped one
 	tips            [2]uint64 // ours at the last two samples, the older first
@@ -46,7 +46,7 @@ type Seeker struct {
 
 // NewSeeker returns a Seeker that starts from at least one contact, usually all the validators.
 func NewSeeker(self wire.Contact, contacts []wire.Contact, net Links, random *rand.Rand) *Seeker {
-	s := &Seeker{self: self, net: net, rand: random, sessions: map[chain.PublicKey]bool{}, shunned: map[chain.PublicKey]time.Time{}}
+	s := &Seeker{self: self, net: net, rand: random, sessions: map[chain.PublicKey]wire.Contact{}, shunned: map[chain.PublicKey]time.Time{}}
 	for _, i := range random.Perm(len(contacts)) {
 		s.known = append(s.known, s.newLink(contacts[i]))
 	}
@@ -79,7 +79,9 @@ func (s *Seeker) Upstream() (wire.Contact, bool) {
 	if s.upstream == nil {
 		return wire.Contact{}, false
 	}
-	return s.upstream.Contact, true
+	upstream := s.upstream.Contact
+	upstream.Name = s.sessions[upstream.Key].Name // The link's is the word of whoever pointed to it.
+	return upstream, true
 }
 
 // Lineage returns the nodes through which we are fed, and last ourselves.

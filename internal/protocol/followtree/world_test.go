@@ -174,7 +174,7 @@ func (n *node) call(peer *node) {
 func (n *node) connected(peer *node) {
 	n.handle(func() {
 		if n.Send(n.heartbeat(), peer.Key); n.seeker != nil {
-			n.seeker.Connected(peer.Key, n.w.clock())
+			n.seeker.Connected(peer.Contact, n.w.clock())
 		}
 	})
 }

@@ -29,7 +29,7 @@ func newFollower(env *host.Env, heights *pending.Heights, inventory *blobs.Inven
 	return &follower{env: env, heights: heights, inventory: inventory, seeker: seeker, forwarder: posts.NewForwarder(intake, seeker)}
 }
 
-func (f *follower) connected(p *peers.Peer) { f.seeker.Connected(p.Key, f.env.Now()) }
+func (f *follower) connected(p *peers.Peer) { f.seeker.Connected(p.Contact, f.env.Now()) }
 
 func (f *follower) disconnected(p *peers.Peer) { f.seeker.Disconnected(p.Key, f.env.Now()) }
 
