@@ -23,10 +23,10 @@ func TestGoldenVectors(t *testing.T) {
 	net, b := sample()
 	for name, pair := range map[string][2]string{
 		"genesis hash": {net.Hash().String(), "acd09e91bf0cd07710d53ec6435f7a205b62f648bc6ab6e987ba43bc30f7b30d"},
-		"header":       {hex.EncodeToString(b.Header().Append(nil)), "04746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c5340000000000000001acd09e91bf0cd07710d53ec6435f7a205b62f648bc6ab6e987ba43bc30f7b30d000001a2ce8bd7e8000001a2ce8bd7e8000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
-		"header hash":  {b.Hash().String(), "e0841628c5fae9af2f8c658d057a1491765d10b6b373c97ca50fcc477eea1653"},
+		"header":       {hex.EncodeToString(b.Header().Append(nil)), "04746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c5340000000000000001acd09e91bf0cd07710d53ec6435f7a205b62f648bc6ab6e987ba43bc30f7b30d000001a2ce8bd7e8000001a2ce8bd7e8000000003b9aca00000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
+		"header hash":  {b.Hash().String(), "b95c78e664ac93264700931b9c25a1c72cf77c24aa0b51c67d09bd9decf81e67"},
 		"part digest":  {b.Header().Blobs[0].Hash().String(), "53fdf7b46b241d40c5e8242ee2feed6e130573602e76108faa464e02e7a10dbb"},
-		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "0000000000000001000000000500e0841628c5fae9af2f8c658d057a1491765d10b6b373c97ca50fcc477eea165300008dd0e5a284cbdb15c5065339419ba71ef98f471c3aa3ec6c1e37d734eb311188f9ac859129681f93636680a1722240ffa99490d2eb33401631c12df139cd130d"},
+		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "0000000000000001000000000500b95c78e664ac93264700931b9c25a1c72cf77c24aa0b51c67d09bd9decf81e6700006b059348910aadfad4d25c0311e402cab2a0895c11611e6539e3d146849c541e5ad2f92da5893a5d4625e4f17697008208f3b8767d47e4a86d55bf4bd063cf07"},
 	} {
 		if pair[0] != pair[1] {
 			t.Errorf("%s is %s", name, pair[0])
@@ -96,6 +96,7 @@ func TestInvalidHeaders(t *testing.T) {
 	for name, spoil := range map[string]func(*chain.Header){
 		"early":     func(h *chain.Header) { h.Time-- },
 		"slot":      func(h *chain.Header) { h.Slot-- },
+		"elapsed":   func(h *chain.Header) { h.Elapsed += time.Second },
 		"height":    func(h *chain.Header) { h.Height++ },
 		"parent":    func(h *chain.Header) { h.Parent[0]++ },
 		"chain":     func(h *chain.Header) { h.ChainID = "other" },

@@ -161,15 +161,6 @@ func (g *Genesis) IncludesHonest(power uint64) bool { return 3*power >= g.totalP
 // MaxBlockBytes is the most blob data that one block can carry.
 func (g *Genesis) MaxBlockBytes() int { return g.MaxBlobs * MaxBlobSize }
 
-// RetryWindow is the span of block time in which a repeated post gets its
-// first receipt back, and in which a block may not repeat a blob.
-func (g *Genesis) RetryWindow() time.Duration { return min(time.Hour, g.Retention.Duration) }
-
-// Expired reports whether a block has left the retention window. The window
-// starts at next, the time of the block after it, because a locked header may
-// commit long after it was built. tip is the time of any committed block.
-func (g *Genesis) Expired(next, tip Time) bool { return tip.Sub(next) > g.Retention.Duration }
-
 // Receipt returns the receipt for one blob of a committed header.
 func (g *Genesis) Receipt(h *Header, index int) Receipt {
 	return Receipt{

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Header is everything that validators agree on about a block. Once built it
@@ -16,8 +17,9 @@ type Header struct {
 	Height     uint64
 	Parent     Hash
 	Time       Time
-	Slot       Time // where the schedule stands; see [Pace]
-	Round      int  // in which it was built; it may commit in a later one
+	Slot       Time          // where the schedule stands; see [Pace]
+	Elapsed    time.Duration // since the genesis; see [Genesis.ElapsedAt]
+	Round      int           // in which it was built; it may commit in a later one
 	Proposer   int
 	Heard      Set // validators that the proposer had lately heard from
 	Missed     Set // proposers of this height's earlier rounds
@@ -29,13 +31,14 @@ type Anchor struct {
 	Height     uint64
 	Hash       Hash
 	Time, Slot Time
+	Elapsed    time.Duration
 }
 
 // Anchor returns what the first block builds on.
 func (g *Genesis) Anchor() Anchor { return Anchor{Hash: g.hash, Time: g.Time, Slot: g.Time} }
 
 // Anchor returns what the block after h builds on.
-func (h *Header) Anchor() Anchor { return Anchor{h.Height, h.Hash(), h.Time, h.Slot} }
+func (h *Header) Anchor() Anchor { return Anchor{h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed} }
 
 // Hash is the digest that votes sign.
 func (h *Header) Hash() Hash {
@@ -48,6 +51,7 @@ func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 	draft.ChainID, draft.Validators = g.ChainID, g.validatorsHash
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
 	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
+	draft.Elapsed = g.ElapsedAt(parent, draft.Time)
 	return &draft
 }
 
@@ -57,7 +61,7 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 	switch {
 	case len(h.Blobs) > g.MaxBlobs:
 		return fmt.Errorf("the header lists %d blobs; the limit is %d", len(h.Blobs), g.MaxBlobs)
-	case h.Time < g.Earliest(parent, len(h.Blobs)):
+	case h.Time < g.Earliest(parent, len(h.Blobs)) && !g.SetsBack(parent, h.Time):
 		return errors.New("the header's time is ahead of the schedule")
 	case !bytes.Equal(h.Append(nil), g.Extend(parent, *h).Append(nil)):
 		return fmt.Errorf("the header does not follow from block %d", parent.Height)
@@ -76,13 +80,14 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 
 // Append adds h's encoding to b:
 //
-//	length u8 | chain id | validators 32 | height u64 | parent 32 | time i64 | slot i64 |
+//	length u8 | chain id | validators 32 | height u64 | parent 32 | time i64 | slot i64 | elapsed i64 |
 //	round u32 | proposer u16 | length u8 | heard | length u8 | missed | count u8 | blob references
 func (h *Header) Append(b []byte) []byte {
 	b = append(appendName(b, h.ChainID), h.Validators[:]...)
 	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Slot))
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Elapsed))
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
 	b = binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
 	b = h.Missed.append(h.Heard.append(b))
@@ -98,7 +103,8 @@ func DecodeHeader(data []byte) (*Header, error) {
 	return decode(data, "header", func(r *reader) *Header {
 		return &Header{
 			ChainID: r.name(), Validators: r.hash(), Height: r.uint64(), Parent: r.hash(),
-			Time: Time(r.uint64()), Slot: Time(r.uint64()), Round: r.round(), Proposer: r.validator(),
+			Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: time.Duration(r.uint64()),
+			Round: r.round(), Proposer: r.validator(),
 			Heard: r.set(), Missed: r.set(), Blobs: readList(r, int(r.uint8()), readBlobRef),
 		}
 	})

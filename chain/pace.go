@@ -16,10 +16,27 @@ const (
 	Eager Pace = "eager"
 )
 
-// creditIntervals is how far the schedule may trail block time.
+// creditIntervals is how far the schedule may trail block time. It never trails by more than
+// a tenth of the retention, or making up lost time could expire blocks early; see [Genesis.Expired].
 const creditIntervals = 10
 
-// Earliest returns the first time that a child of parent with so many blobs may carry.
+// FarAhead reports whether a date is too far after now to be worth waiting for.
+func (g *Genesis) FarAhead(date, now Time) bool {
+	return date.Sub(now) > 10*time.Second+2*g.ClockBound.Duration
+}
+
+// SetsBack reports whether a child of parent may be dated at, although that is before its parent.
+//
+// Block time otherwise only advances. But a quorum whose clocks were ahead has
+// dated blocks in the future, and once the clocks are right the chain must not
+// wait for that date. The schedule then starts anew, with no credit. A date
+// before the genesis is certainly wrong, so the chain never goes back that far.
+func (g *Genesis) SetsBack(parent Anchor, at Time) bool {
+	return at > g.Time && g.FarAhead(parent.Time, at)
+}
+
+// Earliest returns the first time that a child of parent with so many blobs may carry,
+// unless it sets block time back.
 func (g *Genesis) Earliest(parent Anchor, blobs int) Time {
 	return max(parent.Time+1, parent.Slot+g.cost(blobs))
 }
@@ -41,8 +58,11 @@ func (g *Genesis) Due(parent Anchor, blobs int) Time {
 
 // slot returns where the schedule stands after a child of parent sealed at a given time.
 func (g *Genesis) slot(parent Anchor, at Time, blobs int) Time {
+	if g.SetsBack(parent, at) {
+		return at
+	}
 	interval := Time(g.BlockInterval.Milliseconds())
-	credit := creditIntervals * interval
+	credit := min(creditIntervals*interval, Time(g.Retention.Milliseconds()/10))
 	if parent.Height == 0 {
 		credit = 0 // Nobody was waiting while the network was being set up.
 	}

@@ -102,8 +102,11 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 			return nil, fmt.Errorf("%d receipts for %d blobs", len(receipts), len(refs))
 		}
 		for i, r := range receipts {
-			if r.BlobRef != refs[i] || r.ExpiresAt < oldest {
+			if r.BlobRef != refs[i] {
 				return nil, errors.New("the receipt is for another post")
+			}
+			if r.ExpiresAt < oldest {
+				return nil, fmt.Errorf("the receipt expires at %s: it is for an earlier post, or this machine's clock is far ahead of the chain's", r.ExpiresAt)
 			}
 		}
 		return receipts, c.confirm(ctx, n, receipts...)

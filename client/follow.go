@@ -61,7 +61,7 @@ func (c *Client) stream(ctx context.Context, n Node, last *chain.Header) iter.Se
 				return
 			}
 			// A block earns back only the time that it covers, so a drip runs out.
-			left = min(left+block.Header().Time.Sub(last.Time), patience)
+			left = min(left+block.Header().Elapsed-last.Elapsed, patience)
 			last, since = block.Header(), time.Now()
 			silence.Reset(left)
 		}

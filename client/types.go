@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -23,7 +24,7 @@ type Status struct {
 	Name   string `json:"name"`
 	Role   string `json:"role" doc:"validator or follower"`
 	State  State  `json:"state" enum:"live,syncing,stalled"`
-	Reason string `json:"reason,omitempty" doc:"Why the node is not live, or not voting"`
+	Reason string `json:"reason,omitempty" doc:"Why the node is not live or not voting, and what is wrong with its clock"`
 
 	Height         uint64     `json:"height" doc:"The last committed block"`
 	EarliestHeight uint64     `json:"earliest_height" doc:"The first block inside this node's window"`
@@ -73,6 +74,7 @@ type Block struct {
 	ParentHash     chain.Hash  `json:"parent_hash"`
 	Time           chain.Time  `json:"time"`
 	Slot           chain.Time  `json:"slot" doc:"Where the chain's schedule stands"`
+	Elapsed        int64       `json:"elapsed_ms" doc:"The block time since the genesis that counts toward a blob's window"`
 	ChainID        string      `json:"chain_id"`
 	ValidatorsHash chain.Hash  `json:"validators_hash"`
 	Proposer       string      `json:"proposer"`
@@ -100,7 +102,7 @@ type Certificate struct {
 func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 	h, c := p.Header, p.Certificate
 	b := Block{
-		Height: h.Height, Hash: c.Digest, ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
+		Height: h.Height, Hash: c.Digest, ParentHash: h.Parent, Time: h.Time, Slot: h.Slot, Elapsed: h.Elapsed.Milliseconds(),
 		ChainID: h.ChainID, ValidatorsHash: h.Validators,
 		Proposer: g.Validators[h.Proposer].Name, Round: h.Round,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
@@ -127,7 +129,8 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 	signers, errSigners := setOf(b.Certificate.Signers)
 	h := &chain.Header{
 		ChainID: b.ChainID, Validators: b.ValidatorsHash, Height: b.Height, Parent: b.ParentHash,
-		Time: b.Time, Slot: b.Slot, Round: b.Round, Heard: heard, Missed: missed,
+		Time: b.Time, Slot: b.Slot, Elapsed: time.Duration(b.Elapsed) * time.Millisecond,
+		Round: b.Round, Heard: heard, Missed: missed,
 		Proposer: slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == b.Proposer }),
 	}
 	for i, entry := range b.Blobs {

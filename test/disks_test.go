@@ -59,7 +59,7 @@ func verify(t *testing.T, p *devnet.Process) error {
 func holdsItsWindow(g *chain.Genesis, s *store.Store) error {
 	b := s.Bounds()
 	edge, err := s.Header(b.Earliest)
-	if err == nil && b.Earliest > 1 && !g.Expired(edge.Time, b.Tip.Time) {
+	if err == nil && b.Earliest > 1 && !g.Expired(edge.Anchor(), b.Tip) {
 		err = fmt.Errorf("block %d is inside the window, but was given up", b.Earliest-1)
 	}
 	return err

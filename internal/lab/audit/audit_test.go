@@ -124,6 +124,10 @@ func TestEachCheckCanFail(t *testing.T) {
 		"fork": {Agreement, func(s *story) {
 			s.add(s.commit(21, "v000", s.next()), s.commit(21, "v001", s.next(blob(21, 0))))
 		}},
+		"a window that is over by its dates, but not in real time": {Expiry, func(s *story) {
+			s.add(Sealed{At: s.at(15), Hash: s.headers[8].Hash()})
+		}},
+		"no blocks after the clocks were corrected": {Progress, func(s *story) { s.add(ClocksCorrected{At: s.at(19.5)}) }},
 		"wrong parent": {Agreement, func(s *story) {
 			h := s.next()
 			h.Parent[0]++

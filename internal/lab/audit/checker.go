@@ -24,18 +24,20 @@ type Checker struct {
 	genesis  *chain.Genesis
 	observed int
 
-	nodes      map[string]*node
-	headers    map[chain.Hash]*chain.Header
-	proofs     []chain.Proof
-	claims     []claim
-	commits    []Commit
-	signatures map[slot]*signature
-	posts      []timed[Post]
-	reads      []timed[Read]
-	lookups    []timed[Lookup]
-	listings   []Listing
-	blockReads []timed[BlockRead]
-	healings   []timed[Healed]
+	nodes       map[string]*node
+	headers     map[chain.Hash]*chain.Header
+	proofs      []chain.Proof
+	claims      []claim
+	commits     []Commit
+	signatures  map[slot]*signature
+	posts       []timed[Post]
+	reads       []timed[Read]
+	lookups     []timed[Lookup]
+	listings    []Listing
+	blockReads  []timed[BlockRead]
+	healings    []timed[Healed]
+	sealed      map[chain.Hash]chain.Time
+	corrections []moment
 }
 
 // New returns a Checker for one chain.
@@ -44,6 +46,7 @@ func New(g *chain.Genesis) *Checker {
 		genesis:    g,
 		nodes:      map[string]*node{},
 		headers:    map[chain.Hash]*chain.Header{},
+		sealed:     map[chain.Hash]chain.Time{},
 		signatures: map[slot]*signature{},
 	}
 }
@@ -70,6 +73,8 @@ func (c *Checker) Report() Report {
 	j.lookingUp()
 	j.listing()
 	j.progress()
+	j.realWindows()
+	j.resumption()
 	return j.report
 }
 
@@ -154,6 +159,14 @@ func (o Range) addTo(c *Checker) {
 }
 
 func (o Block) addTo(c *Checker) { c.proofs = append(c.proofs, o.Proof) }
+
+func (o Sealed) addTo(c *Checker) {
+	if first, seen := c.sealed[o.Hash]; !seen || chain.TimeOf(o.At) < first {
+		c.sealed[o.Hash] = chain.TimeOf(o.At)
+	}
+}
+
+func (o ClocksCorrected) addTo(c *Checker) { c.corrections = append(c.corrections, c.moment(o.At)) }
 
 func (o Signed) addTo(c *Checker) {
 	s := c.addSignature(o.Statement, c.moment(o.At))

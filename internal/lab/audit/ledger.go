@@ -32,6 +32,8 @@ type entry struct {
 	hash    chain.Hash
 	witness string
 	header  *chain.Header // nil if only the hash was seen
+	// Before this real time no node can have committed the block. It is set with the header.
+	sealed chain.Time
 	// By this moment some node had committed the block, or a later one.
 	committed moment
 }
@@ -89,6 +91,9 @@ func (j *judge) links() {
 		if e.header = j.headers[e.hash]; e.header == nil {
 			continue
 		}
+		if e.sealed = j.sealed[e.hash]; e.sealed == 0 {
+			e.sealed = e.header.Time.Add(-j.genesis.ClockBound.Duration)
+		}
 		if parent.Height+1 == height {
 			if err := j.genesis.ValidateHeader(parent, e.header); !j.holds(Agreement, err == nil) {
 				j.breach(Agreement, "%s has block %d, but %v", e.witness, height, err)
@@ -128,13 +133,20 @@ func (l *ledger) seenBy(at moment) int {
 	return sort.Search(len(l.ordered), func(i int) bool { return at.before(l.ordered[i].committed) })
 }
 
+// heightBy returns the highest height that had been reported by a moment.
+func (l *ledger) heightBy(at moment) uint64 {
+	if seen := l.seenBy(at); seen > 0 {
+		return l.ordered[seen-1].height
+	}
+	return 0
+}
+
 // highestBy returns the highest height that any node can have committed by a
-// moment. An observer who polls sees a commit late, but no block commits much
-// before its own time.
+// moment. An observer who polls sees a commit late, but no block commits
+// before it is sealed.
 func (l *ledger) highestBy(at moment) uint64 {
-	latest := at.clock().Add(l.genesis.ClockBound.Duration)
 	for _, e := range l.ordered[l.seenBy(at):] {
-		if e.header != nil && e.header.Time > latest {
+		if e.header != nil && e.sealed > at.clock() {
 			return e.height - 1
 		}
 	}
@@ -154,7 +166,7 @@ func (l *ledger) window(height, tip uint64) (expired, known bool) {
 	if next == nil || last == nil {
 		return false, false
 	}
-	return l.genesis.Expired(next.Time, last.Time), true
+	return l.genesis.Expired(next.Anchor(), last.Anchor()), true
 }
 
 // live reports whether the block at height had certainly not expired anywhere by a moment.

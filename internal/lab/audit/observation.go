@@ -68,6 +68,16 @@ type Range struct {
 // Block is a header and the certificate that commits it, wherever they were found.
 type Block struct{ chain.Proof }
 
+// Sealed says that a header did not exist before At. Without it the checker
+// goes by the header's date, which is right only if the validators' clocks are.
+type Sealed struct {
+	At   time.Time
+	Hash chain.Hash
+}
+
+// ClocksCorrected says that some wall clocks have been wrong, and that from At on they are right and no other fault remains.
+type ClocksCorrected struct{ At time.Time }
+
 // Signed is a statement seen on its way. It need not have been verified.
 type Signed struct {
 	At        time.Time
@@ -90,7 +100,7 @@ type Post struct {
 	Blobs        []chain.BlobRef
 	Answer       Answer
 	Receipts     []chain.Receipt `json:",omitempty"`
-	// WrongClock says that the node's clock may have been outside the genesis's bound.
+	// WrongClock says that the node's clock, or those of a quorum, may have been outside the genesis's bound.
 	WrongClock bool `json:",omitempty"`
 }
 
@@ -103,6 +113,8 @@ type Read struct {
 	Index        int        `json:",omitempty"`
 	Answer       Answer
 	Got          chain.Hash `json:",omitzero"` // the hash of the bytes that came back
+	// SlowClock says that the node was behind the chain by about as much as its clock was behind the blocks' dates.
+	SlowClock bool `json:",omitempty"`
 }
 
 // Lookup is a request for the newest receipt of a commitment, and its answer.

@@ -1,6 +1,10 @@
 package audit
 
-import "github.com/barge-chain/barge/chain"
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
 
 // posting checks receipts, the retry window and batches.
 func (j *judge) posting() {
@@ -41,14 +45,14 @@ func (j *judge) retryWindow(n *node, s span, wrongClock bool, r chain.Receipt) {
 	if h == nil {
 		return
 	}
-	posted := h.Time
+	var age time.Duration
 	if !wrongClock {
-		posted = s.began.clock().Add(-j.genesis.ClockBound.Duration)
+		age = s.began.clock().Add(-j.genesis.ClockBound.Duration).Sub(h.Time)
 	}
 	if tip := j.ledger.header(n.shown(s).height); tip != nil {
-		posted = max(posted, tip.Time)
+		age = max(age, tip.Elapsed-h.Elapsed)
 	}
-	if age := posted.Sub(h.Time); !j.holds(TrueReceipts, age <= j.genesis.RetryWindow()) {
+	if !j.holds(TrueReceipts, age <= j.genesis.RetryWindow()) {
 		j.breach(TrueReceipts, "at %s, %s answered a post of %s with a receipt from before the retry window: block %d was at least %s old",
 			s.ended, n.name, r.Commitment, r.Height, age)
 	}
@@ -67,9 +71,9 @@ func (j *judge) singleSlots() {
 		}
 		for _, ref := range e.header.Blobs {
 			before := last[ref]
-			if !j.holds(SingleSlot, before == nil || e.header.Time.Sub(before.Time) >= j.genesis.RetryWindow()) {
+			if !j.holds(SingleSlot, before == nil || e.header.Elapsed-before.Elapsed >= j.genesis.RetryWindow()) {
 				j.breach(SingleSlot, "blob %s of %s is in blocks %d and %d, only %s apart",
-					ref.Commitment, ref.Namespace, before.Height, e.height, e.header.Time.Sub(before.Time))
+					ref.Commitment, ref.Namespace, before.Height, e.height, e.header.Elapsed-before.Elapsed)
 			}
 			last[ref] = e.header
 		}

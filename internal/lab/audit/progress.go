@@ -14,10 +14,7 @@ func (j *judge) progress() {
 	served := map[string]bool{}
 	var requests map[string][]request
 	for _, h := range j.healings {
-		goal := uint64(newBlocks)
-		if seen := j.ledger.seenBy(h.began); seen > 0 {
-			goal += j.ledger.ordered[seen-1].height
-		}
+		goal := j.ledger.heightBy(h.began) + newBlocks
 		deadline := moment{h.ended.nanos, j.observed + 1}
 		for _, name := range h.what.Nodes {
 			n := j.node(name)

@@ -39,8 +39,8 @@ func (w *world) heal() {
 	w.log("the storm is over")
 	w.stormy, w.clients.quiet = false, true
 	w.weather, w.barriers, w.contest = weather{}, nil, nil
+	w.correctClocks()
 	for _, n := range w.honest() {
-		n.setClock()
 		if n.process != nil {
 			n.process.fuse = nil
 		}

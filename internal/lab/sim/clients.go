@@ -55,6 +55,9 @@ func (c *clients) start() {
 		if running := w.running(); len(running) > 0 {
 			p := oneOf(c.dice, running...).process
 			p.do(func() { c.read(p, 1+c.Uint64N(p.tip()+1)) })
+			if latest := w.witness.headers[w.witness.height]; latest != nil && len(latest.Blobs) > 0 {
+				p.do(func() { c.readByHash(p, latest.Blobs[0].Commitment) })
+			}
 		}
 		return true
 	})
@@ -130,7 +133,8 @@ func (c *clients) answered(r *request, receipts []chain.Receipt, err error) {
 	w.note("post saved", "at %s, %s first", r.entry.node, short(r.blobs[0].Commitment()))
 	w.witness.audit.Observe(audit.Post{
 		Began: r.began, Ended: w.clock(), Node: r.entry.String(),
-		Blobs: pool.Refs(r.namespace, r.blobs), Answer: audit.OK, Receipts: receipts, WrongClock: r.entry.jumped,
+		Blobs: pool.Refs(r.namespace, r.blobs), Answer: audit.OK, Receipts: receipts,
+		WrongClock: r.entry.jumped || w.mayBeMisdated((*node).hasJumped),
 	})
 }
 

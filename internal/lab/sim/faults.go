@@ -26,7 +26,7 @@ var faults = []fault{
 	{"absence", (*world).absence},
 	{"reconnect", (*world).reconnect},
 	{"pause", func(w *world, p *process) { p.pause(w.downtime()) }},
-	{"clock jump", (*world).jumpClock},
+	{"wrong clocks", (*world).spoilClocks},
 	{"kill", func(w *world, p *process) { p.fuse = w.newFuse(killAt) }},
 	{"power cut", func(w *world, p *process) { p.fuse = w.newFuse(cutAt) }},
 	{"blackout", func(w *world, p *process) { p.fuse = w.newFuse(blackoutAt) }},
@@ -124,22 +124,6 @@ func (w *world) reconnect(p *process) {
 			p.drop(s.far.owner.node)
 		}
 	}
-}
-
-func (w *world) jumpClock(p *process) {
-	size := oneOf(w.fate, 2*w.clockBound, 5*time.Second, 1000*time.Hour)
-	unreliable := w.plot.members()
-	for _, n := range w.validators() {
-		if n.wildClock || n == p.node {
-			unreliable.Add(n.id)
-		}
-	}
-	if w.chain.IsQuorum(w.chain.Power(unreliable)) {
-		size = 2 * w.clockBound // They could date a block, and the chain would have to wait for that date.
-	}
-	p.jumped, p.wildClock = true, p.wildClock || size > 2*w.clockBound
-	p.skew += w.fate.between(-size, size)
-	w.after(w.downtime(), p.setClock)
 }
 
 // fuse ends a process at one of its coming writes.

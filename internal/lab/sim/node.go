@@ -53,12 +53,6 @@ func (n *node) validates() bool { return n.id < len(n.world.powers) }
 
 func (n *node) up() bool { return n.process != nil && !n.process.dead }
 
-// setClock makes the wall clock as good as the genesis demands.
-func (n *node) setClock() {
-	bound := n.world.clockBound
-	n.skew = n.world.fate.between(-bound/2, bound/2)
-}
-
 // startAfter starts the node later, unless something else has by then.
 func (n *node) startAfter(d time.Duration) { n.world.after(d, func() { n.start(nil) }) }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
@@ -22,6 +22,8 @@ type process struct {
 	store   *store.Store
 	log     *wal.Log
 	replica *replica.Replica
+	time    *clock.Clock
+	readers []func() (done bool) // reads that wait for a block
 	fs      *mount
 	peers   []peering // by node
 
@@ -44,7 +46,7 @@ const never = time.Duration(1<<63 - 1)
 
 func newProcess(n *node, disk *vfs.MemFS) *process {
 	p := &process{node: n, peers: make([]peering, len(n.world.nodes)), wake: never}
-	p.fs = &mount{disk, p.write}
+	p.fs, p.time = &mount{disk, p.write}, clock.New(n.world.chain.Genesis, p.Now(), n.wall())
 	return p
 }
 
@@ -139,6 +141,9 @@ func (p *process) advance() {
 		p.exit(err)
 		return
 	}
+	if !p.dead {
+		p.answerReaders()
+	}
 	wait := wake.Sub(p.Now())
 	if p.spins++; wait > 0 {
 		p.spins = 0
@@ -212,14 +217,6 @@ func (p *process) release() {
 // Now is the monotonic clock.
 func (p *process) Now() time.Time { return time.Unix(1e6*int64(1+p.id), 0).Add(p.world.now) }
 
-// Clock is the wall clock.
-func (p *process) Clock() chain.Time {
-	if p.shadow {
-		return chain.TimeOf(p.world.clock().Add(p.skew + 3*time.Millisecond)) // Twins must differ.
-	}
-	return chain.TimeOf(p.world.clock().Add(p.skew))
-}
-
 // Background runs work a little later, and what follows it later still.
 func (p *process) Background(work func() (then func())) {
 	w := p.world
@@ -232,8 +229,11 @@ func (p *process) Background(work func() (then func())) {
 	})
 }
 
-// Notify records what an honest replica says it did.
+// Notify tells the clock of commits, and records what an honest replica says it did.
 func (p *process) Notify(e replica.Event) {
+	if e.Kind == replica.Committed {
+		p.time.Committed(p.Now(), e.Header.Time)
+	}
 	if p.dead || p.liar != nil {
 		return
 	}

@@ -108,7 +108,18 @@ func draw(seed uint64) scenario {
 	if seed%25 == 3 && validators < 8 { // That remainder leaves the seeds in testdata/failed-seeds.txt as they are.
 		s.enlargeBlocks(d)
 	}
+	if seed%25 == 10 && validators < 8 {
+		s.dwellOnClocks(d)
+	}
 	return s
+}
+
+// dwellOnClocks makes the storm long enough for nodes to follow a step of their clocks, and
+// gives the chain a full window that is long enough to measure in real time.
+func (s *scenario) dwellOnClocks(d dice) {
+	s.faults = append(s.faults, "wrong clocks", "wrong clocks", "wrong clocks")
+	s.stormLength, s.faultGap = d.between(20*time.Second, time.Minute), oneOf(d, 3*time.Second, 8*time.Second)
+	s.interval, s.history, s.retention = time.Second, 300, 300*time.Second
 }
 
 // enlargeBlocks gives blocks room for many small blobs, and posts enough to fill a quarter of it, or twice over.

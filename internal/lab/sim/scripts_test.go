@@ -259,7 +259,7 @@ func TestNoReceiptIsForABlockThatARebaseOnlyCrossed(t *testing.T) {
 		w.run(3 * time.Second)
 		entry := w.nodes[4]
 		w.block(48*time.Second, func(_, to *node) bool { return to == entry })
-		w.after(5*time.Second, func() { entry.skew, entry.wildClock = -time.Minute, true })
+		w.after(5*time.Second, func() { entry.misdate(-time.Minute) })
 		got := w.save(entry, chaintest.Blob([]byte("crossed")))[0]
 		if held := entry.process.store.Bounds(); got.Height < held.Kept {
 			t.Errorf("a receipt for block %d, from a node that holds %d to %d", got.Height, held.Kept, held.Tip.Height)
@@ -277,7 +277,7 @@ func TestARepeatAfterARebaseGetsNoReceiptForACrossedBlock(t *testing.T) {
 			w.clients.quiet = true
 			w.run(3 * time.Second)
 			entry := w.nodes[4]
-			entry.skew, entry.wildClock = -time.Minute, true
+			entry.misdate(-time.Minute)
 			w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool { return from == entry || to == entry }}}
 			var blobs []chain.Blob
 			for i := range 30 {
@@ -373,7 +373,7 @@ func TestAClockJumpDoesNotStrandARepeatedPost(t *testing.T) {
 		p, entry := w.clients.compose(), w.nodes[0]
 		w.clients.sendTo(entry, p)
 		w.until("it is saved", func() bool { return p.saved })
-		entry.skew = 2 * w.chain.RetryWindow()
+		entry.misdate(2 * w.chain.RetryWindow())
 		w.clients.sendTo(entry, p)
 		w.calm()
 	})

@@ -11,7 +11,8 @@
 //	node.go      a machine: its disk, its clock, and starting it
 //	process.go   one run of a node: a replica's host, and how it ends
 //	session.go, network.go, disk.go   what a process runs on
-//	faults.go    crashes, partitions, clocks and lost disks
+//	faults.go    crashes, partitions and lost disks
+//	clocks.go    wall clocks that are wrong, and the reads that rely on them
 //	contest.go   a schedule of votes that forces locks and further rounds
 //	liar.go, tactics.go, plot.go      Byzantine nodes
 //	clients.go   posts and reads

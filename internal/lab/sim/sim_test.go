@@ -105,6 +105,7 @@ func hardPaths() []string {
 	kinds := []string{
 		"split locks", "lock given up", "locked blob after a restart", "committed in a later round than built",
 		"sync at the pruning edge", "sync of a pruned block", "post refused", "ban", "lost a lone commit",
+		"block from the future", "block time set back",
 		"crash in " + indexDir, "crash in " + segmentDir, "crash in " + path.Dir(logPath),
 	}
 	for _, event := range []replica.EventKind{

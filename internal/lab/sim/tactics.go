@@ -115,7 +115,7 @@ func (l *liar) ignoreLock(_ *node, m wire.Message) wire.Message {
 
 func (l *liar) falsifyTime(_ *node, m wire.Message) wire.Message {
 	return l.reseal(m, func(h *chain.Header) {
-		h.Time = h.Time.Add(oneOf(l.dice, -time.Hour, -l.world.interval/2, l.world.clockBound, time.Minute, 1000*time.Hour))
+		h.Time = h.Time.Add(oneOf(l.dice, -time.Hour, -l.world.interval/2, l.world.clockBound, 2*time.Second, time.Minute, 1000*time.Hour))
 	})
 }
 

@@ -96,7 +96,7 @@ func (n *node) preferFirst(contacts int) {
 // Three validators of ten are as many as may be at fault. Each may cost a round
 // when its turn comes, and is then put last for four turns.
 func TestWrongClocksAndSlowLinksDoNotSetThePace(t *testing.T) {
-	skew := func(d time.Duration) func(*node) { return func(n *node) { n.skew = d } }
+	skew := func(d time.Duration) func(*node) { return func(n *node) { n.misdate(d) } }
 	delay := func(d time.Duration) func(*node) { return func(n *node) { n.detour = d } }
 	for name, impair := range map[string]func(*node){
 		"nothing wrong":         func(*node) {},

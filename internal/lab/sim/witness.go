@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
@@ -49,6 +48,7 @@ func newWitness(w *world) *witness {
 func (x *witness) sent(from *node, m wire.Message) {
 	if seal, ok := m.(*wire.Seal); ok {
 		x.proposed[seal.Statement.Digest] = seal.Header
+		x.audit.Observe(audit.Sealed{At: x.world.clock(), Hash: seal.Header.Hash()})
 	}
 	if from.liar != nil {
 		return
@@ -180,6 +180,8 @@ func (x *witness) notified(p *process, e replica.Event) {
 		}
 	}
 	switch e.Kind {
+	case replica.Sealed: // A validator that is alone sends its seal to nobody.
+		x.audit.Observe(audit.Sealed{At: w.clock(), Hash: e.Hash})
 	case replica.Committed:
 		x.committed(p, e.Header)
 	case replica.FloorRaised: // A loss that was noticed is no excuse for signing twice.
@@ -221,10 +223,7 @@ func (x *witness) committed(p *process, h *chain.Header) {
 			w.coverage["committed in a later round than built"]++
 		}
 	}
-	// The bound on a proposer's clock widens with the round, but stays far below its lies.
-	if ahead := h.Time.Std().Sub(w.clock()); ahead > 30*time.Second {
-		w.fail("block %d is dated %s into the future", h.Height, ahead)
-	}
+	x.checkDate(h)
 }
 
 // inspect checks what a node says of itself.

@@ -72,7 +72,8 @@ func writeStatus(w http.ResponseWriter, status int, contentType string, data []b
 
 // cacheUntilExpiry lets a cache keep an answer about a block, and not a moment past its window.
 func (s *server) cacheUntilExpiry(w http.ResponseWriter, blockTime chain.Time) {
-	left := max(0, time.Until(blockTime.Add(s.Genesis.Retention.Duration).Std()))
+	// A block from the future has a whole window at most.
+	left := max(0, s.Genesis.Retention.Duration-max(0, s.Backend.Clock().Latest().Sub(blockTime)))
 	w.Header().Set("Cache-Control", fmt.Sprintf("public, max-age=%d, must-revalidate, immutable", left/time.Second))
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/protocol/clock"
 )
 
 // Backend is the running node, as the API sees it. Its methods are called from
@@ -20,6 +21,9 @@ type Backend interface {
 	// Status returns a recent snapshot. The API fills in Height, EarliestHeight,
 	// Hash and Time from the store.
 	Status() client.Status
+
+	// Clock returns the node's time. The API never dates anything by the wall clock itself.
+	Clock() clock.Reading
 
 	// NextCommit returns a channel that is closed once the store's tip has moved.
 	NextCommit() <-chan struct{}

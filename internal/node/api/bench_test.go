@@ -47,7 +47,7 @@ func BenchmarkReads(b *testing.B) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	var serving sync.WaitGroup
 	serving.Go(func() { // A read of what the store holds never needs the backend.
-		must(0, api.Serve(ctx, listener, api.Config{Genesis: n.Genesis, Store: s, Logger: slog.Default()}))
+		must(0, api.Serve(ctx, listener, api.Config{Genesis: n.Genesis, Store: s, Backend: onlyAClock{}, Logger: slog.Default()}))
 	})
 	defer serving.Wait()
 	defer stop()

@@ -24,12 +24,6 @@ const (
 	repairPoll = 50 * time.Millisecond
 )
 
-// horizon returns a block time that no block can have reached if its receipt was issued before now.
-// It is never below the tip, or a slow clock would take an old block for one that is newer than the question.
-func (s *server) horizon() chain.Time {
-	return max(chain.TimeOf(time.Now()), s.Store.Bounds().Tip.Time).Add(2 * s.Genesis.ClockBound.Duration)
-}
-
 // patience is how long a healthy node needs to commit a block past the horizon, with some to spare.
 func (s *server) patience() time.Duration {
 	return min(2*s.Genesis.ClockBound.Duration+2*s.Genesis.BlockInterval.Duration+2*time.Second, postTimeout)
@@ -60,6 +54,9 @@ func (s *server) await(ctx context.Context, settled func(store.Bounds) (bool, er
 				return err
 			}
 		case <-ctx.Done():
+			if fault := s.Backend.Clock().Fault(s.Genesis, bounds.Tip); fault != "" {
+				return refuse(client.ErrUnavailable, "This node cannot know, because %s. Ask again, or ask another node.", fault)
+			}
 			return refuse(client.ErrUnavailable, "This node is at height %d and cannot know yet. Ask again, or ask another node.", bounds.Tip.Height)
 		}
 	}
@@ -105,7 +102,7 @@ func expired(height, earliest uint64) error {
 // place seen inside the window will do. Every other answer waits for the horizon.
 func (s *server) newest(ctx context.Context, commitment chain.Hash, anyCopy bool) (store.Placement, error) {
 	var place store.Placement
-	horizon := s.horizon()
+	horizon := s.Backend.Clock().Horizon(s.Genesis, s.Store.Bounds().Tip.Time)
 	err := s.await(ctx, func(b store.Bounds) (bool, error) {
 		// The index is read after the bounds, so it covers at least their tip.
 		var found bool
@@ -115,7 +112,7 @@ func (s *server) newest(ctx context.Context, commitment chain.Hash, anyCopy bool
 		switch {
 		case err != nil:
 			return false, err
-		case b.Tip.Time <= horizon:
+		case !s.Backend.Clock().Passed(s.Genesis, horizon, b.Tip.Time):
 			return held && anyCopy, nil
 		case held:
 			return true, nil
@@ -176,9 +173,7 @@ var buffers = sync.Pool{New: func() any { return new(store.Buffer) }}
 
 // withBlob loads a blob and passes it to send, so that its buffer can be used again.
 func (s *server) withBlob(ctx context.Context, place store.Placement, send sender) error {
-	// A node that is behind cannot tell whether the chain has expired the blob meanwhile.
-	age := chain.TimeOf(time.Now()).Sub(place.Time)
-	if !s.Archive && age > max(s.Keep, s.Genesis.Retention.Duration) {
+	if s.mayHaveExpired(place) {
 		if err := s.requireLive(); err != nil {
 			return err
 		}
@@ -193,6 +188,23 @@ func (s *server) withBlob(ctx context.Context, place store.Placement, send sende
 		return none, send(data, commitment, place.Time)
 	})
 	return err
+}
+
+// mayHaveExpired reports whether a chain that has gone on without this node could have expired a blob.
+//
+// The date alone cannot tell, since the node's clock may be wrong by any amount.
+// So the blocks must add up too: those that the node knows of, and those that
+// could have been made while it has been waiting for one.
+func (s *server) mayHaveExpired(place store.Placement) bool {
+	now, window := s.Backend.Clock(), max(s.Keep, s.Genesis.Retention.Duration)
+	if s.Archive || now.Time.Sub(place.Time) <= window {
+		return false
+	}
+	left := s.Genesis.BlocksLeft(window, place.Height, s.Store.Bounds().Tip.Height) - now.SinceCommit
+	if sync := s.Backend.Status().Sync; sync != nil {
+		left = min(left, s.Genesis.BlocksLeft(window, place.Height, sync.Target))
+	}
+	return left < 0
 }
 
 // load reads from a committed block if that is inside the window. If the bytes

@@ -51,7 +51,7 @@ func TestTheKernelQueuesLittleForAClientThatDoesNotRead(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		must(0, api.Serve(ctx, listener, api.Config{Genesis: n.Genesis, Store: s, Logger: slog.Default()}))
+		must(0, api.Serve(ctx, listener, api.Config{Genesis: n.Genesis, Store: s, Backend: onlyAClock{}, Logger: slog.Default()}))
 	})
 	defer serving.Wait()
 	defer stop()

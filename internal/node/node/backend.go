@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
@@ -70,6 +72,9 @@ func (n *node) Status() client.Status {
 		Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
 		PendingBlobs: s.PendingBlobs, Backlog: s.Backlog,
 	}
+	if fault := n.clockFault(); fault != "" {
+		status.Reason = strings.TrimPrefix(status.Reason+"; "+fault, "; ")
+	}
 	if s.State == replica.Syncing {
 		status.Sync = &client.Sync{
 			Target: s.Sync.Target, BlocksPerSecond: s.Sync.Rate,
@@ -78,6 +83,10 @@ func (n *node) Status() client.Status {
 	}
 	return status
 }
+
+func (n *node) Clock() clock.Reading { return n.clock.read() }
+
+func (n *node) clockFault() string { return n.Clock().Fault(n.home.Genesis, n.store.Bounds().Tip) }
 
 func (n *node) NextCommit() <-chan struct{} { return n.view.nextCommit() }
 

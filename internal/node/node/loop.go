@@ -83,7 +83,7 @@ type host struct {
 
 func (host) Now() time.Time { return time.Now() }
 
-func (host) Clock() chain.Time { return chain.TimeOf(time.Now()) }
+func (h host) Clock() chain.Time { return h.node.clock.read().Time }
 
 func (h host) Notify(event replica.Event) { h.node.observe(event) }
 

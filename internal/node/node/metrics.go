@@ -28,6 +28,7 @@ func newMetrics(n *node) *metrics {
 	r := registry{promauto.With(prometheus.WrapRegistererWithPrefix("barge_", all))}
 	r.addChain(n)
 	r.addStatus(n)
+	r.addClock(n)
 	r.addResources(n)
 
 	var validators []string
@@ -79,6 +80,13 @@ func (r registry) addStatus(n *node) {
 	r.gauge("backlog_blobs", "Blobs waiting in the whole network, as far as this validator knows; 0 on a follower.", func() int { return status().Backlog })
 	r.gauge("sync_target_height", "The highest height known to be committed.", func() int { s := status(); return int(max(s.Height, s.Sync.Target)) })
 	r.gauge("repairs_pending", "Damaged blocks that are still to be fetched again.", func() int { return status().Sync.Repairs })
+}
+
+func (r registry) addClock(n *node) {
+	r.NewGaugeFunc(prometheus.GaugeOpts{Name: "clock_seconds", Help: "The time that this node keeps."},
+		func() float64 { return float64(n.Clock().Time) / 1000 })
+	r.NewGaugeFunc(prometheus.GaugeOpts{Name: "clock_step_seconds", Help: "How far this machine's clock has stepped without the node following it."},
+		func() float64 { return n.Clock().Step.Seconds() })
 }
 
 func (r registry) addResources(n *node) {

@@ -38,6 +38,7 @@ type node struct {
 	stopping   <-chan struct{}
 	background sync.WaitGroup
 
+	clock    *sharedClock
 	view     view
 	metrics  *metrics
 	trace    trace.Ring
@@ -59,7 +60,7 @@ func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	defer unlock()
 	defer runtime.KeepAlive(tuneCollector(h.Role()))
 
-	n := &node{home: h, log: newLogger(out, h.Config.Log), calls: make(chan func(), callQueue)}
+	n := &node{home: h, log: newLogger(out, h.Config.Log), calls: make(chan func(), callQueue), clock: newSharedClock(h.Genesis)}
 	n.metrics, n.evidence = newMetrics(n), evidenceFile{dir.Evidence(), map[string]int{}}
 	if n.files, err = divideFiles(h, n.log); err != nil {
 		return err

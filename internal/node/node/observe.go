@@ -28,6 +28,7 @@ func (n *node) observe(event replica.Event) {
 func (n *node) observeCommit(event replica.Event) {
 	n.view.announceCommit()
 	h := event.Header
+	n.clock.committed(h)
 	bytes := 0
 	for _, ref := range h.Blobs {
 		bytes += ref.Size
@@ -37,7 +38,7 @@ func (n *node) observeCommit(event replica.Event) {
 
 	// A node that catches up commits thousands of old blocks a second, which
 	// say nothing about how the chain is doing now.
-	level, age := slog.LevelDebug, time.Since(h.Time.Std())
+	level, age := slog.LevelDebug, n.clock.read().Time.Sub(h.Time)
 	if n.view.status().State != replica.Syncing || age < recent {
 		level = slog.LevelInfo
 		n.metrics.sealToCommit.Observe(age.Seconds())
@@ -63,9 +64,12 @@ func (n *node) publish(status replica.Status, wake time.Time) {
 	n.log.Log(context.Background(), level, status.State.String(), "height", status.Height, "voting", status.Voting, "reason", status.Reason)
 }
 
-// report keeps saying why a node is not live, and how far it has come.
+// report keeps saying why a node is not live, how far it has come, and what is wrong with its clock.
 func (n *node) report(ctx context.Context) error {
 	for sleep(ctx, 5*time.Second) {
+		if fault := n.clockFault(); fault != "" {
+			n.log.Warn("check the clocks", "reason", fault)
+		}
 		switch s := n.view.status(); s.State {
 		case replica.Syncing:
 			n.log.Info("still syncing", "height", s.Height, "target", s.Sync.Target, "blocks_per_second", int(s.Sync.Rate),

@@ -83,9 +83,16 @@ type Syncer struct {
 type target struct {
 	proof  chain.Proof
 	height uint64
-	time   chain.Time
 	bytes  int       // of its blobs
 	since  time.Time // when Step first saw it
+}
+
+// anchor returns the target's place in the chain, which is zero while none is known.
+func (t target) anchor() chain.Anchor {
+	if t.height == 0 {
+		return chain.Anchor{}
+	}
+	return t.proof.Header.Anchor()
 }
 
 // New returns a Syncer with no peers. An archive never skips expired blocks,
@@ -102,7 +109,7 @@ func (s *Syncer) Certified(c chain.Certified) {
 	if c.IsZero() || c.Certificate().Step != chain.Precommit || c.Header().Height <= s.target.height {
 		return
 	}
-	s.target = target{proof: c.Proof(), height: c.Header().Height, time: c.Header().Time}
+	s.target = target{proof: c.Proof(), height: c.Header().Height}
 	for _, ref := range c.Header().Blobs {
 		s.target.bytes += ref.Size
 	}

@@ -25,10 +25,10 @@ type descent struct {
 	hash chain.Hash // what its header must hash to
 }
 
-// receivePruned believes a peer only if certified block times bear it out. One
+// receivePruned believes a peer only if certified headers bear it out. One
 // that cannot prove it may be honest, if it has only just rebased itself.
 func (s *Syncer) receivePruned(r *request, reply Checked) {
-	if len(reply.blocks) == 0 || !s.g.Expired(reply.blocks[0].Header().Time, s.target.time) {
+	if len(reply.blocks) == 0 || !s.g.Expired(reply.blocks[0].Header().Anchor(), s.target.anchor()) {
 		s.strike(r)
 		return
 	}
@@ -47,7 +47,7 @@ func (s *Syncer) receivePruned(r *request, reply Checked) {
 // until the last of them has left this node's own window.
 func (s *Syncer) guardWindow(tip chain.Anchor) {
 	s.jumped = s.jumped && tip.Height < s.target.height
-	left := s.window - s.target.time.Sub(tip.Time)
+	left := s.g.WindowLeft(s.window, tip, s.target.anchor())
 	keeping := s.window > s.g.Retention.Duration && tip.Height > 0 && !s.jumped && left >= 0
 	// A validator that is far behind learns the chain's time only by asking.
 	if s.keeping && (!keeping || s.due(s.prunedAt.Add(left+timing.SyncTimeout))) {

@@ -239,7 +239,7 @@ func (w *world) rebase(edge *chain.Header) {
 		}
 	}
 	newest := w.history.blocks[len(w.history.blocks)-1].Header()
-	if edge.Height <= w.anchor.Height || !w.history.Expired(edge.Time, newest.Time) {
+	if edge.Height <= w.anchor.Height || !w.history.Expired(edge.Anchor(), newest.Anchor()) {
 		w.t.Fatalf("rebased from %d on %d, inside the window", w.anchor.Height, edge.Height)
 	}
 	w.anchor, w.rebases = edge.Anchor(), append(w.rebases, edge.Height)

@@ -87,7 +87,7 @@ func (o *Offerer) OnOffer(p *peers.Peer, m *wire.Offer) error {
 // To queue the rest would split a batch whose origin has seen that blob's window end.
 func (o *Offerer) enqueue(origin int, refs []chain.BlobRef) {
 	for _, ref := range refs {
-		if _, committed := Repeats(o.env, ref, o.heights.Tip().Time); committed {
+		if _, committed := Repeats(o.env, ref, o.heights.Tip().Elapsed); committed {
 			return
 		}
 	}

@@ -147,7 +147,7 @@ func (in *Intake) Recheck() { in.pool.Recheck(in.earlierReceipt) }
 // earlierReceipt returns the receipt that answers a repeated post, or a zero one.
 func (in *Intake) earlierReceipt(ref chain.BlobRef) chain.Receipt {
 	// The window must be open by our clock too, or a stale tip would hand out a receipt that has expired.
-	place, ok := Repeats(in.env, ref, max(in.heights.Tip().Time, in.env.Clock()))
+	place, ok := Repeats(in.env, ref, in.env.Genesis.ElapsedAt(in.heights.Tip(), in.env.Clock()))
 	// The block must be one that we store: a rebase leaves headers of blocks that this node never committed.
 	if ok && place.Height >= in.env.Store.Bounds().Earliest {
 		if header, err := in.env.Store.Header(place.Height); in.env.Check(err) {
@@ -185,8 +185,8 @@ func isPost(g *chain.Genesis, refs []chain.BlobRef) bool {
 	return true
 }
 
-// Repeats finds the commit that a blob would repeat in a block of a given time.
-func Repeats(env *host.Env, ref chain.BlobRef, at chain.Time) (store.Placement, bool) {
+// Repeats finds the commit that a blob would repeat in a block with that [chain.Header.Elapsed].
+func Repeats(env *host.Env, ref chain.BlobRef, elapsed time.Duration) (store.Placement, bool) {
 	place, found, err := env.Store.NewestIn(ref.Namespace, ref.Commitment)
-	return place, env.Check(err) && found && at.Sub(place.Time) < env.Genesis.RetryWindow()
+	return place, env.Check(err) && found && elapsed-place.Elapsed < env.Genesis.RetryWindow()
 }

@@ -69,7 +69,7 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 	case committedAt.IsZero() && now.Sub(r.startedAt) < stale:
 		return Syncing, "just started, and waiting for a first block"
 	case committedAt.IsZero() || now.Sub(committedAt) > stale:
-		return Stalled, "no block has been committed lately"
+		return Stalled, fmt.Sprintf("no block has been committed lately; the last is dated %s, and this machine's clock says %s", tip.Time, r.env.Clock())
 	case age > stale+r.env.Genesis.ClockBound.Duration:
 		return Stalled, fmt.Sprintf("the latest block is %s old by this machine's clock", age.Round(time.Second))
 	}

@@ -10,7 +10,7 @@ import (
 type Clocks interface {
 	// Now is the monotonic clock, for timeouts.
 	Now() time.Time
-	// Clock is the wall clock, for block time. It may be wrong, and may jump.
+	// Clock is the date, for block time, as package clock keeps it. It may be wrong, and may jump.
 	Clock() chain.Time
 }
 
@@ -47,7 +47,7 @@ func (a *Alarm) DueOrWake(moment time.Time) bool {
 	return false
 }
 
-// ClockDueOrWake is [Alarm.DueOrWake] for the wall clock.
+// ClockDueOrWake is [Alarm.DueOrWake] for a date.
 func (a *Alarm) ClockDueOrWake(t chain.Time) bool {
 	return a.DueOrWake(a.clocks.Now().Add(min(t.Sub(a.clocks.Clock()), 2*IdleTick)))
 }

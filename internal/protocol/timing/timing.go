@@ -22,6 +22,15 @@ const (
 // StaleAfter is how long a node may go without a commit before it calls itself stalled.
 func StaleAfter(blockInterval time.Duration) time.Duration { return 2*blockInterval + 2*time.Second }
 
+// How long a step of the wall clock must last before a node follows it. See package clock.
+const (
+	// ShortestStepWait is enough when no new block agrees with the node's time. It is
+	// also about how long a chain that wrong clocks have stalled needs after their correction.
+	ShortestStepWait = 10 * time.Second
+	// LongestStepWait is how long an operator has to mend a time source before a running chain takes its date.
+	LongestStepWait = time.Hour
+)
+
 // Peers.
 const (
 	// HeartbeatEvery is how often a node shows that it is alive while it commits nothing.

@@ -59,7 +59,7 @@ func (j *judge) judgeSeal() {
 }
 
 // timeDueOrWake reports whether a fresh header's time is within the clock bound of ours. The prevote
-// for one from the future is held back, not refused. The wait allowed grows with the round, but the
+// for one a little early is held back, not refused. The wait allowed grows with the round, but the
 // bound does not: a reader's 404 relies on no block being certified much before its time.
 func (j *judge) timeDueOrWake(seal *wire.Seal) bool {
 	return seal.Polka != nil || j.env.ClockDueOrWake(seal.Header.Time.Add(-j.env.Genesis.ClockBound.Duration))
@@ -75,12 +75,27 @@ func (j *judge) validate(seal *wire.Seal) error {
 		return errors.New("the header misstates whose turn it was")
 	}
 	for _, ref := range h.Blobs {
-		if place, ok := posts.Repeats(j.env, ref, h.Time); ok {
+		if place, ok := posts.Repeats(j.env, ref, h.Elapsed); ok {
 			return fmt.Errorf("blob %s was already committed at height %d", ref.Commitment, place.Height)
 		}
 	}
-	if age := j.env.Clock().Sub(h.Time); seal.Polka == nil && age > g.ClockBound.Duration+timing.MaxLateness(h.Round) {
+	if seal.Polka != nil {
+		return nil // Its date was judged when it was fresh.
+	}
+	return j.validateDate(h)
+}
+
+// validateDate judges a fresh header by our clock. One that is only a little early is left to timeDueOrWake.
+func (j *judge) validateDate(h *chain.Header) error {
+	g, now, tip := j.env.Genesis, j.env.Clock(), j.heights.Tip()
+	switch age := now.Sub(h.Time); {
+	case age > g.ClockBound.Duration+timing.MaxLateness(h.Round):
 		return fmt.Errorf("the header is %s old by this machine's clock", age)
+	case g.FarAhead(h.Time, now):
+		return fmt.Errorf("the header is dated %s ahead of this machine's clock", -age)
+	case h.Time < tip.Time && tip.Time <= now.Add(g.ClockBound.Duration):
+		// A late round allows an old date, which must not let a liar set back a time that is right.
+		return errors.New("the header sets block time back, but the last block is not from the future by this machine's clock")
 	}
 	return nil
 }

@@ -91,8 +91,12 @@ func (p *proposer) propose() {
 
 // sealDueOrWake reports whether to seal a block of so many blobs. One with room is due
 // a little after its tick, unless a post has already waited a whole interval.
+// A block that sets block time back is due at once.
 func (p *proposer) sealDueOrWake(count int) bool {
 	g, tip := p.env.Genesis, p.heights.Tip()
+	if g.SetsBack(tip, p.env.Clock()) {
+		return true
+	}
 	if g.Pace == chain.Eager && p.linger(count) {
 		return false
 	}
@@ -153,9 +157,12 @@ func (p *proposer) addParts() {
 
 func (p *proposer) draft(refs []chain.BlobRef) *chain.Header {
 	g, tip, round := p.env.Genesis, p.heights.Tip(), p.voter.ballot.Round()
+	date := p.env.Clock()
+	if !g.SetsBack(tip, date) {
+		date = max(date, g.Earliest(tip, len(refs)))
+	}
 	return g.Extend(tip, chain.Header{
-		Time:  max(p.env.Clock(), g.Earliest(tip, len(refs))),
-		Round: round, Proposer: p.env.Index, Heard: p.heard(), Missed: p.heights.Current().Order().Before(round), Blobs: refs,
+		Time: date, Round: round, Proposer: p.env.Index, Heard: p.heard(), Missed: p.heights.Current().Order().Before(round), Blobs: refs,
 	})
 }
 

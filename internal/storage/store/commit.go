@@ -51,7 +51,7 @@ func (s *Store) persist(blocks []chain.Block, next state) error {
 		return err
 	}
 	// Ending a segment by time too lets a trickle of blobs expire in whole files.
-	if s.segments.end.Offset >= uint64(s.options.SegmentBytes) || next.Tip.Time.Sub(s.staged.started) > s.grace() {
+	if s.segments.end.Offset >= uint64(s.options.SegmentBytes) || next.Tip.Elapsed-s.staged.started > s.grace() {
 		if err := s.segments.roll(); err != nil {
 			return err
 		}

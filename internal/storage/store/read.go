@@ -3,15 +3,17 @@ package store
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
 
-// Placement is where a blob was committed, and the time of that block.
+// Placement is where a blob was committed, and the date and elapsed time of that block.
 type Placement struct {
-	Height uint64
-	Index  int
-	Time   chain.Time
+	Height  uint64
+	Index   int
+	Time    chain.Time
+	Elapsed time.Duration
 }
 
 // Header returns any header from 1 to the tip. Headers are kept for good.
@@ -115,7 +117,7 @@ func (s *Store) placements(height uint64, matches func(chain.BlobRef) bool) ([]P
 	var found []Placement
 	for i, ref := range h.Blobs {
 		if matches(ref) {
-			found = append(found, Placement{height, i, h.Time})
+			found = append(found, Placement{height, i, h.Time, h.Elapsed})
 		}
 	}
 	return found, nil

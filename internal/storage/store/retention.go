@@ -16,23 +16,22 @@ func (s *Store) grace() time.Duration {
 	return min(max(s.window()/10, 10*s.genesis.BlockInterval.Duration), time.Hour)
 }
 
-// expire moves Earliest and Kept up to where the new tip's time puts them.
+// expire moves Earliest and Kept up to where the new tip puts them.
 // fresh are the blocks that lead to that tip and are not yet stored.
 func (s *Store) expire(b *Bounds, fresh []chain.Block) (err error) {
 	if s.options.Archive {
 		return nil
 	}
-	expired := func(extra time.Duration) func(uint64) (bool, error) {
+	expired := func(window time.Duration) func(uint64) (bool, error) {
 		return func(height uint64) (bool, error) {
 			next, err := s.headerAmong(fresh, height+1)
-			return err == nil && s.genesis.Expired(next.Time.Add(extra), b.Tip.Time), err
+			return err == nil && s.genesis.WindowLeft(window, next.Anchor(), b.Tip) < 0, err
 		}
 	}
-	extra := s.window() - s.genesis.Retention.Duration
-	if b.Earliest, err = firstNot(b.Earliest, b.Tip.Height, expired(extra)); err != nil {
+	if b.Earliest, err = firstNot(b.Earliest, b.Tip.Height, expired(s.window())); err != nil {
 		return err
 	}
-	b.Kept, err = firstNot(b.Kept, b.Earliest, expired(extra+s.grace()))
+	b.Kept, err = firstNot(b.Kept, b.Earliest, expired(s.window()+s.grace()))
 	return err
 }
 

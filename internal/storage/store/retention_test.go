@@ -12,10 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// firstWithin is the rule itself: the first block whose successor is at most a window older than the tip.
+// firstWithin is the rule itself: the first block since whose successor the window has not
+// elapsed, or the chain has made no more than nine tenths of the window's blocks.
 func (c *history) firstWithin(window time.Duration, tip uint64) uint64 {
 	height := uint64(1)
-	for height < tip && c.anchor(tip).Time.Sub(c.anchor(height+1).Time) > window {
+	for height < tip && c.anchor(tip).Elapsed-c.anchor(height+1).Elapsed > window && 10*time.Duration(tip-height-1)*time.Second > 9*window {
 		height++
 	}
 	return height

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -19,9 +20,9 @@ type staged struct {
 	mu    sync.Mutex // guards blobs, which readers use too
 	blobs map[chain.Hash]stagedBlob
 
-	records int        // written, counting repeats and those since found damaged
-	scratch uint64     // segments from this one on hold no committed blob
-	started chain.Time // the tip's time when the active segment got its first record
+	records int           // written, counting repeats and those since found damaged
+	scratch uint64        // segments from this one on hold no committed blob
+	started time.Duration // the tip's elapsed time when the active segment got its first record
 }
 
 type stagedBlob struct {
@@ -100,7 +101,7 @@ func (s *Store) stage(blobs []chain.Blob) (map[chain.Hash]location, error) {
 
 func (s *Store) appendStaged(blobs []chain.Blob) ([]location, error) {
 	if s.segments.end.Offset == 0 {
-		s.staged.started = s.Bounds().Tip.Time
+		s.staged.started = s.Bounds().Tip.Elapsed
 	}
 	places, err := s.segments.append(blobs)
 	if err != nil {

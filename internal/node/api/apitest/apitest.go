@@ -19,6 +19,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -130,6 +131,9 @@ type Node struct {
 	refusal error
 	commit  chan struct{}
 	repairs []uint64
+
+	committed  time.Time
+	skew, step time.Duration
 }
 
 // Add starts a live node on a public address, which takes posts from anybody
@@ -145,7 +149,7 @@ func (n *Network) AddAt(ip net.IP, adjust ...func(*api.Config)) *Node {
 	address := &net.TCPAddr{IP: ip, Port: 7001 + len(n.nodes)}
 	node := &Node{
 		Node: client.Node{URL: "http://" + address.String(), HTTP: n.HTTP}, FS: vfs.NewMem(),
-		network: n, listener: newListener(address), state: client.Live, commit: make(chan struct{}),
+		network: n, listener: newListener(address), state: client.Live, commit: make(chan struct{}), committed: time.Now(),
 	}
 	cfg := api.Config{Genesis: n.Genesis, Backend: backend{node}, Logger: slog.New(slog.DiscardHandler), OpenPosts: true}
 	for _, change := range adjust {
@@ -176,6 +180,13 @@ func (node *Node) Heal() {
 	node.catchUp()
 }
 
+// SetClock puts the node's time off by skew, and its wall clock off from that by step.
+func (node *Node) SetClock(skew, step time.Duration) {
+	node.network.mu.Lock()
+	defer node.network.mu.Unlock()
+	node.skew, node.step = skew, step
+}
+
 // RefusePosts makes the node's backend fail every post with err, until that is nil.
 func (node *Node) RefusePosts(err error) {
 	node.network.mu.Lock()
@@ -194,10 +205,21 @@ func (node *Node) catchUp() {
 	}
 	node.repairs = nil
 	if missing := blocks[node.Store.Bounds().Tip.Height:]; len(missing) > 0 {
-		check(node.Store.Commit(missing...))
-		close(node.commit)
-		node.commit = make(chan struct{})
+		node.add(missing...)
 	}
+}
+
+// Deliver commits the next block at a node that is cut off.
+func (node *Node) Deliver(b chain.Block) {
+	node.network.mu.Lock()
+	defer node.network.mu.Unlock()
+	node.add(b)
+}
+
+func (node *Node) add(blocks ...chain.Block) {
+	check(node.Store.Commit(blocks...))
+	close(node.commit)
+	node.commit, node.committed = make(chan struct{}), time.Now()
 }
 
 type backend struct{ *Node }
@@ -239,6 +261,13 @@ func (b backend) Status() client.Status {
 	b.network.mu.Lock()
 	defer b.network.mu.Unlock()
 	return client.Status{Name: "f000", Role: "follower", State: b.state}
+}
+
+func (b backend) Clock() clock.Reading {
+	b.network.mu.Lock()
+	defer b.network.mu.Unlock()
+	now := time.Now()
+	return clock.Reading{Time: chain.TimeOf(now.Add(b.skew)), Step: b.step, SinceCommit: now.Sub(b.committed)}
 }
 
 func (b backend) NextCommit() <-chan struct{} {

@@ -1,0 +1,43 @@
+package chain
+
+import "time"
+
+// This file has the two windows: how long a blob is kept, and how long a repeat
+// of it gets the first receipt. Neither is measured between two dates, because
+// a quorum whose clocks are wrong can give a block any date.
+
+// RetryWindow is the span of elapsed time in which a repeated post gets its
+// first receipt back, and in which a block may not repeat a blob.
+func (g *Genesis) RetryWindow() time.Duration { return min(time.Hour, g.Retention.Duration) }
+
+// ElapsedAt returns [Header.Elapsed] for a child of parent that is dated at.
+//
+// Elapsed time advances as block time does, except that one block adds nothing
+// if it is dated before its parent, and at most the retry window otherwise. So
+// a long stall still ends every retry window, but a jump of the validators'
+// clocks takes at most an hour from the retention, however far it goes.
+func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
+	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), g.RetryWindow())
+}
+
+// Expired reports whether a block has left the retention window: the window has
+// elapsed, and the chain has made more than nine tenths of the window's blocks.
+//
+// Both are measured from next, the block after it, because a locked header may
+// commit long after it was built. tip is any committed block.
+func (g *Genesis) Expired(next, tip Anchor) bool {
+	return g.WindowLeft(g.Retention.Duration, next, tip) < 0
+}
+
+// WindowLeft is the rule of [Genesis.Expired] for a window of any length. It
+// returns how long a healthy chain must run on from tip before the window that
+// starts at next is over, which is negative once it is.
+func (g *Genesis) WindowLeft(window time.Duration, next, tip Anchor) time.Duration {
+	return max(window-(tip.Elapsed-next.Elapsed), g.BlocksLeft(window, next.Height, tip.Height))
+}
+
+// BlocksLeft is the half of [Genesis.WindowLeft] that depends on no clock. It
+// takes each block after the height next for one interval.
+func (g *Genesis) BlocksLeft(window time.Duration, next, tip uint64) time.Duration {
+	return window - window/10 - time.Duration(tip-next)*g.BlockInterval.Duration
+}

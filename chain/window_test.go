@@ -1,0 +1,68 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+)
+
+// child returns a valid block that is dated so long after its parent.
+func child(t *testing.T, net *chaintest.Network, parent chain.Anchor, after time.Duration) chain.Anchor {
+	t.Helper()
+	h := net.Extend(parent, chain.Header{Time: parent.Time.Add(after), Heard: chain.Set{1}})
+	if err := net.ValidateHeader(parent, h); err != nil {
+		t.Fatal(err)
+	}
+	return h.Anchor()
+}
+
+func TestHowManyBlocksAWindowLasts(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	net := chaintest.New(1, func(p *chain.Params) { p.BlockInterval.Duration, p.Retention.Duration = time.Minute, 1000*time.Minute })
+	for name, c := range map[string]struct {
+		jumps  []time.Duration // of the first blocks; the rest are an interval apart
+		blocks int
+	}{
+		"right clocks":                     {nil, 1001},
+		"one jump takes an hour":           {[]time.Duration{year}, 1001 - 59},
+		"setting it back takes no more":    {[]time.Duration{year, -year}, 1001 - 59 + 1},
+		"many jumps leave nine tenths":     {[]time.Duration{year, year, year, year}, 901},
+		"a block from the future goes too": {[]time.Duration{-year}, 1001 + 1},
+	} {
+		next := child(t, net, net.Anchor(), 2*year)
+		blocks := 0
+		for tip := next; !net.Expired(next, tip) && blocks < 2000; blocks++ {
+			after := time.Minute
+			if blocks < len(c.jumps) {
+				after = c.jumps[blocks]
+			}
+			tip = child(t, net, tip, after)
+		}
+		if blocks != c.blocks {
+			t.Errorf("%s: the window lasted %d blocks, not %d", name, blocks, c.blocks)
+		}
+	}
+}
+
+func TestBlockTimeGoesBackOnlyFarAndWithoutCredit(t *testing.T) {
+	net := chaintest.New(1)
+	parent := child(t, net, net.Anchor(), time.Hour)
+	for back, valid := range map[time.Duration]bool{0: false, 11 * time.Second: false, 12 * time.Second: true, time.Hour: false} {
+		h := net.Extend(parent, chain.Header{Time: parent.Time.Add(-back), Heard: chain.Set{1}})
+		if err := net.ValidateHeader(parent, h); (err == nil) != valid {
+			t.Errorf("a block dated %s before its parent: %v", back, err)
+		}
+		if next := net.Earliest(h.Anchor(), 0).Sub(h.Time); valid && next != time.Second {
+			t.Errorf("the block after one that set the time back may follow in %s", next)
+		}
+	}
+}
+
+func TestTheCreditIsAtMostATenthOfTheWindow(t *testing.T) {
+	net := chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = 30 * time.Second })
+	if tip := child(t, net, child(t, net, net.Anchor(), time.Second), time.Hour); tip.Time.Sub(tip.Slot) != 3*time.Second {
+		t.Errorf("the schedule trails by %s", tip.Time.Sub(tip.Slot))
+	}
+}

@@ -1,0 +1,80 @@
+package api_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+	"github.com/barge-chain/barge/internal/protocol/clock"
+)
+
+// onlyAClock is all the backend that serving a stored blob needs.
+type onlyAClock struct{ api.Backend }
+
+func (onlyAClock) Clock() clock.Reading { return clock.Reading{Time: chain.TimeOf(time.Now())} }
+
+// The node believes that it is live, but gets each block three seconds late.
+func TestNoWrongClockLetsALaggingNodeDenyABlob(t *testing.T) {
+	const lag = 3
+	for name, c := range map[string]struct{ skew, step time.Duration }{
+		"its clock is an hour slow":                     {-time.Hour, 0},
+		"its wall clock has stepped back by the lag":    {0, -lag * time.Second},
+		"its wall clock was slow, and is now corrected": {-lag * time.Second, lag * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, n *apitest.Network) {
+				prompt, late := n.Add(), n.Add()
+				late.CutOff(client.Live)
+				late.SetClock(c.skew, c.step)
+				time.Sleep(2 * lag * time.Second)
+				receipt := must(prompt.Post(t.Context(), "a", []byte("new")))
+				blocks := n.Blocks()
+				must(0, late.Store.Commit(blocks[:len(blocks)-lag-1]...))
+				fed := make(chan struct{})
+				go func() {
+					defer close(fed)
+					for _, b := range blocks[len(blocks)-lag-1:] {
+						time.Sleep(time.Second / 2)
+						late.Deliver(b)
+						time.Sleep(time.Second / 2)
+					}
+				}()
+				if _, err := late.Blob(t.Context(), receipt.Commitment); err != nil {
+					t.Error(err)
+				}
+				<-fed
+			})
+		})
+	}
+}
+
+func TestANodeThatCannotRuleABlobOutNamesItsClock(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		node.SetClock(-time.Hour, 0)
+		err := errOf(node.Blob(t.Context(), chaintest.Blob([]byte("never posted")).Commitment()))
+		if wantCode(t, "by hash", err, client.ErrUnavailable); err != nil && !strings.Contains(err.Error(), "this machine's clock") {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAFastClockAloneDoesNotMakeANodeRefuseABlob(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		receipt := must(node.Post(t.Context(), "a", []byte("kept")))
+		node.CutOff(client.Stalled)
+		node.SetClock(1000*time.Hour, 0)
+		time.Sleep(retention * 8 / 10)
+		if data, err := node.Blob(t.Context(), receipt.Commitment); err != nil || chain.Sum(data) != receipt.Commitment {
+			t.Errorf("after eight tenths of the window: %v", err)
+		}
+		time.Sleep(retention * 2 / 10)
+		wantCode(t, "after the window", errOf(node.Blob(t.Context(), receipt.Commitment)), client.ErrUnavailable)
+	})
+}

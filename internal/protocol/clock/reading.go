@@ -1,0 +1,57 @@
+package clock
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Reading is what a node knows about the time at one moment.
+type Reading struct {
+	// Time is the node's time, by which it dates and judges blocks.
+	Time chain.Time
+	// Step is how far the wall clock is ahead of Time, after a step that the
+	// node has not followed. It is negative for a step back, and otherwise zero.
+	Step time.Duration
+	// SinceCommit is how long the node has run since it last committed a block, or since it started.
+	SinceCommit time.Duration
+}
+
+// Latest returns the later of the node's time and the wall clock. It is late
+// enough if either of them is right.
+func (r Reading) Latest() chain.Time { return r.Time.Add(max(0, r.Step)) }
+
+// Horizon returns, for a question that arrives now, a block time that no block
+// can have reached if its receipt has already been issued anywhere. It is never
+// below the node's tip, which is certainly older than the question.
+func (r Reading) Horizon(g *chain.Genesis, tip chain.Time) chain.Time {
+	return max(r.Latest(), tip).Add(2 * g.ClockBound.Duration)
+}
+
+// Passed reports whether the node's tip is newer than a question with that
+// horizon, so that the node may say what the chain does not hold.
+//
+// A tip from the future shows that the validators' clocks are ahead of this
+// node's. Its date then says nothing about when it was made.
+func (r Reading) Passed(g *chain.Genesis, horizon, tip chain.Time) bool {
+	return tip > horizon && tip <= r.Latest().Add(2*g.ClockBound.Duration)
+}
+
+// Fault says what is wrong with the clocks, for the node's status. It is empty if nothing is known to be.
+func (r Reading) Fault(g *chain.Genesis, tip chain.Anchor) string {
+	lead := tip.Time.Sub(r.Time)
+	switch {
+	case r.Step > 0:
+		return fmt.Sprintf("this machine's clock has stepped %s ahead, and the node is keeping its earlier time", rounded(r.Step))
+	case r.Step < 0:
+		return fmt.Sprintf("this machine's clock has stepped %s back, and the node is keeping its earlier time", rounded(r.Step))
+	case lead <= 2*g.ClockBound.Duration:
+		return ""
+	case tip.Height == 0:
+		return fmt.Sprintf("the chain starts in %s by this machine's clock", rounded(lead))
+	}
+	return fmt.Sprintf("the latest block is dated %s ahead of this machine's clock", rounded(lead))
+}
+
+func rounded(d time.Duration) time.Duration { return d.Abs().Round(100 * time.Millisecond) }
