@@ -20,6 +20,15 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of the validators vote"}
 
+      # BargeClockWrong, on enough validators to stall the chain or to give its blocks a wrong date.
+      - alert: BargeManyClocksWrong
+        expr: >
+          count((abs(barge_clock_step_seconds) > 0 or abs(barge_clock_seconds - timestamp(barge_clock_seconds)) > 2)
+          and on (instance) barge_info{role="validator"}) / max(barge_validators) >= 1 / 3
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The clocks of {{ $value | humanizePercentage }} of the validators are wrong"}
+
       - alert: BargeRoundsFailing
         expr: quantile(0.5, rate(barge_failed_rounds_total[10m])) * 60 > 3
         for: 10m
@@ -52,6 +61,13 @@ groups:
         for: 5m
         labels: {severity: warn}
         annotations: {summary: "{{ $labels.instance }} follows the chain but does not vote"}
+
+      # The first half needs no other clock. The second compares the node's time with Prometheus's own.
+      - alert: BargeClockWrong
+        expr: abs(barge_clock_step_seconds) > 0 or abs(barge_clock_seconds - timestamp(barge_clock_seconds)) > 2
+        for: 1m
+        labels: {severity: warn}
+        annotations: {summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}"}
 
       - alert: BargePostsFailing
         expr: sum by (instance) (rate(barge_posts_total{outcome!="saved"}[5m])) / sum by (instance) (rate(barge_posts_total[5m])) > 0.05

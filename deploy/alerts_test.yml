@@ -25,6 +25,36 @@ tests:
             exp_annotations: {summary: No node is committing blocks}
       - {eval_time: 35m, alertname: BargeNodeBehind}
 
+  - name: one clock is wrong from its start, and later another steps
+    interval: 30s
+    input_series:
+      - {series: 'barge_validators{instance="a"}', values: 4x20}
+      - {series: 'barge_info{instance="a",role="validator"}', values: 1x20}
+      - {series: 'barge_info{instance="b",role="validator"}', values: 1x20}
+      - {series: 'barge_clock_seconds{instance="a"}', values: 7200+30x20}
+      - {series: 'barge_clock_seconds{instance="b"}', values: 0+30x20}
+      - {series: 'barge_clock_step_seconds{instance="a"}', values: 0x20}
+      - {series: 'barge_clock_step_seconds{instance="b"}', values: 0x9 -30x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: BargeManyClocksWrong}
+      - eval_time: 4m
+        alertname: BargeClockWrong
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: The clock of a is off by 2h 0m 0s}
+      - eval_time: 7m
+        alertname: BargeClockWrong
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: The clock of a is off by 2h 0m 0s}
+          - exp_labels: {severity: warn, instance: b}
+            exp_annotations: {summary: The clock of b is off by 30s}
+      - eval_time: 7m
+        alertname: BargeManyClocksWrong
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: The clocks of 50% of the validators are wrong}
+
   - name: many witnesses of one liar raise one alert
     interval: 1m
     input_series:

@@ -10,6 +10,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [sealing.md](sealing.md) | When does a proposer seal, and when do the others give up on it? |
 | [eager.md](eager.md) | Can the wait be shorter than a block? |
 | [recovery.md](recovery.md) | How does a validator with an old or empty disk avoid signing twice? |
+| [clocks.md](clocks.md) | What may a wrong clock cost, even on every machine at once? |
 | **Moving blobs** | |
 | [stream.md](stream.md) | How does a blob reach every validator before its block is due? |
 | [followers.md](followers.md) | How does a follower find an upstream, and leave one that fails it? |

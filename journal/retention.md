@@ -4,6 +4,8 @@
 have pruned between a range check and the read, and crashed in mid-prune into a state that would not start.
 The rules are in [docs/storage.md](../docs/storage.md#retention). The options below were weighed on paper, not built.
 
+The rule for when a block expires has since changed: see [clocks.md](clocks.md).
+
 ## Expiry belongs to the commit
 
 The pruner could move the bounds itself. Then `earliest` would lag the tip by however long the pruner slept, two

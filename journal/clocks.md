@@ -1,0 +1,94 @@
+# Wrong clocks
+
+2027-01-05
+
+## The problem
+
+An independent review stepped the wall clocks of a running network 19 days ahead for three seconds, as a bad shared time source would.
+The validators committed a few blocks with that date. By that date every earlier block had expired, so every node deleted every blob.
+Block time could only advance, so once the clocks were right the chain waited for 19 days. No status mentioned a clock.
+
+The simulator had a clock fault, and it had found this: seeds 2052 and 2577 halted when liars and wrong clocks made a quorum. We filed that
+as a mistake in the simulator, and made the fault shrink whenever it would have reached a quorum. Clocks were an assumption, so no long run could see the damage.
+
+## Three mechanisms
+
+### The window is not a difference of dates
+
+A block expires only when the chain has made nine tenths of the window's blocks since. That needs no clock, but by itself it leaves two gaps.
+One jump would still take 1.8 days from every blob, and with the eager pace, where a busy chain makes six blocks a second, up to 15 days.
+And a block dated a century ahead would never expire, nor would any block after it, so the disk would fill.
+
+So each header carries `elapsed`, the sum of the steps of block time, in which a step back counts as nothing and a step ahead as the retry window (an hour) at most.
+Retention, the retry window, the grace and the age of a segment all use it. The cap is the retry window so that one measure serves both windows:
+a stall of an hour still ends every retry window. The price is eight bytes a header, and that blobs stay longer after an outage.
+
+The count is only as good as the limit on the rate of blocks. Each jump ahead earns the schedule's credit of ten blocks, so the credit is now at most a tenth of
+the window, and the next mechanism keeps jumps rare. Wall clocks that gained an hour each second got 822 blocks in 100 s from the old code, and now get 100.
+
+### A node does not follow a step at once
+
+Package `clock` takes the date from the wall clock at the start and then counts with the monotonic clock. The hard part is that a fault and its correction look the same:
+either is a step, seen by any number of machines, away from a time that the chain may agree with. So every step must be followed in the end, and the question is when.
+We ran three rules on four validators that had been up for five minutes, with a step of 19 days. The other two mechanisms were in place.
+
+| A step is followed | All step for 3 s | All step for 2 min | Two step for 2 min |
+|---|---|---|---|
+| At once | 13 blocks misdated; every window an hour shorter | 130 misdated; an hour shorter | Stall of 130 s |
+| After 10 s | Nothing | 131 misdated; an hour shorter | Stall of 126 s |
+| **After as long as the node had run (10 s to 1 h), or after 10 s if no new block agrees with its time** | Nothing | Nothing | Nothing |
+
+The first is kept as the planted bug `steps-followed-at-once`. The third also bounds the rate of jumps, since the wait doubles with each until it is an hour.
+And it corrects the commonest fault quickly, a machine that boots before it has reached its time source.
+
+We did not build a fourth, never to follow while the chain agrees. A leap second, or a laptop that slept with a whole devnet on it, would leave the date wrong until somebody restarted the nodes.
+Nor does a node take its time from the chain. The rule for a 404 needs a clock that does not lag when the node does.
+
+### Block time can go back
+
+A quorum that starts with wrong clocks cannot know it, and commits blocks from the future. We considered three ways on, and built the last.
+
+- *Let block time crawl until the real time catches up.* No window would end meanwhile, and no read could be answered with 404.
+- *An operator's command.* It would need the same change to what a valid header is, and then a command, a signature and a person as well.
+- *A header may be dated before its parent,* if that is more than ten seconds and two clock bounds ahead. It is judged by each validator's clock like any other, so it takes a quorum.
+  The schedule starts anew with no credit. It may not go back before the genesis, so machines that boot in 1970 stall and misdate nothing.
+
+## What it costs in time
+
+These are the longest waits for a block after the correction, in the simulator, with four validators.
+
+| Fault | Wait |
+|---|---|
+| All step, briefly or for long enough to follow it | 1.4 s, as without a fault |
+| A quorum starts 19 days or a century ahead | 1.4 to 2.8 s |
+| All start before the genesis, or half start ahead | 10 to 13 s |
+| Half follow a step, and the chain stalls for 10 minutes | 11 to 18 s |
+| The same for an hour | 15 to 34 s |
+| The same for six hours | 17 to 71 s |
+
+The last row misses the aim of a minute. While the clocks disagree every round fails, and the timeouts grow with the round, which had reached 650.
+At first an hour was enough to miss it (15 to 70 s), because a validator waited out the whole timeout for a header that was 19 days early. It now refuses one that is far ahead.
+What remains would need a limit on the timeouts, and the argument for progress relies on there being none.
+
+## The same cause in other places
+
+| Where | What we found |
+|---|---|
+| Sync's proof that a block was pruned, the guard of `storage.keep`, the grace | They compared dates. All now use the one rule in `chain/window.go` |
+| The retry window | A blob from the future would have been a repeat for 19 days, even after it was pruned. It uses `elapsed` |
+| A segment's age | After time went back, no segment would have ended by age. It uses `elapsed` |
+| A read at a node that is not live | A fast clock alone made it refuse every blob with 503. Now the blocks that it knows of, and its monotonic wait for more, must add up too |
+| 404 | A node whose clock was an hour slow denied a new blob if it lagged by a few blocks. It now trusts no tip from the future, and goes by the later of its two clocks |
+| `Cache-Control` | A slow clock let a cache keep a blob for longer than a window. One window is now the limit |
+| The Go client | It timed a stream of blocks by their dates, and now does by `elapsed`. It still needs its own clock to refuse an old receipt, and now says so |
+| Holding posts back, a receipt from a synced block | They use the node's time, so a step does not reach them. [promises.md](../docs/promises.md#wrong-clocks) has what a wrong start costs |
+| Tokens, timeouts, bans, an order to recover | Tokens have no dates, and timeouts and bans are monotonic. An order that a step has made stale is discarded with a message that says to give it again |
+
+## How it is checked
+
+The simulator's fault now puts any number of clocks wrong by up to a century, under running nodes or as they restart. One seed in 25 has a long storm and a full window of 300 blocks.
+The checker is told when each header was really sealed. It demands eight tenths of the window in real time, two new blocks within a minute of the correction, and no wrong 404 outside the one named case.
+The rule for a 404 moved into package `clock` so that the simulator runs the same code as the API. Four planted bugs show that these checks can fail.
+
+`TestWrongClocksCostNoBlobAndNeedNoOperator` scripts ten faults for each pace. On `d4fbc82` every case that commits a block from the future loses the blob and halts.
+One mistake was ours: the long storm at first kept the 100 ms blocks of some seeds, and seed 2060 posted five times what the chain could commit before the calm's deadline. Those storms now have a block a second.
