@@ -425,7 +425,7 @@ Every bug that a test or a check found in the system.
 - **Found by** an independent review.
 - **Cause:** it looks at its followers only when it commits, and dated the famine from the last look at which all was well.
 - **Fix:** the famine begins with the first look that shows it.
-- **Test:** `TestAStallOfTheChainIsNoFamine`.
+- **Test:** `TestAStallOfTheChainDoesNotCostAChildItsPlace`.
 
 ## A token's default share was less than a block
 

@@ -12,8 +12,7 @@ var sizeLimit = size{fields: 15, methods: 35}
 
 // oversized lists the types that have yet to be split. They may not grow, and leave this list once they fit.
 var oversized = map[string]size{
-	"internal/protocol/catchup.Syncer":    {fields: 25, methods: 46},
-	"internal/protocol/followtree.Seeker": {fields: 16, methods: 39},
+	"internal/protocol/catchup.Syncer": {fields: 25, methods: 46},
 }
 
 type size struct{ fields, methods int }

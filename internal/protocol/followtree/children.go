@@ -3,7 +3,7 @@
 // A follower takes the proposal stream from one upstream, which [Seeker]
 // chooses. An upstream feeds at most a few [Children] and points the rest at
 // those, so a validator's load does not grow with the number of followers and
-// nobody needs a list of them all. A validator feeds only one, and tenure.go
+// nobody needs a list of them all. A validator feeds only one, and replace.go
 // says when that one must give up its place.
 package followtree
 
@@ -38,7 +38,7 @@ type child struct {
 // Children is the followers that this node feeds. The zero value has none.
 type Children struct {
 	all []*child
-	tenure
+	replacement
 }
 
 // Request answers a follower that wants to be fed, or no longer to be, or only
@@ -48,11 +48,11 @@ func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.P
 	if !m.Feed && !m.Peek {
 		return nil
 	}
-	if cs.heir != nil && *cs.heir == from.Key {
+	if cs.successor != nil && *cs.successor == from.Key {
 		if !m.Feed {
 			return &wire.FollowReply{} // There is room for it.
 		}
-		cs.all, cs.heir, cs.since = nil, nil, time.Time{}
+		cs.all, cs.successor, cs.since = nil, nil, time.Time{}
 	}
 	if m.Feed && hasRoom(lineage, len(cs.all), from.Key) {
 		cs.all = append(cs.all, &child{Contact: from, height: m.Height, sent: map[any]bool{}})

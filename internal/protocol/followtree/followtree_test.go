@@ -113,7 +113,7 @@ func TestAValidatorsChildIsOustedOnlyIfMostAreUnfedForLong(t *testing.T) {
 }
 
 // A validator looks at its followers only when it commits, and they are often unfed just after a stall.
-func TestAStallOfTheChainIsNoFamine(t *testing.T) {
+func TestAStallOfTheChainDoesNotCostAChildItsPlace(t *testing.T) {
 	var children followtree.Children
 	child, other, validator := chain.PublicKey{1}, chain.PublicKey{2}, []chain.PublicKey{{9}}
 	children.Request(wire.Contact{Key: child}, &wire.Follow{Feed: true}, validator)

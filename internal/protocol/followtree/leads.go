@@ -15,18 +15,18 @@ const maxLeads = 8 * fanOut
 type lead struct {
 	*link
 	depth    int // its hops from a validator
-	repute   repute
-	onlyPeek bool // It is a contact that is not a standby.
+	standing standing
+	peekOnly bool // It is a contact that is not a standby.
 	canVouch bool // Its upstream has room, so it is worth a peek.
 }
 
-// repute is what peeking has shown of a lead.
-type repute int
+// standing is what peeking has shown of a lead.
+type standing int
 
 const (
-	unseen   repute = iota
-	unproven        // It has room, as one that withholds always does.
-	vouched         // It has room, and another follower gets its blocks through it.
+	unseen   standing = iota
+	unproven          // It has room, as one that withholds always does.
+	vouched           // It has room, and another follower gets its blocks through it.
 )
 
 func leadOf(l *link) lead { return lead{link: l, depth: max(0, len(l.lineage)-1)} }
@@ -50,7 +50,7 @@ func (s *Seeker) takeLead(now time.Time) (lead, bool) {
 		slices.SortStableFunc(s.leads, s.compareDownward)
 	}
 	next := s.leads[0]
-	if fed && wary && next.repute != vouched && !s.peeksAt(next) {
+	if fed && wary && next.standing != vouched && !s.peeksAt(next) {
 		s.leads = nil
 		return lead{}, false
 	}
@@ -59,7 +59,7 @@ func (s *Seeker) takeLead(now time.Time) (lead, bool) {
 }
 
 func (s *Seeker) isWorthAsking(l lead, now time.Time) bool {
-	if l.onlyPeek && s.peeks == 0 {
+	if l.peekOnly && s.peeks == 0 {
 		return false // Each may be down, and cost a second.
 	}
 	if s.upstream == nil {
@@ -80,14 +80,14 @@ func (s *Seeker) compareDownward(a, b lead) int {
 // stage says how early in a search a lead is tried.
 func (s *Seeker) stage(l lead) int {
 	switch {
-	case l.repute == vouched:
+	case l.standing == vouched:
 		return 0
-	case l.repute == unseen && l.standby:
+	case l.standing == unseen && l.standby:
 		return 1
-	case l.repute == unseen || s.peeks == 0:
+	case l.standing == unseen || s.peeks == 0:
 		return 2
 	}
 	return 3 // It is unproven, and a peek at another may yet vouch for it.
 }
 
-func (s *Seeker) peeksAt(l lead) bool { return s.peeks > 0 && l.repute == unseen }
+func (s *Seeker) peeksAt(l lead) bool { return s.peeks > 0 && l.standing == unseen }

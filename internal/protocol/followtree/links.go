@@ -16,6 +16,19 @@ type Links interface {
 	Send(m wire.Message, to ...chain.PublicKey)
 }
 
+// linkSet is the peers that a follower knows and dials, and which of them are its standbys.
+type linkSet struct {
+	self wire.Contact
+	net  Links
+
+	known    []*link                          // the contacts
+	active   []*link                          // those that we dial
+	sessions map[chain.PublicKey]wire.Contact // as each handshake showed it
+	lost     []chain.PublicKey                // since the last Step
+
+	scouted, roamed time.Time // when we last tried further standbys, and last swapped one
+}
+
 // link is a contact, or a follower that we were pointed to.
 type link struct {
 	wire.Contact
@@ -38,7 +51,7 @@ const (
 // claimsFed reports whether its last heartbeat said that blocks reach it from a validator.
 func (l *link) claimsFed() bool { return len(l.lineage) > 0 }
 
-func (s *Seeker) newLink(c wire.Contact) *link {
+func (s *linkSet) newLink(c wire.Contact) *link {
 	return &link{Contact: c, far: c.Region != s.self.Region}
 }
 
@@ -49,10 +62,10 @@ func find(links []*link, key chain.PublicKey) *link {
 	return nil
 }
 
-// hold keeps a link connected for as long as it is a standby, the upstream, being asked, or a lead with room.
-func (s *Seeker) hold(l *link, now time.Time) *link {
-	if !slices.Contains(s.held, l) {
-		s.held = append(s.held, l)
+// dial connects a link, and keeps it connected for as long as it is a standby, the upstream, being asked, or a lead with room.
+func (s *linkSet) dial(l *link, now time.Time) *link {
+	if !slices.Contains(s.active, l) {
+		s.active = append(s.active, l)
 		l.state, l.dialed, l.heard = connecting, now, now
 		if _, connected := s.sessions[l.Key]; connected {
 			l.state = answering
@@ -64,9 +77,9 @@ func (s *Seeker) hold(l *link, now time.Time) *link {
 
 // release hangs up the links that are none of these.
 func (s *Seeker) release() {
-	s.held = slices.DeleteFunc(s.held, func(l *link) bool {
+	s.active = slices.DeleteFunc(s.active, func(l *link) bool {
 		idle := !l.standby && l != s.upstream && l != s.asking.to &&
-			!slices.ContainsFunc(s.leads, func(kept lead) bool { return kept.link == l && kept.repute != unseen })
+			!slices.ContainsFunc(s.leads, func(kept lead) bool { return kept.link == l && kept.standing != unseen })
 		if idle {
 			s.net.Hangup(l.Key)
 		}
@@ -77,7 +90,7 @@ func (s *Seeker) release() {
 // Connected notes a new session.
 func (s *Seeker) Connected(peer wire.Contact, now time.Time) {
 	s.sessions[peer.Key] = peer
-	if l := find(s.held, peer.Key); l != nil {
+	if l := find(s.active, peer.Key); l != nil {
 		l.state, l.heard = answering, now
 		if l.standby && s.upstream == nil {
 			s.leads = append(s.leads, lead{link: l})
@@ -88,7 +101,7 @@ func (s *Seeker) Connected(peer wire.Contact, now time.Time) {
 // Disconnected notes the end of a session.
 func (s *Seeker) Disconnected(key chain.PublicKey, now time.Time) {
 	delete(s.sessions, key)
-	if l := find(s.held, key); l != nil && l.state != connecting {
+	if l := find(s.active, key); l != nil && l.state != connecting {
 		s.lose(l)
 		s.giveUp(l, now)
 	}
@@ -96,7 +109,7 @@ func (s *Seeker) Disconnected(key chain.PublicKey, now time.Time) {
 
 // watch looks for links that have stopped answering.
 func (s *Seeker) watch(now time.Time) {
-	for _, l := range s.held {
+	for _, l := range s.active {
 		if now.Sub(l.heard) > timing.HeartbeatOverdue {
 			s.lose(l)
 		}
@@ -106,7 +119,7 @@ func (s *Seeker) watch(now time.Time) {
 	}
 }
 
-func (s *Seeker) lose(l *link) {
+func (s *linkSet) lose(l *link) {
 	if l.state == answering {
 		l.state, s.lost = quiet, append(s.lost, l.Key)
 	}

@@ -16,7 +16,8 @@ import (
 //
 //   - A follower without an upstream takes the first node that accepts it.
 //   - One that is fed from afar or too deep climbs: it asks only at better places.
-//   - One that has been starved is wary: it peeks at leads before it asks any.
+//   - One that has been starved is wary: it peeks at leads before it asks any. To peek is
+//     to ask a node whom it feeds, without asking to be fed.
 const (
 	// maxPeeks bounds the dials of a wary search, as [timing.SearchEvery] does its time.
 	maxPeeks = 24
@@ -43,13 +44,15 @@ type request struct {
 	deadline time.Time
 }
 
-// wary reports whether to look for a node that feeds somebody. Near the top honest
-// nodes are full, so if some withhold, those are the ones that have room.
+// wary reports whether to look for a node that is known to feed somebody. A follower without an
+// upstream is wary if its last one withheld blocks and none has fed it since. One with a near upstream
+// is wary for [timing.ShunFor] after it was starved. Near the top honest nodes are full, so if some
+// withhold, those are the ones that have room.
 func (s *Seeker) wary(now time.Time) bool {
 	if s.upstream == nil {
-		return s.service.duped && s.service.starving()
+		return s.delivery.withheld && s.delivery.starving()
 	}
-	return !s.upstream.far && now.Sub(s.service.starvedAt) < timing.ShunFor
+	return !s.upstream.far && now.Sub(s.delivery.starvedAt) < timing.ShunFor
 }
 
 // search takes the next step, while the upstream, if there is one, goes on feeding us.
@@ -94,7 +97,7 @@ func (s *Seeker) beginSearch(now time.Time) {
 func (s *Seeker) addOtherRoots() {
 	for _, i := range s.rand.Perm(len(s.known)) {
 		if l := s.known[i]; !l.far && !l.standby && len(s.leads) < waryRoots {
-			s.leads = append(s.leads, lead{link: l, onlyPeek: true})
+			s.leads = append(s.leads, lead{link: l, peekOnly: true})
 		}
 	}
 }
@@ -113,8 +116,8 @@ func (s *Seeker) dialLead(now time.Time) {
 	if !ok {
 		return
 	}
-	l := cmp.Or(find(s.held, next.Key), find(s.known, next.Key), next.link)
-	s.asking = request{to: s.hold(l, now), depth: next.depth, peek: s.peeksAt(next), deadline: now.Add(timing.FollowReplyWait)}
+	l := cmp.Or(find(s.active, next.Key), find(s.known, next.Key), next.link)
+	s.asking = request{to: s.dial(l, now), depth: next.depth, peek: s.peeksAt(next), deadline: now.Add(timing.FollowReplyWait)}
 	if s.asking.peek {
 		s.peeks--
 	}
@@ -146,13 +149,13 @@ func (s *Seeker) peeked(r request, children []wire.Contact) {
 	}
 	// No node's word counts for itself.
 	for i, above := range s.leads {
-		if above.repute == unproven && slices.Contains(l.lineage, above.Key) && above.Key != l.Key {
-			s.leads[i].repute = vouched
+		if above.standing == unproven && slices.Contains(l.lineage, above.Key) && above.Key != l.Key {
+			s.leads[i].standing = vouched
 		}
 	}
 	room := hasRoom(l.lineage, len(children), s.self.Key)
 	if room {
-		s.leads = append(s.leads, lead{link: l, depth: r.depth, repute: unproven})
+		s.leads = append(s.leads, lead{link: l, depth: r.depth, standing: unproven})
 	}
 	s.addChildren(r, children, room)
 }

@@ -19,26 +19,19 @@ const goodDepth = 3
 //	links.go     which peers are connected, and which of them answer
 //	standbys.go  which contacts to keep
 //	seeker.go    when to leave an upstream
-//	service.go   how well it has fed us
+//	delivery.go  how well it has fed us
 //	search.go    the search for another, down the trees under those contacts
 //	leads.go     whom that search asks next
 type Seeker struct {
-	self wire.Contact
-	net  Links
+	linkSet
 	rand *rand.Rand
 
-	known    []*link                          // the contacts
-	held     []*link                          // those that we dial
-	sessions map[chain.PublicKey]wire.Contact // as each handshake showed it
-	lost     []chain.PublicKey                // since the last Step
-
-	scouted, roamed time.Time // when we last tried further standbys, and last swapped one
-	tips            [2]uint64 // ours at the last two samples, the older first
-	sampled         time.Time
+	tips    [2]uint64 // ours at the last two samples, the older first
+	sampled time.Time
 
 	upstream *link
 	rooted   time.Time // when its lineage last led to a validator
-	service  service
+	delivery delivery
 	shunned  map[chain.PublicKey]time.Time // since when
 
 	searchState
@@ -46,7 +39,7 @@ type Seeker struct {
 
 // NewSeeker returns a Seeker that starts from at least one contact, usually all the validators.
 func NewSeeker(self wire.Contact, contacts []wire.Contact, net Links, random *rand.Rand) *Seeker {
-	s := &Seeker{self: self, net: net, rand: random, sessions: map[chain.PublicKey]wire.Contact{}, shunned: map[chain.PublicKey]time.Time{}}
+	s := &Seeker{linkSet: linkSet{self: self, net: net, sessions: map[chain.PublicKey]wire.Contact{}}, rand: random, shunned: map[chain.PublicKey]time.Time{}}
 	for _, i := range random.Perm(len(contacts)) {
 		s.known = append(s.known, s.newLink(contacts[i]))
 	}
@@ -87,7 +80,7 @@ func (s *Seeker) Upstream() (wire.Contact, bool) {
 // Lineage returns the nodes through which we are fed, and last ourselves.
 // It is empty while blocks do not come that way, so that nobody joins us meanwhile.
 func (s *Seeker) Lineage(now time.Time) []chain.PublicKey {
-	if s.upstream == nil || !s.upstream.claimsFed() || now.Sub(s.service.fetchedAt) < timing.LinkSilence {
+	if s.upstream == nil || !s.upstream.claimsFed() || now.Sub(s.delivery.fetchedAt) < timing.LinkSilence {
 		return nil
 	}
 	return append(slices.Clone(s.upstream.lineage), s.self.Key)
@@ -95,7 +88,7 @@ func (s *Seeker) Lineage(now time.Time) []chain.PublicKey {
 
 // Heartbeat notes a sign of life, and leaves an upstream that we turn out to feed.
 func (s *Seeker) Heartbeat(from chain.PublicKey, m *wire.Heartbeat, now time.Time) {
-	l := find(s.held, from)
+	l := find(s.active, from)
 	if l == nil {
 		return
 	}
@@ -117,19 +110,19 @@ func (s *Seeker) Heartbeat(from chain.PublicKey, m *wire.Heartbeat, now time.Tim
 }
 
 // Excuse notes that the stream under way cannot be expected whole, because we are still catching up.
-func (s *Seeker) Excuse(now time.Time) { s.service.excuse(now) }
+func (s *Seeker) Excuse(now time.Time) { s.delivery.excuse(now) }
 
 // Committed notes whether a block near the tip came from the upstream or had to be fetched.
 func (s *Seeker) Committed(fed bool, now time.Time) {
-	s.service.noteBlock(fed, now)
+	s.delivery.noteBlock(fed, now)
 	if s.upstream == nil {
 		return
 	}
 	wellPlaced := !s.upstream.far && len(s.upstream.lineage) <= goodDepth
 	switch {
-	case s.service.misses >= maxMisses:
+	case s.delivery.misses >= maxMisses:
 		if s.upstream.state == answering {
-			s.service.noteStarvedBy(s.upstream, now)
+			s.delivery.noteStarvedBy(s.upstream, now)
 		}
 		s.shun(s.upstream, now)
 	case !wellPlaced && now.After(s.nextSearch): // Just after a commit, a move is furthest from the next.
@@ -144,7 +137,7 @@ func (s *Seeker) join(l *link, now time.Time) {
 		s.leave(s.upstream)
 	}
 	s.upstream, s.rooted, s.leads = l, now, nil
-	s.service.begin(now)
+	s.delivery.begin(now)
 	s.climbWait = timing.FirstClimb
 	s.planClimb(now)
 }

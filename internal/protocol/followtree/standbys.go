@@ -42,23 +42,23 @@ func (s *Seeker) Outlet(now time.Time) (chain.PublicKey, bool) {
 }
 
 // Disappointed notes that a post handed to a peer came to nothing.
-func (s *Seeker) Disappointed(key chain.PublicKey, now time.Time) {
-	if l := find(s.held, key); l != nil {
+func (s *linkSet) Disappointed(key chain.PublicKey, now time.Time) {
+	if l := find(s.active, key); l != nil {
 		l.failed = now
 	}
 }
 
 // Roam is for a follower that gets nowhere: its few links may be alive and yet
 // lack or withhold what it needs. It has the oldest standby replaced.
-func (s *Seeker) Roam(now time.Time) {
+func (s *linkSet) Roam(now time.Time) {
 	if links := s.answering(now); len(links) > 0 && now.Sub(s.roamed) > timing.RoamEvery {
 		slices.MinFunc(links, func(a, b *link) int { return a.dialed.Compare(b.dialed) }).failed = now
 	}
 }
 
 // answering returns the standbys that can be relied on, the best first.
-func (s *Seeker) answering(now time.Time) (links []*link) {
-	for _, l := range s.held {
+func (s *linkSet) answering(now time.Time) (links []*link) {
+	for _, l := range s.active {
 		if l.standby && l.state == answering {
 			links = append(links, l)
 		}
@@ -69,7 +69,7 @@ func (s *Seeker) answering(now time.Time) (links []*link) {
 
 // keepStandbys dials contacts that would be better than a standby, and gives
 // that one up only when they answer.
-func (s *Seeker) keepStandbys(now time.Time) {
+func (s *linkSet) keepStandbys(now time.Time) {
 	links := s.answering(now)
 	for len(links) > standbys {
 		links[len(links)-1].standby, links = false, links[:len(links)-1]
@@ -96,27 +96,27 @@ func (s *Seeker) keepStandbys(now time.Time) {
 }
 
 // dialBetter dials the best other contact, unless enough standbys are as good.
-func (s *Seeker) dialBetter(now time.Time) bool {
+func (s *linkSet) dialBetter(now time.Time) bool {
 	best := s.spare(func(a, b *link) int { return compareStandbys(a, b, now) })
 	if best == nil {
 		return false
 	}
 	asGood := 0
-	for _, l := range s.held {
+	for _, l := range s.active {
 		if l.standby && l.state != quiet && compareStandbys(l, best, now) <= 0 {
 			asGood++
 		}
 	}
 	if asGood < standbys {
-		s.hold(best, now).standby = true
+		s.dial(best, now).standby = true
 	}
 	return best.standby
 }
 
-func (s *Seeker) scout(now time.Time) {
+func (s *linkSet) scout(now time.Time) {
 	for _, far := range []bool{false, true} {
 		if l := s.spare(func(a, b *link) int { return falseFirst(a.far != far, b.far != far) }); l != nil {
-			s.hold(l, now).standby = true
+			s.dial(l, now).standby = true
 		}
 	}
 	s.scouted = now
@@ -124,7 +124,7 @@ func (s *Seeker) scout(now time.Time) {
 
 // spare returns the first in some order of the contacts that are not standbys,
 // or nil. Equals take turns.
-func (s *Seeker) spare(order func(a, b *link) int) (first *link) {
+func (s *linkSet) spare(order func(a, b *link) int) (first *link) {
 	for _, l := range s.known {
 		if !l.standby && (first == nil || cmp.Or(order(l, first), l.dialed.Compare(first.dialed)) < 0) {
 			first = l
