@@ -20,6 +20,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [peer-port.md](peer-port.md) | How does a member get past strangers at the peer port? |
 | [overload.md](overload.md) | Who is served when too much is posted? |
 | **One node** | |
+| [layout.md](layout.md) | How was the replica split into parts, with no change of behaviour? |
 | [node.md](node.md) | How is its one loop kept free? |
 | [store.md](store.md) | How are 66 GB a day written? |
 | [retention.md](retention.md) | How are they deleted, under readers and crashes? |
