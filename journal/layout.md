@@ -34,11 +34,11 @@ Only this layout was built. These were the choices within it:
 
 The simulator can write a trace of a run: every message delivered, every event and every fault, each with its time to the microsecond.
 A throwaway test called `sim.Run` for the seeds 1 to 2,000 with a SHA-256 as the trace's writer, and printed each hash and whether the run passed.
-It was built at 903635e and again after the split, and the two lists were the same: 2,000 different hashes, all of runs that passed. One
+It was built at 903635e and again with only the split on top of that, and the two lists were the same: 2,000 different hashes, all of runs that passed. One
 random number drawn out of turn, or one message sent in another order, would have changed a trace from there on.
 The traces do not cover log lines, or the text of the status in a run that passes.
 
-Nine of the 26 planted bugs were in code that moved, and were made again there.
+Ten of the 26 planted bugs were in code that moved, and were made again there.
 
 ## What is left
 
