@@ -78,7 +78,7 @@ What remains would need a limit on the timeouts, and the argument for progress r
 | The retry window | A blob from the future would have been a repeat for 19 days, even after it was pruned. It uses `elapsed` |
 | A segment's age | After time went back, no segment would have ended by age. It uses `elapsed` |
 | A read at a node that is not live | A fast clock alone made it refuse every blob with 503. Now the blocks that it knows of, and its monotonic wait for more, must add up too |
-| 404 | A node whose clock was an hour slow denied a new blob if it lagged by a few blocks. It now trusts no tip from the future, and goes by the later of its two clocks |
+| 404 | A node whose clock was an hour slow denied a new blob if it lagged by a few blocks. It now trusts no tip from the future, and goes by the later of its two clocks. Our first version read the clock again at each block, so a correction during the read made old blocks look new; it now counts from the arrival |
 | `Cache-Control` | A slow clock let a cache keep a blob for longer than a window. One window is now the limit |
 | The Go client | It timed a stream of blocks by their dates, and now does by `elapsed`. It still needs its own clock to refuse an old receipt, and now says so |
 | Holding posts back, a receipt from a synced block | They use the node's time, so a step does not reach them. [promises.md](../docs/promises.md#wrong-clocks) has what a wrong start costs |

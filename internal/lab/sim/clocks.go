@@ -112,13 +112,13 @@ const readPatience = 5 * time.Second
 func (c *clients) readByHash(p *process, commitment chain.Hash) {
 	w, g := c.world, c.world.chain.Genesis
 	read := audit.Read{Began: w.clock(), Node: p.String(), Commitment: commitment, Answer: audit.NotFound, SlowClock: p.lagsLikeItsClock()}
-	horizon := p.readClock().Horizon(g, p.store.Bounds().Tip.Time)
+	horizon := p.readClock().Horizon(g, p.tipTime())
 	p.readers = append(p.readers, func() (done bool) {
 		_, found, err := p.store.Newest(commitment)
 		if found || err != nil || w.clock().Sub(read.Began) > readPatience {
 			return true
 		}
-		if !p.readClock().Passed(g, horizon, p.tipTime()) {
+		if !horizon.Passed(p.tipTime(), w.clock().Sub(read.Began)) {
 			return false
 		}
 		read.Ended = w.clock()

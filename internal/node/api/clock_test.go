@@ -19,12 +19,14 @@ type onlyAClock struct{ api.Backend }
 func (onlyAClock) Clock() clock.Reading { return clock.Reading{Time: chain.TimeOf(time.Now())} }
 
 // The node believes that it is live, but gets each block three seconds late.
+// Its wall clock is off from its time by step when the read arrives, and by later after that.
 func TestNoWrongClockLetsALaggingNodeDenyABlob(t *testing.T) {
 	const lag = 3
-	for name, c := range map[string]struct{ skew, step time.Duration }{
-		"its clock is an hour slow":                     {-time.Hour, 0},
-		"its wall clock has stepped back by the lag":    {0, -lag * time.Second},
-		"its wall clock was slow, and is now corrected": {-lag * time.Second, lag * time.Second},
+	for name, c := range map[string]struct{ skew, step, later time.Duration }{
+		"its clock is an hour slow":                     {-time.Hour, 0, 0},
+		"its slow clock is corrected during the read":   {-time.Hour, 0, time.Hour},
+		"its wall clock has stepped back by the lag":    {0, -lag * time.Second, -lag * time.Second},
+		"its wall clock was slow, and is now corrected": {-lag * time.Second, lag * time.Second, lag * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, n *apitest.Network) {
@@ -40,6 +42,7 @@ func TestNoWrongClockLetsALaggingNodeDenyABlob(t *testing.T) {
 					defer close(fed)
 					for _, b := range blocks[len(blocks)-lag-1:] {
 						time.Sleep(time.Second / 2)
+						late.SetClock(c.skew, c.later)
 						late.Deliver(b)
 						time.Sleep(time.Second / 2)
 					}

@@ -102,7 +102,7 @@ func expired(height, earliest uint64) error {
 // place seen inside the window will do. Every other answer waits for the horizon.
 func (s *server) newest(ctx context.Context, commitment chain.Hash, anyCopy bool) (store.Placement, error) {
 	var place store.Placement
-	horizon := s.Backend.Clock().Horizon(s.Genesis, s.Store.Bounds().Tip.Time)
+	arrived, horizon := time.Now(), s.Backend.Clock().Horizon(s.Genesis, s.Store.Bounds().Tip.Time)
 	err := s.await(ctx, func(b store.Bounds) (bool, error) {
 		// The index is read after the bounds, so it covers at least their tip.
 		var found bool
@@ -112,7 +112,7 @@ func (s *server) newest(ctx context.Context, commitment chain.Hash, anyCopy bool
 		switch {
 		case err != nil:
 			return false, err
-		case !s.Backend.Clock().Passed(s.Genesis, horizon, b.Tip.Time):
+		case !horizon.Passed(b.Tip.Time, time.Since(arrived)):
 			return held && anyCopy, nil
 		case held:
 			return true, nil
