@@ -86,16 +86,17 @@ func (ts *Turns) Take(ctx context.Context, client Client, deadline time.Time) *T
 
 // End charges the client for the turn, and starts the next. Call it once.
 //
-// The client's share pays for all the time that nobody else could have the turn. If some of that
-// went uncharged, a flood could fill the turns and still seem to use less than a modest client.
-// Its limit pays only for the time that it worked.
+// The client's share also pays for the time between the grant and its start, when nobody else could have
+// the turn. Otherwise a flood of short turns could fill them all and still seem to use less than a modest
+// client. It pays at most a standard turn for that, because a longer delay comes from others' long turns.
 func (t *Turn) End() {
-	now, ts := time.Now(), t.turns
+	took, ts := min(time.Since(t.resumedAt), period), t.turns // A longer turn spanned a pause of the process.
+	delay := min(t.resumedAt.Sub(t.grantedAt), standardTurn)
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	e := ts.open(t.client)
-	e.add((min(now.Sub(t.grantedAt), period) + overhead).Microseconds()) // A longer turn spanned a pause of the process.
-	e.count += int(now.Sub(t.resumedAt) / standardTurn)
+	e.add((delay + took + overhead).Microseconds())
+	e.count += int(took / standardTurn)
 	ts.free++
 	ts.grant()
 }
