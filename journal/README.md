@@ -26,6 +26,8 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [retention.md](retention.md) | How are they deleted, under readers and crashes? |
 | [disk-errors.md](disk-errors.md) | What does it do when its disk fails or fills, or its files run out? |
 | [reads.md](reads.md) | When may it say 404? |
+| [pointers.md](pointers.md) | What does a rollup's pointer mean? |
+| [api-limits.md](api-limits.md) | How is its API divided among strangers? |
 | [explorer.md](explorer.md) | Why is the explorer an ordinary client? |
 | **Speed and scale** | |
 | [measuring.md](measuring.md) | How much of a p99 is the engine's? |

@@ -1,0 +1,62 @@
+# Dividing the API among strangers
+
+2027-01-05
+
+## The problem
+
+Each kind of request had a bound of its own, filled first come, first served. That bounded memory, but an independent review showed that it also told a stranger what to fill.
+Four connections that declared a body and never sent it blocked `/metrics`, two addresses blocked reads, four took every stream of events, and 64 locked out token holders.
+A list of 1,000 receipts counted as one read, so one address could keep two cores busy: posts went from 1.2 to 4.0 s and reads from 4 ms to 2.1 s.
+
+The long runs missed it because test networks turn the limits for one address off, and their floods were of silent connections, which the node already evicted.
+One test even required that a hog get the next client refused: it checked that a bound held, and not who suffered.
+
+## The options
+
+| Option | Result |
+|---|---|
+| A limit for each address on each route | Not built. 64 addresses times any useful limit exceeds the bound, and every new route needs another |
+| A fixed reserve for tokens | Not built. A new connection has shown no token, so it needs a rule for strangers anyway |
+| A price list for routes | Not built. It is wrong on a slow disk or with large blocks |
+| One rule: whoever has the most gives way | Chosen. Package `fair` applies it to what is held by eviction, and to the processor by turns that are charged by their measured length |
+
+Clients form a tree: token holders and strangers, then networks, addresses and purposes. [api.md](../docs/api.md#limits) states the shares that follow. The bounds on waiting reads,
+streams and scrapes went, and so did `api.connections_per_client`: at a shared address it refused the token holder's new connection and kept the stranger's old ones.
+A client over its limit is made to wait rather than refused at once, because a refusal costs nearly as much as a small answer and invites the next request.
+
+## Measurements
+
+Four validators and a follower with two threads each, on loopback. 4,096 connections from 64 addresses flood the follower, reconnecting when closed. For 14 s another address makes
+43 posts with a token, 300 reads and 43 scrapes, each on a new connection. With 43 samples the p99 is the maximum. The 32-core machine had a load of 110 to 150 from other work, so take only the large differences seriously.
+The flood was a throwaway program.
+
+| Flood | `d4fbc82`: posts lost, slowest saved | Reads lost | Now: posts lost, slowest | Reads lost, p99 |
+|---|---|---|---|---|
+| None | 0, 1.02 s | 0 | 0, 1.03 s | 0, 13 ms |
+| Bodies that never come | all | all | 0, 0.99 s | 0, 9 ms |
+| Full pages of a list | 31, 9.4 s | 243 | 0, 1.09 and 1.02 s | 0, 670 and 282 ms |
+| Events from the first block | 3, 8.0 s | 20 | 0, 1.02 s | 0, 52 ms |
+| Unknown routes, pipelined | 25, 9.3 s | 175 | 0, 0.99 s | 0, 176 ms |
+
+The rows for no flood, bodies and events came before the last change below. One address that asks for lists now gets 0.56 cores and not 1.99, and the p99 of posts is 1.18 s and not 4.02.
+Peak memory under these floods is 185 to 295 MB, against 241 before: it follows the number of connections, which did not change.
+
+## Wrong guesses
+
+- **Half of the processors for reads** (`5f75c25`) seemed prudent. It made `BenchmarkReads` take 53 to 65 µs a read, against 39 to 48 before. With a turn for each processor it takes
+  40 to 53, and FileServer 28 to 35. Posts under a flood did not suffer, because what protects the node's loop is the small number of runnable goroutines, not idle cores.
+- **The node's memory is not all that a slow reader holds.** 4,096 of them, each with 100 requests pipelined, made the kernel queue 8 GB, and honest reads failed. With `TCP_NOTSENT_LOWAT` the figure was 0.3 GB.
+- **What a turn costs took three tries.** When only its length was charged, refused uploads in tiny chunks filled the turns with the work between them while seeming to use nothing, and
+  scrapes took 1.7 s or failed. When the wait for a processor was charged too (`48658be`), short reads paid for waiting behind long lists, and on a crowded machine up to half were refused.
+  Charging that wait to the previous holder hardly helped. Charging it up to half a millisecond passes both floods.
+
+## Siblings
+
+- TLS handshakes, refused requests, `OPTIONS *` and the draining of refused bodies were all work that nothing counted. Each now takes a turn.
+- A token's share was released with a 504, although the post stayed queued. It now counts until it is committed. The API is not told when the queue drops such a post, so it stops counting after 48 blocks.
+- A web page could post to a loopback node by pointing its own name at 127.0.0.1, since the browser then sees no foreign origin. Such a node now checks the `Host`, and so does the admin port.
+
+## What is left
+
+The link is not divided, so readers can still fill a node's uplink. Accepting a connection takes no turn: with 20,000 new connections a second, every request took 60 ms longer.
+A list is one long turn, so a flood of lists still delays reads by tens of milliseconds, and more on a crowded machine.
