@@ -34,8 +34,10 @@ func (s *Store) check(height uint64) error {
 	if _, err := s.genesis.CertifyCommit(proof); err != nil {
 		return s.fuse.corrupt(err)
 	}
-	_, err = s.blobs(h)
-	return err
+	if _, err = s.blobs(h); err != nil {
+		return err
+	}
+	return s.checkEntry(height)
 }
 
 func (s *Store) checkChain(h *chain.Header) error {

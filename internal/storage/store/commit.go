@@ -50,31 +50,41 @@ func (s *Store) persist(blocks []chain.Block, next state) error {
 	if err := s.segments.settle(); err != nil {
 		return err
 	}
+	full := s.segments.end.Offset >= uint64(s.options.SegmentBytes)
 	// Ending a segment by time too lets a trickle of blobs expire in whole files.
-	if s.segments.end.Offset >= uint64(s.options.SegmentBytes) || next.Tip.Elapsed-s.staged.started > s.grace() {
+	if full || next.Tip.Elapsed-s.staged.started > s.grace() {
 		if err := s.segments.roll(); err != nil {
 			return err
 		}
 	}
 
 	previous, changes := s.current.Load(), s.index.newBatch()
-	for _, b := range blocks {
-		l := layout{Floor: previous.Staging.Segment}
+	entries := make([]*entry, len(blocks))
+	for i, b := range blocks {
+		l := layout{Floor: previous.Staging.Segment, End: s.segments.end}
 		for _, blob := range b.Blobs() {
 			l.Blobs = append(l.Blobs, places[blob.Commitment()])
 		}
-		changes.setHeader(b.Header())
-		changes.set(key(tagCertificate, b.Header().Height), b.Certificate().Append(nil))
-		changes.set(key(tagLayout, b.Header().Height), l.encode())
+		changes.setBlock(b.Proof(), l)
+		entries[i] = newEntry(b.Proof(), l, next.Bounds)
 	}
 	// Readers see a batch before they see the bounds that go with it, so it
 	// deletes only what the previous bounds had already given up.
 	changes.deleteHeights(tagCertificate, previous.Swept, previous.Kept)
 	changes.deleteHeights(tagLayout, previous.Swept, previous.Kept)
-	next.Swept, next.Staging = previous.Kept, s.segments.end
+	next.Swept, next.Staging, next.Cataloged = previous.Kept, s.segments.end, s.catalog.syncedThrough()
 	if err := s.apply(changes, next); err != nil {
 		return err
 	}
 	s.staged.reset(next.Staging)
+	for _, e := range entries {
+		if err := s.catalog.write(e); err != nil {
+			return err
+		}
+	}
+	// Sync can fill several segments between two calls of SyncCatalog. See maxUndescribed.
+	if full && len(blocks) > 1 {
+		return s.catalog.sync()
+	}
 	return nil
 }

@@ -48,7 +48,7 @@ const workloadHeights = 130
 func newWorkload(c *history, seed uint64, inject func(*workload, errorfs.Op) error) *workload {
 	w := &workload{history: c, disk: vfs.NewCrashableMem(), dice: rand.New(rand.NewPCG(seed, 1))}
 	w.fs = errorfs.Wrap(w.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite || op.Kind == errorfs.OpFileClose || op.Kind == errorfs.OpFilePreallocate {
+		if !isWrite(op) {
 			return nil
 		}
 		return inject(w, op)

@@ -11,11 +11,12 @@ import (
 // Every key of the index is a tag and eight bytes, which is what its bloom
 // filters cover. A hint adds a height.
 const (
-	tagCertificate = 'c' // | height                                  → certificate
+	tagCertificate = 'c' // | height                                  → certificate, or nothing if it is lost
 	tagHeader      = 'h' // | height                                  → header
 	tagLayout      = 'l' // | height                                  → layout
 	tagNamespace   = 'n' // | SHA-256(namespace)[:8] | height
 	tagPost        = 'p' // | SHA-256(commitment, namespace)[:8] | ^height
+	tagRecord      = 'r' // | commitment                              → a layout with its place; only during a rebuild
 	tagState       = 's' // | sequence                                → state
 	tagCommitment  = 'x' // | commitment[:8] | ^height
 
@@ -25,6 +26,8 @@ const (
 func key(tag byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, prefixSize+8), tag), n)
 }
+
+func recordKey(c chain.Hash) []byte { return append([]byte{tagRecord}, c[:]...) }
 
 // A topic is something that blocks are looked up by. For each block that has
 // it, the index holds a hint. A hint is never believed without the header, so a
@@ -68,17 +71,23 @@ func (t topic) order(height uint64) uint64 {
 // location is where a record starts.
 type location struct{ Segment, Offset uint64 }
 
+func (l location) before(other location) bool {
+	return l.Segment < other.Segment || l.Segment == other.Segment && l.Offset < other.Offset
+}
+
 // layout says where the blobs of one block are.
 type layout struct {
 	// Floor is a segment below which neither this block nor any later one has a blob.
 	Floor uint64
+	// End is where the segments ended when the block was committed.
+	End   location
 	Blobs []location
 }
 
-// encode writes uvarints: floor | segment | offset | segment | offset ...
+// encode writes uvarints: the floor, then segment | offset for the end and for each blob.
 func (l layout) encode() []byte {
 	b := binary.AppendUvarint(nil, l.Floor)
-	for _, at := range l.Blobs {
+	for _, at := range append([]location{l.End}, l.Blobs...) {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, at.Segment), at.Offset)
 	}
 	return b
@@ -86,7 +95,7 @@ func (l layout) encode() []byte {
 
 func decodeLayout(data []byte) (layout, error) {
 	var numbers []uint64
-	for rest := data; len(rest) > 0 && len(numbers) <= 2*chain.MaxBlobsPerBlock; {
+	for rest := data; len(rest) > 0 && len(numbers) <= 2+2*chain.MaxBlobsPerBlock; {
 		n, size := binary.Uvarint(rest)
 		if size <= 0 {
 			break
@@ -94,10 +103,10 @@ func decodeLayout(data []byte) (layout, error) {
 		numbers, rest = append(numbers, n), rest[size:]
 	}
 	var l layout
-	if len(numbers) > 0 {
-		l.Floor = numbers[0]
+	if len(numbers) >= 3 {
+		l.Floor, l.End = numbers[0], location{numbers[1], numbers[2]}
 	}
-	for i := 1; i+1 < len(numbers); i += 2 {
+	for i := 3; i+1 < len(numbers); i += 2 {
 		l.Blobs = append(l.Blobs, location{numbers[i], numbers[i+1]})
 	}
 	if !bytes.Equal(l.encode(), data) {
@@ -121,6 +130,8 @@ type state struct {
 	Swept      uint64   // no certificate or layout is left below this height
 	Staging    location // records from here on belong to no committed block
 	Backfilled [maxSpans]span
+	Cataloged  uint64 // the catalog's entries through this height are durable
+	Rebuild    rebuildState
 }
 
 func (st *state) encode() []byte {

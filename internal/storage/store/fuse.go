@@ -64,7 +64,7 @@ func (f *fuse) corrupt(cause error) error {
 	if _, err := f.fs.Stat(f.dir); err != nil {
 		return f.readFailed(err) // Every file looks lost once its disk has been unmounted.
 	}
-	err := fmt.Errorf("%w: %w; check the disk, move %s away and start the node again, which will sync from its peers",
+	err := fmt.Errorf("%w: %w; keep the blobs: the node rebuilds the index from them once it meets this damage, or is started without %s/index",
 		ErrCorrupt, cause, f.dir)
 	if first := f.blow(err); !errors.Is(first, ErrCorrupt) {
 		return first

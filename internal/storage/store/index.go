@@ -36,7 +36,7 @@ const maxSublevels = 24
 // comparer orders keys bytewise. Its name is on disk, and versions the format.
 var comparer = func() *pebble.Comparer {
 	c := *pebble.DefaultComparer
-	c.Name = "barge.store.1"
+	c.Name = "barge.store.2"
 	c.Split = func(key []byte) int { return min(len(key), prefixSize) }
 	return &c
 }()
@@ -190,6 +190,18 @@ func (x *index) hints(t topic, from uint64, visit func(height uint64) (more bool
 	return x.explain(iter.Close())
 }
 
+// heights visits the heights from some height on that have a record of a tag, for as long as visit asks for more.
+func (x *index) heights(tag byte, from uint64, visit func(height uint64) (more bool)) error {
+	iter, err := x.db.NewIter(&pebble.IterOptions{LowerBound: key(tag, from), UpperBound: key(tag+1, 0)})
+	if err != nil {
+		return x.explain(err)
+	}
+	for more := iter.First(); more; {
+		more = visit(binary.BigEndian.Uint64(iter.Key()[1:])) && iter.Next()
+	}
+	return x.explain(iter.Close())
+}
+
 // loadState returns nil for a new index.
 //
 // Pebble takes some damage to its log or manifest for a torn write, and silently
@@ -234,6 +246,16 @@ func (b *batch) setHeader(h *chain.Header) {
 		b.set(t.hint(h.Height), nil)
 	}
 }
+
+// setBlock adds all that the index holds of a block that is kept.
+func (b *batch) setBlock(proof chain.Proof, l layout) {
+	b.setHeader(proof.Header)
+	b.set(key(tagCertificate, proof.Header.Height), proof.Certificate.Append(nil))
+	b.set(key(tagLayout, proof.Header.Height), l.encode())
+}
+
+// deleteTag removes all of a tag's records.
+func (b *batch) deleteTag(tag byte) { _ = b.changes.DeleteRange(key(tag, 0), key(tag+1, 0), nil) }
 
 // deleteHeights removes a tag's records for the heights in [from, to).
 func (b *batch) deleteHeights(tag byte, from, to uint64) {

@@ -22,6 +22,7 @@ func (s *Store) Header(height uint64) (*chain.Header, error) {
 }
 
 // Proof returns a header with its certificate, or [ErrPruned] below [Bounds.Kept].
+// It fails with [ErrDamaged] if a rebuild found no copy of the certificate.
 func (s *Store) Proof(height uint64) (chain.Proof, error) {
 	return read(s, func() (chain.Proof, error) { return s.proof(height) })
 }
@@ -135,9 +136,17 @@ func (s *Store) proof(height uint64) (chain.Proof, error) {
 	if err != nil {
 		return chain.Proof{}, err
 	}
-	c, err := getKept(s, tagCertificate, height, chain.DecodeCertificate)
+	c, err := getKept(s, tagCertificate, height, func(data []byte) (*chain.Certificate, error) {
+		if len(data) == 0 {
+			return nil, nil
+		}
+		return chain.DecodeCertificate(data)
+	})
 	if err != nil {
 		return chain.Proof{}, err
+	}
+	if c == nil {
+		return chain.Proof{}, fmt.Errorf("the certificate of block %d: %w, and lost with an earlier index", height, ErrDamaged)
 	}
 	return chain.Proof{Header: h, Certificate: c}, nil
 }

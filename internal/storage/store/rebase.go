@@ -39,7 +39,13 @@ func (s *Store) Backfill(headers []*chain.Header) error {
 		for _, h := range headers {
 			changes.setHeader(h)
 		}
-		return s.apply(changes, next)
+		if err := s.apply(changes, next); err != nil {
+			return err
+		}
+		if progress, _ := s.Rebuilding(); progress.Stage == FetchingHeaders {
+			return s.rebuild.Load().link(next)
+		}
+		return nil
 	})
 }
 

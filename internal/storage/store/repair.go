@@ -9,7 +9,7 @@ import (
 )
 
 // Repair puts back whichever blobs of a committed block are damaged or missing,
-// in their old places, durably. It does nothing for a block that has been pruned.
+// in their old places, durably, and its certificate if that is lost. It does nothing for a block that has been pruned.
 func (s *Store) Repair(b chain.Block) error {
 	return s.write(&s.writing, func() error {
 		if b.IsZero() {
@@ -28,7 +28,18 @@ func (s *Store) Repair(b chain.Block) error {
 		} else if err != nil {
 			return err
 		}
-		return s.mend(places, b.Blobs())
+		if err := s.mend(places, b.Blobs()); err != nil {
+			return err
+		}
+		if _, err = s.proof(h.Height); errors.Is(err, ErrDamaged) {
+			changes := s.index.newBatch()
+			changes.set(key(tagCertificate, h.Height), b.Certificate().Append(nil))
+			err = s.apply(changes, *s.current.Load())
+		}
+		if err != nil {
+			return err
+		}
+		return s.mendEntry(h.Height)
 	})
 }
 

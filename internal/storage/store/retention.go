@@ -63,12 +63,15 @@ func firstNot(low, high uint64, expired func(height uint64) (bool, error)) (uint
 
 // Prune unlinks the segments that only blocks below [Bounds.Kept] refer to.
 // Commits have already given those up, durably, so it changes no answer and
-// blocks no other call.
+// blocks no other call. The catalog's files go with them.
 func (s *Store) Prune() error {
 	return s.write(&s.pruning, func() error {
 		bounds := s.Bounds()
 		if bounds.Tip.Height == 0 {
 			return nil
+		}
+		if err := s.catalog.prune(bounds.Kept); err != nil {
+			return err
 		}
 		l, err := s.layout(bounds.Kept)
 		for errors.Is(err, ErrPruned) { // Commits overtook us.

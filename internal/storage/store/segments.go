@@ -67,18 +67,50 @@ type segments struct {
 }
 
 func (s *segments) path(segment uint64) string {
-	return s.fs.PathJoin(s.dir, fmt.Sprintf("%010d%s", segment, segmentSuffix))
+	return numberedPath(s.fs, s.dir, segment, segmentSuffix)
+}
+
+func numberedPath(fs vfs.FS, dir string, number uint64, suffix string) string {
+	return fs.PathJoin(dir, fmt.Sprintf("%010d%s", number, suffix))
 }
 
 // list returns the numbers of the segments, in order.
 func (s *segments) list() ([]uint64, error) {
-	names, err := s.fs.List(s.dir)
+	numbers, err := listNumbered(s.fs, s.dir, segmentSuffix)
 	if err != nil {
 		return nil, s.fuse.readFailed(err)
 	}
+	return numbers, nil
+}
+
+// bytesFrom returns how many bytes the segments have from a location on.
+func (s *segments) bytesFrom(from location) (int64, error) {
+	numbers, err := s.list()
+	var bytes int64
+	for _, n := range numbers {
+		if n < from.Segment {
+			continue
+		}
+		info, err := s.fs.Stat(s.path(n))
+		if err != nil {
+			return 0, s.fuse.readFailed(err)
+		}
+		if bytes += info.Size(); n == from.Segment {
+			bytes -= min(info.Size(), int64(from.Offset))
+		}
+	}
+	return bytes, err
+}
+
+// listNumbered is the inverse of [numberedPath] for all the files of a folder, in order.
+func listNumbered(fs vfs.FS, dir, suffix string) ([]uint64, error) {
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
 	var numbers []uint64
 	for _, name := range names {
-		digits, ok := strings.CutSuffix(name, segmentSuffix)
+		digits, ok := strings.CutSuffix(name, suffix)
 		if n, err := strconv.ParseUint(digits, 10, 63); ok && err == nil {
 			numbers = append(numbers, n)
 		}
@@ -250,11 +282,15 @@ func (s *segments) flush(segment uint64) error {
 }
 
 func (s *segments) change(segment uint64, f func(vfs.File) error) error {
-	file, err := s.fs.OpenReadWrite(s.path(segment), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(f(file), file.Close())
+	return s.fuse.writeFailed(changeFile(s.fs, s.path(segment), f))
+}
+
+func changeFile(fs vfs.FS, path string, f func(vfs.File) error) error {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
 	}
-	return s.fuse.writeFailed(err)
+	return errors.Join(f(file), file.Close())
 }
 
 // remove unlinks the segments in [from, to). If a crash brings one back, the

@@ -81,6 +81,9 @@ func (s *Store) Stage(blobs ...chain.Blob) error {
 
 // stage returns where each blob is, by its commitment.
 func (s *Store) stage(blobs []chain.Blob) (map[chain.Hash]location, error) {
+	if s.rebuild.Load() != nil {
+		return nil, ErrRebuilding
+	}
 	places := make(map[chain.Hash]location, len(blobs))
 	var fresh []chain.Blob
 	for _, b := range blobs {

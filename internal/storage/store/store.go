@@ -6,6 +6,9 @@
 // after its blobs are durable. Readers look no further than [Store.Bounds],
 // which moves only after that, so they never see what a crash could take back.
 //
+// A catalog beside the segments repeats what the index says of each block that
+// is held, so that a lost or damaged index can be rebuilt: see rebuild.go.
+//
 // docs/storage.md has the formats.
 package store
 
@@ -81,7 +84,9 @@ type Store struct {
 	fuse     *fuse
 	index    *index
 	segments *segments
+	catalog  *catalog
 	current  atomic.Pointer[state]
+	rebuild  atomic.Pointer[rebuilder] // nil unless the index is being rebuilt
 
 	open   sync.RWMutex // shared by every call, so that Close waits for them
 	closed bool
@@ -95,6 +100,8 @@ type Store struct {
 
 // Open opens the store in dir, or creates it. It prunes what has expired under
 // these options, even if the disk is too full for any write until it has.
+// If it finds blocks and no index, the store needs [Store.StepRebuild] for as
+// long as it is [Store.Rebuilding].
 func Open(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*Store, error) {
 	s, err := openWritable(fs, dir, g, options)
 	if errors.Is(err, diskerr.ErrFull) {
@@ -114,7 +121,7 @@ func openWritable(fs vfs.FS, dir string, g *chain.Genesis, options Options) (*St
 	if err := s.load(fs, dir, false); err != nil {
 		return nil, err
 	}
-	if err := s.resume(); err != nil {
+	if err := s.start(); err != nil {
 		_ = s.Close() // It can only repeat the failure.
 		return nil, err
 	}
@@ -128,6 +135,7 @@ func newStore(fs vfs.FS, dir string, g *chain.Genesis, options Options) *Store {
 	return &Store{
 		genesis: g, options: options, fuse: fuse,
 		segments: &segments{fs: fs, dir: fs.PathJoin(dir, "blobs"), fuse: fuse},
+		catalog:  newCatalog(fs, fs.PathJoin(dir, "blobs"), fuse, g),
 	}
 }
 
@@ -145,6 +153,13 @@ func (s *Store) load(fs vfs.FS, dir string, readOnly bool) (err error) {
 		err = fmt.Errorf("%w: %s was made for genesis %s, not %s; use that genesis file, or another home",
 			ErrOtherChain, dir, st.Genesis, s.genesis.Hash())
 	}
+	switch {
+	case err != nil:
+	case st.Rebuild == rebuildState{} && (st.Sequence > 0 || readOnly):
+		err = s.catalog.checkTip(st.Tip.Height)
+	case readOnly:
+		err = fmt.Errorf("%w: start the node, and let it finish", ErrRebuilding)
+	}
 	if err != nil {
 		_ = s.index.close() // The first error says more.
 		return err
@@ -153,11 +168,30 @@ func (s *Store) load(fs vfs.FS, dir string, readOnly bool) (err error) {
 	return nil
 }
 
-// resume makes a loaded store ready for writing.
+// start makes a loaded store ready for writing, or for the rest of its rebuild.
+func (s *Store) start() error {
+	if s.current.Load().Sequence == 0 {
+		if err := s.claim(); err != nil {
+			return err
+		}
+	}
+	if s.current.Load().Rebuild != (rebuildState{}) {
+		s.resumeRebuild()
+		return nil
+	}
+	return s.resume()
+}
+
+// resume makes a store whose index is whole ready for writing.
 func (s *Store) resume() error {
 	st := *s.current.Load()
-	if st.Sequence == 0 { // Claim a new store for this genesis.
-		if err := s.apply(s.index.newBatch(), st); err != nil {
+	if err := s.removeDiscarded(); err != nil {
+		return err
+	}
+	// Later entries may exist only in the page cache, like the records in recoverStaged.
+	s.catalog.resume(st.Cataloged)
+	for height := max(st.Cataloged+1, st.Kept); height <= st.Tip.Height; height++ {
+		if err := s.copyEntry(height); err != nil {
 			return err
 		}
 	}
@@ -185,7 +219,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.closed = true
-	err := errors.Join(s.segments.roll(), s.index.close())
+	err := errors.Join(s.segments.roll(), s.catalog.close(), s.index.close())
 	return cmp.Or(s.fuse.err(), err)
 }
 

@@ -125,7 +125,7 @@ func TestAnUnknownFormatIsNotDamage(t *testing.T) {
 		"the store's": func(fs vfs.FS, index string) {
 			newer := *comparer
 			newer.Name = "barge.store.99"
-			db, err := pebble.Open(index, &pebble.Options{FS: fs, Comparer: &newer, Logger: pebbleLogger{newStore(fs, "", nil, Options{}).fuse}})
+			db, err := pebble.Open(index, &pebble.Options{FS: fs, Comparer: &newer, Logger: pebbleLogger{newStore(fs, "", newHistory(1).Genesis, Options{}).fuse}})
 			ok(t, err)
 			ok(t, db.Close())
 		},

@@ -1,0 +1,353 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+const (
+	catalogSuffix  = ".cat"
+	entriesPerFile = 1024
+)
+
+// catalog is a second copy of what the index says about each block that is
+// held. It lies beside the segments, and a lost index is rebuilt from it.
+//
+// An entry is written after its block's commit is durable, so it proves that
+// this node committed the block. The commit does not wait for an fsync of the
+// entry: [Store.SyncCatalog] syncs it, and [Open] writes it again if a crash came first.
+//
+// Every height has a slot of the same size, so damage to one entry hides no
+// other, and an entry can be mended in place.
+type catalog struct {
+	fs       vfs.FS
+	dir      string
+	fuse     *fuse
+	seed     uint32 // of the checksums, so that another chain's entries fail them
+	slotSize int
+
+	// Only the store's writer uses these.
+	file   vfs.File
+	number uint64 // of file
+
+	syncing sync.Mutex // held across an fsync, which writes do not wait for
+	oldest  uint64     // no file has a lower number; guarded by syncing
+
+	mu      sync.Mutex
+	dirty   []uint64 // the files with unsynced entries
+	unnamed bool     // the name of one of them may not be durable
+	written uint64   // the last height that was given an entry
+	synced  uint64   // the entries through this height are durable
+}
+
+// entry describes one committed block. Earliest and Kept are the store's bounds
+// with that block as the tip.
+type entry struct {
+	chain.Proof
+	layout         layout
+	Earliest, Kept uint64
+}
+
+func newEntry(proof chain.Proof, l layout, b Bounds) *entry {
+	return &entry{proof, l, min(b.Earliest, proof.Header.Height), min(b.Kept, proof.Header.Height)}
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func newCatalog(fs vfs.FS, dir string, fuse *fuse, g *chain.Genesis) *catalog {
+	genesis := g.Hash()
+	c := &catalog{fs: fs, dir: dir, fuse: fuse, seed: crc32.Checksum(genesis[:], castagnoli)}
+	c.slotSize = len(c.encode(largestEntry(g)))
+	return c
+}
+
+// largestEntry is as long as an entry of this chain can be.
+func largestEntry(g *chain.Genesis) *entry {
+	const widest = ^uint64(0)
+	everyone, far := make(chain.Set, chain.MaxValidators/8), location{widest, widest}
+	ref := chain.BlobRef{Namespace: chain.Namespace(strings.Repeat("n", chain.MaxNamespaceLength))}
+	return &entry{
+		Proof: chain.Proof{
+			Header:      &chain.Header{ChainID: g.ChainID, Heard: everyone, Missed: everyone, Blobs: slices.Repeat([]chain.BlobRef{ref}, g.MaxBlobs)},
+			Certificate: &chain.Certificate{Signers: everyone, Signatures: make([]chain.Signature, len(g.Validators))},
+		},
+		layout: layout{Floor: widest, End: far, Blobs: slices.Repeat([]location{far}, g.MaxBlobs)},
+	}
+}
+
+// entryHead is the start of an entry. The header, the certificate and the layout follow it.
+type entryHead struct {
+	Checksum       uint32 // of all that follows it
+	Earliest, Kept uint64
+	Sizes          [3]uint32
+}
+
+func (c *catalog) encode(e *entry) []byte {
+	header, certificate, places := e.Header.Append(nil), e.Certificate.Append(nil), e.layout.encode()
+	head := entryHead{0, e.Earliest, e.Kept, [3]uint32{uint32(len(header)), uint32(len(certificate)), uint32(len(places))}}
+	data, _ := binary.Append(nil, binary.BigEndian, head) // It fails only for types of no fixed size.
+	data = slices.Concat(data, header, certificate, places)
+	binary.BigEndian.PutUint32(data, crc32.Update(c.seed, castagnoli, data[4:]))
+	return data
+}
+
+// decode returns nil unless a slot starts with an intact entry.
+func (c *catalog) decode(slot []byte) *entry {
+	var head entryHead
+	end, err := binary.Decode(slot, binary.BigEndian, &head)
+	if err != nil {
+		return nil
+	}
+	var parts [3][]byte
+	for i, size := range head.Sizes {
+		if int64(size) > int64(len(slot)-end) {
+			return nil
+		}
+		parts[i], end = slot[end:end+int(size)], end+int(size)
+	}
+	if head.Checksum != crc32.Update(c.seed, castagnoli, slot[4:end]) {
+		return nil
+	}
+	header, errHeader := chain.DecodeHeader(parts[0])
+	certificate, errCertificate := chain.DecodeCertificate(parts[1])
+	places, errLayout := decodeLayout(parts[2])
+	if errors.Join(errHeader, errCertificate, errLayout) != nil {
+		return nil
+	}
+	return &entry{chain.Proof{Header: header, Certificate: certificate}, places, head.Earliest, head.Kept}
+}
+
+func (c *catalog) path(number uint64) string {
+	return numberedPath(c.fs, c.dir, number, catalogSuffix)
+}
+
+func (c *catalog) offset(height uint64) int64 {
+	return int64(height%entriesPerFile) * int64(c.slotSize)
+}
+
+// read returns the entry of a height, or nil if it is missing or damaged.
+func (c *catalog) read(height uint64) (*entry, error) {
+	slot := make([]byte, c.slotSize)
+	file, err := c.fs.Open(c.path(height / entriesPerFile))
+	if err == nil {
+		var n int
+		if n, err = file.ReadAt(slot, c.offset(height)); errors.Is(err, io.EOF) {
+			slot, err = slot[:n], nil // The last entry of a file does not fill its slot.
+		}
+		err = errors.Join(err, file.Close())
+	}
+	if diskerr.Is(err) {
+		return nil, c.fuse.readFailed(err)
+	}
+	if e := c.decode(slot); e != nil && e.Header.Height == height {
+		return e, nil
+	}
+	return nil, nil
+}
+
+// last returns the highest intact entry above a height, or nil if there is none.
+func (c *catalog) last(above uint64) (*entry, error) {
+	numbers, err := listNumbered(c.fs, c.dir, catalogSuffix)
+	if err != nil {
+		return nil, c.fuse.readFailed(err)
+	}
+	for _, n := range slices.Backward(numbers) {
+		if n < above/entriesPerFile {
+			break
+		}
+		info, err := c.fs.Stat(c.path(n))
+		if err != nil {
+			return nil, c.fuse.readFailed(err)
+		}
+		first := n * entriesPerFile
+		for height := first + min(uint64(info.Size())/uint64(c.slotSize), entriesPerFile-1); height >= first && height > above; height-- {
+			if e, err := c.read(height); e != nil || err != nil {
+				return e, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// checkTip fails if the index ends before the catalog does. It has then lost
+// its last batches, or was restored from a backup without the blobs.
+func (c *catalog) checkTip(tip uint64) error {
+	e, err := c.last(tip)
+	if e != nil {
+		return c.fuse.corrupt(fmt.Errorf("it ends at block %d, but block %d was committed", tip, e.Header.Height))
+	}
+	return err
+}
+
+// resume notes the height through which an earlier run made the entries durable.
+func (c *catalog) resume(synced uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.synced = synced
+}
+
+// write puts an entry in its slot, without an fsync.
+func (c *catalog) write(e *entry) (err error) {
+	height, data := e.Header.Height, c.encode(e)
+	if len(data) > c.slotSize {
+		return fmt.Errorf("the catalog has %d bytes for block %d, which needs %d", c.slotSize, height, len(data))
+	}
+	opened := c.file == nil || c.number != height/entriesPerFile
+	if opened {
+		if err := c.closeFile(); err != nil {
+			return err
+		}
+		file, err := c.fs.OpenReadWrite(c.path(height/entriesPerFile), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return c.fuse.writeFailed(err)
+		}
+		c.file, c.number = file, height/entriesPerFile
+	}
+	if _, err := c.file.WriteAt(data, c.offset(height)); err != nil {
+		return c.fuse.writeFailed(err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Contains(c.dirty, c.number) {
+		c.dirty = append(c.dirty, c.number)
+	}
+	c.written, c.unnamed = max(c.written, height), c.unnamed || opened
+	return nil
+}
+
+// close syncs the entries, unless the store has failed and must change nothing more.
+func (c *catalog) close() error {
+	if err := c.closeFile(); err != nil || c.fuse.err() != nil {
+		return err
+	}
+	return c.sync()
+}
+
+func (c *catalog) closeFile() error {
+	file := c.file
+	if c.file = nil; file == nil {
+		return nil
+	}
+	return c.fuse.writeFailed(file.Close())
+}
+
+// syncedThrough returns the height through which the entries are known to be durable.
+func (c *catalog) syncedThrough() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.synced
+}
+
+// sync makes all the entries written so far durable.
+func (c *catalog) sync() error {
+	c.syncing.Lock()
+	defer c.syncing.Unlock()
+	c.mu.Lock()
+	dirty, unnamed, written := c.dirty, c.unnamed, c.written
+	c.dirty, c.unnamed = nil, false
+	c.mu.Unlock()
+
+	for _, n := range dirty {
+		if n >= c.oldest {
+			if err := changeFile(c.fs, c.path(n), vfs.File.SyncData); err != nil {
+				return c.fuse.writeFailed(err)
+			}
+		}
+	}
+	if unnamed {
+		if err := durable.SyncDir(c.fs, c.dir); err != nil {
+			return c.fuse.writeFailed(err)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.synced = max(c.synced, written)
+	return nil
+}
+
+// prune unlinks the files that have entries only below a height.
+func (c *catalog) prune(kept uint64) error {
+	c.syncing.Lock()
+	defer c.syncing.Unlock()
+	if kept/entriesPerFile <= c.oldest {
+		return nil
+	}
+	numbers, err := listNumbered(c.fs, c.dir, catalogSuffix)
+	if err != nil {
+		return c.fuse.readFailed(err)
+	}
+	c.oldest = kept / entriesPerFile
+	for _, n := range numbers {
+		if n >= c.oldest {
+			break
+		}
+		if err := c.fs.Remove(c.path(n)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return c.fuse.writeFailed(err)
+		}
+	}
+	return nil
+}
+
+// SyncCatalog makes the catalog durable, and no other call waits for it. A power
+// cut that also destroys the index takes the store back to the last such call,
+// so a node makes one every second.
+func (s *Store) SyncCatalog() error { return s.write(&s.pruning, s.catalog.sync) }
+
+// copyEntry writes the entry of a block from what the index holds of it. A block
+// that has been pruned, or whose certificate is lost, gets none.
+func (s *Store) copyEntry(height uint64) error {
+	proof, err := s.proof(height)
+	if errors.Is(err, ErrPruned) || errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	l, err := s.layout(height)
+	if err != nil {
+		return err
+	}
+	return s.catalog.write(newEntry(proof, l, s.Bounds()))
+}
+
+// checkEntry fails with [ErrDamaged] if a block lacks an entry that was once durable.
+func (s *Store) checkEntry(height uint64) error {
+	if height > s.current.Load().Cataloged {
+		return nil
+	}
+	if e, err := s.catalog.read(height); e != nil || err != nil {
+		return err
+	}
+	return cmp.Or(s.pruned(height), fmt.Errorf("the entry of block %d in %s: %w", height, s.catalog.path(height/entriesPerFile), ErrDamaged))
+}
+
+// MendCatalog writes a block's entry in the catalog again if it is damaged or
+// missing. The index has all that an entry needs, so this takes no peer.
+func (s *Store) MendCatalog(height uint64) error {
+	return s.write(&s.writing, func() error { return s.mendEntry(height) })
+}
+
+func (s *Store) mendEntry(height uint64) error {
+	// An entry that the disk cannot read is written again too, which may mend its sector.
+	if e, err := s.catalog.read(height); e != nil || err != nil && !Repairable(err) {
+		return err
+	}
+	// The file that is open may no longer be the one under its name.
+	if err := s.catalog.closeFile(); err != nil {
+		return err
+	}
+	return s.copyEntry(height)
+}

@@ -1,0 +1,167 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// locator gives a layout to the blocks whose entries in the catalog were damaged.
+// A peer has supplied their headers, and the hash chain shows that they were
+// committed. Their blobs are found by content, in the segments that lie between
+// the layouts on either side of the gap.
+//
+// Their certificates are lost, which counts as damage until a repair brings one.
+type locator struct {
+	store *Store
+
+	// The gap that is being filled. A restart reads its segments again.
+	last   uint64   // its last height, or zero between gaps
+	floor  uint64   // the first segment that can hold its blobs
+	end    location // its blobs lie before this
+	unread []uint64 // segments
+}
+
+// layoutsPerStep is how many layouts one step passes over in search of a gap.
+const layoutsPerStep = 64 << 10
+
+// step advances next.Rebuild.Located, or prepares to.
+func (l *locator) step(next state) error {
+	switch {
+	case l.last == 0:
+		return l.findGap(next)
+	case len(l.unread) > 0:
+		return l.readSegment(next)
+	}
+	return l.fill(next)
+}
+
+func (l *locator) findGap(next state) error {
+	s, st := l.store, &next.Rebuild
+	// The goal has a layout, so every gap ends below it.
+	from := st.Located
+	var after uint64
+	err := s.index.heights(tagLayout, from+1, func(height uint64) bool {
+		if after = height; height != st.Located+1 || height == st.Goal.Tip.Height {
+			return false
+		}
+		st.Located = height
+		return height-from < layoutsPerStep
+	})
+	if err != nil {
+		return err
+	}
+	if st.Located > from {
+		return s.apply(s.index.newBatch(), next)
+	}
+
+	var before layout
+	if from >= st.Goal.Kept {
+		if before, err = get(s.index, key(tagLayout, from), decodeLayout, nil); err != nil {
+			return err
+		}
+	}
+	above, err := get(s.index, key(tagLayout, after), decodeLayout, nil)
+	if err != nil {
+		return err
+	}
+	numbers, err := s.segments.list()
+	if err != nil {
+		return err
+	}
+	l.last, l.floor, l.end = after-1, before.Floor, above.End
+	for _, n := range numbers {
+		if n >= l.floor && (location{Segment: n}).before(l.end) {
+			l.unread = append(l.unread, n)
+		}
+	}
+	return nil
+}
+
+// readSegment notes where each record of the next segment is. The notes go into
+// the index, so that a gap of any length takes no more memory than a short one.
+func (l *locator) readSegment(next state) error {
+	const notesPerBatch = 8 << 10
+	s := l.store
+	changes, notes := s.index.newBatch(), 0
+	err := s.segments.scan(location{Segment: l.unread[0]}, func(at location, b chain.Blob) error {
+		if at.before(l.end) {
+			changes.set(recordKey(b.Commitment()), layout{Blobs: []location{at}}.encode())
+		}
+		if notes++; notes%notesPerBatch != 0 {
+			return nil
+		}
+		err := s.apply(changes, *s.current.Load())
+		changes = s.index.newBatch()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	l.unread = l.unread[1:]
+	next.Sequence = s.current.Load().Sequence
+	return s.apply(changes, next)
+}
+
+// fill writes the layouts of the gap's next blocks.
+func (l *locator) fill(next state) error {
+	s, st := l.store, &next.Rebuild
+	changes := s.index.newBatch()
+	var spare location // where the next blob that was not found will go
+	for end := min(st.Located+entriesPerStep, l.last); st.Located < end; st.Located++ {
+		h, err := s.index.header(st.Located + 1)
+		if err != nil {
+			return err
+		}
+		places := layout{Floor: l.floor, End: l.end}
+		for _, ref := range h.Blobs {
+			at, err := l.find(ref.Commitment)
+			if errors.Is(err, ErrNotFound) {
+				at, err = l.reserve(&next, &spare, ref.Size)
+			}
+			if err != nil {
+				return err
+			}
+			places.Blobs = append(places.Blobs, at)
+		}
+		changes.set(key(tagLayout, h.Height), places.encode())
+		changes.set(key(tagCertificate, h.Height), nil)
+	}
+	if st.Located == l.last {
+		l.last = 0
+	}
+	return s.apply(changes, next)
+}
+
+// find returns the last copy of a blob that was read, or ErrNotFound if the gap's segments have none.
+func (l *locator) find(c chain.Hash) (location, error) {
+	note, err := get(l.store.index, recordKey(c), decodeLayout, func() error { return ErrNotFound })
+	if err != nil {
+		return location{}, err
+	}
+	if note.Blobs[0].Segment < l.floor { // It was noted for an earlier gap, and will be pruned with that.
+		return location{}, ErrNotFound
+	}
+	return note.Blobs[0], nil
+}
+
+// reserve returns a place for a blob that is not on the disk, in a segment that does
+// not exist yet. The blob then reads as damaged, and a repair writes it there.
+func (l *locator) reserve(next *state, spare *location, size int) (location, error) {
+	if spare.Segment == 0 {
+		top, err := get(l.store.index, key(tagLayout, next.Rebuild.Goal.Tip.Height), decodeLayout, nil)
+		if err != nil {
+			return location{}, err
+		}
+		numbers, err := l.store.segments.list()
+		if err != nil {
+			return location{}, err
+		}
+		spare.Segment = slices.Max(append(numbers, top.End.Segment, next.Staging.Segment)) + 1
+		next.Staging = location{Segment: spare.Segment + 1}
+	}
+	at := *spare
+	spare.Offset += uint64(recordHeadSize + size)
+	return at, nil
+}

@@ -1,0 +1,277 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// A store that finds a catalog and no index rebuilds the index. It first copies
+// the catalog into it, then has its caller fetch the headers that the catalog
+// lacks, and then finds the blobs of any block whose entry was damaged.
+//
+// Until the last step the store shows the bounds of an empty chain, refuses
+// new blocks and changes no segment. Every step is one synced batch that also
+// records how far the rebuild has come, so a crash repeats one step at most.
+
+// ErrRebuilding is the answer to a call that needs the whole index while it is being rebuilt.
+var ErrRebuilding = errors.New("the store's index is being rebuilt")
+
+// Stage is what a rebuild is doing.
+type Stage string
+
+// The stages of a rebuild, in order.
+const (
+	ReadingCatalog  Stage = "catalog" // copying the entries of the blocks that are held
+	FetchingHeaders Stage = "headers" // waiting for [Store.Backfill]
+	LocatingBlobs   Stage = "blobs"   // looking for blocks that had no entry, and for their blobs
+)
+
+// Rebuild says how far a rebuild has come. The zero value means that none is under way.
+type Rebuild struct {
+	Stage  Stage
+	Height uint64 // the tip that the store will have
+	Left   uint64 // heights that this stage still has to pass
+	// Missing is the highest header that is needed from a peer, while FetchingHeaders.
+	Missing Link
+}
+
+// rebuildState is the durable part of a rebuild. It is zero if none is under way.
+type rebuildState struct {
+	Goal    Bounds
+	Copied  uint64 // the entries through this height have been read
+	Located uint64 // the blocks through this height have a layout
+}
+
+const (
+	// entriesPerStep bounds the memory of a step: 1.5 MB with 120 validators.
+	entriesPerStep = 256
+	// maxUndescribed is how many bytes of segments may follow the catalog's last
+	// entry. They are taken for staged blobs, which are soon forgotten. A power cut
+	// leaves a segment and a batch at most, so more means that catalog files are lost.
+	maxUndescribed = defaultSegmentBytes * 3 / 2
+
+	damagedIndex = "index.damaged"
+	unusedIndex  = "index.unused"
+)
+
+// DiscardIndex makes the next [Open] rebuild the index of a store that is closed.
+// It is for an index that gave [ErrCorrupt].
+//
+// The index is only set aside until the rebuild has finished. If one fault strikes
+// every node, these indexes have the last copies of the expired headers.
+func DiscardIndex(fs vfs.FS, dir string) error {
+	aside := fs.PathJoin(dir, damagedIndex)
+	if _, err := fs.Stat(aside); err == nil {
+		aside = fs.PathJoin(dir, unusedIndex) // That of an unfinished rebuild is worth less.
+	}
+	err := fs.RemoveAll(fs.PathJoin(dir, unusedIndex))
+	if err == nil {
+		if err = fs.Rename(fs.PathJoin(dir, "index"), aside); errors.Is(err, os.ErrNotExist) {
+			err = nil
+		}
+	}
+	// The witness goes last, because without it a damaged index could pass for a sound one.
+	if err == nil {
+		err = durable.SyncDir(fs, dir)
+	}
+	if err == nil {
+		err = removeIfExists(fs, fs.PathJoin(dir, "witness"))
+	}
+	if err == nil {
+		err = durable.SyncDir(fs, dir)
+	}
+	if err != nil {
+		return fmt.Errorf("%w in %s: %w", ErrWrite, dir, diskerr.Explain(err))
+	}
+	return nil
+}
+
+// Rebuilding returns the progress of the rebuild, if one is under way. It does not touch the disk.
+func (s *Store) Rebuilding() (Rebuild, bool) {
+	r := s.rebuild.Load()
+	if r == nil {
+		return Rebuild{}, false
+	}
+	return *r.progress.Load(), true
+}
+
+// StepRebuild does a bounded part of the rebuild: at most it reads one segment.
+// In the stage [FetchingHeaders] it does nothing, and [Store.Backfill] makes the progress.
+func (s *Store) StepRebuild() error {
+	return s.write(&s.writing, func() error {
+		if r := s.rebuild.Load(); r != nil {
+			return r.step()
+		}
+		return nil
+	})
+}
+
+// claim gives a new index its first state, which begins a rebuild if the catalog has any entry.
+func (s *Store) claim() error {
+	next, changes := *s.current.Load(), s.index.newBatch()
+	top, err := s.catalog.last(0)
+	if err != nil {
+		return err
+	}
+	var described location
+	if top != nil {
+		if _, err := s.genesis.CertifyCommit(top.Proof); err != nil {
+			return fmt.Errorf("cannot rebuild the index from the catalog in %s: %w", s.catalog.dir, err)
+		}
+		changes.setBlock(top.Proof, top.layout)
+		described = top.layout.End
+		next.Rebuild = rebuildState{Bounds{top.Header.Anchor(), top.Earliest, top.Kept}, top.Kept - 1, top.Kept - 1}
+	}
+	if bytes, err := s.segments.bytesFrom(described); err != nil {
+		return err
+	} else if bytes > maxUndescribed {
+		return fmt.Errorf("cannot rebuild the index: no catalog file (*%s) of this chain describes the %d MB of blobs from %s on; "+
+			"check the genesis file and put the catalog files back, or else move those segments away, and their blobs are fetched again from peers that still have them",
+			catalogSuffix, bytes>>20, s.segments.path(max(described.Segment, 1)))
+	}
+	return s.apply(changes, next)
+}
+
+// rebuilder takes a store through a rebuild. Its methods need the store's writing lock.
+type rebuilder struct {
+	store    *Store
+	progress atomic.Pointer[Rebuild]
+	locator  locator
+}
+
+func (s *Store) resumeRebuild() {
+	r, st := &rebuilder{store: s, locator: locator{store: s}}, s.current.Load().Rebuild
+	r.report(ReadingCatalog, st.Goal.Tip.Height-1-st.Copied, Link{})
+	s.rebuild.Store(r)
+}
+
+func (r *rebuilder) report(stage Stage, left uint64, missing Link) {
+	r.progress.Store(&Rebuild{stage, r.store.current.Load().Rebuild.Goal.Tip.Height, left, missing})
+}
+
+func (r *rebuilder) step() error {
+	next := *r.store.current.Load()
+	switch top := next.Rebuild.Goal.Tip.Height; {
+	case next.Rebuild.Copied < top-1:
+		return r.copyEntries(next)
+	case r.progress.Load().Stage != LocatingBlobs:
+		return r.link(next)
+	case next.Rebuild.Located < top-1:
+		err := r.locator.step(next)
+		r.report(LocatingBlobs, top-1-r.store.current.Load().Rebuild.Located, Link{})
+		return err
+	}
+	return r.finish(next)
+}
+
+// copyEntries moves the next run of linked entries into the index. They are
+// stored like backfilled headers, so that [Store.Missing] finds the gaps between runs.
+func (r *rebuilder) copyEntries(next state) (err error) {
+	s, st := r.store, &next.Rebuild
+	var first, last *chain.Header
+	changes, end := s.index.newBatch(), min(st.Copied+entriesPerStep, st.Goal.Tip.Height-1)
+	for ; st.Copied < end; st.Copied++ {
+		e, err := s.catalog.read(st.Copied + 1)
+		if err != nil {
+			return err
+		}
+		if last != nil && (e == nil || e.Header.Parent != last.Hash()) {
+			break
+		}
+		if e != nil {
+			changes.setBlock(e.Proof, e.layout)
+			first, last = cmp.Or(first, e.Header), e.Header
+			next.Staging = pastReserved(next.Staging, e.layout)
+		}
+	}
+	if first != nil {
+		if next.Backfilled, err = s.spansWith(&next, first, last); err != nil {
+			return err
+		}
+	}
+	if err := s.apply(changes, next); err != nil {
+		return err
+	}
+	r.report(ReadingCatalog, st.Goal.Tip.Height-1-st.Copied, Link{})
+	return nil
+}
+
+// pastReserved moves staging past any segment that an earlier rebuild reserved
+// for the blobs of a layout. They would otherwise be taken for staged ones.
+func pastReserved(staging location, l layout) location {
+	for _, at := range l.Blobs {
+		if !at.before(l.End) && !at.before(staging) {
+			staging = location{Segment: at.Segment + 1}
+		}
+	}
+	return staging
+}
+
+// link looks whether the hash chain leads from the certified top down to the genesis.
+func (r *rebuilder) link(next state) error {
+	top, err := r.store.index.header(next.Rebuild.Goal.Tip.Height)
+	if err != nil {
+		return err
+	}
+	link, missing, err := r.store.missing(top)
+	switch {
+	case err != nil:
+		return err
+	case missing:
+		r.report(FetchingHeaders, link.Height, link)
+	default:
+		r.report(LocatingBlobs, top.Height-1-next.Rebuild.Located, Link{})
+	}
+	return nil
+}
+
+// finish gives the store the bounds that it had at the catalog's last entry.
+func (r *rebuilder) finish(next state) error {
+	s, goal := r.store, next.Rebuild.Goal
+	top, err := get(s.index, key(tagLayout, goal.Tip.Height), decodeLayout, nil)
+	if err != nil {
+		return err
+	}
+	if next.Staging.before(top.End) { // The locator may have reserved room after it.
+		next.Staging = top.End
+	}
+	next.Bounds, next.Swept, next.Cataloged = goal, goal.Kept, goal.Tip.Height-min(goal.Tip.Height, entriesPerFile)
+	next.Rebuild, next.Backfilled = rebuildState{}, [maxSpans]span{}
+	if err := s.expire(&next.Bounds, nil); err != nil { // As at any start, the options may have changed.
+		return err
+	}
+	changes := s.index.newBatch()
+	changes.deleteTag(tagRecord)
+	if err := s.apply(changes, next); err != nil {
+		return err
+	}
+	if err := s.resume(); err != nil {
+		return err
+	}
+	s.rebuild.Store(nil)
+	return nil
+}
+
+// removeDiscarded removes what [DiscardIndex] has set aside.
+func (s *Store) removeDiscarded() error {
+	fs := s.segments.fs
+	for _, name := range []string{damagedIndex, unusedIndex} {
+		path := fs.PathJoin(s.fuse.dir, name)
+		if _, err := fs.Stat(path); err != nil {
+			continue
+		}
+		if err := fs.RemoveAll(path); err != nil {
+			return s.fuse.writeFailed(err)
+		}
+	}
+	return nil
+}

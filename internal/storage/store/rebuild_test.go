@@ -1,0 +1,345 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+var smallArchive = Options{Archive: true, SegmentBytes: smallSegments.SegmentBytes}
+
+// filled returns the disk of a closed store that has committed up to a height,
+// with failed rounds in between, and has staged the next block.
+func (c *history) filled(t testing.TB, options Options, tip uint64) (*vfs.MemFS, Bounds) {
+	t.Helper()
+	c.grow(tip + 1)
+	fs := vfs.NewCrashableMem()
+	s := c.open(t, fs, options)
+	for height := uint64(0); height < tip; height = s.Bounds().Tip.Height {
+		ok(t, s.Stage(c.blob(50)))
+		ok(t, s.Commit(c.span(height+1, min(tip, height+1+c.rand.Uint64N(3)))...))
+	}
+	ok(t, errors.Join(s.Stage(c.blocks[tip+1].Blobs()...), s.Sync(), s.Prune(), s.Close()))
+	return fs, s.Bounds()
+}
+
+// rebuild takes a store to the end of its rebuild, and counts the headers that it needed from peers.
+func (c *history) rebuild(s *Store) (fetched int, err error) {
+	for err == nil {
+		progress, rebuilding := s.Rebuilding()
+		if !rebuilding {
+			break
+		}
+		if s.Bounds().Tip.Height > 0 {
+			return 0, fmt.Errorf("the bounds are %+v in the middle of a rebuild", s.Bounds())
+		}
+		if missing := progress.Missing.Height; missing > 0 {
+			headers := c.headers(missing-min(missing-1, 9), missing)
+			fetched, err = fetched+len(headers), s.Backfill(headers)
+		}
+		if err == nil {
+			err = s.StepRebuild()
+		}
+	}
+	return fetched, err
+}
+
+// rebuilt opens a store that has no usable index, as a node does.
+func (c *history) rebuilt(t testing.TB, fs vfs.FS, options Options) (s *Store, fetched int) {
+	t.Helper()
+	s, err := Open(fs, testDir, c.Genesis, options)
+	if errors.Is(err, ErrCorrupt) {
+		ok(t, DiscardIndex(fs, testDir))
+		s, err = Open(fs, testDir, c.Genesis, options)
+	}
+	ok(t, err)
+	t.Cleanup(func() { _ = s.Close() })
+	fetched, err = c.rebuild(s)
+	ok(t, err)
+	return s, fetched
+}
+
+func spoilEntries(t testing.TB, c *history, fs vfs.FS, heights ...uint64) {
+	t.Helper()
+	catalog := newStore(fs, testDir, c.Genesis, Options{}).catalog
+	for _, height := range heights {
+		path := catalog.path(height / entriesPerFile)
+		data := contents(t, fs, path)
+		data[catalog.offset(height)+c.rand.Int64N(200)] ^= 1
+		rewrite(t, fs, path, data)
+	}
+}
+
+func isWrite(op errorfs.Op) bool {
+	return op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose && op.Kind != errorfs.OpFilePreallocate
+}
+
+func TestALostIndexIsRebuiltWithoutWritingABlob(t *testing.T) {
+	t.Parallel()
+	const tip = entriesPerFile + 100
+	for name, options := range map[string]Options{"archive": smallArchive, "pruned": smallSegments} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newHistory(1)
+			fs, bounds := c.filled(t, options, tip)
+			before := files(t, fs, testDir, segmentSuffix)
+			if got, want := len(files(t, fs, testDir, catalogSuffix)), 2-int(bounds.Kept/entriesPerFile); got != want {
+				t.Errorf("there are %d catalog files, not %d", got, want)
+			}
+			ok(t, errors.Join(fs.RemoveAll(testDir+"/index"), fs.Remove(testDir+"/witness")))
+			var writes atomic.Int64
+			s, fetched := c.rebuilt(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && strings.HasSuffix(op.Path, segmentSuffix) {
+					writes.Add(1)
+				}
+				return nil
+			})), options)
+
+			next := c.blocks[tip+1].Blobs()
+			if s.Bounds() != bounds || fetched != int(bounds.Kept-1) {
+				t.Fatalf("the bounds are %+v and were %+v; %d headers were fetched", s.Bounds(), bounds, fetched)
+			}
+			if !maps.Equal(files(t, fs, testDir, segmentSuffix), before) || writes.Load() > int64(len(next)) {
+				t.Errorf("the segments have changed, with %d writes", writes.Load())
+			}
+			for _, blob := range next {
+				if _, staged := s.Staged(blob.Commitment()); !staged {
+					t.Error("a blob of the next block is no longer staged")
+				}
+			}
+			c.agrees(t, s)
+			c.commitTo(t, s, tip+40)
+			ok(t, s.Prune())
+			c.agrees(t, s)
+		})
+	}
+}
+
+func TestARebuildingStoreTakesNoBlock(t *testing.T) {
+	c := newHistory(1)
+	fs, _ := c.filled(t, smallArchive, 5)
+	ok(t, DiscardIndex(fs, testDir))
+	s := c.open(t, fs, smallArchive)
+	fails(t, s.Commit(c.blocks[1]), ErrRebuilding)
+	fails(t, s.Stage(c.blob(10)), ErrRebuilding)
+	ok(t, errors.Join(s.Prune(), s.Close()))
+	_, err := c.verify(fs)
+	fails(t, err, ErrRebuilding)
+}
+
+func TestAnIndexThatIsOlderThanTheBlobsIsRebuilt(t *testing.T) {
+	c := newHistory(1)
+	fs, _ := c.filled(t, smallArchive, 10)
+	backup := copyOf(fs, c)
+	s := c.open(t, fs, smallArchive)
+	c.commitTo(t, s, 30)
+	ok(t, errors.Join(s.Close(), fs.RemoveAll(testDir+"/index"), fs.Remove(testDir+"/witness")))
+	_, err := vfs.Clone(backup, fs, testDir+"/index", testDir+"/index")
+	ok(t, err)
+
+	_, err = c.verify(fs)
+	fails(t, err, ErrCorrupt)
+	if s, _ = c.rebuilt(t, fs, smallArchive); s.Bounds().Tip.Height != 30 {
+		t.Fatalf("the bounds are %+v", s.Bounds())
+	}
+	c.agrees(t, s)
+	if _, err := fs.Stat(testDir + "/" + damagedIndex); err == nil {
+		t.Error("the old index outlives the rebuild")
+	}
+}
+
+func TestBlocksWithoutAnEntryLoseOnlyTheirCertificates(t *testing.T) {
+	t.Parallel()
+	c, spoiled := newHistory(2), []uint64{1, 2, 7, 9, 11, 13, 15, 17, 19, 21, 30, 31, 32, 33, 34, 35, 36, 37, 38, 39, 59}
+	fs, bounds := c.filled(t, smallArchive, 60)
+	spoilEntries(t, c, fs, spoiled...)
+	ok(t, DiscardIndex(fs, testDir))
+	s, _ := c.rebuilt(t, fs, smallArchive)
+	if s.Bounds() != bounds {
+		t.Fatalf("the bounds are %+v and were %+v", s.Bounds(), bounds)
+	}
+	c.agrees(t, s, ErrDamaged)
+	for _, height := range spoiled {
+		_, err := s.Blobs(height)
+		ok(t, err)
+		fails(t, s.Check(height), ErrDamaged)
+		ok(t, errors.Join(s.Repair(c.blocks[height]), s.Check(height)))
+	}
+	c.agrees(t, s)
+}
+
+func TestBlobsThatARebuildCannotFindAreRepairedAndSurviveTheNext(t *testing.T) {
+	t.Parallel()
+	c := newHistory(3)
+	fs, _ := c.filled(t, smallArchive, 40)
+	for height := uint64(1); height < 30; height++ {
+		spoilEntries(t, c, fs, height)
+	}
+	ok(t, errors.Join(fs.Remove(numberedPath(fs, testDir+"/blobs", 2, segmentSuffix)), DiscardIndex(fs, testDir)))
+	s, _ := c.rebuilt(t, fs, smallArchive)
+	c.agrees(t, s, ErrDamaged)
+	lost := 0
+	for _, b := range c.span(1, 40) {
+		if _, err := s.Blobs(b.Header().Height); err != nil {
+			lost++
+		}
+		ok(t, s.Repair(b))
+	}
+	if lost == 0 || lost > 10 {
+		t.Errorf("%d blocks lacked a blob", lost)
+	}
+	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+	s, fetched := c.rebuilt(t, fs, smallArchive)
+	for range 2 * garbageBlocks * c.MaxBlobs {
+		ok(t, errors.Join(s.Stage(randomBlob(10)), s.Unstage(nil)))
+	}
+	if c.agrees(t, s); fetched > 0 {
+		t.Errorf("%d headers were fetched, although every entry had been mended", fetched)
+	}
+}
+
+func TestTheCatalogIsMendedFromTheIndex(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewCrashableMem()
+	s := c.open(t, fs, smallArchive)
+	c.commitTo(t, s, 10)
+	ok(t, s.SyncCatalog())
+	c.commitTo(t, s, 20)
+	fs = fs.CrashClone(vfs.CrashCloneCfg{}) // It takes the last ten entries.
+	spoilEntries(t, c, fs, 5)
+
+	s = c.open(t, fs, smallArchive)
+	fails(t, s.Check(5), ErrDamaged)
+	ok(t, errors.Join(s.MendCatalog(5), s.Check(5), s.SyncCatalog()))
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	ok(t, DiscardIndex(fs, testDir))
+	s, fetched := c.rebuilt(t, fs, smallArchive)
+	if c.agrees(t, s); fetched > 0 || s.Bounds().Tip.Height != 20 {
+		t.Errorf("%d headers were fetched, and the bounds are %+v", fetched, s.Bounds())
+	}
+}
+
+func TestBlobsThatNoCatalogDescribesAreLeftAlone(t *testing.T) {
+	c, dir := newHistory(1), t.TempDir()
+	s, err := Open(vfs.Default, dir, c.Genesis, Options{})
+	ok(t, err)
+	ok(t, errors.Join(s.Commit(c.add(0, c.blob(100))), s.Close(), DiscardIndex(vfs.Default, dir)))
+	ok(t, errors.Join(os.Remove(s.catalog.path(0)), os.Truncate(s.segments.path(1), maxUndescribed+1)))
+	for range 2 {
+		if _, err = Open(vfs.Default, dir, c.Genesis, Options{}); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "catalog") {
+			t.Fatalf("Open says %v", err)
+		}
+	}
+	if got := bytesIn(t, vfs.Default, dir, segmentSuffix); got != maxUndescribed+1 {
+		t.Errorf("the segments have %d bytes", got)
+	}
+}
+
+func TestTheLargestBlockFitsItsSlot(t *testing.T) {
+	c := newHistory(1)
+	var blobs []chain.Blob
+	for range c.MaxBlobs {
+		blobs = append(blobs, c.blob(10))
+	}
+	ok(t, c.open(t, vfs.NewMem(), Options{}).Commit(c.Block(c.Anchor(), chain.Namespace(strings.Repeat("z", chain.MaxNamespaceLength)), blobs...)))
+}
+
+// interrupted is a rebuild that needs every stage, from the discarding of the index on.
+type interrupted struct {
+	*history
+	disk   *vfs.MemFS
+	bounds Bounds
+}
+
+func newInterrupted(t *testing.T) interrupted {
+	c := newHistory(4)
+	disk, bounds := c.filled(t, smallSegments, 60)
+	spoilEntries(t, c, disk, 40, 41, 50)
+	return interrupted{c, disk, bounds}
+}
+
+func (r interrupted) run(disk *vfs.MemFS, inject func() error) error {
+	fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isWrite(op) {
+			return inject()
+		}
+		return nil
+	}))
+	if err := DiscardIndex(fs, testDir); err != nil {
+		return err
+	}
+	s, err := Open(fs, testDir, r.Genesis, smallSegments)
+	if err != nil {
+		return err
+	}
+	_, err = r.rebuild(s)
+	return errors.Join(err, s.Close())
+}
+
+func (r interrupted) resumes(t *testing.T, fs vfs.FS) {
+	t.Helper()
+	s, _ := r.rebuilt(t, fs, smallSegments)
+	defer s.Close()
+	if s.Bounds() != r.bounds {
+		t.Fatalf("the bounds are %+v and were %+v", s.Bounds(), r.bounds)
+	}
+	for _, b := range r.span(r.bounds.Kept, r.bounds.Tip.Height) {
+		_, err := s.Blobs(b.Header().Height)
+		ok(t, errors.Join(err, s.Repair(b)))
+	}
+	r.agrees(t, s)
+}
+
+func TestAPowerCutAtEveryWriteOfARebuild(t *testing.T) {
+	t.Parallel()
+	r, random := newInterrupted(t), rand.New(rand.NewPCG(1, 2))
+	var mu sync.Mutex
+	var cuts []vfs.FS
+	ok(t, r.run(r.disk, func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, percent := range []int{0, 1 + random.IntN(100)} {
+			cuts = append(cuts, r.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+		}
+		return nil
+	}))
+	for _, fs := range cuts {
+		r.resumes(t, fs)
+	}
+	t.Log(len(cuts), "power cuts")
+}
+
+func TestAFailureOfEveryWriteOfARebuild(t *testing.T) {
+	t.Parallel()
+	r := newInterrupted(t)
+	for failing := int32(1); ; failing++ {
+		var writes atomic.Int32
+		disk := copyOf(r.disk, r.history)
+		err := r.run(disk, func() error {
+			if writes.Add(1) == failing {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		if writes.Load() < failing {
+			ok(t, err)
+			t.Log(failing-1, "failures")
+			return
+		}
+		if !errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrCorrupt) {
+			t.Fatalf("write %d failed, and the store said %v", failing, err)
+		}
+		r.resumes(t, disk)
+	}
+}
