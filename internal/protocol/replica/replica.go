@@ -39,7 +39,7 @@ type Config struct {
 	Genesis *chain.Genesis
 	Key     chain.PrivateKey // the replica is a validator if the genesis lists it
 	Self    wire.Contact
-	// Contacts is all the validators or, for a follower, any nodes to start from.
+	// Contacts is all the validators and any followers to sync from or, for a follower, any nodes to start from.
 	Contacts []wire.Contact
 	Store    *store.Store
 	Log      *wal.Log // the signing record, with its Frames; followers need none

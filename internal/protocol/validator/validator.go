@@ -90,8 +90,9 @@ func New(c Config) (*Validator, error) {
 	v.repair = &repair{env: env, heights: heights, validators: v.validators, voter: v.voter, deadline: v.deadline, heartbeat: c.Heartbeat}
 
 	v.beginHeight()
+	// A follower among the contacts is there to sync from: an archive has blocks that validators have pruned.
 	for _, contact := range c.Contacts {
-		if contact.Key != env.Self.Key && env.Genesis.IndexOf(contact.Key) >= 0 {
+		if contact.Key != env.Self.Key {
 			env.Dial(contact)
 		}
 	}
