@@ -43,7 +43,8 @@ type Status struct {
 	PendingBlobs int    `json:"pending_blobs" doc:"Posted here and not yet committed"`
 	Backlog      int    `json:"backlog" doc:"Blobs waiting in the whole network, as far as this validator knows; 0 on a follower"`
 
-	Sync *Sync `json:"sync,omitempty" doc:"Present while the node is catching up"`
+	Sync    *Sync    `json:"sync,omitempty" doc:"Present while the node is catching up"`
+	Rebuild *Rebuild `json:"rebuild,omitempty" doc:"Present while the node rebuilds its index; until it has, height is 0"`
 }
 
 // Sync is the progress of a node that is catching up.
@@ -52,6 +53,13 @@ type Sync struct {
 	BlocksPerSecond  float64 `json:"blocks_per_second"`
 	RemainingSeconds float64 `json:"remaining_seconds" doc:"An estimate; 0 while there is none"`
 	HeadersLeft      uint64  `json:"headers_left,omitempty" doc:"Of expired heights, which are checked by their headers alone; until they are, the rate and the estimate are about these"`
+}
+
+// Rebuild says how far a node has come in rebuilding a lost or damaged index.
+type Rebuild struct {
+	Stage       string `json:"stage" enum:"catalog,headers,blobs" doc:"Reading its own catalog, fetching headers from peers, or locating blobs, in that order"`
+	Height      uint64 `json:"height" doc:"The last committed block, which the node will report once it has finished"`
+	HeightsLeft uint64 `json:"heights_left" doc:"In this stage"`
 }
 
 // Batch is the answer to a post of several blobs, in the order they were sent.

@@ -79,7 +79,9 @@ func describeStatus(s client.Status) string {
 	} else {
 		line("height", "%d, sealed %v ago; holds blobs from %d", s.Height, time.Since(s.Time.Std()).Round(100*time.Millisecond), s.EarliestHeight)
 	}
-	if s.Sync != nil && s.Sync.Target > s.Height {
+	if s.Rebuild != nil {
+		line("rebuild", "of the index, to %d: %d heights left in the stage %q", s.Rebuild.Height, s.Rebuild.HeightsLeft, s.Rebuild.Stage)
+	} else if s.Sync != nil && s.Sync.Target > s.Height {
 		line("sync", "to %d at %.0f blocks/s, about %v left", s.Sync.Target, s.Sync.BlocksPerSecond, time.Duration(s.Sync.RemainingSeconds)*time.Second)
 	}
 	line("round", "%d, proposed by %s", s.Round, s.Proposer)

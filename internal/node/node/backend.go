@@ -70,7 +70,7 @@ func (n *node) Status() client.Status {
 		Name: n.home.Config.Name, Role: string(n.home.Role()), State: client.State(s.State), Reason: s.Reason,
 		Round: s.Round, Proposer: n.home.Genesis.Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
 		Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
-		PendingBlobs: s.PendingBlobs, Backlog: s.Backlog,
+		PendingBlobs: s.PendingBlobs, Backlog: s.Backlog, Rebuild: n.rebuildProgress(),
 	}
 	if fault := n.clockFault(); fault != "" {
 		status.Reason = strings.TrimPrefix(status.Reason+"; "+fault, "; ")
@@ -87,6 +87,15 @@ func (n *node) Status() client.Status {
 func (n *node) Clock() clock.Reading { return n.clock.read() }
 
 func (n *node) clockFault() string { return n.Clock().Fault(n.home.Genesis, n.store.Bounds().Tip) }
+
+// rebuildProgress returns nil unless the store is rebuilding its index.
+func (n *node) rebuildProgress() *client.Rebuild {
+	progress, rebuilding := n.store.Rebuilding()
+	if !rebuilding {
+		return nil
+	}
+	return &client.Rebuild{Stage: string(progress.Stage), Height: progress.Height, HeightsLeft: progress.Left}
+}
 
 func (n *node) NextCommit() <-chan struct{} { return n.view.nextCommit() }
 

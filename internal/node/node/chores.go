@@ -25,7 +25,7 @@ const (
 // is logged when it begins and the chore is tried again.
 func (n *node) doChores(ctx context.Context) error {
 	for failing := false; ; {
-		err := errors.Join(n.store.Prune(), n.obeyRecovery())
+		err := errors.Join(n.store.SyncCatalog(), n.store.Prune(), n.obeyRecovery())
 		if failure := n.store.Err(); failure != nil {
 			return failure
 		}
@@ -55,6 +55,11 @@ func (n *node) obeyRecovery() error {
 // scrub reads every block that is held, again and again, so that damage is
 // found and mended while peers still have the bytes.
 func (n *node) scrub(ctx context.Context) error {
+	for n.rebuildProgress() != nil {
+		if !sleep(ctx, choreInterval) {
+			return nil
+		}
+	}
 	for {
 		// Each pass starts anywhere, so that frequent restarts leave nothing unread.
 		held := n.store.Bounds()
@@ -78,6 +83,11 @@ func (n *node) scrub(ctx context.Context) error {
 func (n *node) scrubBlock(height uint64) error {
 	err := n.store.Check(height)
 	n.metrics.scrubbed.Inc()
+	if store.Repairable(err) { // It may be only the catalog, which needs no peer.
+		if err = n.store.MendCatalog(height); err == nil {
+			err = n.store.Check(height)
+		}
+	}
 	if store.Repairable(err) {
 		n.log.Warn("the scrub cannot read a block, which will be fetched again", "height", height, "error", err)
 		n.Repair(height)

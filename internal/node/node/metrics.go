@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // metrics are the series that the node updates as things happen. The others
@@ -62,6 +63,12 @@ func (r registry) addChain(n *node) {
 	r.gauge("validators", "Validators in the genesis.", func() int { return len(g.Validators) })
 	r.gauge("height", "The last committed height.", func() int { return int(n.store.Bounds().Tip.Height) })
 	r.gauge("earliest_height", "The first height inside this node's window.", func() int { return int(n.store.Bounds().Earliest) })
+	for _, stage := range []store.Stage{store.ReadingCatalog, store.FetchingHeaders, store.LocatingBlobs} {
+		r.gauge("rebuild_heights_left", "Heights that this stage of a rebuild of the index still has to pass; 0 unless it is under way.", func() int {
+			progress, _ := n.store.Rebuilding()
+			return int(progress.Left) * one(progress.Stage == stage)
+		}, "stage", string(stage))
+	}
 	r.NewGaugeFunc(prometheus.GaugeOpts{Name: "block_timestamp_seconds", Help: "The time of the last committed block."},
 		func() float64 { return float64(n.store.Bounds().Tip.Time) / 1000 })
 }

@@ -8,6 +8,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -60,7 +61,22 @@ func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	defer unlock()
 	defer runtime.KeepAlive(tuneCollector(h.Role()))
 
-	n := &node{home: h, log: newLogger(out, h.Config.Log), calls: make(chan func(), callQueue), clock: newSharedClock(h.Genesis)}
+	// A node starts afresh on a damaged index, but only once. Damage that comes
+	// back points to the machine, which another rebuild would not cure.
+	log, clock := newLogger(out, h.Config.Log), newSharedClock(h.Genesis)
+	if err = runOnce(ctx, h, log, clock); !errors.Is(err, store.ErrCorrupt) {
+		return err
+	}
+	log.Warn("setting the damaged index aside, to rebuild it", "error", err)
+	if err := store.DiscardIndex(vfs.Default, dir.Store()); err != nil {
+		return err
+	}
+	return runOnce(ctx, h, log, clock)
+}
+
+// runOnce opens the disk and the network, and runs the node until ctx ends or something fails.
+func runOnce(ctx context.Context, h *home.Home, log *slog.Logger, clock *sharedClock) (err error) {
+	n, dir := &node{home: h, log: log, clock: clock, calls: make(chan func(), callQueue)}, h.Dir
 	n.metrics, n.evidence = newMetrics(n), evidenceFile{dir.Evidence(), map[string]int{}}
 	if n.files, err = divideFiles(h, n.log); err != nil {
 		return err

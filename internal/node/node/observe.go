@@ -20,6 +20,9 @@ func (n *node) observe(event replica.Event) {
 		n.observeEvidence(event.Evidence)
 	case replica.Rebased:
 		n.view.announceCommit()
+	case replica.Rebuilt:
+		n.view.announceCommit()
+		n.log.Info("rebuilt the index", "height", event.Height, "earliest_height", n.store.Bounds().Earliest)
 	default:
 		n.log.Debug(kind, "height", event.Height, "round", event.Round)
 	}
@@ -70,11 +73,13 @@ func (n *node) report(ctx context.Context) error {
 		if fault := n.clockFault(); fault != "" {
 			n.log.Warn("check the clocks", "reason", fault)
 		}
-		switch s := n.view.status(); s.State {
-		case replica.Syncing:
+		switch s, rebuild := n.view.status(), n.rebuildProgress(); {
+		case rebuild != nil:
+			n.log.Info("still rebuilding the index", "stage", rebuild.Stage, "heights_left", rebuild.HeightsLeft, "target", rebuild.Height, "reason", s.Reason)
+		case s.State == replica.Syncing:
 			n.log.Info("still syncing", "height", s.Height, "target", s.Sync.Target, "blocks_per_second", int(s.Sync.Rate),
 				"remaining", s.Sync.Remaining.Round(time.Second), "reason", s.Reason)
-		case replica.Stalled:
+		case s.State == replica.Stalled:
 			n.log.Warn("still stalled", "height", s.Height, "round", s.Round, "peers", s.Peers, "reason", s.Reason)
 		}
 	}

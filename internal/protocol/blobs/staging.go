@@ -10,7 +10,7 @@ import (
 // the background, so that the precommit and the commit find them durable.
 func (inv *Inventory) StageEarly() {
 	supply := inv.Supply()
-	if supply == inv.stagedUpTo {
+	if supply == inv.stagedUpTo || inv.heights.Rebuilding() {
 		return
 	}
 	if supply.height != inv.stagedUpTo.height {

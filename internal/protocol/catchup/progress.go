@@ -15,14 +15,15 @@ type Progress struct {
 	Remaining   time.Duration // at that rate; while headers are left, for those alone
 	HeadersLeft uint64        // of the expired heights that are being crossed by their headers
 	Repairs     int           // damaged blocks that are still to be fetched
+	Rebuilding  bool          // the store's index
 	Reason      string        // why nothing moves, if that is known
 }
 
 // Progress describes the state as of the last Step.
 func (s *Syncer) Progress() Progress {
-	p := Progress{Target: s.Target(), Rate: s.meter.rate, Repairs: len(s.repairs)}
+	p := Progress{Target: s.Target(), Rate: s.meter.rate, Repairs: len(s.repairs), Rebuilding: s.Rebuilding()}
 	left := p.Target - s.tip
-	if left > 0 {
+	if left > 0 || p.Rebuilding {
 		p.Reason = s.obstacle()
 	}
 	if s.descent != nil {
@@ -38,14 +39,18 @@ func (s *Syncer) Progress() Progress {
 func (s *Syncer) obstacle() string {
 	next := s.tip + 1
 	switch {
+	case s.Rebuilding() && s.descent == nil:
+		return "" // It needs no peer now.
 	case len(s.peers) == 0:
 		return "no peer is connected"
 	case s.archive && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and an archive skips nothing: "+
-			"connect it to another archive, or stop running it as one", next)
+			"add another archive to its contacts, or stop running it as one", next)
 	case s.keeping && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and skipping it would drop blobs that are within storage.keep: "+
-			"connect it to a node that has the block, or lower that setting", next)
+			"add a node that has the block to its contacts, or lower that setting", next)
+	case s.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout && s.Rebuilding():
+		return fmt.Sprintf("no peer has delivered header %d", s.descent.next)
 	case s.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
 	}

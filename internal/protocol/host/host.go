@@ -73,6 +73,7 @@ const (
 const (
 	Synced          EventKind = "synced" // blocks through Height were fetched
 	Rebased         EventKind = "rebased"
+	Rebuilt         EventKind = "rebuilt" // the store's index, through Height
 	BlockRepaired   EventKind = "block_repaired"
 	FloorRaised     EventKind = "floor_raised" // to Height
 	Recovered       EventKind = "recovered"

@@ -30,6 +30,8 @@ type Sync interface {
 	Certified(chain.Certified)
 	// Target returns the highest height that is known to be committed.
 	Target() uint64
+	// Rebuilding reports whether the store is rebuilding its index.
+	Rebuilding() bool
 }
 
 // Heights is the tip and the two heights above it.
@@ -125,6 +127,10 @@ func (hs *Heights) Behind() bool { return hs.Target() > hs.current.number }
 
 // FarBehind reports whether it lacks more than [timing.MaxLag] heights.
 func (hs *Heights) FarBehind() bool { return hs.Target() > hs.tip.Height+timing.MaxLag }
+
+// Rebuilding reports whether the store is rebuilding its index. The tip is then
+// the genesis, and the node neither votes, stages, commits nor takes posts.
+func (hs *Heights) Rebuilding() bool { return hs.sync.Rebuilding() }
 
 // Notify reports an event of the current height and round.
 func (hs *Heights) Notify(kind host.EventKind, hash chain.Hash) {

@@ -96,7 +96,7 @@ func (in *Intake) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 	if !isPost(in.env.Genesis, refs) {
 		return nil, nil, ErrInvalid
 	}
-	if in.env.Err() != nil || in.heights.FarBehind() {
+	if in.env.Err() != nil || in.heights.FarBehind() || in.heights.Rebuilding() {
 		return nil, nil, ErrUnavailable
 	}
 	receipts, uncommitted := make([]chain.Receipt, len(refs)), 0

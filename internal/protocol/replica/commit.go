@@ -42,6 +42,15 @@ func (r *Replica) rebase(b chain.Block) bool {
 	return true
 }
 
+// resume takes up the tip that the store had before it lost its index. That is
+// no commit, so the node is not live until the next one.
+func (r *Replica) resume() {
+	if r.heights.Restore() {
+		r.notifyAtTip(Rebuilt)
+		r.tipMoved(pending.ByRebase)
+	}
+}
+
 // settle tells every part that blocks are durable. Only here is a new post ever called saved.
 func (r *Replica) settle(how pending.Arrival, blocks ...chain.Block) {
 	silence := r.env.Now().Sub(r.heights.CommittedAt())
@@ -56,6 +65,11 @@ func (r *Replica) settle(how pending.Arrival, blocks ...chain.Block) {
 		}
 	}
 	r.intake.Recheck()
+	r.tipMoved(how)
+}
+
+// tipMoved has every part turn to the heights above the new tip.
+func (r *Replica) tipMoved(how pending.Arrival) {
 	r.feeder.TipMoved()
 	if r.validator != nil {
 		r.validator.TipMoved(how)

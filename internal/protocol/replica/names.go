@@ -43,6 +43,7 @@ const (
 	Committed       = host.Committed
 	Synced          = host.Synced
 	Rebased         = host.Rebased
+	Rebuilt         = host.Rebuilt
 	BlockRepaired   = host.BlockRepaired
 	FloorRaised     = host.FloorRaised
 	Recovered       = host.Recovered

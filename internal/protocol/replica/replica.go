@@ -75,6 +75,8 @@ func New(c Config) (*Replica, error) {
 		Store: c.Store, Logger: c.Logger, Rand: c.Rand,
 	}
 	r := &Replica{env: env, peers: peers.NewTable(env), syncer: catchup.New(c.Genesis, c.Archive, c.Keep), startedAt: env.Now()}
+	progress, _ := c.Store.Rebuilding()
+	r.syncer.NoteRebuild(progress)
 	if r.heights = pending.New(env, r.syncer); !r.heights.Restore() {
 		return nil, env.Err()
 	}
@@ -222,11 +224,7 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 	r.env.ResetWake()
 	r.env.Check(r.env.Store.Err())
 	for began := r.env.Now(); r.env.Err() == nil; {
-		if r.validator != nil {
-			r.validator.Decide()
-		}
-		r.feeder.Feed()
-		if !r.commitDecision() && !r.catchUp() {
+		if !r.takePart() && !r.catchUp() {
 			break
 		}
 		// A validator that is a quorum by itself, and behind its schedule, could go on for ever.
@@ -241,6 +239,18 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 		}
 	}
 	return r.env.NextWake(), r.env.Err()
+}
+
+// takePart works on the current height, and reports whether that committed it.
+func (r *Replica) takePart() bool {
+	if r.heights.Rebuilding() {
+		return false
+	}
+	if r.validator != nil {
+		r.validator.Decide()
+	}
+	r.feeder.Feed()
+	return r.commitDecision()
 }
 
 // tend does what is left for a validator or a follower once nothing more can be committed.

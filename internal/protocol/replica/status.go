@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/internal/protocol/catchup"
@@ -62,6 +63,8 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 	stale := timing.StaleAfter(r.env.Genesis.BlockInterval.Duration)
 	now, tip, committedAt := r.env.Now(), r.heights.Tip(), r.heights.CommittedAt()
 	switch age := r.env.Clock().Sub(tip.Time); {
+	case sync.Rebuilding:
+		return Syncing, strings.TrimSuffix("rebuilding its index; "+sync.Reason, "; ")
 	case sync.HeadersLeft > 0:
 		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("checking the headers of expired heights; %d are left", sync.HeadersLeft))
 	case r.heights.Behind():

@@ -40,6 +40,9 @@ func (r *Replica) catchUp() (moved bool) {
 	if len(acts.Backfill) > 0 && !r.backfill(acts.Backfill) {
 		return false
 	}
+	if acts.StepRebuild {
+		r.stepRebuild()
+	}
 	if acts.Rebase != nil {
 		moved = r.rebase(*acts.Rebase)
 	}
@@ -55,6 +58,22 @@ func (r *Replica) catchUp() (moved bool) {
 		}
 	}
 	return moved || !acts.Wake.IsZero() && r.env.DueOrWake(acts.Wake)
+}
+
+// stepRebuild has the store do some of the rebuild of its index, off the loop.
+func (r *Replica) stepRebuild() {
+	r.env.Background(func() func() {
+		err := r.env.Store.StepRebuild()
+		return func() {
+			if !r.env.Check(err) {
+				return
+			}
+			progress, unfinished := r.env.Store.Rebuilding()
+			if r.syncer.NoteRebuild(progress); !unfinished {
+				r.resume()
+			}
+		}
+	})
 }
 
 // backfill stores linked headers, and lets the syncer skip those stored before a crash.
