@@ -141,6 +141,6 @@ func printOutcome(out io.Writer, o chaos.Outcome) {
 		total += o.Faults[kind]
 	}
 	fmt.Fprintf(out, "%6d  faults, through which %d heights were committed and %d blobs saved\n", total, o.Heights, o.Blobs)
-	fmt.Fprintf(out, "%6d  stores removed because their node stopped on a corrupt index\n", o.Rescues)
+	fmt.Fprintf(out, "%6d  indexes rebuilt\n", o.Rebuilds)
 	fmt.Fprintf(out, "%6d  nodes crashed by themselves, failed to rejoin, or other incidents\n\n", len(o.Incidents))
 }

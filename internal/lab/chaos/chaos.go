@@ -41,8 +41,8 @@ type Outcome struct {
 	Faults  map[string]int // by kind
 	Heights uint64
 	Blobs   int
-	// Rescues counts the nodes that stopped on a corrupt index, and were mended as they asked.
-	Rescues int
+	// Rebuilds counts the times that a node rebuilt its index.
+	Rebuilds int
 	// Incidents are failures that the record cannot show, such as a node that crashed by itself.
 	Incidents []error
 }

@@ -35,6 +35,7 @@ var deck = []card{
 	{"wipe", 2, (*fault).wipe},
 	{"restore", 3, (*fault).restore},
 	{"corrupt", 3, (*fault).corrupt},
+	{"lose the index", 2, (*fault).loseIndex},
 }
 
 func shuffledDeck(random *rand.Rand) []card {
@@ -228,6 +229,17 @@ func (f *fault) restore() {
 
 func (f *fault) corrupt() {
 	f.replaceDisk(f.anyone(), audit.DamagedDisk, func(m *member) (string, error) { return damage(m.Dir.Data(), f.random) })
+}
+
+// loseIndex removes the index, or damages one of its files.
+func (f *fault) loseIndex() {
+	f.replaceDisk(f.anyone(), audit.DamagedDisk, func(m *member) (string, error) {
+		index := filepath.Join(m.Dir.Store(), "index")
+		if _, err := os.Stat(index); err != nil || f.random.IntN(2) == 0 {
+			return "a store without its index", os.RemoveAll(index)
+		}
+		return damage(index, f.random)
+	})
 }
 
 // replaceDisk restarts a node on another disk. A validator counts among the f until it votes again.

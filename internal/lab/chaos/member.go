@@ -12,7 +12,6 @@ import (
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/node"
-	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // restartPause is how long a service manager would wait to restart a node that ended by itself.
@@ -23,11 +22,10 @@ type member struct {
 	*run
 	*devnet.Process
 
-	turn      sync.Mutex // held by whatever acts on the process or its disk
-	downs     int        // how many faults keep it down
-	lives     int        // how often it was started
-	disk      audit.Disk // what it will find at its next start
-	corrupted bool       // ever, since a backup can bring damage back
+	turn  sync.Mutex // held by whatever acts on the process or its disk
+	downs int        // how many faults keep it down
+	lives int        // how often it was started
+	disk  audit.Disk // what it will find at its next start
 }
 
 // kill keeps the node down until a matching revive.
@@ -58,8 +56,7 @@ func (m *member) start() {
 	go m.attend(m.lives, m.Ended())
 }
 
-// attend is the operator. A node may stop by itself only for a corrupt index,
-// and then gets what its last words ask for: its store is taken away.
+// attend is the service manager. No fault here is a reason for a node to stop by itself.
 func (m *member) attend(life int, ended <-chan struct{}) {
 	<-ended
 	m.turn.Lock()
@@ -70,30 +67,14 @@ func (m *member) attend(life int, ended <-chan struct{}) {
 	var exit *exec.ExitError
 	err := m.Wait()
 	errors.As(err, &exit)
-	switch {
-	case m.downs > 0 && (err == nil || exit.ExitCode() < 0): // Ended by us.
+	if m.downs > 0 && (err == nil || exit.ExitCode() < 0) { // Ended by us.
 		return
-	case m.corrupted && exit != nil && exit.ExitCode() == 1 && strings.Contains(m.lastWords(), store.ErrCorrupt.Error()):
-		m.logf("%s stopped on a corrupt index, and its operator removes its store", m.Name)
-		m.note(func(o *Outcome) { o.Rescues++ })
-		m.incident(os.RemoveAll(m.Dir.Store()))
-		m.disk = audit.EmptyDisk
-	default:
-		m.incident(fmt.Errorf("%s stopped by itself: %v", m.Name, err))
-		time.Sleep(restartPause)
 	}
+	m.incident(fmt.Errorf("%s stopped by itself: %v", m.Name, err))
+	time.Sleep(restartPause)
 	if m.downs == 0 {
 		m.start()
 	}
-}
-
-// lastWords returns the error with which the node exited, which may take many lines.
-func (m *member) lastWords() string {
-	tail := "\n" + m.LogTail(1000)
-	if i := strings.LastIndex(tail, "\nbarge: "); i >= 0 {
-		return tail[i:]
-	}
-	return ""
 }
 
 // changeDisk alters the disk of a node that is down.
@@ -102,7 +83,7 @@ func (m *member) changeDisk(to audit.Disk, change func() error) {
 	defer m.turn.Unlock()
 	m.collectEvidence()
 	m.incident(change())
-	m.disk, m.corrupted = to, m.corrupted || to == audit.DamagedDisk
+	m.disk = to
 }
 
 // backUp copies the disk as a snapshot of the volume would: at one instant, in the middle of anything.
@@ -123,14 +104,17 @@ func (m *member) retire() {
 	m.lives++ // Its operator has gone home.
 	m.incident(m.Stop())
 	m.collectEvidence()
-	m.incident(m.firstBan())
+	m.incident(m.reviewLog())
 }
 
-// firstBan finds a sign of a bug that the protocol would otherwise ride out:
-// every node here is honest, so none may give another cause for a ban.
-func (m *member) firstBan() error {
+// reviewLog counts the node's rebuilds, and finds a sign of a bug that the protocol would
+// otherwise ride out: every node here is honest, so none may give another cause for a ban.
+func (m *member) reviewLog() error {
 	log, err := os.ReadFile(m.LogPath)
 	for line := range strings.Lines(string(log)) {
+		if strings.Contains(line, "rebuilt the index") {
+			m.note(func(o *Outcome) { o.Rebuilds++ })
+		}
 		if strings.Contains(line, "banned a peer") {
 			return fmt.Errorf("%s banned an honest node: %s", m.Name, strings.TrimSpace(line))
 		}

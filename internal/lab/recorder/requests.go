@@ -148,7 +148,9 @@ func (r *Recorder) refresh(ctx context.Context, n *node) {
 		n.status.Store(nil)
 		return
 	}
-	if was := n.status.Load(); was == nil || was.Height != s.Height || was.Hash != s.Hash || was.EarliestHeight != s.EarliestHeight {
+	was := n.status.Load()
+	news := was == nil || was.Height != s.Height || was.Hash != s.Hash || was.EarliestHeight != s.EarliestHeight
+	if news && s.Rebuild == nil { // A node that rebuilds its index states no range.
 		r.Observe(audit.Range{Began: began, Ended: time.Now(), Node: n.name, Earliest: s.EarliestHeight, Height: s.Height, Hash: s.Hash})
 	}
 	n.status.Store(&s)

@@ -108,7 +108,7 @@ func (n *node) isFedBy(other *node) bool {
 
 // stranded reports whether n is an archive that needs a block which its peers may have pruned.
 func (w *world) stranded(n *node) bool {
-	return n.archive && n.up() && !w.repairable(n, n.tip()+1)
+	return n.archive && n.up() && !n.process.rebuilding() && !w.repairable(n, n.tip()+1)
 }
 
 // repairable reports whether a block is still in the window of every other honest node.

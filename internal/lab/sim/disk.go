@@ -189,7 +189,12 @@ func walk(disk *vfs.MemFS, dir string, visit func(dir string, files []string)) {
 func rot(d dice, disk *vfs.MemFS, dir string) bool {
 	var all []string
 	walk(disk, dir, func(_ string, files []string) { all = append(all, files...) })
-	for _, name := range shuffled(d, all) {
+	return flipBit(d, disk, all)
+}
+
+// flipBit flips a bit in one of some files, and reports whether any had one.
+func flipBit(d dice, disk *vfs.MemFS, files []string) bool {
+	for _, name := range shuffled(d, files) {
 		if data := readFile(disk, name); len(data) > 0 {
 			data[d.IntN(len(data))] ^= 1 << d.IntN(8)
 			writeFile(disk, name, data)

@@ -36,6 +36,7 @@ var faults = []fault{
 	{"old disk", func(w *world, p *process) { w.swapDisk(p, audit.OldDisk) }},
 	{"damaged log", func(w *world, p *process) { w.swapDisk(p, audit.DamagedDisk) }},
 	{"damaged blob", (*world).damageBlob},
+	{"lost index", (*world).loseIndex},
 	{"contest", func(w *world, _ *process) { w.startContest() }},
 }
 

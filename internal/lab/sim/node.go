@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,10 +30,11 @@ type node struct {
 	backup  *vfs.MemFS
 	process *process // nil while it is down
 
-	jumped    bool // it has had a clock that was outside the genesis's bound
-	wildClock bool // it has had one that was far off
-	rotted    bool // it has had bytes damaged in its store
-	forgot    bool // it has had a disk that lacked something it signed or committed
+	jumped      bool // it has had a clock that was outside the genesis's bound
+	wildClock   bool // it has had one that was far off
+	rotted      bool // it has had bytes damaged in its store
+	indexHarmed bool // it has had its index damaged or removed, so the store may say so
+	forgot      bool // it has had a disk that lacked something it signed or committed
 	// Until it has committed this height it counts among the f, for what it lost.
 	suspectBelow uint64
 }
@@ -77,5 +79,13 @@ func (n *node) start(f *fuse) {
 }
 
 func (n *node) openStore(fs vfs.FS) (*store.Store, error) {
-	return store.Open(fs, storeDir, n.world.chain.Genesis, store.Options{Archive: n.archive, SegmentBytes: n.world.segmentBytes})
+	options := store.Options{Archive: n.archive, SegmentBytes: n.world.segmentBytes}
+	s, err := store.Open(fs, storeDir, n.world.chain.Genesis, options)
+	if !n.indexHarmed || !errors.Is(err, store.ErrCorrupt) {
+		return s, err
+	}
+	if err := store.DiscardIndex(fs, storeDir); err != nil {
+		return nil, err
+	}
+	return store.Open(fs, storeDir, n.world.chain.Genesis, options)
 }

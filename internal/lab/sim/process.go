@@ -74,7 +74,7 @@ func (p *process) boot() {
 			if p.liar == nil {
 				w.witness.inspect(p)
 			}
-			if err := p.store.Prune(); err != nil {
+			if err := errors.Join(p.store.SyncCatalog(), p.store.Prune()); err != nil {
 				p.exit(err)
 			}
 		})

@@ -106,11 +106,12 @@ func hardPaths() []string {
 		"split locks", "lock given up", "locked blob after a restart", "committed in a later round than built",
 		"sync at the pruning edge", "sync of a pruned block", "post refused", "ban", "lost a lone commit",
 		"block from the future", "block time set back",
+		"index lost alone", "index lost in a power cut", "index lost with part of the catalog",
 		"crash in " + indexDir, "crash in " + segmentDir, "crash in " + path.Dir(logPath),
 	}
 	for _, event := range []replica.EventKind{
 		replica.Reproposed, replica.RoundSkipped, replica.Helped, replica.Pulled, replica.Resumed, replica.Synced, replica.Rebased,
-		replica.BlockRepaired, replica.FloorRaised, replica.Recovered, replica.Equivocation, replica.UpstreamChanged,
+		replica.Rebuilt, replica.BlockRepaired, replica.FloorRaised, replica.Recovered, replica.Equivocation, replica.UpstreamChanged,
 	} {
 		kinds = append(kinds, event.String())
 	}

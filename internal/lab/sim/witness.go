@@ -142,6 +142,9 @@ func (x *witness) starting(n *node) {
 
 // started checks that what a node had vouched for has survived.
 func (x *witness) started(p *process) {
+	if p.rebuilding() {
+		return // It states no range until it has finished, and is checked then.
+	}
 	x.noteRange(p)
 	if !p.validates() || p.liar != nil || p.forgot || p.rotted {
 		return
@@ -184,6 +187,8 @@ func (x *witness) notified(p *process, e replica.Event) {
 		x.audit.Observe(audit.Sealed{At: w.clock(), Hash: e.Hash})
 	case replica.Committed:
 		x.committed(p, e.Header)
+	case replica.Rebuilt:
+		x.started(p)
 	case replica.FloorRaised: // A loss that was noticed is no excuse for signing twice.
 		if last := x.last[p.id]; e.Height < last.Height {
 			w.fail("%s set its floor at %d, but had signed %s", p.node, e.Height, last)
