@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -100,7 +101,7 @@ func (r *diskReport) checkStore(h *home.Home) error {
 	if _, err := os.Stat(h.Dir.Store()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	remedy := "start the node, and it fetches them again from its peers"
+	remedy := "start the node, and it mends them, fetching from its peers what it lacks"
 	var unreadable error // the first
 	bar := newProgressBar("reading the lookups", 1)
 	_ = bar.RenderBlank()
@@ -122,7 +123,7 @@ func (r *diskReport) checkStore(h *home.Home) error {
 			r.Damage = append(r.Damage, fmt.Sprintf("block %d: %v", height, damage))
 		}
 		if !errors.Is(damage, store.ErrDamaged) {
-			remedy = fmt.Sprintf("remove %s, and the node fetches the chain again from its peers", h.Dir.Store())
+			remedy = fmt.Sprintf("keep the blobs and move only %s away; the node then rebuilds it", filepath.Join(h.Dir.Store(), "index"))
 		}
 	})
 	if err == nil && unreadable != nil { // No remedy for damage is safe on a disk that fails.

@@ -20,7 +20,7 @@ func (s *Store) pruneAtStart() error {
 			return err
 		}
 	}
-	return s.Prune()
+	return s.prune()
 }
 
 // makeRoom unlinks the segments that have expired, in a store that is too full

@@ -246,9 +246,6 @@ func (r *rebuilder) finish(next state) error {
 	}
 	next.Bounds, next.Swept, next.Cataloged = goal, goal.Kept, goal.Tip.Height-min(goal.Tip.Height, entriesPerFile)
 	next.Rebuild, next.Backfilled = rebuildState{}, [maxSpans]span{}
-	if err := s.expire(&next.Bounds, nil); err != nil { // As at any start, the options may have changed.
-		return err
-	}
 	changes := s.index.newBatch()
 	changes.deleteTag(tagRecord)
 	if err := s.apply(changes, next); err != nil {

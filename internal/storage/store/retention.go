@@ -66,22 +66,29 @@ func firstNot(low, high uint64, expired func(height uint64) (bool, error)) (uint
 // blocks no other call. The catalog's files go with them.
 func (s *Store) Prune() error {
 	return s.write(&s.pruning, func() error {
-		bounds := s.Bounds()
-		if bounds.Tip.Height == 0 {
+		if s.rebuild.Load() != nil { // Its last step prunes by itself.
 			return nil
 		}
-		if err := s.catalog.prune(bounds.Kept); err != nil {
-			return err
-		}
-		l, err := s.layout(bounds.Kept)
-		for errors.Is(err, ErrPruned) { // Commits overtook us.
-			l, err = s.layout(s.Bounds().Kept)
-		}
-		if err != nil {
-			return err
-		}
-		from := s.oldest
-		s.oldest = max(from, l.Floor)
-		return s.segments.remove(from, l.Floor)
+		return s.prune()
 	})
+}
+
+func (s *Store) prune() error {
+	bounds := s.Bounds()
+	if bounds.Tip.Height == 0 {
+		return nil
+	}
+	if err := s.catalog.prune(bounds.Kept); err != nil {
+		return err
+	}
+	l, err := s.layout(bounds.Kept)
+	for errors.Is(err, ErrPruned) { // Commits overtook us.
+		l, err = s.layout(s.Bounds().Kept)
+	}
+	if err != nil {
+		return err
+	}
+	from := s.oldest
+	s.oldest = max(from, l.Floor)
+	return s.segments.remove(from, l.Floor)
 }
