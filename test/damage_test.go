@@ -113,8 +113,7 @@ func TestTheScrubRepairsWhatNobodyReads(t *testing.T) {
 	compareDisks(t, n, load, p, n.All[0])
 }
 
-// The index is not repaired in place. A node either gets by without the damaged
-// part, or stops and tells the operator what to do.
+// A node either gets by without the damaged part of its index, or rebuilds it.
 func TestADamagedIndexGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	for _, pattern := range []string{"index/*.sst", "index/*.log", "index/MANIFEST-*", "index/OPTIONS-*", "witness"} {
@@ -125,24 +124,15 @@ func TestADamagedIndexGivesNoWrongAnswer(t *testing.T) {
 			found := verify(t, p)
 
 			n.Must(p.Start())
-			if p.WaitReady(n.Context()) == nil {
-				n.Eventually("it serves everything or stops", func() error {
-					if err := readEverything(t, n, p, held); p.Running() {
-						return err
-					}
-					return nil
-				})
-			}
-			switch err := p.Stop(); {
-			case err == nil && p.Wait() == nil:
-				t.Log("it got by; barge verify said:", found)
-				n.Start(p)
-			case found == nil:
-				t.Fatalf("barge verify found nothing wrong, but: %v", p.Wait())
-			default:
-				n.Must(n.Logged(p, "move "+p.Dir.Store()+" away"))
-				n.Must(os.RemoveAll(p.Dir.Store()))
-				n.Start(p)
+			n.Eventually("it serves everything", func() error {
+				err := readEverything(t, n, p, held)
+				if !p.Running() {
+					t.Fatalf("it has stopped: %v", p.Wait())
+				}
+				return err
+			})
+			if n.Logged(p, "damaged index") == nil && found == nil {
+				t.Error("barge verify found nothing wrong, but the node did")
 			}
 			needVoteOf(n, load, p)
 			expectNoLostRecord(t, n)
