@@ -26,7 +26,7 @@ type Config struct {
 	Admin    Admin     `toml:"admin"`
 	Storage  Storage   `toml:"storage"`
 	Log      Log       `toml:"log"`
-	Contacts []Contact `toml:"contacts" comment:"For a validator, every other validator. For a follower, nodes to start from."`
+	Contacts []Contact `toml:"contacts" comment:"For a validator, every other validator, and any archive to sync from. For a follower, nodes to start from."`
 }
 
 // P2P configures the links to other nodes.
