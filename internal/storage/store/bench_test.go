@@ -33,7 +33,7 @@ type producer struct {
 }
 
 func newProducer() *producer {
-	n := chaintest.New(1)
+	n := chaintest.New(120, func(p *chain.Params) { p.Validators[0].Power = 1000 }) // One signature is a quorum.
 	return &producer{n, n.Anchor()}
 }
 
