@@ -3,14 +3,14 @@
 //
 // A [Syncer] always runs beside consensus, so there is no mode to switch. It
 // has no I/O, clock or goroutine: [Syncer.Step] is told the time and the store's
-// tip, and answers with what to send and store. It does four jobs:
+// tip, and answers with what to send and store. It does three jobs:
 //
 //	blocks.go   fetch the heights above the tip, from several peers at once
 //	rebase.go   cross heights that have expired everywhere by their headers alone
 //	repair.go   fetch again a block whose bytes were damaged on disk
-//	rebuild.go  fetch the headers that a store needs to rebuild its index
 //
-// A [Server] answers the requests of other nodes' syncers.
+// A [Server] answers the requests of other nodes' syncers, and a [Rebuilder]
+// fetches the headers that a store needs to rebuild its index.
 //
 // A peer's word decides only whom to ask. A peer that sends what no honest node
 // would is banned. One that merely disappoints is benched: asked only when
@@ -33,7 +33,7 @@ type Actions struct {
 	Rebase   *chain.Block
 	Commit   []chain.Block // consecutive, from the tip on
 	Repairs  []chain.Block
-	// StepRebuild asks for a call of the store's StepRebuild, and then of [Syncer.NoteRebuild].
+	// StepRebuild asks for a call of the store's StepRebuild, and then of [Rebuilder.Stepped].
 	StepRebuild bool
 	Wake        time.Time // when to call Step again at the latest; zero if only events matter
 }
@@ -79,7 +79,6 @@ type Syncer struct {
 	jumped   bool      // it has rebased and not caught up since, so it holds nothing that its peers lacked
 	prunedAt time.Time // when the peers were last asked about a block that they have pruned
 	repairs  []repair
-	rebuild  rebuild
 	meter    meter
 }
 
@@ -139,21 +138,8 @@ func (s *Syncer) Step(now time.Time, tip chain.Anchor) Actions {
 		s.target.since = now
 	}
 
-	if s.expireRequests(); s.Rebuilding() {
-		s.assistRebuild()
-	} else {
-		s.fetch(tip)
-	}
-	s.measure()
-
-	acts := s.out
-	s.out, acts.Wake = Actions{}, s.wake
-	return acts
-}
-
-// fetch goes after the blocks that a store with a whole index lacks.
-func (s *Syncer) fetch(tip chain.Anchor) {
 	s.guardWindow(tip)
+	s.expireRequests()
 	s.planRebase()
 	if s.descent != nil {
 		s.descend()
@@ -163,6 +149,11 @@ func (s *Syncer) fetch(tip chain.Anchor) {
 		s.requestBlocks()
 	}
 	s.requestRepairs()
+	s.measure()
+
+	acts := s.out
+	s.out, acts.Wake = Actions{}, s.wake
+	return acts
 }
 
 // due reports whether t has come, and otherwise arranges a Step for then.

@@ -15,15 +15,14 @@ type Progress struct {
 	Remaining   time.Duration // at that rate; while headers are left, for those alone
 	HeadersLeft uint64        // of the expired heights that are being crossed by their headers
 	Repairs     int           // damaged blocks that are still to be fetched
-	Rebuilding  bool          // the store's index
 	Reason      string        // why nothing moves, if that is known
 }
 
 // Progress describes the state as of the last Step.
 func (s *Syncer) Progress() Progress {
-	p := Progress{Target: s.Target(), Rate: s.meter.rate, Repairs: len(s.repairs), Rebuilding: s.Rebuilding()}
+	p := Progress{Target: s.Target(), Rate: s.meter.rate, Repairs: len(s.repairs)}
 	left := p.Target - s.tip
-	if left > 0 || p.Rebuilding {
+	if left > 0 {
 		p.Reason = s.obstacle()
 	}
 	if s.descent != nil {
@@ -39,8 +38,6 @@ func (s *Syncer) Progress() Progress {
 func (s *Syncer) obstacle() string {
 	next := s.tip + 1
 	switch {
-	case s.Rebuilding() && s.descent == nil:
-		return "" // It needs no peer now.
 	case len(s.peers) == 0:
 		return "no peer is connected"
 	case s.archive && !slices.ContainsFunc(s.peers, s.mayHoldNext):
@@ -49,8 +46,6 @@ func (s *Syncer) obstacle() string {
 	case s.keeping && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and skipping it would drop blobs that are within storage.keep: "+
 			"add a node that has the block to its contacts, or lower that setting", next)
-	case s.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout && s.Rebuilding():
-		return fmt.Sprintf("no peer has delivered header %d", s.descent.next)
 	case s.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
 	}

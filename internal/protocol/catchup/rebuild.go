@@ -1,36 +1,65 @@
 package catchup
 
-import "github.com/barge-chain/barge/internal/storage/store"
+import (
+	"fmt"
+	"time"
 
-// rebuild is what a Syncer knows of a store that is rebuilding its index. The
-// store has its blocks, so none is fetched meanwhile. It lacks only headers, and
-// those come by the same descent as before a rebase.
-type rebuild struct {
-	store.Rebuild
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// Rebuilder drives a [Syncer] while the store rebuilds its index, in place of
+// [Syncer.Step]. The store has its blocks, so none is fetched. It lacks only
+// headers, and those come by the same descent as before a rebase.
+type Rebuilder struct {
+	syncer   *Syncer
 	stepping bool // the store has been asked for a step, and has not yet reported
 }
 
-// Rebuilding reports whether the store was rebuilding its index at the last [Syncer.NoteRebuild].
-func (s *Syncer) Rebuilding() bool { return s.rebuild.Stage != "" }
+// NewRebuilder returns a Rebuilder that asks the store for a step first, to learn what it needs.
+func NewRebuilder(s *Syncer) *Rebuilder { return &Rebuilder{syncer: s} }
 
-// NoteRebuild reports how far the store's rebuild has come: at the start, and
-// after each [Actions.StepRebuild]. The zero value means that the index is whole.
-func (s *Syncer) NoteRebuild(progress store.Rebuild) {
-	s.rebuild, s.descent, s.chunks, s.changed = rebuild{Rebuild: progress}, nil, nil, true
+// Stepped reports how far the store has come with the step that [Actions.StepRebuild] asked for.
+func (r *Rebuilder) Stepped(progress store.Rebuild) {
+	s := r.syncer
+	r.stepping, s.descent, s.chunks, s.changed = false, nil, nil, true
 	if progress.Stage == store.FetchingHeaders {
 		s.descent = &descent{progress.Missing.Height, progress.Missing.Hash}
 	}
 }
 
-// assistRebuild fetches the headers that the store waits for, or else has it take a step.
-func (s *Syncer) assistRebuild() {
-	if s.descent != nil {
-		if s.linkHeaders(); s.descent.next > s.tip {
-			s.requestHeaders()
-			return
-		}
+// Step fetches the headers that the store waits for, or else has it take a step.
+func (r *Rebuilder) Step(now time.Time) Actions {
+	s := r.syncer
+	s.now, s.wake = now, time.Time{}
+	if s.expireRequests(); s.descent != nil {
+		s.linkHeaders()
 	}
-	if !s.rebuild.stepping {
-		s.rebuild.stepping, s.out.StepRebuild = true, true
+	if r.needsHeaders() {
+		s.requestHeaders()
+	} else if !r.stepping {
+		r.stepping, s.out.StepRebuild = true, true
 	}
+	s.measure()
+
+	acts := s.out
+	s.out, acts.Wake = Actions{}, s.wake
+	return acts
+}
+
+func (r *Rebuilder) needsHeaders() bool { return r.syncer.descent != nil && r.syncer.descent.next > 0 }
+
+// Progress is [Syncer.Progress] with the reasons that can hold up a rebuild.
+func (r *Rebuilder) Progress() Progress {
+	s, p := r.syncer, r.syncer.Progress()
+	switch p.Reason = ""; {
+	case !r.needsHeaders():
+	case len(s.peers) == 0:
+		p.Reason = "no peer is connected"
+	case s.target.height < s.descent.next:
+		p.Reason = fmt.Sprintf("no peer has shown that it has header %d", s.descent.next)
+	case s.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
+		p.Reason = fmt.Sprintf("no peer has delivered header %d", s.descent.next)
+	}
+	return p
 }

@@ -30,8 +30,6 @@ type Sync interface {
 	Certified(chain.Certified)
 	// Target returns the highest height that is known to be committed.
 	Target() uint64
-	// Rebuilding reports whether the store is rebuilding its index.
-	Rebuilding() bool
 }
 
 // Heights is the tip and the two heights above it.
@@ -39,6 +37,7 @@ type Heights struct {
 	env  *host.Env
 	sync Sync
 
+	rebuilding    bool
 	tip           chain.Anchor
 	tipProof      *chain.Proof
 	committedAt   time.Time
@@ -55,6 +54,7 @@ func New(env *host.Env, sync Sync) *Heights {
 // Restore takes the node's place in the chain from the store's tip, and from
 // nothing else. It reports whether the disk could be read.
 func (hs *Heights) Restore() bool {
+	_, hs.rebuilding = hs.env.Store.Rebuilding()
 	hs.tip, hs.schedule = hs.env.Store.Bounds().Tip, proposers.New(hs.env.Genesis)
 	hs.current, hs.next = hs.open(hs.tip.Height+1), hs.open(hs.tip.Height+2)
 	for number := hs.current.number - min(hs.tip.Height, uint64(hs.schedule.Depth())); number <= hs.tip.Height; number++ {
@@ -128,9 +128,9 @@ func (hs *Heights) Behind() bool { return hs.Target() > hs.current.number }
 // FarBehind reports whether it lacks more than [timing.MaxLag] heights.
 func (hs *Heights) FarBehind() bool { return hs.Target() > hs.tip.Height+timing.MaxLag }
 
-// Rebuilding reports whether the store is rebuilding its index. The tip is then
-// the genesis, and the node neither votes, stages, commits nor takes posts.
-func (hs *Heights) Rebuilding() bool { return hs.sync.Rebuilding() }
+// Rebuilding reports whether the store was rebuilding its index at the last [Heights.Restore].
+// The tip is then the genesis, and the node neither votes, stages, commits nor takes posts.
+func (hs *Heights) Rebuilding() bool { return hs.rebuilding }
 
 // Notify reports an event of the current height and round.
 func (hs *Heights) Notify(kind host.EventKind, hash chain.Hash) {

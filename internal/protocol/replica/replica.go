@@ -60,6 +60,7 @@ type Replica struct {
 	intake    *posts.Intake
 	feeder    *followtree.Feeder
 	syncer    *catchup.Syncer
+	rebuilder *catchup.Rebuilder // drives the syncer while heights.Rebuilding
 	server    *catchup.Server
 
 	validator *validator.Validator // nil on a follower
@@ -75,11 +76,10 @@ func New(c Config) (*Replica, error) {
 		Store: c.Store, Logger: c.Logger, Rand: c.Rand,
 	}
 	r := &Replica{env: env, peers: peers.NewTable(env), syncer: catchup.New(c.Genesis, c.Archive, c.Keep), startedAt: env.Now()}
-	progress, _ := c.Store.Rebuilding()
-	r.syncer.NoteRebuild(progress)
 	if r.heights = pending.New(env, r.syncer); !r.heights.Restore() {
 		return nil, env.Err()
 	}
+	r.rebuilder = catchup.NewRebuilder(r.syncer)
 	r.intake = posts.NewIntake(env, r.heights)
 	r.inventory = blobs.NewInventory(env, r.heights, r.intake, r.syncer.Fed)
 	r.feeder = followtree.NewFeeder(env, r.heights, r.peers, r.inventory, r.lineage)
@@ -259,7 +259,7 @@ func (r *Replica) tend() {
 		r.validator.Tend()
 		return
 	}
-	sync := r.syncer.Progress()
+	sync := r.syncProgress()
 	state, _ := r.state(sync)
 	r.follower.tend(state == Stalled || state == Syncing && sync.Reason != "")
 }

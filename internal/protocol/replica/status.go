@@ -46,7 +46,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
 		Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(),
-		PendingBlobs: r.intake.Blobs(), Sync: r.syncer.Progress(),
+		PendingBlobs: r.intake.Blobs(), Sync: r.syncProgress(),
 	}
 	s.State, s.Reason = r.state(s.Sync)
 	if r.validator == nil {
@@ -63,7 +63,7 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 	stale := timing.StaleAfter(r.env.Genesis.BlockInterval.Duration)
 	now, tip, committedAt := r.env.Now(), r.heights.Tip(), r.heights.CommittedAt()
 	switch age := r.env.Clock().Sub(tip.Time); {
-	case sync.Rebuilding:
+	case r.heights.Rebuilding():
 		return Syncing, strings.TrimSuffix("rebuilding its index; "+sync.Reason, "; ")
 	case sync.HeadersLeft > 0:
 		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("checking the headers of expired heights; %d are left", sync.HeadersLeft))

@@ -30,7 +30,7 @@ func (r *Replica) catchUp() (moved bool) {
 	if r.env.Err() != nil {
 		return false
 	}
-	acts := r.syncer.Step(r.env.Now(), r.heights.Tip())
+	acts := r.syncStep()
 	for _, request := range acts.Requests {
 		r.env.Send(request.Message, request.To)
 	}
@@ -60,6 +60,20 @@ func (r *Replica) catchUp() (moved bool) {
 	return moved || !acts.Wake.IsZero() && r.env.DueOrWake(acts.Wake)
 }
 
+func (r *Replica) syncStep() catchup.Actions {
+	if r.heights.Rebuilding() {
+		return r.rebuilder.Step(r.env.Now())
+	}
+	return r.syncer.Step(r.env.Now(), r.heights.Tip())
+}
+
+func (r *Replica) syncProgress() catchup.Progress {
+	if r.heights.Rebuilding() {
+		return r.rebuilder.Progress()
+	}
+	return r.syncer.Progress()
+}
+
 // stepRebuild has the store do some of the rebuild of its index, off the loop.
 func (r *Replica) stepRebuild() {
 	r.env.Background(func() func() {
@@ -69,7 +83,7 @@ func (r *Replica) stepRebuild() {
 				return
 			}
 			progress, unfinished := r.env.Store.Rebuilding()
-			if r.syncer.NoteRebuild(progress); !unfinished {
+			if r.rebuilder.Stepped(progress); !unfinished {
 				r.resume()
 			}
 		}
