@@ -120,6 +120,8 @@ func (s *scenario) dwellOnClocks(d dice) {
 	s.faults = append(s.faults, "wrong clocks", "wrong clocks", "wrong clocks")
 	s.stormLength, s.faultGap = d.between(20*time.Second, time.Minute), oneOf(d, 3*time.Second, 8*time.Second)
 	s.interval, s.history, s.retention = time.Second, 300, 300*time.Second
+	// Every post is retried until it is saved, so the calm has room for those of the longest ordinary storm and no more.
+	s.load *= float64(18*s.interval) / float64(s.stormLength)
 }
 
 // enlargeBlocks gives blocks room for many small blobs, and posts enough to fill a quarter of it, or twice over.
