@@ -38,6 +38,18 @@ A ticket that is new to a node does cost a signature check. We first allowed 1,0
 follower's own address, each back after 100 ms, a new follower did not get in for 30 s. A check costs 26 µs, and the connection that brought it 72 µs at its two ends, so
 the limit saved little. At 10,000 a second the same test lets the follower in within 0.1 s. A faster forger at the same address still lowers its chances.
 
+## What it gained
+
+Amid strangers from 64 addresses, a restarted validator had not voted after 20 s in three runs of three. It now voted within 1.9 s in 18 restarts of 18.
+The review's own attack, 1,400 silent sockets at each of seven validators, had halted the chain; its restarts now take 0.9 s against 0.7 s without it.
+[BENCHMARKS.md](../BENCHMARKS.md#amid-strangers) has every run, and the wait of posts, which is still 0.7 to 3 s longer than without strangers.
+
+Our first attack on the API mixed all its tactics, and in a short run `d4fbc82` saved every post without a retry. A node is locked out only when all its
+places are held in the one way that it cannot evict, so the strangers now also try each tactic alone.
+
+The API shares its connections by the same rule, in `internal/node/api/fair`. The two were written at the same time and are not yet one package: the
+peer port also needs turns at a fixed rate, and an eviction that spares handshakes under way.
+
 ## Siblings
 
 - **Followers against validators.** A ticket's holder could have filled the handshakes just as a stranger did. Followers and validators now have separate stages, shared by key.
