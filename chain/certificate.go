@@ -57,15 +57,10 @@ type Certified struct{ proof Proof }
 // Certify checks that a quorum voted for p's header. Every signature must
 // verify, needed or not, so a certificate cannot carry junk.
 func (g *Genesis) Certify(p Proof) (Certified, error) {
-	h, c := p.Header, p.Certificate
-	switch {
-	case h == nil || c == nil:
-		return Certified{}, errors.New("a proof needs a header and a certificate")
-	case !c.Step.IsVote() || c.Height != h.Height || c.Round < h.Round || c.Digest != h.Hash():
-		return Certified{}, fmt.Errorf("the certificate is not about header %d", h.Height)
-	case c.Signers.Len() != len(c.Signatures) || !g.IsQuorum(g.Power(c.Signers)):
-		return Certified{}, fmt.Errorf("the certificate for %s lacks a quorum", c.Position)
+	if err := g.checkShape(p); err != nil {
+		return Certified{}, err
 	}
+	c := p.Certificate
 	signed := g.signedBytes("statement", appendClaim(nil, c.Position, c.Digest))
 	batch := ed25519.NewBatchVerifierWithCapacity(len(c.Signatures))
 	for _, vote := range c.Votes() {
@@ -78,6 +73,19 @@ func (g *Genesis) Certify(p Proof) (Certified, error) {
 		return Certified{}, fmt.Errorf("%w in the certificate for %s", ErrSignature, c.Position)
 	}
 	return Certified{p}, nil
+}
+
+// checkShape checks everything about a proof but its signatures.
+func (g *Genesis) checkShape(p Proof) error {
+	switch h, c := p.Header, p.Certificate; {
+	case h == nil || c == nil:
+		return errors.New("a proof needs a header and a certificate")
+	case !c.Step.IsVote() || c.Height != h.Height || c.Round < h.Round || c.Digest != h.Hash():
+		return fmt.Errorf("the certificate is not about header %d", h.Height)
+	case c.Signers.Len() != len(c.Signatures) || !g.IsQuorum(g.Power(c.Signers)):
+		return fmt.Errorf("the certificate for %s lacks a quorum", c.Position)
+	}
+	return nil
 }
 
 // CertifyCommit is [Genesis.Certify] for a proof that must be of precommits.

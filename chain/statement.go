@@ -9,16 +9,17 @@ import (
 // Step is a kind of statement. A round's steps come in this order.
 type Step uint8
 
-// The first three steps are the proposer's stream; the last two are votes.
+// The first three steps are the proposer's stream, and the last two are votes.
+// The other validators sign an open too, when they must know who is in a round.
 const (
 	Open      Step = iota + 1 // no digest
 	Part                      // the digest is a [BlobRef.Hash]
-	Seal                      // the digest is a [Header.Hash]
+	Seal                      // the digest is a [SealDigest]
 	Prevote                   // the digest is a header's hash, or zero for nil
 	Precommit                 // likewise
 )
 
-// IsVote reports whether every validator takes this step, not just the proposer.
+// IsVote reports whether the step is a prevote or a precommit.
 func (s Step) IsVote() bool { return s == Prevote || s == Precommit }
 
 func (s Step) String() string {

@@ -62,9 +62,9 @@ func TestScoresCountWhatHappened(t *testing.T) {
 	}
 	trial := small(7, 1)
 	trial.Trace = io.Discard
-	o := Play(Genome{Timely: 2, Rules: []Rule{{On: entered, Do: delayStream}}}, trial)
-	if len(o.Story) != 3 || o.Rounds != 1 || o.Lost != 0 {
-		t.Errorf("two rounds' streams were delayed: %s\n%s", o, strings.Join(o.Story, "\n"))
+	o := Play(Genome{Timely: 1, Rules: []Rule{{On: entered, Do: delayStream}}}, trial)
+	if len(o.Story) != 2 || o.Rounds != 1 || o.Lost != 0 {
+		t.Errorf("the first stream was delayed: %s\n%s", o, strings.Join(o.Story, "\n"))
 	}
 }
 

@@ -265,7 +265,7 @@ func (f *forge) seal(block Block, r *round) []wire.Message {
 		m.Polka = r.polkas[i]
 	}
 	if f.lying.Has(r.proposer()) {
-		m.Statement = f.sign(r.proposer(), r.at(chain.Seal), digest)
+		m.Statement = f.sign(r.proposer(), r.at(chain.Seal), chain.SealDigest(m.Header, m.Polka))
 		if r.sealed == nil {
 			r.sealed, r.reproposed = m.Header, m.Polka != nil
 		}

@@ -173,8 +173,8 @@ func (g *game) roundAt(number uint64, index int) *round {
 func (g *game) Sent(from int, m wire.Message) {
 	if seal, ok := m.(*wire.Seal); ok && seal.Statement.Signer == from {
 		r := g.roundAt(seal.Statement.Height, seal.Statement.Round)
-		r.headers[seal.Statement.Digest], r.sealed = seal.Header, seal.Header
-		r.show(seal.Statement.Digest, from)
+		r.headers[seal.Header.Hash()], r.sealed = seal.Header, seal.Header
+		r.show(seal.Header.Hash(), from)
 		r.honestSeal, r.reproposed = &seal.Statement, seal.Polka != nil
 	}
 	for _, vote := range wire.Statements(m) {
@@ -248,7 +248,7 @@ func (g *game) Arrived(to int, m wire.Message) {
 	case *wire.Seal:
 		if r := g.roundAt(m.Statement.Height, m.Statement.Round); !r.sealShown.Has(to) {
 			r.sealShown.Add(to)
-			if r.show(m.Statement.Digest, to); m.Polka != nil {
+			if r.show(m.Header.Hash(), to); m.Polka != nil {
 				r.round(m.Polka.Round).informed.Add(to)
 			}
 		}

@@ -79,7 +79,18 @@ func Write(homes []*home.Home, o Options) error {
 			return err
 		}
 	}
-	last := m.precommits(m.tip, m.heard)
+	votes := m.precommits(m.tip, m.heard)
+	if m.parent.Height > 0 { // A record covers two heights.
+		votes = append(m.precommits(m.parent, m.heard), votes...)
+	}
+	var last []chain.Verified
+	for _, vote := range votes {
+		verified, err := homes[0].Genesis.Authenticate(vote)
+		if err != nil {
+			return err
+		}
+		last = append(last, verified)
+	}
 	for validator := range m.heard.All() {
 		if err := writeRecord(homes[validator], last); err != nil {
 			return err
@@ -115,8 +126,8 @@ func fill(m *mint, alike map[home.Storage][]string) (err error) {
 	return nil
 }
 
-// writeRecord leaves a validator remembering the last height's precommits, its own among them.
-func writeRecord(h *home.Home, precommits []chain.Statement) (err error) {
+// writeRecord leaves a validator remembering the last precommits, its own among them.
+func writeRecord(h *home.Home, precommits []chain.Verified) (err error) {
 	log, frames, err := wal.Open(vfs.Default, h.Dir.SigningLog())
 	if err != nil {
 		return err
@@ -126,9 +137,9 @@ func writeRecord(h *home.Home, precommits []chain.Statement) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, vote := range precommits {
-		if vote.Signer != h.Genesis.IndexOf(h.Key.Public()) {
-			s.Witness(vote)
+	for _, verified := range precommits {
+		if vote := verified.Statement(); vote.Signer != s.Self() {
+			s.Witness(verified)
 		} else if _, err := s.Vote(vote.Position, vote.Digest); err != nil {
 			return err
 		}

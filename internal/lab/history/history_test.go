@@ -38,7 +38,7 @@ func lastSigned(t *testing.T, dir home.Dir) uint64 {
 	defer log.Close()
 	s, err := signer.Open(h.Genesis, h.Key, log, frames)
 	check(t, err)
-	return s.Last().Height
+	return s.Height()
 }
 
 func TestNodesHoldAValidChainThatEndsNow(t *testing.T) {

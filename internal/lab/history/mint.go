@@ -17,12 +17,12 @@ const batchBytes = 32 << 20
 // mint makes one batch of blocks after another.
 type mint struct {
 	Options
-	g        *chain.Genesis
-	homes    []*home.Home
-	schedule *proposers.Schedule
-	heard    chain.Set // the validators that took part
-	signers  chain.Set // a quorum of them
-	tip      chain.Anchor
+	g           *chain.Genesis
+	homes       []*home.Home
+	schedule    *proposers.Schedule
+	heard       chain.Set // the validators that took part
+	signers     chain.Set // a quorum of them
+	parent, tip chain.Anchor
 }
 
 // newMint leaves out the validators that are behind, as if they had always been
@@ -60,7 +60,7 @@ func (m *mint) next() []chain.Block {
 			Blobs:    refs[i],
 		})
 		m.schedule.Add(headers[i])
-		m.tip = headers[i].Anchor()
+		m.parent, m.tip = m.tip, headers[i].Anchor()
 	}
 	blocks := make([]chain.Block, n)
 	inParallel(n, func(i int) { blocks[i] = m.commit(headers[i], blobs[i]) })

@@ -27,7 +27,10 @@ func (w *world) invent() {
 		if last.Signers.Has(n.id) {
 			log, _, err := wal.Open(n.disk, logPath)
 			check(err)
-			must(must(signer.Open(w.chain.Genesis, n.key, log, nil)).Vote(last.Position, last.Digest))
+			record := must(signer.Open(w.chain.Genesis, n.key, log, nil))
+			for _, b := range blocks[max(0, len(blocks)-2):] { // A record covers two heights.
+				must(record.Vote(b.Certificate().Position, b.Hash()))
+			}
 			check(log.Close())
 		} else if w.fate.chance(0.7) {
 			held = blocks[:w.fate.IntN(len(blocks)/4)]

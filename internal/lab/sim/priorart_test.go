@@ -158,8 +158,9 @@ func (w *world) lockedAlone() (locked *node, header *chain.Header) {
 		{until: w.now + 2*time.Second, holds: true, blocks: func(from, _ *node) bool { return from == absent }},
 	}
 	w.clients.sendTo(proposer, w.clients.compose())
-	w.until("another has precommitted nil", func() bool { return w.witness.last[voter.id] == chain.Position{Height: 2, Step: chain.Precommit} })
+	w.until("one has locked", func() bool { return w.witness.locks[locked.id].Height == 2 })
 	proposer.process.kill(time.Hour)
+	w.until("another has precommitted nil", func() bool { return w.witness.last[voter.id] == chain.Position{Height: 2, Step: chain.Precommit} })
 	if header = w.witness.proposed[w.witness.locks[locked.id].Digest]; len(header.Blobs) == 0 || w.witness.locks[voter.id].Height == 2 {
 		panic("the scene is not set")
 	}

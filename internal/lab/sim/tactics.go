@@ -217,7 +217,7 @@ func (l *liar) misremember(to *node, m wire.Message) wire.Message {
 	}
 	reply := &wire.Recollection{Nonce: genuine.Nonce}
 	if l.chance(0.3) {
-		reply.Last = &chain.Statement{Position: chain.Position{Height: l.tip().Height + 9, Step: chain.Prevote}, Signer: to.id}
+		reply.Own = []chain.Statement{{Position: chain.Position{Height: l.tip().Height + 9, Step: chain.Prevote}, Signer: to.id}}
 	}
 	return reply
 }
@@ -238,7 +238,7 @@ func (l *liar) flood() {
 	l.broadcast(&wire.Blob{Blob: l.blob()})
 	l.broadcast(&wire.Want{Commitment: l.blob().Commitment()})
 	l.broadcast(&wire.SyncRequest{ID: l.Uint64(), From: oneOf(l.dice, 0, 1, l.Uint64()), Count: 1 + l.IntN(1000), WantTip: true})
-	l.broadcast(&wire.Progress{Height: l.tip().Height + l.Uint64N(3), Round: l.IntN(4), PolkaRound: -1})
+	l.broadcast(&wire.Progress{Height: l.tip().Height + l.Uint64N(3), Round: l.IntN(4), LockRound: -1})
 	if l.node.validates() {
 		at := chain.Position{Height: l.tip().Height + 1 + l.Uint64N(3), Round: oneOf(l.dice, 1, 2, 50, chain.MaxRound)}
 		at.Step = oneOf(l.dice, chain.Prevote, chain.Precommit)

@@ -51,10 +51,10 @@ func describe(m wire.Message) string {
 	case *wire.FollowReply:
 		return fmt.Sprintf("follow reply, accepted %t, %d others", m.Accepted, len(m.Others))
 	case *wire.Recollection:
-		if m.Last == nil {
+		if len(m.Own) == 0 {
 			return "recollection of nothing"
 		}
-		return "recollection of " + describeStatements(*m.Last)
+		return "recollection of " + describeStatements(m.Own...)
 	case *wire.SyncReply:
 		return fmt.Sprintf("sync reply %d from height %d: %d blocks, %d headers, pruned %t", m.ID, m.Height, len(m.Blocks), len(m.Headers), m.Pruned)
 	}

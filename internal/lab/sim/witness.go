@@ -47,7 +47,7 @@ func newWitness(w *world) *witness {
 // sent sees every message as it leaves a node.
 func (x *witness) sent(from *node, m wire.Message) {
 	if seal, ok := m.(*wire.Seal); ok {
-		x.proposed[seal.Statement.Digest] = seal.Header
+		x.proposed[seal.Header.Hash()] = seal.Header
 		x.audit.Observe(audit.Sealed{At: x.world.clock(), Hash: seal.Header.Hash()})
 	}
 	if from.liar != nil {

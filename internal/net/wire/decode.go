@@ -130,8 +130,8 @@ func (d *decoder) seal(m *pb.Seal) *Seal {
 func (d *decoder) progress(m *pb.Progress) *Progress {
 	return &Progress{
 		Height: m.Height, Round: d.number(m.Round, chain.MaxRound), Opened: m.Opened, Sealed: m.Sealed,
-		PolkaRound: d.number(uint64(m.PolkaRound+1), chain.MaxRound+1) - 1,
-		Prevotes:   d.set(m.Prevotes), Precommits: d.set(m.Precommits),
+		LockRound: d.number(uint64(m.LockRound+1), chain.MaxRound+1) - 1,
+		Present:   d.set(m.Present), Prevotes: d.set(m.Prevotes), Precommits: d.set(m.Precommits),
 	}
 }
 
@@ -147,11 +147,7 @@ func (d *decoder) shard(m *pb.Shard) *Shard {
 }
 
 func (d *decoder) recollection(m *pb.Recollection) *Recollection {
-	r := &Recollection{Nonce: m.Nonce, Tip: ifSet(m.Tip, d.proof), Polka: ifSet(m.Polka, d.proof)}
-	if len(m.Last) > 0 {
-		r.Last = new(d.statement(m.Last))
-	}
-	return r
+	return &Recollection{Nonce: m.Nonce, Own: list(d, m.Own, 0, MaxRemembered, d.statement), Tip: ifSet(m.Tip, d.proof), Polka: ifSet(m.Polka, d.proof)}
 }
 
 func (d *decoder) syncRequest(m *pb.SyncRequest) *SyncRequest {

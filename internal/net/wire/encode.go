@@ -40,7 +40,7 @@ func frameOf(m Message) *pb.Frame {
 	case *Progress:
 		f.Message = &pb.Frame_Progress{Progress: &pb.Progress{
 			Height: m.Height, Round: uint64(m.Round), Opened: m.Opened, Sealed: m.Sealed,
-			PolkaRound: int64(m.PolkaRound), Prevotes: m.Prevotes, Precommits: m.Precommits,
+			LockRound: int64(m.LockRound), Present: m.Present, Prevotes: m.Prevotes, Precommits: m.Precommits,
 		}}
 	case *Post:
 		f.Message = &pb.Frame_Post{Post: &pb.Post{Namespace: string(m.Namespace), Blobs: each(m.Blobs, chain.Blob.Bytes)}}
@@ -68,7 +68,7 @@ func frameOf(m Message) *pb.Frame {
 		f.Message = &pb.Frame_Recall{Recall: &pb.Recall{Nonce: m.Nonce}}
 	case *Recollection:
 		f.Message = &pb.Frame_Recollection{Recollection: &pb.Recollection{
-			Nonce: m.Nonce, Last: ifSet(m.Last, canonical), Tip: ifSet(m.Tip, encodeProof), Polka: ifSet(m.Polka, encodeProof),
+			Nonce: m.Nonce, Own: each(m.Own, canonical), Tip: ifSet(m.Tip, encodeProof), Polka: ifSet(m.Polka, encodeProof),
 		}}
 	case *SyncRequest:
 		f.Message = &pb.Frame_SyncRequest{SyncRequest: &pb.SyncRequest{

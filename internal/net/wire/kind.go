@@ -12,6 +12,7 @@ import (
 // Limits on what [Decode] accepts.
 const (
 	MaxVotes       = 2 * chain.MaxValidators
+	MaxRemembered  = 4
 	MaxLineage     = 16
 	MaxOthers      = 16
 	MaxSyncBlocks  = 256
@@ -90,7 +91,7 @@ func (l Limits) Size(k Kind) int {
 	case kindSeal, kindQuorum:
 		return fixed + proof
 	case kindRecollection:
-		return fixed + 2*proof
+		return fixed + 2*proof + MaxRemembered*statement
 	case kindOffer:
 		return fixed + l.blobs*ref
 	case kindFollowReply:

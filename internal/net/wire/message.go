@@ -40,10 +40,10 @@ type (
 
 // Voting.
 type (
-	// Votes carries the sender's own vote, or the votes that a peer lacks.
+	// Votes carries the sender's own vote or open, or the statements that a peer lacks.
 	Votes struct{ Votes []chain.Statement }
 
-	// Quorum forwards a polka or a commit, with its header.
+	// Quorum carries a commit, or the polka on which the sender is locked, with its header.
 	Quorum struct{ Proof chain.Proof }
 
 	// Progress is sent by a validator that has waited too long. It says what
@@ -53,7 +53,8 @@ type (
 		Round      int
 		Opened     bool
 		Sealed     bool
-		PolkaRound int // of the latest polka held with its header, or -1
+		LockRound  int       // of the polka on which the sender is locked, or -1
+		Present    chain.Set // who is known to be in the round or beyond it
 		Prevotes   chain.Set
 		Precommits chain.Set
 	}
@@ -132,9 +133,9 @@ type (
 	// Recollection answers a Recall.
 	Recollection struct {
 		Nonce uint64
-		Last  *chain.Statement // the latest signed by the asker; may be nil
-		Tip   *chain.Proof     // the answerer's last commit; may be nil
-		Polka *chain.Proof     // its latest polka of the next height; may be nil
+		Own   []chain.Statement // what it remembers that the asker signed
+		Tip   *chain.Proof      // the answerer's last commit; may be nil
+		Polka *chain.Proof      // on which it is locked at the next height; may be nil
 	}
 )
 

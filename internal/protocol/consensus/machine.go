@@ -1,149 +1,217 @@
 // Package consensus decides one height by the Tendermint algorithm of
 // arXiv 1807.04938. It answers one question: given these votes, what next?
 //
-// A [Machine] has no I/O, clock or goroutine, and never sees a header or a
-// blob, only digests and its caller's verdicts on them. Tell it what happened,
+// A [Machine] has no I/O, clock or goroutine. Tell it what has been verified,
 // then call [Machine.Next] until it has nothing more to say. The rules are in
 // rules.go, beside the paper's line numbers.
+//
+// The paper assumes gossip: what one honest validator receives, all soon do. We
+// send each statement directly instead, and two additions do gossip's work.
+// Validators sign an open when they enter a round, and the wait for a proposal
+// runs only once a quorum has, so nobody gives up on a round that others have
+// yet to reach. And each reports its lock to the round's proposer, which
+// replaces the paper's validValue. docs/protocol.md argues that this bounds the
+// rounds that a height can take.
 package consensus
 
 import "github.com/barge-chain/barge/chain"
 
-// NoRound stands for the paper's -1: no lock, or no polka.
-const NoRound = -1
+// World is what a Machine needs to know besides the messages.
+type World interface {
+	// Proposer returns whose turn a round of this height is.
+	Proposer(round int) int
+	// Holds reports whether every blob of a header is at hand.
+	Holds(*chain.Header) bool
+}
+
+// Timer names one of the waits of a round.
+type Timer int
+
+const (
+	// Overdue runs from the start of round 0 until the proposer is late. Only then is
+	// an open signed in that round, which saves a message when all goes well.
+	Overdue Timer = iota
+	// Reports runs from a quorum of opens until every honest validator's lock has reached the proposer, with its blobs.
+	Reports
+	// Proposal runs from a quorum of opens until the proposal and its blobs should be here.
+	Proposal
+	// Prevotes and Precommits run from a quorum of any votes until the rest should be here.
+	Prevotes
+	Precommits
+	// Timers is their number.
+	Timers
+)
+
+func (t Timer) String() string {
+	return [...]string{"overdue", "reports", "proposal", "prevotes", "precommits"}[t]
+}
 
 // Action is something that the caller must do: one of the types below.
 type Action interface{ isAction() }
 
 type (
-	// Enter says that a round has begun. Call [Machine.Expire] with [chain.Seal]
-	// if its proposal does not come in time.
+	// Enter says that a round has begun.
 	Enter struct{ Round int }
 
-	// Cast asks for a vote to be signed, sent, and given to [Machine.AddVote].
-	// A precommit for a block is a lock, which must be made durable with it.
-	Cast struct {
+	// Sign asks for an open, a prevote or a nil precommit to be signed, sent, and given to [Machine.Add].
+	Sign struct {
 		At     chain.Position
 		Digest chain.Hash
 	}
 
-	// Wait asks for [Machine.Expire] with this step after timing.VoteTimeout.
-	Wait struct{ Step chain.Step }
+	// Precommit asks the same for the precommit that a polka of this round allows.
+	// It is a lock, which must be made durable with it, blobs included.
+	Precommit struct{ Polka chain.Polka }
+
+	// Wait starts a timer, which ends with [Machine.Expire].
+	Wait struct{ Timer Timer }
 )
 
-func (Enter) isAction() {}
-func (Cast) isAction()  {}
-func (Wait) isAction()  {}
+func (Enter) isAction()     {}
+func (Sign) isAction()      {}
+func (Precommit) isAction() {}
+func (Wait) isAction()      {}
 
 // Lock is the block that a validator last precommitted at this height.
 type Lock struct {
 	Round  int
 	Digest chain.Hash
+	// Polka is what allowed the precommit. It is zero only in a bare lock, which
+	// a recovery has rebuilt from the validator's own signature.
+	Polka chain.Polka
 }
 
 // Unlocked is the Lock of a validator that has precommitted no block.
-var Unlocked = Lock{Round: NoRound}
+var Unlocked = Lock{Round: chain.NoRound}
 
-// Proposal is the caller's verdict on the current round's sealed header.
-type Proposal struct {
-	Digest chain.Hash
-	// PolkaRound is the round of the verified polka that came with it, or NoRound.
-	PolkaRound int
-	// Acceptable means valid, timely if fresh, and held with every blob.
-	Acceptable bool
-}
+// LockOn returns the lock that a polka allows.
+func LockOn(p chain.Polka) Lock { return Lock{p.Round(), p.Hash(), p} }
+
+// IsBare reports whether there is a lock, and its polka is missing.
+func (l Lock) IsBare() bool { return l.Round != chain.NoRound && l.Polka.IsZero() }
+
+// Verdict is the caller's judgement of a proposal's header.
+type Verdict int
+
+const (
+	Early   Verdict = iota // it is dated ahead of our clock, and will be judged again
+	Valid                  // it follows the rules, and is timely if it is fresh
+	Invalid                // it gets a nil prevote
+)
 
 // Machine is one validator's view of one height. Until [Machine.Start] it only
-// watches: it follows rounds and finds the decision, but casts no vote.
+// watches: it follows rounds and finds the decision, but signs nothing.
 type Machine struct {
-	height uint64
-	votes  *tally
-	voting bool
+	genesis *chain.Genesis
+	height  uint64
+	self    int
+	votes   *tally
+	voting  bool
 
-	lock     Lock
-	polka    *chain.Certificate // the latest that is known
-	valid    *chain.Certificate // the latest whose block was held
-	decision *chain.Certificate
+	lock    Lock
+	reports Locks
+	// nilRounds counts the first rounds, as far as each had a quorum of nil prevotes.
+	nilRounds int
+	decision  []chain.Verified
 
-	round int
-	now   roundState
+	round   int
+	current roundState
 }
 
 // roundState is forgotten when the round ends.
 type roundState struct {
-	entered  bool
-	cast     chain.Step // the last vote cast in this round, or zero
-	proposal *Proposal
-	waiting  [chain.Precommit + 1]bool
-	expired  [chain.Precommit + 1]bool
+	entered          bool
+	signed           chain.Step // the last step that we signed, or zero
+	proposal         chain.Proposal
+	verdict          Verdict
+	polka            chain.Polka
+	waiting, expired [Timers]bool
 }
 
-// New returns a Machine that watches a height.
-func New(g *chain.Genesis, height uint64) *Machine {
-	return &Machine{height: height, votes: newTally(g), lock: Unlocked}
+// New returns a Machine with which a validator watches a height.
+func New(g *chain.Genesis, self int, height uint64) *Machine {
+	return &Machine{
+		genesis: g, height: height, self: self, votes: newTally(g),
+		lock: Unlocked, reports: make(Locks, len(g.Validators)),
+	}
 }
 
-// Start lets the Machine vote, going on from the last thing that this
-// validator signed, at any height, and from its lock at this one.
+// Start lets the Machine vote, going on from the last position that this
+// validator signed at this height, which is zero if there is none, and from its lock.
 func (m *Machine) Start(last chain.Position, lock Lock) {
 	m.voting, m.lock = true, lock
-	round := max(m.round, lock.Round)
-	if last.Height == m.height {
-		round = max(round, last.Round)
-	}
-	m.enter(round)
-	if last.Height == m.height && last.Round == round && last.Step.IsVote() {
-		m.now.cast = last.Step
+	m.enter(max(m.round, lock.Round, last.Round))
+	if last.Round == m.round {
+		m.current.signed = last.Step
 	}
 }
 
 // Stop returns the Machine to watching.
 func (m *Machine) Stop() { m.voting = false }
 
-// Wants reports whether a vote would tell the Machine anything, so that
+// Wants reports whether a statement would tell the Machine anything, so that
 // repeats cost no signature check.
-func (m *Machine) Wants(vote chain.Statement) bool {
-	return vote.Height == m.height && m.votes.wants(vote)
-}
+func (m *Machine) Wants(s chain.Statement) bool { return s.Height == m.height && m.votes.wants(s) }
 
-// AddVote counts a verified vote of this height. If its signer has already
-// voted otherwise, the first vote stands and is returned as evidence.
-func (m *Machine) AddVote(vote chain.Statement) (conflict *chain.Statement) {
-	conflict = m.votes.add(vote)
-	m.noteQuorum(m.votes.certificate(vote.Position))
+// Add takes a statement of this height. A vote is counted, and any statement
+// shows how far its signer has come. If the signer has already voted otherwise,
+// the first vote stands and is returned as evidence.
+func (m *Machine) Add(v chain.Verified) (conflict *chain.Statement) {
+	s := v.Statement()
+	if s.Signer == m.self && s.Round == m.round {
+		m.current.signed = max(m.current.signed, s.Step)
+	}
+	conflict = m.votes.add(v)
+	m.noteDecision(s.Round)
 	return conflict
 }
 
-// AddCertificate takes a verified quorum of this height. It counts even where
-// its signers voted otherwise to us: equivocation cannot hide a polka.
-func (m *Machine) AddCertificate(c *chain.Certificate) {
-	m.noteQuorum(c)
-	m.votes.reach(c)
-}
-
-func (m *Machine) noteQuorum(c *chain.Certificate) {
-	switch {
-	case c == nil:
-	case c.Step == chain.Precommit:
-		m.decision = c // Line 49, in any round.
-	case m.polka == nil || c.Round > m.polka.Round:
-		m.polka = c
+// noteDecision is line 49: a quorum of precommits decides, in whatever round.
+func (m *Machine) noteDecision(round int) {
+	if m.decision == nil {
+		m.decision = m.votes.quorum(chain.Position{Height: m.height, Round: round, Step: chain.Precommit})
 	}
 }
 
-// Propose gives the verdict on the current round's proposal.
-func (m *Machine) Propose(p Proposal) { m.now.proposal = &p }
+// WantsReport reports whether a validator's polka of some round would tell the Machine anything.
+func (m *Machine) WantsReport(from, round int) bool {
+	return round > m.reports[from].Round() && round > m.lock.Polka.Round()
+}
 
-// Hold says that the block of a known polka is held with every blob. The latest
-// such block is the paper's validValue (lines 42 and 43).
-func (m *Machine) Hold(polka *chain.Certificate) {
-	if m.valid == nil || polka.Round > m.valid.Round {
-		m.valid = polka
+// Report takes the polka of this height on which a validator says it is locked.
+// It counts even where its signers voted otherwise to us.
+func (m *Machine) Report(from int, p chain.Polka) {
+	if m.WantsReport(from, p.Round()) {
+		m.reports[from] = p
+		for _, vote := range p.Votes() {
+			m.votes.advance(vote)
+		}
 	}
 }
 
-// Expire says that the wait for a step of the current round is over.
-func (m *Machine) Expire(step chain.Step) { m.now.expired[step] = true }
+// Known returns a round's polka if it has been reported, so that it need not be verified again.
+func (m *Machine) Known(round int) (chain.Polka, bool) {
+	return m.find(func(p chain.Polka) bool { return p.Round() == round })
+}
+
+// Propose gives the current round's proposal, with the verdict on its header.
+func (m *Machine) Propose(p chain.Proposal, v Verdict) { m.current.proposal, m.current.verdict = p, v }
+
+// Expire says that a timer of the current round has run out. Safety never depends on when.
+func (m *Machine) Expire(t Timer) { m.current.expired[t] = true }
+
+// Decide takes the commit of this height, which another node has gathered.
+func (m *Machine) Decide(commit chain.Certified) {
+	if m.decision == nil {
+		m.decision = commit.Votes()
+	}
+}
+
+// Relock replaces a bare lock, with its polka or with none.
+func (m *Machine) Relock(lock Lock) { m.lock = lock }
+
+// Height returns the height that the Machine decides.
+func (m *Machine) Height() uint64 { return m.height }
 
 // Round returns the current round.
 func (m *Machine) Round() int { return m.round }
@@ -151,40 +219,75 @@ func (m *Machine) Round() int { return m.round }
 // Voting reports whether the Machine has been started.
 func (m *Machine) Voting() bool { return m.voting }
 
+// Lock returns this validator's lock.
+func (m *Machine) Lock() Lock { return m.lock }
+
 // Awaits returns what the current round is waiting for: the seal, prevotes or precommits.
-func (m *Machine) Awaits() chain.Step { return max(chain.Seal, m.now.cast) }
-
-// Polka returns the latest known quorum of prevotes for a block, or nil.
-func (m *Machine) Polka() *chain.Certificate { return m.polka }
-
-// Valid returns the polka of the block that this validator would propose again, or nil.
-func (m *Machine) Valid() *chain.Certificate { return m.valid }
+func (m *Machine) Awaits() chain.Step { return max(chain.Seal, m.current.signed) }
 
 // Decision returns the quorum of precommits that ends this height, or nil.
-func (m *Machine) Decision() *chain.Certificate { return m.decision }
+func (m *Machine) Decision() []chain.Verified { return m.decision }
+
+// Header returns the header with some hash if it is the current proposal's or a known polka's, and otherwise nil.
+func (m *Machine) Header(hash chain.Hash) *chain.Header {
+	if p := m.current.proposal; !p.IsZero() && p.Hash() == hash {
+		return p.Header()
+	}
+	p, _ := m.find(func(p chain.Polka) bool { return p.Hash() == hash })
+	return p.Header()
+}
+
+// LacksHeader reports whether the current round has a polka whose header is unknown.
+func (m *Machine) LacksHeader() bool {
+	digest, ok := m.votes.winner(m.at(chain.Prevote))
+	return ok && m.Header(digest) == nil
+}
 
 // Voters returns whose vote is held for a step of the current round.
 func (m *Machine) Voters(step chain.Step) chain.Set { return m.votes.voters(m.at(step)) }
 
-// Missing returns the votes that would help a peer that holds the given votes
-// of a round: the rest of that round's, and the signs that others have left it.
-func (m *Machine) Missing(round int, prevotes, precommits chain.Set) []chain.Statement {
-	votes := m.votes.except(chain.Position{Height: m.height, Round: round, Step: chain.Prevote}, prevotes)
-	votes = append(votes, m.votes.except(chain.Position{Height: m.height, Round: round, Step: chain.Precommit}, precommits)...)
-	if m.round > round {
-		votes = append(votes, m.votes.beyond(round)...)
+// Present returns who is known to be in the current round or beyond it.
+func (m *Machine) Present() chain.Set { return m.votes.reached(m.at(chain.Open)) }
+
+// Missing returns the statements that would help a peer that holds the given
+// ones of a round: the rest of that round's, and the signs that others have left it.
+func (m *Machine) Missing(round int, present, prevotes, precommits chain.Set) []chain.Statement {
+	missing := m.votes.except(chain.Position{Height: m.height, Round: round, Step: chain.Prevote}, prevotes)
+	missing = append(missing, m.votes.except(chain.Position{Height: m.height, Round: round, Step: chain.Precommit}, precommits)...)
+	for _, latest := range m.votes.latest {
+		s := latest.Statement()
+		if round <= m.round && (s.Round > round || s.Round == round && s.Step != 0 && !s.Step.IsVote() && !present.Has(s.Signer)) {
+			missing = append(missing, s)
+		}
 	}
-	return votes[:min(len(votes), 2*chain.MaxValidators)]
+	return missing[:min(len(missing), 2*chain.MaxValidators)]
 }
+
+// find returns the latest known polka that meets a condition.
+func (m *Machine) find(ok func(chain.Polka) bool) (latest chain.Polka, found bool) {
+	consider := func(p chain.Polka) {
+		if p.Round() > latest.Round() && ok(p) {
+			latest = p
+		}
+	}
+	consider(m.lock.Polka)
+	consider(m.current.polka)
+	for _, p := range m.reports {
+		consider(p)
+	}
+	return latest, !latest.IsZero()
+}
+
+// Reports returns the locks that the other validators have shown us.
+func (m *Machine) Reports() Locks { return m.reports }
 
 func (m *Machine) at(step chain.Step) chain.Position {
 	return chain.Position{Height: m.height, Round: m.round, Step: step}
 }
 
 func (m *Machine) enter(round int) {
-	m.round, m.now = round, roundState{}
+	m.round, m.current = round, roundState{}
 	m.votes.moveTo(round)
-	for _, step := range []chain.Step{chain.Prevote, chain.Precommit} {
-		m.noteQuorum(m.votes.certificate(m.at(step)))
-	}
+	m.noteDecision(round)
+	m.noteDecision(round + roundsAhead)
 }

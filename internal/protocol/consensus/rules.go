@@ -4,107 +4,202 @@ import "github.com/barge-chain/barge/chain"
 
 // Next applies the first rule whose condition holds and returns its action, or
 // nil when none does. After the decision none ever does.
-func (m *Machine) Next() Action {
-	for m.roundIsOver() {
-		m.enter(max(m.round+1, m.votes.honestRound()))
-	}
+func (m *Machine) Next(w World) Action {
+	m.observe()
 	switch {
 	case m.decision != nil:
 		return nil
-	case !m.now.entered:
-		m.now.entered = true
+	case !m.current.entered:
+		m.current.entered = true
 		return Enter{m.round}
 	case !m.voting:
 		return nil
 	}
 	for _, rule := range rules {
-		if action := rule(m); action != nil {
+		if action := rule(m, w); action != nil {
 			return action
 		}
 	}
 	return nil
 }
 
-var rules = [...]func(*Machine) Action{
-	(*Machine).prevoteProposal,
-	(*Machine).prevoteNil,
-	(*Machine).precommitPolka,
-	(*Machine).precommitNil,
-	(*Machine).waitForStragglers,
+var rules = [...]func(*Machine, World) Action{
+	open,
+	prevoteProposal,
+	voteForPolka,
+	voteNil,
+	startTimers,
 }
 
-// roundIsOver is lines 55 (an honest validator is in a later round) and 65
-// (the wait for precommits ran out). Quorums for nil in both steps need no wait:
-// nobody can have locked. After split prevotes somebody may have, and the wait
-// is the next proposer's time to hear of it.
-func (m *Machine) roundIsOver() bool {
-	failed := m.votes.nilQuorum(m.at(chain.Prevote)) && m.votes.nilQuorum(m.at(chain.Precommit))
-	return m.decision == nil && (m.votes.honestRound() > m.round || m.now.expired[chain.Precommit] || failed)
+// observe draws the conclusions that need no signature of ours.
+func (m *Machine) observe() {
+	for m.decision == nil && roundIsOver(m) {
+		m.enter(max(m.round+1, m.votes.honestRound))
+	}
+	for m.votes.nilQuorum(chain.Position{Height: m.height, Round: m.nilRounds, Step: chain.Prevote}) {
+		m.nilRounds++
+	}
+	if m.current.polka.IsZero() {
+		m.current.polka = m.polkaOfRound()
+	}
+}
+
+// roundIsOver is lines 55 (an honest validator is in a later round) and 65 (the
+// wait for precommits ran out). There is no need to wait once no block can get a quorum.
+func roundIsOver(m *Machine) bool {
+	return m.votes.honestRound > m.round || m.current.expired[Precommits] || m.votes.failed(m.at(chain.Precommit))
+}
+
+// polkaOfRound returns the current round's polka, if there is one and its header is known.
+func (m *Machine) polkaOfRound() chain.Polka {
+	if digest, ok := m.votes.winner(m.at(chain.Prevote)); ok {
+		if certified, err := m.genesis.Assemble(m.Header(digest), m.votes.quorum(m.at(chain.Prevote))); err == nil {
+			polka, _ := certified.Polka()
+			return polka
+		}
+	}
+	polka, _ := m.Known(m.round)
+	return polka
+}
+
+// open tells the others that we are in this round. In round 0 only the proposer does so at once.
+func open(m *Machine, w World) Action {
+	if m.current.signed != 0 || m.round == 0 && w.Proposer(0) != m.self && !m.current.expired[Overdue] {
+		return nil
+	}
+	return m.sign(chain.Open, chain.Hash{})
 }
 
 // prevoteProposal is lines 22 to 33. A fresh proposal has no polka round, so
 // one condition covers both: a lock yields only to a polka at least as recent.
-func (m *Machine) prevoteProposal() Action {
-	p := m.now.proposal
-	if m.now.cast != 0 || p == nil {
+func prevoteProposal(m *Machine, w World) Action {
+	p := m.current.proposal
+	switch {
+	case m.current.signed >= chain.Prevote || p.IsZero() || m.current.verdict == Early:
 		return nil
+	case m.current.verdict == Invalid:
+		return m.sign(chain.Prevote, chain.Hash{})
+	case m.lock.Round > p.Polka().Round() && m.lock.Digest != p.Hash():
+		if m.lock.IsBare() {
+			return nil // The lock may yet be released, and our nil could fail the round.
+		}
+		return m.sign(chain.Prevote, chain.Hash{})
+	case w.Holds(p.Header()):
+		return m.sign(chain.Prevote, p.Hash())
 	}
-	polkaRound := p.PolkaRound
-	if m.polka != nil && m.polka.Digest == p.Digest {
-		polkaRound = max(polkaRound, m.polka.Round) // Whoever passed the seal on may have swapped its polka.
-	}
-	if p.Acceptable && (m.lock.Round <= polkaRound || m.lock.Digest == p.Digest) {
-		return m.cast(chain.Prevote, p.Digest)
-	}
-	return m.cast(chain.Prevote, chain.Hash{})
+	return nil
 }
 
-// prevoteNil is line 57: no proposal came in time.
-func (m *Machine) prevoteNil() Action {
-	if m.now.cast != 0 || !m.now.expired[chain.Seal] {
+// voteForPolka is lines 36 to 41: lock a held block that has a polka in this
+// round. We prevote for it first if we have not prevoted, because the polka may
+// include liars' votes, and the others then need ours to see one too.
+func voteForPolka(m *Machine, w World) Action {
+	polka := m.current.polka
+	switch {
+	case m.current.signed == chain.Precommit || polka.IsZero() || !w.Holds(polka.Header()):
 		return nil
+	case m.current.signed < chain.Prevote:
+		return m.sign(chain.Prevote, polka.Hash())
 	}
-	return m.cast(chain.Prevote, chain.Hash{})
+	m.current.signed, m.lock = chain.Precommit, LockOn(polka)
+	return Precommit{polka}
 }
 
-// precommitPolka is lines 36 to 41: lock a held block that has a polka in this
-// round. Our own prevote adds nothing to a polka, so it is not required.
-// Once a third has precommitted nil, a lock could decide nothing, and might come
-// too late for the next proposer to hear of it.
-func (m *Machine) precommitPolka() Action {
-	if m.now.cast == chain.Precommit || m.valid == nil || m.valid.Round != m.round {
-		return nil
+// voteNil is lines 44, 57 and 61: no proposal came in time, no polka did, or none can.
+func voteNil(m *Machine, _ World) Action {
+	failed := m.votes.failed(m.at(chain.Prevote))
+	switch {
+	case m.current.signed < chain.Prevote && (failed || m.current.expired[Proposal] && !m.lock.IsBare()):
+		return m.sign(chain.Prevote, chain.Hash{})
+	case m.current.signed == chain.Prevote && (failed || m.current.expired[Prevotes]):
+		return m.sign(chain.Precommit, chain.Hash{})
 	}
-	if m.votes.nilThird(m.at(chain.Precommit)) {
-		return m.cast(chain.Precommit, chain.Hash{})
-	}
-	m.lock = Lock{m.round, m.valid.Digest}
-	return m.cast(chain.Precommit, m.valid.Digest)
+	return nil
 }
 
-// precommitNil is lines 44 and 61: the prevotes were for nil, or stayed split.
-func (m *Machine) precommitNil() Action {
-	if m.now.cast == chain.Precommit || !m.now.expired[chain.Prevote] && !m.votes.nilQuorum(m.at(chain.Prevote)) {
-		return nil
-	}
-	return m.cast(chain.Precommit, chain.Hash{})
-}
-
-// waitForStragglers is lines 34 and 47. The paper counts the votes of this
-// step. We also count validators seen past it, because one that restarted
-// keeps only its latest round and could never supply the older vote.
-func (m *Machine) waitForStragglers() Action {
-	for _, step := range [...]chain.Step{chain.Prevote, chain.Precommit} {
-		relevant := step == chain.Precommit || m.now.cast == chain.Prevote
-		if relevant && !m.now.waiting[step] && m.votes.quorumReached(m.at(step)) {
-			m.now.waiting[step] = true
-			return Wait{step}
+// startTimers is lines 21, 34 and 47. The paper counts the votes of one step. We
+// also count validators seen past it, because one that restarted keeps only its
+// latest round and could never supply the older vote.
+func startTimers(m *Machine, w World) Action {
+	for t := range Timers {
+		if !m.current.waiting[t] && shouldStart(t, m, w) {
+			m.current.waiting[t] = true
+			return Wait{t}
 		}
 	}
 	return nil
 }
 
-func (m *Machine) cast(step chain.Step, digest chain.Hash) Action {
-	m.now.cast = step
-	return Cast{m.at(step), digest}
+func shouldStart(t Timer, m *Machine, w World) bool {
+	switch t {
+	case Overdue:
+		return m.current.signed == 0
+	case Reports:
+		return m.needsReports(w) && m.votes.quorumReached(m.at(chain.Open), nobody)
+	case Proposal:
+		// If the quorum cannot do without the proposer, no later round could end before it
+		// acts either, so we wait for its seal or its vote instead of failing this round.
+		proposer := w.Proposer(m.round)
+		if proposer == m.self || m.votes.hasReached(proposer, m.at(chain.Seal)) {
+			proposer = nobody
+		}
+		return m.current.signed < chain.Prevote && m.votes.quorumReached(m.at(chain.Open), proposer)
+	case Prevotes:
+		return m.current.signed == chain.Prevote && m.votes.quorumReached(m.at(chain.Prevote), nobody)
+	}
+	return m.votes.quorumReached(m.at(chain.Precommit), nobody)
+}
+
+func (m *Machine) sign(step chain.Step, digest chain.Hash) Action {
+	m.current.signed = step
+	return Sign{m.at(step), digest}
+}
+
+// needsReports holds for the proposer of a later round, and for a validator
+// with a bare lock from an earlier one. Both must learn of the others' locks.
+func (m *Machine) needsReports(w World) bool {
+	return m.round > 0 && w.Proposer(m.round) == m.self || m.lock.IsBare() && m.lock.Round < m.round
+}
+
+// HasAllReports reports whether every honest validator that is in time has left
+// the earlier rounds, so that it can lock in none of them any more.
+func (m *Machine) HasAllReports() bool { return m.current.expired[Reports] }
+
+// Turn is lines 14 to 19. It reports whether we are the proposer and may now
+// seal, and returns the polka of the block to propose again, or zero for a fresh one.
+//
+// That is the latest polka whose blobs we hold, not merely the latest: a liar
+// can report one whose blobs nobody has kept. An honest validator keeps those of its lock.
+// There is nothing to wait for while every round has had a quorum of nil prevotes,
+// since then nobody can have locked.
+func (m *Machine) Turn(w World) (again chain.Polka, ok bool) {
+	if !m.voting || w.Proposer(m.round) != m.self || m.current.signed == 0 || m.current.signed >= chain.Seal {
+		return chain.Polka{}, false
+	}
+	if m.nilRounds < m.round && !m.HasAllReports() {
+		return chain.Polka{}, false
+	}
+	again, _ = m.find(func(p chain.Polka) bool { return p.Round() < m.round && w.Holds(p.Header()) })
+	return again, true
+}
+
+// Needs returns the polkas whose blobs matter. Those to keep are this round's and,
+// while we need reports, the best that is held. Those to fetch are better than that one.
+func (m *Machine) Needs(w World) (keep, fetch []chain.Polka) {
+	if !m.current.polka.IsZero() {
+		keep = append(keep, m.current.polka)
+	}
+	if !m.voting || !m.needsReports(w) {
+		return keep, nil
+	}
+	for _, p := range m.reports.Distinct() {
+		switch {
+		case p.Round() <= m.lock.Polka.Round():
+		case !w.Holds(p.Header()):
+			fetch = append(fetch, p)
+		case !m.lock.IsBare() || p.Hash() == m.lock.Digest:
+			return append(keep, p), fetch
+		}
+	}
+	return keep, fetch
 }

@@ -8,151 +8,182 @@ import (
 )
 
 // The rounds whose votes are counted in full. Of any other round only each
-// validator's latest vote is kept, so no flood of votes can take more memory.
+// validator's latest statement is kept, so no flood of votes can take more memory.
 const (
 	roundsBehind = 4
 	roundsAhead  = 1
 )
 
-// tally counts the votes of one height.
+// tally counts the votes of one height, and notes how far each validator has come.
 type tally struct {
 	genesis *chain.Genesis
 	round   int
 	ballots map[chain.Position]*ballot
-	latest  []chain.Statement // by signer; its Step is zero if there is none
-	honest  int               // see honestRound
+	latest  []chain.Verified // by signer
+	// honestRound is the latest round that an honest validator has surely entered.
+	honestRound int
 }
 
 // ballot is the votes of one step of one round.
 type ballot struct {
-	votes       []chain.Statement // by signer
-	voters      chain.Set
-	caught      chain.Set // signers already seen to equivocate here
-	power       map[chain.Hash]uint64
-	certificate *chain.Certificate
+	votes  []chain.Verified // by signer
+	voters chain.Set
+	caught chain.Set // signers already seen to equivocate here
+
+	power map[chain.Hash]uint64
+	cast  uint64     // the power of all voters
+	best  chain.Hash // the block with the most power, or zero if all votes are nil
 }
 
 func newTally(g *chain.Genesis) *tally {
-	return &tally{genesis: g, ballots: map[chain.Position]*ballot{}, latest: make([]chain.Statement, len(g.Validators))}
+	return &tally{genesis: g, ballots: map[chain.Position]*ballot{}, latest: make([]chain.Verified, len(g.Validators))}
 }
 
-func (t *tally) counts(round int) bool {
-	return round >= t.round-roundsBehind && round <= t.round+roundsAhead
+func (t *tally) counts(at chain.Position) bool {
+	return at.Step.IsVote() && at.Round >= t.round-roundsBehind && at.Round <= t.round+roundsAhead
 }
 
 func (t *tally) moveTo(round int) {
 	t.round = round
-	maps.DeleteFunc(t.ballots, func(at chain.Position, _ *ballot) bool { return !t.counts(at.Round) })
-	for _, vote := range t.latest {
-		if vote.Step != 0 {
-			t.add(vote)
-		}
+	maps.DeleteFunc(t.ballots, func(at chain.Position, _ *ballot) bool { return !t.counts(at) })
+	for _, v := range t.latest {
+		t.add(v)
 	}
 }
 
-func (t *tally) wants(vote chain.Statement) bool {
-	if !t.counts(vote.Round) {
-		return vote.Compare(t.latest[vote.Signer].Position) > 0
+func (t *tally) wants(s chain.Statement) bool {
+	if !t.counts(s.Position) {
+		return s.Compare(t.latest[s.Signer].Statement().Position) > 0
 	}
-	b := t.ballots[vote.Position]
-	return b == nil || !b.voters.Has(vote.Signer) || b.votes[vote.Signer].Conflicts(vote) && !b.caught.Has(vote.Signer)
+	b := t.ballots[s.Position]
+	return b == nil || !b.voters.Has(s.Signer) || b.votes[s.Signer].Statement().Conflicts(s) && !b.caught.Has(s.Signer)
 }
 
-func (t *tally) add(vote chain.Statement) (conflict *chain.Statement) {
-	t.advance(vote)
-	if !t.counts(vote.Round) {
+func (t *tally) add(v chain.Verified) (conflict *chain.Statement) {
+	t.advance(v)
+	vote := v.Statement()
+	if !t.counts(vote.Position) {
 		return nil
 	}
 	b := t.ballots[vote.Position]
 	if b == nil {
-		b = &ballot{votes: make([]chain.Statement, len(t.latest)), power: map[chain.Hash]uint64{}}
+		b = &ballot{votes: make([]chain.Verified, len(t.latest)), power: map[chain.Hash]uint64{}}
 		t.ballots[vote.Position] = b
 	}
 	if b.voters.Has(vote.Signer) {
-		if first := b.votes[vote.Signer]; first.Conflicts(vote) {
+		if first := b.votes[vote.Signer].Statement(); first.Conflicts(vote) {
 			b.caught.Add(vote.Signer)
 			return &first
 		}
 		return nil
 	}
-	b.votes[vote.Signer] = vote
+	power := t.genesis.Validators[vote.Signer].Power
+	b.votes[vote.Signer] = v
 	b.voters.Add(vote.Signer)
-	b.power[vote.Digest] += t.genesis.Validators[vote.Signer].Power
-	if b.certificate == nil && !vote.Digest.IsZero() && t.genesis.IsQuorum(b.power[vote.Digest]) {
-		b.certificate = b.certify(vote.Position, vote.Digest)
+	b.power[vote.Digest] += power
+	b.cast += power
+	if !vote.Digest.IsZero() && b.power[vote.Digest] > b.bestPower() {
+		b.best = vote.Digest
 	}
 	return nil
 }
 
-func (b *ballot) certify(at chain.Position, digest chain.Hash) *chain.Certificate {
-	c := &chain.Certificate{Position: at, Digest: digest}
-	for signer := range b.voters.All() {
-		if b.votes[signer].Digest == digest {
-			c.Signers.Add(signer)
-			c.Signatures = append(c.Signatures, b.votes[signer].Signature)
-		}
+func (b *ballot) bestPower() uint64 {
+	if b.best.IsZero() {
+		return 0
 	}
-	return c
+	return b.power[b.best]
 }
 
-// reach notes how far the signers of a certificate have come.
-func (t *tally) reach(c *chain.Certificate) {
-	for _, vote := range c.Votes() {
-		t.advance(vote)
-	}
-}
-
-func (t *tally) advance(vote chain.Statement) {
-	if vote.Compare(t.latest[vote.Signer].Position) <= 0 {
+// advance notes how far a validator has come.
+func (t *tally) advance(v chain.Verified) {
+	s := v.Statement()
+	if s.Compare(t.latest[s.Signer].Statement().Position) <= 0 {
 		return
 	}
-	t.latest[vote.Signer] = vote
-	if vote.Round > t.honest {
-		t.honest = t.findHonestRound()
+	t.latest[s.Signer] = v
+	if s.Round > t.honestRound {
+		t.honestRound = t.findHonestRound()
 	}
 }
 
-// honestRound returns the latest round that an honest validator has surely voted in.
-func (t *tally) honestRound() int { return t.honest }
-
+// findHonestRound returns the latest round that a third of the power has reached.
 func (t *tally) findHonestRound() int {
-	ahead := t.beyond(t.honest)
-	slices.SortFunc(ahead, func(a, b chain.Statement) int { return b.Round - a.Round })
-	var power uint64
-	for _, vote := range ahead {
-		if power += t.genesis.Validators[vote.Signer].Power; t.genesis.IncludesHonest(power) {
-			return vote.Round
+	var ahead []chain.Statement
+	for _, v := range t.latest {
+		if s := v.Statement(); s.Round > t.honestRound {
+			ahead = append(ahead, s)
 		}
 	}
-	return t.honest
+	slices.SortFunc(ahead, func(a, b chain.Statement) int { return b.Round - a.Round })
+	var power uint64
+	for _, s := range ahead {
+		if power += t.genesis.Validators[s.Signer].Power; t.genesis.IncludesHonest(power) {
+			return s.Round
+		}
+	}
+	return t.honestRound
 }
 
-// quorumReached reports whether a quorum has voted at a position or past it.
-func (t *tally) quorumReached(at chain.Position) bool {
+// hasReached reports whether a validator has signed at a position or past it.
+func (t *tally) hasReached(validator int, at chain.Position) bool {
+	s := t.latest[validator].Statement()
+	return s.Round > at.Round || s.Round == at.Round && s.Step >= at.Step
+}
+
+func (t *tally) reached(at chain.Position) (validators chain.Set) {
+	for validator := range t.latest {
+		if t.hasReached(validator, at) {
+			validators.Add(validator)
+		}
+	}
+	return validators
+}
+
+// nobody is the index of no validator.
+const nobody = -1
+
+// quorumReached reports whether a quorum has signed at a position or past it, not counting one validator.
+func (t *tally) quorumReached(at chain.Position, except int) bool {
 	var power uint64
-	for signer := range t.latest {
-		if vote := &t.latest[signer]; vote.Round > at.Round || vote.Round == at.Round && vote.Step >= at.Step {
-			power += t.genesis.Validators[signer].Power
+	for validator := range t.latest {
+		if validator != except && t.hasReached(validator, at) {
+			power += t.genesis.Validators[validator].Power
 		}
 	}
 	return t.genesis.IsQuorum(power)
 }
 
+// winner returns the block that has a quorum at a position, if one has.
+func (t *tally) winner(at chain.Position) (chain.Hash, bool) {
+	if b := t.ballots[at]; b != nil && t.genesis.IsQuorum(b.bestPower()) {
+		return b.best, true
+	}
+	return chain.Hash{}, false
+}
+
+// quorum returns the votes for the winner, in the order of their signers, or nil.
+func (t *tally) quorum(at chain.Position) (votes []chain.Verified) {
+	if digest, ok := t.winner(at); ok {
+		for _, v := range t.ballots[at].votes {
+			if v.Statement().Digest == digest {
+				votes = append(votes, v)
+			}
+		}
+	}
+	return votes
+}
+
+// failed reports whether no block could get a quorum at a position, even with
+// all the votes that are still to come. That takes a third of the power, so liars cannot do it alone.
+func (t *tally) failed(at chain.Position) bool {
+	b := t.ballots[at]
+	return b != nil && t.genesis.IncludesHonest(b.cast-b.bestPower())
+}
+
 func (t *tally) nilQuorum(at chain.Position) bool {
 	b := t.ballots[at]
 	return b != nil && t.genesis.IsQuorum(b.power[chain.Hash{}])
-}
-
-func (t *tally) nilThird(at chain.Position) bool {
-	b := t.ballots[at]
-	return b != nil && t.genesis.IncludesHonest(b.power[chain.Hash{}])
-}
-
-func (t *tally) certificate(at chain.Position) *chain.Certificate {
-	if b := t.ballots[at]; b != nil {
-		return b.certificate
-	}
-	return nil
 }
 
 func (t *tally) voters(at chain.Position) chain.Set {
@@ -166,17 +197,7 @@ func (t *tally) voters(at chain.Position) chain.Set {
 func (t *tally) except(at chain.Position, have chain.Set) (votes []chain.Statement) {
 	for signer := range t.voters(at).All() {
 		if !have.Has(signer) {
-			votes = append(votes, t.ballots[at].votes[signer])
-		}
-	}
-	return votes
-}
-
-// beyond returns the latest vote of each validator that has left a round.
-func (t *tally) beyond(round int) (votes []chain.Statement) {
-	for _, vote := range t.latest {
-		if vote.Round > round {
-			votes = append(votes, vote)
+			votes = append(votes, t.ballots[at].votes[signer].Statement())
 		}
 	}
 	return votes

@@ -77,6 +77,8 @@ const (
 	BlockRepaired   EventKind = "block_repaired"
 	FloorRaised     EventKind = "floor_raised" // to Height
 	Recovered       EventKind = "recovered"
+	Relocked        EventKind = "relocked"      // a recovered lock got its polka and blobs back
+	LockReleased    EventKind = "lock_released" // or did not
 	Equivocation    EventKind = "equivocation"
 	UpstreamChanged EventKind = "upstream_changed"
 )

@@ -1,8 +1,6 @@
 package pending
 
 import (
-	"errors"
-
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host"
@@ -13,42 +11,32 @@ import (
 // CheckStream authenticates an open, a part or a seal, whoever passed it on. It
 // returns the height to whose streams the message is new, or nil if it is not
 // to be kept. An error means that no honest peer would have sent it.
-func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message) (*Height, chain.Statement, error) {
-	g := hs.env.Genesis
-	s, err := stream.Statement(g, m)
+func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message) (*Height, stream.Verified, error) {
+	s, err := stream.Claim(hs.env.Genesis, m)
 	if err != nil {
-		return nil, s, err
+		return nil, stream.Verified{}, err
 	}
 	hs.HintBy(p, s)
-	seal, _ := m.(*wire.Seal)
-	hasPolka := seal != nil && seal.Polka != nil
 	h := hs.at(s.Height)
 	if h == nil {
-		if !hasPolka { // With one it is too large to keep unverified.
+		if seal, ok := m.(*wire.Seal); !ok || seal.Polka == nil { // With a polka it is too large to keep unverified.
 			p.Postpone(m, s.Height, hs.next.number)
 		}
-		return nil, s, nil
-	}
-	if s.Signer != h.Order().Proposer(s.Round) {
-		return nil, s, errors.New("a stream message is not from its round's proposer")
+		return nil, stream.Verified{}, nil
 	}
 	held := h.streams.Stream(s.Round).At(s.Position)
 	if held != nil && !hs.IsNewEvidence(*held, s) {
-		return nil, s, nil
+		return nil, stream.Verified{}, nil
 	}
-	if err := g.VerifyStatement(s); err != nil {
-		return nil, s, err
+	verified, err := stream.Verify(hs.env.Genesis, h.Order(), m)
+	if err != nil {
+		return nil, verified, err
 	}
 	if held != nil {
 		hs.Accuse(*held, s)
-		return nil, s, nil
+		return nil, verified, nil
 	}
-	if hasPolka {
-		if _, err := g.Certify(chain.Proof{Header: seal.Header, Certificate: seal.Polka}); err != nil {
-			return nil, s, err
-		}
-	}
-	return h, s, nil
+	return h, verified, nil
 }
 
 // OnCommit takes a certificate that another node gathered. It overrides

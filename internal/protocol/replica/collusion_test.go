@@ -158,7 +158,7 @@ func (p *plot) propose(round int) {
 
 func (p *plot) overhear(m wire.Message) {
 	if seal, ok := m.(*wire.Seal); ok {
-		p.headers[seal.Statement.Digest] = seal.Header
+		p.headers[seal.Header.Hash()] = seal.Header
 	}
 	for _, vote := range wire.Statements(m) {
 		if _, known := p.votes[vote.Position][vote.Signer]; known || !vote.Step.IsVote() || p.nodes[vote.Signer] == nil {

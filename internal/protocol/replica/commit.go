@@ -61,7 +61,7 @@ func (r *Replica) settle(how pending.Arrival, blocks ...chain.Block) {
 		r.env.Notify(Event{Kind: Committed, Height: h.Height, Round: b.Certificate().Round, Hash: b.Hash(), Header: h})
 		r.intake.Committed(h)
 		if r.validator != nil {
-			r.validator.Committed(h)
+			r.validator.Committed(b.Certified)
 		}
 	}
 	r.intake.Recheck()

@@ -46,7 +46,7 @@ func TestALiarCannotHideAPolkaInEveryRound(t *testing.T) {
 	headers, prevotes, polkas := map[chain.Hash]*chain.Header{first.Hash(): first}, map[int]map[int]chain.Statement{}, map[int]chain.Proof{}
 	overhear := func(m wire.Message) {
 		if seal, ok := m.(*wire.Seal); ok {
-			headers[seal.Statement.Digest] = seal.Header
+			headers[seal.Header.Hash()] = seal.Header
 		}
 		for _, vote := range wire.Statements(m) {
 			r := vote.Round
@@ -80,7 +80,7 @@ func TestALiarCannotHideAPolkaInEveryRound(t *testing.T) {
 				}
 			}
 			if old, ok := polkas[r-1]; ok && order.Proposer(r+1) == liar {
-				lie(ends+delay, &wire.Seal{Statement: sign(r+1, chain.Seal, old.Certificate.Digest), Header: old.Header, Polka: old.Certificate}, honest...)
+				lie(ends+delay, &wire.Seal{Statement: sign(r+1, chain.Seal, chain.SealDigest(old.Header, old.Certificate)), Header: old.Header, Polka: old.Certificate}, honest...)
 			}
 		}
 	}

@@ -47,6 +47,8 @@ const (
 	BlockRepaired   = host.BlockRepaired
 	FloorRaised     = host.FloorRaised
 	Recovered       = host.Recovered
+	Relocked        = host.Relocked
+	LockReleased    = host.LockReleased
 	Equivocation    = host.Equivocation
 	UpstreamChanged = host.UpstreamChanged
 )

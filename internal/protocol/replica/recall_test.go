@@ -20,7 +20,7 @@ func TestARecoveryWaitsForAFellowThatIsStillConnecting(t *testing.T) {
 	answer := func(from int, last chain.Statement) {
 		for _, m := range slices.Backward(s.sent[wideNetwork.Validators[from].Key]) {
 			if question, ok := m.(*wire.Recall); ok {
-				s.hear(from, &wire.Recollection{Nonce: question.Nonce, Last: &last})
+				s.hear(from, &wire.Recollection{Nonce: question.Nonce, Own: []chain.Statement{last}})
 				return
 			}
 		}

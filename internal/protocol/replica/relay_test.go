@@ -10,7 +10,7 @@ import (
 )
 
 // The validator has locked in round 1. Another block has polkas in rounds 0 and 2, and is proposed again in round 3.
-// A seal's signature does not cover its polka, so a liar can overtake the proposer with the older one.
+// A liar overtakes the proposer with its seal and the older polka, which the lock would refuse.
 func TestASwappedPolkaDoesNotCostTheProposerAPrevote(t *testing.T) {
 	g, order := wideNetwork, proposers.New(wideNetwork.Genesis).Order(1)
 	self, liar, proposer := order[0], order[1], order[3]
@@ -47,8 +47,8 @@ func TestASwappedPolkaDoesNotCostTheProposerAPrevote(t *testing.T) {
 	s.hear(liar, &wire.Quorum{Proof: chain.Proof{Header: &locked, Certificate: polka(1, &locked)}})
 	mustHaveSent(sign(self, 1, chain.Precommit, locked.Hash()))
 
-	seal := sign(proposer, 3, chain.Seal, again.Hash())
-	s.hear(liar, &wire.Seal{Statement: seal, Header: again, Polka: polka(0, again)})
+	seal := sign(proposer, 3, chain.Seal, chain.SealDigest(again, polka(2, again)))
+	s.mustBan(liar, &wire.Seal{Statement: seal, Header: again, Polka: polka(0, again)})
 	s.hear(proposer, &wire.Seal{Statement: seal, Header: again, Polka: polka(2, again)})
 	for _, other := range []int{liar, proposer} {
 		s.hear(other, &wire.Votes{Votes: []chain.Statement{sign(other, 3, chain.Prevote, again.Hash())}})

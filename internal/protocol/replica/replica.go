@@ -190,18 +190,16 @@ func (r *Replica) dispatch(p *peers.Peer, m wire.Message) error {
 
 // onStream keeps an open, a part or a seal, if it is authentic and new.
 func (r *Replica) onStream(p *peers.Peer, m wire.Message) error {
-	h, s, err := r.heights.CheckStream(p, m)
+	h, verified, err := r.heights.CheckStream(p, m)
 	switch {
 	case h == nil:
 		return err
 	case r.validator == nil:
-		r.follower.streamed(p, h, s)
-	case r.validator.Distrusts(p, m):
-		return nil
+		r.follower.streamed(p, h, verified.Signed().Statement())
 	default:
-		r.validator.Streamed(p, h, s)
+		r.validator.Streamed(p, h, verified.Signed())
 	}
-	h.Streams().Add(s.Position, m)
+	h.Streams().Add(verified)
 	return nil
 }
 

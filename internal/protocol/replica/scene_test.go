@@ -32,6 +32,7 @@ type scene struct {
 	wanted map[chain.Hash]bool // every blob that it has pulled
 	sent   map[chain.PublicKey][]wire.Message
 	work   []func() func() // for the background
+	forger chain.PublicKey // who is about to be banned
 }
 
 func newScene(t *testing.T, index int) *scene { return newSceneOf(t, wideNetwork, index, 2) }
@@ -75,7 +76,21 @@ func (s *scene) Send(m wire.Message, to ...chain.PublicKey) {
 
 func (s *scene) Background(work func() func()) { s.work = append(s.work, work) }
 
-func (s *scene) Ban(_ chain.PublicKey, reason error) { s.t.Errorf("it banned a fellow: %v", reason) }
+func (s *scene) Ban(key chain.PublicKey, reason error) {
+	if key != s.forger {
+		s.t.Errorf("it banned an honest validator: %v", reason)
+	}
+	s.forger = chain.PublicKey{}
+}
+
+// mustBan has a validator send what no honest one would.
+func (s *scene) mustBan(from int, m wire.Message) {
+	s.t.Helper()
+	s.forger = s.g.Validators[from].Key
+	if s.hear(from, m); s.forger != (chain.PublicKey{}) {
+		s.t.Errorf("it took a forged %T", m)
+	}
+}
 
 func (s *scene) hear(from int, m wire.Message) {
 	s.Receive(s.g.Validators[from].Key, m)

@@ -11,23 +11,46 @@ import (
 // Lock is the latest precommit for a block.
 type Lock struct {
 	At     chain.Position
-	Digest chain.Hash
-	Polka  *chain.Proof // nil only if the lock was adopted and no peer had its polka
+	Digest chain.Hash   // zero in the entry that releases a lock
+	Polka  *chain.Proof // nil in a bare lock, which was adopted from a precommit
 }
 
 // record is the state that the log's entries add up to.
 type record struct {
-	last      chain.Statement
-	round     []wire.Message // all that was signed in last's round
-	lock      *Lock
+	// own has our two latest heights, by their parity. The older one matters if its
+	// commit was lost with our store and nobody else has it: it must then be decided again.
+	own       [2]standing
 	floor     uint64
-	witnessed []chain.Statement // by signer
+	witnessed []Memory // by signer
 }
+
+// standing is how far we have come at one height.
+type standing struct {
+	height uint64
+	last   chain.Statement
+	round  []wire.Message // all that was signed in last's round
+	lock   *Lock
+}
+
+// at returns the standing at a height, which is empty if nothing is recorded of it.
+func (r *record) at(height uint64) standing {
+	if s := r.own[height%2]; s.height == height {
+		return s
+	}
+	return standing{height: height}
+}
+
+// edit returns the standing at a height for a change. It replaces that of an older height.
+func (r *record) edit(height uint64) *standing {
+	r.own[height%2] = r.at(height)
+	return &r.own[height%2]
+}
+
+func (r *record) highest() uint64 { return max(r.own[0].height, r.own[1].height) }
 
 // entry is one change to the record. Exactly one field is set.
 type entry struct {
-	message   wire.Message     // signed here
-	adopted   *chain.Statement // signed before the record was lost
+	message   wire.Message // signed with our key
 	lock      *Lock
 	floor     *uint64
 	witnessed *chain.Statement
@@ -37,40 +60,36 @@ func (r *record) apply(e entry) {
 	switch {
 	case e.message != nil:
 		signed, _ := statementOf(e.message)
-		if signed.Height != r.last.Height || signed.Round != r.last.Round {
-			r.round = nil
+		s := r.edit(signed.Height)
+		if signed.Round != s.last.Round {
+			s.round = nil
 		}
-		r.last, r.round = signed, append(r.round, e.message)
-	case e.adopted != nil:
-		// A vote can be sent again. A stream cannot, for its other parts are lost.
-		r.last, r.round = *e.adopted, nil
-		if r.last.Step.IsVote() {
-			r.round = []wire.Message{&wire.Votes{Votes: []chain.Statement{r.last}}}
-		}
+		s.last, s.round = signed, append(s.round, e.message)
+	case e.lock != nil && e.lock.Digest.IsZero():
+		r.edit(e.lock.At.Height).lock = nil
 	case e.lock != nil:
-		r.lock = e.lock
+		r.edit(e.lock.At.Height).lock = e.lock
 	case e.floor != nil:
 		r.floor = *e.floor
 	case e.witnessed.Signer < len(r.witnessed):
-		r.witnessed[e.witnessed.Signer] = *e.witnessed
+		r.witnessed[e.witnessed.Signer].add(*e.witnessed)
 	}
 }
 
 // summary returns entries that add up to the whole record.
 func (r *record) summary() []entry {
 	entries := []entry{{floor: &r.floor}}
-	if r.last.Step != 0 && len(r.round) == 0 {
-		entries = append(entries, entry{adopted: &r.last})
+	for _, s := range r.own {
+		for _, m := range s.round {
+			entries = append(entries, entry{message: m})
+		}
+		if s.lock != nil {
+			entries = append(entries, entry{lock: s.lock})
+		}
 	}
-	for _, m := range r.round {
-		entries = append(entries, entry{message: m})
-	}
-	if r.lock != nil {
-		entries = append(entries, entry{lock: r.lock})
-	}
-	for i, statement := range r.witnessed {
-		if statement.Step != 0 {
-			entries = append(entries, entry{witnessed: &r.witnessed[i]})
+	for i := range r.witnessed {
+		for _, statement := range r.witnessed[i].Statements() {
+			entries = append(entries, entry{witnessed: &statement})
 		}
 	}
 	return entries
@@ -88,9 +107,8 @@ func statementOf(m wire.Message) (chain.Statement, bool) {
 //	kind u8 | length u32 | body
 const (
 	kindMessage   = iota + 1 // a message as on the wire
-	kindAdopted              // a statement
 	kindLock                 // a Quorum message with the polka
-	kindBareLock             // a statement, unsigned
+	kindBareLock             // a statement, unsigned; one for nil releases the lock
 	kindFloor                // u64
 	kindWitnessed            // a statement
 )
@@ -109,8 +127,6 @@ func (e entry) encode() (kind byte, body []byte) {
 	switch {
 	case e.message != nil:
 		return kindMessage, wire.Encode(e.message)
-	case e.adopted != nil:
-		return kindAdopted, e.adopted.Append(nil)
 	case e.lock != nil && e.lock.Polka != nil:
 		return kindLock, wire.Encode(&wire.Quorum{Proof: *e.lock.Polka})
 	case e.lock != nil:
@@ -152,9 +168,6 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 		if len(body) == 8 {
 			return entry{floor: new(binary.BigEndian.Uint64(body))}, nil
 		}
-	case kindAdopted:
-		s, err := chain.DecodeStatement(body)
-		return entry{adopted: &s}, err
 	case kindBareLock:
 		s, err := chain.DecodeStatement(body)
 		return entry{lock: &Lock{At: s.Position, Digest: s.Digest}}, err

@@ -1,10 +1,10 @@
 // Package signer is a validator's memory of what has been signed.
 //
-// It holds the only path to the consensus key. A [Signer] moves strictly
-// forward through positions and returns a message only once it is durable, so
-// a crash cannot make it sign twice. A disk that was wiped or restored could,
-// so it also remembers every other validator's latest statement for them; see
-// [Recall] for how they ask.
+// Every statement of consensus is signed here. At each height a [Signer] moves
+// strictly forward through positions, and it returns a message only once that is
+// durable, so a crash cannot make it sign twice. A disk that was wiped or
+// restored could, so it also keeps a [Memory] of every other validator for them.
+// Package voter has the handshake in which they ask for it.
 package signer
 
 import (
@@ -35,13 +35,13 @@ type Signer struct {
 	self    int
 	log     Log
 	record
-	unsaved chain.Set // validators whose latest statement is not yet in the log
+	unsaved chain.Set // validators whose Memory has changed since it was last written
 }
 
 // Open restores a Signer from the frames of its log.
 func Open(g *chain.Genesis, key chain.PrivateKey, log Log, frames [][]byte) (*Signer, error) {
 	s := &Signer{genesis: g, key: key, self: g.IndexOf(key.Public()), log: log}
-	s.witnessed = make([]chain.Statement, len(g.Validators))
+	s.witnessed = make([]Memory, len(g.Validators))
 	for _, frame := range frames {
 		entries, err := decodeFrame(frame)
 		if err != nil {
@@ -52,14 +52,20 @@ func Open(g *chain.Genesis, key chain.PrivateKey, log Log, frames [][]byte) (*Si
 			s.apply(e)
 		}
 	}
-	if s.last.Step != 0 && (s.last.Signer != s.self || g.VerifyStatement(s.last) != nil) {
+	if last := s.at(s.highest()).last; last.Step != 0 && (last.Signer != s.self || g.VerifyStatement(last) != nil) {
 		return nil, errors.New("the signing record belongs to another key or chain: put back this node's own signing.log, or move that one file away and keep the store")
 	}
 	return s, nil
 }
 
-// Last returns the position of the latest signature.
-func (s *Signer) Last() chain.Position { return s.last.Position }
+// Self returns the validator's index.
+func (s *Signer) Self() int { return s.self }
+
+// Height returns the highest height at which anything was signed.
+func (s *Signer) Height() uint64 { return s.highest() }
+
+// Last returns the position of the latest signature at a height. It is zero if there is none.
+func (s *Signer) Last(height uint64) chain.Position { return s.at(height).last.Position }
 
 // Floor returns the height through which nothing may be signed, because the
 // record was lost and something may already have been.
@@ -68,26 +74,21 @@ func (s *Signer) Floor() uint64 { return s.floor }
 // Damaged reports whether the log has lost entries and no floor is set yet.
 func (s *Signer) Damaged() bool { return s.log.Damaged() }
 
+// Covers reports whether the record knows all that was signed at a height, so that signing can go on there.
+func (s *Signer) Covers(height uint64) bool {
+	return !s.log.Damaged() && height > s.floor && height+1 >= s.highest()
+}
+
 // Allows reports whether a position may still be signed.
 func (s *Signer) Allows(at chain.Position) bool {
-	return !s.log.Damaged() && at.Height > s.floor && at.Compare(s.last.Position) > 0
+	return s.Covers(at.Height) && at.Compare(s.Last(at.Height)) > 0
 }
 
-// Signed returns what was signed in a round, to send again. Only the latest round is kept.
-func (s *Signer) Signed(height uint64, round int) []wire.Message {
-	if s.last.Height != height || s.last.Round != round {
-		return nil
-	}
-	return s.round
-}
+// Signed returns what was signed in the latest round of a height, to send again.
+func (s *Signer) Signed(height uint64) []wire.Message { return s.at(height).round }
 
 // Lock returns the lock at a height, or nil.
-func (s *Signer) Lock(height uint64) *Lock {
-	if s.lock == nil || s.lock.At.Height != height {
-		return nil
-	}
-	return s.lock
-}
+func (s *Signer) Lock(height uint64) *Lock { return s.at(height).lock }
 
 // OpenStream signs the start of a proposal stream.
 func (s *Signer) OpenStream(height uint64, round int) (*wire.Open, error) {
@@ -119,7 +120,7 @@ func (s *Signer) Parts(first chain.Position, refs []chain.BlobRef) ([]*wire.Part
 
 // Seal signs a header as the proposal of a round. Its blobs must be durable.
 func (s *Signer) Seal(round int, header *chain.Header, polka *chain.Certificate) (*wire.Seal, error) {
-	statement, err := s.sign(chain.Position{Height: header.Height, Round: round, Step: chain.Seal}, header.Hash())
+	statement, err := s.sign(chain.Position{Height: header.Height, Round: round, Step: chain.Seal}, chain.SealDigest(header, polka))
 	if err != nil {
 		return nil, err
 	}
@@ -127,15 +128,15 @@ func (s *Signer) Seal(round int, header *chain.Header, polka *chain.Certificate)
 	return seal, s.save(entry{message: seal})
 }
 
-// Vote signs a prevote, or a precommit for nil.
+// Vote signs a prevote, a precommit for nil, or the open of a validator that is not the proposer.
 func (s *Signer) Vote(at chain.Position, digest chain.Hash) (*wire.Votes, error) {
 	return s.vote(at, digest)
 }
 
 // Precommit signs the precommit that a polka allows, and locks its header in
 // the same write. The header's blobs must be durable.
-func (s *Signer) Precommit(polka chain.Proof) (*wire.Votes, error) {
-	lock := lockOn(polka)
+func (s *Signer) Precommit(polka chain.Polka) (*wire.Votes, error) {
+	lock := lockOn(polka.Proof())
 	return s.vote(lock.At, lock.Digest, entry{lock: lock})
 }
 
@@ -151,26 +152,28 @@ func (s *Signer) vote(at chain.Position, digest chain.Hash, with ...entry) (*wir
 // sign is the guard.
 func (s *Signer) sign(at chain.Position, digest chain.Hash) (chain.Statement, error) {
 	if !s.Allows(at) {
-		return chain.Statement{}, fmt.Errorf("refusing to sign %s after %s, with a floor at height %d", at, s.last.Position, s.floor)
+		return chain.Statement{}, fmt.Errorf("refusing to sign %s after %s, with a floor at height %d", at, s.Last(s.highest()), s.floor)
 	}
 	return s.genesis.SignStatement(s.key, at, digest), nil
 }
 
-// Witness remembers a verified statement if it is its signer's latest. If it
-// conflicts with the one remembered, that one is returned as evidence.
-func (s *Signer) Witness(statement chain.Statement) (conflict *chain.Statement) {
-	switch known := s.witnessed[statement.Signer]; {
-	case known.Conflicts(statement):
-		return &known
-	case statement.Compare(known.Position) > 0:
-		s.witnessed[statement.Signer] = statement
+// Witness remembers another validator's statement. If it conflicts with that
+// validator's latest, that one is returned as evidence.
+func (s *Signer) Witness(v chain.Verified) (conflict *chain.Statement) {
+	statement := v.Statement()
+	memory := &s.witnessed[statement.Signer]
+	if memory.Wants(statement) {
+		memory.add(statement)
 		s.unsaved.Add(statement.Signer)
+	}
+	if known := memory.Latest(); known.Conflicts(statement) {
+		return &known
 	}
 	return nil
 }
 
-// Witnessed returns the latest statement seen of a validator. Its Step is zero if there is none.
-func (s *Signer) Witnessed(validator int) chain.Statement { return s.witnessed[validator] }
+// Witnessed returns what is remembered of a validator. The caller must not change it.
+func (s *Signer) Witnessed(validator int) *Memory { return &s.witnessed[validator] }
 
 // Unsaved reports whether [Signer.SaveWitnessed] has anything to do.
 func (s *Signer) Unsaved() bool { return len(s.unsaved) > 0 && !s.log.Damaged() }
@@ -181,8 +184,9 @@ func (s *Signer) SaveWitnessed() error { return s.save() }
 // Explains reports whether the record accounts for a verified statement by its
 // own key. If not, the disk has forgotten something.
 func (s *Signer) Explains(own chain.Statement) bool {
-	return own.Height <= s.floor || own.Compare(s.last.Position) < 0 ||
-		own.Position == s.last.Position && own.Digest == s.last.Digest
+	last := s.at(own.Height).last
+	return own.Height <= s.floor || own.Height+1 < s.highest() ||
+		own.Compare(last.Position) < 0 || own.Position == last.Position && own.Digest == last.Digest
 }
 
 // RaiseFloor durably forbids signing through a height.
@@ -191,28 +195,37 @@ func (s *Signer) RaiseFloor(height uint64) error {
 	return s.save(entry{floor: &floor})
 }
 
-// Adopt rebuilds a lost record from what peers hold, and lifts the floor: own
-// is this key's latest statement and polka the latest polka, either of which
-// may be nil. It is as safe as their memory is complete.
-func (s *Signer) Adopt(own *chain.Statement, polka *chain.Proof) error {
+// Adopt rebuilds the record of the two heights above a tip from what peers
+// remember of this validator, and lowers the floor to that tip. It takes a lock
+// only from our own precommit, so the lock is bare. It is as safe as their
+// memory is complete, and reports whether the record has changed.
+func (s *Signer) Adopt(own *Memory, tip uint64) (changed bool, err error) {
 	var entries []entry
-	lock := s.lock
-	raise := func(to *Lock) {
-		if lock == nil || to.At.Compare(lock.At) > 0 {
-			lock = to
-			entries = append(entries, entry{lock: to})
+	for _, r := range own.heights {
+		height := r.latest.Height
+		if last := s.Last(height); height > tip && r.latest.Compare(last) > 0 {
+			// Sent again, the bare statement shows how far we have come. The rest of a stream is lost.
+			entries = append(entries, entry{message: &wire.Votes{Votes: []chain.Statement{r.latest}}})
+			if r.lock.Compare(last) > 0 {
+				entries = append(entries, entry{lock: &Lock{At: r.lock.Position, Digest: r.lock.Digest}})
+			}
 		}
 	}
-	if polka != nil {
-		raise(lockOn(*polka))
+	return len(entries) > 0, s.save(append(entries, entry{floor: &tip})...)
+}
+
+// Strip makes the lock at a height bare, as if it had been adopted.
+func (s *Signer) Strip(height uint64) error {
+	lock := s.Lock(height)
+	return s.save(entry{lock: &Lock{At: lock.At, Digest: lock.Digest}})
+}
+
+// Relock replaces the bare lock at a height. The polka's blobs must be durable. A zero polka leaves no lock.
+func (s *Signer) Relock(height uint64, polka chain.Polka) error {
+	if polka.IsZero() {
+		return s.save(entry{lock: &Lock{At: s.Lock(height).At}})
 	}
-	if own != nil && own.Compare(s.last.Position) >= 0 {
-		entries = append(entries, entry{adopted: own})
-		if own.Step == chain.Precommit && !own.Digest.IsZero() {
-			raise(&Lock{At: own.Position, Digest: own.Digest})
-		}
-	}
-	return s.save(append(entries, entry{floor: new(uint64)})...)
+	return s.save(entry{lock: lockOn(polka.Proof())})
 }
 
 // save is the one place where the record changes.
@@ -221,7 +234,13 @@ func (s *Signer) save(entries ...entry) error {
 		s.apply(e)
 	}
 	for validator := range s.unsaved.All() {
-		entries = append(entries, entry{witnessed: &s.witnessed[validator]})
+		memory := &s.witnessed[validator]
+		for _, statement := range memory.Statements() {
+			// Below the height at which we sign, we can show the commit instead.
+			if statement.Height >= s.highest() || statement == memory.Latest() {
+				entries = append(entries, entry{witnessed: &statement})
+			}
+		}
 	}
 	s.unsaved = nil
 	if s.log.Damaged() || s.log.Size() > rewriteAt {

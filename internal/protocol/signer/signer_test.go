@@ -3,6 +3,7 @@ package signer_test
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -46,13 +47,13 @@ func at(height uint64, round int, step chain.Step) chain.Position {
 	return chain.Position{Height: height, Round: round, Step: step}
 }
 
-func polka(round int) chain.Proof {
+func polka(round int) chain.Polka {
 	h := net.Header(net.Anchor(), "a", chaintest.Blob([]byte("x")))
-	return chain.Proof{Header: h, Certificate: net.Certificate(h, round, chain.Prevote)}
+	return must(net.CertifyPolka(chain.Proof{Header: h, Certificate: net.Certificate(h, round, chain.Prevote)}))
 }
 
 func TestARestartAfterEachSignatureResendsTheSameAndSignsNothingElse(t *testing.T) {
-	log, h := &memoryLog{}, polka(0).Header
+	log, h := &memoryLog{}, polka(0).Header()
 	var sent []wire.Message
 	for _, sign := range []func(*signer.Signer) (wire.Message, error){
 		func(s *signer.Signer) (wire.Message, error) { return s.OpenStream(1, 0) },
@@ -69,7 +70,7 @@ func TestARestartAfterEachSignatureResendsTheSameAndSignsNothingElse(t *testing.
 			t.Fatalf("signed a %T twice", sent[len(sent)-1])
 		}
 		same := func(a, b wire.Message) bool { return bytes.Equal(wire.Encode(a), wire.Encode(b)) }
-		if !slices.EqualFunc(open(log).Signed(1, 0), sent, same) {
+		if !slices.EqualFunc(open(log).Signed(1), sent, same) {
 			t.Fatal("would resend something else")
 		}
 	}
@@ -79,15 +80,15 @@ func TestTheRecordStaysSmallAndWholeThroughManyRounds(t *testing.T) {
 	log := &memoryLog{}
 	s := open(log)
 	theirs := net.SignStatement(net.Keys[2], at(1, 0, chain.Prevote), chain.Hash{})
-	s.Witness(theirs)
+	s.Witness(must(net.Authenticate(theirs)))
 	must(s.Precommit(polka(0)))
 	const rounds = 10_000
 	for round := 1; round <= rounds; round++ {
 		must(s.Vote(at(1, round, chain.Prevote), chain.Hash{}))
 	}
 	s = open(log)
-	if len(log.frames) > rounds/2 || s.Last().Round != rounds || s.Lock(1).Polka == nil || s.Witnessed(2) != theirs {
-		t.Fatalf("%d frames, last %s, lock %+v", len(log.frames), s.Last(), s.Lock(1))
+	if len(log.frames) > rounds/2 || s.Last(1).Round != rounds || s.Lock(1).Polka == nil || s.Witnessed(2).Latest() != theirs {
+		t.Fatalf("%d frames, last %s, lock %+v", len(log.frames), s.Last(1), s.Lock(1))
 	}
 	if _, err := signer.Open(net.Genesis, net.Keys[1], log, log.frames); err == nil {
 		t.Fatal("another validator took the record for its own")
@@ -100,73 +101,74 @@ func TestAnEntryOfAnUnknownKindIsAnotherFormat(t *testing.T) {
 	}
 }
 
-func TestRecall(t *testing.T) {
+func memoryOf(statements ...chain.Statement) *signer.Memory {
+	var m signer.Memory
+	for _, s := range statements {
+		m.Add(must(net.Authenticate(s)))
+	}
+	return &m
+}
+
+func signed(height uint64, round int, step chain.Step, digest byte) chain.Statement {
+	return net.SignStatement(net.Keys[0], at(height, round, step), chain.Hash{digest})
+}
+
+func TestAMemoryKeepsTheLastStatementAndLockOfTwoHeightsInAnyOrder(t *testing.T) {
+	want := []chain.Statement{
+		signed(2, 1, chain.Precommit, 1), signed(2, 2, chain.Precommit, 0), signed(3, 0, chain.Precommit, 1), signed(3, 1, chain.Open, 0),
+	}
+	all := append([]chain.Statement{signed(1, 9, chain.Precommit, 1), signed(2, 0, chain.Precommit, 1), signed(3, 0, chain.Prevote, 1)}, want...)
+	for seed := range uint64(200) {
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		if m := memoryOf(all...); !slices.Equal(m.Statements(), want) || m.Latest() != want[3] {
+			t.Fatalf("of %v it keeps %v", all, m.Statements())
+		}
+	}
+}
+
+func TestAnotherValidatorsLockIsRememberedAcrossARestart(t *testing.T) {
 	log := &memoryLog{}
-	own := must(open(log).Vote(at(2, 0, chain.Prevote), chain.Hash{})).Votes[0]
-	tip := net.Block(net.Anchor(), "a").Proof()
-	for name, c := range map[string]struct {
-		log  *memoryLog
-		last *chain.Statement
-		lost bool
-	}{
-		"new":     {&memoryLog{}, nil, false},
-		"intact":  {log, &own, false},
-		"wiped":   {&memoryLog{}, &own, true},
-		"damaged": {&memoryLog{damaged: true}, nil, true},
-	} {
-		s := open(c.log)
-		r := s.Recall(7)
-		_ = r.Add(1, &wire.Recollection{Nonce: 7})
-		if _ = r.Add(2, &wire.Recollection{Nonce: 6}); r.Complete() {
-			t.Fatalf("%s: an old answer made a quorum", name)
-		}
-		if err := r.Add(2, &wire.Recollection{Nonce: 7, Last: c.last, Tip: &tip}); err != nil || !r.Complete() || r.Lost() != c.lost {
-			t.Fatalf("%s: complete %t, lost %t, %v", name, r.Complete(), r.Lost(), err)
-		}
-		if !c.lost {
-			continue
-		}
-		_ = s.RaiseFloor(r.Floor(0))
-		if s = open(c.log); r.Lost() || s.Allows(at(3, 9, chain.Precommit)) || !s.Allows(at(4, 0, chain.Open)) {
-			t.Fatalf("%s: the floor is %d", name, s.Floor())
-		}
+	s := must(signer.Open(net.Genesis, net.Keys[1], log, nil))
+	theirs := []chain.Statement{signed(1, 0, chain.Precommit, 1), signed(1, 1, chain.Open, 0)}
+	for _, statement := range theirs {
+		s.Witness(must(net.Authenticate(statement)))
 	}
-	forged := own
-	forged.Height = 1 << 40
-	if open(log).Recall(7).Add(1, &wire.Recollection{Nonce: 7, Last: &forged}) == nil {
-		t.Fatal("a peer can silence us with a forged statement")
+	must(s.Vote(at(1, 1, chain.Open), chain.Hash{}))
+	if got := must(signer.Open(net.Genesis, net.Keys[1], log, log.frames)).Witnessed(0).Statements(); !slices.Equal(got, theirs) {
+		t.Fatalf("it remembers %v", got)
 	}
 }
 
-// A recovery locks on the latest polka in the answers, so a liar must not get to choose it.
-func TestARecallTakesOnlyAPolkaThatFollowsATip(t *testing.T) {
-	first := net.Block(net.Anchor(), "a").Proof()
-	second := net.Header(first.Header.Anchor(), "a")
-	ahead := &chain.Proof{Header: second, Certificate: net.Certificate(second, 0, chain.Prevote)}
-	for name, c := range map[string]struct {
-		answer wire.Recollection
-		ok     bool
-	}{
-		"a polka with the commit before it": {wire.Recollection{Tip: &first, Polka: ahead}, true},
-		"a polka without":                   {wire.Recollection{Polka: ahead}, false},
-		"a commit for a polka":              {wire.Recollection{Polka: &first}, false},
-	} {
-		r := open(&memoryLog{}).Recall(0)
-		if err := r.Add(1, &c.answer); (err == nil) != c.ok || (r.Polka != nil) != c.ok {
-			t.Errorf("%s: taken is %t, with error %v", name, r.Polka != nil, err)
-		}
+func TestSigningGoesOnAtTheHeightBeforeTheLastAndNoFurtherBack(t *testing.T) {
+	log := &memoryLog{}
+	must(open(log).Precommit(polka(1)))
+	must(open(log).Vote(at(2, 0, chain.Prevote), chain.Hash{}))
+	if s := open(log); s.Allows(at(1, 1, chain.Precommit)) || !s.Allows(at(1, 2, chain.Open)) || s.Lock(1) == nil {
+		t.Fatal("the older height lost its position or its lock")
+	}
+	must(open(log).Vote(at(3, 0, chain.Prevote), chain.Hash{}))
+	if s := open(log); s.Allows(at(1, 2, chain.Open)) || !s.Explains(signed(1, 5, chain.Prevote, 0)) {
+		t.Fatal("a height that the record has dropped is still open")
 	}
 }
 
-func TestAdoptingTakesTheLatestLock(t *testing.T) {
-	own := net.SignStatement(net.Keys[0], at(1, 2, chain.Precommit), chain.Hash{1})
-	for polkaRound, want := range map[int]chain.Hash{1: own.Digest, 3: polka(3).Header.Hash()} {
-		log := &memoryLog{}
-		_ = open(log).RaiseFloor(9)
-		_ = open(log).Adopt(&own, new(polka(polkaRound)))
-		if s := open(log); s.Floor() != 0 || s.Allows(own.Position) || s.Lock(1).Digest != want {
-			t.Errorf("with a polka of round %d: floor %d, lock %+v", polkaRound, s.Floor(), s.Lock(1))
-		}
+func TestAdoptingTakesABareLockFromOurOwnPrecommit(t *testing.T) {
+	log := &memoryLog{}
+	lock, last, ahead := signed(2, 1, chain.Precommit, 7), signed(2, 3, chain.Prevote, 0), signed(3, 0, chain.Open, 0)
+	_ = open(log).RaiseFloor(9)
+	own := memoryOf(lock, last, ahead)
+	if !must(open(log).Adopt(own, 1)) || must(open(log).Adopt(own, 1)) {
+		t.Fatal("only the first adoption changes the record")
+	}
+	s := open(log)
+	if s.Floor() != 1 || s.Allows(last.Position) || s.Allows(ahead.Position) || !s.Allows(at(2, 3, chain.Precommit)) {
+		t.Errorf("floor %d, last %s and %s", s.Floor(), s.Last(2), s.Last(3))
+	}
+	if got := s.Lock(2); got == nil || *got != (signer.Lock{At: lock.Position, Digest: lock.Digest}) {
+		t.Errorf("the lock is %+v", got)
+	}
+	if _ = s.Relock(2, chain.Polka{}); open(log).Lock(2) != nil {
+		t.Error("a lock that was released came back")
 	}
 }
 
@@ -178,7 +180,7 @@ func FuzzRecord(f *testing.F) {
 		chaintest.CapAllocation(t, 64<<10+64*len(frame), func() { signer.Open(net.Genesis, net.Keys[0], &memoryLog{}, [][]byte{frame}) })
 		damaged := &memoryLog{damaged: true} // So that the next write is a summary.
 		if s, err := signer.Open(net.Genesis, net.Keys[0], damaged, [][]byte{frame}); err == nil {
-			if _ = s.RaiseFloor(1); open(damaged).Last() != s.Last() {
+			if _ = s.RaiseFloor(1); open(damaged).Last(s.Height()) != s.Last(s.Height()) {
 				t.Fatal("the summary lost the last position")
 			}
 		}

@@ -14,14 +14,18 @@ func TestDurationsRelate(t *testing.T) {
 		shorter, longer time.Duration
 		why             string
 	}{
-		{2 * growth(VoteTimeout), growth(OpenTimeout), "a proposer that enters a round late must in the end be waited for"},
-		{2 * growth(VoteTimeout), growth(SealTimeout), "so must its seal"},
+		{0, growth(Delay), "some round must be long enough for any network"},
+		{ReportsTimeout(1) + FetchTimeout(1) + 2*Delay(1), ReproposalTimeout(1), "a proposer that waits for locks must itself be waited for"},
+		{SealTimeout(0), VoteTimeout(0), "a validator that is still allowed to fetch blobs must be waited for"},
+		{growth(SealTimeout), growth(VoteTimeout), "that must hold in every round"},
+		{VotesGrace, VoteTimeout(0), "a lost vote is asked for before its wait ends"},
+		{OpenTimeout(0), CatchUpTimeout(0), "a proposer that shows a sign of life earns more time"},
 		{SealTimeout(0), MaxLateness(0), "a seal that is still waited for must not be refused as old"},
 		{growth(SealTimeout), growth(MaxLateness), "that must hold in every round"},
 		{Crossing, VoteTimeout(0), "a vote from the far side of the world must be waited for"},
-		{2 * Crossing, OpenTimeout(0), "the proposer must hear of the commit, and we of its open"},
+		{2 * Crossing, OpenGrace + OpenTimeout(0), "the proposer must hear of the commit, and we of its open"},
 		{2 * Crossing, VotesGrace, "a healthy network must not be asked for votes"},
-		{StreamGrace, OpenTimeout(0), "an open is asked for within its own round"},
+		{FirstRetry, OpenGrace, "an open is asked for within its own round"},
 		{StreamGrace + Crossing, SealTimeout(0), "a seal is asked for in time for an answer"},
 		{PartGrace + FirstRetry, SealTimeout(0), "a blob is pulled twice before the prevote is given up"},
 		{Crossing, Linger, "an eager block waits for bytes from the far side of the world"},

@@ -3,21 +3,20 @@ package validator
 import (
 	"time"
 
-	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
-	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
-// deadline decides when the waits of a round are over: the one for the proposal, and those for the last votes.
+// deadline decides when the waits of a round are over. The machine says when each begins.
 type deadline struct {
 	env        *host.Env
 	heights    *pending.Heights
 	validators *peers.Validators
-	signer     *signer.Signer
-	voter      *voter
+	voter      *voter.Voter
 
 	blockDue time.Time // when an honest proposer of this height seals at the latest
 	round    roundTimes
@@ -29,9 +28,9 @@ type roundTimes struct {
 	partSeen time.Time // the latest
 	sealSeen time.Time
 	// proposerLost is when our session with the proposer ended, unless there is a new one.
-	proposerLost time.Time
-	secondHand   bool                           // the stream has reached us through others
-	votesDue     [chain.Precommit + 1]time.Time // when the wait for stragglers ends, by step
+	proposerLost   time.Time
+	proposerBehind bool // it has asked us for the last height's commit
+	started        [consensus.Timers]time.Time
 }
 
 func (d *deadline) beginHeight() {
@@ -55,79 +54,86 @@ func (d *deadline) disconnected(p *peers.Peer) {
 	}
 }
 
-// streamed notes a new statement of the current round's stream.
-func (d *deadline) streamed(from *peers.Peer, s chain.Statement) {
-	d.round.secondHand = d.round.secondHand || from.Index() != s.Signer
-	if s.Step == chain.Part {
-		d.round.partSeen = d.env.Now()
-	}
-}
+func (d *deadline) notePart() { d.round.partSeen = d.env.Now() }
+
+func (d *deadline) noteProposerBehind() { d.round.proposerBehind = true }
 
 func (d *deadline) noteSeal() { d.round.sealSeen = d.env.Now() }
 
 func (d *deadline) sealSeen() time.Time { return d.round.sealSeen }
 
-// awaitVotes starts the wait for the rest of a step's votes, once a quorum has voted.
-func (d *deadline) awaitVotes(step chain.Step) {
-	d.round.votesDue[step] = d.env.Now().Add(timing.VoteTimeout(d.voter.ballot.Round()))
-}
+func (d *deadline) start(t consensus.Timer) { d.round.started[t] = d.env.Now() }
 
-func (d *deadline) awaitsVotes(step chain.Step) bool { return !d.round.votesDue[step].IsZero() }
-
-// expire tells the machine of each wait that is over.
-func (d *deadline) expire() {
-	if d.voter.ballot.Awaits() == chain.Seal && d.giveUpOrWake() {
-		d.voter.ballot.Expire(chain.Seal)
-	}
-	for step, due := range d.round.votesDue {
-		if !due.IsZero() && d.env.DueOrWake(due) {
-			d.voter.ballot.Expire(chain.Step(step))
+// expire tells the machine of each wait that is over. fetching says whether a reported lock's blobs are still missing.
+func (d *deadline) expire(fetching bool) {
+	m := d.voter.Current()
+	for t := range consensus.Timers {
+		if end, ok := d.end(t, fetching); ok && d.env.DueOrWake(end) {
+			m.Expire(t)
 		}
 	}
 }
 
-// giveUpOrWake reports whether the wait for the proposal is over. It is longer if the quorum cannot do without
-// the proposer: no later round could then end before it wakes, and our nil prevote alone would fail this one.
-func (d *deadline) giveUpOrWake() bool {
-	due := d.forProposal()
-	return d.env.DueOrWake(due) && (!d.needsProposer() || d.env.DueOrWake(due.Add(2*timing.SealTimeout(d.voter.ballot.Round()))))
+// end returns when a timer runs out, unless that is not yet known.
+func (d *deadline) end(t consensus.Timer, fetching bool) (time.Time, bool) {
+	round, started := d.voter.Current().Round(), d.round.started[t]
+	switch {
+	case t == consensus.Proposal:
+		return d.forProposal()
+	case t == consensus.Overdue:
+		return d.overdue(), !started.IsZero() && d.heights.Current().Stream().Seal == nil
+	case t == consensus.Reports && fetching:
+		return started.Add(timing.ReportsTimeout(round) + timing.FetchTimeout(round)), !started.IsZero()
+	case t == consensus.Reports:
+		return started.Add(timing.ReportsTimeout(round)), !started.IsZero()
+	}
+	return started.Add(timing.VoteTimeout(round)), !started.IsZero()
 }
 
-// needsProposer reports whether the proposer is live, and the others that are do not make a quorum.
-func (d *deadline) needsProposer() bool {
-	var others chain.Set
-	others.Add(d.env.Index)
-	proposerLives := false
-	for _, p := range d.validators.All() {
-		if p.Index() == d.heights.Current().Proposer() {
-			proposerLives = d.validators.IsLive(p)
-		} else if d.validators.IsLive(p) {
-			others.Add(p.Index())
-		}
+// overdue returns when the proposer of round 0 is late with its open or its seal. We then sign
+// an open, early enough that the wait for a quorum of them delays no nil prevote.
+func (d *deadline) overdue() time.Time {
+	if d.heights.Current().Stream().Opened() {
+		return d.forSeal().Add(-timing.Delay(0) - timing.OpenTimeout(0))
 	}
-	return proposerLives && !d.env.Genesis.IsQuorum(d.env.Genesis.Power(others))
+	// With a long interval there is no hurry: another proposer still seals on time.
+	return d.round.began.Add(max(timing.OpenGrace, d.blockDue.Sub(d.round.began)/4))
 }
 
-// forProposal returns when to give up on the proposal. That moves back each time that the proposer
-// shows progress, and forward if its session ends: a process that dies closes its sockets at once.
-func (d *deadline) forProposal() time.Time {
-	number, s, began := d.voter.ballot.Round(), d.heights.Current().Stream(), d.round.began
-	sealWait := timing.SealTimeout(number)
-	if d.round.secondHand {
-		sealWait *= 2 // The rest of it will have to be asked for too.
-	}
+// forProposal returns when to give up on the proposal, unless that is not yet known.
+//
+// A proposer that has a session with us is waited for until a quorum has opened the round, since
+// we may have entered it long before the others. The time moves back as the proposer shows
+// progress, and forward if its session ends: a process that dies closes its sockets at once.
+func (d *deadline) forProposal() (time.Time, bool) {
+	round, s, quorum := d.voter.Current().Round(), d.heights.Current().Stream(), d.round.started[consensus.Proposal]
 	switch {
 	case s.Seal != nil:
-		return latest(d.sealDue(), d.round.sealSeen).Add(sealWait)
+		return latest(d.sealDue(), d.round.sealSeen).Add(timing.SealTimeout(round)), true
 	case !d.round.proposerLost.IsZero():
-		return d.round.proposerLost.Add(timing.OpenTimeout(number) / 2)
-	case s.Opened():
-		// The proposer's clock may be behind ours by the whole bound.
-		return d.sealDue().Add(max(sealWait, d.env.Genesis.ClockBound.Duration+sealWait/2))
-	case d.proposerIsGone():
-		return began.Add(timing.OpenTimeout(number) / 8)
+		return d.round.proposerLost.Add(timing.LostTimeout(round)), true
+	case !s.Opened() && d.proposerIsGone():
+		return d.round.began.Add(timing.GoneTimeout(round)), true
+	case quorum.IsZero():
+		return quorum, false
 	}
-	return began.Add(max(timing.OpenTimeout(number), d.blockDue.Sub(began)/3))
+	end := quorum.Add(timing.OpenTimeout(round))
+	if d.round.proposerBehind {
+		end = quorum.Add(timing.CatchUpTimeout(round))
+	}
+	if s.Opened() {
+		end = latest(end, d.forSeal())
+	}
+	if s.Opened() && round > 0 {
+		end = latest(end, quorum.Add(timing.ReproposalTimeout(round)))
+	}
+	return end, true
+}
+
+// forSeal returns by when a seal that is on time arrives. The proposer's clock may be behind ours by the whole bound.
+func (d *deadline) forSeal() time.Time {
+	wait := timing.SealTimeout(d.voter.Current().Round())
+	return d.sealDue().Add(max(wait, d.env.Genesis.ClockBound.Duration+wait/2))
 }
 
 // proposerIsGone reports whether we have no session with the proposer, and got
@@ -135,10 +141,10 @@ func (d *deadline) forProposal() time.Time {
 // needed us both, its votes would have reached us through the others.
 func (d *deadline) proposerIsGone() bool {
 	index, lastVoted := d.heights.Current().Proposer(), d.heights.Tip().Height
-	if d.voter.ballot.Round() > 0 {
+	if d.voter.Current().Round() > 0 {
 		lastVoted = d.heights.Current().Number()
 	}
-	return index != d.env.Index && d.validators.Get(index) == nil && d.signer.Witnessed(index).Height < lastVoted
+	return index != d.env.Index && d.validators.Get(index) == nil && !signedSince(d.voter, index, lastVoted)
 }
 
 // sealDue returns by when an honest proposer seals the current stream. A full

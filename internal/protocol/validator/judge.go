@@ -7,55 +7,46 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
 // judge decides whether the current round's sealed header deserves a prevote.
 type judge struct {
-	env       *host.Env
-	heights   *pending.Heights
-	inventory *blobs.Inventory
-	voter     *voter
-	deadline  *deadline
+	env      *host.Env
+	heights  *pending.Heights
+	voter    *voter.Voter
+	deadline *deadline
 
-	fault  error // what is wrong with the header
-	judged bool  // the machine has our verdict on it
+	verdict consensus.Verdict
 }
 
-func (j *judge) beginRound() { j.fault, j.judged = nil, false }
+func (j *judge) beginRound() { j.verdict = consensus.Early }
 
-// judgeSeal gives the machine its verdict on the current seal, as soon as there is one to give.
+// judgeSeal gives the machine the current seal, with the verdict on it.
 func (j *judge) judgeSeal() {
 	h := j.heights.Current()
-	seal := h.Stream().Seal
-	if seal == nil || j.judged {
+	s := h.Stream()
+	if s.Seal == nil || j.verdict != consensus.Early {
 		return
-	}
-	proposal := consensus.Proposal{Digest: seal.Statement.Digest, PolkaRound: consensus.NoRound}
-	if seal.Polka != nil {
-		proposal.PolkaRound = seal.Polka.Round
 	}
 	if j.deadline.sealSeen().IsZero() {
 		j.deadline.noteSeal()
-		j.fault = j.validate(seal)
-		j.heights.Notify(host.SealSeen, proposal.Digest)
-		if seal.Polka != nil {
-			j.voter.addPolka(chain.Proof{Header: seal.Header, Certificate: seal.Polka})
+		j.heights.Notify(host.SealSeen, s.Proposal.Hash())
+		if err := j.validate(s.Seal); err != nil {
+			j.verdict = consensus.Invalid
+			j.env.Logger.Warn("rejecting a proposal", "height", h.Number(), "round", h.Round(),
+				"proposer", j.env.Genesis.Validators[s.Seal.Statement.Signer].Name, "reason", err)
 		}
 	}
-	if j.fault != nil {
-		j.env.Logger.Warn("rejecting a proposal", "height", h.Number(), "round", j.voter.ballot.Round(),
-			"proposer", j.env.Genesis.Validators[seal.Statement.Signer].Name, "reason", j.fault)
-	} else if _, proposal.Acceptable = j.inventory.Gather(seal.Header.Blobs); !proposal.Acceptable || !j.timeDueOrWake(seal) {
-		return
+	if j.verdict == consensus.Early && j.timeDueOrWake(s.Seal) {
+		j.verdict = consensus.Valid
 	}
-	j.judged = true
-	j.voter.ballot.Propose(proposal)
+	j.voter.Current().Propose(s.Proposal, j.verdict)
 }
 
 // timeDueOrWake reports whether a fresh header's time is within the clock bound of ours. The prevote

@@ -5,15 +5,14 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
-	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
 // maxLead is how many heights may be committed in the time that news takes to
@@ -22,14 +21,14 @@ import (
 // its turn. A quorum that spans an ocean is slower than that anyway.
 const maxLead = 3
 
-// proposer signs this validator's stream when it is its turn.
+// proposer builds a fresh block when it is this validator's turn.
 type proposer struct {
 	env        *host.Env
 	heights    *pending.Heights
 	inventory  *blobs.Inventory
 	validators *peers.Validators
-	signer     *signer.Signer
-	voter      *voter
+	voter      *voter.Voter
+	world      world
 	offerer    *posts.Offerer
 
 	lingeringSince time.Time          // in this round
@@ -42,50 +41,21 @@ func (p *proposer) noteLiveCommit() {
 	p.liveCommits[p.heights.Tip().Height%maxLead] = p.heights.CommittedAt()
 }
 
-// isProposing reports whether it is our turn, and we have yet to seal.
-func (p *proposer) isProposing() bool {
-	return p.heights.IsProposer() && p.signer.Allows(p.voter.at(chain.Seal))
-}
-
-// hasRoom reports whether we are proposing, and could name another blob.
+// hasRoom reports whether it is our turn, and our stream could name another blob.
 func (p *proposer) hasRoom() bool {
-	return p.isProposing() && len(p.signedRefs()) < p.env.Genesis.MaxBlobs
+	s := p.heights.Current().Stream()
+	return p.heights.IsProposer() && s.Seal == nil && len(s.Parts) < p.env.Genesis.MaxBlobs
 }
 
-// signedRefs returns the blobs of the last stream that we signed, if it is of this height.
-func (p *proposer) signedRefs() (refs []chain.BlobRef) {
-	for _, m := range p.signer.Signed(p.heights.Current().Number(), p.signer.Last().Round) {
-		if part, ok := m.(*wire.Part); ok {
-			refs = append(refs, part.Ref)
-		}
-	}
-	return refs
-}
-
-// propose takes our own stream as far as it can go: open, parts, seal. Each
-// step asks the signer how far it already went, so a restart changes nothing.
-func (p *proposer) propose() {
-	if !p.isProposing() {
-		return
-	}
-	at := p.voter.at(chain.Open)
-	if p.signer.Allows(at) {
-		open, err := p.signer.OpenStream(at.Height, at.Round)
-		if !p.env.Check(err) {
-			return
-		}
-		p.voter.publish(open)
-	}
-	if len(p.voter.signedInRound()) == 0 {
-		return // It was opened under a record that has been lost.
-	}
-	if valid := p.voter.ballot.Valid(); valid != nil && valid.Round < at.Round {
-		p.seal(host.Reproposed, p.voter.keepHeader(valid), valid)
+// build takes our own stream as far as it can go: its parts, and then the seal.
+// Each step asks the voter how far it already went, so a restart changes nothing.
+func (p *proposer) build() {
+	if !p.voter.Builds(p.world) {
 		return
 	}
 	p.addParts()
-	if refs := p.signedRefs(); p.env.Err() == nil && p.sealDueOrWake(len(refs)) && p.leadAllowsOrWake() {
-		p.seal(host.Sealed, p.draft(refs), nil)
+	if refs := p.voter.Parts(); p.env.Err() == nil && p.sealDueOrWake(len(refs)) && p.leadAllowsOrWake() {
+		p.env.Check(p.voter.Seal(p.world, p.draft(refs)))
 	}
 }
 
@@ -130,8 +100,7 @@ func (p *proposer) leadAllowsOrWake() bool {
 
 // addParts names the foremost posts of the queue whose bytes are here, once those are durable.
 func (p *proposer) addParts() {
-	taken := p.signedRefs()
-	refs := p.offerer.Queue().Pick(taken)
+	refs := p.offerer.Queue().Pick(p.voter.Parts())
 	if len(refs) == 0 {
 		return
 	}
@@ -140,23 +109,13 @@ func (p *proposer) addParts() {
 		blob, _ := p.inventory.Get(ref.Commitment) // The queue picks only what is here.
 		picked = append(picked, blob)
 	}
-	if !p.inventory.MakeDurable(picked) {
-		return
-	}
-	first := p.voter.at(chain.Part)
-	first.Index = len(taken)
-	parts, err := p.signer.Parts(first, refs)
-	if !p.env.Check(err) {
-		return
-	}
-	for _, part := range parts {
-		p.voter.publish(part)
-		p.heights.Notify(host.PartSigned, part.Ref.Commitment)
+	if p.inventory.MakeDurable(picked) {
+		p.env.Check(p.voter.AddParts(refs))
 	}
 }
 
 func (p *proposer) draft(refs []chain.BlobRef) *chain.Header {
-	g, tip, round := p.env.Genesis, p.heights.Tip(), p.voter.ballot.Round()
+	g, tip, round := p.env.Genesis, p.heights.Tip(), p.voter.Current().Round()
 	date := p.env.Clock()
 	if !g.SetsBack(tip, date) {
 		date = max(date, g.Earliest(tip, len(refs)))
@@ -171,19 +130,16 @@ func (p *proposer) draft(refs []chain.BlobRef) *chain.Header {
 func (p *proposer) heard() (heard chain.Set) {
 	proof := p.heights.TipProof()
 	for i := range p.env.Genesis.Validators {
-		if proof == nil || i == p.env.Index || proof.Certificate.Signers.Has(i) || p.signer.Witnessed(i).Height >= p.heights.Tip().Height {
+		if proof == nil || i == p.env.Index || proof.Certificate.Signers.Has(i) || signedSince(p.voter, i, p.heights.Tip().Height) {
 			heard.Add(i)
 		}
 	}
 	return heard
 }
 
-func (p *proposer) seal(kind host.EventKind, header *chain.Header, polka *chain.Certificate) {
-	if found, _ := p.inventory.Gather(header.Blobs); !p.inventory.MakeDurable(found) {
-		return
-	}
-	if seal, err := p.signer.Seal(p.voter.ballot.Round(), header, polka); p.env.Check(err) {
-		p.voter.publish(seal)
-		p.heights.Notify(kind, seal.Statement.Digest)
-	}
+// signedSince reports whether a validator's latest statement is from a height or one of the
+// next few. One from far ahead counts for nothing, or it would make a liar count for ever.
+func signedSince(v *voter.Voter, validator int, height uint64) bool {
+	signed := v.Witnessed(validator).Height
+	return height <= signed && signed <= height+timing.MaxLag
 }

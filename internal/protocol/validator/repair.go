@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
 // repair makes up for lost messages. Tendermint assumes that what one honest validator
@@ -19,12 +20,19 @@ type repair struct {
 	env        *host.Env
 	heights    *pending.Heights
 	validators *peers.Validators
-	voter      *voter
+	voter      *voter.Voter
 	deadline   *deadline
 	heartbeat  func() *wire.Heartbeat
 
-	asking     asking
-	polkaShown bool // to the next proposer, in this round
+	asking asking
+	// The validators that have opened the next height, and so can show this one's commit.
+	ahead   chain.Set
+	unasked []aheadPeer
+}
+
+type aheadPeer struct {
+	*peers.Peer
+	askAt time.Time
 }
 
 // lack is what a validator is waiting for.
@@ -46,13 +54,15 @@ type asking struct {
 	hurried bool
 }
 
-func (r *repair) beginRound() { r.asking, r.polkaShown = asking{}, false }
+func (r *repair) beginHeight() { r.ahead, r.unasked = nil, nil }
+
+func (r *repair) beginRound() { r.asking = asking{} }
 
 // lacks returns what we are waiting for, and from when it is overdue.
 func (r *repair) lacks() (lack, time.Time) {
-	now, s, b := r.env.Now(), r.heights.Current().Stream(), r.voter.ballot
+	now, s, b := r.env.Now(), r.heights.Current().Stream(), r.voter.Current()
 	switch {
-	case b.Decision() != nil || b.Polka() != nil && r.voter.keepHeader(b.Polka()) == nil:
+	case b.Decision() != nil || b.LacksHeader():
 		return lacksHeader, now.Add(timing.HeaderGrace)
 	case b.Awaits() == chain.Precommit:
 		return lacksPrecommits, now.Add(timing.VotesGrace)
@@ -63,13 +73,16 @@ func (r *repair) lacks() (lack, time.Time) {
 	case s.Opened():
 		return lacksSeal, latest(now, r.deadline.sealDue()).Add(timing.StreamGrace)
 	}
-	return lacksOpen, r.deadline.forProposal().Add(-timing.StreamGrace)
+	if end, ok := r.deadline.forProposal(); ok {
+		return lacksOpen, end.Add(-timing.StreamGrace)
+	}
+	return lacksOpen, r.deadline.overdue().Add(-timing.FirstRetry)
 }
 
 // isCutOff reports whether what we lack seems to be with a validator that
 // we do not hear. Waiting for it would leave us behind, and cost our own turn.
 func (r *repair) isCutOff(lack lack) bool {
-	b := r.voter.ballot
+	b := r.voter.Current()
 	if lack == lacksOpen || lack == lacksSeal {
 		p := r.validators.Get(r.heights.Current().Proposer())
 		return !r.heights.IsProposer() && (p == nil || !r.validators.IsLive(p)) && b.Voters(chain.Prevote).Len() > 0
@@ -105,11 +118,7 @@ func (r *repair) askIfOverdue() {
 	a.next = r.env.Now().Add(pause)
 	r.env.WakeAt(a.next)
 
-	s, b := h.Stream(), r.voter.ballot
-	progress := &wire.Progress{
-		Height: h.Number(), Round: b.Round(), Opened: s.Open != nil, Sealed: s.Seal != nil,
-		PolkaRound: r.voter.polkaRound(), Prevotes: b.Voters(chain.Prevote), Precommits: b.Voters(chain.Precommit),
-	}
+	progress := r.progress()
 	// A neighbour answers soonest. The other is any validator at all, so that in
 	// the end we ask the only one that knows.
 	near := r.validators.PickNeighbour()
@@ -121,21 +130,46 @@ func (r *repair) askIfOverdue() {
 	}
 }
 
-// showPolka tells the next proposer of the polka of a round that seems to be failing.
-// Liars may have shown it to us alone, and among many, asking would not find us in time.
-func (r *repair) showPolka() {
-	h, round := r.heights.Current(), r.voter.ballot.Round()
-	if !r.deadline.awaitsVotes(chain.Precommit) || r.polkaShown || h.Decision() != nil || r.voter.polkaRound() != round {
+func (r *repair) progress() *wire.Progress {
+	s, m := r.heights.Current().Stream(), r.voter.Current()
+	return &wire.Progress{
+		Height: m.Height(), Round: m.Round(), Opened: s.Open != nil, Sealed: s.Seal != nil, LockRound: m.Lock().Polka.Round(),
+		Present: m.Present(), Prevotes: m.Voters(chain.Prevote), Precommits: m.Voters(chain.Precommit),
+	}
+}
+
+// noteOpen sees every statement that comes from its own signer. Liars can show a commit to a few
+// validators alone, whom asking at random would not find in time. So we ask each that opens the
+// next height. Its proposer does that at once in any case, so we first give our own votes a moment.
+func (r *repair) noteOpen(p *peers.Peer, s chain.Statement) {
+	next := r.heights.Next()
+	if s.Step != chain.Open || s.Height != next.Number() || r.ahead.Has(s.Signer) {
 		return
 	}
-	if next := r.validators.Get(h.Order().Proposer(round + 1)); next != nil {
-		r.polkaShown = true
-		r.env.Send(&wire.Quorum{Proof: *r.voter.polka()}, next.Key)
+	askAt := r.env.Now()
+	if s.Signer == next.Proposer() {
+		askAt = askAt.Add(timing.FirstRetry)
 	}
+	r.ahead.Add(s.Signer)
+	r.unasked = append(r.unasked, aheadPeer{p, askAt})
+}
+
+// askThoseAhead asks for the commit. The next proposer asks even if it only lacks blobs, since its question is its sign of life.
+func (r *repair) askThoseAhead() {
+	r.unasked = slices.DeleteFunc(r.unasked, func(p aheadPeer) bool {
+		due := r.env.DueOrWake(p.askAt)
+		if due && (r.heights.Current().Decision() == nil || r.heights.Next().Proposer() == r.env.Index) {
+			r.env.Send(r.progress(), p.Key)
+		}
+		return due
+	})
 }
 
 func (r *repair) onProgress(p *peers.Peer, theirs *wire.Progress) {
 	r.heights.Hint(p, max(theirs.Height, 1)-1)
+	if theirs.Height == r.heights.Tip().Height && p.Index() == r.heights.Current().Proposer() {
+		r.deadline.noteProposerBehind()
+	}
 	if !p.TakeAnswer(r.env.Now()) {
 		return
 	}
@@ -164,10 +198,10 @@ func (r *repair) help(theirs *wire.Progress) (help []wire.Message) {
 	if s := h.Streams().Stream(theirs.Round); !theirs.Sealed && (s.Seal != nil || !theirs.Opened) {
 		help = s.Messages()
 	}
-	if polka := r.voter.polka(); polka != nil && polka.Certificate.Round > theirs.PolkaRound {
-		help = append(help, &wire.Quorum{Proof: *polka})
+	if lock := r.voter.LockProof(); lock != nil && lock.Certificate.Round > theirs.LockRound {
+		help = append(help, &wire.Quorum{Proof: *lock})
 	}
-	if votes := r.voter.ballot.Missing(theirs.Round, theirs.Prevotes, theirs.Precommits); len(votes) > 0 {
+	if votes := r.voter.Current().Missing(theirs.Round, theirs.Present, theirs.Prevotes, theirs.Precommits); len(votes) > 0 {
 		help = append(help, &wire.Votes{Votes: votes})
 	}
 	return help

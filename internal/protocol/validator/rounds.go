@@ -2,54 +2,171 @@ package validator
 
 import (
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/pending/stream"
+	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
-// Decide runs the consensus machine of the current height until it has nothing more to do.
+// world is the rest of the node as the voter sees it.
+type world struct {
+	env       *host.Env
+	heights   *pending.Heights
+	inventory *blobs.Inventory
+}
+
+func (v *Validator) world() world { return world{v.env, v.heights, v.inventory} }
+
+func (w world) Proposer(round int) int { return w.heights.Current().Order().Proposer(round) }
+
+func (w world) IsCurrent() bool { return !w.heights.Behind() }
+
+func (w world) Holds(h *chain.Header) bool {
+	_, complete := w.inventory.Gather(h.Blobs)
+	return complete
+}
+
+func (w world) MakeDurable(h *chain.Header) error {
+	found, _ := w.inventory.Gather(h.Blobs)
+	w.inventory.MakeDurable(found)
+	return w.env.Err()
+}
+
+// Decide runs the voter until it has nothing more to do at the current height.
 func (v *Validator) Decide() {
-	v.handshake.advance()
-	for v.env.Err() == nil && v.heights.Current().Decision() == nil {
-		if v.voter.takeDecision() {
-			return
-		}
-		// Our observations are about the round that we have entered, so the
-		// machine's news comes first.
-		action := v.voter.ballot.Next()
-		if action == nil {
-			v.observe()
-			action = v.voter.ballot.Next()
-		}
-		if action == nil || v.env.Err() != nil {
-			return
-		}
-		switch action := action.(type) {
-		case consensus.Enter:
-			v.enter(action.Round)
-		case consensus.Wait:
-			v.deadline.awaitVotes(action.Step)
-		case consensus.Cast:
-			v.voter.cast(action)
-		}
+	if d := v.heights.Current().Decision(); d != nil {
+		v.voter.Current().Decide(d.Certified)
+	}
+	// Our observations are about the round that we have entered, so the voter's news comes first.
+	v.runVoter()
+	for v.observe(); v.runVoter(); v.observe() {
+	}
+	if v.env.Err() == nil {
+		v.takeDecision()
 	}
 }
 
-// observe tells the machine what has become true of the blobs, the stream and the time.
+// runVoter carries out all the voter's effects, and reports whether there were any.
+func (v *Validator) runVoter() (acted bool) {
+	for w := v.world(); v.env.Err() == nil; acted = true {
+		effect, err := v.voter.Next(w)
+		if !v.env.Check(err) || effect == nil {
+			break
+		}
+		v.carryOut(effect)
+	}
+	return acted
+}
+
+func (v *Validator) carryOut(effect voter.Effect) {
+	switch e := effect.(type) {
+	case consensus.Enter:
+		v.enter(e.Round)
+	case consensus.Wait:
+		v.deadline.start(e.Timer)
+	case voter.Publish:
+		v.publish(e)
+	case voter.Tell:
+		v.env.Send(e.Message, v.env.Genesis.Validators[e.Validator].Key)
+	case voter.Ask:
+		v.handshake.begin()
+	case voter.AwaitAnswers:
+		v.handshake.awaitAnswers()
+	case voter.FloorRaised:
+		v.env.Logger.Warn("this validator's signing record is old, empty or damaged; it will catch up and sign nothing through the floor", "floor", e.Height)
+		v.env.Notify(host.Event{Kind: host.FloorRaised, Height: e.Height})
+	case voter.Recovered:
+		v.env.Logger.Warn("recovered: adopted what the peers remember and lifted the floor")
+		v.heights.Notify(host.Recovered, chain.Hash{})
+	case voter.Relocked:
+		kind := host.Relocked
+		if e.Released {
+			kind = host.LockReleased
+			v.env.Logger.Warn("released the lock that was recovered, because no peer has its polka and blobs")
+		}
+		v.heights.Notify(kind, chain.Hash{})
+	}
+}
+
+// observe tells the voter what has become true of the queue, the stream and the time.
 func (v *Validator) observe() {
-	if v.voter.ballot.Decision() != nil {
+	if v.env.Err() != nil {
 		return
 	}
-	v.voter.updateValid()
-	if v.voter.ballot.Voting() {
-		v.proposer.propose()
-		v.judge.judgeSeal()
-		v.deadline.expire()
+	v.handshake.advance()
+	m := v.voter.Current()
+	if m.Decision() != nil {
+		return
 	}
+	v.proposer.build()
+	v.judge.judgeSeal()
+	v.needs.keep, v.needs.fetch = m.Needs(v.world())
+	if m.Voting() {
+		v.deadline.expire(len(v.needs.fetch) > 0)
+	}
+}
+
+// takeDecision ends the height if a quorum has precommitted a header that we have.
+func (v *Validator) takeDecision() {
+	h, votes := v.heights.Current(), v.voter.Current().Decision()
+	if votes == nil || h.Decision() != nil {
+		return
+	}
+	digest := votes[0].Statement().Digest
+	header := h.Streams().Header(digest)
+	if header == nil {
+		header = v.voter.Current().Header(digest)
+	}
+	if header == nil {
+		return
+	}
+	if commit, err := v.env.Genesis.Assemble(header, votes); v.env.Check(err) {
+		h.Decide(commit)
+		v.heights.Notify(host.Decided, digest)
+	}
+}
+
+// publish sends one of our statements to the others. A part of our own stream also joins the streams.
+func (v *Validator) publish(e voter.Publish) {
+	v.validators.Broadcast(e.Message)
+	if _, ok := e.Message.(*wire.Votes); !ok {
+		h := v.heights.Current()
+		if verified, err := stream.Verify(v.env.Genesis, h.Order(), e.Message); v.env.Check(err) {
+			h.Streams().Add(verified)
+		}
+	}
+	s := wire.Statements(e.Message)[0]
+	switch m := e.Message.(type) {
+	case *wire.Part:
+		s.Digest = m.Ref.Commitment
+	case *wire.Seal:
+		s.Digest = m.Header.Hash()
+	}
+	if kind := eventOf(e, s.Step); kind != "" {
+		v.heights.Notify(kind, s.Digest)
+	}
+}
+
+func eventOf(e voter.Publish, step chain.Step) host.EventKind {
+	seal, _ := e.Message.(*wire.Seal)
+	switch {
+	case e.Again:
+		return host.Resumed
+	case seal != nil && seal.Polka != nil:
+		return host.Reproposed
+	}
+	return [...]host.EventKind{
+		chain.Part: host.PartSigned, chain.Seal: host.Sealed, chain.Prevote: host.Prevoted, chain.Precommit: host.Precommitted,
+	}[step]
 }
 
 func (v *Validator) beginHeight() {
-	v.voter.beginHeight()
+	v.needs = needs{}
 	v.deadline.beginHeight()
+	v.repair.beginHeight()
 	v.beginRound()
 }
 
@@ -70,15 +187,12 @@ func (v *Validator) enter(round int) {
 	}
 	v.beginRound()
 	if round > h.Round() {
-		keep := append(v.voter.votedFor(), v.proposer.signedRefs()...)
+		keep := v.voter.Parts()
+		for _, polka := range v.kept() {
+			keep = append(keep, polka.Header.Blobs...)
+		}
 		h.Streams().MoveTo(round)
 		v.inventory.Unstage(keep)
-		v.voter.dropOldHeaders()
 	}
 	v.heights.Notify(host.RoundEntered, chain.Hash{})
-	// After a restart this is the very stream and votes that were sent before.
-	if signed := v.signer.Signed(h.Number(), round); len(signed) > 0 && v.voter.ballot.Voting() {
-		v.voter.publish(signed...)
-		v.heights.Notify(host.Resumed, chain.Hash{})
-	}
 }

@@ -1,9 +1,9 @@
 // Package validator is what a node does only if it proposes and votes. A
-// [Validator] routes messages to these parts, and runs them in order (rounds.go):
+// [Validator] routes messages to these parts, and runs them in order (rounds.go).
+// What it signs is decided by package voter, which they supply with verdicts and times:
 //
-//	handshake.go  finding out whether it is safe to sign
-//	voter.go      counting votes, and signing this validator's own
-//	proposer.go   signing a stream
+//	handshake.go  sending the questions that come before signing
+//	proposer.go   building a fresh block
 //	judge.go      the verdict on a sealed header
 //	deadline.go   when to give up on a proposer
 //	repair.go     asking for the votes and streams that the network lost
@@ -26,6 +26,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
 // Config is what a Validator is made from: its key and record, and the parts that every node has.
@@ -49,19 +50,23 @@ type Validator struct {
 	heights    *pending.Heights
 	inventory  *blobs.Inventory
 	validators *peers.Validators
-	signer     *signer.Signer
+	voter      *voter.Voter
 
 	spreader *blobs.Spreader
 	puller   *blobs.Puller
 	offerer  *posts.Offerer
 
 	handshake *handshake
-	voter     *voter
 	proposer  *proposer
 	judge     *judge
 	deadline  *deadline
 	repair    *repair
+
+	needs needs
 }
+
+// needs is the polkas whose blobs the voter last wanted kept, and fetched.
+type needs struct{ keep, fetch []chain.Polka }
 
 // New restores a validator from its signing record, and dials the others.
 func New(c Config) (*Validator, error) {
@@ -70,23 +75,20 @@ func New(c Config) (*Validator, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Validator{env: env, heights: heights, inventory: inventory, signer: record}
+	v := &Validator{env: env, heights: heights, inventory: inventory}
+	v.voter = voter.New(env.Genesis, record, heights.Current().Number(), env.Rand.Uint64())
 	v.validators = peers.NewValidators(env, c.Peers, v.votesOnTime)
 	v.spreader = blobs.NewSpreader(inventory, v.validators, c.Key)
 	v.puller = blobs.NewPuller(v.spreader)
 	v.offerer = posts.NewOfferer(c.Intake, v.validators, inventory, v.spreader)
 	inventory.KeepAlso(v.rank)
 
-	v.voter = &voter{env: env, heights: heights, inventory: inventory, validators: v.validators, signer: record}
-	v.handshake = &handshake{
-		env: env, heights: heights, validators: v.validators, signer: record, voter: v.voter, recall: record.Recall(env.Rand.Uint64()),
-	}
-	v.voter.remember = v.handshake.remember
+	v.handshake = &handshake{env: env, heights: heights, validators: v.validators, signer: record, voter: v.voter}
 	v.proposer = &proposer{
-		env: env, heights: heights, inventory: inventory, validators: v.validators, signer: record, voter: v.voter, offerer: v.offerer,
+		env: env, heights: heights, inventory: inventory, validators: v.validators, voter: v.voter, world: v.world(), offerer: v.offerer,
 	}
-	v.deadline = &deadline{env: env, heights: heights, validators: v.validators, signer: record, voter: v.voter}
-	v.judge = &judge{env: env, heights: heights, inventory: inventory, voter: v.voter, deadline: v.deadline}
+	v.deadline = &deadline{env: env, heights: heights, validators: v.validators, voter: v.voter}
+	v.judge = &judge{env: env, heights: heights, voter: v.voter, deadline: v.deadline}
 	v.repair = &repair{env: env, heights: heights, validators: v.validators, voter: v.voter, deadline: v.deadline, heartbeat: c.Heartbeat}
 
 	v.beginHeight()
@@ -107,7 +109,7 @@ func (v *Validator) Connected(p *peers.Peer) {
 	v.validators.Refresh()
 	v.deadline.connected(p)
 	v.handshake.ask(p)
-	for _, m := range v.voter.signedInRound() {
+	for _, m := range v.voter.Resend(v.world(), p.Index()) {
 		v.env.Send(m, p.Key)
 	}
 	v.offerer.Connected(p)
@@ -133,9 +135,9 @@ func (v *Validator) Receive(p *peers.Peer, m wire.Message) error {
 	}
 	switch m := m.(type) {
 	case *wire.Votes:
-		return v.voter.onVotes(p, m)
+		return v.onVotes(p, m)
 	case *wire.Quorum:
-		return v.voter.onPolka(m.Proof)
+		return v.voter.Report(p.Index(), m.Proof)
 	case *wire.Progress:
 		v.repair.onProgress(p, m)
 	case *wire.Offer:
@@ -154,28 +156,63 @@ func (v *Validator) Receive(p *peers.Peer, m wire.Message) error {
 	return nil
 }
 
-// Distrusts reports whether a verified message of a stream must not be kept: it is a re-proposal that our
-// lock would refuse, and did not come from the proposer itself. A seal's signature does
-// not cover its polka, so whoever passed it on may have swapped a later polka for an earlier one.
-func (v *Validator) Distrusts(p *peers.Peer, m wire.Message) bool {
-	seal, ok := m.(*wire.Seal)
-	if !ok || seal.Polka == nil || p.Index() == seal.Statement.Signer {
-		return false
+// statementsPerSigner is the most that [consensus.Machine.Missing] gives of one
+// validator. More could only be meant to keep us checking signatures.
+const statementsPerSigner = 3
+
+func (v *Validator) onVotes(p *peers.Peer, m *wire.Votes) error {
+	var seen [chain.MaxValidators]uint8
+	for _, s := range m.Votes {
+		if s.Signer >= len(v.env.Genesis.Validators) {
+			return errors.New("a statement is not a validator's")
+		}
+		if seen[s.Signer]++; seen[s.Signer] > statementsPerSigner {
+			return errors.New("a message has too many statements of one validator")
+		}
+		v.heights.HintBy(p, s)
+		if len(m.Votes) == 1 {
+			p.Postpone(m, s.Height, v.heights.Next().Number())
+		}
+		if !v.voter.Wants(s) && !v.heights.IsNewEvidence(v.voter.Witnessed(s.Signer), s) {
+			continue
+		}
+		verified, err := v.env.Genesis.Authenticate(s)
+		if err != nil {
+			return err
+		}
+		v.receiveStatement(p, verified)
 	}
-	lock := v.signer.Lock(seal.Statement.Height)
-	return lock != nil && lock.At.Round > seal.Polka.Round && lock.Digest != seal.Statement.Digest
+	return nil
 }
 
 // Streamed sees each verified statement of a stream, before it is kept.
-func (v *Validator) Streamed(p *peers.Peer, h *pending.Height, s chain.Statement) {
-	v.handshake.remember(s)
-	if h == v.heights.Current() && s.Round == h.Round() {
-		v.deadline.streamed(p, s)
+func (v *Validator) Streamed(p *peers.Peer, h *pending.Height, verified chain.Verified) {
+	v.receiveStatement(p, verified)
+	if s := verified.Statement(); h == v.heights.Current() && s.Round == h.Round() && s.Step == chain.Part {
+		v.deadline.notePart()
 	}
 }
 
-// Committed sees each new block.
-func (v *Validator) Committed(h *chain.Header) { v.offerer.Committed(h) }
+func (v *Validator) receiveStatement(from *peers.Peer, verified chain.Verified) {
+	v.addStatement(verified)
+	if s := verified.Statement(); s.Signer == from.Index() {
+		v.repair.noteOpen(from, s)
+	}
+}
+
+func (v *Validator) addStatement(verified chain.Verified) {
+	if first := v.voter.Add(verified); first != nil {
+		v.heights.Accuse(*first, verified.Statement())
+	}
+}
+
+// Committed sees each new block. Its certificate may hold a vote that has not reached us, or one of our own that we have forgotten.
+func (v *Validator) Committed(c chain.Certified) {
+	v.offerer.Committed(c.Header())
+	for _, vote := range c.Votes() {
+		v.addStatement(vote)
+	}
+}
 
 // TipMoved begins the next height, after a run of new blocks.
 func (v *Validator) TipMoved(how pending.Arrival) {
@@ -185,24 +222,22 @@ func (v *Validator) TipMoved(how pending.Arrival) {
 	case pending.ByRebase:
 		v.offerer.ResetQueue() // It may have posts that were committed in the heights that we crossed.
 	}
-	for _, vote := range v.heights.TipProof().Certificate.Votes() {
-		v.handshake.remember(vote)
-	}
+	v.voter.MoveTo(v.heights.Current().Number())
 	v.beginHeight()
 }
 
 // Tend does what is left once nothing more can be committed.
 func (v *Validator) Tend() {
 	v.offerer.Offer()
-	v.offerer.Spread(v.proposer.signedRefs)
+	v.offerer.Spread(v.voter.Parts)
 	v.pullMissing()
 	v.repair.askIfOverdue()
-	v.repair.showPolka()
+	v.repair.askThoseAhead()
 	v.handshake.saveRemembered()
 }
 
 // Recover starts the operator's recovery of a lost signing record, and reports whether one holds this validator back.
-func (v *Validator) Recover() bool { return v.handshake.beginRecovery() }
+func (v *Validator) Recover() bool { return v.voter.Recover(v.world()) }
 
 // BusyUntil returns until when the uplink should be left to votes: from the seal to the commit, within a limit.
 func (v *Validator) BusyUntil() time.Time {
@@ -222,11 +257,14 @@ func (v *Validator) pullMissing() {
 		v.puller.Pull(d.Certificate().Signers, d.Header().Blobs, 0, blobs.PullWindow)
 		return
 	}
-	holders := v.voter.ballot.Voters(chain.Prevote)
+	holders := v.voter.Current().Voters(chain.Prevote)
 	holders.Add(h.Proposer())
 	v.puller.Pull(holders, h.Stream().Refs(), timing.PartGrace, blobs.PullWindow)
-	if polka := v.voter.polka(); polka != nil {
+	for _, polka := range v.kept() {
 		v.puller.Pull(polka.Certificate.Signers, polka.Header.Blobs, 0, blobs.PullWindow)
+	}
+	for _, polka := range v.needs.fetch {
+		v.puller.Pull(v.voter.Current().Reports().Holders(polka), polka.Header().Blobs, 0, blobs.PullWindow)
 	}
 	if v.proposer.hasRoom() {
 		window := blobs.PullWindow
@@ -242,16 +280,35 @@ func (v *Validator) pullMissing() {
 
 // rank lists the blobs that a validator needs beyond those of the open heights.
 func (v *Validator) rank(ranks cache.Ranks) {
+	for _, polka := range v.needs.fetch {
+		ranks.Append(polka.Header().Blobs)
+	}
 	for _, e := range v.offerer.Queue().Order() {
 		ranks.Append(e.Refs)
 	}
-	ranks.Pin(v.voter.votedFor())
+	for _, polka := range v.kept() {
+		ranks.Pin(polka.Header.Blobs)
+	}
+}
+
+// kept returns the polkas whose blobs must stay: our lock's, and those that the voter may act on.
+func (v *Validator) kept() (polkas []chain.Proof) {
+	if lock := v.voter.LockProof(); lock != nil {
+		polkas = append(polkas, *lock)
+	}
+	for _, polka := range v.needs.keep {
+		polkas = append(polkas, polka.Proof())
+	}
+	return polkas
 }
 
 // votesOnTime reports whether a validator has signed at the tip's height, or at the one before if the tip is very new.
 func (v *Validator) votesOnTime(index int) bool {
-	voted, tip := v.signer.Witnessed(index).Height, v.heights.Tip().Height
-	return voted >= tip || voted+1 == tip && v.env.Now().Sub(v.heights.CommittedAt()) < timing.VotesGrace
+	since := v.heights.Tip().Height
+	if since > 0 && v.env.Now().Sub(v.heights.CommittedAt()) < timing.VotesGrace {
+		since--
+	}
+	return signedSince(v.voter, index, since)
 }
 
 // Status is a validator's share of a node's status.
@@ -264,7 +321,7 @@ type Status struct {
 
 // Status describes the validator. stalled says whether the node has stopped committing.
 func (v *Validator) Status(stalled bool) Status {
-	s := Status{Voting: v.voter.ballot.Voting(), Backlog: v.offerer.Queue().Blobs()}
+	s := Status{Voting: v.voter.Current().Voting(), Backlog: v.offerer.Queue().Blobs()}
 	if stalled {
 		var reachable chain.Set
 		reachable.Add(v.env.Index)
@@ -275,8 +332,8 @@ func (v *Validator) Status(stalled bool) Status {
 			s.Reasons = append(s.Reasons, fmt.Sprintf("only %d of %d validators can be reached, which is not a quorum", reachable.Len(), len(g.Validators)))
 		}
 	}
-	switch floor := v.signer.Floor(); {
-	case !v.handshake.complete():
+	switch floor := v.voter.Floor(); {
+	case !v.voter.Confirmed():
 		s.Reasons = append(s.Reasons, "not voting until a quorum has confirmed this validator's signing record")
 	case floor >= v.heights.Current().Number():
 		s.Floor = floor
@@ -284,6 +341,8 @@ func (v *Validator) Status(stalled bool) Status {
 		if stalled {
 			s.Reasons = append(s.Reasons, "if the quorum needs it, run barge recover")
 		}
+	case stalled && v.voter.LacksLockedBlobs(v.world()):
+		s.Reasons = append(s.Reasons, "the disk has lost blobs of the block on which this validator is locked; if no peer supplies them, run barge recover")
 	}
 	return s
 }

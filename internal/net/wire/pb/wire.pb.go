@@ -641,9 +641,10 @@ type Progress struct {
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	Opened        bool                   `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"`
 	Sealed        bool                   `protobuf:"varint,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	PolkaRound    int64                  `protobuf:"zigzag64,5,opt,name=polka_round,json=polkaRound,proto3" json:"polka_round,omitempty"` // -1 for none
+	LockRound     int64                  `protobuf:"zigzag64,5,opt,name=lock_round,json=lockRound,proto3" json:"lock_round,omitempty"` // -1 for none
 	Prevotes      []byte                 `protobuf:"bytes,6,opt,name=prevotes,proto3" json:"prevotes,omitempty"`
 	Precommits    []byte                 `protobuf:"bytes,7,opt,name=precommits,proto3" json:"precommits,omitempty"`
+	Present       []byte                 `protobuf:"bytes,8,opt,name=present,proto3" json:"present,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,9 +707,9 @@ func (x *Progress) GetSealed() bool {
 	return false
 }
 
-func (x *Progress) GetPolkaRound() int64 {
+func (x *Progress) GetLockRound() int64 {
 	if x != nil {
-		return x.PolkaRound
+		return x.LockRound
 	}
 	return 0
 }
@@ -723,6 +724,13 @@ func (x *Progress) GetPrevotes() []byte {
 func (x *Progress) GetPrecommits() []byte {
 	if x != nil {
 		return x.Precommits
+	}
+	return nil
+}
+
+func (x *Progress) GetPresent() []byte {
+	if x != nil {
+		return x.Present
 	}
 	return nil
 }
@@ -1343,7 +1351,7 @@ func (x *Recall) GetNonce() uint64 {
 type Recollection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Last          []byte                 `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"` // may be empty
+	Own           [][]byte               `protobuf:"bytes,2,rep,name=own,proto3" json:"own,omitempty"`
 	Tip           *Proof                 `protobuf:"bytes,3,opt,name=tip,proto3" json:"tip,omitempty"`
 	Polka         *Proof                 `protobuf:"bytes,4,opt,name=polka,proto3" json:"polka,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1387,9 +1395,9 @@ func (x *Recollection) GetNonce() uint64 {
 	return 0
 }
 
-func (x *Recollection) GetLast() []byte {
+func (x *Recollection) GetOwn() [][]byte {
 	if x != nil {
-		return x.Last
+		return x.Own
 	}
 	return nil
 }
@@ -1748,18 +1756,19 @@ const file_wire_proto_rawDesc = "" +
 	"\x05votes\x18\x01 \x03(\fR\x05votes\"A\n" +
 	"\x05Proof\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"\xc5\x01\n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"\xdd\x01\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\bR\x06opened\x12\x16\n" +
-	"\x06sealed\x18\x04 \x01(\bR\x06sealed\x12\x1f\n" +
-	"\vpolka_round\x18\x05 \x01(\x12R\n" +
-	"polkaRound\x12\x1a\n" +
+	"\x06sealed\x18\x04 \x01(\bR\x06sealed\x12\x1d\n" +
+	"\n" +
+	"lock_round\x18\x05 \x01(\x12R\tlockRound\x12\x1a\n" +
 	"\bprevotes\x18\x06 \x01(\fR\bprevotes\x12\x1e\n" +
 	"\n" +
 	"precommits\x18\a \x01(\fR\n" +
-	"precommits\":\n" +
+	"precommits\x12\x18\n" +
+	"\apresent\x18\b \x01(\fR\apresent\":\n" +
 	"\x04Post\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05blobs\x18\x02 \x03(\fR\x05blobs\"7\n" +
@@ -1801,10 +1810,10 @@ const file_wire_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x1e\n" +
 	"\x06Recall\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\x82\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\x80\x01\n" +
 	"\fRecollection\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\fR\x04last\x12!\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
+	"\x03own\x18\x02 \x03(\fR\x03own\x12!\n" +
 	"\x03tip\x18\x03 \x01(\v2\x0f.barge.v1.ProofR\x03tip\x12%\n" +
 	"\x05polka\x18\x04 \x01(\v2\x0f.barge.v1.ProofR\x05polka\"\x85\x01\n" +
 	"\vSyncRequest\x12\x0e\n" +

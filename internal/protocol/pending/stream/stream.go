@@ -13,6 +13,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
 // window is how many rounds are kept on each side of the current one.
@@ -23,6 +24,8 @@ type Stream struct {
 	Open  *wire.Open
 	Parts []*wire.Part // by index; nil where one is missing
 	Seal  *wire.Seal
+	// Proposal is the seal as it was verified.
+	Proposal chain.Proposal
 
 	named []chain.BlobRef // by the parts
 	added int
@@ -72,9 +75,9 @@ func (s *Stream) At(at chain.Position) *chain.Statement {
 	return nil
 }
 
-// Statement returns the statement of a stream's message, after checking that
-// it covers the rest of the message. The signature is the caller's to verify.
-func Statement(g *chain.Genesis, m wire.Message) (s chain.Statement, err error) {
+// Claim returns the statement of a stream's message, unverified, after checking
+// that the message is of its kind and of a size that can be kept.
+func Claim(g *chain.Genesis, m wire.Message) (s chain.Statement, err error) {
 	var ok bool
 	switch m := m.(type) {
 	case *wire.Open:
@@ -85,7 +88,7 @@ func Statement(g *chain.Genesis, m wire.Message) (s chain.Statement, err error) 
 		ok = s.Step == chain.Part && s.Index < g.MaxBlobs && s.Digest == m.Ref.Hash()
 	case *wire.Seal:
 		s = m.Statement
-		ok = s.Step == chain.Seal && s.Digest == m.Header.Hash() && fits(g, m)
+		ok = s.Step == chain.Seal && len(m.Header.Blobs) <= g.MaxBlobs
 	}
 	if !ok || s.Signer >= len(g.Validators) {
 		return s, errors.New("a stream message does not match its statement")
@@ -93,18 +96,36 @@ func Statement(g *chain.Genesis, m wire.Message) (s chain.Statement, err error) 
 	return s, nil
 }
 
-// fits reports whether a sealed header is either the proposer's own for this
-// round, or an older one with a polka from before this round.
-func fits(g *chain.Genesis, seal *wire.Seal) bool {
-	s, h := seal.Statement, seal.Header
-	if h.Height != s.Height || len(h.Blobs) > g.MaxBlobs {
-		return false
-	}
-	if seal.Polka == nil {
-		return h.Round == s.Round && h.Proposer == s.Signer
-	}
-	return seal.Polka.Step == chain.Prevote && seal.Polka.Round < s.Round
+// Verified is an open, a part or a seal that its round's proposer has signed. Only [Verify] makes one.
+type Verified struct {
+	message  wire.Message
+	signed   chain.Verified
+	proposal chain.Proposal
 }
+
+// Verify checks a stream's message against the proposers of its height, a seal's polka included.
+func Verify(g *chain.Genesis, order proposers.Order, m wire.Message) (Verified, error) {
+	s, err := Claim(g, m)
+	if err != nil {
+		return Verified{}, err
+	}
+	v := Verified{message: m}
+	if seal, ok := m.(*wire.Seal); ok {
+		v.proposal, err = g.VerifyProposal(order.Proposer(s.Round), s, seal.Header, seal.Polka)
+		v.signed = v.proposal.Seal()
+	} else if s.Signer != order.Proposer(s.Round) {
+		err = errors.New("a stream message is not from its round's proposer")
+	} else {
+		v.signed, err = g.Authenticate(s)
+	}
+	if err != nil {
+		return Verified{}, err
+	}
+	return v, nil
+}
+
+// Signed returns the message's statement.
+func (v Verified) Signed() chain.Verified { return v.signed }
 
 // Buffer holds the streams of one height. The zero Buffer is empty, at round 0.
 type Buffer struct {
@@ -141,15 +162,16 @@ func (b *Buffer) Stream(round int) *Stream {
 // Header returns a sealed header by its hash, or nil.
 func (b *Buffer) Header(digest chain.Hash) *chain.Header {
 	for _, s := range b.streams {
-		if s.Seal != nil && s.Seal.Statement.Digest == digest {
+		if s.Seal != nil && s.Proposal.Hash() == digest {
 			return s.Seal.Header
 		}
 	}
 	return nil
 }
 
-// Add keeps a message that was verified as the proposer's, if its round is covered.
-func (b *Buffer) Add(at chain.Position, m wire.Message) {
+// Add keeps a message, if its round is covered.
+func (b *Buffer) Add(v Verified) {
+	at := v.signed.Statement().Position
 	if !b.Covers(at.Round) {
 		return
 	}
@@ -159,7 +181,7 @@ func (b *Buffer) Add(at chain.Position, m wire.Message) {
 	s := b.Stream(at.Round)
 	b.streams[at.Round] = s
 	s.added++
-	switch m := m.(type) {
+	switch m := v.message.(type) {
 	case *wire.Open:
 		s.Open = m
 	case *wire.Part:
@@ -173,6 +195,6 @@ func (b *Buffer) Add(at chain.Position, m wire.Message) {
 			}
 		}
 	case *wire.Seal:
-		s.Seal = m
+		s.Seal, s.Proposal = m, v.proposal
 	}
 }

@@ -7,21 +7,32 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/pending/stream"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
-var net = chaintest.New(4)
+var (
+	net   = chaintest.New(4)
+	order = proposers.Order{0, 1, 2, 3}
+)
+
+func sign(round int, step chain.Step, index int, digest chain.Hash) chain.Statement {
+	return net.SignStatement(net.Keys[order.Proposer(round)], chain.Position{Height: 1, Round: round, Step: step, Index: index}, digest)
+}
 
 func part(round, index int) *wire.Part {
 	ref := chaintest.Blob([]byte{byte(index)}).Ref("a")
-	at := chain.Position{Height: 1, Round: round, Step: chain.Part, Index: index}
-	return &wire.Part{Statement: chain.Statement{Position: at, Digest: ref.Hash()}, Ref: ref}
+	return &wire.Part{Statement: sign(round, chain.Part, index, ref.Hash()), Ref: ref}
 }
 
 func TestPartsKeepTheirOrderAndRoundsTheirWindow(t *testing.T) {
 	var b stream.Buffer
 	for round := range 1000 {
 		for _, index := range []int{2, 0, 2, 1} {
-			b.Add(part(round, index).Statement.Position, part(round, index))
+			verified, err := stream.Verify(net.Genesis, order, part(round, index))
+			if err != nil {
+				t.Fatal(err)
+			}
+			b.Add(verified)
 		}
 	}
 	for index, ref := range b.Current().Refs() {
@@ -40,9 +51,14 @@ func TestPartsKeepTheirOrderAndRoundsTheirWindow(t *testing.T) {
 func TestAStatementMustCoverItsMessage(t *testing.T) {
 	h := net.Header(net.Anchor(), "a")
 	seal := func(round int, polka *chain.Certificate) *wire.Seal {
-		at := chain.Position{Height: 1, Round: round, Step: chain.Seal}
-		return &wire.Seal{Statement: chain.Statement{Position: at, Digest: h.Hash()}, Header: h, Polka: polka}
+		return &wire.Seal{Statement: sign(round, chain.Seal, 0, chain.SealDigest(h, polka)), Header: h, Polka: polka}
 	}
+	olderPolka, forgedPolka := seal(2, net.Certificate(h, 1, chain.Prevote)), net.Certificate(h, 0, chain.Prevote)
+	olderPolka.Polka, forgedPolka.Signatures[0] = net.Certificate(h, 0, chain.Prevote), chain.Signature{}
+	forged, outOfTurn, sealOutOfTurn := part(0, 0), part(0, 0), seal(1, net.Certificate(h, 0, chain.Prevote))
+	forged.Statement.Signature[0]++
+	outOfTurn.Statement = net.SignStatement(net.Keys[3], outOfTurn.Statement.Position, outOfTurn.Statement.Digest)
+	sealOutOfTurn.Statement = net.SignStatement(net.Keys[3], sealOutOfTurn.Statement.Position, sealOutOfTurn.Statement.Digest)
 	swapped := part(0, 0)
 	swapped.Ref = part(0, 1).Ref
 	for name, c := range map[string]struct {
@@ -57,8 +73,14 @@ func TestAStatementMustCoverItsMessage(t *testing.T) {
 		"old header with a polka":  {seal(1, net.Certificate(h, 0, chain.Prevote)), true},
 		"old header without":       {seal(1, nil), false},
 		"polka of the same round":  {seal(1, net.Certificate(h, 1, chain.Prevote)), false},
+		"commit for a polka":       {seal(1, net.Certificate(h, 0, chain.Precommit)), false},
+		"forged polka":             {seal(1, forgedPolka), false},
+		"older polka swapped in":   {olderPolka, false},
+		"forged part":              {forged, false},
+		"part out of turn":         {outOfTurn, false},
+		"seal out of turn":         {sealOutOfTurn, false},
 	} {
-		if _, err := stream.Statement(net.Genesis, c.m); (err == nil) != c.ok {
+		if _, err := stream.Verify(net.Genesis, order, c.m); (err == nil) != c.ok {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -1,0 +1,319 @@
+// Package voter is all that decides what a validator signs: its votes, its
+// locks, the block that it proposes again, and whether a record that may be
+// old or lost lets it sign at all.
+//
+// A [Voter] joins a consensus.Machine to a signer.Signer. It is plain data, with
+// no clock, no randomness and no I/O but the signer's log, so the model checker
+// in internal/lab/checker can clone it and visit every state. Give it what has
+// been verified, then call [Voter.Next] until it has nothing more to say.
+package voter
+
+import (
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+)
+
+// World is the rest of the node, as far as the current height needs it.
+type World interface {
+	consensus.World
+	// IsCurrent reports whether voting may begin: nothing shows that the chain is further on.
+	IsCurrent() bool
+	// MakeDurable returns once the blobs of a header, which are held, would survive a power cut.
+	MakeDurable(*chain.Header) error
+}
+
+// Effect is something that the caller must do or should know: a [consensus.Enter],
+// a [consensus.Wait], or one of the types below.
+type Effect any
+
+type (
+	// Publish asks for one of our statements, which is durable, to be sent to every validator.
+	Publish struct {
+		Message wire.Message
+		Again   bool // it was signed before a restart
+	}
+
+	// Tell asks for a message to be sent to one validator.
+	Tell struct {
+		Validator int
+		Message   wire.Message
+	}
+
+	// Ask says that a handshake has begun. Send each validator its [Voter.Question] until there is none.
+	Ask struct{}
+
+	// AwaitAnswers starts the time that a recovery gives the validators beyond a quorum. It ends with [Voter.StopAwaiting].
+	AwaitAnswers struct{}
+
+	// FloorRaised says that the record is old, empty or damaged, and that nothing is signed through a height.
+	FloorRaised struct{ Height uint64 }
+
+	// Recovered says that what the peers remember has taken the floor's place.
+	Recovered struct{}
+
+	// Relocked says that a bare lock has got a polka and its blobs back, or else has been released.
+	Relocked struct{ Released bool }
+)
+
+// quietHeights is how many heights in a row a validator may decide without having signed.
+const quietHeights = 8
+
+// Voter is one validator's part in consensus.
+type Voter struct {
+	handshake
+	// The height being decided, and the one after it, whose messages can overtake the commit.
+	current, next *consensus.Machine
+	effects       []Effect
+}
+
+// New returns the Voter of a validator that has just started, with a chain that
+// ends below a height. The nonce must be fresh, so that no old answer to a handshake counts.
+func New(g *chain.Genesis, s *signer.Signer, height, nonce uint64) *Voter {
+	v := &Voter{handshake: handshake{genesis: g, signer: s, nonce: nonce}}
+	v.MoveTo(height)
+	v.emit(v.begin(starting))
+	return v
+}
+
+// MoveTo begins a height, once the one below it is committed.
+func (v *Voter) MoveTo(height uint64) {
+	if v.current = v.next; v.current == nil || v.current.Height() != height {
+		v.current = consensus.New(v.genesis, v.signer.Self(), height)
+	}
+	v.next = consensus.New(v.genesis, v.signer.Self(), height+1)
+}
+
+// Current returns the machine of the height being decided. Statements must reach it through [Voter.Add].
+func (v *Voter) Current() *consensus.Machine { return v.current }
+
+func (v *Voter) machine(height uint64) *consensus.Machine {
+	switch height {
+	case v.current.Height():
+		return v.current
+	case v.next.Height():
+		return v.next
+	}
+	return nil
+}
+
+// Wants reports whether a statement would tell the Voter anything, so that repeats cost no signature check.
+func (v *Voter) Wants(s chain.Statement) bool {
+	if m := v.machine(s.Height); m != nil && m.Wants(s) {
+		return true
+	}
+	if s.Signer == v.signer.Self() {
+		return v.own.Wants(s) || !v.signer.Explains(s)
+	}
+	return v.signer.Witnessed(s.Signer).Wants(s)
+}
+
+// Add takes any validator's statement, of any height. If it conflicts with an earlier one, that is returned as evidence.
+func (v *Voter) Add(verified chain.Verified) (conflict *chain.Statement) {
+	s := verified.Statement()
+	if s.Signer == v.signer.Self() {
+		v.noteOwn(verified)
+	} else {
+		conflict = v.signer.Witness(verified)
+	}
+	if m := v.machine(s.Height); m != nil {
+		if first := m.Add(verified); first != nil {
+			conflict = first
+		}
+	}
+	return conflict
+}
+
+// Witnessed returns the latest statement seen of another validator. Its Step is zero if there is none.
+func (v *Voter) Witnessed(validator int) chain.Statement {
+	return v.signer.Witnessed(validator).Latest()
+}
+
+// Report takes the polka on which a validator says it is locked. An error means that it is forged.
+func (v *Voter) Report(from int, proof chain.Proof) error {
+	round, m := proof.Certificate.Round, v.machine(proof.Header.Height)
+	if m == nil || !m.WantsReport(from, round) {
+		return nil
+	}
+	// A round has one polka at most, and many validators may report it.
+	polka, known := m.Known(round)
+	if !known {
+		var err error
+		if polka, err = v.genesis.CertifyPolka(proof); err != nil {
+			return err
+		}
+	}
+	m.Report(from, polka)
+	return nil
+}
+
+// Next returns the next effect, or nil when there is nothing more to do. An
+// error means that the disk has failed, and the node must stop.
+func (v *Voter) Next(w World) (Effect, error) {
+	if len(v.effects) == 0 {
+		if err := v.step(w); err != nil || len(v.effects) == 0 {
+			return nil, err
+		}
+	}
+	effect := v.effects[0]
+	v.effects = slices.Delete(v.effects, 0, 1)
+	return effect, nil
+}
+
+func (v *Voter) emit(e Effect) { v.effects = append(v.effects, e) }
+
+func (v *Voter) step(w World) error {
+	if err := v.settleRecord(w); err != nil || len(v.effects) > 0 {
+		return err
+	}
+	switch action := v.current.Next(w).(type) {
+	case consensus.Enter:
+		v.emit(action)
+		return v.resume(w)
+	case consensus.Wait:
+		v.emit(action)
+		return nil
+	case consensus.Sign:
+		if action.At.Step == chain.Open && w.Proposer(action.At.Round) == v.signer.Self() {
+			return v.publish(v.signer.OpenStream(action.At.Height, action.At.Round))
+		}
+		return v.publish(v.signer.Vote(action.At, action.Digest))
+	case consensus.Precommit:
+		// The blobs come first, so that a certificate means that they would survive a power cut of the whole network.
+		if err := w.MakeDurable(action.Polka.Header()); err != nil {
+			return err
+		}
+		return v.publish(v.signer.Precommit(action.Polka))
+	}
+	if v.current.Decision() != nil {
+		return v.showLife()
+	}
+	if again, ok := v.current.Turn(w); ok && !again.IsZero() {
+		return v.seal(w, again.Header(), again.Proof().Certificate)
+	}
+	return nil
+}
+
+// publish counts a statement that the signer has just made, and has it sent.
+func (v *Voter) publish(m wire.Message, err error) error {
+	if err != nil {
+		return err
+	}
+	v.emit(Publish{Message: m})
+	return v.count(m)
+}
+
+func (v *Voter) count(own wire.Message) error {
+	verified, err := v.genesis.Authenticate(wire.Statements(own)[0])
+	if err == nil {
+		v.current.Add(verified)
+	}
+	return err
+}
+
+// resume tells the proposer of a new round our lock. After a restart it also
+// sends the very stream and votes that were signed before.
+func (v *Voter) resume(w World) error {
+	if report := v.report(w); report != nil {
+		v.emit(Tell{w.Proposer(v.current.Round()), report})
+	}
+	for _, m := range v.signed() {
+		v.emit(Publish{Message: m, Again: true})
+		if err := v.count(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// report returns the message that shows the current round's proposer our lock, or nil if it needs none.
+func (v *Voter) report(w World) wire.Message {
+	lock, round := v.current.Lock(), v.current.Round()
+	if !v.current.Voting() || lock.Polka.IsZero() || lock.Round >= round || w.Proposer(round) == v.signer.Self() {
+		return nil
+	}
+	return &wire.Quorum{Proof: lock.Polka.Proof()}
+}
+
+// signed returns what we have signed in the current round.
+func (v *Voter) signed() []wire.Message {
+	if height := v.current.Height(); v.current.Voting() && v.signer.Last(height).Round == v.current.Round() {
+		return v.signer.Signed(height)
+	}
+	return nil
+}
+
+// Resend returns all that we have told a validator in the current round, for a new session with it.
+func (v *Voter) Resend(w World, validator int) []wire.Message {
+	if report := v.report(w); report != nil && validator == w.Proposer(v.current.Round()) {
+		return append([]wire.Message{report}, v.signed()...)
+	}
+	return v.signed()
+}
+
+// showLife signs an open if every decision comes before we can vote. Otherwise
+// we would count as silent, and get no turn, for good.
+func (v *Voter) showLife() error {
+	at := chain.Position{Height: v.current.Height(), Round: v.current.Round(), Step: chain.Open}
+	if v.current.Voting() && v.signer.Height()+quietHeights < at.Height {
+		return v.publish(v.signer.Vote(at, chain.Hash{}))
+	}
+	return nil
+}
+
+// Builds reports whether it is our turn to stream a fresh block. A stream that
+// was opened under a record that has since been lost cannot be continued.
+func (v *Voter) Builds(w World) bool {
+	again, ok := v.current.Turn(w)
+	if signed := v.signed(); ok && again.IsZero() && v.current.Decision() == nil && len(signed) > 0 {
+		_, opened := signed[0].(*wire.Open)
+		_, continued := signed[len(signed)-1].(*wire.Votes)
+		return opened && !continued
+	}
+	return false
+}
+
+// Parts returns the blobs that our latest stream at this height has named.
+func (v *Voter) Parts() (refs []chain.BlobRef) {
+	for _, m := range v.signer.Signed(v.current.Height()) {
+		if part, ok := m.(*wire.Part); ok {
+			refs = append(refs, part.Ref)
+		}
+	}
+	return refs
+}
+
+// AddParts names more blobs in the stream that we build. They must be durable.
+func (v *Voter) AddParts(refs []chain.BlobRef) error {
+	first := chain.Position{Height: v.current.Height(), Round: v.current.Round(), Step: chain.Part, Index: len(v.Parts())}
+	parts, err := v.signer.Parts(first, refs)
+	if err != nil {
+		return err
+	}
+	for _, part := range parts {
+		v.emit(Publish{Message: part})
+	}
+	return nil
+}
+
+// Seal ends the stream that we build with its header.
+func (v *Voter) Seal(w World, h *chain.Header) error { return v.seal(w, h, nil) }
+
+func (v *Voter) seal(w World, h *chain.Header, polka *chain.Certificate) error {
+	if err := w.MakeDurable(h); err != nil {
+		return err
+	}
+	return v.publish(v.signer.Seal(v.current.Round(), h, polka))
+}
+
+// LockProof returns the polka of our lock at the current height, or nil. It is
+// there even while we do not vote, since its blobs must be kept.
+func (v *Voter) LockProof() *chain.Proof {
+	if lock := v.signer.Lock(v.current.Height()); lock != nil {
+		return lock.Polka
+	}
+	return nil
+}
