@@ -105,8 +105,10 @@ func (r BlobRef) Append(b []byte) []byte {
 // DecodeBlobRef is the inverse of [BlobRef.Append].
 func DecodeBlobRef(data []byte) (BlobRef, error) { return decode(data, "blob reference", readBlobRef) }
 
-func readBlobRef(r *reader) BlobRef {
-	ref := BlobRef{Namespace: Namespace(r.name()), Commitment: r.hash(), Size: int(r.uint32())}
+func readBlobRef(r *reader) BlobRef { return readBlobIn(r, Namespace(r.name())) }
+
+func readBlobIn(r *reader, ns Namespace) BlobRef {
+	ref := BlobRef{Namespace: ns, Commitment: r.hash(), Size: int(r.uint32())}
 	r.require(ref.Size >= 1 && ref.Size <= MaxBlobSize)
 	return ref
 }

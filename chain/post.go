@@ -1,0 +1,145 @@
+package chain
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// SignedPost is an author's request that some blobs of one namespace be committed together.
+type SignedPost struct {
+	Refs []BlobRef
+	// Time is on the scale of [Header.Elapsed], in whole milliseconds. Unlike a block's date that never
+	// goes back, so a signature that has ended stays ended whatever happens to the validators' clocks.
+	Time      time.Duration
+	Author    PublicKey
+	Signature Signature
+	// Ticket shows that an author which is not a validator is a member of the network. It may be nil.
+	Ticket *Ticket
+}
+
+// PostLifetime is for how long after its time a post may be committed. It is shorter than
+// the retry window, so every block in which a signature is valid sees its earlier use as a repeat.
+func (g *Genesis) PostLifetime() time.Duration {
+	return min(max(time.Minute, 4*g.BlockInterval.Duration), g.RetryWindow()/2)
+}
+
+// SignPost signs blobs as of a time, which is best the [Header.Elapsed] of the latest block.
+// The ticket is the key's own, or nil.
+func (g *Genesis) SignPost(key PrivateKey, ticket *Ticket, refs []BlobRef, at time.Duration) SignedPost {
+	p := SignedPost{Refs: refs, Time: at.Truncate(time.Millisecond), Author: key.Public(), Ticket: ticket}
+	p.Signature = g.Sign(key, "post", p.appendClaim(nil))
+	return p
+}
+
+// ErrNotAPost is returned for blobs that could never share a block as one post.
+var ErrNotAPost = errors.New("a post is one block's worth of different blobs at most, in one namespace")
+
+// CheckPost returns [ErrNotAPost] unless some blobs could share a block as one post.
+func (g *Genesis) CheckPost(refs []BlobRef) error {
+	if len(refs) == 0 || len(refs) > g.MaxBlobs || refs[0].Namespace.Validate() != nil {
+		return ErrNotAPost
+	}
+	for i, ref := range refs {
+		if ref.Size < 1 || ref.Size > MaxBlobSize || ref.Namespace != refs[0].Namespace || slices.ContainsFunc(refs[:i], ref.Repeats) {
+			return ErrNotAPost
+		}
+	}
+	return nil
+}
+
+// VerifiedPost is a well-formed [SignedPost] whose signature, and ticket if it has one, have been
+// checked. Whether its author may write to its namespace is for the registry in force to say.
+type VerifiedPost struct {
+	signed SignedPost
+	end    time.Duration
+	member bool
+}
+
+// latestPostTime keeps every sum of times far from overflowing.
+const latestPostTime = 200 * 365 * 24 * time.Hour
+
+// VerifyPost checks that p was signed by the author that it names.
+func (g *Genesis) VerifyPost(p SignedPost) (VerifiedPost, error) {
+	if err := g.CheckPost(p.Refs); err != nil {
+		return VerifiedPost{}, err
+	}
+	if p.Time < 0 || p.Time > latestPostTime || p.Time%time.Millisecond != 0 ||
+		!ed25519.VerifyWithOptions(p.Author[:], g.signedBytes("post", p.appendClaim(nil)), p.Signature[:], zip215) {
+		return VerifiedPost{}, fmt.Errorf("%w on a post", ErrSignature)
+	}
+	if p.Ticket != nil && (p.Ticket.Key != p.Author || g.VerifyTicket(*p.Ticket) != nil) {
+		return VerifiedPost{}, fmt.Errorf("%w on the ticket of a post's author", ErrSignature)
+	}
+	return VerifiedPost{p, p.Time + g.PostLifetime(), p.Ticket != nil || g.IndexOf(p.Author) >= 0}, nil
+}
+
+// IsZero reports whether p holds nothing.
+func (p VerifiedPost) IsZero() bool { return p.signed.Refs == nil }
+
+// Signed returns what was verified, to pass on.
+func (p VerifiedPost) Signed() SignedPost { return p.signed }
+
+// Refs returns every blob that was signed, in order, including any that are committed by now.
+func (p VerifiedPost) Refs() []BlobRef { return p.signed.Refs }
+
+// Namespace returns the namespace of the blobs.
+func (p VerifiedPost) Namespace() Namespace { return p.signed.Refs[0].Namespace }
+
+// Author returns the key that signed.
+func (p VerifiedPost) Author() PublicKey { return p.signed.Author }
+
+// ByMember reports whether the author is a validator or has shown a ticket, which may since have been revoked.
+func (p VerifiedPost) ByMember() bool { return p.member }
+
+// Time returns the signed time. A blob is a repeat if it was committed less than a retry window before it, or since.
+func (p VerifiedPost) Time() time.Duration { return p.signed.Time }
+
+// End returns the greatest [Header.Elapsed] of a block that may hold the post.
+func (p VerifiedPost) End() time.Duration { return p.end }
+
+// ValidAt reports whether a block with that [Header.Elapsed] may hold the post.
+func (p VerifiedPost) ValidAt(elapsed time.Duration) bool {
+	return p.Time() <= elapsed && elapsed <= p.end
+}
+
+// Append adds p's encoding to b. The signature covers the fields before the author.
+//
+//	time in milliseconds u64 | length u8 | namespace | count u8 | for each blob: commitment 32, size u32 |
+//	author 32 | signature 64 | has a ticket u8 | if so: length u8, name, signature 64
+func (p SignedPost) Append(b []byte) []byte {
+	b = append(append(p.appendClaim(b), p.Author[:]...), p.Signature[:]...)
+	if p.Ticket == nil {
+		return append(b, 0)
+	}
+	return append(appendName(append(b, 1), p.Ticket.Name), p.Ticket.Signature[:]...)
+}
+
+func (p SignedPost) appendClaim(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(b, uint64(p.Time.Milliseconds()))
+	b = append(appendName(b, string(p.Refs[0].Namespace)), byte(len(p.Refs)))
+	for _, ref := range p.Refs {
+		b = binary.BigEndian.AppendUint32(append(b, ref.Commitment[:]...), uint32(ref.Size))
+	}
+	return b
+}
+
+// DecodeSignedPost is the inverse of [SignedPost.Append].
+func DecodeSignedPost(data []byte) (SignedPost, error) {
+	return decode(data, "signed post", func(r *reader) SignedPost {
+		millis, ns := r.uint64(), Namespace(r.name())
+		r.require(millis <= uint64(latestPostTime.Milliseconds()))
+		p := SignedPost{Time: time.Duration(millis) * time.Millisecond}
+		p.Refs = readList(r, int(r.uint8()), func(r *reader) BlobRef { return readBlobIn(r, ns) })
+		p.Author, p.Signature = PublicKey(r.hash()), r.signature()
+		hasTicket := r.uint8()
+		if r.require(len(p.Refs) > 0 && hasTicket <= 1); hasTicket == 1 {
+			p.Ticket = &Ticket{Name: r.name(), Key: p.Author, Signature: r.signature()}
+		}
+		return p
+	})
+}
