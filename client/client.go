@@ -60,8 +60,11 @@ func New(cfg Config) (*Client, error) {
 func (c *Client) Genesis() *chain.Genesis { return c.genesis }
 
 // Post returns once data is committed. Retries and hedges are safe, because the
-// chain takes the same bytes only once in its retry window. If ctx ends first,
-// the blob may still be committed: post it again, or ask for its [Client.Receipt].
+// chain takes the same bytes only once in its retry window.
+//
+// An error is [ErrPending] if any of the tries may still commit the blob, whatever
+// the later ones were answered: post it again, or ask for its [Client.Receipt].
+// After any other error no honest node has it from this call.
 func (c *Client) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
 	receipts, err := c.post(ctx, ns, [][]byte{data}, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
 		receipt, err := n.Post(ctx, ns, data)
@@ -111,17 +114,20 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 		}
 		return receipts, c.confirm(ctx, n, receipts...)
 	})
-	if err != nil && ctx.Err() == nil && taken.Load() > 0 {
-		return nil, fmt.Errorf("%w: one node may have taken the post, although most refuse it: %v", ErrPending, err)
+	switch {
+	case err == nil || taken.Load() == 0:
+		return receipts, err
+	case errors.Is(err, ctx.Err()):
+		return nil, fmt.Errorf("%w: a node may have taken the post, so it may still be committed: %w", ErrPending, err)
 	}
-	return receipts, err
+	return nil, fmt.Errorf("%w: one node may have taken the post, although most refuse it: %v", ErrPending, err)
 }
 
 // mayBeTaken reports whether a node may have a post after an attempt that ended so.
 // Only its own refusal, or a failure to reach it, rules that out.
 func mayBeTaken(err error) bool {
 	if p, ok := errors.AsType[*Problem](err); ok {
-		return p.Code == ErrPending || p.Code == ErrUnavailable // The second if it stops or rebases meanwhile.
+		return p.Code == ErrPending || p.Code == ErrUnavailable // The second if it had passed the post on.
 	}
 	op, ok := errors.AsType[*net.OpError](err)
 	return !ok || op.Op != "dial"

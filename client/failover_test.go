@@ -343,3 +343,23 @@ func TestAPostStillUnderWayIsNotCalledRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAPostThatTimesOutIsPendingOnlyIfANodeMayHaveIt(t *testing.T) {
+	for first, pending := range map[client.Code]bool{client.ErrUnavailable: true, client.ErrOverloaded: false} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			var tries atomic.Int32
+			c := connect(n, func(r *http.Request) (*http.Response, error) {
+				if tries.Add(1) == 1 {
+					return refusing(first)(r)
+				}
+				return refusing(client.ErrOverloaded)(r)
+			}, n.Add())
+			ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			_, err := c.Post(ctx, "a", []byte("x"))
+			if errors.Is(err, client.ErrPending) != pending || errors.Is(err, client.ErrOverloaded) || !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("after %s and then only refusals: %v", first, err)
+			}
+		})
+	}
+}

@@ -10,17 +10,18 @@ import (
 // can write errors.Is(err, client.ErrExpired).
 type Code string
 
-// Every refusal that a node gives.
+// Every refusal that a node gives. A post that got one of the first five has not
+// left that node, and is never committed through that request.
 const (
-	ErrInvalid      Code = "invalid"      // nothing was accepted
-	ErrTooLarge     Code = "too_large"    // nothing was accepted
+	ErrInvalid      Code = "invalid"      // the request is malformed
+	ErrTooLarge     Code = "too_large"    // a blob, a batch or the body is too large
 	ErrUnauthorized Code = "unauthorized" // no valid token
 	ErrForbidden    Code = "forbidden"    // not this token's namespace
 	ErrOverloaded   Code = "overloaded"   // a queue or a share is full; wait and retry
 	ErrPending      Code = "pending"      // not committed in time, but it may still be
 	ErrNotFound     Code = "not_found"    // the node is current, and the chain has no such thing
 	ErrExpired      Code = "expired"      // it was committed, and its window has passed
-	ErrUnavailable  Code = "unavailable"  // this node cannot know yet; ask again or elsewhere
+	ErrUnavailable  Code = "unavailable"  // ask again or elsewhere; a post may still be committed
 )
 
 var statuses = map[Code]int{

@@ -22,7 +22,8 @@ func postCommand() *cobra.Command {
 		Short:   "Post blobs and wait until they are saved",
 		Long: `Post sends each file, or standard input, as a blob, and prints its receipt once a
 quorum has committed it. Several files share one block, in order. Posting the
-same bytes again is safe: within the retry window it gives the same receipt.` + clientExitHelp,
+same bytes again is safe: within the retry window it gives the same receipt.
+After exit code 5 the post may still be committed; after 2 or 6 it will not be.` + clientExitHelp,
 		Example: `  echo hello | barge post demo
   barge post my-rollup frame-1.bin frame-2.bin --json
   BARGE_TOKEN=... barge post my-rollup frame.bin --genesis genesis.json --node https://a.example --node https://b.example`,
