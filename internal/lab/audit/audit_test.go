@@ -42,6 +42,7 @@ func newStory() *story {
 		s.read(20.5, "v001", 8, Expired),
 		s.lookup(OK, s.Receipt(s.headers[15], 0)),
 		Listing{Node: "v000", Namespace: "ns", From: 15, Through: 15, Receipts: []chain.Receipt{s.Receipt(s.headers[15], 0), s.Receipt(s.headers[15], 1)}},
+		s.refusal(blob(98, 0), true),
 		Healed{At: s.at(5), Deadline: s.at(10), Until: s.at(30), Nodes: names},
 	)
 	return s
@@ -78,6 +79,10 @@ func (s *story) post(second float64, receipts ...chain.Receipt) Post {
 		p.Blobs = append(p.Blobs, r.BlobRef)
 	}
 	return p
+}
+
+func (s *story) refusal(b chain.Blob, once bool) Post {
+	return Post{Began: s.at(12), Ended: s.at(12), Node: "v000", Blobs: []chain.BlobRef{b.Ref("ns")}, Answer: Refused, Once: once}
 }
 
 // read asks by hash for the first blob of a height.
@@ -183,7 +188,9 @@ func TestEachCheckCanFail(t *testing.T) {
 			h := s.next(blob(21, 0), blob(21, 1))
 			s.add(s.commit(21, "v000", h), s.post(21.1, s.Receipt(h, 1), s.Receipt(h, 0)))
 		}},
-		"no new blocks": {Progress, func(s *story) { s.add(Healed{At: s.at(19.5), Deadline: s.at(40), Nodes: names}) }},
+		"refused and committed": {FinalRefusals, func(s *story) { s.add(s.commit(21, "v000", s.next(blob(98, 0)))) }},
+		"refused for ever":      {Progress, func(s *story) { s.add(s.refusal(blob(99, 0), false)) }},
+		"no new blocks":         {Progress, func(s *story) { s.add(Healed{At: s.at(19.5), Deadline: s.at(40), Nodes: names}) }},
 		"post never saved": {Progress, func(s *story) {
 			s.add(Post{Began: s.at(12), Ended: s.at(20), Node: "v000", Blobs: []chain.BlobRef{blob(99, 0).Ref("ns")}, Answer: Unavailable})
 		}},
@@ -219,9 +226,10 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"an archive serves old blobs": func(s *story) {
 			s.add(Started{At: s.at(0), Node: "v000", Disk: EmptyDisk, Archive: true}, s.read(21, "v000", 2, OK))
 		},
-		"404 before the commit": func(s *story) { s.add(s.read(5, "v000", 15, NotFound)) },
-		"a blob returns later":  func(s *story) { s.add(s.commit(21, "v000", s.next(blob(2, 0))), s.read(22, "v000", 2, OK)) },
-		"a liar lies":           func(s *story) { s.forget(OwnDisk); s.add(Byzantine{"v003"}, s.read(21, "v003", 20, NotFound)) },
+		"a refused post is saved on a retry": func(s *story) { s.add(s.refusal(blob(15, 0), false)) },
+		"404 before the commit":              func(s *story) { s.add(s.read(5, "v000", 15, NotFound)) },
+		"a blob returns later":               func(s *story) { s.add(s.commit(21, "v000", s.next(blob(2, 0))), s.read(22, "v000", 2, OK)) },
+		"a liar lies":                        func(s *story) { s.forget(OwnDisk); s.add(Byzantine{"v003"}, s.read(21, "v003", 20, NotFound)) },
 		"a forgery frames nobody": func(s *story) {
 			forged := s.vote(21, "a", "")
 			forged.Statement.Digest[0]++

@@ -30,7 +30,8 @@ const (
 	OK          Answer = "ok"
 	NotFound    Answer = "not_found"
 	Expired     Answer = "expired"
-	Unavailable Answer = "unavailable" // ask again: also "overloaded" and "pending"
+	Refused     Answer = "refused"     // a post got "overloaded", so nothing of it has left the node
+	Unavailable Answer = "unavailable" // ask again: also "pending", and "overloaded" for a read
 	Silent      Answer = "silent"      // the request or its answer was lost
 	Unclear     Answer = "unclear"     // any other answer to a valid request
 )
@@ -100,6 +101,8 @@ type Post struct {
 	Blobs        []chain.BlobRef
 	Answer       Answer
 	Receipts     []chain.Receipt `json:",omitempty"`
+	// Once says that no other request ever posts these blobs: the client does not retry, and nobody waits for them.
+	Once bool `json:",omitempty"`
 	// WrongClock says that the node's clock, or those of a quorum, may have been outside the genesis's bound.
 	WrongClock bool `json:",omitempty"`
 }

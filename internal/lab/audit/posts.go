@@ -6,7 +6,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// posting checks receipts, the retry window and batches.
+// posting checks receipts, refusals, the retry window and batches.
 func (j *judge) posting() {
 	j.singleSlots()
 	mixed := j.postedInDifferentCompany()
@@ -14,6 +14,8 @@ func (j *judge) posting() {
 		n := j.nodes[p.what.Node]
 		switch {
 		case n.byzantine || p.what.Answer == Silent || p.what.Answer == Unavailable:
+		case p.what.Answer == Refused:
+			j.refusal(n, p.span, p.what)
 		case !j.holds(TrueReceipts, p.what.Answer == OK && len(p.what.Receipts) == len(p.what.Blobs)):
 			j.breach(TrueReceipts, "at %s, %s answered a post of %d blobs with %q and %d receipts",
 				p.ended, n.name, len(p.what.Blobs), p.what.Answer, len(p.what.Receipts))
@@ -23,6 +25,19 @@ func (j *judge) posting() {
 				j.retryWindow(n, p.span, p.what.WrongClock, r)
 			}
 			j.batch(p.what, mixed)
+		}
+	}
+}
+
+// refusal checks that a refused post is in no block. Only one that was sent once
+// can show that, since a retry may commit the same blobs.
+func (j *judge) refusal(n *node, s span, p Post) {
+	if !p.Once {
+		return
+	}
+	for _, ref := range p.Blobs {
+		if places := j.ledger.places[ref.Commitment]; !j.holds(FinalRefusals, len(places) == 0) {
+			j.breach(FinalRefusals, "at %s, %s refused the only post of blob %s, and yet it is in block %d", s.ended, n.name, ref.Commitment, places[0].height)
 		}
 	}
 }

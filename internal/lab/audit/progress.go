@@ -53,11 +53,11 @@ type request struct {
 	failure func() string // the same for a retry
 }
 
-// requests sorts the posts and reads by node.
+// requests sorts the posts and reads by node. It leaves out the posts that are not retried.
 func (j *judge) requests() map[string][]request {
 	all := map[string][]request{}
 	for i := range j.posts {
-		if p := &j.posts[i]; len(p.what.Blobs) > 0 {
+		if p := &j.posts[i]; len(p.what.Blobs) > 0 && !p.what.Once {
 			failure := func() string { return "never saved blob " + p.what.Blobs[0].Commitment.String() }
 			all[p.what.Node] = append(all[p.what.Node], request{&p.span, p.what.Answer, failure})
 		}
@@ -80,7 +80,7 @@ func (j *judge) service(n *node, requests []request, calm span) {
 		if r.ended.before(calm.ended) {
 			asked[r.failure()] = true
 		}
-		if r.answer != Silent && r.answer != Unavailable {
+		if r.answer != Silent && r.answer != Unavailable && r.answer != Refused {
 			answered[r.failure()] = true
 		}
 	}

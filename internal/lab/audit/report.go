@@ -21,6 +21,7 @@ const (
 	NeverDenied
 	SingleSlot
 	Batches
+	FinalRefusals
 	Progress
 	promises
 )
@@ -37,6 +38,7 @@ func (p Promise) String() string {
 		NeverDenied:     "no 404 for a saved blob",
 		SingleSlot:      "no second slot in the retry window",
 		Batches:         "a batch shares one block, in order",
+		FinalRefusals:   "a refused post is never committed",
 		Progress:        "progress once faults heal",
 	}[p]
 }

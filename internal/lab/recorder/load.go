@@ -17,6 +17,7 @@ const (
 	postStream = iota + 100
 	readStream
 	eventStream
+	floodStream
 )
 
 const (
@@ -29,6 +30,9 @@ const (
 	// longestRepeat bounds the wait before a post is repeated, and so the blobs held for it.
 	longestRepeat = 5 * time.Minute
 	hotBlobs      = 200
+	// A flood has floodBlocks' worth of posts, twice what one namespace may have waiting,
+	// and takes floodLength block intervals. One begins every floodEvery intervals.
+	floodBlocks, floodLength, floodEvery = 16, 2, 60
 )
 
 func (r *Recorder) anyNode(random *rand.Rand) *node { return r.nodes[random.IntN(len(r.nodes))] }
@@ -74,6 +78,25 @@ func (r *Recorder) sendPosts(ctx context.Context) {
 		}
 		if seeds.Float64() < oddShare { // inside the retry window or after it
 			send(due.Add(time.Duration(seeds.Int64N(int64(min(2*r.Genesis.RetryWindow(), longestRepeat))))), p.Namespace, blobs)
+		}
+	}
+}
+
+// sendFloods overfills the queue of one namespace now and then, at any nodes. Each
+// post is sent once, so that the chain shows whether one that was refused got in.
+func (r *Recorder) sendFloods(ctx context.Context) {
+	joined, common := time.Now(), rand.New(rand.NewPCG(r.Seed, floodStream))
+	interval, size := r.Genesis.BlockInterval.Duration, floodBlocks*r.Genesis.MaxBlobs
+	for i := 0; ; i++ {
+		flood, within := time.Duration(i/size), time.Duration(i%size)
+		due := r.began.Add(interval + flood*floodEvery*interval + within*floodLength*interval/time.Duration(size))
+		n := r.entry(common)
+		if !sleep(ctx, time.Until(due)) {
+			return
+		}
+		if n != nil && due.After(joined) {
+			blobs := []chain.Blob{r.note(fmt.Sprint("flood ", i))}
+			r.load.run(func(ctx context.Context) { r.send(ctx, n, traffic.FloodNamespace, blobs, audit.Post{Once: true}) })
 		}
 	}
 }

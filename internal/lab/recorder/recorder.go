@@ -91,6 +91,7 @@ func Start(cfg Config) *Recorder {
 		r.load.run(func(ctx context.Context) { r.walk(ctx, n) })
 	}
 	r.load.run(r.sendPosts)
+	r.load.run(r.sendFloods)
 	r.load.run(r.sendReads)
 	r.load.run(r.subscribe)
 	return r

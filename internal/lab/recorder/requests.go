@@ -40,12 +40,19 @@ func answerOf(err error) audit.Answer {
 }
 
 // unsettled reports whether a client would ask again after an answer.
-func unsettled(a audit.Answer) bool { return a == audit.Silent || a == audit.Unavailable }
+func unsettled(a audit.Answer) bool {
+	return a == audit.Silent || a == audit.Unavailable || a == audit.Refused
+}
 
 func (r *Recorder) post(ctx context.Context, n *node, ns chain.Namespace, blobs []chain.Blob) audit.Post {
+	return r.send(ctx, n, ns, blobs, audit.Post{})
+}
+
+// send fills in and records a post.
+func (r *Recorder) send(ctx context.Context, n *node, ns chain.Namespace, blobs []chain.Blob, o audit.Post) audit.Post {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
-	o := audit.Post{Began: time.Now(), Node: n.name}
+	o.Began, o.Node = time.Now(), n.name
 	var data [][]byte
 	for _, blob := range blobs {
 		o.Blobs, data = append(o.Blobs, blob.Ref(ns)), append(data, blob.Bytes())
@@ -59,6 +66,9 @@ func (r *Recorder) post(ctx context.Context, n *node, ns chain.Namespace, blobs 
 	}
 	if o.Ended, o.Answer = time.Now(), answerOf(err); err != nil {
 		o.Receipts = nil
+	}
+	if errors.Is(err, client.ErrOverloaded) {
+		o.Answer = audit.Refused
 	}
 	r.Observe(o)
 	r.mu.Lock()

@@ -46,6 +46,7 @@ var ambush = fault{"lone commit", (*world).loneCommit}
 // storm strikes with the scenario's faults until its time is up.
 func (w *world) storm() {
 	w.stormy = true
+	w.clients.floodOnce()
 	all := append(slices.Clone(faults), ambush)
 	w.every(w.fate, w.faultGap, func() bool {
 		if running := w.running(); w.stormy && len(running) > 0 {

@@ -15,7 +15,7 @@
 //	clocks.go    wall clocks that are wrong, and the reads that rely on them
 //	contest.go   a schedule of votes that forces locks and further rounds
 //	liar.go, tactics.go, plot.go      Byzantine nodes
-//	clients.go   posts and reads
+//	clients.go, floods.go   posts and reads
 //	witness.go   what is shown to package audit, and the rules that only a simulator can see
 //	calm.go      what must be true in the end
 //	trace.go     what a replay prints

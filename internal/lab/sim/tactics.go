@@ -32,6 +32,7 @@ var tactics = map[string]tactic{
 	"bad coding":      {rewrite: (*liar).miscode},
 	"bad sync":        {rewrite: (*liar).spoilSync, act: (*liar).boast},
 	"false pruning":   {rewrite: (*liar).feignPruning, act: (*liar).boast},
+	"false refusals":  {rewrite: (*liar).refuseFalsely},
 	"bad memory":      {rewrite: (*liar).misremember},
 	"empty offers":    {act: (*liar).offerNothing},
 	"junk quorums":    {act: func(l *liar) { l.broadcast(&wire.Quorum{Proof: l.counterfeit(l.tip())}) }},
@@ -41,7 +42,7 @@ var tactics = map[string]tactic{
 
 // What scenarios draw from. The attacks on agreement are listed more than once.
 var (
-	followerTactics  = []string{"swallowed posts", "withheld feed", "stale news", "bad sync", "false pruning", "junk quorums", "flood", "blob flood"}
+	followerTactics  = []string{"swallowed posts", "false refusals", "withheld feed", "stale news", "bad sync", "false pruning", "junk quorums", "flood", "blob flood"}
 	validatorTactics = append([]string{
 		"twins", "twins", "flattery", "flattery", "flattery", "two proposals", "two proposals", "two proposals",
 		"two votes", "ignored lock", "ignored lock", "silence", "hidden seal", "withheld parts", "withheld blobs",

@@ -101,7 +101,10 @@ func (d *decoder) message(frame *pb.Frame) Message {
 	case *pb.Frame_Blob:
 		return &Blob{Blob: d.blob(f.Blob.Data)}
 	case *pb.Frame_Heartbeat:
-		return &Heartbeat{Height: f.Heartbeat.Height, Lineage: split[chain.PublicKey](d, f.Heartbeat.Lineage, MaxLineage)}
+		return &Heartbeat{
+			Height: f.Heartbeat.Height, Lineage: split[chain.PublicKey](d, f.Heartbeat.Lineage, MaxLineage),
+			Waiting: list(d, f.Heartbeat.Waiting, 0, MaxWaiting, d.waiting),
+		}
 	case *pb.Frame_Follow:
 		return &Follow{Feed: f.Follow.Feed, Height: f.Follow.Height, Peek: f.Follow.Peek}
 	case *pb.Frame_FollowReply:
@@ -169,6 +172,10 @@ func (d *decoder) block(m *pb.Block) Block {
 
 func (d *decoder) proof(m *pb.Proof) *chain.Proof {
 	return &chain.Proof{Header: d.header(m.GetHeader()), Certificate: d.certificate(m.GetCertificate())}
+}
+
+func (d *decoder) waiting(m *pb.Waiting) Waiting {
+	return Waiting{Namespace: d.namespace(m.GetNamespace()), Blobs: d.number(m.GetBlobs(), math.MaxInt32)}
 }
 
 func (d *decoder) contact(m *pb.Contact) Contact {

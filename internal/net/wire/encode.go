@@ -59,7 +59,7 @@ func frameOf(m Message) *pb.Frame {
 	case *Blob:
 		f.Message = &pb.Frame_Blob{Blob: &pb.Blob{Data: m.Blob.Bytes()}}
 	case *Heartbeat:
-		f.Message = &pb.Frame_Heartbeat{Heartbeat: &pb.Heartbeat{Height: m.Height, Lineage: join(m.Lineage)}}
+		f.Message = &pb.Frame_Heartbeat{Heartbeat: &pb.Heartbeat{Height: m.Height, Lineage: join(m.Lineage), Waiting: each(m.Waiting, encodeWaiting)}}
 	case *Follow:
 		f.Message = &pb.Frame_Follow{Follow: &pb.Follow{Feed: m.Feed, Height: m.Height, Peek: m.Peek}}
 	case *FollowReply:
@@ -91,6 +91,10 @@ func encodeProof(p *chain.Proof) *pb.Proof {
 
 func encodeBlock(b Block) *pb.Block {
 	return &pb.Block{Proof: encodeProof(&b.Proof), Blobs: each(b.Blobs, chain.Blob.Bytes)}
+}
+
+func encodeWaiting(r Waiting) *pb.Waiting {
+	return &pb.Waiting{Namespace: string(r.Namespace), Blobs: uint64(r.Blobs)}
 }
 
 func encodeContact(c Contact) *pb.Contact {

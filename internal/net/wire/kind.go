@@ -15,6 +15,7 @@ const (
 	MaxRemembered  = 4
 	MaxLineage     = 16
 	MaxOthers      = 16
+	MaxWaiting     = 64
 	MaxSyncBlocks  = 256
 	MaxSyncHeaders = 4096
 	// MaxSyncBytes bounds the canonical bytes of a [SyncReply]'s headers,
@@ -83,7 +84,7 @@ func LimitsOf(g *chain.Genesis) Limits { return Limits{g.MaxBlobs, len(g.Validat
 // Size returns the size of the largest frame of a kind.
 func (l Limits) Size(k Kind) int {
 	// Each figure is rounded up to cover the tags and lengths around the value.
-	const fixed, statement, ref, contact, blob = 1024, 116, 80, 416, chain.MaxBlobSize + 8
+	const fixed, statement, ref, contact, waiting, blob = 1024, 116, 80, 416, 48, chain.MaxBlobSize + 8
 	proof := fixed + l.blobs*ref + l.validators*len(chain.Signature{})
 	switch k {
 	case kindVotes:
@@ -94,6 +95,8 @@ func (l Limits) Size(k Kind) int {
 		return fixed + 2*proof + MaxRemembered*statement
 	case kindOffer:
 		return fixed + l.blobs*ref
+	case kindHeartbeat:
+		return fixed + MaxWaiting*waiting
 	case kindFollowReply:
 		return fixed + MaxOthers*contact
 	case kindShard, kindBlob:

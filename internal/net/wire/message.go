@@ -109,6 +109,14 @@ type (
 		// Lineage lists the nodes through which the sender is fed, a validator
 		// first and the sender last. It is empty if nobody feeds the sender.
 		Lineage []chain.PublicKey
+		// Waiting is sent by a validator whose queue is long, for the namespaces that fill it.
+		Waiting []Waiting
+	}
+
+	// Waiting is how many blobs of a namespace are in the validators' queue.
+	Waiting struct {
+		Namespace chain.Namespace
+		Blobs     int
 	}
 
 	// Follow asks to be fed the proposal stream, or no longer to be.

@@ -14,8 +14,8 @@ import (
 type Backend interface {
 	// Post waits until blobs are committed and durable on this node. Otherwise
 	// it returns ctx's error, or one that wraps [client.ErrOverloaded] or
-	// [client.ErrUnavailable]. The API has checked the namespace, the number of
-	// blobs, and that none repeats.
+	// [client.ErrUnavailable]; the first only if nothing of the post has left the
+	// node. The API has checked the namespace, the number of blobs, and that none repeats.
 	Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error)
 
 	// Status returns a recent snapshot. The API fills in Height, EarliestHeight,

@@ -105,7 +105,8 @@ func (s *server) commit(p permit, blobs []chain.Blob) ([]chain.Receipt, error) {
 	case ctx.Err() != nil:
 		return nil, refuse(client.ErrPending, "The post is not committed yet, but still may be. Post the same bytes again, which is safe, or ask for the receipt.")
 	case errors.Is(err, client.ErrUnavailable):
-		return nil, refuse(client.ErrUnavailable, "This node is %s and cannot take posts now. Post the same bytes again, or to another node.", s.Backend.Status().State)
+		return nil, refuse(client.ErrUnavailable, "This node, which is %s, cannot see the post through now. It may still be committed. "+
+			"Post the same bytes again, which is safe, here or to another node.", s.Backend.Status().State)
 	}
 	return nil, err
 }

@@ -25,6 +25,9 @@ func (n *node) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob)
 	case err == nil:
 		n.metrics.postWait.Observe(time.Since(began).Seconds())
 		n.metrics.posts.WithLabelValues("saved").Inc()
+	case errors.Is(err, replica.ErrTurnedAway): // It has left this node, so the refusal is not final.
+		n.metrics.posts.WithLabelValues("overloaded").Inc()
+		err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 	case errors.Is(err, replica.ErrOverloaded):
 		n.metrics.posts.WithLabelValues("overloaded").Inc()
 		err = fmt.Errorf("%w: %w", client.ErrOverloaded, err)

@@ -30,9 +30,18 @@ type Offerer struct {
 func NewOfferer(in *Intake, validators *peers.Validators, inventory *blobs.Inventory, spreader *blobs.Spreader) *Offerer {
 	o := &Offerer{env: in.env, heights: in.heights, intake: in, pool: in.pool, validators: validators, inventory: inventory, spreader: spreader}
 	o.ResetQueue()
-	in.admits = func(ns chain.Namespace, count int) bool { return o.queue.Admits(ns, count, o.env.Now()) }
+	in.queue = o
 	return o
 }
+
+func (o *Offerer) admit(ns chain.Namespace, count int, forwarded bool) bool {
+	if forwarded {
+		return o.queue.AdmitsForwarded(ns, count, o.env.Now())
+	}
+	return o.queue.Admits(ns, count, o.env.Now())
+}
+
+func (o *Offerer) waiting() []wire.Waiting { return o.queue.Waiting(o.env.Now()) }
 
 // Queue returns the queue, for a proposer to choose from. It is valid until [Offerer.ResetQueue].
 func (o *Offerer) Queue() *queue.Queue { return o.queue }

@@ -22,26 +22,35 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// Why a post was not taken on.
+// Why a post has no receipts. After the first two nothing of it has left this node, so it is
+// never committed through that request. After the others it may be.
 var (
 	ErrInvalid     = errors.New("a post is one block's worth of different blobs at most, in one namespace")
 	ErrOverloaded  = errors.New("the queue of posts, or this namespace's share of it, is full")
+	ErrTurnedAway  = errors.New("the validators that were handed the post had no room for it")
 	ErrUnavailable = errors.New("this node is catching up")
 )
 
+// queueView is what a node knows of the validators' queue: an [Offerer] has a copy, and a [Forwarder] has reports.
+type queueView interface {
+	// admit reports whether there is room for blobs, which a follower may have taken on already.
+	admit(ns chain.Namespace, blobs int, forwarded bool) bool
+	// waiting returns what to tell followers.
+	waiting() []wire.Waiting
+}
+
 // Intake is the posts that this node is answerable for.
 type Intake struct {
-	env     *host.Env
-	heights *pending.Heights
-	pool    *pool.Pool
-	// admits reports whether the validators' queue has room. A follower cannot tell, and always hopes so.
-	admits    func(ns chain.Namespace, blobs int) bool
+	env       *host.Env
+	heights   *pending.Heights
+	pool      *pool.Pool
+	queue     queueView
 	resumedAt time.Time // when a commit last ended a long silence
 }
 
-// NewIntake returns an Intake with no posts.
+// NewIntake returns an Intake with no posts. It must be given to [NewOfferer] or [NewForwarder] before it takes any.
 func NewIntake(env *host.Env, heights *pending.Heights) *Intake {
-	return &Intake{env: env, heights: heights, pool: pool.New(env.Genesis), admits: func(chain.Namespace, int) bool { return true }}
+	return &Intake{env: env, heights: heights, pool: pool.New(env.Genesis)}
 }
 
 // Blobs returns how many blobs the posts have.
@@ -53,10 +62,13 @@ func (in *Intake) Blob(commitment chain.Hash) (chain.Blob, bool) { return in.poo
 // Added counts the posts that were ever taken on.
 func (in *Intake) Added() uint64 { return in.pool.Added() }
 
+// Waiting returns what this node's heartbeats say of the validators' queue.
+func (in *Intake) Waiting() []wire.Waiting { return in.queue.waiting() }
+
 // Post takes on blobs that must share a block, and calls done once, perhaps
 // before it returns. forget cancels that call but not the post.
 func (in *Intake) Post(ns chain.Namespace, blobs []chain.Blob, done func([]chain.Receipt, error)) (forget func()) {
-	post, receipts, err := in.take(ns, blobs)
+	post, receipts, err := in.take(ns, blobs, false)
 	if post == nil {
 		done(receipts, err)
 		return func() {}
@@ -67,7 +79,7 @@ func (in *Intake) Post(ns chain.Namespace, blobs []chain.Blob, done func([]chain
 // OnPost takes on a post for a follower, which learns the outcome from the chain.
 func (in *Intake) OnPost(p *peers.Peer, m *wire.Post) error {
 	if in.heights.Behind() {
-		return nil // Silence sends it to another node; a refusal would reach the client.
+		return nil // Silence sends it to another node; a refusal would say that the queue is full.
 	}
 	refs := pool.Refs(m.Namespace, m.Blobs)
 	if !isPost(in.env.Genesis, refs) {
@@ -78,7 +90,7 @@ func (in *Intake) OnPost(p *peers.Peer, m *wire.Post) error {
 	// blob may be new to the sender, who would then find its batch split. It sends the
 	// rest again once it has seen that block, or all again once the retry window has ended.
 	if !slices.ContainsFunc(refs, func(ref chain.BlobRef) bool { return in.earlierReceipt(ref).Height != 0 }) {
-		post, _, err := in.take(m.Namespace, m.Blobs)
+		post, _, err := in.take(m.Namespace, m.Blobs, true)
 		if errors.Is(err, ErrUnavailable) {
 			return nil
 		}
@@ -91,7 +103,7 @@ func (in *Intake) OnPost(p *peers.Peer, m *wire.Post) error {
 }
 
 // take returns a post in the pool, or its receipts if it is a repeat, or why it is neither.
-func (in *Intake) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []chain.Receipt, error) {
+func (in *Intake) take(ns chain.Namespace, blobs []chain.Blob, forwarded bool) (*pool.Post, []chain.Receipt, error) {
 	refs := pool.Refs(ns, blobs)
 	if !isPost(in.env.Genesis, refs) {
 		return nil, nil, ErrInvalid
@@ -105,6 +117,10 @@ func (in *Intake) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 			uncommitted++
 		}
 	}
+	admits := in.pool.Admits
+	if forwarded {
+		admits = in.pool.AdmitsForwarded
+	}
 	switch post := in.pool.Find(queue.ID(refs)); {
 	case in.env.Err() != nil:
 		return nil, nil, ErrUnavailable
@@ -113,7 +129,7 @@ func (in *Intake) take(ns chain.Namespace, blobs []chain.Blob) (*pool.Post, []ch
 	case post != nil:
 		post.Renew(receipts, in.env.Now())
 		return post, nil, nil
-	case !in.pool.Admits(ns, len(blobs)) || !in.admits(ns, uncommitted):
+	case !admits(ns, len(blobs)) || !in.queue.admit(ns, uncommitted, forwarded):
 		return nil, nil, ErrOverloaded
 	}
 	for _, ref := range refs {

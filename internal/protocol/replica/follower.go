@@ -37,6 +37,7 @@ func (f *follower) receive(p *peers.Peer, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Heartbeat:
 		f.seeker.Heartbeat(p.Key, m, f.env.Now())
+		f.forwarder.OnHeartbeat(p, m)
 	case *wire.FollowReply:
 		f.seeker.Reply(p.Key, m, f.env.Now())
 	case *wire.PostReply:

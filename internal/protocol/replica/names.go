@@ -19,6 +19,7 @@ type (
 var (
 	ErrInvalid     = posts.ErrInvalid
 	ErrOverloaded  = posts.ErrOverloaded
+	ErrTurnedAway  = posts.ErrTurnedAway
 	ErrUnavailable = posts.ErrUnavailable
 )
 

@@ -82,7 +82,7 @@ func New(c Config) (*Replica, error) {
 	r.rebuilder = catchup.NewRebuilder(r.syncer)
 	r.intake = posts.NewIntake(env, r.heights)
 	r.inventory = blobs.NewInventory(env, r.heights, r.intake, r.syncer.Fed)
-	r.feeder = followtree.NewFeeder(env, r.heights, r.peers, r.inventory, r.lineage)
+	r.feeder = followtree.NewFeeder(env, r.heights, r.peers, r.inventory, r.lineage, r.intake.Waiting)
 	r.server = catchup.NewServer(env, r.heights, r.peers, r.syncer, r.feeder.Feeds)
 	if !env.IsValidator() {
 		r.follower = newFollower(env, r.heights, r.inventory, r.intake, c.Contacts)

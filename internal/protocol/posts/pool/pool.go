@@ -22,9 +22,10 @@ type Post struct {
 	Promised bool
 	Attempt  Attempt
 
-	request  // the latest, which needs the most
-	attempts int
-	waiters  []*waiter
+	request   // the latest, which needs the most
+	attempts  int
+	refusedBy chain.PublicKey // the first peer that had no room for it
+	waiters   []*waiter
 }
 
 // request is one time that a post was made. Each has its own retry window, so
@@ -187,8 +188,29 @@ func (p *Pool) Admits(ns chain.Namespace, blobs int) bool {
 	return p.load.Total()+blobs <= p.load.Limit() && p.load.Fair(ns, blobs)
 }
 
+// AdmitsForwarded is [Pool.Admits] for blobs that a follower has already taken on.
+func (p *Pool) AdmitsForwarded(ns chain.Namespace, blobs int) bool {
+	return p.load.Total()+blobs <= p.load.Limit() && p.load.FairForwarded(ns, blobs)
+}
+
 // Crowds reports whether a namespace has more than its share here, which gives any validator cause to refuse it.
 func (p *Pool) Crowds(ns chain.Namespace) bool { return p.load.Crowds(ns) }
+
+// Refuse records that the peer of a post's latest attempt has no room, and reports whether to
+// give the post up. One peer may lie, so its word is enough only if the namespace crowds this
+// pool too. Otherwise the post is due at once for another peer, whose refusal is believed.
+func (p *Pool) Refuse(post *Post, by chain.PublicKey) (giveUp bool) {
+	post.Attempt.Refused = true // It must not hold up the posts behind it.
+	switch {
+	case post.Promised:
+		return false
+	case p.Crowds(post.Namespace):
+		return true
+	case post.refusedBy == chain.PublicKey{}:
+		post.refusedBy, post.Attempt.At = by, time.Time{}
+	}
+	return post.refusedBy != by
+}
 
 // Add takes on a post. receipts has an element for each blob, which is zero
 // unless that blob is already committed.

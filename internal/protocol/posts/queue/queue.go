@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -64,11 +65,32 @@ func New(g *chain.Genesis, holds func(chain.BlobRef) bool) *Queue {
 func (q *Queue) Blobs() int { return q.load.Total() }
 
 // Admits reports whether an origin should take on more blobs of a namespace.
-// Offers whose bytes are not expected do not count, or one liar could fill the queue for good.
 func (q *Queue) Admits(ns chain.Namespace, blobs int, now time.Time) bool {
-	if q.load.Fair(ns, blobs) {
-		return true
+	return q.load.Fair(ns, blobs) || q.credible(now).Fair(ns, blobs)
+}
+
+// AdmitsForwarded is [Queue.Admits] for blobs that a follower has already taken on.
+func (q *Queue) AdmitsForwarded(ns chain.Namespace, blobs int, now time.Time) bool {
+	return q.load.FairForwarded(ns, blobs) || q.credible(now).FairForwarded(ns, blobs)
+}
+
+// Waiting returns the report for an [Outlook]: nothing while the queue is short,
+// and otherwise the namespaces that have the most in it.
+func (q *Queue) Waiting(now time.Time) (waiting []wire.Waiting) {
+	if q.Blobs() <= FIFOBlocks*q.genesis.MaxBlobs {
+		return nil
 	}
+	blobs := q.credible(now).blobs
+	for _, ns := range slices.Sorted(maps.Keys(blobs)) {
+		waiting = append(waiting, wire.Waiting{Namespace: ns, Blobs: blobs[ns]})
+	}
+	slices.SortStableFunc(waiting, func(a, b wire.Waiting) int { return b.Blobs - a.Blobs })
+	return waiting[:min(len(waiting), wire.MaxWaiting)]
+}
+
+// credible returns the load without the offers whose bytes are not expected.
+// If those counted, one liar could fill the queue for good.
+func (q *Queue) credible(now time.Time) *Load {
 	q.Front(now) // It finds out whom to distrust.
 	credible := NewLoad(q.genesis)
 	for _, e := range q.entries {
@@ -76,7 +98,7 @@ func (q *Queue) Admits(ns chain.Namespace, blobs int, now time.Time) bool {
 			credible.Add(e.Namespace(), len(e.Refs))
 		}
 	}
-	return credible.Fair(ns, blobs)
+	return &credible
 }
 
 // Add queues an origin's offer of distinct, uncommitted blobs of one namespace.

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// tally counts the answers to posts that are sent once.
+type tally struct {
+	sent, saved, refused, undecided int
+	slowestRefusal                  time.Duration
+}
+
+func (y *tally) send(w *world, n *node) {
+	began := w.now
+	y.sent++
+	w.clients.sendOnce(n, floodNamespace, chaintest.Blob(fmt.Append(nil, y.sent)), func(err error) {
+		switch {
+		case err == nil:
+			y.saved++
+		case errors.Is(err, replica.ErrOverloaded):
+			y.refused, y.slowestRefusal = y.refused+1, max(y.slowestRefusal, w.now-began)
+		default:
+			y.undecided++
+		}
+	})
+}
+
+// flood posts three times the chain's rate at the followers in turn.
+func (y *tally) flood(w *world, length time.Duration) {
+	for end := w.now + length; w.now < end && len(w.failures) == 0; w.run(w.interval / time.Duration(3*w.maxBlobs)) {
+		y.send(w, w.nodes[len(w.powers)+y.sent%w.followers])
+	}
+}
+
+// A follower hands a post to a second validator if the first is slow. The second may
+// then refuse what the first commits, so that refusal must not reach the client as final.
+func TestARefusedPostIsNotCommittedThoughValidatorsPause(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		stage(t, plain(seed+1, 4, 3), func(w *world) {
+			w.clients.quiet = true
+			w.run(3 * time.Second)
+			var y tally
+			for i := range 12 {
+				w.nodes[i%4].process.pause(800 * time.Millisecond)
+				y.flood(w, 1800*time.Millisecond)
+			}
+			w.run(20 * time.Second)
+			t.Logf("%+v", y)
+		}, "flood refused")
+	}
+}
+
+// As the flood begins, the followers together take on a little more than there is room for. Those few end undecided.
+func TestFollowersRefuseAFloodByThemselves(t *testing.T) {
+	t.Parallel()
+	stage(t, plain(1, 4, 6), func(w *world) {
+		for _, n := range w.nodes[4:] {
+			n.contacts = w.nodes[0].contacts // The validators, as a launch gives them.
+		}
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		var y tally
+		y.flood(w, 30*time.Second)
+		w.run(20 * time.Second)
+		if t.Logf("%+v", y); y.saved < 30*w.maxBlobs || y.saved+y.refused < y.sent*99/100 || y.slowestRefusal > 0 {
+			t.Error("the flood should fill every block, and the rest of it be refused at once")
+		}
+	})
+}
+
+func TestOneLyingStandbyGetsNoPostRefused(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 1)
+	s.liars[0] = []string{"false refusals"}
+	stage(t, s, func(w *world) {
+		follower := w.nodes[4]
+		follower.preferFirst(1)
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		var y tally
+		for range 100 {
+			y.send(w, follower)
+			w.run(400 * time.Millisecond)
+		}
+		if w.run(5 * time.Second); y.saved != y.sent {
+			t.Errorf("%+v", y)
+		}
+	}, "lie: false refusals")
+}
+
+func TestAFollowerLeavesStandbysThatAllClaimToHaveNoRoom(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 10, 1)
+	s.liars = map[int][]string{0: {"false refusals"}, 1: {"false refusals"}, 2: {"false refusals"}}
+	stage(t, s, func(w *world) {
+		follower := w.nodes[10]
+		follower.preferFirst(3)
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		var y tally
+		w.await(15*time.Second, func() error {
+			if y.send(w, follower); y.saved == 0 {
+				return fmt.Errorf("no post is saved: %+v", y)
+			}
+			return nil
+		})
+	}, "flood refused")
+}
