@@ -11,6 +11,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [eager.md](eager.md) | Can the wait be shorter than a block? |
 | [recovery.md](recovery.md) | How does a validator with an old or empty disk avoid signing twice? |
 | [clocks.md](clocks.md) | What may a wrong clock cost, even on every machine at once? |
+| [forks.md](forks.md) | What keeps a restored quorum from forking the chain, and who notices if it does? |
 | **Moving blobs** | |
 | [stream.md](stream.md) | How does a blob reach every validator before its block is due? |
 | [followers.md](followers.md) | How does a follower find an upstream, and leave one that fails it? |
@@ -19,6 +20,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [transport.md](transport.md) | What carries a message? |
 | [peer-port.md](peer-port.md) | How does a member get past strangers at the peer port? |
 | [overload.md](overload.md) | Who is served when too much is posted? |
+| [refusals.md](refusals.md) | When is a refusal final? |
 | **One node** | |
 | [layout.md](layout.md) | How was the replica split into parts, with no change of behaviour? |
 | [node.md](node.md) | How is its one loop kept free? |

@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/node"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 )
 
 func init() { register(evidenceCommand) }
@@ -21,16 +24,22 @@ func evidenceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "evidence FILE",
 		GroupID: groupRun,
-		Short:   "Check a node's proofs of double signing",
+		Short:   "Check a node's proofs of double signing or of a fork",
 		Long: `Evidence checks each case in a node's data/evidence.jsonl against the genesis, so
 that an accusation rests on the validator's own signatures and on no node's word.
-It exits with 1 if a case proves nothing, or if there is none.`,
+It exits with 1 if a case proves nothing, or if there is none.
+
+Given a data/fork-HEIGHT.json, it checks the certificates of both branches, and
+names the validators that signed both.`,
 		Example: "  barge evidence alice/data/evidence.jsonl --genesis charter/genesis.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			g, err := home.ReadGenesis(genesisFile)
 			if err != nil {
 				return err
+			}
+			if fork, err := node.ReadFork(args[0]); err == nil {
+				return checkFork(cmd.OutOrStdout(), g, fork)
 			}
 			statements, err := node.ReadEvidence(g, args[0])
 			if errors.Is(err, fs.ErrNotExist) {
@@ -59,4 +68,26 @@ func checkCase(g *chain.Genesis, a, b chain.Statement) error {
 		return errors.New("its two statements do not conflict")
 	}
 	return cmp.Or(g.VerifyStatement(a), g.VerifyStatement(b))
+}
+
+func checkFork(out io.Writer, g *chain.Genesis, fork node.Fork) error {
+	known, errKnown := fork.Known.Commit.Verify(g)
+	other, errOther := fork.Other.Commit.Verify(g)
+	if err := cmp.Or(errKnown, errOther); err != nil {
+		return fmt.Errorf("the file proves nothing: %w", err)
+	}
+	for _, c := range []chain.Certified{known, other} {
+		fmt.Fprintf(out, "A quorum committed %s at height %d.\n", c.Hash(), c.Header().Height)
+	}
+	if !forks.Conflict(known.Proof(), other.Proof()) {
+		return fmt.Errorf("these two alone prove nothing: the node found that they have different ancestors at height %d, by headers in its store", fork.Height)
+	}
+	var both []string
+	for i := range known.Certificate().Signers.All() {
+		if other.Certificate().Signers.Has(i) {
+			both = append(both, g.Validators[i].Name)
+		}
+	}
+	fmt.Fprintf(out, "Proven: they cannot be in one chain. Both were signed by %s.\n", strings.Join(both, ", "))
+	return nil
 }

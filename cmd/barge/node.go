@@ -1,11 +1,16 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/node"
 )
+
+// exitFork is the exit code of a node that has seen a fork. Starting it again does not help.
+const exitFork = 7
 
 func init() { register(nodeCommand) }
 
@@ -17,11 +22,16 @@ func nodeCommand() *cobra.Command {
 		Short:   "Run one node",
 		Long: `Node runs a validator or a follower in the foreground, and logs to standard error.
 SIGTERM or Ctrl-C stops it cleanly, and it is safe to kill. It exits with 1 if
-it cannot start or its disk fails. Its settings are in config.toml in its home.`,
+it cannot start or its disk fails, and with 7 if it has seen a fork. Its settings
+are in config.toml in its home.`,
 		Example: "  barge node --home devnet/v000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return node.Run(cmd.Context(), dir, cmd.ErrOrStderr())
+			err := node.Run(cmd.Context(), dir, cmd.ErrOrStderr())
+			if errors.Is(err, node.ErrFork) {
+				return exitError{exitFork, err}
+			}
+			return err
 		},
 	}
 	addHomeFlag(cmd, &dir)

@@ -15,13 +15,14 @@ import (
 
 // node is a machine: what outlives a process.
 type node struct {
-	world    *world
-	id       int
-	key      chain.PrivateKey
-	contact  wire.Contact
-	contacts []wire.Contact
-	archive  bool
-	liar     *liar // nil if it is honest
+	world        *world
+	id           int
+	key          chain.PrivateKey
+	contact      wire.Contact
+	contacts     []wire.Contact
+	archive      bool
+	forksSettled uint64 // as its operator has set it
+	liar         *liar  // nil if it is honest
 
 	skew    time.Duration // of its wall clock
 	detour  time.Duration // added to its links, each way

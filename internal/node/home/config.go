@@ -25,6 +25,7 @@ type Config struct {
 	API      API       `toml:"api"`
 	Admin    Admin     `toml:"admin"`
 	Storage  Storage   `toml:"storage"`
+	Fork     Fork      `toml:"fork,omitempty"`
 	Log      Log       `toml:"log"`
 	Contacts []Contact `toml:"contacts" comment:"For a validator, every other validator, and any archive to sync from. For a follower, nodes to start from."`
 }
@@ -54,6 +55,11 @@ type Admin struct {
 type Storage struct {
 	Keep    chain.Duration `toml:"keep" comment:"Keep blobs this long, if that is longer than the chain's retention."`
 	Archive bool           `toml:"archive" comment:"Keep blobs for good."`
+}
+
+// Fork holds the operator's decision after a fork.
+type Fork struct {
+	SettledThrough uint64 `toml:"settled_through" comment:"Keep this node's blocks through this height, whatever other certificates show."`
 }
 
 // Log configures what goes to standard error.

@@ -76,6 +76,28 @@ func (d Dir) SigningLog() string { return filepath.Join(d.Data(), "signing.log")
 // Evidence returns the file in which the node keeps proofs of double signing.
 func (d Dir) Evidence() string { return filepath.Join(d.Data(), "evidence.jsonl") }
 
+const forkFile = "fork-%d.json"
+
+// Fork returns the file in which the node keeps the evidence of a fork at a height.
+func (d Dir) Fork(height uint64) string {
+	return filepath.Join(d.Data(), fmt.Sprintf(forkFile, height))
+}
+
+// Forks returns the heights for which there is such a file.
+func (d Dir) Forks() (heights []uint64, err error) {
+	entries, err := os.ReadDir(d.Data())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		var height uint64
+		if _, err := fmt.Sscanf(entry.Name(), forkFile, &height); err == nil {
+			heights = append(heights, height)
+		}
+	}
+	return heights, err
+}
+
 // Lock claims the home until unlock is called or the process ends. The lock is
 // on the folder itself, so emptying data/ under a running node does not let a
 // second one start with the same key.

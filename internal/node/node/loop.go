@@ -24,7 +24,7 @@ func (n *node) loop(ctx context.Context) error {
 	for {
 		wake, err := n.replica.Advance()
 		if err != nil {
-			return err
+			return n.keepIfFork(err)
 		}
 		n.publish(n.replica.Status(), wake)
 		alarm.Reset(time.Until(wake))

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -47,7 +48,7 @@ type node struct {
 }
 
 // Run runs the node of a home until ctx ends, and logs to out. An error means
-// that it could not start, or that its disk failed. It tunes the garbage
+// that it could not start, that its disk failed, or [ErrFork]. It tunes the garbage
 // collector, so a process runs one node.
 func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 	h, err := home.Load(dir)
@@ -59,6 +60,9 @@ func Run(ctx context.Context, dir home.Dir, out io.Writer) (err error) {
 		return err
 	}
 	defer unlock()
+	if err := refuseIfForked(h); err != nil {
+		return err
+	}
 	defer runtime.KeepAlive(tuneCollector(h.Role()))
 
 	// A node starts afresh on a damaged index, but only once. Damage that comes
@@ -104,7 +108,8 @@ func runOnce(ctx context.Context, h *home.Home, log *slog.Logger, clock *sharedC
 	return n.run(ctx, replica.Config{
 		Genesis: h.Genesis, Key: h.Key, Self: h.Self(), Contacts: h.Contacts(),
 		Store: n.store, Log: signingLog, Frames: frames, Archive: h.Config.Storage.Archive, Keep: h.Config.Storage.Keep.Duration,
-		Host: host{n.network, n}, Logger: n.log, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		ForksSettled: h.Config.Fork.SettledThrough,
+		Host:         host{n.network, n}, Logger: n.log, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 }
 
@@ -128,6 +133,9 @@ func (n *node) run(ctx context.Context, config replica.Config) (err error) {
 	}
 	if err := tasks.Wait(); err != nil {
 		n.log.Error("stopped by a failure", "error", err)
+		if errors.Is(err, ErrFork) {
+			time.Sleep(forkLinger)
+		}
 		return err
 	}
 	n.log.Info("stopped", "height", n.store.Bounds().Tip.Height)

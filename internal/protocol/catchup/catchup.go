@@ -30,6 +30,7 @@ type Actions struct {
 	Requests []Request
 	Bans     []Ban
 	Backfill []*chain.Header // consecutive, lowest first, linked to a certified header above
+	Edge     chain.Proof     // with Backfill or Rebase: that header's commit
 	Rebase   *chain.Block
 	Commit   []chain.Block // consecutive, from the tip on
 	Repairs  []chain.Block

@@ -22,6 +22,17 @@ type Checked struct {
 	bytes   int
 }
 
+// Commits returns the verified commits of a reply, whether or not a [Syncer] has a use for them.
+func (c *Checked) Commits() (commits []chain.Certified) {
+	for _, b := range c.blocks {
+		commits = append(commits, b.Certified)
+	}
+	if !c.tip.IsZero() {
+		commits = append(commits, c.tip)
+	}
+	return commits
+}
+
 func (c *Checked) count() int { return len(c.blocks) + len(c.headers) }
 
 func (c *Checked) chunk(from *peer) chunk {

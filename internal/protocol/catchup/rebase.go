@@ -98,6 +98,7 @@ func (s *Syncer) endRebase() {
 }
 
 func (s *Syncer) descend() {
+	s.out.Edge = s.edge.blocks[0].Proof()
 	s.linkHeaders()
 	if s.descent.next > s.tip {
 		s.requestHeaders()

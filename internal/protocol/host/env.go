@@ -29,7 +29,7 @@ type Env struct {
 // IsValidator reports whether the genesis lists this node.
 func (e *Env) IsValidator() bool { return e.Index >= 0 }
 
-// Check records a failure of the disk, if err is one, and reports whether there has been none so far.
+// Check records a failure of the disk or a fork, if err is one, and reports whether there has been none so far.
 func (e *Env) Check(err error) bool {
 	if e.err == nil {
 		e.err = err
@@ -37,5 +37,5 @@ func (e *Env) Check(err error) bool {
 	return e.err == nil
 }
 
-// Err returns the first failure of the disk. Nothing may be done after it.
+// Err returns the first such failure. Nothing may be done after it.
 func (e *Env) Err() error { return e.err }

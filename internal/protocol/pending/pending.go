@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -34,8 +35,9 @@ type Sync interface {
 
 // Heights is the tip and the two heights above it.
 type Heights struct {
-	env  *host.Env
-	sync Sync
+	env   *host.Env
+	sync  Sync
+	guard *forks.Guard
 
 	rebuilding    bool
 	tip           chain.Anchor
@@ -47,8 +49,8 @@ type Heights struct {
 }
 
 // New returns Heights that must be restored before any other use.
-func New(env *host.Env, sync Sync) *Heights {
-	return &Heights{env: env, sync: sync, accused: make([]uint64, len(env.Genesis.Validators))}
+func New(env *host.Env, sync Sync, guard *forks.Guard) *Heights {
+	return &Heights{env: env, sync: sync, guard: guard, accused: make([]uint64, len(env.Genesis.Validators))}
 }
 
 // Restore takes the node's place in the chain from the store's tip, and from

@@ -6,6 +6,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending/stream"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // CheckStream authenticates an open, a part or a seal, whoever passed it on. It
@@ -44,19 +45,32 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message) (*Height, stream.V
 func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
 	number := proof.Header.Height
 	h := hs.at(number)
-	if h != nil && h.decision != nil || h == nil && number <= hs.Target() {
+	highest := number > hs.Target()
+	if !highest && (h == nil || h.decision != nil) && !hs.guard.Disputes(proof.Header) {
 		return nil
 	}
 	c, err := hs.env.Genesis.CertifyCommit(proof)
-	if err == nil {
-		hs.Hint(p, number-1)
-		hs.Learn(c)
+	if err != nil {
+		return err
 	}
-	return err
+	if h != nil { // Of a later height, the peer may only have been shown the certificate.
+		hs.Hint(p, number-1)
+	}
+	hs.Learn(c)
+	// A follower that is ahead of a validator which commits nothing is the sign of a restore.
+	// The other validators may have been restored too, and have no follower to tell them.
+	stalled := hs.env.Now().Sub(hs.committedAt) > timing.StaleAfter(hs.env.Genesis.BlockInterval.Duration)
+	if highest && stalled && hs.env.IsValidator() && !p.IsValidator() {
+		hs.guard.ShowValidators()
+	}
+	return nil
 }
 
 // Learn takes a verified commit of any height.
 func (hs *Heights) Learn(c chain.Certified) {
+	if !hs.guard.Accept(c) {
+		return
+	}
 	hs.sync.Certified(c)
 	if h := hs.at(c.Header().Height); h != nil && h.decision == nil {
 		h.Decide(c)

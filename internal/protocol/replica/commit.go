@@ -8,7 +8,7 @@ import (
 // commitDecision commits the current height if it is decided and every blob is here.
 func (r *Replica) commitDecision() bool {
 	d := r.heights.Current().Decision()
-	if d == nil || r.env.Err() != nil {
+	if d == nil || !r.guard.Accept(d.Certified) {
 		return false
 	}
 	found, complete := r.inventory.Gather(d.Header().Blobs)
@@ -22,6 +22,11 @@ func (r *Replica) commitDecision() bool {
 // commit is the one way forward, for consensus and sync alike.
 func (r *Replica) commit(how pending.Arrival, blocks ...chain.Block) bool {
 	for _, b := range blocks {
+		if !r.guard.Accept(b.Certified) {
+			return false
+		}
+	}
+	for _, b := range blocks {
 		r.feeder.Committing(how, b)
 	}
 	if !r.env.Check(r.env.Store.Commit(blocks...)) {
@@ -34,7 +39,7 @@ func (r *Replica) commit(how pending.Arrival, blocks ...chain.Block) bool {
 
 // rebase is the one exception: it crosses heights that have expired.
 func (r *Replica) rebase(b chain.Block) bool {
-	if !r.env.Check(r.env.Store.Rebase(b)) || !r.heights.Restore() {
+	if !r.guard.CheckRebase(r.env.Store.Rebase(b), b.Proof()) || !r.heights.Restore() {
 		return false
 	}
 	r.notifyAtTip(Rebased)

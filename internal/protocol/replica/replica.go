@@ -24,6 +24,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/followtree"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
@@ -46,15 +47,19 @@ type Config struct {
 	Frames   [][]byte
 	Archive  bool
 	Keep     time.Duration
-	Host     Host
-	Logger   *slog.Logger
-	Rand     *rand.Rand
+	// ForksSettled is the height through which the operator has chosen this node's branch.
+	ForksSettled uint64
+
+	Host   Host
+	Logger *slog.Logger
+	Rand   *rand.Rand
 }
 
 // Replica is one node. All of its methods must be called on one goroutine.
 type Replica struct {
 	env       *host.Env
 	peers     *peers.Table
+	guard     *forks.Guard
 	heights   *pending.Heights
 	inventory *blobs.Inventory
 	intake    *posts.Intake
@@ -76,7 +81,8 @@ func New(c Config) (*Replica, error) {
 		Store: c.Store, Logger: c.Logger, Rand: c.Rand,
 	}
 	r := &Replica{env: env, peers: peers.NewTable(env), syncer: catchup.New(c.Genesis, c.Archive, c.Keep), startedAt: env.Now()}
-	if r.heights = pending.New(env, r.syncer); !r.heights.Restore() {
+	r.guard = forks.NewGuard(env, r.peers, c.ForksSettled)
+	if r.heights = pending.New(env, r.syncer, r.guard); !r.heights.Restore() {
 		return nil, env.Err()
 	}
 	r.rebuilder = catchup.NewRebuilder(r.syncer)
@@ -91,7 +97,7 @@ func New(c Config) (*Replica, error) {
 	var err error
 	r.validator, err = validator.New(validator.Config{
 		Key: c.Key, Log: c.Log, Frames: c.Frames, Contacts: c.Contacts,
-		Env: env, Heights: r.heights, Peers: r.peers, Inventory: r.inventory, Intake: r.intake, Heartbeat: r.feeder.Heartbeat,
+		Env: env, Guard: r.guard, Heights: r.heights, Peers: r.peers, Inventory: r.inventory, Intake: r.intake, Heartbeat: r.feeder.Heartbeat,
 	})
 	if err != nil {
 		return nil, err
@@ -105,6 +111,7 @@ func (r *Replica) Connected(c wire.Contact) {
 	p := r.peers.Add(c)
 	r.syncer.AddPeer(c.Key, p.Cost())
 	r.env.Send(r.feeder.Heartbeat(), c.Key)
+	r.guard.Show(p)
 	if r.validator != nil {
 		r.validator.Connected(p)
 	} else {
@@ -165,6 +172,12 @@ func (r *Replica) dispatch(p *peers.Peer, m wire.Message) error {
 		if m.Proof.Certificate.Step == chain.Precommit {
 			return r.heights.OnCommit(p, m.Proof)
 		}
+	case *wire.Recollection:
+		if m.Tip != nil {
+			if err := r.heights.OnCommit(p, *m.Tip); err != nil {
+				return err
+			}
+		}
 	case *wire.Blob:
 		r.inventory.Receive(m.Blob)
 		return nil
@@ -217,7 +230,7 @@ func (r *Replica) receivePostponed() {
 
 // Advance does everything that has become possible. It must be called after
 // any other method, and again by the time that it returns. An error means that
-// the disk has failed, and the node must stop.
+// the disk has failed or the chain has forked ([forks.Evidence]), and the node must stop.
 func (r *Replica) Advance() (wake time.Time, err error) {
 	r.env.ResetWake()
 	r.env.Check(r.env.Store.Err())
@@ -231,7 +244,7 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 			break
 		}
 	}
-	for _, chore := range []func(){r.tend, r.feeder.SendHeartbeats, r.inventory.StageEarly, r.serveSync} {
+	for _, chore := range []func(){r.tend, r.feeder.SendHeartbeats, r.guard.ShowInTurn, r.inventory.StageEarly, r.serveSync} {
 		if r.env.Err() == nil {
 			chore()
 		}

@@ -37,7 +37,7 @@ func (r *Replica) catchUp() (moved bool) {
 	for _, ban := range acts.Bans {
 		r.env.Ban(ban.Peer, ban.Reason)
 	}
-	if len(acts.Backfill) > 0 && !r.backfill(acts.Backfill) {
+	if len(acts.Backfill) > 0 && !r.backfill(acts.Backfill, acts.Edge) {
 		return false
 	}
 	if acts.StepRebuild {
@@ -91,13 +91,13 @@ func (r *Replica) stepRebuild() {
 }
 
 // backfill stores linked headers, and lets the syncer skip those stored before a crash.
-func (r *Replica) backfill(headers []*chain.Header) bool {
+func (r *Replica) backfill(headers []*chain.Header, edge chain.Proof) bool {
 	if !r.env.Check(r.env.Store.Backfill(headers)) {
 		return false
 	}
 	link, _, err := r.env.Store.Missing(headers[0])
 	r.syncer.Backfilled(link.Height, link.Hash)
-	return r.env.Check(err)
+	return r.guard.CheckRebase(err, edge)
 }
 
 func (r *Replica) onSyncReply(p *peers.Peer, m *wire.SyncReply) {
@@ -106,7 +106,12 @@ func (r *Replica) onSyncReply(p *peers.Peer, m *wire.SyncReply) {
 	}
 	r.env.Background(func() func() {
 		checked := catchup.Check(r.env.Genesis, m)
-		return func() { r.syncer.Receive(p.Key, checked, r.env.Now()) }
+		return func() {
+			for _, c := range checked.Commits() {
+				r.guard.Accept(c)
+			}
+			r.syncer.Receive(p.Key, checked, r.env.Now())
+		}
 	})
 }
 

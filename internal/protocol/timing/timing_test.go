@@ -35,6 +35,7 @@ func TestDurationsRelate(t *testing.T) {
 		{PostAckWait, PostOverlookedAfter, "a post is accepted before a block can overlook it"},
 		{PostStuckWait, PostLongestWait, "a queue that moves earns more time than one that does not"},
 		{RecallRetry, RecoverWait, "a recovery asks again before it gives up on an answer"},
+		{ListenForFollowers, StaleAfter(interval), "a validator that listens at its start does not make the chain seem stalled"},
 		{LongestTurn, IdleTick, "a busy replica takes messages at least as often as an idle one wakes"},
 		{HeartbeatEvery + IdleTick, HeartbeatOverdue, "a punctual heartbeat must not be overdue"},
 		{HeartbeatOverdue, LinkSilence, "a link is doubted before it is dropped"},

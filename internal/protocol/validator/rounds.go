@@ -5,6 +5,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/pending/stream"
@@ -14,15 +15,16 @@ import (
 // world is the rest of the node as the voter sees it.
 type world struct {
 	env       *host.Env
+	guard     *forks.Guard
 	heights   *pending.Heights
 	inventory *blobs.Inventory
 }
 
-func (v *Validator) world() world { return world{v.env, v.heights, v.inventory} }
+func (v *Validator) world() world { return world{v.env, v.guard, v.heights, v.inventory} }
 
 func (w world) Proposer(round int) int { return w.heights.Current().Order().Proposer(round) }
 
-func (w world) IsCurrent() bool { return !w.heights.Behind() }
+func (w world) IsCurrent() bool { return !w.heights.Behind() && w.guard.MaySign() }
 
 func (w world) Holds(h *chain.Header) bool {
 	_, complete := w.inventory.Gather(h.Blobs)
@@ -37,6 +39,7 @@ func (w world) MakeDurable(h *chain.Header) error {
 
 // Decide runs the voter until it has nothing more to do at the current height.
 func (v *Validator) Decide() {
+	v.voter.NoteCommits(v.heights.Target(), v.guard.TakeOwnVote())
 	if d := v.heights.Current().Decision(); d != nil {
 		v.voter.Current().Decide(d.Certified)
 	}

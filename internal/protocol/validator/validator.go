@@ -20,6 +20,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/blobs/cache"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
@@ -37,6 +38,7 @@ type Config struct {
 	Contacts []wire.Contact
 
 	Env       *host.Env
+	Guard     *forks.Guard
 	Heights   *pending.Heights
 	Peers     *peers.Table
 	Inventory *blobs.Inventory
@@ -47,6 +49,7 @@ type Config struct {
 // Validator proposes and votes.
 type Validator struct {
 	env        *host.Env
+	guard      *forks.Guard
 	heights    *pending.Heights
 	inventory  *blobs.Inventory
 	validators *peers.Validators
@@ -75,7 +78,7 @@ func New(c Config) (*Validator, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Validator{env: env, heights: heights, inventory: inventory}
+	v := &Validator{env: env, guard: c.Guard, heights: heights, inventory: inventory}
 	v.voter = voter.New(env.Genesis, record, heights.Current().Number(), env.Rand.Uint64())
 	v.validators = peers.NewValidators(env, c.Peers, v.votesOnTime)
 	v.spreader = blobs.NewSpreader(inventory, v.validators, c.Key)

@@ -37,7 +37,7 @@ type handshake struct {
 	// A recovery waits a while for the validators beyond a quorum.
 	awaiting, awaited bool
 
-	tip  uint64        // the highest certified height in any answer
+	tip  uint64        // the highest certified height that anybody has shown
 	own  signer.Memory // statements by our key, however they were come by
 	lost bool          // the record does not explain one of them
 	// recovered is the height through which the operator has chosen the peers' memory over a floor.
@@ -80,6 +80,14 @@ func (h *handshake) hasQuorum() bool { return h.genesis.IsQuorum(h.genesis.Power
 func (h *handshake) noteOwn(own chain.Verified) {
 	h.own.Add(own)
 	h.lost = h.lost || !h.signer.Explains(own.Statement())
+}
+
+// NoteCommits takes the highest height for which any peer, a follower too, has shown a commit, and our own
+// vote in such a commit, or nil. If a quorum was restored from backups, only these show that our record is old.
+func (h *handshake) NoteCommits(highest uint64, own *chain.Verified) {
+	if h.tip = max(h.tip, highest); own != nil {
+		h.noteOwn(*own)
+	}
 }
 
 func (h *handshake) isLost() bool { return h.lost || h.signer.Damaged() }

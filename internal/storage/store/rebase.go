@@ -15,6 +15,15 @@ type Link struct {
 	Hash   chain.Hash
 }
 
+// UnlinkedError says that the backfilled headers lead down to a block other than the tip.
+type UnlinkedError struct {
+	Header *chain.Header // the one just above the tip
+}
+
+func (e *UnlinkedError) Error() string {
+	return fmt.Sprintf("header %d does not follow from this node's block %d", e.Header.Height, e.Header.Height-1)
+}
+
 // Backfill durably stores a run of headers, each the parent of the next, given
 // in ascending or descending order. The caller has linked them to a certified
 // header. No read sees them before [Store.Rebase], and those at or below the
@@ -108,7 +117,7 @@ func (s *Store) missing(h *chain.Header) (Link, bool, error) {
 		want := Link{h.Height - 1, h.Parent}
 		if want.Height == st.Tip.Height {
 			if want.Hash != st.Tip.Hash {
-				return Link{}, false, fmt.Errorf("header %d does not follow from this node's block %d", h.Height, want.Height)
+				return Link{}, false, &UnlinkedError{h}
 			}
 			return Link{}, false, nil
 		}

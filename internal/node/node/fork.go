@@ -1,0 +1,79 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// ErrFork is why a node stops, and does not start again, once it has seen that the chain has forked.
+var ErrFork = errors.New(`this node stays down until its operator has chosen a branch: see "A fork" in docs/runbook.md`)
+
+// forkLinger is how long the sessions outlive a node that has stopped for a fork, so that the evidence reaches its peers.
+const forkLinger = time.Second
+
+// Fork is the content of a file of evidence: two branches that differ at a height.
+type Fork struct {
+	Height uint64     `json:"height"`
+	Known  ForkBranch `json:"known"` // what the node had committed, or had been shown first
+	Other  ForkBranch `json:"other"`
+}
+
+// ForkBranch is a branch's block at the height of a [Fork], and the commit of that block or of a descendant.
+type ForkBranch struct {
+	Hash   chain.Hash   `json:"hash"`
+	Commit client.Block `json:"commit"`
+}
+
+// ReadFork reads the evidence of a fork, without verifying it.
+func ReadFork(path string) (fork Fork, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fork, err
+	}
+	if json.Unmarshal(text, &fork) != nil || fork.Known.Commit.Height == 0 {
+		return fork, fmt.Errorf("%s is not the evidence of a fork", path)
+	}
+	return fork, nil
+}
+
+// keepIfFork makes the evidence durable if the replica has stopped for a fork. It returns any other error as it is.
+func (n *node) keepIfFork(stopped error) error {
+	e, ok := errors.AsType[*forks.Evidence](stopped)
+	if !ok {
+		return stopped
+	}
+	g, path := n.home.Genesis, n.home.Dir.Fork(e.Height())
+	fork := Fork{Height: e.Height()}
+	fork.Known.Hash, fork.Other.Hash = e.Hashes()
+	fork.Known.Commit, fork.Other.Commit = client.NewBlock(g, e.Known.Commit), client.NewBlock(g, e.Other.Commit)
+	text, _ := json.Marshal(fork) // Numbers and strings cannot fail.
+	file, err := durable.Replace(vfs.Default, path, append(text, '\n'))
+	if err != nil {
+		n.log.Error("cannot keep the evidence of a fork, so here it is", "error", err, "evidence", string(text))
+		return fmt.Errorf("%w; %w", e, ErrFork)
+	}
+	return errors.Join(fmt.Errorf("%w; the evidence is in %s; %w", e, path, ErrFork), file.Close())
+}
+
+// refuseIfForked keeps a node down for as long as it has evidence of a fork that is not settled.
+// It goes by the names of the files, so that one which is damaged counts too.
+func refuseIfForked(h *home.Home) error {
+	heights, err := h.Dir.Forks()
+	for _, height := range heights {
+		if height > h.Config.Fork.SettledThrough {
+			return fmt.Errorf("fork: quorums have committed two blocks at height %d; the evidence is in %s; %w", height, h.Dir.Fork(height), ErrFork)
+		}
+	}
+	return err
+}

@@ -1,0 +1,111 @@
+package forks
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// stored holds blocks from height 1 on, and has pruned the certificates of the first two.
+type stored []chain.Block
+
+func (l stored) Bounds() store.Bounds { return store.Bounds{Tip: l[len(l)-1].Header().Anchor()} }
+
+func (l stored) Header(height uint64) (*chain.Header, error) { return l[height-1].Header(), nil }
+
+func (l stored) Proof(height uint64) (chain.Proof, error) {
+	if height <= 2 {
+		return chain.Proof{}, store.ErrPruned
+	}
+	return l[height-1].Proof(), nil
+}
+
+// branch returns twelve blocks, by height, which differ from those of the main branch from some height on.
+func branch(n *chaintest.Network, from int) []chain.Block {
+	blocks, parent := []chain.Block{{}}, n.Anchor()
+	for height := 1; height <= 12; height++ {
+		var blobs []chain.Blob
+		if height == from {
+			blobs = append(blobs, chaintest.Blob([]byte("other")))
+		}
+		blocks = append(blocks, n.Block(parent, "a", blobs...))
+		parent = blocks[height].Header().Anchor()
+	}
+	return blocks
+}
+
+// The node has committed five blocks of the main branch, and has been shown some more of it.
+func TestWhichCommitsShowAFork(t *testing.T) {
+	n := chaintest.New(4)
+	main := branch(n, 0)
+	for name, c := range map[string]struct {
+		shown           []int
+		settled         uint64
+		parts, height   int    // of the other branch, and of the commit that is checked
+		want            uint64 // the height of the fork that is found, or zero
+		provenByCommits bool
+	}{
+		"an old block of its own":            {height: 3},
+		"the next block":                     {shown: []int{6, 7, 12}, height: 6},
+		"another tip":                        {parts: 5, height: 5, want: 5, provenByCommits: true},
+		"another block that has expired":     {parts: 1, height: 2, want: 2},
+		"a next block with another parent":   {parts: 4, height: 6, want: 5, provenByCommits: true},
+		"another decision":                   {shown: []int{6, 9, 10, 11}, parts: 6, height: 6, want: 6, provenByCommits: true},
+		"another highest":                    {shown: []int{12, 9}, parts: 8, height: 12, want: 12, provenByCommits: true},
+		"another parent of the highest":      {shown: []int{12}, parts: 8, height: 11, want: 11, provenByCommits: true},
+		"a run of blocks that changes sides": {shown: []int{12, 6, 7, 8, 9}, parts: 8, height: 10, want: 9, provenByCommits: true},
+		"a fork that is settled":             {settled: 4, parts: 3, height: 4},
+		"a fork above what is settled":       {settled: 4, parts: 3, height: 5, want: 5, provenByCommits: true},
+		"a settled branch that goes on":      {settled: 9, parts: 3, height: 6, want: 5, provenByCommits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := &watch{ledger: stored(main[1:6]), settled: c.settled}
+			for _, height := range c.shown {
+				if err := w.check(main[height].Certified); err != nil {
+					t.Fatal(err)
+				}
+			}
+			block := branch(n, c.parts)[c.height]
+			disputes := w.disputes(block.Header())
+			e, found := errors.AsType[*Evidence](w.check(block.Certified))
+			if found != (c.want > 0) || disputes != found {
+				t.Fatalf("it disputes: %t, and finds %v", disputes, e)
+			}
+			if !found {
+				return
+			}
+			known, other := e.Hashes()
+			if e.Height() != c.want || known != main[c.want].Hash() || other != branch(n, c.parts)[c.want].Hash() {
+				t.Errorf("it finds %v", e)
+			}
+			if Conflict(e.Known.Commit, e.Other.Commit) != c.provenByCommits {
+				t.Errorf("the two commits alone should prove it: %t", c.provenByCommits)
+			}
+		})
+	}
+}
+
+func TestWhenAStartingValidatorMaySign(t *testing.T) {
+	start, tip := time.Unix(1000, 0), chain.Anchor{Height: 5, Time: chain.TimeOf(time.Unix(5000, 0))}
+	for name, c := range map[string]struct {
+		listened, age time.Duration
+		highest       uint64
+		want          bool
+	}{
+		"at once with a fresh block":            {0, time.Second, 5, true},
+		"not at once with an old one":           {timing.ListenForFollowers - 1, time.Minute, 5, false},
+		"nor with one that seems to be to come": {0, -time.Minute, 5, false},
+		"once it has listened":                  {timing.ListenForFollowers, time.Minute, 5, true},
+		"never below a certificate":             {time.Hour, time.Second, 6, false},
+	} {
+		gate := newGate(start)
+		if got, _ := gate.pass(start.Add(c.listened), tip.Time.Add(c.age), tip, c.highest); got != c.want {
+			t.Errorf("%s: it passes: %t", name, got)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package forks
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// gate keeps a starting validator from signing at a height that the chain has left.
+// A quorum of validators cannot tell it that if they were all restored with it,
+// but a follower can. Only a certificate counts: no peer's claim delays the validator.
+type gate struct {
+	listenUntil time.Time
+	passed      bool
+}
+
+// newGate returns the gate of a validator that starts now.
+func newGate(now time.Time) gate { return gate{listenUntil: now.Add(timing.ListenForFollowers)} }
+
+// pass reports whether the validator may begin to sign: it holds the highest commit that it
+// was shown, and has either listened long enough or holds a block that was made just now.
+// Once it has passed, it always does. If only time is lacking, wake is when to retry.
+func (g *gate) pass(now time.Time, clock chain.Time, tip chain.Anchor, highest uint64) (passed bool, wake time.Time) {
+	switch {
+	case g.passed || highest > tip.Height:
+	case now.Before(g.listenUntil) && clock.Sub(tip.Time).Abs() > timing.FreshTip:
+		wake = g.listenUntil
+	default:
+		g.passed = true
+	}
+	return g.passed, wake
+}

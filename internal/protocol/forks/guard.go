@@ -1,0 +1,117 @@
+package forks
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// Guard stops a replica that sees a fork, and shows peers the commits by which they can see one.
+type Guard struct {
+	env   *host.Env
+	peers *peers.Table
+	watch *watch
+	gate  gate
+
+	own    *chain.Verified // this validator's vote in the highest commit that has one, until it is taken
+	ownAt  uint64          // the height of that commit
+	showAt time.Time
+	shown  int // counts the peers that were shown the highest commit in turn
+}
+
+// NewGuard returns the Guard of a replica that starts now. The operator has settled the
+// forks through some height, so that other blocks for those heights are no news.
+func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
+	w := &watch{ledger: env.Store, settled: settled}
+	if tip := env.Store.Bounds().Tip.Height; tip > 0 {
+		proof, err := env.Store.Proof(tip)
+		env.Check(err)
+		w.highest = proof
+	}
+	return &Guard{env: env, peers: table, watch: w, gate: newGate(env.Now()), showAt: env.Now().Add(timing.ShowCommitEvery)}
+}
+
+// Disputes reports whether a header would show a fork if a quorum had committed it.
+// It spares verifying the many certificates that tell nothing new.
+func (g *Guard) Disputes(h *chain.Header) bool { return g.watch.disputes(h) }
+
+// Accept must see every verified commit, by whichever path it came. It reports
+// false if the replica has stopped, as it does with an [*Evidence] if the commit shows a fork.
+func (g *Guard) Accept(c chain.Certified) bool {
+	if g.env.Err() != nil || !g.check(g.watch.check(c)) {
+		return false
+	}
+	if g.env.IsValidator() && c.Header().Height > g.ownAt && c.Certificate().Signers.Has(g.env.Index) {
+		votes := c.Votes()
+		i := slices.IndexFunc(votes, func(vote chain.Verified) bool { return vote.Statement().Signer == g.env.Index })
+		g.own, g.ownAt = new(votes[i]), c.Header().Height
+	}
+	return true
+}
+
+// CheckRebase is [host.Env.Check] for the store's steps toward the block at the
+// edge of the window. Headers that lead from it to another block than the tip are a fork.
+func (g *Guard) CheckRebase(err error, edge chain.Proof) bool {
+	if unlinked, ok := errors.AsType[*store.UnlinkedError](err); ok {
+		err = g.watch.unlinked(unlinked.Header, edge)
+	}
+	return g.check(err)
+}
+
+// check first sends the commits of a fork to every peer, so that they stop too.
+func (g *Guard) check(err error) bool {
+	if e, ok := errors.AsType[*Evidence](err); ok {
+		for _, p := range g.peers.All() {
+			g.env.Send(&wire.Quorum{Proof: e.Known.Commit}, p.Key)
+			g.env.Send(&wire.Quorum{Proof: e.Other.Commit}, p.Key)
+		}
+	}
+	return g.env.Check(err)
+}
+
+// Show sends a peer the highest commit that is known, as every session must begin. A peer that is
+// behind then knows so before it signs, and one on another branch finds the fork.
+func (g *Guard) Show(p *peers.Peer) {
+	if highest := g.watch.highest; highest.Header != nil {
+		g.env.Send(&wire.Quorum{Proof: highest}, p.Key)
+	}
+}
+
+// ShowInTurn shows it to one more peer now and then, for branches that part while a session lasts.
+func (g *Guard) ShowInTurn() {
+	if all := g.peers.All(); len(all) > 0 && !g.env.Now().Before(g.showAt) {
+		g.showAt, g.shown = g.env.Now().Add(timing.ShowCommitEvery), g.shown+1
+		g.Show(all[g.shown%len(all)])
+	}
+}
+
+// ShowValidators shows it to all validators.
+func (g *Guard) ShowValidators() {
+	for _, p := range g.peers.All() {
+		if p.IsValidator() {
+			g.Show(p)
+		}
+	}
+}
+
+// TakeOwnVote returns this validator's latest vote in any commit, or nil if there has been no later one since the last call.
+func (g *Guard) TakeOwnVote() (vote *chain.Verified) {
+	vote, g.own = g.own, nil
+	return vote
+}
+
+// MaySign reports whether a validator that has started may begin to sign. Once true, it stays so.
+func (g *Guard) MaySign() bool {
+	passed, wake := g.gate.pass(g.env.Now(), g.env.Clock(), g.env.Store.Bounds().Tip, g.watch.height())
+	if !wake.IsZero() {
+		g.env.WakeAt(wake)
+	}
+	return passed
+}

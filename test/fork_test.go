@@ -1,0 +1,117 @@
+//go:build long
+
+package test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+// restoreAQuorum backs up three validators of four, saves a blob, kills all four, and
+// puts the backups in place. Only the followers and v003 then have that blob.
+func restoreAQuorum(t *testing.T, n *harness.Network) (restored devnet.Fleet, saved chain.Receipt) {
+	restored, backups := n.Validators[:3], []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	n.Kill(restored...)
+	for i, p := range restored {
+		n.Must(p.Snapshot(backups[i]))
+	}
+	n.Start(restored...)
+	n.WaitBlocks(15, n.All...)
+	saved = n.Post(n.Followers[0], "a", harness.RandomBytes(999))[0]
+	n.WaitBlocks(2, n.All...)
+	n.Kill(n.Validators...)
+	for i, p := range restored {
+		n.Must(p.Restore(backups[i]))
+	}
+	n.WaitStatus(n.Followers[0], "stalls", func(s client.Status) bool { return s.State == client.Stalled })
+	return restored, saved
+}
+
+func TestARestoredQuorumCatchesUpFromAFollowerAndDoesNotFork(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1))
+	restored, saved := restoreAQuorum(t, n)
+	n.Start(restored...)
+	recovered := map[*devnet.Process]bool{}
+	n.Eventually("the chain goes on", func() error {
+		for _, p := range restored {
+			if !recovered[p] && strings.Contains(n.Status(p).Reason, "barge recover") {
+				_, err := harness.Barge(t, "recover", "--home", string(p.Dir))
+				n.Must(err)
+				recovered[p] = true
+			}
+		}
+		if n.Status(n.Followers[0]).State != client.Live {
+			return errors.New("the follower is not live")
+		}
+		return nil
+	})
+	n.Start(n.Validators[3])
+	n.WaitReady(n.All...)
+	n.Check([]chain.Receipt{saved}, n.All...)
+}
+
+func expectExitForAFork(t *testing.T, p *devnet.Process) {
+	t.Helper()
+	select {
+	case <-p.Ended():
+	case <-time.After(30 * time.Second):
+		t.Fatalf("%s runs on after a fork", p.Name)
+	}
+	if exit, ok := errors.AsType[*exec.ExitError](p.Wait()); !ok || exit.ExitCode() != 7 || !strings.Contains(p.LogTail(1), "fork: ") {
+		t.Fatalf("%s ended with %v:\n%s", p.Name, p.Wait(), p.LogTail(3))
+	}
+}
+
+// This follows "A fork" in the runbook. The follower is down while the restored validators start.
+func TestAForkStopsEveryNodeUntilTheOperatorChoosesABranch(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1))
+	n.ExpectEvidence()
+	follower := n.Followers[0]
+	restored, _ := restoreAQuorum(t, n)
+	abandoned := n.Status(follower).Height + 1 // v003 may have one more.
+	n.Kill(follower)
+	n.Start(restored...)
+	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > abandoned+2 })
+	saved := n.Post(restored[0], "a", harness.RandomBytes(999))
+	n.Must(follower.Start())
+
+	for _, p := range harness.Without(n.All, n.Validators[3]) {
+		expectExitForAFork(t, p)
+		heights, err := p.Dir.Forks()
+		if err != nil || len(heights) != 1 {
+			t.Fatalf("%s has evidence for heights %v: %v", p.Name, heights, err)
+		}
+		out, err := harness.Barge(t, "evidence", p.Dir.Fork(heights[0]), "--genesis", p.Dir.Path(home.GenesisFile))
+		if n.Must(err); !strings.Contains(out, "Proven") {
+			t.Errorf("barge evidence says:\n%s", out)
+		}
+		n.Must(p.Start())
+		expectExitForAFork(t, p)
+	}
+
+	// The new branch is kept. v003 is overlooked at first, and must not stop the others again.
+	n.Must(os.RemoveAll(follower.Dir.Store()))
+	for _, p := range n.All {
+		n.Configure(p, func(c *home.Config) { c.Fork.SettledThrough = abandoned })
+	}
+	n.Start(harness.Without(n.All, n.Validators[3])...)
+	n.WaitReady(harness.Without(n.All, n.Validators[3])...)
+	n.Must(n.Validators[3].Start())
+	expectExitForAFork(t, n.Validators[3])
+	n.Must(os.RemoveAll(n.Validators[3].Dir.Store()))
+	n.Start(n.Validators[3])
+	n.WaitReady(n.All...)
+	n.Check(saved, n.All...)
+}
