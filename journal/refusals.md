@@ -50,3 +50,4 @@ If all claim to be full while the follower's own posts do not explain it, it rep
 
 No promise covered 429, and the checker filed it under "ask again". Every client in the simulator and in `barge chaos` also retried until it had a receipt, which explains any commit.
 Both now send floods whose posts are never repeated, the checker has *a refused post is never committed*, and a liar refuses what it queues.
+The seeds take until seed 1,517 to catch the old behaviour when it is planted, so the planted bug names a script with two such liars.

@@ -75,35 +75,52 @@ func TestFollowersRefuseAFloodByThemselves(t *testing.T) {
 	})
 }
 
-func TestOneLyingStandbyGetsNoPostRefused(t *testing.T) {
+// amidFalseRefusals runs a script on a follower whose nearest validators queue every post, and say that they have no room.
+func amidFalseRefusals(t *testing.T, liars int, script func(w *world, follower *node), reach string) {
 	t.Parallel()
-	s := plain(1, 4, 1)
-	s.liars[0] = []string{"false refusals"}
+	s := plain(1, 3*liars+1, 1)
+	for id := range liars {
+		s.liars[id] = []string{"false refusals"}
+	}
 	stage(t, s, func(w *world) {
-		follower := w.nodes[4]
-		follower.preferFirst(1)
+		follower := w.nodes[len(w.powers)]
+		follower.preferFirst(liars)
 		w.clients.quiet = true
 		w.run(3 * time.Second)
+		script(w, follower)
+	}, reach)
+}
+
+// trickle posts far less than the chain takes.
+func (y *tally) trickle(w *world, n *node) {
+	for range 100 {
+		y.send(w, n)
+		w.run(400 * time.Millisecond)
+	}
+	w.run(5 * time.Second)
+}
+
+func TestOneLyingStandbyGetsNoPostRefused(t *testing.T) {
+	amidFalseRefusals(t, 1, func(w *world, follower *node) {
 		var y tally
-		for range 100 {
-			y.send(w, follower)
-			w.run(400 * time.Millisecond)
+		if y.trickle(w, follower); y.saved != y.sent {
+			t.Errorf("%+v", y)
 		}
-		if w.run(5 * time.Second); y.saved != y.sent {
+	}, "lie: false refusals")
+}
+
+// The checker fails this if the follower passes their refusal on as final, for they commit the post.
+func TestWhatTwoLyingStandbysRefuseIsOnlyUndecided(t *testing.T) {
+	amidFalseRefusals(t, 2, func(w *world, follower *node) {
+		var y tally
+		if y.trickle(w, follower); y.undecided == 0 || y.saved < y.sent*9/10 {
 			t.Errorf("%+v", y)
 		}
 	}, "lie: false refusals")
 }
 
 func TestAFollowerLeavesStandbysThatAllClaimToHaveNoRoom(t *testing.T) {
-	t.Parallel()
-	s := plain(1, 10, 1)
-	s.liars = map[int][]string{0: {"false refusals"}, 1: {"false refusals"}, 2: {"false refusals"}}
-	stage(t, s, func(w *world) {
-		follower := w.nodes[10]
-		follower.preferFirst(3)
-		w.clients.quiet = true
-		w.run(3 * time.Second)
+	amidFalseRefusals(t, 3, func(w *world, follower *node) {
 		var y tally
 		w.await(15*time.Second, func() error {
 			if y.send(w, follower); y.saved == 0 {
