@@ -29,13 +29,10 @@ type Guard struct {
 // NewGuard returns the Guard of a replica that starts now. The operator has settled the
 // forks through some height, so that other blocks for those heights are no news.
 func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
-	w := &watch{ledger: env.Store, settled: settled}
-	if tip := env.Store.Bounds().Tip.Height; tip > 0 {
-		proof, err := env.Store.Proof(tip)
-		env.Check(err)
-		w.highest = proof
+	return &Guard{
+		env: env, peers: table, watch: &watch{ledger: env.Store, settled: settled},
+		gate: newGate(env.Now()), showAt: env.Now().Add(timing.ShowCommitEvery),
 	}
-	return &Guard{env: env, peers: table, watch: w, gate: newGate(env.Now()), showAt: env.Now().Add(timing.ShowCommitEvery)}
 }
 
 // Disputes reports whether a header would show a fork if a quorum had committed it.
@@ -79,7 +76,11 @@ func (g *Guard) check(err error) bool {
 // Show sends a peer the highest commit that is known, as every session must begin. A peer that is
 // behind then knows so before it signs, and one on another branch finds the fork.
 func (g *Guard) Show(p *peers.Peer) {
-	if highest := g.watch.highest; highest.Header != nil {
+	highest, err := g.watch.highest, error(nil)
+	if tip := g.env.Store.Bounds().Tip.Height; tip > g.watch.height() { // It was committed before this start.
+		highest, err = g.env.Store.Proof(tip)
+	}
+	if g.env.Check(err) && highest.Header != nil {
 		g.env.Send(&wire.Quorum{Proof: highest}, p.Key)
 	}
 }
