@@ -23,6 +23,10 @@ var Goals = map[string]Goal{
 		return float64(o.Lost) + math.Floor(20*promise/(promise+2))/20
 	},
 	"length": func(o Outcome) float64 { return math.Round(o.Longest.Seconds()*10) / 10 },
+	// This one needs a trial with posts.
+	"wait": func(o Outcome) float64 {
+		return math.Round((min(o.Waits.P99, drainTime)-min(o.Waits.Ideal, drainTime)).Seconds()*10) / 10
+	},
 	// A game that is given up after one block of the liars' says little about their share.
 	"share": func(o Outcome) float64 { return float64(o.LiarsBlocks) / float64(max(o.Blocks, 20)) },
 }

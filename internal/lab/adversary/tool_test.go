@@ -16,7 +16,7 @@ import (
 
 var (
 	searchFor  = flag.Duration("search", 0, "TestSearch: how long to search")
-	goalName   = flag.String("goal", "rounds", "TestSearch: what to climb on: rounds, length or share")
+	goalName   = flag.String("goal", "rounds", "TestSearch: what to climb on: rounds, length, share or wait")
 	without    = flag.String("without", "", "TestSearch: moves to rule out, separated by commas; 'delay' and 'cargo' name groups")
 	resume     = flag.String("resume", "", "TestSearch: a pattern of files with genomes to go on from")
 	saveTo     = flag.String("save", "", "TestSearch: a folder to save the findings in")
@@ -79,6 +79,11 @@ func TestSearch(t *testing.T) {
 		t.Fatalf("there is no goal %q", *goalName)
 	}
 	games, began := trials(t, "7"), time.Now()
+	if *goalName == "wait" {
+		for i := range games {
+			games[i].Heights, games[i].Posts = max(*heights, 1), postRate*max(*heights, 1)
+		}
+	}
 	s := NewSearch(*seed, goal, games, ruledOut()...)
 	defer s.Close()
 	earlier, err := filepath.Glob(*resume)
