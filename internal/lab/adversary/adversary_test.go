@@ -22,17 +22,18 @@ func small(validators, heights int) Trial {
 	return Trial{Validators: validators, Seed: 1, Heights: heights, Patience: time.Minute, MaxLost: 4}
 }
 
-// Each file in testdata is an attack that the search once found.
+// Each file in testdata is an attack that the search once found. Those that still work wait in testdata/open.
 func TestSavedAttacks(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.json")
 	if err != nil || len(paths) == 0 {
 		t.Fatal("no attacks are saved", err)
 	}
 	for _, path := range paths {
-		for _, trial := range trials(t, "4,7,31") {
+		for _, trial := range replays(t, load(t, path), "4,7,31") {
 			t.Run(fmt.Sprint(strings.TrimSuffix(filepath.Base(path), ".json"), "/", trial.Validators), func(t *testing.T) {
 				t.Parallel()
-				trial.MaxLost, trial.Trace = min(trial.MaxLost, *bound+1), io.Discard
+				trial.Heights, trial.Trace = max(trial.Heights, 3), io.Discard // Some attacks prepare one height during another.
+				trial.MaxLost = *bound + 1
 				if o := Play(load(t, path), trial); o.Err != nil || *bound > 0 && (o.Rounds > *bound || o.Halted) {
 					t.Errorf("%s\n%s", o, strings.Join(o.Story, "\n"))
 				}

@@ -26,7 +26,18 @@ type Genome struct {
 	Relays bool `json:"relays,omitempty"` // they pass on the shards that they are sent
 	Deaf   bool `json:"deaf,omitempty"`   // their headers show as few honest validators as heard as they may
 
+	// Found is the game in which a saved genome did its harm. Many attacks need its luck, so a regression test plays it.
+	Found Origin `json:"found,omitzero"`
+
 	Rules []Rule `json:"rules"`
+}
+
+// Origin is what a [Trial] is made from.
+type Origin struct {
+	Validators int    `json:"validators"`
+	Seed       uint64 `json:"seed"`
+	Heights    int    `json:"heights,omitempty"`
+	Quiet      int    `json:"quiet,omitempty"`
 }
 
 // Rule says: in these rounds, this long after this has happened, do this to those validators.

@@ -107,13 +107,25 @@ func TestSearch(t *testing.T) {
 		}
 		shown[f.Genome.moves()] = true
 		fmt.Printf("\nFinding %d scores %.2f: %s\n", i+1, f.Score, f.Genome)
-		if *saveTo != "" {
+		last := games[len(games)-1]
+		if f.Genome.Found = (Origin{last.Validators, last.Seed, last.Heights, last.Quiet}); *saveTo != "" {
 			if err := f.Genome.Save(filepath.Join(*saveTo, fmt.Sprintf("%s-%d-%d.json", *goalName, *seed, i+1))); err != nil {
 				t.Error(err)
 			}
 		}
-		tell(t, f.Genome, games[len(games)-1], io.Discard)
+		tell(t, f.Genome, last, io.Discard)
 	}
+}
+
+// replays returns the game in which a genome was found, if that is known, and then games of some sizes.
+func replays(t *testing.T, genome Genome, defaultSizes string) []Trial {
+	all := trials(t, defaultSizes)
+	if o := genome.Found; o.Validators > 0 {
+		found := all[0]
+		found.Validators, found.Seed, found.Heights, found.Quiet = o.Validators, o.Seed, o.Heights, o.Quiet
+		return append([]Trial{found}, all...)
+	}
+	return all
 }
 
 // tell plays a game and prints its worst height.
@@ -134,7 +146,7 @@ func TestReplay(t *testing.T) {
 	if fmt.Println(genome); *trace {
 		out = os.Stdout
 	}
-	for _, trial := range trials(t, "4,7,31,120") {
+	for _, trial := range replays(t, genome, "4,7,31,120") {
 		tell(t, genome, trial, out)
 	}
 }
