@@ -105,7 +105,7 @@ func (r BlobRef) Append(b []byte) []byte {
 // DecodeBlobRef is the inverse of [BlobRef.Append].
 func DecodeBlobRef(data []byte) (BlobRef, error) { return decode(data, "blob reference", readBlobRef) }
 
-func readBlobRef(r *reader) BlobRef { return readBlobIn(r, Namespace(r.name())) }
+func readBlobRef(r *reader) BlobRef { return readBlobIn(r, r.namespace()) }
 
 func readBlobIn(r *reader, ns Namespace) BlobRef {
 	ref := BlobRef{Namespace: ns, Commitment: r.hash(), Size: int(r.uint32())}

@@ -22,11 +22,11 @@ func sample() (*chaintest.Network, chain.Block) {
 func TestGoldenVectors(t *testing.T) {
 	net, b := sample()
 	for name, pair := range map[string][2]string{
-		"genesis hash": {net.Hash().String(), "acd09e91bf0cd07710d53ec6435f7a205b62f648bc6ab6e987ba43bc30f7b30d"},
-		"header":       {hex.EncodeToString(b.Header().Append(nil)), "04746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c5340000000000000001acd09e91bf0cd07710d53ec6435f7a205b62f648bc6ab6e987ba43bc30f7b30d000001a2ce8bd7e8000001a2ce8bd7e8000000003b9aca00000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
-		"header hash":  {b.Hash().String(), "b95c78e664ac93264700931b9c25a1c72cf77c24aa0b51c67d09bd9decf81e67"},
+		"genesis hash": {net.Hash().String(), "42f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b"},
+		"header":       {hex.EncodeToString(b.Header().Append(nil)), "04746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c534000000000000000142f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b000001a2ce8bd7e8000001a2ce8bd7e8000000003b9aca00000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
+		"header hash":  {b.Hash().String(), "873d7d22408bab8ac83c6261ab0c091bbff781ee26f067ebe5e38e5b1d0d12a4"},
 		"part digest":  {b.Header().Blobs[0].Hash().String(), "53fdf7b46b241d40c5e8242ee2feed6e130573602e76108faa464e02e7a10dbb"},
-		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "0000000000000001000000000500b95c78e664ac93264700931b9c25a1c72cf77c24aa0b51c67d09bd9decf81e6700006b059348910aadfad4d25c0311e402cab2a0895c11611e6539e3d146849c541e5ad2f92da5893a5d4625e4f17697008208f3b8767d47e4a86d55bf4bd063cf07"},
+		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "0000000000000001000000000500873d7d22408bab8ac83c6261ab0c091bbff781ee26f067ebe5e38e5b1d0d12a40000c5d56d26453dcd9dbc0990759607df237fbec4dbbb8ef0ecc4a22c803c6abe692d8918ec0be728f69e3b2e379ebece2a99b1ce2df7bed02b10f2581e3b71040a"},
 	} {
 		if pair[0] != pair[1] {
 			t.Errorf("%s is %s", name, pair[0])

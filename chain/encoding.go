@@ -54,6 +54,13 @@ func (r *reader) name() string {
 	return s
 }
 
+// namespace reads a name, or that of the reserved namespace.
+func (r *reader) namespace() Namespace {
+	ns := Namespace(r.bytes(int(r.uint8())))
+	r.require(ns.Validate() == nil || ns == RegistryNamespace)
+	return ns
+}
+
 func (r *reader) round() int {
 	round := r.uint32()
 	r.require(round <= MaxRound)

@@ -36,9 +36,11 @@ type Params struct {
 	Retention     Duration `json:"retention"`
 	// ClockBound is how far apart the clocks of two honest nodes may be.
 	ClockBound Duration `json:"clock_bound"`
-	// Operator is the key that issues tickets to followers.
+	// Operator is the key that issues tickets to followers, and signs changes to the registry.
 	Operator   PublicKey   `json:"operator"`
 	Validators []Validator `json:"validators"`
+	// FirstRegistry is in force until the operator replaces it.
+	FirstRegistry Registry `json:"registry"`
 }
 
 // Genesis is a checked set of [Params]: all that is needed to verify a chain.
@@ -90,6 +92,12 @@ func NewGenesis(p Params) (*Genesis, error) {
 		set = binary.BigEndian.AppendUint64(append(appendName(set, v.Name), v.Key[:]...), v.Power)
 	}
 	g.validatorsHash = Sum(set)
+	if p.FirstRegistry.Sequence != 0 || p.FirstRegistry.Signature != (Signature{}) {
+		return nil, errors.New("genesis: the registry must have the sequence number 0, and no signature")
+	}
+	if err := g.validateRegistry(&p.FirstRegistry); err != nil {
+		return nil, fmt.Errorf("genesis: registry: %w", err)
+	}
 
 	b := appendName(appendName([]byte("barge/1/genesis\x00"), p.ChainID), string(p.Pace))
 	for _, n := range []int64{
@@ -98,7 +106,7 @@ func NewGenesis(p Params) (*Genesis, error) {
 	} {
 		b = binary.BigEndian.AppendUint64(b, uint64(n))
 	}
-	g.hash = Sum(append(append(b, p.Operator[:]...), g.validatorsHash[:]...))
+	g.hash = Sum(p.FirstRegistry.Append(append(append(b, p.Operator[:]...), g.validatorsHash[:]...)))
 	return g, nil
 }
 

@@ -31,6 +31,7 @@ func New(validators int, adjust ...func(*chain.Params)) *Network {
 		Retention:     chain.Duration{Duration: 432 * time.Hour},
 		ClockBound:    chain.Duration{Duration: 500 * time.Millisecond},
 		Operator:      n.OperatorKey.Public(),
+		FirstRegistry: chain.Registry{Commons: chain.CommonsOpen},
 	}
 	for i := range validators {
 		name := fmt.Sprintf("v%03d", i)

@@ -22,6 +22,9 @@ type Backend interface {
 	// Hash and Time from the store.
 	Status() client.Status
 
+	// Registry returns the registry that is in force at the height being decided. It is never nil.
+	Registry() *chain.Registry
+
 	// Clock returns the node's time. The API never dates anything by the wall clock itself.
 	Clock() clock.Reading
 

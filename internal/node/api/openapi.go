@@ -11,6 +11,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 )
 
@@ -41,6 +42,7 @@ func (s *server) getOpenAPI(w http.ResponseWriter, _ *http.Request) error {
 // describe derives the OpenAPI document from the routes and the Go types that they use.
 func describe(routes []route) ([]byte, error) {
 	schemas := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
+	schemas.RegisterTypeAlias(reflect.TypeFor[chain.Rate](), reflect.TypeFor[float64]())
 	doc := &huma.OpenAPI{
 		OpenAPI: "3.1.0",
 		Info: &huma.Info{

@@ -36,15 +36,16 @@ type Rules struct {
 	Retention     time.Duration
 	Pace          chain.Pace
 	ClockBound    time.Duration
+	Commons       chain.Commons // in the first registry, which has no namespaces
 	// GenesisTime is the present if it is zero.
 	GenesisTime time.Time
 }
 
-// DefaultRules are a block of up to 6 blobs each second, kept for 18 days.
+// DefaultRules are a block of up to 6 blobs each second, kept for 18 days, and an open commons.
 func DefaultRules() Rules {
 	return Rules{
 		BlockInterval: time.Second, MaxBlobs: 6, Retention: 432 * time.Hour,
-		Pace: chain.Steady, ClockBound: 500 * time.Millisecond,
+		Pace: chain.Steady, ClockBound: 500 * time.Millisecond, Commons: chain.CommonsOpen,
 	}
 }
 
@@ -80,6 +81,7 @@ func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []ho
 		BlockInterval: chain.Duration{Duration: r.BlockInterval},
 		Retention:     chain.Duration{Duration: r.Retention},
 		ClockBound:    chain.Duration{Duration: r.ClockBound},
+		FirstRegistry: chain.Registry{Commons: r.Commons},
 	}
 	for _, v := range validators {
 		if err := v.Validate(); err != nil {

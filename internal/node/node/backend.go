@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,6 +86,10 @@ func (n *node) Status() client.Status {
 		}
 	}
 	return status
+}
+
+func (n *node) Registry() *chain.Registry {
+	return cmp.Or(n.view.status().Registry, &n.home.Genesis.FirstRegistry)
 }
 
 func (n *node) Clock() clock.Reading { return n.clock.read() }

@@ -101,6 +101,10 @@ func (hs *Heights) Tip() chain.Anchor { return hs.tip }
 // TipProof returns its header and certificate, or nil before the first block.
 func (hs *Heights) TipProof() *chain.Proof { return hs.tipProof }
 
+// Registry returns the registry that is in force at the current height. It is never
+// nil, and it is the same pointer for as long as it is the same registry.
+func (hs *Heights) Registry() *chain.Registry { return &hs.env.Genesis.FirstRegistry }
+
 // Current returns the height that is being decided.
 func (hs *Heights) Current() *Height { return hs.current }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -38,6 +39,7 @@ type Status struct {
 	Floor           uint64 // if it is still ahead: the height through which nothing is signed
 	Upstream        string
 	Sync            catchup.Progress
+	Registry        *chain.Registry // in force at the height being decided
 }
 
 // Status describes the replica as of the last [Replica.Advance].
@@ -46,7 +48,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
 		Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(),
-		PendingBlobs: r.intake.Blobs(), Sync: r.syncProgress(),
+		PendingBlobs: r.intake.Blobs(), Sync: r.syncProgress(), Registry: r.heights.Registry(),
 	}
 	s.State, s.Reason = r.state(s.Sync)
 	if r.validator == nil {

@@ -263,6 +263,8 @@ func (b backend) Status() client.Status {
 	return client.Status{Name: "f000", Role: "follower", State: b.state}
 }
 
+func (b backend) Registry() *chain.Registry { return &b.network.FirstRegistry }
+
 func (b backend) Clock() clock.Reading {
 	b.network.mu.Lock()
 	defer b.network.mu.Unlock()

@@ -1,0 +1,226 @@
+package chain
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// RegistryNamespace is where a new [Registry] travels, as a blob. It fails
+// [Namespace.Validate], so no client can post to it and nobody can register it.
+const RegistryNamespace Namespace = "_registry"
+
+// MaxWriters is the most writers that one namespace can have.
+const MaxWriters = 64
+
+// ErrStaleRegistry is wrapped by the error for a registry that does not directly follow the latest one.
+var ErrStaleRegistry = errors.New("the registry is stale")
+
+// Registry says who may post where, and at what guaranteed rate. The genesis
+// holds the first one, and the operator replaces it whole. Once built it is
+// shared freely and never changed: the methods that edit it return a copy.
+type Registry struct {
+	// Sequence is 0 in the genesis, and grows by exactly 1 with each change.
+	Sequence   uint64         `json:"sequence"`
+	Commons    Commons        `json:"commons"`
+	Namespaces []Registration `json:"namespaces,omitempty"` // ordered by name
+	Revoked    []PublicKey    `json:"revoked,omitempty"`    // followers whose tickets are void, in order
+	// Signature is the operator's. The first registry has none, since the genesis vouches for it.
+	Signature Signature `json:"signature,omitzero"`
+}
+
+// Registration is what a [Registry] says about one namespace.
+type Registration struct {
+	Name    Namespace   `json:"name"`
+	Writers []PublicKey `json:"writers"` // in order
+	Share   Rate        `json:"share"`   // may be 0: the name is then protected, and gets only spare slots
+}
+
+// HasWriter reports whether key may sign posts to the namespace.
+func (r Registration) HasWriter(key PublicKey) bool { return hasKey(r.Writers, key) }
+
+// Lookup returns the registration of a name. Every name that has none belongs to the commons.
+func (r *Registry) Lookup(name Namespace) (Registration, bool) {
+	if i, ok := r.search(name); ok {
+		return r.Namespaces[i], true
+	}
+	return Registration{}, false
+}
+
+func (r *Registry) search(name Namespace) (int, bool) {
+	return slices.BinarySearchFunc(r.Namespaces, name, func(n Registration, name Namespace) int { return cmp.Compare(n.Name, name) })
+}
+
+// IsRevoked reports whether the ticket of the follower that holds key is void.
+func (r *Registry) IsRevoked(key PublicKey) bool { return hasKey(r.Revoked, key) }
+
+// Reserved returns the sum of the namespaces' shares.
+func (r *Registry) Reserved() (sum Rate) {
+	for _, n := range r.Namespaces {
+		sum += n.Share
+	}
+	return sum
+}
+
+// CommonsShare returns the rate that a valid registry reserves for all other names together.
+// It can be 0 although the commons is open.
+func (g *Genesis) CommonsShare(r *Registry) Rate {
+	if r.Commons == CommonsOpen {
+		return g.Rate() - r.Reserved()
+	}
+	return Rate(r.Commons)
+}
+
+// With returns a copy in which a namespace is registered as given.
+func (r Registry) With(n Registration) Registry {
+	r = r.Without(n.Name)
+	i, _ := r.search(n.Name)
+	n.Writers = sortKeys(n.Writers)
+	r.Namespaces = slices.Insert(r.Namespaces, i, n)
+	return r
+}
+
+// Without returns a copy in which a name belongs to the commons.
+func (r Registry) Without(name Namespace) Registry {
+	r.Namespaces = slices.DeleteFunc(slices.Clone(r.Namespaces), func(n Registration) bool { return n.Name == name })
+	return r
+}
+
+// Revoking returns a copy in which a follower's ticket is void.
+func (r Registry) Revoking(key PublicKey) Registry {
+	r.Revoked = sortKeys(append(slices.Clip(r.Revoked), key))
+	return r
+}
+
+// SignRegistry makes the successor of a registry from an edited copy of it.
+func (g *Genesis) SignRegistry(operator PrivateKey, edited Registry) *Registry {
+	edited.Sequence++
+	edited.Signature = g.Sign(operator, "registry", edited.appendContent(nil))
+	return &edited
+}
+
+// VerifyRegistry checks that next may replace latest: the operator signed it,
+// it is the very next in sequence, and its content is valid on this chain.
+func (g *Genesis) VerifyRegistry(latest, next *Registry) error {
+	if !ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes("registry", next.appendContent(nil)), next.Signature[:], zip215) {
+		return fmt.Errorf("%w: the registry was not signed by this chain's operator", ErrSignature)
+	}
+	if next.Sequence != latest.Sequence+1 {
+		return fmt.Errorf("%w: it has the sequence number %d, and the next must have %d", ErrStaleRegistry, next.Sequence, latest.Sequence+1)
+	}
+	return g.validateRegistry(next)
+}
+
+func (g *Genesis) validateRegistry(r *Registry) error {
+	if size := len(r.Append(nil)); size > MaxBlobSize {
+		return fmt.Errorf("the registry is too large: it takes %d bytes, and %w", size, ErrBlobTooLarge)
+	}
+	for i, n := range r.Namespaces {
+		if err := n.validate(g.Rate()); err != nil {
+			return fmt.Errorf("namespace %q: %w", n.Name, err)
+		}
+		if i > 0 && r.Namespaces[i-1].Name >= n.Name {
+			return errors.New("the namespaces must be listed in order, each once")
+		}
+	}
+	if r.Reserved() > g.Rate() {
+		return fmt.Errorf("the shares add up to %s blobs a second, and the chain carries %s", r.Reserved(), g.Rate())
+	}
+	if g.CommonsShare(r) > g.Rate()-r.Reserved() {
+		return fmt.Errorf("the shares add up to %s blobs a second and the commons has %s more, but the chain carries %s", r.Reserved(), r.Commons, g.Rate())
+	}
+	if !slices.Equal(r.Revoked, sortKeys(r.Revoked)) {
+		return errors.New("the revoked keys must be listed in order, each once")
+	}
+	for _, key := range r.Revoked {
+		if i := g.IndexOf(key); i >= 0 {
+			return fmt.Errorf("%s is the key of the validator %s, which has no ticket to revoke", key, g.Validators[i].Name)
+		}
+	}
+	return nil
+}
+
+func (r Registration) validate(chainRate Rate) error {
+	switch {
+	case r.Name.Validate() != nil:
+		return ErrNamespace
+	case len(r.Writers) < 1 || len(r.Writers) > MaxWriters:
+		return fmt.Errorf("it must have 1 to %d writers", MaxWriters)
+	case !slices.Equal(r.Writers, sortKeys(r.Writers)):
+		return errors.New("its writers must be listed in order, each once")
+	case r.Share > chainRate: // This also keeps the sum from overflowing.
+		return fmt.Errorf("its share is %s blobs a second, and the chain carries %s", r.Share, chainRate)
+	}
+	for _, key := range r.Writers {
+		// Anybody can sign for a point of small order, such as a key of zeros.
+		var point curve.EdwardsPoint
+		if point.UnmarshalBinary(key[:]) != nil || point.IsSmallOrder() {
+			return fmt.Errorf("the writer %s is not an Ed25519 public key", key)
+		}
+	}
+	return nil
+}
+
+// Hash names the registry in headers. It is the commitment of the blob in which it travels.
+func (r *Registry) Hash() Hash { return Sum(r.Append(nil)) }
+
+// Append adds r's encoding to b:
+//
+//	sequence u64 | commons u64 | count u16 | namespaces | count u16 | revoked keys | signature 64
+//	namespace:  length u8 | name | share u64 | count u16 | writers' keys
+func (r *Registry) Append(b []byte) []byte { return append(r.appendContent(b), r.Signature[:]...) }
+
+func (r *Registry) appendContent(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(b, r.Sequence)
+	b = binary.BigEndian.AppendUint64(b, uint64(r.Commons))
+	b = binary.BigEndian.AppendUint16(b, uint16(len(r.Namespaces)))
+	for _, n := range r.Namespaces {
+		b = binary.BigEndian.AppendUint64(appendName(b, string(n.Name)), uint64(n.Share))
+		b = appendKeys(b, n.Writers)
+	}
+	return appendKeys(b, r.Revoked)
+}
+
+// DecodeRegistry is the inverse of [Registry.Append]. It does not check the content.
+func DecodeRegistry(data []byte) (*Registry, error) {
+	return decode(data, "registry", func(r *reader) *Registry {
+		return &Registry{
+			Sequence: r.uint64(), Commons: Commons(r.uint64()),
+			Namespaces: readList(r, int(r.uint16()), readRegistration), Revoked: readKeys(r), Signature: r.signature(),
+		}
+	})
+}
+
+func readRegistration(r *reader) Registration {
+	return Registration{Name: Namespace(r.name()), Share: Rate(r.uint64()), Writers: readKeys(r)}
+}
+
+func appendKeys(b []byte, keys []PublicKey) []byte {
+	b = binary.BigEndian.AppendUint16(b, uint16(len(keys)))
+	for _, key := range keys {
+		b = append(b, key[:]...)
+	}
+	return b
+}
+
+func readKeys(r *reader) []PublicKey {
+	return readList(r, int(r.uint16()), func(r *reader) PublicKey { return PublicKey(r.hash()) })
+}
+
+func compareKeys(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }
+
+// sortKeys returns a sorted copy without repeats.
+func sortKeys(keys []PublicKey) []PublicKey {
+	return slices.Compact(slices.SortedFunc(slices.Values(keys), compareKeys))
+}
+
+func hasKey(sorted []PublicKey, key PublicKey) bool {
+	_, ok := slices.BinarySearchFunc(sorted, key, compareKeys)
+	return ok
+}
