@@ -46,7 +46,8 @@ At `5e04108`:
 - **`lock-behind-a-silent-liar`.** A late lock was shown only to the next proposer. If that is a silent liar, its round ends quickly, and the honest proposers after it know nothing: 3 rounds among 10.
 - **`early-nil-prevotes`.** The liars' votes complete a quorum early, so the wait for prevotes runs out while far validators are still fetching blobs.
 
-On the core of `756d150`, or its draft, searches without the moves about blobs lost no honest round in 86,000 games among 7 and 29,000 among 4. These were still open there:
+On the core of `756d150`, or its draft, searches without the moves about blobs lost no honest round in 86,000 games among 7 and 29,000 among 4.
+Among 31, 8,600 such games lost two, in rounds with a full block of honest posts. These were still open there:
 
 - **`open/wasted-turns`.** A liar drags its round out and lets it fail with one lock. The next proposer proposes that header again, which names nobody as missed. Each such turn takes about 3 s, and is never punished.
 - **`open/junk-for-each-proposer`** and **`open/framing-with-commits`.** Blobs for the proposer alone still lose 6 honest rounds among 13 and 31. A validator asks one peer at a time, counts every prevoter as a holder,
