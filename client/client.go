@@ -204,7 +204,7 @@ func (c *Client) GetAt(ctx context.Context, height uint64, index int) (Blob, err
 	if count := len(block.Header().Blobs); index < 0 || index >= count {
 		return Blob{}, fmt.Errorf("%w: block %d has %d blobs, counted from 0", ErrNotFound, height, count)
 	}
-	return c.blob(ctx, block.Header(), index)
+	return c.blob(ctx, c.genesis.Receipt(block.Header(), index))
 }
 
 // Blob is committed bytes, and where they are.
@@ -213,12 +213,12 @@ type Blob struct {
 	Data []byte `json:"data"`
 }
 
-func (c *Client) blob(ctx context.Context, h *chain.Header, index int) (Blob, error) {
-	receipt := c.genesis.Receipt(h, index)
+// blob takes a receipt that was made from a certified header.
+func (c *Client) blob(ctx context.Context, receipt chain.Receipt) (Blob, error) {
 	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (Blob, error) {
-		data, err := n.BlobAt(ctx, h.Height, index)
+		data, err := n.BlobAt(ctx, receipt.Height, receipt.Index)
 		if errors.Is(err, ErrNotFound) || err == nil && chain.Sum(data) != receipt.Commitment {
-			err = fmt.Errorf("the answer contradicts block %d", h.Height)
+			err = fmt.Errorf("the answer contradicts block %d", receipt.Height)
 		}
 		return Blob{receipt, data}, err
 	})

@@ -155,12 +155,17 @@ func TestAnotherChainIsNeverBelieved(t *testing.T) {
 func TestAnOldReceiptDoesNotSettleANewPost(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		archive := n.Add(func(c *api.Config) { c.Archive = true })
-		must(archive.Post(ctx, "a", []byte("x")))
+		old := must(json.Marshal(must(archive.Post(ctx, "a", []byte("x")))))
 		time.Sleep(3 * time.Minute)
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
-		// apitest's retry window never ends, so this node gives the expired receipt.
-		if r, err := connect(n, nil, archive).Post(ctx, "a", []byte("x")); err == nil {
+		replaying := func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost {
+				return reply(r, http.StatusOK, string(old))
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}
+		if r, err := connect(n, replaying, archive).Post(ctx, "a", []byte("x")); err == nil {
 			t.Errorf("accepted %+v", r)
 		}
 	})

@@ -85,7 +85,7 @@ func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) it
 				if ref.Namespace != ns {
 					continue
 				}
-				if blob, err := c.blob(ctx, block.Header(), i); !yield(blob, err) || err != nil {
+				if blob, err := c.blob(ctx, c.genesis.Receipt(block.Header(), i)); !yield(blob, err) || err != nil {
 					return
 				}
 			}

@@ -63,6 +63,25 @@ func (n Node) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt
 	return decode[chain.Receipt](n.get(ctx, "/v1/blobs/"+commitment.String()+"/receipt"))
 }
 
+// PostPayload has the node cut data into blobs, and waits until all of them are committed.
+func (n Node) PostPayload(ctx context.Context, ns chain.Namespace, data []byte) (chain.PayloadReceipt, error) {
+	return decode[chain.PayloadReceipt](n.do(ctx, http.MethodPost, namespacePath(ns, "payloads"), "application/octet-stream", data))
+}
+
+// Payload has the node put a payload together.
+func (n Node) Payload(ctx context.Context, commitment chain.Hash) ([]byte, error) {
+	resp, err := n.get(ctx, "/v1/payloads/"+commitment.String())
+	if err != nil {
+		return nil, err
+	}
+	return readUpTo(resp, chain.MaxPayloadSize)
+}
+
+// PayloadReceipt returns where a payload was committed.
+func (n Node) PayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
+	return decode[chain.PayloadReceipt](n.get(ctx, "/v1/payloads/"+commitment.String()+"/receipt"))
+}
+
 // Block returns the block at a height.
 func (n Node) Block(ctx context.Context, height uint64) (Block, error) {
 	return decode[Block](n.get(ctx, fmt.Sprintf("/v1/blocks/%d", height)))
@@ -182,9 +201,13 @@ func readAll(resp *http.Response, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return readUpTo(resp, maxAnswer)
+}
+
+func readUpTo(resp *http.Response, limit int64) ([]byte, error) {
 	defer resp.Body.Close()
-	body := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), maxAnswer)+bytes.MinRead))
-	if _, err := body.ReadFrom(http.MaxBytesReader(nil, resp.Body, maxAnswer)); err != nil {
+	body := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), limit)+bytes.MinRead))
+	if _, err := body.ReadFrom(http.MaxBytesReader(nil, resp.Body, limit)); err != nil {
 		return nil, fmt.Errorf("reading the answer of %s: %w", resp.Request.URL.Host, err)
 	}
 	return body.Bytes(), nil

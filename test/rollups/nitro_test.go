@@ -77,7 +77,7 @@ func TestNitrosOtherMethods(t *testing.T) {
 	if !bytes.Equal(header.HeaderBytes, certificate[:1]) {
 		t.Errorf("Nitro would not send %x to a provider of %s", certificate, header.HeaderBytes)
 	}
-	for _, size := range []int{limit.MaxSize + 1, 1_000_000} {
+	for _, size := range []int{limit.MaxSize + 1, limit.MaxSize + 1_000_000} {
 		if _, err := nitro.put(ctx, url, make([]byte, size)); err == nil || !strings.Contains(err.Error(), "message too large for current DA backend") {
 			t.Errorf("%d bytes: %v", size, err)
 		}

@@ -96,6 +96,22 @@ func TestPostAndReadBackWhileANodeIsKilled(t *testing.T) {
 	})
 }
 
+func TestAFrameOfMegabytesIsReadAtAnotherNode(t *testing.T) {
+	forEachRollup(t, func(t *testing.T, r rollup) {
+		n := harness.Start(t)
+		entry, other, data := n.Followers[0], n.Followers[1], harness.RandomBytes(2_000_000)
+		commitment, err := r.put(n.Context(), r.url(entry), data)
+		n.Must(err)
+		r.wantData(t, n, other, commitment, data)
+		if again := r.save(t, n, other, data); !bytes.Equal(again, commitment) {
+			t.Errorf("a retry gave %x, not %x", again, commitment)
+		}
+		if _, err := r.get(n.Context(), r.url(other)+"-other", commitment); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("in another namespace: %v", err)
+		}
+	})
+}
+
 func TestUnknownData(t *testing.T) {
 	forEachRollup(t, func(t *testing.T, r rollup) {
 		n := harness.Start(t, harness.Size(4, 1))

@@ -153,6 +153,11 @@ func (c *connection) evict() {
 	c.cancel()
 }
 
+// allowBody raises the current request's budget of bytes to what a body of that length needs.
+func (c *connection) allowBody(length int) {
+	c.received.Add(min(0, c.limits.requestBytes-withFraming(length)))
+}
+
 // Read fails once the current request has had its budget of bytes.
 func (c *connection) Read(p []byte) (int, error) {
 	left := c.limits.requestBytes - c.received.Load()

@@ -27,6 +27,7 @@ func FuzzRequests(f *testing.F) {
 	for _, path := range []string{
 		"/v1/blobs/" + commitment, "/v1/blobs/" + commitment + "/receipt", "/v1/blocks/1", "/v1/blocks/latest",
 		"/v1/blocks/1/blobs/0", "/v1/namespaces/a/blobs?from=1&to=2", "/v1/events?from=1&namespace=a", "/altda/a/get/" + pointer,
+		"/v1/payloads/" + commitment, "/altda/a/get/0x016270" + pointer[6:],
 	} {
 		f.Add(head("GET "+path, "Last-Event-ID: 1", "If-None-Match: *"), []byte{})
 	}

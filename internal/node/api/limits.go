@@ -17,6 +17,7 @@ const DefaultMaxConnections = 4096
 
 // Whatever clients do, the blobs that the API holds in memory are at most the
 // budget for posts plus one for each answer: 32 + 16 MiB with blocks of up to 32 blobs.
+// An answer to Nitro also holds its blob in base64.
 const (
 	maxHeaderBytes = 8 << 10
 	maxAnswers     = 128 // being computed or sent
@@ -25,7 +26,7 @@ const (
 	minPostBlocks = 8        // this many full blocks, if that is more
 	postOverhead  = 16 << 10 // what even a tiny post costs while it waits
 
-	minRequestBytes = 4_000_000 // read from the socket for one request, refused or not
+	minRequestBytes = 4_000_000 // read from the socket for one request, refused or not; an admitted payload gets more
 	discardBytes    = 64 << 10  // of an unwanted body, for one turn
 
 	othersPerSecond = 1000 // turns of one caller for each purpose other than reading
@@ -48,6 +49,9 @@ const (
 
 func batchLimit(g *chain.Genesis) int { return g.MaxBlobs * (chain.MaxBlobSize + partOverhead) }
 
+// withFraming leaves a body room for the framing of chunks and of TLS.
+func withFraming(length int) int64 { return int64(length) * 5 / 4 }
+
 // limits is everything that clients compete for. Package [fair] divides each
 // part among them by the same rule, and no route has a limit of its own: a
 // request that waits for a block, or a stream of events, holds only its connection.
@@ -63,13 +67,12 @@ type limits struct {
 
 func newLimits(cfg Config) *limits {
 	return &limits{
-		connections: fair.NewPool(cmp.Or(cfg.MaxConnections, DefaultMaxConnections)),
-		answers:     fair.NewPool(maxAnswers),
-		postBytes:   fair.NewPool(max(minPostBytes, minPostBlocks*cfg.Genesis.MaxBlockBytes())),
-		reads:       fair.NewTurns(runtime.GOMAXPROCS(0), cfg.ReadsPerSecond),
-		others:      fair.NewTurns(max(1, runtime.GOMAXPROCS(0)/4), othersPerSecond),
-		// This leaves the largest batch room for the framing of chunks and of TLS.
-		requestBytes: int64(max(minRequestBytes, batchLimit(cfg.Genesis)*5/4)),
+		connections:  fair.NewPool(cmp.Or(cfg.MaxConnections, DefaultMaxConnections)),
+		answers:      fair.NewPool(maxAnswers),
+		postBytes:    fair.NewPool(max(minPostBytes, minPostBlocks*cfg.Genesis.MaxBlockBytes())),
+		reads:        fair.NewTurns(runtime.GOMAXPROCS(0), cfg.ReadsPerSecond),
+		others:       fair.NewTurns(max(1, runtime.GOMAXPROCS(0)/4), othersPerSecond),
+		requestBytes: max(minRequestBytes, withFraming(batchLimit(cfg.Genesis))),
 	}
 }
 

@@ -101,13 +101,18 @@ func expired(height, earliest uint64) error {
 // newest finds where a commitment was last committed. With anyCopy, the first
 // place seen inside the window will do. Every other answer waits for the horizon.
 func (s *server) newest(ctx context.Context, commitment chain.Hash, anyCopy bool) (store.Placement, error) {
+	return s.newestBy(ctx, anyCopy, func() (store.Placement, bool, error) { return s.Store.Newest(commitment) })
+}
+
+// newestBy is newest for any search of the index.
+func (s *server) newestBy(ctx context.Context, anyCopy bool, search func() (store.Placement, bool, error)) (store.Placement, error) {
 	var place store.Placement
 	arrived, horizon := time.Now(), s.Backend.Clock().Horizon(s.Genesis, s.Store.Bounds().Tip.Time)
 	err := s.await(ctx, func(b store.Bounds) (bool, error) {
 		// The index is read after the bounds, so it covers at least their tip.
 		var found bool
 		var err error
-		place, found, err = s.Store.Newest(commitment)
+		place, found, err = search()
 		held := found && place.Height >= b.Earliest
 		switch {
 		case err != nil:
@@ -173,10 +178,8 @@ var buffers = sync.Pool{New: func() any { return new(store.Buffer) }}
 
 // withBlob loads a blob and passes it to send, so that its buffer can be used again.
 func (s *server) withBlob(ctx context.Context, place store.Placement, send sender) error {
-	if s.mayHaveExpired(place) {
-		if err := s.requireLive(); err != nil {
-			return err
-		}
+	if err := s.requireKept(place); err != nil {
+		return err
 	}
 	_, err := load(ctx, s, place.Height, func(height uint64) (none struct{}, err error) {
 		buf := buffers.Get().(*store.Buffer)
@@ -188,6 +191,16 @@ func (s *server) withBlob(ctx context.Context, place store.Placement, send sende
 		return none, send(data, commitment, place.Time)
 	})
 	return err
+}
+
+// requireKept refuses a blob whose window has passed, or may have without this node's knowing.
+func (s *server) requireKept(place store.Placement) error {
+	if s.mayHaveExpired(place) {
+		if err := s.requireLive(); err != nil {
+			return err
+		}
+	}
+	return s.requireWindow(place.Height)
 }
 
 // mayHaveExpired reports whether a chain that has gone on without this node could have expired a blob.

@@ -1,12 +1,17 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"regexp"
+	"slices"
 
 	"golang.org/x/crypto/sha3"
 
@@ -23,7 +28,7 @@ const (
 	nitroPreimageType = 3  // of a certificate
 
 	maxReadCall  = 4 << 10
-	maxStoreCall = 2*chain.MaxBlobSize + maxReadCall
+	maxStoreCall = 2*chain.MaxPayloadSize + maxReadCall
 )
 
 // The error codes of JSON-RPC 2.0.
@@ -106,59 +111,95 @@ func (s *server) nitroCall(w http.ResponseWriter, r *http.Request, reply *rpcRep
 	if err != nil {
 		return unreadable(err)
 	}
-	answer := func(result any) error {
-		reply.Result = result
-		return writeJSON(w, reply)
-	}
 	if len(body) <= maxReadCall {
-		call, err := decodeCall(bytes.NewReader(body), reply)
+		call, err := decodeCall(body, reply)
 		if err != nil {
 			return err
 		}
 		if call.Method != "daprovider_store" {
-			return s.nitroRead(r, call, answer)
+			return s.nitroRead(w, r, call, reply)
 		}
 	}
+	before := startOfBatch.Find(body)
+	if before == nil {
+		return errStoreCall
+	}
+	// If the id comes before the batch, as it usually does, a refusal can carry it.
+	_, _ = decodeCall(slices.Concat(before, []byte(`"]}`)), reply)
 	r = r.Clone(r.Context())
 	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), r.Body))
-	receipts, err := s.post(w, r, maxStoreCall, func(r *http.Request) ([]chain.Blob, error) { return readStoreCall(r.Body, reply) })
+	p, err := s.postFrame(w, r, maxStoreCall, func(u *upload) ([]chain.Blob, error) { return readStoreCall(u, before, reply) })
 	if err != nil {
 		return err
 	}
-	return answer(map[string]hexBytes{"serialized-da-cert": pointerTo(receipts[0])})
+	return reply.send(w, map[string]hexBytes{"serialized-da-cert": p.bytes()})
+}
+
+func (r rpcReply) send(w http.ResponseWriter, result any) error {
+	r.Result = result
+	return writeJSON(w, r)
 }
 
 // decodeCall also gives the reply its id.
-func decodeCall(body io.Reader, reply *rpcReply) (rpcCall, error) {
+func decodeCall(body []byte, reply *rpcReply) (rpcCall, error) {
 	var call rpcCall
-	err := json.NewDecoder(body).Decode(&call)
-	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return call, unreadable(err)
-	} else if err != nil {
+	if json.Unmarshal(body, &call) != nil {
 		return call, refuse(client.ErrInvalid, "Send one JSON-RPC 2.0 call, with its parameters in a list.")
 	}
 	reply.ID = call.ID
 	return call, nil
 }
 
-// readStoreCall ignores the timeout that Nitro asks for: the chain's retention decides.
-func readStoreCall(body io.Reader, reply *rpcReply) ([]chain.Blob, error) {
-	call, err := decodeCall(body, reply)
+var (
+	startOfBatch = regexp.MustCompile(`(?s)^.*?"params"\s*:\s*\[\s*"(0x)?`)
+
+	errStoreCall = refuse(client.ErrInvalid, "Only daprovider_store may be longer than %d bytes, and its 2 parameters are the batch in hex and a timeout.", maxReadCall)
+)
+
+// readStoreCall takes what comes before the batch in the body, which is still unread. It decodes the batch as it arrives, and then
+// the call around it, because a JSON decoder would hold the batch several times over.
+// It ignores the timeout that Nitro asks for: the chain's retention decides.
+func readStoreCall(u *upload, before []byte, reply *rpcReply) ([]chain.Blob, error) {
+	body := bufio.NewReader(u.request.Body)
+	if _, err := body.Discard(len(before)); err != nil {
+		return nil, unreadable(err)
+	}
+	pieces, err := u.readPieces(hex.NewDecoder(untilQuote{body}), u.atMost/2)
 	if err != nil {
 		return nil, err
 	}
-	if call.Method != "daprovider_store" {
-		return nil, refuse(client.ErrInvalid, "Only daprovider_store may be longer than %d bytes.", maxReadCall)
+	after, err := io.ReadAll(io.LimitReader(body, maxReadCall+1))
+	if err != nil {
+		return nil, unreadable(err)
 	}
-	data, err := call.bytesParam(0, 2)
+	call, err := decodeCall(slices.Concat(before, after), reply)
 	if err != nil {
 		return nil, err
 	}
-	blob, err := newBlob(data)
-	return []chain.Blob{blob}, err
+	if left, err := call.bytesParam(0, 2); err != nil || len(left) > 0 || len(after) > maxReadCall || call.Method != "daprovider_store" {
+		return nil, errStoreCall
+	}
+	return pieces, nil
 }
 
-func (s *server) nitroRead(r *http.Request, call rpcCall, answer func(result any) error) error {
+// untilQuote reads the rest of a JSON string that has no escapes, and leaves its closing quote unread.
+type untilQuote struct{ from *bufio.Reader }
+
+func (q untilQuote) Read(p []byte) (int, error) {
+	if _, err := q.from.Peek(1); err == io.EOF {
+		return 0, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return 0, err
+	}
+	next, _ := q.from.Peek(min(len(p), q.from.Buffered()))
+	inside, _, closed := bytes.Cut(next, []byte{'"'})
+	if closed && len(inside) == 0 {
+		return 0, io.EOF
+	}
+	return q.from.Read(p[:len(inside)])
+}
+
+func (s *server) nitroRead(w http.ResponseWriter, r *http.Request, call rpcCall, reply *rpcReply) error {
 	c := connectionOf(r.Context())
 	c.chargeTo(c.caller, reading)
 	if err := c.work(); err != nil {
@@ -166,36 +207,56 @@ func (s *server) nitroRead(r *http.Request, call rpcCall, answer func(result any
 	}
 	switch call.Method {
 	case "daprovider_getSupportedHeaderBytes":
-		return answer(map[string]hexBytes{"headerBytes": {pointerKind}})
+		return reply.send(w, map[string]hexBytes{"headerBytes": {pointerKind}})
 	case "daprovider_getMaxMessageSize":
-		return answer(map[string]int{"maxSize": chain.MaxBlobSize})
+		return reply.send(w, map[string]int{"maxSize": chain.MaxPayloadSize})
 	case "daprovider_recoverPayload":
-		return s.nitroRecover(r, call, true, false, answer)
+		return s.nitroRecover(w, r, call, true, false)
 	case "daprovider_collectPreimages":
-		return s.nitroRecover(r, call, false, true, answer)
+		return s.nitroRecover(w, r, call, false, true)
 	case "daprovider_recoverPayloadAndPreimages":
-		return s.nitroRecover(r, call, true, true, answer)
+		return s.nitroRecover(w, r, call, true, true)
 	}
 	return errUnknownMethod
 }
 
-func (s *server) nitroRecover(r *http.Request, call rpcCall, payload, preimages bool, answer func(result any) error) error {
+// nitroRecover writes its JSON by hand, so that it holds one blob of the batch at a time.
+func (s *server) nitroRecover(w http.ResponseWriter, r *http.Request, call rpcCall, payload, preimages bool) error {
 	message, err := call.bytesParam(2, 3)
 	if err != nil {
 		return err
 	}
 	certificate := message[min(nitroHeaderSize, len(message)):]
-	return s.followPointer(r, certificate, func(data []byte, _ chain.Hash, _ chain.Time) error {
-		result := map[string]any{}
-		if payload {
-			result["Payload"] = data
-		}
-		if preimages {
-			keccak := sha3.NewLegacyKeccak256()
-			keccak.Write(certificate)
-			key := "0x" + hex.EncodeToString(keccak.Sum(nil))
-			result["Preimages"] = map[int]map[string][]byte{nitroPreimageType: {key: data}}
-		}
-		return answer(result)
-	})
+	batch, err := s.followPointer(r, certificate)
+	if err != nil {
+		return err
+	}
+	id, _ := json.Marshal(call.ID) // It was decoded from JSON, or is absent and so null.
+	answer := &longAnswer{w: w, begin: func() { w.Header().Set("Content-Type", typeJSON) }}
+	// Nothing leaves the buffer before the first blob has been read, so an error until then is still a refusal.
+	out := bufio.NewWriterSize(answer, 8*maxReadCall+base64.StdEncoding.EncodedLen(min(batch.size, chain.MaxBlobSize)))
+	fmt.Fprintf(out, `{"jsonrpc":"2.0","id":%s,"result":{`, id)
+	member := func(before, after string) error {
+		fmt.Fprint(out, before, `"`)
+		encoder := base64.NewEncoder(base64.StdEncoding, out)
+		err := cmp.Or(s.copyTo(r.Context(), encoder, batch), encoder.Close())
+		fmt.Fprint(out, `"`, after)
+		return err
+	}
+	if payload {
+		err = member(`"Payload":`, "")
+	}
+	if payload && preimages {
+		fmt.Fprint(out, ",")
+	}
+	if preimages && err == nil {
+		keccak := sha3.NewLegacyKeccak256()
+		keccak.Write(certificate)
+		err = member(fmt.Sprintf(`"Preimages":{"%d":{"%#x":`, nitroPreimageType, keccak.Sum(nil)), "}}")
+	}
+	if err == nil {
+		fmt.Fprintln(out, "}}")
+		err = out.Flush()
+	}
+	return answer.end(err)
 }

@@ -21,8 +21,8 @@ var (
 
 	parameters = map[string]huma.Param{
 		"namespace":  {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[a-z0-9-]{1,32}$"}, Description: "Whose blobs, usually one rollup's"},
-		"commitment": {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "The SHA-256 of the blob"},
-		"pointer":    {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^0x0162[0-9a-f]{80}$"}, Description: "What put returned, in hex"},
+		"commitment": {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "The SHA-256 of the blob, or of the payload's manifest"},
+		"pointer":    {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^0x0162(70)?[0-9a-f]{80}$"}, Description: "What put returned, in hex"},
 		"height":     {Schema: numberSchema, Description: "Heights start at 1"},
 		"index":      {Schema: numberSchema, Description: "Indexes start at 0"},
 		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block"},

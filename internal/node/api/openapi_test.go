@@ -21,6 +21,7 @@ func TestOpenAPIMatchesTheAnswers(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()
 		commitment := must(node.Post(t.Context(), "a", []byte("x"))).Commitment.String()
+		payload := must(node.PostPayload(t.Context(), "a", []byte("x"))).Commitment.String()
 		var doc struct {
 			Components struct{ Schemas map[string]schema }
 			Paths      map[string]map[string]struct {
@@ -32,7 +33,7 @@ func TestOpenAPIMatchesTheAnswers(t *testing.T) {
 		}
 		must(0, json.Unmarshal(ask(node, "GET /openapi.json", nil).want(t, http.StatusOK).body, &doc))
 		fill := strings.NewReplacer("{namespace}", "a", "{height}", "1", "{index}", "0",
-			"{commitment}", commitment, "{pointer}", "0x01620000000000000001"+commitment)
+			"payloads/{commitment}", "payloads/"+payload, "{commitment}", commitment, "{pointer}", "0x01620000000000000001"+commitment)
 		for path, methods := range doc.Paths {
 			op, ok := methods["get"]
 			if slices.ContainsFunc(op.Parameters, func(p struct{ Schema any }) bool { return p.Schema == nil }) {

@@ -16,23 +16,14 @@ import (
 const partOverhead = 1 << 10
 
 func (s *server) postBlob(w http.ResponseWriter, r *http.Request) error {
-	receipt, err := s.postBody(w, r)
-	if err != nil {
-		return err
-	}
-	return writeJSON(w, receipt)
-}
-
-// postBody commits a request's body as one blob.
-func (s *server) postBody(w http.ResponseWriter, r *http.Request) (chain.Receipt, error) {
 	receipts, err := s.post(w, r, chain.MaxBlobSize, func(r *http.Request) ([]chain.Blob, error) {
 		blob, err := readBlob(r.Body, r.ContentLength)
 		return []chain.Blob{blob}, err
 	})
 	if err != nil {
-		return chain.Receipt{}, err
+		return err
 	}
-	return receipts[0], nil
+	return writeJSON(w, receipts[0])
 }
 
 func (s *server) postBatch(w http.ResponseWriter, r *http.Request) error {
@@ -43,49 +34,49 @@ func (s *server) postBatch(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, client.Batch{Receipts: receipts})
 }
 
-// post checks who is asking, and sets aside memory and a place in the sender's share, before it
-// reads the body. A slow upload loses its memory to another sender who holds less.
-func (s *server) post(w http.ResponseWriter, r *http.Request, limit int, read func(*http.Request) ([]chain.Blob, error)) ([]chain.Receipt, error) {
-	p, err := s.authorize(r)
-	if err != nil {
-		return nil, err
+// post commits the blobs of a request's body in one block.
+func (s *server) post(w http.ResponseWriter, r *http.Request, limit int, read func(*http.Request) ([]chain.Blob, error)) (receipts []chain.Receipt, err error) {
+	readAll := func(u *upload) ([]chain.Blob, error) {
+		if err := u.reserve(u.atMost); err != nil {
+			return nil, err
+		}
+		return read(u.request)
 	}
-	size := int64(limit)
-	if r.ContentLength > size {
-		return nil, tooLarge(limit)
-	} else if r.ContentLength >= 0 {
-		size = r.ContentLength
-	}
-	releaseShare, err := s.shares.open(p)
-	if err != nil {
-		return nil, err
-	}
-	defer releaseShare()
-	c := connectionOf(r.Context())
-	memory := s.limits.postBytes.Take(c.client(), int(size)+postOverhead, c.evict)
-	if memory == nil {
-		return nil, queueFull()
-	}
-	defer memory.Release()
-	c.rest()
-	bounded := *r // The server needs its own body back, to see how much is unread.
-	bounded.Body = http.MaxBytesReader(w, r.Body, int64(limit))
-	blobs, err := read(&bounded)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := s.authorize(r); err != nil { // The token may have been revoked during a slow upload.
-		return nil, err
-	}
-	if !memory.Pin() { // Closing the connection would no longer free the blobs.
-		return nil, queueFull()
-	}
-	return s.commit(p, blobs)
+	err = s.receive(w, r, limit, readAll, func(u *upload, blobs []chain.Blob) (err error) {
+		receipts, err = s.commitBatch(u, blobs)
+		return err
+	})
+	return receipts, err
 }
 
-// commit hands an admitted post to the chain. It waits even if the client
-// leaves, because the post stays in the queue and so must stay in the share.
-func (s *server) commit(p permit, blobs []chain.Blob) ([]chain.Receipt, error) {
+// receive admits a post, reads all of it, and only then passes its blobs to commit.
+// So nothing leaves the node of a body that is malformed, too long or cut short.
+func (s *server) receive(w http.ResponseWriter, r *http.Request, limit int, read func(*upload) ([]chain.Blob, error), commit func(*upload, []chain.Blob) error) error {
+	u, err := s.admit(w, r, limit)
+	if err != nil {
+		return err
+	}
+	defer u.release()
+	blobs, err := read(u)
+	if err != nil {
+		return err
+	}
+	if _, err := s.authorize(r); err != nil { // The token may have been revoked during a slow upload.
+		return err
+	}
+	return commit(u, blobs)
+}
+
+// commitBatch waits even if the client leaves, because the post stays in the queue and so must stay in memory.
+func (s *server) commitBatch(u *upload, blobs []chain.Blob) ([]chain.Receipt, error) {
+	if err := u.pin(); err != nil {
+		return nil, err
+	}
+	return s.commit(s.stopping, u.permit, blobs)
+}
+
+// commit hands blobs to the chain. If ctx ends first they stay in the queue, and in the sender's share.
+func (s *server) commit(ctx context.Context, p permit, blobs []chain.Blob) ([]chain.Receipt, error) {
 	if len(blobs) > p.share {
 		return nil, refuse(client.ErrTooLarge, "This token may have %d blobs waiting at a time. Send smaller batches.", p.share)
 	}
@@ -93,7 +84,7 @@ func (s *server) commit(p permit, blobs []chain.Blob) ([]chain.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.stopping, postTimeout)
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
 	receipts, err := s.Backend.Post(ctx, p.namespace, blobs)
 	release(err != nil && ctx.Err() != nil)
@@ -186,7 +177,7 @@ func unreadable(err error) error {
 }
 
 func tooLarge(limit int) error {
-	return refuse(client.ErrTooLarge, "The body may be at most %d bytes here, and a blob at most %d. Split the data.", limit, chain.MaxBlobSize)
+	return refuse(client.ErrTooLarge, "The body may be at most %d bytes here. A blob holds at most %d, and a payload at most %d.", limit, chain.MaxBlobSize, chain.MaxPayloadSize)
 }
 
 func queueFull() error {

@@ -33,16 +33,25 @@ func (s *server) getBlobAt(w http.ResponseWriter, r *http.Request) error {
 // rawSender answers with a blob's bytes, in a way that caches understand.
 func (s *server) rawSender(w http.ResponseWriter, r *http.Request) sender {
 	return func(data []byte, commitment chain.Hash, blockTime chain.Time) error {
-		tag := `"` + commitment.String() + `"`
-		w.Header().Set("ETag", tag)
-		s.cacheUntilExpiry(w, blockTime)
-		if r.Header.Get("If-None-Match") == tag {
+		s.describeBytes(w, commitment, blockTime)
+		if isCached(r, commitment) {
 			w.WriteHeader(http.StatusNotModified)
 			return nil
 		}
 		return write(w, typeBytes, data)
 	}
 }
+
+func (s *server) describeBytes(w http.ResponseWriter, commitment chain.Hash, blockTime chain.Time) {
+	w.Header().Set("ETag", entityTag(commitment))
+	s.cacheUntilExpiry(w, blockTime)
+}
+
+func isCached(r *http.Request, commitment chain.Hash) bool {
+	return r.Header.Get("If-None-Match") == entityTag(commitment)
+}
+
+func entityTag(commitment chain.Hash) string { return `"` + commitment.String() + `"` }
 
 func (s *server) getReceipt(w http.ResponseWriter, r *http.Request) error {
 	commitment, err := parseCommitment(r.PathValue("commitment"))

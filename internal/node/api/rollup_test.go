@@ -171,7 +171,7 @@ func TestNitroErrors(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()
 		for _, extra := range []int{1, 1 << 20} {
-			e := nitro(node, call("store", fmt.Sprintf("%#x", append(full(1), make([]byte, extra)...)), "0x0")).Error
+			e := nitro(node, call("store", fmt.Sprintf("%#x", make([]byte, chain.MaxPayloadSize+extra)), "0x0")).Error
 			if e == nil || !strings.Contains(e.Message, "message too large for current DA backend") {
 				t.Errorf("%d bytes too many: %+v", extra, e)
 			}

@@ -42,6 +42,10 @@ func (s *server) routes() []route {
 		id: "postBatch", summary: "Post up to a block's worth of blobs, to be committed together and in order",
 		takes: content{mediaType: typeForm}, returns: content{typeJSON, client.Batch{}}, refusals: posts,
 	}, {
+		pattern: "POST /v1/namespaces/{namespace}/payloads", serve: s.postPayload,
+		id: "postPayload", summary: "Post up to 8 MiB as one payload, and wait until all of it is committed",
+		takes: blob, returns: content{typeJSON, chain.PayloadReceipt{}}, refusals: posts,
+	}, {
 		pattern: "GET /v1/namespaces/{namespace}/blobs", serve: s.listBlobs,
 		id: "listBlobs", summary: "List a namespace's receipts in chain order",
 		query: []string{"from", "to"}, returns: content{typeJSON, client.Page{}}, refusals: heights,
@@ -53,6 +57,14 @@ func (s *server) routes() []route {
 		pattern: "GET /v1/blobs/{commitment}/receipt", serve: s.getReceipt,
 		id: "getReceipt", summary: "Get a blob's newest receipt, to settle a post that timed out",
 		returns: content{typeJSON, chain.Receipt{}}, refusals: blobs,
+	}, {
+		pattern: "GET /v1/payloads/{commitment}", serve: s.getPayload,
+		id: "getPayload", summary: "Read a payload by its manifest's commitment; a read that fails on the way is cut off short of its Content-Length",
+		returns: blob, refusals: blobs,
+	}, {
+		pattern: "GET /v1/payloads/{commitment}/receipt", serve: s.getPayloadReceipt,
+		id: "getPayloadReceipt", summary: "Get a payload's receipt, which says where to start verifying it",
+		returns: content{typeJSON, chain.PayloadReceipt{}}, refusals: blobs,
 	}, {
 		pattern: "GET /v1/blocks/latest", serve: s.getLatest,
 		id: "getLatest", summary: "Get the last committed block",
@@ -79,11 +91,11 @@ func (s *server) routes() []route {
 		returns: content{typeJSON, chain.Params{}},
 	}, {
 		pattern: "POST /altda/{namespace}/put", serve: s.altDAPut,
-		id: "altDAPut", summary: "OP Stack Alt-DA: post a blob and get its generic commitment",
+		id: "altDAPut", summary: "OP Stack Alt-DA: post a frame of up to 8 MiB and get its generic commitment",
 		takes: blob, returns: blob, refusals: posts,
 	}, {
 		pattern: "GET /altda/{namespace}/get/{pointer}", serve: s.altDAGet,
-		id: "altDAGet", summary: "OP Stack Alt-DA: read a blob by its generic commitment",
+		id: "altDAGet", summary: "OP Stack Alt-DA: read a frame by its generic commitment",
 		returns: blob, refusals: blobs,
 	}, {
 		pattern: "POST /nitro/{namespace}", serve: s.nitro,

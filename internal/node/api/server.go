@@ -4,8 +4,8 @@
 //
 // routes.go lists the routes, and both the router and the OpenAPI document are
 // built from that list. lookup.go holds the rules for what a node may claim to
-// know, post.go the one way in for blobs, and limits.go every bound and who
-// is charged for what. connection.go applies those bounds to one request.
+// know, post.go the one way in for blobs, payload.go what spans several, and
+// limits.go every bound and who is charged for what. connection.go applies those bounds to one request.
 package api
 
 import (

@@ -225,9 +225,9 @@ func (node *Node) add(blocks ...chain.Block) {
 type backend struct{ *Node }
 
 func (b backend) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
-	for {
+	for since := uint64(len(b.network.Blocks())); ; {
 		commit := b.NextCommit()
-		if receipts, err := b.offer(ns, blobs); err != nil || len(receipts) == len(blobs) {
+		if receipts, err := b.offer(ns, blobs, since); err != nil || len(receipts) == len(blobs) {
 			return receipts, err
 		}
 		select {
@@ -238,17 +238,19 @@ func (b backend) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blo
 	}
 }
 
-// offer queues the blobs that are new, and returns the receipts of those that are committed.
-func (b backend) offer(ns chain.Namespace, blobs []chain.Blob) (receipts []chain.Receipt, err error) {
+// offer queues the blobs that are new, and returns the receipts of those that are
+// committed: within the retry window, or since the height at which the post arrived.
+func (b backend) offer(ns chain.Namespace, blobs []chain.Blob, since uint64) (receipts []chain.Receipt, err error) {
 	n := b.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if b.refusal != nil || b.cutOff {
 		return nil, b.refusal
 	}
+	windowEnd := chain.TimeOf(time.Now()).Add(n.Retention.Duration - n.RetryWindow())
 	for _, blob := range blobs {
 		ref := blob.Ref(ns)
-		if receipt, ok := n.receipts[ref]; ok {
+		if receipt, ok := n.receipts[ref]; ok && (receipt.ExpiresAt > windowEnd || receipt.Height > since) {
 			receipts = append(receipts, receipt)
 		} else if !slices.ContainsFunc(n.queue, func(p post) bool { return p.ref == ref }) {
 			n.queue = append(n.queue, post{ref, blob})

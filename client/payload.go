@@ -1,0 +1,126 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// parallelPieces is how many pieces of one payload are read at once.
+const parallelPieces = 6
+
+// PostPayload is [Client.Post] for up to [chain.MaxPayloadSize] bytes. It cuts them
+// itself and posts the pieces as batches, so each batch is verified and can go to another node.
+//
+// After an error, post the same bytes again. The pieces that are committed keep their slots.
+func (c *Client) PostPayload(ctx context.Context, ns chain.Namespace, data []byte) (chain.PayloadReceipt, error) {
+	var pieces []chain.Blob
+	for piece, err := range chain.CutPayload(bytes.NewReader(data)) {
+		if errors.Is(err, chain.ErrPayloadTooLarge) {
+			return chain.PayloadReceipt{}, fmt.Errorf("%w: %w", ErrTooLarge, err)
+		} else if err != nil {
+			return chain.PayloadReceipt{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		pieces = append(pieces, piece)
+	}
+	send := func(ctx context.Context, batch []chain.Blob) ([]chain.Receipt, error) {
+		blobs := make([][]byte, len(batch))
+		for i, blob := range batch {
+			blobs[i] = blob.Bytes()
+		}
+		return c.PostBatch(ctx, ns, blobs...)
+	}
+	return Feeder{Genesis: c.genesis, Send: send}.Post(ctx, pieces)
+}
+
+// Payload is committed bytes that span blobs, and where they are.
+type Payload struct {
+	chain.PayloadReceipt
+	Data []byte `json:"data"`
+}
+
+// GetPayload returns a whole payload or an error. Its manifest and each
+// of its pieces are borne out by a certified block, and may come from different nodes.
+func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload, error) {
+	located, err := c.locatePayload(ctx, commitment)
+	if err != nil {
+		return Payload{}, err
+	}
+	data := make([]byte, located.receipt.Size)
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelPieces)
+	for i, piece := range located.pieces {
+		reads.Go(func() error {
+			blob, err := c.blob(ctx, piece)
+			copy(data[i*chain.MaxBlobSize:], blob.Data)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return Payload{}, err
+	}
+	return Payload{located.receipt, data}, nil
+}
+
+// PayloadReceipt returns where a payload was committed.
+func (c *Client) PayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
+	located, err := c.locatePayload(ctx, commitment)
+	return located.receipt, err
+}
+
+type locatedPayload struct {
+	receipt chain.PayloadReceipt
+	pieces  []chain.Receipt
+}
+
+func (c *Client) locatePayload(ctx context.Context, commitment chain.Hash) (locatedPayload, error) {
+	return ask(ctx, c, postTimeout, func(ctx context.Context, n Node) (locatedPayload, error) {
+		claimed, err := n.PayloadReceipt(ctx, commitment)
+		if err != nil {
+			return locatedPayload{}, err
+		}
+		located, err := c.confirmPayload(ctx, n, chain.BlobRef{Namespace: claimed.Namespace, Commitment: commitment}, claimed.Height)
+		if err != nil { // Having given a receipt, the node cannot then refuse, so this never counts as a refusal.
+			err = fmt.Errorf("cannot confirm the receipt: %v", err)
+		}
+		return located, err
+	})
+}
+
+// confirmPayload has a node prove that a true manifest was committed at a height.
+func (c *Client) confirmPayload(ctx context.Context, n Node, ref chain.BlobRef, height uint64) (locatedPayload, error) {
+	header := func(height uint64) (*chain.Header, error) {
+		block, err := c.blockFrom(ctx, n, height)
+		return block.Header(), err
+	}
+	h, err := header(height)
+	if err != nil {
+		return locatedPayload{}, err
+	}
+	index := slices.IndexFunc(h.Blobs, ref.Repeats)
+	if index < 0 {
+		return locatedPayload{}, fmt.Errorf("block %d does not have the manifest", height)
+	}
+	data, err := n.BlobAt(ctx, height, index)
+	if err != nil {
+		return locatedPayload{}, err
+	}
+	if chain.Sum(data) != ref.Commitment {
+		return locatedPayload{}, errors.New("the manifest does not match the commitment")
+	}
+	manifest, err := chain.DecodeManifest(data)
+	if err != nil {
+		return locatedPayload{}, err
+	}
+	pieces, err := c.genesis.LocatePieces(manifest, ref.Namespace, height, header)
+	if err != nil {
+		return locatedPayload{}, err
+	}
+	return locatedPayload{chain.NewPayloadReceipt(c.genesis.Receipt(h, index), pieces), pieces}, nil
+}

@@ -1,0 +1,92 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+func randomBytes(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
+}
+
+func TestAClientCutsAPayloadAsANodeDoesAndFinishesItElsewhere(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		first, second, data := n.Add(), n.Add(), randomBytes(3<<20+1)
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost && !strings.HasSuffix(r.URL.Path, "/batches") {
+				t.Errorf("posted to %s", r.URL)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, first, second)
+		time.AfterFunc(2*time.Second, func() { first.CutOff(client.Stalled) })
+		r := must(c.PostPayload(ctx, "a", data))
+		if byNode := must(second.PostPayload(ctx, "a", data)); byNode != r || len(must(second.List(ctx, "a", 0, 0)).Receipts) != 26 {
+			t.Errorf("the client got %+v and the node %+v, or a piece took two slots", r, byNode)
+		}
+		if got := must(c.GetPayload(ctx, r.Commitment)); got.PayloadReceipt != r || !bytes.Equal(got.Data, data) {
+			t.Errorf("read %d other bytes with %+v", len(got.Data), got.PayloadReceipt)
+		}
+	})
+}
+
+func TestAPayloadThatIsRefusedHalfWayIsPending(t *testing.T) {
+	for accepted, want := range map[int32]client.Code{0: client.ErrUnauthorized, 7: client.ErrPending} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			var posts atomic.Int32
+			c := connect(n, func(r *http.Request) (*http.Response, error) {
+				if r.Method == http.MethodPost && posts.Add(1) > accepted {
+					return refusing(client.ErrUnauthorized)(r)
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}, n.Add())
+			if _, err := c.PostPayload(ctx, "a", randomBytes(3<<20)); !errors.Is(err, want) || want == client.ErrPending && errors.Is(err, client.ErrUnauthorized) {
+				t.Errorf("after %d batches: %v", accepted, err)
+			}
+		})
+	}
+}
+
+func TestNoNodeCanPassOffAPayload(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		liar, honest, data := n.Add(), n.Add(), bytes.Repeat([]byte("frame."), 50_000)
+		r := must(honest.PostPayload(ctx, "a", data))
+		for _, lie := range [][2]string{{"frame", "fraud"}, {"barge/1/manifest", "barge/1/manifesT"}, {`"height":2`, `"height":1`}, {`"size":300000`, `"size":3`}} {
+			got := must(connect(n, rewriting(n, lie[0], lie[1]), liar, honest).GetPayload(ctx, r.Commitment))
+			if got.PayloadReceipt != r || !bytes.Equal(got.Data, data) {
+				t.Errorf("%s was believed", lie[1])
+			}
+		}
+
+		// The chain has these manifests, and a node vouches for them.
+		manifest := must(chain.DecodeManifest(must(honest.Blob(ctx, r.Commitment))))
+		copied := must(honest.Post(ctx, "b", manifest.Blob().Bytes()))
+		manifest.Size--
+		for _, forged := range []chain.Receipt{copied, must(honest.Post(ctx, "a", manifest.Blob().Bytes()))} {
+			c := connect(n, func(r *http.Request) (*http.Response, error) {
+				if strings.HasSuffix(r.URL.Path, "/receipt") {
+					return reply(r, http.StatusOK, fmt.Sprintf(`{"height":%d,"namespace":%q}`, forged.Height, forged.Namespace))
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}, liar)
+			brief, cancel := context.WithTimeout(ctx, time.Second)
+			if _, err := c.GetPayload(brief, forged.Commitment); err == nil || !strings.Contains(err.Error(), chain.ErrFalseManifest.Error()) {
+				t.Errorf("%+v: %v", forged, err)
+			}
+			cancel()
+		}
+	})
+}

@@ -1,0 +1,186 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+func (s *server) postPayload(w http.ResponseWriter, r *http.Request) error {
+	return s.receive(w, r, chain.MaxPayloadSize, (*upload).readBody, func(u *upload, pieces []chain.Blob) error {
+		receipt, err := s.commitPayload(u, pieces)
+		if err != nil {
+			return err
+		}
+		return writeJSON(w, receipt)
+	})
+}
+
+// commitPayload hands a payload to the chain a few pieces at a time. Unlike a blob it ends with its
+// connection. Its memory can so be taken back at any time, and a few payloads cannot keep everybody else out.
+func (s *server) commitPayload(u *upload, pieces []chain.Blob) (chain.PayloadReceipt, error) {
+	send := func(ctx context.Context, batch []chain.Blob) ([]chain.Receipt, error) {
+		return s.commit(ctx, u.permit, batch)
+	}
+	receipt, err := client.Feeder{Genesis: s.Genesis, Send: send, Share: u.share}.Post(u.request.Context(), pieces)
+	if _, refused := errors.AsType[*client.Problem](err); err != nil && !refused {
+		err = refuse(client.ErrUnavailable, "This node cannot finish the payload now. Post the same bytes again, here or to another node: "+
+			"the pieces that are committed keep their slots. (%v)", err)
+	}
+	return receipt, err
+}
+
+func (s *server) getPayload(w http.ResponseWriter, r *http.Request) error {
+	_, payload, err := s.findPayload(r)
+	if err != nil {
+		return err
+	}
+	return s.sendRaw(w, r, payload)
+}
+
+func (s *server) getPayloadReceipt(w http.ResponseWriter, r *http.Request) error {
+	receipt, _, err := s.findPayload(r)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, receipt)
+}
+
+// located is committed bytes that lie in one blob or in several.
+type located struct {
+	commitment chain.Hash
+	size       int
+	places     []store.Placement
+}
+
+func (l located) oldest() store.Placement {
+	return slices.MinFunc(l.places, func(a, b store.Placement) int { return cmp.Compare(a.Height, b.Height) })
+}
+
+// findPayload looks up the commitment of a request's path. Anybody can post a copy of a
+// manifest, so any copy may say which namespace it names, and only one in that namespace counts.
+func (s *server) findPayload(r *http.Request) (chain.PayloadReceipt, located, error) {
+	commitment, err := parseCommitment(r.PathValue("commitment"))
+	if err != nil {
+		return chain.PayloadReceipt{}, located{}, err
+	}
+	var m chain.Manifest
+	if err := s.withBlobOf(r.Context(), commitment, decodeInto(&m)); err != nil {
+		return chain.PayloadReceipt{}, located{}, err
+	}
+	place, err := s.newestBy(r.Context(), true, func() (store.Placement, bool, error) { return s.Store.NewestIn(m.Namespace, commitment) })
+	if errors.Is(err, client.ErrNotFound) {
+		err = refuse(client.ErrNotFound, "There is no such payload: its manifest counts only in the namespace %s, and has been posted only to others.", m.Namespace)
+	}
+	if err != nil {
+		return chain.PayloadReceipt{}, located{}, err
+	}
+	header, err := s.Store.Header(place.Height)
+	if err != nil {
+		return chain.PayloadReceipt{}, located{}, err
+	}
+	return s.locatePayload(m, s.Genesis.Receipt(header, place.Index))
+}
+
+func decodeInto(m *chain.Manifest) sender {
+	return func(data []byte, _ chain.Hash, _ chain.Time) (err error) {
+		if *m, err = chain.DecodeManifest(data); err != nil {
+			return refuse(client.ErrNotFound, "There is no such payload, and never will be: the blob with that commitment is not a manifest.")
+		}
+		return nil
+	}
+}
+
+// locatePayload finds the pieces of a committed manifest, if all of them are inside the window.
+func (s *server) locatePayload(m chain.Manifest, at chain.Receipt) (chain.PayloadReceipt, located, error) {
+	times := map[uint64]chain.Time{}
+	pieces, err := s.Genesis.LocatePieces(m, at.Namespace, at.Height, func(height uint64) (*chain.Header, error) {
+		h, err := s.Store.Header(height)
+		if err == nil {
+			times[height] = h.Time
+		}
+		return h, err
+	})
+	if errors.Is(err, chain.ErrFalseManifest) {
+		err = refuse(client.ErrNotFound, "There is no such payload, and never will be, because %v.", err)
+	}
+	if err != nil {
+		return chain.PayloadReceipt{}, located{}, err
+	}
+	payload := located{commitment: at.Commitment, size: m.Size}
+	for _, piece := range pieces {
+		payload.places = append(payload.places, store.Placement{Height: piece.Height, Index: piece.Index, Time: times[piece.Height]})
+	}
+	return chain.NewPayloadReceipt(at, pieces), payload, s.requireKept(payload.oldest())
+}
+
+// sendRaw answers with the bytes themselves.
+func (s *server) sendRaw(w http.ResponseWriter, r *http.Request, l located) error {
+	if len(l.places) == 1 {
+		return s.withBlob(r.Context(), l.places[0], func(data []byte, _ chain.Hash, blockTime chain.Time) error {
+			return s.rawSender(w, r)(data, l.commitment, blockTime)
+		})
+	}
+	if isCached(r, l.commitment) {
+		return s.rawSender(w, r)(nil, l.commitment, l.oldest().Time)
+	}
+	out := &longAnswer{w: w, begin: func() {
+		s.describeBytes(w, l.commitment, l.oldest().Time)
+		w.Header().Set("Content-Type", typeBytes)
+		w.Header().Set("Content-Length", strconv.Itoa(l.size))
+	}}
+	return out.end(s.copyTo(r.Context(), out, l))
+}
+
+// copyTo writes the bytes one blob at a time. Each blob is a read of its own, which waits for its turn.
+func (s *server) copyTo(ctx context.Context, out io.Writer, l located) error {
+	for i, place := range l.places {
+		if i > 0 {
+			if err := connectionOf(ctx).work(); err != nil {
+				return err
+			}
+		}
+		err := s.withBlob(ctx, place, func(data []byte, _ chain.Hash, _ chain.Time) error {
+			_, err := out.Write(data)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// longAnswer is an answer with status 200 that is sent while it is being made.
+type longAnswer struct {
+	w     http.ResponseWriter
+	begin func() // sets the headers
+	begun bool
+}
+
+func (a *longAnswer) Write(p []byte) (int, error) {
+	if !a.begun {
+		a.begun = true
+		a.begin()
+	}
+	_ = http.NewResponseController(a.w).SetWriteDeadline(time.Now().Add(sendTimeout))
+	return a.w.Write(p)
+}
+
+// end returns an error that can still be sent as a refusal. Once the answer has begun it
+// hangs up instead, so that no client can take a part of the bytes for all of them.
+func (a *longAnswer) end(err error) error {
+	if err != nil && a.begun {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}

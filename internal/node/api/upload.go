@@ -1,0 +1,102 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/fair"
+)
+
+// upload is a post that has been admitted, and what it holds of the sender's share and of the node's memory.
+type upload struct {
+	permit
+	request *http.Request // with a body that ends at the limit
+	atMost  int           // the body's length, or the limit if that is unknown
+
+	conn         *connection
+	memory       []*fair.Claim
+	releaseShare func()
+}
+
+// admit checks who is asking, and sets aside a place in the sender's share, before any of the body is read.
+func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*upload, error) {
+	p, err := s.authorize(r)
+	if err != nil {
+		return nil, err
+	}
+	bounded := *r // The server needs its own body back, to see how much is unread.
+	bounded.Body = http.MaxBytesReader(w, r.Body, int64(limit))
+	u := &upload{permit: p, request: &bounded, atMost: limit, conn: connectionOf(r.Context())}
+	if r.ContentLength <= withFraming(limit) { // A body that is a little too long is read too, so that its sender sees the refusal.
+		u.conn.allowBody(limit)
+	}
+	if r.ContentLength > int64(limit) {
+		return nil, tooLarge(limit)
+	} else if r.ContentLength >= 0 {
+		u.atMost = int(r.ContentLength)
+	}
+	u.releaseShare, err = s.shares.open(p)
+	return u, err
+}
+
+// reserve sets aside memory for bytes that are about to be read. The upload loses
+// all its memory, with its connection, to another sender who holds less.
+func (u *upload) reserve(bytes int) error {
+	if len(u.memory) == 0 {
+		bytes += postOverhead
+	}
+	claim := u.conn.limits.postBytes.Take(u.conn.client(), bytes, u.conn.evict)
+	if claim == nil {
+		return queueFull()
+	}
+	u.memory = append(u.memory, claim)
+	u.conn.rest()
+	return nil
+}
+
+// pin is for when closing the connection would no longer free the blobs.
+func (u *upload) pin() error {
+	for _, claim := range u.memory {
+		if !claim.Pin() {
+			return queueFull()
+		}
+	}
+	return nil
+}
+
+func (u *upload) release() {
+	for _, claim := range u.memory {
+		claim.Release()
+	}
+	u.releaseShare()
+}
+
+// readPieces cuts at most so many bytes into the pieces of a payload. It reserves
+// memory for one piece at a time, so announcing a long body takes nothing from anybody.
+func (u *upload) readPieces(body io.Reader, atMost int) (pieces []chain.Blob, err error) {
+	if err := u.reserve(min(atMost, chain.MaxBlobSize)); err != nil {
+		return nil, err
+	}
+	for piece, err := range chain.CutPayload(body) {
+		switch {
+		case errors.Is(err, chain.ErrEmptyPayload):
+			return nil, refuse(client.ErrInvalid, "Send some data: %v.", err)
+		case errors.Is(err, chain.ErrPayloadTooLarge):
+			return nil, refuse(client.ErrTooLarge, "Split the data: %v.", err)
+		case err != nil:
+			return nil, unreadable(err)
+		}
+		pieces, atMost = append(pieces, piece), atMost-piece.Size()
+		if piece.Size() == chain.MaxBlobSize && atMost > 0 {
+			if err := u.reserve(min(atMost, chain.MaxBlobSize)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return pieces, nil
+}
+
+func (u *upload) readBody() ([]chain.Blob, error) { return u.readPieces(u.request.Body, u.atMost) }
