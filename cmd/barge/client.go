@@ -167,6 +167,11 @@ func (f *clientFlags) printReceipt(cmd *cobra.Command, r chain.Receipt) error {
 	return f.printLine(cmd, r, describeReceipt(r))
 }
 
+func (f *clientFlags) printPayloadReceipt(cmd *cobra.Command, r chain.PayloadReceipt) error {
+	return f.printLine(cmd, r, fmt.Sprintf("%s  a payload at %d in %s, %d bytes, kept until %s",
+		r.Commitment, r.Height, r.Namespace, r.Size, r.ExpiresAt.Std().Format(time.RFC3339)))
+}
+
 func describeReceipt(r chain.Receipt) string {
 	return fmt.Sprintf("%s  at %d/%d in %s, %d bytes, kept until %s",
 		r.Commitment, r.Height, r.Index, r.Namespace, r.Size, r.ExpiresAt.Std().Format(time.RFC3339))

@@ -15,68 +15,108 @@ import (
 
 func init() { register(getCommand) }
 
+type getFlags struct {
+	clientFlags
+	output                         string
+	receiptOnly, asBlob, asPayload bool
+}
+
 func getCommand() *cobra.Command {
-	var flags clientFlags
-	var output string
-	var receiptOnly bool
+	var f getFlags
 	cmd := &cobra.Command{
 		Use:     "get COMMITMENT | HEIGHT/INDEX",
 		GroupID: groupClient,
-		Short:   "Read a blob, checked against its commitment",
-		Long: `Get writes a blob's bytes to standard output. With --json it prints the blob's
-receipt, with the bytes in base64 as "data".` + clientExitHelp,
+		Short:   "Read a blob or a payload, checked against its commitment",
+		Long: `Get writes the bytes of a blob or a payload to standard output, all or none of
+them. With --json it prints their receipt, with the bytes in base64 as "data".
+
+A place always names a blob. A commitment names a payload if it is a manifest's,
+and otherwise a blob. A script that is given commitments by others should say
+which it expects, with --blob or --payload.` + clientExitHelp,
 		Example: `  barge get 5891b5b522d5df086d0ff0b110fbd9d21bb4fc7163af34d08286a2e846f6be03
   barge get 42/0 --output frame.bin
   barge get --receipt $(sha256sum < frame.bin | cut -c1-64)   # did that post land?`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			fetch, err := parseBlobName(args[0], receiptOnly || flags.json)
-			if err != nil {
-				return err
+			if commitment, err := chain.ParseHash(args[0]); err == nil {
+				return f.run(cmd, func(ctx context.Context, c *client.Client) error { return f.get(ctx, cmd, c, commitment) })
 			}
-			return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
-				blob, err := fetch(ctx, c)
-				switch {
-				case err != nil:
-				case receiptOnly:
-					err = flags.printReceipt(cmd, blob.Receipt)
-				case flags.json:
-					err = flags.printLine(cmd, blob, "")
-				case output != "":
-					err = os.WriteFile(output, blob.Data, 0o644)
-				default:
-					_, err = cmd.OutOrStdout().Write(blob.Data)
+			before, after, _ := strings.Cut(args[0], "/")
+			height, errHeight := strconv.ParseUint(before, 10, 63)
+			index, errIndex := strconv.Atoi(after)
+			if errHeight != nil || errIndex != nil {
+				return usageErrorf("%q is neither a commitment of 64 hex digits nor a place such as 42/0", args[0])
+			} else if f.asPayload {
+				return usageErrorf("name a payload by its commitment, not by a place")
+			}
+			return f.run(cmd, func(ctx context.Context, c *client.Client) error {
+				blob, err := c.GetAt(ctx, height, index)
+				if err != nil {
+					return err
 				}
-				return err
+				return f.printBlob(cmd, blob)
 			})
 		},
 	}
-	flags.add(cmd)
-	flags.addTimeout(cmd, 30*time.Second)
-	cmd.Flags().StringVarP(&output, "output", "o", "", "write the bytes to this `file`")
-	cmd.Flags().BoolVar(&receiptOnly, "receipt", false, "print the newest receipt instead of the bytes")
+	f.add(cmd)
+	f.addTimeout(cmd, 30*time.Second)
+	cmd.Flags().StringVarP(&f.output, "output", "o", "", "write the bytes to this `file`")
+	cmd.Flags().BoolVar(&f.receiptOnly, "receipt", false, "print the newest receipt instead of the bytes")
+	cmd.Flags().BoolVar(&f.asBlob, "blob", false, "read the blob with that commitment, even if it is a manifest")
+	cmd.Flags().BoolVar(&f.asPayload, "payload", false, "read a payload, and fail if the commitment is not one's")
 	cmd.MarkFlagsMutuallyExclusive("output", "receipt")
 	cmd.MarkFlagsMutuallyExclusive("output", "json")
+	cmd.MarkFlagsMutuallyExclusive("blob", "payload")
 	return cmd
 }
 
-type blobFetcher func(context.Context, *client.Client) (client.Blob, error)
+// get asks for a blob's receipt only if it must, since that takes a block or two.
+func (f *getFlags) get(ctx context.Context, cmd *cobra.Command, c *client.Client, commitment chain.Hash) (err error) {
+	var blob client.Blob
+	if blob.Data, err = c.Get(ctx, commitment); err != nil {
+		return err
+	}
+	if _, err := chain.DecodeManifest(blob.Data); f.asPayload || err == nil && !f.asBlob {
+		return f.getPayload(ctx, cmd, c, commitment)
+	}
+	if f.receiptOnly || f.json {
+		if blob.Receipt, err = c.Receipt(ctx, commitment); err != nil {
+			return err
+		}
+	}
+	return f.printBlob(cmd, blob)
+}
 
-// parseBlobName asks for a commitment's receipt only if it must, since that takes a block or two.
-func parseBlobName(name string, withReceipt bool) (blobFetcher, error) {
-	if commitment, err := chain.ParseHash(name); err == nil {
-		return func(ctx context.Context, c *client.Client) (blob client.Blob, err error) {
-			if blob.Data, err = c.Get(ctx, commitment); err == nil && withReceipt {
-				blob.Receipt, err = c.Receipt(ctx, commitment)
-			}
-			return blob, err
-		}, nil
+func (f *getFlags) getPayload(ctx context.Context, cmd *cobra.Command, c *client.Client, commitment chain.Hash) error {
+	if f.receiptOnly {
+		receipt, err := c.PayloadReceipt(ctx, commitment)
+		if err != nil {
+			return err
+		}
+		return f.printPayloadReceipt(cmd, receipt)
 	}
-	before, after, _ := strings.Cut(name, "/")
-	height, errHeight := strconv.ParseUint(before, 10, 63)
-	index, errIndex := strconv.Atoi(after)
-	if errHeight != nil || errIndex != nil {
-		return nil, usageErrorf("%q is neither a commitment of 64 hex digits nor a place such as 42/0", name)
+	payload, err := c.GetPayload(ctx, commitment)
+	if err != nil {
+		return err
 	}
-	return func(ctx context.Context, c *client.Client) (client.Blob, error) { return c.GetAt(ctx, height, index) }, nil
+	return f.printBytes(cmd, payload, payload.Data)
+}
+
+func (f *getFlags) printBlob(cmd *cobra.Command, blob client.Blob) error {
+	if f.receiptOnly {
+		return f.printReceipt(cmd, blob.Receipt)
+	}
+	return f.printBytes(cmd, blob, blob.Data)
+}
+
+func (f *getFlags) printBytes(cmd *cobra.Command, withReceipt any, data []byte) (err error) {
+	switch {
+	case f.json:
+		err = f.printLine(cmd, withReceipt, "")
+	case f.output != "":
+		err = os.WriteFile(f.output, data, 0o644)
+	default:
+		_, err = cmd.OutOrStdout().Write(data)
+	}
+	return err
 }

@@ -19,10 +19,11 @@ func postCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "post NAMESPACE [FILE...]",
 		GroupID: groupClient,
-		Short:   "Post blobs and wait until they are saved",
+		Short:   "Post blobs or a payload, and wait until they are saved",
 		Long: `Post sends each file, or standard input, as a blob, and prints its receipt once a
-quorum has committed it. Several files share one block, in order. Posting the
-same bytes again is safe: within the retry window it gives the same receipt.
+quorum has committed it. Several files share one block, in order. A single input
+of more than 128 KiB, and up to 8 MiB, is sent as a payload. Posting the same
+bytes again is safe: within the retry window it gives the same receipt.
 After exit code 5 the post may still be committed; after 2 or 6 it will not be.` + clientExitHelp,
 		Example: `  echo hello | barge post demo
   barge post my-rollup frame-1.bin frame-2.bin --json
@@ -39,6 +40,13 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 				return err
 			}
 			return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+				if len(blobs) == 1 && len(blobs[0]) > chain.MaxBlobSize {
+					receipt, err := c.PostPayload(ctx, namespace, blobs[0])
+					if err != nil {
+						return err
+					}
+					return flags.printPayloadReceipt(cmd, receipt)
+				}
 				receipts, err := c.PostBatch(ctx, namespace, blobs...)
 				for i := 0; err == nil && i < len(receipts); i++ {
 					err = flags.printReceipt(cmd, receipts[i])
@@ -67,7 +75,7 @@ func readBlobs(stdin io.Reader, paths []string) ([][]byte, error) {
 	return blobs, nil
 }
 
-// readBlob stops one byte past the limit, which is enough to have the blob refused.
+// readBlob stops one byte past the limit, which is enough to have the input refused.
 func readBlob(in io.Reader, path string) ([]byte, error) {
 	if path != "-" {
 		file, err := os.Open(path)
@@ -77,5 +85,5 @@ func readBlob(in io.Reader, path string) ([]byte, error) {
 		defer file.Close()
 		in = file
 	}
-	return io.ReadAll(io.LimitReader(in, chain.MaxBlobSize+1))
+	return io.ReadAll(io.LimitReader(in, chain.MaxPayloadSize+1))
 }
