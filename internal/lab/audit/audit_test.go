@@ -43,6 +43,7 @@ func newStory() *story {
 		s.lookup(OK, s.Receipt(s.headers[15], 0)),
 		Listing{Node: "v000", Namespace: "ns", From: 15, Through: 15, Receipts: []chain.Receipt{s.Receipt(s.headers[15], 0), s.Receipt(s.headers[15], 1)}},
 		s.refusal(blob(98, 0), true),
+		s.payload(16, 14, 15), s.readPayload(17, 16, OK, "whole"),
 		Healed{At: s.at(5), Deadline: s.at(10), Until: s.at(30), Nodes: names},
 	)
 	return s

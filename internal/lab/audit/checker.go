@@ -38,6 +38,7 @@ type Checker struct {
 	healings    []timed[Healed]
 	sealed      map[chain.Hash]chain.Time
 	corrections []moment
+	payloadRecord
 }
 
 // New returns a Checker for one chain.
@@ -72,6 +73,7 @@ func (c *Checker) Report() Report {
 	j.reading()
 	j.lookingUp()
 	j.listing()
+	j.payloads()
 	j.progress()
 	j.realWindows()
 	j.resumption()

@@ -13,7 +13,7 @@ var kinds = map[string]func(json.RawMessage) (Observation, error){
 	"Range": decode[Range], "Block": decode[Block], "Signed": decode[Signed],
 	"Recalled": decode[Recalled], "Post": decode[Post], "Read": decode[Read],
 	"Lookup": decode[Lookup], "Listing": decode[Listing], "BlockRead": decode[BlockRead],
-	"Healed": decode[Healed],
+	"PayloadPost": decode[PayloadPost], "PayloadRead": decode[PayloadRead], "Healed": decode[Healed],
 }
 
 func decode[T Observation](data json.RawMessage) (Observation, error) {

@@ -146,6 +146,28 @@ type BlockRead struct {
 	Got          chain.Hash `json:",omitzero"` // the hash of the header that came back
 }
 
+// PayloadPost is a payload sent to a node, and its answer. The observer cuts it into Pieces by itself.
+type PayloadPost struct {
+	Began, Ended time.Time
+	Node         string
+	Pieces       []chain.BlobRef
+	Sum          chain.Hash // of the whole payload
+	Answer       Answer
+	Receipt      chain.PayloadReceipt `json:",omitzero"`
+	Once         bool                 `json:",omitempty"` // as in a [Post]
+}
+
+// PayloadRead is a request for a payload, and its answer. One that is cut off is [Silent].
+type PayloadRead struct {
+	Began, Ended time.Time
+	Node         string
+	Commitment   chain.Hash
+	Answer       Answer
+	Got          chain.Hash `json:",omitzero"` // the hash of the bytes that came back
+	// Forged says that the observer made the manifest, and made it false.
+	Forged bool `json:",omitempty"`
+}
+
 // Healed says that from At on, Nodes run free of faults and hold a quorum. By
 // Deadline each must have committed new blocks. From then to Until, if that is
 // set, each must answer every post and read, on a retry if not at once.

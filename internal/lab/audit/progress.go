@@ -67,6 +67,11 @@ func (j *judge) requests() map[string][]request {
 		failure := func() string { return "never answered for blob " + r.what.subject() }
 		all[r.what.Node] = append(all[r.what.Node], request{&r.span, r.what.Answer, failure})
 	}
+	for i := range j.payloadReads {
+		r := &j.payloadReads[i]
+		failure := func() string { return "never answered for payload " + r.what.Commitment.String() }
+		all[r.what.Node] = append(all[r.what.Node], request{&r.span, r.what.Answer, failure})
+	}
 	return all
 }
 

@@ -22,6 +22,7 @@ const (
 	SingleSlot
 	Batches
 	FinalRefusals
+	Payloads
 	Progress
 	promises
 )
@@ -39,6 +40,7 @@ func (p Promise) String() string {
 		SingleSlot:      "no second slot in the retry window",
 		Batches:         "a batch shares one block, in order",
 		FinalRefusals:   "a refused post is never committed",
+		Payloads:        "a payload is whole or not at all",
 		Progress:        "progress once faults heal",
 	}[p]
 }

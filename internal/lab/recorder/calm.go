@@ -92,6 +92,9 @@ func (r *Recorder) sweep(ctx context.Context, n *node, saved []chain.Receipt) {
 	if !insist(ctx, func() audit.Answer { return r.post(ctx, n, "audit", last).Answer }) {
 		return
 	}
+	if last := r.lastPayload.Load(); last != nil && !insist(ctx, func() audit.Answer { return r.readPayload(ctx, n, audit.PayloadRead{Commitment: *last}) }) {
+		return
+	}
 	for _, receipt := range saved {
 		if !insist(ctx, func() audit.Answer { return r.read(ctx, n, audit.Read{Height: receipt.Height, Index: receipt.Index}) }) {
 			return

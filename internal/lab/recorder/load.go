@@ -18,6 +18,7 @@ const (
 	readStream
 	eventStream
 	floodStream
+	payloadStream
 )
 
 const (
@@ -97,6 +98,12 @@ func (r *Recorder) sendFloods(ctx context.Context) {
 		if n != nil && due.After(joined) {
 			blobs := []chain.Blob{r.note(fmt.Sprint("flood ", i))}
 			r.load.run(func(ctx context.Context) { r.send(ctx, n, traffic.FloodNamespace, blobs, audit.Post{Once: true}) })
+			if int(within) == size/2 { // The queue is filling, so it may take one piece and refuse the other.
+				data := append(r.fullPiece(fmt.Sprint("flood ", i)), r.note(fmt.Sprint("flood's end ", i)).Bytes()...)
+				r.load.run(func(ctx context.Context) {
+					r.postPayload(ctx, n, traffic.FloodNamespace, data, audit.PayloadPost{Once: true})
+				})
+			}
 		}
 	}
 }

@@ -42,6 +42,8 @@ type Recorder struct {
 	mu    sync.Mutex
 	saved []chain.Receipt // in the order of their answers
 
+	lastPayload atomic.Pointer[chain.Hash] // the commitment that was last saved, if any
+
 	load, watchers *crew
 }
 
@@ -92,6 +94,7 @@ func Start(cfg Config) *Recorder {
 	}
 	r.load.run(r.sendPosts)
 	r.load.run(r.sendFloods)
+	r.load.run(r.sendPayloads)
 	r.load.run(r.sendReads)
 	r.load.run(r.subscribe)
 	return r

@@ -22,6 +22,8 @@ type clients struct {
 	shunned *node // gets no posts but a script's
 	posts   []*post
 	waiting []*request
+
+	manifests []manifest
 }
 
 // post is blobs that a client keeps sending until it has their receipts.
@@ -29,6 +31,7 @@ type post struct {
 	namespace chain.Namespace
 	blobs     []chain.Blob
 	saved     bool
+	then      func(*process, chain.Receipt) // if not nil, is given the first receipt that arrives
 }
 
 // request is a post that a process has taken on, and so must answer.
@@ -42,6 +45,9 @@ func newClients(w *world) *clients { return &clients{world: w, dice: newDice(w.s
 
 func (c *clients) start() {
 	w := c.world
+	if w.payloads {
+		c.startPayloads()
+	}
 	w.every(c.dice, time.Duration(float64(w.interval)/w.load/float64(w.maxBlobs)), func() bool {
 		if !c.quiet {
 			p := c.compose()
@@ -128,6 +134,9 @@ func (c *clients) answered(r *request, receipts []chain.Receipt, err error) {
 		w.note("post refused", "by %s: %v", r.entry.node, err)
 		c.retry(r.post)
 		return
+	}
+	if r.then != nil && !r.saved {
+		w.after(0, func() { r.then(r.entry, receipts[0]) })
 	}
 	r.saved = true
 	w.note("post saved", "at %s, %s first", r.entry.node, short(r.blobs[0].Commitment()))

@@ -33,6 +33,7 @@ type scenario struct {
 
 	load     float64 // posts for each slot in a block
 	blobSize int     // at most
+	payloads bool    // are posted too
 
 	stormLength time.Duration
 	faultGap    time.Duration
@@ -111,6 +112,7 @@ func draw(seed uint64) scenario {
 	if seed%25 == 10 && validators < 8 {
 		s.dwellOnClocks(d)
 	}
+	s.payloads = seed%25 == 17 || seed%25 == 22
 	return s
 }
 

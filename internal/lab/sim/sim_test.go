@@ -105,7 +105,7 @@ func hardPaths() []string {
 	kinds := []string{
 		"split locks", "lock given up", "locked blob after a restart", "committed in a later round than built",
 		"sync at the pruning edge", "sync of a pruned block", "post refused", "ban", "lost a lone commit",
-		"block from the future", "block time set back",
+		"block from the future", "block time set back", "payload read", "false manifest",
 		"index lost alone", "index lost in a power cut", "index lost with part of the catalog",
 		"crash in " + indexDir, "crash in " + segmentDir, "crash in " + path.Dir(logPath),
 	}

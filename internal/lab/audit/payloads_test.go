@@ -1,0 +1,85 @@
+package audit_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	. "github.com/barge-chain/barge/internal/lab/audit"
+)
+
+// payload takes the first blobs of some heights for the pieces, and the second blob of a height for the manifest.
+func (s *story) payload(manifest int, heights ...int) PayloadPost {
+	p := PayloadPost{Began: s.at(1), Ended: s.at(float64(manifest) + 0.2), Node: "v000", Sum: chain.Sum([]byte("whole")), Answer: OK}
+	var pieces []chain.Receipt
+	for _, height := range heights {
+		r := s.Receipt(s.headers[height], 0)
+		pieces, p.Pieces = append(pieces, r), append(p.Pieces, r.BlobRef)
+	}
+	p.Receipt = chain.NewPayloadReceipt(s.Receipt(s.headers[manifest], 1), pieces)
+	return p
+}
+
+func (s *story) readPayload(second float64, manifest int, answer Answer, got string) PayloadRead {
+	return PayloadRead{Began: s.at(second), Ended: s.at(second), Node: "v001", Commitment: blob(manifest, 1).Commitment(), Answer: answer, Got: chain.Sum([]byte(got))}
+}
+
+// The story's own payload has its pieces in blocks 14 and 15, and its manifest in 16.
+func TestEachFalseAnswerAboutAPayloadIsCaught(t *testing.T) {
+	altered := func(change func(*PayloadPost)) func(*story) {
+		return func(s *story) {
+			p := s.payload(13, 11, 12)
+			change(&p)
+			s.add(p)
+		}
+	}
+	for name, twist := range map[string]func(*story){
+		"a part of the bytes":                func(s *story) { s.add(s.readPayload(17, 16, OK, "who")) },
+		"404 after the receipt":              func(s *story) { s.add(s.readPayload(17, 16, NotFound, "")) },
+		"an unclear answer":                  func(s *story) { s.add(s.readPayload(17, 16, Unclear, "")) },
+		"expired too soon":                   func(s *story) { s.add(s.readPayload(20.5, 16, Expired, "")) },
+		"served after its oldest piece":      func(s *story) { s.add(s.payload(12, 11, 5), s.readPayload(20.5, 12, OK, "whole")) },
+		"another commitment for a retry":     func(s *story) { s.add(s.payload(17, 14, 15)) },
+		"a piece after the manifest":         func(s *story) { s.add(s.payload(13, 12, 14)) },
+		"a piece that was never committed":   altered(func(p *PayloadPost) { p.Pieces[1].Commitment[0]++ }),
+		"a manifest in another block":        altered(func(p *PayloadPost) { p.Receipt.Height-- }),
+		"a receipt for another namespace":    altered(func(p *PayloadPost) { p.Receipt.Namespace = "other" }),
+		"a receipt for another size":         altered(func(p *PayloadPost) { p.Receipt.Size++ }),
+		"the window of the newest piece":     altered(func(p *PayloadPost) { p.Receipt.ExpiresAt += 1000 }),
+		"a receipt before the commit":        altered(func(p *PayloadPost) { p.Ended = p.Began }),
+		"an unclear answer to a proper post": altered(func(p *PayloadPost) { p.Answer = Unclear }),
+		"a false manifest is served": func(s *story) {
+			r := s.readPayload(19, 18, OK, "whole")
+			r.Forged = true
+			s.add(r)
+		},
+	} {
+		s := newStory()
+		twist(s)
+		wantOnlyBroken(t, name, s.report(), Payloads)
+	}
+
+	s := newStory()
+	altered(func(p *PayloadPost) { p.Answer, p.Once = Refused, true })(s)
+	wantOnlyBroken(t, "refused after a piece had left", s.report(), FinalRefusals)
+	s = newStory()
+	s.add(s.readPayload(17, 18, Silent, ""))
+	wantOnlyBroken(t, "never served to its end", s.report(), Progress)
+}
+
+func wantOnlyBroken(t *testing.T, name string, r Report, broken Promise) {
+	t.Helper()
+	others := slices.Delete(slices.Clone(r.Verdicts[:]), int(broken), int(broken)+1)
+	if r.Verdicts[broken].Breaches == 0 || slices.ContainsFunc(others, func(v Verdict) bool { return v.Breaches > 0 }) {
+		t.Errorf("%s: want only %q broken:\n%s", name, broken, r)
+	}
+}
+
+func TestWhatIsAllowedOfAPayloadPasses(t *testing.T) {
+	s := newStory()
+	s.add(s.payload(16, 14, 15), s.readPayload(13, 16, NotFound, ""))
+	s.add(s.payload(12, 11, 5), s.readPayload(13, 12, OK, "whole"), s.readPayload(20.5, 12, Expired, ""))
+	if r := s.report(); !r.Passed() {
+		t.Error(r)
+	}
+}

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// The simulator has no HTTP, so its clients do what the API would: they post a
+// payload's pieces and then its manifest, and put it together from a node's store.
+
+const payloadNamespace = "payloads"
+
+// manifest is one that was committed.
+type manifest struct {
+	chain.Receipt
+	forged bool
+}
+
+func (c *clients) startPayloads() {
+	w := c.world
+	w.every(c.dice, 6*w.interval, func() bool {
+		if !c.quiet {
+			c.postPayload()
+		}
+		return !c.quiet
+	})
+	w.every(c.dice, w.interval, func() bool {
+		if running := w.running(); len(running) > 0 && len(c.manifests) > 0 {
+			p, m := oneOf(c.dice, running...).process, oneOf(c.dice, c.manifests...)
+			p.do(func() { c.readPayload(p, m) })
+		}
+		return true
+	})
+}
+
+// postPayload makes one of several pieces only if the links are fast enough for full blobs.
+func (c *clients) postPayload() {
+	w, began := c.world, c.world.clock()
+	pieces := []chain.Blob{chaintest.Blob(c.bytes(1 + c.IntN(w.blobSize)))}
+	for w.blobSize == chain.MaxBlobSize && len(pieces) < 3 {
+		pieces = slices.Insert(pieces, 0, chaintest.Blob(c.bytes(chain.MaxBlobSize)))
+	}
+	var data []byte
+	receipts, missing := make([]chain.Receipt, len(pieces)), len(pieces)
+	for i, piece := range pieces {
+		data = append(data, piece.Bytes()...)
+		c.postThen(piece, func(_ *process, r chain.Receipt) {
+			if receipts[i], missing = r, missing-1; missing > 0 || c.quiet {
+				return
+			}
+			m, forged := chain.NewManifest(receipts), c.chance(0.3)
+			if forged {
+				oneOf(c.dice, func() { m.Size++ }, func() { m.Namespace = "alpha" }, func() { m.Pieces[0].Height += 3 }, func() { m.LastBlock[0]++ })()
+			}
+			c.postThen(m.Blob(), func(entry *process, r chain.Receipt) {
+				if c.manifests = append(c.manifests, manifest{r, forged}); !forged {
+					w.witness.audit.Observe(audit.PayloadPost{
+						Began: began, Ended: w.clock(), Node: entry.String(), Pieces: pool.Refs(payloadNamespace, pieces), Sum: chain.Sum(data),
+						Answer: audit.OK, Receipt: chain.NewPayloadReceipt(r, receipts),
+					})
+				}
+			})
+		})
+	}
+}
+
+func (c *clients) postThen(blob chain.Blob, then func(*process, chain.Receipt)) {
+	p := &post{namespace: payloadNamespace, blobs: []chain.Blob{blob}, then: then}
+	c.posts = append(c.posts, p)
+	c.send(p)
+}
+
+func (c *clients) readPayload(p *process, m manifest) {
+	w, bounds := c.world, p.store.Bounds()
+	if m.Height > bounds.Tip.Height || m.Height < bounds.Earliest {
+		return
+	}
+	read := audit.PayloadRead{Began: w.clock(), Ended: w.clock(), Node: p.String(), Commitment: m.Commitment, Forged: m.forged, Answer: audit.Unclear}
+	switch data, err := assemble(p.store, w.chain.Genesis, m.Receipt); {
+	case err == nil:
+		read.Answer, read.Got = audit.OK, chain.Sum(data)
+		w.coverage["payload read"]++
+	case errors.Is(err, chain.ErrFalseManifest), errors.Is(err, chain.ErrMalformed):
+		read.Answer = audit.NotFound
+		w.coverage["false manifest"]++
+	case errors.Is(err, store.ErrPruned):
+		read.Answer = audit.Expired
+	case errors.Is(err, store.ErrDamaged) && p.rotted:
+		read.Answer = audit.Unavailable
+	}
+	w.witness.audit.Observe(read)
+}
+
+func assemble(s *store.Store, g *chain.Genesis, at chain.Receipt) (data []byte, err error) {
+	blob, err := s.Blob(at.Height, at.Index)
+	if err != nil {
+		return nil, err
+	}
+	m, err := chain.DecodeManifest(blob.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	pieces, err := g.LocatePieces(m, at.Namespace, at.Height, s.Header)
+	for _, piece := range pieces {
+		if piece.Height < s.Bounds().Earliest {
+			return nil, store.ErrPruned
+		}
+		if blob, err = s.Blob(piece.Height, piece.Index); err != nil {
+			break
+		}
+		data = append(data, blob.Bytes()...)
+	}
+	return data, err
+}
