@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/barge-chain/barge/internal/lab/bench"
@@ -40,6 +41,14 @@ func TestBenchExplainsTheWaitAndTheCost(t *testing.T) {
 		if u.CPUPerBlock.Mean == 0 || u.MemoryPeak.Mean == 0 || u.Received.Mean == 0 || u.Sent.Mean == 0 {
 			t.Errorf("a metric of the %ss is missing:\n%s", u.Role, r.Text())
 		}
+	}
+}
+
+func TestBenchTimesPayloads(t *testing.T) {
+	t.Parallel()
+	text, err := harness.Barge(t, "bench", "--block-interval=100ms", "--payloads=1", "--public")
+	if err != nil || strings.Count(text, "saved in") != 4 {
+		t.Fatalf("%v\n%s", err, text)
 	}
 }
 

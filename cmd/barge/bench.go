@@ -29,6 +29,7 @@ type benchFlags struct {
 	network, binary, host, startAt, token string
 	public                                bool
 	strangers                             int
+	payloads                              uint
 }
 
 func benchCommand() *cobra.Command {
@@ -48,6 +49,7 @@ with its --host and the same other flags, then 'barge bench report'.`,
   barge bench --saturate --duration 10m
   barge bench --proposer-fault freeze --posts 1000
   barge bench --public --strangers 64 --restarts 3 --posts 1000
+  barge bench --payloads 5 --validators 31 --followers 5 --wan
   barge bench --network net/network.json --host 192.0.2.7 --seed 1 --start-at 2030-01-01T12:00:00Z --out run1`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -81,6 +83,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&p.Posts, "posts", 0, "end after this many posts; a p99 needs 1000")
 	seconds(&p.Duration, "duration", time.Minute, "end after this long")
 	seconds(&p.Drain, "drain", 30*time.Second, "how long after the end a post may still be saved")
+	flags.UintVar(&f.payloads, "payloads", 0, "in place of that traffic, time this many payloads of 1 and of 8 MiB, one at a time")
 	flags.Float64Var(&p.Flood, "flood", 0, "posts a second of one more namespace, which never retries")
 	flags.Float64Var(&p.Reads, "reads", traffic.ReadRate, "reads a second in the whole network")
 	flags.Uint64Var(&p.Seed, "seed", 0, "of the schedule; the bytes are new in every run (default random)")
@@ -104,6 +107,9 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("posts", "duration")
 	cmd.MarkFlagsMutuallyExclusive("network", "dir")
 	cmd.MarkFlagsMutuallyExclusive("network", "binary")
+	for _, other := range notWithPayloads {
+		cmd.MarkFlagsMutuallyExclusive("payloads", other)
+	}
 	for _, ofOneMachine := range []string{"public", "strangers", "restarts"} {
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "network")
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "host")
@@ -193,6 +199,9 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 }
 
 func (f *benchFlags) measure(cmd *cobra.Command, network *devnet.Network, fleet devnet.Fleet) error {
+	if f.payloads > 0 {
+		return f.measurePayloads(cmd, bench.Site{Network: network, Token: f.token})
+	}
 	if f.host != "" {
 		if _, err := localNodes(network, f.host); err != nil {
 			return err

@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	crand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/lab/traffic"
+)
+
+// payloadTimeout is how long a payload may take beyond its blocks, to be saved and read back.
+const payloadTimeout = time.Minute
+
+// PayloadSeries is the times that payloads of one size took, each alone on the chain.
+type PayloadSeries struct {
+	Size  int    `json:"size"`
+	CutBy string `json:"cut_by"` // "node" or "client"
+	// Ideal is an interval for each block that the pieces and the manifest would fill.
+	Ideal Seconds   `json:"ideal"`
+	Waits []Seconds `json:"waits"`
+	Reads []Seconds `json:"reads"` // of the whole payload, at another node
+}
+
+func (s PayloadSeries) String() string {
+	return fmt.Sprintf("%d MiB cut by the %-6s  blocks take %4.1f s  saved in %5.2f s  worst %+.2f s  slowest read %.2f s",
+		s.Size>>20, s.CutBy, s.Ideal, s.Waits, slices.Max(s.Waits)-s.Ideal, slices.Max(s.Reads))
+}
+
+// Payloads posts count payloads of 1 and of 8 MiB in each of the two ways, one at a time and at
+// each follower in turn, and reads each back at the next. Any error or wrong answer ends the run.
+func Payloads(ctx context.Context, site Site, count int, seed uint64) ([]PayloadSeries, error) {
+	g, entries := site.Genesis, site.Followers()
+	if len(entries) == 0 {
+		entries = site.Validators()
+	}
+	var all []PayloadSeries
+	random := rand.New(rand.NewPCG(seed, seed))
+	for _, size := range []int{1 << 20, chain.MaxPayloadSize} {
+		blocks := (size/chain.MaxBlobSize + g.MaxBlobs) / g.MaxBlobs
+		for _, cutBy := range []string{"node", "client"} {
+			series := PayloadSeries{Size: size, CutBy: cutBy, Ideal: secondsOf(time.Duration(blocks) * g.BlockInterval.Duration)}
+			for i := range count {
+				// Without a pause each post would begin just after a commit, at the same phase of the chain's tick.
+				sleep(ctx, time.Duration(random.Int64N(int64(g.BlockInterval.Duration))))
+				if err := series.measure(ctx, site, entries[i%len(entries)].API, entries[(i+1)%len(entries)].API); err != nil {
+					return all, fmt.Errorf("a payload of %d bytes, cut by the %s: %w", size, cutBy, err)
+				}
+			}
+			all = append(all, series)
+		}
+	}
+	return all, nil
+}
+
+func (s *PayloadSeries) measure(ctx context.Context, site Site, entry, other string) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Ideal.Duration()+payloadTimeout)
+	defer cancel()
+	verifier, err := client.New(client.Config{Genesis: site.Genesis, Nodes: []string{entry}, Token: site.Token})
+	if err != nil {
+		return err
+	}
+	post := client.Node{URL: entry, Token: site.Token}.PostPayload
+	if s.CutBy == "client" {
+		post = verifier.PostPayload
+	}
+	data := make([]byte, s.Size)
+	crand.Read(data)
+
+	began := time.Now()
+	receipt, err := post(ctx, traffic.Namespaces()[0], data)
+	if err != nil {
+		return err
+	}
+	saved := time.Now()
+	got, err := client.Node{URL: other}.Payload(ctx, receipt.Commitment)
+	if err != nil {
+		return err
+	}
+	s.Waits, s.Reads = append(s.Waits, secondsOf(saved.Sub(began))), append(s.Reads, secondsOf(time.Since(saved)))
+	proved, err := verifier.GetPayload(ctx, receipt.Commitment)
+	if err == nil && (proved.PayloadReceipt != receipt || !bytes.Equal(proved.Data, data) || !bytes.Equal(got, data)) {
+		err = fmt.Errorf("the chain does not bear out the receipt %+v, or other bytes came back", receipt)
+	}
+	return err
+}
