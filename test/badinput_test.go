@@ -78,7 +78,7 @@ func TestARefusalReachesAClientThatIsStillSending(t *testing.T) {
 	n.Must(err)
 	defer conn.Close()
 	const pieces, size = 8, chain.MaxBlobSize
-	_, err = fmt.Fprintf(conn, "POST /v1/namespaces/bad/blobs HTTP/1.1\r\nHost: barge\r\nConnection: close\r\nContent-Length: %d\r\n\r\n", pieces*size)
+	_, err = fmt.Fprintf(conn, "POST /v1/namespaces/bad/blobs HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: %d\r\n\r\n", pieces*size)
 	for i := 0; err == nil && i < pieces; i++ {
 		time.Sleep(100 * time.Millisecond)
 		_, err = conn.Write(make([]byte, size))
