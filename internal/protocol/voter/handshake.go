@@ -53,11 +53,18 @@ func (h *handshake) begin(why purpose) Ask {
 }
 
 // Question returns what to ask a validator, or nil if it has answered.
-func (h *handshake) Question(validator int) *wire.Recall {
-	if h.answered.Has(validator) {
+//
+// While a bare lock is in question, an answer counts only if its sender had left the lock's round before
+// we asked, since it could otherwise show no lock and then take one. So a validator that we have not seen
+// in our round gets a nonce that does not count. It can still show us a polka, and is asked again.
+func (v *Voter) Question(validator int) *wire.Recall {
+	switch {
+	case v.answered.Has(validator):
 		return nil
+	case v.purpose == relocking && !v.current.Present().Has(validator):
+		return &wire.Recall{Nonce: ^v.nonce}
 	}
-	return &wire.Recall{Nonce: h.nonce}
+	return &wire.Recall{Nonce: v.nonce}
 }
 
 // Asking reports whether answers are still needed.
@@ -102,6 +109,11 @@ func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *
 // is higher than any so far, and otherwise zero. An error means that the answer is forged.
 func (v *Voter) Recollect(from int, answer *wire.Recollection) (tip chain.Certified, err error) {
 	h := &v.handshake
+	if answer.Polka != nil {
+		if err := v.Report(from, *answer.Polka); err != nil {
+			return tip, err
+		}
+	}
 	if answer.Nonce != h.nonce || h.answered.Has(from) {
 		return tip, nil
 	}
@@ -111,11 +123,6 @@ func (v *Voter) Recollect(from int, answer *wire.Recollection) (tip chain.Certif
 			return tip, errors.New("it recalls a statement that we did not sign")
 		}
 		v.noteOwn(own)
-	}
-	if answer.Polka != nil {
-		if err := v.Report(from, *answer.Polka); err != nil {
-			return tip, err
-		}
 	}
 	if answer.Tip != nil && answer.Tip.Header.Height > h.tip {
 		if tip, err = v.genesis.CertifyCommit(*answer.Tip); err != nil {
@@ -249,9 +256,9 @@ func (v *Voter) recover(w World) error {
 // its block again without the polka and the blobs, and we refuse any other.
 //
 // If the block was decided, honest validators are locked on it too, and have
-// both. So we ask everybody, once they have left the lock's round and none can
-// lock in it any more. If nobody who answers can supply them, we release the lock.
-// That is wrong only if every other holder is silent or lies, and we then count among the faulty.
+// both. So we ask everybody once a quorum has left the lock's round. If nobody who
+// answers can supply them, we release the lock. That is wrong only if every other holder
+// lies, is silent, or is still in that round when the wait ends, and we then count among the faulty.
 func (v *Voter) relock(w World) error {
 	m := v.current
 	var best chain.Polka
