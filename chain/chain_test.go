@@ -23,10 +23,10 @@ func TestGoldenVectors(t *testing.T) {
 	net, b := sample()
 	for name, pair := range map[string][2]string{
 		"genesis hash": {net.Hash().String(), "42f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b"},
-		"header":       {hex.EncodeToString(b.Header().Append(nil)), "04746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c534000000000000000142f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b000001a2ce8bd7e8000001a2ce8bd7e8000000003b9aca00000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
-		"header hash":  {b.Hash().String(), "873d7d22408bab8ac83c6261ab0c091bbff781ee26f067ebe5e38e5b1d0d12a4"},
+		"header":       {hex.EncodeToString(b.Header().Append(nil)), "04746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c534000000000000000142f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b000001a2ce8bd7e8000001a2ce8bd7e8000000003b9aca00df89656972ed13ca50c7339a778c96be94c5468e088520035a4843dceabed45c00000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
+		"header hash":  {b.Hash().String(), "3f9b80f33d6aa5e04edd2a412d61ccf6be281072c6d2fcd7f1b0aa82f0b083ec"},
 		"part digest":  {b.Header().Blobs[0].Hash().String(), "53fdf7b46b241d40c5e8242ee2feed6e130573602e76108faa464e02e7a10dbb"},
-		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "0000000000000001000000000500873d7d22408bab8ac83c6261ab0c091bbff781ee26f067ebe5e38e5b1d0d12a40000c5d56d26453dcd9dbc0990759607df237fbec4dbbb8ef0ecc4a22c803c6abe692d8918ec0be728f69e3b2e379ebece2a99b1ce2df7bed02b10f2581e3b71040a"},
+		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "00000000000000010000000005003f9b80f33d6aa5e04edd2a412d61ccf6be281072c6d2fcd7f1b0aa82f0b083ec0000f988ece7d9dbeb2955726c73141cfdcd4243315e321d3a213fec9fbb0e0b6b50eac622c6dd0208bdfd41c5cbaa1c50e2a3080f54f388926bfb45b138f7749008"},
 	} {
 		if pair[0] != pair[1] {
 			t.Errorf("%s is %s", name, pair[0])

@@ -57,7 +57,7 @@ func (r *reader) name() string {
 // namespace reads a name, or that of the reserved namespace.
 func (r *reader) namespace() Namespace {
 	ns := Namespace(r.bytes(int(r.uint8())))
-	r.require(ns.Validate() == nil || ns == RegistryNamespace)
+	r.require(ns.CanHoldBlobs())
 	return ns
 }
 

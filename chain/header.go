@@ -19,6 +19,7 @@ type Header struct {
 	Time       Time
 	Slot       Time          // where the schedule stands; see [Pace]
 	Elapsed    time.Duration // since the genesis; see [Genesis.ElapsedAt]
+	Registry   Succession    // the one that governs this block, and any that is pending
 	Round      int           // in which it was built; it may commit in a later one
 	Proposer   int
 	Heard      Set // validators that the proposer had lately heard from
@@ -32,13 +33,18 @@ type Anchor struct {
 	Hash       Hash
 	Time, Slot Time
 	Elapsed    time.Duration
+	Registry   Succession
 }
 
 // Anchor returns what the first block builds on.
-func (g *Genesis) Anchor() Anchor { return Anchor{Hash: g.hash, Time: g.Time, Slot: g.Time} }
+func (g *Genesis) Anchor() Anchor {
+	return Anchor{Hash: g.hash, Time: g.Time, Slot: g.Time, Registry: Succession{InForce: g.FirstRegistry.Hash()}}
+}
 
 // Anchor returns what the block after h builds on.
-func (h *Header) Anchor() Anchor { return Anchor{h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed} }
+func (h *Header) Anchor() Anchor {
+	return Anchor{h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Registry}
+}
 
 // Hash is the digest that votes sign.
 func (h *Header) Hash() Hash {
@@ -52,6 +58,7 @@ func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
 	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
 	draft.Elapsed = g.ElapsedAt(parent, draft.Time)
+	draft.Registry = registryAfter(parent, &draft)
 	return &draft
 }
 
@@ -75,19 +82,20 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 			return fmt.Errorf("the header lists blob %s twice", ref.Commitment)
 		}
 	}
-	return nil
+	return validateChanges(parent, h)
 }
 
 // Append adds h's encoding to b:
 //
 //	length u8 | chain id | validators 32 | height u64 | parent 32 | time i64 | slot i64 | elapsed i64 |
-//	round u32 | proposer u16 | length u8 | heard | length u8 | missed | count u8 | blob references
+//	registry | round u32 | proposer u16 | length u8 | heard | length u8 | missed | count u8 | blob references
 func (h *Header) Append(b []byte) []byte {
 	b = append(appendName(b, h.ChainID), h.Validators[:]...)
 	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Slot))
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Elapsed))
+	b = h.Registry.append(b)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
 	b = binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
 	b = h.Missed.append(h.Heard.append(b))
@@ -104,7 +112,7 @@ func DecodeHeader(data []byte) (*Header, error) {
 		return &Header{
 			ChainID: r.name(), Validators: r.hash(), Height: r.uint64(), Parent: r.hash(),
 			Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: time.Duration(r.uint64()),
-			Round: r.round(), Proposer: r.validator(),
+			Registry: r.succession(), Round: r.round(), Proposer: r.validator(),
 			Heard: r.set(), Missed: r.set(), Blobs: readList(r, int(r.uint8()), readBlobRef),
 		}
 	})

@@ -19,7 +19,7 @@ const RegistryNamespace Namespace = "_registry"
 // MaxWriters is the most writers that one namespace can have.
 const MaxWriters = 64
 
-// ErrStaleRegistry is wrapped by the error for a registry that does not directly follow the latest one.
+// ErrStaleRegistry is wrapped by the error for a registry whose sequence number the chain has used.
 var ErrStaleRegistry = errors.New("the registry is stale")
 
 // Registry says who may post where, and at what guaranteed rate. The genesis
@@ -105,16 +105,13 @@ func (g *Genesis) SignRegistry(operator PrivateKey, edited Registry) *Registry {
 	return &edited
 }
 
-// VerifyRegistry checks that next may replace latest: the operator signed it,
-// it is the very next in sequence, and its content is valid on this chain.
-func (g *Genesis) VerifyRegistry(latest, next *Registry) error {
-	if !ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes("registry", next.appendContent(nil)), next.Signature[:], zip215) {
+// VerifyRegistry checks that the operator signed r, and that its content is valid
+// on this chain. Whether it is the next in sequence is for the caller to say.
+func (g *Genesis) VerifyRegistry(r *Registry) error {
+	if !ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes("registry", r.appendContent(nil)), r.Signature[:], zip215) {
 		return fmt.Errorf("%w: the registry was not signed by this chain's operator", ErrSignature)
 	}
-	if next.Sequence != latest.Sequence+1 {
-		return fmt.Errorf("%w: it has the sequence number %d, and the next must have %d", ErrStaleRegistry, next.Sequence, latest.Sequence+1)
-	}
-	return g.validateRegistry(next)
+	return g.validateRegistry(r)
 }
 
 func (g *Genesis) validateRegistry(r *Registry) error {

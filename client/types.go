@@ -77,20 +77,21 @@ type Page struct {
 // Block is a committed header and its certificate, in JSON. Validators are
 // named by their index in the genesis, except for the proposer.
 type Block struct {
-	Height         uint64      `json:"height"`
-	Hash           chain.Hash  `json:"hash"`
-	ParentHash     chain.Hash  `json:"parent_hash"`
-	Time           chain.Time  `json:"time"`
-	Slot           chain.Time  `json:"slot" doc:"Where the chain's schedule stands"`
-	Elapsed        int64       `json:"elapsed_ms" doc:"The block time since the genesis that counts toward a blob's window"`
-	ChainID        string      `json:"chain_id"`
-	ValidatorsHash chain.Hash  `json:"validators_hash"`
-	Proposer       string      `json:"proposer"`
-	Round          int         `json:"round" doc:"In which the block was built"`
-	Heard          []int       `json:"heard" doc:"Validators that the proposer had lately heard from"`
-	Missed         []int       `json:"missed" doc:"Proposers of this height's earlier rounds"`
-	Blobs          []Entry     `json:"blobs"`
-	Certificate    Certificate `json:"certificate"`
+	Height         uint64           `json:"height"`
+	Hash           chain.Hash       `json:"hash"`
+	ParentHash     chain.Hash       `json:"parent_hash"`
+	Time           chain.Time       `json:"time"`
+	Slot           chain.Time       `json:"slot" doc:"Where the chain's schedule stands"`
+	Elapsed        int64            `json:"elapsed_ms" doc:"The block time since the genesis that counts toward a blob's window"`
+	Registry       chain.Succession `json:"registry" doc:"The hashes of the registry that governs this block, and of one that is pending"`
+	ChainID        string           `json:"chain_id"`
+	ValidatorsHash chain.Hash       `json:"validators_hash"`
+	Proposer       string           `json:"proposer"`
+	Round          int              `json:"round" doc:"In which the block was built"`
+	Heard          []int            `json:"heard" doc:"Validators that the proposer had lately heard from"`
+	Missed         []int            `json:"missed" doc:"Proposers of this height's earlier rounds"`
+	Blobs          []Entry          `json:"blobs"`
+	Certificate    Certificate      `json:"certificate"`
 }
 
 // Entry is one blob of a block.
@@ -111,7 +112,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 	h, c := p.Header, p.Certificate
 	b := Block{
 		Height: h.Height, Hash: c.Digest, ParentHash: h.Parent, Time: h.Time, Slot: h.Slot, Elapsed: h.Elapsed.Milliseconds(),
-		ChainID: h.ChainID, ValidatorsHash: h.Validators,
+		ChainID: h.ChainID, ValidatorsHash: h.Validators, Registry: h.Registry,
 		Proposer: g.Validators[h.Proposer].Name, Round: h.Round,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
 		Certificate: Certificate{c.Round, members(c.Signers), c.Signatures},
@@ -138,7 +139,7 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 	h := &chain.Header{
 		ChainID: b.ChainID, Validators: b.ValidatorsHash, Height: b.Height, Parent: b.ParentHash,
 		Time: b.Time, Slot: b.Slot, Elapsed: time.Duration(b.Elapsed) * time.Millisecond,
-		Round: b.Round, Heard: heard, Missed: missed,
+		Registry: b.Registry, Round: b.Round, Heard: heard, Missed: missed,
 		Proposer: slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == b.Proposer }),
 	}
 	for i, entry := range b.Blobs {
@@ -161,7 +162,7 @@ func encodable(h *chain.Header, c *chain.Certificate) error {
 	if err != nil {
 		return err
 	}
-	if decoded.ChainID != h.ChainID || decoded.Round != h.Round || !slices.Equal(decoded.Blobs, h.Blobs) || c.Round > chain.MaxRound {
+	if decoded.ChainID != h.ChainID || decoded.Round != h.Round || decoded.Registry != h.Registry || !slices.Equal(decoded.Blobs, h.Blobs) || c.Round > chain.MaxRound {
 		return errors.New("a field is out of range")
 	}
 	return nil

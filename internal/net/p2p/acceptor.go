@@ -158,6 +158,8 @@ func (a *acceptor) check(knock wire.Knock, site, host netip.Prefix) error {
 		return otherProtocol
 	case knock.Genesis != n.genesis.Hash():
 		return otherGenesis
+	case n.isRevoked(knock.Ticket.Key):
+		return revoked // So that it takes no place among the followers' handshakes.
 	}
 	proof, err := a.proofOf(knock.Ticket, site, host)
 	if err == nil && !hmac.Equal(proof[:], knock.Proof[:]) {

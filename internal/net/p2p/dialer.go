@@ -67,7 +67,7 @@ func (d *dialer) needed() bool {
 	n := d.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.sessions[d.peer.Key] == nil && time.Now().After(n.bans[d.peer.Key])
+	return n.sessions[d.peer.Key] == nil && !n.isRevoked(d.peer.Key) && time.Now().After(n.bans[d.peer.Key])
 }
 
 // connect starts an attempt every silentRedial until one is answered, without

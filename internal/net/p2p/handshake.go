@@ -41,10 +41,11 @@ const (
 	crowded       refusal = "no room for another follower"
 	restless      refusal = "too many sessions in a short time"
 	duplicate     refusal = "already connected"
+	revoked       refusal = "the operator has revoked the follower's ticket"
 )
 
 // refusals lists every reason. A knock is refused by a reason's number here, counted from 1.
-var refusals = []refusal{otherProtocol, otherGenesis, stranger, otherKey, nameTaken, ownKey, banned, crowded, restless, duplicate}
+var refusals = []refusal{otherProtocol, otherGenesis, stranger, otherKey, nameTaken, ownKey, banned, crowded, restless, duplicate, revoked}
 
 // errRefused wraps a peer's refusal.
 var errRefused = errors.New("the peer refused")
@@ -217,6 +218,8 @@ func (n *Network) vet(peer wire.Contact, inbound bool) error {
 	switch {
 	case key == n.Self().Key:
 		return ownKey
+	case n.isRevoked(key):
+		return revoked
 	case time.Now().Before(n.bans[key]):
 		return banned
 	case n.inbox.swamped(key):

@@ -55,6 +55,8 @@ type Network struct {
 	stop context.CancelCauseFunc
 	wg   sync.WaitGroup
 
+	registry atomic.Pointer[chain.Registry] // says whose tickets are revoked
+
 	inbox       *inbox
 	largeFrames *budget
 	queued      atomic.Int64 // bytes in all outboxes, counting a shared frame once
@@ -99,6 +101,7 @@ func Listen(cfg Config) (*Network, error) {
 		dialers:     map[chain.PublicKey]*dialer{},
 		bans:        map[chain.PublicKey]time.Time{},
 	}
+	n.registry.Store(&cfg.Genesis.FirstRegistry)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.wg.Go(newAcceptor(n, cmp.Or(cfg.MaxHandshakes, defaultHandshakes)).run)
 	return n, nil
@@ -208,6 +211,22 @@ func (n *Network) Ban(key chain.PublicKey, reason error) {
 	n.inbox.dropMessages(key)
 	n.log.warn("banned a peer", "peer", name, "for", banTime, "reason", reason)
 }
+
+// SetRegistry closes the sessions of the followers that a registry revokes, drops
+// their waiting messages, and refuses them from now on.
+func (n *Network) SetRegistry(r *chain.Registry) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.registry.Store(r)
+	for key, s := range n.sessions {
+		if r.IsRevoked(key) {
+			n.end(s, revoked)
+			n.inbox.dropMessages(key)
+		}
+	}
+}
+
+func (n *Network) isRevoked(key chain.PublicKey) bool { return n.registry.Load().IsRevoked(key) }
 
 // session returns the current session with a peer, or nil.
 func (n *Network) session(key chain.PublicKey) *session {

@@ -197,7 +197,7 @@ func (d *decoder) ref(b []byte) chain.BlobRef    { return parse(d, b, "reference
 func (d *decoder) blob(b []byte) chain.Blob      { return parse(d, b, "blob", chain.NewBlob) }
 
 func (d *decoder) namespace(s string) chain.Namespace {
-	d.require(chain.Namespace(s).Validate() == nil, "namespace")
+	d.require(chain.Namespace(s).CanHoldBlobs(), "namespace")
 	return chain.Namespace(s)
 }
 

@@ -94,7 +94,7 @@ func (l Lock) IsBare() bool { return l.Round != chain.NoRound && l.Polka.IsZero(
 type Verdict int
 
 const (
-	Early   Verdict = iota // it is dated ahead of our clock, and will be judged again
+	Early   Verdict = iota // it is dated ahead of our clock, or a blob that decides it is missing; it will be judged again
 	Valid                  // it follows the rules, and is timely if it is fresh
 	Invalid                // it gets a nil prevote
 )

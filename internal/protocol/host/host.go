@@ -77,8 +77,9 @@ const (
 	BlockRepaired   EventKind = "block_repaired"
 	FloorRaised     EventKind = "floor_raised" // to Height
 	Recovered       EventKind = "recovered"
-	Relocked        EventKind = "relocked"      // a recovered lock got its polka and blobs back
-	LockReleased    EventKind = "lock_released" // or did not
+	Relocked        EventKind = "relocked"         // a recovered lock got its polka and blobs back
+	LockReleased    EventKind = "lock_released"    // or did not
+	RegistryChanged EventKind = "registry_changed" // Hash is that of the one now in force
 	Equivocation    EventKind = "equivocation"
 	UpstreamChanged EventKind = "upstream_changed"
 )

@@ -32,6 +32,11 @@ func (p *Peer) TakeAnswer(now time.Time) bool { return p.answers.Take(now, timin
 // blobs, so each such request may cost us a block.
 func (p *Peer) TakeFollow(now time.Time) bool { return p.follows.Take(now, timing.FollowEvery, 2) }
 
+// TakeDocument charges it for a registry. A node needs two at most, after a rebase.
+func (p *Peer) TakeDocument(now time.Time) bool {
+	return p.documents.Take(now, timing.DocumentEvery, 2)
+}
+
 // TakeBlob charges it for a whole blob. It may pull twice as many as the chain commits.
 func (p *Peer) TakeBlob(now time.Time, g *chain.Genesis) bool {
 	return p.blobs.Take(now, g.BlockInterval.Duration/time.Duration(2*g.MaxBlobs), 4*g.MaxBlobs)

@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/registry"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -44,13 +45,14 @@ type Heights struct {
 	tipProof      *chain.Proof
 	committedAt   time.Time
 	schedule      *proposers.Schedule
+	registries    *registry.Keeper
 	current, next *Height
 	accused       []uint64 // by validator, the last height at which it equivocated
 }
 
 // New returns Heights that must be restored before any other use.
 func New(env *host.Env, sync Sync, guard *forks.Guard) *Heights {
-	return &Heights{env: env, sync: sync, guard: guard, accused: make([]uint64, len(env.Genesis.Validators))}
+	return &Heights{env: env, sync: sync, guard: guard, registries: registry.NewKeeper(env), accused: make([]uint64, len(env.Genesis.Validators))}
 }
 
 // Restore takes the node's place in the chain from the store's tip, and from
@@ -58,6 +60,7 @@ func New(env *host.Env, sync Sync, guard *forks.Guard) *Heights {
 func (hs *Heights) Restore() bool {
 	_, hs.rebuilding = hs.env.Store.Rebuilding()
 	hs.tip, hs.schedule = hs.env.Store.Bounds().Tip, proposers.New(hs.env.Genesis)
+	hs.registries.Follow(hs.tip)
 	hs.current, hs.next = hs.open(hs.tip.Height+1), hs.open(hs.tip.Height+2)
 	for number := hs.current.number - min(hs.tip.Height, uint64(hs.schedule.Depth())); number <= hs.tip.Height; number++ {
 		header, err := hs.env.Store.Header(number)
@@ -78,6 +81,7 @@ func (hs *Heights) Restore() bool {
 func (hs *Heights) Extend(blocks []chain.Block) {
 	last := blocks[len(blocks)-1]
 	hs.tip, hs.tipProof = last.Header().Anchor(), new(last.Proof())
+	hs.registries.Follow(hs.tip)
 	if hs.current = hs.next; hs.current.number != hs.tip.Height+1 {
 		hs.current = hs.open(hs.tip.Height + 1)
 	}
@@ -102,8 +106,12 @@ func (hs *Heights) Tip() chain.Anchor { return hs.tip }
 func (hs *Heights) TipProof() *chain.Proof { return hs.tipProof }
 
 // Registry returns the registry that is in force at the current height. It is never
-// nil, and it is the same pointer for as long as it is the same registry.
-func (hs *Heights) Registry() *chain.Registry { return &hs.env.Genesis.FirstRegistry }
+// nil, and it is the same pointer for as long as it is the same registry. While
+// [registry.Keeper.IsCurrent] is false it is an earlier one.
+func (hs *Heights) Registry() *chain.Registry { return hs.registries.InForce() }
+
+// Registries returns the keeper of that registry and of any pending one.
+func (hs *Heights) Registries() *registry.Keeper { return hs.registries }
 
 // Current returns the height that is being decided.
 func (hs *Heights) Current() *Height { return hs.current }

@@ -49,8 +49,11 @@ func (o *Offerer) Queue() *queue.Queue { return o.queue }
 // ResetQueue empties the queue.
 func (o *Offerer) ResetQueue() { o.queue = queue.New(o.env.Genesis, o.inventory.Has) }
 
-// Committed removes the blobs of a block from the queue.
-func (o *Offerer) Committed(h *chain.Header) { o.queue.Commit(h.Blobs, o.env.Now()) }
+// Committed removes the blobs of a block from the queue, and the changes to the registry that are void.
+func (o *Offerer) Committed(h *chain.Header) {
+	o.queue.Commit(h.Blobs, o.env.Now())
+	o.queue.Drop(o.isVoidChange)
+}
 
 // Connected offers all our posts to a validator that may have missed them.
 func (o *Offerer) Connected(p *peers.Peer) {

@@ -108,8 +108,11 @@ func (in *Intake) take(ns chain.Namespace, blobs []chain.Blob, forwarded bool) (
 	if !isPost(in.env.Genesis, refs) {
 		return nil, nil, ErrInvalid
 	}
-	if in.env.Err() != nil || in.heights.FarBehind() || in.heights.Rebuilding() {
+	if in.env.Err() != nil || in.heights.FarBehind() || in.heights.Rebuilding() || !in.heights.Registries().IsCurrent() {
 		return nil, nil, ErrUnavailable
+	}
+	if err := in.checkChange(ns, blobs); err != nil {
+		return nil, nil, err
 	}
 	receipts, uncommitted := make([]chain.Receipt, len(refs)), 0
 	for i, ref := range refs {
@@ -157,8 +160,12 @@ func (in *Intake) Committed(h *chain.Header) {
 	in.pool.Commit(h, in.env.Clock(), in.heights.CommittedAt())
 }
 
-// Recheck answers the posts that have needed several attempts, if they turn out to be repeats.
-func (in *Intake) Recheck() { in.pool.Recheck(in.earlierReceipt) }
+// Recheck answers the posts that have needed several attempts, if they turn out to be
+// repeats, and the changes to the registry that have become stale.
+func (in *Intake) Recheck() {
+	in.pool.Recheck(in.earlierReceipt)
+	in.failStaleChanges()
+}
 
 // earlierReceipt returns the receipt that answers a repeated post, or a zero one.
 func (in *Intake) earlierReceipt(ref chain.BlobRef) chain.Receipt {
@@ -190,7 +197,7 @@ func (in *Intake) halfWindow() time.Duration { return in.env.Genesis.RetryWindow
 
 // isPost reports whether some blobs could share a block as one post.
 func isPost(g *chain.Genesis, refs []chain.BlobRef) bool {
-	if len(refs) == 0 || len(refs) > g.MaxBlobs || refs[0].Namespace.Validate() != nil {
+	if len(refs) == 0 || len(refs) > g.MaxBlobs || !refs[0].Namespace.CanHoldBlobs() || refs[0].IsRegistry() && len(refs) > 1 {
 		return false
 	}
 	for i, ref := range refs {

@@ -50,6 +50,7 @@ const (
 	Recovered       = host.Recovered
 	Relocked        = host.Relocked
 	LockReleased    = host.LockReleased
+	RegistryChanged = host.RegistryChanged
 	Equivocation    = host.Equivocation
 	UpstreamChanged = host.UpstreamChanged
 )

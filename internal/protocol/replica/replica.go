@@ -11,6 +11,7 @@
 //	commit.go    the one way forward
 //	sync.go      carrying out what the syncer asks
 //	follower.go  what a node does if it has no validator
+//	registry.go  acting on a new registry
 //	status.go    what the node says of itself
 package replica
 
@@ -108,6 +109,9 @@ func New(c Config) (*Replica, error) {
 // Connected starts a session with an authenticated peer.
 func (r *Replica) Connected(c wire.Contact) {
 	r.Disconnected(c.Key)
+	if r.dropIfRevoked(c.Key) {
+		return
+	}
 	p := r.peers.Add(c)
 	r.syncer.AddPeer(c.Key, p.Cost())
 	r.env.Send(r.feeder.Heartbeat(), c.Key)
@@ -179,8 +183,14 @@ func (r *Replica) dispatch(p *peers.Peer, m wire.Message) error {
 			}
 		}
 	case *wire.Blob:
+		r.heights.Registries().OnBlob(m.Blob)
 		r.inventory.Receive(m.Blob)
 		return nil
+	case *wire.Want:
+		// Any node may ask any other for a registry. Other blobs are pulled only among validators.
+		if r.heights.Registries().OnWant(p, m) || r.validator == nil || !p.IsValidator() {
+			return nil
+		}
 	case *wire.Post:
 		return r.intake.OnPost(p, m)
 	case *wire.Follow:
@@ -244,7 +254,7 @@ func (r *Replica) Advance() (wake time.Time, err error) {
 			break
 		}
 	}
-	for _, chore := range []func(){r.tend, r.feeder.SendHeartbeats, r.guard.ShowInTurn, r.inventory.StageEarly, r.serveSync} {
+	for _, chore := range []func(){r.tendRegistry, r.tend, r.feeder.SendHeartbeats, r.guard.ShowInTurn, r.inventory.StageEarly, r.serveSync} {
 		if r.env.Err() == nil {
 			chore()
 		}
@@ -257,7 +267,7 @@ func (r *Replica) takePart() bool {
 	if r.heights.Rebuilding() {
 		return false
 	}
-	if r.validator != nil {
+	if r.validator != nil && r.heights.Registries().IsCurrent() {
 		r.validator.Decide()
 	}
 	r.feeder.Feed()

@@ -71,6 +71,8 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("checking the headers of expired heights; %d are left", sync.HeadersLeft))
 	case r.heights.Behind():
 		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("%d heights behind", sync.Target-tip.Height))
+	case !r.heights.Registries().IsCurrent():
+		return Syncing, "fetching the registry from its peers"
 	case committedAt.IsZero() && now.Sub(r.startedAt) < stale:
 		return Syncing, "just started, and waiting for a first block"
 	case committedAt.IsZero() || now.Sub(committedAt) > stale:

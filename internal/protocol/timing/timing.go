@@ -188,3 +188,11 @@ func ScoutEvery(answering int) time.Duration {
 	}
 	return 4 * time.Second
 }
+
+// Fetching a registry whose block is gone.
+const (
+	// DocumentRetry is how long a node waits for one before it asks other peers.
+	DocumentRetry = 500 * time.Millisecond
+	// DocumentEvery is how often one peer may be sent one, after the first two.
+	DocumentEvery = 10 * time.Second
+)

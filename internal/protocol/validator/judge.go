@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/pending"
@@ -17,10 +18,11 @@ import (
 
 // judge decides whether the current round's sealed header deserves a prevote.
 type judge struct {
-	env      *host.Env
-	heights  *pending.Heights
-	voter    *voter.Voter
-	deadline *deadline
+	env       *host.Env
+	heights   *pending.Heights
+	inventory *blobs.Inventory
+	voter     *voter.Voter
+	deadline  *deadline
 
 	verdict consensus.Verdict
 }
@@ -38,15 +40,37 @@ func (j *judge) judgeSeal() {
 		j.deadline.noteSeal()
 		j.heights.Notify(host.SealSeen, s.Proposal.Hash())
 		if err := j.validate(s.Seal); err != nil {
-			j.verdict = consensus.Invalid
-			j.env.Logger.Warn("rejecting a proposal", "height", h.Number(), "round", h.Round(),
-				"proposer", j.env.Genesis.Validators[s.Seal.Statement.Signer].Name, "reason", err)
+			j.reject(s.Seal, err)
 		}
 	}
 	if j.verdict == consensus.Early && j.timeDueOrWake(s.Seal) {
-		j.verdict = consensus.Valid
+		if known, err := j.validateChange(s.Seal); err != nil {
+			j.reject(s.Seal, err)
+		} else if known {
+			j.verdict = consensus.Valid
+		}
 	}
 	j.voter.Current().Propose(s.Proposal, j.verdict)
+}
+
+func (j *judge) reject(seal *wire.Seal, reason error) {
+	j.verdict = consensus.Invalid
+	j.env.Logger.Warn("rejecting a proposal", "height", seal.Statement.Height, "round", seal.Statement.Round,
+		"proposer", j.env.Genesis.Validators[seal.Statement.Signer].Name, "reason", reason)
+}
+
+// validateChange judges a header's change to the registry, if it has one. That
+// takes the blob itself, so the outcome is not known until the bytes are here.
+func (j *judge) validateChange(seal *wire.Seal) (known bool, err error) {
+	ref, ok := seal.Header.RegistryChange()
+	if !ok {
+		return true, nil
+	}
+	found, known := j.inventory.Gather([]chain.BlobRef{ref})
+	if !known {
+		return false, nil
+	}
+	return true, j.heights.Registries().Check(found[0])
 }
 
 // timeDueOrWake reports whether a fresh header's time is within the clock bound of ours. The prevote

@@ -100,7 +100,7 @@ func (p *proposer) leadAllowsOrWake() bool {
 
 // addParts names the foremost posts of the queue whose bytes are here, once those are durable.
 func (p *proposer) addParts() {
-	refs := p.offerer.Queue().Pick(p.voter.Parts())
+	refs := p.offerer.Pick(p.voter.Parts())
 	if len(refs) == 0 {
 		return
 	}

@@ -91,7 +91,7 @@ func New(c Config) (*Validator, error) {
 		env: env, heights: heights, inventory: inventory, validators: v.validators, voter: v.voter, world: v.world(), offerer: v.offerer,
 	}
 	v.deadline = &deadline{env: env, heights: heights, validators: v.validators, voter: v.voter}
-	v.judge = &judge{env: env, heights: heights, voter: v.voter, deadline: v.deadline}
+	v.judge = &judge{env: env, heights: heights, inventory: inventory, voter: v.voter, deadline: v.deadline}
 	v.repair = &repair{env: env, heights: heights, validators: v.validators, voter: v.voter, deadline: v.deadline, heartbeat: c.Heartbeat}
 
 	v.beginHeight()

@@ -82,7 +82,10 @@ func largestEntry(g *chain.Genesis) *entry {
 	ref := chain.BlobRef{Namespace: chain.Namespace(strings.Repeat("n", chain.MaxNamespaceLength))}
 	return &entry{
 		Proof: chain.Proof{
-			Header:      &chain.Header{ChainID: g.ChainID, Heard: everyone, Missed: everyone, Blobs: slices.Repeat([]chain.BlobRef{ref}, g.MaxBlobs)},
+			Header: &chain.Header{
+				ChainID: g.ChainID, Registry: chain.Succession{Wait: chain.RegistryDelay},
+				Heard: everyone, Missed: everyone, Blobs: slices.Repeat([]chain.BlobRef{ref}, g.MaxBlobs),
+			},
 			Certificate: &chain.Certificate{Signers: everyone, Signatures: make([]chain.Signature, len(g.Validators))},
 		},
 		layout: layout{Floor: widest, End: far, Blobs: slices.Repeat([]location{far}, g.MaxBlobs)},

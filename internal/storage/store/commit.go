@@ -42,6 +42,9 @@ func (s *Store) persist(blocks []chain.Block, next state) error {
 	var blobs []chain.Blob
 	for _, b := range blocks {
 		blobs = append(blobs, b.Blobs()...)
+		if err := s.keepDocumentsOf(b); err != nil {
+			return err
+		}
 	}
 	places, err := s.stage(blobs)
 	if err != nil {

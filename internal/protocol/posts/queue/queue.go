@@ -145,6 +145,19 @@ func (q *Queue) Forget(origin int) {
 	q.compact()
 }
 
+// Drop removes the entries that no block can carry any more.
+func (q *Queue) Drop(void func(*Entry) bool) {
+	if !slices.ContainsFunc(q.entries, void) {
+		return
+	}
+	for _, e := range q.entries {
+		if void(e) {
+			q.drop(e, func(chain.BlobRef) bool { return true })
+		}
+	}
+	q.compact()
+}
+
 func (q *Queue) drop(e *Entry, gone func(chain.BlobRef) bool) {
 	ns, before := e.Namespace(), len(e.Refs)
 	e.Refs = slices.DeleteFunc(slices.Clone(e.Refs), gone)

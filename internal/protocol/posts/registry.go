@@ -1,0 +1,57 @@
+package posts
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+	"github.com/barge-chain/barge/internal/protocol/registry"
+)
+
+// A change to the registry is a post of one blob, which carries the operator's
+// signature inside it. So it is judged by its bytes: by each node that takes it
+// on, by the proposer, and by every validator before the prevote.
+
+// checkChange returns nil unless a post is a change that the current height could not carry.
+// One that has just been committed passes, so that a retry gets its receipt.
+func (in *Intake) checkChange(ns chain.Namespace, blobs []chain.Blob) error {
+	keeper := in.heights.Registries()
+	if ns != chain.RegistryNamespace || keeper.IsCommitted(blobs[0]) && in.earlierReceipt(blobs[0].Ref(ns)).Height != 0 {
+		return nil
+	}
+	return keeper.Check(blobs[0])
+}
+
+// failStaleChanges answers the changes that another one has overtaken.
+func (in *Intake) failStaleChanges() {
+	for _, post := range slices.Clone(in.pool.Posts()) {
+		if post.Namespace != chain.RegistryNamespace {
+			continue
+		}
+		if err := in.heights.Registries().Check(post.Blobs[0]); errors.Is(err, registry.ErrRefused) {
+			in.pool.Fail(post, err)
+		}
+	}
+}
+
+// isVoidChange reports whether an entry's bytes are here, and are a change that the current height cannot carry.
+func (o *Offerer) isVoidChange(e *queue.Entry) bool {
+	if !e.Refs[0].IsRegistry() {
+		return false
+	}
+	blob, ok := o.inventory.Get(e.Refs[0].Commitment)
+	return ok && o.heights.Registries().Check(blob) != nil
+}
+
+// Pick returns the blobs to add to a stream that already names some. With them it has at most one change, and a valid one.
+func (o *Offerer) Pick(taken []chain.BlobRef) (picked []chain.BlobRef) {
+	o.queue.Drop(o.isVoidChange)
+	changes := slices.ContainsFunc(taken, chain.BlobRef.IsRegistry)
+	for _, ref := range o.queue.Pick(taken) {
+		if !changes || !ref.IsRegistry() {
+			picked, changes = append(picked, ref), changes || ref.IsRegistry()
+		}
+	}
+	return picked
+}

@@ -1,0 +1,183 @@
+// Package registry answers which registry is in force at the height being
+// decided, and whether a blob may replace it.
+//
+// The tip's header names the registry in force and any pending one by their
+// hashes; see [chain.Succession]. A [Keeper] follows that header and keeps no
+// record of its own. It finds the bytes in the genesis or among the store's
+// documents, and otherwise asks its peers for them.
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Why [Keeper.Check] does not let a blob into the current height.
+var (
+	// ErrRefused is final: no later height will take the blob either.
+	ErrRefused = errors.New("the change to the registry is refused")
+	ErrNotYet  = errors.New("the registry that this change follows is not in force at this node yet")
+)
+
+// version is a registry together with its encoding. The zero value is none.
+type version struct {
+	*chain.Registry
+	blob chain.Blob
+}
+
+// Keeper holds the registries that the height above the tip needs.
+type Keeper struct {
+	env *host.Env
+
+	named   chain.Succession // at the current height
+	held    []version        // those of the named ones that are here
+	inForce *chain.Registry  // the last that was both named as in force and held
+	changed bool             // since TakeChange
+	passed  chain.Hash       // the last blob that passed Check at this succession
+	askAt   time.Time
+}
+
+// NewKeeper returns a Keeper that must be given the tip before any other use.
+func NewKeeper(env *host.Env) *Keeper {
+	return &Keeper{env: env, inForce: &env.Genesis.FirstRegistry}
+}
+
+// Follow turns to the height above a new tip.
+func (k *Keeper) Follow(tip chain.Anchor) {
+	named := tip.Registry.Following()
+	if named == k.named {
+		return
+	}
+	k.named, k.passed = named, chain.Hash{}
+	k.held = slices.DeleteFunc(k.held, func(v version) bool { return !slices.Contains(k.hashes(), v.blob.Commitment()) })
+	for _, hash := range k.missing() {
+		if first := &k.env.Genesis.FirstRegistry; hash == first.Hash() {
+			blob, _ := chain.NewBlob(first.Append(nil)) // The genesis has checked its size.
+			k.held = append(k.held, version{first, blob})
+		} else if blob, ok := k.env.Store.Document(hash); ok {
+			k.hold(blob)
+		}
+	}
+	k.enforce()
+}
+
+// hold takes a blob that a certified header names as a registry.
+func (k *Keeper) hold(blob chain.Blob) {
+	r, err := chain.DecodeRegistry(blob.Bytes())
+	if err != nil {
+		k.env.Check(fmt.Errorf("a quorum has committed %s as a registry, which no honest validator would: %w", blob.Commitment(), err))
+		return
+	}
+	k.held = append(k.held, version{r, blob})
+}
+
+func (k *Keeper) enforce() {
+	if r := k.find(k.named.InForce).Registry; r != nil && r != k.inForce {
+		k.inForce, k.changed = r, true
+	}
+}
+
+func (k *Keeper) find(hash chain.Hash) version {
+	if i := slices.IndexFunc(k.held, func(v version) bool { return v.blob.Commitment() == hash }); i >= 0 {
+		return k.held[i]
+	}
+	return version{}
+}
+
+func (k *Keeper) hashes() []chain.Hash {
+	if k.named.IsPending() {
+		return []chain.Hash{k.named.InForce, k.named.Next}
+	}
+	return []chain.Hash{k.named.InForce}
+}
+
+func (k *Keeper) missing() []chain.Hash {
+	return slices.DeleteFunc(k.hashes(), func(hash chain.Hash) bool { return k.find(hash).Registry != nil })
+}
+
+// InForce returns the registry of the current height, or unless [Keeper.IsCurrent] an earlier one.
+func (k *Keeper) InForce() *chain.Registry { return k.inForce }
+
+// IsCurrent reports whether the registry of the current height is here. Until it
+// is, the node takes no post and casts no vote, but it goes on committing blocks.
+func (k *Keeper) IsCurrent() bool { return k.find(k.named.InForce).Registry != nil }
+
+// TakeChange reports whether [Keeper.InForce] has changed since the last call.
+func (k *Keeper) TakeChange() (changed bool) {
+	changed, k.changed = k.changed, false
+	return changed
+}
+
+// IsCommitted reports whether a blob is the registry in force or the pending one.
+func (k *Keeper) IsCommitted(blob chain.Blob) bool {
+	return slices.Contains(k.hashes(), blob.Commitment())
+}
+
+// Check returns nil if the block of the current height may carry a blob as a change
+// to the registry, and otherwise an error that wraps [ErrRefused] or [ErrNotYet].
+func (k *Keeper) Check(blob chain.Blob) error {
+	if blob.Commitment() == k.passed {
+		return nil
+	}
+	next, err := chain.DecodeRegistry(blob.Bytes())
+	if err == nil {
+		err = k.env.Genesis.VerifyRegistry(next)
+	}
+	taken := k.inForce.Sequence
+	if k.named.IsPending() {
+		taken++
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	case next.Sequence <= taken:
+		return fmt.Errorf("%w: %w: it has the sequence number %d, and the chain has committed number %d", ErrRefused, chain.ErrStaleRegistry, next.Sequence, taken)
+	case next.Sequence > k.inForce.Sequence+1 || !k.IsCurrent():
+		return ErrNotYet
+	}
+	k.passed = blob.Commitment()
+	return nil
+}
+
+// Fetch asks for the registries that are named and not here. Each time it draws one of all
+// peers, and one of the validators among them, so that no number of followers can starve it.
+func (k *Keeper) Fetch(all []*peers.Peer) {
+	if len(k.held) == len(k.hashes()) || len(all) == 0 || !k.env.DueOrWake(k.askAt) {
+		return
+	}
+	k.askAt = k.env.Now().Add(timing.DocumentRetry)
+	k.env.WakeAt(k.askAt)
+	asked := []chain.PublicKey{all[k.env.Rand.IntN(len(all))].Key}
+	if validators := slices.DeleteFunc(slices.Clone(all), func(p *peers.Peer) bool { return !p.IsValidator() }); len(validators) > 0 {
+		asked = slices.Compact(append(asked, validators[k.env.Rand.IntN(len(validators))].Key))
+	}
+	for _, hash := range k.missing() {
+		k.env.Send(&wire.Want{Commitment: hash}, asked...)
+	}
+}
+
+// OnWant answers a peer that asks for a registry which is here, and reports whether it did.
+func (k *Keeper) OnWant(p *peers.Peer, m *wire.Want) bool {
+	v := k.find(m.Commitment)
+	if v.Registry == nil || !p.TakeDocument(k.env.Now()) {
+		return false
+	}
+	k.env.Send(&wire.Blob{Blob: v.blob}, p.Key)
+	return true
+}
+
+// OnBlob keeps a blob from any peer if it is a registry that is missing. Its hash is all the proof that it needs.
+func (k *Keeper) OnBlob(blob chain.Blob) {
+	if slices.Contains(k.missing(), blob.Commitment()) && k.env.Check(k.env.Store.KeepDocument(blob)) {
+		k.hold(blob)
+		k.enforce()
+	}
+}

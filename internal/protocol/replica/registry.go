@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// tendRegistry fetches the registries that are missing, and drops the followers that a new one revokes.
+func (r *Replica) tendRegistry() {
+	keeper := r.heights.Registries()
+	keeper.Fetch(r.peers.All())
+	if !keeper.TakeChange() {
+		return
+	}
+	r.heights.Notify(RegistryChanged, keeper.InForce().Hash())
+	for _, p := range slices.Clone(r.peers.All()) {
+		r.dropIfRevoked(p.Key)
+	}
+}
+
+// dropIfRevoked ends the session with a follower whose ticket is void, and reports whether it is.
+func (r *Replica) dropIfRevoked(key chain.PublicKey) bool {
+	if !r.heights.Registry().IsRevoked(key) {
+		return false
+	}
+	r.Disconnected(key)
+	r.env.Hangup(key)
+	return true
+}
