@@ -234,12 +234,16 @@ func (c *Client) Block(ctx context.Context, height uint64) (chain.Certified, err
 // Latest returns the last header that a live node has committed.
 func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
-		block, err := n.Latest(ctx)
-		if err != nil {
-			return chain.Certified{}, err
-		}
-		return block.Verify(c.genesis)
+		return c.latestFrom(ctx, n)
 	})
+}
+
+func (c *Client) latestFrom(ctx context.Context, n Node) (chain.Certified, error) {
+	block, err := n.Latest(ctx)
+	if err != nil {
+		return chain.Certified{}, err
+	}
+	return block.Verify(c.genesis)
 }
 
 func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {

@@ -22,6 +22,7 @@ const (
 	ErrNotFound     Code = "not_found"    // the node is current, and the chain has no such thing
 	ErrExpired      Code = "expired"      // it was committed, and its window has passed
 	ErrUnavailable  Code = "unavailable"  // ask again or elsewhere; a post may still be committed
+	ErrStale        Code = "stale"        // the chain has used this registry's sequence number
 )
 
 var statuses = map[Code]int{
@@ -33,6 +34,7 @@ var statuses = map[Code]int{
 	ErrPending:      http.StatusGatewayTimeout,
 	ErrNotFound:     http.StatusNotFound,
 	ErrExpired:      http.StatusGone,
+	ErrStale:        http.StatusConflict,
 	ErrUnavailable:  http.StatusServiceUnavailable,
 }
 
@@ -44,7 +46,7 @@ func (c Code) Status() int { return statuses[c] }
 // Problem is a node's refusal, sent as application/problem+json (RFC 9457).
 type Problem struct {
 	Status         int    `json:"status"`
-	Code           Code   `json:"code" enum:"invalid,too_large,unauthorized,forbidden,overloaded,pending,not_found,expired,unavailable"`
+	Code           Code   `json:"code" enum:"invalid,too_large,unauthorized,forbidden,overloaded,pending,not_found,expired,unavailable,stale"`
 	Title          string `json:"title"`
 	Detail         string `json:"detail" doc:"What happened and what to do about it"`
 	EarliestHeight uint64 `json:"earliest_height,omitempty" doc:"With expired: the first block inside this node's window"`

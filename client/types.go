@@ -21,10 +21,11 @@ const (
 
 // Status is what a node says about itself. Nothing in it is signed.
 type Status struct {
-	Name   string `json:"name"`
-	Role   string `json:"role" doc:"validator or follower"`
-	State  State  `json:"state" enum:"live,syncing,stalled"`
-	Reason string `json:"reason,omitempty" doc:"Why the node is not live or not voting, and what is wrong with its clock"`
+	Name   string          `json:"name"`
+	Role   string          `json:"role" doc:"validator or follower"`
+	Key    chain.PublicKey `json:"key" doc:"The node's public key: as a writer, and for a follower the one in its ticket"`
+	State  State           `json:"state" enum:"live,syncing,stalled"`
+	Reason string          `json:"reason,omitempty" doc:"Why the node is not live or not voting, and what is wrong with its clock"`
 
 	Height         uint64     `json:"height" doc:"The last committed block"`
 	EarliestHeight uint64     `json:"earliest_height" doc:"The first block inside this node's window"`

@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 // TestCommandLine runs the shell sessions in testdata. Each has free ports for
 // four nodes from $PORT on, and $BARGE_NODE is the first node's API.
+// $NODE1 and $NODE2 are those of the next two.
 func TestCommandLine(t *testing.T) {
 	t.Parallel()
 	binary := harness.Binary(t)
@@ -29,6 +31,8 @@ func TestCommandLine(t *testing.T) {
 			env.Setenv("PATH", filepath.Dir(binary)+string(os.PathListSeparator)+env.Getenv("PATH"))
 			env.Setenv("PORT", strconv.Itoa(base))
 			env.Setenv("BARGE_NODE", "http://127.0.0.1:"+strconv.Itoa(base+1))
+			env.Setenv("NODE1", "http://127.0.0.1:"+strconv.Itoa(base+5))
+			env.Setenv("NODE2", "http://127.0.0.1:"+strconv.Itoa(base+9))
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
@@ -37,6 +41,14 @@ func TestCommandLine(t *testing.T) {
 				if err := ts.Exec(args[1], args[2:]...); err == nil || err.Error() != "exit status "+args[0] {
 					ts.Fatalf("got %v, want the exit code %s", err, args[0])
 				}
+			},
+			// capture VARIABLE PATTERN takes the pattern's last group, or all of it, from the last output.
+			"capture": func(ts *testscript.TestScript, _ bool, args []string) {
+				match := regexp.MustCompile(args[1]).FindStringSubmatch(ts.ReadFile("stdout"))
+				if match == nil {
+					ts.Fatalf("the output has no %q", args[1])
+				}
+				ts.Setenv(args[0], match[len(match)-1])
 			},
 			// eventually COMMAND...
 			"eventually": func(ts *testscript.TestScript, _ bool, args []string) {

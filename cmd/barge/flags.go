@@ -20,7 +20,7 @@ func requireFlags(cmd *cobra.Command, names ...string) {
 }
 
 // choices are the values of the flags that have only a few.
-var choices = map[string][]string{"pace": {"steady", "eager"}, "proposer-fault": {"kill", "freeze"}}
+var choices = map[string][]string{"pace": {"steady", "eager"}, "commons": {"open", "closed"}, "proposer-fault": {"kill", "freeze"}}
 
 // addCompletions tells the shell what each flag takes, by the word that its help shows for the value.
 func addCompletions(cmd *cobra.Command) {

@@ -70,6 +70,7 @@ func addRuleFlags(flags *pflag.FlagSet, r *launch.Rules) {
 	flags.IntVar(&r.MaxBlobs, "max-blobs", r.MaxBlobs, "most blobs in a block")
 	flags.DurationVar(&r.Retention, "retention", r.Retention, "how long blobs are served")
 	flags.StringVar((*string)(&r.Pace), "pace", string(r.Pace), "steady (a block each interval) or eager (a block as soon as there are blobs)")
+	flags.TextVar(&r.Commons, "commons", r.Commons, "the `rule` for names that are not registered: open, closed, or a share in blobs a second")
 	flags.DurationVar(&r.ClockBound, "clock-bound", r.ClockBound, "how far apart the clocks of two nodes may be")
 }
 

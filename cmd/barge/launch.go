@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/launch"
@@ -52,14 +53,16 @@ validators and 'barge ticket' for a follower.`,
 func genesisCommand() *cobra.Command {
 	var dir, chainID, keyFile string
 	rules := launch.DefaultRules()
+	rules.Commons = chain.CommonsClosed
 	cmd := &cobra.Command{
 		Use:     "genesis CONTACT...",
 		GroupID: groupLaunch,
 		Short:   "Step 2, the operator: assemble the genesis from public keys",
 		Long: `Genesis reads each validator's contact.json, and writes genesis.json and
 contacts.json into a folder. Both are public: send the folder to every validator,
-who runs 'barge join'. The operator's key admits followers. It is made if it
-does not exist.`,
+who runs 'barge join'. The operator's key admits followers and registers
+namespaces. It is made if it does not exist. Unless --commons says otherwise, the
+chain takes posts only to namespaces that 'barge namespace set' has registered.`,
 		Example: "  barge genesis --dir charter --chain-id tidewater --operator-key operator.key contacts/*.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
@@ -179,6 +182,7 @@ needs a change or a restart.`,
 	}
 	addCharterFlag(cmd, &folder)
 	cmd.Flags().StringVar(&keyFile, "operator-key", "", "the operator's key `file` (default: the one that 'barge init' left in --dir)")
+	cmd.AddCommand(ticketRevokeCommand())
 	return cmd
 }
 

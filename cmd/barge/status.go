@@ -90,6 +90,7 @@ func describeStatus(s client.Status) string {
 	} else if s.Upstream != "" {
 		line("upstream", "%s", s.Upstream)
 	}
+	line("key", "%s", s.Key)
 	line("peers", "%d", s.Peers)
 	line("waiting", "%d blobs posted here", s.PendingBlobs)
 	if s.Role == "validator" { // A follower does not see the queue.

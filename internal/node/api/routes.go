@@ -50,6 +50,15 @@ func (s *server) routes() []route {
 		id: "listBlobs", summary: "List a namespace's receipts in chain order",
 		query: []string{"from", "to"}, returns: content{typeJSON, client.Page{}}, refusals: heights,
 	}, {
+		pattern: "GET /v1/namespaces", serve: s.getNamespaces,
+		id: "getNamespaces", summary: "Get the registry in force: namespaces with their writers and shares, the commons and revoked tickets",
+		returns: content{typeJSON, client.Namespaces{}}, refusals: current,
+	}, {
+		pattern: "POST /v1/registry", serve: s.postRegistry,
+		id: "postRegistry", summary: "Post a new registry that the operator has signed, and wait until it is committed",
+		takes: blob, returns: content{typeJSON, chain.Receipt{}},
+		refusals: []client.Code{client.ErrInvalid, client.ErrForbidden, client.ErrStale, client.ErrTooLarge, client.ErrUnavailable, client.ErrPending},
+	}, {
 		pattern: "GET /v1/blobs/{commitment}", serve: s.getBlob,
 		id: "getBlob", summary: "Read a blob by its commitment",
 		returns: blob, refusals: blobs,

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Namespaces is the registry in force at a node, with what follows from it.
+type Namespaces struct {
+	Sequence     uint64               `json:"sequence" doc:"0 in the genesis, and one more with each change"`
+	Hash         chain.Hash           `json:"hash" doc:"As headers name it"`
+	Namespaces   []chain.Registration `json:"namespaces"`
+	Commons      chain.Commons        `json:"commons" doc:"The rule for all other names: closed, open, or the share that is reserved for them"`
+	CommonsShare chain.Rate           `json:"commons_share" doc:"In blobs a second, like every share"`
+	ChainRate    chain.Rate           `json:"chain_rate" doc:"The most that all shares may add up to"`
+	Revoked      []chain.PublicKey    `json:"revoked" doc:"Followers whose tickets are void"`
+	Signature    chain.Signature      `json:"signature,omitzero" doc:"The operator's; the first registry has none"`
+}
+
+// NewNamespaces describes a registry. [Namespaces.Registry] is its inverse.
+func NewNamespaces(g *chain.Genesis, r *chain.Registry) Namespaces {
+	return Namespaces{
+		Sequence: r.Sequence, Hash: r.Hash(), Namespaces: append([]chain.Registration{}, r.Namespaces...),
+		Commons: r.Commons, CommonsShare: g.CommonsShare(r), ChainRate: g.Rate(),
+		Revoked: append([]chain.PublicKey{}, r.Revoked...), Signature: r.Signature,
+	}
+}
+
+// Registry returns the registry that n describes. It is decoded from its own
+// encoding, so that no value which the encoding would cut short can hide under its hash.
+func (n Namespaces) Registry() (*chain.Registry, error) {
+	r := chain.Registry{Sequence: n.Sequence, Commons: n.Commons, Namespaces: n.Namespaces, Revoked: n.Revoked, Signature: n.Signature}
+	return chain.DecodeRegistry(r.Append(nil))
+}
+
+// Namespaces returns the registry that is in force at the node.
+func (n Node) Namespaces(ctx context.Context) (Namespaces, error) {
+	return decode[Namespaces](n.get(ctx, "/v1/namespaces"))
+}
+
+// PostRegistry sends a new registry and waits until it is committed. It comes into force [chain.RegistryDelay] heights later.
+func (n Node) PostRegistry(ctx context.Context, r *chain.Registry) (chain.Receipt, error) {
+	return decode[chain.Receipt](n.do(ctx, http.MethodPost, "/v1/registry", "application/octet-stream", r.Append(nil)))
+}
+
+// Registry returns the registry in force. A certified header must name it, because
+// the operator's signature alone would also fit one that was never committed.
+func (c *Client) Registry(ctx context.Context) (*chain.Registry, error) {
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (*chain.Registry, error) {
+		described, err := n.Namespaces(ctx)
+		if err != nil {
+			return nil, err
+		}
+		r, err := described.Registry()
+		if err != nil {
+			return nil, err
+		}
+		latest, err := c.latestFrom(ctx, n)
+		if err != nil {
+			return nil, err
+		}
+		if latest.Header().Registry.Following().InForce != r.Hash() {
+			return nil, fmt.Errorf("block %d does not bear out the registry", latest.Header().Height)
+		}
+		return r, nil
+	})
+}
+
+// ChangeRegistry edits the registry in force, signs the result and returns it once it is in
+// force. If another change gets in first, it waits for that one and edits it in turn, so neither is lost.
+//
+// An error is [ErrPending] if the change may still come into force. After any other it never does.
+func (c *Client) ChangeRegistry(ctx context.Context, operator chain.PrivateKey, edit func(chain.Registry) (chain.Registry, error)) (*chain.Registry, error) {
+	for overtaken := (*chain.Registry)(nil); ; {
+		current, err := c.Registry(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if overtaken != nil && current.Sequence < overtaken.Sequence {
+			c.pauseForBlock(ctx)
+			continue
+		}
+		edited, err := edit(*current)
+		if err != nil {
+			return nil, err
+		}
+		next := c.genesis.SignRegistry(operator, edited)
+		if err := c.genesis.VerifyRegistry(next); errors.Is(err, chain.ErrBlobTooLarge) {
+			return nil, fmt.Errorf("%w: %w", ErrTooLarge, err)
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		switch err := c.enact(ctx, next); {
+		case err == nil:
+			return next, nil
+		case !errors.Is(err, ErrStale):
+			return nil, fmt.Errorf("%w: the change was sent, and may still come into force: %v", ErrPending, err)
+		}
+		overtaken = next
+	}
+}
+
+// enact commits a registry, and waits for a block that it governs.
+func (c *Client) enact(ctx context.Context, r *chain.Registry) error {
+	receipt, err := ask(ctx, c, postTimeout, func(ctx context.Context, n Node) (chain.Receipt, error) {
+		receipt, err := n.PostRegistry(ctx, r)
+		if err != nil {
+			return receipt, err
+		}
+		if !receipt.IsRegistry() || receipt.Commitment != r.Hash() {
+			return receipt, errors.New("the receipt is for another post")
+		}
+		return receipt, c.confirm(ctx, n, receipt)
+	})
+	for err == nil {
+		var latest chain.Certified
+		if latest, err = c.Latest(ctx); err == nil && latest.Header().Height >= receipt.Height+chain.RegistryDelay {
+			break
+		}
+		c.pauseForBlock(ctx)
+	}
+	return err
+}
+
+// pauseForBlock waits for a part of the block interval, or until ctx ends.
+func (c *Client) pauseForBlock(ctx context.Context) {
+	select {
+	case <-time.After(min(max(c.genesis.BlockInterval.Duration/4, minPause), maxPause)):
+	case <-ctx.Done():
+	}
+}

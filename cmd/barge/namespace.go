@@ -1,0 +1,218 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/home"
+)
+
+func init() { register(namespaceCommand) }
+
+const changeHelp = `
+
+It returns once the change is in force, three blocks after its own. No node restarts.
+Exit codes: 0 done, 1 failed, 2 refused with no effect, 3 not found, 5 no answer in time
+(the change may still come into force; running the command again is safe).`
+
+func namespaceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "namespace",
+		GroupID: groupLaunch,
+		Short:   "Say who may write to a namespace, and what share of the chain it has",
+		Long: `The registry lists namespaces, each with its writers and a share of the chain's
+rate that is reserved for it. All other names are the commons. The registry is on
+the chain, and the operator's key changes it.`,
+		Example: `  barge namespace keygen acme.key
+  barge namespace set acme --writer $KEY --share 0.5 --operator-key devnet/operator.key
+  barge namespace list`,
+		// Without these, cobra answers a misspelt "remove" with help and success.
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(namespaceKeygenCommand(), namespaceSetCommand(), namespaceRemoveCommand(), namespaceCommonsCommand(), namespaceListCommand())
+	return cmd
+}
+
+func namespaceKeygenCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "keygen FILE",
+		Short:   "Write a writer's private key, and print the public one",
+		Example: "  barge namespace keygen acme.key",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			key := home.NewKey()
+			if err := home.WriteKey(args[0], key); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), key.Public())
+			return err
+		},
+	}
+}
+
+// edit is a change to the registry. It may be applied more than once, each time to a newer registry.
+type edit = func(chain.Registry) (chain.Registry, error)
+
+// onRegistry completes a command that changes the registry. parse turns its arguments into the change.
+func onRegistry(cmd *cobra.Command, parse func(args []string) (edit, error)) *cobra.Command {
+	var flags clientFlags
+	flags.add(cmd)
+	flags.addTimeout(cmd, 2*time.Minute)
+	keyFile := cmd.Flags().String("operator-key", "", "the operator's key `file`")
+	requireFlags(cmd, "operator-key")
+	cmd.Long += changeHelp
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		change, err := parse(args)
+		if err != nil {
+			return exitError{exitUsage, err}
+		}
+		operator, err := home.ReadKey(*keyFile)
+		if err != nil {
+			return usageErrorf("--operator-key: %w", err)
+		}
+		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+			r, err := c.ChangeRegistry(ctx, operator, change)
+			if err != nil {
+				return err
+			}
+			for _, n := range r.Namespaces {
+				for _, writer := range n.Writers {
+					if r.IsRevoked(writer) {
+						cmd.PrintErrf("The revoked key %s is still a writer of %s. Remove it with 'barge namespace set'.\n", writer, n.Name)
+					}
+				}
+			}
+			return flags.printLine(cmd, client.NewNamespaces(c.Genesis(), r), fmt.Sprintf("Registry %d is in force.", r.Sequence))
+		})
+	}
+	return cmd
+}
+
+func namespaceSetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set NAME",
+		Short: "Register a namespace, or replace its writers and share",
+		Long: `Set registers a namespace. A writer is a public key: one from 'barge namespace keygen',
+or the key in the status of a node that is to sign for its own clients.`,
+		Example: "  barge namespace set acme --writer $KEY --share 0.5 --operator-key operator.key",
+		Args:    cobra.ExactArgs(1),
+	}
+	writers := cmd.Flags().StringSlice("writer", nil, "a public `key` in hex that may sign its posts; repeat it for more")
+	share := cmd.Flags().String("share", "", "the `rate` that is reserved for it, in blobs a second, such as 0.5")
+	requireFlags(cmd, "writer", "share")
+	return onRegistry(cmd, func(args []string) (_ edit, err error) {
+		n := chain.Registration{Name: chain.Namespace(args[0]), Writers: make([]chain.PublicKey, len(*writers))}
+		for i, writer := range *writers {
+			if err := n.Writers[i].UnmarshalText([]byte(writer)); err != nil {
+				return nil, fmt.Errorf("--writer: %w", err)
+			}
+		}
+		if n.Share, err = chain.ParseRate(*share); err != nil {
+			return nil, fmt.Errorf("--share: %w", err)
+		}
+		return func(r chain.Registry) (chain.Registry, error) { return r.With(n), nil }, n.Name.Validate()
+	})
+}
+
+func namespaceRemoveCommand() *cobra.Command {
+	return onRegistry(&cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Return a namespace to the commons",
+		Long:    "Remove frees a namespace's share. Its blobs stay, and while the commons is open anybody can post to the name.",
+		Example: "  barge namespace remove acme --operator-key operator.key",
+		Args:    cobra.ExactArgs(1),
+	}, func(args []string) (edit, error) {
+		name := chain.Namespace(args[0])
+		return func(r chain.Registry) (chain.Registry, error) {
+			if _, ok := r.Lookup(name); !ok {
+				return r, fmt.Errorf("%w: %s is not registered; see 'barge namespace list'", client.ErrNotFound, name)
+			}
+			return r.Without(name), nil
+		}, name.Validate()
+	})
+}
+
+func namespaceCommonsCommand() *cobra.Command {
+	return onRegistry(&cobra.Command{
+		Use:   "commons open|closed|RATE",
+		Short: "Set the rule for the names that are not registered",
+		Long: `An open commons has whatever share no namespace has reserved. One with a rate has that
+share, which namespaces cannot take. A closed one refuses every post.`,
+		Example: "  barge namespace commons 0.5 --operator-key operator.key",
+		Args:    cobra.ExactArgs(1),
+	}, func(args []string) (edit, error) {
+		var commons chain.Commons
+		err := commons.UnmarshalText([]byte(args[0]))
+		return func(r chain.Registry) (chain.Registry, error) {
+			r.Commons = commons
+			return r, nil
+		}, err
+	})
+}
+
+func ticketRevokeCommand() *cobra.Command {
+	return onRegistry(&cobra.Command{
+		Use:   "revoke KEY",
+		Short: "Have every node drop a follower",
+		Long: `Revoke voids the ticket of the follower that has a public key, which is in its ticket and
+its status. Every node ends its session with it and refuses it from then on. To come
+back, the follower needs a new key and a new ticket.`,
+		Example: "  barge ticket revoke $KEY --operator-key operator.key",
+		Args:    cobra.ExactArgs(1),
+	}, func(args []string) (edit, error) {
+		var key chain.PublicKey
+		err := key.UnmarshalText([]byte(args[0]))
+		return func(r chain.Registry) (chain.Registry, error) { return r.Revoking(key), nil }, err
+	})
+}
+
+func namespaceListCommand() *cobra.Command {
+	var flags clientFlags
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "Show the registry in force",
+		Example: "  barge namespace list --json | jq .namespaces",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+				r, err := c.Registry(ctx)
+				if err != nil {
+					return err
+				}
+				described := client.NewNamespaces(c.Genesis(), r)
+				return flags.printLine(cmd, described, describeNamespaces(described))
+			})
+		},
+	}
+	flags.add(cmd)
+	flags.addTimeout(cmd, 30*time.Second)
+	return cmd
+}
+
+func describeNamespaces(d client.Namespaces) string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "Registry %d. Shares are in blobs a second, of the chain's %s.\n", d.Sequence, d.ChainRate)
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tSHARE\tWRITERS")
+	for _, n := range d.Namespaces {
+		fmt.Fprintf(table, "%s\t%s\t%s\n", n.Name, n.Share, strings.Trim(fmt.Sprint(n.Writers), "[]"))
+	}
+	writers := "none: it is closed"
+	if d.Commons.IsOpen() {
+		writers = "every member"
+	}
+	fmt.Fprintf(table, "(commons)\t%s\t%s\n", d.CommonsShare, writers)
+	_ = table.Flush() // Writing to memory cannot fail.
+	for _, key := range d.Revoked {
+		fmt.Fprintf(&b, "revoked: %s\n", key)
+	}
+	return strings.TrimSuffix(b.String(), "\n")
+}

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+// getNamespaces answers only while the node is live, since the registry of one that lags may have been replaced.
+func (s *server) getNamespaces(w http.ResponseWriter, _ *http.Request) error {
+	if err := s.requireLive(); err != nil {
+		return err
+	}
+	return writeJSON(w, client.NewNamespaces(s.Genesis, s.Backend.Registry()))
+}
+
+// postRegistry needs no token. The operator's signature inside the body is its
+// authority, and nothing without that signature gets as far as the backend.
+func (s *server) postRegistry(w http.ResponseWriter, r *http.Request) error {
+	if r.ContentLength > chain.MaxBlobSize {
+		return tooLarge(chain.MaxBlobSize)
+	}
+	c := connectionOf(r.Context())
+	memory := s.limits.postBytes.Take(c.client(), chain.MaxBlobSize+postOverhead, c.evict)
+	if memory == nil {
+		return queueFull()
+	}
+	defer memory.Release()
+	c.rest()
+	blob, err := readBlob(r.Body, r.ContentLength)
+	if err == nil {
+		err = c.work()
+	}
+	if err != nil {
+		return err
+	}
+	next, err := chain.DecodeRegistry(blob.Bytes())
+	if err == nil {
+		err = s.Genesis.VerifyRegistry(next)
+	}
+	if err != nil {
+		return refuse(client.ErrInvalid, "The registry is refused, and nothing has changed: %v.", err)
+	}
+	if next.Sequence < s.Backend.Registry().Sequence {
+		return staleRegistry(next)
+	}
+	c.rest()
+	ctx, cancel := context.WithTimeout(s.stopping, postTimeout)
+	defer cancel()
+	defer context.AfterFunc(r.Context(), cancel)()
+	receipts, err := s.Backend.Post(ctx, chain.RegistryNamespace, []chain.Blob{blob})
+	switch {
+	case err == nil:
+		return writeJSON(w, receipts[0])
+	case errors.Is(err, chain.ErrStaleRegistry):
+		return staleRegistry(next)
+	case ctx.Err() != nil:
+		return refuse(client.ErrPending, "The registry is not committed yet, but still may be. Send it again, which is safe.")
+	}
+	return refuse(client.ErrUnavailable, "This node cannot see the change through now (%v). Send it again, which is safe, here or to another node.", err)
+}
+
+func staleRegistry(r *chain.Registry) error {
+	return refuse(client.ErrStale, "The chain has already committed a registry with the sequence number %d, so this one changes nothing. "+
+		"Make the change again, starting from GET /v1/namespaces.", r.Sequence)
+}
