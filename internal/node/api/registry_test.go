@@ -1,0 +1,45 @@
+package api_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+func TestOnlyTheOperatorsSignatureChangesTheRegistry(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		tokens, option := withTokens(t)
+		node, secret := n.Add(option), must(tokens.Add(grant("right", "a", 6)))
+		registration := chain.Registration{Name: "a", Writers: []chain.PublicKey{chaintest.Key("writer").Public()}, Share: chain.BlobPerSecond}
+		edited := n.FirstRegistry.With(registration)
+		registration.Share = n.Rate() + 1
+		for reason, body := range map[string][]byte{
+			"not signed by":     n.SignRegistry(n.Keys[0], edited).Append(nil),
+			"the chain carries": n.SignRegistry(n.OperatorKey, edited.With(registration)).Append(nil),
+			"malformed":         []byte("a blob"),
+		} {
+			if a := ask(node, "POST /v1/registry", body, "Authorization", "Bearer "+secret).want(t, http.StatusBadRequest); !strings.Contains(string(a.body), reason) {
+				t.Errorf("want %q, got %s", reason, a.body)
+			}
+		}
+		ask(node, "POST /v1/registry", make([]byte, chain.MaxBlobSize+1)).want(t, http.StatusRequestEntityTooLarge)
+		ask(node, "POST /v1/namespaces/_registry/blobs", []byte("a blob"), "Authorization", "Bearer "+secret).want(t, http.StatusBadRequest)
+
+		next := n.SignRegistry(n.OperatorKey, edited)
+		receipt := must(node.PostRegistry(t.Context(), next)) // It needs no token.
+		for _, b := range n.Blocks() {
+			if ref, ok := b.Header().RegistryChange(); ok && (ref != receipt.BlobRef || ref.Commitment != next.Hash()) {
+				t.Errorf("block %d has the change %+v", b.Header().Height, ref)
+			}
+		}
+		node.RefusePosts(chain.ErrStaleRegistry)
+		wantCode(t, "when the chain has moved on", errOf(node.PostRegistry(t.Context(), next)), client.ErrStale)
+		node.CutOff(client.Stalled)
+		wantCode(t, "at a node that may lag", errOf(node.Namespaces(t.Context())), client.ErrUnavailable)
+	})
+}
