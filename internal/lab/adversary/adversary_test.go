@@ -16,7 +16,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
-var bound = flag.Int("bound", 0, "TestSavedAttacks: fail if a height takes more honest rounds than this; 0 checks only safety")
+var bound = flag.Int("bound", 3, "TestSavedAttacks: fail if a height takes more honest rounds than this; 0 checks only safety")
 
 func small(validators, heights int) Trial {
 	return Trial{Validators: validators, Seed: 1, Heights: heights, Patience: time.Minute, MaxLost: 4}

@@ -13,16 +13,16 @@ import (
 // seconds, but timeouts have grown and peers that failed are still avoided.
 const recovery = 90 * time.Second
 
-// calm ends every fault but the lies, and demands that the network recovers without an operator.
+// calm ends every fault but the lies, and demands that the network recovers. Only an outage may need an operator.
 func (w *world) calm() {
-	if len(w.failures) > 0 {
+	if w.isOver() {
 		return
 	}
 	w.heal()
 	began, goal := w.now, w.witness.height+2
 	healed := audit.Healed{At: w.clock()}
 	w.await(recovery, func() error { return w.unsettled(goal) })
-	if len(w.failures) > 0 {
+	if w.isOver() {
 		return
 	}
 	if w.now-began > recovery/3 {
@@ -37,7 +37,7 @@ func (w *world) calm() {
 
 func (w *world) heal() {
 	w.log("the storm is over")
-	w.stormy, w.clients.quiet = false, true
+	w.stormy, w.healed, w.clients.quiet = false, true, true
 	w.weather, w.barriers, w.contest = weather{}, nil, nil
 	w.correctClocks()
 	for _, n := range w.honest() {
@@ -106,9 +106,9 @@ func (n *node) isFedBy(other *node) bool {
 	return n.up() && n.process.replica.Status().Upstream == other.String()
 }
 
-// stranded reports whether n is an archive that needs a block which its peers may have pruned.
+// stranded reports whether n has left for good, or is an archive that needs a block which its peers may have pruned.
 func (w *world) stranded(n *node) bool {
-	return n.archive && n.up() && !n.process.rebuilding() && !w.repairable(n, n.tip()+1)
+	return n.left || n.archive && n.up() && !n.process.rebuilding() && !w.repairable(n, n.tip()+1)
 }
 
 // repairable reports whether a block is still in the window of every other honest node.

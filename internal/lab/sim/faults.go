@@ -10,7 +10,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
-	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 // fault is one kind of mishap. It is given an honest process to start from.
@@ -58,8 +57,11 @@ func (w *world) storm() {
 	})
 	w.every(w.fate, w.interval, func() bool {
 		w.operate()
-		return w.stormy
+		return w.stormy || w.outage.isPlanned()
 	})
+	if w.outage.isPlanned() {
+		w.after(w.fate.between(0, w.stormLength/3), w.planOutage)
+	}
 	w.run(w.stormLength)
 }
 
@@ -242,7 +244,7 @@ func (w *world) tolerates(n *node) bool {
 	var faulty chain.Set
 	for _, v := range w.validators() {
 		voting := v.up() && v.process.replica.Status().Voting
-		if v == n || v.liar != nil || v.suspectBelow > 0 && (!voting || v.tip() < v.suspectBelow) {
+		if v == n || v.liar != nil || w.outage.leavers.Has(v.id) || v.suspectBelow > 0 && (!voting || v.tip() < v.suspectBelow) {
 			faulty.Add(v.id)
 		}
 	}
@@ -251,17 +253,14 @@ func (w *world) tolerates(n *node) bool {
 
 func (n *node) tip() uint64 { return n.process.store.Bounds().Tip.Height }
 
-// operate does what an operator would: back up a disk, or run barge recover on
-// a validator whose floor stalls the chain.
+// operate does what an operator would: back up disks, and follow the runbook.
 func (w *world) operate() {
 	for _, n := range w.running() {
-		p := n.process
-		if slices.Contains(w.faults, "old disk") && w.fate.chance(0.15) {
+		if (slices.Contains(w.faults, "old disk") || w.outage.victims.Has(n.id)) && w.fate.chance(0.15) {
 			n.backup = synced(n.disk)
 		}
-		if s := p.replica.Status(); w.stormy && s.State == replica.Stalled && s.Floor > s.Height {
-			w.note("operator recovers", "%s", n)
-			p.do(p.replica.Recover)
+		if w.stormy || w.outage.isPlanned() {
+			w.followRunbook(n.process)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (l *liar) relay(from *process, to *node, m wire.Message) {
 
 // send lets through only what p2p would hand to a replica.
 func (l *liar) send(to *node, m wire.Message) {
-	if m, err := l.world.limits.Decode(wire.Encode(m)); err == nil {
+	if m, err := l.world.limits.Decode(wire.Encode(m)); err == nil && !l.abstains(m) {
 		l.world.witness.sent(l.node, m)
 		l.node.process.transmit(to, m)
 	}

@@ -120,6 +120,9 @@ func (s *socket) deliver(m wire.Message) {
 			w.log("%s <- %s  %s", p.node, from, describe(m))
 		}
 		w.witness.arrived(from, p.node, m)
+		if from.liar == nil && p.validates() {
+			w.witness.amnesia.arrived(s.far.owner, p, m)
+		}
 		p.replica.Receive(from.contact.Key, m)
 	})
 }

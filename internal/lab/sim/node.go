@@ -31,6 +31,7 @@ type node struct {
 	backup  *vfs.MemFS
 	process *process // nil while it is down
 
+	left        bool // for good, in an outage
 	jumped      bool // it has had a clock that was outside the genesis's bound
 	wildClock   bool // it has had one that was far off
 	rotted      bool // it has had bytes damaged in its store
@@ -61,13 +62,14 @@ func (n *node) startAfter(d time.Duration) { n.world.after(d, func() { n.start(n
 
 // start boots a process, which may already be doomed by a fuse.
 func (n *node) start(f *fuse) {
-	if n.process != nil {
+	if n.process != nil || n.left && n.liar == nil {
 		return
 	}
 	w := n.world
 	w.log("%s starts on its %s disk", n, n.found)
 	w.witness.starting(n)
 	p := newProcess(n, n.disk)
+	p.blank = n.found == audit.EmptyDisk
 	n.process, n.found, p.fuse = p, audit.OwnDisk, f
 	if n.liar != nil && n.liar.uses("twins") {
 		p.twin = newProcess(n, synced(p.disk))

@@ -88,11 +88,20 @@ func (p *plot) overhear(from *node, m wire.Message) {
 		if m.Proof.Certificate.Step == chain.Prevote {
 			p.polkas = append(p.polkas, m.Proof)
 		}
+	case *wire.Recollection:
+		if m.Polka != nil {
+			p.polkas = append(p.polkas, *m.Polka)
+		}
 	case *wire.Votes:
 		if from.liar == nil && len(m.Votes) == 1 && m.Votes[0].Signer == from.id {
 			p.flatter(from, m.Votes[0])
 		}
 	}
+}
+
+// polkasAt returns the polkas of a height that the liars have overheard.
+func (p *plot) polkasAt(height uint64) []chain.Proof {
+	return slices.DeleteFunc(slices.Clone(p.polkas), func(polka chain.Proof) bool { return polka.Header.Height != height })
 }
 
 // flatter has liars tell a validator that they vote as it does. That is the

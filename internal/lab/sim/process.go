@@ -37,6 +37,7 @@ type process struct {
 	spins       int
 
 	fuse    *fuse
+	blank   bool // It started on an empty disk.
 	dead    bool // Nothing that it does has any effect outside its memory.
 	fenced  bool // Nor do its writes reach the disk, which the next process will have.
 	failing bool // A write has failed, so it must stop.

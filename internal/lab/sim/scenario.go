@@ -39,6 +39,7 @@ type scenario struct {
 	faultGap    time.Duration
 	faults      []string
 	liars       map[int][]string // tactics, by node
+	outage      outage
 }
 
 // plain returns a healthy network for scripts to start from.
@@ -111,6 +112,9 @@ func draw(seed uint64) scenario {
 	}
 	if seed%25 == 10 && validators < 8 {
 		s.dwellOnClocks(d)
+	}
+	if slices.Contains([]uint64{5, 11, 22, 23}, seed%25) && validators < 20 {
+		s.drawOutage(d)
 	}
 	s.payloads = seed%25 == 17 || seed%25 == 22
 	return s

@@ -14,9 +14,12 @@
 //	faults.go    crashes, partitions and lost disks
 //	clocks.go    wall clocks that are wrong, and the reads that rely on them
 //	contest.go   a schedule of votes that forces locks and further rounds
+//	outage.go    validators that leave for good, so that the quorum needs barge recover
 //	liar.go, tactics.go, plot.go      Byzantine nodes
 //	clients.go, floods.go   posts and reads
 //	witness.go   what is shown to package audit, and the rules that only a simulator can see
+//	amnesia.go   what a lost disk excuses
+//	bound.go     how many rounds a height may take on a timely network
 //	calm.go      what must be true in the end
 //	trace.go     what a replay prints
 //
@@ -71,6 +74,8 @@ type world struct {
 	barriers []*barrier
 	contest  *contest
 	stormy   bool
+	healed   bool // the calm has begun
+	beyondF  bool // a third of the power has been charged as faulty, which ends the run
 
 	plot    *plot
 	clients *clients
@@ -122,15 +127,17 @@ func (w *world) fail(format string, args ...any) {
 	w.failures = append(w.failures, fmt.Errorf("at %.3f s: %s", w.now.Seconds(), fmt.Sprintf(format, args...)))
 }
 
+func (w *world) isOver() bool { return len(w.failures) > 0 || w.beyondF }
+
 func (w *world) run(d time.Duration) {
-	for deadline := w.now + d; len(w.failures) == 0 && w.step(deadline); {
+	for deadline := w.now + d; !w.isOver() && w.step(deadline); {
 	}
 }
 
 // await runs until unmet returns nil, and fails with its error if that takes too long.
 func (w *world) await(limit time.Duration, unmet func() error) {
 	const period = 113 * time.Millisecond // In step with no block interval, or every look could fall at the same bad moment.
-	for deadline := w.now + limit; len(w.failures) == 0; w.run(min(period, deadline-w.now)) {
+	for deadline := w.now + limit; !w.isOver(); w.run(min(period, deadline-w.now)) {
 		err := unmet()
 		if err == nil {
 			return

@@ -105,6 +105,7 @@ func hardPaths() []string {
 	kinds := []string{
 		"split locks", "lock given up", "locked blob after a restart", "committed in a later round than built",
 		"sync at the pruning edge", "sync of a pruned block", "post refused", "ban", "lost a lone commit",
+		"outage at a lone commit", "outage at a lone lock", "lost: a blob of the lock", "crash in a recovery", "heights held to the bound",
 		"block from the future", "block time set back", "payload read", "false manifest",
 		"index lost alone", "index lost in a power cut", "index lost with part of the catalog",
 		"crash in " + indexDir, "crash in " + segmentDir, "crash in " + path.Dir(logPath),
@@ -112,6 +113,7 @@ func hardPaths() []string {
 	for _, event := range []replica.EventKind{
 		replica.Reproposed, replica.RoundSkipped, replica.Helped, replica.Pulled, replica.Resumed, replica.Synced, replica.Rebased,
 		replica.Rebuilt, replica.BlockRepaired, replica.FloorRaised, replica.Recovered, replica.Equivocation, replica.UpstreamChanged,
+		replica.Relocked, replica.LockReleased,
 	} {
 		kinds = append(kinds, event.String())
 	}

@@ -34,6 +34,9 @@ var tactics = map[string]tactic{
 	"false pruning":   {rewrite: (*liar).feignPruning, act: (*liar).boast},
 	"false refusals":  {rewrite: (*liar).refuseFalsely},
 	"bad memory":      {rewrite: (*liar).misremember},
+	"late memory":     {rewrite: (*liar).rememberLate},
+	"any polka":       {rewrite: (*liar).answerWithAnyPolka, act: (*liar).reportAnyPolka},
+	"any open":        {act: (*liar).openAnyRound},
 	"empty offers":    {act: (*liar).offerNothing},
 	"junk quorums":    {act: func(l *liar) { l.broadcast(&wire.Quorum{Proof: l.counterfeit(l.tip())}) }},
 	"blob flood":      {act: (*liar).floodBlobs},
@@ -43,10 +46,11 @@ var tactics = map[string]tactic{
 // What scenarios draw from. The attacks on agreement are listed more than once.
 var (
 	followerTactics  = []string{"swallowed posts", "false refusals", "withheld feed", "stale news", "bad sync", "false pruning", "junk quorums", "flood", "blob flood"}
+	recoveryTactics  = []string{"bad memory", "late memory", "any polka", "withheld blobs"}
 	validatorTactics = append([]string{
 		"twins", "twins", "flattery", "flattery", "flattery", "two proposals", "two proposals", "two proposals",
 		"two votes", "ignored lock", "ignored lock", "silence", "hidden seal", "withheld parts", "withheld blobs",
-		"false time", "false blobs", "bad coding", "bad memory", "empty offers",
+		"false time", "false blobs", "bad coding", "bad memory", "empty offers", "late memory", "any polka", "any open",
 	}, followerTactics...)
 )
 
@@ -221,6 +225,59 @@ func (l *liar) misremember(to *node, m wire.Message) wire.Message {
 		reply.Own = []chain.Statement{{Position: chain.Position{Height: l.tip().Height + 9, Step: chain.Prevote}, Signer: to.id}}
 	}
 	return reply
+}
+
+// rememberLate keeps a validator's statements out of the answer, and shows them when it may have recovered without them.
+func (l *liar) rememberLate(to *node, m wire.Message) wire.Message {
+	genuine, ok := m.(*wire.Recollection)
+	if !ok || len(genuine.Own) == 0 {
+		return m
+	}
+	l.world.after(l.between(0, 8*time.Second), func() {
+		if l.node.up() {
+			l.node.process.transmit(to, &wire.Votes{Votes: genuine.Own})
+		}
+	})
+	return &wire.Recollection{Nonce: genuine.Nonce, Tip: genuine.Tip, Polka: genuine.Polka}
+}
+
+// answerWithAnyPolka claims a lock on any block of the height that has had a polka, whether or not anybody has its blobs.
+func (l *liar) answerWithAnyPolka(_ *node, m wire.Message) wire.Message {
+	genuine, ok := m.(*wire.Recollection)
+	if !ok {
+		return m
+	}
+	polkas := l.polkasAt(l.tip().Height + 1)
+	if len(polkas) == 0 {
+		return m
+	}
+	reply := *genuine
+	reply.Polka = &polkas[l.IntN(len(polkas))]
+	return &reply
+}
+
+// reportAnyPolka tells each peer of another lock.
+func (l *liar) reportAnyPolka() {
+	if polkas := l.polkasAt(l.tip().Height + 1); len(polkas) > 0 {
+		for _, s := range l.node.process.sockets() {
+			l.send(s.far.owner.node, &wire.Quorum{Proof: oneOf(l.dice, polkas...)})
+		}
+	}
+}
+
+// openAnyRound tells one camp that the liar has entered the current round or later ones, to start its waits early.
+func (l *liar) openAnyRound() {
+	status := l.node.process.replica.Status()
+	for _, at := range []chain.Position{
+		{Height: status.Height + 1, Round: status.Round + oneOf(l.dice, 0, 1, 1, 2, 50), Step: chain.Open},
+		{Height: status.Height + 2, Round: l.IntN(2), Step: chain.Open},
+	} {
+		for _, n := range l.world.validators() {
+			if l.targets(n) {
+				l.send(n, &wire.Votes{Votes: []chain.Statement{l.sign(at, chain.Hash{})}})
+			}
+		}
+	}
 }
 
 func (l *liar) offerNothing() {

@@ -17,8 +17,10 @@ func streamBudget(maxBlobs int) int { return maxBlobs * (16 << 20) / 6 }
 // rules behind the promises, because a broken rule takes a rare schedule to
 // break a promise, and is plain to see long before.
 type witness struct {
-	world *world
-	audit *audit.Checker
+	world   *world
+	audit   *audit.Checker
+	amnesia *amnesia
+	bound   bound
 
 	height   uint64 // the highest that an honest node has committed
 	headers  map[uint64]*chain.Header
@@ -37,7 +39,7 @@ type ballot struct {
 
 func newWitness(w *world) *witness {
 	return &witness{
-		world: w, audit: audit.New(w.chain.Genesis),
+		world: w, audit: audit.New(w.chain.Genesis), amnesia: newAmnesia(w), bound: bound{world: w},
 		headers: map[uint64]*chain.Header{}, proposed: map[chain.Hash]*chain.Header{},
 		seen: map[chain.Statement]bool{}, prevotes: map[ballot]chain.Set{},
 		last: make([]chain.Position, len(w.powers)), locks: make([]chain.Statement, len(w.powers)),
@@ -53,6 +55,7 @@ func (x *witness) sent(from *node, m wire.Message) {
 	if from.liar != nil {
 		return
 	}
+	x.amnesia.sent(from.process, m)
 	statements := wire.Statements(m)
 	switch m := m.(type) {
 	case *wire.Quorum:
@@ -75,6 +78,7 @@ func (x *witness) sent(from *node, m wire.Message) {
 func (x *witness) signed(n *node, s chain.Statement) {
 	w := x.world
 	x.audit.Observe(audit.Signed{At: w.clock(), Statement: s})
+	x.amnesia.noteSigned(n, s)
 	if s.Step == chain.Prevote {
 		b := ballot{s.Height, s.Round, s.Digest}
 		voters := x.prevotes[b]
@@ -92,8 +96,8 @@ func (x *witness) signed(n *node, s chain.Statement) {
 		return
 	}
 	lock := x.locks[n.id]
-	if lock.Height == s.Height && lock.Digest != s.Digest && !n.forgot {
-		if w.coverage["lock given up"]++; !x.outbid(lock, s.Digest, s.Round) {
+	if lock.Height == s.Height && lock.Digest != s.Digest {
+		if w.coverage["lock given up"]++; !x.outbid(lock, s.Digest, s.Round) && !x.amnesia.excusesLostLock(n, lock) {
 			w.fail("%s was locked by %s, and no later polka allows %s", n, describeStatements(lock), describeStatements(s))
 		}
 	}
@@ -114,6 +118,16 @@ func (x *witness) outbid(lock chain.Statement, digest chain.Hash, by int) bool {
 			voters.Add(id)
 		}
 		if w.chain.IsQuorum(w.chain.Power(voters)) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasPolka reports whether honest prevotes and the liars' would make a polka in round 0 of a height.
+func (x *witness) hasPolka(height uint64) bool {
+	for b := range x.prevotes {
+		if b.height == height && !b.digest.IsZero() && x.outbid(chain.Statement{Position: chain.Position{Height: height}}, b.digest, 0) {
 			return true
 		}
 	}
@@ -187,10 +201,16 @@ func (x *witness) notified(p *process, e replica.Event) {
 		x.audit.Observe(audit.Sealed{At: w.clock(), Hash: e.Hash})
 	case replica.Committed:
 		x.committed(p, e.Header)
+	case replica.RoundEntered:
+		if p.validates() {
+			x.bound.entered(e.Height, e.Round)
+		}
+	case replica.LockReleased:
+		x.amnesia.noteRelease(p.node, e.Height)
 	case replica.Rebuilt:
 		x.started(p)
 	case replica.FloorRaised: // A loss that was noticed is no excuse for signing twice.
-		if last := x.last[p.id]; e.Height < last.Height {
+		if last := x.last[p.id]; e.Height < last.Height && !x.amnesia.excusesFloor(p.node, last.Height) {
 			w.fail("%s set its floor at %d, but had signed %s", p.node, e.Height, last)
 		}
 	}
@@ -224,6 +244,7 @@ func (x *witness) committed(p *process, h *chain.Header) {
 	w.coverage["heights"]++
 	if proof, err := p.store.Proof(h.Height); err == nil {
 		x.audit.Observe(audit.Block{Proof: proof})
+		x.bound.committed(h.Height, proof.Certificate.Round)
 		if proof.Certificate.Round > h.Round {
 			w.coverage["committed in a later round than built"]++
 		}

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// maxHonestRounds is how many rounds of honest proposers one height may take on a
+// timely network. docs/protocol.md argues for two, and the coverage counts each third.
+const maxHonestRounds = 3
+
+// bound holds every height to [maxHonestRounds].
+type bound struct {
+	world  *world
+	height uint64
+	round  int   // the latest of that height that an honest validator has entered
+	timely []int // the rounds that have begun since the network was last found not to be timely
+}
+
+// entered sees an honest validator begin a round.
+func (b *bound) entered(height uint64, round int) {
+	if height < b.height || height == b.height && round <= b.round {
+		return
+	}
+	if height > b.height {
+		b.timely = nil
+	}
+	if b.height, b.round = height, round; b.world.isTimely(height, round) {
+		b.timely = append(b.timely, round)
+	} else {
+		b.timely = nil
+	}
+}
+
+// committed sees the first commit of a height, and the round that decided it.
+func (b *bound) committed(height uint64, decided int) {
+	w := b.world
+	if w.healed {
+		w.coverage["heights in the calm"]++
+	}
+	if height != b.height || len(b.timely) == 0 {
+		return
+	}
+	honest := []int{decided}
+	if decided > 0 {
+		order := w.witness.order(height)
+		honest = slices.DeleteFunc(b.timely, func(round int) bool { return round > decided || w.nodes[order.Proposer(round)].isFaulty() })
+	}
+	w.coverage["heights held to the bound"]++
+	if len(honest) > 1 {
+		w.note(fmt.Sprintf("heights of %d honest rounds", len(honest)), "%d", height)
+	}
+	if len(honest) > maxHonestRounds {
+		w.fail("height %d took rounds %v of honest proposers on a timely network", height, honest)
+	}
+}
+
+func (n *node) isFaulty() bool { return n.liar != nil || n.left }
+
+// isTimely reports whether the network is as docs/protocol.md assumes for a round.
+// It judges the seed's links and machines, and never how quickly the replicas have acted.
+func (w *world) isTimely(height uint64, round int) bool {
+	if !w.isUndisturbed() {
+		return false
+	}
+	honest := slices.DeleteFunc(slices.Clone(w.validators()), (*node).isFaulty)
+	for _, n := range honest {
+		p := n.process
+		// The first to begin a height is a moment ahead of the others in committing the last.
+		if p.tip()+2 < height || !p.replica.Status().Voting || p.Clock().Std().Sub(w.clock()).Abs() > w.clockBound/2+time.Millisecond {
+			return false
+		}
+		// It sends a whole block to every validator, after what it has queued. A pull and its answer follow the seal.
+		upload := max(0, p.uplinkFree-w.now) + time.Duration(w.maxBlobs*w.blobSize*len(w.powers))*time.Second/time.Duration(w.bandwidth)
+		for _, peer := range honest {
+			delay := w.distance(n, peer)*5/4 + w.lag
+			if delay > timing.Delay(round) || upload+3*delay > timing.SealTimeout(round) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isUndisturbed reports whether the storm is over, and the honest validators run and have sessions in which nothing is held up.
+func (w *world) isUndisturbed() bool {
+	if !w.healed {
+		return false
+	}
+	honest := slices.DeleteFunc(slices.Clone(w.validators()), (*node).isFaulty)
+	for _, n := range honest {
+		if !n.up() || w.now < n.process.pausedUntil {
+			return false
+		}
+		for _, peer := range honest {
+			s := n.process.peering(peer).socket
+			if peer != n && (s == nil || s.far.closed || s.far.owner.dead || s.drained[0] > w.now+w.distance(n, peer)*5/4) {
+				return false
+			}
+		}
+	}
+	return true
+}
