@@ -166,7 +166,8 @@ func (l *ledger) window(height, tip uint64) (expired, known bool) {
 	if next == nil || last == nil {
 		return false, false
 	}
-	return l.genesis.Expired(next.Anchor(), last.Anchor()), true
+	// Expiry needs no hash, and computing two for each read would take most of a run with large blocks.
+	return l.genesis.Expired(chain.Anchor{Height: next.Height, Elapsed: next.Elapsed}, chain.Anchor{Height: last.Height, Elapsed: last.Elapsed}), true
 }
 
 // live reports whether the block at height had certainly not expired anywhere by a moment.
