@@ -46,6 +46,7 @@ func (b *bound) committed(height uint64, decided int) {
 	}
 	honest := []int{decided}
 	if decided > 0 {
+		w.coverage["heights held to it past round 0"]++
 		order := w.witness.order(height)
 		honest = slices.DeleteFunc(b.timely, func(round int) bool { return round > decided || w.nodes[order.Proposer(round)].isFaulty() })
 	}
