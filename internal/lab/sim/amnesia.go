@@ -125,7 +125,7 @@ func (a *amnesia) excusesFloor(n *node, signed uint64) bool {
 	return w.outage.isPlanned() && len(w.plot.liars) > 0 && a.handshakes[n].tip+2 < signed
 }
 
-// charge counts a validator among the faulty. Once they hold a third of the power nothing is promised, so the run ends.
+// charge counts a validator among the faulty. Once they hold a third of the power nothing is promised, so an outage ends there.
 func (a *amnesia) charge(n *node, what string) {
 	w := a.world
 	w.note("charged to f: "+what, "%s", n)
@@ -136,7 +136,7 @@ func (a *amnesia) charge(n *node, what string) {
 			faulty.Add(l.node.id)
 		}
 	}
-	if !w.beyondF && w.chain.IncludesHonest(w.chain.Power(faulty)) {
+	if w.outage.isPlanned() && !w.beyondF && w.chain.IncludesHonest(w.chain.Power(faulty)) {
 		w.note("ended beyond f", "%v", members(faulty))
 		w.beyondF = true
 	}
