@@ -64,7 +64,9 @@ func (n *node) isFaulty() bool { return n.liar != nil || n.left }
 // isTimely reports whether the network is as docs/protocol.md assumes for a round.
 // It judges the seed's links and machines, and never how quickly the replicas have acted.
 func (w *world) isTimely(height uint64, round int) bool {
-	if !w.isUndisturbed() {
+	// Only a quorum with wrong clocks can date a block so far ahead, and proposers then wait for that date.
+	parent, _ := w.witness.anchor(height - 1)
+	if !w.isUndisturbed() || parent.Time.Std().Sub(w.clock()) > 2*w.clockBound {
 		return false
 	}
 	honest := slices.DeleteFunc(slices.Clone(w.validators()), (*node).isFaulty)
