@@ -32,10 +32,15 @@ type savedPayload struct {
 	oldestFrom, oldestTo uint64
 }
 
-// payloads checks their receipts, their retries and every read of one. It takes a record with every header.
+// payloads checks their receipts, their retries and every read of one.
 func (j *judge) payloads() {
-	if !j.ledger.complete {
-		return
+	firstPosted := map[chain.BlobRef]moment{}
+	for _, p := range j.payloadPosts {
+		for _, piece := range p.what.Pieces {
+			if first, seen := firstPosted[piece]; !seen || p.began.before(first) {
+				firstPosted[piece] = p.began
+			}
+		}
 	}
 	saved, named := map[chain.Hash]savedPayload{}, map[string]chain.Hash{}
 	for _, p := range j.payloadPosts {
@@ -46,7 +51,7 @@ func (j *judge) payloads() {
 		case p.what.Answer == Refused:
 			j.refusal(n, p.span, Post{Blobs: p.what.Pieces, Once: p.what.Once})
 			continue
-		case p.what.Answer == OK && r.Height > uint64(len(j.ledger.ordered)):
+		case p.what.Answer == OK && !j.showsPieces(p.what, firstPosted):
 			continue
 		}
 		payload, single, ok := j.bearsOut(p)
@@ -69,6 +74,17 @@ func (j *judge) payloads() {
 			j.payloadRead(n, r, saved)
 		}
 	}
+}
+
+// showsPieces reports whether the record has every header from the first post of any of a payload's pieces
+// to its manifest. A record that begins on a running chain lacks the earlier ones, and its pieces are new to that chain.
+func (j *judge) showsPieces(p PayloadPost, firstPosted map[chain.BlobRef]moment) bool {
+	from := p.Receipt.Height
+	for _, piece := range p.Pieces {
+		from = min(from, j.ledger.heightBy(firstPosted[piece])+1)
+	}
+	_, known := j.receiptsOf(p.Receipt.Namespace, max(1, from), p.Receipt.Height)
+	return known
 }
 
 // bearsOut reports whether the manifest is where a receipt says, and each piece is at or before it

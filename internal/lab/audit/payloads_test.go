@@ -75,6 +75,20 @@ func wantOnlyBroken(t *testing.T, name string, r Report, broken Promise) {
 	}
 }
 
+func TestPayloadsAreCheckedInARecordThatBeginsOnARunningChain(t *testing.T) {
+	s := newStory()
+	s.record = nil
+	for _, h := range s.headers[10:] {
+		s.add(s.commit(float64(h.Height)+0.1, "v000", h))
+	}
+	before, after := s.payload(12, 5, 11), s.payload(16, 14, 15)
+	after.Began = s.at(13.5)
+	s.add(before, after, s.readPayload(17, 16, OK, "who"))
+	if v := s.report().Verdicts[Payloads]; v.Breaches != 1 {
+		t.Errorf("want the wrong bytes caught, and no verdict on a piece from before the record: %+v", v)
+	}
+}
+
 func TestWhatIsAllowedOfAPayloadPasses(t *testing.T) {
 	s := newStory()
 	s.add(s.payload(16, 14, 15), s.readPayload(13, 16, NotFound, ""))
