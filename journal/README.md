@@ -30,6 +30,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [rebuild.md](rebuild.md) | How does it get a lost index back? |
 | [reads.md](reads.md) | When may it say 404? |
 | [pointers.md](pointers.md) | What does a rollup's pointer mean? |
+| [payloads.md](payloads.md) | How do 8 MiB fit a chain of 128 KiB blobs? |
 | [api-limits.md](api-limits.md) | How is its API divided among strangers? |
 | [explorer.md](explorer.md) | Why is the explorer an ordinary client? |
 | **Speed and scale** | |
