@@ -187,12 +187,12 @@ func TestAPayloadExpiresWithItsOldestPiece(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node, archive := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Archive = true })
 		old, data := must(node.Post(ctx, "a", full(2))), slices.Concat(full(1), full(2), full(3))
-		time.Sleep(retention / 2)
+		time.Sleep(retention/2 + time.Second/2)
 		r := must(node.PostPayload(ctx, "a", data))
 		if age := ask(node, "GET /v1/payloads/"+r.Commitment.String(), nil).Header.Get("Cache-Control"); r.ExpiresAt != old.ExpiresAt || !strings.Contains(age, "max-age=8,") {
 			t.Errorf("%+v and %q, though a piece expires at %s", r, age, old.ExpiresAt)
 		}
-		time.Sleep(retention/2 + time.Second)
+		time.Sleep(retention/2 + time.Second/2)
 		must(node.Post(ctx, "a", full(2))) // A new copy does not bring it back.
 		must(node.Blob(ctx, r.Commitment))
 		wantCode(t, "the payload", errOf(node.Payload(ctx, r.Commitment)), client.ErrExpired)
@@ -235,7 +235,7 @@ func TestAFalseManifestMeansNothingForAllTime(t *testing.T) {
 			}
 		}
 		postLies()
-		time.Sleep(time.Duration(14-len(n.Blocks())) * time.Second)
+		time.Sleep(time.Duration(14-len(n.Blocks()))*time.Second + time.Second/2)
 		if r := must(node.Post(ctx, "a", late)); r.Height != 15 {
 			t.Fatalf("the late piece is in block %d, not where it was foretold", r.Height)
 		}
