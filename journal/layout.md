@@ -40,9 +40,12 @@ The traces do not cover log lines, or the text of the status in a run that passe
 
 Ten of the 26 planted bugs were in code that moved, and were made again there.
 
+`catchup.Syncer` followed later. It had 25 fields and 46 methods, and gave its requests and held replies to `pipeline`, the conditions for skipping
+expired blocks to `rebase`, its time to `alarm`, and a peer's standing to `peer`. The traces of seeds 1 to 150 were the same before and after, byte for byte.
+The test of sizes in `internal/lint` now has no exceptions.
+
 ## What is left
 
-- **`catchup.Syncer` has 25 fields and 46 methods.** The test of sizes in `internal/lint` names it as the one exception, and does not let it grow.
 - **Some questions still change something.** `Queue.Front` finds out which origins to distrust, `Inventory.Gather` moves blobs into the cache, and
   `voter.keepHeader` keeps a header. When they do so is part of the behaviour, so a change belongs with new traces.
 - **The parts of `validator` share a package**, so between them only convention keeps fields private.

@@ -10,11 +10,6 @@ import (
 // A type that is larger than this answers more than one question.
 var sizeLimit = size{fields: 15, methods: 35}
 
-// oversized lists the types that have yet to be split. They may not grow, and leave this list once they fit.
-var oversized = map[string]size{
-	"internal/protocol/catchup.Syncer": {fields: 25, methods: 46},
-}
-
 type size struct{ fields, methods int }
 
 func (s size) fits(limit size) bool { return s.fields <= limit.fields && s.methods <= limit.methods }
@@ -27,14 +22,8 @@ func TestProtocolTypesAreSmall(t *testing.T) {
 		}
 	}
 	for name, got := range sizes {
-		limit, excused := oversized[name]
-		if !excused {
-			limit = sizeLimit
-		} else if got.fits(sizeLimit) {
-			t.Errorf("%s is no longer oversized: take it off the list", name)
-		}
-		if !got.fits(limit) {
-			t.Errorf("%s has %d fields and %d methods, and may have %d and %d", name, got.fields, got.methods, limit.fields, limit.methods)
+		if !got.fits(sizeLimit) {
+			t.Errorf("%s has %d fields and %d methods, and may have %d and %d", name, got.fields, got.methods, sizeLimit.fields, sizeLimit.methods)
 		}
 	}
 }

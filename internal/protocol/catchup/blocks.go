@@ -11,24 +11,24 @@ import (
 func (s *Syncer) commitBlocks() {
 	for bytes := 0; ; {
 		if bytes >= batchBytes {
-			s.wakeAt(s.now)
+			s.clock.wakeAt(s.clock.now)
 			break
 		}
-		c, ok := s.take(s.tip + 1)
+		c, ok := s.pipeline.take(s.tip + 1)
 		if !ok {
 			break
 		}
 		s.out.Commit = append(s.out.Commit, c.blocks[s.tip+1-c.first:]...)
 		s.tip, bytes = c.last, bytes+c.bytes
 	}
-	s.chunks = slices.DeleteFunc(s.chunks, func(c chunk) bool { return c.last <= s.tip })
+	s.pipeline.chunks = slices.DeleteFunc(s.pipeline.chunks, func(c chunk) bool { return c.last <= s.tip })
 }
 
 // requestBlocks fills the pipeline, lowest heights first. Nothing records what
 // needs a retry: whatever is neither held nor under way is asked for.
 func (s *Syncer) requestBlocks() {
 	for {
-		covered, room := s.covered(forBlocks)
+		covered, room := s.pipeline.covered(forBlocks, s.tip)
 		want := lowestGap(covered, span{s.tip + 1, s.tip + 1<<32})
 		// The next height is always worth a request: it unblocks all that is held,
 		// and tests a claim. The others must be known to exist.
@@ -52,7 +52,7 @@ func (s *Syncer) requestBlocks() {
 			// what it had heard of would trail a fast chain by a round trip for good.
 			reach = max(reach, p.claim+overshoot)
 		}
-		want.last = min(want.last, max(reach, want.first), want.first+fitting(s.blockBytes, maxBlocks)-1)
+		want.last = min(want.last, max(reach, want.first), want.first+fitting(s.pipeline.blockBytes, maxBlocks)-1)
 		s.send(p, forBlocks, want, timeout)
 	}
 }

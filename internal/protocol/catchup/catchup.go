@@ -53,32 +53,20 @@ type Ban struct {
 
 // Syncer decides what to fetch from whom. It is not safe for concurrent use.
 type Syncer struct {
-	g       *chain.Genesis
-	archive bool
-	window  time.Duration // this node's own window, if that is longer than the chain's
+	g *chain.Genesis
 
-	now     time.Time
+	clock   alarm
 	tip     uint64 // the store's, once the actions so far are applied
 	target  target
 	fedAt   time.Time // see [Syncer.Fed]
 	changed bool      // something happened since the last Step that it must look at
 	out     Actions   // gathered for the next Step
-	wake    time.Time
 
 	peers    []*peer // cheapest first
 	byKey    map[chain.PublicKey]*peer
-	requests []*request // oldest first
-	lastID   uint64
-	depth    int     // how many requests may be under way
-	chunks   []chunk // replies that wait for their turn
-
-	blockBytes, headerBytes int // the mean size in the latest reply
-
-	edge     edge
-	descent  *descent  // nil unless headers are being fetched
-	keeping  bool      // a rebase would drop blocks that are inside the window
-	jumped   bool      // it has rebased and not caught up since, so it holds nothing that its peers lacked
-	prunedAt time.Time // when the peers were last asked about a block that they have pruned
+	pipeline pipeline
+	rebase   rebase
+	descent  *descent // nil unless headers are being fetched
 	repairs  []repair
 	meter    meter
 }
@@ -103,8 +91,8 @@ func (t target) anchor() chain.Anchor {
 // and another node only once all that it holds is older than keep.
 func New(g *chain.Genesis, archive bool, keep time.Duration) *Syncer {
 	return &Syncer{
-		g: g, archive: archive, window: keep, byKey: map[chain.PublicKey]*peer{}, depth: minDepth,
-		blockBytes: g.MaxBlockBytes(), headerBytes: headerSize(g.MaxBlobs),
+		g: g, byKey: map[chain.PublicKey]*peer{}, rebase: rebase{archive: archive, window: keep},
+		pipeline: pipeline{depth: minDepth, blockBytes: g.MaxBlockBytes(), headerBytes: headerSize(g.MaxBlobs)},
 	}
 }
 
@@ -131,16 +119,16 @@ func (s *Syncer) Fed(now time.Time) { s.fedAt = now }
 
 // Step acts on all that has happened. It costs a few comparisons if nothing has.
 func (s *Syncer) Step(now time.Time, tip chain.Anchor) Actions {
-	if !s.changed && tip.Height == s.tip && (s.wake.IsZero() || now.Before(s.wake)) {
-		return Actions{Wake: s.wake}
+	if !s.changed && tip.Height == s.tip && (s.clock.wake.IsZero() || now.Before(s.clock.wake)) {
+		return Actions{Wake: s.clock.wake}
 	}
-	s.now, s.tip, s.changed, s.wake = now, tip.Height, false, time.Time{}
+	s.clock.now, s.tip, s.changed, s.clock.wake = now, tip.Height, false, time.Time{}
 	if s.target.since.IsZero() {
 		s.target.since = now
 	}
 
 	s.guardWindow(tip)
-	s.expireRequests()
+	s.pipeline.expire(&s.clock)
 	s.planRebase()
 	if s.descent != nil {
 		s.descend()
@@ -153,21 +141,24 @@ func (s *Syncer) Step(now time.Time, tip chain.Anchor) Actions {
 	s.measure()
 
 	acts := s.out
-	s.out, acts.Wake = Actions{}, s.wake
+	s.out, acts.Wake = Actions{}, s.clock.wake
 	return acts
 }
 
+// alarm holds the time of the current Step, and gathers when the next one is needed.
+type alarm struct{ now, wake time.Time }
+
 // due reports whether t has come, and otherwise arranges a Step for then.
-func (s *Syncer) due(t time.Time) bool {
-	if !s.now.Before(t) {
+func (a *alarm) due(t time.Time) bool {
+	if !a.now.Before(t) {
 		return true
 	}
-	s.wakeAt(t)
+	a.wakeAt(t)
 	return false
 }
 
-func (s *Syncer) wakeAt(t time.Time) {
-	if s.wake.IsZero() || t.Before(s.wake) {
-		s.wake = t
+func (a *alarm) wakeAt(t time.Time) {
+	if a.wake.IsZero() || t.Before(a.wake) {
+		a.wake = t
 	}
 }

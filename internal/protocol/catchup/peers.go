@@ -23,6 +23,30 @@ type peer struct {
 	restingUntil time.Time // not asked at all, so that failures cannot spin
 }
 
+func (p *peer) benched(now time.Time) bool { return now.Before(p.benchedUntil) }
+
+// favoured reports whether p is a first choice for a height.
+func (p *peer) favoured(height uint64, now time.Time) bool {
+	return p.claim >= height && !p.benched(now)
+}
+
+// strike rests the peer that disappointed r, and benches it unless it only said
+// that it lacks what it never claimed. Requests that were under way together count once.
+func (r *request) strike(now time.Time) {
+	p := r.peer
+	if r.sent.Before(p.struckAt) {
+		return
+	}
+	if now.Sub(p.struckAt) > 2*timing.LongestBench {
+		p.strikes = 0
+	}
+	if r.claim >= r.first || !r.answered {
+		p.benchedUntil = now.Add(min(timing.FirstBench<<p.strikes, timing.LongestBench))
+	}
+	p.restingUntil = now.Add(min(timing.FirstRest<<p.strikes, timing.LongestRest))
+	p.strikes, p.struckAt = min(p.strikes+1, 8), now
+}
+
 // AddPeer makes a connected peer available. A lower cost is preferred.
 func (s *Syncer) AddPeer(key chain.PublicKey, cost int) {
 	p := s.byKey[key]
@@ -45,14 +69,14 @@ func (s *Syncer) RemovePeer(key chain.PublicKey) {
 	if p == nil {
 		return
 	}
-	s.requests = slices.DeleteFunc(s.requests, func(r *request) bool {
+	s.pipeline.requests = slices.DeleteFunc(s.pipeline.requests, func(r *request) bool {
 		if r.peer != p || r.answered {
 			return false
 		}
-		s.strike(r) // Hanging up is no better than stalling,
+		r.strike(s.clock.now) // Hanging up is no better than stalling,
 		return true
 	})
-	if p.claim, p.pruned = 0, 0; !s.benched(p) {
+	if p.claim, p.pruned = 0, 0; !p.benched(s.clock.now) {
 		delete(s.byKey, key) // and reconnecting does not clear the record.
 	}
 	s.peers = slices.DeleteFunc(s.peers, func(q *peer) bool { return q == p })
@@ -71,30 +95,8 @@ func (s *Syncer) ban(p *peer, reason error) {
 	s.out.Bans = append(s.out.Bans, Ban{p.key, reason})
 	s.RemovePeer(p.key)
 	// Blocks were verified, but headers that are not linked yet rest on its word.
-	s.chunks = slices.DeleteFunc(s.chunks, func(c chunk) bool { return c.peer == p && c.headers != nil })
+	s.pipeline.chunks = slices.DeleteFunc(s.pipeline.chunks, func(c chunk) bool { return c.peer == p && c.headers != nil })
 }
-
-// strike rests the peer that disappointed r, and benches it unless it only said
-// that it lacks what it never claimed. Requests that were under way together count once.
-func (s *Syncer) strike(r *request) {
-	p := r.peer
-	if r.sent.Before(p.struckAt) {
-		return
-	}
-	if s.now.Sub(p.struckAt) > 2*timing.LongestBench {
-		p.strikes = 0
-	}
-	if r.claim >= r.first || !r.answered {
-		p.benchedUntil = s.now.Add(min(timing.FirstBench<<p.strikes, timing.LongestBench))
-	}
-	p.restingUntil = s.now.Add(min(timing.FirstRest<<p.strikes, timing.LongestRest))
-	p.strikes, p.struckAt = min(p.strikes+1, 8), s.now
-}
-
-func (s *Syncer) benched(p *peer) bool { return s.now.Before(p.benchedUntil) }
-
-// favoured reports whether p is a first choice for a height.
-func (s *Syncer) favoured(p *peer, height uint64) bool { return p.claim >= height && !s.benched(p) }
 
 // choose returns the peer to ask for a height now, or nil to wait.
 //
@@ -106,12 +108,12 @@ func (s *Syncer) choose(height uint64, candidate func(*peer) bool) *peer {
 	for _, p := range s.peers {
 		switch {
 		case !candidate(p) || (p.claim < height && s.target.height < height):
-		case s.favoured(p, height):
-			if s.load(p) < peerDepth && s.liveHadItsChance(p, height) {
+		case p.favoured(height, s.clock.now):
+			if s.pipeline.load(p) < peerDepth && s.liveHadItsChance(p, height) {
 				return p
 			}
 			wait = true
-		case s.load(p) == 0 && s.due(p.restingUntil) && s.liveHadItsChance(p, height):
+		case s.pipeline.load(p) == 0 && s.clock.due(p.restingUntil) && s.liveHadItsChance(p, height):
 			if fallback == nil || p.struckAt.Before(fallback.struckAt) {
 				fallback = p
 			}
@@ -130,24 +132,13 @@ func (s *Syncer) liveHadItsChance(p *peer, height uint64) bool {
 	case max(p.claim, s.target.height) > s.tip+1:
 		return true
 	case p.claim == height:
-		return s.due(s.graceEnds(p.claimedAt))
+		return s.clock.due(s.graceEnds(p.claimedAt))
 	default:
-		return s.due(s.graceEnds(s.target.since))
+		return s.clock.due(s.graceEnds(s.target.since))
 	}
 }
 
 // graceEnds lets a large block take longer, for as long as its blobs keep coming.
 func (s *Syncer) graceEnds(decided time.Time) time.Time {
 	return decided.Add(timing.SyncGrace + min(max(0, s.fedAt.Sub(decided)), transit(s.g.MaxBlockBytes())))
-}
-
-// load counts the replies that are expected from p in time.
-func (s *Syncer) load(p *peer) int {
-	n := 0
-	for _, r := range s.requests {
-		if r.peer == p && !r.answered && !r.overdue {
-			n++
-		}
-	}
-	return n
 }

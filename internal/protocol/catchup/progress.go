@@ -40,13 +40,13 @@ func (s *Syncer) obstacle() string {
 	switch {
 	case len(s.peers) == 0:
 		return "no peer is connected"
-	case s.archive && !slices.ContainsFunc(s.peers, s.mayHoldNext):
+	case s.rebase.archive && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and an archive skips nothing: "+
 			"add another archive to its contacts, or stop running it as one", next)
-	case s.keeping && !slices.ContainsFunc(s.peers, s.mayHoldNext):
+	case s.rebase.keeping && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and skipping it would drop blobs that are within storage.keep: "+
 			"add a node that has the block to its contacts, or lower that setting", next)
-	case s.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
+	case s.clock.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
 	}
 	return ""
@@ -68,12 +68,12 @@ func (s *Syncer) measure() {
 		position = -s.descent.next // Only differences matter, and this one rises too.
 	}
 	if !m.sampledAt.IsZero() && m.descending == (s.descent != nil) && s.out.Rebase == nil && s.target.height > s.tip {
-		m.advance(position, s.now)
+		m.advance(position, s.clock.now)
 		return
 	}
-	*m = meter{descending: s.descent != nil, position: position, movedAt: s.now, sampled: position}
+	*m = meter{descending: s.descent != nil, position: position, movedAt: s.clock.now, sampled: position}
 	if s.target.height > s.tip {
-		m.sampledAt = s.now
+		m.sampledAt = s.clock.now
 	}
 }
 

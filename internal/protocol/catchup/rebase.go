@@ -10,6 +10,16 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
+// rebase is what decides whether, and where, a node may skip expired blocks.
+type rebase struct {
+	archive  bool          // it never may
+	window   time.Duration // this node's own window, if that is longer than the chain's
+	edge     edge
+	keeping  bool      // a rebase would drop blocks that are inside the window
+	jumped   bool      // it has rebased and not caught up since, so it holds nothing that its peers lacked
+	prunedAt time.Time // when the peers were last asked about a block that they have pruned
+}
+
 // edge starts with a block whose parent has provably expired: a place to rebase
 // on. The blocks after it are a head start on the peers' pruners.
 type edge struct {
@@ -29,83 +39,83 @@ type descent struct {
 // that cannot prove it may be honest, if it has only just rebased itself.
 func (s *Syncer) receivePruned(r *request, reply Checked) {
 	if len(reply.blocks) == 0 || !s.g.Expired(reply.blocks[0].Header().Anchor(), s.target.anchor()) {
-		s.strike(r)
+		r.strike(s.clock.now)
 		return
 	}
-	r.peer.pruned, s.prunedAt = max(r.peer.pruned, r.first), s.now
-	if s.archive || s.keeping || r.purpose == forRepair || s.descent != nil {
+	r.peer.pruned, s.rebase.prunedAt = max(r.peer.pruned, r.first), s.clock.now
+	if s.rebase.archive || s.rebase.keeping || r.purpose == forRepair || s.descent != nil {
 		return
 	}
-	if s.edge.blocks == nil {
-		s.edge = edge{reply.chunk(r.peer), s.tip, s.now}
-	} else if reply.first > s.edge.first {
-		s.edge.chunk = reply.chunk(r.peer) // The freshest is the furthest from the pruners.
+	if s.rebase.edge.blocks == nil {
+		s.rebase.edge = edge{reply.chunk(r.peer), s.tip, s.clock.now}
+	} else if reply.first > s.rebase.edge.first {
+		s.rebase.edge.chunk = reply.chunk(r.peer) // The freshest is the furthest from the pruners.
 	}
 }
 
 // guardWindow holds off a rebase, which gives up every block that is held,
 // until the last of them has left this node's own window.
 func (s *Syncer) guardWindow(tip chain.Anchor) {
-	s.jumped = s.jumped && tip.Height < s.target.height
-	left := s.g.WindowLeft(s.window, tip, s.target.anchor())
-	keeping := s.window > s.g.Retention.Duration && tip.Height > 0 && !s.jumped && left >= 0
+	s.rebase.jumped = s.rebase.jumped && tip.Height < s.target.height
+	left := s.g.WindowLeft(s.rebase.window, tip, s.target.anchor())
+	keeping := s.rebase.window > s.g.Retention.Duration && tip.Height > 0 && !s.rebase.jumped && left >= 0
 	// A validator that is far behind learns the chain's time only by asking.
-	if s.keeping && (!keeping || s.due(s.prunedAt.Add(left+timing.SyncTimeout))) {
-		s.prunedAt = s.now
+	if s.rebase.keeping && (!keeping || s.clock.due(s.rebase.prunedAt.Add(left+timing.SyncTimeout))) {
+		s.rebase.prunedAt = s.clock.now
 		for _, p := range s.peers {
 			p.pruned = 0 // So that they are asked for an edge again.
 		}
 	}
 	if keeping && s.descent == nil {
-		s.edge = edge{} // It was found before these blocks were fetched.
+		s.rebase.edge = edge{} // It was found before these blocks were fetched.
 	}
-	s.keeping = keeping
+	s.rebase.keeping = keeping
 }
 
 // planRebase starts a descent once no peer seems to have the next block, and
 // calls it off if the tip gets there by other means.
 func (s *Syncer) planRebase() {
-	if s.edge.blocks == nil {
+	if s.rebase.edge.blocks == nil {
 		return
 	}
-	h := s.edge.blocks[0].Header()
+	h := s.rebase.edge.blocks[0].Header()
 	if h.Height <= s.tip+1 {
 		s.endRebase()
 		return
 	}
-	if s.edge.tip != s.tip {
-		s.edge.tip, s.edge.since = s.tip, s.now
+	if s.rebase.edge.tip != s.tip {
+		s.rebase.edge.tip, s.rebase.edge.since = s.tip, s.clock.now
 	}
 	hope := slices.ContainsFunc(s.peers, s.isWorthWaitingFor)
-	held := slices.ContainsFunc(s.chunks, func(c chunk) bool { return c.has(s.tip + 1) })
-	if s.descent == nil && !held && (!hope || s.due(s.edge.since.Add(timing.SyncSurvey))) {
-		s.descent, s.chunks = &descent{h.Height - 1, h.Parent}, nil
+	held := slices.ContainsFunc(s.pipeline.chunks, func(c chunk) bool { return c.has(s.tip + 1) })
+	if s.descent == nil && !held && (!hope || s.clock.due(s.rebase.edge.since.Add(timing.SyncSurvey))) {
+		s.descent, s.pipeline.chunks = &descent{h.Height - 1, h.Parent}, nil
 	}
 }
 
 // isWorthWaitingFor excludes a peer that has just said that it lacks the next block.
 // With a short window, the edge would expire while we waited for it.
 func (s *Syncer) isWorthWaitingFor(p *peer) bool {
-	return s.mayHoldNext(p) && !s.benched(p) && (p.claim > s.tip || s.now.Sub(p.struckAt) > timing.FirstBench)
+	return s.mayHoldNext(p) && !p.benched(s.clock.now) && (p.claim > s.tip || s.clock.now.Sub(p.struckAt) > timing.FirstBench)
 }
 
 func (s *Syncer) endRebase() {
 	if s.descent != nil {
-		s.chunks = nil
+		s.pipeline.chunks = nil
 	}
-	s.chunks = append(s.chunks, s.edge.chunk)
-	s.edge, s.descent = edge{}, nil
+	s.pipeline.chunks = append(s.pipeline.chunks, s.rebase.edge.chunk)
+	s.rebase.edge, s.descent = edge{}, nil
 }
 
 func (s *Syncer) descend() {
-	s.out.Edge = s.edge.blocks[0].Proof()
+	s.out.Edge = s.rebase.edge.blocks[0].Proof()
 	s.linkHeaders()
 	if s.descent.next > s.tip {
 		s.requestHeaders()
 		return
 	}
-	s.out.Rebase, s.tip = &s.edge.blocks[0], s.edge.first
-	s.jumped = true
+	s.out.Rebase, s.tip = &s.rebase.edge.blocks[0], s.rebase.edge.first
+	s.rebase.jumped = true
 	s.endRebase()
 }
 
@@ -123,10 +133,10 @@ func (s *Syncer) linkHeaders() {
 	d := s.descent
 	for bytes := 0; d.next > s.tip; {
 		if bytes >= batchBytes {
-			s.wakeAt(s.now)
+			s.clock.wakeAt(s.clock.now)
 			break
 		}
-		c, ok := s.take(d.next)
+		c, ok := s.pipeline.take(d.next)
 		if !ok {
 			break
 		}
@@ -138,13 +148,13 @@ func (s *Syncer) linkHeaders() {
 		s.out.Backfill = slices.Concat(headers, s.out.Backfill)
 		d.next, d.hash, bytes = headers[0].Height-1, headers[0].Parent, bytes+c.bytes
 	}
-	s.chunks = slices.DeleteFunc(s.chunks, func(c chunk) bool { return c.first > d.next })
+	s.pipeline.chunks = slices.DeleteFunc(s.pipeline.chunks, func(c chunk) bool { return c.first > d.next })
 }
 
 // requestHeaders fills the pipeline, highest heights first.
 func (s *Syncer) requestHeaders() {
 	for {
-		covered, room := s.covered(forHeaders)
+		covered, room := s.pipeline.covered(forHeaders, s.tip)
 		want := highestGap(covered, span{s.tip + 1, s.descent.next})
 		if want.last < want.first || (!room && want.last < s.descent.next) {
 			return
@@ -153,7 +163,7 @@ func (s *Syncer) requestHeaders() {
 		if p == nil {
 			return
 		}
-		want.first = want.last + 1 - min(uint64(want.len()), fitting(s.headerBytes, maxHeaders))
+		want.first = want.last + 1 - min(uint64(want.len()), fitting(s.pipeline.headerBytes, maxHeaders))
 		s.send(p, forHeaders, want, timing.SyncTimeout)
 	}
 }

@@ -49,7 +49,7 @@ func TestSilentPeersDoNotHoldUpARebase(t *testing.T) {
 
 func TestAnArchiveSaysWhyItIsStuck(t *testing.T) {
 	w := newWorld(t, old(), honest(2)...)
-	w.archive = true
+	w.Syncer.rebase.archive = true
 	w.run(time.Minute)
 	if p := w.Progress(); w.anchor.Height != 0 || p.Target != oldTip || !strings.Contains(p.Reason, "pruned block 1") {
 		t.Fatalf("at %d: %+v", w.anchor.Height, p)
@@ -150,7 +150,7 @@ func TestAPeerThatIsBehindDoesNotHoldUpARebase(t *testing.T) {
 // Nothing but sync tells this node of new commits, as with a validator that is far behind.
 func TestAKeeperJumpsOnceItsWindowHasPassed(t *testing.T) {
 	w := newWorld(t, old(), &server{name: "a", tip: 11100}, &server{name: "b", tip: 11100})
-	w.window, w.growing = 2*time.Minute, true
+	w.Syncer.rebase.window, w.growing = 2*time.Minute, true
 	w.startAt(11000)
 	if w.run(15 * time.Second); len(w.rebases) > 0 {
 		t.Fatalf("rebased on %v", w.rebases)
@@ -166,7 +166,7 @@ func TestAnEdgeFoundEarlierDropsNothingThatIsToBeKept(t *testing.T) {
 		return r
 	}}
 	w := newWorld(t, old(), append(honest(3), archive)...)
-	w.window = time.Hour
+	w.Syncer.rebase.window = time.Hour
 	w.startAt(8398)
 	var last uint64
 	for end := w.clock.Add(time.Minute); w.clock.Before(end) && len(w.rebases) == 0; w.run(tick) {

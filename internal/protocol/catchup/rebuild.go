@@ -22,7 +22,7 @@ func NewRebuilder(s *Syncer) *Rebuilder { return &Rebuilder{syncer: s} }
 // Stepped reports how far the store has come with the step that [Actions.StepRebuild] asked for.
 func (r *Rebuilder) Stepped(progress store.Rebuild) {
 	s := r.syncer
-	r.stepping, s.descent, s.chunks, s.changed = false, nil, nil, true
+	r.stepping, s.descent, s.pipeline.chunks, s.changed = false, nil, nil, true
 	if progress.Stage == store.FetchingHeaders {
 		s.descent = &descent{progress.Missing.Height, progress.Missing.Hash}
 	}
@@ -31,8 +31,8 @@ func (r *Rebuilder) Stepped(progress store.Rebuild) {
 // Step fetches the headers that the store waits for, or else has it take a step.
 func (r *Rebuilder) Step(now time.Time) Actions {
 	s := r.syncer
-	s.now, s.wake = now, time.Time{}
-	if s.expireRequests(); s.descent != nil {
+	s.clock.now, s.clock.wake = now, time.Time{}
+	if s.pipeline.expire(&s.clock); s.descent != nil {
 		s.linkHeaders()
 	}
 	if r.needsHeaders() {
@@ -43,7 +43,7 @@ func (r *Rebuilder) Step(now time.Time) Actions {
 	s.measure()
 
 	acts := s.out
-	s.out, acts.Wake = Actions{}, s.wake
+	s.out, acts.Wake = Actions{}, s.clock.wake
 	return acts
 }
 
@@ -58,7 +58,7 @@ func (r *Rebuilder) Progress() Progress {
 		p.Reason = "no peer is connected"
 	case s.target.height < s.descent.next:
 		p.Reason = fmt.Sprintf("no peer has shown that it has header %d", s.descent.next)
-	case s.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
+	case s.clock.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
 		p.Reason = fmt.Sprintf("no peer has delivered header %d", s.descent.next)
 	}
 	return p

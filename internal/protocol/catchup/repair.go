@@ -28,8 +28,8 @@ func (s *Syncer) requestRepairs() {
 	if len(s.peers) == 0 {
 		return
 	}
-	for busy := len(s.underWay(forRepair)); busy < repairDepth; {
-		i := slices.IndexFunc(s.repairs, func(r repair) bool { return s.due(r.retryAt) })
+	for busy := len(s.pipeline.underWay(forRepair, s.tip)); busy < repairDepth; {
+		i := slices.IndexFunc(s.repairs, func(r repair) bool { return s.clock.due(r.retryAt) })
 		if i < 0 {
 			return
 		}
@@ -40,10 +40,10 @@ func (s *Syncer) requestRepairs() {
 			continue // It has expired, and nobody kept it.
 		}
 		s.send(holders[r.attempts%len(holders)], forRepair, span{r.height, r.height}, timing.SyncTimeout)
-		r.retryAt = s.now.Add(min(timing.SyncHedge*time.Duration(r.attempts+1), timing.SyncTimeout))
+		r.retryAt = s.clock.now.Add(min(timing.SyncHedge*time.Duration(r.attempts+1), timing.SyncTimeout))
 		r.attempts++
 		s.repairs = append(s.repairs, r)
-		s.wakeAt(r.retryAt)
+		s.clock.wakeAt(r.retryAt)
 		busy++
 	}
 }

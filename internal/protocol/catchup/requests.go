@@ -39,90 +39,33 @@ type request struct {
 	answered bool // the reply is being checked
 }
 
-// chunk is a reply that waits for its turn. It holds blocks or headers.
-type chunk struct {
-	span
-	peer    *peer
-	blocks  []chain.Block
-	headers []*chain.Header
-	bytes   int
-}
-
 func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration) {
-	s.lastID++
-	began := s.now
+	s.pipeline.lastID++
+	began := s.clock.now
 	if why != forHeaders {
-		began = began.Add(transit(max(s.blockBytes, s.target.bytes)))
+		began = began.Add(transit(max(s.pipeline.blockBytes, s.target.bytes)))
 	}
-	s.requests = append(s.requests, &request{
-		span: heights, id: s.lastID, purpose: why, peer: p, claim: p.claim,
-		sent: s.now, slowAt: began.Add(timing.SyncPrompt), deadline: began.Add(timeout),
+	s.pipeline.requests = append(s.pipeline.requests, &request{
+		span: heights, id: s.pipeline.lastID, purpose: why, peer: p, claim: p.claim,
+		sent: s.clock.now, slowAt: began.Add(timing.SyncPrompt), deadline: began.Add(timeout),
 	})
-	s.wakeAt(began.Add(min(timeout, timing.SyncPrompt)))
+	s.clock.wakeAt(began.Add(min(timeout, timing.SyncPrompt)))
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
-		ID: s.lastID, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
+		ID: s.pipeline.lastID, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
 		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1),
 	}})
-}
-
-func (s *Syncer) expireRequests() {
-	for _, r := range s.requests {
-		if r.answered {
-			continue
-		}
-		r.slow = s.due(r.slowAt)
-		if !r.overdue && s.due(r.deadline) {
-			if r.overdue = true; r.purpose != forRepair {
-				s.strike(r)
-			}
-		}
-	}
-	s.requests = slices.DeleteFunc(s.requests, func(r *request) bool {
-		return !r.answered && s.now.Sub(r.sent) > timing.SyncReplyLifetime
-	})
-}
-
-// underWay returns the heights of the requests that are still counted on.
-func (s *Syncer) underWay(why purpose) []span {
-	var spans []span
-	for _, r := range s.requests {
-		if r.purpose == why && (r.answered || !r.overdue) && (why == forRepair || r.last > s.tip) {
-			spans = append(spans, r.span)
-		}
-	}
-	return spans
-}
-
-// covered returns the heights that are held or under way, and whether the
-// pipeline has room for more.
-func (s *Syncer) covered(why purpose) (spans []span, room bool) {
-	spans = s.underWay(why)
-	each := replyBytes
-	if why == forBlocks {
-		each = max(each, s.blockBytes)
-	}
-	pending, bytes := len(spans), len(spans)*each
-	for _, c := range s.chunks {
-		spans = append(spans, c.span)
-		bytes += max(c.bytes, replyBytes/8) // The floor bounds their number too.
-	}
-	return spans, pending < s.depth && bytes < max(windowBytes, peerDepth*each)
-}
-
-func (s *Syncer) find(from chain.PublicKey, id uint64) int {
-	return slices.IndexFunc(s.requests, func(r *request) bool { return r.id == id && r.peer.key == from })
 }
 
 // Expects reports whether a reply is worth checking. It says so once for each
 // request, and then the caller must pass the result of [Check] to [Syncer.Receive].
 func (s *Syncer) Expects(from chain.PublicKey, reply *wire.SyncReply) bool {
-	i := s.find(from, reply.ID)
-	if i < 0 || s.requests[i].answered {
+	i := s.pipeline.find(from, reply.ID)
+	if i < 0 || s.pipeline.requests[i].answered {
 		return false
 	}
-	r := s.requests[i]
+	r := s.pipeline.requests[i]
 	if r.overdue && r.purpose != forRepair && r.last <= s.tip {
-		s.requests = slices.Delete(s.requests, i, i+1) // Somebody else was quicker.
+		s.pipeline.requests = slices.Delete(s.pipeline.requests, i, i+1) // Somebody else was quicker.
 		return false
 	}
 	r.answered, s.changed = true, true
@@ -131,13 +74,13 @@ func (s *Syncer) Expects(from chain.PublicKey, reply *wire.SyncReply) bool {
 
 // Receive takes in a reply that was expected and has been checked.
 func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
-	i := s.find(from, reply.id)
+	i := s.pipeline.find(from, reply.id)
 	if i < 0 {
 		return
 	}
-	r := s.requests[i]
-	s.requests = slices.Delete(s.requests, i, i+1)
-	s.now, s.changed = now, true
+	r := s.pipeline.requests[i]
+	s.pipeline.requests = slices.Delete(s.pipeline.requests, i, i+1)
+	s.clock.now, s.changed = now, true
 	if err := errors.Join(reply.err, r.mismatch(reply)); err != nil {
 		s.ban(r.peer, fmt.Errorf("bad sync reply: %w", err))
 		return
@@ -158,8 +101,10 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	case r.purpose == forRepair:
 		s.receiveRepair(reply)
 	default:
-		s.rate(r, reply)
-		s.keep(r, reply)
+		s.pipeline.rate(r, reply, now)
+		if (r.purpose == forHeaders) == (s.descent != nil) {
+			s.pipeline.keep(r, reply)
+		}
 	}
 }
 
@@ -187,49 +132,4 @@ func (r *request) owed() int {
 		return span{r.first, r.claim}.len()
 	}
 	return r.len()
-}
-
-// rate adapts the pipeline and the peer's standing to how a request went.
-func (s *Syncer) rate(r *request, reply Checked) {
-	switch {
-	case reply.count() < r.owed() && reply.bytes < replyBytes:
-		s.strike(r) // Behind, damaged or dribbling: others may do better.
-	case r.slow && s.depth > minDepth:
-		s.depth--
-	case r.slow:
-		s.strike(r) // It is not our own requests that are in the way.
-	case !r.overdue:
-		s.depth = min(s.depth+1, maxDepth)
-		if r.sent.After(r.peer.struckAt) {
-			r.peer.benchedUntil = time.Time{}
-		}
-	}
-}
-
-// keep holds a reply until its turn, if it brings anything new.
-func (s *Syncer) keep(r *request, reply Checked) {
-	n := reply.count()
-	if n == 0 || (r.purpose == forHeaders) != (s.descent != nil) {
-		return
-	}
-	c := reply.chunk(r.peer)
-	if slices.ContainsFunc(s.chunks, func(held chunk) bool { return held.has(c.first) && held.has(c.last) }) {
-		return
-	}
-	if s.chunks = append(s.chunks, c); r.purpose == forHeaders {
-		s.headerBytes = reply.bytes / n
-	} else {
-		s.blockBytes = reply.bytes / n
-	}
-}
-
-// take removes and returns a chunk that holds a height.
-func (s *Syncer) take(height uint64) (chunk, bool) {
-	i := slices.IndexFunc(s.chunks, func(c chunk) bool { return c.has(height) })
-	if i < 0 {
-		return chunk{}, false
-	}
-	c := s.chunks[i]
-	s.chunks = slices.Delete(s.chunks, i, i+1)
-	return c, true
 }

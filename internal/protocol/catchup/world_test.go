@@ -148,7 +148,7 @@ func (w *world) run(d time.Duration) {
 		}
 		w.mail = slices.DeleteFunc(w.mail, w.deliver)
 		held := 0
-		for _, c := range w.chunks {
+		for _, c := range w.pipeline.chunks {
 			held += c.bytes
 		}
 		w.peakBytes = max(w.peakBytes, held)

@@ -1,0 +1,134 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// pipeline holds what has been asked for and what has arrived but cannot be
+// stored yet. It decides how much of that there may be.
+type pipeline struct {
+	requests []*request // oldest first
+	lastID   uint64
+	depth    int     // how many requests may be under way
+	chunks   []chunk // replies that wait for their turn
+
+	blockBytes, headerBytes int // the mean size in the latest reply
+}
+
+// chunk is a reply that waits for its turn. It holds blocks or headers.
+type chunk struct {
+	span
+	peer    *peer
+	blocks  []chain.Block
+	headers []*chain.Header
+	bytes   int
+}
+
+// expire marks the requests that are slow or overdue, and forgets those that nobody will answer.
+func (l *pipeline) expire(clock *alarm) {
+	for _, r := range l.requests {
+		if r.answered {
+			continue
+		}
+		r.slow = clock.due(r.slowAt)
+		if !r.overdue && clock.due(r.deadline) {
+			if r.overdue = true; r.purpose != forRepair {
+				r.strike(clock.now)
+			}
+		}
+	}
+	l.requests = slices.DeleteFunc(l.requests, func(r *request) bool {
+		return !r.answered && clock.now.Sub(r.sent) > timing.SyncReplyLifetime
+	})
+}
+
+// underWay returns the heights of the requests that are still counted on.
+func (l *pipeline) underWay(why purpose, tip uint64) []span {
+	var spans []span
+	for _, r := range l.requests {
+		if r.purpose == why && (r.answered || !r.overdue) && (why == forRepair || r.last > tip) {
+			spans = append(spans, r.span)
+		}
+	}
+	return spans
+}
+
+// covered returns the heights that are held or under way, and whether the
+// pipeline has room for more.
+func (l *pipeline) covered(why purpose, tip uint64) (spans []span, room bool) {
+	spans = l.underWay(why, tip)
+	each := replyBytes
+	if why == forBlocks {
+		each = max(each, l.blockBytes)
+	}
+	pending, bytes := len(spans), len(spans)*each
+	for _, c := range l.chunks {
+		spans = append(spans, c.span)
+		bytes += max(c.bytes, replyBytes/8) // The floor bounds their number too.
+	}
+	return spans, pending < l.depth && bytes < max(windowBytes, peerDepth*each)
+}
+
+// load counts the replies that are expected from p in time.
+func (l *pipeline) load(p *peer) int {
+	n := 0
+	for _, r := range l.requests {
+		if r.peer == p && !r.answered && !r.overdue {
+			n++
+		}
+	}
+	return n
+}
+
+func (l *pipeline) find(from chain.PublicKey, id uint64) int {
+	return slices.IndexFunc(l.requests, func(r *request) bool { return r.id == id && r.peer.key == from })
+}
+
+// rate adapts the pipeline and the peer's standing to how a request went.
+func (l *pipeline) rate(r *request, reply Checked, now time.Time) {
+	switch {
+	case reply.count() < r.owed() && reply.bytes < replyBytes:
+		r.strike(now) // Behind, damaged or dribbling: others may do better.
+	case r.slow && l.depth > minDepth:
+		l.depth--
+	case r.slow:
+		r.strike(now) // It is not our own requests that are in the way.
+	case !r.overdue:
+		l.depth = min(l.depth+1, maxDepth)
+		if r.sent.After(r.peer.struckAt) {
+			r.peer.benchedUntil = time.Time{}
+		}
+	}
+}
+
+// keep holds a reply until its turn, if it brings anything new.
+func (l *pipeline) keep(r *request, reply Checked) {
+	n := reply.count()
+	if n == 0 {
+		return
+	}
+	c := reply.chunk(r.peer)
+	if slices.ContainsFunc(l.chunks, func(held chunk) bool { return held.has(c.first) && held.has(c.last) }) {
+		return
+	}
+	if l.chunks = append(l.chunks, c); r.purpose == forHeaders {
+		l.headerBytes = reply.bytes / n
+	} else {
+		l.blockBytes = reply.bytes / n
+	}
+}
+
+// take removes and returns a chunk that holds a height.
+func (l *pipeline) take(height uint64) (chunk, bool) {
+	i := slices.IndexFunc(l.chunks, func(c chunk) bool { return c.has(height) })
+	if i < 0 {
+		return chunk{}, false
+	}
+	c := l.chunks[i]
+	l.chunks = slices.Delete(l.chunks, i, i+1)
+	return c, true
+}
