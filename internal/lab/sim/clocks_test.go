@@ -45,6 +45,7 @@ func TestWrongClocksCostNoBlobAndNeedNoOperator(t *testing.T) {
 		"all step back briefly":        {5, -19 * day, 50 * time.Second, false, noStall, false},
 		"all step ahead and follow":    {5, 19 * day, 80 * time.Second, false, time.Minute, true},
 		"half are ahead for an hour":   {2, 19 * day, time.Hour, false, time.Minute, false},
+		"half are ahead for six hours": {2, 19 * day, 6 * time.Hour, false, time.Minute, false},
 		"a quorum starts ahead":        {3, 19 * day, 30 * time.Second, true, time.Minute, true},
 		"all start a century ahead":    {5, 36500 * day, 30 * time.Second, true, time.Minute, true},
 		"all start a little behind":    {5, -40 * time.Second, 30 * time.Second, true, time.Minute, true},

@@ -1,6 +1,9 @@
 package timing
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 // The timeouts of a round are multiples of one delay. It grows with the round,
 // so that some round is long enough for any network. docs/protocol.md derives
@@ -51,6 +54,12 @@ func VoteTimeout(round int) time.Duration { return Delay(round) + SealTimeout(ro
 // MaxLateness is how old a fresh header may be on arrival, beyond the clock bound.
 func MaxLateness(round int) time.Duration { return grow(1000, 500, round) }
 
+// steadyRounds is how many rounds add a step each. After those, a step is added only
+// twice for each doubling of the round: the timeouts still outgrow any delay, but a
+// stall of hours does not leave a first round that takes minutes.
+const steadyRounds = 16
+
 func grow(baseMillis, stepMillis, round int) time.Duration {
-	return time.Duration(baseMillis+stepMillis*round) * time.Millisecond
+	steps := min(round, steadyRounds) + 2*(bits.Len(uint(max(round, steadyRounds)/steadyRounds))-1)
+	return time.Duration(baseMillis+stepMillis*steps) * time.Millisecond
 }
