@@ -60,30 +60,38 @@ func (g *Genesis) Certify(p Proof) (Certified, error) {
 	if err := g.checkShape(p); err != nil {
 		return Certified{}, err
 	}
-	c := p.Certificate
-	signed := g.signedBytes("statement", appendClaim(nil, c.Position, c.Digest))
-	batch := ed25519.NewBatchVerifierWithCapacity(len(c.Signatures))
-	for _, vote := range c.Votes() {
-		if vote.Signer >= len(g.keys) {
-			return Certified{}, fmt.Errorf("the certificate for %s names a stranger", c.Position)
-		}
-		batch.AddExpandedWithOptions(g.keys[vote.Signer], signed, vote.Signature[:], zip215)
-	}
-	if !batch.VerifyBatchOnly(nil) {
-		return Certified{}, fmt.Errorf("%w in the certificate for %s", ErrSignature, c.Position)
+	if err := g.checkSignatures(p.Certificate); err != nil {
+		return Certified{}, err
 	}
 	return Certified{p}, nil
 }
 
-// checkShape checks everything about a proof but its signatures.
+// checkSignatures checks that c is a quorum of valid signatures.
+func (g *Genesis) checkSignatures(c *Certificate) error {
+	if c.Signers.Len() != len(c.Signatures) || !g.IsQuorum(g.Power(c.Signers)) {
+		return fmt.Errorf("the certificate for %s lacks a quorum", c.Position)
+	}
+	signed := g.signedBytes("statement", appendClaim(nil, c.Position, c.Digest))
+	batch := ed25519.NewBatchVerifierWithCapacity(len(c.Signatures))
+	for _, vote := range c.Votes() {
+		if vote.Signer >= len(g.keys) {
+			return fmt.Errorf("the certificate for %s names a stranger", c.Position)
+		}
+		batch.AddExpandedWithOptions(g.keys[vote.Signer], signed, vote.Signature[:], zip215)
+	}
+	if !batch.VerifyBatchOnly(nil) {
+		return fmt.Errorf("%w in the certificate for %s", ErrSignature, c.Position)
+	}
+	return nil
+}
+
+// checkShape checks that a proof's certificate is about its header.
 func (g *Genesis) checkShape(p Proof) error {
 	switch h, c := p.Header, p.Certificate; {
 	case h == nil || c == nil:
 		return errors.New("a proof needs a header and a certificate")
 	case !c.Step.IsVote() || c.Height != h.Height || c.Round < h.Round || c.Digest != h.Hash():
 		return fmt.Errorf("the certificate is not about header %d", h.Height)
-	case c.Signers.Len() != len(c.Signatures) || !g.IsQuorum(g.Power(c.Signers)):
-		return fmt.Errorf("the certificate for %s lacks a quorum", c.Position)
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ type Header struct {
 	Round      int           // in which it was built; it may commit in a later one
 	Proposer   int
 	Heard      Set // validators that the proposer had lately heard from
-	Missed     Set // proposers of this height's earlier rounds
+	Missed     Set // proposers of this height's earlier rounds, and the parent's if its round failed
 	Blobs      []BlobRef
 }
 

@@ -48,6 +48,9 @@ func (g *Genesis) Assemble(h *Header, votes []Verified) (Certified, error) {
 		c.Signers.Add(vote.Signer)
 		c.Signatures = append(c.Signatures, vote.Signature)
 	}
+	if !g.IsQuorum(g.Power(c.Signers)) {
+		return Certified{}, fmt.Errorf("the votes for %s are no quorum", c.Position)
+	}
 	proof := Proof{h, c}
 	if err := g.checkShape(proof); err != nil {
 		return Certified{}, err
@@ -101,44 +104,53 @@ func (p Polka) Votes() []Verified { return p.certified.Votes() }
 // Proof returns what was verified, to pass on.
 func (p Polka) Proof() Proof { return p.certified.Proof() }
 
-// SealDigest returns what a proposer signs to propose a header. For a fresh
-// header, which has no polka, that is its hash. For an older one it also covers
-// the polka's round, so that whoever passes the seal on cannot put an earlier
-// polka in its place, which locked validators would refuse.
-func SealDigest(h *Header, polka *Certificate) Hash {
+// SealDigest returns what a proposer signs to propose a header. Without an
+// attached certificate that is the header's hash. With one it also covers the
+// certificate's round, so that whoever passes the seal on cannot remove it or put
+// an earlier one in its place, for which validators would refuse the header.
+func SealDigest(h *Header, attached *Certificate) Hash {
 	hash := h.Hash()
-	if polka == nil {
+	if attached == nil {
 		return hash
 	}
-	return Sum(binary.BigEndian.AppendUint32(slices.Concat([]byte("barge/1/again\x00"), hash[:]), uint32(polka.Round)))
+	claim := slices.Concat([]byte("barge/1/seal\x00"), hash[:], []byte{byte(attached.Step)})
+	return Sum(binary.BigEndian.AppendUint32(claim, uint32(attached.Round)))
 }
 
 // Proposal is a header that a round's proposer has sealed. It is either fresh,
 // which means built by that proposer in that round, or has a polka from an earlier round.
 type Proposal struct {
-	seal   Verified
-	header *Header
-	hash   Hash
-	polka  Polka
+	seal        Verified
+	header      *Header
+	hash        Hash
+	polka       Polka
+	parentRound int
 }
 
-// VerifyProposal checks a seal against the validator whose turn its round is.
-// The polka is nil for a fresh header. It does not judge the header's contents.
-func (g *Genesis) VerifyProposal(proposer int, seal Statement, h *Header, polka *Certificate) (Proposal, error) {
+// VerifyProposal checks a seal against the validator whose turn its round is. It does not judge the header's contents.
+// The attached certificate is the polka of an older header, or the commit of a fresh header's parent, or nil.
+func (g *Genesis) VerifyProposal(proposer int, seal Statement, h *Header, attached *Certificate) (Proposal, error) {
+	again := attached != nil && attached.Step == Prevote
 	switch {
 	case seal.Step != Seal || seal.Signer != proposer:
 		return Proposal{}, errors.New("a proposal is not sealed by its round's proposer")
-	case h.Height != seal.Height || seal.Digest != SealDigest(h, polka):
+	case h.Height != seal.Height || seal.Digest != SealDigest(h, attached):
 		return Proposal{}, errors.New("a seal is not about its header")
-	case polka == nil && (h.Round != seal.Round || h.Proposer != proposer):
+	case !again && (h.Round != seal.Round || h.Proposer != proposer):
 		return Proposal{}, errors.New("a header from another round or proposer is proposed without a polka")
-	case polka != nil && polka.Round >= seal.Round:
+	case again && attached.Round >= seal.Round:
 		return Proposal{}, errors.New("a header is proposed again with a polka that is not from an earlier round")
+	case !again && attached != nil && (attached.Step != Precommit || attached.Height+1 != h.Height || attached.Digest != h.Parent):
+		return Proposal{}, errors.New("a fresh header comes with a certificate that is not its parent's commit")
 	}
-	p := Proposal{header: h, hash: h.Hash()}
+	p := Proposal{header: h, hash: h.Hash(), parentRound: NoRound}
 	var err error
-	if p.seal, err = g.Authenticate(seal); err == nil && polka != nil {
-		p.polka, err = g.CertifyPolka(Proof{h, polka})
+	switch p.seal, err = g.Authenticate(seal); {
+	case err != nil:
+	case again:
+		p.polka, err = g.CertifyPolka(Proof{h, attached})
+	case attached != nil:
+		p.parentRound, err = attached.Round, g.checkSignatures(attached)
 	}
 	if err != nil {
 		return Proposal{}, err
@@ -160,3 +172,6 @@ func (p Proposal) Hash() Hash { return p.hash }
 
 // Polka returns why the header is proposed again. It is zero for a fresh header.
 func (p Proposal) Polka() Polka { return p.polka }
+
+// ParentRound returns a round in which the parent was committed, if the proposer has proved one, and otherwise NoRound.
+func (p Proposal) ParentRound() int { return p.parentRound }

@@ -90,7 +90,7 @@ type Block struct {
 	Proposer       string           `json:"proposer"`
 	Round          int              `json:"round" doc:"In which the block was built"`
 	Heard          []int            `json:"heard" doc:"Validators that the proposer had lately heard from"`
-	Missed         []int            `json:"missed" doc:"Proposers of this height's earlier rounds"`
+	Missed         []int            `json:"missed" doc:"Proposers of this height's earlier rounds, and the parent's if its own round failed"`
 	Blobs          []Entry          `json:"blobs"`
 	Certificate    Certificate      `json:"certificate"`
 }

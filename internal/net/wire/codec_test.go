@@ -44,7 +44,7 @@ func samples(n *chaintest.Network, blobSize int) map[Kind]Message {
 		},
 		kindOpen:      &Open{vote},
 		kindPart:      &Part{vote, header.Blobs[0]},
-		kindSeal:      &Seal{vote, header, proof.Certificate},
+		kindSeal:      (&Seal{Statement: vote, Header: header}).Attach(proof.Certificate),
 		kindQuorum:    &Quorum{proof},
 		kindProgress:  &Progress{math.MaxUint64, chain.MaxRound, true, true, -1, header.Heard, header.Heard, proof.Certificate.Signers},
 		kindPost:      &Post{"rollup", block.Blobs()},

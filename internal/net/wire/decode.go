@@ -124,8 +124,8 @@ func (d *decoder) message(frame *pb.Frame) Message {
 
 func (d *decoder) seal(m *pb.Seal) *Seal {
 	seal := &Seal{Statement: d.statement(m.Statement), Header: d.header(m.Header)}
-	if len(m.Polka) > 0 {
-		seal.Polka = d.certificate(m.Polka)
+	if len(m.Certificate) > 0 {
+		seal.Attach(d.certificate(m.Certificate))
 	}
 	return seal
 }

@@ -31,7 +31,7 @@ func frameOf(m Message) *pb.Frame {
 		f.Message = &pb.Frame_Part{Part: &pb.Part{Statement: canonical(m.Statement), Ref: canonical(m.Ref)}}
 	case *Seal:
 		f.Message = &pb.Frame_Seal{Seal: &pb.Seal{
-			Statement: canonical(m.Statement), Header: canonical(m.Header), Polka: ifSet(m.Polka, canonical),
+			Statement: canonical(m.Statement), Header: canonical(m.Header), Certificate: ifSet(m.Attached(), canonical),
 		}}
 	case *Votes:
 		f.Message = &pb.Frame_Votes{Votes: &pb.Votes{Votes: each(m.Votes, canonical)}}

@@ -5,7 +5,11 @@
 // value may be shared by many receivers.
 package wire
 
-import "github.com/barge-chain/barge/chain"
+import (
+	"cmp"
+
+	"github.com/barge-chain/barge/chain"
+)
 
 // Message is a pointer to one of the message types of this package.
 type Message interface{ isMessage() }
@@ -30,11 +34,13 @@ type (
 	}
 
 	// Seal ends a stream with the header to vote on. A header from an earlier
-	// round comes with the polka that justifies proposing it again.
+	// round comes with the polka that justifies proposing it again. A fresh header
+	// that lists its parent's proposer as having missed comes with the commit that proves it.
 	Seal struct {
-		Statement chain.Statement
-		Header    *chain.Header
-		Polka     *chain.Certificate // nil for a fresh header
+		Statement    chain.Statement
+		Header       *chain.Header
+		Polka        *chain.Certificate // nil for a fresh header
+		ParentCommit *chain.Certificate // nil unless it is of a later round than the parent was built in
 	}
 )
 
@@ -175,6 +181,19 @@ type (
 type Block struct {
 	Proof chain.Proof
 	Blobs []chain.Blob
+}
+
+// Attached returns the certificate that comes with a seal, or nil.
+func (s *Seal) Attached() *chain.Certificate { return cmp.Or(s.Polka, s.ParentCommit) }
+
+// Attach adds a certificate, which may be nil, in the place that its step gives it.
+func (s *Seal) Attach(c *chain.Certificate) *Seal {
+	if c != nil && c.Step == chain.Prevote {
+		s.Polka = c
+	} else {
+		s.ParentCommit = c
+	}
+	return s
 }
 
 // Statements returns the signed statements that m carries, other than in a certificate.

@@ -20,7 +20,7 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message) (*Height, stream.V
 	hs.HintBy(p, s)
 	h := hs.at(s.Height)
 	if h == nil {
-		if seal, ok := m.(*wire.Seal); !ok || seal.Polka == nil { // With a polka it is too large to keep unverified.
+		if seal, ok := m.(*wire.Seal); !ok || seal.Attached() == nil { // With a certificate it is too large to keep unverified.
 			p.Postpone(m, s.Height, hs.next.number)
 		}
 		return nil, stream.Verified{}, nil

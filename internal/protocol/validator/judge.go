@@ -39,7 +39,7 @@ func (j *judge) judgeSeal() {
 	if j.deadline.sealSeen().IsZero() {
 		j.deadline.noteSeal()
 		j.heights.Notify(host.SealSeen, s.Proposal.Hash())
-		if err := j.validate(s.Seal); err != nil {
+		if err := j.validate(s.Proposal); err != nil {
 			j.reject(s.Seal, err)
 		}
 	}
@@ -81,21 +81,21 @@ func (j *judge) timeDueOrWake(seal *wire.Seal) bool {
 }
 
 // validate applies the rules that need the chain's history or the clock.
-func (j *judge) validate(seal *wire.Seal) error {
-	g, h, order := j.env.Genesis, seal.Header, j.heights.Current().Order()
+func (j *judge) validate(p chain.Proposal) error {
+	g, h, tip := j.env.Genesis, p.Header(), j.heights.TipProof()
 	if err := g.ValidateHeader(j.heights.Tip(), h); err != nil {
 		return err
-	}
-	if h.Proposer != order.Proposer(h.Round) || !bytes.Equal(h.Missed, order.Before(h.Round)) {
-		return errors.New("the header misstates whose turn it was")
 	}
 	for _, ref := range h.Blobs {
 		if place, ok := posts.Repeats(j.env, ref, h.Elapsed); ok {
 			return fmt.Errorf("blob %s was already committed at height %d", ref.Commitment, place.Height)
 		}
 	}
-	if seal.Polka != nil {
-		return nil // Its date was judged when it was fresh.
+	if !p.Polka().IsZero() {
+		return nil // The rest was judged when it was fresh.
+	}
+	if !bytes.Equal(h.Missed, missed(j.heights, h.Round, tip != nil && p.ParentRound() > tip.Header.Round)) {
+		return errors.New("the header misstates who has missed a turn")
 	}
 	return j.validateDate(h)
 }

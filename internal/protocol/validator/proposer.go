@@ -55,7 +55,7 @@ func (p *proposer) build() {
 	}
 	p.addParts()
 	if refs := p.voter.Parts(); p.env.Err() == nil && p.sealDueOrWake(len(refs)) && p.leadAllowsOrWake() {
-		p.env.Check(p.voter.Seal(p.world, p.draft(refs)))
+		p.env.Check(p.voter.Seal(p.world, p.draft(refs), p.lateCommit()))
 	}
 }
 
@@ -121,8 +121,27 @@ func (p *proposer) draft(refs []chain.BlobRef) *chain.Header {
 		date = max(date, g.Earliest(tip, len(refs)))
 	}
 	return g.Extend(tip, chain.Header{
-		Time: date, Round: round, Proposer: p.env.Index, Heard: p.heard(), Missed: p.heights.Current().Order().Before(round), Blobs: refs,
+		Time: date, Round: round, Proposer: p.env.Index, Heard: p.heard(), Missed: missed(p.heights, round, p.lateCommit() != nil), Blobs: refs,
 	})
+}
+
+// lateCommit returns the tip's commit if that is of a later round than the tip was built in, and otherwise nil.
+func (p *proposer) lateCommit() *chain.Certificate {
+	if tip := p.heights.TipProof(); tip != nil && tip.Certificate.Round > tip.Header.Round {
+		return tip.Certificate
+	}
+	return nil
+}
+
+// missed returns whom a header that is built in a round lists as having missed a turn. A block that
+// was proposed again cannot say that its own round failed, so its child does. Otherwise a liar
+// could waste every one of its rounds, and still have its block committed and its turns kept.
+func missed(heights *pending.Heights, round int, parentWasLate bool) chain.Set {
+	validators := heights.Current().Order().Before(round)
+	if parentWasLate {
+		validators.Add(heights.TipProof().Header.Proposer)
+	}
+	return validators
 }
 
 // heard returns who has signed anything since the last height began. That

@@ -192,7 +192,7 @@ func (v *Voter) step(w World) error {
 		return v.showLife()
 	}
 	if again, ok := v.current.Turn(w); ok && !again.IsZero() {
-		return v.seal(w, again.Header(), again.Proof().Certificate)
+		return v.Seal(w, again.Header(), again.Proof().Certificate)
 	}
 	return nil
 }
@@ -299,14 +299,12 @@ func (v *Voter) AddParts(refs []chain.BlobRef) error {
 	return nil
 }
 
-// Seal ends the stream that we build with its header.
-func (v *Voter) Seal(w World, h *chain.Header) error { return v.seal(w, h, nil) }
-
-func (v *Voter) seal(w World, h *chain.Header, polka *chain.Certificate) error {
+// Seal ends our stream with a header, and the certificate that it needs, if any.
+func (v *Voter) Seal(w World, h *chain.Header, attached *chain.Certificate) error {
 	if err := w.MakeDurable(h); err != nil {
 		return err
 	}
-	return v.publish(v.signer.Seal(v.current.Round(), h, polka))
+	return v.publish(v.signer.Seal(v.current.Round(), h, attached))
 }
 
 // LockProof returns the polka of our lock at the current height, or nil. It is

@@ -483,7 +483,7 @@ type Seal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Statement     []byte                 `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
 	Header        []byte                 `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
-	Polka         []byte                 `protobuf:"bytes,3,opt,name=polka,proto3" json:"polka,omitempty"` // empty for a fresh header
+	Certificate   []byte                 `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"` // an older header's polka, the commit of a fresh one's parent, or empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,9 +532,9 @@ func (x *Seal) GetHeader() []byte {
 	return nil
 }
 
-func (x *Seal) GetPolka() []byte {
+func (x *Seal) GetCertificate() []byte {
 	if x != nil {
-		return x.Polka
+		return x.Certificate
 	}
 	return nil
 }
@@ -1807,11 +1807,11 @@ const file_wire_proto_rawDesc = "" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\"6\n" +
 	"\x04Part\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\fR\x03ref\"R\n" +
+	"\x03ref\x18\x02 \x01(\fR\x03ref\"^\n" +
 	"\x04Seal\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x16\n" +
-	"\x06header\x18\x02 \x01(\fR\x06header\x12\x14\n" +
-	"\x05polka\x18\x03 \x01(\fR\x05polka\"\x1d\n" +
+	"\x06header\x18\x02 \x01(\fR\x06header\x12 \n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\x1d\n" +
 	"\x05Votes\x12\x14\n" +
 	"\x05votes\x18\x01 \x03(\fR\x05votes\"A\n" +
 	"\x05Proof\x12\x16\n" +

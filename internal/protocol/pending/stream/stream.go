@@ -88,7 +88,7 @@ func Claim(g *chain.Genesis, m wire.Message) (s chain.Statement, err error) {
 		ok = s.Step == chain.Part && s.Index < g.MaxBlobs && s.Digest == m.Ref.Hash()
 	case *wire.Seal:
 		s = m.Statement
-		ok = s.Step == chain.Seal && len(m.Header.Blobs) <= g.MaxBlobs
+		ok = s.Step == chain.Seal && len(m.Header.Blobs) <= g.MaxBlobs && (m.Polka == nil || m.Polka.Step == chain.Prevote)
 	}
 	if !ok || s.Signer >= len(g.Validators) {
 		return s, errors.New("a stream message does not match its statement")
@@ -103,7 +103,7 @@ type Verified struct {
 	proposal chain.Proposal
 }
 
-// Verify checks a stream's message against the proposers of its height, a seal's polka included.
+// Verify checks a stream's message against the proposers of its height, a seal's certificate included.
 func Verify(g *chain.Genesis, order proposers.Order, m wire.Message) (Verified, error) {
 	s, err := Claim(g, m)
 	if err != nil {
@@ -111,7 +111,7 @@ func Verify(g *chain.Genesis, order proposers.Order, m wire.Message) (Verified, 
 	}
 	v := Verified{message: m}
 	if seal, ok := m.(*wire.Seal); ok {
-		v.proposal, err = g.VerifyProposal(order.Proposer(s.Round), s, seal.Header, seal.Polka)
+		v.proposal, err = g.VerifyProposal(order.Proposer(s.Round), s, seal.Header, seal.Attached())
 		v.signed = v.proposal.Seal()
 	} else if s.Signer != order.Proposer(s.Round) {
 		err = errors.New("a stream message is not from its round's proposer")

@@ -48,6 +48,29 @@ func TestPartsKeepTheirOrderAndRoundsTheirWindow(t *testing.T) {
 	}
 }
 
+func TestAFreshSealMayComeWithItsParentsCommitAndNoOther(t *testing.T) {
+	parent := net.Header(net.Anchor(), "a")
+	child, late := net.Header(parent.Anchor(), "a"), net.Certificate(parent, 2, chain.Precommit)
+	seal := func(signed, attached *chain.Certificate) *wire.Seal {
+		s := net.SignStatement(net.Keys[child.Proposer], chain.Position{Height: 2, Step: chain.Seal}, chain.SealDigest(child, signed))
+		return (&wire.Seal{Statement: s, Header: child}).Attach(attached)
+	}
+	forged, short := net.Certificate(parent, 2, chain.Precommit), &chain.Certificate{Position: late.Position, Digest: late.Digest}
+	forged.Signatures[1][0]++
+	other, opens := net.Certificate(net.Header(net.Anchor(), "b", chaintest.Blob([]byte("b"))), 2, chain.Precommit), net.Certificate(parent, 2, chain.Open)
+	for name, m := range map[string]*wire.Seal{
+		"stripped": seal(late, nil), "added": seal(nil, late), "swapped": seal(late, net.Certificate(parent, 0, chain.Precommit)),
+		"forged": seal(forged, forged), "no quorum": seal(short, short), "another block's": seal(other, other), "no commit": seal(opens, opens),
+	} {
+		if _, err := stream.Verify(net.Genesis, proposers.Order{child.Proposer}, m); err == nil {
+			t.Errorf("%s: it was taken", name)
+		}
+	}
+	if _, err := stream.Verify(net.Genesis, proposers.Order{child.Proposer}, seal(late, late)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAStatementMustCoverItsMessage(t *testing.T) {
 	h := net.Header(net.Anchor(), "a")
 	seal := func(round int, polka *chain.Certificate) *wire.Seal {
