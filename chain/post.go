@@ -22,10 +22,20 @@ type SignedPost struct {
 	Ticket *Ticket
 }
 
-// PostLifetime is for how long after its time a post may be committed. It is shorter than
-// the retry window, so every block in which a signature is valid sees its earlier use as a repeat.
+// PostLifetime is for how long after its time a post may be committed: a minute, or half the retry window
+// if that is less. Only on a test chain could it be too short for a post to reach a block, so it has a floor.
 func (g *Genesis) PostLifetime() time.Duration {
-	return min(max(time.Minute, 4*g.BlockInterval.Duration), g.RetryWindow()/2)
+	return max(min(time.Minute, g.RetryWindow()/2), 10*time.Second, 4*g.BlockInterval.Duration)
+}
+
+// PostLead is how far after its last block's [Header.Elapsed] a node lets a post be dated.
+func (g *Genesis) PostLead() time.Duration { return g.PostLifetime() / 2 }
+
+// CommitsBy returns the latest date of a block after tip that can hold a post with a time. It holds whatever the
+// validators' clocks do, for a time of at most [Genesis.PostLead] after tip: dates gain on elapsed time only
+// in a step that [Genesis.ElapsedAt] cuts short, and such a step ends the post.
+func (g *Genesis) CommitsBy(tip Anchor, signed time.Duration) Time {
+	return tip.Time.Add(signed + g.PostLifetime() - tip.Elapsed)
 }
 
 // SignPost signs blobs as of a time, which is best the [Header.Elapsed] of the latest block.
@@ -41,7 +51,10 @@ var ErrNotAPost = errors.New("a post is one block's worth of different blobs at 
 
 // CheckPost returns [ErrNotAPost] unless some blobs could share a block as one post.
 func (g *Genesis) CheckPost(refs []BlobRef) error {
-	if len(refs) == 0 || len(refs) > g.MaxBlobs || refs[0].Namespace.Validate() != nil {
+	if len(refs) == 0 || len(refs) > g.MaxBlobs {
+		return ErrNotAPost
+	}
+	if ns := refs[0].Namespace; !ns.CanHoldBlobs() || ns == RegistryNamespace && len(refs) > 1 {
 		return ErrNotAPost
 	}
 	for i, ref := range refs {
@@ -107,6 +120,30 @@ func (p VerifiedPost) ValidAt(elapsed time.Duration) bool {
 	return p.Time() <= elapsed && elapsed <= p.end
 }
 
+// ErrNotAuthorised is wrapped by the error for a post whose author may not write to its namespace.
+var ErrNotAuthorised = errors.New("not authorised")
+
+// Authorise returns why the author of a post may not write to its namespace while r is in force, or nil.
+// A registered namespace takes posts from its writers, and an open commons from every member of the network.
+// Any member may also post a new registry, which carries the operator's signature in its bytes.
+func (r *Registry) Authorise(p VerifiedPost) error {
+	ns, author := p.Namespace(), p.Author()
+	registration, registered := r.Lookup(ns)
+	switch {
+	case r.IsRevoked(author):
+		return fmt.Errorf("%w: the key %s is revoked", ErrNotAuthorised, author)
+	case registered && !registration.HasWriter(author):
+		return fmt.Errorf("%w: the key %s is not a writer of the namespace %s", ErrNotAuthorised, author, ns)
+	case registered:
+		return nil
+	case !r.Commons.IsOpen() && ns != RegistryNamespace:
+		return fmt.Errorf("%w: the namespace %s is not registered, and the commons is closed", ErrNotAuthorised, ns)
+	case !p.ByMember():
+		return fmt.Errorf("%w: the namespace %s is not registered, so only a node's key can post to it", ErrNotAuthorised, ns)
+	}
+	return nil
+}
+
 // Append adds p's encoding to b. The signature covers the fields before the author.
 //
 //	time in milliseconds u64 | length u8 | namespace | count u8 | for each blob: commitment 32, size u32 |
@@ -131,7 +168,7 @@ func (p SignedPost) appendClaim(b []byte) []byte {
 // DecodeSignedPost is the inverse of [SignedPost.Append].
 func DecodeSignedPost(data []byte) (SignedPost, error) {
 	return decode(data, "signed post", func(r *reader) SignedPost {
-		millis, ns := r.uint64(), Namespace(r.name())
+		millis, ns := r.uint64(), r.namespace()
 		r.require(millis <= uint64(latestPostTime.Milliseconds()))
 		p := SignedPost{Time: time.Duration(millis) * time.Millisecond}
 		p.Refs = readList(r, int(r.uint8()), func(r *reader) BlobRef { return readBlobIn(r, ns) })

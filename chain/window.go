@@ -13,11 +13,11 @@ func (g *Genesis) RetryWindow() time.Duration { return min(time.Hour, g.Retentio
 // ElapsedAt returns [Header.Elapsed] for a child of parent that is dated at.
 //
 // Elapsed time advances as block time does, except that one block adds nothing
-// if it is dated before its parent, and at most the retry window otherwise. So
-// a long stall still ends every retry window, but a jump of the validators'
-// clocks takes at most an hour from the retention, however far it goes.
+// if it is dated before its parent, and otherwise at most enough to end every retry
+// window and every signed post. So a long stall still ends those, but a jump of the
+// validators' clocks takes at most an hour from the retention, however far it goes.
 func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
-	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), g.RetryWindow())
+	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), max(g.RetryWindow(), 2*g.PostLifetime()))
 }
 
 // Expired reports whether a block has left the retention window: the window has

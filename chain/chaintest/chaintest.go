@@ -45,6 +45,16 @@ func New(validators int, adjust ...func(*chain.Params)) *Network {
 	return n
 }
 
+// Ticket returns the ticket of the follower whose key is Key(name).
+func (n *Network) Ticket(name string) *chain.Ticket {
+	return new(n.IssueTicket(n.OperatorKey, name, Key(name).Public()))
+}
+
+// Post returns a post that the first validator has signed at a time.
+func (n *Network) Post(at time.Duration, refs ...chain.BlobRef) chain.VerifiedPost {
+	return must(n.VerifyPost(n.SignPost(n.Keys[0], nil, refs, at)))
+}
+
 // Blob makes a blob of any contents that fit.
 func Blob(data []byte) chain.Blob { return must(chain.NewBlob(data)) }
 

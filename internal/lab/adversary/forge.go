@@ -278,7 +278,7 @@ func (f *forge) cargo(move Move, block Block, r *round) (messages []wire.Message
 	for _, ref := range f.refs(block, r) {
 		blob := f.blobs[ref.Commitment]
 		if move == sendOffer || move == sendPost {
-			messages = append(messages, &wire.Offer{Refs: []chain.BlobRef{ref}})
+			messages = append(messages, &wire.Offer{Signed: f.SignPost(f.Keys[f.liars[0]], nil, []chain.BlobRef{ref}, r.parent.Elapsed)})
 		}
 		switch move {
 		case sendBlobs, sendPost:

@@ -33,7 +33,7 @@ func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
 		for i, l := range w.plot.liars {
 			blob := smallBallast()[i]
 			piece := shard.NewCoder(w.chain.Genesis).Split(blob, l.node.key)[0]
-			l.broadcast(&wire.Offer{Refs: []chain.BlobRef{blob.Ref("junk")}})
+			l.broadcast(l.offer(blob.Ref("junk")))
 			w.every(w.fate, 40*time.Millisecond, func() bool {
 				for _, s := range l.node.process.sockets() {
 					s.far.deliver(piece) // It does no relaying itself, so its link has room for this.

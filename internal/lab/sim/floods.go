@@ -53,6 +53,8 @@ func (l *liar) refuseFalsely(_ *node, m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.PostReply:
 		return &wire.PostReply{ID: m.ID}
+	case *wire.QueueReply:
+		return nil
 	case *wire.Heartbeat:
 		beat := &wire.Heartbeat{Height: m.Height, Lineage: m.Lineage}
 		for _, ns := range append([]chain.Namespace{floodNamespace}, namespaces...) {

@@ -75,6 +75,11 @@ func (l *liar) intercept(from *node, m wire.Message) wire.Message {
 			l.send(from, &wire.PostReply{ID: postID(m), Accepted: true})
 			return nil
 		}
+	case *wire.QueueQuery:
+		if l.uses("swallowed posts") {
+			l.send(from, &wire.QueueReply{Refs: m.Refs})
+			return nil
+		}
 	}
 	return m
 }

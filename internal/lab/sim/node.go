@@ -92,3 +92,11 @@ func (n *node) openStore(fs vfs.FS) (*store.Store, error) {
 	}
 	return store.Open(fs, storeDir, n.world.chain.Genesis, options)
 }
+
+// ticket returns nil for a validator.
+func (n *node) ticket() *chain.Ticket {
+	if n.validates() {
+		return nil
+	}
+	return new(n.world.chain.IssueTicket(n.world.chain.OperatorKey, n.contact.Name, n.contact.Key))
+}

@@ -61,7 +61,7 @@ func (p *process) boot() {
 	}
 	if err == nil {
 		p.replica, err = replica.New(replica.Config{
-			Genesis: g, Key: p.key, Self: p.contact, Contacts: p.contacts, Archive: p.archive, ForksSettled: p.forksSettled,
+			Genesis: g, Key: p.key, Ticket: p.ticket(), Self: p.contact, Contacts: p.contacts, Archive: p.archive, ForksSettled: p.forksSettled,
 			Store: p.store, Log: p.log, Frames: frames, Host: p, Logger: quiet, Rand: newDice(w.net.Uint64(), 0).Rand,
 		})
 	}

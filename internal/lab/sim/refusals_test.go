@@ -1,17 +1,20 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 // tally counts the answers to posts that are sent once.
 type tally struct {
+	namespace                       chain.Namespace // the flood's, if empty
 	sent, saved, refused, undecided int
 	slowestRefusal                  time.Duration
 }
@@ -19,7 +22,7 @@ type tally struct {
 func (y *tally) send(w *world, n *node) {
 	began := w.now
 	y.sent++
-	w.clients.sendOnce(n, floodNamespace, chaintest.Blob(fmt.Append(nil, y.sent)), func(err error) {
+	w.clients.sendOnce(n, cmp.Or(y.namespace, floodNamespace), chaintest.Blob(fmt.Append(nil, y.sent)), func(err error) {
 		switch {
 		case err == nil:
 			y.saved++
@@ -109,13 +112,33 @@ func TestOneLyingStandbyGetsNoPostRefused(t *testing.T) {
 	}, "lie: false refusals")
 }
 
-// The checker fails this if the follower passes their refusal on as final, for they commit the post.
-func TestWhatTwoLyingStandbysRefuseIsOnlyUndecided(t *testing.T) {
+func TestTwoLyingStandbysGetNoPostRefused(t *testing.T) {
 	amidFalseRefusals(t, 2, func(w *world, follower *node) {
 		var y tally
-		if y.trickle(w, follower); y.undecided == 0 || y.saved < y.sent*9/10 {
+		if y.trickle(w, follower); y.saved != y.sent {
 			t.Errorf("%+v", y)
 		}
+	}, "lie: false refusals")
+}
+
+// The checker fails this if the follower passes their refusal on as final, for they commit the post.
+func TestWhatAllStandbysRefuseIsOnlyUndecided(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 7, 1)
+	s.liars[0], s.liars[1] = []string{"false refusals"}, []string{"false refusals"}
+	stage(t, s, func(w *world) {
+		follower := w.nodes[7]
+		w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool {
+			return from == follower && to.liar == nil || to == follower && from.liar == nil
+		}}}
+		follower.preferFirst(2)
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		y := tally{namespace: "other"} // Their heartbeats do not call this one full, so its posts leave the follower.
+		if y.trickle(w, follower); y.undecided == 0 || y.refused > 0 {
+			t.Errorf("%+v", y)
+		}
+		w.barriers = nil
 	}, "lie: false refusals")
 }
 

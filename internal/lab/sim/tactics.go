@@ -74,7 +74,7 @@ func withhold(from func(*liar, *node) bool, kinds ...func(wire.Message) bool) fu
 // feignStall keeps followers attached, and tells them that nothing happens.
 func (l *liar) feignStall(to *node, m wire.Message) wire.Message {
 	switch beat, ok := m.(*wire.Heartbeat); {
-	case to.validates() || is[*wire.FollowReply](m) || is[*wire.PostReply](m):
+	case to.validates() || is[*wire.FollowReply](m) || is[*wire.PostReply](m) || is[*wire.QueueReply](m):
 		return m
 	case ok:
 		return &wire.Heartbeat{Lineage: beat.Lineage}
@@ -284,7 +284,7 @@ func (l *liar) offerNothing() {
 	for range 2 * l.world.maxBlobs {
 		ref := l.blob().Ref(oneOf(l.dice, namespaces...))
 		l.meddle(ref) // A tiny blob may be one that a client posts too.
-		l.broadcast(&wire.Offer{Refs: []chain.BlobRef{ref}})
+		l.broadcast(l.offer(ref))
 	}
 }
 
@@ -333,4 +333,9 @@ func (l *liar) floodBlobs() {
 
 func (l *liar) blob() chain.Blob { return chaintest.Blob(l.bytes(1 + l.IntN(l.world.blobSize))) }
 
-func postID(m *wire.Post) chain.Hash { return queue.ID(pool.Refs(m.Namespace, m.Blobs)) }
+// offer makes the liar the author of some blobs.
+func (l *liar) offer(refs ...chain.BlobRef) *wire.Offer {
+	return &wire.Offer{Signed: l.world.chain.SignPost(l.node.key, l.node.ticket(), refs, l.tip().Elapsed)}
+}
+
+func postID(m *wire.Post) chain.Hash { return queue.ID(pool.Refs(m.Signed.Refs[0].Namespace, m.Blobs)) }

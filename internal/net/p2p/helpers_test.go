@@ -24,7 +24,7 @@ const patience = 30 * time.Second
 var (
 	testChain = chaintest.New(24)
 	fullBlob  = chaintest.Blob(bytes.Repeat([]byte{7}, chain.MaxBlobSize))
-	fullPost  = &wire.Post{Namespace: "a", Blobs: []chain.Blob{fullBlob, fullBlob, fullBlob, fullBlob, fullBlob, fullBlob}}
+	fullPost  = &wire.Post{Signed: chain.SignedPost{Refs: []chain.BlobRef{fullBlob.Ref("a")}}, Blobs: []chain.Blob{fullBlob, fullBlob, fullBlob, fullBlob, fullBlob, fullBlob}}
 )
 
 type node struct {

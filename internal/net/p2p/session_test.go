@@ -170,7 +170,7 @@ func chunk(l lane, data []byte) []byte {
 func TestMalformedInputBans(t *testing.T) {
 	t.Parallel()
 	recall := wire.Encode(&wire.Recall{})
-	tooLarge := &wire.Post{Namespace: "a", Blobs: append(slices.Clone(fullPost.Blobs), fullBlob)}
+	tooLarge := &wire.Post{Signed: fullPost.Signed, Blobs: append(slices.Clone(fullPost.Blobs), fullBlob)}
 	for name, data := range map[string][]byte{
 		"no such lane": chunk(lanes, recall),
 		"wrong lane":   chunk(bulk, recall),

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -36,22 +37,25 @@ func samples(n *chaintest.Network, blobSize int) map[Kind]Message {
 	}
 	hash, key := header.Hash(), n.Operator
 	contact := Contact{key, longName, strings.Repeat("r", maxRegion), strings.Repeat("a", maxAddress)}
+	post := n.SignPost(chaintest.Key(longName), n.Ticket(longName), header.Blobs, time.Hour)
 	return map[Kind]Message{
 		kindVotes: &Votes{slices.Repeat([]chain.Statement{vote}, MaxVotes)},
 		kindShard: &Shard{
 			Manifest{3, hash, blobSize, header.Parent, vote.Signature}, 7,
 			block.Blobs()[0].Bytes(), slices.Repeat([]chain.Hash{hash}, maxPath),
 		},
-		kindOpen:      &Open{vote},
-		kindPart:      &Part{vote, header.Blobs[0]},
-		kindSeal:      (&Seal{Statement: vote, Header: header}).Attach(proof.Certificate),
-		kindQuorum:    &Quorum{proof},
-		kindProgress:  &Progress{math.MaxUint64, chain.MaxRound, true, true, -1, header.Heard, header.Heard, proof.Certificate.Signers},
-		kindPost:      &Post{"rollup", block.Blobs()},
-		kindPostReply: &PostReply{hash, true},
-		kindOffer:     &Offer{header.Blobs},
-		kindWant:      &Want{hash},
-		kindBlob:      &Blob{block.Blobs()[0]},
+		kindOpen:       &Open{vote},
+		kindPart:       &Part{vote, header.Blobs[0]},
+		kindSeal:       (&Seal{Statement: vote, Header: header}).Attach(proof.Certificate),
+		kindQuorum:     &Quorum{proof},
+		kindProgress:   &Progress{math.MaxUint64, chain.MaxRound, true, true, -1, header.Heard, header.Heard, proof.Certificate.Signers},
+		kindPost:       &Post{post, block.Blobs()},
+		kindPostReply:  &PostReply{hash, true},
+		kindOffer:      &Offer{post, header.Heard[:1]},
+		kindQueueQuery: &QueueQuery{slices.Repeat(header.Blobs[:1], MaxQueried)},
+		kindQueueReply: &QueueReply{slices.Repeat(header.Blobs[:1], MaxQueried)},
+		kindWant:       &Want{hash},
+		kindBlob:       &Blob{block.Blobs()[0]},
 		kindHeartbeat: &Heartbeat{
 			9, slices.Repeat([]chain.PublicKey{key}, MaxLineage),
 			slices.Repeat([]Waiting{{chain.Namespace(strings.Repeat("n", chain.MaxNamespaceLength)), 1 << 20}}, MaxWaiting),
@@ -122,6 +126,9 @@ func TestTheDensestSyncRepliesAreAccepted(t *testing.T) {
 func TestMalformedFramesAreRefused(t *testing.T) {
 	n := chaintest.New(4)
 	block := n.Block(n.Anchor(), "a")
+	post := func(ns chain.Namespace, count int) chain.SignedPost {
+		return chain.SignedPost{Refs: slices.Repeat([]chain.BlobRef{{Namespace: ns, Size: 1}}, count)}
+	}
 	vote, one := block.Certificate().Votes()[0], []byte{1}
 	for name, frame := range map[string][]byte{
 		"empty":              nil,
@@ -135,10 +142,12 @@ func TestMalformedFramesAreRefused(t *testing.T) {
 		"polka round":        Encode(&Progress{LockRound: -2}),
 		"padded set":         Encode(&Progress{Prevotes: chain.Set{1, 0}}),
 		"negative count":     Encode(&SyncRequest{Count: -1}),
-		"empty post":         Encode(&Post{Namespace: "a"}),
-		"long post":          Encode(&Post{"a", blobs(n.MaxBlobs+1, 1)}),
-		"namespace":          Encode(&Post{"A", blobs(1, 1)}),
-		"empty offer":        Encode(&Offer{}),
+		"empty post":         Encode(&Post{Signed: post("a", 1)}),
+		"long post":          Encode(&Post{post("a", 1), blobs(n.MaxBlobs+1, 1)}),
+		"namespace":          Encode(&Post{post("A", 1), blobs(1, 1)}),
+		"long offer":         Encode(&Offer{Signed: post("a", n.MaxBlobs+1)}),
+		"empty offer":        marshal(&pb.Frame{Message: &pb.Frame_Offer{Offer: &pb.Offer{}}}),
+		"empty query":        Encode(&QueueQuery{}),
 		"empty blob":         Encode(&Blob{}),
 		"large blob":         field(kindBlob, field(1, make([]byte, chain.MaxBlobSize+1))),
 		"empty shard":        Encode(&Shard{Manifest: Manifest{Size: 1}}),

@@ -89,11 +89,15 @@ func (d *decoder) message(frame *pb.Frame) Message {
 	case *pb.Frame_Progress:
 		return d.progress(f.Progress)
 	case *pb.Frame_Post:
-		return &Post{Namespace: d.namespace(f.Post.Namespace), Blobs: list(d, f.Post.Blobs, 1, d.maxBlobs, d.blob)}
+		return &Post{Signed: d.post(f.Post.Signed), Blobs: list(d, f.Post.Blobs, 1, d.maxBlobs, d.blob)}
 	case *pb.Frame_PostReply:
 		return &PostReply{ID: d.hash(f.PostReply.Id), Accepted: f.PostReply.Accepted}
 	case *pb.Frame_Offer:
-		return &Offer{Refs: list(d, f.Offer.Refs, 1, d.maxBlobs, d.ref)}
+		return &Offer{Signed: d.post(f.Offer.Signed), Committed: d.set(f.Offer.Committed)}
+	case *pb.Frame_QueueQuery:
+		return &QueueQuery{Refs: list(d, f.QueueQuery.Refs, 1, MaxQueried, d.ref)}
+	case *pb.Frame_QueueReply:
+		return &QueueReply{Refs: list(d, f.QueueReply.Refs, 1, MaxQueried, d.ref)}
 	case *pb.Frame_Shard:
 		return d.shard(f.Shard)
 	case *pb.Frame_Want:
@@ -195,6 +199,12 @@ func (d *decoder) certificate(b []byte) *chain.Certificate {
 func (d *decoder) header(b []byte) *chain.Header { return parse(d, b, "header", chain.DecodeHeader) }
 func (d *decoder) ref(b []byte) chain.BlobRef    { return parse(d, b, "reference", chain.DecodeBlobRef) }
 func (d *decoder) blob(b []byte) chain.Blob      { return parse(d, b, "blob", chain.NewBlob) }
+
+func (d *decoder) post(b []byte) chain.SignedPost {
+	post := parse(d, b, "signed post", chain.DecodeSignedPost)
+	d.require(len(post.Refs) <= d.maxBlobs, "list length")
+	return post
+}
 
 func (d *decoder) namespace(s string) chain.Namespace {
 	d.require(chain.Namespace(s).CanHoldBlobs(), "namespace")

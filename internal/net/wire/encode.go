@@ -43,11 +43,15 @@ func frameOf(m Message) *pb.Frame {
 			LockRound: int64(m.LockRound), Present: m.Present, Prevotes: m.Prevotes, Precommits: m.Precommits,
 		}}
 	case *Post:
-		f.Message = &pb.Frame_Post{Post: &pb.Post{Namespace: string(m.Namespace), Blobs: each(m.Blobs, chain.Blob.Bytes)}}
+		f.Message = &pb.Frame_Post{Post: &pb.Post{Signed: canonical(m.Signed), Blobs: each(m.Blobs, chain.Blob.Bytes)}}
 	case *PostReply:
 		f.Message = &pb.Frame_PostReply{PostReply: &pb.PostReply{Id: m.ID[:], Accepted: m.Accepted}}
 	case *Offer:
-		f.Message = &pb.Frame_Offer{Offer: &pb.Offer{Refs: each(m.Refs, canonical)}}
+		f.Message = &pb.Frame_Offer{Offer: &pb.Offer{Signed: canonical(m.Signed), Committed: m.Committed}}
+	case *QueueQuery:
+		f.Message = &pb.Frame_QueueQuery{QueueQuery: &pb.QueueQuery{Refs: each(m.Refs, canonical)}}
+	case *QueueReply:
+		f.Message = &pb.Frame_QueueReply{QueueReply: &pb.QueueReply{Refs: each(m.Refs, canonical)}}
 	case *Shard:
 		f.Message = &pb.Frame_Shard{Shard: &pb.Shard{
 			Origin: uint64(m.Manifest.Origin), Commitment: m.Manifest.Commitment[:], Size: uint64(m.Manifest.Size),

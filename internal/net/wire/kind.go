@@ -16,6 +16,7 @@ const (
 	MaxLineage     = 16
 	MaxOthers      = 16
 	MaxWaiting     = 64
+	MaxQueried     = 512
 	MaxSyncBlocks  = 256
 	MaxSyncHeaders = 4096
 	// MaxSyncBytes bounds the canonical bytes of a [SyncReply]'s headers,
@@ -50,6 +51,8 @@ const (
 	kindRecollection
 	kindSyncRequest
 	kindSyncReply
+	kindQueueQuery
+	kindQueueReply
 )
 
 func (k Kind) String() string { return string(frameFields.ByNumber(protowire.Number(k)).Name()) }
@@ -95,6 +98,8 @@ func (l Limits) Size(k Kind) int {
 		return fixed + 2*proof + MaxRemembered*statement
 	case kindOffer:
 		return fixed + l.blobs*ref
+	case kindQueueQuery, kindQueueReply:
+		return fixed + MaxQueried*ref
 	case kindHeartbeat:
 		return fixed + MaxWaiting*waiting
 	case kindFollowReply:
@@ -102,7 +107,7 @@ func (l Limits) Size(k Kind) int {
 	case kindShard, kindBlob:
 		return fixed + blob
 	case kindPost:
-		return fixed + l.blobs*blob
+		return fixed + l.blobs*(ref+blob)
 	case kindSyncReply:
 		tags := 4*MaxSyncHeaders + MaxSyncBlocks*(16+4*l.blobs)
 		return fixed + proof + tags + max(MaxSyncBytes, proof+l.blobs*blob)

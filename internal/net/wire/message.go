@@ -70,8 +70,8 @@ type (
 type (
 	// Post hands blobs that must share a block toward the validators.
 	Post struct {
-		Namespace chain.Namespace
-		Blobs     []chain.Blob // at least one
+		Signed chain.SignedPost
+		Blobs  []chain.Blob // those that the sender does not know to be committed; at least one
 	}
 
 	// PostReply says whether a validator has queued the post.
@@ -81,7 +81,17 @@ type (
 	}
 
 	// Offer puts a post that the sender holds in every validator's queue.
-	Offer struct{ Refs []chain.BlobRef } // at least one
+	Offer struct {
+		Signed    chain.SignedPost
+		Committed chain.Set // the indexes of the blobs that the sender knows to be committed
+	}
+
+	// QueueQuery asks which of a follower's posts are on their way into a block.
+	// It names each post by the first of its blobs that is not committed.
+	QueueQuery struct{ Refs []chain.BlobRef }
+
+	// QueueReply lists those that are.
+	QueueReply struct{ Refs []chain.BlobRef }
 
 	// Shard is one piece of an erasure-coded blob.
 	Shard struct {
@@ -220,6 +230,8 @@ func (*Progress) isMessage()     {}
 func (*Post) isMessage()         {}
 func (*PostReply) isMessage()    {}
 func (*Offer) isMessage()        {}
+func (*QueueQuery) isMessage()   {}
+func (*QueueReply) isMessage()   {}
 func (*Shard) isMessage()        {}
 func (*Want) isMessage()         {}
 func (*Blob) isMessage()         {}

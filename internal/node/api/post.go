@@ -91,6 +91,8 @@ func (s *server) commit(ctx context.Context, p permit, blobs []chain.Blob) ([]ch
 	switch {
 	case err == nil:
 		return receipts, nil
+	case errors.Is(err, chain.ErrNotAuthorised):
+		return nil, refuse(client.ErrForbidden, "This node signs the post, and is %v. Post through one of the namespace's writers.", err)
 	case errors.Is(err, client.ErrOverloaded):
 		return nil, queueFull()
 	case ctx.Err() != nil:

@@ -29,6 +29,8 @@ func (n *node) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob)
 	case errors.Is(err, replica.ErrTurnedAway): // It has left this node, so the refusal is not final.
 		n.metrics.posts.WithLabelValues("overloaded").Inc()
 		err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
+	case errors.Is(err, replica.ErrForbidden):
+		n.metrics.posts.WithLabelValues("refused").Inc()
 	case errors.Is(err, replica.ErrOverloaded):
 		n.metrics.posts.WithLabelValues("overloaded").Inc()
 		err = fmt.Errorf("%w: %w", client.ErrOverloaded, err)

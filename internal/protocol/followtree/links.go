@@ -24,7 +24,6 @@ type linkSet struct {
 	known    []*link                          // the contacts
 	active   []*link                          // those that we dial
 	sessions map[chain.PublicKey]wire.Contact // as each handshake showed it
-	lost     []chain.PublicKey                // since the last Step
 
 	scouted, roamed time.Time // when we last tried further standbys, and last swapped one
 }
@@ -102,7 +101,7 @@ func (s *Seeker) Connected(peer wire.Contact, now time.Time) {
 func (s *Seeker) Disconnected(key chain.PublicKey, now time.Time) {
 	delete(s.sessions, key)
 	if l := find(s.active, key); l != nil && l.state != connecting {
-		s.lose(l)
+		l.lose()
 		s.giveUp(l, now)
 	}
 }
@@ -111,7 +110,7 @@ func (s *Seeker) Disconnected(key chain.PublicKey, now time.Time) {
 func (s *Seeker) watch(now time.Time) {
 	for _, l := range s.active {
 		if now.Sub(l.heard) > timing.HeartbeatOverdue {
-			s.lose(l)
+			l.lose()
 		}
 		if now.Sub(l.heard) > timing.LinkSilence {
 			s.giveUp(l, now)
@@ -119,9 +118,9 @@ func (s *Seeker) watch(now time.Time) {
 	}
 }
 
-func (s *linkSet) lose(l *link) {
+func (l *link) lose() {
 	if l.state == answering {
-		l.state, s.lost = quiet, append(s.lost, l.Key)
+		l.state = quiet
 	}
 }
 

@@ -47,9 +47,8 @@ func NewSeeker(self wire.Contact, contacts []wire.Contact, net Links, random *ra
 }
 
 // Step mends the links and goes on with the search. It should be called after
-// every event, and a few times a second. It returns the peers that have stopped
-// answering, whose posts should go to another.
-func (s *Seeker) Step(now time.Time, tip uint64) (lost []chain.PublicKey) {
+// every event, and a few times a second.
+func (s *Seeker) Step(now time.Time, tip uint64) {
 	if now.Sub(s.sampled) >= timing.StandbyDelay {
 		s.tips, s.sampled = [2]uint64{s.tips[1], tip}, now
 	}
@@ -63,8 +62,6 @@ func (s *Seeker) Step(now time.Time, tip uint64) (lost []chain.PublicKey) {
 	s.release()
 	s.keepStandbys(now)
 	s.search(now, tip)
-	lost, s.lost = s.lost, nil
-	return lost
 }
 
 // Upstream returns who feeds us.

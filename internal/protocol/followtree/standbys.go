@@ -29,16 +29,16 @@ func falseFirst(a, b bool) int {
 	return 1
 }
 
-// Outlet returns the best peer to hand a post to. A standby is usually a
-// validator, and so a hop closer than an upstream deep in a tree.
-func (s *Seeker) Outlet(now time.Time) (chain.PublicKey, bool) {
-	if links := s.answering(now); len(links) > 0 {
-		return links[0].Key, true
+// Outlets returns the peers to hand posts to, the best first. A standby is usually
+// a validator, and so a hop closer than an upstream deep in a tree.
+func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey) {
+	for _, l := range s.answering(now) {
+		keys = append(keys, l.Key)
 	}
-	if l := s.upstream; l != nil && l.state == answering {
-		return l.Key, true
+	if l := s.upstream; keys == nil && l != nil && l.state == answering {
+		keys = append(keys, l.Key)
 	}
-	return chain.PublicKey{}, false
+	return keys
 }
 
 // Disappointed notes that a post handed to a peer came to nothing.

@@ -262,9 +262,9 @@ func (w *world) shape() (s shape) {
 		if n.down {
 			continue
 		}
-		if key, ok := n.seeker.Outlet(w.clock()); !ok || w.byKey[key].down {
+		if keys := n.seeker.Outlets(w.clock()); len(keys) == 0 || w.byKey[keys[0]].down {
 			s.noOutlet++
-		} else if w.byKey[key].Region != n.Region {
+		} else if w.byKey[keys[0]].Region != n.Region {
 			s.farOutlets++
 		}
 		path, fed := n.path()

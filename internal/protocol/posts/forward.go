@@ -10,12 +10,13 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// Outlets chooses the peer to which a follower hands a post.
+// Outlets chooses the peers to which a follower hands its posts.
 type Outlets interface {
-	// Outlet returns the best one, if there is any.
-	Outlet(now time.Time) (chain.PublicKey, bool)
+	// Outlets returns them, the best first.
+	Outlets(now time.Time) []chain.PublicKey
 	// Disappointed notes that a post handed to a peer came to nothing.
 	Disappointed(peer chain.PublicKey, now time.Time)
 	// Roam replaces one of the peers that it chooses from, unless it has lately done so.
@@ -29,6 +30,7 @@ type Forwarder struct {
 	pool    *pool.Pool
 	outlets Outlets
 	outlook *queue.Outlook
+	queried time.Time
 }
 
 // NewForwarder returns the Forwarder for the posts of an Intake.
@@ -59,43 +61,88 @@ func (f *Forwarder) admit(ns chain.Namespace, blobs int, forwarded bool) bool {
 
 func (*Forwarder) waiting() []wire.Waiting { return nil }
 
-// Forward sends the posts that are due, a block's worth at a time, so that
-// a wait for an answer measures the validator and not our own backlog.
+func (*Forwarder) queued(map[chain.BlobRef]bool) {}
+
+// Forward sends each post to the standby that is due to get it, and asks all of them about the posts that were sent.
 func (f *Forwarder) Forward() {
-	if f.intake.mustWait() {
+	posts, now := f.posts(), f.env.Now()
+	if len(posts) == 0 {
 		return
 	}
-	now, unanswered := f.env.Now(), 0
-	for _, post := range f.pool.Posts() {
-		if f.env.DueOrWake(post.Due()) && unanswered < f.env.Genesis.MaxBlobs {
-			f.outlets.Disappointed(post.Attempt.Via, now)
-			outlet, ok := f.outlets.Outlet(now)
-			if !ok {
-				return
+	// A standby gets a block's worth at a time, so that the wait for its answer does not measure our own backlog.
+	unanswered := map[chain.PublicKey]int{}
+	for _, post := range posts {
+		if peer, ok := post.Deliveries.Unanswered(now); ok {
+			unanswered[peer] += len(post.Pending())
+		}
+	}
+	var query wire.QueueQuery
+	for _, post := range posts {
+		if peer, ok := f.due(post); ok && unanswered[peer] < f.env.Genesis.MaxBlobs {
+			// A refusal is not held against a standby. It is prompt, so it costs little, and under overload all refuse.
+			if last, refused := post.Deliveries.Last(); post.Deliveries.Begun() && !refused {
+				f.outlets.Disappointed(last, now)
 			}
-			post.Try(outlet, now)
-			f.env.Send(&wire.Post{Namespace: post.Namespace, Blobs: post.PendingBlobs()}, outlet)
-			f.env.WakeAt(post.Due())
+			post.Deliveries.Send(peer, now)
+			unanswered[peer] += len(post.Pending())
+			f.env.Send(&wire.Post{Signed: post.Signed.Signed(), Blobs: post.PendingBlobs()}, peer)
 		}
-		if !post.Attempt.Accepted && !post.Attempt.Refused {
-			unanswered += len(post.Blobs)
+		if post.Deliveries.Begun() {
+			query.Refs = append(query.Refs, post.Pending()[0])
 		}
+	}
+	if posts[0].Deliveries.Age(now) > timing.DoubtStandbysAfter(f.env.Genesis.BlockInterval.Duration) {
+		f.seekWitness(now)
+	}
+	if len(query.Refs) > 0 && f.env.DueOrWake(f.queried.Add(timing.QueryEvery)) {
+		f.queried = now
+		f.env.Send(&query, f.outlets.Outlets(now)...)
+		f.env.WakeAt(now.Add(timing.QueryEvery))
 	}
 }
 
-// OnReply takes a peer's answer to a post. A refusal is never final for the client: the post
-// has left, so this peer or an earlier one may commit it all the same.
+// seekWitness has the last of the standbys replaced, which happens at a bounded rate. When a post
+// waits long or is refused by all, they may all be liars, and only a new standby can show that.
+func (f *Forwarder) seekWitness(now time.Time) {
+	if standbys := f.outlets.Outlets(now); len(standbys) > 0 {
+		f.outlets.Disappointed(standbys[len(standbys)-1], now)
+	}
+}
+
+// posts returns the oldest of the posts that can be sent, as many as one query can name.
+func (f *Forwarder) posts() []*pool.Post {
+	posts := f.intake.sendable()
+	return posts[:min(len(posts), wire.MaxQueried)]
+}
+
+// due returns the standby that a post should be sent to now, if there is one. A follower that is
+// behind sends nothing twice, since its standbys may be silent about a post that is long committed.
+func (f *Forwarder) due(post *pool.Post) (chain.PublicKey, bool) {
+	peer, at, ok := post.Deliveries.Next(f.outlets.Outlets(f.env.Now()), f.env.Now())
+	return peer, ok && f.env.DueOrWake(at) && !(post.Deliveries.Begun() && f.intake.heights.Behind())
+}
+
+// OnReply takes a peer's answer to a post, which is given up once every standby has refused it.
+// That is never final for the client: the post has left, so a peer may commit it all the same.
 func (f *Forwarder) OnReply(p *peers.Peer, m *wire.PostReply) {
-	for _, post := range slices.Clone(f.pool.Posts()) {
+	now := f.env.Now()
+	for _, post := range slices.Clone(f.posts()) {
 		switch {
-		case post.Attempt.ID != m.ID || post.Attempt.Via != p.Key:
+		case queue.ID(post.Pending()) != m.ID:
 		case m.Accepted:
-			post.Attempt.Accepted, post.Promised = true, true
-		case f.pool.Refuse(post, p.Key):
+			post.Deliveries.Confirm(p.Key, now)
+		case post.Deliveries.Refuse(p.Key) && post.Deliveries.RefusedByAll(f.outlets.Outlets(now)):
 			f.pool.Fail(post, ErrTurnedAway)
+			f.seekWitness(now)
 		}
 	}
 }
 
-// Withdraw makes due again the posts that were handed to a peer that has stopped answering.
-func (f *Forwarder) Withdraw(peer chain.PublicKey) { f.pool.Withdraw(peer) }
+// OnQueued takes a standby's word that some posts are on their way into a block.
+func (f *Forwarder) OnQueued(p *peers.Peer, m *wire.QueueReply) {
+	for _, post := range f.posts() {
+		if slices.Contains(m.Refs, post.Pending()[0]) {
+			post.Deliveries.Confirm(p.Key, f.env.Now())
+		}
+	}
+}

@@ -2,6 +2,7 @@ package posts
 
 import (
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -11,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Offerer puts a validator's posts into the queue that all validators share,
@@ -24,6 +26,7 @@ type Offerer struct {
 	inventory  *blobs.Inventory
 	spreader   *blobs.Spreader
 	queue      *queue.Queue
+	watch      watch
 }
 
 // NewOfferer returns the Offerer for the posts of an Intake, which from now on takes only what the queue has room for.
@@ -47,63 +50,146 @@ func (o *Offerer) waiting() []wire.Waiting { return o.queue.Waiting(o.env.Now())
 func (o *Offerer) Queue() *queue.Queue { return o.queue }
 
 // ResetQueue empties the queue.
-func (o *Offerer) ResetQueue() { o.queue = queue.New(o.env.Genesis, o.inventory.Has) }
+func (o *Offerer) ResetQueue() { o.queue, o.watch = queue.New(o.env.Genesis, o.inventory.Has), watch{} }
 
-// Committed removes the blobs of a block from the queue, and the changes to the registry that are void.
+func (o *Offerer) queued(set map[chain.BlobRef]bool) {
+	for _, e := range o.queue.Order() {
+		if o.moves(e) {
+			set[e.Refs[0]] = true
+		}
+	}
+	for _, h := range o.watch.blocks {
+		for _, ref := range h.Blobs {
+			set[ref] = true // The follower is about to see that block.
+		}
+	}
+}
+
+// moves reports whether an entry can be expected to reach a block with no more help.
+func (o *Offerer) moves(e *queue.Entry) bool {
+	return o.heights.Tip().Elapsed <= e.Post.End() && !o.watch.overlooked(e)
+}
+
+// Committed removes from the queue the blobs of a block, and the posts that can no longer be committed.
 func (o *Offerer) Committed(h *chain.Header) {
+	// An entry outlasts its signature by a block and a little, so that a new signature keeps its place.
+	ended := o.watch.elapsed() - timing.OverlookedAfter
+	o.watch.note(o.env, h, o.queue.Order())
 	o.queue.Commit(h.Blobs, o.env.Now())
-	o.queue.Drop(o.isVoidChange)
+	o.queue.Drop(func(e *queue.Entry) bool {
+		return e.Post.End() < ended || o.heights.Registry().Authorise(e.Post) != nil || o.isVoidChange(e)
+	})
 }
 
 // Connected offers all our posts to a validator that may have missed them.
 func (o *Offerer) Connected(p *peers.Peer) {
-	if o.intake.mustWait() {
-		return
+	for _, post := range o.intake.sendable() {
+		o.env.Send(offerOf(post), p.Key)
 	}
-	for _, post := range o.pool.Posts() {
-		o.env.Send(&wire.Offer{Refs: post.Pending()}, p.Key)
+}
+
+func offerOf(post *pool.Post) *wire.Offer {
+	offer, pending := &wire.Offer{Signed: post.Signed.Signed()}, post.Pending()
+	for i, ref := range offer.Signed.Refs {
+		if !slices.Contains(pending, ref) {
+			offer.Committed.Add(i)
+		}
 	}
+	return offer
 }
 
 // Disconnected withdraws the offers of a validator whose bytes can no longer be expected.
 func (o *Offerer) Disconnected(p *peers.Peer) { o.queue.Forget(p.Index()) }
 
-// Offer announces the posts that are new, or that seem to have been lost.
+// Offer announces the posts that are due. A validator is its own only standby, and its queue confirms a post.
 func (o *Offerer) Offer() {
-	for _, post := range o.pool.Posts() {
-		if o.env.DueOrWake(post.Due()) && !o.heights.Behind() && !o.intake.mustWait() {
-			post.Try(o.env.Self.Key, o.env.Now())
-			post.Attempt.Accepted = true
-			refs := post.Pending()
-			o.validators.Broadcast(&wire.Offer{Refs: refs})
-			o.enqueue(o.env.Index, refs)
+	if len(o.pool.Posts()) == 0 || o.heights.Behind() {
+		return
+	}
+	now, self := o.env.Now(), o.env.Self.Key
+	moving := map[chain.BlobRef]bool{}
+	for _, e := range o.queue.Order() {
+		moving[e.Refs[0]] = moving[e.Refs[0]] || o.moves(e) && slices.Contains(e.Origins, o.env.Index)
+	}
+	for _, post := range o.intake.sendable() {
+		refs := post.Pending()
+		if post.Deliveries.Begun() && moving[refs[0]] {
+			post.Deliveries.Confirm(self, now)
+		} else if o.env.DueOrWake(post.Deliveries.Due(self)) {
+			post.Deliveries.Send(self, now)
+			post.Spread = false
+			o.validators.Broadcast(offerOf(post))
+			o.enqueue(o.env.Index, post.Signed, refs)
+			o.watch.forgive(refs[0])
 			for _, ref := range refs {
 				o.heights.Notify(host.Offered, ref.Commitment)
 			}
-			o.env.WakeAt(o.env.Now()) // We may be the proposer.
+			o.env.WakeAt(now) // We may be the proposer.
 		}
 	}
 }
 
 // OnOffer queues another validator's post.
+//
+// It ignores an offer that counts a committed blob as pending. To queue the rest would
+// split a batch, if that block turns out to be too old to answer the origin's client.
 func (o *Offerer) OnOffer(p *peers.Peer, m *wire.Offer) error {
-	if !isPost(o.env.Genesis, m.Refs) {
-		return ErrInvalid
+	signed, err := o.env.Genesis.VerifyPost(m.Signed)
+	if err != nil {
+		return err
 	}
-	o.enqueue(p.Index(), m.Refs)
+	refs := uncommitted(o.env, signed)
+	for i, ref := range signed.Refs() {
+		if !m.Committed.Has(i) && !slices.Contains(refs, ref) {
+			return nil
+		}
+	}
+	o.enqueue(p.Index(), signed, refs)
 	return nil
 }
 
-// enqueue ignores an offer with a blob that is already committed. Each later commit
-// removes its own blobs, so the queue never has one that would make a block invalid.
-// To queue the rest would split a batch whose origin has seen that blob's window end.
-func (o *Offerer) enqueue(origin int, refs []chain.BlobRef) {
-	for _, ref := range refs {
-		if _, committed := Repeats(o.env, ref, o.heights.Tip().Elapsed); committed {
-			return
+// enqueue takes the uncommitted blobs of a post, unless no block could hold it now. Each later
+// commit removes its own blobs, so the queue never has one that would make a block invalid.
+func (o *Offerer) enqueue(origin int, signed chain.VerifiedPost, refs []chain.BlobRef) {
+	now := o.elapsedAt(o.env.Clock())
+	early := signed.Time() > o.elapsedAt(o.env.Clock().Add(2*o.env.Genesis.ClockBound.Duration))
+	if len(refs) == 0 || early || signed.End() < o.heights.Tip().Elapsed || o.heights.Registry().Authorise(signed) != nil {
+		return
+	}
+	// A signature that is still good is kept, or anybody could become the author of a post in the commons.
+	if e := o.queue.Add(origin, signed, refs, o.env.Now()); e != nil && e.Post.End() < signed.End() && e.Post.End() < now+o.margin() {
+		e.Post = signed
+	}
+}
+
+func (o *Offerer) elapsedAt(date chain.Time) time.Duration {
+	return o.env.Genesis.ElapsedAt(o.heights.Tip(), date)
+}
+
+// margin is longer than an honest proposer keeps a block open.
+func (o *Offerer) margin() time.Duration { return o.env.Genesis.BlockInterval.Duration * 3 / 2 }
+
+// lastsUntilSeal reports whether an entry's signature will be valid for a block that is begun now.
+func (o *Offerer) lastsUntilSeal(e *queue.Entry) bool {
+	now := o.elapsedAt(o.env.Clock())
+	return e.Post.ValidAt(now) && e.Post.ValidAt(now+o.margin())
+}
+
+// Signatures returns those of a stream's blobs that a block with that [chain.Header.Elapsed] may hold, and the
+// posts that allow them. The others have lost their signatures since they were named, to time or to a restart.
+func (o *Offerer) Signatures(named []chain.BlobRef, elapsed time.Duration) (refs []chain.BlobRef, posts []chain.VerifiedPost) {
+	for _, ref := range named {
+		i := slices.IndexFunc(o.queue.Order(), func(e *queue.Entry) bool { return slices.Contains(e.Refs, ref) && e.Post.ValidAt(elapsed) })
+		if i < 0 {
+			continue
+		}
+		post := o.queue.Order()[i].Post
+		same := func(p chain.VerifiedPost) bool { return p.Signed().Signature == post.Signed().Signature }
+		if refs = append(refs, ref); !slices.ContainsFunc(posts, same) {
+			posts = append(posts, post)
 		}
 	}
-	o.queue.Add(origin, refs, o.env.Now())
+	return refs, posts
 }
 
 // Spread sends the bytes of our posts that have neared the front of the queue, or that we have
@@ -120,12 +206,12 @@ func (o *Offerer) Spread(proposed func() []chain.BlobRef) {
 	}
 	front = append(front, proposed()...)
 	for _, post := range o.pool.Posts() {
-		if post.Attempt.Spread {
+		if post.Spread || !post.Deliveries.Begun() {
 			continue
 		}
 		for i, ref := range post.Refs {
 			if slices.Contains(front, ref) {
-				post.Attempt.Spread = true
+				post.Spread = true
 				o.spreader.Spread(post.Blobs[i])
 			}
 		}

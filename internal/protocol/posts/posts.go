@@ -1,9 +1,12 @@
 // Package posts sees a post through from its arrival to its receipt.
 //
 // On every node an [Intake] takes posts on and keeps them, in a pool, until they
-// are committed. On a follower a [Forwarder] hands them to a validator. On a
-// validator an [Offerer] announces them to all the others, and keeps the queue
-// from which proposers fill their blocks.
+// are committed or their signatures end. On a follower a [Forwarder] hands them to
+// a validator. On a validator an [Offerer] announces them to all the others, and
+// keeps the queue from which proposers fill their blocks.
+//
+// A post takes one slot at most, however late or often it arrives, because every
+// node judges repeats from the post's signed time: see [Repeats].
 package posts
 
 import (
@@ -19,15 +22,20 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
 	"github.com/barge-chain/barge/internal/protocol/timing"
-	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// Why a post has no receipts. After the first two nothing of it has left this node, so it is
-// never committed through that request. After the others it may be.
+// Why a post has no receipts. After these nothing of it has left this node, so it is never committed through that request.
 var (
-	ErrInvalid     = errors.New("a post is one block's worth of different blobs at most, in one namespace")
-	ErrOverloaded  = errors.New("the queue of posts, or this namespace's share of it, is full")
+	ErrInvalid    = chain.ErrNotAPost
+	ErrForbidden  = chain.ErrNotAuthorised
+	ErrMisdated   = errors.New("the post is dated too far from the chain's time")
+	ErrOverloaded = errors.New("the queue of posts, or this namespace's share of it, is full")
+)
+
+// After these the post may still be committed, until its signature ends.
+var (
 	ErrTurnedAway  = errors.New("the validators that were handed the post had no room for it")
+	ErrLapsed      = errors.New("the post's signature is no longer valid")
 	ErrUnavailable = errors.New("this node is catching up")
 )
 
@@ -37,20 +45,25 @@ type queueView interface {
 	admit(ns chain.Namespace, blobs int, forwarded bool) bool
 	// waiting returns what to tell followers.
 	waiting() []wire.Waiting
+	// queued adds to a set the blobs of other nodes' posts that this one can confirm to a follower.
+	queued(set map[chain.BlobRef]bool)
 }
 
 // Intake is the posts that this node is answerable for.
 type Intake struct {
-	env       *host.Env
-	heights   *pending.Heights
-	pool      *pool.Pool
-	queue     queueView
-	resumedAt time.Time // when a commit last ended a long silence
+	env     *host.Env
+	heights *pending.Heights
+	key     chain.PrivateKey
+	ticket  *chain.Ticket // nil on a validator
+	pool    *pool.Pool
+	queue   queueView
+	// liveSince is when the present run of blocks began that came by stream, with no silence between them.
+	liveSince time.Time
 }
 
 // NewIntake returns an Intake with no posts. It must be given to [NewOfferer] or [NewForwarder] before it takes any.
-func NewIntake(env *host.Env, heights *pending.Heights) *Intake {
-	return &Intake{env: env, heights: heights, pool: pool.New(env.Genesis)}
+func NewIntake(env *host.Env, heights *pending.Heights, key chain.PrivateKey, ticket *chain.Ticket) *Intake {
+	return &Intake{env: env, heights: heights, key: key, ticket: ticket, pool: pool.New(env.Genesis)}
 }
 
 // Blobs returns how many blobs the posts have.
@@ -65,59 +78,90 @@ func (in *Intake) Added() uint64 { return in.pool.Added() }
 // Waiting returns what this node's heartbeats say of the validators' queue.
 func (in *Intake) Waiting() []wire.Waiting { return in.queue.waiting() }
 
-// Post takes on blobs that must share a block, and calls done once, perhaps
-// before it returns. forget cancels that call but not the post.
+// Post takes on blobs that must share a block, with this node as their author, and calls done once, perhaps before
+// it returns. forget cancels that call. The post then goes on until its signature ends, but is not signed again.
 func (in *Intake) Post(ns chain.Namespace, blobs []chain.Blob, done func([]chain.Receipt, error)) (forget func()) {
-	post, receipts, err := in.take(ns, blobs, false)
+	signed, err := in.sign(pool.Refs(ns, blobs))
+	if err != nil {
+		done(nil, err)
+		return func() {}
+	}
+	return in.request(signed, blobs, pool.Renewable, done)
+}
+
+// PostSigned is [Intake.Post] for all the blobs of a post that its author has signed.
+func (in *Intake) PostSigned(signed chain.VerifiedPost, blobs []chain.Blob, done func([]chain.Receipt, error)) (forget func()) {
+	if !slices.Equal(signed.Refs(), pool.Refs(signed.Namespace(), blobs)) {
+		done(nil, ErrInvalid)
+		return func() {}
+	}
+	return in.request(signed, blobs, signed.End(), done)
+}
+
+func (in *Intake) request(signed chain.VerifiedPost, blobs []chain.Blob, end time.Duration, done func([]chain.Receipt, error)) (forget func()) {
+	post, receipts, err := in.take(signed, blobs, false)
 	if post == nil {
 		done(receipts, err)
 		return func() {}
 	}
-	return post.Wait(done)
+	return post.Wait(receipts, in.env.Now(), end, done)
 }
 
-// OnPost takes on a post for a follower, which learns the outcome from the chain.
+// OnPost takes on a post for a follower, which learns the outcome from the chain. Only a full queue is
+// refused. A post that cannot be taken for another reason gets silence, and so goes to another standby.
 func (in *Intake) OnPost(p *peers.Peer, m *wire.Post) error {
 	if in.heights.Behind() {
-		return nil // Silence sends it to another node; a refusal would say that the queue is full.
+		return nil
 	}
-	refs := pool.Refs(m.Namespace, m.Blobs)
-	if !isPost(in.env.Genesis, refs) {
-		return ErrInvalid
+	signed, err := in.env.Genesis.VerifyPost(m.Signed)
+	if err != nil {
+		return err
 	}
-	reply := &wire.PostReply{ID: queue.ID(refs), Accepted: true}
-	// A post with a blob that is already committed is acknowledged but not taken on. That
-	// blob may be new to the sender, who would then find its batch split. It sends the
-	// rest again once it has seen that block, or all again once the retry window has ended.
-	if !slices.ContainsFunc(refs, func(ref chain.BlobRef) bool { return in.earlierReceipt(ref).Height != 0 }) {
-		post, _, err := in.take(m.Namespace, m.Blobs, true)
-		if errors.Is(err, ErrUnavailable) {
-			return nil
-		}
-		if reply.Accepted = err == nil; post != nil {
-			post.Promised = true
-		}
+	// The sender and this node must agree on which blobs are left, or its batch could be split. Whoever
+	// is behind is soon not: the sender starts over when it sees a block with one of the blobs.
+	refs := pool.Refs(signed.Namespace(), m.Blobs)
+	if !slices.Equal(refs, uncommitted(in.env, signed)) {
+		return nil
 	}
-	in.env.Send(reply, p.Key)
+	if _, _, err = in.take(signed, m.Blobs, true); err == nil || errors.Is(err, ErrOverloaded) {
+		in.env.Send(&wire.PostReply{ID: queue.ID(refs), Accepted: err == nil}, p.Key)
+	}
 	return nil
 }
 
-// take returns a post in the pool, or its receipts if it is a repeat, or why it is neither.
-func (in *Intake) take(ns chain.Namespace, blobs []chain.Blob, forwarded bool) (*pool.Post, []chain.Receipt, error) {
-	refs := pool.Refs(ns, blobs)
-	if !isPost(in.env.Genesis, refs) {
-		return nil, nil, ErrInvalid
+// OnQuery confirms to a follower those of its posts that this node holds itself, or sees moving up the queue.
+func (in *Intake) OnQuery(p *peers.Peer, m *wire.QueueQuery) {
+	if in.heights.Behind() || !p.TakeAnswer(in.env.Now()) {
+		return
 	}
+	queued := map[chain.BlobRef]bool{}
+	in.queue.queued(queued)
+	for _, post := range in.sendable() {
+		queued[post.Pending()[0]] = true
+	}
+	if refs := slices.DeleteFunc(slices.Clone(m.Refs), func(ref chain.BlobRef) bool { return !queued[ref] }); len(refs) > 0 {
+		in.env.Send(&wire.QueueReply{Refs: refs}, p.Key)
+	}
+}
+
+// take returns the receipts that some signed blobs have already, and their post in the pool unless that is all.
+func (in *Intake) take(signed chain.VerifiedPost, blobs []chain.Blob, forwarded bool) (*pool.Post, []chain.Receipt, error) {
 	if in.env.Err() != nil || in.heights.FarBehind() || in.heights.Rebuilding() || !in.heights.Registries().IsCurrent() {
 		return nil, nil, ErrUnavailable
 	}
-	if err := in.checkChange(ns, blobs); err != nil {
+	if err := in.check(signed); err != nil {
 		return nil, nil, err
 	}
-	receipts, uncommitted := make([]chain.Receipt, len(refs)), 0
-	for i, ref := range refs {
-		if receipts[i] = in.earlierReceipt(ref); receipts[i].Height == 0 {
-			uncommitted++
+	ns := signed.Namespace()
+	refs := pool.Refs(ns, blobs)
+	receipts, spent := in.earlierReceipts(refs, signed.Time())
+	if err := in.checkChange(ns, blobs[0], receipts[0]); err != nil {
+		return nil, nil, err
+	}
+	lacking := 0
+	for _, receipt := range receipts {
+		if receipt.Height == 0 {
+			lacking++
 		}
 	}
 	admits := in.pool.Admits
@@ -127,25 +171,27 @@ func (in *Intake) take(ns chain.Namespace, blobs []chain.Blob, forwarded bool) (
 	switch post := in.pool.Find(queue.ID(refs)); {
 	case in.env.Err() != nil:
 		return nil, nil, ErrUnavailable
-	case uncommitted == 0:
+	case lacking == 0:
 		return nil, receipts, nil
 	case post != nil:
-		post.Renew(receipts, in.env.Now())
-		return post, nil, nil
-	case !admits(ns, len(blobs)) || !in.queue.admit(ns, uncommitted, forwarded):
+		post.Renew(signed, spent, receipts, in.env.Now())
+		return post, receipts, nil
+	case !admits(ns, len(blobs)) || !in.queue.admit(ns, lacking, forwarded):
 		return nil, nil, ErrOverloaded
 	}
 	for _, ref := range refs {
 		in.heights.Notify(host.Posted, ref.Commitment)
 	}
-	return in.pool.Add(ns, blobs, receipts, in.env.Now()), nil, nil
+	post := in.pool.Add(signed, blobs, receipts, in.env.Now())
+	post.Spent = spent
+	return post, receipts, nil
 }
 
 // TipMoved must be called before the new blocks are given to [Intake.Committed].
 // silence is how long the tip had stood still.
 func (in *Intake) TipMoved(how pending.Arrival, silence time.Duration) {
-	if silence > max(in.halfWindow(), timing.StaleAfter(in.env.Genesis.BlockInterval.Duration)) {
-		in.resumedAt = in.env.Now()
+	if how != pending.ByStream || silence > timing.StaleAfter(in.env.Genesis.BlockInterval.Duration) {
+		in.liveSince = in.env.Now()
 	}
 	if how == pending.ByRebase {
 		// A post may be owed the receipt of a block that we crossed, which we cannot give.
@@ -157,59 +203,43 @@ func (in *Intake) TipMoved(how pending.Arrival, silence time.Duration) {
 
 // Committed hands out the receipts of a durable block.
 func (in *Intake) Committed(h *chain.Header) {
-	in.pool.Commit(h, in.env.Clock(), in.heights.CommittedAt())
+	in.pool.Commit(h, in.clock(), in.heights.CommittedAt())
 }
 
-// Recheck answers the posts that have needed several attempts, if they turn out to be
-// repeats, and the changes to the registry that have become stale.
-func (in *Intake) Recheck() {
-	in.pool.Recheck(in.earlierReceipt)
-	in.failStaleChanges()
-}
-
-// earlierReceipt returns the receipt that answers a repeated post, or a zero one.
-func (in *Intake) earlierReceipt(ref chain.BlobRef) chain.Receipt {
-	// The window must be open by our clock too, or a stale tip would hand out a receipt that has expired.
-	place, ok := Repeats(in.env, ref, in.env.Genesis.ElapsedAt(in.heights.Tip(), in.env.Clock()))
-	// The block must be one that we store: a rebase leaves headers of blocks that this node never committed.
-	if ok && place.Height >= in.env.Store.Bounds().Earliest {
-		if header, err := in.env.Store.Header(place.Height); in.env.Check(err) {
-			return in.env.Genesis.Receipt(header, place.Index)
-		}
+// clock returns the date that a block would get now. That is this node's time, unless the node has been
+// fed block after block for a while and its clock is far ahead of them all. Every block would then look
+// too old to answer a post.
+func (in *Intake) clock() chain.Time {
+	g, tip, now := in.env.Genesis, in.heights.Tip(), in.env.Now()
+	silence, stale := now.Sub(in.heights.CommittedAt()), timing.StaleAfter(g.BlockInterval.Duration)
+	if silence <= stale && now.Sub(in.liveSince) > stale && !in.heights.Behind() && g.FarAhead(in.env.Clock(), tip.Time) {
+		return tip.Time.Add(silence)
 	}
-	return chain.Receipt{}
+	return in.env.Clock()
 }
 
-// mustWait reports whether posts must not be sent on, because we may lack a block whose retry window
-// is ending. A post that repeats it would then take a second slot, although that block will answer it.
-//
-// That takes both an old tip and a second sign of being behind, because a tip also looks old
-// to a clock that is fast. The signs are a certificate from further on, a long time without a commit,
-// and the time just after such a silence, when the blocks may be old ones from a stale peer.
-func (in *Intake) mustWait() bool {
-	now, long := in.env.Now(), in.halfWindow()
-	doubt := in.heights.Behind() || now.Sub(in.heights.CommittedAt()) > long || now.Sub(in.resumedAt) <= long
-	return doubt && in.env.Clock().Sub(in.heights.Tip().Time) > long
+// elapsed returns [chain.Header.Elapsed] of such a block.
+func (in *Intake) elapsed() time.Duration {
+	return in.env.Genesis.ElapsedAt(in.heights.Tip(), in.clock())
 }
 
-// halfWindow leaves the other half of the retry window for a post's way to a proposer.
-func (in *Intake) halfWindow() time.Duration { return in.env.Genesis.RetryWindow() / 2 }
-
-// isPost reports whether some blobs could share a block as one post.
-func isPost(g *chain.Genesis, refs []chain.BlobRef) bool {
-	if len(refs) == 0 || len(refs) > g.MaxBlobs || !refs[0].Namespace.CanHoldBlobs() || refs[0].IsRegistry() && len(refs) > 1 {
-		return false
-	}
+// earlierReceipts returns for each blob the receipt that answers it as a repeat, or a zero one. spent reports
+// that a blob is a repeat for a signature with that time, although its block is no answer to a request made now.
+func (in *Intake) earlierReceipts(refs []chain.BlobRef, signed time.Duration) (receipts []chain.Receipt, spent bool) {
+	receipts = make([]chain.Receipt, len(refs))
 	for i, ref := range refs {
-		if ref.Size == 0 || ref.Namespace != refs[0].Namespace || slices.ContainsFunc(refs[:i], ref.Repeats) {
-			return false
+		place, repeats := Repeats(in.env, ref, signed)
+		switch {
+		case !repeats:
+		// A stale tip must not hand out a receipt that has expired. And the block must be one
+		// that we store: a rebase leaves headers of blocks that this node never committed.
+		case in.elapsed()-place.Elapsed >= in.env.Genesis.RetryWindow() || place.Height < in.env.Store.Bounds().Earliest:
+			spent = true
+		default:
+			if header, err := in.env.Store.Header(place.Height); in.env.Check(err) {
+				receipts[i] = in.env.Genesis.Receipt(header, place.Index)
+			}
 		}
 	}
-	return true
-}
-
-// Repeats finds the commit that a blob would repeat in a block with that [chain.Header.Elapsed].
-func Repeats(env *host.Env, ref chain.BlobRef, elapsed time.Duration) (store.Placement, bool) {
-	place, found, err := env.Store.NewestIn(ref.Namespace, ref.Commitment)
-	return place, env.Check(err) && found && elapsed-place.Elapsed < env.Genesis.RetryWindow()
+	return receipts, spent
 }

@@ -15,12 +15,12 @@ import (
 
 // checkChange returns nil unless a post is a change that the current height could not carry.
 // One that has just been committed passes, so that a retry gets its receipt.
-func (in *Intake) checkChange(ns chain.Namespace, blobs []chain.Blob) error {
+func (in *Intake) checkChange(ns chain.Namespace, blob chain.Blob, earlier chain.Receipt) error {
 	keeper := in.heights.Registries()
-	if ns != chain.RegistryNamespace || keeper.IsCommitted(blobs[0]) && in.earlierReceipt(blobs[0].Ref(ns)).Height != 0 {
+	if ns != chain.RegistryNamespace || keeper.IsCommitted(blob) && earlier.Height != 0 {
 		return nil
 	}
-	return keeper.Check(blobs[0])
+	return keeper.Check(blob)
 }
 
 // failStaleChanges answers the changes that another one has overtaken.
@@ -48,7 +48,7 @@ func (o *Offerer) isVoidChange(e *queue.Entry) bool {
 func (o *Offerer) Pick(taken []chain.BlobRef) (picked []chain.BlobRef) {
 	o.queue.Drop(o.isVoidChange)
 	changes := slices.ContainsFunc(taken, chain.BlobRef.IsRegistry)
-	for _, ref := range o.queue.Pick(taken) {
+	for _, ref := range o.queue.Pick(taken, o.lastsUntilSeal) {
 		if !changes || !ref.IsRegistry() {
 			picked, changes = append(picked, ref), changes || ref.IsRegistry()
 		}

@@ -69,7 +69,7 @@ func (r *Replica) settle(how pending.Arrival, blocks ...chain.Block) {
 			r.validator.Committed(b.Certified)
 		}
 	}
-	r.intake.Recheck()
+	r.intake.RenewSignatures()
 	r.tipMoved(how)
 }
 

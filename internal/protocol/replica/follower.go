@@ -42,6 +42,8 @@ func (f *follower) receive(p *peers.Peer, m wire.Message) error {
 		f.seeker.Reply(p.Key, m, f.env.Now())
 	case *wire.PostReply:
 		f.forwarder.OnReply(p, m)
+	case *wire.QueueReply:
+		f.forwarder.OnQueued(p, m)
 	default:
 		return fmt.Errorf("a follower has no use for a %T", m)
 	}
@@ -73,9 +75,7 @@ func (f *follower) tend(stuck bool) {
 	if stuck {
 		f.seeker.Roam(f.env.Now())
 	}
-	for _, lost := range f.seeker.Step(f.env.Now(), f.heights.Tip().Height) {
-		f.forwarder.Withdraw(lost)
-	}
+	f.seeker.Step(f.env.Now(), f.heights.Tip().Height)
 	if upstream, ok := f.seeker.Upstream(); ok && upstream.Key != f.upstream {
 		f.upstream = upstream.Key
 		f.env.Logger.Info("following", "upstream", upstream.Name)

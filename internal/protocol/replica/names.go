@@ -18,6 +18,9 @@ type (
 // Why a post was not taken on.
 var (
 	ErrInvalid     = posts.ErrInvalid
+	ErrForbidden   = posts.ErrForbidden
+	ErrMisdated    = posts.ErrMisdated
+	ErrLapsed      = posts.ErrLapsed
 	ErrOverloaded  = posts.ErrOverloaded
 	ErrTurnedAway  = posts.ErrTurnedAway
 	ErrUnavailable = posts.ErrUnavailable

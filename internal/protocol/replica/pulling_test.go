@@ -14,7 +14,7 @@ func TestOnlySixBlobsArePulledAtATimeWhileBlobsKeepArriving(t *testing.T) {
 	polka := &wire.Quorum{Proof: chain.Proof{Header: h, Certificate: wideNetwork.Certificate(h, 0, chain.Prevote)}}
 	var offers []wire.Message
 	for i := range h.Blobs {
-		offers = append(offers, &wire.Offer{Refs: h.Blobs[i : i+1]})
+		offers = append(offers, &wire.Offer{Signed: wideNetwork.Post(0, h.Blobs[i]).Signed()})
 	}
 	for _, c := range []struct {
 		namedBy  string

@@ -40,6 +40,7 @@ import (
 type Config struct {
 	Genesis *chain.Genesis
 	Key     chain.PrivateKey // the replica is a validator if the genesis lists it
+	Ticket  *chain.Ticket    // a follower's, which shows that the posts it signs are a member's
 	Self    wire.Contact
 	// Contacts is all the validators and any followers to sync from or, for a follower, any nodes to start from.
 	Contacts []wire.Contact
@@ -87,7 +88,7 @@ func New(c Config) (*Replica, error) {
 		return nil, env.Err()
 	}
 	r.rebuilder = catchup.NewRebuilder(r.syncer)
-	r.intake = posts.NewIntake(env, r.heights)
+	r.intake = posts.NewIntake(env, r.heights, c.Key, c.Ticket)
 	r.inventory = blobs.NewInventory(env, r.heights, r.intake, r.syncer.Fed)
 	r.feeder = followtree.NewFeeder(env, r.heights, r.peers, r.inventory, r.lineage, r.intake.Waiting)
 	r.server = catchup.NewServer(env, r.heights, r.peers, r.syncer, r.feeder.Feeds)
@@ -140,10 +141,15 @@ func (r *Replica) Disconnected(key chain.PublicKey) {
 	}
 }
 
-// Post takes on blobs that must share a block, and calls done once, perhaps
-// before it returns. forget cancels that call but not the post.
+// Post takes on blobs that must share a block, with this node as their author, and
+// calls done once, perhaps before it returns. forget cancels that call but not the post.
 func (r *Replica) Post(ns chain.Namespace, batch []chain.Blob, done func([]chain.Receipt, error)) (forget func()) {
 	return r.intake.Post(ns, batch, done)
+}
+
+// PostSigned is [Replica.Post] for the blobs of a post that its author has signed.
+func (r *Replica) PostSigned(signed chain.VerifiedPost, batch []chain.Blob, done func([]chain.Receipt, error)) (forget func()) {
+	return r.intake.PostSigned(signed, batch, done)
 }
 
 // Recover is the operator's way out when the quorum needs a validator that has
@@ -193,6 +199,9 @@ func (r *Replica) dispatch(p *peers.Peer, m wire.Message) error {
 		}
 	case *wire.Post:
 		return r.intake.OnPost(p, m)
+	case *wire.QueueQuery:
+		r.intake.OnQuery(p, m)
+		return nil
 	case *wire.Follow:
 		return r.feeder.OnFollow(p, m)
 	case *wire.SyncRequest:

@@ -102,19 +102,21 @@ const (
 	OriginDistrust = 30 * time.Second
 )
 
-// Sending a post again. These grow with the number of attempts.
+// Sending a post again. See pool.Deliveries for the rule.
 const (
-	// PostAckWait is how long a validator may take to accept a post.
-	PostAckWait = 400 * time.Millisecond
-	// PostOverlookedAfter is the age from which a post is sent again if a block with room leaves it out.
-	PostOverlookedAfter = 750 * time.Millisecond
-	// PostStuckWait is how long an accepted post waits behind full blocks while
-	// none of those that were handed to the same validator before it is committed.
-	PostStuckWait = 20 * time.Second
-	// PostLongestWait is how long it waits even if they are. It is more than a full
-	// queue takes; without it a liar could move its queue as slowly as it liked.
-	PostLongestWait = 30 * time.Second
+	// PostWait is how long a standby may fail to confirm that a post is queued before it is sent the
+	// post. It doubles each time that the same standby is sent the same post.
+	PostWait = 400 * time.Millisecond
+	// QueryEvery is how often a follower with posts asks its standbys for that confirmation.
+	QueryEvery = 125 * time.Millisecond
+	// OverlookedAfter is how long after an offer every proposer should know of it and hold its bytes.
+	OverlookedAfter = 750 * time.Millisecond
 )
+
+// DoubtStandbysAfter is how long a post may wait before its follower starts to replace standbys that confirm it.
+func DoubtStandbysAfter(blockInterval time.Duration) time.Duration {
+	return 2*blockInterval + OverlookedAfter
+}
 
 // Catching up.
 const (

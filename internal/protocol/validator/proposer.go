@@ -114,12 +114,14 @@ func (p *proposer) addParts() {
 	}
 }
 
-func (p *proposer) draft(refs []chain.BlobRef) *chain.Header {
+// draft returns the header to seal. It leaves out a part that has no valid signature any more, which would cost the round.
+func (p *proposer) draft(parts []chain.BlobRef) *chain.Header {
 	g, tip, round := p.env.Genesis, p.heights.Tip(), p.voter.Current().Round()
 	date := p.env.Clock()
 	if !g.SetsBack(tip, date) {
-		date = max(date, g.Earliest(tip, len(refs)))
+		date = max(date, g.Earliest(tip, len(parts)))
 	}
+	refs, _ := p.offerer.Signatures(parts, g.ElapsedAt(tip, date))
 	return g.Extend(tip, chain.Header{
 		Time: date, Round: round, Proposer: p.env.Index, Heard: p.heard(), Missed: missed(p.heights, round, p.lateCommit() != nil), Blobs: refs,
 	})

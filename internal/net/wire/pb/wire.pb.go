@@ -1,7 +1,7 @@
 // The messages between Barge nodes. docs/wire.md describes how they travel, and
 // internal/net/wire/message.go what they mean.
 //
-// Statements, headers, certificates and blob references are signed or hashed,
+// Statements, headers, certificates, posts and blob references are signed or hashed,
 // so they travel as the canonical bytes of package chain. A list of hashes or
 // keys is one field, 32 bytes for each.
 
@@ -52,6 +52,8 @@ type Frame struct {
 	//	*Frame_Recollection
 	//	*Frame_SyncRequest
 	//	*Frame_SyncReply
+	//	*Frame_QueueQuery
+	//	*Frame_QueueReply
 	Message       isFrame_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -265,6 +267,24 @@ func (x *Frame) GetSyncReply() *SyncReply {
 	return nil
 }
 
+func (x *Frame) GetQueueQuery() *QueueQuery {
+	if x != nil {
+		if x, ok := x.Message.(*Frame_QueueQuery); ok {
+			return x.QueueQuery
+		}
+	}
+	return nil
+}
+
+func (x *Frame) GetQueueReply() *QueueReply {
+	if x != nil {
+		if x, ok := x.Message.(*Frame_QueueReply); ok {
+			return x.QueueReply
+		}
+	}
+	return nil
+}
+
 type isFrame_Message interface {
 	isFrame_Message()
 }
@@ -345,6 +365,14 @@ type Frame_SyncReply struct {
 	SyncReply *SyncReply `protobuf:"bytes,19,opt,name=sync_reply,json=syncReply,proto3,oneof"`
 }
 
+type Frame_QueueQuery struct {
+	QueueQuery *QueueQuery `protobuf:"bytes,20,opt,name=queue_query,json=queueQuery,proto3,oneof"`
+}
+
+type Frame_QueueReply struct {
+	QueueReply *QueueReply `protobuf:"bytes,21,opt,name=queue_reply,json=queueReply,proto3,oneof"`
+}
+
 func (*Frame_Votes) isFrame_Message() {}
 
 func (*Frame_Shard) isFrame_Message() {}
@@ -382,6 +410,10 @@ func (*Frame_Recollection) isFrame_Message() {}
 func (*Frame_SyncRequest) isFrame_Message() {}
 
 func (*Frame_SyncReply) isFrame_Message() {}
+
+func (*Frame_QueueQuery) isFrame_Message() {}
+
+func (*Frame_QueueReply) isFrame_Message() {}
 
 type Open struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -737,7 +769,7 @@ func (x *Progress) GetPresent() []byte {
 
 type Post struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Signed        []byte                 `protobuf:"bytes,1,opt,name=signed,proto3" json:"signed,omitempty"`
 	Blobs         [][]byte               `protobuf:"bytes,2,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -773,11 +805,11 @@ func (*Post) Descriptor() ([]byte, []int) {
 	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Post) GetNamespace() string {
+func (x *Post) GetSigned() []byte {
 	if x != nil {
-		return x.Namespace
+		return x.Signed
 	}
-	return ""
+	return nil
 }
 
 func (x *Post) GetBlobs() [][]byte {
@@ -841,7 +873,8 @@ func (x *PostReply) GetAccepted() bool {
 
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refs          [][]byte               `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	Signed        []byte                 `protobuf:"bytes,1,opt,name=signed,proto3" json:"signed,omitempty"`
+	Committed     []byte                 `protobuf:"bytes,2,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,7 +909,102 @@ func (*Offer) Descriptor() ([]byte, []int) {
 	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Offer) GetRefs() [][]byte {
+func (x *Offer) GetSigned() []byte {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *Offer) GetCommitted() []byte {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+type QueueQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refs          [][]byte               `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueQuery) Reset() {
+	*x = QueueQuery{}
+	mi := &file_wire_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueQuery) ProtoMessage() {}
+
+func (x *QueueQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueQuery.ProtoReflect.Descriptor instead.
+func (*QueueQuery) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *QueueQuery) GetRefs() [][]byte {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+type QueueReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refs          [][]byte               `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueReply) Reset() {
+	*x = QueueReply{}
+	mi := &file_wire_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueReply) ProtoMessage() {}
+
+func (x *QueueReply) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueReply.ProtoReflect.Descriptor instead.
+func (*QueueReply) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *QueueReply) GetRefs() [][]byte {
 	if x != nil {
 		return x.Refs
 	}
@@ -900,7 +1028,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1040,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1053,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shard) GetOrigin() uint64 {
@@ -993,7 +1121,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1133,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1146,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Want) GetCommitment() []byte {
@@ -1037,7 +1165,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1177,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1190,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Blob) GetData() []byte {
@@ -1083,7 +1211,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1223,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1236,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Heartbeat) GetHeight() uint64 {
@@ -1142,7 +1270,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1282,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1295,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Waiting) GetNamespace() string {
@@ -1195,7 +1323,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1335,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1348,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Follow) GetFeed() bool {
@@ -1254,7 +1382,7 @@ type FollowReply struct {
 
 func (x *FollowReply) Reset() {
 	*x = FollowReply{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1394,7 @@ func (x *FollowReply) String() string {
 func (*FollowReply) ProtoMessage() {}
 
 func (x *FollowReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1407,7 @@ func (x *FollowReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowReply.ProtoReflect.Descriptor instead.
 func (*FollowReply) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FollowReply) GetAccepted() bool {
@@ -1308,7 +1436,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1448,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1461,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Contact) GetKey() []byte {
@@ -1373,7 +1501,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1513,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1526,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recall) GetNonce() uint64 {
@@ -1420,7 +1548,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1560,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1573,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recollection) GetNonce() uint64 {
@@ -1489,7 +1617,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1629,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1642,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SyncRequest) GetId() uint64 {
@@ -1566,7 +1694,7 @@ type SyncReply struct {
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1706,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1719,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SyncReply) GetId() uint64 {
@@ -1646,7 +1774,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1786,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1799,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Block) GetProof() *Proof {
@@ -1703,7 +1831,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1843,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1856,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Greeting) GetProtocol() string {
@@ -1778,7 +1906,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\bbarge.v1\"\xfd\x06\n" +
+	"wire.proto\x12\bbarge.v1\"\xef\a\n" +
 	"\x05Frame\x12'\n" +
 	"\x05votes\x18\x01 \x01(\v2\x0f.barge.v1.VotesH\x00R\x05votes\x12'\n" +
 	"\x05shard\x18\x02 \x01(\v2\x0f.barge.v1.ShardH\x00R\x05shard\x12$\n" +
@@ -1801,7 +1929,11 @@ const file_wire_proto_rawDesc = "" +
 	"\frecollection\x18\x11 \x01(\v2\x16.barge.v1.RecollectionH\x00R\frecollection\x12:\n" +
 	"\fsync_request\x18\x12 \x01(\v2\x15.barge.v1.SyncRequestH\x00R\vsyncRequest\x124\n" +
 	"\n" +
-	"sync_reply\x18\x13 \x01(\v2\x13.barge.v1.SyncReplyH\x00R\tsyncReplyB\t\n" +
+	"sync_reply\x18\x13 \x01(\v2\x13.barge.v1.SyncReplyH\x00R\tsyncReply\x127\n" +
+	"\vqueue_query\x18\x14 \x01(\v2\x14.barge.v1.QueueQueryH\x00R\n" +
+	"queueQuery\x127\n" +
+	"\vqueue_reply\x18\x15 \x01(\v2\x14.barge.v1.QueueReplyH\x00R\n" +
+	"queueReplyB\t\n" +
 	"\amessage\"$\n" +
 	"\x04Open\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\"6\n" +
@@ -1828,14 +1960,21 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"precommits\x18\a \x01(\fR\n" +
 	"precommits\x12\x18\n" +
-	"\apresent\x18\b \x01(\fR\apresent\":\n" +
-	"\x04Post\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
+	"\apresent\x18\b \x01(\fR\apresent\"4\n" +
+	"\x04Post\x12\x16\n" +
+	"\x06signed\x18\x01 \x01(\fR\x06signed\x12\x14\n" +
 	"\x05blobs\x18\x02 \x03(\fR\x05blobs\"7\n" +
 	"\tPostReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
-	"\baccepted\x18\x02 \x01(\bR\baccepted\"\x1b\n" +
-	"\x05Offer\x12\x12\n" +
+	"\baccepted\x18\x02 \x01(\bR\baccepted\"=\n" +
+	"\x05Offer\x12\x16\n" +
+	"\x06signed\x18\x01 \x01(\fR\x06signed\x12\x1c\n" +
+	"\tcommitted\x18\x02 \x01(\fR\tcommitted\" \n" +
+	"\n" +
+	"QueueQuery\x12\x12\n" +
+	"\x04refs\x18\x01 \x03(\fR\x04refs\" \n" +
+	"\n" +
+	"QueueReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x03(\fR\x04refs\"\xc3\x01\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\x1e\n" +
@@ -1916,7 +2055,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_proto_goTypes = []any{
 	(*Frame)(nil),        // 0: barge.v1.Frame
 	(*Open)(nil),         // 1: barge.v1.Open
@@ -1928,24 +2067,26 @@ var file_wire_proto_goTypes = []any{
 	(*Post)(nil),         // 7: barge.v1.Post
 	(*PostReply)(nil),    // 8: barge.v1.PostReply
 	(*Offer)(nil),        // 9: barge.v1.Offer
-	(*Shard)(nil),        // 10: barge.v1.Shard
-	(*Want)(nil),         // 11: barge.v1.Want
-	(*Blob)(nil),         // 12: barge.v1.Blob
-	(*Heartbeat)(nil),    // 13: barge.v1.Heartbeat
-	(*Waiting)(nil),      // 14: barge.v1.Waiting
-	(*Follow)(nil),       // 15: barge.v1.Follow
-	(*FollowReply)(nil),  // 16: barge.v1.FollowReply
-	(*Contact)(nil),      // 17: barge.v1.Contact
-	(*Recall)(nil),       // 18: barge.v1.Recall
-	(*Recollection)(nil), // 19: barge.v1.Recollection
-	(*SyncRequest)(nil),  // 20: barge.v1.SyncRequest
-	(*SyncReply)(nil),    // 21: barge.v1.SyncReply
-	(*Block)(nil),        // 22: barge.v1.Block
-	(*Greeting)(nil),     // 23: barge.v1.Greeting
+	(*QueueQuery)(nil),   // 10: barge.v1.QueueQuery
+	(*QueueReply)(nil),   // 11: barge.v1.QueueReply
+	(*Shard)(nil),        // 12: barge.v1.Shard
+	(*Want)(nil),         // 13: barge.v1.Want
+	(*Blob)(nil),         // 14: barge.v1.Blob
+	(*Heartbeat)(nil),    // 15: barge.v1.Heartbeat
+	(*Waiting)(nil),      // 16: barge.v1.Waiting
+	(*Follow)(nil),       // 17: barge.v1.Follow
+	(*FollowReply)(nil),  // 18: barge.v1.FollowReply
+	(*Contact)(nil),      // 19: barge.v1.Contact
+	(*Recall)(nil),       // 20: barge.v1.Recall
+	(*Recollection)(nil), // 21: barge.v1.Recollection
+	(*SyncRequest)(nil),  // 22: barge.v1.SyncRequest
+	(*SyncReply)(nil),    // 23: barge.v1.SyncReply
+	(*Block)(nil),        // 24: barge.v1.Block
+	(*Greeting)(nil),     // 25: barge.v1.Greeting
 }
 var file_wire_proto_depIdxs = []int32{
 	4,  // 0: barge.v1.Frame.votes:type_name -> barge.v1.Votes
-	10, // 1: barge.v1.Frame.shard:type_name -> barge.v1.Shard
+	12, // 1: barge.v1.Frame.shard:type_name -> barge.v1.Shard
 	1,  // 2: barge.v1.Frame.open:type_name -> barge.v1.Open
 	2,  // 3: barge.v1.Frame.part:type_name -> barge.v1.Part
 	3,  // 4: barge.v1.Frame.seal:type_name -> barge.v1.Seal
@@ -1954,28 +2095,30 @@ var file_wire_proto_depIdxs = []int32{
 	7,  // 7: barge.v1.Frame.post:type_name -> barge.v1.Post
 	8,  // 8: barge.v1.Frame.post_reply:type_name -> barge.v1.PostReply
 	9,  // 9: barge.v1.Frame.offer:type_name -> barge.v1.Offer
-	11, // 10: barge.v1.Frame.want:type_name -> barge.v1.Want
-	12, // 11: barge.v1.Frame.blob:type_name -> barge.v1.Blob
-	13, // 12: barge.v1.Frame.heartbeat:type_name -> barge.v1.Heartbeat
-	15, // 13: barge.v1.Frame.follow:type_name -> barge.v1.Follow
-	16, // 14: barge.v1.Frame.follow_reply:type_name -> barge.v1.FollowReply
-	18, // 15: barge.v1.Frame.recall:type_name -> barge.v1.Recall
-	19, // 16: barge.v1.Frame.recollection:type_name -> barge.v1.Recollection
-	20, // 17: barge.v1.Frame.sync_request:type_name -> barge.v1.SyncRequest
-	21, // 18: barge.v1.Frame.sync_reply:type_name -> barge.v1.SyncReply
-	14, // 19: barge.v1.Heartbeat.waiting:type_name -> barge.v1.Waiting
-	17, // 20: barge.v1.FollowReply.others:type_name -> barge.v1.Contact
-	5,  // 21: barge.v1.Recollection.tip:type_name -> barge.v1.Proof
-	5,  // 22: barge.v1.Recollection.polka:type_name -> barge.v1.Proof
-	5,  // 23: barge.v1.SyncReply.tip:type_name -> barge.v1.Proof
-	22, // 24: barge.v1.SyncReply.blocks:type_name -> barge.v1.Block
-	5,  // 25: barge.v1.Block.proof:type_name -> barge.v1.Proof
-	17, // 26: barge.v1.Greeting.contact:type_name -> barge.v1.Contact
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	13, // 10: barge.v1.Frame.want:type_name -> barge.v1.Want
+	14, // 11: barge.v1.Frame.blob:type_name -> barge.v1.Blob
+	15, // 12: barge.v1.Frame.heartbeat:type_name -> barge.v1.Heartbeat
+	17, // 13: barge.v1.Frame.follow:type_name -> barge.v1.Follow
+	18, // 14: barge.v1.Frame.follow_reply:type_name -> barge.v1.FollowReply
+	20, // 15: barge.v1.Frame.recall:type_name -> barge.v1.Recall
+	21, // 16: barge.v1.Frame.recollection:type_name -> barge.v1.Recollection
+	22, // 17: barge.v1.Frame.sync_request:type_name -> barge.v1.SyncRequest
+	23, // 18: barge.v1.Frame.sync_reply:type_name -> barge.v1.SyncReply
+	10, // 19: barge.v1.Frame.queue_query:type_name -> barge.v1.QueueQuery
+	11, // 20: barge.v1.Frame.queue_reply:type_name -> barge.v1.QueueReply
+	16, // 21: barge.v1.Heartbeat.waiting:type_name -> barge.v1.Waiting
+	19, // 22: barge.v1.FollowReply.others:type_name -> barge.v1.Contact
+	5,  // 23: barge.v1.Recollection.tip:type_name -> barge.v1.Proof
+	5,  // 24: barge.v1.Recollection.polka:type_name -> barge.v1.Proof
+	5,  // 25: barge.v1.SyncReply.tip:type_name -> barge.v1.Proof
+	24, // 26: barge.v1.SyncReply.blocks:type_name -> barge.v1.Block
+	5,  // 27: barge.v1.Block.proof:type_name -> barge.v1.Proof
+	19, // 28: barge.v1.Greeting.contact:type_name -> barge.v1.Contact
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2003,6 +2146,8 @@ func file_wire_proto_init() {
 		(*Frame_Recollection)(nil),
 		(*Frame_SyncRequest)(nil),
 		(*Frame_SyncReply)(nil),
+		(*Frame_QueueQuery)(nil),
+		(*Frame_QueueReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2010,7 +2155,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,14 +1,14 @@
 // Package pool keeps the posts that this node has taken on, with their bytes,
-// until they are committed. It says when each is due to be sent on, or sent again.
+// until they are committed. It says when each is due to be sent on, or sent again (deliveries.go).
 package pool
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
-	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Post is blobs of one namespace that must share a block.
@@ -17,15 +17,18 @@ type Post struct {
 	Namespace chain.Namespace
 	Blobs     []chain.Blob
 	Refs      []chain.BlobRef
-	// Promised means that somebody was told that the post is queued, so a
-	// refusal further on must not drop it.
-	Promised bool
-	Attempt  Attempt
+	// Signed covers at least the blobs that are pending.
+	Signed chain.VerifiedPost
+	// Spent means that the signature counts a pending blob as a repeat, of a block that is too
+	// old to answer the latest request. The post can then go nowhere until it is signed again.
+	Spent bool
+	// Deliveries is where the pending blobs have been sent with that signature.
+	Deliveries Deliveries
+	// Spread means that this validator has sent their bytes to the others since it last offered them.
+	Spread bool
 
-	request   // the latest, which needs the most
-	attempts  int
-	refusedBy chain.PublicKey // the first peer that had no room for it
-	waiters   []*waiter
+	request // the latest, which needs the most
+	waiters []*waiter
 }
 
 // request is one time that a post was made. Each has its own retry window, so
@@ -38,21 +41,12 @@ type request struct {
 // waiter is a request whose sender is told once how it ended.
 type waiter struct {
 	request
+	end  time.Duration // of the signature that it came with, or Renewable
 	done func([]chain.Receipt, error)
 }
 
-// Attempt is the latest try at getting a post committed. At is zero if another is due.
-type Attempt struct {
-	At       time.Time
-	ID       chain.Hash      // of the blobs that were pending then
-	Via      chain.PublicKey // who was handed the post; on a validator, itself
-	Accepted bool
-	Refused  bool
-	Spread   bool
-
-	advanced time.Time         // when a post that was handed to Via before it was last committed
-	passed   []chain.Namespace // of the blobs committed since its own namespace was last served
-}
+// Renewable is the end of a request that this node signs for as long as its sender waits.
+const Renewable = time.Duration(math.MaxInt64)
 
 // collect keeps what the request lacks of some receipts, and reports whether it now has all.
 func (r *request) collect(receipts []chain.Receipt) (answered bool) {
@@ -86,20 +80,42 @@ func (p *Post) PendingBlobs() (blobs []chain.Blob) {
 	return blobs
 }
 
-// Renew records another request for the post. A block that was an answer for
-// an earlier one may have grown too old, whether it is committed here or still to come.
-func (p *Post) Renew(receipts []chain.Receipt, now time.Time) {
-	p.arrived = now
-	if !slices.Equal(p.receipts, receipts) {
-		p.receipts, p.Attempt = receipts, Attempt{}
+// Renew records another request for the post, unless its signature is older than the post's. A block that
+// was an answer for an earlier one may have grown too old, whether it is committed here or still to come.
+func (p *Post) Renew(signed chain.VerifiedPost, spent bool, receipts []chain.Receipt, now time.Time) {
+	if signed.End() < p.Signed.End() {
+		return
 	}
+	if p.Spent || !slices.Equal(p.receipts, receipts) {
+		p.startOver()
+	}
+	p.Signed, p.Spent, p.request = signed, spent, request{now, slices.Clone(receipts)}
 }
 
-// Wait has done called once, with the answer to the latest request. forget cancels that.
-func (p *Post) Wait(done func([]chain.Receipt, error)) (forget func()) {
-	w := &waiter{request{p.arrived, slices.Clone(p.receipts)}, done}
+// Replace gives the post a new signature in place of one that is of no more use.
+func (p *Post) Replace(signed chain.VerifiedPost) {
+	p.Signed, p.Spent = signed, false
+	p.startOver()
+}
+
+func (p *Post) startOver() { p.Deliveries, p.Spread = Deliveries{}, false }
+
+// Wait has done called once, with the answer to a request that has some receipts already. forget cancels that.
+func (p *Post) Wait(receipts []chain.Receipt, now time.Time, end time.Duration, done func([]chain.Receipt, error)) (forget func()) {
+	w := &waiter{request{now, slices.Clone(receipts)}, end, done}
 	p.waiters = append(p.waiters, w)
 	return func() { p.forget(w) }
+}
+
+// Dismiss answers with an error the requests that end before a time, and reports whether any still waits.
+func (p *Post) Dismiss(before time.Duration, err error) (waits bool) {
+	for _, w := range slices.Clone(p.waiters) {
+		if w.end < before {
+			p.forget(w)
+			w.done(nil, err)
+		}
+	}
+	return len(p.waiters) > 0
 }
 
 func (p *Post) forget(w *waiter) {
@@ -118,27 +134,6 @@ func (p *Post) deliver(receipts []chain.Receipt, deadline time.Time) {
 		}
 	}
 }
-
-// Try records a new attempt.
-func (p *Post) Try(via chain.PublicKey, now time.Time) {
-	p.Attempt = Attempt{At: now, ID: queue.ID(p.Pending()), Via: via, advanced: now}
-	p.attempts++
-}
-
-// Due returns when the next attempt should be made.
-func (p *Post) Due() time.Time {
-	switch {
-	case p.Attempt.At.IsZero():
-		return time.Time{}
-	case !p.Attempt.Accepted:
-		return p.Attempt.At.Add(p.stretch(timing.PostAckWait))
-	}
-	return p.Attempt.At.Add(min(p.Attempt.advanced.Sub(p.Attempt.At)+p.stretch(timing.PostStuckWait), p.stretch(timing.PostLongestWait)))
-}
-
-// stretch doubles a wait from the third attempt on, up to eight times its length.
-// The first failure is more often the validator's than the network's.
-func (p *Post) stretch(wait time.Duration) time.Duration { return wait << min(max(p.attempts-2, 0), 3) }
 
 // Pool is a bounded set of posts.
 type Pool struct {
@@ -193,29 +188,11 @@ func (p *Pool) AdmitsForwarded(ns chain.Namespace, blobs int) bool {
 	return p.load.Total()+blobs <= p.load.Limit() && p.load.FairForwarded(ns, blobs)
 }
 
-// Crowds reports whether a namespace has more than its share here, which gives any validator cause to refuse it.
-func (p *Pool) Crowds(ns chain.Namespace) bool { return p.load.Crowds(ns) }
-
-// Refuse records that the peer of a post's latest attempt has no room, and reports whether to
-// give the post up. One peer may lie, so its word is enough only if the namespace crowds this
-// pool too. Otherwise the post is due at once for another peer, whose refusal is believed.
-func (p *Pool) Refuse(post *Post, by chain.PublicKey) (giveUp bool) {
-	post.Attempt.Refused = true // It must not hold up the posts behind it.
-	switch {
-	case post.Promised:
-		return false
-	case p.Crowds(post.Namespace):
-		return true
-	case post.refusedBy == chain.PublicKey{}:
-		post.refusedBy, post.Attempt.At = by, time.Time{}
-	}
-	return post.refusedBy != by
-}
-
 // Add takes on a post. receipts has an element for each blob, which is zero
 // unless that blob is already committed.
-func (p *Pool) Add(ns chain.Namespace, blobs []chain.Blob, receipts []chain.Receipt, now time.Time) *Post {
-	post := &Post{Namespace: ns, Blobs: blobs, Refs: Refs(ns, blobs), request: request{now, receipts}}
+func (p *Pool) Add(signed chain.VerifiedPost, blobs []chain.Blob, receipts []chain.Receipt, now time.Time) *Post {
+	ns := signed.Namespace()
+	post := &Post{Namespace: ns, Blobs: blobs, Refs: Refs(ns, blobs), Signed: signed, request: request{now, slices.Clone(receipts)}}
 	post.ID = queue.ID(post.Refs)
 	p.posts = append(p.posts, post)
 	p.count(post, 1)
@@ -231,29 +208,26 @@ func Refs(ns chain.Namespace, blobs []chain.Blob) (refs []chain.BlobRef) {
 	return refs
 }
 
-// Commit hands out the receipts of a durable block, and makes due again the
-// posts that it should have had but left out.
+// Commit hands out the receipts of a durable block.
 func (p *Pool) Commit(h *chain.Header, clock chain.Time, now time.Time) {
-	sealed := now.Add(-max(0, clock.Sub(h.Time)))
 	// A node that is catching up may meet the same bytes in a block from
 	// long before a request, whose window is no answer to it.
 	windowEnds := now.Add(h.Time.Add(p.genesis.RetryWindow()).Sub(clock))
 	for _, post := range slices.Clone(p.posts) {
-		before := len(post.Pending())
+		if !inBlock(h, post.Pending()) {
+			continue
+		}
 		post.deliver(p.receiptsIn(h, post), windowEnds)
-		switch pending := len(post.Pending()); {
-		case pending == 0:
+		post.Spent = post.Spent || inBlock(h, post.Pending())
+		post.startOver() // Whoever had this block first ignored the post.
+		if len(post.Pending()) == 0 {
 			p.finish(post)
-			p.advanceBehind(post.Attempt, now)
-		case pending < before:
-			post.Attempt = Attempt{} // Whoever had this block first ignored the post, and is not to blame.
-		case !sealed.After(post.Attempt.At.Add(post.stretch(timing.PostOverlookedAfter))):
-		case len(h.Blobs)+pending <= p.genesis.MaxBlobs:
-			post.Attempt.At = time.Time{}
-		case p.passesOver(h, post):
-			p.Withdraw(post.Attempt.Via) // It took long to tell, and the others may be lost too.
 		}
 	}
+}
+
+func inBlock(h *chain.Header, refs []chain.BlobRef) bool {
+	return slices.ContainsFunc(refs, func(ref chain.BlobRef) bool { return slices.ContainsFunc(h.Blobs, ref.Repeats) })
 }
 
 // receiptsIn returns a receipt for each blob of a post, which is zero unless the block has that blob.
@@ -267,59 +241,13 @@ func (p *Pool) receiptsIn(h *chain.Header, post *Post) []chain.Receipt {
 	return receipts
 }
 
-// advanceBehind credits a validator with an attempt that has succeeded: the posts
-// that it was handed later are in a queue that moves.
-func (p *Pool) advanceBehind(done Attempt, now time.Time) {
-	for _, post := range p.posts {
-		if a := &post.Attempt; a.Via == done.Via && !done.At.IsZero() && !a.At.Before(done.At) {
-			a.advanced = now
-		}
+// Answer gives a post more receipts, and reports whether it then has all and has left the pool.
+func (p *Pool) Answer(post *Post, receipts []chain.Receipt) bool {
+	answered := post.collect(receipts)
+	if answered {
+		p.finish(post)
 	}
-}
-
-// passesOver reports whether full blocks, this one last, show that a post is not
-// in the validators' queue: a short queue is soon through, and in a long one no
-// namespace is served twice while another waits.
-func (p *Pool) passesOver(h *chain.Header, post *Post) bool {
-	a, twice := &post.Attempt, false
-	before := a.passed
-	for _, ref := range h.Blobs {
-		if ref.Namespace == post.Namespace {
-			a.passed = nil
-			return false
-		}
-		twice = twice || slices.Contains(before, ref.Namespace)
-		a.passed = append(a.passed, ref.Namespace)
-	}
-	return twice && len(a.passed) >= queue.FIFOBlocks*p.genesis.MaxBlobs
-}
-
-// Recheck asks again whether posts that have needed several attempts are
-// repeats. A wall clock that was wrong for a moment can have hidden that, and
-// no validator would then ever commit them.
-func (p *Pool) Recheck(receipt func(chain.BlobRef) chain.Receipt) {
-	for _, post := range slices.Clone(p.posts) {
-		if post.attempts < 2 {
-			continue
-		}
-		for i, ref := range post.Refs {
-			if post.receipts[i].Height == 0 {
-				post.receipts[i] = receipt(ref)
-			}
-		}
-		if len(post.Pending()) == 0 {
-			p.finish(post)
-		}
-	}
-}
-
-// Withdraw makes due again the posts that were handed to a peer that has failed.
-func (p *Pool) Withdraw(via chain.PublicKey) {
-	for _, post := range p.posts {
-		if post.Attempt.Via == via {
-			post.Attempt.At = time.Time{}
-		}
-	}
+	return answered
 }
 
 // Fail drops a post and tells its waiters why.

@@ -26,6 +26,7 @@ const (
 
 // Entry is the uncommitted blobs of one post, which must share a block.
 type Entry struct {
+	Post    chain.VerifiedPost // it covers Refs, and perhaps blobs that are committed
 	Refs    []chain.BlobRef
 	Origins []int // the validators that offered it
 
@@ -39,6 +40,9 @@ type Entry struct {
 
 // Namespace returns the namespace of the entry's blobs.
 func (e *Entry) Namespace() chain.Namespace { return e.Refs[0].Namespace }
+
+// Since returns when the entry was first offered.
+func (e *Entry) Since() time.Time { return e.since }
 
 // Queue is one validator's view of the posts that wait.
 type Queue struct {
@@ -101,22 +105,24 @@ func (q *Queue) credible(now time.Time) *Load {
 	return &credible
 }
 
-// Add queues an origin's offer of distinct, uncommitted blobs of one namespace.
-func (q *Queue) Add(origin int, refs []chain.BlobRef, now time.Time) {
+// Add queues an origin's offer of the uncommitted blobs of a post, and returns their entry, or nil if there
+// is no room. If the same blobs are queued already, their entry keeps its place and its signature.
+func (q *Queue) Add(origin int, post chain.VerifiedPost, refs []chain.BlobRef, now time.Time) *Entry {
 	// An honest origin's pool keeps it below this; the slack is for our own lag.
 	if q.offered[origin]+len(refs) > 2*q.load.Limit() {
-		return
+		return nil
 	}
 	i := slices.IndexFunc(q.entries, func(e *Entry) bool { return slices.Equal(e.Refs, refs) })
 	if i < 0 {
 		i, q.byTurns = len(q.entries), nil
-		q.entries = append(q.entries, &Entry{Refs: slices.Clone(refs), since: now})
+		q.entries = append(q.entries, &Entry{Post: post, Refs: slices.Clone(refs), since: now})
 		q.load.Add(refs[0].Namespace, len(refs))
 	}
 	if e := q.entries[i]; !slices.Contains(e.Origins, origin) {
 		e.Origins = append(e.Origins, origin)
 		q.offered[origin] += len(refs)
 	}
+	return q.entries[i]
 }
 
 // Commit removes the blobs of a committed block.
@@ -255,15 +261,15 @@ func (q *Queue) Since() (time.Time, bool) {
 }
 
 // Pick returns the blobs to add to a stream that already names some: those of
-// the foremost entries that are held and that fit whole.
-func (q *Queue) Pick(taken []chain.BlobRef) []chain.BlobRef {
+// the foremost entries that are usable and held, and that fit whole.
+func (q *Queue) Pick(taken []chain.BlobRef, usable func(*Entry) bool) []chain.BlobRef {
 	if len(taken) == q.genesis.MaxBlobs {
 		return nil
 	}
 	all := slices.Clone(taken)
 	for _, e := range q.Order() {
 		repeats := func(ref chain.BlobRef) bool { return slices.ContainsFunc(all, ref.Repeats) }
-		if len(all)+len(e.Refs) <= q.genesis.MaxBlobs && !slices.ContainsFunc(e.Refs, repeats) && q.Held(e) {
+		if len(all)+len(e.Refs) <= q.genesis.MaxBlobs && !slices.ContainsFunc(e.Refs, repeats) && usable(e) && q.Held(e) {
 			all = append(all, e.Refs...)
 		}
 	}

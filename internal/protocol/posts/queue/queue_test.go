@@ -30,12 +30,12 @@ func (f *fixture) offer(origin int, ns chain.Namespace, blobs int) (refs []chain
 		refs = append(refs, chaintest.Blob(fmt.Append(nil, f.serial)).Ref(ns))
 	}
 	f.now = f.now.Add(time.Millisecond)
-	f.Add(origin, refs, f.now)
+	f.Add(origin, chain.VerifiedPost{}, refs, f.now)
 	return refs
 }
 
 func (f *fixture) block() []chain.BlobRef {
-	refs := f.Pick(nil)
+	refs := f.Pick(nil, func(*queue.Entry) bool { return true })
 	f.now = f.now.Add(time.Second)
 	f.Commit(refs, f.now)
 	return refs
@@ -44,7 +44,7 @@ func (f *fixture) block() []chain.BlobRef {
 func TestOldestFirstAndBatchesWhole(t *testing.T) {
 	f := newFixture()
 	a, b, c := f.offer(0, "a", 3), f.offer(1, "b", 5), f.offer(2, "a", 1)
-	f.Add(3, a, f.now) // The same post, retried through another origin.
+	f.Add(3, chain.VerifiedPost{}, a, f.now) // The same post, retried through another origin.
 	for _, want := range [][]chain.BlobRef{slices.Concat(a, c), b, nil} {
 		if got := f.block(); !slices.Equal(got, want) {
 			t.Fatalf("got %v, want %v", got, want)
