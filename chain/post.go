@@ -144,6 +144,21 @@ func (r *Registry) Authorise(p VerifiedPost) error {
 	return nil
 }
 
+// ErrMisdated is wrapped by the error for a post whose time is too far from the chain's.
+var ErrMisdated = errors.New("the post is dated too far from the chain's time")
+
+// AdmitPost returns why a node with some tip and registry must refuse a post for its signature, or nil.
+func (g *Genesis) AdmitPost(tip Anchor, r *Registry, p VerifiedPost) error {
+	if err := r.Authorise(p); err != nil {
+		return err
+	}
+	if p.End() < tip.Elapsed || p.Time() > tip.Elapsed+g.PostLead() {
+		return fmt.Errorf("%w: its time is %d, and that of block %d, which is dated %s, is %d",
+			ErrMisdated, p.Time().Milliseconds(), tip.Height, tip.Time, tip.Elapsed.Milliseconds())
+	}
+	return nil
+}
+
 // Append adds p's encoding to b. The signature covers the fields before the author.
 //
 //	time in milliseconds u64 | length u8 | namespace | count u8 | for each blob: commitment 32, size u32 |

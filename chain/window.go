@@ -10,6 +10,11 @@ import "time"
 // first receipt back, and in which a block may not repeat a blob.
 func (g *Genesis) RetryWindow() time.Duration { return min(time.Hour, g.Retention.Duration) }
 
+// IsRepeat reports whether a blob repeats a commit of it, as of a time. Both are on the scale of [Header.Elapsed].
+func (g *Genesis) IsRepeat(asOf, committed time.Duration) bool {
+	return asOf-committed < g.RetryWindow()
+}
+
 // ElapsedAt returns [Header.Elapsed] for a child of parent that is dated at.
 //
 // Elapsed time advances as block time does, except that one block adds nothing

@@ -28,14 +28,18 @@ import (
 // Config says which chain to believe and where to ask.
 type Config struct {
 	Genesis *chain.Genesis
-	Nodes   []string     // URLs, nearest first
-	Token   string       // for posting, if the nodes ask for one
-	HTTP    *http.Client // nil means http.DefaultClient
+	Nodes   []string // URLs, nearest first
+	Token   string   // for posting, if the nodes ask for one
+	// Key, if not nil, signs posts as a writer of their namespace. Any node then takes them, with no token.
+	Key  *chain.PrivateKey
+	HTTP *http.Client // nil means http.DefaultClient
 }
 
 // Client is safe for concurrent use.
 type Client struct {
 	genesis    *chain.Genesis
+	key        *chain.PrivateKey
+	time       chainTime
 	nodes      []Node
 	hedgeAfter time.Duration // how long to wait for one node before also asking the next
 	preferred  atomic.Int32  // the node that last gave a good answer
@@ -46,7 +50,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Genesis == nil || len(cfg.Nodes) == 0 {
 		return nil, errors.New("a client needs a genesis and at least one node")
 	}
-	c := &Client{genesis: cfg.Genesis, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
+	c := &Client{genesis: cfg.Genesis, key: cfg.Key, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
 	for _, node := range cfg.Nodes {
 		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not the URL of a node, such as http://127.0.0.1:7001", node)
@@ -89,6 +93,12 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 	if err != nil {
 		return nil, err
 	}
+	if c.key != nil {
+		if err := c.genesis.CheckPost(refs); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		send = func(ctx context.Context, n Node) ([]chain.Receipt, error) { return c.sendSigned(ctx, n, refs, blobs) }
+	}
 	// A node could pass off the receipt of an earlier post, with little of its window left.
 	oldest := chain.TimeOf(time.Now()).Add(c.genesis.Retention.Duration - c.genesis.RetryWindow() - time.Minute)
 	var taken atomic.Int32 // attempts that are under way, or that a node may have taken
@@ -130,7 +140,7 @@ func mayBeTaken(err error) bool {
 		return p.Code == ErrPending || p.Code == ErrUnavailable // The second if it had passed the post on.
 	}
 	op, ok := errors.AsType[*net.OpError](err)
-	return !ok || op.Op != "dial"
+	return (!ok || op.Op != "dial") && !errors.Is(err, errNotSent)
 }
 
 func describe(ns chain.Namespace, blobs [][]byte) ([]chain.BlobRef, error) {
@@ -161,6 +171,7 @@ func (c *Client) confirm(ctx context.Context, n Node, receipts ...chain.Receipt)
 				return fmt.Errorf("cannot confirm the receipt: %v", err)
 			}
 			header = block.Header()
+			c.time.learn(header)
 		}
 		if r.Index < 0 || r.Index >= len(header.Blobs) || c.genesis.Receipt(header, r.Index) != r {
 			return fmt.Errorf("block %d does not bear out the receipt", r.Height)
@@ -243,7 +254,11 @@ func (c *Client) latestFrom(ctx context.Context, n Node) (chain.Certified, error
 	if err != nil {
 		return chain.Certified{}, err
 	}
-	return block.Verify(c.genesis)
+	certified, err := block.Verify(c.genesis)
+	if err == nil {
+		c.time.learn(certified.Header())
+	}
+	return certified, err
 }
 
 func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {

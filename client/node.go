@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"mime/multipart"
 	"net/http"
 	"net/url"
@@ -32,11 +33,21 @@ type Node struct {
 
 // Post sends a blob and waits until it is committed.
 func (n Node) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
-	return decode[chain.Receipt](n.do(ctx, http.MethodPost, namespacePath(ns, "blobs"), "application/octet-stream", data))
+	return decode[chain.Receipt](n.do(ctx, http.MethodPost, namespacePath(ns, "blobs"), rawBytes(), data))
 }
 
 // PostBatch sends blobs that are to share one block, in order, and waits until they are committed.
 func (n Node) PostBatch(ctx context.Context, ns chain.Namespace, blobs ...[]byte) ([]chain.Receipt, error) {
+	return n.postBatch(ctx, ns, http.Header{}, blobs)
+}
+
+// PostSigned is [Node.PostBatch] for the blobs of a post that a writer has signed. It sends no token.
+func (n Node) PostSigned(ctx context.Context, post chain.SignedPost, blobs ...[]byte) ([]chain.Receipt, error) {
+	n.Token = ""
+	return n.postBatch(ctx, post.Refs[0].Namespace, SignatureHeaders(post), blobs)
+}
+
+func (n Node) postBatch(ctx context.Context, ns chain.Namespace, header http.Header, blobs [][]byte) ([]chain.Receipt, error) {
 	var body bytes.Buffer
 	form := multipart.NewWriter(&body)
 	for i, data := range blobs {
@@ -44,7 +55,8 @@ func (n Node) PostBatch(ctx context.Context, ns chain.Namespace, blobs ...[]byte
 		_, _ = part.Write(data)
 	}
 	_ = form.Close()
-	batch, err := decode[Batch](n.do(ctx, http.MethodPost, namespacePath(ns, "batches"), form.FormDataContentType(), body.Bytes()))
+	header.Set("Content-Type", form.FormDataContentType())
+	batch, err := decode[Batch](n.do(ctx, http.MethodPost, namespacePath(ns, "batches"), header, body.Bytes()))
 	return batch.Receipts, err
 }
 
@@ -65,7 +77,7 @@ func (n Node) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt
 
 // PostPayload has the node cut data into blobs, and waits until all of them are committed.
 func (n Node) PostPayload(ctx context.Context, ns chain.Namespace, data []byte) (chain.PayloadReceipt, error) {
-	return decode[chain.PayloadReceipt](n.do(ctx, http.MethodPost, namespacePath(ns, "payloads"), "application/octet-stream", data))
+	return decode[chain.PayloadReceipt](n.do(ctx, http.MethodPost, namespacePath(ns, "payloads"), rawBytes(), data))
 }
 
 // Payload has the node put a payload together.
@@ -144,23 +156,23 @@ func (n Node) Events(ctx context.Context, from uint64, ns chain.Namespace) iter.
 	}
 }
 
+func rawBytes() http.Header { return http.Header{"Content-Type": {"application/octet-stream"}} }
+
 func namespacePath(ns chain.Namespace, leaf string) string {
 	return "/v1/namespaces/" + url.PathEscape(string(ns)) + "/" + leaf
 }
 
 func (n Node) get(ctx context.Context, path string) (*http.Response, error) {
-	return n.do(ctx, http.MethodGet, path, "", nil)
+	return n.do(ctx, http.MethodGet, path, nil, nil)
 }
 
 // do returns a response only if its status is 200.
-func (n Node) do(ctx context.Context, method, path, contentType string, body []byte) (*http.Response, error) {
+func (n Node) do(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	if contentType != "" {
-		req.Header.Set("Content-Type", contentType)
-	}
+	maps.Copy(req.Header, header)
 	if n.Token != "" && method == http.MethodPost { // A node that is only read from must not learn it.
 		req.Header.Set("Authorization", "Bearer "+n.Token)
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/barge-chain/barge/chain"
 )
 
 // Code is the stable name of a kind of refusal. It is an error, so that callers
@@ -15,8 +17,8 @@ type Code string
 const (
 	ErrInvalid      Code = "invalid"      // the request is malformed
 	ErrTooLarge     Code = "too_large"    // a blob, a batch or the body is too large
-	ErrUnauthorized Code = "unauthorized" // no valid token
-	ErrForbidden    Code = "forbidden"    // not this token's namespace
+	ErrUnauthorized Code = "unauthorized" // no valid token or signature
+	ErrForbidden    Code = "forbidden"    // not this token's or this author's namespace
 	ErrOverloaded   Code = "overloaded"   // a queue or a share is full; wait and retry
 	ErrPending      Code = "pending"      // not committed in time, but it may still be
 	ErrNotFound     Code = "not_found"    // the node is current, and the chain has no such thing
@@ -45,11 +47,13 @@ func (c Code) Status() int { return statuses[c] }
 
 // Problem is a node's refusal, sent as application/problem+json (RFC 9457).
 type Problem struct {
-	Status         int    `json:"status"`
-	Code           Code   `json:"code" enum:"invalid,too_large,unauthorized,forbidden,overloaded,pending,not_found,expired,unavailable,stale"`
-	Title          string `json:"title"`
-	Detail         string `json:"detail" doc:"What happened and what to do about it"`
-	EarliestHeight uint64 `json:"earliest_height,omitempty" doc:"With expired: the first block inside this node's window"`
+	Status         int        `json:"status"`
+	Code           Code       `json:"code" enum:"invalid,too_large,unauthorized,forbidden,overloaded,pending,not_found,expired,unavailable,stale"`
+	Title          string     `json:"title"`
+	Detail         string     `json:"detail" doc:"What happened and what to do about it"`
+	EarliestHeight uint64     `json:"earliest_height,omitempty" doc:"With expired: the first block inside this node's window"`
+	ChainTime      *int64     `json:"elapsed_ms,omitempty" doc:"With invalid, for a signed post that is dated too far ahead or behind: the chain's time"`
+	CommitsBy      chain.Time `json:"commits_by,omitzero" doc:"With pending or unavailable, for a post: no block that is dated later has it through this request"`
 
 	// RetryAfter is the value of the Retry-After header, or zero.
 	RetryAfter time.Duration `json:"-"`

@@ -45,7 +45,7 @@ func (n Node) Namespaces(ctx context.Context) (Namespaces, error) {
 
 // PostRegistry sends a new registry and waits until it is committed. It comes into force [chain.RegistryDelay] heights later.
 func (n Node) PostRegistry(ctx context.Context, r *chain.Registry) (chain.Receipt, error) {
-	return decode[chain.Receipt](n.do(ctx, http.MethodPost, "/v1/registry", "application/octet-stream", r.Append(nil)))
+	return decode[chain.Receipt](n.do(ctx, http.MethodPost, "/v1/registry", rawBytes(), r.Append(nil)))
 }
 
 // Registry returns the registry in force. A certified header must name it, because

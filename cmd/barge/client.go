@@ -29,7 +29,7 @@ const (
 const clientExitHelp = `
 
 Exit codes: 0 done, 1 failed, 2 wrong input, 3 not found, 4 expired,
-5 no answer in time (safe to try again), 6 the token was refused.`
+5 no answer in time (safe to try again), 6 the token or the key was refused.`
 
 // askTimeout bounds a request that any running node answers at once.
 const askTimeout = 5 * time.Second
@@ -39,6 +39,7 @@ type clientFlags struct {
 	nodes   []string
 	genesis string
 	token   string
+	keyFile string
 	timeout time.Duration
 	json    bool
 }
@@ -69,11 +70,15 @@ func (f *clientFlags) run(cmd *cobra.Command, work func(context.Context, *client
 	if err := f.checkNodes(); err != nil {
 		return err
 	}
+	key, err := f.loadKey()
+	if err != nil {
+		return err
+	}
 	genesis, err := f.loadGenesis(ctx, cmd)
 	if err != nil {
 		return err
 	}
-	c, err := client.New(client.Config{Genesis: genesis, Nodes: f.nodes, Token: cmp.Or(f.token, os.Getenv("BARGE_TOKEN"))})
+	c, err := client.New(client.Config{Genesis: genesis, Key: key, Nodes: f.nodes, Token: cmp.Or(f.token, os.Getenv("BARGE_TOKEN"))})
 	if err != nil {
 		return err
 	}
@@ -86,6 +91,18 @@ func (f *clientFlags) run(cmd *cobra.Command, work func(context.Context, *client
 		return fmt.Errorf("%w than that of %s: correct --genesis ($BARGE_GENESIS) or --node", errOtherChain, f.genesis)
 	}
 	return withExitCode(err)
+}
+
+// loadKey returns nil unless --key was given.
+func (f *clientFlags) loadKey() (*chain.PrivateKey, error) {
+	if f.keyFile == "" {
+		return nil, nil
+	}
+	key, err := home.ReadKey(f.keyFile)
+	if err != nil {
+		return nil, usageErrorf("--key: %v", err)
+	}
+	return &key, nil
 }
 
 var errOtherChain = errors.New("every node follows another chain")

@@ -27,6 +27,7 @@ bytes again is safe: within the retry window it gives the same receipt.
 After exit code 5 the post may still be committed; after 2 or 6 it will not be.` + clientExitHelp,
 		Example: `  echo hello | barge post demo
   barge post my-rollup frame-1.bin frame-2.bin --json
+  barge post my-rollup frame.bin --key writer.key --node https://any.example
   BARGE_TOKEN=... barge post my-rollup frame.bin --genesis genesis.json --node https://a.example --node https://b.example`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -58,6 +59,8 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 	flags.add(cmd)
 	flags.addTimeout(cmd, time.Minute)
 	cmd.Flags().StringVar(&flags.token, "token", "", "the sequencer's token; $BARGE_TOKEN keeps it out of the process list")
+	cmd.Flags().StringVar(&flags.keyFile, "key", "", "sign with the writer's key in this `file`, so that any node takes the post with no token")
+	cmd.MarkFlagsMutuallyExclusive("token", "key")
 	return cmd
 }
 

@@ -20,13 +20,18 @@ type permit struct {
 	namespace chain.Namespace
 	holder    string // the token's name, or empty if the node asks for none
 	share     int
+	signed    chain.VerifiedPost // zero if this node is to sign
 }
 
 func (s *server) authorize(r *http.Request) (permit, error) {
 	ns, err := parseNamespace(r.PathValue("namespace"))
-	switch {
+	switch sig := signatureOf(r); {
 	case err != nil:
 		return permit{}, err
+	case sig.refusal != nil:
+		return permit{}, sig.refusal
+	case !sig.post.IsZero():
+		return permit{namespace: ns, share: math.MaxInt, signed: sig.post}, nil
 	case s.Tokens.InUse():
 		return s.checkToken(secretOf(r), ns)
 	case s.OpenPosts, s.loopback && IsLoopbackHost(r.Host):
@@ -34,7 +39,7 @@ func (s *server) authorize(r *http.Request) (permit, error) {
 	case s.loopback:
 		return permit{}, refuse(client.ErrForbidden, "This node has no tokens, so it takes only posts that are addressed to localhost or a loopback address. To post under another name, add a token with 'barge token add'.")
 	}
-	return permit{}, refuse(client.ErrUnauthorized, "This node is on a public address and takes no posts until its operator adds a token with 'barge token add'.")
+	return permit{}, refuse(client.ErrUnauthorized, "This node is on a public address and takes only posts that a writer has signed, until its operator adds a token with 'barge token add'.")
 }
 
 // IsLoopbackHost reports whether a Host header can only mean this machine. A web page can
@@ -65,7 +70,7 @@ func (s *server) checkToken(secret string, ns chain.Namespace) (permit, error) {
 	case !grant.Allows(ns):
 		return permit{}, refuse(client.ErrForbidden, "This token is not for the namespace %s. Ask the node's operator for one that is.", ns)
 	}
-	return permit{ns, grant.Name, grant.Share}, nil
+	return permit{namespace: ns, holder: grant.Name, share: grant.Share}, nil
 }
 
 // secretOf takes Basic too, because credentials in the URL are all that OP's client can send.

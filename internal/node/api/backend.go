@@ -18,6 +18,10 @@ type Backend interface {
 	// node. The API has checked the namespace, the number of blobs, and that none repeats.
 	Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error)
 
+	// PostSigned is Post for the blobs of a post that its author has signed. Either may
+	// also refuse with an error of [chain.Genesis.AdmitPost]. Once either has returned, the node signs nothing more for that call.
+	PostSigned(ctx context.Context, post chain.VerifiedPost, blobs []chain.Blob) ([]chain.Receipt, error)
+
 	// Status returns a recent snapshot. The API fills in Height, EarliestHeight,
 	// Hash and Time from the store.
 	Status() client.Status

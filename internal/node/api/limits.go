@@ -49,6 +49,9 @@ const (
 
 func batchLimit(g *chain.Genesis) int { return g.MaxBlobs * (chain.MaxBlobSize + partOverhead) }
 
+// headerLimit leaves room for a signed batch to list its blobs.
+func headerLimit(g *chain.Genesis) int { return maxHeaderBytes + g.MaxBlobs*80 }
+
 // withFraming leaves a body room for the framing of chunks and of TLS.
 func withFraming(length int) int64 { return int64(length) * 5 / 4 }
 
@@ -90,6 +93,14 @@ func (l *limits) turnsFor(why purpose) *fair.Turns {
 type caller struct{ class, network, address string }
 
 func holderOf(token string) caller { return caller{class: "token holders", network: token} }
+
+// writerAt counts the author of a signed post as a token holder. Its addresses are kept
+// apart, so that a validator which has seen a signature takes nothing from the author's own requests.
+func writerAt(key chain.PublicKey, from caller) caller {
+	c := holderOf("key " + key.String())
+	c.address = from.address
+	return c
+}
 
 // strangerAt takes an IPv4 address as a network of its own. In IPv6 one machine
 // usually has a /64 and one site a /48, so those are the address and the network.

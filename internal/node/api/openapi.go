@@ -17,6 +17,7 @@ import (
 
 var (
 	numberSchema = &huma.Schema{Type: huma.TypeInteger, Format: "int64", Minimum: new(0.0)}
+	textSchema   = &huma.Schema{Type: huma.TypeString}
 	bytesSchema  = &huma.Schema{Type: huma.TypeString, Format: "binary"}
 
 	parameters = map[string]huma.Param{
@@ -27,6 +28,11 @@ var (
 		"index":      {Schema: numberSchema, Description: "Indexes start at 0"},
 		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block"},
 		"to":         {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
+
+		client.HeaderAuthor:    {Schema: textSchema, Description: "Of a signed post, which needs no token: the writer's Ed25519 public key, in hex"},
+		client.HeaderTime:      {Schema: numberSchema, Description: "Of a signed post: the elapsed_ms of a recent block"},
+		client.HeaderBlobs:     {Schema: textSchema, Description: "Of a signed post: commitment:size of each blob, in order, with commas between"},
+		client.HeaderSignature: {Schema: textSchema, Description: "Of a signed post: the signature, in hex"},
 	}
 	wildcard = regexp.MustCompile(`{(\w+)}`)
 )
@@ -74,6 +80,11 @@ func (r route) operation(schemas huma.Registry) *huma.Operation {
 	}
 	for _, name := range r.query {
 		op.Parameters = append(op.Parameters, parameter(name, "query"))
+	}
+	if r.signable {
+		for _, name := range []string{client.HeaderAuthor, client.HeaderTime, client.HeaderBlobs, client.HeaderSignature} {
+			op.Parameters = append(op.Parameters, parameter(name, "header"))
+		}
 	}
 	if method == http.MethodPost {
 		op.RequestBody = &huma.RequestBody{Required: true, Content: r.takes.describe(schemas)}

@@ -64,11 +64,16 @@ func (s *server) receive(w http.ResponseWriter, r *http.Request, limit int, read
 	if _, err := s.authorize(r); err != nil { // The token may have been revoked during a slow upload.
 		return err
 	}
-	return commit(u, blobs)
+	return s.nameDeadline(u.permit, commit(u, blobs))
 }
 
 // commitBatch waits even if the client leaves, because the post stays in the queue and so must stay in memory.
 func (s *server) commitBatch(u *upload, blobs []chain.Blob) ([]chain.Receipt, error) {
+	if !u.signed.IsZero() {
+		if err := matchSignature(u.signed, blobs); err != nil {
+			return nil, err
+		}
+	}
 	if err := u.pin(); err != nil {
 		return nil, err
 	}
@@ -86,13 +91,15 @@ func (s *server) commit(ctx context.Context, p permit, blobs []chain.Blob) ([]ch
 	}
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
-	receipts, err := s.Backend.Post(ctx, p.namespace, blobs)
+	receipts, err := s.submit(ctx, p, blobs)
 	release(err != nil && ctx.Err() != nil)
 	switch {
 	case err == nil:
 		return receipts, nil
-	case errors.Is(err, chain.ErrNotAuthorised):
-		return nil, refuse(client.ErrForbidden, "This node signs the post, and is %v. Post through one of the namespace's writers.", err)
+	case errors.Is(err, chain.ErrNotAuthorised) && p.signed.IsZero() && s.Backend.Status().State != client.Syncing:
+		return nil, refuse(client.ErrForbidden, "This node would sign the post, and is %v. Sign it with a writer's key, or post through a node that is a writer.", err)
+	case errors.Is(err, chain.ErrNotAuthorised), errors.Is(err, chain.ErrMisdated):
+		return nil, s.refuseSignature(err)
 	case errors.Is(err, client.ErrOverloaded):
 		return nil, queueFull()
 	case ctx.Err() != nil:
@@ -102,6 +109,13 @@ func (s *server) commit(ctx context.Context, p permit, blobs []chain.Blob) ([]ch
 			"Post the same bytes again, which is safe, here or to another node.", s.Backend.Status().State)
 	}
 	return nil, err
+}
+
+func (s *server) submit(ctx context.Context, p permit, blobs []chain.Blob) ([]chain.Receipt, error) {
+	if p.signed.IsZero() {
+		return s.Backend.Post(ctx, p.namespace, blobs)
+	}
+	return s.Backend.PostSigned(ctx, p.signed, blobs)
 }
 
 // readBlob takes the length, if it is known, to allocate just once.

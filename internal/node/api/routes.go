@@ -11,6 +11,7 @@ type route struct {
 	serve          handler
 	id, summary    string
 	query          []string
+	signable       bool
 	takes, returns content
 	refusals       []client.Code
 }
@@ -34,11 +35,11 @@ func (s *server) routes() []route {
 		current = []client.Code{client.ErrUnavailable}
 	)
 	return []route{{
-		pattern: "POST /v1/namespaces/{namespace}/blobs", serve: s.postBlob,
+		pattern: "POST /v1/namespaces/{namespace}/blobs", serve: s.postBlob, signable: true,
 		id: "postBlob", summary: "Post a blob and wait until it is committed",
 		takes: blob, returns: content{typeJSON, chain.Receipt{}}, refusals: posts,
 	}, {
-		pattern: "POST /v1/namespaces/{namespace}/batches", serve: s.postBatch,
+		pattern: "POST /v1/namespaces/{namespace}/batches", serve: s.postBatch, signable: true,
 		id: "postBatch", summary: "Post up to a block's worth of blobs, to be committed together and in order",
 		takes: content{mediaType: typeForm}, returns: content{typeJSON, client.Batch{}}, refusals: posts,
 	}, {

@@ -4,7 +4,7 @@
 //
 // routes.go lists the routes, and both the router and the OpenAPI document are
 // built from that list. lookup.go holds the rules for what a node may claim to
-// know, post.go the one way in for blobs, payload.go what spans several, and
+// know, post.go the one way in for blobs, signed.go who their author is, payload.go what spans several, and
 // limits.go every bound and who is charged for what. connection.go applies those bounds to one request.
 package api
 
@@ -58,6 +58,7 @@ type server struct {
 	loopback bool // whether the listener is
 	limits   *limits
 	shares   *shares
+	inUse    signaturesInUse
 }
 
 // Serve answers requests on l until ctx ends. When it returns, nothing uses the store.
@@ -79,7 +80,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 		ConnContext:       func(_ context.Context, conn net.Conn) context.Context { return unwrap(conn).ctx },
 		ConnState:         conns.track,
 		ErrorLog:          log.New(ownFaults{cfg.Logger}, "", 0),
-		MaxHeaderBytes:    maxHeaderBytes,
+		MaxHeaderBytes:    headerLimit(cfg.Genesis),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestTimeout,
 		WriteTimeout:      requestTimeout + postTimeout + sendTimeout,
@@ -141,14 +142,21 @@ func (s *server) metered(mux http.Handler) http.Handler {
 		// Otherwise the first write of an answer would wait for a body that may never come.
 		_ = http.NewResponseController(w).EnableFullDuplex()
 
-		c := connectionOf(r.Context())
-		c.chargeTo(s.callerOf(r), purposeOf(r))
-		if err := c.work(); err != nil {
-			writeProblem(w, s.problemOf(err))
-		} else {
-			mux.ServeHTTP(w, r)
+		serve := func(r *http.Request, who caller) {
+			c := connectionOf(r.Context())
+			c.chargeTo(who, purposeOf(r))
+			if err := c.work(); err != nil {
+				writeProblem(w, s.problemOf(err))
+			} else {
+				mux.ServeHTTP(w, r)
+			}
+			c.rest()
 		}
-		c.rest()
+		if r.Method == http.MethodPost && client.IsSigned(r.Header) {
+			s.serveSigned(r, serve)
+		} else {
+			serve(r, s.callerOf(r))
+		}
 		if r.ContentLength != 0 {
 			discardRest(w, r)
 		}

@@ -20,8 +20,19 @@ import (
 var errStopping = errors.New("this node is stopping")
 
 func (n *node) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+	return n.post(ctx, func(done func([]chain.Receipt, error)) func() { return n.replica.Post(ns, blobs, done) })
+}
+
+func (n *node) PostSigned(ctx context.Context, post chain.VerifiedPost, blobs []chain.Blob) ([]chain.Receipt, error) {
+	return n.post(ctx, func(done func([]chain.Receipt, error)) func() { return n.replica.PostSigned(post, blobs, done) })
+}
+
+// submission gives a post to the replica. It runs on the loop.
+type submission func(done func([]chain.Receipt, error)) (forget func())
+
+func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, error) {
 	began := time.Now()
-	receipts, err := n.post(ctx, ns, blobs)
+	receipts, err := n.await(ctx, submit)
 	switch {
 	case err == nil:
 		n.metrics.postWait.Observe(time.Since(began).Seconds())
@@ -29,7 +40,7 @@ func (n *node) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob)
 	case errors.Is(err, replica.ErrTurnedAway): // It has left this node, so the refusal is not final.
 		n.metrics.posts.WithLabelValues("overloaded").Inc()
 		err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
-	case errors.Is(err, replica.ErrForbidden):
+	case errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated):
 		n.metrics.posts.WithLabelValues("refused").Inc()
 	case errors.Is(err, replica.ErrOverloaded):
 		n.metrics.posts.WithLabelValues("overloaded").Inc()
@@ -43,7 +54,7 @@ func (n *node) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob)
 	return receipts, err
 }
 
-func (n *node) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+func (n *node) await(ctx context.Context, submit submission) ([]chain.Receipt, error) {
 	type outcome struct {
 		receipts []chain.Receipt
 		err      error
@@ -52,7 +63,7 @@ func (n *node) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob)
 	var forget func() // only on the loop
 	select {
 	case n.calls <- func() {
-		forget = n.replica.Post(ns, blobs, func(receipts []chain.Receipt, err error) { done <- outcome{receipts, err} })
+		forget = submit(func(receipts []chain.Receipt, err error) { done <- outcome{receipts, err} })
 	}:
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -63,7 +74,13 @@ func (n *node) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob)
 	case o := <-done:
 		return o.receipts, o.err
 	case <-ctx.Done():
-		n.call(func() { forget() })
+		// The answer names a date after which the post is not committed, so the replica must have stopped signing it.
+		forgotten := make(chan struct{})
+		n.call(func() { forget(); close(forgotten) })
+		select {
+		case <-forgotten:
+		case <-n.stopping:
+		}
 		return nil, ctx.Err()
 	case <-n.stopping:
 		return nil, errStopping

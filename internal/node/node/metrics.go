@@ -40,7 +40,7 @@ func newMetrics(n *node) *metrics {
 		handler: promhttp.HandlerFor(all, promhttp.HandlerOpts{DisableCompression: true}),
 
 		events:        r.counters("events_total", "Things that the replica did.", "kind"),
-		posts:         r.counters("posts_total", "Posts and batches that entered at this node.", "outcome", "saved", "pending", "overloaded", "unavailable"),
+		posts:         r.counters("posts_total", "Posts and batches that entered at this node.", "outcome", "saved", "pending", "overloaded", "unavailable", "refused"),
 		equivocations: r.counters("equivocations_total", "Pairs of conflicting signatures seen.", "validator", validators...),
 		blobs:         r.counter("committed_blobs_total", "Blobs committed."),
 		blobBytes:     r.counter("committed_bytes_total", "Bytes of the blobs committed."),

@@ -28,7 +28,7 @@ import (
 var (
 	ErrInvalid    = chain.ErrNotAPost
 	ErrForbidden  = chain.ErrNotAuthorised
-	ErrMisdated   = errors.New("the post is dated too far from the chain's time")
+	ErrMisdated   = chain.ErrMisdated
 	ErrOverloaded = errors.New("the queue of posts, or this namespace's share of it, is full")
 )
 
@@ -233,7 +233,7 @@ func (in *Intake) earlierReceipts(refs []chain.BlobRef, signed time.Duration) (r
 		case !repeats:
 		// A stale tip must not hand out a receipt that has expired. And the block must be one
 		// that we store: a rebase leaves headers of blocks that this node never committed.
-		case in.elapsed()-place.Elapsed >= in.env.Genesis.RetryWindow() || place.Height < in.env.Store.Bounds().Earliest:
+		case !in.env.Genesis.IsRepeat(in.elapsed(), place.Elapsed) || place.Height < in.env.Store.Bounds().Earliest:
 			spent = true
 		default:
 			if header, err := in.env.Store.Header(place.Height); in.env.Check(err) {

@@ -15,7 +15,7 @@ import (
 // once one of its blobs is committed, the signature can never have that blob committed again.
 func Repeats(env *host.Env, ref chain.BlobRef, asOf time.Duration) (store.Placement, bool) {
 	place, found, err := env.Store.NewestIn(ref.Namespace, ref.Commitment)
-	return place, env.Check(err) && found && asOf-place.Elapsed < env.Genesis.RetryWindow()
+	return place, env.Check(err) && found && env.Genesis.IsRepeat(asOf, place.Elapsed)
 }
 
 // uncommitted returns the blobs of a post that are not repeats.
@@ -26,19 +26,8 @@ func uncommitted(env *host.Env, post chain.VerifiedPost) []chain.BlobRef {
 	})
 }
 
-// Check returns why a node with some tip and registry takes no post with a signature, or nil.
-func Check(g *chain.Genesis, tip chain.Anchor, registry *chain.Registry, post chain.VerifiedPost) error {
-	if err := registry.Authorise(post); err != nil {
-		return err
-	}
-	if post.End() < tip.Elapsed || post.Time() > tip.Elapsed+g.PostLead() {
-		return ErrMisdated
-	}
-	return nil
-}
-
 func (in *Intake) check(post chain.VerifiedPost) error {
-	return Check(in.env.Genesis, in.heights.Tip(), in.heights.Registry(), post)
+	return in.env.Genesis.AdmitPost(in.heights.Tip(), in.heights.Registry(), post)
 }
 
 // sign makes this node the author of some blobs. It dates them by the tip and not by a clock, so a wrong clock cannot

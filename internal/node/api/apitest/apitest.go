@@ -224,7 +224,20 @@ func (node *Node) add(blocks ...chain.Block) {
 
 type backend struct{ *Node }
 
+// Post signs as the first validator.
 func (b backend) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+	var refs []chain.BlobRef
+	for _, blob := range blobs {
+		refs = append(refs, blob.Ref(ns))
+	}
+	return b.PostSigned(ctx, b.network.Post(b.Store.Bounds().Tip.Elapsed, refs...), blobs)
+}
+
+func (b backend) PostSigned(ctx context.Context, post chain.VerifiedPost, blobs []chain.Blob) ([]chain.Receipt, error) {
+	if err := b.network.AdmitPost(b.Store.Bounds().Tip, b.Registry(), post); err != nil {
+		return nil, err
+	}
+	ns := post.Namespace()
 	for since := uint64(len(b.network.Blocks())); ; {
 		commit := b.NextCommit()
 		if receipts, err := b.offer(ns, blobs, since); err != nil || len(receipts) == len(blobs) {

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// The headers of a signed post. docs/api.md says what is signed.
+const (
+	HeaderAuthor    = "Barge-Author"    // the public key, in hex
+	HeaderTime      = "Barge-Time"      // the elapsed_ms of a recent block
+	HeaderBlobs     = "Barge-Blobs"     // commitment:size of each blob, in order, with commas between
+	HeaderSignature = "Barge-Signature" // in hex
+)
+
+// SignatureHeaders returns the headers that carry a signed post. The namespace is in the request's path.
+func SignatureHeaders(p chain.SignedPost) http.Header {
+	var blobs []string
+	for _, ref := range p.Refs {
+		blobs = append(blobs, fmt.Sprintf("%s:%d", ref.Commitment, ref.Size))
+	}
+	return http.Header{
+		HeaderAuthor: {p.Author.String()}, HeaderTime: {strconv.FormatInt(p.Time.Milliseconds(), 10)},
+		HeaderBlobs: {strings.Join(blobs, ",")}, HeaderSignature: {fmt.Sprintf("%x", p.Signature[:])},
+	}
+}
+
+// IsSigned reports whether a request has any of those headers.
+func IsSigned(h http.Header) bool {
+	return h.Get(HeaderAuthor)+h.Get(HeaderTime)+h.Get(HeaderBlobs)+h.Get(HeaderSignature) != ""
+}
+
+// ParseSignature is the inverse of [SignatureHeaders]. It verifies nothing.
+func ParseSignature(h http.Header, ns chain.Namespace) (p chain.SignedPost, err error) {
+	if p.Author.UnmarshalText([]byte(h.Get(HeaderAuthor))) != nil {
+		return p, fmt.Errorf("%s must be a public key, as 64 hex digits", HeaderAuthor)
+	}
+	if p.Signature.UnmarshalText([]byte(h.Get(HeaderSignature))) != nil {
+		return p, fmt.Errorf("%s must be 128 hex digits", HeaderSignature)
+	}
+	millis, err := strconv.ParseUint(h.Get(HeaderTime), 10, 42) // More would overflow a Duration.
+	if err != nil {
+		return p, fmt.Errorf("%s must be the elapsed_ms of a recent block", HeaderTime)
+	}
+	p.Time = time.Duration(millis) * time.Millisecond
+	for blob := range strings.SplitSeq(h.Get(HeaderBlobs), ",") {
+		hash, digits, _ := strings.Cut(strings.TrimSpace(blob), ":")
+		commitment, hashErr := chain.ParseHash(hash)
+		size, sizeErr := strconv.ParseUint(digits, 10, 31)
+		if hashErr != nil || sizeErr != nil {
+			return p, fmt.Errorf("%s must list each blob as its SHA-256 in hex, a colon and its size, with commas between", HeaderBlobs)
+		}
+		p.Refs = append(p.Refs, chain.BlobRef{Namespace: ns, Commitment: commitment, Size: int(size)})
+	}
+	return p, nil
+}
+
+// chainTime is the latest time of the chain that a certified block has shown. Posts are dated by
+// it, and not by a clock or on a node's word: a post that is dated ahead could be committed late.
+type chainTime struct {
+	mu      sync.Mutex
+	elapsed time.Duration
+	learned time.Time
+}
+
+func (t *chainTime) learn(h *chain.Header) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if h.Elapsed >= t.elapsed {
+		t.elapsed, t.learned = h.Elapsed, time.Now()
+	}
+}
+
+func (t *chainTime) read() (elapsed, age time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.elapsed, time.Since(t.learned)
+}
+
+// errNotSent marks a failure of an attempt before any of its post was sent.
+var errNotSent = errors.New("the post was not sent")
+
+// sendSigned is one attempt at a post with the client's own key. It asks the
+// node for the latest block first, unless a recent receipt has shown the time.
+func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, blobs [][]byte) ([]chain.Receipt, error) {
+	send := func() ([]chain.Receipt, error) {
+		elapsed, _ := c.time.read()
+		return n.PostSigned(ctx, c.genesis.SignPost(*c.key, nil, refs, elapsed), blobs...)
+	}
+	if _, age := c.time.read(); age < c.genesis.PostLifetime()/4 {
+		if receipts, err := send(); !isMisdated(err) {
+			return receipts, err
+		}
+	}
+	if _, err := c.latestFrom(ctx, n); err != nil {
+		return nil, fmt.Errorf("%w, for want of the chain's time: %v", errNotSent, err)
+	}
+	receipts, err := send()
+	if isMisdated(err) { // The node is far behind a block that we have seen, so its refusal must not count as final.
+		err = fmt.Errorf("%w: %v", errNotSent, err)
+	}
+	return receipts, err
+}
+
+func isMisdated(err error) bool {
+	p, ok := errors.AsType[*Problem](err)
+	return ok && p.Code == ErrInvalid && p.ChainTime != nil
+}

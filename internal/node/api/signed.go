@@ -1,0 +1,130 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+// signature is what the headers of a request say about its author.
+type signature struct {
+	post    chain.VerifiedPost // zero if the request is not signed, or is refused
+	refusal error
+}
+
+type signatureKey struct{}
+
+func signatureOf(r *http.Request) signature {
+	s, _ := r.Context().Value(signatureKey{}).(signature)
+	return s
+}
+
+// serveSigned checks a request's signature, and has the request charged to its author if that is deserved.
+// The headers name the blobs, so all of this happens before any of the body is read.
+func (s *server) serveSigned(r *http.Request, serve func(*http.Request, caller)) {
+	var sig signature
+	sig.post, sig.refusal = s.checkSignature(r)
+	r = r.WithContext(context.WithValue(r.Context(), signatureKey{}, sig))
+	c := connectionOf(r.Context())
+	if sig.refusal != nil || s.isCommitted(sig.post) || !s.inUse.take(sig.post) {
+		serve(r, c.stranger)
+		return
+	}
+	defer func() {
+		s.inUse.release(sig.post)
+		if !s.isCommitted(sig.post) { // Or one signature could make any number of connections the writer's, one after another.
+			c.chargeTo(c.stranger, posting)
+		}
+	}()
+	serve(r, writerAt(sig.post.Author(), c.stranger))
+}
+
+func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
+	name, route, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/namespaces/"), "/")
+	if route != "blobs" && route != "batches" {
+		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "Only a blob or a batch can be signed. Cut a payload into blobs and sign each batch, as 'barge post --key' does.")
+	}
+	ns, err := parseNamespace(name)
+	if err != nil {
+		return chain.VerifiedPost{}, err
+	}
+	signed, err := client.ParseSignature(r.Header, ns)
+	if err != nil {
+		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "Correct the headers of the signature: %v.", err)
+	}
+	post, err := s.Genesis.VerifyPost(signed)
+	switch {
+	case errors.Is(err, chain.ErrSignature):
+		return post, refuse(client.ErrUnauthorized, "The signature does not verify. Check that it is by %s, and for the chain whose genesis has the hash %s.", signed.Author, s.Genesis.Hash())
+	case err != nil:
+		return post, refuse(client.ErrInvalid, "Correct %s: %v.", client.HeaderBlobs, err)
+	}
+	if err := s.Genesis.AdmitPost(s.Store.Bounds().Tip, s.Backend.Registry(), post); err != nil {
+		return chain.VerifiedPost{}, s.refuseSignature(err)
+	}
+	return post, nil
+}
+
+// refuseSignature explains an error of [chain.Genesis.AdmitPost].
+func (s *server) refuseSignature(err error) error {
+	if state := s.Backend.Status().State; state != client.Live {
+		return refuse(client.ErrUnavailable, "This node is %s, so it may not know the chain's time or the registry. By what it knows: %v. Ask again, or another node.", state, err)
+	}
+	if errors.Is(err, chain.ErrNotAuthorised) {
+		return refuse(client.ErrForbidden, "The post is %v. Ask the chain's operator to make the key a writer.", err)
+	}
+	p := refuse(client.ErrInvalid, "Sign the post again, with the elapsed_ms of the latest block as its time: %v.", err)
+	p.ChainTime = new(s.Store.Bounds().Tip.Elapsed.Milliseconds())
+	return p
+}
+
+// isCommitted reports whether a post would take no slot. Its signature and its bytes are then public.
+func (s *server) isCommitted(post chain.VerifiedPost) bool {
+	return !slices.ContainsFunc(post.Refs(), func(ref chain.BlobRef) bool {
+		place, found, err := s.Store.NewestIn(ref.Namespace, ref.Commitment)
+		return err == nil && !(found && s.Genesis.IsRepeat(post.Time(), place.Elapsed))
+	})
+}
+
+// matchSignature checks that a body has the blobs that its headers name.
+func matchSignature(post chain.VerifiedPost, blobs []chain.Blob) error {
+	if !slices.EqualFunc(post.Refs(), blobs, chain.BlobRef.Matches) {
+		return refuse(client.ErrInvalid, "The body does not have the blobs that %s lists, in that order.", client.HeaderBlobs)
+	}
+	return nil
+}
+
+// signaturesInUse lets one request at a time count as its author's. Whoever has
+// seen a signature can send it too, and must not get a writer's share of the node by that.
+type signaturesInUse struct{ sync.Map }
+
+func (u *signaturesInUse) take(post chain.VerifiedPost) bool {
+	_, taken := u.LoadOrStore(post.Signed().Signature, nil)
+	return !taken
+}
+
+func (u *signaturesInUse) release(post chain.VerifiedPost) { u.Delete(post.Signed().Signature) }
+
+// nameDeadline adds to an answer that leaves a post undecided the latest date of a block that can still have it.
+// The request is over, so this node will not sign for it again, and every signature so far is dated by an earlier tip.
+func (s *server) nameDeadline(p permit, err error) error {
+	problem, ok := errors.AsType[*client.Problem](err)
+	if !ok || problem.Code != client.ErrPending && problem.Code != client.ErrUnavailable {
+		return err
+	}
+	tip := s.Store.Bounds().Tip
+	signedAt := tip.Elapsed
+	if !p.signed.IsZero() {
+		signedAt = p.signed.Time()
+	}
+	named := *problem
+	named.CommitsBy = s.Genesis.CommitsBy(tip, signedAt)
+	named.Detail += " This request commits nothing in a block dated after " + named.CommitsBy.String() + "."
+	return &named
+}
