@@ -85,3 +85,42 @@ Earlier long runs failed on seeds 108690, 134666, 152162 and 196914. Each was fi
 
 Seed 176828 passes, but takes over seven minutes: it has thousands of tiny blobs waiting for blocks of 255. A profile put 83% in `spreadPosts`, which compares every waiting blob with the whole front of the queue
 on each pass. With six blobs a block that is nothing. It is not mended, and would be the first thing to try for much larger blocks.
+
+## Recovery under faults, and the bound on rounds
+
+2027-01-05. An independent review halted the chain twice with `barge recover`, and once made a height last minutes. The seeds had run that command 6,811 times and seen none of it, for three reasons.
+The faults stayed within f, so once the storm ended the quorum never needed the validator that had recovered. A validator that had lost a disk was excused from the rule on locks altogether. And any height passed that ended within 90 s.
+
+So 16% of the seeds are now [outages](../docs/testing.md#outages-and-barge-recover), in which a third never comes back, and the record must excuse each lost lock.
+Every height on a timely network is held to [three honest rounds](../docs/testing.md#the-bound-on-honest-rounds).
+
+At `8d566bf`, 10,100 seeds committed 152,505 heights, and none failed. They are seeds 1 to 10,200, less the 100 with blocks of 255 blobs or with 20 validators or more, of which some take minutes.
+
+| Path | Runs | Path | Runs |
+|---|---|---|---|
+| An outage | 1,552 | A recovery | 1,506 |
+| just after a lone commit | 199 | A crash ordered in one | 429 |
+| just after a lone lock | 399 | A lock made whole again | 57 |
+| A damaged blob of a lock | 96 | A lock released | 125 |
+| Charged for a second signature | 171 | Charged for a lost lock | 2 |
+
+In 17 runs the liars and those charged reached a third, which ended the run before the calm was over.
+
+The bound applied in 70% of the seeds, to 32,441 of the 60,486 heights of the calm. The conditions leave out, among others, the first rounds of the quarter of the seeds whose regions are 120 ms apart.
+Of those heights, 2,080 went past round 0, four took two honest rounds, and none took three. Random liars are therefore a weak test of it, and the adversary's saved attacks are now held to it too.
+One of them, `masked-polka`, takes ten honest rounds on the earlier core at `5e04108`.
+
+| Planted mistake | Caught by seed | As |
+|---|---|---|
+| A recovered lock is never released | 22 | a halt |
+| A peer chooses the recovered lock | 197 | a lock without a precommit. The halt needs the blobs to be evicted as well |
+| A validator that alone committed cannot recover | 723 | a halt |
+| A locked block is offered again only after round 8 | 6 | five honest rounds in one height |
+
+Two seeds failed on the way, both by mistakes in the new checks:
+
+- **611.** An outage lengthens the storm, and this seed's overload then posted more than the calm could commit. An outage now spreads the same number of posts over its longer storm.
+- **3255.** A quorum whose clocks were 8 s ahead dated a block. Once they were right, proposers waited for that date, and the height took four honest rounds.
+  That wait is a known cost of wrong clocks, but the argument for the bound had not excluded it. It now does, and so does the check.
+
+The review's own scripts pass on the new core. Its two recoveries commit 4.6 s and 1.5 s after the command, and its masked polka costs no honest round among 31 or 120.
