@@ -7,6 +7,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 |---|---|
 | **Consensus** | |
 | [engine.md](engine.md) | Why a state machine of our own, in a level-triggered replica? |
+| [progress.md](progress.md) | Why can liars cost a round, and never minutes? |
 | [sealing.md](sealing.md) | When does a proposer seal, and when do the others give up on it? |
 | [eager.md](eager.md) | Can the wait be shorter than a block? |
 | [recovery.md](recovery.md) | How does a validator with an old or empty disk avoid signing twice? |

@@ -64,11 +64,11 @@ These are the longest waits for a block after the correction, in the simulator, 
 | All start before the genesis, or half start ahead | 10 to 13 s |
 | Half follow a step, and the chain stalls for 10 minutes | 11 to 18 s |
 | The same for an hour | 15 to 34 s |
-| The same for six hours | 17 to 71 s |
+| The same for six hours | 17 to 71 s; later 11 s |
 
-The last row misses the aim of a minute. While the clocks disagree every round fails, and the timeouts grow with the round, which had reached 650.
+The last row at first missed the aim of a minute. While the clocks disagree every round fails, and the timeouts grow with the round, which had reached 650.
 At first an hour was enough to miss it (15 to 70 s), because a validator waited out the whole timeout for a header that was 19 days early. It now refuses one that is far ahead.
-What remains would need a limit on the timeouts, and the argument for progress relies on there being none.
+A limit on the timeouts would break the argument for progress, so from round 16 on they now grow with its logarithm: see [progress.md](progress.md).
 
 ## The same cause in other places
 

@@ -39,3 +39,34 @@ would have answered.
 
 A signature that the disk lost and that no honest member of the answering quorum holds cannot be detected. That
 validator then counts among the faulty. The simulator finds such runs, and charges them to f.
+
+## A recovery that could halt the chain
+
+2027-01-05, `756d150`. An independent review halted the chain through `barge recover` in two ways.
+
+- **With no liar.** A validator alone sees a polka, locks, and loses its disk. It adopts the lock from its precommit. Nobody has the polka, so nobody can propose that block, and it refuses all others: 247 rounds without a commit.
+- **With one.** To be careful, a recovery also locked on the latest polka in any answer. A liar answers with one whose blobs only it had.
+
+The simulator had never run `recover` under faults: its lost disks stayed under a third, so the quorum never needed one.
+
+**No rule is both safe and live here.** Take four validators: V has recovered, D is silent, and A and B say that they are not locked. If D is dead and B honest, V must give up its lock or the chain halts.
+If D is only slow and B lies, then V, D and B may have decided the block, and giving the lock up forks the chain. V cannot tell which. So the choice is where to put the risk.
+
+| Option | Verdict |
+|---|---|
+| Keep the lock, and have its block proposed without a polka | Fails if another validator is locked on an earlier block: each then needs a polka that nobody has |
+| Send the polka with every precommit | 5 KB in each of 14,000 messages a height |
+| Never adopt a lock | A fork with one liar, even when every honest peer could have supplied the polka |
+| **Adopt the lock that one's own precommit proves, and release it if no answering peer has its polka and blobs** | Chosen. It is wrong only if every honest holder is silent, which is the risk that `recover` already states |
+
+Peers therefore remember each validator's latest precommit for a block as well as its latest statement.
+
+Siblings, which had the same effect:
+
+- A validator that alone committed a height and signed in the next adopted a position that it could never reach, since the others needed it in the first. The record and the peers' memory now cover two heights.
+- A liar could keep one of the validator's old statements back, and show it after the recovery. That raised the floor again. A later statement in the recovered heights is now adopted.
+- A lone lock holder whose disk damaged that block's blobs halted the chain with no recovery at all. The status now says so, and `recover` treats that lock as a bare one.
+- Each repeat of the command restarted its wait, so a script that gave it every second never finished.
+
+**A wrong guess.** We believed that asking after a quorum had opened a later round made the release safe whenever all honest validators answer. The [model checker](checker.md) found a fork in 17 steps: a slow validator
+that is still in the lock's round answers "no lock", and locks afterwards. Since `a8479d6` its answer does not count until it has been seen to leave that round.
