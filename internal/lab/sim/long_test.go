@@ -9,4 +9,5 @@ const (
 	linkSeeds       = 10
 	farSeeds        = 24
 	largestReplayed = 120
+	longestSplit    = 6 // hours
 )

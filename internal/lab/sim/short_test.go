@@ -9,4 +9,5 @@ const (
 	linkSeeds       = 1
 	farSeeds        = 2
 	largestReplayed = 20 // validators, in the seeds that once failed
+	longestSplit    = 1  // hours for which half the validators have a wrong clock
 )
