@@ -39,6 +39,7 @@ type Checker struct {
 	sealed      map[chain.Hash]chain.Time
 	corrections []moment
 	payloadRecord
+	registryRecord
 }
 
 // New returns a Checker for one chain.
@@ -49,6 +50,8 @@ func New(g *chain.Genesis) *Checker {
 		headers:    map[chain.Hash]*chain.Header{},
 		sealed:     map[chain.Hash]chain.Time{},
 		signatures: map[slot]*signature{},
+
+		registryRecord: registryRecord{registries: map[chain.Hash]*chain.Registry{g.FirstRegistry.Hash(): &g.FirstRegistry}},
 	}
 }
 
@@ -68,6 +71,7 @@ func (c *Checker) Report() Report {
 	j.ledger.index()
 	j.wholeBlocks()
 	j.contiguity()
+	j.succession()
 	j.signing()
 	j.posting()
 	j.reading()

@@ -23,6 +23,7 @@ const (
 	Batches
 	FinalRefusals
 	Payloads
+	OneRegistry
 	Progress
 	promises
 )
@@ -41,6 +42,7 @@ func (p Promise) String() string {
 		Batches:         "a batch shares one block, in order",
 		FinalRefusals:   "a refused post is never committed",
 		Payloads:        "a payload is whole or not at all",
+		OneRegistry:     "one registry at each height",
 		Progress:        "progress once faults heal",
 	}[p]
 }

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/recorder"
@@ -45,6 +46,8 @@ type Outcome struct {
 	Rebuilds int
 	// Incidents are failures that the record cannot show, such as a node that crashed by itself.
 	Incidents []error
+
+	revoked []chain.PublicKey // by the changes to the registry that came into force
 }
 
 type run struct {
@@ -103,9 +106,11 @@ func (r *run) storms(ctx context.Context) {
 			break
 		}
 		r.recorder.Settle(ctx)
+		r.checkRegistries(ctx)
 		r.logf("calm at height %d, with %d blobs saved", r.recorder.Height(), r.recorder.Saved())
 	}
 	r.recorder.Finish(ctx)
+	r.checkRegistries(ctx)
 	r.outcome.Heights, r.outcome.Blobs = r.recorder.Height(), r.recorder.Saved()
 }
 

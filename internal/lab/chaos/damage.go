@@ -47,6 +47,9 @@ func filesByKind(dir string) (map[string][]string, error) {
 		info, err := entry.Info()
 		if err == nil && info.Size() > 0 {
 			kind := strings.Join(strings.FieldsFunc(name, unicode.IsDigit), "")
+			if dir := filepath.Dir(name); filepath.Base(dir) == "documents" { // Their names are hashes.
+				kind = dir
+			}
 			kinds[kind] = append(kinds[kind], name)
 		}
 		return err

@@ -36,6 +36,7 @@ var deck = []card{
 	{"restore", 3, (*fault).restore},
 	{"corrupt", 3, (*fault).corrupt},
 	{"lose the index", 2, (*fault).loseIndex},
+	{"change the registry", 3, (*fault).changeRegistry},
 }
 
 func shuffledDeck(random *rand.Rand) []card {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -61,6 +62,9 @@ func (w *world) unsettled(goal uint64) error {
 		if s := n.process.replica.Status(); s.State != replica.Live || n.validates() && w.witness.last[n.id].Height < goal {
 			return fmt.Errorf("%s takes no part", n)
 		}
+	}
+	if w.registrar.owed {
+		return errors.New("no change to the registry gets in")
 	}
 	if len(w.clients.waiting) > 0 {
 		r := w.clients.waiting[0]

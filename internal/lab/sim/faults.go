@@ -46,6 +46,9 @@ var ambush = fault{"lone commit", (*world).loneCommit}
 func (w *world) storm() {
 	w.stormy = true
 	w.clients.floodOnce()
+	if w.registryChanges {
+		w.registrar.start()
+	}
 	all := append(slices.Clone(faults), ambush)
 	w.every(w.fate, w.faultGap, func() bool {
 		if running := w.running(); w.stormy && len(running) > 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -29,6 +30,8 @@ type process struct {
 
 	twin   *process // a liar's second replica, which hears all that the first does
 	shadow bool     // this is such a twin
+
+	governed audit.Governed // what it last said of the registry
 
 	uplinkFree  time.Duration
 	pausedUntil time.Duration
@@ -144,6 +147,7 @@ func (p *process) advance() {
 	}
 	if !p.dead {
 		p.answerReaders()
+		w.witness.checkRegistry(p)
 	}
 	wait := wake.Sub(p.Now())
 	if p.spins++; wait > 0 {

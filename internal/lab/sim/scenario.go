@@ -35,6 +35,8 @@ type scenario struct {
 	blobSize int     // at most
 	payloads bool    // are posted too
 
+	registryChanges bool
+
 	stormLength time.Duration
 	faultGap    time.Duration
 	faults      []string
@@ -117,6 +119,9 @@ func draw(seed uint64) scenario {
 		s.drawOutage(d)
 	}
 	s.payloads = seed%25 == 17 || seed%25 == 22
+	if seed%4 == 1 && validators < 20 { // That includes the seeds with a flood.
+		s.changeRegistry()
+	}
 	return s
 }
 

@@ -17,6 +17,7 @@
 //	outage.go    validators that leave for good, so that the quorum needs barge recover
 //	liar.go, tactics.go, plot.go      Byzantine nodes
 //	clients.go, floods.go   posts and reads
+//	registry.go  the operator's changes, and forgeries of them
 //	witness.go   what is shown to package audit, and the rules that only a simulator can see
 //	amnesia.go   what a lost disk excuses
 //	bound.go     how many rounds a height may take on a timely network
@@ -77,9 +78,10 @@ type world struct {
 	healed   bool // the calm has begun
 	beyondF  bool // a third of the power has been charged as faulty, which ends the run
 
-	plot    *plot
-	clients *clients
-	witness *witness
+	plot      *plot
+	clients   *clients
+	registrar *registrar
+	witness   *witness
 
 	trace    io.Writer
 	coverage map[string]int
@@ -94,6 +96,7 @@ func play(s scenario, trace io.Writer, script func(*world)) Result {
 	}
 	w.limits = wire.LimitsOf(w.chain.Genesis)
 	w.witness, w.plot, w.clients = newWitness(w), newPlot(w), newClients(w)
+	w.registrar = &registrar{world: w, dice: newDice(s.seed, 23)}
 	w.log("%+v", s)
 	w.guard(func() {
 		w.populate()

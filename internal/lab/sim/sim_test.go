@@ -106,6 +106,7 @@ func hardPaths() []string {
 		"split locks", "lock given up", "locked blob after a restart", "committed in a later round than built",
 		"sync at the pruning edge", "sync of a pruned block", "post refused", "ban", "lost a lone commit",
 		"outage at a lone commit", "outage at a lone lock", "lost: a blob of the lock", "crash in a recovery", "heights held to the bound",
+		"registry missing", "registry overtaken", "ticket revoked", replica.RegistryChanged.String(),
 		"block from the future", "block time set back", "payload read", "false manifest",
 		"index lost alone", "index lost in a power cut", "index lost with part of the catalog",
 		"crash in " + indexDir, "crash in " + segmentDir, "crash in " + path.Dir(logPath),

@@ -23,6 +23,9 @@ const (
 
 func (s State) String() string { return string(s) }
 
+// LacksRegistry is part of a status's reason while its Registry is an earlier one than that of its height.
+const LacksRegistry = "fetching the registry from its peers"
+
 // Status is a snapshot of a replica.
 type Status struct {
 	State  State
@@ -51,6 +54,9 @@ func (r *Replica) Status() Status {
 		PendingBlobs: r.intake.Blobs(), Sync: r.syncProgress(), Registry: r.heights.Registry(),
 	}
 	s.State, s.Reason = r.state(s.Sync)
+	if !r.heights.Registries().IsCurrent() {
+		s.addReasons(LacksRegistry)
+	}
 	if r.validator == nil {
 		r.follower.describe(&s)
 		return s
@@ -72,7 +78,7 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 	case r.heights.Behind():
 		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("%d heights behind", sync.Target-tip.Height))
 	case !r.heights.Registries().IsCurrent():
-		return Syncing, "fetching the registry from its peers"
+		return Syncing, "" // Status adds the reason, which can also go with the cases above.
 	case committedAt.IsZero() && now.Sub(r.startedAt) < stale:
 		return Syncing, "just started, and waiting for a first block"
 	case committedAt.IsZero() || now.Sub(committedAt) > stale:

@@ -1,0 +1,75 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
+)
+
+// changeRegistry is no fault, but the operator at work amid the faults. It revokes a key that
+// no node has, which leaves a mark that every later registry must keep, and registers a name.
+func (f *fault) changeRegistry() {
+	g, mark := f.Network.Genesis, home.NewKey().Public()
+	name := chain.Namespace(fmt.Sprint("rollup-", f.random.IntN(4)))
+	config := client.Config{Genesis: g}
+	for _, i := range f.random.Perm(len(f.members)) {
+		config.Nodes = append(config.Nodes, f.members[i].API)
+	}
+	c, errClient := client.New(config)
+	operator, errKey := home.ReadKey(filepath.Join(f.Network.Dir, devnet.OperatorKeyFile))
+	if err := errors.Join(errClient, errKey); err != nil {
+		f.incident(err)
+		return
+	}
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	defer context.AfterFunc(f.raging, func() { time.AfterFunc(rejoinTimeout, cancel) })()
+	r, err := c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
+		r = r.Revoking(mark).With(chain.Registration{Name: name, Writers: []chain.PublicKey{operator.Public()}, Share: g.Rate() / 64})
+		f.Load.Observe(audit.Registry{Registry: *g.SignRegistry(operator, r)}) // Signing is deterministic.
+		return r, nil
+	})
+	if err == nil {
+		f.announce("number %d is in force", r.Sequence)
+		f.note(func(o *Outcome) { o.revoked = append(o.revoked, mark) })
+	} else if f.ctx.Err() == nil {
+		f.incident(fmt.Errorf("a change to the registry failed: %w", err))
+	}
+}
+
+// checkRegistries records which registry each node goes by, and checks that no change was lost.
+// It is called in the calm, when every change has long been in force.
+func (r *run) checkRegistries(ctx context.Context) {
+	r.each(r.members, func(m *member) {
+		ctx, cancel := context.WithTimeout(ctx, rejoinTimeout)
+		defer cancel()
+		described, err := client.Node{URL: m.API}.Namespaces(ctx)
+		for err != nil && sleep(ctx, pollInterval) {
+			described, err = client.Node{URL: m.API}.Namespaces(ctx)
+		}
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return
+		} else if err != nil {
+			r.incident(fmt.Errorf("%s serves no registry: %w", m.Name, err))
+			return
+		}
+		held, err := described.Registry()
+		if r.incident(err); err != nil {
+			return
+		}
+		r.Load.Observe(audit.Governed{Node: m.Name, Height: r.recorder.Height(), Registry: held.Hash()})
+		for _, mark := range r.outcome.revoked {
+			if !held.IsRevoked(mark) {
+				r.incident(fmt.Errorf("registry %d of %s lacks a change that had come into force", held.Sequence, m.Name))
+			}
+		}
+	})
+}
