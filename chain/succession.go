@@ -22,6 +22,14 @@ type Succession struct {
 // IsPending reports whether a change has been committed that is not in force yet.
 func (s Succession) IsPending() bool { return s.Wait > 0 }
 
+// Hashes returns the one in force, and the pending one if there is any.
+func (s Succession) Hashes() []Hash {
+	if s.IsPending() {
+		return []Hash{s.InForce, s.Next}
+	}
+	return []Hash{s.InForce}
+}
+
 // Following returns how things stand one height later, before that height's own blobs.
 func (s Succession) Following() Succession {
 	switch s.Wait {

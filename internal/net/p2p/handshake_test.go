@@ -183,6 +183,19 @@ func TestABanDropsWaitingMessagesAndEnds(t *testing.T) {
 	b.expect(Connected, a)
 }
 
+func TestARevokedFollowerIsDroppedAndRefusedWhoeverCalls(t *testing.T) {
+	t.Parallel()
+	v, f, other := start(t, validator(0)), start(t, follower(0)), start(t, follower(1))
+	connect(f, v)
+	connect(other, v)
+	v.SetRegistry(new(testChain.FirstRegistry.Revoking(f.key)))
+	v.expect(Disconnected, f)
+	v.Dial(f.Self())
+	f.expectLog(string(revoked))
+	v.expectNothing()
+	talk(other, v)
+}
+
 func (in *inbox) waiting() int {
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -57,7 +57,7 @@ func (k *Keeper) Follow(tip chain.Anchor) {
 		return
 	}
 	k.named, k.passed = named, chain.Hash{}
-	k.held = slices.DeleteFunc(k.held, func(v version) bool { return !slices.Contains(k.hashes(), v.blob.Commitment()) })
+	k.held = slices.DeleteFunc(k.held, func(v version) bool { return !slices.Contains(k.named.Hashes(), v.blob.Commitment()) })
 	for _, hash := range k.missing() {
 		if first := &k.env.Genesis.FirstRegistry; hash == first.Hash() {
 			blob, _ := chain.NewBlob(first.Append(nil)) // The genesis has checked its size.
@@ -92,15 +92,8 @@ func (k *Keeper) find(hash chain.Hash) version {
 	return version{}
 }
 
-func (k *Keeper) hashes() []chain.Hash {
-	if k.named.IsPending() {
-		return []chain.Hash{k.named.InForce, k.named.Next}
-	}
-	return []chain.Hash{k.named.InForce}
-}
-
 func (k *Keeper) missing() []chain.Hash {
-	return slices.DeleteFunc(k.hashes(), func(hash chain.Hash) bool { return k.find(hash).Registry != nil })
+	return slices.DeleteFunc(k.named.Hashes(), func(hash chain.Hash) bool { return k.find(hash).Registry != nil })
 }
 
 // InForce returns the registry of the current height, or unless [Keeper.IsCurrent] an earlier one.
@@ -118,7 +111,7 @@ func (k *Keeper) TakeChange() (changed bool) {
 
 // IsCommitted reports whether a blob is the registry in force or the pending one.
 func (k *Keeper) IsCommitted(blob chain.Blob) bool {
-	return slices.Contains(k.hashes(), blob.Commitment())
+	return slices.Contains(k.named.Hashes(), blob.Commitment())
 }
 
 // Check returns nil if the block of the current height may carry a blob as a change
@@ -150,7 +143,7 @@ func (k *Keeper) Check(blob chain.Blob) error {
 // Fetch asks for the registries that are named and not here. Each time it draws one of all
 // peers, and one of the validators among them, so that no number of followers can starve it.
 func (k *Keeper) Fetch(all []*peers.Peer) {
-	if len(k.held) == len(k.hashes()) || len(all) == 0 || !k.env.DueOrWake(k.askAt) {
+	if len(k.held) == len(k.named.Hashes()) || len(all) == 0 || !k.env.DueOrWake(k.askAt) {
 		return
 	}
 	k.askAt = k.env.Now().Add(timing.DocumentRetry)

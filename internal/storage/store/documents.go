@@ -1,6 +1,10 @@
 package store
 
 import (
+	"errors"
+	"fmt"
+	"os"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
@@ -14,16 +18,31 @@ const documentsDir = "documents"
 // Document returns the document that has a hash. It reports false if the file is
 // missing, unreadable or damaged, since [Store.KeepDocument] is the cure for all three.
 func (s *Store) Document(hash chain.Hash) (chain.Blob, bool) {
-	fs := s.fuse.fs
-	data, err := durable.ReadFile(fs, fs.PathJoin(s.fuse.dir, documentsDir, hash.String()))
-	if err != nil {
-		return chain.Blob{}, false
+	blob, err := s.readDocument(hash)
+	return blob, err == nil
+}
+
+func (s *Store) readDocument(hash chain.Hash) (chain.Blob, error) {
+	path := s.fuse.fs.PathJoin(s.fuse.dir, documentsDir, hash.String())
+	data, err := durable.ReadFile(s.fuse.fs, path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return chain.Blob{}, s.fuse.readFailed(err)
 	}
 	blob, err := chain.NewBlob(data)
 	if err != nil || blob.Commitment() != hash {
-		return chain.Blob{}, false
+		return chain.Blob{}, fmt.Errorf("the registry in %s is missing or %w", path, ErrDamaged)
 	}
-	return blob, true
+	return blob, nil
+}
+
+// checkDocuments checks those that the height above a tip needs. The first registry is in the genesis.
+func (s *Store) checkDocuments(tip chain.Anchor) error {
+	for _, hash := range tip.Registry.Following().Hashes() {
+		if _, err := s.readDocument(hash); err != nil && hash != s.genesis.FirstRegistry.Hash() {
+			return err
+		}
+	}
+	return nil
 }
 
 // KeepDocument durably stores a document whose block this store does not have.

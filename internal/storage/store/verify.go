@@ -49,6 +49,9 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 			if !sound {
 				damage = s.Check(from)
 			}
+			if damage == nil && from == bounds.Tip.Height {
+				damage = s.checkDocuments(bounds.Tip)
+			}
 			if diskerr.Is(damage) && !errors.Is(damage, diskerr.ErrDevice) {
 				return endedEarly(damage)
 			}
