@@ -164,11 +164,7 @@ func TestPeersThatStayConnectedThroughAForkFindOut(t *testing.T) {
 		s.liars[id] = []string{"flattery", "two proposals"}
 	}
 	play(s, nil, func(w *world) {
-		w.run(time.Second)
-		w.clients.quiet = true
-		w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool {
-			return from.liar == nil && to.liar == nil && w.plot.camps[from.id] != w.plot.camps[to.id]
-		}}}
+		w.partCampsAtALiarsTurn()
 		for len(w.failures) == 0 && w.step(time.Minute) {
 		}
 		for _, n := range w.nodes[:3] {

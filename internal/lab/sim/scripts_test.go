@@ -15,6 +15,21 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
+// partCampsAtALiarsTurn cuts the honest nodes' two camps apart as a height begins in which a liar proposes first.
+// With an honest proposer only one camp would get a block, and the other would merely fall behind.
+func (w *world) partCampsAtALiarsTurn() {
+	w.run(time.Second)
+	w.clients.quiet = true
+	w.until("a liar proposes next", func() bool {
+		height := w.witness.height
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.tip() != height }) &&
+			w.nodes[w.nodes[0].process.replica.Status().Proposer].liar != nil
+	})
+	w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool {
+		return from.liar == nil && to.liar == nil && w.plot.camps[from.id] != w.plot.camps[to.id]
+	}}}
+}
+
 // The same attack is run with f liars, where it must fail, and with one more.
 func TestMoreThanFLiarsAreCaught(t *testing.T) {
 	attack := func(liars int) Result {
@@ -23,11 +38,7 @@ func TestMoreThanFLiarsAreCaught(t *testing.T) {
 			s.liars[id] = []string{"flattery", "two proposals"}
 		}
 		return play(s, nil, func(w *world) {
-			w.run(time.Second)
-			w.clients.quiet = true
-			w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool {
-				return from.liar == nil && to.liar == nil && w.plot.camps[from.id] != w.plot.camps[to.id]
-			}}}
+			w.partCampsAtALiarsTurn()
 			w.run(30 * time.Second)
 		})
 	}
