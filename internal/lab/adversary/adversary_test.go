@@ -90,11 +90,13 @@ func TestEveryMoveIsMadeAndNoneGetsALiarBanned(t *testing.T) {
 	for _, move := range slices.Compact(slices.Clone(allMoves)) {
 		made := false
 		for try := 0; try < 4 || !made && try < 100; try++ {
-			// The first rule has the honest validators split their prevotes and want blobs, which leaves polkas about.
+			// The first rule keeps the round from ending before its seal.
+			// The second has the honest validators split their prevotes and want blobs, which leaves polkas about.
 			genome := Genome{Opening: "LHL", Timely: 1, Posts: try%2 == 1, Rules: []Rule{
+				{Rounds: "0", On: entered, Do: sendOpen},
 				{Rounds: "0", On: due, Do: sendSeal, Block: blockA, Else: fullBlock, To: Audience{Count: enough}},
 			}}
-			for range maxRules - 1 {
+			for range maxRules - 2 {
 				rule := b.plainRule()
 				rule.Do = move
 				genome.Rules = append(genome.Rules, rule)
@@ -105,7 +107,8 @@ func TestEveryMoveIsMadeAndNoneGetsALiarBanned(t *testing.T) {
 			if o := Play(genome, trial); o.Err != nil || strings.Contains(trace.String(), " bans ") {
 				t.Fatalf("%s\n%s\n%s", genome, o, &trace)
 			}
-			made = made || strings.Count(trace.String(), " rule ") > strings.Count(trace.String(), " rule 1:") || strings.Contains(trace.String(), string(move)+" of")
+			made = made || strings.Count(trace.String(), " rule ") > strings.Count(trace.String(), " rule 1:")+strings.Count(trace.String(), " rule 2:") ||
+				strings.Contains(trace.String(), string(move)+" of")
 		}
 		if !made {
 			t.Errorf("no rule ever made the move %q", move)
