@@ -33,13 +33,22 @@ type scene struct {
 	sent   map[chain.PublicKey][]wire.Message
 	work   []func() func() // for the background
 	forger chain.PublicKey // who is about to be banned
+	banned error           // why it was
+	events []replica.Event
+	dialed []wire.Contact
 }
+
+// asFollower is the index that makes a scene's node a follower.
+const asFollower = -1
 
 func newScene(t *testing.T, index int) *scene { return newSceneOf(t, wideNetwork, index, 2) }
 
 func newSceneOf(t *testing.T, g *chaintest.Network, index int, seed uint64) *scene {
 	s := &scene{deafHost: deafHost{g.Time}, t: t, g: g, wanted: map[chain.Hash]bool{}, sent: map[chain.PublicKey][]wire.Message{}}
-	disk, key := vfs.NewMem(), g.Keys[index]
+	disk, key := vfs.NewMem(), chaintest.Key("f000")
+	if index != asFollower {
+		key = g.Keys[index]
+	}
 	blocks, err := store.Open(disk, "store", g.Genesis, store.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -80,8 +89,12 @@ func (s *scene) Ban(key chain.PublicKey, reason error) {
 	if key != s.forger {
 		s.t.Errorf("it banned an honest validator: %v", reason)
 	}
-	s.forger = chain.PublicKey{}
+	s.forger, s.banned = chain.PublicKey{}, reason
 }
+
+func (s *scene) Notify(e replica.Event) { s.events = append(s.events, e) }
+
+func (s *scene) Dial(c wire.Contact) { s.dialed = append(s.dialed, c) }
 
 // mustBan has a validator send what no honest one would.
 func (s *scene) mustBan(from int, m wire.Message) {
@@ -120,8 +133,10 @@ func (s *scene) wait(d time.Duration) {
 }
 
 // proposerOf holds for round 0, while nobody has been silent or missed a turn.
-func proposerOf(height uint64) int {
-	return proposers.New(wideNetwork.Genesis).Order(height).Proposer(0)
+func proposerOf(height uint64) int { return proposerIn(height, 0) }
+
+func proposerIn(height uint64, round int) int {
+	return proposers.New(wideNetwork.Genesis).Order(height).Proposer(round)
 }
 
 // bystander returns a validator that proposes at neither a height nor the next.
@@ -152,4 +167,45 @@ func propose(parent chain.Anchor, count int) (h *chain.Header, blobs []chain.Blo
 
 func commitOf(h *chain.Header) *wire.Quorum {
 	return &wire.Quorum{Proof: chain.Proof{Header: h, Certificate: wideNetwork.Certificate(h, 0, chain.Precommit)}}
+}
+
+func signAt(signer int, height uint64, round int, step chain.Step, digest chain.Hash) chain.Statement {
+	return wideNetwork.SignStatement(wideNetwork.Keys[signer], chain.Position{Height: height, Round: round, Step: step}, digest)
+}
+
+func votesOf(statements ...chain.Statement) *wire.Votes { return &wire.Votes{Votes: statements} }
+
+// confirm has some validators answer the question that comes before signing.
+func (s *scene) confirm(validators ...int) {
+	for _, v := range validators {
+		if questions := take[*wire.Recall](s, s.g.Validators[v].Key); len(questions) > 0 {
+			s.hear(v, &wire.Recollection{Nonce: questions[0].Nonce})
+		}
+	}
+}
+
+// signed returns the validator's own statement at a position, if it has sent one.
+func (s *scene) signed(self int, at chain.Position) (chain.Statement, bool) {
+	for _, messages := range s.sent {
+		for _, m := range messages {
+			for _, statement := range wire.Statements(m) {
+				if statement.Signer == self && statement.Position == at {
+					return statement, true
+				}
+			}
+		}
+	}
+	return chain.Statement{}, false
+}
+
+// proofWithout has the other three validators vote for a header. A commit with its own vote would tell a validator that its record is old.
+func proofWithout(self int, h *chain.Header, round int, step chain.Step) chain.Proof {
+	c := &chain.Certificate{Position: chain.Position{Height: h.Height, Round: round, Step: step}, Digest: h.Hash()}
+	for other := range wideNetwork.Validators {
+		if other != self {
+			c.Signers.Add(other)
+			c.Signatures = append(c.Signatures, signAt(other, h.Height, round, step, c.Digest).Signature)
+		}
+	}
+	return chain.Proof{Header: h, Certificate: c}
 }

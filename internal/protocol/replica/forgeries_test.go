@@ -1,0 +1,283 @@
+package replica_test
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+)
+
+const (
+	badSignature = "invalid signature"
+	mismatch     = "does not match its statement"
+	notProposer  = "its round's proposer"
+)
+
+// misuses has at least one entry for each kind of message. misuse_test.go sends them.
+var misuses = slices.Concat(streamMisuses, voteMisuses, blobMisuses, requestMisuses, syncMisuses)
+
+var streamMisuses = []misuse{
+	{"an open with a false signature", always(badSignature), func(v *target) wire.Message {
+		return &wire.Open{Statement: spoiled(v.open.Statement)}
+	}},
+	{"an open out of turn", always(notProposer), func(v *target) wire.Message {
+		return &wire.Open{Statement: signAt(v.liar, 2, 0, chain.Open, chain.Hash{})}
+	}},
+	{"an open with a digest", always(mismatch), func(v *target) wire.Message {
+		return &wire.Open{Statement: signAt(v.proposer, 2, 0, chain.Open, chain.Hash{1})}
+	}},
+	{"a nil vote passed off as an open", always(mismatch), func(v *target) wire.Message {
+		return &wire.Open{Statement: signAt(v.proposer, 2, 0, chain.Prevote, chain.Hash{})}
+	}},
+	{"an open of a committed height", always(ignored), func(v *target) wire.Message {
+		return &wire.Open{Statement: signAt(v.tip.Proposer, 1, 0, chain.Open, chain.Hash{})}
+	}},
+	{"an open by no validator", always(mismatch), func(v *target) wire.Message {
+		return &wire.Open{Statement: byNobody(v.open.Statement)}
+	}},
+	{"a part with a false signature", always(badSignature), func(v *target) wire.Message {
+		return &wire.Part{Statement: spoiled(v.part.Statement), Ref: v.part.Ref}
+	}},
+	{"a part out of turn", always(notProposer), func(v *target) wire.Message {
+		return &wire.Part{Statement: signAt(v.liar, 2, 0, chain.Part, v.part.Ref.Hash()), Ref: v.part.Ref}
+	}},
+	{"a part for another blob", always(mismatch), func(v *target) wire.Message {
+		return &wire.Part{Statement: v.part.Statement, Ref: junk.Ref("demo")}
+	}},
+	{"a part beyond the last", always(mismatch), func(v *target) wire.Message {
+		at := chain.Position{Height: 2, Step: chain.Part, Index: v.g.MaxBlobs}
+		return &wire.Part{Statement: v.g.SignStatement(v.g.Keys[v.proposer], at, v.part.Ref.Hash()), Ref: v.part.Ref}
+	}},
+	{"a vote passed off as a part", always(mismatch), func(v *target) wire.Message {
+		return &wire.Part{Statement: signAt(v.proposer, 2, 0, chain.Prevote, v.part.Ref.Hash()), Ref: v.part.Ref}
+	}},
+	{"a seal with a false signature", always(badSignature), func(v *target) wire.Message {
+		return &wire.Seal{Statement: spoiled(v.seal.Statement), Header: v.block}
+	}},
+	{"a seal out of turn", always(notProposer), func(v *target) wire.Message {
+		return &wire.Seal{Statement: signAt(v.liar, 2, 0, chain.Seal, v.block.Hash()), Header: v.block}
+	}},
+	{"a seal with another header", always("not about its header"), func(v *target) wire.Message {
+		return &wire.Seal{Statement: v.seal.Statement, Header: v.rival()}
+	}},
+	{"a vote passed off as a seal", always(mismatch), func(v *target) wire.Message {
+		return &wire.Seal{Statement: signAt(v.proposer, 2, 0, chain.Prevote, v.block.Hash()), Header: v.block}
+	}},
+	{"an old header sealed again without a polka", always("without a polka"), func(v *target) wire.Message {
+		return v.sealInRoundOne(nil)
+	}},
+	{"a seal with a forged polka", always(badSignature), func(v *target) wire.Message {
+		return v.sealInRoundOne(forged(v.rival(), chain.Prevote).Certificate)
+	}},
+	{"a seal with another header's polka", always("not about header"), func(v *target) wire.Message {
+		return v.sealInRoundOne(v.g.Certificate(v.block, 0, chain.Prevote))
+	}},
+	{"a seal with a forged commit of its parent", always(badSignature), func(v *target) wire.Message {
+		commit := forged(v.tip, chain.Precommit).Certificate
+		return &wire.Seal{Statement: signAt(v.proposer, 2, 0, chain.Seal, chain.SealDigest(v.block, commit)), Header: v.block, ParentCommit: commit}
+	}},
+}
+
+var voteMisuses = []misuse{
+	{"a vote with a false signature", amongValidators(badSignature), func(v *target) wire.Message {
+		return votesOf(spoiled(signAt(v.honest, 2, 0, chain.Prevote, chain.Hash{})))
+	}},
+	{"a false vote in the node's own name", amongValidators(badSignature), func(v *target) wire.Message {
+		return votesOf(spoiled(signAt(v.self, 9, 0, chain.Precommit, chain.Hash{1})))
+	}},
+	{"a vote by no validator", amongValidators("not a validator's"), func(v *target) wire.Message {
+		return votesOf(byNobody(v.open.Statement))
+	}},
+	{"too many votes of one validator", amongValidators("too many statements"), func(v *target) wire.Message {
+		return votesOf(slices.Repeat([]chain.Statement{signAt(v.liar, 1, 0, chain.Prevote, v.tip.Hash())}, 4)...)
+	}},
+	{"a lone vote for a far round", amongValidators(ignored), func(v *target) wire.Message {
+		return votesOf(signAt(v.liar, 2, 1000, chain.Prevote, chain.Hash{}))
+	}},
+	{"a forged commit", always(badSignature), func(v *target) wire.Message {
+		return &wire.Quorum{Proof: *forged(v.rival(), chain.Precommit)}
+	}},
+	{"a forged commit of a far height", always(badSignature), func(v *target) wire.Message {
+		return &wire.Quorum{Proof: *forged(v.g.Header(chain.Anchor{Height: 1000}, "demo"), chain.Precommit)}
+	}},
+	{"a forged fork", always(badSignature), func(v *target) wire.Message {
+		return &wire.Quorum{Proof: *forged(v.g.Header(v.g.Anchor(), "demo"), chain.Precommit)}
+	}},
+	{"a commit by too few", always("lacks a quorum"), func(v *target) wire.Message {
+		m := commitOf(v.rival())
+		m.Proof.Certificate.Signers, m.Proof.Certificate.Signatures = chain.Set{0b11}, m.Proof.Certificate.Signatures[:2]
+		return m
+	}},
+	{"a commit of another header", always("not about header"), func(v *target) wire.Message {
+		return &wire.Quorum{Proof: chain.Proof{Header: v.rival(), Certificate: commitOf(v.block).Proof.Certificate}}
+	}},
+	{"a commit that is replayed", always(ignored), func(v *target) wire.Message { return commitOf(v.tip) }},
+	{"a forged polka", amongValidators(badSignature), func(v *target) wire.Message {
+		return &wire.Quorum{Proof: *forged(v.rival(), chain.Prevote)}
+	}},
+	{"an answer with a false statement of the node's", amongValidators("did not sign"), func(v *target) wire.Message {
+		return &wire.Recollection{Nonce: v.questionToLiar, Own: []chain.Statement{spoiled(signAt(v.self, 9, 0, chain.Prevote, chain.Hash{}))}}
+	}},
+	{"an answer with another validator's statement", amongValidators("did not sign"), func(v *target) wire.Message {
+		return &wire.Recollection{Nonce: v.questionToLiar, Own: []chain.Statement{signAt(v.liar, 9, 0, chain.Prevote, chain.Hash{})}}
+	}},
+	{"an answer with a forged tip", always(badSignature), func(v *target) wire.Message {
+		return &wire.Recollection{Nonce: v.questionToLiar, Tip: forged(v.rival(), chain.Precommit)}
+	}},
+	{"an answer with a polka for a tip", always("only a certificate of precommits"), func(v *target) wire.Message {
+		return &wire.Recollection{Nonce: v.questionToLiar, Tip: &chain.Proof{Header: v.block, Certificate: v.g.Certificate(v.block, 0, chain.Prevote)}}
+	}},
+	{"an answer with a forged polka", amongValidators(badSignature), func(v *target) wire.Message {
+		return &wire.Recollection{Nonce: v.questionToLiar, Polka: forged(v.rival(), chain.Prevote)}
+	}},
+	{"an answer to another question", amongValidators(ignored), func(v *target) wire.Message {
+		return &wire.Recollection{Nonce: v.questionToLiar + 1, Own: []chain.Statement{signAt(v.self, 9, 0, chain.Prevote, chain.Hash{})}}
+	}},
+}
+
+var blobMisuses = []misuse{
+	{"a post with a false signature", always(badSignature), func(v *target) wire.Message {
+		post := v.postBy(v.g.Keys[v.liar])
+		post.Signature[0]++
+		return &wire.Post{Signed: post, Blobs: []chain.Blob{junk}}
+	}},
+	{"a post under another's ticket", always(badSignature), func(v *target) wire.Message {
+		post := v.postBy(chaintest.Key("stranger"))
+		post.Ticket = v.g.Ticket("f001")
+		return &wire.Post{Signed: post, Blobs: []chain.Blob{junk}}
+	}},
+	{"a post by a stranger", always(ignored), func(v *target) wire.Message {
+		return &wire.Post{Signed: v.postBy(chaintest.Key("stranger")), Blobs: []chain.Blob{junk}}
+	}},
+	{"a post with other bytes than were signed", always(ignored), func(v *target) wire.Message {
+		return &wire.Post{Signed: v.postBy(v.g.Keys[v.liar]), Blobs: []chain.Blob{v.blob}}
+	}},
+	{"a post from the future", always(ignored), func(v *target) wire.Message {
+		return &wire.Post{Signed: v.g.SignPost(v.g.Keys[v.liar], nil, junkRefs, time.Hour), Blobs: []chain.Blob{junk}}
+	}},
+	{"an offer with a false signature", amongValidators(badSignature), func(v *target) wire.Message {
+		post := v.postBy(v.g.Keys[v.liar])
+		post.Signature[0]++
+		return &wire.Offer{Signed: post}
+	}},
+	{"an offer of a stranger's post", amongValidators(ignored), func(v *target) wire.Message {
+		return &wire.Offer{Signed: v.postBy(chaintest.Key("stranger"))}
+	}},
+	{"an offer from the future", amongValidators(ignored), func(v *target) wire.Message {
+		return &wire.Offer{Signed: v.g.SignPost(v.g.Keys[v.liar], nil, junkRefs, time.Hour)}
+	}},
+	{"an offer of a committed blob", amongValidators(ignored), func(v *target) wire.Message {
+		return &wire.Offer{Signed: v.g.SignPost(v.g.Keys[v.liar], nil, v.tip.Blobs, v.tip.Elapsed)}
+	}},
+	{"a refusal of a post that was never sent", toFollowers(ignored), func(v *target) wire.Message {
+		return &wire.PostReply{ID: queue.ID(junkRefs)}
+	}},
+	{"a confirmation of a post that was never sent", toFollowers(ignored), func(v *target) wire.Message {
+		return &wire.QueueReply{Refs: junkRefs}
+	}},
+	{"a shard under a false manifest", amongValidators(badSignature), func(v *target) wire.Message {
+		s := shard.NewCoder(v.g.Genesis).Split(v.blob, v.g.Keys[v.liar])[0]
+		s.Manifest.Origin = v.honest
+		return s
+	}},
+	{"a shard with other bytes", amongValidators("does not belong"), func(v *target) wire.Message {
+		s := shard.NewCoder(v.g.Genesis).Split(v.blob, v.g.Keys[v.honest])[0]
+		s.Data[0]++
+		return s
+	}},
+	{"a blob that nobody asked for", always(ignored), func(*target) wire.Message { return &wire.Blob{Blob: junk} }},
+}
+
+var requestMisuses = []misuse{
+	{"a flood of requests for a blob", reactions{limited, ignored, ignored, ignored}, func(v *target) wire.Message {
+		return &wire.Want{Commitment: v.tipBlob.Commitment()}
+	}},
+	{"a flood of requests for votes", amongValidators(limited), func(*target) wire.Message {
+		return &wire.Progress{Height: 1, LockRound: chain.NoRound}
+	}},
+	{"a flood of handshakes", amongValidators(limited), func(*target) wire.Message { return &wire.Recall{Nonce: 1} }},
+	{"a flood of queries", always(limited), func(v *target) wire.Message {
+		v.PostSigned(v.g.Post(v.tip.Elapsed, junkRefs...), []chain.Blob{junk}, func([]chain.Receipt, error) {})
+		v.wait(0)
+		return &wire.QueueQuery{Refs: junkRefs}
+	}},
+	{"a flood of requests for whom the node feeds", reactions{"asked to be fed", limited, "asked to be fed", limited}, func(*target) wire.Message {
+		return &wire.Follow{Peek: true}
+	}},
+	{"an acceptance that was never asked for", toFollowers(ignored), func(*target) wire.Message {
+		return &wire.FollowReply{Accepted: true, Others: []wire.Contact{{Key: chain.PublicKey{1}, Name: "f009", Address: "example.org:1"}}}
+	}},
+}
+
+var syncMisuses = []misuse{
+	{"a boast of a far height", always(limited), func(*target) wire.Message { return &wire.Heartbeat{Height: 1 << 40} }},
+	{"a flood of requests for blocks", always(limited), func(*target) wire.Message { return &wire.SyncRequest{ID: 1, From: 1, Count: 1} }},
+	{"a block that was never asked for", always(ignored), func(v *target) wire.Message {
+		return &wire.SyncReply{ID: 1, Height: 2, Blocks: []wire.Block{{Proof: commitOf(v.rival()).Proof}}}
+	}},
+	{"a block with a forged commit", always(badSignature), func(v *target) wire.Message {
+		return v.syncReply(wire.Block{Proof: *forged(v.rival(), chain.Precommit)})
+	}},
+	{"a block with a polka for a commit", always("only a certificate of precommits"), func(v *target) wire.Message {
+		return v.syncReply(wire.Block{Proof: chain.Proof{Header: v.rival(), Certificate: v.g.Certificate(v.rival(), 0, chain.Prevote)}})
+	}},
+	{"a block with another blob", always("does not match its commitment"), func(v *target) wire.Message {
+		return v.syncReply(wire.Block{Proof: commitOf(v.block).Proof, Blobs: []chain.Blob{junk}})
+	}},
+	{"another block than was asked for", always("starts at height"), func(v *target) wire.Message {
+		return v.syncReply(wire.Block{Proof: proofWithout(v.self, v.tip, 0, chain.Precommit), Blobs: []chain.Blob{v.tipBlob}})
+	}},
+	{"a reply with a forged tip", always(badSignature), func(v *target) wire.Message {
+		reply := v.syncReply()
+		reply.Tip = forged(v.rival(), chain.Precommit)
+		return reply
+	}},
+}
+
+var (
+	junk     = chaintest.Blob([]byte("junk"))
+	junkRefs = []chain.BlobRef{junk.Ref("demo")}
+)
+
+func spoiled(s chain.Statement) chain.Statement {
+	s.Signature[0]++
+	return s
+}
+
+func byNobody(s chain.Statement) chain.Statement {
+	s.Signer = len(wideNetwork.Validators)
+	return s
+}
+
+// forged returns a proof from round 0, one of whose signatures is false.
+func forged(h *chain.Header, step chain.Step) *chain.Proof {
+	c := wideNetwork.Certificate(h, 0, step)
+	c.Signatures[2] = c.Signatures[1]
+	return &chain.Proof{Header: h, Certificate: c}
+}
+
+// rival returns another valid header than the honest one.
+func (v *target) rival() *chain.Header {
+	h, _, _ := propose(v.tip.Anchor(), 0)
+	return h
+}
+
+// sealInRoundOne has that round's proposer propose the rival again.
+func (v *target) sealInRoundOne(polka *chain.Certificate) *wire.Seal {
+	return &wire.Seal{Statement: signAt(proposerIn(2, 1), 2, 1, chain.Seal, chain.SealDigest(v.rival(), polka)), Header: v.rival(), Polka: polka}
+}
+
+func (v *target) postBy(key chain.PrivateKey) chain.SignedPost {
+	return v.g.SignPost(key, nil, junkRefs, v.tip.Elapsed)
+}
+
+// syncReply has the sender claim to be ahead, and answers the request that this draws.
+func (v *target) syncReply(blocks ...wire.Block) *wire.SyncReply {
+	v.send(&wire.Heartbeat{Height: 5})
+	v.wait(250 * time.Millisecond)
+	return &wire.SyncReply{ID: take[*wire.SyncRequest](v.scene, v.sender)[0].ID, Height: 5, Blocks: blocks}
+}
