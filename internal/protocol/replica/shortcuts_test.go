@@ -1,0 +1,194 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Each test here plays a scene twice, once where a special rule applies and once where
+// it just does not, and checks what the rule gains. A rule without such a gain should go.
+
+// seated is a validator that votes at height 1. The seats are the order in which the four propose.
+type seated struct {
+	*scene
+	seat [4]int
+	self int
+}
+
+func newSeated(t *testing.T, seat int) *seated {
+	s := &seated{}
+	for round := range s.seat {
+		s.seat[round] = proposerIn(1, round)
+	}
+	s.self = s.seat[seat]
+	s.scene = newScene(t, s.self)
+	s.confirm(s.others...)
+	return s
+}
+
+func (s *seated) key(seat int) chain.PublicKey { return s.g.Validators[s.seat[seat]].Key }
+
+// nilFrom has the validators in some seats sign a step for no block.
+func (s *seated) nilFrom(round int, step chain.Step, seats ...int) {
+	for _, seat := range seats {
+		s.hear(s.seat[seat], votesOf(signAt(s.seat[seat], 1, round, step, chain.Hash{})))
+	}
+}
+
+// never is what timeUntil returns for what has not happened after ten seconds.
+const never = 10 * time.Second
+
+// timeUntil lets time pass until something has happened, and returns how much.
+func (s *scene) timeUntil(happened func() bool) (passed time.Duration) {
+	const step = 5 * time.Millisecond
+	for s.wait(0); !happened() && passed < never; passed += step {
+		s.wait(step)
+	}
+	return passed
+}
+
+func (s *seated) timeToSign(round int, step chain.Step) time.Duration {
+	return s.timeUntil(func() bool {
+		_, ok := s.signed(s.self, chain.Position{Height: 1, Round: round, Step: step})
+		return ok
+	})
+}
+
+// timeToAsk returns how long it takes until the validator next tells one of some others what it lacks.
+func (s *scene) timeToAsk(validators ...int) time.Duration {
+	return s.timeUntil(func() bool {
+		return slices.ContainsFunc(validators, func(v int) bool { return len(take[*wire.Progress](s, s.g.Validators[v].Key)) > 0 })
+	})
+}
+
+func mustGain(t *testing.T, with, without, gain time.Duration) {
+	t.Helper()
+	if t.Logf("%s with the rule, and %s without", with, without); without-with < gain || without == never {
+		t.Errorf("the rule should gain at least %s", gain)
+	}
+}
+
+func TestARoundEndsSoonerIfItsProposerIsGone(t *testing.T) {
+	play := func(connected, votedThroughOthers bool) time.Duration {
+		s := newSeated(t, 3)
+		if !connected {
+			s.Disconnected(s.key(1))
+		}
+		if votedThroughOthers {
+			s.hear(s.seat[0], votesOf(signAt(s.seat[1], 1, 0, chain.Prevote, chain.Hash{})))
+		}
+		s.nilFrom(1, chain.Open, 0, 2)
+		return s.timeToSign(1, chain.Prevote)
+	}
+	silent := play(true, false)
+	mustGain(t, play(false, false), silent, 200*time.Millisecond)
+	if waited := play(false, true); waited != silent {
+		t.Errorf("a proposer that is only cut off from us was given %s, not %s", waited, silent)
+	}
+}
+
+func TestARoundEndsSoonerIfItsProposersSessionDoes(t *testing.T) {
+	play := func(then func(*seated)) time.Duration {
+		s := newSeated(t, 3)
+		s.hear(s.seat[0], &wire.Open{Statement: signAt(s.seat[0], 1, 0, chain.Open, chain.Hash{})})
+		s.nilFrom(0, chain.Open, 1, 2)
+		then(s)
+		return s.timeToSign(0, chain.Prevote)
+	}
+	frozen := play(func(*seated) {})
+	mustGain(t, play(func(s *seated) { s.Disconnected(s.key(0)) }), frozen, time.Second)
+	for name, then := range map[string]func(*seated){
+		"it came back":           func(s *seated) { s.Disconnected(s.key(0)); s.Connected(wire.Contact{Key: s.key(0)}) },
+		"another's session ends": func(s *seated) { s.Disconnected(s.key(1)) },
+	} {
+		if waited := play(then); waited != frozen {
+			t.Errorf("%s, and the proposer was given %s, not %s", name, waited, frozen)
+		}
+	}
+}
+
+func TestAProposerThatIsCatchingUpKeepsItsRound(t *testing.T) {
+	keepsItsRound := func(asker func(*target) int, height uint64) bool {
+		v := newTarget(t, false, false)
+		v.hear(asker(v), &wire.Progress{Height: height, LockRound: chain.NoRound})
+		v.wait(400 * time.Millisecond)
+		for _, other := range []int{v.honest, v.liar} {
+			v.hear(other, votesOf(signAt(other, 2, 0, chain.Open, chain.Hash{})))
+		}
+		v.wait(4 * timing.Delay(0)) // It needs two round trips: one for the last commit, and one for its blobs.
+		v.stream()
+		v.wait(time.Second)
+		prevote, _ := v.signed(v.self, chain.Position{Height: 2, Step: chain.Prevote})
+		return prevote.Digest == v.block.Hash()
+	}
+	proposer, another := func(v *target) int { return v.proposer }, func(v *target) int { return v.liar }
+	if !keepsItsRound(proposer, 1) {
+		t.Error("the proposer asked for the last commit, and was not waited for")
+	}
+	if keepsItsRound(another, 1) || keepsItsRound(proposer, 0) {
+		t.Error("the round was held up for another validator, or for a proposer that is too far behind")
+	}
+}
+
+func TestAValidatorThatHasOpenedTheNextHeightIsAskedForTheCommit(t *testing.T) {
+	play := func(height uint64, step chain.Step) time.Duration {
+		v := newTarget(t, false, false)
+		ahead := v.honest
+		if ahead == proposerOf(3) {
+			ahead = v.liar
+		}
+		v.stream()
+		v.wait(5 * time.Second) // By now it asks as seldom as it ever does.
+		clear(v.sent)
+		v.timeToAsk(v.others...)
+		clear(v.sent)
+		v.hear(ahead, votesOf(signAt(ahead, height, 0, step, chain.Hash{})))
+		return v.timeToAsk(ahead)
+	}
+	mustGain(t, play(3, chain.Open), play(2, chain.Open), timing.LastRetry)
+}
+
+func TestAValidatorThatIsCutOffFromTheProposerAsksAtOnce(t *testing.T) {
+	play := func(connected bool) time.Duration {
+		s := newSeated(t, 3)
+		if s.hear(s.seat[1], &wire.Open{Statement: signAt(s.seat[0], 1, 0, chain.Open, chain.Hash{})}); !connected {
+			s.Disconnected(s.key(0))
+		}
+		s.hear(s.seat[1], votesOf(signAt(s.seat[1], 1, 0, chain.Prevote, chain.Hash{1})))
+		return s.timeToAsk(s.others...)
+	}
+	mustGain(t, play(false), play(true), time.Second)
+}
+
+func TestAValidatorThatHasHeardNearlyAllThatItCanAsksAtOnce(t *testing.T) {
+	play := func(voters int) time.Duration {
+		v := newTarget(t, false, false)
+		v.at = v.block.Time
+		for _, other := range v.others {
+			v.Receive(v.g.Validators[other].Key, &wire.Heartbeat{}) // All are live.
+		}
+		v.stream()
+		clear(v.sent)
+		for i, digest := range []chain.Hash{v.block.Hash(), {}}[:voters] {
+			v.hear(v.others[i], votesOf(signAt(v.others[i], 2, 0, chain.Prevote, digest)))
+		}
+		return v.timeToAsk(v.others...)
+	}
+	mustGain(t, play(2), play(1), timing.VotesGrace)
+}
+
+func TestAProposerWaitsForNoLocksAfterAQuorumOfNilPrevotes(t *testing.T) {
+	play := func(prevoters ...int) time.Duration {
+		s := newSeated(t, 1)
+		s.at = s.at.Add(2 * time.Second) // The block is overdue.
+		s.nilFrom(0, chain.Prevote, prevoters...)
+		s.nilFrom(1, chain.Open, 2, 3)
+		return s.timeToSign(1, chain.Seal)
+	}
+	mustGain(t, play(2, 3), play(2), timing.ReportsTimeout(1))
+}
