@@ -44,6 +44,12 @@ func TestBenchExplainsTheWaitAndTheCost(t *testing.T) {
 	}
 }
 
+// With the commons closed, only posts that a registered writer has signed can be saved.
+func TestBenchSignsPosts(t *testing.T) {
+	t.Parallel()
+	runBench(t, "--seed=1", "--signed", "--public", "--commons=closed")
+}
+
 func TestBenchTimesPayloads(t *testing.T) {
 	t.Parallel()
 	text, err := harness.Barge(t, "bench", "--block-interval=100ms", "--payloads=1", "--public")

@@ -27,7 +27,7 @@ type benchFlags struct {
 	reportFlags
 	plan                                  bench.Plan
 	network, binary, host, startAt, token string
-	public                                bool
+	public, signed                        bool
 	strangers                             int
 	payloads                              uint
 }
@@ -93,6 +93,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	seconds(&p.KillAt, "kill-at", 20*time.Second, "when to kill them")
 	flags.IntVar(&p.Restarts, "restarts", 0, "after the load, kill and restart a validator this many times, and time its first vote")
 	flags.BoolVar(&f.public, "public", false, "give the nodes the API's default limits, and post with a token")
+	flags.BoolVar(&f.signed, "signed", false, "register each sequencer's namespace with a share, and sign its posts with its own key")
 	flags.IntVar(&f.strangers, "strangers", 0, "attack both ports of every node from this many loopback addresses")
 	flags.StringVar(&f.network, "network", "", "the network.json `file` of a running network, beside its genesis.json")
 	flags.StringVar(&f.binary, "binary", "", "the `program` that runs the nodes, such as an older barge (default this one)")
@@ -110,7 +111,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	for _, other := range notWithPayloads {
 		cmd.MarkFlagsMutuallyExclusive("payloads", other)
 	}
-	for _, ofOneMachine := range []string{"public", "strangers", "restarts"} {
+	for _, ofOneMachine := range []string{"public", "signed", "strangers", "restarts"} {
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "network")
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "host")
 	}
@@ -215,13 +216,22 @@ func (f *benchFlags) measure(cmd *cobra.Command, network *devnet.Network, fleet 
 			return err
 		}
 	}
+	site := bench.Site{Network: network, Host: f.host, Token: f.token, Fleet: fleet}
+	if f.signed {
+		registering, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+		defer cancel()
+		var err error
+		if site.Writers, err = bench.RegisterWriters(registering, network); err != nil {
+			return fmt.Errorf("--signed: %w", err)
+		}
+	}
 	if f.plan.Start == 0 {
 		f.plan.Start = chain.TimeOf(time.Now().Add(bench.LeadIn(network.Genesis)))
 	}
 	cmd.PrintErrf("Measuring %d validators and %d followers for %.0f s from %s.\n",
 		len(network.Validators()), len(network.Followers()), f.plan.Length(), f.plan.Start)
 	stop := showSeconds("seconds", f.plan.Start.Std().Add(f.plan.Length().Duration()))
-	record, err := f.play(cmd, bench.Site{Network: network, Host: f.host, Token: f.token, Fleet: fleet})
+	record, err := f.play(cmd, site)
 	stop()
 	if err != nil {
 		return err

@@ -66,7 +66,7 @@ func (r *run) post(ctx context.Context, post traffic.Post, blob chain.Blob) {
 	for place := r.entryOf[post.Sequencer]; ; {
 		node := r.entries[place%len(r.entries)]
 		attempt, cancel := context.WithTimeout(ctx, timeout)
-		receipt, err := node.Post(attempt, post.Namespace, blob.Bytes())
+		receipt, err := r.send(attempt, node, post.Namespace, blob)
 		cancel()
 		fate.Answered, fate.Attempts, fate.Node = r.now(), fate.Attempts+1, node.log.Name
 		if err == nil {

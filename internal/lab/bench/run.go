@@ -28,9 +28,10 @@ type Site struct {
 	*devnet.Network
 	// Host names the machine whose nodes this run drives, over loopback. If it is
 	// empty, the run drives every node at the address that the network lists.
-	Host  string
-	Token string
-	Fleet devnet.Fleet // the processes of those nodes; needed only for faults
+	Host    string
+	Token   string
+	Writers Writers      // may be empty
+	Fleet   devnet.Fleet // the processes of those nodes; needed only for faults
 }
 
 // Local returns the nodes that the run drives.

@@ -105,6 +105,15 @@ func Namespaces() (all []chain.Namespace) {
 	return append(all, FloodNamespace)
 }
 
+// PartOf returns the mean part of all posts that one sequencer makes.
+func PartOf(sequencer int) float64 {
+	var total float64
+	for rank := range Sequencers {
+		total += 1 / float64(rank+1)
+	}
+	return 1 / float64(sequencer+1) / total
+}
+
 func namespaceOf(sequencer int) chain.Namespace {
 	return chain.Namespace(fmt.Sprintf("rollup-%02d", sequencer))
 }
