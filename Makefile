@@ -3,7 +3,7 @@
 # Modules of their own keep the dependencies of tests and comparisons out of the node.
 MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
 
-.PHONY: build test lint unit modules long simulated raced planted spec tools
+.PHONY: build test lint unit modules long simulated raced planted checked tools
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -11,7 +11,7 @@ build:
 # The steps with real processes and clocks each want the machine to themselves. The rest can share it.
 test:
 	$(MAKE) -j1 tools lint unit modules long
-	$(MAKE) -j4 -O simulated raced planted spec
+	$(MAKE) -j4 -O simulated raced planted checked
 
 tools:
 	.ci/install
@@ -50,8 +50,7 @@ simulated:
 planted:
 	internal/lab/sim/planted.sh
 
-spec/node_modules/.package-lock.json: spec/package-lock.json
-	npm --prefix spec ci --ignore-scripts --no-audit --no-fund
-
-spec: spec/node_modules/.package-lock.json
-	spec/check
+# The model checker's short run, and the bugs that it must find.
+checked:
+	go test -count=1 ./internal/lab/checker -size short
+	ls internal/lab/checker/testdata/planted/*.patch | xargs -P 4 -n 3 internal/lab/sim/planted.sh

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Shows that the simulator can fail. Each patch in testdata/planted is a bug: it
 # is applied to a scratch copy of the code, where the seeds must then find it.
-# A patch with a line "Test: NAME" must be found by that test instead.
+# A patch with a line "Test: NAME" must be found by that test instead. The patches
+# in the model checker's testdata are tried likewise, each with one search of its short run.
 #
 #	internal/lab/sim/planted.sh [PATCH...]
 set -euo pipefail
@@ -11,11 +12,10 @@ root=$(cd "$(dirname "$0")/../../.." && pwd)
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 
-go -C "$root" test -c -trimpath -vet=off -o "$scratch/sound.test" ./internal/lab/sim
-
 # try prints how a bug was caught, or why it was not.
 try() {
-	local test seed
+	local test seed package=./internal/lab/sim flags=(-seeds 20000 -failures 1)
+	[[ $(realpath "$1") != */lab/checker/testdata/* ]] || package=./internal/lab/checker flags=(-size short)
 	test=$(sed -n 's/^Test: //p' "$1")
 	rm -rf "$scratch/code" && mkdir "$scratch/code"
 	cp -R "$root"/{go.mod,go.sum,chain,internal} "$scratch/code"
@@ -23,16 +23,22 @@ try() {
 		echo "NOT TRIED: the patch no longer applies; make the same mistake in today's code"
 		return 1
 	fi
-	if ! go -C "$scratch/code" test -c -trimpath -vet=off -o ../sim.test ./internal/lab/sim; then
+	if ! go -C "$scratch/code" test -c -trimpath -vet=off -o ../planted.test "$package"; then
 		echo "NOT TRIED: the patched code does not build"
 		return 1
 	fi
-	if "$scratch/sim.test" -test.run "^${test:-TestSeeds}\$" -seeds 20000 -failures 1 >"$scratch/log" 2>&1; then
+	if "$scratch/planted.test" -test.run "^${test:-TestSeeds}\$" "${flags[@]}" >"$scratch/log" 2>&1; then
 		echo "MISSED"
 		return 1
 	fi
 	# A crash of the test itself proves nothing, so it must have said what it found.
 	grep -q -- '^--- FAIL' "$scratch/log" && ! grep -q '^panic:' "$scratch/log" || { cat "$scratch/log"; return 1; }
+	if [ "$package" = ./internal/lab/checker ]; then
+		# The short run itself shows that the search passes without the patch.
+		grep -m 1 -o '[a-z][a-z ]* is broken.*' "$scratch/log" || { cat "$scratch/log"; return 1; }
+		return
+	fi
+	[ -e "$scratch/sound.test" ] || go -C "$root" test -c -trimpath -vet=off -o "$scratch/sound.test" "$package"
 	seed=$(sed -nE '/: seed [0-9]+: /{s/.*: seed ([0-9]+): .*/\1/p;q;}' "$scratch/log")
 	if ! "$scratch/sound.test" -test.run "^${test:-TestSeeds}\$" -from "${seed:-1}" -seeds 1 >/dev/null; then
 		echo "NOT TRIED: ${test:-seed $seed} fails without the patch too"
@@ -44,8 +50,8 @@ try() {
 
 failed=0
 for bug; do
-	printf '%-34s' "$(basename "$bug" .patch)"
-	try "$bug" || failed=$((failed + 1))
+	result=$(try "$bug") || failed=$((failed + 1))
+	printf '%-34s%s\n' "$(basename "$bug" .patch)" "$result"
 done
 echo "$(($# - failed)) passed, $failed failed"
 [ "$failed" -eq 0 ]
