@@ -17,6 +17,7 @@ import (
 // These are bugs that other engines have had. See docs/prior-art.md.
 
 // inRoundZero runs for some heights, and fails if a round does, unless its proposer was banned at that height.
+// A liar that then gets a later round may spoil it.
 func (w *world) inRoundZero(heights uint64) {
 	type ban struct {
 		by, of *node
@@ -36,8 +37,9 @@ func (w *world) inRoundZero(heights uint64) {
 	for _, n := range w.running() {
 		for height := from; height < from+heights && height <= n.tip(); height++ {
 			round := must(n.process.store.Proof(height)).Certificate.Round
-			for proposer := range w.witness.order(height).Before(round).All() {
-				if !bans[ban{n, w.nodes[proposer], height}] && n.liar == nil {
+			for failed := range round {
+				proposer := w.nodes[w.witness.order(height).Proposer(failed)]
+				if !bans[ban{n, proposer, height}] && (failed == 0 || proposer.liar == nil) && n.liar == nil {
 					w.fail("%s committed block %d in round %d", n, height, round)
 					return
 				}
