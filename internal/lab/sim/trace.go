@@ -46,6 +46,10 @@ func describe(m wire.Message) string {
 		return fmt.Sprintf("%d posts are queued, blob %s first", len(m.Refs), short(m.Refs[0].Commitment))
 	case *wire.Shard:
 		return fmt.Sprintf("shard %d of blob %s, coded by %d", m.Index, short(m.Manifest.Commitment), m.Manifest.Origin)
+	case *wire.Poll:
+		return fmt.Sprintf("poll %d/%d about %d blobs", m.Height, m.Round, len(m.Commitments))
+	case *wire.Have:
+		return fmt.Sprintf("have %d/%d: %d blobs", m.Height, m.Round, len(m.Commitments))
 	case *wire.Want:
 		return "want blob " + short(m.Commitment)
 	case *wire.Blob:

@@ -60,6 +60,8 @@ func samples(n *chaintest.Network, blobSize int) map[Kind]Message {
 			9, slices.Repeat([]chain.PublicKey{key}, MaxLineage),
 			slices.Repeat([]Waiting{{chain.Namespace(strings.Repeat("n", chain.MaxNamespaceLength)), 1 << 20}}, MaxWaiting),
 		},
+		kindPoll:         &Poll{9, chain.MaxRound, slices.Repeat([]chain.Hash{hash}, PolledBlocks*n.MaxBlobs)},
+		kindHave:         &Have{9, chain.MaxRound, slices.Repeat([]chain.Hash{hash}, PolledBlocks*n.MaxBlobs)},
 		kindFollow:       &Follow{true, 9, true},
 		kindFollowReply:  &FollowReply{true, slices.Repeat([]Contact{contact}, MaxOthers)},
 		kindRecall:       &Recall{5},

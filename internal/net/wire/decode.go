@@ -104,6 +104,10 @@ func (d *decoder) message(frame *pb.Frame) Message {
 		return &Want{Commitment: d.hash(f.Want.Commitment)}
 	case *pb.Frame_Blob:
 		return &Blob{Blob: d.blob(f.Blob.Data)}
+	case *pb.Frame_Poll:
+		return (*Poll)(d.blobList(f.Poll))
+	case *pb.Frame_Have:
+		return (*Have)(d.blobList(f.Have))
 	case *pb.Frame_Heartbeat:
 		return &Heartbeat{
 			Height: f.Heartbeat.Height, Lineage: split[chain.PublicKey](d, f.Heartbeat.Lineage, MaxLineage),
@@ -151,6 +155,10 @@ func (d *decoder) shard(m *pb.Shard) *Shard {
 		},
 		Index: d.number(m.Index, chain.MaxValidators-1), Data: m.Data, Path: split[chain.Hash](d, m.Path, maxPath),
 	}
+}
+
+func (d *decoder) blobList(m *pb.BlobList) *BlobList {
+	return &BlobList{Height: m.Height, Round: d.number(m.Round, chain.MaxRound), Commitments: split[chain.Hash](d, m.Commitments, PolledBlocks*d.maxBlobs)}
 }
 
 func (d *decoder) recollection(m *pb.Recollection) *Recollection {

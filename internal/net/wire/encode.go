@@ -62,6 +62,10 @@ func frameOf(m Message) *pb.Frame {
 		f.Message = &pb.Frame_Want{Want: &pb.Want{Commitment: m.Commitment[:]}}
 	case *Blob:
 		f.Message = &pb.Frame_Blob{Blob: &pb.Blob{Data: m.Blob.Bytes()}}
+	case *Poll:
+		f.Message = &pb.Frame_Poll{Poll: encodeBlobList(BlobList(*m))}
+	case *Have:
+		f.Message = &pb.Frame_Have{Have: encodeBlobList(BlobList(*m))}
 	case *Heartbeat:
 		f.Message = &pb.Frame_Heartbeat{Heartbeat: &pb.Heartbeat{Height: m.Height, Lineage: join(m.Lineage), Waiting: each(m.Waiting, encodeWaiting)}}
 	case *Follow:
@@ -99,6 +103,10 @@ func encodeBlock(b Block) *pb.Block {
 
 func encodeWaiting(r Waiting) *pb.Waiting {
 	return &pb.Waiting{Namespace: string(r.Namespace), Blobs: uint64(r.Blobs)}
+}
+
+func encodeBlobList(l BlobList) *pb.BlobList {
+	return &pb.BlobList{Height: l.Height, Round: uint64(l.Round), Commitments: join(l.Commitments)}
 }
 
 func encodeContact(c Contact) *pb.Contact {

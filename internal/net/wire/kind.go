@@ -19,6 +19,8 @@ const (
 	MaxQueried     = 512
 	MaxSyncBlocks  = 256
 	MaxSyncHeaders = 4096
+	// PolledBlocks is how many blocks' worth of blobs a proposer may ask about in one round.
+	PolledBlocks = 4
 	// MaxSyncBytes bounds the canonical bytes of a [SyncReply]'s headers,
 	// certificates and blobs. A single block may exceed it.
 	MaxSyncBytes = 2 << 20
@@ -53,6 +55,8 @@ const (
 	kindSyncReply
 	kindQueueQuery
 	kindQueueReply
+	kindPoll
+	kindHave
 )
 
 func (k Kind) String() string { return string(frameFields.ByNumber(protowire.Number(k)).Name()) }
@@ -102,6 +106,8 @@ func (l Limits) Size(k Kind) int {
 		return fixed + MaxQueried*ref
 	case kindHeartbeat:
 		return fixed + MaxWaiting*waiting
+	case kindPoll, kindHave:
+		return fixed + PolledBlocks*l.blobs*len(chain.Hash{})
 	case kindFollowReply:
 		return fixed + MaxOthers*contact
 	case kindShard, kindBlob:

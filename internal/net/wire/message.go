@@ -106,7 +106,21 @@ type (
 
 	// Blob is a whole blob.
 	Blob struct{ Blob chain.Blob }
+
+	// Poll asks every validator to say when it has some blobs. It adds to the
+	// earlier polls of the same round, whose proposer the sender is.
+	Poll BlobList
+
+	// Have answers a Poll. The sender keeps these blobs until that round is over.
+	Have BlobList
 )
+
+// BlobList is some blobs that the proposer of a round might name.
+type BlobList struct {
+	Height      uint64
+	Round       int
+	Commitments []chain.Hash
+}
 
 // Manifest is a validator's signed word on how it coded a blob.
 type Manifest struct {
@@ -235,6 +249,8 @@ func (*QueueReply) isMessage()   {}
 func (*Shard) isMessage()        {}
 func (*Want) isMessage()         {}
 func (*Blob) isMessage()         {}
+func (*Poll) isMessage()         {}
+func (*Have) isMessage()         {}
 func (*Heartbeat) isMessage()    {}
 func (*Follow) isMessage()       {}
 func (*FollowReply) isMessage()  {}

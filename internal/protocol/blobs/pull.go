@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,14 +13,36 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-const (
-	// PullWindow is how many blobs are pulled at a time while blobs keep arriving. If many
-	// are late then, they are in a queue on the way, which copies would only make longer.
-	PullWindow = 6
-	// wholeCopies is how many askers a proposer sends a whole blob, before it
-	// takes it that nobody has the blob and spreads it to all.
-	wholeCopies = 3
+// pullWindow is how many blobs are pulled at a time while blobs keep arriving. If many
+// are late then, they are in a queue on the way, which copies would only make longer.
+const pullWindow = 6
+
+// pace is how a blob is asked for among the near or among the far validators.
+type pace struct {
+	pause  time.Duration // between tries
+	growth int           // each try asks so many times as many as the last,
+	widest int           // up to this many
+}
+
+// An urgent search goes through 23 neighbours in seven tries, and through 43 far holders in three. So it finds
+// one honest holder among 39 that never answer. Any other search asks one at a time, and seldom gets a blob twice.
+var (
+	urgentPaces  = [2]pace{near: {timing.NearRetry, 2, 4}, far: {timing.FarRetry, 6, chain.MaxValidators}}
+	patientPaces = [2]pace{near: {2 * timing.NearRetry, 1, 1}, far: {2 * timing.FarRetry, 1, 1}}
 )
+
+const near, far = 0, 1
+
+// Search is some blobs to pull.
+type Search struct {
+	Refs []chain.BlobRef
+	// Holders should have them, but may lie.
+	Holders chain.Set
+	// Grace is how long each may take to come by itself.
+	Grace time.Duration
+	// Urgent means that a round may fail for want of them, which is worse than getting some twice.
+	Urgent bool
+}
 
 // Puller asks other validators for the blobs that did not come by themselves, and answers such requests.
 type Puller struct {
@@ -27,107 +50,122 @@ type Puller struct {
 	heights    *pending.Heights
 	validators *peers.Validators
 	inventory  *Inventory
-	spreader   *Spreader
+	pulls      map[pullKey]*pull
+}
 
-	pulls  map[chain.Hash]*pull
-	askers map[chain.Hash]chain.Set // who has asked us for a blob of our own stream
+// pullKey lets a search start afresh when its blob becomes urgent.
+type pullKey struct {
+	commitment chain.Hash
+	urgent     bool
 }
 
 // pull is the search for one missing blob.
 type pull struct {
-	next  time.Time
-	tries int
-	last  *peers.Peer // who was asked last, and has not answered
+	start  time.Time
+	sweeps [2]sweep // near and far
+	wanted bool     // in this round
 }
 
-// NewPuller returns a Puller for the validator that has a Spreader.
-func NewPuller(sp *Spreader) *Puller {
-	return &Puller{
-		env: sp.env, heights: sp.heights, validators: sp.validators, inventory: sp.inventory, spreader: sp,
-		pulls: map[chain.Hash]*pull{}, askers: map[chain.Hash]chain.Set{},
+// sweep goes through some validators again and again, and asks none twice until it has asked all.
+type sweep struct {
+	next   time.Time
+	asked  chain.Set
+	width  int // of the last try
+	passes int
+}
+
+// NewPuller returns a Puller that seeks nothing.
+func NewPuller(inventory *Inventory, validators *peers.Validators) *Puller {
+	return &Puller{env: inventory.env, heights: inventory.heights, validators: validators, inventory: inventory, pulls: map[pullKey]*pull{}}
+}
+
+// BeginRound ends the urgent searches, and those that nobody has wanted for a whole round.
+func (pl *Puller) BeginRound() {
+	maps.DeleteFunc(pl.pulls, func(k pullKey, p *pull) bool { return k.urgent || !p.wanted })
+	for _, p := range pl.pulls {
+		p.wanted = false
 	}
 }
 
-// BeginRound forgets the requests of the last round.
-func (pl *Puller) BeginRound() {
-	clear(pl.pulls)
-	clear(pl.askers)
-}
-
-// Pull asks for each blob that has been missing for longer than grace, of one
-// validator at a time. holders should have them. It returns what is left of the window.
-func (pl *Puller) Pull(holders chain.Set, refs []chain.BlobRef, grace time.Duration, window int) int {
-	for _, ref := range refs {
-		if _, ok := pl.inventory.Get(ref.Commitment); ok {
-			continue
-		}
-		p := pl.pulls[ref.Commitment]
-		if p == nil {
-			p = &pull{next: pl.env.Now().Add(grace)}
-			pl.pulls[ref.Commitment] = p
-			// Bytes that are posted again, in another namespace, may be on our own disk.
-			if blob, ok := pl.inventory.findAnywhere(ref.Commitment); ok {
-				pl.inventory.Receive(blob)
-				pl.inventory.Trim()
-				pl.env.WakeAt(pl.env.Now())
+// Pull takes some searches, which share a window, as far as they can go.
+func (pl *Puller) Pull(searches ...Search) {
+	window := pullWindow
+	for _, s := range searches {
+		for _, ref := range s.Refs {
+			p := pl.find(ref.Commitment, s)
+			if p == nil || !pl.env.DueOrWake(p.start) {
 				continue
 			}
-		}
-		due := pl.env.DueOrWake(p.next)
-		if due || p.tries > 0 {
-			window--
-		}
-		if !due || window < 0 && !pl.env.DueOrWake(pl.inventory.receivedAt.Add(timing.PartGrace)) {
-			continue
-		}
-		source := pl.pickSource(p, holders)
-		p.tries, p.last = p.tries+1, source
-		p.next = pl.env.Now().Add(timing.Retry(p.tries))
-		pl.env.WakeAt(p.next)
-		if source != nil {
-			pl.env.Send(&wire.Want{Commitment: ref.Commitment}, source.Key)
-			pl.heights.Notify(host.Pulled, ref.Commitment)
+			if window--; window >= 0 || pl.env.DueOrWake(pl.inventory.receivedAt.Add(timing.PartGrace)) {
+				pl.try(p, ref.Commitment, s)
+			}
 		}
 	}
-	return window
 }
 
-// pickSource returns whom to ask next: first a neighbour, which is quick if it has
-// the blob; then the proposer, which has it unless it lies; then twice
-// another that should; and so on.
-func (pl *Puller) pickSource(p *pull, holders chain.Set) *peers.Peer {
-	shouldHave := func(peer *peers.Peer) bool { return holders.Has(peer.Index()) && peer != p.last }
-	if proposer := pl.validators.Get(pl.heights.Current().Proposer()); p.tries%4 == 1 && proposer != nil && shouldHave(proposer) {
-		return proposer
+// find returns the pull for a blob, which it starts if need be, or nil if the blob is here.
+func (pl *Puller) find(commitment chain.Hash, s Search) *pull {
+	if _, ok := pl.inventory.Get(commitment); ok {
+		return nil
 	}
-	holder, near := pl.validators.Pick(shouldHave), pl.validators.PickNeighbour()
-	if holder == nil || p.tries%4 == 0 && near != p.last {
-		return near
+	key := pullKey{commitment, s.Urgent}
+	if pl.pulls[key] == nil {
+		p := &pull{start: pl.env.Now().Add(s.Grace)}
+		if pl.pulls[key] = p; s.Grace > 0 || !s.Urgent {
+			p.sweeps[far].next = p.start.Add(timing.FirstRetry) // As a rule a neighbour has it.
+		}
+		// Bytes that are posted again, in another namespace, may be on our own disk.
+		if blob, ok := pl.inventory.findAnywhere(commitment); ok {
+			pl.inventory.Receive(blob)
+			pl.inventory.Trim()
+			pl.env.WakeAt(pl.env.Now())
+			return nil
+		}
 	}
-	return holder
+	pl.pulls[key].wanted = true
+	return pl.pulls[key]
+}
+
+// try asks whom it is time to ask. Among far validators it asks only holders.
+// Among near ones it goes on to the others, which may have just pulled the blob themselves.
+func (pl *Puller) try(p *pull, commitment chain.Hash, s Search) {
+	paces := patientPaces
+	if s.Urgent {
+		paces = urgentPaces
+	}
+	for side, pace := range paces {
+		w := &p.sweeps[side]
+		if !pl.env.DueOrWake(w.next) {
+			continue
+		}
+		left := slices.DeleteFunc(slices.Clone(pl.validators.All()), func(peer *peers.Peer) bool {
+			return peer.Near() != (side == near) || w.asked.Has(peer.Index()) || side == far && !s.Holders.Has(peer.Index())
+		})
+		if len(left) == 0 && w.asked == nil {
+			continue
+		}
+		w.width = min(max(1, w.width*pace.growth), pace.widest)
+		for _, source := range pl.validators.Draw(left, w.width, s.Holders) {
+			w.asked.Add(source.Index())
+			pl.env.Send(&wire.Want{Commitment: commitment}, source.Key)
+			pl.heights.Notify(host.Pulled, commitment)
+		}
+		w.next = pl.env.Now().Add(pace.pause)
+		if len(left) <= w.width {
+			w.passes++
+			w.next, w.asked = pl.env.Now().Add(max(pace.pause, timing.Retry(w.passes))), nil
+		}
+		pl.env.WakeAt(w.next)
+	}
 }
 
 // OnWant answers a request for a blob, also from disk, since the asker may be a height behind us.
 func (pl *Puller) OnWant(p *peers.Peer, m *wire.Want) {
-	if !p.TakeBlob(pl.env.Now(), pl.env.Genesis) {
-		return
+	blob, ok := pl.inventory.Get(m.Commitment)
+	if !ok && p.TakeLookup(pl.env.Now(), pl.env.Genesis) {
+		blob, ok = pl.inventory.findAnywhere(m.Commitment)
 	}
-	blob, ok := pl.inventory.findAnywhere(m.Commitment)
-	if !ok {
-		return
+	if ok && p.TakeBlob(pl.env.Now(), pl.env.Genesis) {
+		pl.env.Send(&wire.Blob{Blob: blob}, p.Key)
 	}
-	named := func(ref chain.BlobRef) bool { return ref.Commitment == m.Commitment }
-	if pl.heights.IsProposer() && slices.ContainsFunc(pl.heights.Current().Stream().Refs(), named) {
-		askers := pl.askers[m.Commitment]
-		again := askers.Has(p.Index())
-		askers.Add(p.Index())
-		pl.askers[m.Commitment] = askers
-		if !again && askers.Len() == wholeCopies+1 {
-			pl.spreader.Spread(blob)
-		}
-		if !again && askers.Len() > wholeCopies {
-			return
-		}
-	}
-	pl.env.Send(&wire.Blob{Blob: blob}, p.Key)
 }

@@ -116,13 +116,9 @@ func (sp *Spreader) relay(s *wire.Shard, from *peers.Peer) {
 			}
 		}
 	}
-	// The proposers go first: the sooner one has the blob, the sooner it is in a block.
-	first, second := sp.heights.Current().Proposer(), sp.heights.Next().Proposer()
-	for _, proposes := range []bool{true, false} {
-		for _, p := range sp.validators.All() {
-			if p.Near() && p.Index() != s.Manifest.Origin && proposes == (p.Index() == first || p.Index() == second) {
-				to = append(to, p.Key)
-			}
+	for _, p := range sp.validators.All() {
+		if p.Near() && p.Index() != s.Manifest.Origin {
+			to = append(to, p.Key)
 		}
 	}
 	// We relay at most eight times the chain's bytes. Honest origins together

@@ -38,8 +38,13 @@ func (p *Peer) TakeDocument(now time.Time) bool {
 }
 
 // TakeBlob charges it for a whole blob. It may pull twice as many as the chain commits.
-func (p *Peer) TakeBlob(now time.Time, g *chain.Genesis) bool {
-	return p.blobs.Take(now, g.BlockInterval.Duration/time.Duration(2*g.MaxBlobs), 4*g.MaxBlobs)
+func (p *Peer) TakeBlob(now time.Time, g *chain.Genesis) bool { return p.blobs.takeBlob(now, g) }
+
+// TakeLookup charges it for a blob that we look for on disk, at the same rate.
+func (p *Peer) TakeLookup(now time.Time, g *chain.Genesis) bool { return p.lookups.takeBlob(now, g) }
+
+func (b *Budget) takeBlob(now time.Time, g *chain.Genesis) bool {
+	return b.Take(now, g.BlockInterval.Duration/time.Duration(2*g.MaxBlobs), 4*g.MaxBlobs)
 }
 
 // TakeRelay charges it for a shard that we pass on. It may send twice the perBlock that full blocks need.

@@ -20,7 +20,7 @@ type Peer struct {
 	postponed []postponed
 
 	// Requests that cost us more than they cost the peer have a budget.
-	answers, blobs, relays, follows, documents Budget
+	answers, blobs, lookups, relays, follows, documents Budget
 }
 
 // Index returns the peer's place among the validators, or -1.

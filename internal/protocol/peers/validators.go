@@ -85,6 +85,25 @@ func (v *Validators) Pick(ok func(*Peer) bool) *Peer {
 	return fit[v.env.Rand.IntN(len(fit))]
 }
 
+// Draw returns up to count of some validators, at random. It takes first those that keep up, and among equals the favoured.
+func (v *Validators) Draw(some []*Peer, count int, favoured chain.Set) []*Peer {
+	var classes [4][]*Peer
+	for _, p := range some {
+		class := 0
+		if !v.keepsUp(p) {
+			class = 2
+		}
+		if !favoured.Has(p.index) {
+			class++
+		}
+		classes[class] = append(classes[class], p)
+	}
+	for _, c := range classes {
+		v.env.Rand.Shuffle(len(c), func(i, j int) { c[i], c[j] = c[j], c[i] })
+	}
+	return slices.Concat(classes[:]...)[:min(count, len(some))]
+}
+
 // PickNeighbour draws a near validator that keeps up, and failing that any.
 func (v *Validators) PickNeighbour() *Peer {
 	if near := v.Pick(func(p *Peer) bool { return p.near && v.keepsUp(p) }); near != nil {

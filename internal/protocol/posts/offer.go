@@ -103,6 +103,7 @@ func (o *Offerer) Disconnected(p *peers.Peer) { o.queue.Forget(p.Index()) }
 
 // Offer announces the posts that are due. A validator is its own only standby, and its queue confirms a post.
 func (o *Offerer) Offer() {
+	o.queue.ExpireOffers(o.env.Now())
 	if len(o.pool.Posts()) == 0 || o.heights.Behind() {
 		return
 	}
@@ -192,8 +193,8 @@ func (o *Offerer) Signatures(named []chain.BlobRef, elapsed time.Duration) (refs
 	return refs, posts
 }
 
-// Spread sends the bytes of our posts that have neared the front of the queue, or that we have
-// proposed. A proposer can name a post of its own from further back, when those ahead lack their bytes.
+// Spread sends the bytes of our posts that have neared the front of the queue, or that we have proposed
+// or polled about. A proposer can take a post of its own from further back, when those ahead lack their bytes.
 func (o *Offerer) Spread(proposed func() []chain.BlobRef) {
 	if len(o.pool.Posts()) == 0 || len(o.validators.All()) == 0 {
 		return

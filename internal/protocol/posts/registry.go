@@ -45,10 +45,10 @@ func (o *Offerer) isVoidChange(e *queue.Entry) bool {
 }
 
 // Pick returns the blobs to add to a stream that already names some. With them it has at most one change, and a valid one.
-func (o *Offerer) Pick(taken []chain.BlobRef) (picked []chain.BlobRef) {
+func (o *Offerer) Pick(taken []chain.BlobRef, usable func(*queue.Entry) bool) (picked []chain.BlobRef) {
 	o.queue.Drop(o.isVoidChange)
 	changes := slices.ContainsFunc(taken, chain.BlobRef.IsRegistry)
-	for _, ref := range o.queue.Pick(taken, o.lastsUntilSeal) {
+	for _, ref := range o.queue.Pick(taken, func(e *queue.Entry) bool { return usable(e) && o.lastsUntilSeal(e) }) {
 		if !changes || !ref.IsRegistry() {
 			picked, changes = append(picked, ref), changes || ref.IsRegistry()
 		}

@@ -11,6 +11,10 @@ import "time"
 // them up before a client could retry. A node that is further back needs its link for sync.
 const MaxLag = 8
 
+// CautiousHeights is for how many heights after a slow or failed round with blobs a validator names only
+// blobs that a quorum says it has. Liars can so spoil one honest round in that many heights.
+const CautiousHeights = 300
+
 // The replica's loop.
 const (
 	// IdleTick is the longest sleep. Whatever is not urgent relies on it instead of a timer.
@@ -89,8 +93,17 @@ const (
 const (
 	// PartGrace is how long a blob that a stream names may take to arrive before it is pulled.
 	PartGrace = 150 * time.Millisecond
-	// OfferGrace is how long a proposer waits for an offered blob before it pulls it.
+	// OfferGrace is how long a blob at the front of the queue may take to arrive before it is pulled.
 	OfferGrace = 500 * time.Millisecond
+	// NearRetry and FarRetry are how long a near and a far validator may take to send a blob that a round needs.
+	NearRetry, FarRetry = 50 * time.Millisecond, 250 * time.Millisecond
+	// SpreadWait is how long after a poll a blob that hardly anybody else has stays in the proposer's queue.
+	SpreadWait = time.Second
+	// PollEvery is the least time between a validator's polls, and between its answers to them.
+	// What comes up meanwhile shares one message.
+	PollEvery = 20 * time.Millisecond
+	// SlowRound is how long after its seal a round with blobs may end without making validators cautious.
+	SlowRound = 750 * time.Millisecond
 	// UnnamedGrace is how long bytes are kept while no offer names them, since relayed
 	// shards can overtake their offer. It cannot be counted in heights, which may arrive in a bunch.
 	UnnamedGrace = 500 * time.Millisecond

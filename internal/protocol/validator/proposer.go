@@ -30,12 +30,14 @@ type proposer struct {
 	voter      *voter.Voter
 	world      world
 	offerer    *posts.Offerer
+	supply     *supply
 
+	began          time.Time          // this round
 	lingeringSince time.Time          // in this round
 	liveCommits    [maxLead]time.Time // when the last heights were committed without sync, by height modulo maxLead
 }
 
-func (p *proposer) beginRound() { p.lingeringSince = time.Time{} }
+func (p *proposer) beginRound() { p.began, p.lingeringSince = p.env.Now(), time.Time{} }
 
 func (p *proposer) noteLiveCommit() {
 	p.liveCommits[p.heights.Tip().Height%maxLead] = p.heights.CommittedAt()
@@ -54,9 +56,19 @@ func (p *proposer) build() {
 		return
 	}
 	p.addParts()
-	if refs := p.voter.Parts(); p.env.Err() == nil && p.sealDueOrWake(len(refs)) && p.leadAllowsOrWake() {
+	if refs := p.voter.Parts(); p.env.Err() == nil && !p.awaitsPoll(len(refs)) && p.sealDueOrWake(len(refs)) && p.leadAllowsOrWake() {
 		p.env.Check(p.voter.Seal(p.world, p.draft(refs), p.lateCommit()))
 	}
+}
+
+// awaitsPoll reports whether to keep a block open for the answers to our poll. The proposer of a
+// later round could not ask ahead of its turn, and its block is as a rule overdue from the start.
+func (p *proposer) awaitsPoll(count int) bool {
+	round, q := p.voter.Current().Round(), p.offerer.Queue()
+	unanswered := func(e *queue.Entry) bool {
+		return count+len(e.Refs) <= p.env.Genesis.MaxBlobs && q.Held(e) && !p.supply.mayName(e)
+	}
+	return round > 0 && slices.ContainsFunc(q.Order(), unanswered) && !p.env.DueOrWake(p.began.Add(timing.ReportsTimeout(round)))
 }
 
 // sealDueOrWake reports whether to seal a block of so many blobs. One with room is due
@@ -80,7 +92,9 @@ func (p *proposer) sealDueOrWake(count int) bool {
 // way, and reports whether it still does. Left out, that post would wait for a whole height.
 func (p *proposer) linger(count int) bool {
 	g, q := p.env.Genesis, p.offerer.Queue()
-	comes := func(e *queue.Entry) bool { return count+len(e.Refs) <= g.MaxBlobs && !q.Held(e) }
+	comes := func(e *queue.Entry) bool {
+		return count+len(e.Refs) <= g.MaxBlobs && !(q.Held(e) && p.supply.mayName(e))
+	}
 	if count == 0 || p.env.ClockDueOrWake(g.Due(p.heights.Tip(), 0)) || !slices.ContainsFunc(q.Front(p.env.Now()), comes) {
 		return false
 	}
@@ -98,9 +112,9 @@ func (p *proposer) leadAllowsOrWake() bool {
 	return !far || p.env.DueOrWake(p.liveCommits[p.heights.Current().Number()%maxLead].Add(wait))
 }
 
-// addParts names the foremost posts of the queue whose bytes are here, once those are durable.
+// addParts names the foremost posts of the queue whose bytes are here and may be named, once those are durable.
 func (p *proposer) addParts() {
-	refs := p.offerer.Pick(p.voter.Parts())
+	refs := p.offerer.Pick(p.voter.Parts(), p.supply.mayName)
 	if len(refs) == 0 {
 		return
 	}

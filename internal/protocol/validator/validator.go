@@ -3,12 +3,11 @@
 // What it signs is decided by package voter, which they supply with verdicts and times:
 //
 //	handshake.go  sending the questions that come before signing
+//	supply.go     getting a block's blobs to every validator in time
 //	proposer.go   building a fresh block
 //	judge.go      the verdict on a sealed header
 //	deadline.go   when to give up on a proposer
 //	repair.go     asking for the votes and streams that the network lost
-//
-// It also runs the parts of the packages blobs and posts that only a validator has.
 package validator
 
 import (
@@ -55,9 +54,8 @@ type Validator struct {
 	validators *peers.Validators
 	voter      *voter.Voter
 
-	spreader *blobs.Spreader
-	puller   *blobs.Puller
-	offerer  *posts.Offerer
+	offerer *posts.Offerer
+	supply  *supply
 
 	handshake *handshake
 	proposer  *proposer
@@ -81,14 +79,14 @@ func New(c Config) (*Validator, error) {
 	v := &Validator{env: env, guard: c.Guard, heights: heights, inventory: inventory}
 	v.voter = voter.New(env.Genesis, record, heights.Current().Number(), env.Rand.Uint64())
 	v.validators = peers.NewValidators(env, c.Peers, v.votesOnTime)
-	v.spreader = blobs.NewSpreader(inventory, v.validators, c.Key)
-	v.puller = blobs.NewPuller(v.spreader)
-	v.offerer = posts.NewOfferer(c.Intake, v.validators, inventory, v.spreader)
+	v.supply = newSupply(c, v.validators)
+	v.offerer = v.supply.offerer
 	inventory.KeepAlso(v.rank)
 
 	v.handshake = &handshake{env: env, heights: heights, validators: v.validators, signer: record, voter: v.voter}
 	v.proposer = &proposer{
-		env: env, heights: heights, inventory: inventory, validators: v.validators, voter: v.voter, world: v.world(), offerer: v.offerer,
+		env: env, heights: heights, inventory: inventory, validators: v.validators, voter: v.voter, world: v.world(),
+		offerer: v.offerer, supply: v.supply,
 	}
 	v.deadline = &deadline{env: env, heights: heights, validators: v.validators, voter: v.voter}
 	v.judge = &judge{env: env, heights: heights, inventory: inventory, voter: v.voter, deadline: v.deadline}
@@ -116,6 +114,7 @@ func (v *Validator) Connected(p *peers.Peer) {
 		v.env.Send(m, p.Key)
 	}
 	v.offerer.Connected(p)
+	v.supply.poller.Connected(p)
 }
 
 // Disconnected notes the end of a session.
@@ -146,9 +145,13 @@ func (v *Validator) Receive(p *peers.Peer, m wire.Message) error {
 	case *wire.Offer:
 		return v.offerer.OnOffer(p, m)
 	case *wire.Shard:
-		return v.spreader.OnShard(p, m)
+		return v.supply.spreader.OnShard(p, m)
 	case *wire.Want:
-		v.puller.OnWant(p, m)
+		v.supply.puller.OnWant(p, m)
+	case *wire.Poll:
+		v.supply.respondent.OnPoll(p, m)
+	case *wire.Have:
+		v.supply.poller.OnHave(p, m)
 	case *wire.Recall:
 		v.handshake.onRecall(p, m)
 	case *wire.Recollection:
@@ -225,6 +228,9 @@ func (v *Validator) TipMoved(how pending.Arrival) {
 	case pending.ByRebase:
 		v.offerer.ResetQueue() // It may have posts that were committed in the heights that we crossed.
 	}
+	if seen := v.deadline.sealSeen(); how == pending.ByStream && !seen.IsZero() && v.env.Now().Sub(seen) > timing.SlowRound {
+		v.supply.noteTrouble(v.heights.TipProof().Header.Blobs)
+	}
 	v.voter.MoveTo(v.heights.Current().Number())
 	v.beginHeight()
 }
@@ -232,7 +238,7 @@ func (v *Validator) TipMoved(how pending.Arrival) {
 // Tend does what is left once nothing more can be committed.
 func (v *Validator) Tend() {
 	v.offerer.Offer()
-	v.offerer.Spread(v.voter.Parts)
+	v.supply.tend(v.voter.Parts)
 	v.pullMissing()
 	v.repair.askIfOverdue()
 	v.repair.askThoseAhead()
@@ -255,34 +261,24 @@ func (v *Validator) pullMissing() {
 	if v.heights.Behind() {
 		return
 	}
-	h := v.heights.Current()
+	h, puller := v.heights.Current(), v.supply.puller
 	if d := h.Decision(); d != nil {
-		v.puller.Pull(d.Certificate().Signers, d.Header().Blobs, 0, blobs.PullWindow)
+		puller.Pull(blobs.Search{Refs: d.Header().Blobs, Holders: d.Certificate().Signers})
 		return
 	}
-	holders := v.voter.Current().Voters(chain.Prevote)
-	holders.Add(h.Proposer())
-	v.puller.Pull(holders, h.Stream().Refs(), timing.PartGrace, blobs.PullWindow)
+	v.supply.pullStream(v.voter.Current().Voters(chain.Prevote))
 	for _, polka := range v.kept() {
-		v.puller.Pull(polka.Certificate.Signers, polka.Header.Blobs, 0, blobs.PullWindow)
+		puller.Pull(blobs.Search{Refs: polka.Header.Blobs, Holders: polka.Certificate.Signers, Urgent: true})
 	}
 	for _, polka := range v.needs.fetch {
-		v.puller.Pull(v.voter.Current().Reports().Holders(polka), polka.Header().Blobs, 0, blobs.PullWindow)
+		puller.Pull(blobs.Search{Refs: polka.Header().Blobs, Holders: v.voter.Current().Reports().Holders(polka), Urgent: true})
 	}
-	if v.proposer.hasRoom() {
-		window := blobs.PullWindow
-		for _, e := range v.offerer.Queue().Front(v.env.Now()) {
-			var origins chain.Set
-			for _, origin := range e.Origins {
-				origins.Add(origin)
-			}
-			window = v.puller.Pull(origins, e.Refs, timing.OfferGrace, window)
-		}
-	}
+	v.supply.pullQueued(v.proposer.hasRoom())
 }
 
 // rank lists the blobs that a validator needs beyond those of the open heights.
 func (v *Validator) rank(ranks cache.Ranks) {
+	v.supply.respondent.Rank(ranks)
 	for _, polka := range v.needs.fetch {
 		ranks.Append(polka.Header().Blobs)
 	}

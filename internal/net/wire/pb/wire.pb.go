@@ -54,6 +54,8 @@ type Frame struct {
 	//	*Frame_SyncReply
 	//	*Frame_QueueQuery
 	//	*Frame_QueueReply
+	//	*Frame_Poll
+	//	*Frame_Have
 	Message       isFrame_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -285,6 +287,24 @@ func (x *Frame) GetQueueReply() *QueueReply {
 	return nil
 }
 
+func (x *Frame) GetPoll() *BlobList {
+	if x != nil {
+		if x, ok := x.Message.(*Frame_Poll); ok {
+			return x.Poll
+		}
+	}
+	return nil
+}
+
+func (x *Frame) GetHave() *BlobList {
+	if x != nil {
+		if x, ok := x.Message.(*Frame_Have); ok {
+			return x.Have
+		}
+	}
+	return nil
+}
+
 type isFrame_Message interface {
 	isFrame_Message()
 }
@@ -373,6 +393,14 @@ type Frame_QueueReply struct {
 	QueueReply *QueueReply `protobuf:"bytes,21,opt,name=queue_reply,json=queueReply,proto3,oneof"`
 }
 
+type Frame_Poll struct {
+	Poll *BlobList `protobuf:"bytes,22,opt,name=poll,proto3,oneof"`
+}
+
+type Frame_Have struct {
+	Have *BlobList `protobuf:"bytes,23,opt,name=have,proto3,oneof"`
+}
+
 func (*Frame_Votes) isFrame_Message() {}
 
 func (*Frame_Shard) isFrame_Message() {}
@@ -414,6 +442,10 @@ func (*Frame_SyncReply) isFrame_Message() {}
 func (*Frame_QueueQuery) isFrame_Message() {}
 
 func (*Frame_QueueReply) isFrame_Message() {}
+
+func (*Frame_Poll) isFrame_Message() {}
+
+func (*Frame_Have) isFrame_Message() {}
 
 type Open struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1200,6 +1232,66 @@ func (x *Blob) GetData() []byte {
 	return nil
 }
 
+type BlobList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Commitments   []byte                 `protobuf:"bytes,3,opt,name=commitments,proto3" json:"commitments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlobList) Reset() {
+	*x = BlobList{}
+	mi := &file_wire_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlobList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlobList) ProtoMessage() {}
+
+func (x *BlobList) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlobList.ProtoReflect.Descriptor instead.
+func (*BlobList) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BlobList) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *BlobList) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *BlobList) GetCommitments() []byte {
+	if x != nil {
+		return x.Commitments
+	}
+	return nil
+}
+
 type Heartbeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -1211,7 +1303,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1315,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1328,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Heartbeat) GetHeight() uint64 {
@@ -1270,7 +1362,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1374,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1387,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Waiting) GetNamespace() string {
@@ -1323,7 +1415,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1427,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1440,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Follow) GetFeed() bool {
@@ -1382,7 +1474,7 @@ type FollowReply struct {
 
 func (x *FollowReply) Reset() {
 	*x = FollowReply{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1486,7 @@ func (x *FollowReply) String() string {
 func (*FollowReply) ProtoMessage() {}
 
 func (x *FollowReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1499,7 @@ func (x *FollowReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowReply.ProtoReflect.Descriptor instead.
 func (*FollowReply) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FollowReply) GetAccepted() bool {
@@ -1436,7 +1528,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1540,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1553,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Contact) GetKey() []byte {
@@ -1501,7 +1593,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1605,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1618,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recall) GetNonce() uint64 {
@@ -1548,7 +1640,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1652,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1665,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recollection) GetNonce() uint64 {
@@ -1617,7 +1709,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1721,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1734,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SyncRequest) GetId() uint64 {
@@ -1694,7 +1786,7 @@ type SyncReply struct {
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1798,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1811,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SyncReply) GetId() uint64 {
@@ -1774,7 +1866,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1878,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1891,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Block) GetProof() *Proof {
@@ -1831,7 +1923,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1935,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1948,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{25}
+	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Greeting) GetProtocol() string {
@@ -1906,7 +1998,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\bbarge.v1\"\xef\a\n" +
+	"wire.proto\x12\bbarge.v1\"\xc3\b\n" +
 	"\x05Frame\x12'\n" +
 	"\x05votes\x18\x01 \x01(\v2\x0f.barge.v1.VotesH\x00R\x05votes\x12'\n" +
 	"\x05shard\x18\x02 \x01(\v2\x0f.barge.v1.ShardH\x00R\x05shard\x12$\n" +
@@ -1933,7 +2025,9 @@ const file_wire_proto_rawDesc = "" +
 	"\vqueue_query\x18\x14 \x01(\v2\x14.barge.v1.QueueQueryH\x00R\n" +
 	"queueQuery\x127\n" +
 	"\vqueue_reply\x18\x15 \x01(\v2\x14.barge.v1.QueueReplyH\x00R\n" +
-	"queueReplyB\t\n" +
+	"queueReply\x12(\n" +
+	"\x04poll\x18\x16 \x01(\v2\x12.barge.v1.BlobListH\x00R\x04poll\x12(\n" +
+	"\x04have\x18\x17 \x01(\v2\x12.barge.v1.BlobListH\x00R\x04haveB\t\n" +
 	"\amessage\"$\n" +
 	"\x04Open\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\"6\n" +
@@ -1992,7 +2086,11 @@ const file_wire_proto_rawDesc = "" +
 	"commitment\x18\x01 \x01(\fR\n" +
 	"commitment\"\x1a\n" +
 	"\x04Blob\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"j\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"Z\n" +
+	"\bBlobList\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12 \n" +
+	"\vcommitments\x18\x03 \x01(\fR\vcommitments\"j\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\fR\alineage\x12+\n" +
@@ -2055,7 +2153,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_wire_proto_goTypes = []any{
 	(*Frame)(nil),        // 0: barge.v1.Frame
 	(*Open)(nil),         // 1: barge.v1.Open
@@ -2072,17 +2170,18 @@ var file_wire_proto_goTypes = []any{
 	(*Shard)(nil),        // 12: barge.v1.Shard
 	(*Want)(nil),         // 13: barge.v1.Want
 	(*Blob)(nil),         // 14: barge.v1.Blob
-	(*Heartbeat)(nil),    // 15: barge.v1.Heartbeat
-	(*Waiting)(nil),      // 16: barge.v1.Waiting
-	(*Follow)(nil),       // 17: barge.v1.Follow
-	(*FollowReply)(nil),  // 18: barge.v1.FollowReply
-	(*Contact)(nil),      // 19: barge.v1.Contact
-	(*Recall)(nil),       // 20: barge.v1.Recall
-	(*Recollection)(nil), // 21: barge.v1.Recollection
-	(*SyncRequest)(nil),  // 22: barge.v1.SyncRequest
-	(*SyncReply)(nil),    // 23: barge.v1.SyncReply
-	(*Block)(nil),        // 24: barge.v1.Block
-	(*Greeting)(nil),     // 25: barge.v1.Greeting
+	(*BlobList)(nil),     // 15: barge.v1.BlobList
+	(*Heartbeat)(nil),    // 16: barge.v1.Heartbeat
+	(*Waiting)(nil),      // 17: barge.v1.Waiting
+	(*Follow)(nil),       // 18: barge.v1.Follow
+	(*FollowReply)(nil),  // 19: barge.v1.FollowReply
+	(*Contact)(nil),      // 20: barge.v1.Contact
+	(*Recall)(nil),       // 21: barge.v1.Recall
+	(*Recollection)(nil), // 22: barge.v1.Recollection
+	(*SyncRequest)(nil),  // 23: barge.v1.SyncRequest
+	(*SyncReply)(nil),    // 24: barge.v1.SyncReply
+	(*Block)(nil),        // 25: barge.v1.Block
+	(*Greeting)(nil),     // 26: barge.v1.Greeting
 }
 var file_wire_proto_depIdxs = []int32{
 	4,  // 0: barge.v1.Frame.votes:type_name -> barge.v1.Votes
@@ -2097,28 +2196,30 @@ var file_wire_proto_depIdxs = []int32{
 	9,  // 9: barge.v1.Frame.offer:type_name -> barge.v1.Offer
 	13, // 10: barge.v1.Frame.want:type_name -> barge.v1.Want
 	14, // 11: barge.v1.Frame.blob:type_name -> barge.v1.Blob
-	15, // 12: barge.v1.Frame.heartbeat:type_name -> barge.v1.Heartbeat
-	17, // 13: barge.v1.Frame.follow:type_name -> barge.v1.Follow
-	18, // 14: barge.v1.Frame.follow_reply:type_name -> barge.v1.FollowReply
-	20, // 15: barge.v1.Frame.recall:type_name -> barge.v1.Recall
-	21, // 16: barge.v1.Frame.recollection:type_name -> barge.v1.Recollection
-	22, // 17: barge.v1.Frame.sync_request:type_name -> barge.v1.SyncRequest
-	23, // 18: barge.v1.Frame.sync_reply:type_name -> barge.v1.SyncReply
+	16, // 12: barge.v1.Frame.heartbeat:type_name -> barge.v1.Heartbeat
+	18, // 13: barge.v1.Frame.follow:type_name -> barge.v1.Follow
+	19, // 14: barge.v1.Frame.follow_reply:type_name -> barge.v1.FollowReply
+	21, // 15: barge.v1.Frame.recall:type_name -> barge.v1.Recall
+	22, // 16: barge.v1.Frame.recollection:type_name -> barge.v1.Recollection
+	23, // 17: barge.v1.Frame.sync_request:type_name -> barge.v1.SyncRequest
+	24, // 18: barge.v1.Frame.sync_reply:type_name -> barge.v1.SyncReply
 	10, // 19: barge.v1.Frame.queue_query:type_name -> barge.v1.QueueQuery
 	11, // 20: barge.v1.Frame.queue_reply:type_name -> barge.v1.QueueReply
-	16, // 21: barge.v1.Heartbeat.waiting:type_name -> barge.v1.Waiting
-	19, // 22: barge.v1.FollowReply.others:type_name -> barge.v1.Contact
-	5,  // 23: barge.v1.Recollection.tip:type_name -> barge.v1.Proof
-	5,  // 24: barge.v1.Recollection.polka:type_name -> barge.v1.Proof
-	5,  // 25: barge.v1.SyncReply.tip:type_name -> barge.v1.Proof
-	24, // 26: barge.v1.SyncReply.blocks:type_name -> barge.v1.Block
-	5,  // 27: barge.v1.Block.proof:type_name -> barge.v1.Proof
-	19, // 28: barge.v1.Greeting.contact:type_name -> barge.v1.Contact
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 21: barge.v1.Frame.poll:type_name -> barge.v1.BlobList
+	15, // 22: barge.v1.Frame.have:type_name -> barge.v1.BlobList
+	17, // 23: barge.v1.Heartbeat.waiting:type_name -> barge.v1.Waiting
+	20, // 24: barge.v1.FollowReply.others:type_name -> barge.v1.Contact
+	5,  // 25: barge.v1.Recollection.tip:type_name -> barge.v1.Proof
+	5,  // 26: barge.v1.Recollection.polka:type_name -> barge.v1.Proof
+	5,  // 27: barge.v1.SyncReply.tip:type_name -> barge.v1.Proof
+	25, // 28: barge.v1.SyncReply.blocks:type_name -> barge.v1.Block
+	5,  // 29: barge.v1.Block.proof:type_name -> barge.v1.Proof
+	20, // 30: barge.v1.Greeting.contact:type_name -> barge.v1.Contact
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2148,6 +2249,8 @@ func file_wire_proto_init() {
 		(*Frame_SyncReply)(nil),
 		(*Frame_QueueQuery)(nil),
 		(*Frame_QueueReply)(nil),
+		(*Frame_Poll)(nil),
+		(*Frame_Have)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2155,7 +2258,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

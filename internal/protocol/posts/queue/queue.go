@@ -95,7 +95,6 @@ func (q *Queue) Waiting(now time.Time) (waiting []wire.Waiting) {
 // credible returns the load without the offers whose bytes are not expected.
 // If those counted, one liar could fill the queue for good.
 func (q *Queue) credible(now time.Time) *Load {
-	q.Front(now) // It finds out whom to distrust.
 	credible := NewLoad(q.genesis)
 	for _, e := range q.entries {
 		if q.trusts(e, now) || q.Held(e) {
@@ -135,7 +134,6 @@ func (q *Queue) Commit(committed []chain.BlobRef, now time.Time) {
 		q.drop(e, func(ref chain.BlobRef) bool { return slices.ContainsFunc(committed, ref.Repeats) })
 	}
 	q.compact()
-	q.Front(now) // Also a validator with no post of its own must find out whom to distrust.
 }
 
 // Forget withdraws the offers of an origin that is gone, except those whose
@@ -151,7 +149,7 @@ func (q *Queue) Forget(origin int) {
 	q.compact()
 }
 
-// Drop removes the entries that no block can carry any more.
+// Drop removes the entries that no block can carry as things are. An origin that still wants one committed offers it again.
 func (q *Queue) Drop(void func(*Entry) bool) {
 	if !slices.ContainsFunc(q.entries, void) {
 		return
@@ -221,18 +219,32 @@ func (q *Queue) turn(e *Entry) time.Time {
 func (q *Queue) memory() time.Duration { return sharedBlocks * q.genesis.BlockInterval.Duration }
 
 // Front returns the entries whose bytes should be at every validator by now.
-// Offers that bring no bytes cannot block it for long.
+// One that lacks its bytes has a place there only while an origin of it is trusted.
 func (q *Queue) Front(now time.Time) (front []*Entry) {
 	room := frontBlocks * q.genesis.MaxBlobs
 	for _, e := range q.Order() {
 		if room <= 0 {
-			e.frontFrom = time.Time{}
-		} else if q.Held(e) || q.awaits(e, now) {
+			break
+		}
+		if q.trusts(e, now) || q.Held(e) {
 			front = append(front, e)
 			room -= len(e.Refs)
 		}
 	}
 	return front
+}
+
+// ExpireOffers distrusts the origins of the entries that have stood at the front
+// for too long without their bytes, so that such offers cannot block it. It must be called regularly.
+func (q *Queue) ExpireOffers(now time.Time) {
+	room := frontBlocks * q.genesis.MaxBlobs
+	for _, e := range q.Order() {
+		if room <= 0 {
+			e.frontFrom = time.Time{}
+		} else if q.Held(e) || q.awaits(e, now) {
+			room -= len(e.Refs)
+		}
+	}
 }
 
 // awaits reports whether an entry that lacks bytes may keep a place at the front.

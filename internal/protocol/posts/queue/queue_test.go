@@ -100,6 +100,7 @@ func TestOffersWithoutBytesLoseTheFront(t *testing.T) {
 	honest := f.offer(1, "a", 1)
 	f.missing[honest[0]] = true
 	atFront := func() bool {
+		f.ExpireOffers(f.now)
 		return slices.ContainsFunc(f.Front(f.now), func(e *queue.Entry) bool { return e.Refs[0] == honest[0] })
 	}
 	if atFront() {
