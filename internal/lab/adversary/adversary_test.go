@@ -96,6 +96,9 @@ func TestEveryMoveIsMadeAndNoneGetsALiarBanned(t *testing.T) {
 				{Rounds: "0", On: entered, Do: sendOpen},
 				{Rounds: "0", On: due, Do: sendSeal, Block: blockA, Else: fullBlock, To: Audience{Count: enough}},
 			}}
+			if move == sendHave {
+				genome.Rules[1].To.Order = latestTurn // The next proposer sees blobs fail a round, and so polls.
+			}
 			for range maxRules - 2 {
 				rule := b.plainRule()
 				rule.Do = move

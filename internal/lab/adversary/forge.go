@@ -29,12 +29,13 @@ type forge struct {
 	signed map[chain.Statement]chain.Statement
 	coder  *shard.Coder
 	shards map[chain.Hash][]wire.Message
+	haves  map[int]*wire.Have // by validator, the fullest answer to its latest poll
 }
 
 func newForge(c *cast, arena *sim.Arena, deaf bool) *forge {
 	return &forge{
 		cast: c, arena: arena, deaf: deaf, blobs: map[chain.Hash]chain.Blob{},
-		signed: map[chain.Statement]chain.Statement{}, shards: map[chain.Hash][]wire.Message{},
+		signed: map[chain.Statement]chain.Statement{}, shards: map[chain.Hash][]wire.Message{}, haves: map[int]*wire.Have{},
 	}
 }
 
@@ -290,6 +291,21 @@ func (f *forge) cargo(move Move, block Block, r *round) (messages []wire.Message
 		}
 	}
 	return messages
+}
+
+// notePoll prepares the false answer to an honest validator's poll, and reports whether it asks anything new.
+func (f *forge) notePoll(from int, m *wire.Poll) (isNew bool) {
+	have := wire.Have{Height: m.Height, Round: m.Round}
+	if last := f.haves[from]; last != nil && last.Height == m.Height && last.Round == m.Round {
+		have.Commitments = slices.Clone(last.Commitments)
+	}
+	for _, commitment := range m.Commitments {
+		if !slices.Contains(have.Commitments, commitment) {
+			have.Commitments, isNew = append(have.Commitments, commitment), true
+		}
+	}
+	f.haves[from] = &have
+	return isNew
 }
 
 // split returns just enough shards to rebuild a blob, with the first liar as their origin.

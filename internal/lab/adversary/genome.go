@@ -109,6 +109,7 @@ const (
 	precommitted Trigger = "precommitted"
 	gotCommits   Trigger = "got precommits"
 	wanted       Trigger = "sent want"
+	polled       Trigger = "sent poll"
 	asked        Trigger = "sent progress"
 
 	byFirst, byEnough, byLast, byProposer Subject = "first", "enough", "last", "proposer"
@@ -128,6 +129,7 @@ const (
 	sendPost      Move = "post"   // an offer with its blobs
 	sendAnswer    Move = "answer" // the blob that the recipient wanted last
 	sendWant      Move = "want"
+	sendHave      Move = "have" // each liar claims every blob that the recipient has polled about
 	hangUp        Move = "hang up"
 	// The rest delay honest messages, until the network is timely at the latest.
 	delayStream     Move = "delay stream"
@@ -164,12 +166,12 @@ const (
 var (
 	allRounds   = []Rounds{"", "", "", "0", "0", "1", "1", "2", "3", "1+", "2+"}
 	allTurns    = []Turn{"", "", "", liarsTurn, honestTurn, beforeLiar, beforeHonest}
-	allTriggers = []Trigger{entered, entered, tick, due, sawSeal, prevoted, gotPrevotes, precommitted, gotCommits, wanted, asked}
+	allTriggers = []Trigger{entered, entered, tick, due, sawSeal, prevoted, gotPrevotes, precommitted, gotCommits, wanted, polled, asked}
 	allSubjects = []Subject{"", "", "", byFirst, byEnough, byLast, byProposer}
 	allWaits    = []Wait{"", "", "", "", "", voteWait, voteWait, openWait, sealWait, twoSealWaits}
 	allMoves    = []Move{
 		sendOpen, sendParts, sendSeal, sendSeal, sendSeal, sendPrevote, sendPrevote, sendPrevote, sendPrecommit, sendPrecommit,
-		sendPolka, sendPolka, sendCommit, sendOffer, sendBlobs, sendShards, sendPost, sendAnswer, sendWant, hangUp,
+		sendPolka, sendPolka, sendCommit, sendOffer, sendBlobs, sendShards, sendPost, sendAnswer, sendWant, sendHave, hangUp,
 		delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn,
 	}
 	allBlocks  = []Block{"", blockA, blockB, oneBlob, fullBlock, leading, newestPolka, olderPolka, oldestPolka, nilBlock, junkBlock}

@@ -50,7 +50,7 @@ func (r Rule) tidy() Rule {
 	switch r.Do {
 	case delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn:
 		r.Block, r.Else, r.Shift, r.From = "", "", "", ""
-	case hangUp:
+	case hangUp, sendHave:
 		r.Block, r.Else, r.Shift = "", "", ""
 	case sendOpen, sendCommit, sendAnswer:
 		r.Block, r.Else, r.Lasts = "", "", 0

@@ -125,8 +125,19 @@ func (g *game) act(index int, r *round, recipient int) {
 			for _, liar := range g.forge.senders(rule.From, r) {
 				g.arena.Cut(liar, to, lasts)
 			}
+		case sendHave:
+			if have := g.forge.haves[to]; have != nil {
+				g.outcome.used[index] = true
+				g.arena.Log("rule %d: %s <- %s", index+1, g.Validators[to].Name, sim.Describe(have))
+				for _, liar := range g.forge.senders(rule.From, r) {
+					g.arena.Transmit(liar, to, have)
+				}
+			}
 		default:
 			from := g.forge.sender(rule, r)
+			if rule.Do == sendPost && rule.From == "" {
+				from = g.liars[to%len(g.liars)] // One liar's link could not carry blobs to many in time.
+			}
 			for _, m := range g.forge.messages(rule, block, r, g.lastWants[to]) {
 				if g.trial.Trace != nil {
 					g.arena.Log("rule %d: %s <- %.90s", index+1, g.Validators[to].Name, sim.Describe(m))

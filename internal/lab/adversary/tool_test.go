@@ -62,7 +62,7 @@ func ruledOut() (moves []Move) {
 		case "delay":
 			moves = append(moves, delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn)
 		case "cargo":
-			moves = append(moves, sendOffer, sendBlobs, sendShards, sendPost, sendAnswer, sendWant)
+			moves = append(moves, sendOffer, sendBlobs, sendShards, sendPost, sendAnswer, sendWant, sendHave)
 		default:
 			moves = append(moves, Move(name))
 		}
