@@ -41,7 +41,7 @@ func newForge(c *cast, arena *sim.Arena, deaf bool) *forge {
 
 // messages returns what a rule sends about a block, which is nothing if it cannot be made.
 func (f *forge) messages(rule *Rule, block Block, r *round, wanted chain.Hash) []wire.Message {
-	if rule.Do == sendPrevote || rule.Do == sendPrecommit {
+	if rule.Do == sendOpens || rule.Do == sendPrevote || rule.Do == sendPrecommit {
 		return f.votes(rule, block, r)
 	}
 	if r = shifted(r, rule.Shift); r == nil {
@@ -52,6 +52,8 @@ func (f *forge) messages(rule *Rule, block Block, r *round, wanted chain.Hash) [
 		if f.lying.Has(r.proposer()) {
 			return []wire.Message{&wire.Open{Statement: f.sign(r.proposer(), r.at(chain.Open), chain.Hash{})}}
 		}
+	case sendProgress:
+		return []wire.Message{&wire.Progress{Height: r.number - 1, LockRound: chain.NoRound}}
 	case sendParts:
 		return f.parts(block, r)
 	case sendSeal:
@@ -102,6 +104,8 @@ func (f *forge) votes(rule *Rule, block Block, r *round) []wire.Message {
 	at, digest := r.at(chain.Prevote), chain.Hash{}
 	if rule.Do == sendPrecommit {
 		at.Step = chain.Precommit
+	} else if rule.Do == sendOpens {
+		at.Step, block = chain.Open, nilBlock
 	}
 	switch rule.Shift {
 	case nextHeight:

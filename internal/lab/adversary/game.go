@@ -180,6 +180,8 @@ func (g *game) Sent(from int, m wire.Message) {
 	for _, vote := range wire.Statements(m) {
 		if vote.Signer == from && vote.Step.IsVote() {
 			g.noteVote(g.roundAt(vote.Height, vote.Round), vote)
+		} else if vote.Signer == from {
+			g.noteArrival(from, vote)
 		}
 	}
 	switch m := m.(type) {
@@ -249,6 +251,8 @@ func (g *game) Arrived(to int, m wire.Message) {
 		for _, vote := range m.Votes {
 			g.noteArrival(to, vote)
 		}
+	case *wire.Open:
+		g.noteArrival(to, m.Statement)
 	case *wire.Seal:
 		if r := g.roundAt(m.Statement.Height, m.Statement.Round); !r.sealShown.Has(to) {
 			r.sealShown.Add(to)
@@ -269,7 +273,13 @@ func (g *game) Arrived(to int, m wire.Message) {
 
 func (g *game) noteArrival(to int, vote chain.Statement) {
 	r := g.roundAt(vote.Height, vote.Round)
-	if r == nil || !vote.Step.IsVote() {
+	if r == nil {
+		return
+	}
+	if present := &r.present[to]; present.add(vote) && present.count == g.quorum {
+		g.happen(gotOpens, r, to)
+	}
+	if !vote.Step.IsVote() {
 		return
 	}
 	b := &r.received[vote.Step-chain.Prevote][to]

@@ -101,8 +101,9 @@ const (
 	beforeLiar, beforeHonest Turn = "before a liar's", "before an honest"
 
 	entered      Trigger = "entered"
-	tick         Trigger = "tick" // a full block is due, and the round has begun
-	due          Trigger = "due"  // any block is
+	tick         Trigger = "tick"      // a full block is due, and the round has begun
+	due          Trigger = "due"       // any block is
+	gotOpens     Trigger = "got opens" // from a quorum, or their later statements
 	sawSeal      Trigger = "saw seal"
 	prevoted     Trigger = "prevoted"
 	gotPrevotes  Trigger = "got prevotes" // from a quorum, for anything
@@ -115,7 +116,10 @@ const (
 	byFirst, byEnough, byLast, byProposer Subject = "first", "enough", "last", "proposer"
 
 	openWait, sealWait, twoSealWaits, voteWait Wait = "open timeout", "seal timeout", "two seal timeouts", "vote timeout"
+	reproposalWait, fetchWait, catchUpWait     Wait = "reproposal timeout", "reports and fetch timeouts", "catch-up timeout"
 
+	sendOpens     Move = "opens"    // those that all validators sign, and not only the proposer
+	sendProgress  Move = "progress" // which says that the sender is a height behind
 	sendOpen      Move = "open"
 	sendParts     Move = "parts"
 	sendSeal      Move = "seal" // in an honest proposer's round, its own seal is passed on
@@ -166,11 +170,11 @@ const (
 var (
 	allRounds   = []Rounds{"", "", "", "0", "0", "1", "1", "2", "3", "1+", "2+"}
 	allTurns    = []Turn{"", "", "", liarsTurn, honestTurn, beforeLiar, beforeHonest}
-	allTriggers = []Trigger{entered, entered, tick, due, sawSeal, prevoted, gotPrevotes, precommitted, gotCommits, wanted, polled, asked}
+	allTriggers = []Trigger{entered, entered, tick, due, gotOpens, sawSeal, prevoted, gotPrevotes, precommitted, gotCommits, wanted, polled, asked}
 	allSubjects = []Subject{"", "", "", byFirst, byEnough, byLast, byProposer}
-	allWaits    = []Wait{"", "", "", "", "", voteWait, voteWait, openWait, sealWait, twoSealWaits}
+	allWaits    = []Wait{"", "", "", "", "", voteWait, voteWait, openWait, sealWait, twoSealWaits, reproposalWait, fetchWait, catchUpWait}
 	allMoves    = []Move{
-		sendOpen, sendParts, sendSeal, sendSeal, sendSeal, sendPrevote, sendPrevote, sendPrevote, sendPrecommit, sendPrecommit,
+		sendOpen, sendOpens, sendOpens, sendProgress, sendParts, sendSeal, sendSeal, sendSeal, sendPrevote, sendPrevote, sendPrevote, sendPrecommit, sendPrecommit,
 		sendPolka, sendPolka, sendCommit, sendOffer, sendBlobs, sendShards, sendPost, sendAnswer, sendWant, sendHave, hangUp,
 		delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn,
 	}

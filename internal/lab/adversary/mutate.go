@@ -52,7 +52,7 @@ func (r Rule) tidy() Rule {
 		r.Block, r.Else, r.Shift, r.From = "", "", "", ""
 	case hangUp, sendHave:
 		r.Block, r.Else, r.Shift = "", "", ""
-	case sendOpen, sendCommit, sendAnswer:
+	case sendOpen, sendOpens, sendProgress, sendCommit, sendAnswer:
 		r.Block, r.Else, r.Lasts = "", "", 0
 	default:
 		r.Lasts = 0

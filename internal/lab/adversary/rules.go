@@ -96,6 +96,12 @@ func (g *game) offset(rule *Rule, r *round) time.Duration {
 		d += timing.SealTimeout(r.index)
 	case twoSealWaits:
 		d += 2 * timing.SealTimeout(r.index)
+	case reproposalWait:
+		d += timing.ReproposalTimeout(r.index)
+	case fetchWait:
+		d += timing.ReportsTimeout(r.index) + timing.FetchTimeout(r.index)
+	case catchUpWait:
+		d += timing.CatchUpTimeout(r.index)
 	case voteWait:
 		d += timing.VoteTimeout(r.index)
 	}

@@ -39,6 +39,7 @@ type round struct {
 
 	cast     [2]tally   // the honest prevotes and precommits
 	received [2][]inbox // by validator
+	present  []inbox    // by validator, who it knows to have come this far
 	informed chain.Set  // who has been sent a polka of this round, whole or as votes
 }
 
@@ -71,7 +72,7 @@ func (h *height) round(index int) *round {
 		n := len(h.order)
 		h.rounds = append(h.rounds, &round{
 			height: h, index: len(h.rounds), happened: map[Trigger]chain.Set{}, proposal: proposal{fresh: map[Block]*chain.Header{}},
-			received: [2][]inbox{make([]inbox, n), make([]inbox, n)},
+			received: [2][]inbox{make([]inbox, n), make([]inbox, n)}, present: make([]inbox, n),
 		})
 	}
 	return h.rounds[index]
