@@ -250,7 +250,8 @@ func (f *forge) seal(block Block, r *round) []wire.Message {
 		if r.honestSeal == nil {
 			return nil
 		}
-		m.Statement, m.Header = *r.honestSeal, r.sealed
+		*m = *r.honestSeal
+		m.Polka = nil
 	case isPolka(block) && r.index > 0:
 		if m.Polka = r.round(r.index - 1).polkaOf(block); m.Polka != nil {
 			m.Header = r.headers[m.Polka.Digest]

@@ -175,7 +175,7 @@ func (g *game) Sent(from int, m wire.Message) {
 		r := g.roundAt(seal.Statement.Height, seal.Statement.Round)
 		r.headers[seal.Header.Hash()], r.sealed = seal.Header, seal.Header
 		r.show(seal.Header.Hash(), from)
-		r.honestSeal, r.reproposed = &seal.Statement, seal.Polka != nil
+		r.honestSeal, r.reproposed = seal, seal.Polka != nil
 	}
 	for _, vote := range wire.Statements(m) {
 		if vote.Signer == from && vote.Step.IsVote() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
@@ -45,8 +46,8 @@ type round struct {
 
 // proposal is what has been proposed in a round, or made ready.
 type proposal struct {
-	sealed     *chain.Header    // the first that was
-	honestSeal *chain.Statement // if the proposer is honest
+	sealed     *chain.Header // the first that was
+	honestSeal *wire.Seal    // if the proposer is honest
 	reproposed bool
 	sealShown  chain.Set // who has been sent a seal, and so ignores any other
 	fresh      map[Block]*chain.Header
