@@ -46,9 +46,10 @@ simulated:
 	go test -tags long -count=1 -timeout 60m \
 		$$(git grep -l '^//go:build.*long' -- 'internal/*_test.go' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
 
-# Each planted bug must be caught by the simulator.
+# Each planted bug must be caught by the simulator, or by the adversary.
 planted:
 	internal/lab/sim/planted.sh
+	internal/lab/sim/planted.sh internal/lab/adversary/testdata/planted/*.patch
 
 # The model checker's short run, and the bugs that it must find.
 checked:

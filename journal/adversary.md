@@ -31,7 +31,7 @@ We knew the earlier attacks while we chose the genes and that fraction. Finding 
 | Attack | Code | Found after | Harm | Control |
 |---|---|---|---|---|
 | `masked-polka`: a later polka without its header hides a lock | `5e04108` | 14,000 games among 16, then 33,000 among 31 | 9 honest rounds among 31. Among 120, two seeds of three committed nothing in five minutes | At most 1 round once the latest *usable* polka is kept |
-| `open/framing`: blobs for one proposer alone | `5e04108` | 900 games among 10 | Liars built 24 of 30 blocks. A sibling built 61.5% among 120 | |
+| `framing`: blobs for one proposer alone | `5e04108` | 900 games among 10 | Liars built 24 of 30 blocks. A sibling built 61.5% among 120 | |
 | `polka-hidden-in-every-round`: the first halt of [bugs.md](bugs.md#one-liar-could-halt-the-chain) | The fixes of both halts taken out | 33,000 games among 4 | 27 honest rounds, and then a commit: not a halt for good | None lost with either fix in |
 | `lock-as-the-round-ends`: [the second](bugs.md#three-more-ways-to-hide-a-lock) | Its fixes taken out | 2,300 games among 13 | 4 honest rounds. The halt for good needs unequal power, which the search lacks | None lost with them in |
 
@@ -50,10 +50,10 @@ On the core of `756d150`, or its draft, searches without the moves about blobs l
 Among 31, 8,600 such games lost two, in rounds with a full block of honest posts. These were still open there:
 
 - **`open/wasted-turns`.** A liar drags its round out and lets it fail with one lock. The next proposer proposes that header again, which names nobody as missed. Each such turn takes about 3 s, and is never punished.
-- **`open/junk-for-each-proposer`** and **`open/framing-with-commits`.** Blobs for the proposer alone still lose 6 honest rounds among 13 and 31. A validator asks one peer at a time, counts every prevoter as a holder,
+- **`junk-for-each-proposer`** and **`framing-with-commits`.** Blobs for the proposer alone still lose 6 honest rounds among 13 and 31. A validator asks one peer at a time, counts every prevoter as a holder,
   liars and nil voters too, and the proposer stops answering once it has spread shards, which lying relays drop.
-- **`open/withheld-shards`.** The same slow fetch loses a round on honest blobs, when liars merely relay nothing.
-- **`open/nil-votes`**, which we put together by hand from those findings. The liars propose empty blocks, relay nothing and vote nil at once. One late honest validator then fails the round, and its proposer is marked.
+- **`withheld-shards`.** The same slow fetch loses a round on honest blobs, when liars merely relay nothing.
+- **`nil-votes`**, which we put together by hand from those findings. The liars propose empty blocks, relay nothing and vote nil at once. One late honest validator then fails the round, and its proposer is marked.
 
 `TestMeasure`, with 39 liars of 120 (32.5%), 1,000 posts and one seed. A post that is unsaved five minutes after the last was sent waits for ever.
 

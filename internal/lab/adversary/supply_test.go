@@ -21,3 +21,12 @@ func TestBlobsHandedToTheProposerAloneSpoilOneRoundAtMost(t *testing.T) {
 		})
 	}
 }
+
+// The liars hand their blobs to just enough validators, claim to have them too, and then vote
+// nil, so that the round fails unless every other honest validator pulls them in time.
+func TestFalseAnswersToAPollSpoilNoMoreRounds(t *testing.T) {
+	t.Parallel()
+	if o := Play(load(t, "testdata/false-haves.json"), small(31, 15)); o.Err != nil || o.Halted || o.AllLost > 1 {
+		t.Error(o)
+	}
+}

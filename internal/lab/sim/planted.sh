@@ -2,7 +2,7 @@
 # Shows that the simulator can fail. Each patch in testdata/planted is a bug: it
 # is applied to a scratch copy of the code, where the seeds must then find it.
 # A patch with a line "Test: NAME" must be found by that test instead. The patches
-# in the model checker's testdata are tried likewise, each with one search of its short run.
+# in the model checker's testdata are tried likewise, each with one search of its short run, and so are the adversary's.
 #
 #	internal/lab/sim/planted.sh [PATCH...]
 set -euo pipefail
@@ -16,6 +16,7 @@ trap 'rm -rf "$scratch"' EXIT
 try() {
 	local test seed package=./internal/lab/sim flags=(-seeds 20000 -failures 1)
 	[[ $(realpath "$1") != */lab/checker/testdata/* ]] || package=./internal/lab/checker flags=(-size short)
+	[[ $(realpath "$1") != */lab/adversary/testdata/* ]] || package=./internal/lab/adversary flags=(-seeds 1)
 	test=$(sed -n 's/^Test: //p' "$1")
 	rm -rf "$scratch/code" && mkdir "$scratch/code"
 	cp -R "$root"/{go.mod,go.sum,chain,internal} "$scratch/code"
@@ -36,6 +37,11 @@ try() {
 	if [ "$package" = ./internal/lab/checker ]; then
 		# The short run itself shows that the search passes without the patch.
 		grep -m 1 -o '[a-z][a-z ]* is broken.*' "$scratch/log" || { cat "$scratch/log"; return 1; }
+		return
+	fi
+	if [ "$package" = ./internal/lab/adversary ]; then
+		# Its own tests show that this one passes without the patch.
+		grep -m 1 -o '[0-9]* honest rounds.*' "$scratch/log" || { cat "$scratch/log"; return 1; }
 		return
 	fi
 	[ -e "$scratch/sound.test" ] || go -C "$root" test -c -trimpath -vet=off -o "$scratch/sound.test" "$package"

@@ -196,6 +196,12 @@ var requestMisuses = []misuse{
 	{"a flood of requests for a blob", reactions{limited, ignored, ignored, ignored}, func(v *target) wire.Message {
 		return &wire.Want{Commitment: v.tipBlob.Commitment()}
 	}},
+	{"a poll by one whose turn it is not", amongValidators(ignored), func(v *target) wire.Message {
+		return &wire.Poll{Height: 2, Commitments: []chain.Hash{v.blob.Commitment()}}
+	}},
+	{"an answer to a poll that was never sent", amongValidators(ignored), func(v *target) wire.Message {
+		return &wire.Have{Height: 2, Commitments: []chain.Hash{v.blob.Commitment()}}
+	}},
 	{"a flood of requests for votes", amongValidators(limited), func(*target) wire.Message {
 		return &wire.Progress{Height: 1, LockRound: chain.NoRound}
 	}},

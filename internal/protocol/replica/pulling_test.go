@@ -1,12 +1,15 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 func TestOnlySixBlobsArePulledAtATimeWhileBlobsKeepArriving(t *testing.T) {
@@ -51,5 +54,31 @@ func TestOnlySixBlobsArePulledAtATimeWhileBlobsKeepArriving(t *testing.T) {
 			s.wait(time.Millisecond)
 			expect(20, "after 150 ms of silence")
 		})
+	}
+}
+
+// Forty far validators have prevoted, and none answers. Any of them may be the only one that has the blob.
+func TestEveryHolderIsAskedWithinThreeTries(t *testing.T) {
+	g := chaintest.New(120)
+	proposer := proposers.New(g.Genesis).Order(1).Proposer(0)
+	s := newSceneOf(t, g, (proposer+1)%120, 1)
+	draft := *g.Header(g.Anchor(), "demo", chaintest.Blob([]byte("withheld")))
+	draft.Proposer = proposer
+	h := g.Extend(g.Anchor(), draft)
+	for _, other := range s.others {
+		s.Connected(wire.Contact{Key: g.Validators[other].Key, Region: "far"})
+	}
+	holders := s.others[:40]
+	for _, holder := range holders {
+		prevote := g.SignStatement(g.Keys[holder], chain.Position{Height: 1, Step: chain.Prevote}, h.Hash())
+		s.hear(holder, &wire.Votes{Votes: []chain.Statement{prevote}})
+	}
+	part := g.SignStatement(g.Keys[proposer], chain.Position{Height: 1, Step: chain.Part}, h.Blobs[0].Hash())
+	s.hear(proposer, &wire.Part{Statement: part, Ref: h.Blobs[0]})
+	s.wait(timing.PartGrace + timing.FirstRetry + 2*timing.FarRetry)
+	for _, holder := range holders {
+		if !slices.ContainsFunc(s.sent[g.Validators[holder].Key], func(m wire.Message) bool { _, ok := m.(*wire.Want); return ok }) {
+			t.Fatalf("validator %d was not asked", holder)
+		}
 	}
 }
