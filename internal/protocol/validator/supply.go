@@ -50,7 +50,7 @@ func (s *supply) noteTrouble(refs []chain.BlobRef) {
 	}
 }
 
-func (s *supply) cautious() bool { return true }
+func (s *supply) cautious() bool { return s.heights.Current().Number() < s.cautiousUntil }
 
 // mayName reports whether our stream may name the blobs of a post, which we have.
 func (s *supply) mayName(e *queue.Entry) bool {
