@@ -3,7 +3,7 @@
 # Modules of their own keep the dependencies of tests and comparisons out of the node.
 MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
 
-.PHONY: build test lint unit modules long simulated raced planted checked tools
+.PHONY: build test lint unit modules long simulated raced planted attacked checked tools
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -11,7 +11,7 @@ build:
 # The steps with real processes and clocks each want the machine to themselves. The rest can share it.
 test:
 	$(MAKE) -j1 tools lint unit modules long
-	$(MAKE) -j4 -O simulated raced planted checked
+	$(MAKE) -j4 -O simulated raced planted attacked checked
 
 tools:
 	.ci/install
@@ -29,11 +29,15 @@ lint: bin/staticcheck
 
 # With the race detector, which the nodes that test/ starts then have too.
 unit:
-	go test -race -count=1 -timeout 30m $$(go list ./... | grep -v /internal/lab/sim$$)
+	go test -race -count=1 -timeout 30m $$(go list ./... | grep -vE '/internal/lab/(sim|adversary|checker)$$')
 
 # The simulator's share of that is slow, but needs no real clock.
 raced:
 	go test -race -count=1 -timeout 30m ./internal/lab/sim
+
+# The adversary's saved attacks and a short search.
+attacked:
+	go test -count=1 ./internal/lab/adversary
 
 modules:
 	@set -ex; for module in $(MODULES); do go -C $$module vet ./...; go -C $$module test -count=1 ./...; done

@@ -123,7 +123,8 @@ func (s *siege) connect(ctx context.Context, dialer *net.Dialer) (net.Conn, erro
 			}
 			s.probing.Unlock()
 		} else {
-			s.probing.RLock() // This only waits for the probe to get in.
+			s.probing.RLock()
+			//lint:ignore SA2001 Taking the lock only waits for the probe to get in.
 			s.probing.RUnlock()
 			conn, err = dial()
 		}
