@@ -44,12 +44,15 @@ accepts only a registry that a certified header names. A node can still show an 
 ## How it is checked
 
 A quarter of the simulator's seeds have an operator who sends changes to any node, based on whatever that node has in force, so that many race and lose. Every lying validator
-in them proposes forged, replayed, out-of-sequence and oversubscribed registries, and lying followers get revoked. The checker works out each height's registry from the blocks,
+in them proposes and offers forged, replayed, out-of-sequence and oversubscribed registries, and lying followers get revoked. The checker works out each height's registry from the blocks,
 with its own copy of the delay, and compares it with the headers and with what each node goes by.
 
 A node had to fetch a registry in only 2 of the first 400 seeds, since that takes a rebase past a change with no later one. So scripts cover each way of losing it, a blackout at each height
 of a pending change, and a rebase onto each of the blocks around one. Six planted bugs are caught: a node that acts one height late, a header that acts one early, an unchecked proposal,
 a replay, no fetch, and a revoked session that stays open.
+
+Three older tests failed when the first registry changed the hash of the test genesis, and with it the order of proposers. Two scripted forks worked only if a liar happened to propose next, and now wait
+for that. In a test of the adversary's moves, the liar's seal came after the validators had left its round, so that one move had been reached only by luck. The liar now opens its round first.
 
 ## What is left
 

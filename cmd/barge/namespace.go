@@ -83,13 +83,6 @@ func onRegistry(cmd *cobra.Command, parse func(args []string) (edit, error)) *co
 			if err != nil {
 				return err
 			}
-			for _, n := range r.Namespaces {
-				for _, writer := range n.Writers {
-					if r.IsRevoked(writer) {
-						cmd.PrintErrf("The revoked key %s is still a writer of %s. Remove it with 'barge namespace set'.\n", writer, n.Name)
-					}
-				}
-			}
 			return flags.printLine(cmd, client.NewNamespaces(c.Genesis(), r), fmt.Sprintf("Registry %d is in force.", r.Sequence))
 		})
 	}
@@ -163,8 +156,8 @@ func ticketRevokeCommand() *cobra.Command {
 		Use:   "revoke KEY",
 		Short: "Have every node drop a follower",
 		Long: `Revoke voids the ticket of the follower that has a public key, which is in its ticket and
-its status. Every node ends its session with it and refuses it from then on. To come
-back, the follower needs a new key and a new ticket.`,
+its status. Every node ends its session with it and refuses it from then on, also as a
+writer. To come back, the follower needs a new key and a new ticket.`,
 		Example: "  barge ticket revoke $KEY --operator-key operator.key",
 		Args:    cobra.ExactArgs(1),
 	}, func(args []string) (edit, error) {

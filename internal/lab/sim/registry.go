@@ -105,9 +105,7 @@ func (x *witness) checkRegistry(p *process) {
 // forgeRegistry proposes a block with a registry that no block may carry, and hands out its bytes.
 func (l *liar) forgeRegistry(to *node, m wire.Message) wire.Message {
 	forged := l.reseal(m, func(h *chain.Header) {
-		r := l.badRegistry()
-		l.world.witness.audit.Observe(audit.Registry{Registry: *r})
-		blob := chaintest.Blob(r.Append(nil))
+		blob := l.shown(l.badRegistry())
 		l.broadcast(&wire.Blob{Blob: blob})
 		h.Blobs = []chain.BlobRef{blob.Ref(chain.RegistryNamespace)}
 	})
@@ -115,6 +113,23 @@ func (l *liar) forgeRegistry(to *node, m wire.Message) wire.Message {
 		return m
 	}
 	return forged
+}
+
+// offerRegistries puts bad registries in the queue, where a change has the first place. It sends the bytes of only some.
+func (l *liar) offerRegistries() {
+	for range 3 {
+		blob := l.shown(l.badRegistry())
+		l.broadcast(l.offer(blob.Ref(chain.RegistryNamespace)))
+		if l.chance(0.5) {
+			l.broadcast(&wire.Blob{Blob: blob})
+		}
+	}
+}
+
+// shown returns a registry's blob, once the checker knows its content.
+func (l *liar) shown(r *chain.Registry) chain.Blob {
+	l.world.witness.audit.Observe(audit.Registry{Registry: *r})
+	return chaintest.Blob(r.Append(nil))
 }
 
 // badRegistry is forged, or else one that the operator did sign: an old one, one with a gap, or one with a mistake.
@@ -125,11 +140,11 @@ func (l *liar) badRegistry() *chain.Registry {
 	case lot < 2 && len(old) > 0:
 		return oneOf(l.dice, old...)
 	case lot == 2:
-		current.Sequence += 1000
+		current.Sequence += 1000 + l.Uint64N(1000)
 	case lot == 3:
 		current.Commons = chain.Commons(w.chain.Rate() + 1)
 	default:
-		return w.chain.SignRegistry(l.node.key, current)
+		return w.chain.SignRegistry(l.node.key, current.Revoking(chain.PublicKey(l.bytes(32))))
 	}
 	return w.chain.SignRegistry(w.chain.OperatorKey, current)
 }

@@ -174,3 +174,21 @@ func TestARevokedFollowerIsDroppedAndTheOthersAreStillFed(t *testing.T) {
 		w.calm()
 	}, "ticket revoked")
 }
+
+func TestBadRegistriesInTheQueueDoNotKeepAChangeOut(t *testing.T) {
+	t.Parallel()
+	s := withRegistry(4, 1)
+	s.retention, s.liars[3] = time.Hour, []string{"false registry"}
+	stage(t, s, func(w *world) {
+		w.run(10 * time.Second)
+		for r := &w.chain.FirstRegistry; r.Sequence < 8; {
+			r = w.successor(r, fmt.Sprint("nobody ", r.Sequence))
+			posted := w.witness.height
+			if w.enact(r); w.witness.height > posted+3 {
+				t.Errorf("registry %d was posted at height %d, and committed at %d", r.Sequence, posted, w.witness.height)
+			}
+			w.awaitRegistry(r, w.honest()...)
+		}
+		w.calm()
+	}, "lie: false registry")
+}

@@ -29,7 +29,7 @@ var tactics = map[string]tactic{
 	"ignored lock":    {rewrite: (*liar).ignoreLock},
 	"false time":      {rewrite: (*liar).falsifyTime},
 	"false blobs":     {rewrite: (*liar).falsifyBlobs},
-	"false registry":  {rewrite: (*liar).forgeRegistry}, // see scenario.changeRegistry
+	"false registry":  {rewrite: (*liar).forgeRegistry, act: (*liar).offerRegistries}, // see scenario.changeRegistry
 	"bad coding":      {rewrite: (*liar).miscode},
 	"bad sync":        {rewrite: (*liar).spoilSync, act: (*liar).boast},
 	"false pruning":   {rewrite: (*liar).feignPruning, act: (*liar).boast},
