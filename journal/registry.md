@@ -51,6 +51,9 @@ A node had to fetch a registry in only 2 of the first 400 seeds, since that take
 of a pending change, and a rebase onto each of the blocks around one. Six planted bugs are caught: a node that acts one height late, a header that acts one early, an unchecked proposal,
 a replay, no fetch, and a revoked session that stays open.
 
+In 2,000 seeds none failed. An earlier run of as many counted 2,557 changes that lost a race, and 62 runs with a revoked follower. Two runs of `barge chaos` with 7 validators put 9 changes in force
+amid 87 faults, and lost none.
+
 Three older tests failed when the first registry changed the hash of the test genesis, and with it the order of proposers. Two scripted forks worked only if a liar happened to propose next, and now wait
 for that. In a test of the adversary's moves, the liar's seal came after the validators had left its round, so that one move had been reached only by luck. The liar now opens its round first.
 
