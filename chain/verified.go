@@ -104,17 +104,24 @@ func (p Polka) Votes() []Verified { return p.certified.Votes() }
 // Proof returns what was verified, to pass on.
 func (p Polka) Proof() Proof { return p.certified.Proof() }
 
-// SealDigest returns what a proposer signs to propose a header. Without an
-// attached certificate that is the header's hash. With one it also covers the
-// certificate's round, so that whoever passes the seal on cannot remove it or put
-// an earlier one in its place, for which validators would refuse the header.
-func SealDigest(h *Header, attached *Certificate) Hash {
+// SealDigest returns what a proposer signs to propose a header. With nothing else in the seal that
+// is the header's hash. Otherwise it also covers the attached certificate's round and the signed posts,
+// so that whoever passes the seal on cannot remove or replace them, for which validators would refuse the header.
+func SealDigest(h *Header, attached *Certificate, posts ...SignedPost) Hash {
 	hash := h.Hash()
-	if attached == nil {
+	if attached == nil && len(posts) == 0 {
 		return hash
 	}
-	claim := slices.Concat([]byte("barge/1/seal\x00"), hash[:], []byte{byte(attached.Step)})
-	return Sum(binary.BigEndian.AppendUint32(claim, uint32(attached.Round)))
+	var at Position
+	if attached != nil {
+		at = attached.Position
+	}
+	claim := slices.Concat([]byte("barge/1/seal\x00"), hash[:], []byte{byte(at.Step)})
+	claim = binary.BigEndian.AppendUint32(claim, uint32(at.Round))
+	for _, post := range posts {
+		claim = post.Append(claim)
+	}
+	return Sum(claim)
 }
 
 // Proposal is a header that a round's proposer has sealed. It is either fresh,
@@ -125,16 +132,17 @@ type Proposal struct {
 	hash        Hash
 	polka       Polka
 	parentRound int
+	posts       []SignedPost
 }
 
 // VerifyProposal checks a seal against the validator whose turn its round is. It does not judge the header's contents.
 // The attached certificate is the polka of an older header, or the commit of a fresh header's parent, or nil.
-func (g *Genesis) VerifyProposal(proposer int, seal Statement, h *Header, attached *Certificate) (Proposal, error) {
+func (g *Genesis) VerifyProposal(proposer int, seal Statement, h *Header, attached *Certificate, posts ...SignedPost) (Proposal, error) {
 	again := attached != nil && attached.Step == Prevote
 	switch {
 	case seal.Step != Seal || seal.Signer != proposer:
 		return Proposal{}, errors.New("a proposal is not sealed by its round's proposer")
-	case h.Height != seal.Height || seal.Digest != SealDigest(h, attached):
+	case h.Height != seal.Height || seal.Digest != SealDigest(h, attached, posts...):
 		return Proposal{}, errors.New("a seal is not about its header")
 	case !again && (h.Round != seal.Round || h.Proposer != proposer):
 		return Proposal{}, errors.New("a header from another round or proposer is proposed without a polka")
@@ -143,7 +151,7 @@ func (g *Genesis) VerifyProposal(proposer int, seal Statement, h *Header, attach
 	case !again && attached != nil && (attached.Step != Precommit || attached.Height+1 != h.Height || attached.Digest != h.Parent):
 		return Proposal{}, errors.New("a fresh header comes with a certificate that is not its parent's commit")
 	}
-	p := Proposal{header: h, hash: h.Hash(), parentRound: NoRound}
+	p := Proposal{header: h, hash: h.Hash(), parentRound: NoRound, posts: posts}
 	var err error
 	switch p.seal, err = g.Authenticate(seal); {
 	case err != nil:
@@ -172,6 +180,9 @@ func (p Proposal) Hash() Hash { return p.hash }
 
 // Polka returns why the header is proposed again. It is zero for a fresh header.
 func (p Proposal) Polka() Polka { return p.polka }
+
+// Posts returns the signed posts that the proposer has put forward for a fresh header's blobs. They are not verified.
+func (p Proposal) Posts() []SignedPost { return p.posts }
 
 // ParentRound returns a round in which the parent was committed, if the proposer has proved one, and otherwise NoRound.
 func (p Proposal) ParentRound() int { return p.parentRound }

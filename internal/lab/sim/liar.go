@@ -109,7 +109,7 @@ func (l *liar) reseal(m wire.Message, change func(*chain.Header)) wire.Message {
 		draft.Time = max(draft.Time, l.node.process.Clock())
 		change(&draft)
 		h := w.chain.Extend(parent, draft)
-		l.forged[m] = &wire.Seal{Statement: l.sign(at, h.Hash()), Header: h}
+		l.forged[m] = &wire.Seal{Statement: l.sign(at, chain.SealDigest(h, nil, seal.Posts...)), Header: h, Posts: seal.Posts}
 	}
 	return l.forged[m]
 }

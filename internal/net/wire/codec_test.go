@@ -46,7 +46,7 @@ func samples(n *chaintest.Network, blobSize int) map[Kind]Message {
 		},
 		kindOpen:       &Open{vote},
 		kindPart:       &Part{vote, header.Blobs[0]},
-		kindSeal:       (&Seal{Statement: vote, Header: header}).Attach(proof.Certificate),
+		kindSeal:       (&Seal{Statement: vote, Header: header, Posts: slices.Repeat([]chain.SignedPost{post}, n.MaxBlobs)}).Attach(proof.Certificate),
 		kindQuorum:     &Quorum{proof},
 		kindProgress:   &Progress{math.MaxUint64, chain.MaxRound, true, true, -1, header.Heard, header.Heard, proof.Certificate.Signers},
 		kindPost:       &Post{post, block.Blobs()},

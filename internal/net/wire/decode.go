@@ -131,7 +131,7 @@ func (d *decoder) message(frame *pb.Frame) Message {
 }
 
 func (d *decoder) seal(m *pb.Seal) *Seal {
-	seal := &Seal{Statement: d.statement(m.Statement), Header: d.header(m.Header)}
+	seal := &Seal{Statement: d.statement(m.Statement), Header: d.header(m.Header), Posts: list(d, m.Posts, 0, d.maxBlobs, d.post)}
 	if len(m.Certificate) > 0 {
 		seal.Attach(d.certificate(m.Certificate))
 	}

@@ -32,6 +32,7 @@ func frameOf(m Message) *pb.Frame {
 	case *Seal:
 		f.Message = &pb.Frame_Seal{Seal: &pb.Seal{
 			Statement: canonical(m.Statement), Header: canonical(m.Header), Certificate: ifSet(m.Attached(), canonical),
+			Posts: each(m.Posts, canonical),
 		}}
 	case *Votes:
 		f.Message = &pb.Frame_Votes{Votes: &pb.Votes{Votes: each(m.Votes, canonical)}}

@@ -96,7 +96,10 @@ func (l Limits) Size(k Kind) int {
 	switch k {
 	case kindVotes:
 		return fixed + MaxVotes*statement
-	case kindSeal, kindQuorum:
+	case kindSeal:
+		const post, signedBlob = 256, 36
+		return fixed + proof + l.blobs*(post+l.blobs*signedBlob)
+	case kindQuorum:
 		return fixed + proof
 	case kindRecollection:
 		return fixed + 2*proof + MaxRemembered*statement

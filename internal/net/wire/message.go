@@ -41,6 +41,7 @@ type (
 		Header       *chain.Header
 		Polka        *chain.Certificate // nil for a fresh header
 		ParentCommit *chain.Certificate // nil unless it is of a later round than the parent was built in
+		Posts        []chain.SignedPost // for a fresh header, those that allow its blobs in registered namespaces
 	}
 )
 

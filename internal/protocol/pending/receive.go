@@ -20,7 +20,7 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message) (*Height, stream.V
 	hs.HintBy(p, s)
 	h := hs.at(s.Height)
 	if h == nil {
-		if seal, ok := m.(*wire.Seal); !ok || seal.Attached() == nil { // With a certificate it is too large to keep unverified.
+		if seal, ok := m.(*wire.Seal); !ok || hs.isSmall(seal) {
 			p.Postpone(m, s.Height, hs.next.number)
 		}
 		return nil, stream.Verified{}, nil
@@ -38,6 +38,16 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message) (*Height, stream.V
 		return nil, verified, nil
 	}
 	return h, verified, nil
+}
+
+// isSmall reports whether a seal may be kept unverified. It is too large with a certificate,
+// or with signatures for many more blobs than it has, which takes batches that are partly committed.
+func (hs *Heights) isSmall(seal *wire.Seal) bool {
+	signed := 0
+	for _, post := range seal.Posts {
+		signed += len(post.Refs)
+	}
+	return seal.Attached() == nil && signed <= hs.env.Genesis.MaxBlobs
 }
 
 // OnCommit takes a certificate that another node gathered. It overrides

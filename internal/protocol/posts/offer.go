@@ -167,32 +167,6 @@ func (o *Offerer) elapsedAt(date chain.Time) time.Duration {
 	return o.env.Genesis.ElapsedAt(o.heights.Tip(), date)
 }
 
-// margin is longer than an honest proposer keeps a block open.
-func (o *Offerer) margin() time.Duration { return o.env.Genesis.BlockInterval.Duration * 3 / 2 }
-
-// lastsUntilSeal reports whether an entry's signature will be valid for a block that is begun now.
-func (o *Offerer) lastsUntilSeal(e *queue.Entry) bool {
-	now := o.elapsedAt(o.env.Clock())
-	return e.Post.ValidAt(now) && e.Post.ValidAt(now+o.margin())
-}
-
-// Signatures returns those of a stream's blobs that a block with that [chain.Header.Elapsed] may hold, and the
-// posts that allow them. The others have lost their signatures since they were named, to time or to a restart.
-func (o *Offerer) Signatures(named []chain.BlobRef, elapsed time.Duration) (refs []chain.BlobRef, posts []chain.VerifiedPost) {
-	for _, ref := range named {
-		i := slices.IndexFunc(o.queue.Order(), func(e *queue.Entry) bool { return slices.Contains(e.Refs, ref) && e.Post.ValidAt(elapsed) })
-		if i < 0 {
-			continue
-		}
-		post := o.queue.Order()[i].Post
-		same := func(p chain.VerifiedPost) bool { return p.Signed().Signature == post.Signed().Signature }
-		if refs = append(refs, ref); !slices.ContainsFunc(posts, same) {
-			posts = append(posts, post)
-		}
-	}
-	return refs, posts
-}
-
 // Spread sends the bytes of our posts that have neared the front of the queue, or that we have proposed
 // or polled about. A proposer can take a post of its own from further back, when those ahead lack their bytes.
 func (o *Offerer) Spread(proposed func() []chain.BlobRef) {

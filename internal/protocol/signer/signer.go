@@ -119,12 +119,12 @@ func (s *Signer) Parts(first chain.Position, refs []chain.BlobRef) ([]*wire.Part
 }
 
 // Seal signs a header as the proposal of a round. Its blobs must be durable.
-func (s *Signer) Seal(round int, header *chain.Header, attached *chain.Certificate) (*wire.Seal, error) {
-	statement, err := s.sign(chain.Position{Height: header.Height, Round: round, Step: chain.Seal}, chain.SealDigest(header, attached))
+func (s *Signer) Seal(round int, header *chain.Header, attached *chain.Certificate, posts ...chain.SignedPost) (*wire.Seal, error) {
+	statement, err := s.sign(chain.Position{Height: header.Height, Round: round, Step: chain.Seal}, chain.SealDigest(header, attached, posts...))
 	if err != nil {
 		return nil, err
 	}
-	seal := (&wire.Seal{Statement: statement, Header: header}).Attach(attached)
+	seal := (&wire.Seal{Statement: statement, Header: header, Posts: posts}).Attach(attached)
 	return seal, s.save(entry{message: seal})
 }
 

@@ -97,6 +97,9 @@ func (j *judge) validate(p chain.Proposal) error {
 	if !bytes.Equal(h.Missed, missed(j.heights, h.Round, tip != nil && p.ParentRound() > tip.Header.Round)) {
 		return errors.New("the header misstates who has missed a turn")
 	}
+	if err := posts.CheckAuthors(j.env, j.heights.Registry(), h, p.Posts()); err != nil {
+		return err
+	}
 	return j.validateDate(h)
 }
 

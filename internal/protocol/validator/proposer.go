@@ -57,7 +57,8 @@ func (p *proposer) build() {
 	}
 	p.addParts()
 	if refs := p.voter.Parts(); p.env.Err() == nil && !p.awaitsPoll(len(refs)) && p.sealDueOrWake(len(refs)) && p.leadAllowsOrWake() {
-		p.env.Check(p.voter.Seal(p.world, p.draft(refs), p.lateCommit()))
+		header, signed := p.draft(refs)
+		p.env.Check(p.voter.Seal(p.world, header, p.lateCommit(), signed...))
 	}
 }
 
@@ -128,17 +129,18 @@ func (p *proposer) addParts() {
 	}
 }
 
-// draft returns the header to seal. It leaves out a part that has no valid signature any more, which would cost the round.
-func (p *proposer) draft(parts []chain.BlobRef) *chain.Header {
+// draft returns the header to seal, and the signed posts that it needs. It leaves
+// out a part that has no valid signature any more, which would cost the round.
+func (p *proposer) draft(parts []chain.BlobRef) (*chain.Header, []chain.SignedPost) {
 	g, tip, round := p.env.Genesis, p.heights.Tip(), p.voter.Current().Round()
 	date := p.env.Clock()
 	if !g.SetsBack(tip, date) {
 		date = max(date, g.Earliest(tip, len(parts)))
 	}
-	refs, _ := p.offerer.Signatures(parts, g.ElapsedAt(tip, date))
+	refs, signed := p.offerer.Signatures(parts, g.ElapsedAt(tip, date))
 	return g.Extend(tip, chain.Header{
 		Time: date, Round: round, Proposer: p.env.Index, Heard: p.heard(), Missed: missed(p.heights, round, p.lateCommit() != nil), Blobs: refs,
-	})
+	}), signed
 }
 
 // lateCommit returns the tip's commit if that is of a later round than the tip was built in, and otherwise nil.

@@ -299,12 +299,12 @@ func (v *Voter) AddParts(refs []chain.BlobRef) error {
 	return nil
 }
 
-// Seal ends our stream with a header, and the certificate that it needs, if any.
-func (v *Voter) Seal(w World, h *chain.Header, attached *chain.Certificate) error {
+// Seal ends our stream with a header, and the certificate and the signed posts that it needs, if any.
+func (v *Voter) Seal(w World, h *chain.Header, attached *chain.Certificate, posts ...chain.SignedPost) error {
 	if err := w.MakeDurable(h); err != nil {
 		return err
 	}
-	return v.publish(v.signer.Seal(v.current.Round(), h, attached))
+	return v.publish(v.signer.Seal(v.current.Round(), h, attached, posts...))
 }
 
 // LockProof returns the polka of our lock at the current height, or nil. It is

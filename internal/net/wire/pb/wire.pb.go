@@ -548,6 +548,7 @@ type Seal struct {
 	Statement     []byte                 `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
 	Header        []byte                 `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
 	Certificate   []byte                 `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"` // an older header's polka, the commit of a fresh one's parent, or empty
+	Posts         [][]byte               `protobuf:"bytes,4,rep,name=posts,proto3" json:"posts,omitempty"`             // the signatures for a fresh header's blobs in registered namespaces
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +600,13 @@ func (x *Seal) GetHeader() []byte {
 func (x *Seal) GetCertificate() []byte {
 	if x != nil {
 		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Seal) GetPosts() [][]byte {
+	if x != nil {
+		return x.Posts
 	}
 	return nil
 }
@@ -2033,11 +2041,12 @@ const file_wire_proto_rawDesc = "" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\"6\n" +
 	"\x04Part\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\fR\x03ref\"^\n" +
+	"\x03ref\x18\x02 \x01(\fR\x03ref\"t\n" +
 	"\x04Seal\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\x1d\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x14\n" +
+	"\x05posts\x18\x04 \x03(\fR\x05posts\"\x1d\n" +
 	"\x05Votes\x12\x14\n" +
 	"\x05votes\x18\x01 \x03(\fR\x05votes\"A\n" +
 	"\x05Proof\x12\x16\n" +

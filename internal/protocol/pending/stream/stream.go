@@ -111,7 +111,7 @@ func Verify(g *chain.Genesis, order proposers.Order, m wire.Message) (Verified, 
 	}
 	v := Verified{message: m}
 	if seal, ok := m.(*wire.Seal); ok {
-		v.proposal, err = g.VerifyProposal(order.Proposer(s.Round), s, seal.Header, seal.Attached())
+		v.proposal, err = g.VerifyProposal(order.Proposer(s.Round), s, seal.Header, seal.Attached(), seal.Posts...)
 		v.signed = v.proposal.Seal()
 	} else if s.Signer != order.Proposer(s.Round) {
 		err = errors.New("a stream message is not from its round's proposer")
