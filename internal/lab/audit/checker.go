@@ -72,6 +72,7 @@ func (c *Checker) Report() Report {
 	j.wholeBlocks()
 	j.contiguity()
 	j.succession()
+	j.authorship()
 	j.signing()
 	j.posting()
 	j.reading()

@@ -12,7 +12,7 @@ var kinds = map[string]func(json.RawMessage) (Observation, error){
 	"Byzantine": decode[Byzantine], "Started": decode[Started], "Commit": decode[Commit],
 	"Range": decode[Range], "Block": decode[Block], "Signed": decode[Signed],
 	"Recalled": decode[Recalled], "Post": decode[Post], "Read": decode[Read],
-	"Registry": decode[Registry], "Governed": decode[Governed],
+	"Registry": decode[Registry], "Governed": decode[Governed], "Authored": decode[Authored],
 	"Lookup": decode[Lookup], "Listing": decode[Listing], "BlockRead": decode[BlockRead],
 	"PayloadPost": decode[PayloadPost], "PayloadRead": decode[PayloadRead], "Healed": decode[Healed],
 }

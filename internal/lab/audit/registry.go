@@ -13,10 +13,11 @@ type Governed struct {
 	Registry chain.Hash
 }
 
-// registryRecord is the part of the record that is about registries.
+// registryRecord is the part of the record that is about registries, and the posts that they allow.
 type registryRecord struct {
 	registries map[chain.Hash]*chain.Registry
 	governed   []Governed
+	authored   []Authored
 }
 
 func (o Registry) addTo(c *Checker) { c.registries[o.Hash()] = &o.Registry }

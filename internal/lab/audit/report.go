@@ -24,6 +24,7 @@ const (
 	FinalRefusals
 	Payloads
 	OneRegistry
+	Authorship
 	Progress
 	promises
 )
@@ -43,6 +44,7 @@ func (p Promise) String() string {
 		FinalRefusals:   "a refused post is never committed",
 		Payloads:        "a payload is whole or not at all",
 		OneRegistry:     "one registry at each height",
+		Authorship:      "no blob without its author's signature",
 		Progress:        "progress once faults heal",
 	}[p]
 }

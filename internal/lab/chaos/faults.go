@@ -37,6 +37,7 @@ var deck = []card{
 	{"corrupt", 3, (*fault).corrupt},
 	{"lose the index", 2, (*fault).loseIndex},
 	{"change the registry", 3, (*fault).changeRegistry},
+	{"sign posts", 2, (*fault).signPosts},
 }
 
 func shuffledDeck(random *rand.Rand) []card {

@@ -17,8 +17,19 @@ import (
 // changeRegistry is no fault, but the operator at work amid the faults. It revokes a key that
 // no node has, which leaves a mark that every later registry must keep, and registers a name.
 func (f *fault) changeRegistry() {
-	g, mark := f.Network.Genesis, home.NewKey().Public()
-	name := chain.Namespace(fmt.Sprint("rollup-", f.random.IntN(4)))
+	mark, name := home.NewKey().Public(), chain.Namespace(fmt.Sprint("rollup-", f.random.IntN(4)))
+	err := f.editRegistry(func(r chain.Registry) chain.Registry {
+		return r.Revoking(mark).With(chain.Registration{Name: name, Writers: []chain.PublicKey{f.Network.Genesis.Operator}, Share: f.Network.Genesis.Rate() / 64})
+	})
+	if err == nil {
+		f.announce("%s is revoked", mark)
+		f.note(func(o *Outcome) { o.revoked = append(o.revoked, mark) })
+	}
+}
+
+// editRegistry returns once a change is in force. If it fails while the run goes on, that is an incident.
+func (f *fault) editRegistry(edit func(chain.Registry) chain.Registry) error {
+	g := f.Network.Genesis
 	config := client.Config{Genesis: g}
 	for _, i := range f.random.Perm(len(f.members)) {
 		config.Nodes = append(config.Nodes, f.members[i].API)
@@ -27,22 +38,20 @@ func (f *fault) changeRegistry() {
 	operator, errKey := home.ReadKey(filepath.Join(f.Network.Dir, devnet.OperatorKeyFile))
 	if err := errors.Join(errClient, errKey); err != nil {
 		f.incident(err)
-		return
+		return err
 	}
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
 	defer context.AfterFunc(f.raging, func() { time.AfterFunc(rejoinTimeout, cancel) })()
-	r, err := c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
-		r = r.Revoking(mark).With(chain.Registration{Name: name, Writers: []chain.PublicKey{operator.Public()}, Share: g.Rate() / 64})
+	_, err := c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
+		r = edit(r)
 		f.Load.Observe(audit.Registry{Registry: *g.SignRegistry(operator, r)}) // Signing is deterministic.
 		return r, nil
 	})
-	if err == nil {
-		f.announce("number %d is in force", r.Sequence)
-		f.note(func(o *Outcome) { o.revoked = append(o.revoked, mark) })
-	} else if f.ctx.Err() == nil {
+	if err != nil && f.ctx.Err() == nil {
 		f.incident(fmt.Errorf("a change to the registry failed: %w", err))
 	}
+	return err
 }
 
 // checkRegistries records which registry each node goes by, and checks that no change was lost.

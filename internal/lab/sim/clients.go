@@ -22,6 +22,7 @@ type clients struct {
 	shunned *node // gets no posts but a script's
 	posts   []*post
 	waiting []*request
+	signed  []signedPost // by the writers
 
 	manifests []manifest
 }
@@ -30,6 +31,7 @@ type clients struct {
 type post struct {
 	namespace chain.Namespace
 	blobs     []chain.Blob
+	author    *chain.PrivateKey // nil if the entry node signs
 	saved     bool
 	then      func(*process, chain.Receipt) // if not nil, is given the first receipt that arrives
 }
@@ -76,7 +78,7 @@ func (c *clients) compose() *post {
 	if len(c.posts) > 0 && c.chance(0.2) {
 		earlier := oneOf(c.dice, c.posts...)
 		if p.blobs = slices.Clone(earlier.blobs[:1+c.IntN(len(earlier.blobs))]); c.chance(0.7) {
-			p.namespace = earlier.namespace
+			p.namespace, p.author = earlier.namespace, earlier.author
 		}
 	}
 	for want := oneOf(c.dice, 1, 1, 1, 1+c.IntN(w.maxBlobs)); len(p.blobs) < want; {
@@ -106,7 +108,12 @@ func (c *clients) sendTo(n *node, p *post) {
 	c.waiting = append(c.waiting, r)
 	r.entry.do(func() {
 		w.log("%s is posted %d blobs, %s first", r.entry.node, len(p.blobs), short(p.blobs[0].Commitment()))
-		r.entry.replica.Post(p.namespace, p.blobs, func(receipts []chain.Receipt, err error) { c.answered(r, receipts, err) })
+		done := func(receipts []chain.Receipt, err error) { c.answered(r, receipts, err) }
+		if p.author == nil {
+			r.entry.replica.Post(p.namespace, p.blobs, done)
+		} else {
+			r.entry.replica.PostSigned(c.sign(p, 0), p.blobs, done)
+		}
 	})
 }
 

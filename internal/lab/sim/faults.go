@@ -46,6 +46,9 @@ var ambush = fault{"lone commit", (*world).loneCommit}
 func (w *world) storm() {
 	w.stormy = true
 	w.clients.floodOnce()
+	if w.writers {
+		w.clients.startWriters()
+	}
 	if w.registryChanges {
 		w.registrar.start()
 	}

@@ -63,13 +63,16 @@ func (r *registrar) change(p *process) {
 	})
 }
 
-// edit revokes a lying follower, or registers or removes a name that no client uses.
+// edit revokes a lying follower, changes the owned namespace's writers, or registers or removes a name that no client uses.
 func (r *registrar) edit(current chain.Registry) chain.Registry {
 	w := r.world
 	for _, n := range w.nodes[len(w.powers):] {
 		if n.liar != nil && r.chance(0.5) {
 			return current.Revoking(n.contact.Key)
 		}
+	}
+	if w.writers && r.chance(0.5) {
+		return current.With(oneOf(r.dice, ownedBy(owner), ownedBy(owner, deputy)))
 	}
 	name := chain.Namespace(fmt.Sprint("rollup-", r.IntN(4)))
 	if _, ok := current.Lookup(name); ok && r.chance(0.5) {

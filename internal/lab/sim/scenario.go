@@ -36,6 +36,7 @@ type scenario struct {
 	payloads bool    // are posted too
 
 	registryChanges bool
+	writers         bool // sequencers with keys of their own post too
 
 	stormLength time.Duration
 	faultGap    time.Duration
@@ -122,6 +123,9 @@ func draw(seed uint64) scenario {
 	if seed%4 == 1 && validators < 20 { // That includes the seeds with a flood.
 		s.changeRegistry()
 	}
+	if (seed%8 == 1 || seed%8 == 6) && validators < 20 { // Half of these also change the registry.
+		s.addWriters()
+	}
 	return s
 }
 
@@ -191,6 +195,9 @@ func (s scenario) network() *chaintest.Network {
 		p.ChainID = fmt.Sprintf("sim-%d", s.seed) // It shuffles the proposers.
 		p.Pace, p.MaxBlobs = s.pace, s.maxBlobs
 		p.BlockInterval.Duration, p.Retention.Duration, p.ClockBound.Duration = s.interval, s.retention, s.clockBound
+		if s.writers {
+			p.FirstRegistry = p.FirstRegistry.With(ownedBy(owner, deputy))
+		}
 		for i, power := range s.powers {
 			p.Validators[i].Power = power
 		}

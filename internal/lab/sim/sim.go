@@ -17,6 +17,7 @@
 //	outage.go    validators that leave for good, so that the quorum needs barge recover
 //	liar.go, tactics.go, plot.go      Byzantine nodes
 //	clients.go, floods.go   posts and reads
+//	writers.go   sequencers with their own keys, and liars who post in their name
 //	registry.go  the operator's changes, and forgeries of them
 //	witness.go   what is shown to package audit, and the rules that only a simulator can see
 //	amnesia.go   what a lost disk excuses

@@ -30,6 +30,9 @@ var tactics = map[string]tactic{
 	"false time":      {rewrite: (*liar).falsifyTime},
 	"false blobs":     {rewrite: (*liar).falsifyBlobs},
 	"false registry":  {rewrite: (*liar).forgeRegistry, act: (*liar).offerRegistries}, // see scenario.changeRegistry
+	"foreign blobs":   {rewrite: (*liar).proposeForeign},                              // these three: see scenario.addWriters
+	"foreign posts":   {act: (*liar).postForeign},
+	"stripped seals":  {rewrite: (*liar).stripSeal},
 	"bad coding":      {rewrite: (*liar).miscode},
 	"bad sync":        {rewrite: (*liar).spoilSync, act: (*liar).boast},
 	"false pruning":   {rewrite: (*liar).feignPruning, act: (*liar).boast},
