@@ -27,6 +27,7 @@ type Status struct {
 	State  State           `json:"state" enum:"live,syncing,stalled"`
 	Reason string          `json:"reason,omitempty" doc:"Why the node is not live or not voting, and what is wrong with its clock"`
 
+	GenesisHash    chain.Hash `json:"genesis_hash" doc:"Identifies the chain. A signed post covers it"`
 	Height         uint64     `json:"height" doc:"The last committed block"`
 	EarliestHeight uint64     `json:"earliest_height" doc:"The first block inside this node's window"`
 	Hash           chain.Hash `json:"hash" doc:"Of the last committed block"`

@@ -81,7 +81,7 @@ A limit on the timeouts would break the argument for progress, so from round 16 
 | 404 | A node whose clock was an hour slow denied a new blob if it lagged by a few blocks. It now trusts no tip from the future, and goes by the later of its two clocks. Our first version read the clock again at each block, so a correction during the read made old blocks look new; it now counts from the arrival |
 | `Cache-Control` | A slow clock let a cache keep a blob for longer than a window. One window is now the limit |
 | The Go client | It timed a stream of blocks by their dates, and now does by `elapsed`. It still needs its own clock to refuse an old receipt, and now says so |
-| Holding posts back, a receipt from a synced block | They use the node's time, so a step does not reach them. [promises.md](../docs/promises.md#wrong-clocks) has what a wrong start costs |
+| Holding posts back (since [replaced](signed-posts.md)), a receipt from a synced block | They use the node's time, so a step does not reach them. [promises.md](../docs/promises.md#wrong-clocks) has what a wrong start costs |
 | Tokens, timeouts, bans, an order to recover | Tokens have no dates, and timeouts and bans are monotonic. An order that a step has made stale is discarded with a message that says to give it again |
 
 ## How it is checked

@@ -2,6 +2,7 @@ package stream_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -22,6 +23,17 @@ func sign(round int, step chain.Step, index int, digest chain.Hash) chain.Statem
 func part(round, index int) *wire.Part {
 	ref := chaintest.Blob([]byte{byte(index)}).Ref("a")
 	return &wire.Part{Statement: sign(round, chain.Part, index, ref.Hash()), Ref: ref}
+}
+
+func TestNobodyCanStripOrSwapTheSignedPostsOfASeal(t *testing.T) {
+	h := net.Header(net.Anchor(), "a", chaintest.Blob([]byte("frame")))
+	post, older := net.Post(time.Second, h.Blobs...).Signed(), net.Post(0, h.Blobs...).Signed()
+	seal := net.SignStatement(net.Keys[h.Proposer], chain.Position{Height: 1, Step: chain.Seal}, chain.SealDigest(h, nil, post))
+	for i, posts := range [][]chain.SignedPost{{post}, nil, {older}, {post, older}} {
+		if _, err := net.VerifyProposal(h.Proposer, seal, h, nil, posts...); (err == nil) != (i == 0) {
+			t.Errorf("with the posts %+v: %v", posts, err)
+		}
+	}
 }
 
 func TestPartsKeepTheirOrderAndRoundsTheirWindow(t *testing.T) {
