@@ -56,10 +56,11 @@ The longest wait of 12 posts, in the simulator, with ten validators:
 
 The runs also differ in everything else that has changed since. The cost is eight small queries a second to each standby while a follower has posts, and a copy of each post for a standby that stays silent.
 
-Three guesses were wrong, and existing tests caught each.
+Four guesses were wrong, and existing tests caught each.
 
 - To escape three liars, we replaced the oldest standby while a post was old. Under an honest flood that moved the follower's posts from validator to validator.
 - Waiting for half a signature's lifetime instead cost 35 s with three liars. The follower now replaces the *last* of its standbys, which carries nothing, and the newcomer shows whether the others lie.
+- We blamed the standby that had a post whenever another was due. Standbys on slow links then drove the follower off its one good one. Now it is blamed only if it is silent, or if the other takes the post promptly.
 - A standby that left and came back still had its old record, and so was due at once.
 
 ## Replays at the API

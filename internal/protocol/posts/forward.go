@@ -79,9 +79,8 @@ func (f *Forwarder) Forward() {
 	var query wire.QueueQuery
 	for _, post := range posts {
 		if peer, ok := f.due(post); ok && unanswered[peer] < f.env.Genesis.MaxBlobs {
-			// A refusal is not held against a standby. It is prompt, so it costs little, and under overload all refuse.
-			if last, refused := post.Deliveries.Last(); post.Deliveries.Begun() && !refused {
-				f.outlets.Disappointed(last, now)
+			if mute, ok := post.Deliveries.Mute(); ok {
+				f.outlets.Disappointed(mute, now)
 			}
 			post.Deliveries.Send(peer, now)
 			unanswered[peer] += len(post.Pending())
@@ -124,13 +123,16 @@ func (f *Forwarder) due(post *pool.Post) (chain.PublicKey, bool) {
 
 // OnReply takes a peer's answer to a post, which is given up once every standby has refused it.
 // That is never final for the client: the post has left, so a peer may commit it all the same.
+// A refusal is not held against a standby, since it costs little time and under overload all refuse.
 func (f *Forwarder) OnReply(p *peers.Peer, m *wire.PostReply) {
 	now := f.env.Now()
 	for _, post := range slices.Clone(f.posts()) {
 		switch {
 		case queue.ID(post.Pending()) != m.ID:
 		case m.Accepted:
-			post.Deliveries.Confirm(p.Key, now)
+			if failed, ok := post.Deliveries.Accept(p.Key, now); ok {
+				f.outlets.Disappointed(failed, now)
+			}
 		case post.Deliveries.Refuse(p.Key) && post.Deliveries.RefusedByAll(f.outlets.Outlets(now)):
 			f.pool.Fail(post, ErrTurnedAway)
 			f.seekWitness(now)

@@ -18,9 +18,9 @@ import (
 // standby in each wait, or to the next as soon as one refuses it. The wait for a standby doubles each time
 // that it is sent the post, so a silent one costs at most eight copies in a signature's lifetime.
 type Deliveries struct {
-	began time.Time
-	last  *delivery // to the standby that was last sent the post
-	all   []*delivery
+	began          time.Time
+	last, previous *delivery // to the standby that was last sent the post, and to the one before
+	all            []*delivery
 }
 
 // delivery is what one standby has been sent of a post, and has said about it.
@@ -103,7 +103,7 @@ func (d *Deliveries) Send(peer chain.PublicKey, now time.Time) {
 	if !d.Begun() {
 		d.began = now
 	}
-	d.last = d.add(peer, now)
+	d.last, d.previous = d.add(peer, now), d.last
 	d.last.sent, d.last.refused = now, false
 	d.last.sends++
 }
@@ -132,16 +132,25 @@ func (d *Deliveries) RefusedByAll(standbys []chain.PublicKey) bool {
 
 // Unanswered returns the standby that has just been sent the post, if it has said nothing yet.
 func (d *Deliveries) Unanswered(now time.Time) (chain.PublicKey, bool) {
-	if to := d.last; to != nil && !to.refused && to.confirmed.Before(to.sent) && now.Sub(to.sent) < timing.PostWait {
+	peer, mute := d.Mute()
+	return peer, mute && now.Sub(d.last.sent) < timing.PostWait
+}
+
+// Mute returns the standby that was last sent the post, if it has never answered.
+func (d *Deliveries) Mute() (chain.PublicKey, bool) {
+	if to := d.last; to != nil && !to.refused && to.confirmed.Before(to.sent) {
 		return to.peer, true
 	}
 	return chain.PublicKey{}, false
 }
 
-// Last returns the standby that was last sent the post, and whether it has refused it.
-func (d *Deliveries) Last() (peer chain.PublicKey, refused bool) {
-	if !d.Begun() {
-		return chain.PublicKey{}, false
+// Accept is [Deliveries.Confirm] for a standby's answer to the post itself. If that is prompt, the standby
+// would have confirmed the post in time had it been queued. Accept then returns who should have queued it.
+func (d *Deliveries) Accept(peer chain.PublicKey, now time.Time) (failed chain.PublicKey, ok bool) {
+	waiting, prompt := d.Unanswered(now)
+	d.Confirm(peer, now)
+	if to := d.previous; prompt && waiting == peer && to != nil && to.peer != peer && !to.refused {
+		return to.peer, true
 	}
-	return d.last.peer, d.last.refused
+	return chain.PublicKey{}, false
 }
