@@ -62,7 +62,7 @@ func (p *process) Ban(key chain.PublicKey, reason error) {
 		p.world.fail("%s banned %s, which is honest: %v", p.node, n, reason)
 	}
 	p.peering(n).bannedUntil = p.world.now + banTime
-	p.drop(n)
+	p.world.after(0, func() { p.drop(n) }) // A host never calls back into the replica.
 }
 
 func (p *process) redial(n *node, backoff time.Duration) {
