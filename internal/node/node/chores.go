@@ -20,17 +20,26 @@ const (
 	scrubPause = time.Hour
 )
 
-// doChores does what is due every so often and could keep the loop waiting.
-// It ends the node once the store has failed. Any other failure may pass, so it
-// is logged when it begins and the chore is tried again.
-func (n *node) doChores(ctx context.Context) error {
+// tendStore syncs the catalog and prunes, which could keep the loop waiting.
+func (n *node) tendStore(ctx context.Context) error {
+	return n.repeat(ctx, "prune", func() error { return errors.Join(n.store.SyncCatalog(), n.store.Prune()) })
+}
+
+// awaitRecovery looks for the operator's order to recover. It runs by itself, because the store's chores can wait long for the disk.
+func (n *node) awaitRecovery(ctx context.Context) error {
+	return n.repeat(ctx, "look for an order to recover", n.obeyRecovery)
+}
+
+// repeat does a chore every so often, and ends the node once the store has failed. Any
+// other failure may pass, so it is logged when it begins and the chore is tried again.
+func (n *node) repeat(ctx context.Context, what string, chore func() error) error {
 	for failing := false; ; {
-		err := errors.Join(n.store.SyncCatalog(), n.store.Prune(), n.obeyRecovery())
+		err := chore()
 		if failure := n.store.Err(); failure != nil {
 			return failure
 		}
 		if err != nil && !failing {
-			n.log.Warn("cannot prune, or look for an order to recover; still trying", "error", err)
+			n.log.Warn("cannot "+what+"; still trying", "error", err)
 		}
 		failing = err != nil
 		if !sleep(ctx, choreInterval) {

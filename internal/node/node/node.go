@@ -128,7 +128,7 @@ func (n *node) run(ctx context.Context, config replica.Config) (err error) {
 		"height", n.store.Bounds().Tip.Height, "p2p", n.home.Config.P2P.Listen, "api", n.home.Config.API.Listen,
 		"max_handshakes", n.files.Handshakes, "max_api_connections", n.files.APIConnections)
 
-	for _, task := range []func(context.Context) error{n.loop, n.serveAPI, n.serveAdmin, n.doChores, n.scrub, n.report} {
+	for _, task := range []func(context.Context) error{n.loop, n.serveAPI, n.serveAdmin, n.tendStore, n.awaitRecovery, n.scrub, n.report} {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	if err := tasks.Wait(); err != nil {
