@@ -582,3 +582,12 @@ The test shows one lost prevote. That liars with every other turn could repeat i
 - **Symptom:** seed 192299, alone of 200,000 at `e99604d`, said that a validator never got back to the tip. It had been voting for over 80 s.
 - **Cause:** the check, not the node. That validator was 120 ms from the others, with a block every 100 ms, so for two fifths of each interval it was two behind. The check looked every 100 ms, always in that part: 877 times.
 - **Fix:** it looks every 113 ms, which is fewer times, with the same limits. The seed passes with only that change. An independent review checked that it is as strict.
+
+## Copies of one waiting post took all of a node's memory for posts
+
+- **Symptom:** one sender had a node answer 429 to every other post, with or without a token, for 30 s at a time. It sent one signed post 228 times, or 41 times as a full batch.
+  Any writer could do that to the other rollups, and any validator too, since its key signs in the commons and a post that is dated ahead waits.
+- **Found by** an independent review, from reading.
+- **Cause:** a request's memory was pinned once the post was handed on, on the assumption that the pool's room bounds such requests. But a repeat joins the post that is there and takes no room.
+- **Fix:** nothing is pinned any more. An evicted request stops waiting, and the pool, which has its own bound, keeps the one copy.
+- **Test:** `TestCopiesOfAWaitingPostKeepNoOtherPostOut`.

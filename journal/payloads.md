@@ -47,7 +47,7 @@ the kept pieces can expire before the manifest is committed. The feeder sees tha
 
 ## Memory
 
-A blob's memory is pinned once it is handed on. Doing the same for payloads would let four of them hold all 32 MiB for most of a minute, and keep every other sender out.
+A blob's memory was pinned once it was handed on, [until a review showed what that allows](bugs.md#copies-of-one-waiting-post-took-all-of-a-nodes-memory-for-posts). Doing the same for payloads would let four of them hold all 32 MiB for most of a minute, and keep every other sender out.
 So a payload stays open to eviction and ends with its connection, and its memory is claimed a piece at a time as it arrives. A read holds one piece and takes a turn for each.
 Nitro's hex is decoded, and its base64 written, as a stream.
 

@@ -159,3 +159,22 @@ func TestTheClientSignsByTheChainsTime(t *testing.T) {
 		}
 	}, ownedByWriter)
 }
+
+// Any validator can sign in the commons, and any node takes that with no token. It sends one post again and again,
+// and each copy waits. The chain stands still here, but a post that is dated ahead waits just as well.
+func TestCopiesOfAWaitingPostKeepNoOtherPostOut(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add(closed)
+		n.Halt(5 * time.Second)
+		request := func(key chain.PrivateKey, ns chain.Namespace, data []byte) string {
+			headers := append(lines(signNow(n, node, key, ns, data)), fmt.Sprint("Content-Length: ", len(data)))
+			return head(fmt.Sprintf("POST /v1/namespaces/%s/blobs", ns), headers...) + string(data)
+		}
+		copied := request(n.Keys[1], "b", full(1))
+		for range 256 {
+			go statusOf(open(node, attacker, ""), copied)
+			synctest.Wait()
+		}
+		wantServed(t, node, bystander, request(writer, "a", full(2)), 7*time.Second)
+	}, ownedByWriter)
+}

@@ -57,16 +57,6 @@ func (u *upload) reserve(bytes int) error {
 	return nil
 }
 
-// pin is for when closing the connection would no longer free the blobs.
-func (u *upload) pin() error {
-	for _, claim := range u.memory {
-		if !claim.Pin() {
-			return queueFull()
-		}
-	}
-	return nil
-}
-
 func (u *upload) release() {
 	for _, claim := range u.memory {
 		claim.Release()

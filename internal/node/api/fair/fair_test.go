@@ -23,20 +23,6 @@ func TestAFullPoolTakesFromWhoeverHasTheMost(t *testing.T) {
 	}
 }
 
-func TestAPinnedClaimKeepsItsRoom(t *testing.T) {
-	pool := NewPool(4)
-	pinned, loose := pool.Take(Client{"a"}, 2, nil), pool.Take(Client{"a"}, 2, func() {})
-	if !pinned.Pin() || pool.Take(Client{"b"}, 1, func() {}) == nil || loose.Pin() {
-		t.Fatal("the loose claim should have made way")
-	}
-	if pool.Take(Client{"c"}, 3, nil) != nil {
-		t.Error("the pinned room was given out")
-	}
-	if pinned.Release(); pool.Take(Client{"c"}, 3, nil) == nil {
-		t.Error("the released room was not given out")
-	}
-}
-
 // One of three groups stays within its third, while the others do anything with any number of members.
 func TestAGroupWithinItsShareNeverLoses(t *testing.T) {
 	const size = 30

@@ -23,10 +23,9 @@ type Claim struct {
 	evict  func()
 
 	// Guarded by the pool's mutex.
-	owner  *entry // nil once the claim cannot be evicted
-	place  *list.Element
-	since  uint64
-	pinned bool
+	owner *entry // nil once the claim is evicted or released
+	place *list.Element
+	since uint64
 }
 
 // NewPool returns a pool of a given size.
@@ -89,7 +88,7 @@ func (c *Claim) enter(client Client) {
 	c.place = c.owner.queue.PushBack(c)
 }
 
-// leave reports whether the claim was still open to eviction.
+// leave reports whether the claim was still held.
 func (c *Claim) leave() bool {
 	if c.owner == nil {
 		return false
@@ -111,25 +110,9 @@ func (c *Claim) Renew(client Client) {
 	}
 }
 
-// Pin is for a holder that can no longer let go on demand. The amount stays
-// taken, but the claim will not be evicted. Pin reports false if it already has been.
-func (c *Claim) Pin() bool {
-	c.pool.mu.Lock()
-	defer c.pool.mu.Unlock()
-	if c.leave() {
-		c.pinned = true
-		c.pool.free -= c.amount
-	}
-	return c.pinned
-}
-
 // Release gives the amount back. It does nothing after an eviction or a second time.
 func (c *Claim) Release() {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	if c.pinned {
-		c.pinned = false
-		c.pool.free += c.amount
-	}
 	c.leave()
 }
