@@ -591,3 +591,11 @@ The test shows one lost prevote. That liars with every other turn could repeat i
 - **Cause:** a request's memory was pinned once the post was handed on, on the assumption that the pool's room bounds such requests. But a repeat joins the post that is there and takes no room.
 - **Fix:** nothing is pinned any more. An evicted request stops waiting, and the pool, which has its own bound, keeps the one copy.
 - **Test:** `TestCopiesOfAWaitingPostKeepNoOtherPostOut`.
+
+## A replayed registry was the protocol's work, or was told that it had lost
+
+- **Symptom:** a stranger could post the registry in force, which is public, 1,000 times a second from each address. Each time the protocol's one goroutine signed and verified a post, and after the retry window
+  also checked every writer's key, in turn with the peers' messages. And a retry of a change that had been committed and then replaced got 409, on which the client makes its edit again and may undo the later one.
+- **Found by** an independent review, from reading. The test shows both answers; the load was not measured.
+- **Fix:** the API answers from the store for every sequence number that has come into force. A change still reaches the protocol in the three blocks for which it is pending.
+- **Test:** `TestAReplayedRegistryNeverReachesTheBackend`.

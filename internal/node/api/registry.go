@@ -44,8 +44,8 @@ func (s *server) postRegistry(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return refuse(client.ErrInvalid, "The registry is refused, and nothing has changed: %v.", err)
 	}
-	if next.Sequence < s.Backend.Registry().Sequence {
-		return staleRegistry(next)
+	if next.Sequence <= s.Backend.Registry().Sequence {
+		return s.answerOldRegistry(w, r, next)
 	}
 	c.rest()
 	ctx, cancel := context.WithTimeout(s.stopping, postTimeout)
@@ -61,6 +61,23 @@ func (s *server) postRegistry(w http.ResponseWriter, r *http.Request) error {
 		return refuse(client.ErrPending, "The registry is not committed yet, but still may be. Send it again, which is safe.")
 	}
 	return refuse(client.ErrUnavailable, "This node cannot see the change through now (%v). Send it again, which is safe, here or to another node.", err)
+}
+
+// answerOldRegistry answers for a registry whose number has come into force, with its receipt if it is the one that was
+// committed. Anybody can send such a registry, so the answer comes from the store and costs the protocol nothing.
+func (s *server) answerOldRegistry(w http.ResponseWriter, r *http.Request, old *chain.Registry) error {
+	place, found, err := s.Store.NewestIn(chain.RegistryNamespace, old.Hash())
+	if err != nil {
+		return err
+	}
+	if !found || place.Height < s.Store.Bounds().Earliest {
+		return staleRegistry(old)
+	}
+	header, err := load(r.Context(), s, place.Height, s.Store.Header)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, s.Genesis.Receipt(header, place.Index))
 }
 
 func staleRegistry(r *chain.Registry) error {

@@ -1,9 +1,11 @@
 package api_test
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -41,5 +43,27 @@ func TestOnlyTheOperatorsSignatureChangesTheRegistry(t *testing.T) {
 		wantCode(t, "when the chain has moved on", errOf(node.PostRegistry(t.Context(), next)), client.ErrStale)
 		node.CutOff(client.Stalled)
 		wantCode(t, "at a node that may lag", errOf(node.Namespaces(t.Context())), client.ErrUnavailable)
+	})
+}
+
+// Every registry is public, and the route needs no token. So a replay must cost the protocol's one goroutine nothing.
+func TestAReplayedRegistryNeverReachesTheBackend(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		change := func(r chain.Registry, revoked string) *chain.Registry {
+			return n.SignRegistry(n.OperatorKey, r.Revoking(chaintest.Key(revoked).Public()))
+		}
+		won, lost := change(n.FirstRegistry, "a"), change(n.FirstRegistry, "b")
+		receipt := must(node.PostRegistry(t.Context(), won))
+		node.RefusePosts(errors.New("the backend was asked"))
+		for _, inForce := range []*chain.Registry{won, change(*won, "c")} {
+			node.Enforce(inForce)
+			if again, err := node.PostRegistry(t.Context(), won); again != receipt {
+				t.Errorf("with number %d in force, a retry of the committed one got %+v, %v", inForce.Sequence, again, err)
+			}
+			wantCode(t, "the one that lost", errOf(node.PostRegistry(t.Context(), lost)), client.ErrStale)
+		}
+		time.Sleep(2 * retention)
+		wantCode(t, "after its block has expired", errOf(node.PostRegistry(t.Context(), won)), client.ErrStale)
 	})
 }

@@ -126,11 +126,12 @@ type Node struct {
 	listener *listener
 
 	// Guarded by the network's mutex.
-	state   client.State
-	cutOff  bool
-	refusal error
-	commit  chan struct{}
-	repairs []uint64
+	state    client.State
+	cutOff   bool
+	refusal  error
+	registry *chain.Registry
+	commit   chan struct{}
+	repairs  []uint64
 
 	committed  time.Time
 	skew, step time.Duration
@@ -150,6 +151,7 @@ func (n *Network) AddAt(ip net.IP, adjust ...func(*api.Config)) *Node {
 	node := &Node{
 		Node: client.Node{URL: "http://" + address.String(), HTTP: n.HTTP}, FS: vfs.NewMem(),
 		network: n, listener: newListener(address), state: client.Live, commit: make(chan struct{}), committed: time.Now(),
+		registry: &n.FirstRegistry,
 	}
 	cfg := api.Config{Genesis: n.Genesis, Backend: backend{node}, Logger: slog.New(slog.DiscardHandler), OpenPosts: true}
 	for _, change := range adjust {
@@ -192,6 +194,13 @@ func (node *Node) RefusePosts(err error) {
 	node.network.mu.Lock()
 	defer node.network.mu.Unlock()
 	node.refusal = err
+}
+
+// Enforce puts a registry in force at the node.
+func (node *Node) Enforce(r *chain.Registry) {
+	node.network.mu.Lock()
+	defer node.network.mu.Unlock()
+	node.registry = r
 }
 
 // catchUp commits the blocks that the node lacks, and makes the repairs that it asked for.
@@ -278,7 +287,11 @@ func (b backend) Status() client.Status {
 	return client.Status{Name: "f000", Role: "follower", State: b.state}
 }
 
-func (b backend) Registry() *chain.Registry { return &b.network.FirstRegistry }
+func (b backend) Registry() *chain.Registry {
+	b.network.mu.Lock()
+	defer b.network.mu.Unlock()
+	return b.registry
+}
 
 func (b backend) Clock() clock.Reading {
 	b.network.mu.Lock()
