@@ -20,6 +20,7 @@ type Namespaces struct {
 	ChainRate    chain.Rate           `json:"chain_rate" doc:"The most that all shares may add up to"`
 	Revoked      []chain.PublicKey    `json:"revoked" doc:"Followers whose tickets are void"`
 	Signature    chain.Signature      `json:"signature,omitzero" doc:"The operator's; the first registry has none"`
+	Usage        []Usage              `json:"usage,omitempty" doc:"As this node has counted it: the commons, then each registered name"`
 }
 
 // NewNamespaces describes a registry. [Namespaces.Registry] is its inverse.

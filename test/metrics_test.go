@@ -17,13 +17,15 @@ func TestMetricsAreTrueAndDocumented(t *testing.T) {
 	p := n.Followers[0]
 	receipts := n.Post(p, "demo", harness.RandomBytes(chain.MaxBlobSize), harness.RandomBytes(1000))
 	for series, want := range map[string]float64{
-		"barge_committed_blobs_total":        2,
-		"barge_committed_bytes_total":        chain.MaxBlobSize + 1000,
-		"barge_post_wait_seconds_count":      1,
-		`barge_posts_total{outcome="saved"}`: 1,
-		"barge_state{":                       1,
-		"barge_voting":                       0,
-		"barge_equivocations_total":          0,
+		"barge_committed_blobs_total":                                    2,
+		"barge_committed_bytes_total":                                    chain.MaxBlobSize + 1000,
+		"barge_post_wait_seconds_count":                                  1,
+		`barge_posts_total{outcome="saved"}`:                             1,
+		`barge_namespace_bytes_total{namespace="(commons)"}`:             chain.MaxBlobSize + 1000,
+		`barge_namespace_post_wait_seconds_count{namespace="(commons)"}`: 1,
+		"barge_state{":              1,
+		"barge_voting":              0,
+		"barge_equivocations_total": 0,
 	} {
 		if got := n.Metric(p, series); got != want {
 			t.Errorf("%s is %v, want %v", series, got, want)

@@ -171,7 +171,7 @@ func namespaceListCommand() *cobra.Command {
 	var flags clientFlags
 	cmd := &cobra.Command{
 		Use:     "list",
-		Short:   "Show the registry in force",
+		Short:   "Show the registry in force, and what each namespace uses",
 		Example: "  barge namespace list --json | jq .namespaces",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -181,7 +181,10 @@ func namespaceListCommand() *cobra.Command {
 					return err
 				}
 				described := client.NewNamespaces(c.Genesis(), r)
-				return flags.printLine(cmd, described, describeNamespaces(described))
+				if described.Usage, err = c.Usage(ctx); err != nil {
+					return err
+				}
+				return flags.printLine(cmd, described, describeNamespaces(described)+"\n\n"+describeUsage(described.Usage))
 			})
 		},
 	}
@@ -207,5 +210,27 @@ func describeNamespaces(d client.Namespaces) string {
 	for _, key := range d.Revoked {
 		fmt.Fprintf(&b, "revoked: %s\n", key)
 	}
+	return strings.TrimSuffix(b.String(), "\n")
+}
+
+func describeUsage(all []client.Usage) string {
+	var b strings.Builder
+	fmt.Fprintln(&b, "Usage since the node started, and of the share in the last minute. Posts are those that entered there.")
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tBLOBS\tBYTES\tSHARE USED\tSAVED\tREFUSED\tWAIT P50\tP99")
+	for _, u := range all {
+		used, waits, refused := "-", "-\t-", uint64(0)
+		if u.ShareUsed != nil {
+			used = fmt.Sprintf("%.0f%%", 100**u.ShareUsed)
+		}
+		if u.Saved > 0 {
+			waits = fmt.Sprintf("%.2f s\t%.2f s", u.WaitP50, u.WaitP99)
+		}
+		for _, count := range u.Refusals {
+			refused += count
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d\t%d\t%s\n", u.Name, u.Blobs, u.Bytes, used, u.Saved, refused, waits)
+	}
+	_ = table.Flush() // Writing to memory cannot fail.
 	return strings.TrimSuffix(b.String(), "\n")
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
 
@@ -39,7 +40,7 @@ func TestAPostArrivesAndCanBeFoundAndDownloaded(t *testing.T) {
 	b.search(r.BlockHash)
 	b.sees("#page", "^Block %d .* 1 blob, 40 B .*%s", r.Height, r.Commitment)
 	b.search("demo")
-	b.sees("#page", "^Namespace demo 1 blob in .*%s", r.Commitment)
+	b.sees("#page", "^Namespace demo Not registered.* Committed 1 blob, 40 B .* 1 blob in .*%s", r.Commitment)
 	b.search(r.Height)
 	b.sees("#page", "^Block %d .*%s", r.Height, r.BlockHash)
 	b.click("#page .row")
@@ -90,6 +91,30 @@ func TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired(t *testing.T) {
 
 	b.search(1)
 	b.sees("#page", "^Expired Block 1 has left the retention window")
+}
+
+func TestARegisteredNamespaceShowsItsUsage(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0), secondBlocks)
+	node := n.All[0]
+	operator, err := home.ReadKey(filepath.Join(n.Dir, devnet.OperatorKeyFile))
+	n.Must(err)
+	writer := n.Status(node).Key
+	c, err := client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.API}})
+	n.Must(err)
+	_, err = c.ChangeRegistry(t.Context(), operator, func(r chain.Registry) (chain.Registry, error) {
+		return r.With(chain.Registration{Name: "acme", Writers: []chain.PublicKey{writer}, Share: 2 * chain.BlobPerSecond}), nil
+	})
+	n.Must(err)
+	n.Post(node, "acme", randomBlobs(3)...)
+	n.Post(node, "other", randomBlobs(1)...)
+	if _, err := (client.Node{URL: node.API}).Post(t.Context(), "acme", nil); err == nil {
+		t.Fatal("an empty post was saved")
+	}
+	b := open(t, node)
+	b.search("acme")
+	b.sees("#page", `^Namespace acme Usage .* Share 2 blobs a second .* [1-9]\d%% of the share Committed 3 blobs, 300 B `+
+		`Saved here 1 post, lately in .* Refused here 1 invalid Writers %s 3 blobs in`, writer)
 }
 
 func randomBlobs(count int) (blobs [][]byte) {

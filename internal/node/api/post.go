@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -51,7 +52,9 @@ func (s *server) post(w http.ResponseWriter, r *http.Request, limit int, read fu
 
 // receive admits a post, reads all of it, and only then passes its blobs to commit.
 // So nothing leaves the node of a body that is malformed, too long or cut short.
-func (s *server) receive(w http.ResponseWriter, r *http.Request, limit int, read func(*upload) ([]chain.Blob, error), commit func(*upload, []chain.Blob) error) error {
+func (s *server) receive(w http.ResponseWriter, r *http.Request, limit int, read func(*upload) ([]chain.Blob, error), commit func(*upload, []chain.Blob) error) (err error) {
+	var uploaded time.Time
+	defer func() { s.count(chain.Namespace(r.PathValue("namespace")), uploaded, err) }()
 	u, err := s.admit(w, r, limit)
 	if err != nil {
 		return err
@@ -64,7 +67,19 @@ func (s *server) receive(w http.ResponseWriter, r *http.Request, limit int, read
 	if _, err := s.authorize(r); err != nil { // The token may have been revoked during a slow upload.
 		return err
 	}
+	uploaded = time.Now()
 	return s.nameDeadline(u.permit, commit(u, blobs))
+}
+
+// count notes how a post has ended. Its wait starts after the upload, whose speed is the sender's affair.
+func (s *server) count(ns chain.Namespace, uploaded time.Time, err error) {
+	if problem, ok := errors.AsType[*client.Problem](err); ok {
+		s.Usage.Refused(ns, problem.Code)
+	} else if err != nil {
+		s.Usage.Refused(ns, client.ErrUnavailable)
+	} else {
+		s.Usage.Saved(ns, time.Since(uploaded))
+	}
 }
 
 // commitBatch waits even if the client leaves, so that the post counts in its token's share. It ends only if the

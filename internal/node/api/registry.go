@@ -14,7 +14,27 @@ func (s *server) getNamespaces(w http.ResponseWriter, _ *http.Request) error {
 	if err := s.requireLive(); err != nil {
 		return err
 	}
-	return writeJSON(w, client.NewNamespaces(s.Genesis, s.Backend.Registry()))
+	described := client.NewNamespaces(s.Genesis, s.Backend.Registry())
+	described.Usage = s.Usage.All()
+	return writeJSON(w, described)
+}
+
+func (s *server) getNamespace(w http.ResponseWriter, r *http.Request) error {
+	ns, err := parseNamespace(r.PathValue("namespace"))
+	if err != nil {
+		return err
+	}
+	if err := s.requireLive(); err != nil {
+		return err
+	}
+	registry := s.Backend.Registry()
+	entry, registered := registry.Lookup(ns)
+	if !registered {
+		entry.Share = s.Genesis.CommonsShare(registry)
+	}
+	return writeJSON(w, client.NamespaceStatus{
+		Name: ns, Registered: registered, Writers: append([]chain.PublicKey{}, entry.Writers...), Share: entry.Share, Usage: s.Usage.Of(ns),
+	})
 }
 
 // postRegistry needs no token. The operator's signature inside the body is its

@@ -67,3 +67,22 @@ func TestAReplayedRegistryNeverReachesTheBackend(t *testing.T) {
 		wantCode(t, "after its block has expired", errOf(node.PostRegistry(t.Context(), won)), client.ErrStale)
 	})
 }
+
+func TestEveryWayOfPostingCountsTowardsUsage(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		tokens, option := withTokens(t)
+		node, bearer := n.Add(option), "Bearer "+must(tokens.Add(grant("right", "a", 6)))
+		for _, route := range []string{"POST /v1/namespaces/a/blobs", "POST /v1/namespaces/a/payloads", "POST /altda/a/put"} {
+			ask(node, route, []byte(route), "Authorization", bearer).want(t, http.StatusOK)
+			ask(node, route, []byte(route)).want(t, http.StatusUnauthorized)
+		}
+		status := must(node.Namespace(t.Context(), "a"))
+		if u := status.Usage; status.Registered || status.Share != n.Rate() || u.Name != client.Commons || u.Saved != 3 || u.Refusals[client.ErrUnauthorized] != 3 {
+			t.Errorf("got %+v", status)
+		}
+		if all := must(node.Namespaces(t.Context())).Usage; len(all) != 1 || all[0].Saved != 3 {
+			t.Errorf("the list has %+v", all)
+		}
+		ask(node, "GET /v1/namespaces/NO", nil).want(t, http.StatusBadRequest)
+	})
+}

@@ -55,6 +55,10 @@ func (s *server) routes() []route {
 		id: "getNamespaces", summary: "Get the registry in force: namespaces with their writers and shares, the commons and revoked tickets",
 		returns: content{typeJSON, client.Namespaces{}}, refusals: current,
 	}, {
+		pattern: "GET /v1/namespaces/{namespace}", serve: s.getNamespace,
+		id: "getNamespace", summary: "Get a namespace's writers and share, and its usage as this node has counted it",
+		returns: content{typeJSON, client.NamespaceStatus{}}, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+	}, {
 		pattern: "POST /v1/registry", serve: s.postRegistry,
 		id: "postRegistry", summary: "Post a new registry that the operator has signed, and wait until it is committed",
 		takes: blob, returns: content{typeJSON, chain.Receipt{}},

@@ -25,6 +25,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/explorer"
 	"github.com/barge-chain/barge/internal/node/token"
+	"github.com/barge-chain/barge/internal/node/usage"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -33,6 +34,7 @@ type Config struct {
 	Genesis *chain.Genesis
 	Store   *store.Store
 	Backend Backend
+	Usage   *usage.Meter // is told how each post ends
 	Logger  *slog.Logger
 
 	// Keep and Archive are as the store was opened with.

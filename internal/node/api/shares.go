@@ -19,10 +19,10 @@ type shares struct {
 	store *store.Store
 
 	mu     sync.Mutex
-	tokens map[string]*usage
+	tokens map[string]*tokenLoad
 }
 
-type usage struct {
+type tokenLoad struct {
 	open  int                      // blobs in open requests, or one for a body that is still unread
 	blobs map[chain.BlobRef]queued // in the queue
 }
@@ -35,7 +35,7 @@ type queued struct {
 	timedOutAt uint64
 }
 
-func newShares(s *store.Store) *shares { return &shares{store: s, tokens: map[string]*usage{}} }
+func newShares(s *store.Store) *shares { return &shares{store: s, tokens: map[string]*tokenLoad{}} }
 
 // open counts a post whose body is still unread. A permit without a token has no share to keep to.
 func (s *shares) open(p permit) (release func(), err error) {
@@ -46,7 +46,7 @@ func (s *shares) open(p permit) (release func(), err error) {
 	defer s.mu.Unlock()
 	u := s.tokens[p.holder]
 	if u == nil {
-		u = &usage{blobs: map[chain.BlobRef]queued{}}
+		u = &tokenLoad{blobs: map[chain.BlobRef]queued{}}
 		s.tokens[p.holder] = u
 	}
 	if u.open >= p.share {

@@ -20,7 +20,7 @@ import (
 func (n *node) serveAPI(ctx context.Context) error {
 	settings, dir := n.home.Config.API, n.home.Dir
 	config := api.Config{
-		Genesis: n.home.Genesis, Store: n.store, Backend: n, Logger: n.log,
+		Genesis: n.home.Genesis, Store: n.store, Backend: n, Usage: n.metrics.usage, Logger: n.log,
 		Keep: n.home.Config.Storage.Keep.Duration, Archive: n.home.Config.Storage.Archive,
 		Tokens: dir.Tokens(), OpenPosts: settings.OpenPosts,
 		MaxConnections: n.files.APIConnections, ReadsPerSecond: settings.ReadsPerSecond,

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/usage"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -17,6 +18,7 @@ import (
 // are read when asked for. docs/metrics.md lists them all.
 type metrics struct {
 	handler http.Handler
+	usage   *usage.Meter
 
 	events, posts, equivocations                      *prometheus.CounterVec
 	blobs, blobBytes, failedRounds, scrubbed, damaged prometheus.Counter
@@ -26,7 +28,9 @@ type metrics struct {
 func newMetrics(n *node) *metrics {
 	all := prometheus.NewRegistry()
 	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	r := registry{promauto.With(prometheus.WrapRegistererWithPrefix("barge_", all))}
+	ours, meter := prometheus.WrapRegistererWithPrefix("barge_", all), usage.New(n.home.Genesis, n.Registry)
+	ours.MustRegister(meter)
+	r := registry{promauto.With(ours)}
 	r.addChain(n)
 	r.addStatus(n)
 	r.addClock(n)
@@ -38,6 +42,7 @@ func newMetrics(n *node) *metrics {
 	}
 	return &metrics{
 		handler: promhttp.HandlerFor(all, promhttp.HandlerOpts{DisableCompression: true}),
+		usage:   meter,
 
 		events:        r.counters("events_total", "Things that the replica did.", "kind"),
 		posts:         r.counters("posts_total", "Posts and batches that entered at this node.", "outcome", "saved", "pending", "overloaded", "unavailable", "refused"),

@@ -29,8 +29,9 @@ func (n *node) observe(event replica.Event) {
 }
 
 func (n *node) observeCommit(event replica.Event) {
-	n.view.announceCommit()
 	h := event.Header
+	n.metrics.usage.Committed(h)
+	n.view.announceCommit()
 	n.clock.committed(h)
 	bytes := 0
 	for _, ref := range h.Blobs {

@@ -19,6 +19,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/usage"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -154,6 +155,7 @@ func (n *Network) AddAt(ip net.IP, adjust ...func(*api.Config)) *Node {
 		registry: &n.FirstRegistry,
 	}
 	cfg := api.Config{Genesis: n.Genesis, Backend: backend{node}, Logger: slog.New(slog.DiscardHandler), OpenPosts: true}
+	cfg.Usage = usage.New(n.Genesis, cfg.Backend.Registry)
 	for _, change := range adjust {
 		change(&cfg)
 	}

@@ -113,12 +113,29 @@ async function namespacePage(namespace, through) {
   const {height, earliest_height} = await getJSON('v1/status');
   const to = through ? +through : height;
   const {receipts, from} = await listBackwards(namespace, earliest_height, to);
+  const status = await getJSON(`v1/namespaces/${namespace}`).catch(() => null); // Only a live node says, and any has the blobs.
   return [
     heading(['Namespace ', namespaceTag(namespace)],
       through && h('a.button', {href: `#/namespace/${namespace}`}, 'Newest'),
       from > earliest_height && h('a.button', {href: `#/namespace/${namespace}/${from - 1}`}, 'Older →')),
+    ...(status ? [usageCard(status)] : []),
     card(`${plural(receipts.length, 'blob')} in blocks ${count(from)} to ${count(to)}`, h('div.rows', receipts.map(blobRow))),
   ];
+}
+
+function usageCard({registered, writers, share, usage}) {
+  const refusals = Object.entries(usage.refusals).map(([code, times]) => `${count(times)} ${code}`);
+  return card(registered ? 'Usage since this node started' : 'Not registered. Usage of the whole commons since this node started',
+    h('dl.facts.long', facts({
+      'Share': `${share} blobs a second`,
+      'Last minute': `${+usage.blobs_per_second.toFixed(2)} blobs a second` +
+        ('share_used' in usage ? `, ${Math.round(100 * usage.share_used)}% of the share` : ''),
+      'Committed': `${plural(usage.blobs, 'blob')}, ${size(usage.bytes)}`,
+      'Saved here': plural(usage.saved, 'post') +
+        (usage.saved ? `, lately in ${span(1000 * usage.wait_p50_seconds)} (p50) and ${span(1000 * usage.wait_p99_seconds)} (p99)` : ''),
+      'Refused here': refusals.join(', ') || 'none',
+      'Writers': registered && writers.flatMap(key => [h('code', key), ' ']),
+    })));
 }
 
 // listBackwards finds the newest blobs, though the API lists forwards. Its stride
