@@ -599,3 +599,11 @@ The test shows one lost prevote. That liars with every other turn could repeat i
 - **Found by** an independent review, from reading. The test shows both answers; the load was not measured.
 - **Fix:** the API answers from the store for every sequence number that has come into force. A change still reaches the protocol in the three blocks for which it is pending.
 - **Test:** `TestAReplayedRegistryNeverReachesTheBackend`.
+## A node that was rebuilding its index hid the chain that it held
+
+- **Symptom:** three restored validators forked the chain while connected to a follower that had all of it. And a wiped validator set its floor at 2 where it should have been 11, so it could have signed twice.
+- **Found by** an independent review of how the rebuild meets the fork guard.
+- **Cause:** during a rebuild the store's tip is the genesis. The commit that begins each session, and the one in an answer to a starting validator, were both read from the tip. The answer still counted toward the quorum.
+  The long runs missed it because the simulator counts such a node among the f, and no script restored a quorum during a rebuild.
+- **Fix:** the guard starts from the store's last commit, which the catalog gives even then, and both messages carry the guard's highest commit.
+- **Tests:** `TestAQuorumRestoredFromBackupsBelievesAFollowerThatIsRebuilding` and `TestTheAnswerOfARebuildingValidatorSetsTheFloor`.

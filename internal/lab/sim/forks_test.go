@@ -61,6 +61,27 @@ func TestAQuorumRestoredFromBackupsBelievesAFollower(t *testing.T) {
 	}
 }
 
+// The one node that has the chain is rebuilding its index, and waits for headers that the backups lack.
+func TestAQuorumRestoredFromBackupsBelievesAFollowerThatIsRebuilding(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 1)
+	s.retention = 5 * time.Second
+	stage(t, s, func(w *world) {
+		follower := w.nodes[4]
+		restoreQuorum(w, 3, 30*time.Second, 5*time.Second)
+		w.run(time.Second)
+		follower.process.kill(time.Second)
+		follower.indexHarmed = true
+		w.after(0, func() { harmIndex(w.fate, follower.disk) })
+		w.run(20 * time.Second)
+		for _, n := range w.nodes[:3] {
+			if status := n.process.replica.Status(); status.Voting || !follower.process.rebuilding() {
+				w.fail("%s votes, or the follower has finished\n%s", n, w.statuses())
+			}
+		}
+	})
+}
+
 func TestAFollowerThatOnlyClaimsAHeightDelaysNoRestart(t *testing.T) {
 	t.Parallel()
 	s := plain(1, 4, 1)

@@ -173,7 +173,7 @@ type (
 	Recollection struct {
 		Nonce uint64
 		Own   []chain.Statement // what it remembers that the asker signed
-		Tip   *chain.Proof      // the answerer's last commit; may be nil
+		Tip   *chain.Proof      // the highest commit that the answerer knows; may be nil
 		Polka *chain.Proof      // on which it is locked at the next height; may be nil
 	}
 )

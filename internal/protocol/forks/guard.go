@@ -29,10 +29,23 @@ type Guard struct {
 // NewGuard returns the Guard of a replica that starts now. The operator has settled the
 // forks through some height, so that other blocks for those heights are no news.
 func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
-	return &Guard{
+	g := &Guard{
 		env: env, peers: table, watch: &watch{ledger: env.Store, settled: settled},
 		gate: newGate(env.Now()), showAt: env.Now().Add(timing.ShowCommitEvery),
 	}
+	if last, err := env.Store.LastCommit(); env.Check(err) && last != nil {
+		g.watch.keep(*last)
+	}
+	return g
+}
+
+// Highest returns the highest commit that is known, or nil. Whatever tells a peer how far the chain
+// goes must use this and not the tip, which is the genesis for as long as the index is being rebuilt.
+func (g *Guard) Highest() *chain.Proof {
+	if g.watch.height() == 0 {
+		return nil
+	}
+	return new(g.watch.highest)
 }
 
 // Disputes reports whether a header would show a fork if a quorum had committed it.
@@ -76,12 +89,8 @@ func (g *Guard) check(err error) bool {
 // Show sends a peer the highest commit that is known, as every session must begin. A peer that is
 // behind then knows so before it signs, and one on another branch finds the fork.
 func (g *Guard) Show(p *peers.Peer) {
-	highest, err := g.watch.highest, error(nil)
-	if tip := g.env.Store.Bounds().Tip.Height; tip > g.watch.height() { // It was committed before this start.
-		highest, err = g.env.Store.Proof(tip)
-	}
-	if g.env.Check(err) && highest.Header != nil {
-		g.env.Send(&wire.Quorum{Proof: highest}, p.Key)
+	if highest := g.Highest(); highest != nil {
+		g.env.Send(&wire.Quorum{Proof: *highest}, p.Key)
 	}
 }
 

@@ -52,18 +52,23 @@ func (w *watch) check(c chain.Certified) error {
 	case rival != nil:
 		return w.evidence(rival, Branch{h, c.Proof()})
 	}
-	tip := w.ledger.Bounds().Tip.Height
-	if h.Height <= tip {
-		return nil
-	}
+	w.keep(c.Proof())
+	return nil
+}
+
+// keep remembers a commit that has no rival, for as long as the ledger cannot speak for it.
+func (w *watch) keep(commit chain.Proof) {
+	h, tip := commit.Header, w.ledger.Bounds().Tip.Height
 	if h.Height > w.height() {
-		w.highest = c.Proof()
+		w.highest = commit
+	}
+	if h.Height <= tip {
+		return
 	}
 	w.above = append(slices.DeleteFunc(w.above, func(p chain.Proof) bool {
 		height := p.Header.Height
 		return height <= tip || height == h.Height || height > tip+2 && height < w.height()
-	}), c.Proof())
-	return nil
+	}), commit)
 }
 
 // unlinked returns the evidence for a header just above the tip that does not

@@ -1,12 +1,16 @@
 package replica_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // A validator starts on an empty disk, with the order to recover. The only
@@ -51,5 +55,34 @@ func TestARecoveryWaitsForAFellowThatIsStillConnecting(t *testing.T) {
 	}
 	if status := s.Status(); !status.Voting {
 		t.Errorf("it did not recover: %+v", status)
+	}
+}
+
+// diskWithoutIndex returns a disk whose store has committed up to a height, and has then lost its index.
+func diskWithoutIndex(t *testing.T, height uint64) vfs.FS {
+	disk := vfs.NewMem()
+	blocks, err := store.Open(disk, "store", wideNetwork.Genesis, store.Options{})
+	for err == nil && blocks.Bounds().Tip.Height < height {
+		err = blocks.Commit(wideNetwork.Block(blocks.Bounds().Tip, "demo"))
+	}
+	if err := errors.Join(err, blocks.Close(), store.DiscardIndex(disk, "store")); err != nil {
+		t.Fatal(err)
+	}
+	return disk
+}
+
+// A wiped validator may have signed two heights above the chain's last commit. Its floor covers
+// that only if those who answer it tell their last commit, also while they rebuild their index.
+func TestTheAnswerOfARebuildingValidatorSetsTheFloor(t *testing.T) {
+	const committed = 9
+	wiped, rebuilding := newScene(t, 0), newSceneOn(t, diskWithoutIndex(t, committed), wideNetwork, 1, 2)
+	key := func(index int) chain.PublicKey { return wideNetwork.Validators[index].Key }
+	rebuilding.Receive(key(0), take[*wire.Recall](wiped, key(1))[0])
+	wiped.hear(1, take[*wire.Recollection](rebuilding, key(0))[0])
+	// The third of the quorum is far behind, or lies.
+	question := take[*wire.Recall](wiped, key(2))[0]
+	wiped.hear(2, &wire.Recollection{Nonce: question.Nonce, Own: []chain.Statement{signAt(0, 1, 0, chain.Prevote, chain.Hash{})}})
+	if floor := wiped.Status().Floor; floor != committed+2 {
+		t.Errorf("the floor is %d, although the validator may have signed at height %d", floor, committed+2)
 	}
 }

@@ -44,8 +44,12 @@ const asFollower = -1
 func newScene(t *testing.T, index int) *scene { return newSceneOf(t, wideNetwork, index, 2) }
 
 func newSceneOf(t *testing.T, g *chaintest.Network, index int, seed uint64) *scene {
+	return newSceneOn(t, vfs.NewMem(), g, index, seed)
+}
+
+func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed uint64) *scene {
 	s := &scene{deafHost: deafHost{g.Time}, t: t, g: g, wanted: map[chain.Hash]bool{}, sent: map[chain.PublicKey][]wire.Message{}}
-	disk, key := vfs.NewMem(), chaintest.Key("f000")
+	key := chaintest.Key("f000")
 	if index != asFollower {
 		key = g.Keys[index]
 	}

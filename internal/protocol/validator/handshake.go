@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
@@ -16,6 +17,7 @@ import (
 // forgotten something, and the answers to other validators' questions. It keeps their times.
 type handshake struct {
 	env        *host.Env
+	guard      *forks.Guard
 	heights    *pending.Heights
 	validators *peers.Validators
 	signer     *signer.Signer
@@ -55,7 +57,7 @@ func (h *handshake) ask(p *peers.Peer) {
 
 func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 	if p.TakeAnswer(h.env.Now()) {
-		h.env.Send(h.voter.Answer(p.Index(), m, h.heights.TipProof()), p.Key)
+		h.env.Send(h.voter.Answer(p.Index(), m, h.guard.Highest()), p.Key)
 	}
 }
 

@@ -83,7 +83,7 @@ func New(c Config) (*Validator, error) {
 	v.offerer = v.supply.offerer
 	inventory.KeepAlso(v.rank)
 
-	v.handshake = &handshake{env: env, heights: heights, validators: v.validators, signer: record, voter: v.voter}
+	v.handshake = &handshake{env: env, guard: c.Guard, heights: heights, validators: v.validators, signer: record, voter: v.voter}
 	v.proposer = &proposer{
 		env: env, heights: heights, inventory: inventory, validators: v.validators, voter: v.voter, world: v.world(),
 		offerer: v.offerer, supply: v.supply,

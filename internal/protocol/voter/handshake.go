@@ -100,7 +100,7 @@ func (h *handshake) NoteCommits(highest uint64, own *chain.Verified) {
 func (h *handshake) isLost() bool { return h.lost || h.signer.Damaged() }
 
 // Answer answers a validator's question, whatever our own state: syncing and
-// silent validators remember too. The tip is our last commit, or nil.
+// silent validators remember too. The tip is the highest commit that we know, or nil.
 func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *wire.Recollection {
 	return &wire.Recollection{Nonce: question.Nonce, Own: v.signer.Witnessed(validator).Statements(), Tip: tip, Polka: v.LockProof()}
 }

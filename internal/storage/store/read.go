@@ -27,6 +27,27 @@ func (s *Store) Proof(height uint64) (chain.Proof, error) {
 	return read(s, func() (chain.Proof, error) { return s.proof(height) })
 }
 
+// LastCommit returns the proof of the highest block that this node has committed, or nil if there is none.
+// Unlike [Store.Bounds], it knows that block while the index is being rebuilt.
+func (s *Store) LastCommit() (*chain.Proof, error) {
+	return read(s, func() (*chain.Proof, error) {
+		st := s.current.Load()
+		height := max(st.Tip.Height, st.Rebuild.Goal.Tip.Height)
+		if height == 0 {
+			return nil, nil
+		}
+		header, err := s.index.header(height)
+		if err != nil {
+			return nil, err
+		}
+		certificate, err := getKept(s, tagCertificate, height, chain.DecodeCertificate)
+		if err != nil {
+			return nil, err
+		}
+		return &chain.Proof{Header: header, Certificate: certificate}, nil
+	})
+}
+
 // Blob returns one blob of a block, checked against the header. It fails with
 // [ErrPruned] below [Bounds.Kept], and with [ErrDamaged] if the bytes are bad.
 func (s *Store) Blob(height uint64, index int) (chain.Blob, error) {
