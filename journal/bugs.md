@@ -607,3 +607,11 @@ The test shows one lost prevote. That liars with every other turn could repeat i
   The long runs missed it because the simulator counts such a node among the f, and no script restored a quorum during a rebuild.
 - **Fix:** the guard starts from the store's last commit, which the catalog gives even then, and both messages carry the guard's highest commit.
 - **Tests:** `TestAQuorumRestoredFromBackupsBelievesAFollowerThatIsRebuilding` and `TestTheAnswerOfARebuildingValidatorSetsTheFloor`.
+
+## A rebuild took back what a start had pruned
+
+- **Symptom:** a node was started with a shorter window, which deleted its old blobs, and lost its index before its next commit. With the longer window again, it came back with `earliest_height` 1 in place of 79, and so claimed blocks whose blobs were gone.
+- **Found by** the same review. The simulator never changes a node's window.
+- **Cause:** a rebuild takes its bounds from the catalog's last entry, which only a commit wrote. Pruning at the start was added beside it, and moves the bounds without a commit.
+- **Fix:** the start writes that entry again, and syncs it before it deletes anything.
+- **Test:** `TestARebuildDoesNotTakeBackWhatAStartHasPruned`.

@@ -19,6 +19,13 @@ func (s *Store) pruneAtStart() error {
 		if err := s.apply(s.index.newBatch(), next); err != nil {
 			return err
 		}
+		if err := s.copyEntry(next.Tip.Height); err != nil {
+			return err
+		}
+	}
+	// A rebuild takes its bounds from the tip's entry, so that must be durable before any blob goes.
+	if err := s.catalog.sync(); err != nil {
+		return err
 	}
 	return s.prune()
 }

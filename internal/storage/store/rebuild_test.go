@@ -343,3 +343,17 @@ func TestAFailureOfEveryWriteOfARebuild(t *testing.T) {
 		r.resumes(t, disk)
 	}
 }
+
+// The catalog's last entry holds the bounds that a rebuild restores, and a start can move them without a commit.
+func TestARebuildDoesNotTakeBackWhatAStartHasPruned(t *testing.T) {
+	c := newHistory(1)
+	fs, _ := c.filled(t, smallArchive, 100)
+	s := c.open(t, fs, smallSegments)
+	pruned := s.Bounds()
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	ok(t, DiscardIndex(fs, testDir))
+	if s, _ = c.rebuilt(t, fs, smallArchive); s.Bounds() != pruned || pruned.Kept == 1 {
+		t.Fatalf("the range starts at %d, and had started at %d", s.Bounds().Earliest, pruned.Earliest)
+	}
+	c.agrees(t, s)
+}
