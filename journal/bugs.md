@@ -615,3 +615,12 @@ The test shows one lost prevote. That liars with every other turn could repeat i
 - **Cause:** a rebuild takes its bounds from the catalog's last entry, which only a commit wrote. Pruning at the start was added beside it, and moves the bounds without a commit.
 - **Fix:** the start writes that entry again, and syncs it before it deletes anything.
 - **Test:** `TestARebuildDoesNotTakeBackWhatAStartHasPruned`.
+
+## A read ignored a small correction of the wall clock
+
+- **Symptom:** a node started 0.9 s slow, and its wall clock was then brought within the clock bound. For the 45 s in which its time caught up, it could take a block from before a read for a newer one, and so give a wrong 404.
+  The test shows the wrong horizon. A wrong answer also takes a lagging node and blocks that are dated early, and was not staged.
+- **Found by** the same review.
+- **Cause:** a read goes by the later of the node's two clocks, but the reading held the wall clock only after a step.
+- **Fix:** it always holds it.
+- **Test:** `TestAReadGoesByAWallClockThatTheNodeIsStillCatchingUpWith`.

@@ -48,7 +48,9 @@ func (c *Clock) Read(now time.Time, wall chain.Time) Reading {
 		c.step(now, implied)
 	}
 	r := Reading{Time: c.time(now), SinceCommit: now.Sub(c.committed)}
-	if !c.stepped.IsZero() {
+	if c.stepped.IsZero() {
+		r.Drift = wall.Sub(r.Time)
+	} else {
 		r.Step = wall.Sub(r.Time)
 	}
 	return r

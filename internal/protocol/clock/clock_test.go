@@ -112,3 +112,14 @@ func TestTheFaultNamesTheClock(t *testing.T) {
 		t.Errorf("clocks within the bound are called %q", got)
 	}
 }
+
+// The node started 0.9 s slow. Its wall clock is then brought within the clock bound, which the node follows only gradually.
+func TestAReadGoesByAWallClockThatTheNodeIsStillCatchingUpWith(t *testing.T) {
+	m := &machine{skew: -450 * time.Millisecond}
+	m.clock = clock.New(genesis, m.now(), m.real().Add(2*m.skew))
+	m.run(time.Second)
+	existing := m.real().Add(genesis.ClockBound.Duration) // the latest date that a block can have by now
+	if m.read().Horizon(genesis, genesis.Time).Passed(existing, time.Second) {
+		t.Error("a block from before the read counts as newer than it")
+	}
+}

@@ -14,13 +14,15 @@ type Reading struct {
 	// Step is how far the wall clock is ahead of Time, after a step that the
 	// node has not followed. It is negative for a step back, and otherwise zero.
 	Step time.Duration
+	// Drift is how far the wall clock is ahead of Time otherwise, while the node follows it gradually.
+	Drift time.Duration
 	// SinceCommit is how long the node has run since it last committed a block, or since it started.
 	SinceCommit time.Duration
 }
 
 // Latest returns the later of the node's time and the wall clock. It is late
 // enough if either of them is right.
-func (r Reading) Latest() chain.Time { return r.Time.Add(max(0, r.Step)) }
+func (r Reading) Latest() chain.Time { return r.Time.Add(max(0, r.Step, r.Drift)) }
 
 // Horizon tells which blocks are newer than a question. A node may say what
 // the chain does not hold only once it has committed such a block.
