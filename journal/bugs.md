@@ -624,3 +624,12 @@ The test shows one lost prevote. That liars with every other turn could repeat i
 - **Cause:** a read goes by the later of the node's two clocks, but the reading held the wall clock only after a step.
 - **Fix:** it always holds it.
 - **Test:** `TestAReadGoesByAWallClockThatTheNodeIsStillCatchingUpWith`.
+
+## One host with many knocks kept every follower out
+
+- **Symptom:** with 128 handshakes hanging under 128 keys, every other follower lost its place the moment that it took it. One host can do that with replayed knocks, and a lying follower
+  can collect them, by naming its own address as a node's. With four sites and 32 knocks it kept out those 32. The test shows this on the stage alone, not over sockets.
+- **Found by** the same review. The tests had replayed one knock only.
+- **Cause:** places were shared by key first, and a replayed key costs nothing. Among equal keys the stage evicted one whose work had not begun, which was always the newcomer.
+- **Fix:** among equal groups it evicts the one whose site holds the most places under any key.
+- **Test:** `TestReplaysOfManyKnocksFromFewSitesKeepNobodyOut`.

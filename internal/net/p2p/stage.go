@@ -24,6 +24,8 @@ type stage struct {
 
 	mu   sync.Mutex
 	root group
+	// tallies counts the places of all the groups that have one name, such as a site that calls under many keys.
+	tallies map[any]*int
 }
 
 // group is a node in a stage's tree. The leaves are single places.
@@ -32,6 +34,7 @@ type group struct {
 	parent        *group
 	children      []*group // the next to get a turn first
 	held, waiting int      // places below it, and those of them that have not had their turn
+	tally         *int     // its name's in the stage; nil for the root and the leaves
 	place         *place   // of a leaf
 }
 
@@ -44,7 +47,9 @@ type place struct {
 	leaf  *group
 }
 
-func newStage(size int) *stage { return &stage{size: size, entered: make(chan struct{}, 1)} }
+func newStage(size int) *stage {
+	return &stage{size: size, entered: make(chan struct{}, 1), tallies: map[any]*int{}}
+}
 
 // enter takes a place for a connection. Every path in a stage has the same length.
 func (s *stage) enter(ctx context.Context, path ...any) *place {
@@ -59,6 +64,11 @@ func (s *stage) enter(ctx context.Context, path ...any) *place {
 		} else {
 			g = g.addChild(name)
 		}
+		if s.tallies[name] == nil {
+			s.tallies[name] = new(int)
+		}
+		g.tally = s.tallies[name]
+		*g.tally++
 	}
 	p.leaf = g.addChild(nil)
 	p.leaf.place = p
@@ -122,13 +132,29 @@ func (g *group) count(held, waiting int) {
 	}
 }
 
-// heaviest returns the place to evict. Among equal groups it spares those whose
+// heaviest returns the place to evict. Among equal groups it takes the one with the most crowded
+// origin, since one site can replay the knocks of many keys. It then spares those whose
 // work has begun, so that a crowd of members gets through, and then takes the oldest.
 func (g *group) heaviest() *place {
 	for g.place == nil {
-		g = slices.MaxFunc(g.children, func(a, b *group) int { return cmp.Or(a.held-b.held, a.waiting-b.waiting) })
+		g = slices.MaxFunc(g.children, func(a, b *group) int {
+			return cmp.Or(a.held-b.held, a.crowding()-b.crowding(), a.waiting-b.waiting)
+		})
 	}
 	return g.place
+}
+
+// crowding returns the highest tally of g and the groups directly in it.
+func (g *group) crowding() (most int) {
+	if g.tally != nil {
+		most = *g.tally
+	}
+	for _, child := range g.children {
+		if child.tally != nil {
+			most = max(most, *child.tally)
+		}
+	}
+	return most
 }
 
 // awaitTurn fails if the place is lost first.
@@ -150,6 +176,11 @@ func (p *place) leave() {
 // remove needs the stage's lock.
 func (p *place) remove(cause error) {
 	if p.leaf.held > 0 {
+		for g := p.leaf.parent; g.tally != nil; g = g.parent {
+			if *g.tally--; *g.tally == 0 {
+				delete(p.stage.tallies, g.name)
+			}
+		}
 		p.leaf.count(-1, -p.leaf.waiting)
 	}
 	p.end(cause)

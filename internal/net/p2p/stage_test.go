@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
 	"testing"
 	"testing/synctest"
@@ -46,7 +47,7 @@ func TestWithinOneAddressTheOldestIsEvicted(t *testing.T) {
 	for _, p := range []*place{first, second, third} {
 		p.leave()
 	}
-	if s.root.held != 0 || s.root.waiting != 0 || len(s.root.children) != 0 {
+	if s.root.held != 0 || s.root.waiting != 0 || len(s.root.children) != 0 || len(s.tallies) != 0 {
 		t.Errorf("the empty stage has %+v", s.root)
 	}
 }
@@ -82,4 +83,21 @@ func TestTurnsGoRoundTheGroupsAtABoundedRate(t *testing.T) {
 			t.Errorf("there were %d turns, want 100", turns)
 		}
 	})
+}
+
+// Somebody who has collected the knocks of many members replays them all, and lets each handshake hang.
+func TestReplaysOfManyKnocksFromFewSitesKeepNobodyOut(t *testing.T) {
+	for _, sites := range []int{1, 4} {
+		const size = 128
+		s := newStage(size)
+		for i := range size {
+			s.enter(t.Context(), i/sites, fmt.Sprint("site ", i%sites))
+			s.giveTurn()
+		}
+		for name, key := range map[string]int{"whose knock is replayed": 7, "whose knock is not": -1} {
+			if member := s.enter(t.Context(), key, name); member.ctx.Err() != nil {
+				t.Errorf("replays from %d sites keep out a member %s", sites, name)
+			}
+		}
+	}
 }
