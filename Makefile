@@ -52,10 +52,9 @@ simulated:
 
 # Each planted bug must be caught by the simulator, or by the adversary.
 planted:
-	internal/lab/sim/planted.sh
-	internal/lab/sim/planted.sh internal/lab/adversary/testdata/planted/*.patch
+	internal/lab/sim/planted.sh internal/lab/sim/testdata/planted/*.patch internal/lab/adversary/testdata/planted/*.patch
 
 # The model checker's short run, and the bugs that it must find.
 checked:
 	go test -count=1 ./internal/lab/checker -size short
-	ls internal/lab/checker/testdata/planted/*.patch | xargs -P 4 -n 3 internal/lab/sim/planted.sh
+	internal/lab/sim/planted.sh internal/lab/checker/testdata/planted/*.patch

@@ -3,22 +3,30 @@
 # is applied to a scratch copy of the code, where the seeds must then find it.
 # A patch with a line "Test: NAME" must be found by that test instead. The patches
 # in the model checker's testdata are tried likewise, each with one search of its short run, and so are the adversary's.
+# A line "Seed: N" names a seed that has caught the bug, which is tried before the search.
 #
 #	internal/lab/sim/planted.sh [PATCH...]
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../../.." && pwd)
 [ $# -gt 0 ] || set -- "$root"/internal/lab/sim/testdata/planted/*.patch
+if [ $# -gt 1 ]; then
+	results=$(printf '%s\0' "$@" | xargs -0 -n 1 -P $(($(nproc) / 4 + 1)) "$0") && status=0 || status=1
+	sort <<<"$results"
+	failed=$(grep -cE 'MISSED|NOT TRIED' <<<"$results") || true
+	echo "$(($# - failed)) passed, $failed failed"
+	exit $status
+fi
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 
 # try prints how a bug was caught, or why it was not.
 try() {
-	local test seed package=./internal/lab/sim flags=(-seeds 20000 -failures 1)
+	local test seed hint package=./internal/lab/sim flags=(-seeds 20000 -failures 1)
 	[[ $(realpath "$1") != */lab/checker/testdata/* ]] || package=./internal/lab/checker flags=(-size short)
 	[[ $(realpath "$1") != */lab/adversary/testdata/* ]] || package=./internal/lab/adversary flags=(-seeds 1)
 	test=$(sed -n 's/^Test: //p' "$1")
-	rm -rf "$scratch/code" && mkdir "$scratch/code"
+	mkdir "$scratch/code"
 	cp -R "$root"/{go.mod,go.sum,chain,internal} "$scratch/code"
 	if ! patch --batch --forward --silent -p1 -d "$scratch/code" <"$1" >&2; then
 		echo "NOT TRIED: the patch no longer applies; make the same mistake in today's code"
@@ -28,23 +36,25 @@ try() {
 		echo "NOT TRIED: the patched code does not build"
 		return 1
 	fi
-	if "$scratch/planted.test" -test.run "^${test:-TestSeeds}\$" "${flags[@]}" >"$scratch/log" 2>&1; then
+	hint=$(sed -n 's/^Seed: //p' "$1")
+	passes() { "$scratch/planted.test" -test.run "^${test:-TestSeeds}\$" "$@" >"$scratch/log" 2>&1; }
+	if { [ -z "$hint" ] || passes -from "$hint" -seeds 1; } && passes "${flags[@]}"; then
 		echo "MISSED"
 		return 1
 	fi
 	# A crash of the test itself proves nothing, so it must have said what it found.
-	grep -q -- '^--- FAIL' "$scratch/log" && ! grep -q '^panic:' "$scratch/log" || { cat "$scratch/log"; return 1; }
+	grep -q -- '^--- FAIL' "$scratch/log" && ! grep -q '^panic:' "$scratch/log" || { cat "$scratch/log" >&2; echo "NOT TRIED: the run failed without saying what it found"; return 1; }
 	if [ "$package" = ./internal/lab/checker ]; then
 		# The short run itself shows that the search passes without the patch.
-		grep -m 1 -o '[a-z][a-z ]* is broken.*' "$scratch/log" || { cat "$scratch/log"; return 1; }
+		grep -m 1 -o '[a-z][a-z ]* is broken.*' "$scratch/log" || { cat "$scratch/log" >&2; echo "NOT TRIED: the run failed without saying what it found"; return 1; }
 		return
 	fi
 	if [ "$package" = ./internal/lab/adversary ]; then
 		# Its own tests show that this one passes without the patch.
-		grep -m 1 -o '[0-9]* honest rounds.*' "$scratch/log" || { cat "$scratch/log"; return 1; }
+		grep -m 1 -o '[0-9]* honest rounds.*' "$scratch/log" || { cat "$scratch/log" >&2; echo "NOT TRIED: the run failed without saying what it found"; return 1; }
 		return
 	fi
-	[ -e "$scratch/sound.test" ] || go -C "$root" test -c -trimpath -vet=off -o "$scratch/sound.test" "$package"
+	go -C "$root" test -c -trimpath -vet=off -o "$scratch/sound.test" "$package"
 	seed=$(sed -nE '/: seed [0-9]+: /{s/.*: seed ([0-9]+): .*/\1/p;q;}' "$scratch/log")
 	if ! "$scratch/sound.test" -test.run "^${test:-TestSeeds}\$" -from "${seed:-1}" -seeds 1 >/dev/null; then
 		echo "NOT TRIED: ${test:-seed $seed} fails without the patch too"
@@ -54,10 +64,6 @@ try() {
 		END { print substr(first, 1, 160) }' "$scratch/log"
 }
 
-failed=0
-for bug; do
-	result=$(try "$bug") || failed=$((failed + 1))
-	printf '%-34s%s\n' "$(basename "$bug" .patch)" "$result"
-done
-echo "$(($# - failed)) passed, $failed failed"
-[ "$failed" -eq 0 ]
+result=$(try "$1") && status=0 || status=1
+printf '%-34s%s\n' "$(basename "$1" .patch)" "$result"
+exit $status
