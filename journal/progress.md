@@ -56,6 +56,20 @@ polka seen, matters twice: a lock's blobs are durable, so an honest report can a
 - **That timeouts should grow by a step each round for ever.** After a stall of six hours the first block took up to 71 s. From round 16 they now grow with the logarithm of the round, and it takes 11 s.
 - **That bounding the rounds was the whole job.** The argument assumes that an honest proposer's blobs reach everyone in time. On the new core the adversary lost no honest round in 115,000 games without blobs, and 5 in one height with them: see [availability.md](availability.md).
 
+## What a liar's own round costs
+
+The aim was a p99 within 3 s of ideal with 39 liars, and it is missed: 8.6 s over when they drag their rounds out, and 3.1 s over when they propose empty blocks and vote nil.
+
+A liar can use up every wait of its round, about 3 s, and one turn in ten is followed by another liar's. Each of the 39 can do that once in 480 heights, and they all begin with a clean record, so the first
+two minutes of a run lose a third of their turns and build a queue.
+
+We tried `VoteTimeout` at the old 300 ms and 50 a round, and then also `SealTimeout` at 350 and 100, `Delay` at 115 and 10, `CatchUpTimeout` at two delays and `FetchTimeout` at one ([the figures](../BENCHMARKS.md#with-39-liars)).
+The first took 2.9 s off the p99 and the second nothing more. Both still miss by 2.6 s, and both let liars end an honest round while a validator is still fetching its blobs, which is how they once came to build 61% of the blocks.
+From outside, a liar that withholds blobs from 39 validators looks exactly like an honest proposer whose 39 slowest validators are late, so no timeout serves both. We kept the waits that the argument needs.
+
+Against `nil-votes` the timeouts made no difference, since almost no round fails. There a third of the blocks are empty, and the proposers must poll before they name a blob.
+Closing either gap would take a second proposer who need not wait for the first one's round to end. That was not built.
+
 ## Why the long runs had missed it
 
 The simulator's liars act at random times, and these attacks need a sequence of three or four exact moves. And a seed only had to recover within 90 s, which a few lost rounds at four validators never exceed.
