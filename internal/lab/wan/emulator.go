@@ -3,8 +3,14 @@
 // knows both ends of every connection, and the node needs no test switch.
 //
 // It is a model of byte streams, not of packets. It has distance, each node's
-// uplink and downlink, the stall that a retransmission causes, and silent
-// partitions. It has no slow start and no congestion window, so it flatters
+// uplink and downlink with a drop-tail queue that all of its connections share,
+// and silent partitions. A proxy cannot take bytes out of a stream, so a drop
+// is modelled by what TCP makes of it: the bytes pass the links again after the
+// time that a retransmission takes, those behind them wait at the receiver, and
+// the connection's window shrinks and regrows as cubic's does.
+//
+// It has no slow start, no acknowledgements, and no window before the first
+// drop. Random loss stalls a stream but leaves its window alone. So it flatters
 // large transfers on long or lossy links. Measure those on real machines.
 package wan
 
@@ -31,6 +37,8 @@ type Node struct {
 // Options may be left zero.
 type Options struct {
 	Mbit float64 // of each node's uplink and downlink; 100 by default
+	// Except gives some nodes, by name, another speed.
+	Except map[string]float64
 }
 
 // Conditions make links worse than the distance alone does.
@@ -80,7 +88,7 @@ func Start(nodes []Node, o Options) (*Emulator, error) {
 	e.connections.free.Store((limit - min(spareFiles, limit/4) - int64(len(nodes))) / 2)
 	e.unanswered.free.Store(maxUnanswered)
 	for _, node := range nodes {
-		if err := e.add(node, nodes[0].Region, cmp.Or(o.Mbit, 100)); err != nil {
+		if err := e.add(node, nodes[0].Region, cmp.Or(o.Except[node.Name], o.Mbit, 100)); err != nil {
 			return nil, fmt.Errorf("cannot emulate the link of %s: %w", node.Name, err)
 		}
 	}

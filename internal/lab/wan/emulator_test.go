@@ -144,6 +144,47 @@ func TestConnectionsShareTheUplinkAndTheDownlink(t *testing.T) {
 	}
 }
 
+// With a fair queue for each connection, the lone byte would pass in a few milliseconds.
+func TestABulkTransferDelaysTheNodesOtherConnections(t *testing.T) {
+	for _, line := range []string{"the uplink", "the downlink"} {
+		w := newWorld(t, 100, "local", "local", "local", "local")
+		connect := func(other int) (from, to net.Conn) {
+			if from, to = w.connect(0, other); line == "the downlink" {
+				return to, from
+			}
+			return from, to
+		}
+		var bulk sync.WaitGroup
+		for other := 1; other <= 2; other++ {
+			from, to := connect(other)
+			bulk.Go(func() { w.transfer(from, to, 5<<20) }) // It arrives whole, whatever is dropped.
+		}
+		from, to := connect(3)
+		var worst time.Duration
+		for began := time.Now(); time.Since(began) < 700*time.Millisecond; {
+			worst = max(worst, w.transfer(from, to, 1))
+		}
+		bulk.Wait()
+		atLeast(t, "a byte through "+line, worst, queueTime/2)
+	}
+}
+
+func TestAFullQueueDropsAndTheWindowRegrows(t *testing.T) {
+	l, now := newLine(1), time.Now()
+	if _, ok := l.enqueue(now, 1<<20); !ok {
+		t.Error("an idle line dropped")
+	}
+	if _, ok := l.enqueue(now, 1); ok {
+		t.Error("a full line took more")
+	}
+	var w window
+	w.shrink(now, 1_000_000, time.Second)
+	w.shrink(now, 1_000, time.Second)
+	if first, then := w.size(now), w.size(now.Add(10*time.Second)); first/1000 != 700 && first/1000 != 699 || then < 1_000_000 {
+		t.Errorf("after drops at 1 MB the window was %d bytes, and %d ten seconds later", first, then)
+	}
+}
+
 func TestAPartitionIsSilentAndHeals(t *testing.T) {
 	w := newWorld(t, 100, "local", "local", "local")
 	a, b := w.connect(0, 1)

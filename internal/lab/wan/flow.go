@@ -18,8 +18,12 @@ const (
 
 	// slack keeps a line busy although timers fire late.
 	slack = 3 * time.Millisecond
-	// A sender is held back once backlogBytes are under way and the first of
-	// them are backlogTime overdue, as its congestion control would do.
+	// overdrive is how much faster than its link one connection may send. TCP does
+	// the same in slow start, and so finds the end of any queue.
+	overdrive = 2
+
+	// A sender is held back once backlogBytes are under way and the first of them
+	// are backlogTime overdue, because the receiver does not read or is cut off.
 	backlogBytes = 64 << 10
 	backlogTime  = 20 * time.Millisecond
 )
@@ -49,35 +53,36 @@ func (c *connection) carry(a, b end) {
 // flow is the bytes under way in one direction.
 type flow struct {
 	*connection
-	from, to       end
-	added, removed chan struct{}
+	from, to         end
+	arrived, removed chan struct{}
 
 	mu       sync.Mutex
-	segments []segment
+	segments []*segment
 	bytes    int
+	window   window
 }
 
 // segment is one read from the sender. Without data it is the end of the stream.
 type segment struct {
-	data    []byte
-	arrival time.Time // at the receiver's downlink
+	data  []byte
+	drops int
+	due   time.Time // at the receiver; zero until its downlink has taken the segment
 }
 
 func (c *connection) newFlow(from, to end) *flow {
 	from.socket.SetReadBuffer(socketBytes)
-	return &flow{connection: c, from: from, to: to, added: make(chan struct{}, 1), removed: make(chan struct{}, 1)}
+	return &flow{connection: c, from: from, to: to, arrived: make(chan struct{}, 1), removed: make(chan struct{}, 1)}
 }
 
-// send takes bytes from the sender as fast as its uplink allows.
+// send takes bytes from the sender as fast as its window allows.
 func (f *flow) send() {
+	var paced time.Time
 	for size := idleBytes; f.awaitRoom(); {
-		buffer := pool.Get(size)
+		buffer := pool.Get(min(size, f.windowSize()))
 		count, err := f.from.socket.Read(buffer)
-		departure := f.from.up.book(time.Now(), count)
-		p := f.emulator.path(f.from.host, f.to.host)
-		f.push(segment{buffer[:count], departure.Add(p.transit(count))})
+		f.transmit(f.push(buffer[:count]))
 		if err != nil {
-			if f.closed.Add(1) == 2 && p.cut {
+			if f.closed.Add(1) == 2 && f.path().cut {
 				f.hangUp() // Both have given up, so there is nobody left to tell.
 			}
 			return
@@ -85,24 +90,56 @@ func (f *flow) send() {
 		if size = idleBytes; count == len(buffer) {
 			size = segmentBytes
 		}
-		sleep(f.ctx, time.Until(departure)-slack)
+		paced = later(paced, time.Now()).Add(f.from.up.duration(count) / overdrive)
+		sleep(f.ctx, time.Until(paced)-slack)
 	}
 }
 
-// deliver hands each segment to the receiver when it is due.
+func (f *flow) path() path { return f.emulator.path(f.from.host, f.to.host) }
+
+// transmit takes a segment through the sender's uplink, across the distance, and through the receiver's downlink.
+func (f *flow) transmit(s *segment) {
+	bytes := len(s.data)
+	departure, ok := f.from.up.enqueue(time.Now(), bytes)
+	if !ok {
+		f.drop(s)
+		return
+	}
+	arrival := departure.Add(f.path().transit(bytes))
+	time.AfterFunc(time.Until(arrival), func() {
+		// On an idle downlink the bytes came in while the last were still being sent.
+		ready := later(arrival, time.Now().Add(-slack)).Add(-f.to.down.duration(bytes))
+		if due, ok := f.to.down.enqueue(ready, bytes); ok {
+			f.arrive(s, due)
+		} else {
+			f.drop(s)
+		}
+	})
+}
+
+// drop has a segment that met a full queue sent again, later each time.
+func (f *flow) drop(s *segment) {
+	roundTrip := 2*f.path().delay + queueTime
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.window.shrink(time.Now(), f.bytes, roundTrip)
+	if f.ctx.Err() == nil {
+		time.AfterFunc(recovery(len(s.data), roundTrip)<<min(s.drops, 6), func() { f.transmit(s) })
+		s.drops++
+	}
+}
+
+// deliver hands each segment to the receiver when it is due, in the order of the stream.
 func (f *flow) deliver() {
 	for {
 		s, ok := f.awaitFirst()
-		if !ok || !sleep(f.ctx, time.Until(s.arrival)) || !f.awaitPath() {
+		if !ok || !sleep(f.ctx, time.Until(s.due)) || !f.awaitPath() {
 			return
 		}
 		if len(s.data) == 0 {
 			f.to.socket.CloseWrite()
 			return
 		}
-		// On an idle downlink the bytes came in while the last were still being sent.
-		ready := later(s.arrival, time.Now().Add(-slack)).Add(-f.to.down.duration(len(s.data)))
-		sleep(f.ctx, time.Until(f.to.down.book(ready, len(s.data))))
 		f.to.socket.Write(s.data) // If the receiver has gone, the opposite flow says so.
 		f.pop()
 	}
@@ -111,46 +148,62 @@ func (f *flow) deliver() {
 // awaitPath retransmits into a partition at ever longer intervals. As with TCP,
 // a connection that has waited long does not wake when the partition heals.
 func (f *flow) awaitPath() bool {
-	p := f.emulator.path(f.from.host, f.to.host)
+	p := f.path()
 	for wait := leastTimeout + 2*p.delay; p.cut; wait = min(2*wait, longestTimeout) {
 		if !sleep(f.ctx, wait) {
 			return false
 		}
-		p = f.emulator.path(f.from.host, f.to.host)
+		p = f.path()
 	}
 	return true
 }
 
-func (f *flow) push(s segment) {
+func (f *flow) push(data []byte) *segment {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.segments, f.bytes = append(f.segments, s), f.bytes+len(s.data)
-	signal(f.added)
+	s := &segment{data: data}
+	f.segments, f.bytes = append(f.segments, s), f.bytes+len(data)
+	return s
+}
+
+func (f *flow) arrive(s *segment, due time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s.due = due
+	signal(f.arrived)
+}
+
+func (f *flow) windowSize() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.window.size(time.Now())
 }
 
 func (f *flow) pop() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	data := f.segments[0].data
-	f.segments[0] = segment{}
+	f.segments[0] = nil
 	f.segments, f.bytes = f.segments[1:], f.bytes-len(data)
 	pool.Put(data)
 	signal(f.removed)
 }
 
-func (f *flow) awaitFirst() (first segment, ok bool) {
-	ok = f.await(f.added, func() bool {
+func (f *flow) awaitFirst() (first *segment, ok bool) {
+	ok = f.await(f.arrived, func() bool {
 		if len(f.segments) > 0 {
 			first = f.segments[0]
 		}
-		return len(f.segments) > 0
+		return first != nil && !first.due.IsZero()
 	})
 	return first, ok
 }
 
 func (f *flow) awaitRoom() bool {
 	return f.await(f.removed, func() bool {
-		return f.bytes < backlogBytes || time.Since(f.segments[0].arrival) < backlogTime
+		now := time.Now()
+		stuck := f.bytes >= backlogBytes && !f.segments[0].due.IsZero() && now.Sub(f.segments[0].due) >= backlogTime
+		return !stuck && f.bytes < f.window.size(now)
 	})
 }
 

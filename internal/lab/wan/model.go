@@ -56,22 +56,56 @@ func (p *path) add(c Conditions) {
 	p.loss = 1 - (1-p.loss)*(1-c.Loss)
 }
 
-// transit draws how long some bytes are under way. The loss of one packet among
-// several shows in the next acknowledgement. That of a lone one takes a timer.
+// transit draws how long some bytes are under way.
 func (p path) transit(bytes int) time.Duration {
-	count, roundTrip := packets(bytes), 2*p.delay
-	switch {
-	case p.loss == 0 || rand.Float64() < math.Pow(1-p.loss, float64(count)):
+	if p.loss == 0 || rand.Float64() < math.Pow(1-p.loss, float64(packets(bytes))) {
 		return p.delay
-	case count > 1:
-		return p.delay + roundTrip + roundTrip/4
-	default:
-		return p.delay + 2*roundTrip + leastTimeout
+	}
+	return p.delay + recovery(bytes, 2*p.delay)
+}
+
+// recovery returns how long a sender takes to send lost bytes again. The loss of one
+// packet among several shows in the next acknowledgement. That of a lone one takes a timer.
+func recovery(bytes int, roundTrip time.Duration) time.Duration {
+	if packets(bytes) > 1 {
+		return roundTrip + roundTrip/4
+	}
+	return 2*roundTrip + leastTimeout
+}
+
+// window bounds the bytes that one connection has under way, by cubic's curve
+// (RFC 9438). The zero value has seen no drop, and bounds nothing.
+type window struct {
+	peak      int // the bytes that were under way at the last drop
+	droppedAt time.Time
+}
+
+const (
+	cubicDecrease = 0.7
+	cubicGrowth   = 0.4 * packetPayload // bytes for each second cubed
+	leastWindow   = 2 * packetPayload
+)
+
+func (w window) size(now time.Time) int {
+	if w.droppedAt.IsZero() {
+		return math.MaxInt
+	}
+	backAtPeak := math.Cbrt(float64(w.peak) * (1 - cubicDecrease) / cubicGrowth)
+	size := float64(w.peak) + cubicGrowth*math.Pow(now.Sub(w.droppedAt).Seconds()-backAtPeak, 3)
+	return int(min(max(size, leastWindow), math.MaxInt32))
+}
+
+// shrink takes note of a drop. Those of one round trip count once.
+func (w *window) shrink(now time.Time, underWay int, roundTrip time.Duration) {
+	if now.Sub(w.droppedAt) > roundTrip {
+		*w = window{min(underWay, w.size(now)), now}
 	}
 }
 
-// line is an uplink or a downlink. Each connection books one segment at a
-// time, so busy connections share it equally.
+// queueTime is how much a line holds. What arrives beyond that is dropped.
+const queueTime = 100 * time.Millisecond
+
+// line is an uplink or a downlink: one first-in-first-out queue for all of a node's connections.
 type line struct {
 	nanosPerByte float64
 	mu           sync.Mutex
@@ -84,12 +118,15 @@ func (l *line) duration(bytes int) time.Duration {
 	return time.Duration(l.nanosPerByte * float64(WithHeaders(bytes)))
 }
 
-// book returns when the last of the bytes has passed, if the first is ready at a given time.
-func (l *line) book(ready time.Time, bytes int) time.Time {
+// enqueue returns when the last of the bytes has passed, if the first is ready at a given time, or that they are dropped.
+func (l *line) enqueue(ready time.Time, bytes int) (passed time.Time, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if time.Until(l.free) > queueTime {
+		return time.Time{}, false
+	}
 	l.free = later(l.free, ready).Add(l.duration(bytes))
-	return l.free
+	return l.free, true
 }
 
 func later(a, b time.Time) time.Time {
