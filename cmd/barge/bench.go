@@ -29,6 +29,7 @@ type benchFlags struct {
 	network, binary, host, startAt, token string
 	public, signed                        bool
 	strangers                             int
+	syncers                               uint
 	payloads                              uint
 }
 
@@ -49,6 +50,7 @@ with its --host and the same other flags, then 'barge bench report'.`,
   barge bench --saturate --duration 10m
   barge bench --proposer-fault freeze --posts 1000
   barge bench --public --strangers 64 --restarts 3 --posts 1000
+  barge bench --wan --followers 10 --syncers 5 --history 12 --history-blobs 6 --history-blob-size 131072
   barge bench --payloads 5 --validators 31 --followers 5 --wan
   barge bench --network net/network.json --host 192.0.2.7 --seed 1 --start-at 2030-01-01T12:00:00Z --out run1`,
 		Args: cobra.NoArgs,
@@ -95,6 +97,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	flags.BoolVar(&f.public, "public", false, "give the nodes the API's default limits, and post with a token")
 	flags.BoolVar(&f.signed, "signed", false, "register each sequencer's namespace with a share, and sign its posts with its own key")
 	flags.IntVar(&f.strangers, "strangers", 0, "attack both ports of every node from this many loopback addresses")
+	flags.UintVar(&f.syncers, "syncers", 0, "the last so many followers run no node, and fetch the first blocks from every node without end")
 	flags.StringVar(&f.network, "network", "", "the network.json `file` of a running network, beside its genesis.json")
 	flags.StringVar(&f.binary, "binary", "", "the `program` that runs the nodes, such as an older barge (default this one)")
 	flags.StringVar(&f.token, "token", "", "for posting to other machines; it must allow every namespace")
@@ -111,7 +114,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	for _, other := range notWithPayloads {
 		cmd.MarkFlagsMutuallyExclusive("payloads", other)
 	}
-	for _, ofOneMachine := range []string{"public", "signed", "strangers", "restarts"} {
+	for _, ofOneMachine := range []string{"public", "signed", "strangers", "syncers", "restarts"} {
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "network")
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "host")
 	}
@@ -178,6 +181,11 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
+	honest, err := setSyncersAside(network, f.syncers)
+	if err != nil {
+		return err
+	}
+	nodes = nodes[:len(nodes)-int(f.syncers)]
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -188,7 +196,7 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 		if err := fleet.WaitReady(ready); err != nil {
 			return err
 		}
-		err := f.measure(cmd, network, fleet)
+		err := amidSyncers(cmd, network, f.syncers, func() error { return f.measure(cmd, honest, fleet) })
 		if f.host != "" { // Other hosts may need these nodes to the very end.
 			select {
 			case <-cmd.Context().Done():

@@ -31,6 +31,8 @@ type Network struct {
 	launch.Charter `json:"-"`
 	Nodes          []Node `json:"nodes"`         // validators first
 	Mbit           uint   `json:"mbit,omitzero"` // see [Options]
+	// MbitOf gives the emulated links of some nodes, by name, another speed.
+	MbitOf map[string]float64 `json:"-"`
 }
 
 // Node is an entry of network.json.
@@ -85,7 +87,7 @@ func (n *Network) EmulateLinks() (*wan.Emulator, error) {
 	for i, node := range n.Nodes {
 		machines[i] = wan.Node{Name: node.Name, Region: node.Region, P2P: node.P2P, Proxy: node.Proxy}
 	}
-	return wan.Start(machines, wan.Options{Mbit: float64(n.Mbit)})
+	return wan.Start(machines, wan.Options{Mbit: float64(n.Mbit), Except: n.MbitOf})
 }
 
 // On returns the nodes that run on one machine.
