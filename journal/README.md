@@ -43,6 +43,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [one-machine.md](one-machine.md) | Do 520 nodes fit on one machine? |
 | [validators.md](validators.md) | How far do all-to-all votes go? |
 | [volume.md](volume.md) | What breaks at 60 blobs a block? |
+| [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
 | **Checking** | |
 | [simulator.md](simulator.md) | How are rare schedules found and replayed? |
 | [checker.md](checker.md) | How is every state of the voting code visited? |

@@ -81,5 +81,4 @@ The target is serving within 2 s. A cold read is by commitment, at random, over 
 
 - A follower syncs from the peers that it has, which are mostly validators. It does not go looking for a follower to spare them.
 - A stuck follower tries only its nearest eight or so contacts. An archive that needs another archive should list few contacts besides it.
-- A node has no limit in bytes for sync. A fixed rate would slow a lone peer on a fast link, and the replica cannot see its uplink. Askers take turns at the
-  readers, and beyond those each session has its own queue and TCP connection. How fairly TCP then shares a full link was not measured.
+- A node had no limit in bytes for sync. It [has one now](uplink.md).

@@ -20,6 +20,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
 
@@ -114,6 +116,39 @@ func copyRate(b *testing.B, n *harness.Network, paths []string) float64 {
 		bytes += copied
 	}
 	return float64(bytes) / 1e6 / time.Since(began).Seconds()
+}
+
+// BenchmarkARegionReturns cuts a region off for 90 s at 3 full blobs a second, with and without the limit on sync.
+func BenchmarkARegionReturns(b *testing.B) {
+	for name, uplinkMbit := range map[string]int{"paced": 100, "unpaced": 0} {
+		b.Run(name, func(b *testing.B) {
+			n := harness.Start(b, harness.Size(10, 35), everySecond, slowLinks, func(o *devnet.Options) {
+				o.Regions, o.Configure = wan.Regions, func(c *home.Config) { c.P2P.UplinkMbit = uplinkMbit }
+			})
+			var away devnet.Fleet
+			var sides [2][]string
+			for _, p := range n.All {
+				if p.Region == wan.Regions[4] {
+					away, sides[0] = append(away, p), append(sides[0], p.Name)
+				} else {
+					sides[1] = append(sides[1], p.Name)
+				}
+			}
+			entry := n.Followers[0]
+			for b.Loop() {
+				n.Links.Partition(sides[:]...)
+				sendEvery(b.Context(), time.Second/3, 90*time.Second, func(int) (*devnet.Process, chain.Namespace) { return entry, "steady" })
+				missed, healed := n.Status(entry).Height, time.Now()
+				n.Links.Heal()
+				back := map[home.Role]float64{}
+				for _, p := range away { // Validators come first.
+					n.WaitStatus(p, "the tip", func(s client.Status) bool { return s.State == client.Live && s.Height > missed })
+					back[p.Role] = time.Since(healed).Seconds()
+				}
+				reportRun(b, back[home.Validator], "validators-s", back[home.Follower], "all-s")
+			}
+		})
+	}
 }
 
 func BenchmarkRejoinAmong120Validators(b *testing.B) {

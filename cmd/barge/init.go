@@ -57,7 +57,7 @@ func (f *networkFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.hosts, "hosts", "", "`file` with a line \"host region\" for each node, validators first")
 	flags.BoolVar(&f.OpenPosts, "open-posts", true, "with --hosts: take posts from anyone until a token is added")
 	flags.BoolVar(&f.Proxied, "wan", false, "spread the nodes over five regions, with emulated distance and 100 Mbit/s links")
-	flags.UintVar(&f.Mbit, "mbit", 0, "with --wan: another speed for the links")
+	flags.UintVar(&f.Mbit, "mbit", 0, "with --wan or --hosts: the speed of the links, if it is not 100 Mbit/s")
 	addRuleFlags(flags, &f.Rules)
 	flags.Uint64Var(&f.History.Blocks, "history", 0, "start with `N` made-up blocks that end at the present")
 	flags.IntVar(&f.History.Blobs, "history-blobs", f.History.Blobs, "blobs in each block of the history")

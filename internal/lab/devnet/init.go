@@ -35,7 +35,7 @@ type Options struct {
 	Regions []string
 	// Proxied makes every node dial through its own proxy port; see [Network.EmulateLinks].
 	Proxied bool
-	// Mbit is the speed of a proxied node's link; 100 if it is zero.
+	// Mbit is the speed of each node's link, which is emulated if Proxied is set. Zero means 100, or no limit on plain loopback.
 	Mbit uint
 	// OpenPosts lets nodes on public addresses take posts without a token.
 	OpenPosts bool
@@ -190,6 +190,9 @@ func (o Options) node(i int) (Node, home.Config) {
 	c.API.Listen, c.API.OpenPosts = home.ListenAddress(at(host.Name, apiPort)), o.OpenPosts
 	c.API.ReadsPerSecond = 0 // A test's whole load may come from one address.
 	c.Admin.Listen = at(loopback, adminPort)
+	if o.Mbit > 0 || !o.Proxied && o.Hosts == nil { // Loopback needs no limit.
+		c.P2P.UplinkMbit = int(o.Mbit)
+	}
 	if o.Proxied {
 		c.P2P.Proxy = at(loopback, proxyPort)
 	}

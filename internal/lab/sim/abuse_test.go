@@ -64,6 +64,28 @@ func TestAFollowerThatKeepsAskingIsNotFedAgainAndAgain(t *testing.T) {
 	})
 }
 
+// The liars ask every node for old blocks, far faster than a link can carry them.
+func TestFollowersThatSyncWithoutEndLeaveTheUplinkToTheChain(t *testing.T) {
+	s := plain(1, 4, 3)
+	s.load, s.blobSize, s.codec = 0.8, chain.MaxBlobSize, false
+	for id := 4; id < 7; id++ {
+		s.liars[id] = []string{}
+	}
+	stage(t, s, func(w *world) {
+		w.run(4 * time.Second)
+		w.every(w.fate, 100*time.Millisecond, func() bool {
+			for _, l := range w.plot.liars {
+				l.broadcast(&wire.SyncRequest{From: 1, Count: wire.MaxSyncBlocks})
+			}
+			return true
+		})
+		// The simulator sends a reply in one piece, and four may be read at once.
+		if backlog := w.worstBacklog(4 * time.Second); backlog > time.Second {
+			t.Errorf("a validator had %s of sending to do", backlog)
+		}
+	})
+}
+
 // Each vote that is later than the last costs a signature check on the replica's one goroutine.
 func TestAMessageStuffedWithOneValidatorsVotesGetsItsSenderBanned(t *testing.T) {
 	s := plain(1, 4, 0)

@@ -306,7 +306,10 @@ func (s *seat) Background(work func() (then func())) {
 	})
 }
 
-func (s *seat) Now() time.Time         { return s.arena.config.Network.Time.Std().Add(s.arena.now) }
-func (s *seat) Clock() chain.Time      { return chain.TimeOf(s.Now()) }
-func (s *seat) Dial(wire.Contact)      {} // All are connected from the start.
+func (s *seat) Now() time.Time    { return s.arena.config.Network.Time.Std().Add(s.arena.now) }
+func (s *seat) Clock() chain.Time { return chain.TimeOf(s.Now()) }
+func (s *seat) Dial(wire.Contact) {} // All are connected from the start.
+// SyncRoomAt sets no limit, because the liars do not sync.
+func (s *seat) SyncRoomAt() (at time.Time) { return at }
+
 func (s *seat) Hangup(chain.PublicKey) { panic("a validator hung up on another") }

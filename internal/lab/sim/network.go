@@ -80,6 +80,8 @@ func (p *process) transmit(to *node, m wire.Message) {
 	if bulk > 0 {
 		p.uplinkFree = max(p.uplinkFree, w.now) + time.Duration(bulk)*time.Second/time.Duration(w.bandwidth)
 		leaves = p.uplinkFree
+		_, isSync := m.(*wire.SyncReply)
+		p.uplink.Add(p.Now(), bulk, isSync)
 	}
 	b := w.barrierBetween(p.node, to)
 	if b != nil && !b.holds || w.weather.loss > 0 && w.net.chance(w.weather.loss) {
@@ -100,6 +102,8 @@ func (p *process) transmit(to *node, m wire.Message) {
 		w.after(arrives-w.now+w.net.between(0, 2*w.interval), deliver)
 	}
 }
+
+func (p *process) SyncRoomAt() time.Time { return p.uplink.FreeAt() }
 
 func (s *socket) deliver(m wire.Message) {
 	p, from := s.owner, s.far.owner.node

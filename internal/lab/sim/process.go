@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/net/p2p"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -34,6 +35,7 @@ type process struct {
 	governed audit.Governed // what it last said of the registry
 
 	uplinkFree  time.Duration
+	uplink      p2p.Uplink // what the transport would make of it
 	pausedUntil time.Duration
 	inbox       []func() // what came during a pause
 	wake        time.Duration
@@ -49,7 +51,7 @@ type process struct {
 const never = time.Duration(1<<63 - 1)
 
 func newProcess(n *node, disk *vfs.MemFS) *process {
-	p := &process{node: n, peers: make([]peering, len(n.world.nodes)), wake: never}
+	p := &process{node: n, peers: make([]peering, len(n.world.nodes)), wake: never, uplink: p2p.NewUplink(n.world.bandwidth)}
 	p.fs, p.time = &mount{disk, p.write}, clock.New(n.world.chain.Genesis, p.Now(), n.wall())
 	return p
 }

@@ -36,7 +36,9 @@ type Config struct {
 	Proxy  string // host:port of a SOCKS5 proxy to dial through, if any
 	// MaxHandshakes bounds the inbound sockets that are not sessions yet. It is 1,024 if zero, and at least 8.
 	MaxHandshakes int
-	Logger        *slog.Logger
+	// UplinkMbit is the speed of this node's link, of which sync gets what other messages leave. 0 sets no limit.
+	UplinkMbit int
+	Logger     *slog.Logger
 }
 
 // Counters are totals since [Listen]. Bytes are counted before encryption.
@@ -59,6 +61,7 @@ type Network struct {
 
 	inbox       *inbox
 	largeFrames *budget
+	pacer       *pacer
 	queued      atomic.Int64 // bytes in all outboxes, counting a shared frame once
 
 	bytesSent, bytesReceived, messagesSent, messagesReceived atomic.Uint64
@@ -96,6 +99,7 @@ func Listen(cfg Config) (*Network, error) {
 		genesis: cfg.Genesis, limits: limits, hello: hello, identity: identity, endpoint: endpoint, log: newQuietLogger(cfg.Logger),
 		inbox:       newInbox(),
 		largeFrames: newBudget(max(largeFrameBytes, 3*limits.Largest()), largeFrameGrace),
+		pacer:       newPacer(NewUplink(cfg.UplinkMbit * 1e6 / 8)),
 		sessions:    map[chain.PublicKey]*session{},
 		lost:        map[chain.PublicKey]uint64{},
 		dialers:     map[chain.PublicKey]*dialer{},
@@ -104,6 +108,7 @@ func Listen(cfg Config) (*Network, error) {
 	n.registry.Store(&cfg.Genesis.FirstRegistry)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.wg.Go(newAcceptor(n, cmp.Or(cfg.MaxHandshakes, defaultHandshakes)).run)
+	n.wg.Go(func() { n.pacer.run(n.ctx) })
 	return n, nil
 }
 
@@ -139,14 +144,22 @@ func (n *Network) Send(m wire.Message, to ...chain.PublicKey) {
 	f := newFrame(m, &n.queued)
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	copies := 0
 	for _, key := range to {
-		if s := n.sessions[key]; s != nil && !s.outbox.push(f) {
-			n.end(s, errOverflow)
+		if s := n.sessions[key]; s != nil {
+			if copies++; !s.outbox.push(f) {
+				n.end(s, errOverflow)
+			}
 		}
 	}
+	n.pacer.noteQueued(copies*len(f.data), f.isSync)
 	f.release()
 	n.shed()
 }
+
+// SyncRoomAt returns when the uplink will have carried the sync replies that have been sent,
+// if their peers read them. A further one would only wait in memory until then.
+func (n *Network) SyncRoomAt() time.Time { return n.pacer.queuedUntil() }
 
 // shed closes the sessions that are furthest behind until the outboxes fit their common bound.
 func (n *Network) shed() {

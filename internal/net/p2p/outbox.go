@@ -39,6 +39,7 @@ func laneOf(kind wire.Kind) lane {
 type frame struct {
 	data    []byte
 	lane    lane
+	isSync  bool
 	holders atomic.Int32
 	total   *atomic.Int64
 }
@@ -47,7 +48,7 @@ type frame struct {
 func newFrame(m wire.Message, total *atomic.Int64) *frame {
 	f := &frame{data: wire.Encode(m), total: total}
 	kind, _, _ := wire.Peek(f.data)
-	f.lane = laneOf(kind)
+	f.lane, f.isSync = laneOf(kind), kind.IsSync()
 	f.holders.Store(1)
 	total.Add(int64(f.cost()))
 	return f
@@ -63,7 +64,9 @@ func (f *frame) release() {
 
 // outbox holds the frames that wait for one peer.
 type outbox struct {
-	wake chan struct{}
+	wake    chan struct{}
+	pacer   *pacer
+	hasTurn bool // to write a batch of sync; under the pacer's lock
 
 	mu       sync.Mutex
 	lanes    [lanes]laneQueue
@@ -76,8 +79,8 @@ type laneQueue struct {
 	bytes, limit int
 }
 
-func newOutbox(limits wire.Limits) *outbox {
-	o := &outbox{wake: make(chan struct{}, 1)}
+func newOutbox(limits wire.Limits, p *pacer) *outbox {
+	o := &outbox{wake: make(chan struct{}, 1), pacer: p}
 	o.lanes[urgent].limit = outboxUrgentBytes
 	o.lanes[bulk].limit = max(outboxBulkBytes, outboxBulkFrames*limits.Largest())
 	return o
@@ -100,8 +103,8 @@ func (o *outbox) push(f *frame) bool {
 	return true
 }
 
-// fill adds chunks to batch up to its capacity, urgent ones first. It returns
-// how many frames that completed, and whether more can ever follow.
+// fill adds chunks to batch up to its capacity, urgent ones first, and sync only as the
+// pacer allows. It returns how many frames that completed, and whether more can ever follow.
 func (o *outbox) fill(batch []byte) (filled []byte, frames int, open bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -114,6 +117,11 @@ func (o *outbox) fill(batch []byte) (filled []byte, frames int, open bool) {
 			}
 			rest := q.frames[0].data[q.sent:]
 			size := min(room, len(rest))
+			if !q.frames[0].isSync {
+				o.pacer.noteWritten(size)
+			} else if !o.pacer.admit(o, size) {
+				return batch, frames, true
+			}
 			batch = append(binary.BigEndian.AppendUint16(append(batch, byte(l)), uint16(size)), rest[:size]...)
 			if q.sent += size; size == len(rest) {
 				q.drop()

@@ -26,7 +26,7 @@ type session struct {
 }
 
 func (n *Network) newSession(l link, hello wire.Greeting, inbound bool) *session {
-	s := &session{network: n, link: l, peer: hello.Contact, epoch: hello.Epoch, inbound: inbound, outbox: newOutbox(n.limits)}
+	s := &session{network: n, link: l, peer: hello.Contact, epoch: hello.Epoch, inbound: inbound, outbox: newOutbox(n.limits, n.pacer)}
 	s.congestion.socket = tunableOf(l.socket)
 	s.ctx, s.cancel = context.WithCancel(n.ctx)
 	return s

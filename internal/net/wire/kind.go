@@ -67,6 +67,9 @@ func (k Kind) IsBulk() bool {
 	return k == kindShard || k == kindBlob || k == kindPost || k == kindSyncReply
 }
 
+// IsSync reports whether frames of this kind carry old blocks, and so can wait for all the others.
+func (k Kind) IsSync() bool { return k == kindSyncReply }
+
 // Peek reads a frame's kind and whole size from its first few bytes, so that a
 // receiver can refuse it before it takes memory.
 func Peek(start []byte) (kind Kind, size int, err error) {

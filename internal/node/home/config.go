@@ -32,9 +32,10 @@ type Config struct {
 
 // P2P configures the links to other nodes.
 type P2P struct {
-	Listen    string `toml:"listen"`
-	Advertise string `toml:"advertise" comment:"The address at which other nodes reach this one."`
-	Proxy     string `toml:"proxy,omitempty" comment:"Every connection to a peer is made through this SOCKS5 proxy."`
+	Listen     string `toml:"listen"`
+	Advertise  string `toml:"advertise" comment:"The address at which other nodes reach this one."`
+	Proxy      string `toml:"proxy,omitempty" comment:"Every connection to a peer is made through this SOCKS5 proxy."`
+	UplinkMbit int    `toml:"uplink_mbit" comment:"The speed at which this machine can send. Peers that catch up get what other messages leave of it. 0 is no limit."`
 }
 
 // API configures the HTTP server.
@@ -80,7 +81,7 @@ type Contact struct {
 func DefaultConfig() Config {
 	return Config{
 		Region: "local",
-		P2P:    P2P{Listen: "0.0.0.0:7000"},
+		P2P:    P2P{Listen: "0.0.0.0:7000", UplinkMbit: 100},
 		API:    API{Listen: "127.0.0.1:7001", ReadsPerSecond: 1000},
 		Log:    Log{Level: slog.LevelInfo, Format: "text"},
 	}
@@ -137,6 +138,9 @@ func (c Config) Validate() error {
 	}
 	if c.P2P.Proxy != "" {
 		problems = append(problems, checkReachable("p2p.proxy", c.P2P.Proxy))
+	}
+	if c.P2P.UplinkMbit < 0 || c.P2P.UplinkMbit > 1e6 {
+		problems = append(problems, fmt.Errorf("p2p.uplink_mbit is %d: use the link's speed in Mbit/s, such as 100, or 0 for no limit", c.P2P.UplinkMbit))
 	}
 	if c.Admin.Listen != "" && (checkAddress("", c.Admin.Listen) != nil || !IsLoopback(c.Admin.Listen)) {
 		problems = append(problems, fmt.Errorf("admin.listen is %q, but profiling is never public: use a loopback address such as 127.0.0.1:7003", c.Admin.Listen))

@@ -99,7 +99,7 @@ func runOnce(ctx context.Context, h *home.Home, log *slog.Logger, clock *sharedC
 	defer closeInto(&err, signingLog)
 	if n.network, err = p2p.Listen(p2p.Config{
 		Genesis: h.Genesis, Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Logger: n.log,
-		Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy, MaxHandshakes: n.files.Handshakes,
+		Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy, MaxHandshakes: n.files.Handshakes, UplinkMbit: h.Config.P2P.UplinkMbit,
 	}); err != nil {
 		return err
 	}

@@ -21,7 +21,8 @@ const (
 	maxWaiting = 16
 )
 
-// Server queues the requests of peers that are catching up from this node, and answers them in turns.
+// Server queues the requests of peers that are catching up from this node, and answers
+// them in turns, as fast as the uplink has room. Turns belong to keys, so a new session earns none.
 type Server struct {
 	env     *host.Env
 	heights *pending.Heights
@@ -29,31 +30,28 @@ type Server struct {
 	syncer  *Syncer
 	isChild func(chain.PublicKey) bool
 
-	askers      map[*peers.Peer]*asker
-	waiting     []waitingRequest // oldest first
-	serving     int
-	turns       uint64    // counts the requests taken
-	farBehindAt time.Time // when this node last was
-}
-
-// asker is a session that has sent a request.
-type asker struct {
-	*peers.Peer
-	lastTurn uint64
+	lastTurn          map[chain.PublicKey]uint64
+	validatorWentLast bool
+	waiting           []waitingRequest // oldest first
+	serving           int
+	turns             uint64    // counts the requests taken
+	farBehindAt       time.Time // when this node last was
 }
 
 type waitingRequest struct {
-	from *asker
+	from *peers.Peer
 	*wire.SyncRequest
 }
 
 // NewServer returns a Server with no requests. isChild reports whether this node feeds a follower.
 func NewServer(env *host.Env, heights *pending.Heights, table *peers.Table, syncer *Syncer, isChild func(chain.PublicKey) bool) *Server {
-	return &Server{env: env, heights: heights, peers: table, syncer: syncer, isChild: isChild, askers: map[*peers.Peer]*asker{}}
+	return &Server{env: env, heights: heights, peers: table, syncer: syncer, isChild: isChild, lastTurn: map[chain.PublicKey]uint64{}}
 }
 
-// Disconnected forgets a peer whose session has ended. Its requests are dropped when their turn comes.
-func (s *Server) Disconnected(p *peers.Peer) { delete(s.askers, p) }
+// Disconnected drops the requests of a session that has ended.
+func (s *Server) Disconnected(p *peers.Peer) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(r waitingRequest) bool { return r.from == p })
+}
 
 // OnRequest queues a request, or answers at once that it will not be served.
 func (s *Server) OnRequest(p *peers.Peer, m *wire.SyncRequest) {
@@ -69,13 +67,9 @@ func (s *Server) OnRequest(p *peers.Peer, m *wire.SyncRequest) {
 			waiting++
 		}
 	}
-	if waiting >= maxWaiting {
-		return
+	if waiting < maxWaiting {
+		s.waiting = append(s.waiting, waitingRequest{p, m})
 	}
-	if s.askers[p] == nil {
-		s.askers[p] = &asker{Peer: p}
-	}
-	s.waiting = append(s.waiting, waitingRequest{s.askers[p], m})
 }
 
 // leavesToTree reports whether a follower should get old blocks from its upstream
@@ -86,14 +80,19 @@ func (s *Server) leavesToTree(p *peers.Peer, m *wire.SyncRequest) bool {
 	return old && recovering && s.env.IsValidator() && !p.IsValidator() && !s.isChild(p.Key)
 }
 
-// takeNext takes the oldest request of the peer whose last turn was longest ago. A
-// reply's size is capped, so asking for more at a time earns a peer no more bytes.
+// takeNext takes the oldest request of the peer whose last turn was longest ago. A reply's
+// size is capped, so asking for more at a time earns a peer no more bytes. While validators
+// and followers both wait, they alternate, so that neither kind can crowd out the other.
 func (s *Server) takeNext() waitingRequest {
-	request := slices.MinFunc(s.waiting, func(a, b waitingRequest) int { return cmp.Compare(a.from.lastTurn, b.from.lastTurn) })
+	candidates := slices.DeleteFunc(slices.Clone(s.waiting), func(r waitingRequest) bool { return r.from.IsValidator() == s.validatorWentLast })
+	if len(candidates) == 0 {
+		candidates = s.waiting
+	}
+	request := slices.MinFunc(candidates, func(a, b waitingRequest) int { return cmp.Compare(s.lastTurn[a.from.Key], s.lastTurn[b.from.Key]) })
 	i := slices.Index(s.waiting, request)
 	s.waiting = slices.Delete(s.waiting, i, i+1)
 	s.turns++
-	request.from.lastTurn = s.turns
+	s.lastTurn[request.from.Key], s.validatorWentLast = s.turns, request.from.IsValidator()
 	return request
 }
 
@@ -102,11 +101,8 @@ func (s *Server) Answer(busyUntil time.Time) {
 	if s.heights.FarBehind() {
 		s.farBehindAt = s.env.Now()
 	}
-	for len(s.waiting) > 0 && s.serving < maxServing && s.env.DueOrWake(busyUntil) {
+	for len(s.waiting) > 0 && s.serving < maxServing && s.env.DueOrWake(busyUntil) && s.uplinkHasRoom() {
 		request := s.takeNext()
-		if !s.peers.IsOpen(request.from.Peer) {
-			continue
-		}
 		s.serving++
 		s.env.Background(func() func() {
 			held := s.env.Store.Bounds()
@@ -114,13 +110,17 @@ func (s *Server) Answer(busyUntil time.Time) {
 			return func() {
 				s.serving--
 				// A peer that has restarted meanwhile may have given this ID to another request.
-				if s.peers.IsOpen(request.from.Peer) {
-					s.reply(request.from.Peer, reply)
+				if s.peers.IsOpen(request.from) {
+					s.reply(request.from, reply)
 				}
 				s.repairUnserved(held, request.SyncRequest, reply)
 			}
 		})
 	}
+}
+
+func (s *Server) uplinkHasRoom() bool {
+	return s.env.DueOrWake(s.env.SyncRoomAt().Add(-timing.SyncReadAhead))
 }
 
 // reply tells the asker how far the chain really goes. One that took our tip

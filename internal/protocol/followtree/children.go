@@ -67,11 +67,15 @@ func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.P
 
 // hasRoom reports whether a node with a lineage and so many children would feed another.
 func hasRoom(lineage []chain.PublicKey, children int, another chain.PublicKey) bool {
-	room := fanOut
+	return children < places(lineage) && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, another)
+}
+
+// places returns how many children a node with a lineage may have.
+func places(lineage []chain.PublicKey) int {
 	if len(lineage) == 1 {
-		room = rootFanOut
+		return rootFanOut
 	}
-	return children < room && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, another)
+	return fanOut
 }
 
 // Has reports whether a follower is fed by this node.

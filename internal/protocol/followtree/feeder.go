@@ -23,6 +23,7 @@ type Feeder struct {
 	waiting   func() []wire.Waiting
 
 	children    Children
+	admissions  peers.Budget // of new children, whatever their keys
 	fedUpTo     blobs.Supply // zero if the children must be looked at again
 	heartbeatAt time.Time    // when the next is due
 }
@@ -80,7 +81,16 @@ func (f *Feeder) OnFollow(p *peers.Peer, m *wire.Follow) error {
 		return nil
 	}
 	f.fedUpTo = blobs.Supply{}
+	// A new child is sent the current blobs, and many keys could take turns at one place. So a
+	// place changes hands no more often than one key may ask, and until then the answer is that to a peek.
+	admissions, room := f.admissions, places(f.lineage())
+	if m.Feed && !admissions.Take(f.env.Now(), timing.FollowEvery/time.Duration(room), 2*room) {
+		m = &wire.Follow{Peek: true}
+	}
 	if reply := f.children.Request(p.Contact, m, f.lineage()); reply != nil {
+		if reply.Accepted {
+			f.admissions = admissions
+		}
 		f.env.Send(reply, p.Key)
 		f.env.Send(f.Heartbeat(), p.Key)
 	}

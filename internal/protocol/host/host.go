@@ -4,6 +4,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -16,6 +18,8 @@ type Host interface {
 
 	// Send queues a message, which is lost if its session ends.
 	Send(m wire.Message, to ...chain.PublicKey)
+	// SyncRoomAt returns when the uplink will have carried the sync replies sent so far.
+	SyncRoomAt() time.Time
 	// Dial keeps a peer connected until Hangup.
 	Dial(wire.Contact)
 	Hangup(chain.PublicKey)

@@ -18,8 +18,12 @@ type Peer struct {
 	near      bool
 	heard     time.Time
 	postponed []postponed
+	*budgets
+}
 
-	// Requests that cost us more than they cost the peer have a budget.
+// budgets limit the requests that cost us more than they cost the peer. They belong to its key,
+// so a new session refills none. Only the genesis and the operator's tickets admit keys, which bounds their number.
+type budgets struct {
 	answers, blobs, lookups, relays, follows, documents Budget
 }
 
@@ -49,13 +53,16 @@ func (p *Peer) Cost() (cost int) {
 
 // Table is the open sessions.
 type Table struct {
-	env   *host.Env
-	all   []*Peer
-	byKey map[chain.PublicKey]*Peer
+	env     *host.Env
+	all     []*Peer
+	byKey   map[chain.PublicKey]*Peer
+	budgets map[chain.PublicKey]*budgets
 }
 
 // NewTable returns a table with no sessions.
-func NewTable(env *host.Env) *Table { return &Table{env: env, byKey: map[chain.PublicKey]*Peer{}} }
+func NewTable(env *host.Env) *Table {
+	return &Table{env: env, byKey: map[chain.PublicKey]*Peer{}, budgets: map[chain.PublicKey]*budgets{}}
+}
 
 // All returns the sessions, oldest first.
 func (t *Table) All() []*Peer { return t.all }
@@ -69,6 +76,10 @@ func (t *Table) IsOpen(p *Peer) bool { return t.byKey[p.Key] == p }
 // Add starts a session with a node that has none.
 func (t *Table) Add(c wire.Contact) *Peer {
 	p := &Peer{Contact: c, index: t.env.Genesis.IndexOf(c.Key), near: c.Region == t.env.Self.Region, heard: t.env.Now()}
+	if t.budgets[c.Key] == nil {
+		t.budgets[c.Key] = &budgets{}
+	}
+	p.budgets = t.budgets[c.Key]
 	t.all, t.byKey[c.Key] = append(t.all, p), p
 	return p
 }

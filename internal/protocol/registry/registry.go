@@ -43,6 +43,8 @@ type Keeper struct {
 	changed bool             // since TakeChange
 	passed  chain.Hash       // the last blob that passed Check at this succession
 	askAt   time.Time
+
+	toFollowers peers.Budget // of registries, for all of them together
 }
 
 // NewKeeper returns a Keeper that must be given the tip before any other use.
@@ -160,9 +162,15 @@ func (k *Keeper) Fetch(all []*peers.Peer) {
 // OnWant answers a peer that asks for a registry which is here, and reports whether it did.
 func (k *Keeper) OnWant(p *peers.Peer, m *wire.Want) bool {
 	v := k.find(m.Commitment)
-	if v.Registry == nil || !p.TakeDocument(k.env.Now()) {
+	if v.Registry == nil {
 		return false
 	}
+	// Neither budget is charged unless both can pay.
+	now, shared := k.env.Now(), k.toFollowers
+	if !p.IsValidator() && !shared.Take(now, timing.AnyDocumentEvery, 8) || !p.TakeDocument(now) {
+		return false
+	}
+	k.toFollowers = shared
 	k.env.Send(&wire.Blob{Blob: v.blob}, p.Key)
 	return true
 }

@@ -23,6 +23,7 @@ func (h deafHost) Now() time.Time                      { return h.at.Std() }
 func (h deafHost) Clock() chain.Time                   { return h.at }
 func (deafHost) Send(wire.Message, ...chain.PublicKey) {}
 func (deafHost) Dial(wire.Contact)                     {}
+func (deafHost) SyncRoomAt() (at time.Time)            { return at }
 func (deafHost) Hangup(chain.PublicKey)                {}
 func (deafHost) Ban(chain.PublicKey, error)            {}
 func (deafHost) Background(func() func())              {}

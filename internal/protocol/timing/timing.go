@@ -154,6 +154,8 @@ const (
 	// It is not asked at all for FirstRest, which doubles each time up to LongestRest.
 	FirstRest, LongestRest = 50 * time.Millisecond, 2 * time.Second
 
+	// SyncReadAhead is how long before the uplink has room for it a reply is read from disk.
+	SyncReadAhead = 50 * time.Millisecond
 	// LongestBusy is how long after a seal a validator serves no sync, to leave
 	// its uplink to votes. The limit keeps it serving through a stall.
 	LongestBusy = 500 * time.Millisecond
@@ -210,4 +212,7 @@ const (
 	DocumentRetry = 500 * time.Millisecond
 	// DocumentEvery is how often one peer may be sent one, after the first two.
 	DocumentEvery = 10 * time.Second
+	// AnyDocumentEvery is how often one may be sent to any follower. All the followers
+	// that a node admits cannot keep up that rate together, so none of them goes without.
+	AnyDocumentEvery = 50 * time.Millisecond
 )

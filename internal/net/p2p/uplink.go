@@ -1,0 +1,146 @@
+package p2p
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Sync gets what the node's other messages leave of its uplink. A link has one queue for all
+// connections, and TCP fills it, so a transfer at full speed would delay or drop every vote and shard.
+const (
+	// usablePercent of the link may be filled. The rest is for packet headers and
+	// acknowledgements, and lets the queue drain after a burst of shards.
+	usablePercent = 85
+	// Sync is never slowed by more than mostSlowdown, so that a node with a wrong setting still serves it.
+	mostSlowdown = 4
+	// otherMemory is for how long other messages count against sync that comes after them.
+	otherMemory = 100 * time.Millisecond
+	// pacingLead is how far ahead of the link sync may be, since timers fire late.
+	pacingLead = 10 * time.Millisecond
+)
+
+// Uplink works out when a link has room for more sync, from the bytes that it is told
+// of. It reads no clock. The zero value stands for a link without a limit.
+type Uplink struct {
+	nanosPerByte float64
+	free         time.Time // when all those bytes will have left
+	floor        time.Time // when sync has its turn even if they have not
+}
+
+// NewUplink returns an idle link that carries so many bytes a second, or any number if that is 0.
+func NewUplink(bytesPerSecond int) Uplink {
+	if bytesPerSecond == 0 {
+		return Uplink{}
+	}
+	return Uplink{nanosPerByte: 1e9 * 100 / usablePercent / float64(bytesPerSecond)}
+}
+
+// Add takes note of bytes for the link, which are either sync or something else.
+func (u *Uplink) Add(now time.Time, bytes int, isSync bool) {
+	cost := time.Duration(u.nanosPerByte * float64(bytes))
+	if isSync {
+		u.floor = later(u.FreeAt(), now).Add(mostSlowdown * cost)
+	}
+	u.free = earlier(later(u.free, now).Add(cost), later(u.floor, now.Add(otherMemory)))
+}
+
+// FreeAt returns when the link has room for more sync.
+func (u *Uplink) FreeAt() time.Time {
+	return earlier(u.free, u.floor)
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// pacer lets the sessions write their sync replies in turns, a batch at a time, as the uplink has
+// room. It works where bytes leave, because a peer can stop reading and then take all that is queued at once.
+type pacer struct {
+	asked chan struct{}
+
+	mu              sync.Mutex
+	queued, written Uplink // told of the bytes as they enter the outboxes, and as they leave
+	waiting         []*outbox
+}
+
+func newPacer(link Uplink) *pacer {
+	return &pacer{asked: make(chan struct{}, 1), queued: link, written: link}
+}
+
+func (p *pacer) noteQueued(bytes int, isSync bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queued.Add(time.Now(), bytes, isSync)
+}
+
+// noteWritten is told of bytes other than sync.
+func (p *pacer) noteWritten(bytes int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.written.Add(time.Now(), bytes, false)
+}
+
+func (p *pacer) queuedUntil() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queued.FreeAt()
+}
+
+// admit reports whether an outbox may write so many bytes of sync now.
+// If not, it is woken when its turn has come, and asks again.
+func (p *pacer) admit(o *outbox, bytes int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if o.hasTurn {
+		o.hasTurn = false
+		return true
+	}
+	if now := time.Now(); len(p.waiting) == 0 && p.written.FreeAt().Sub(now) <= pacingLead {
+		p.written.Add(now, bytes, true)
+		return true
+	}
+	if !slices.Contains(p.waiting, o) {
+		p.waiting = append(p.waiting, o)
+		signal(p.asked)
+	}
+	return false
+}
+
+// run hands out the turns until ctx ends.
+func (p *pacer) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.asked:
+		case <-p.giveTurns():
+		}
+	}
+}
+
+// giveTurns returns a channel that fires when there may be room for the next turn, or nil if nobody waits.
+func (p *pacer) giveTurns() <-chan time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for now := time.Now(); len(p.waiting) > 0; p.waiting = slices.Delete(p.waiting, 0, 1) {
+		if wait := p.written.FreeAt().Sub(now) - pacingLead; wait > 0 {
+			return time.After(wait)
+		}
+		p.written.Add(now, batchBytes, true)
+		p.waiting[0].hasTurn = true
+		signal(p.waiting[0].wake)
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package replica_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/store"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+// askedHost counts what followers get out of a validator while its clock stands still.
+type askedHost struct {
+	servingHost
+	accepted, refused int
+}
+
+func (h *askedHost) Send(m wire.Message, to ...chain.PublicKey) {
+	h.servingHost.Send(m, to...)
+	if reply, ok := m.(*wire.FollowReply); ok && reply.Accepted {
+		h.accepted++
+	} else if ok {
+		h.refused++
+	}
+}
+
+func askedValidator(t *testing.T) (*replica.Replica, *askedHost, *chain.Genesis) {
+	network, fs := chaintest.New(4), vfs.NewMem()
+	s, err := store.Open(fs, "store", network.Genesis, store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	log, _, err := wal.Open(fs, "log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	host := &askedHost{servingHost: servingHost{deafHost: deafHost{network.Time}}}
+	r, err := replica.New(replica.Config{
+		Genesis: network.Genesis, Key: network.Keys[0], Self: wire.Contact{Key: network.Keys[0].Public()},
+		Store: s, Log: log, Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r, host, network.Genesis
+}
+
+func followerKey(i int) chain.PublicKey { return chaintest.Key(fmt.Sprint("f", i)).Public() }
+
+func TestANewSessionRefillsNoBudget(t *testing.T) {
+	r, host, _ := askedValidator(t)
+	for range 100 {
+		r.Connected(wire.Contact{Key: followerKey(0)})
+		r.Receive(followerKey(0), &wire.Follow{Peek: true})
+	}
+	if host.refused != 20 {
+		t.Errorf("a follower got %d answers at one instant, where its budget is 20", host.refused)
+	}
+}
+
+func TestManyKeysCannotBeFedAfreshInTurns(t *testing.T) {
+	r, host, _ := askedValidator(t)
+	for i := range 50 {
+		r.Connected(wire.Contact{Key: followerKey(i)})
+		r.Receive(followerKey(i), &wire.Follow{Feed: true})
+		r.Disconnected(followerKey(i))
+	}
+	if host.accepted != 2 || host.refused != 48 {
+		t.Errorf("the validator's one place was given %d times at one instant, and refused %d times", host.accepted, host.refused)
+	}
+}
+
+func TestACrowdOfFollowersLeavesAValidatorEveryOtherReply(t *testing.T) {
+	r, host, g := askedValidator(t)
+	ask := func(peer chain.PublicKey) {
+		r.Connected(wire.Contact{Key: peer})
+		for range 10 {
+			r.Receive(peer, &wire.SyncRequest{From: 1, Count: 1, HeadersOnly: true})
+		}
+	}
+	for i := range 50 {
+		ask(followerKey(i))
+	}
+	ask(g.Validators[1].Key)
+	got := 0
+	for i := 0; len(host.answered) < 20; i++ {
+		if _, err := r.Advance(); err != nil {
+			t.Fatal(err)
+		}
+		if then := host.work[i](); then != nil {
+			then()
+		}
+	}
+	for _, key := range host.answered {
+		if key == g.Validators[1].Key {
+			got++
+		}
+	}
+	if got != 10 {
+		t.Errorf("the validator got %d of the first 20 replies", got)
+	}
+}
