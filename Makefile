@@ -3,7 +3,7 @@
 # Modules of their own keep the dependencies of tests and comparisons out of the node.
 MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
 
-.PHONY: build test lint unit modules long simulated raced planted attacked checked tools
+.PHONY: build test lint unit modules long simulated raced planted attacked checked mutants tools
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -58,3 +58,12 @@ planted:
 checked:
 	go test -count=1 ./internal/lab/checker -size short
 	internal/lab/sim/planted.sh internal/lab/checker/testdata/planted/*.patch
+
+# Mutation testing, which is not part of `make test`: every mutant in the files that check signatures,
+# quorums, links or durability, and a fifth of the rest. MUTANTS takes further flags.
+CHECKS := ^chain/(certificate|verified|statement|header|post|registry|key|succession)\.go|/(consensus|voter|signer|pending|forks|wal|durable)/
+CHECKS := $(CHECKS)|validator/(judge|deadline|repair|proposer)|catchup/check|store/(commit|stage|segments)\.go
+mutants:
+	go -C tools build -o ../bin/ ./mutants
+	mkdir -p out
+	bin/mutants -files '$(CHECKS)' -sample 20 $(MUTANTS) >out/mutants.tsv
