@@ -41,3 +41,35 @@ func TestALogThatCannotBeReadIsNotDamaged(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyTellsDamageFromATornTail(t *testing.T) {
+	file, _, ends := sample(t)
+	flipped := bytes.Clone(file)
+	flipped[ends[0]]++
+	if err := Verify(holding(t, file[:len(file)-1]), path); err != nil {
+		t.Errorf("a torn tail gave %v", err)
+	}
+	fs := holding(t, flipped)
+	if l, _ := open(t, fs); !errors.Is(Verify(fs, path), ErrDamaged) || l.Size() != int64(len(file)) {
+		t.Errorf("a log of %d bytes with a flipped one gave %v", l.Size(), Verify(fs, path))
+	}
+}
+
+func TestALogThatCannotBeWrittenAnewDoesNotOpen(t *testing.T) {
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	if _, _, err := Open(fs, path); !errors.Is(err, syscall.ENOSPC) {
+		t.Error(err)
+	}
+}
+
+func TestAClosedLogIsNotWrittenAgain(t *testing.T) {
+	l, _ := open(t, vfs.NewMem())
+	if ok(t, l.Close()); l.Rewrite(nil) == nil {
+		t.Error("it was rewritten")
+	}
+}
