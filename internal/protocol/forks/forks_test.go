@@ -2,6 +2,7 @@ package forks
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,6 +99,7 @@ func TestWhenAStartingValidatorMaySign(t *testing.T) {
 		want          bool
 	}{
 		"at once with a fresh block":            {0, time.Second, 5, true},
+		"also if it is only just fresh":         {0, timing.FreshTip, 5, true},
 		"not at once with an old one":           {timing.ListenForFollowers - 1, time.Minute, 5, false},
 		"nor with one that seems to be to come": {0, -time.Minute, 5, false},
 		"once it has listened":                  {timing.ListenForFollowers, time.Minute, 5, true},
@@ -106,6 +108,60 @@ func TestWhenAStartingValidatorMaySign(t *testing.T) {
 		gate := newGate(start)
 		if got, _ := gate.pass(start.Add(c.listened), tip.Time.Add(c.age), tip, c.highest); got != c.want {
 			t.Errorf("%s: it passes: %t", name, got)
+		}
+		if again, wake := gate.pass(start, tip.Time.Add(time.Hour), tip, 0); again != c.want || wake.IsZero() != c.want {
+			t.Errorf("%s: once its block is old it passes: %t, and wakes at %s", name, again, wake)
+		}
+	}
+}
+
+func TestOnlyTheNextTwoCommitsTheHighestAndTheLatestAreKept(t *testing.T) {
+	main := branch(chaintest.New(4), 0)
+	w := &watch{}
+	for _, c := range []struct {
+		tip         int
+		shown, kept []uint64
+	}{
+		{5, []uint64{12, 6, 7, 7, 8, 9, 5}, []uint64{12, 6, 7, 9}},
+		{6, []uint64{10}, []uint64{12, 7, 10}},
+	} {
+		w.ledger = stored(main[1 : c.tip+1])
+		for _, height := range c.shown {
+			if err := w.check(main[height].Certified); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !slices.EqualFunc(w.above, c.kept, func(p chain.Proof, height uint64) bool { return p.Header.Height == height }) {
+			t.Errorf("after %v it keeps %d commits, which are not %v", c.shown, len(w.above), c.kept)
+		}
+	}
+}
+
+// unreadable has lost its headers, or else its certificates.
+type unreadable struct {
+	stored
+	headers bool
+}
+
+func (l unreadable) Header(height uint64) (*chain.Header, error) {
+	if l.headers {
+		return nil, store.ErrCorrupt
+	}
+	return l.stored.Header(height)
+}
+
+func (unreadable) Proof(uint64) (chain.Proof, error) { return chain.Proof{}, store.ErrCorrupt }
+
+func TestALedgerThatCannotBeReadIsNoEvidence(t *testing.T) {
+	n := chaintest.New(4)
+	main, other := stored(branch(n, 0)[1:6]), branch(n, 3)
+	noHeaders, noCommits := &watch{ledger: unreadable{main, true}}, &watch{ledger: unreadable{main, false}}
+	if err := noHeaders.check(other[4].Certified); err != nil {
+		t.Errorf("a peer stopped the node by naming a damaged height: %v", err)
+	}
+	for _, err := range []error{noHeaders.unlinked(other[6].Header(), other[9].Proof()), noCommits.check(other[4].Certified)} {
+		if !errors.Is(err, store.ErrCorrupt) {
+			t.Error(err)
 		}
 	}
 }

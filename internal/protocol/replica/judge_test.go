@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -72,5 +74,45 @@ func TestAnEarlyHeaderGetsItsPrevoteOnlyWithinTheClockBound(t *testing.T) {
 	v.wait(time.Millisecond)
 	if prevote, _ := v.signed(v.self, chain.Position{Height: 2, Step: chain.Prevote}); prevote.Digest != v.block.Hash() {
 		t.Fatal("it did not prevote when the time had come")
+	}
+}
+
+// A late round allows an old date, so only this rule keeps a liar from setting back a time that is right.
+func TestBlockTimeGoesBackOnlyFromTheFuture(t *testing.T) {
+	g := wideNetwork
+	const round = 1 << 20 // Its headers may be old enough to set the time back.
+	for tipAhead, valid := range map[time.Duration]bool{g.ClockBound.Duration: false, g.ClockBound.Duration + time.Millisecond: true} {
+		self := proposerIn(2, round+1)
+		s := newScene(t, self)
+		s.confirm(s.others...)
+		draft := *g.Header(g.Anchor(), "demo")
+		draft.Time = g.Time.Add(time.Hour)
+		tip := g.Extend(g.Anchor(), draft)
+		s.at = tip.Time.Add(-tipAhead)
+		s.hear(s.others[0], &wire.Quorum{Proof: proofWithout(self, tip, 0, chain.Precommit)})
+		for _, other := range s.others {
+			s.hear(other, votesOf(signAt(other, 2, round, chain.Open, chain.Hash{})))
+		}
+		draft.Time, draft.Round, draft.Proposer, draft.Missed = tip.Time.Add(-12*time.Second), round, proposerIn(2, round), draft.Heard
+		h := g.Extend(tip.Anchor(), draft)
+		s.hear(h.Proposer, &wire.Seal{Statement: signAt(h.Proposer, 2, round, chain.Seal, h.Hash()), Header: h})
+		if prevote, ok := s.signed(self, chain.Position{Height: 2, Round: round, Step: chain.Prevote}); !ok || (prevote.Digest == h.Hash()) != valid {
+			t.Errorf("with a tip that is %s ahead, it prevoted: %t, for %s", tipAhead, ok, prevote.Digest)
+		}
+	}
+}
+
+func TestAChangeOfTheRegistryIsJudgedWhenItsBytesArrive(t *testing.T) {
+	v := newTarget(t, false, false)
+	change, draft := chaintest.Blob([]byte("no registry")), *v.block
+	draft.Blobs = []chain.BlobRef{change.Ref(chain.RegistryNamespace)}
+	v.at = draft.Time
+	_, early := v.prevoteOn(v.g.Extend(v.tip.Anchor(), draft), nil)
+	v.hear(v.proposer, &wire.Blob{Blob: change})
+	if prevote, ok := v.signed(v.self, chain.Position{Height: 2, Step: chain.Prevote}); early || !ok || !prevote.Digest.IsZero() {
+		t.Errorf("it prevoted before the bytes: %t, and after them: %t, for %s", early, ok, prevote.Digest)
+	}
+	if seen := v.reported(host.SealSeen); len(seen) != 1 {
+		t.Errorf("it reported %v", seen)
 	}
 }

@@ -36,6 +36,7 @@ type scene struct {
 	banned error           // why it was
 	events []replica.Event
 	dialed []wire.Contact
+	store  *store.Store
 }
 
 // asFollower is the index that makes a scene's node a follower.
@@ -57,6 +58,7 @@ func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed
 	if err != nil {
 		t.Fatal(err)
 	}
+	s.store = blocks
 	t.Cleanup(func() { blocks.Close() })
 	log, _, err := wal.Open(disk, "signing.log")
 	if err != nil {
@@ -84,6 +86,11 @@ func (s *scene) Send(m wire.Message, to ...chain.PublicKey) {
 	}
 	if want, ok := m.(*wire.Want); ok {
 		s.wanted[want.Commitment] = true
+	}
+	if part, ok := m.(*wire.Part); ok && len(to) > 1 { // Only its own go to several peers.
+		if _, staged := s.store.Staged(part.Ref.Commitment); !staged {
+			s.t.Error("it named a blob that is not on its disk")
+		}
 	}
 }
 

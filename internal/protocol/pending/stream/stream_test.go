@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -117,6 +118,57 @@ func TestAStatementMustCoverItsMessage(t *testing.T) {
 	} {
 		if _, err := stream.Verify(net.Genesis, order, c.m); (err == nil) != c.ok {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func add(t *testing.T, b *stream.Buffer, m wire.Message) {
+	verified, err := stream.Verify(net.Genesis, order, m)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.Add(verified)
+}
+
+func TestAStreamGivesBackWhatHasArrivedInTheOrderOfSigning(t *testing.T) {
+	h := net.Header(net.Anchor(), "a", chaintest.Blob([]byte("sealed")))
+	signed := []wire.Message{
+		&wire.Open{Statement: sign(0, chain.Open, 0, chain.Hash{})}, part(0, 1), &wire.Seal{Statement: sign(0, chain.Seal, 0, h.Hash()), Header: h},
+	}
+	var all stream.Buffer
+	for _, m := range slices.Backward(signed) {
+		var alone stream.Buffer
+		add(t, &all, m)
+		add(t, &alone, m)
+		if (alone.Header(h.Hash()) == h) != (m == signed[2]) || alone.Header(chain.Hash{}) != nil || !alone.Current().Opened() {
+			t.Errorf("a lone %T is no sign of life, or gives the wrong header", m)
+		}
+		for _, other := range signed {
+			statement := wire.Statements(other)[0]
+			if held := alone.Current().At(statement.Position); (held != nil) != (other == m) || held != nil && *held != statement {
+				t.Errorf("with a lone %T it holds %v at %s", m, held, statement.Position)
+			}
+		}
+	}
+	if s := all.Current(); !slices.Equal(s.Messages(), signed) || s.Added() != 3 || !slices.Equal(s.Refs(), h.Blobs) {
+		t.Errorf("it holds %v, and names %v", s.Messages(), s.Refs())
+	}
+	if all.MoveTo(2); all.Header(h.Hash()) == nil {
+		t.Error("the header was dropped after two rounds")
+	}
+}
+
+// A message of a later height is kept after this check alone.
+func TestAClaimMustBeOfAShapeThatCanBeKept(t *testing.T) {
+	large := *net.Header(net.Anchor(), "a")
+	small := large
+	large.Blobs = make([]chain.BlobRef, net.MaxBlobs+1)
+	for name, m := range map[string]*wire.Seal{
+		"too many blobs":       {Statement: sign(0, chain.Seal, 0, large.Hash()), Header: &large},
+		"a commit for a polka": {Statement: sign(1, chain.Seal, 0, small.Hash()), Header: &small, Polka: net.Certificate(&small, 0, chain.Precommit)},
+	} {
+		if _, err := stream.Claim(net.Genesis, m); err == nil {
+			t.Errorf("%s: it was taken", name)
 		}
 	}
 }

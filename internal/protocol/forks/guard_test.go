@@ -1,0 +1,112 @@
+package forks
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// guarded is a validator that has just started with five blocks of the main branch, and two peers.
+type guarded struct {
+	*Guard
+	host                *hosttest.Host
+	n                   *chaintest.Network
+	main                []chain.Block
+	validator, follower *peers.Peer
+}
+
+func newGuarded(t *testing.T, index int) *guarded {
+	g := &guarded{n: chaintest.New(4)}
+	g.main = branch(g.n, 0)
+	env, h := hosttest.New(t, g.n, g.n.Validators[index].Key, g.main[1:6]...)
+	table := peers.NewTable(env)
+	g.Guard, g.host = NewGuard(env, table, 0), h
+	g.validator, g.follower = table.Add(wire.Contact{Key: g.n.Validators[1].Key}), table.Add(wire.Contact{Key: chain.PublicKey{1}})
+	return g
+}
+
+// mustHaveShown checks which commits a peer has been sent since the last call.
+func (g *guarded) mustHaveShown(t *testing.T, p *peers.Peer, want ...chain.Block) {
+	t.Helper()
+	same := func(m wire.Message, b chain.Block) bool { return m.(*wire.Quorum).Proof.Certificate.Digest == b.Hash() }
+	if !slices.EqualFunc(g.host.Sent[p.Key], want, same) {
+		t.Errorf("the peer was shown %d commits, which are not the %d expected", len(g.host.Sent[p.Key]), len(want))
+	}
+	delete(g.host.Sent, p.Key)
+}
+
+func TestAForkStopsTheNodeAndIsShownToEveryPeer(t *testing.T) {
+	g := newGuarded(t, 0)
+	other := branch(g.n, 5)[5]
+	if g.Disputes(g.main[5].Header()) || !g.Accept(g.main[5].Certified) || !g.Disputes(other.Header()) || g.Accept(other.Certified) {
+		t.Fatal("it does not tell its own block from the other")
+	}
+	if _, ok := errors.AsType[*Evidence](g.env.Err()); !ok || g.Accept(g.main[6].Certified) || g.Accept(other.Certified) {
+		t.Fatalf("it went on after %v", g.env.Err())
+	}
+	g.mustHaveShown(t, g.validator, g.main[5], other)
+	g.mustHaveShown(t, g.follower, g.main[5], other)
+}
+
+func TestHeadersThatLeadToAnotherTipAreAFork(t *testing.T) {
+	g := newGuarded(t, 0)
+	other := branch(g.n, 3)
+	if !g.CheckRebase(nil, other[12].Proof()) || g.CheckRebase(&store.UnlinkedError{Header: other[6].Header()}, other[12].Proof()) {
+		t.Fatal("it does not tell a rebase that failed from one that did not")
+	}
+	g.mustHaveShown(t, g.follower, g.main[5], other[12])
+}
+
+func TestPeersAreShownTheHighestCommit(t *testing.T) {
+	g := newGuarded(t, 0)
+	g.Show(g.follower)
+	g.mustHaveShown(t, g.follower, g.main[5])
+	g.Accept(g.main[9].Certified)
+	g.Accept(g.main[7].Certified)
+	g.ShowValidators()
+	g.mustHaveShown(t, g.validator, g.main[9])
+	g.mustHaveShown(t, g.follower)
+
+	for _, next := range []*peers.Peer{g.follower, g.validator} {
+		g.ShowInTurn()
+		g.mustHaveShown(t, g.validator)
+		g.mustHaveShown(t, g.follower)
+		g.host.Time = g.host.Time.Add(timing.ShowCommitEvery)
+		g.ShowInTurn()
+		g.mustHaveShown(t, next, g.main[9])
+	}
+}
+
+func TestAValidatorLearnsOfItsLatestVoteInACommitOnce(t *testing.T) {
+	g, absent := newGuarded(t, 2), newGuarded(t, 3)
+	g.Accept(g.main[9].Certified)
+	g.Accept(g.main[7].Certified)
+	if vote := g.TakeOwnVote(); vote == nil || vote.Statement().Height != 9 || vote.Statement().Signer != 2 {
+		t.Fatalf("its vote is %+v", vote)
+	}
+	g.Accept(g.main[9].Certified)
+	if absent.Accept(g.main[9].Certified); g.TakeOwnVote() != nil || absent.TakeOwnVote() != nil {
+		t.Error("a vote was given twice, or to a validator that had not voted")
+	}
+}
+
+func TestAValidatorIsWokenWhenItMaySignAndIsNotStoppedAgain(t *testing.T) {
+	g := newGuarded(t, 0)
+	g.host.Time = g.host.Time.Add(timing.ListenForFollowers - time.Millisecond)
+	if g.env.ResetWake(); g.MaySign() || g.env.NextWake().Sub(g.host.Now()) != time.Millisecond {
+		t.Fatalf("it is woken after %s", g.env.NextWake().Sub(g.host.Now()))
+	}
+	g.host.Time++
+	if g.env.ResetWake(); !g.MaySign() || !g.Accept(g.main[9].Certified) || !g.MaySign() || !g.env.NextWake().After(g.host.Now()) {
+		t.Error("it may not sign, or still asks to be woken")
+	}
+}

@@ -1,0 +1,74 @@
+// Package hosttest gives one part of the protocol a world of its own, for tests.
+package hosttest
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// Host records what it is asked to do. Its time moves only when the test sets it.
+type Host struct {
+	Time   chain.Time
+	Sent   map[chain.PublicKey][]wire.Message
+	Banned []chain.PublicKey
+	Events []host.Event
+}
+
+// New returns the Env of the node that has a key, with some blocks in its store, and the Host behind it.
+func New(t testing.TB, n *chaintest.Network, key chain.PublicKey, blocks ...chain.Block) (*host.Env, *Host) {
+	s, err := store.Open(vfs.NewMem(), "store", n.Genesis, store.Options{})
+	if err == nil {
+		t.Cleanup(func() { s.Close() })
+		err = s.Commit(blocks...)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := &Host{Time: n.Time, Sent: map[chain.PublicKey][]wire.Message{}}
+	return &host.Env{
+		Host: h, Alarm: timing.NewAlarm(h), Genesis: n.Genesis, Self: wire.Contact{Key: key}, Index: n.IndexOf(key),
+		Store: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
+	}, h
+}
+
+// Now returns Time.
+func (h *Host) Now() time.Time { return h.Time.Std() }
+
+// Clock returns Time.
+func (h *Host) Clock() chain.Time { return h.Time }
+
+// Send adds to Sent.
+func (h *Host) Send(m wire.Message, to ...chain.PublicKey) {
+	for _, key := range to {
+		h.Sent[key] = append(h.Sent[key], m)
+	}
+}
+
+// Dial does nothing.
+func (*Host) Dial(wire.Contact) {}
+
+// Hangup does nothing.
+func (*Host) Hangup(chain.PublicKey) {}
+
+// Ban adds to Banned.
+func (h *Host) Ban(key chain.PublicKey, _ error) { h.Banned = append(h.Banned, key) }
+
+// Background drops the work.
+func (*Host) Background(func() func()) {}
+
+// Notify adds to Events.
+func (h *Host) Notify(e host.Event) { h.Events = append(h.Events, e) }
+
+// SyncRoomAt returns the zero time: the uplink always has room.
+func (*Host) SyncRoomAt() (at time.Time) { return at }

@@ -1,0 +1,124 @@
+package signer_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
+)
+
+func TestNothingIsSignedThroughTheFloorOrWithADamagedLog(t *testing.T) {
+	log := &memoryLog{damaged: true}
+	s := open(log)
+	if s.Allows(at(9, 0, chain.Open)) {
+		t.Error("it signs with a damaged log")
+	}
+	if _ = s.RaiseFloor(5); s.Allows(at(5, 9, chain.Open)) || !s.Allows(at(6, 0, chain.Open)) {
+		t.Error("the floor is not at height 5")
+	}
+	if _, err := s.Vote(at(5, 0, chain.Prevote), chain.Hash{}); err == nil {
+		t.Error("it voted at the floor")
+	}
+}
+
+func TestWhichOfItsOwnStatementsARecordExplains(t *testing.T) {
+	s, floored := open(&memoryLog{}), open(&memoryLog{})
+	must(s.Vote(at(5, 1, chain.Prevote), chain.Hash{1}))
+	_ = floored.RaiseFloor(5)
+	for statement, want := range map[chain.Statement]bool{
+		signed(3, 9, chain.Prevote, 0): true, signed(4, 0, chain.Prevote, 0): false, signed(5, 0, chain.Precommit, 0): true,
+		signed(5, 1, chain.Prevote, 1): true, signed(5, 1, chain.Prevote, 2): false, signed(6, 0, chain.Open, 0): false,
+	} {
+		if s.Explains(statement) != want || floored.Explains(statement) != (statement.Height <= 5) {
+			t.Errorf("%s for %x is explained: %t, and by a floor: %t", statement.Position, statement.Digest[0], !want, floored.Explains(statement))
+		}
+	}
+}
+
+func TestTheRecordOfAnotherChainIsRefused(t *testing.T) {
+	log, other := &memoryLog{}, chaintest.New(5)
+	must(open(log).Vote(at(1, 0, chain.Open), chain.Hash{}))
+	if _, err := signer.Open(other.Genesis, other.Keys[0], log, log.frames); err == nil {
+		t.Error("it was taken")
+	}
+}
+
+func TestNothingAtOrBelowTheTipIsAdopted(t *testing.T) {
+	s := open(&memoryLog{})
+	if must(s.Adopt(memoryOf(signed(3, 0, chain.Precommit, 1), signed(4, 0, chain.Precommit, 1)), 4)) || s.Height() != 0 {
+		t.Errorf("the record reaches height %d", s.Height())
+	}
+}
+
+func TestAMemoryWantsOnlyALaterStatementOrALaterLock(t *testing.T) {
+	lock, latest := signed(4, 1, chain.Precommit, 1), signed(4, 3, chain.Prevote, 1)
+	m := memoryOf(signed(3, 0, chain.Open, 0), lock, latest)
+	for statement, want := range map[chain.Statement]bool{
+		lock: false, latest: false, signed(4, 2, chain.Precommit, 1): true, signed(4, 2, chain.Precommit, 0): false,
+		signed(4, 2, chain.Prevote, 1): false, signed(4, 3, chain.Precommit, 0): true,
+	} {
+		if m.Wants(statement) != want {
+			t.Errorf("%s for %x is wanted: %t", statement.Position, statement.Digest[0], !want)
+		}
+	}
+	if m.Latest() != latest || memoryOf(latest).Wants(signed(2, 9, chain.Precommit, 1)) {
+		t.Error("an older height took the place of the latest")
+	}
+	if first := signed(4, 1, chain.Precommit, 0); memoryOf(first, lock).Latest() != first {
+		t.Error("the second of two precommits took the place of the first")
+	}
+	later := signed(6, 0, chain.Open, 0)
+	if got := memoryOf(lock, later).Statements(); !slices.Equal(got, []chain.Statement{later}) {
+		t.Errorf("a lock outlived its height: %v", got)
+	}
+	if got := memoryOf(lock).Statements(); len(got) != 1 {
+		t.Errorf("one lock is remembered as %v", got)
+	}
+}
+
+func TestWhatIsWitnessedIsSavedOnceAndAConflictIsEvidence(t *testing.T) {
+	log := &memoryLog{}
+	s := must(signer.Open(net.Genesis, net.Keys[1], log, nil))
+	must(s.Vote(at(9, 0, chain.Open), chain.Hash{}))
+	first, second := signed(1, 0, chain.Prevote, 1), signed(1, 0, chain.Prevote, 2)
+	if s.Unsaved() || s.Witness(must(net.Authenticate(first))) != nil || !s.Unsaved() || s.SaveWitnessed() != nil || s.Unsaved() {
+		t.Fatal("it does not know when there is something to save")
+	}
+	s = must(signer.Open(net.Genesis, net.Keys[1], log, log.frames))
+	if conflict := s.Witness(must(net.Authenticate(second))); conflict == nil || *conflict != first {
+		t.Errorf("the conflict is with %v", conflict)
+	}
+	// Saving would rewrite the log, and so hide its damage before a floor is set.
+	log.damaged = true
+	if s.Witness(must(net.Authenticate(signed(2, 0, chain.Open, 0)))); s.Unsaved() {
+		t.Error("it would save to a damaged log")
+	}
+}
+
+func TestAFrameThatIsCutOrHoldsNoStatementIsRefused(t *testing.T) {
+	log := &memoryLog{}
+	must(open(log).Vote(at(1, 0, chain.Open), chain.Hash{}))
+	whole := log.frames[0]
+	frames := [][]byte{{whole[0], 0, 0, 0, 0}}
+	for size := 1; size < len(whole); size++ {
+		frames = append(frames, whole[:size:size])
+	}
+	for _, frame := range frames {
+		if _, err := signer.Open(net.Genesis, net.Keys[0], &memoryLog{}, [][]byte{frame}); !errors.Is(err, diskerr.ErrFormat) {
+			t.Errorf("%x: %v", frame, err)
+		}
+	}
+}
+
+func TestAStatementOfAValidatorThatTheGenesisLacksIsSkipped(t *testing.T) {
+	log, larger := &memoryLog{}, chaintest.New(5)
+	s := must(signer.Open(larger.Genesis, larger.Keys[0], log, nil))
+	s.Witness(must(larger.Authenticate(larger.SignStatement(larger.Keys[4], at(1, 0, chain.Open), chain.Hash{}))))
+	if _ = s.SaveWitnessed(); len(open(log).Witnessed(3).Statements()) > 0 {
+		t.Error("it was given to another")
+	}
+}
