@@ -263,7 +263,8 @@ Every bug that a test or a check found in the system.
 - **Found by** the same review.
 - **Cause:** the certificate's signatures were checked, but not its step or its height.
 - **Fix:** it must be of prevotes, and at most one above the highest tip in the answers.
-- **Test:** `TestARecallTakesOnlyAPolkaThatFollowsATip`.
+- **Since 2027-01-05** a recovery takes no lock from a peer at all: see [recovery.md](recovery.md).
+- **Test:** `TestALiarCannotChooseARecoveredLock`.
 
 ## Anyone could weaken a re-proposal
 
@@ -440,7 +441,8 @@ Every bug that a test or a check found in the system.
 - **Symptom:** a lying validator held a follower's posts for ten minutes, where 20 s had been the limit.
 - **Found by** an independent review of `bff2607`.
 - **Cause and fix:** see [overload.md](overload.md#a-follower-that-blamed-honest-validators).
-- **Test:** `TestAValidatorCannotHoldPostsByDeliveringThemSlowly`.
+- **Since 2027-01-05** [one rule](signed-posts.md) sends a post again, whatever its origin says.
+- **Test:** the case "two liars vouch for it" of `TestAStandbyIsSentAPostThatItDoesNotConfirm`.
 
 ## A rebase waited for the node's own child
 

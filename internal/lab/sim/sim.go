@@ -12,11 +12,13 @@
 //	process.go   one run of a node: a replica's host, and how it ends
 //	session.go, network.go, disk.go   what a process runs on
 //	faults.go    crashes, partitions and lost disks
+//	index.go     an index that is lost, and what its rebuild must bring back
 //	clocks.go    wall clocks that are wrong, and the reads that rely on them
 //	contest.go   a schedule of votes that forces locks and further rounds
 //	outage.go    validators that leave for good, so that the quorum needs barge recover
 //	liar.go, tactics.go, plot.go      Byzantine nodes
 //	clients.go, floods.go   posts and reads
+//	payloads.go  posts that span several blobs
 //	writers.go   sequencers with their own keys, and liars who post in their name
 //	registry.go  the operator's changes, and forgeries of them
 //	witness.go   what is shown to package audit, and the rules that only a simulator can see
@@ -24,6 +26,8 @@
 //	bound.go     how many rounds a height may take on a timely network
 //	calm.go      what must be true in the end
 //	trace.go     what a replay prints
+//
+// An [Arena] has the same nodes and no faults. Package adversary plays its liars.
 //
 // The tests that end in _linux_test.go put the same replicas on another host,
 // which never fails but charges for the processor, to measure large networks.
