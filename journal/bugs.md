@@ -319,7 +319,7 @@ Every bug that a test or a check found in the system.
 - **Found by** `TestOverload`.
 - **Cause:** a namespace with nothing waiting took the last turn, and a single one could fill the queue.
 - **Fix:** see [overload.md](overload.md).
-- **Tests:** the same, `TestANamespaceUnderItsShareGoesAheadOfManyFlooders` and `TestOneNamespaceCannotFillTheQueue`.
+- **Tests:** the same, `TestANamespaceThatPostsLittleGoesAheadOfItsAuthorsFloods` and `TestOneAuthorCannotFillTheQueue`.
 
 ## A follower under a follower stayed unfed for seconds after a start
 

@@ -58,7 +58,7 @@ func samples(n *chaintest.Network, blobSize int) map[Kind]Message {
 		kindBlob:       &Blob{block.Blobs()[0]},
 		kindHeartbeat: &Heartbeat{
 			9, slices.Repeat([]chain.PublicKey{key}, MaxLineage),
-			slices.Repeat([]Waiting{{chain.Namespace(strings.Repeat("n", chain.MaxNamespaceLength)), 1 << 20}}, MaxWaiting),
+			slices.Repeat([]Waiting{{Namespace: chain.Namespace(strings.Repeat("n", chain.MaxNamespaceLength)), Blobs: 1 << 20}, {Author: chain.PublicKey{1}, Blobs: 1 << 20}}, MaxWaiting/2),
 		},
 		kindPoll:         &Poll{9, chain.MaxRound, slices.Repeat([]chain.Hash{hash}, PolledBlocks*n.MaxBlobs)},
 		kindHave:         &Have{9, chain.MaxRound, slices.Repeat([]chain.Hash{hash}, PolledBlocks*n.MaxBlobs)},

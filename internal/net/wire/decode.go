@@ -187,7 +187,11 @@ func (d *decoder) proof(m *pb.Proof) *chain.Proof {
 }
 
 func (d *decoder) waiting(m *pb.Waiting) Waiting {
-	return Waiting{Namespace: d.namespace(m.GetNamespace()), Blobs: d.number(m.GetBlobs(), math.MaxInt32)}
+	blobs := d.number(m.GetBlobs(), math.MaxInt32)
+	if m.GetNamespace() == "" {
+		return Waiting{Author: chain.PublicKey(d.hash(m.GetAuthor())), Blobs: blobs}
+	}
+	return Waiting{Namespace: d.namespace(m.GetNamespace()), Blobs: blobs}
 }
 
 func (d *decoder) contact(m *pb.Contact) Contact {

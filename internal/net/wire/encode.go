@@ -103,6 +103,9 @@ func encodeBlock(b Block) *pb.Block {
 }
 
 func encodeWaiting(r Waiting) *pb.Waiting {
+	if r.Namespace == "" {
+		return &pb.Waiting{Author: r.Author[:], Blobs: uint64(r.Blobs)}
+	}
 	return &pb.Waiting{Namespace: string(r.Namespace), Blobs: uint64(r.Blobs)}
 }
 

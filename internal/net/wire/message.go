@@ -140,13 +140,14 @@ type (
 		// Lineage lists the nodes through which the sender is fed, a validator
 		// first and the sender last. It is empty if nobody feeds the sender.
 		Lineage []chain.PublicKey
-		// Waiting is sent by a validator whose queue is long, for the namespaces that fill it.
+		// Waiting is sent by a validator whose queue is long, for those who fill it.
 		Waiting []Waiting
 	}
 
-	// Waiting is how many blobs of a namespace are in the validators' queue.
+	// Waiting is how many blobs of a registered namespace, or of an author in the commons, are in the validators' queue.
 	Waiting struct {
-		Namespace chain.Namespace
+		Namespace chain.Namespace // empty in the commons
+		Author    chain.PublicKey // zero outside it
 		Blobs     int
 	}
 

@@ -132,7 +132,7 @@ func TestAShardIsRelayedOnlyFromItsOriginOrFromAnotherRegion(t *testing.T) {
 func TestAPollIsConfirmedOnlyByAQuorumOfAnswersToItsOwnRound(t *testing.T) {
 	n := newNode(t)
 	poller := blobs.NewPoller(n.Inventory, n.validators)
-	poller.Ask(n.heights.Current(), refs)
+	poller.Ask(n.heights.Current(), refs, false)
 	if poller.Send(); len(n.recipients()) != 6 || poller.Unknown(refs[0]) {
 		t.Fatal("it did not ask everybody, or gave up at once")
 	}

@@ -74,13 +74,18 @@ func (pl *Poller) at(h *pending.Height) *poll {
 }
 
 // Ask adds the blobs of a post, which we have, to our poll for a height at which it is our turn, if all of them fit.
-func (pl *Poller) Ask(h *pending.Height, refs []chain.BlobRef) {
+// A post that waits for a spare slot leaves a block's worth of the poll to those within their shares, which may come later.
+func (pl *Poller) Ask(h *pending.Height, refs []chain.BlobRef, spare bool) {
 	p := pl.at(h)
 	if p == nil {
 		p = &pl.polls[h.Number()%2]
 		*p = poll{turn: turnOf(h), answers: map[chain.Hash]*answers{}}
 	}
-	if len(p.refs)+len(refs) > pollLimit(pl.env.Genesis) {
+	limit := pollLimit(pl.env.Genesis)
+	if spare {
+		limit -= pl.env.Genesis.MaxBlobs
+	}
+	if len(p.refs)+len(refs) > limit {
 		return
 	}
 	for _, ref := range refs {

@@ -71,9 +71,9 @@ func (sp *Spreader) OnShard(p *peers.Peer, s *wire.Shard) error {
 	}
 	if assembly == nil {
 		assembly = sp.coder.Assemble(m)
-		cached.Begin(assembly)
 	}
 	if !assembly.Add(s) {
+		cached.Keep(assembly)
 		return nil
 	}
 	cached.End(assembly)

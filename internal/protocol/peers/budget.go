@@ -51,3 +51,20 @@ func (b *Budget) takeBlob(now time.Time, g *chain.Genesis) bool {
 func (p *Peer) TakeRelay(now time.Time, g *chain.Genesis, perBlock int) bool {
 	return p.relays.Take(now, g.BlockInterval.Duration/time.Duration(2*perBlock), 8*perBlock)
 }
+
+// TakeCheck charges it for checking the signature of a post or an offer. It may send eight times as
+// many as the chain commits, and a whole pool at once. Those in the commons have a budget of their own.
+func (p *Peer) TakeCheck(now time.Time, g *chain.Genesis, commons bool) bool {
+	budget := &p.checks
+	if commons {
+		budget = &p.commonsChecks
+	}
+	return budget.Take(now, checkEvery(g), 48*g.MaxBlobs)
+}
+
+// RefundCheck gives back the last check that was outside the commons.
+func (p *Peer) RefundCheck(g *chain.Genesis) { p.checks.fullAt = p.checks.fullAt.Add(-checkEvery(g)) }
+
+func checkEvery(g *chain.Genesis) time.Duration {
+	return g.BlockInterval.Duration / time.Duration(8*g.MaxBlobs)
+}

@@ -43,17 +43,16 @@ func NewForwarder(in *Intake, outlets Outlets) *Forwarder {
 // OnHeartbeat takes what a validator says of its queue.
 func (f *Forwarder) OnHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
 	if p.IsValidator() {
-		f.outlook.Report(p.Key, m.Waiting, f.env.Now())
+		f.outlook.Report(p.Key, m.Waiting, f.intake.heights.Registry(), f.env.Now())
 	}
 }
 
-// admit judges only this follower's own clients, since no later refusal could be final for another's.
-func (f *Forwarder) admit(ns chain.Namespace, blobs int, forwarded bool) bool {
-	if forwarded || f.outlook.Take(ns, blobs, f.env.Now()) {
+func (f *Forwarder) admit(a queue.Account, blobs int, leeway queue.Leeway) bool {
+	if f.outlook.Take(a, blobs, leeway, f.env.Now()) {
 		return true
 	}
 	// If our own posts do not explain a full queue, those who report it may all be liars.
-	if f.pool.Blobs() <= queue.FIFOBlocks*f.env.Genesis.MaxBlobs {
+	if leeway != queue.Forwarded && f.pool.Blobs() <= queue.FIFOBlocks*f.env.Genesis.MaxBlobs {
 		f.outlets.Roam(f.env.Now())
 	}
 	return false
@@ -65,28 +64,16 @@ func (*Forwarder) queued(map[chain.BlobRef]bool) {}
 
 // Forward sends each post to the standby that is due to get it, and asks all of them about the posts that were sent.
 func (f *Forwarder) Forward() {
-	posts, now := f.posts(), f.env.Now()
+	reserved, excess := f.byRoom()
+	posts, now := slices.Concat(reserved, excess), f.env.Now()
 	if len(posts) == 0 {
 		return
 	}
-	// A standby gets a block's worth at a time, so that the wait for its answer does not measure our own backlog.
-	unanswered := map[chain.PublicKey]int{}
-	for _, post := range posts {
-		if peer, ok := post.Deliveries.Unanswered(now); ok {
-			unanswered[peer] += len(post.Pending())
-		}
-	}
+	f.send(reserved)
+	f.send(excess)
 	var query wire.QueueQuery
 	for _, post := range posts {
-		if peer, ok := f.due(post); ok && unanswered[peer] < f.env.Genesis.MaxBlobs {
-			if mute, ok := post.Deliveries.Mute(); ok {
-				f.outlets.Disappointed(mute, now)
-			}
-			post.Deliveries.Send(peer, now)
-			unanswered[peer] += len(post.Pending())
-			f.env.Send(&wire.Post{Signed: post.Signed.Signed(), Blobs: post.PendingBlobs()}, peer)
-		}
-		if post.Deliveries.Begun() {
+		if post.Deliveries.Begun() && len(query.Refs) < wire.MaxQueried {
 			query.Refs = append(query.Refs, post.Pending()[0])
 		}
 	}
@@ -108,10 +95,43 @@ func (f *Forwarder) seekWitness(now time.Time) {
 	}
 }
 
-// posts returns the oldest of the posts that can be sent, as many as one query can name.
-func (f *Forwarder) posts() []*pool.Post {
+// byRoom divides the posts that can be sent into those in reserved room and the
+// excess, each oldest first. They are sent apart, so that the excess holds up no others.
+func (f *Forwarder) byRoom() (reserved, excess []*pool.Post) {
 	posts := f.intake.sendable()
-	return posts[:min(len(posts), wire.MaxQueried)]
+	if len(posts) == 0 {
+		return nil, nil
+	}
+	load := queue.NewLoad(f.env.Genesis, f.intake.heights.Registry())
+	for _, post := range posts {
+		if a := f.intake.account(post.Namespace, post.Signed.Author()); load.Reserves(a, 1) {
+			load.Add(a, len(post.Blobs))
+			reserved = append(reserved, post)
+		} else if len(reserved)+len(excess) < wire.MaxQueried {
+			excess = append(excess, post)
+		}
+	}
+	return reserved, excess
+}
+
+// send gives a standby a block's worth of some posts at a time, so that the wait for its answer does not measure our own backlog.
+func (f *Forwarder) send(posts []*pool.Post) {
+	now, unanswered := f.env.Now(), map[chain.PublicKey]int{}
+	for _, post := range posts {
+		if peer, ok := post.Deliveries.Unanswered(now); ok {
+			unanswered[peer] += len(post.Pending())
+		}
+	}
+	for _, post := range posts {
+		if peer, ok := f.due(post); ok && unanswered[peer] < f.env.Genesis.MaxBlobs {
+			if mute, ok := post.Deliveries.Mute(); ok {
+				f.outlets.Disappointed(mute, now)
+			}
+			post.Deliveries.Send(peer, now)
+			unanswered[peer] += len(post.Pending())
+			f.env.Send(&wire.Post{Signed: post.Signed.Signed(), Blobs: post.PendingBlobs()}, peer)
+		}
+	}
 }
 
 // due returns the standby that a post should be sent to now, if there is one. A follower that is
@@ -126,7 +146,7 @@ func (f *Forwarder) due(post *pool.Post) (chain.PublicKey, bool) {
 // A refusal is not held against a standby, since it costs little time and under overload all refuse.
 func (f *Forwarder) OnReply(p *peers.Peer, m *wire.PostReply) {
 	now := f.env.Now()
-	for _, post := range slices.Clone(f.posts()) {
+	for _, post := range f.intake.sendable() {
 		switch {
 		case queue.ID(post.Pending()) != m.ID:
 		case m.Accepted:
@@ -142,7 +162,7 @@ func (f *Forwarder) OnReply(p *peers.Peer, m *wire.PostReply) {
 
 // OnQueued takes a standby's word that some posts are on their way into a block.
 func (f *Forwarder) OnQueued(p *peers.Peer, m *wire.QueueReply) {
-	for _, post := range f.posts() {
+	for _, post := range f.intake.sendable() {
 		if slices.Contains(m.Refs, post.Pending()[0]) {
 			post.Deliveries.Confirm(p.Key, f.env.Now())
 		}

@@ -27,6 +27,7 @@ type Offerer struct {
 	spreader   *blobs.Spreader
 	queue      *queue.Queue
 	watch      watch
+	reviewed   time.Time
 }
 
 // NewOfferer returns the Offerer for the posts of an Intake, which from now on takes only what the queue has room for.
@@ -37,20 +38,19 @@ func NewOfferer(in *Intake, validators *peers.Validators, inventory *blobs.Inven
 	return o
 }
 
-func (o *Offerer) admit(ns chain.Namespace, count int, forwarded bool) bool {
-	if forwarded {
-		return o.queue.AdmitsForwarded(ns, count, o.env.Now())
-	}
-	return o.queue.Admits(ns, count, o.env.Now())
+func (o *Offerer) admit(a queue.Account, count int, leeway queue.Leeway) bool {
+	return o.queue.Fits(a, count, leeway)
 }
 
-func (o *Offerer) waiting() []wire.Waiting { return o.queue.Waiting(o.env.Now()) }
+func (o *Offerer) waiting() []wire.Waiting { return o.queue.Waiting() }
 
 // Queue returns the queue, for a proposer to choose from. It is valid until [Offerer.ResetQueue].
 func (o *Offerer) Queue() *queue.Queue { return o.queue }
 
 // ResetQueue empties the queue.
-func (o *Offerer) ResetQueue() { o.queue, o.watch = queue.New(o.env.Genesis, o.inventory.Has), watch{} }
+func (o *Offerer) ResetQueue() {
+	o.queue, o.watch = queue.New(o.intake.shares, o.inventory.Has), watch{}
+}
 
 func (o *Offerer) queued(set map[chain.BlobRef]bool) {
 	for _, e := range o.queue.Order() {
@@ -98,23 +98,27 @@ func offerOf(post *pool.Post) *wire.Offer {
 	return offer
 }
 
-// Disconnected withdraws the offers of a validator whose bytes can no longer be expected.
-func (o *Offerer) Disconnected(p *peers.Peer) { o.queue.Forget(p.Index()) }
+// Review keeps the queue up with the bytes that have arrived. It looks at every offer, so it does so at a bounded rate.
+func (o *Offerer) Review() {
+	if now := o.env.Now(); o.queue.IsEmpty() || o.env.DueOrWake(o.reviewed.Add(timing.ReviewEvery)) {
+		o.reviewed = now
+		o.queue.Drop(o.isVoidChange)
+		if o.queue.Review(now) {
+			o.env.WakeAt(now) // We may be the proposer.
+		}
+	}
+}
 
 // Offer announces the posts that are due. A validator is its own only standby, and its queue confirms a post.
 func (o *Offerer) Offer() {
-	o.queue.ExpireOffers(o.env.Now())
 	if len(o.pool.Posts()) == 0 || o.heights.Behind() {
 		return
 	}
 	now, self := o.env.Now(), o.env.Self.Key
-	moving := map[chain.BlobRef]bool{}
-	for _, e := range o.queue.Order() {
-		moving[e.Refs[0]] = moving[e.Refs[0]] || o.moves(e) && slices.Contains(e.Origins, o.env.Index)
-	}
+	moving := func(e *queue.Entry) bool { return o.moves(e) && slices.Contains(e.Origins, o.env.Index) }
 	for _, post := range o.intake.sendable() {
 		refs := post.Pending()
-		if post.Deliveries.Begun() && moving[refs[0]] {
+		if post.Deliveries.Begun() && slices.ContainsFunc(o.queue.Find(refs[0]), moving) {
 			post.Deliveries.Confirm(self, now)
 		} else if o.env.DueOrWake(post.Deliveries.Due(self)) {
 			post.Deliveries.Send(self, now)
@@ -135,32 +139,32 @@ func (o *Offerer) Offer() {
 // It ignores an offer that counts a committed blob as pending. To queue the rest would
 // split a batch, if that block turns out to be too old to answer the origin's client.
 func (o *Offerer) OnOffer(p *peers.Peer, m *wire.Offer) error {
-	signed, err := o.env.Genesis.VerifyPost(m.Signed)
-	if err != nil {
-		return err
-	}
-	refs := uncommitted(o.env, signed)
-	for i, ref := range signed.Refs() {
-		if !m.Committed.Has(i) && !slices.Contains(refs, ref) {
-			return nil
+	return o.intake.verify(p, m.Signed, func(signed chain.VerifiedPost) bool {
+		refs := uncommitted(o.env, signed)
+		for i, ref := range signed.Refs() {
+			if !m.Committed.Has(i) && !slices.Contains(refs, ref) {
+				return false
+			}
 		}
-	}
-	o.enqueue(p.Index(), signed, refs)
-	return nil
+		return o.enqueue(p.Index(), signed, refs)
+	})
 }
 
 // enqueue takes the uncommitted blobs of a post, unless no block could hold it now. Each later
 // commit removes its own blobs, so the queue never has one that would make a block invalid.
-func (o *Offerer) enqueue(origin int, signed chain.VerifiedPost, refs []chain.BlobRef) {
+// It reports whether the offer was new.
+func (o *Offerer) enqueue(origin int, signed chain.VerifiedPost, refs []chain.BlobRef) bool {
 	now := o.elapsedAt(o.env.Clock())
 	early := signed.Time() > o.elapsedAt(o.env.Clock().Add(2*o.env.Genesis.ClockBound.Duration))
 	if len(refs) == 0 || early || signed.End() < o.heights.Tip().Elapsed || o.heights.Registry().Authorise(signed) != nil {
-		return
+		return false
 	}
-	// A signature that is still good is kept, or anybody could become the author of a post in the commons.
-	if e := o.queue.Add(origin, signed, refs, o.env.Now()); e != nil && e.Post.End() < signed.End() && e.Post.End() < now+o.margin() {
+	e, added := o.queue.Add(origin, signed, refs, o.env.Now())
+	// A signature that is still good is kept, since a later one may not be valid yet.
+	if e != nil && e.Post.End() < signed.End() && e.Post.End() < now+o.margin() {
 		e.Post = signed
 	}
+	return added
 }
 
 func (o *Offerer) elapsedAt(date chain.Time) time.Duration {
@@ -174,7 +178,7 @@ func (o *Offerer) Spread(proposed func() []chain.BlobRef) {
 		return
 	}
 	var front []chain.BlobRef
-	for _, e := range o.queue.Front(o.env.Now()) {
+	for _, e := range o.queue.Front() {
 		if slices.Contains(e.Origins, o.env.Index) {
 			front = append(front, e.Refs...)
 		}

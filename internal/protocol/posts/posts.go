@@ -41,8 +41,8 @@ var (
 
 // queueView is what a node knows of the validators' queue: an [Offerer] has a copy, and a [Forwarder] has reports.
 type queueView interface {
-	// admit reports whether there is room for blobs, which a follower may have taken on already.
-	admit(ns chain.Namespace, blobs int, forwarded bool) bool
+	// admit reports whether there is room for an account's blobs.
+	admit(a queue.Account, blobs int, leeway queue.Leeway) bool
 	// waiting returns what to tell followers.
 	waiting() []wire.Waiting
 	// queued adds to a set the blobs of other nodes' posts that this one can confirm to a follower.
@@ -56,6 +56,7 @@ type Intake struct {
 	key     chain.PrivateKey
 	ticket  *chain.Ticket // nil on a validator
 	pool    *pool.Pool
+	shares  *queue.Shares
 	queue   queueView
 	// liveSince is when the present run of blocks began that came by stream, with no silence between them.
 	liveSince time.Time
@@ -63,7 +64,7 @@ type Intake struct {
 
 // NewIntake returns an Intake with no posts. It must be given to [NewOfferer] or [NewForwarder] before it takes any.
 func NewIntake(env *host.Env, heights *pending.Heights, key chain.PrivateKey, ticket *chain.Ticket) *Intake {
-	return &Intake{env: env, heights: heights, key: key, ticket: ticket, pool: pool.New(env.Genesis)}
+	return &Intake{env: env, heights: heights, key: key, ticket: ticket, pool: pool.New(env.Genesis), shares: queue.NewShares(env.Genesis, heights.Registry)}
 }
 
 // Blobs returns how many blobs the posts have.
@@ -113,20 +114,23 @@ func (in *Intake) OnPost(p *peers.Peer, m *wire.Post) error {
 	if in.heights.Behind() {
 		return nil
 	}
-	signed, err := in.env.Genesis.VerifyPost(m.Signed)
-	if err != nil {
-		return err
-	}
+	return in.verify(p, m.Signed, func(signed chain.VerifiedPost) bool {
+		before := in.pool.Added()
+		in.takeForwarded(p, signed, m.Blobs)
+		return in.pool.Added() > before
+	})
+}
+
+func (in *Intake) takeForwarded(p *peers.Peer, signed chain.VerifiedPost, blobs []chain.Blob) {
 	// The sender and this node must agree on which blobs are left, or its batch could be split. Whoever
 	// is behind is soon not: the sender starts over when it sees a block with one of the blobs.
-	refs := pool.Refs(signed.Namespace(), m.Blobs)
+	refs := pool.Refs(signed.Namespace(), blobs)
 	if !slices.Equal(refs, uncommitted(in.env, signed)) {
-		return nil
+		return
 	}
-	if _, _, err = in.take(signed, m.Blobs, true); err == nil || errors.Is(err, ErrOverloaded) {
+	if _, _, err := in.take(signed, blobs, true); err == nil || errors.Is(err, ErrOverloaded) {
 		in.env.Send(&wire.PostReply{ID: queue.ID(refs), Accepted: err == nil}, p.Key)
 	}
-	return nil
 }
 
 // OnQuery confirms to a follower those of its posts that this node holds itself, or sees moving up the queue.
@@ -164,10 +168,6 @@ func (in *Intake) take(signed chain.VerifiedPost, blobs []chain.Blob, forwarded 
 			lacking++
 		}
 	}
-	admits := in.pool.Admits
-	if forwarded {
-		admits = in.pool.AdmitsForwarded
-	}
 	switch post := in.pool.Find(queue.ID(refs)); {
 	case in.env.Err() != nil:
 		return nil, nil, ErrUnavailable
@@ -176,7 +176,7 @@ func (in *Intake) take(signed chain.VerifiedPost, blobs []chain.Blob, forwarded 
 	case post != nil:
 		post.Renew(signed, spent, receipts, in.env.Now())
 		return post, receipts, nil
-	case !admits(ns, len(blobs)) || !in.queue.admit(ns, lacking, forwarded):
+	case !in.hasRoom(signed, lacking, forwarded):
 		return nil, nil, ErrOverloaded
 	}
 	for _, ref := range refs {
@@ -203,6 +203,7 @@ func (in *Intake) TipMoved(how pending.Arrival, silence time.Duration) {
 
 // Committed hands out the receipts of a durable block.
 func (in *Intake) Committed(h *chain.Header) {
+	in.shares.Commit(h)
 	in.pool.Commit(h, in.clock(), in.heights.CommittedAt())
 }
 

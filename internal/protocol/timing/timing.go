@@ -111,8 +111,14 @@ const (
 	Linger = 200 * time.Millisecond
 	// OfferBytesWait is how long an offer may stand at the front of the queue without its bytes.
 	OfferBytesWait = 1500 * time.Millisecond
-	// OriginDistrust is how long the offers of its origin then count only once their bytes are here.
-	OriginDistrust = 30 * time.Second
+	// DistrustFactor is how many times as long as it has blocked a block's worth of
+	// the front an origin is distrusted. Its offers then count only once their bytes are here.
+	DistrustFactor = 20
+	// SpareLead is how long before its seal a block's empty slots go to posts beyond
+	// their shares. It is the time that validators have to make those durable.
+	SpareLead = 100 * time.Millisecond
+	// ReviewEvery is how often at most a validator looks through all offers for bytes that have come.
+	ReviewEvery = 25 * time.Millisecond
 )
 
 // Sending a post again. See pool.Deliveries for the rule.

@@ -96,7 +96,7 @@ func (p *proposer) linger(count int) bool {
 	comes := func(e *queue.Entry) bool {
 		return count+len(e.Refs) <= g.MaxBlobs && !(q.Held(e) && p.supply.mayName(e))
 	}
-	if count == 0 || p.env.ClockDueOrWake(g.Due(p.heights.Tip(), 0)) || !slices.ContainsFunc(q.Front(p.env.Now()), comes) {
+	if count == 0 || p.env.ClockDueOrWake(g.Due(p.heights.Tip(), 0)) || !slices.ContainsFunc(q.Front(), comes) {
 		return false
 	}
 	if p.lingeringSince.IsZero() {
@@ -113,9 +113,17 @@ func (p *proposer) leadAllowsOrWake() bool {
 	return !far || p.env.DueOrWake(p.liveCommits[p.heights.Current().Number()%maxLead].Add(wait))
 }
 
+// spareDueOrWake reports whether the slots that are still empty may go to posts beyond their shares. A part
+// cannot be taken back, so until shortly before a full block could be sealed they are kept for posts that may still come.
+func (p *proposer) spareDueOrWake() bool {
+	g, tip := p.env.Genesis, p.heights.Tip()
+	return p.heights.Registry().Reserved() == 0 || g.SetsBack(tip, p.env.Clock()) ||
+		p.env.ClockDueOrWake(g.Earliest(tip, g.MaxBlobs).Add(-timing.SpareLead))
+}
+
 // addParts names the foremost posts of the queue whose bytes are here and may be named, once those are durable.
 func (p *proposer) addParts() {
-	refs := p.offerer.Pick(p.voter.Parts(), p.supply.mayName)
+	refs := p.offerer.Pick(p.voter.Parts(), func(e *queue.Entry) bool { return p.supply.mayName(e) && (!e.Spare() || p.spareDueOrWake()) })
 	if len(refs) == 0 {
 		return
 	}

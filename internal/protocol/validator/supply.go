@@ -79,7 +79,7 @@ func (s *supply) poll() {
 		})
 		for _, e := range q.Order() {
 			if q.Held(e) {
-				s.poller.Ask(h, e.Refs)
+				s.poller.Ask(h, e.Refs, e.Spare())
 			}
 		}
 	}
@@ -112,10 +112,16 @@ func (s *supply) pullQueued(proposing bool) {
 		return
 	}
 	q := s.offerer.Queue()
-	front := q.Front(s.env.Now())
+	wanted := q.Front()
+	if awaited {
+		front := wanted
+		wanted = slices.DeleteFunc(q.All(), func(e *queue.Entry) bool {
+			return !slices.ContainsFunc(e.Refs, s.respondent.WasAsked) && !slices.Contains(front, e)
+		})
+	}
 	var searches []blobs.Search
-	for _, e := range q.Order() {
-		if !q.Held(e) && (slices.Contains(front, e) || awaited && slices.ContainsFunc(e.Refs, s.respondent.WasAsked)) {
+	for _, e := range wanted {
+		if !q.Held(e) {
 			searches = append(searches, blobs.Search{Refs: e.Refs, Holders: s.holders(e, proposing), Grace: timing.OfferGrace})
 		}
 	}

@@ -123,7 +123,6 @@ func (v *Validator) Disconnected(p *peers.Peer) {
 		return
 	}
 	v.validators.Refresh()
-	v.offerer.Disconnected(p)
 	v.deadline.disconnected(p)
 }
 
@@ -237,6 +236,7 @@ func (v *Validator) TipMoved(how pending.Arrival) {
 
 // Tend does what is left once nothing more can be committed.
 func (v *Validator) Tend() {
+	v.offerer.Review()
 	v.offerer.Offer()
 	v.supply.tend(v.voter.Parts)
 	v.pullMissing()
@@ -282,7 +282,7 @@ func (v *Validator) rank(ranks cache.Ranks) {
 	for _, polka := range v.needs.fetch {
 		ranks.Append(polka.Header().Blobs)
 	}
-	for _, e := range v.offerer.Queue().Order() {
+	for _, e := range v.offerer.Queue().All() {
 		ranks.Append(e.Refs)
 	}
 	for _, polka := range v.kept() {

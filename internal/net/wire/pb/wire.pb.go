@@ -1362,8 +1362,9 @@ func (x *Heartbeat) GetWaiting() []*Waiting {
 
 type Waiting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"` // empty in the commons
 	Blobs         uint64                 `protobuf:"varint,2,opt,name=blobs,proto3" json:"blobs,omitempty"`
+	Author        []byte                 `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"` // only in the commons
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1411,13 @@ func (x *Waiting) GetBlobs() uint64 {
 		return x.Blobs
 	}
 	return 0
+}
+
+func (x *Waiting) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
+	}
+	return nil
 }
 
 type Follow struct {
@@ -2103,10 +2111,11 @@ const file_wire_proto_rawDesc = "" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\fR\alineage\x12+\n" +
-	"\awaiting\x18\x03 \x03(\v2\x11.barge.v1.WaitingR\awaiting\"=\n" +
+	"\awaiting\x18\x03 \x03(\v2\x11.barge.v1.WaitingR\awaiting\"U\n" +
 	"\aWaiting\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
-	"\x05blobs\x18\x02 \x01(\x04R\x05blobs\"H\n" +
+	"\x05blobs\x18\x02 \x01(\x04R\x05blobs\x12\x16\n" +
+	"\x06author\x18\x03 \x01(\fR\x06author\"H\n" +
 	"\x06Follow\x12\x12\n" +
 	"\x04feed\x18\x01 \x01(\bR\x04feed\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +

@@ -104,9 +104,10 @@ func (c *Cache) Assembly(m wire.Manifest) *shard.Assembly {
 	return nil
 }
 
-// Begin keeps an assembly, which is charged its full size from the start.
-func (c *Cache) Begin(a *shard.Assembly) {
-	c.insert(&item{key: key{a.Manifest.Commitment, a.Manifest.Origin}, assembly: a, cost: a.Manifest.Size})
+// Keep keeps an assembly that is new or has grown. It is charged for the shards
+// that it has, so that a liar must send as many bytes as it pushes out.
+func (c *Cache) Keep(a *shard.Assembly) {
+	c.insert(&item{key: key{a.Manifest.Commitment, a.Manifest.Origin}, assembly: a, cost: a.Bytes()})
 }
 
 // End drops an assembly.

@@ -31,7 +31,9 @@ func TestAFloodEvictsNothingThatIsPinned(t *testing.T) {
 		junk := full(1000 + n)
 		ranks.Append([]chain.BlobRef{junk.Ref("a")})
 		c.Put(junk)
-		c.Begin(coder.Assemble(wire.Manifest{Origin: n % 120, Commitment: pinned[n%5].Commitment, Size: chain.MaxBlobSize}))
+		assembly := coder.Assemble(wire.Manifest{Origin: n % 120, Commitment: pinned[n%5].Commitment, Size: chain.MaxBlobSize})
+		assembly.Add(&wire.Shard{Data: junk.Bytes()})
+		c.Keep(assembly)
 		if c.Trim(func() cache.Ranks { return ranks }); c.Bytes() > 16<<20 {
 			t.Fatalf("holding %d bytes", c.Bytes())
 		}

@@ -126,10 +126,10 @@ func (c *Coder) VerifyShard(s *wire.Shard) error {
 
 // Assembly collects the verified shards of one manifest.
 type Assembly struct {
-	Manifest wire.Manifest
-	coder    *Coder
-	pieces   [][]byte
-	count    int
+	Manifest     wire.Manifest
+	coder        *Coder
+	pieces       [][]byte
+	count, bytes int
 }
 
 // Assemble starts collecting for a verified manifest.
@@ -141,9 +141,15 @@ func (c *Coder) Assemble(m wire.Manifest) *Assembly {
 func (a *Assembly) Add(s *wire.Shard) (enough bool) {
 	if a.pieces[s.Index] == nil {
 		a.pieces[s.Index] = s.Data
-		a.count++
+		a.count, a.bytes = a.count+1, a.bytes+len(s.Data)
 	}
 	return a.count >= a.coder.needed
+}
+
+// Bytes returns about how much memory the assembly takes.
+func (a *Assembly) Bytes() int {
+	const sliceHeader = 24
+	return a.bytes + sliceHeader*len(a.pieces)
 }
 
 // Blob rebuilds the blob from enough shards. It fails only if the origin lied.

@@ -139,7 +139,7 @@ func (p *Post) deliver(receipts []chain.Receipt, deadline time.Time) {
 type Pool struct {
 	genesis *chain.Genesis
 	posts   []*Post // oldest first
-	load    queue.Load
+	total   int     // of their blobs
 	blobs   map[chain.Hash]sharedBlob
 	added   uint64
 }
@@ -152,14 +152,14 @@ type sharedBlob struct {
 
 // New returns an empty pool.
 func New(g *chain.Genesis) *Pool {
-	return &Pool{genesis: g, load: queue.NewLoad(g), blobs: map[chain.Hash]sharedBlob{}}
+	return &Pool{genesis: g, blobs: map[chain.Hash]sharedBlob{}}
 }
 
 // Posts returns the posts, oldest first.
 func (p *Pool) Posts() []*Post { return p.posts }
 
 // Blobs returns how many blobs the posts have.
-func (p *Pool) Blobs() int { return p.load.Total() }
+func (p *Pool) Blobs() int { return p.total }
 
 // Added counts the posts that were ever added, so that a caller can tell when there is a new one.
 func (p *Pool) Added() uint64 { return p.added }
@@ -176,16 +176,6 @@ func (p *Pool) Find(id chain.Hash) *Post {
 		return p.posts[i]
 	}
 	return nil
-}
-
-// Admits reports whether there is room for more blobs of a namespace.
-func (p *Pool) Admits(ns chain.Namespace, blobs int) bool {
-	return p.load.Total()+blobs <= p.load.Limit() && p.load.Fair(ns, blobs)
-}
-
-// AdmitsForwarded is [Pool.Admits] for blobs that a follower has already taken on.
-func (p *Pool) AdmitsForwarded(ns chain.Namespace, blobs int) bool {
-	return p.load.Total()+blobs <= p.load.Limit() && p.load.FairForwarded(ns, blobs)
 }
 
 // Add takes on a post. receipts has an element for each blob, which is zero
@@ -275,7 +265,7 @@ func (p *Pool) remove(post *Post) {
 
 // count counts a post's blobs in, with a sign of 1, or out, with -1.
 func (p *Pool) count(post *Post, sign int) {
-	p.load.Add(post.Namespace, sign*len(post.Blobs))
+	p.total += sign * len(post.Blobs)
 	for _, blob := range post.Blobs {
 		if posts := p.blobs[blob.Commitment()].posts + sign; posts > 0 {
 			p.blobs[blob.Commitment()] = sharedBlob{blob, posts}

@@ -2,65 +2,88 @@ package queue
 
 import "github.com/barge-chain/barge/chain"
 
-// Backlogs in blocks' worth of blobs.
+// Room in blocks' worth of blobs.
 const (
-	ownBlocks    = 8  // no namespace gets more: it may be served at half the chain's rate, and clients wait 30 s
-	sharedBlocks = 16 // beyond this much in all, a namespace gets only its share
-	limitBlocks  = 24 // one node never holds more posts than this
-	slackBlocks  = 2  // how far a post that comes from a follower may go over the first two
+	// A namespace with a share has room of its own: its burst, and what the share earns in earnedBlocks.
+	earnedBlocks = 8
+	// Whatever else waits is excess. All accounts divide sharedBlocks of it equally, and none gets
+	// more than ownBlocks: it may be served at half the chain's rate, and clients wait 30 s.
+	sharedBlocks, ownBlocks = 16, 8
+	// reservedChanges is the room of the registry's namespace, in blobs.
+	reservedChanges = 2
 )
 
-// Load counts waiting blobs by namespace, and says who may add to them.
+// Leeway scales the room for excess, in eighths. Each node on a post's way allows a little more than the
+// one before, which judged by older news. So a flood is nearly always refused by its entry node.
+type Leeway int
+
+const (
+	// Plain is for a node's own clients.
+	Plain Leeway = 8
+	// Modest is for those of them whose namespace has less waiting there than the node's others.
+	Modest Leeway = 9
+	// Forwarded is for a post that a follower has taken on.
+	Forwarded Leeway = 10
+	// offered is for a post that another validator has taken on.
+	offered Leeway = 16
+)
+
+// Load counts waiting blobs by account, and says who may add to them.
 type Load struct {
-	perBlock int
-	total    int
-	blobs    map[chain.Namespace]int
+	genesis  *chain.Genesis
+	registry *chain.Registry
+	blobs    map[Account]int
+	excess   map[Account]int // only of those that have some
+	total    int             // of the excess
 }
 
 // NewLoad returns a Load of nothing.
-func NewLoad(g *chain.Genesis) Load {
-	return Load{perBlock: g.MaxBlobs, blobs: map[chain.Namespace]int{}}
+func NewLoad(g *chain.Genesis, r *chain.Registry) *Load {
+	return &Load{genesis: g, registry: r, blobs: map[Account]int{}, excess: map[Account]int{}}
 }
 
-// Add counts blobs in, or out if the number is negative.
-func (l *Load) Add(ns chain.Namespace, blobs int) {
-	l.total += blobs
-	if l.blobs[ns] += blobs; l.blobs[ns] == 0 {
-		delete(l.blobs, ns)
+// Add counts blobs in.
+func (l *Load) Add(a Account, blobs int) {
+	l.blobs[a] += blobs
+	if excess := l.blobs[a] - l.reserved(a); excess > 0 {
+		l.total += excess - l.excess[a]
+		l.excess[a] = excess
 	}
 }
 
-// Total returns the number of blobs.
-func (l *Load) Total() int { return l.total }
+// Blobs returns how many blobs an account has waiting.
+func (l *Load) Blobs(a Account) int { return l.blobs[a] }
 
-// Limit returns the most blobs that one node may hold posts for.
-func (l *Load) Limit() int { return limitBlocks * l.perBlock }
+// Excess returns how many blobs wait beyond their accounts' reserved room.
+func (l *Load) Excess() int { return l.total }
 
-// Fair reports whether a namespace may add blobs without crowding out others.
-// One with nothing waiting always may, so that no flood can shut it out.
-func (l *Load) Fair(ns chain.Namespace, blobs int) bool { return l.fits(ns, blobs, 0) }
-
-// FairForwarded is [Load.Fair] for blobs that a follower has already taken on. It judged by a report
-// that was up to a second old, so they may go a little over the limits, though not over a share.
-func (l *Load) FairForwarded(ns chain.Namespace, blobs int) bool {
-	return l.fits(ns, blobs, slackBlocks)
-}
-
-// fairAsReported is [Load.Fair] for a follower. Every follower counts on the last of the shared
-// room at once, so none gives that to a namespace which is already over its share.
-func (l *Load) fairAsReported(ns chain.Namespace, blobs int) bool {
-	nearlyFull := l.total+blobs > (sharedBlocks-slackBlocks)*l.perBlock
-	return l.Fair(ns, blobs) && !(nearlyFull && l.Crowds(ns))
-}
-
-func (l *Load) fits(ns chain.Namespace, blobs, slack int) bool {
-	if l.blobs[ns]+blobs > (ownBlocks+slack)*l.perBlock {
-		return false
+func (l *Load) reserved(a Account) int {
+	if a.isRegistry() {
+		return reservedChanges
 	}
-	return l.total+blobs <= (sharedBlocks+slack)*l.perBlock || l.blobs[ns] == 0 || l.blobs[ns]+blobs <= l.share()
+	g := l.genesis
+	if registration, _ := l.registry.Lookup(a.Namespace); registration.Share > 0 {
+		return burstBlocks*g.MaxBlobs + int(blobsIn(registration.Share, earnedBlocks*g.BlockInterval.Duration))
+	}
+	return 0
 }
 
-// Crowds reports whether a namespace has more waiting than a full queue would let it.
-func (l *Load) Crowds(ns chain.Namespace) bool { return l.blobs[ns] > 0 && l.blobs[ns] > l.share() }
+// Reserves reports whether more blobs fit in an account's reserved room, which nobody else can take.
+func (l *Load) Reserves(a Account, blobs int) bool { return l.blobs[a]+blobs <= l.reserved(a) }
 
-func (l *Load) share() int { return sharedBlocks * l.perBlock / len(l.blobs) }
+// Fits reports whether an account may add blobs. Beyond its reserved room it may if the shared room would
+// hold them, were no other account to have more of it than this one. An account with nothing waiting always may.
+func (l *Load) Fits(a Account, blobs int, leeway Leeway) bool {
+	if l.Reserves(a, blobs) || l.blobs[a] == 0 {
+		return true
+	}
+	scaled := func(blocks int) int { return blocks * l.genesis.MaxBlobs * int(leeway) / int(Plain) }
+	mine := l.blobs[a] + blobs - l.reserved(a)
+	levelled := mine
+	for other, excess := range l.excess {
+		if other != a {
+			levelled += min(excess, mine)
+		}
+	}
+	return mine <= scaled(ownBlocks) && levelled <= scaled(sharedBlocks)
+}

@@ -1,28 +1,30 @@
-// Package queue answers which posts go into the next blocks.
+// Package queue answers which posts go into the next blocks, and who has room for more.
 //
 // Every validator hears every offer, so they all keep nearly the same queue
 // without agreeing on it. An origin spreads a post's bytes when it nears the
 // front, and whoever proposes takes from the front. Under any load the network
 // so carries just the blobs that are about to be committed.
+//
+//	account.go  whose post it is, and what is left of each share
+//	order.go    the order of the queue
+//	front.go    what is spread, and offers that bring no bytes
+//	load.go     room, in the queue and in pools
+//	outlook.go  what a follower knows of that
 package queue
 
 import (
+	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// Lengths in blocks' worth of blobs.
-const (
-	frontBlocks = 3 // are spread ahead of their block
-	// FIFOBlocks is the backlog up to which the oldest goes first, which gives the best p99.
-	FIFOBlocks = 4
-)
+// offeredBlocks is the most excess that one origin may have offered. An honest
+// origin's pool keeps it well below this; the rest is for our own lag.
+const offeredBlocks = 48
 
 // Entry is the uncommitted blobs of one post, which must share a block.
 type Entry struct {
@@ -30,12 +32,25 @@ type Entry struct {
 	Refs    []chain.BlobRef
 	Origins []int // the validators that offered it
 
-	since     time.Time
-	frontFrom time.Time // when it came to the front without its bytes, or zero
+	account Account
+	since   time.Time
+	// counts means that it has a place in the order and takes room. It does if its bytes are expected and it fits.
+	counts bool
+	standing
 
-	// What sorts a long queue.
-	place, arrival int
-	turn           time.Time
+	// What [Queue.arrange] has found.
+	place int
+	turn  float64
+	spare bool
+}
+
+// standing is how an entry has fared near the front.
+type standing struct {
+	held    bool          // as of the last review
+	awaited time.Duration // at the front, without its bytes
+	blamed  int           // the origin that was last trusted to bring them
+	idle    time.Duration // with its bytes, and with few others' ahead of it
+	passes  int           // blocks that have passed over it
 }
 
 // Namespace returns the namespace of the entry's blobs.
@@ -44,136 +59,169 @@ func (e *Entry) Namespace() chain.Namespace { return e.Refs[0].Namespace }
 // Since returns when the entry was first offered.
 func (e *Entry) Since() time.Time { return e.since }
 
+// Spare reports whether an entry of [Queue.Order] is beyond its share, and so waits for a slot that is left over.
+func (e *Entry) Spare() bool { return e.spare }
+
 // Queue is one validator's view of the posts that wait.
 type Queue struct {
-	genesis    *chain.Genesis
-	holds      func(chain.BlobRef) bool
-	entries    []*Entry // oldest first
-	byTurns    []*Entry // the order of a long queue; nil after a change
-	load       Load
-	served     map[chain.Namespace]time.Time // when last, as far back as memory
-	offered    []int                         // blobs, by origin
-	distrusted []time.Time                   // until when, by origin
+	genesis *chain.Genesis
+	shares  *Shares
+	holds   func(chain.BlobRef) bool
+	served  served // in the commons
+
+	entries  []*Entry // oldest first
+	byFirst  map[chain.BlobRef][]*Entry
+	order    []*Entry // nil after a change
+	load     *Load    // of the entries that count
+	full     map[Account]bool
+	origins  []origin
+	reviewed time.Time
+}
+
+// origin is what is known of one validator's offers. It belongs to the key, and outlasts any session.
+type origin struct {
+	load       *Load // nil while it has offered nothing
+	distrusted time.Time
 }
 
 // New returns an empty queue. holds reports whether a blob's bytes are at hand.
-func New(g *chain.Genesis, holds func(chain.BlobRef) bool) *Queue {
-	n := len(g.Validators)
-	return &Queue{
-		genesis: g, holds: holds, load: NewLoad(g),
-		served: map[chain.Namespace]time.Time{}, offered: make([]int, n), distrusted: make([]time.Time, n),
-	}
+func New(shares *Shares, holds func(chain.BlobRef) bool) *Queue {
+	g := shares.genesis
+	q := &Queue{genesis: g, shares: shares, holds: holds, served: served{}, origins: make([]origin, len(g.Validators))}
+	q.recount()
+	return q
 }
+
+// IsEmpty reports whether there is no entry at all.
+func (q *Queue) IsEmpty() bool { return len(q.entries) == 0 }
 
 // Blobs returns the backlog.
-func (q *Queue) Blobs() int { return q.load.Total() }
-
-// Admits reports whether an origin should take on more blobs of a namespace.
-func (q *Queue) Admits(ns chain.Namespace, blobs int, now time.Time) bool {
-	return q.load.Fair(ns, blobs) || q.credible(now).Fair(ns, blobs)
+func (q *Queue) Blobs() (blobs int) {
+	for _, count := range q.load.blobs {
+		blobs += count
+	}
+	return blobs
 }
 
-// AdmitsForwarded is [Queue.Admits] for blobs that a follower has already taken on.
-func (q *Queue) AdmitsForwarded(ns chain.Namespace, blobs int, now time.Time) bool {
-	return q.load.FairForwarded(ns, blobs) || q.credible(now).FairForwarded(ns, blobs)
+// Fits reports whether an origin should take on more blobs of an account.
+func (q *Queue) Fits(a Account, blobs int, leeway Leeway) bool { return q.load.Fits(a, blobs, leeway) }
+
+// fits reports whether there is room for an entry to count. The load only grows until the next recount, so a refusal stands until then.
+func (q *Queue) fits(e *Entry) bool {
+	if !q.full[e.account] && !q.Fits(e.account, len(e.Refs), offered) {
+		q.full[e.account] = true
+	}
+	return !q.full[e.account]
 }
 
 // Waiting returns the report for an [Outlook]: nothing while the queue is short,
-// and otherwise the namespaces that have the most in it.
-func (q *Queue) Waiting(now time.Time) (waiting []wire.Waiting) {
-	if q.Blobs() <= FIFOBlocks*q.genesis.MaxBlobs {
+// and otherwise the accounts that have the most excess in it.
+func (q *Queue) Waiting() (waiting []wire.Waiting) {
+	if q.load.Excess() <= FIFOBlocks*q.genesis.MaxBlobs {
 		return nil
 	}
-	blobs := q.credible(now).blobs
-	for _, ns := range slices.Sorted(maps.Keys(blobs)) {
-		waiting = append(waiting, wire.Waiting{Namespace: ns, Blobs: blobs[ns]})
+	for a := range q.load.excess {
+		waiting = append(waiting, a.report(q.load.blobs[a]))
 	}
-	slices.SortStableFunc(waiting, func(a, b wire.Waiting) int { return b.Blobs - a.Blobs })
+	slices.SortFunc(waiting, func(a, b wire.Waiting) int {
+		return cmp.Or(b.Blobs-a.Blobs, cmp.Compare(a.Namespace, b.Namespace), bytes.Compare(a.Author[:], b.Author[:]))
+	})
 	return waiting[:min(len(waiting), wire.MaxWaiting)]
 }
 
-// credible returns the load without the offers whose bytes are not expected.
-// If those counted, one liar could fill the queue for good.
-func (q *Queue) credible(now time.Time) *Load {
-	credible := NewLoad(q.genesis)
-	for _, e := range q.entries {
-		if q.trusts(e, now) || q.Held(e) {
-			credible.Add(e.Namespace(), len(e.Refs))
-		}
+// Find returns the entries that begin with a blob.
+func (q *Queue) Find(first chain.BlobRef) []*Entry { return q.byFirst[first] }
+
+func (q *Queue) offeredBy(origin int) *Load {
+	if q.origins[origin].load == nil {
+		q.origins[origin].load = NewLoad(q.genesis, q.shares.registry())
 	}
-	return &credible
+	return q.origins[origin].load
 }
 
-// Add queues an origin's offer of the uncommitted blobs of a post, and returns their entry, or nil if there
-// is no room. If the same blobs are queued already, their entry keeps its place and its signature.
-func (q *Queue) Add(origin int, post chain.VerifiedPost, refs []chain.BlobRef, now time.Time) *Entry {
-	// An honest origin's pool keeps it below this; the slack is for our own lag.
-	if q.offered[origin]+len(refs) > 2*q.load.Limit() {
-		return nil
+// Add queues an origin's offer of the uncommitted blobs of a post, and returns their entry, or nil if the origin has
+// offered too much. If the account has the same blobs queued already, their entry keeps its place and its signature.
+// added is false if this origin has offered them before.
+func (q *Queue) Add(origin int, post chain.VerifiedPost, refs []chain.BlobRef, now time.Time) (e *Entry, added bool) {
+	a := AccountOf(q.shares.registry(), refs[0].Namespace, post.Author())
+	e = &Entry{Post: post, Refs: slices.Clone(refs), account: a, since: now}
+	same := q.Find(refs[0])
+	i := slices.IndexFunc(same, func(other *Entry) bool { return other.account == a && slices.Equal(other.Refs, refs) })
+	if i >= 0 {
+		e = same[i]
 	}
-	i := slices.IndexFunc(q.entries, func(e *Entry) bool { return slices.Equal(e.Refs, refs) })
-	if i < 0 {
-		i, q.byTurns = len(q.entries), nil
-		q.entries = append(q.entries, &Entry{Post: post, Refs: slices.Clone(refs), since: now})
-		q.load.Add(refs[0].Namespace, len(refs))
+	switch {
+	case slices.Contains(e.Origins, origin):
+		return e, false
+	case !q.offeredBy(origin).Reserves(a, len(refs)) && q.offeredBy(origin).Excess()+len(refs) > offeredBlocks*q.genesis.MaxBlobs:
+		return nil, false
+	case i < 0:
+		e.blamed = origin
+		q.entries, q.byFirst[refs[0]] = append(q.entries, e), append(same, e)
 	}
-	if e := q.entries[i]; !slices.Contains(e.Origins, origin) {
-		e.Origins = append(e.Origins, origin)
-		q.offered[origin] += len(refs)
+	e.Origins, e.held = append(e.Origins, origin), q.Held(e)
+	q.offeredBy(origin).Add(a, len(refs))
+	if !e.counts {
+		q.count(e)
 	}
-	return q.entries[i]
+	return e, true
 }
 
-// Commit removes the blobs of a committed block.
-func (q *Queue) Commit(committed []chain.BlobRef, now time.Time) {
-	maps.DeleteFunc(q.served, func(_ chain.Namespace, at time.Time) bool { return now.Sub(at) > q.memory() })
-	for _, ref := range committed {
-		q.served[ref.Namespace] = now
-	}
-	for _, e := range q.entries {
-		q.drop(e, func(ref chain.BlobRef) bool { return slices.ContainsFunc(committed, ref.Repeats) })
-	}
-	q.compact()
-}
-
-// Forget withdraws the offers of an origin that is gone, except those whose
-// bytes are here: they can still be proposed.
-func (q *Queue) Forget(origin int) {
-	for _, e := range q.entries {
-		if i := slices.Index(e.Origins, origin); i >= 0 && !q.Held(e) {
-			e.Origins = slices.Delete(e.Origins, i, i+1)
-			q.offered[origin] -= len(e.Refs)
-			q.drop(e, func(chain.BlobRef) bool { return len(e.Origins) == 0 })
-		}
-	}
-	q.compact()
-}
-
-// Drop removes the entries that no block can carry as things are. An origin that still wants one committed offers it again.
-func (q *Queue) Drop(void func(*Entry) bool) {
-	if !slices.ContainsFunc(q.entries, void) {
-		return
-	}
-	for _, e := range q.entries {
-		if void(e) {
-			q.drop(e, func(chain.BlobRef) bool { return true })
-		}
-	}
-	q.compact()
-}
-
-func (q *Queue) drop(e *Entry, gone func(chain.BlobRef) bool) {
-	ns, before := e.Namespace(), len(e.Refs)
-	e.Refs = slices.DeleteFunc(slices.Clone(e.Refs), gone)
-	q.load.Add(ns, len(e.Refs)-before)
-	for _, origin := range e.Origins {
-		q.offered[origin] += len(e.Refs) - before
+func (q *Queue) count(e *Entry) {
+	if e.counts = q.expects(e) && q.fits(e); e.counts {
+		q.load.Add(e.account, len(e.Refs))
+		q.order = nil
 	}
 }
 
-func (q *Queue) compact() {
+// recount rebuilds all that follows from the entries and the registry.
+func (q *Queue) recount() {
 	q.entries = slices.DeleteFunc(q.entries, func(e *Entry) bool { return len(e.Refs) == 0 })
-	q.byTurns = nil
+	q.byFirst, q.load, q.order = map[chain.BlobRef][]*Entry{}, NewLoad(q.genesis, q.shares.registry()), nil
+	q.full = map[Account]bool{}
+	for i := range q.origins {
+		q.origins[i].load = nil
+	}
+	for _, e := range q.entries {
+		e.account = AccountOf(q.shares.registry(), e.Namespace(), e.Post.Author())
+		q.byFirst[e.Refs[0]] = append(q.byFirst[e.Refs[0]], e)
+		for _, origin := range e.Origins {
+			q.offeredBy(origin).Add(e.account, len(e.Refs))
+		}
+		if e.counts = false; e.awaited > 0 && !q.expects(e) {
+			q.writeOff(e)
+		}
+		q.count(e)
+	}
+}
+
+// Commit removes the blobs of a committed block, which must have been charged to the shares.
+func (q *Queue) Commit(committed []chain.BlobRef, now time.Time) {
+	q.notePasses(committed, now)
+	q.served.fade()
+	for _, e := range q.entries {
+		gone := func(ref chain.BlobRef) bool { return slices.ContainsFunc(committed, ref.Repeats) }
+		if slices.ContainsFunc(e.Refs, gone) {
+			left := slices.DeleteFunc(slices.Clone(e.Refs), gone)
+			q.served.note(e, len(e.Refs)-len(left))
+			e.Refs = left
+		}
+	}
+	q.recount()
+}
+
+// Drop removes the entries that meet a condition. An origin that still wants one committed offers it again.
+func (q *Queue) Drop(unwanted func(*Entry) bool) {
+	dropped := false
+	for _, e := range q.entries {
+		if unwanted(e) {
+			q.writeOff(e)
+			e.Refs, dropped = nil, true
+		}
+	}
+	if dropped {
+		q.recount()
+	}
 }
 
 // Held reports whether all of an entry's bytes are at hand.
@@ -181,87 +229,33 @@ func (q *Queue) Held(e *Entry) bool {
 	return !slices.ContainsFunc(e.Refs, func(ref chain.BlobRef) bool { return !q.holds(ref) })
 }
 
-// Order returns every entry, the next to be served first.
+// Order returns the entries that count, the next to be committed first.
 func (q *Queue) Order() []*Entry {
-	if q.Blobs() <= FIFOBlocks*q.genesis.MaxBlobs {
-		return q.entries
+	if q.order == nil {
+		q.order = q.arrange(slices.DeleteFunc(slices.Clone(q.entries), func(e *Entry) bool { return !e.counts }))
 	}
-	if q.byTurns != nil {
-		return q.byTurns
-	}
-	// Namespaces take turns, the one that was served longest ago first. So one that
-	// posts less than its share goes ahead of any number that flood.
-	ahead := map[chain.Namespace]int{}
-	for i, e := range q.entries {
-		e.place, e.turn, e.arrival = ahead[e.Namespace()], q.turn(e), i
-		ahead[e.Namespace()] += len(e.Refs)
-	}
-	q.byTurns = slices.Clone(q.entries)
-	slices.SortFunc(q.byTurns, func(a, b *Entry) int {
-		if a.place != b.place {
-			return a.place - b.place
-		}
-		return cmp.Or(a.turn.Compare(b.turn), a.arrival-b.arrival)
-	})
-	return q.byTurns
+	return q.order
 }
 
-// turn returns when an entry's namespace was last served. A new name gets only
-// a bounded head start, so that a stream of them starves nobody.
-func (q *Queue) turn(e *Entry) time.Time {
-	if at, ok := q.served[e.Namespace()]; ok {
-		return at
-	}
-	return e.since.Add(-q.memory())
-}
-
-// memory is as long as a full queue takes.
-func (q *Queue) memory() time.Duration { return sharedBlocks * q.genesis.BlockInterval.Duration }
-
-// Front returns the entries whose bytes should be at every validator by now.
-// One that lacks its bytes has a place there only while an origin of it is trusted.
-func (q *Queue) Front(now time.Time) (front []*Entry) {
-	room := frontBlocks * q.genesis.MaxBlobs
-	for _, e := range q.Order() {
-		if room <= 0 {
-			break
-		}
-		if q.trusts(e, now) || q.Held(e) {
-			front = append(front, e)
-			room -= len(e.Refs)
+// All returns every entry, the one whose bytes are most worth keeping first. Those of
+// registered namespaces come before any that waits for a spare slot, even if they do not count yet.
+func (q *Queue) All() []*Entry {
+	var registered, commons []*Entry
+	for _, e := range q.entries {
+		switch {
+		case e.counts:
+		case e.account.InCommons():
+			commons = append(commons, e)
+		default:
+			registered = append(registered, e)
 		}
 	}
-	return front
-}
-
-// ExpireOffers distrusts the origins of the entries that have stood at the front
-// for too long without their bytes, so that such offers cannot block it. It must be called regularly.
-func (q *Queue) ExpireOffers(now time.Time) {
-	room := frontBlocks * q.genesis.MaxBlobs
-	for _, e := range q.Order() {
-		if room <= 0 {
-			e.frontFrom = time.Time{}
-		} else if q.Held(e) || q.awaits(e, now) {
-			room -= len(e.Refs)
-		}
+	order := q.Order()
+	within := slices.IndexFunc(order, (*Entry).Spare)
+	if within < 0 {
+		within = len(order)
 	}
-}
-
-// awaits reports whether an entry that lacks bytes may keep a place at the front.
-func (q *Queue) awaits(e *Entry, now time.Time) bool {
-	if e.frontFrom.IsZero() {
-		e.frontFrom = now
-	}
-	if now.Sub(e.frontFrom) > timing.OfferBytesWait {
-		for _, origin := range e.Origins {
-			q.distrusted[origin] = now.Add(timing.OriginDistrust)
-		}
-	}
-	return q.trusts(e, now)
-}
-
-func (q *Queue) trusts(e *Entry, now time.Time) bool {
-	return slices.ContainsFunc(e.Origins, func(origin int) bool { return !now.Before(q.distrusted[origin]) })
+	return slices.Concat(order[:within], registered, order[within:], commons)
 }
 
 // Since returns when the foremost post was offered, if there is one.
