@@ -79,6 +79,7 @@ func (c *Checker) Report() Report {
 	j.lookingUp()
 	j.listing()
 	j.payloads()
+	j.shares()
 	j.progress()
 	j.realWindows()
 	j.resumption()

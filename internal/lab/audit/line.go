@@ -14,7 +14,7 @@ var kinds = map[string]func(json.RawMessage) (Observation, error){
 	"Recalled": decode[Recalled], "Post": decode[Post], "Read": decode[Read],
 	"Registry": decode[Registry], "Governed": decode[Governed], "Authored": decode[Authored],
 	"Lookup": decode[Lookup], "Listing": decode[Listing], "BlockRead": decode[BlockRead],
-	"PayloadPost": decode[PayloadPost], "PayloadRead": decode[PayloadRead], "Healed": decode[Healed],
+	"PayloadPost": decode[PayloadPost], "PayloadRead": decode[PayloadRead], "Healed": decode[Healed], "Timely": decode[Timely],
 }
 
 func decode[T Observation](data json.RawMessage) (Observation, error) {

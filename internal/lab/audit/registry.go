@@ -17,6 +17,7 @@ type Governed struct {
 type registryRecord struct {
 	registries map[chain.Hash]*chain.Registry
 	governed   []Governed
+	timely     []span
 	authored   []Authored
 }
 

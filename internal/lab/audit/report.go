@@ -25,6 +25,7 @@ const (
 	Payloads
 	OneRegistry
 	Authorship
+	Shares
 	Progress
 	promises
 )
@@ -45,6 +46,7 @@ func (p Promise) String() string {
 		Payloads:        "a payload is whole or not at all",
 		OneRegistry:     "one registry at each height",
 		Authorship:      "no blob without its author's signature",
+		Shares:          "no flood takes a namespace's share",
 		Progress:        "progress once faults heal",
 	}[p]
 }
@@ -75,9 +77,15 @@ func (r Report) Broken() bool {
 	return slices.ContainsFunc(r.Verdicts[:], func(v Verdict) bool { return v.Breaches > 0 })
 }
 
-// Passed reports whether every promise was put to the test, and held.
+// Passed reports whether every promise was put to the test, and held. Shares may be untested, because
+// only the operator can register a namespace. A run that has the operator's key must look at that verdict itself.
 func (r Report) Passed() bool {
-	return !r.Broken() && !slices.ContainsFunc(r.Verdicts[:], func(v Verdict) bool { return v.Checked == 0 })
+	for p, v := range r.Verdicts {
+		if v.Checked == 0 && Promise(p) != Shares {
+			return false
+		}
+	}
+	return !r.Broken()
 }
 
 // Add folds in the counts and examples of another run.

@@ -109,6 +109,7 @@ func (r *run) storms(ctx context.Context) {
 		r.checkRegistries(ctx)
 		r.logf("calm at height %d, with %d blobs saved", r.recorder.Height(), r.recorder.Saved())
 	}
+	r.testShares(ctx, random)
 	r.recorder.Finish(ctx)
 	r.checkRegistries(ctx)
 	r.outcome.Heights, r.outcome.Blobs = r.recorder.Height(), r.recorder.Saved()

@@ -125,7 +125,7 @@ func TestTwoLyingStandbysGetNoPostRefused(t *testing.T) {
 func TestWhatAllStandbysRefuseIsOnlyUndecided(t *testing.T) {
 	t.Parallel()
 	s := plain(1, 7, 1)
-	s.liars[0], s.liars[1] = []string{"false refusals"}, []string{"false refusals"}
+	s.shares, s.liars[0], s.liars[1] = true, []string{"false refusals"}, []string{"false refusals"}
 	stage(t, s, func(w *world) {
 		follower := w.nodes[7]
 		w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool {
@@ -134,7 +134,7 @@ func TestWhatAllStandbysRefuseIsOnlyUndecided(t *testing.T) {
 		follower.preferFirst(2)
 		w.clients.quiet = true
 		w.run(3 * time.Second)
-		y := tally{namespace: "other"} // Their heartbeats do not call this one full, so its posts leave the follower.
+		y := tally{namespace: modestNamespace} // It is within its share, so whatever their heartbeats say its posts leave the follower.
 		if y.trickle(w, follower); y.undecided == 0 || y.refused > 0 {
 			t.Errorf("%+v", y)
 		}

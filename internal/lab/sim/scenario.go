@@ -36,6 +36,7 @@ type scenario struct {
 	payloads bool    // are posted too
 
 	registryChanges bool
+	shares          bool // are registered, and put to the test in the calm
 	writers         bool // sequencers with keys of their own post too
 
 	stormLength time.Duration
@@ -119,6 +120,7 @@ func draw(seed uint64) scenario {
 	if slices.Contains([]uint64{5, 11, 22, 23}, seed%25) && validators < 20 {
 		s.drawOutage(d)
 	}
+	s.shares = (seed%16 == 9 || seed%16 == 15) && validators < 14 && s.maxBlobs <= 6
 	s.payloads = seed%25 == 17 || seed%25 == 22
 	if seed%4 == 1 && validators < 20 { // That includes the seeds with a flood.
 		s.changeRegistry()
@@ -195,6 +197,9 @@ func (s scenario) network() *chaintest.Network {
 		p.ChainID = fmt.Sprintf("sim-%d", s.seed) // It shuffles the proposers.
 		p.Pace, p.MaxBlobs = s.pace, s.maxBlobs
 		p.BlockInterval.Duration, p.Retention.Duration, p.ClockBound.Duration = s.interval, s.retention, s.clockBound
+		if s.shares {
+			p.FirstRegistry = withShares(p.FirstRegistry, p.Rate())
+		}
 		if s.writers {
 			p.FirstRegistry = p.FirstRegistry.With(ownedBy(owner, deputy))
 		}

@@ -25,6 +25,7 @@
 //	amnesia.go   what a lost disk excuses
 //	bound.go     how many rounds a height may take on a timely network
 //	calm.go      what must be true in the end
+//	crowd.go     floods from all sides after that, which must take nobody's share
 //	trace.go     what a replay prints
 //
 // An [Arena] has the same nodes and no faults. Package adversary plays its liars.
@@ -60,6 +61,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	return play(draw(seed), trace, func(w *world) {
 		w.storm()
 		w.calm()
+		w.crowdInTheCalm()
 	})
 }
 

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/lab/audit"
+)
+
+// crowded has seven validators, of which two are liars, and three followers, of which the last is one.
+func crowded(seed uint64) scenario {
+	s := plain(seed, 7, 3)
+	s.shares, s.liars = true, map[int][]string{0: {}, 1: {}, 9: {}}
+	return s
+}
+
+var floods = map[string]func(c *crowd){
+	"a follower posts in new names": func(c *crowd) {
+		c.repeat(5, func() { c.postInNewName(c.world.nodes[8]) })
+	},
+	"a follower pushes junk to its peers": func(c *crowd) {
+		c.repeat(5, func() { c.pushJunk(c.world.nodes[9].liar) })
+	},
+	"validators offer junk": func(c *crowd) {
+		for _, n := range c.world.nodes[:2] {
+			c.repeat(5, func() { c.pushJunk(n.liar) })
+		}
+	},
+	"validators offer no bytes and reconnect": func(c *crowd) {
+		for _, n := range c.world.nodes[:2] {
+			c.repeat(30, func() { c.offerNothing(n.liar) })
+			c.reconnectEvery(n.liar, 1300*time.Millisecond)
+		}
+	},
+}
+
+func TestNoFloodKeepsANamespaceFromItsShare(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		result := stage(t, crowded(seed), func(w *world) {
+			w.clients.quiet = true
+			w.run(3 * time.Second)
+			c := newCrowd(w, 30*time.Second)
+			for _, name := range slices.Sorted(maps.Keys(floods)) {
+				floods[name](c)
+			}
+			c.repeat(3, func() { c.postGreedily(c.entry()) })
+			c.judge(c.entry)
+			for height := w.witness.height - 20; height <= w.witness.height; height++ {
+				if h := w.witness.headers[height]; len(h.Blobs) < w.maxBlobs && w.nodes[h.Proposer].liar == nil {
+					t.Errorf("block %d has %d blobs", height, len(h.Blobs))
+				}
+			}
+		})
+		if checked := result.Report.Verdicts[audit.Shares].Checked; checked < 20 {
+			t.Errorf("only %d posts were within their share", checked)
+		}
+	}
+}
+
+// Nothing is registered here, so the rollup has only its entry node's part of the commons.
+func TestNoFloodShutsAnEntryNodeOutOfTheCommons(t *testing.T) {
+	for name, flood := range floods {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := crowded(1)
+			s.shares = false
+			stage(t, s, func(w *world) {
+				w.clients.quiet, w.clients.shunned = true, w.nodes[8]
+				w.run(3 * time.Second)
+				flood(newCrowd(w, 35*time.Second))
+				w.run(10 * time.Second)
+				waits := w.postEvery(700*time.Millisecond, 30, w.nodes[7])
+				if t.Log(waits); slices.Max(waits) > 4*time.Second {
+					t.Error("a post waited too long")
+				}
+			})
+		})
+	}
+}
