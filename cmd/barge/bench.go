@@ -29,8 +29,7 @@ type benchFlags struct {
 	network, binary, host, startAt, token string
 	public, signed                        bool
 	strangers                             int
-	syncers                               uint
-	payloads                              uint
+	syncers, flooders, payloads           uint
 }
 
 func benchCommand() *cobra.Command {
@@ -51,6 +50,7 @@ with its --host and the same other flags, then 'barge bench report'.`,
   barge bench --proposer-fault freeze --posts 1000
   barge bench --public --strangers 64 --restarts 3 --posts 1000
   barge bench --wan --followers 10 --syncers 5 --history 12 --history-blobs 6 --history-blob-size 131072
+  barge bench --signed --flooders 5 --validators 31 --followers 10 --wan --posts 1000
   barge bench --payloads 5 --validators 31 --followers 5 --wan
   barge bench --network net/network.json --host 192.0.2.7 --seed 1 --start-at 2030-01-01T12:00:00Z --out run1`,
 		Args: cobra.NoArgs,
@@ -69,7 +69,7 @@ with its --host and the same other flags, then 'barge bench report'.`,
 		},
 	}
 	f.add(cmd)
-	cmd.AddCommand(benchReportCommand(), benchStrangersCommand())
+	cmd.AddCommand(benchReportCommand(), benchStrangersCommand(), benchFlooderCommand())
 	return cmd
 }
 
@@ -96,6 +96,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&p.Restarts, "restarts", 0, "after the load, kill and restart a validator this many times, and time its first vote")
 	flags.BoolVar(&f.public, "public", false, "give the nodes the API's default limits, and post with a token")
 	flags.BoolVar(&f.signed, "signed", false, "register each sequencer's namespace with a share, and sign its posts with its own key")
+	flags.UintVar(&f.flooders, "flooders", 0, "so many followers, and as many validators as may be faulty, flood posts and offers")
 	flags.IntVar(&f.strangers, "strangers", 0, "attack both ports of every node from this many loopback addresses")
 	flags.UintVar(&f.syncers, "syncers", 0, "the last so many followers run no node, and fetch the first blocks from every node without end")
 	flags.StringVar(&f.network, "network", "", "the network.json `file` of a running network, beside its genesis.json")
@@ -114,7 +115,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	for _, other := range notWithPayloads {
 		cmd.MarkFlagsMutuallyExclusive("payloads", other)
 	}
-	for _, ofOneMachine := range []string{"public", "signed", "strangers", "syncers", "restarts"} {
+	for _, ofOneMachine := range []string{"public", "signed", "flooders", "strangers", "syncers", "restarts"} {
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "network")
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "host")
 	}
@@ -186,17 +187,23 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 		return err
 	}
 	nodes = nodes[:len(nodes)-int(f.syncers)]
+	honest, flooders, err := setFloodersAside(honest, f.flooders)
+	if err != nil {
+		return err
+	}
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	return network.Run(cmp.Or(f.binary, self), nodes, func(fleet devnet.Fleet) error {
+	return network.Run(cmp.Or(f.binary, self), without(nodes, flooders), func(fleet devnet.Fleet) error {
 		ready, cancel := context.WithTimeout(cmd.Context(), 5*time.Minute)
 		defer cancel()
 		if err := fleet.WaitReady(ready); err != nil {
 			return err
 		}
-		err := amidSyncers(cmd, network, f.syncers, func() error { return f.measure(cmd, honest, fleet) })
+		err := amidFlooders(cmd, network, flooders, func() error {
+			return amidSyncers(cmd, network, f.syncers, func() error { return f.measure(cmd, honest, fleet) })
+		})
 		if f.host != "" { // Other hosts may need these nodes to the very end.
 			select {
 			case <-cmd.Context().Done():

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net"
 	"path/filepath"
+	"sort"
 
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -72,10 +73,15 @@ func Load(dir string) (*Network, error) {
 func (n *Network) Home(node Node) home.Dir { return home.Dir(filepath.Join(n.Dir, node.Home)) }
 
 // Validators returns the nodes that vote, in the order of the genesis.
-func (n *Network) Validators() []Node { return n.Nodes[:len(n.Genesis.Validators)] }
+func (n *Network) Validators() []Node { return n.Nodes[:n.firstFollower()] }
 
 // Followers returns the other nodes.
-func (n *Network) Followers() []Node { return n.Nodes[len(n.Genesis.Validators):] }
+func (n *Network) Followers() []Node { return n.Nodes[n.firstFollower():] }
+
+// firstFollower goes by the list and not by the genesis, since a measurement may leave out its hostile members.
+func (n *Network) firstFollower() int {
+	return sort.Search(len(n.Nodes), func(i int) bool { return n.Nodes[i].Role != home.Validator })
+}
 
 // Proxied reports whether the nodes reach each other only while [Network.EmulateLinks] runs.
 func (n *Network) Proxied() bool { return n.Nodes[0].Proxy != "" }

@@ -1,0 +1,132 @@
+// Package flooder plays a member of the network that floods it with posts and
+// offers, and otherwise keeps the rules. It is made of the parts of a real node: a
+// replica that follows, votes and proposes, on the real store and transport. The
+// flood is sent beside that replica, with the same key, so nodes need no test switch.
+package flooder
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/p2p"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/store"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+// member is the replica's host.
+type member struct {
+	*p2p.Network
+	home    *home.Home
+	store   *store.Store
+	replica *replica.Replica
+	turns   *proposers.Schedule
+
+	results    chan func() // of work in the background
+	background sync.WaitGroup
+	stopping   <-chan struct{}
+}
+
+// Run takes the place of a node that is not running, and floods some targets until ctx ends.
+func Run(ctx context.Context, dir home.Dir, targets []wire.Contact) (sent Sent, err error) {
+	h, err := home.Load(dir)
+	if err != nil {
+		return sent, err
+	}
+	m, quiet := &member{home: h, turns: proposers.New(h.Genesis), results: make(chan func())}, slog.New(slog.DiscardHandler)
+	if m.store, err = store.Open(vfs.Default, dir.Store(), h.Genesis, store.Options{Logger: quiet}); err != nil {
+		return sent, err
+	}
+	defer func() { err = errors.Join(err, m.store.Close()) }()
+	log, frames, err := wal.Open(vfs.Default, dir.SigningLog())
+	if err != nil {
+		return sent, err
+	}
+	defer log.Close()
+	if m.Network, err = p2p.Listen(p2p.Config{
+		Genesis: h.Genesis, Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Logger: quiet, Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy,
+	}); err != nil {
+		return sent, err
+	}
+	defer m.Close()
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	if m.replica, err = replica.New(replica.Config{
+		Genesis: h.Genesis, Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Contacts: h.Contacts(),
+		Store: m.store, Log: log, Frames: frames, Host: m, Logger: quiet, Rand: random,
+	}); err != nil {
+		return sent, err
+	}
+	f := newFlood(m, targets, random)
+	err = m.loop(ctx, f)
+	return f.sent, err
+}
+
+func (m *member) loop(ctx context.Context, f *flood) error {
+	defer m.background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m.stopping = ctx.Done()
+	for volleys := time.Tick(volleyEvery); ; {
+		wake, err := m.replica.Advance()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Until(wake)):
+		case <-m.Ready():
+		case then := <-m.results:
+			then()
+		case <-volleys:
+			f.volley()
+		}
+		for began := time.Now(); time.Since(began) < time.Millisecond && m.deliver(f); {
+		}
+	}
+}
+
+// deliver hands the replica one event, and reports whether there was one.
+func (m *member) deliver(f *flood) bool {
+	event, ok := m.Next()
+	switch event.Kind {
+	case p2p.Connected:
+		m.replica.Connected(event.Peer)
+	case p2p.Disconnected:
+		m.replica.Disconnected(event.Peer.Key)
+	case p2p.Message:
+		f.overhear(event.Message)
+		m.replica.Receive(event.Peer.Key, event.Message)
+	}
+	return ok
+}
+
+func (*member) Now() time.Time    { return time.Now() }
+func (*member) Clock() chain.Time { return chain.TimeOf(time.Now()) }
+
+func (m *member) Notify(event replica.Event) {
+	if event.Kind == replica.Committed {
+		m.turns.Add(event.Header)
+	}
+}
+
+func (m *member) Background(work func() (then func())) {
+	m.background.Go(func() {
+		if then := work(); then != nil {
+			select {
+			case m.results <- then:
+			case <-m.stopping:
+			}
+		}
+	})
+}
