@@ -1,5 +1,7 @@
 # Overload: who is served, who is refused, and what stays flat
 
+The turns among namespaces that this entry chose were later [replaced by shares](slots.md).
+
 ## The problem
 
 At three times its capacity the chain must stay full and refuse the rest at once, and a namespace under its fair share must keep a p99 under 6 s.

@@ -1,1 +1,64 @@
-# Slots
+# Who gets the next slot?
+
+2027-01-05
+
+## The problem
+
+A long queue was served by turns among namespaces, and a namespace with nothing waiting was always let in. But names are free. An independent review had
+one unmodified follower post tiny blobs in new names, 2.7 KB a second, and none of 300 honest posts was saved. A validator that offered junk left 21 of 300.
+One that offered no bytes, and reconnected every 1.3 s, was never distrusted: its offers were forgotten with its session, just before they were overdue.
+
+The long runs had missed all three. Their floods used one name, and their only promise about waiting was that every post is saved once the flood is over.
+
+## The options
+
+A model with no network: six slots each second, three hours of Tidewater's posts, and shares of 5.5 blobs a second in proportion to the 40 sequencers' means.
+The flood keeps 48 blobs waiting under one name, which flatters every option that goes by names. The figures are the sequencers' waits in seconds, p50 and p99.
+
+| | 3 a second | flooded | 4.2 a second | flooded |
+|---|---|---|---|---|
+| Oldest first, with no shares | 0.64, 2.38 | 16.3, 22.0 | 0.82, 3.70 | 27.6, 37.5 |
+| Equal turns (fair queueing) | 0.60, 2.87 | 0.87, 5.47 | 0.73, 4.90 | 1.53, 14.2 |
+| Turns weighted by share | 0.59, 3.20 | 1.40, 21.1 | 0.68, 6.25 | 2.35, 41.3 |
+| **Within the share oldest first, then turns** | 0.64, 2.46 | 0.65, 2.69 | 0.79, 4.47 | 0.87, 6.01 |
+
+The model and the three losers are in commit MODEL. Weighted fair queueing is the textbook answer, and under a flood it is as bad as no shares at all. A small
+rollup's share is one blob in 30 s, so its burst of six is spread over minutes of virtual time, and the flood fills the gaps. A token bucket lets the burst through at once.
+
+The price is paid by the few posts that exceed their share. With no flood, the longest wait at 3 a second rose from 4.3 to 11.8 s, and the p99 by 0.08 s.
+At 4.2 a second the shares are only 1.3 times the means, and the p99 rises by 0.8 s. So the runbook advises twice the mean.
+
+## What else had to follow
+
+Order alone was not enough. These are the other places where a flood could take what a rollup needs. [The protocol](../docs/protocol.md#slots-and-room) has the rules.
+
+- **The block itself.** A proposer named junk as soon as its height began, and a part cannot be taken back. In the simulator a flood so moved honest waits from
+  0.1–1.1 s to 0.8–2.3 s, although the order was right. Spare slots are now given away 100 ms before the seal. A cautious proposer's poll had the same fault.
+- **Room** in pools, in the queue and in the followers' reports. A namespace with tokens left is judged by the node's own pool alone, since offers can be replayed and reports can lie.
+- **The front.** Offers without bytes, bytes given to one validator only, and junk in the registry's namespace could each hold it.
+- **A follower's link to its standby,** which carries a block's worth at a time. Posts in reserved room have their own.
+- **The cache** charged a half-built blob its full size, so one shard pushed out 128 KiB.
+- **A budget for checking signatures** would itself have been an attack: a follower could have an honest validator spend its budget on junk. So the commons has a separate one.
+
+Two first guesses were wrong. Counting as spare every blob that the queue had placed beyond its share, while the bucket also charged some of those, gave a
+flooder with a share of 2 a second 250 slots of 600 in place of 300. Now the bucket alone says what was spare. And distrust of a fixed length is no bound against
+many liars, since 39 of them can take turns for ever. It now grows with the harm, and a post with no real bytes ahead of it is spread after 1.5 s in any case.
+
+## Results
+
+Thirty posts at one follower, in the commons, among seven simulated validators. Each flood lasts 35 s. The figure is the longest wait.
+
+| Flood | d4fbc82 | Now |
+|---|---|---|
+| A follower posts in new names | 51 s | 2.3 s |
+| A follower pushes junk to its peers | 56 s | 2.3 s |
+| Two validators offer junk | none saved in 81 s | 2.3 s |
+| Two validators offer no bytes, and reconnect | 8.1 s | 1.1 s |
+
+The review's own script, with real processes, now saves 20 of 20 posts under both of its floods. The p99 is 1.8 s in the commons, and 0.8 and 1.0 s once the namespace is registered.
+
+## What is left
+
+- The commons is fair among keys, so whoever has many tickets gets most of it, and a few dozen can keep a validator's pool closed to it.
+- Posts within their shares still wait for each other. If 40 namespaces all spend their bursts at once, the last waits 80 s.
+- Nothing limits the bytes that a member sends to a node. Junk that is refused has already crossed the link.
