@@ -49,7 +49,8 @@ At `5e04108`:
 On the core of `756d150`, or its draft, searches without the moves about blobs lost no honest round in 86,000 games among 7 and 29,000 among 4.
 Among 31, 8,600 such games lost two, in rounds with a full block of honest posts. These were still open there; [polls](availability.md) have since mended all but the first:
 
-- **`open/wasted-turns`.** A liar drags its round out and lets it fail with one lock. The next proposer proposes that header again, which names nobody as missed. Each such turn takes about 3 s, and is never punished.
+- **`open/wasted-turns`.** A liar drags its round out and lets it fail with one lock. The next proposer proposes that header again, which names nobody as missed. Each such turn took about 3 s, and was never punished.
+  The next header [now marks it](progress.md#wrong-guesses), but each liar still gets one such turn in 480 heights.
 - **`junk-for-each-proposer`** and **`framing-with-commits`.** Blobs for the proposer alone still lose 6 honest rounds among 13 and 31. A validator asks one peer at a time, counts every prevoter as a holder,
   liars and nil voters too, and the proposer stops answering once it has spread shards, which lying relays drop.
 - **`withheld-shards`.** The same slow fetch loses a round on honest blobs, when liars merely relay nothing.

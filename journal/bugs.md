@@ -1,6 +1,7 @@
 # Bugs
 
-Every bug that a test or a check found in the system.
+Every bug that a test or a check found in the system, oldest first. A fix is told as it was made, and some have since been replaced by the mechanisms in
+[the review of 2027-01-05](#what-the-independent-review-of-d4fbc82-found).
 
 ## A refused post got "broken pipe" instead of its reason
 
@@ -251,9 +252,9 @@ Every bug that a test or a check found in the system.
 
 ## Tiny blobs kept a node sorting
 
-- **Symptom:** once some 6,000 blobs of four bytes had filled the hold, each further one cost 1.7 ms. Any follower can send them.
+- **Symptom:** once some 6,000 blobs of four bytes had filled the cache of uncommitted blobs, each further one cost 1.7 ms. Any follower can send them.
 - **Found by** the same review.
-- **Cause:** the hold was sorted to evict just enough for one blob.
+- **Cause:** the cache was sorted to evict just enough for one blob.
 - **Fix:** it frees a block's worth at a time.
 - **Test:** `TestAFloodOfTinyBlobsSeldomSortsTheHold`.
 
@@ -420,12 +421,12 @@ Every bug that a test or a check found in the system.
 - **Cause:** `17f195f` answered at once inside the retry window, to save the caller a second or two, and weakened the documents to match.
 - **Fix:** reverted. A fault may cost time, never a right answer.
 
-## A stall of the chain counted as a famine
+## A stall of the chain counted as time in which followers went unfed
 
 - **Symptom:** at the first commit after a stall of 10 s, a validator could give its honest child's place away, if most of its followers were unfed at that one moment.
 - **Found by** an independent review.
-- **Cause:** it looks at its followers only when it commits, and dated the famine from the last look at which all was well.
-- **Fix:** the famine begins with the first look that shows it.
+- **Cause:** it looks at its followers only when it commits, and counted the time for which they had been unfed from the last look at which all was well.
+- **Fix:** that time begins with the first look that shows them unfed.
 - **Test:** `TestAStallOfTheChainDoesNotCostAChildItsPlace`.
 
 ## A token's default share was less than a block
@@ -585,6 +586,29 @@ The test shows one lost prevote. That liars with every other turn could repeat i
 - **Cause:** the check, not the node. That validator was 120 ms from the others, with a block every 100 ms, so for two fifths of each interval it was two behind. The check looked every 100 ms, always in that part: 877 times.
 - **Fix:** it looks every 113 ms, which is fewer times, with the same limits. The seed passes with only that change. An independent review checked that it is as strict.
 
+## What the independent review of `d4fbc82` found
+
+2027-01-05. Most of these needed a new mechanism, so each has an entry of its own, with its cause, the options and the reason why the long runs had missed it.
+
+| What happened | Entry |
+|---|---|
+| Clocks that stepped 19 days ahead for 3 s deleted every blob, and halted the chain | [clocks.md](clocks.md) |
+| A rollup's pointer meant nothing at first, and bytes later | [pointers.md](pointers.md) |
+| Posts that had been refused with 429 were committed | [refusals.md](refusals.md) |
+| A frozen validator committed its posts a second time, and any follower could post in a rollup's namespace | [signed-posts.md](signed-posts.md), [registry.md](registry.md) |
+| Validators that were restored from backups forked the chain, and nobody noticed | [forks.md](forks.md) |
+| A passing I/O error was called corruption, a full disk could not prune, a lack of file descriptors ended the node, and `barge verify` took hours | [disk-errors.md](disk-errors.md) |
+| A damaged or lost index stranded an archive, or filled the disk | [rebuild.md](rebuild.md) |
+| Liars held one height for up to 14 minutes | [progress.md](progress.md), [adversary.md](adversary.md) |
+| `barge recover` could halt the chain for good | [recovery.md](recovery.md#a-recovery-that-could-halt-the-chain), [checker.md](checker.md) |
+| Liars made honest proposers' rounds fail, and so built 61% of the blocks | [availability.md](availability.md) |
+| One member's junk shut out every honest post | [slots.md](slots.md) |
+| Followers that synced without end tripled the p99 | [uplink.md](uplink.md) |
+| Strangers' silent sockets, or a wrong clock at its start, kept a node from its peers | [peer-port.md](peer-port.md) |
+| Strangers locked token holders out of the API | [api-limits.md](api-limits.md) |
+
+The bugs below were found in those new mechanisms.
+
 ## Copies of one waiting post took all of a node's memory for posts
 
 - **Symptom:** one sender had a node answer 429 to every other post, with or without a token, for 30 s at a time. It sent one signed post 228 times, or 41 times as a full batch.
@@ -601,6 +625,7 @@ The test shows one lost prevote. That liars with every other turn could repeat i
 - **Found by** an independent review, from reading. The test shows both answers; the load was not measured.
 - **Fix:** the API answers from the store for every sequence number that has come into force. A change still reaches the protocol in the three blocks for which it is pending.
 - **Test:** `TestAReplayedRegistryNeverReachesTheBackend`.
+
 ## A node that was rebuilding its index hid the chain that it held
 
 - **Symptom:** three restored validators forked the chain while connected to a follower that had all of it. And a wiped validator set its floor at 2 where it should have been 11, so it could have signed twice.

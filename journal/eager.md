@@ -6,7 +6,7 @@ With the steady pace most of a sequencer's wait is for the tick, and for the tic
 spends the same budget by the blob, so a proposer can seal at once. What is left is the network, and one queue: a post that just misses a
 block waits for that height to be decided, about 0.3 s.
 
-Our first run gave a median of 0.94 s where we aimed for 0.7, and we took it that the design was short of something. **That was a wrong guess.** The run had
+Our first run gave a median of 0.94 s where we aimed for 0.7, and we took it that the protocol was short of something. **That was a wrong guess.** The run had
 1% loss on every long link, and a model without loss gave 0.58 s for the same rule. So did 40 VMs. With loss, the time from origin to
 proposer grows by 0.1 to 0.2 s at either pace; we think that loss shrinks TCP's window below one shard, but have not shown it.
 

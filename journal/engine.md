@@ -1,5 +1,7 @@
 # The engine: our own state machine, in a level-triggered replica
 
+Since 2027-01-05 a seal does sign its polka's round, and the shortcuts of the last section have given way to [opens and reports](progress.md).
+
 ## The problem
 
 Votes must cover a digest while the bytes travel apart, and a seed must replay a whole network. An engine would have
@@ -61,5 +63,5 @@ Each departure from the paper was safe, and we took that to be enough. Two of th
 ending a round at once on nil precommits, and [locking however late a polka came](bugs.md#three-more-ways-to-hide-a-lock). The paper's waits are not only for stragglers.
 They are the time in which gossip carries a late lock to the next proposer, and our repair by asking is slower than that gossip.
 
-Neither the seeds nor the specification could find this. The specification has no notion of progress, and the simulator's liars act at random times, where these attacks must hit
+Neither the seeds nor our Quint specification, which [a model checker](checker.md) has since replaced, could find this. The specification had no notion of progress, and the simulator's liars act at random times, where these attacks must hit
 a few milliseconds in every round. Reading the proof against the rules found both within one review each. Liars that watch their victims' timers [came later](adversary.md).

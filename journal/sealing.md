@@ -50,6 +50,8 @@ hold up a proposer that had itself been late and has just committed three height
 
 ## Dead proposers
 
+Since 2027-01-05 these waits run from a quorum of opens, and the rule for a proposer that the quorum needs is part of that: see [progress.md](progress.md).
+
 One dead validator in 120 would spoil 0.8% of heights, which is the p99. The defences, cheapest first:
 
 1. **It gets no turn.** Headers record who was heard and who missed a round, and the order puts those last.

@@ -1,7 +1,7 @@
-# The transport: libp2p's handshake without its host
+# The transport: TLS on a plain socket
 
 A validator exchanges some 500 small messages a second with 119 peers, and 520 nodes must fit on one machine.
-Measurements before the design had shown that a message costs more than its signature. So the question was how
+Earlier measurements had shown that a message costs more than its signature. So the question was how
 little can stand between a message and the socket.
 
 All numbers here are from one shared 32-core VM, over loopback, with other work running. Read them as ratios. They
@@ -21,7 +21,7 @@ every row; only what is under it differs. Three runs of each.
 | A libp2p host with TLS and yamux; no relay, ping, metrics or resource manager | 62, 62, 59 | 79, 88, 86 | 28 | 4.8 |
 | libp2p's QUIC | 157, 141, 142 | 81, 81, 92 | 22 | 4.5 |
 
-The design called for a host. We kept its identity and encryption and left out the rest. The host costs a third more
+We had planned to use a libp2p host. We kept its identity and encryption and left out the rest. The host costs a third more
 CPU a message and 10 MB a process, and it offers little that we would not have to work around: we need two lanes with a
 strict priority, which yamux lacks, and dialing without backoff. The price is a chunk format of our own, and that
 general libp2p tools cannot connect.
