@@ -22,7 +22,7 @@ The flood keeps 48 blobs waiting under one name, which flatters every option tha
 | Turns weighted by share | 0.59, 3.20 | 1.40, 21.1 | 0.68, 6.25 | 2.35, 41.3 |
 | **Within the share oldest first, then turns** | 0.64, 2.46 | 0.65, 2.69 | 0.79, 4.47 | 0.87, 6.01 |
 
-The model and the three losers are in commit MODEL. Weighted fair queueing is the textbook answer, and under a flood it is as bad as no shares at all. A small
+The model and the three losers are in commit 87f717b. Weighted fair queueing is the textbook answer, and under a flood it is as bad as no shares at all. A small
 rollup's share is one blob in 30 s, so its burst of six is spread over minutes of virtual time, and the flood fills the gaps. A token bucket lets the burst through at once.
 
 The price is paid by the few posts that exceed their share. With no flood, the longest wait at 3 a second rose from 4.3 to 11.8 s, and the p99 by 0.08 s.
