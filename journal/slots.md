@@ -57,8 +57,22 @@ Thirty posts at one follower, in the commons, among seven simulated validators. 
 
 The review's own script, with real processes, now saves 20 of 20 posts under both of its floods. The p99 is 1.8 s in the commons, and 0.8 and 1.0 s once the namespace is registered.
 
+With real processes over five emulated regions, `barge bench --signed --flooders` gave these waits. The runs were of 60 to 90 s on a machine that was busy with other work, so they are only a guide.
+
+| Validators, hostile validators and followers | p50 | p99 | Ideal p99 | Blobs a second | Bytes received a byte |
+|---|---|---|---|---|---|
+| 7, none | 0.90 | 2.48 | 2.30 | | |
+| 7, 2 and 3 | 1.24 | 2.81 | 1.85 | 6.00 | 3.4 |
+| 31, 10 and 5, at first | 8.85 | 16.7 | 1.94 | 4.53 | 11.3 |
+| 31, 10 and 5 | 2.06 | 3.51 | about 1.9 | 5.73 | 3.4 |
+
+The first run at 31 collapsed, and seven validators had not shown it. Cautious proposers left some slots empty. Two rules took an empty slot as evidence against every post in the queue:
+one widened the front, and the other had each post sent and spread again. That load left more slots empty. Now only reserved posts can be passed over, and only a block's worth can be overlooked
+at a time. A scan of all offers for each message, which took two fifths of a validator's time, went in the same change, so the run does not say which of the three mattered most.
+
 ## What is left
 
+- With a third of 31 validators reconnecting all the time, proposers stay cautious and many blobs must be pulled. That costs a post about a block, and leaves one slot in twenty empty.
 - The commons is fair among keys, so whoever has many tickets gets most of it, and a few dozen can keep a validator's pool closed to it.
 - Posts within their shares still wait for each other. If 40 namespaces all spend their bursts at once, the last waits 80 s.
 - Nothing limits the bytes that a member sends to a node. Junk that is refused has already crossed the link.

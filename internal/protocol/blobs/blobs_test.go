@@ -164,15 +164,15 @@ func TestOnlyTheProposersPollIsAnsweredAndOnlyOnceTheBlobIsHere(t *testing.T) {
 	}
 	respondent, proposer := blobs.NewRespondent(n.Inventory), n.heights.Current().Proposer()
 	poll := &wire.Poll{Height: 1, Round: n.heights.Current().Round(), Commitments: []chain.Hash{blob.Commitment()}}
-	if respondent.OnPoll(n.validators.Get(proposer%6+1), poll); respondent.Awaited() || respondent.WasAsked(refs[0]) {
+	if respondent.OnPoll(n.validators.Get(proposer%6+1), poll); len(respondent.Awaited()) > 0 || respondent.WasAsked(refs[0]) {
 		t.Fatal("it took another validator's poll")
 	}
 	respondent.OnPoll(n.validators.Get(proposer), poll)
-	if respondent.Answer(); len(n.recipients()) > 0 || !respondent.Awaited() || !respondent.WasAsked(refs[0]) {
+	if respondent.Answer(); len(n.recipients()) > 0 || len(respondent.Awaited()) == 0 || !respondent.WasAsked(refs[0]) {
 		t.Fatal("it answered without the blob, or ignored the poll")
 	}
 	n.Receive(blob)
-	if respondent.Answer(); !slices.Equal(n.recipients(), []int{proposer}) || respondent.Awaited() {
+	if respondent.Answer(); !slices.Equal(n.recipients(), []int{proposer}) || len(respondent.Awaited()) > 0 {
 		t.Error("it did not answer the proposer")
 	}
 }

@@ -241,9 +241,9 @@ func (r *Respondent) WasAsked(ref chain.BlobRef) bool {
 	return slices.Contains(r.at(r.heights.Current()).asked, ref.Commitment) || slices.Contains(r.at(r.heights.Next()).asked, ref.Commitment)
 }
 
-// Awaited reports whether such a proposer waits for an answer.
-func (r *Respondent) Awaited() bool {
-	return len(r.at(r.heights.Current()).unanswered)+len(r.at(r.heights.Next()).unanswered) > 0
+// Awaited returns the blobs about which such a proposer waits for an answer.
+func (r *Respondent) Awaited() []chain.Hash {
+	return slices.Concat(r.at(r.heights.Current()).unanswered, r.at(r.heights.Next()).unanswered)
 }
 
 // Rank keeps the promise of our answers. Ranked before the queue, these blobs outlast any flood.

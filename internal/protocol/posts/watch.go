@@ -27,15 +27,18 @@ func (w *watch) note(env *host.Env, h *chain.Header, order []*queue.Entry) {
 	sealed := env.Now().Add(-max(0, env.Clock().Sub(h.Time)))
 	strikes, ahead, size := map[chain.BlobRef]int{}, 0, env.Genesis.MaxBlobs
 	for _, e := range order {
-		ahead += len(e.Refs)
+		if !w.overlooked(e) {
+			ahead += len(e.Refs)
+		}
 		first := e.Refs[0]
 		if slices.ContainsFunc(h.Blobs, first.Repeats) || sealed.Sub(e.Since()) < timing.OverlookedAfter {
 			continue
 		}
 		switch strikes[first] = w.strikes[first]; {
+		case ahead > size: // No block could have had it too. Under overload, sending it again would only add to that.
 		case len(h.Blobs)+len(e.Refs) <= size:
 			strikes[first] += overlookedAt
-		case ahead <= size:
+		default:
 			strikes[first]++
 		}
 	}

@@ -108,16 +108,17 @@ func (s *supply) pullStream(prevoters chain.Set) {
 // They ask in the origin's region, where the shards went first, since the origin could not serve them all.
 func (s *supply) pullQueued(proposing bool) {
 	awaited := s.respondent.Awaited()
-	if !proposing && !awaited && !s.cautious() {
+	if !proposing && len(awaited) == 0 && !s.cautious() {
 		return
 	}
 	q := s.offerer.Queue()
 	wanted := q.Front()
-	if awaited {
-		front := wanted
-		wanted = slices.DeleteFunc(q.All(), func(e *queue.Entry) bool {
-			return !slices.ContainsFunc(e.Refs, s.respondent.WasAsked) && !slices.Contains(front, e)
-		})
+	for _, commitment := range awaited {
+		for _, e := range q.Holding(commitment) {
+			if !slices.Contains(wanted, e) {
+				wanted = append(wanted, e)
+			}
+		}
 	}
 	var searches []blobs.Search
 	for _, e := range wanted {

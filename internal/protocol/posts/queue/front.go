@@ -49,13 +49,14 @@ func (t *tally) of(e *Entry) int {
 }
 
 // notePasses finds the entries at the front that a block could have taken in place of an empty slot or a later entry.
+// It looks only at reserved posts. Overload leaves slots empty too, and must not have a whole queue of junk spread.
 func (q *Queue) notePasses(committed []chain.BlobRef, now time.Time) {
 	left := q.genesis.MaxBlobs
 	front := q.Front()
 	for _, e := range q.Order() {
 		if slices.ContainsFunc(committed, e.Refs[0].Repeats) {
 			left -= len(e.Refs)
-		} else if len(e.Refs) <= left && e.held && now.Sub(e.since) > timing.OverlookedAfter && slices.Contains(front, e) {
+		} else if !e.spare && !e.account.InCommons() && len(e.Refs) <= left && e.held && now.Sub(e.since) > timing.OverlookedAfter && slices.Contains(front, e) {
 			e.passes++
 		}
 	}

@@ -70,7 +70,7 @@ type Queue struct {
 	served  served // in the commons
 
 	entries  []*Entry // oldest first
-	byFirst  map[chain.BlobRef][]*Entry
+	byBlob   map[chain.Hash][]*Entry
 	order    []*Entry // nil after a change
 	load     *Load    // of the entries that count
 	full     map[Account]bool
@@ -130,7 +130,18 @@ func (q *Queue) Waiting() (waiting []wire.Waiting) {
 }
 
 // Find returns the entries that begin with a blob.
-func (q *Queue) Find(first chain.BlobRef) []*Entry { return q.byFirst[first] }
+func (q *Queue) Find(first chain.BlobRef) []*Entry {
+	return slices.DeleteFunc(slices.Clone(q.Holding(first.Commitment)), func(e *Entry) bool { return e.Refs[0] != first })
+}
+
+// Holding returns the entries that have a blob.
+func (q *Queue) Holding(commitment chain.Hash) []*Entry { return q.byBlob[commitment] }
+
+func (q *Queue) index(e *Entry) {
+	for _, ref := range e.Refs {
+		q.byBlob[ref.Commitment] = append(q.byBlob[ref.Commitment], e)
+	}
+}
 
 func (q *Queue) offeredBy(origin int) *Load {
 	if q.origins[origin].load == nil {
@@ -157,7 +168,8 @@ func (q *Queue) Add(origin int, post chain.VerifiedPost, refs []chain.BlobRef, n
 		return nil, false
 	case i < 0:
 		e.blamed = origin
-		q.entries, q.byFirst[refs[0]] = append(q.entries, e), append(same, e)
+		q.entries = append(q.entries, e)
+		q.index(e)
 	}
 	e.Origins, e.held = append(e.Origins, origin), q.Held(e)
 	q.offeredBy(origin).Add(a, len(refs))
@@ -177,14 +189,14 @@ func (q *Queue) count(e *Entry) {
 // recount rebuilds all that follows from the entries and the registry.
 func (q *Queue) recount() {
 	q.entries = slices.DeleteFunc(q.entries, func(e *Entry) bool { return len(e.Refs) == 0 })
-	q.byFirst, q.load, q.order = map[chain.BlobRef][]*Entry{}, NewLoad(q.genesis, q.shares.registry()), nil
+	q.byBlob, q.load, q.order = map[chain.Hash][]*Entry{}, NewLoad(q.genesis, q.shares.registry()), nil
 	q.full = map[Account]bool{}
 	for i := range q.origins {
 		q.origins[i].load = nil
 	}
 	for _, e := range q.entries {
 		e.account = AccountOf(q.shares.registry(), e.Namespace(), e.Post.Author())
-		q.byFirst[e.Refs[0]] = append(q.byFirst[e.Refs[0]], e)
+		q.index(e)
 		for _, origin := range e.Origins {
 			q.offeredBy(origin).Add(e.account, len(e.Refs))
 		}
