@@ -51,7 +51,7 @@ That did not help, and the figure was the same before there were polls, so the r
 
 ## Not covered
 
-- Liars can still fill an uplink with requests for blobs, 12 a second each, and use up the relays' budget. The adversary sends requests from one liar only.
+- Liars could still fill an uplink with requests for blobs, and use up the relays' budget. Both were [bounded later](uplink.md#pulls-and-relays).
 - One honest holder of a reported lock among 39 false ones is asked by the third try, after 500 ms. From the far side of the world its answer can miss the proposer's wait in rounds 1 and 2.
 - An origin whose region is all liars reaches the others only by their pulls. We did not measure that.
 - No test shows the gain of dropping from the queue what a poll finds almost nowhere, or that a flood cannot evict a promised blob.

@@ -63,10 +63,27 @@ The simulator has the server's half of the mechanism, and sends each reply in on
 - **A registry is up to 128 KiB**, and 96 followers could each have two at once. All followers together now get 20 a second.
 - **A crowd of followers could leave a validator one turn in 97.** The two kinds now alternate.
 
+## Pulls and relays
+
+Each validator could pull 12 blobs a second from each other, so eight liars filled 100 Mbit/s. In a test, 39 drew 468 a second from one holder. And all origins shared one budget for relaying,
+first come, first served: amid 39 liars an honest origin had none of its shards relayed. The long runs had missed both, because the adversary sent its requests from one liar, and its blobs are too small to reach a budget of bytes.
+
+Both now use `peers.Shared`, one budget that remembers what each validator has drawn, and halves that every minute. Only this was built; the other options were turned down by reasoning.
+
+- **A smaller budget for each key** would have to be one blob a second, and an honest validator needs six at once.
+- **Turns in rotation,** as sync has, give an honest validator its first blob at once and each further one after 39 others. So the least served goes first, and gets a whole block in 170 ms amid 39 liars.
+- **The transport's pacing for sync** gives away all that is left of the link, and would put a blob that a round needs behind old blocks.
+- **A reserve of its own for each origin** adds up: 39 liars could save theirs, and then fill a link for seconds. A shard cannot wait in a queue either, since it is pulled after 150 ms.
+  So the budget stays one, and an origin may overdraw it further the less it has used.
+
+A reply about the queue is now charged by its length, so a follower gets 4 of the longest a second, and not 20. The tests are in `replica/bandwidth_test.go`, and failed without these changes.
+
 ## Left open
 
 - A setting above the link's real speed gives no protection, and what the HTTP API sends is not charged.
 - Small answers are bounded for each key, at 20 a second, but not for all keys together. The largest is the reply to a query about the queue, which is never longer than the query.
 - Each socket may hold 64 KiB that the kernel has not sent, so many peers that begin to read at the same instant can still make one burst.
 - An honest follower shares sync equally with the hostile keys at the same node, so enough of them slow its catching up.
-- The blobs that validators pull from each other are not paced.
+- The budgets for pulls and relays follow from the chain's limits, not from `p2p.uplink_mbit`. Liars that use up both take 88 Mbit/s.
+- Liars that have been quiet for minutes are as little served as anybody, and take equal turns until they have drawn more than the honest asker.
+- Relaying is charged to a shard's origin. One that posts more than about half a blob a second among 120 validators is treated like the liars, and so is one whose shards a liar replays from another region.

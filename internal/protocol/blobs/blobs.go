@@ -1,6 +1,6 @@
 // Package blobs answers where the bytes of an uncommitted blob are, and gets
 // them there. Every node has an [Inventory] of them. Between validators a
-// [Spreader] sends each blob to all as shards, and a [Puller] asks for those that did not come.
+// [Spreader] sends each blob to all as shards, and a [Puller] asks their [Server] for those that did not come.
 // A proposer's [Poller] finds out which blobs a quorum has, from each validator's [Respondent].
 package blobs
 

@@ -44,7 +44,7 @@ type Search struct {
 	Urgent bool
 }
 
-// Puller asks other validators for the blobs that did not come by themselves, and answers such requests.
+// Puller asks other validators for the blobs that did not come by themselves.
 type Puller struct {
 	env        *host.Env
 	heights    *pending.Heights
@@ -156,16 +156,5 @@ func (pl *Puller) try(p *pull, commitment chain.Hash, s Search) {
 			w.next, w.asked = pl.env.Now().Add(max(pace.pause, timing.Retry(w.passes))), nil
 		}
 		pl.env.WakeAt(w.next)
-	}
-}
-
-// OnWant answers a request for a blob, also from disk, since the asker may be a height behind us.
-func (pl *Puller) OnWant(p *peers.Peer, m *wire.Want) {
-	blob, ok := pl.inventory.Get(m.Commitment)
-	if !ok && p.TakeLookup(pl.env.Now(), pl.env.Genesis) {
-		blob, ok = pl.inventory.findAnywhere(m.Commitment)
-	}
-	if ok && p.TakeBlob(pl.env.Now(), pl.env.Genesis) {
-		pl.env.Send(&wire.Blob{Blob: blob}, p.Key)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Spreader sends blobs to all validators as shards, relays the shards of other
@@ -21,7 +22,7 @@ type Spreader struct {
 	inventory  *Inventory
 	key        chain.PrivateKey // signs manifests
 	coder      *shard.Coder
-	relayed    peers.Budget // for all origins together
+	relayed    peers.Shared // by origin
 }
 
 // NewSpreader returns the Spreader of the validator that has a key.
@@ -125,7 +126,17 @@ func (sp *Spreader) relay(s *wire.Shard, from *peers.Peer) {
 	// need twice those, and liars together could otherwise fill any link.
 	g := sp.env.Genesis
 	interval, share := g.BlockInterval.Duration, float64(len(to)*len(s.Data))/float64(8*g.MaxBlockBytes())
-	if sp.relayed.Spend(sp.env.Now(), time.Duration(share*float64(interval)), 2*interval) {
+	if origin := s.Manifest.Origin; sp.relayed.Spend(sp.env.Now(), origin, time.Duration(share*float64(interval)), sp.debtLimit(origin)) {
 		sp.env.Send(s, to...)
 	}
+}
+
+// debtLimit returns how far an origin's shards may overdraw the budget for relaying: two intervals, and
+// as much of a third as the origin has left of its fair part. A third of the validators cannot keep the
+// budget spent without using more than their parts, so the third interval stays free for the others.
+func (sp *Spreader) debtLimit(origin int) time.Duration {
+	g := sp.env.Genesis
+	part := timing.UsageHalfLife / time.Duration(len(g.Validators)/3+1)
+	left := max(0, 1-float64(sp.relayed.Used(sp.env.Now(), origin))/float64(part))
+	return time.Duration((2 + left) * float64(g.BlockInterval.Duration))
 }

@@ -144,6 +144,7 @@ func (in *Intake) OnQuery(p *peers.Peer, m *wire.QueueQuery) {
 		queued[post.Pending()[0]] = true
 	}
 	if refs := slices.DeleteFunc(slices.Clone(m.Refs), func(ref chain.BlobRef) bool { return !queued[ref] }); len(refs) > 0 {
+		p.ChargeRefs(len(refs))
 		in.env.Send(&wire.QueueReply{Refs: refs}, p.Key)
 	}
 }

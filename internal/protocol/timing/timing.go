@@ -41,6 +41,8 @@ const (
 	HeartbeatEvery = time.Second
 	// AnswerEvery is the steady rate at which one peer's small requests are answered.
 	AnswerEvery = 50 * time.Millisecond
+	// UsageHalfLife is how soon half of what a validator has drawn from a shared budget is forgotten.
+	UsageHalfLife = time.Minute
 	// FollowEvery is the steady rate at which one peer may ask to be fed.
 	FollowEvery = time.Second
 	// Crossing is about how long a message takes to cross the world.
@@ -97,6 +99,8 @@ const (
 	OfferGrace = 500 * time.Millisecond
 	// NearRetry and FarRetry are how long a near and a far validator may take to send a blob that a round needs.
 	NearRetry, FarRetry = 50 * time.Millisecond, 250 * time.Millisecond
+	// WantLife is how long a request for a blob may wait for its turn. By then the asker has tried others.
+	WantLife = time.Second
 	// SpreadWait is how long after a poll a blob that hardly anybody else has stays in the proposer's queue.
 	SpreadWait = time.Second
 	// PollEvery is the least time between a validator's polls, and between its answers to them.

@@ -28,6 +28,7 @@ type supply struct {
 
 	spreader   *blobs.Spreader
 	puller     *blobs.Puller
+	server     *blobs.Server
 	poller     *blobs.Poller
 	respondent *blobs.Respondent
 
@@ -38,7 +39,7 @@ func newSupply(c Config, validators *peers.Validators) *supply {
 	spreader := blobs.NewSpreader(c.Inventory, validators, c.Key)
 	return &supply{
 		env: c.Env, heights: c.Heights, validators: validators, offerer: posts.NewOfferer(c.Intake, validators, c.Inventory, spreader),
-		spreader: spreader, puller: blobs.NewPuller(c.Inventory, validators),
+		spreader: spreader, puller: blobs.NewPuller(c.Inventory, validators), server: blobs.NewServer(c.Inventory, validators),
 		poller: blobs.NewPoller(c.Inventory, validators), respondent: blobs.NewRespondent(c.Inventory),
 	}
 }

@@ -146,7 +146,7 @@ func (v *Validator) Receive(p *peers.Peer, m wire.Message) error {
 	case *wire.Shard:
 		return v.supply.spreader.OnShard(p, m)
 	case *wire.Want:
-		v.supply.puller.OnWant(p, m)
+		v.supply.server.OnWant(p, m)
 	case *wire.Poll:
 		v.supply.respondent.OnPoll(p, m)
 	case *wire.Have:
@@ -240,6 +240,7 @@ func (v *Validator) Tend() {
 	v.offerer.Offer()
 	v.supply.tend(v.voter.Parts)
 	v.pullMissing()
+	v.supply.server.Answer()
 	v.repair.askIfOverdue()
 	v.repair.askThoseAhead()
 	v.handshake.saveRemembered()
