@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/traffic"
 )
 
 const (
 	postRate = 3 // a second
+	// reservedRate is the sum of the shares, in blobs a second, if the namespaces are registered.
+	reservedRate = 5.5
 	// retryPause is how long a client waits after a refusal. Its wait runs on meanwhile.
 	retryPause = time.Second
 	// drainTime is how long after the last measured post the game goes on, if some are still not saved.
@@ -73,18 +76,34 @@ func (c *clients) post(p traffic.Post) {
 	blob := p.Blob(g.trial.Seed)
 	g.forge.blobs[blob.Commitment()] = blob
 	var try func()
+	done := func(err error) {
+		if err != nil {
+			g.arena.After(retryPause, try)
+		} else if measured {
+			c.waited[index] = g.arena.Now() - p.At
+			c.saved++
+		}
+	}
 	try = func() {
-		g.arena.Post(g.honest[p.Sequencer%len(g.honest)], p.Namespace, blob, func(err error) {
-			if err != nil {
-				g.arena.After(retryPause, try)
-			} else if measured {
-				c.waited[index] = g.arena.Now() - p.At
-				c.saved++
-			}
-		})
+		if entry := g.honest[p.Sequencer%len(g.honest)]; g.trial.Registered {
+			g.arena.PostSigned(entry, g.signPost(keyOf(p.Namespace), blob.Ref(p.Namespace)), blob, done)
+		} else {
+			g.arena.Post(entry, p.Namespace, blob, done)
+		}
 	}
 	try()
 }
+
+// registrations divides the reserved rate among the sequencers by how much they post.
+func registrations() (all []chain.Registration) {
+	for sequencer, name := range traffic.Namespaces()[:traffic.Sequencers] {
+		share := chain.Rate(reservedRate * traffic.PartOf(sequencer) * float64(chain.BlobPerSecond))
+		all = append(all, chain.Registration{Name: name, Writers: []chain.PublicKey{keyOf(name).Public()}, Share: share})
+	}
+	return all
+}
+
+func keyOf(name chain.Namespace) chain.PrivateKey { return chaintest.Key(string(name)) }
 
 func (c *clients) noteBlock(h *chain.Header) {
 	c.byLiars = append(c.byLiars, c.game.lying.Has(h.Proposer))

@@ -12,6 +12,7 @@
 //	forge.go    every message that they can send
 //	score.go    what a game cost the honest validators
 //	clients.go  honest posts, and their waits
+//	flood.go    posts, offers and pulls by all the liars, besides their genome
 //	mutate.go, search.go   the search
 package adversary
 
@@ -43,7 +44,9 @@ type Trial struct {
 	MaxLost  int
 	// Quiet, unless it is zero, is the round from which the liars do nothing. What is lost then, they left behind.
 	Quiet int
-	Trace io.Writer // may be nil
+	// Registered gives each sequencer's namespace a share. With Flood the liars post, offer and pull all the time.
+	Registered, Flood bool
+	Trace             io.Writer // may be nil
 
 	spares *sim.Spares
 }
@@ -59,6 +62,7 @@ type game struct {
 	arena     *sim.Arena
 	forge     *forge
 	clients   *clients
+	flood     *flood // may be nil
 	delays    *delays
 	schedule  *proposers.Schedule
 	heights   []*height // from height 1
@@ -80,10 +84,14 @@ var networks sync.Map
 
 // newCast seats the liars. The order of turns follows from the genesis, so the seating chooses who lies.
 func newCast(genome Genome, trial Trial) *cast {
-	n, key := trial.Validators, fmt.Sprintf("arena-%d-%d", trial.Validators, trial.Seed)
+	n, key := trial.Validators, fmt.Sprintf("arena-%d-%d", trial.Validators, trial.Seed)+when(trial.Registered, "-registered")
 	network, ok := networks.Load(key)
 	if !ok {
-		network, _ = networks.LoadOrStore(key, chaintest.New(n, func(p *chain.Params) { p.ChainID = key }))
+		network, _ = networks.LoadOrStore(key, chaintest.New(n, func(p *chain.Params) {
+			if p.ChainID = key; trial.Registered {
+				p.FirstRegistry.Namespaces = registrations()
+			}
+		}))
 	}
 	c := &cast{Network: network.(*chaintest.Network), quorum: 2*n/3 + 1}
 	faulty, cycle := (n-1)/3, cmp.Or(genome.Cycle, "H")
@@ -123,6 +131,9 @@ func Play(genome Genome, trial Trial) Outcome {
 	g.arena.After(time.Duration(genome.Timely)*longestAsynchrony, g.delays.end)
 	g.arena.Log("liars %v; honest, in the order of their turns, %v", g.liars, g.honest)
 	g.beginHeight(g.Anchor())
+	if trial.Flood {
+		g.flood = startFlood(g)
+	}
 	if !genome.Mute {
 		g.arena.After(time.Second, g.sendHeartbeats)
 	}
@@ -144,6 +155,11 @@ func (g *game) beginHeight(parent chain.Anchor) {
 			}
 		})
 	}
+}
+
+// signPost dates a post by the latest block.
+func (g *game) signPost(author chain.PrivateKey, ref chain.BlobRef) chain.SignedPost {
+	return g.SignPost(author, nil, []chain.BlobRef{ref}, g.heights[len(g.heights)-1].parent.Elapsed)
 }
 
 func (g *game) giveUp(h *height) {
@@ -343,7 +359,9 @@ func (g *game) noteCommit(h *height, header *chain.Header) {
 		if g.lying.Has(header.Proposer) {
 			g.outcome.LiarsBlocks++
 		}
-		g.clients.noteBlock(header)
+		if g.clients.noteBlock(header); g.flood != nil {
+			g.flood.noteBlock(header)
+		}
 		g.schedule.Add(header)
 		g.beginHeight(header.Anchor())
 	}

@@ -29,6 +29,8 @@ var (
 	seeds      = flag.Int("seeds", 1, "how many games of each size")
 	trace      = flag.Bool("trace", false, "TestReplay: print all that happens")
 	posts      = flag.Int("posts", 1000, "TestMeasure: how many posts to measure")
+	registered = flag.Bool("registered", false, "TestMeasure: the sequencers sign their posts, in namespaces with shares")
+	flooding   = flag.Bool("flood", false, "TestMeasure: all the liars also post, offer and pull without pause")
 )
 
 func trials(t *testing.T, defaultSizes string) (all []Trial) {
@@ -160,6 +162,7 @@ func TestMeasure(t *testing.T) {
 	fmt.Println(genome)
 	for _, trial := range trials(t, "120") {
 		trial.Heights, trial.Posts, trial.MaxLost = max(*heights, 1), *posts, 0
+		trial.Registered, trial.Flood = *registered, *flooding
 		o, n := Play(genome, trial), trial.Validators
 		seconds := func(d time.Duration) string {
 			if d == Forever {

@@ -152,6 +152,13 @@ func (a *Arena) Post(validator int, ns chain.Namespace, blob chain.Blob, done fu
 	s.wakeAt(a.now)
 }
 
+// PostSigned is [Arena.Post] by a client that has a key of its own.
+func (a *Arena) PostSigned(validator int, signed chain.SignedPost, blob chain.Blob, done func(error)) {
+	s := a.seats[validator]
+	s.replica.PostSigned(must(a.config.Network.VerifyPost(signed)), []chain.Blob{blob}, func(_ []chain.Receipt, err error) { done(err) })
+	s.wakeAt(a.now)
+}
+
 // Transmit puts a message on the network.
 func (a *Arena) Transmit(from, to int, m wire.Message) {
 	sender, receiver := a.seats[from], a.seats[to]
