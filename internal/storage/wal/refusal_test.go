@@ -28,7 +28,7 @@ func TestALogThatCannotBeReadIsNotDamaged(t *testing.T) {
 		diskerr.ErrNoFiles: {sound, syscall.ENFILE},
 	} {
 		disk := vfs.NewMem()
-		if _, err := durable.Replace(disk, "log", test.contents); err != nil {
+		if _, err := durable.Replace(disk, "log", bytes.Clone(test.contents)); err != nil {
 			t.Fatal(err)
 		}
 		fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error { return test.refusal }))
