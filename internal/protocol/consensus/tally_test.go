@@ -226,6 +226,7 @@ func TestNothingIsRefusedOrAwaitedWithoutNeed(t *testing.T) {
 		want     string // in what the machine does; if it begins with !, the rest must not be
 	}{
 		"a lock's own block is prevoted with an older polka": {[]string{"report 1 0 A", "start 2 open 1 A", "propose A 0"}, "prevote A in round 2"},
+		"a vote of an earlier round is no vote of this one":  {[]string{"start 1 open", "precommit 0 - 0", "propose A -1"}, "prevote A in round 1"},
 		"a round that no block can win needs no timer":       {[]string{"start", "prevote 0 - 1 2"}, "prevote nil in round 0"},
 		"the first proposer waits for no locks":              {[]string{"turn 0", "start", "open 0 - 1 2"}, "!start timer: reports"},
 	} {

@@ -243,3 +243,12 @@ func TestAStoreThatCannotBeReadRestoresNothing(t *testing.T) {
 		t.Error("it went on")
 	}
 }
+
+func TestATipWhoseCertificateIsDamagedIsNotRestored(t *testing.T) {
+	n := newValidator(t)
+	c := n.blocks[4].Certificate()
+	c.Signatures = c.Signatures[:1]
+	if err := n.env.Store.Commit(n.blocks[4]); err != nil || n.Restore() {
+		t.Errorf("it went on: %v", err)
+	}
+}

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -153,16 +155,73 @@ func TestAValidatorThatHasOpenedTheNextHeightIsAskedForTheCommit(t *testing.T) {
 	mustGain(t, play(3, chain.Open), play(2, chain.Open), timing.LastRetry)
 }
 
-func TestAValidatorThatIsCutOffFromTheProposerAsksAtOnce(t *testing.T) {
-	play := func(connected bool) time.Duration {
-		s := newSeated(t, 3)
-		if s.hear(s.seat[1], &wire.Open{Statement: signAt(s.seat[0], 1, 0, chain.Open, chain.Hash{})}); !connected {
-			s.Disconnected(s.key(0))
-		}
-		s.hear(s.seat[1], votesOf(signAt(s.seat[1], 1, 0, chain.Prevote, chain.Hash{1})))
-		return s.timeToAsk(s.others...)
+// amongTen is a validator that has the first proposer's open. Among four, a few votes would be nearly all.
+type amongTen struct {
+	*scene
+	proposer int
+	voters   []int
+}
+
+func newAmongTen(t *testing.T) amongTen {
+	g := chaintest.New(10)
+	order := proposers.New(g.Genesis).Order(1)
+	s := amongTen{newSceneOf(t, g, order[1], 1), order[0], order[2:]}
+	s.hear(s.voters[0], &wire.Open{Statement: g.SignStatement(g.Keys[s.proposer], chain.Position{Height: 1, Step: chain.Open}, chain.Hash{})})
+	return s
+}
+
+// asksAfter has so many validators prevote for a header that this one lacks, and returns how long it then waits to ask.
+func (s amongTen) asksAfter(prevotes int) time.Duration {
+	for _, v := range s.voters[:prevotes] {
+		s.hear(v, votesOf(s.g.SignStatement(s.g.Keys[v], chain.Position{Height: 1, Step: chain.Prevote}, chain.Hash{1})))
 	}
-	mustGain(t, play(false), play(true), time.Second)
+	return s.timeToAsk(s.others...)
+}
+
+func TestAValidatorThatIsCutOffFromTheProposerAsksAtTheFirstPrevote(t *testing.T) {
+	play := func(connected bool, prevotes int) time.Duration {
+		s := newAmongTen(t)
+		if !connected {
+			s.Disconnected(s.g.Validators[s.proposer].Key)
+		}
+		return s.asksAfter(prevotes)
+	}
+	mustGain(t, play(false, 1), play(true, 1), time.Second)
+	mustGain(t, play(false, 1), play(false, 0), time.Second)
+}
+
+func TestASealThatAThirdHasVotedOnIsAskedForSoon(t *testing.T) {
+	mustGain(t, newAmongTen(t).asksAfter(4), newAmongTen(t).asksAfter(3), time.Second)
+}
+
+func TestTheHeaderOfAPolkaIsAskedForSoonEvenByOneThatHasAnotherSeal(t *testing.T) {
+	play := func(prevotes int) time.Duration {
+		s := newAmongTen(t)
+		h := s.g.Header(s.g.Anchor(), "demo")
+		h.Proposer = s.proposer
+		s.hear(s.proposer, &wire.Seal{Statement: s.g.SignStatement(s.g.Keys[s.proposer], chain.Position{Height: 1, Step: chain.Seal}, h.Hash()), Header: h})
+		return s.asksAfter(prevotes)
+	}
+	mustGain(t, play(7), play(6), timing.VotesGrace-timing.HeaderGrace)
+}
+
+// The first round has failed with blobs, so the next proposer names only what a quorum has. Its block is overdue.
+func TestALaterProposerKeepsItsBlockOpenForTheAnswersToItsPoll(t *testing.T) {
+	for answered, want := range map[bool]time.Duration{true: timing.Delay(1), false: timing.ReportsTimeout(1)} {
+		s := newSeated(t, 1).streams(1, 0, 3).after(due)
+		s.PostSigned(s.g.Post(0, junkRefs...), []chain.Blob{junk}, func([]chain.Receipt, error) {})
+		s.nilFrom(0, chain.Prevote, 2, 3)
+		s.opens(1).wait(timing.Delay(1))
+		for _, seat := range []int{2, 3} {
+			if answered {
+				s.hear(s.seat[seat], &wire.Have{Height: 1, Round: 1, Commitments: []chain.Hash{junk.Commitment()}})
+			}
+		}
+		mustTake(t, "it sealed", timing.Delay(1)+s.timeToSign(1, chain.Seal), want)
+		if named := take[*wire.Seal](s.scene, s.key(2))[0].Header.Blobs; (len(named) == 1) != answered {
+			t.Errorf("with answers: %t, its block has %v", answered, named)
+		}
+	}
 }
 
 func TestAValidatorThatHasHeardNearlyAllThatItCanAsksAtOnce(t *testing.T) {

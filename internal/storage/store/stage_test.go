@@ -198,12 +198,15 @@ func TestOnlyABatchThatFillsASegmentSyncsTheCatalog(t *testing.T) {
 func TestTheBytesAfterAPlaceAreCounted(t *testing.T) {
 	c, fs := newHistory(1), newRefusing(func(op errorfs.Op) bool { return op.Kind == errorfs.OpList || op.Kind == errorfs.OpStat })
 	s := c.open(t, fs, Options{SegmentBytes: 1})
-	for range 4 {
+	for range 20 {
 		ok(t, s.Commit(c.add(0, c.blob(100-recordHeadSize))))
 	}
-	from := location{Segment: 2, Offset: 130}
-	if got, err := s.segments.bytesFrom(from); got != 200 || err != nil {
+	from := location{Segment: 2, Offset: 30}
+	if got, err := s.segments.bytesFrom(from); got != 1870 || err != nil {
 		t.Errorf("%d bytes: %v", got, err)
+	}
+	if numbers, err := s.segments.list(); !slices.IsSorted(numbers) || err != nil {
+		t.Errorf("the segments are listed as %v: %v", numbers, err)
 	}
 	for failing := range int32(2) {
 		fs.countdown.Store(failing + 1)
