@@ -49,6 +49,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [simulator.md](simulator.md) | How are rare schedules found and replayed? |
 | [checker.md](checker.md) | How is every state of the voting code visited? |
 | [adversary.md](adversary.md) | How are the attacks found that nobody has thought of? |
+| [mutants.md](mutants.md) | Which mistakes would no test notice? |
 | [audit.md](audit.md) | How are the promises checked, in the simulator and on real networks, and what did each run show? |
 | [first-use.md](first-use.md) | What tripped a newcomer? |
 | [bugs.md](bugs.md) | What was broken, how was it found, and which test guards it? |

@@ -1,0 +1,120 @@
+# Checks that notice
+
+2027-01-05. [docs/testing.md](../docs/testing.md#mutation-testing) says how to run them.
+
+## The problem
+
+An independent review planted twenty one-line bugs, and five passed every test. One let a forged polka unlock a validator. It also switched off five special rules at once, and nothing failed.
+
+The cause is the same for all. The simulator and the process tests ask whether the promises hold and the chain goes on. A fault-tolerant system passes that with much of itself removed:
+sync makes up for a lost message, a second check stands behind the first, and the simulator's liars send only the forgeries that we had thought of. More seeds cannot help with that.
+
+## The tool
+
+| Option | Result |
+|---|---|
+| Gremlins 0.6.0 | Tried on `proposers`, one of the smallest packages: 16 mutants in 16 s of CPU, with only that package's tests. It builds once for each mutant, runs either one package's tests or the whole module's, and cannot remove a statement such as an fsync |
+| go-mutesting | Not to be had where we built, so not tried |
+| Our own, `tools/mutants` | Chosen. 3,224 mutants against 521 tests in nine minutes on 12 cores |
+
+It wraps every place in a call that a variable of the environment switches on, so there is one build, and every mutant compiles. A first run of each test records where a mutant *would* change a value.
+That is sharper than line coverage: `<` for `<=` is tried only against tests in which the two sides were ever equal. Each seed counts as a test, so a rare path meets exactly the seeds that take it.
+Log lines, locks and panics are not removed.
+
+## Before and after
+
+Both runs gave each mutant 8 s of CPU, and tried the same files in full. The rest is a sample of one in five, by a hash of the place. Other work landed between them, so the mutants are not quite the same.
+
+| Killed | Before, `0ab25e5` | After, `66e8ae2` |
+|---|---|---|
+| Signatures, quorums, links and durability | 1,475 of 1,970: **74.9%** | 1,950 of 1,986: **98.2%** |
+| of which `chain` | 79.7% | 99.7% |
+| `consensus` | 78.5% | 98.5% |
+| `voter` | 64.2% | 97.4% |
+| `signer` | 80.3% | 98.4% |
+| `pending`, with `stream` | 66.3% | 99.5% |
+| `forks` | 68.3% | 98.4% |
+| `judge.go` and sync's `check.go` | 73.5% | 98.1% |
+| `wal`, `durable`, and the store's commit, stage and segments | 80.5% | 95.9% |
+| The validator's special rules | 104 of 288: 36.1% | 218 of 302: 72.2% |
+| The sample of the rest | 547 of 868: 63.0% | 628 of 936: 67.1% |
+| All that were tried | 68.0% | 86.7% |
+| **All mutants, estimated from the sample** | **65%** of 6,769 | **76%** of 7,025 |
+
+**The aim of 90% is met for the checks, and missed for the whole.** In the sample, `followtree` is at 57%, `posts` 61%, `blobs` 63%, the replica 64%, sync 67% and the rest of the store 76%.
+We wrote few tests against the sample's own survivors, since that would raise the estimate more than the quality.
+
+What the figures leave out:
+
+- The budget makes them a lower bound. A survivor on a busy path met about half of the tests that reach it. Three survivors among the special rules were then made by hand, and each failed a test that the budget had not reached.
+- Negated conditions are easy to kill: 95%, against 78% for boundaries and 81% for dropped terms.
+- The tests of the API and those with real processes took no part. Nor did tests that take over 20 s: one after, and before also the store's failure of every write. The first run had no model checker yet, and left out one test that was failing.
+- Two mutants of the first run made a test wait for ever. They were not counted as killed.
+
+No survivor was a bug in the code. These are the worst mutants that no test had noticed:
+
+- A seal with a false signature was accepted if it came with a true polka.
+- A change of the registry was judged valid before its bytes had arrived.
+- A second digest from one signer was never reported as evidence.
+- A segment's name was not synced if two stages came before the sync, and a failed fsync was forgotten.
+- A restart found only the first segment of staged blobs, and a lock's blobs were dropped with those of failed rounds.
+- Nearly any line of `repair.go` could go, even the one that sends the request.
+
+## The survivors in the checks
+
+Of the 36, four are killed by tests that came after the run. The other 32:
+
+| Where | Mutant | Why no test can tell |
+|---|---|---|
+| `Registration.validate` | ignores that a key is off the curve | The point is then left as the identity, which the next term refuses |
+| `Machine.Header` | takes the zero proposal | Its hash is zero and its header nil, which is the answer anyway |
+| `prevoteProposal` | does not ask whether there is a proposal | Without one the verdict is `Early` |
+| `tally.add` | a tie changes the best block | Only its power matters short of a quorum, and two blocks cannot both have one |
+| `tally.advance` | recomputes the honest round once more | The result is the same |
+| `NewGuard` | ignores the result of `Check` | The error is still recorded, and there is then no commit |
+| `watch.keep` | replaces the highest commit at the same height | It has no rival, so it is of the same block |
+| `Memory.Latest` | a tie of the two heights | They differ in parity, so they tie only at height 0, where nothing is signed |
+| `decodeFrame` | refuses a last entry with no body | Every kind refuses that |
+| `judgeSeal` | gives a final verdict again | It is the same one |
+| `validateDate` | `<=` for `<` | A header dated as its parent has already been refused |
+| `settleRecord` (2), `relock` | the handshake is not marked settled | The end of `settleRecord` does it before `Next` returns nil |
+| `handleLoss` | keeps the height of a recovery | The new floor is at least as high, and explains every statement through it |
+| `Voter.step` | drops `ok` | There is then no polka either |
+| `Voter.step` | takes the machine's next action before the pending effects are taken | They are queued in the same order |
+| `Voter.Builds` | does not ask for its own open | Without one, the last statement is an adopted one, which the other term refuses |
+| `Voter.resume` | ignores a false signature in our own record | `signer.Open` has verified the latest one and the log has checksums, so only a forged record has one |
+| `Store.persist` (3), `restage` (2) | goes on after a failed write | The fuse has blown, so the call still fails before it commits or removes anything |
+| `frameFollows` | looks one byte further | No frame fits there |
+| **Not equivalent, but no check** | | |
+| `Signer.save` | rewrites the log one byte sooner | |
+| `segments.write` (2) | gathers small records differently | The bytes are the same |
+| `segments.read`, `readLog` (2) | the wording of an error, or which of two is given | |
+| `segments.scan` | does not close the file | A leak at the start, which we do not test |
+
+## Every message that a peer can misuse
+
+The table in `replica/forgeries_test.go` has 67 misuses, each sent between all four pairs of roles. A check for a ban alone would pass if the message did its harm first, and a check of the status would miss a changed vote.
+So each test runs a twin that is not sent the message, takes both through an honest height, and compares all that they send, dial and report.
+
+It catches today's forms of the review's bugs: an unverified polka in a seal, and a stream or a seal out of turn. `judge_test.go` catches the third, a header that lies about who missed a turn.
+
+## The special rules
+
+All stay. Each figure is from a scene with one validator, so it is the gain when the rule applies. We did not measure what any of them does to the p99.
+
+| Rule | With | Without |
+|---|---|---|
+| `proposerIsGone`: the nil prevote | 70 ms | 300 ms |
+| `proposerLost`: the nil prevote | 200 ms | 2 s |
+| `proposerBehind`: a proposer that needs two round trips to catch up | keeps its round | loses it |
+| `askThoseAhead`: asking one that has the commit | at once | 500 ms |
+| `isCutOff`: asking for a seal, with no link to the proposer | at once | 1.45 s |
+| `isCutOff`: asking for votes, when nearly all have come | at once | 350 ms |
+| Asking for a seal on which a third has voted, or for a polka's header | 30 ms | 1.45 s, 350 ms |
+| `nilRounds`: the next proposer's seal | at once | 300 ms |
+| A post has waited a whole interval: the seal | 1 s | 1.25 s |
+| A full stream is due at its tick: the nil prevote | 1.75 s | 2 s |
+| `awaitsPoll`: a later round's block | has the blob | is empty |
+
+`linger` and `maxLead` already had tests in the simulator. We switched off those two, `awaitsPoll`, the full stream's rule and the six other rules that the table names by hand, and saw a test fail each time.
+Our first test of `isCutOff` had four validators, and passed through the other branch of the rule. The mutants showed that too.
