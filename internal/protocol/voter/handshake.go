@@ -24,6 +24,8 @@ const (
 	// relocking follows a recovery that adopted a bare lock. It ends when the
 	// answers have supplied that lock's polka and blobs, or have failed to.
 	relocking
+	// releasing lasts from the announcement that a bare lock is released until the write that releases it.
+	releasing
 )
 
 // handshake is what the other validators have told us of ourselves.
@@ -261,6 +263,11 @@ func (v *Voter) recover(w World) error {
 // lies, is silent, or is still in that round when the wait ends, and we then count among the faulty.
 func (v *Voter) relock(w World) error {
 	m := v.current
+	if v.purpose == releasing {
+		v.purpose = settled
+		m.Relock(consensus.Unlocked)
+		return v.signer.Relock(m.Height(), chain.Polka{})
+	}
 	var best chain.Polka
 	fetching := false
 	for _, p := range m.Reports().Distinct() {
@@ -282,12 +289,12 @@ func (v *Voter) relock(w World) error {
 	case !v.hasHeardEnough(fetching):
 		return nil
 	}
-	v.purpose = settled
 	v.emit(Relocked{Released: best.IsZero()})
 	if best.IsZero() {
-		m.Relock(consensus.Unlocked)
-		return v.signer.Relock(m.Height(), best)
+		v.purpose = releasing // The announcement goes first, so that no crash can hide a release from the operator.
+		return nil
 	}
+	v.purpose = settled
 	m.Relock(consensus.LockOn(best))
 	if report := v.report(w); report != nil {
 		v.emit(Tell{w.Proposer(m.Round()), report})

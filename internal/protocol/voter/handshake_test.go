@@ -105,3 +105,18 @@ func TestAnAnswerFromTheLocksOwnRoundCanSupplyItsPolka(t *testing.T) {
 		t.Fatal("the polka was ignored")
 	}
 }
+
+// A write can take effect although the process dies in it. The operator must know of a release all the same.
+func TestAReleaseIsAnnouncedBeforeItIsMade(t *testing.T) {
+	n, _ := relocking(t)
+	n.open(0)
+	_, err := n.Recollect(0, &wire.Recollection{Nonce: n.Question(0).Nonce})
+	n.check(err)
+	effect, err := n.Next(n)
+	if n.check(err); effect != (voter.Relocked{Released: true}) || !n.Current().Lock().IsBare() {
+		t.Fatalf("the first effect is %+v, and by then the lock is %+v", effect, n.Current().Lock())
+	}
+	if n.run(); n.Current().Lock().Round != chain.NoRound {
+		t.Fatal("the lock was kept")
+	}
+}
