@@ -92,4 +92,4 @@ The rule for a 404 moved into package `clock` so that the simulator runs the sam
 
 `TestWrongClocksCostNoBlobAndNeedNoOperator` scripts ten faults for each pace. On `d4fbc82` every case that commits a block from the future loses the blob and halts.
 One mistake was ours: the long storm at first kept the 100 ms blocks of some seeds, and seed 2060 posted five times what the chain could commit before the calm's deadline. We gave those storms a block a second,
-which was half the cause: seed 20260 then missed the deadline with every block of the calm full. A long storm now makes as many posts as the longest ordinary one.
+which was half the cause: seed 20260 then missed the deadline with every block of the calm full. We then gave a long storm fewer posts, which [a review undid](audit.md#the-tests-that-were-changed).

@@ -119,7 +119,7 @@ One of them, `masked-polka`, takes ten honest rounds on the earlier core at `5e0
 
 Two seeds failed on the way, both by mistakes in the new checks:
 
-- **611.** An outage lengthens the storm, and this seed's overload then posted more than the calm could commit. An outage now spreads the same number of posts over its longer storm.
+- **611.** An outage lengthens the storm, and this seed's overload then posted more than the calm could commit. We spread the same number of posts over the longer storm, which [a review undid](audit.md#the-tests-that-were-changed).
 - **3255.** A quorum whose clocks were 8 s ahead dated a block. Once they were right, proposers waited for that date, and the height took four honest rounds.
   That wait is a known cost of wrong clocks, but the argument for the bound had not excluded it. It now does, and so does the check.
 

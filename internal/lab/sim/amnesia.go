@@ -122,7 +122,14 @@ func (a *amnesia) excusesLostLock(n *node, lock chain.Statement) bool {
 // liars and lost disks beyond f, and answers in which no honest peer showed how far the chain had come.
 func (a *amnesia) excusesFloor(n *node, signed uint64) bool {
 	w := a.world
-	return w.outage.isPlanned() && len(w.plot.liars) > 0 && a.handshakes[n].tip+2 < signed
+	liars := w.plot.members()
+	faulty := slices.Clone(liars)
+	for _, v := range w.validators() {
+		if v.forgot {
+			faulty.Add(v.id)
+		}
+	}
+	return w.outage.isPlanned() && liars.Len() > 0 && w.chain.IncludesHonest(w.chain.Power(faulty)) && a.handshakes[n].tip+2 < signed
 }
 
 // charge counts a validator among the faulty. Once they hold a third of the power nothing is promised, so an outage ends there.

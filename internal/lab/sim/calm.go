@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -22,7 +23,7 @@ func (w *world) calm() {
 	w.heal()
 	began, goal := w.now, w.witness.height+2
 	healed := audit.Healed{At: w.clock()}
-	w.await(recovery, func() error { return w.unsettled(goal) })
+	w.await(w.calmLimit(), func() error { return w.unsettled(goal) })
 	if w.isOver() {
 		return
 	}
@@ -34,6 +35,23 @@ func (w *world) calm() {
 		healed.Nodes = append(healed.Nodes, n.String())
 	}
 	w.witness.audit.Observe(healed)
+}
+
+// calmLimit is [recovery], unless a lengthened storm has left too many posts for that. The
+// network then gets a third of it, and the time that full blocks need for those posts.
+func (w *world) calmLimit() time.Duration {
+	if !w.lengthened {
+		return recovery
+	}
+	unsaved := map[chain.BlobRef]bool{}
+	for _, p := range w.clients.posts {
+		for _, blob := range p.blobs {
+			if !p.saved {
+				unsaved[blob.Ref(p.namespace)] = true
+			}
+		}
+	}
+	return max(recovery, recovery/3+time.Duration(len(unsaved)/w.maxBlobs)*w.interval)
 }
 
 func (w *world) heal() {

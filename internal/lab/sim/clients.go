@@ -150,7 +150,7 @@ func (c *clients) answered(r *request, receipts []chain.Receipt, err error) {
 	w.witness.audit.Observe(audit.Post{
 		Began: r.began, Ended: w.clock(), Node: r.entry.String(),
 		Blobs: pool.Refs(r.namespace, r.blobs), Answer: audit.OK, Receipts: receipts,
-		WrongClock: r.entry.jumped || w.mayBeMisdated((*node).hasJumped),
+		WrongClock: r.entry.jumped || w.mayBeMisdated((*node).hasGoneWild),
 	})
 }
 

@@ -38,9 +38,7 @@ func (s *scenario) drawOutage(d dice) {
 		}
 	}
 	if o.victims.Len() > 0 {
-		longer := s.stormLength + 12*s.interval
-		s.load *= float64(s.stormLength) / float64(longer) // The calm has room for no more posts than without an outage.
-		s.outage, s.stormLength = o, longer
+		s.outage, s.stormLength, s.lengthened = o, s.stormLength+12*s.interval, true
 	}
 }
 

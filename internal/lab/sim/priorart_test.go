@@ -17,8 +17,10 @@ import (
 // These are bugs that other engines have had. See docs/prior-art.md.
 
 // inRoundZero runs for some heights, and fails if a round does, unless its proposer was banned at that height.
-// A liar that then gets a later round may spoil it.
-func (w *world) inRoundZero(heights uint64) {
+func (w *world) inRoundZero(heights uint64) { w.losingNoRoundOf(w.nodes, heights) }
+
+// losingNoRoundOf is inRoundZero for the rounds of some proposers only.
+func (w *world) losingNoRoundOf(proposers []*node, heights uint64) {
 	type ban struct {
 		by, of *node
 		height uint64
@@ -39,7 +41,7 @@ func (w *world) inRoundZero(heights uint64) {
 			round := must(n.process.store.Proof(height)).Certificate.Round
 			for failed := range round {
 				proposer := w.nodes[w.witness.order(height).Proposer(failed)]
-				if !bans[ban{n, proposer, height}] && (failed == 0 || proposer.liar == nil) && n.liar == nil {
+				if !bans[ban{n, proposer, height}] && slices.Contains(proposers, proposer) && n.liar == nil {
 					w.fail("%s committed block %d in round %d", n, height, round)
 					return
 				}
@@ -86,7 +88,19 @@ func (w *world) opened(n *node) bool {
 }
 
 func TestReplaysAndFloodsCostNoRound(t *testing.T) {
-	s := plain(1, 7, 1)
+	amidFloods(t, 1, func(w *world) { w.inRoundZero(10) })
+}
+
+// On most seeds a flooder loses a round of its own, for its replica hears of the votes that it has forged and stops signing.
+func TestReplaysAndFloodsCostNoHonestRound(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(2); seed <= 7; seed++ {
+		amidFloods(t, seed, func(w *world) { w.losingNoRoundOf(w.honest(), 10) })
+	}
+}
+
+func amidFloods(t *testing.T, seed uint64, script func(*world)) {
+	s := plain(seed, 7, 1)
 	s.liars = map[int][]string{0: {"flood", "blob flood"}, 1: {"flood", "blob flood"}, 7: {"flood", "blob flood"}}
 	stage(t, s, func(w *world) {
 		// Parts without their open or seal, of every round of this height and the next that is a liar's.
@@ -103,7 +117,7 @@ func TestReplaysAndFloodsCostNoRound(t *testing.T) {
 				return true
 			})
 		}
-		w.inRoundZero(10)
+		script(w)
 	})
 }
 

@@ -40,6 +40,7 @@ type scenario struct {
 	writers         bool // sequencers with keys of their own post too
 
 	stormLength time.Duration
+	lengthened  bool // The storm is longer than usual, and so may leave more posts than the usual calm can commit.
 	faultGap    time.Duration
 	faults      []string
 	liars       map[int][]string // tactics, by node
@@ -111,7 +112,7 @@ func draw(seed uint64) scenario {
 	if d.chance(0.04) {
 		s.faults = append(s.faults, ambush.name, ambush.name)
 	}
-	if seed%25 == 3 && validators < 8 { // That remainder leaves the seeds in testdata/failed-seeds.txt as they are.
+	if seed%25 == 3 && validators < 8 {
 		s.enlargeBlocks(d)
 	}
 	if seed%25 == 10 && validators < 8 {
@@ -137,8 +138,7 @@ func (s *scenario) dwellOnClocks(d dice) {
 	s.faults = append(s.faults, "wrong clocks", "wrong clocks", "wrong clocks")
 	s.stormLength, s.faultGap = d.between(20*time.Second, time.Minute), oneOf(d, 3*time.Second, 8*time.Second)
 	s.interval, s.history, s.retention = time.Second, 300, 300*time.Second
-	// Every post is retried until it is saved, so the calm has room for those of the longest ordinary storm and no more.
-	s.load *= float64(18*s.interval) / float64(s.stormLength)
+	s.lengthened = true
 }
 
 // enlargeBlocks gives blocks room for many small blobs, and posts enough to fill a quarter of it, or twice over.

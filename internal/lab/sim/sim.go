@@ -58,11 +58,13 @@ type Result struct {
 
 // Run plays a seed. If trace is not nil it gets a line for everything that happens.
 func Run(seed uint64, trace io.Writer) Result {
-	return play(draw(seed), trace, func(w *world) {
-		w.storm()
-		w.calm()
-		w.crowdInTheCalm()
-	})
+	return play(draw(seed), trace, (*world).stormAndCalm)
+}
+
+func (w *world) stormAndCalm() {
+	w.storm()
+	w.calm()
+	w.crowdInTheCalm()
 }
 
 // world is the state of one run.

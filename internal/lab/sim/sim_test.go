@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bufio"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -139,6 +140,30 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		}
 	}
 	runSeeds(t, uint64(len(seeds)), func(i uint64) uint64 { return seeds[i] })
+}
+
+// A seed draws another scenario whenever a fault or a lie is added. These are the ones that the failed seeds drew at first.
+func TestScenariosThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for line := range strings.Lines(string(must(os.ReadFile("testdata/failed-scenarios.jsonl")))) {
+		var s scenario
+		var saved map[string]json.RawMessage
+		check(json.Unmarshal([]byte(line), &saved))
+		for name, field := range map[string]any{
+			"Seed": &s.seed, "Powers": &s.powers, "Followers": &s.followers, "Archives": &s.archives, "Pace": &s.pace, "Interval": &s.interval,
+			"MaxBlobs": &s.maxBlobs, "Retention": &s.retention, "ClockBound": &s.clockBound, "History": &s.history, "Latency": &s.latency,
+			"Bandwidth": &s.bandwidth, "Lag": &s.lag, "Codec": &s.codec, "SegmentBytes": &s.segmentBytes, "Load": &s.load, "BlobSize": &s.blobSize,
+			"StormLength": &s.stormLength, "FaultGap": &s.faultGap, "Faults": &s.faults, "Liars": &s.liars,
+		} {
+			check(json.Unmarshal(saved[name], field))
+		}
+		if len(s.powers) <= largestReplayed {
+			t.Run(fmt.Sprint(s.seed), func(t *testing.T) {
+				t.Parallel()
+				stage(t, s, (*world).stormAndCalm)
+			})
+		}
+	}
 }
 
 func TestReplay(t *testing.T) {
