@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -119,6 +120,12 @@ func TestAStrangerKeepsNoProbeAndNoTokenOutAtItsOwnAddress(t *testing.T) {
 		if status := statusOf(newcomer, postOf(full(2), bearer)); status != http.StatusOK {
 			t.Errorf("a connection that showed its token late got %d", status)
 		}
+
+		// A burst may push out a connection that has sent nothing, but not one that has shown its token.
+		hold(node, 1000, hogs()["a blob never read"], func(int) string { return attacker })
+		if status := statusOf(newcomer, postOf(full(3), bearer)); status != http.StatusOK {
+			t.Errorf("after a burst, a connection that had shown its token got %d", status)
+		}
 		wantServed(t, node, attacker, head("GET /metrics"), 0)
 		wantServed(t, node, attacker, head("GET /v1/blocks/1/blobs/0", bearer), 0)
 	}, longRetention)
@@ -176,8 +183,31 @@ func TestHogsAreBounded(t *testing.T) {
 			if status := statusOf(open(node, attacker, ""), c.probe); status != http.StatusTooManyRequests {
 				t.Errorf("%s: one more got %d", name, status)
 			}
+			must(node.Status(t.Context()))
 			time.Sleep(21 * time.Second)
 			wantServed(t, node, attacker, c.probe, time.Second)
+		}, longRetention)
+	}
+}
+
+// These hold nothing but a connection, so that is their bound.
+func TestWaitersAndListenersAreBoundedAndGoneInTheEnd(t *testing.T) {
+	for _, name := range []string{"waiting for a block", "a stream never read"} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			const most = 100
+			node := n.Add(func(c *api.Config) { c.MaxConnections = most })
+			var conns []net.Conn
+			for range 3 * most {
+				conns = append(conns, open(node, attacker, hogs()[name]))
+				synctest.Wait()
+			}
+			if conns = slices.DeleteFunc(conns, isClosed); len(conns) > most || len(conns) < most/2 {
+				t.Errorf("%s: %d are open", name, len(conns))
+			}
+			time.Sleep(21 * time.Second)
+			if conns = slices.DeleteFunc(conns, isClosed); len(conns) > 0 {
+				t.Errorf("%s: %d are still open", name, len(conns))
+			}
 		}, longRetention)
 	}
 }

@@ -25,7 +25,8 @@ func TestLiarsWithEveryOtherTurnCannotHaltTheChain(t *testing.T) {
 			}
 		})
 		if order := proposers.New(g.Genesis).Order(1); max(order[0], order[2], order[4], order[6], order[8]) < 5 {
-			newPlot(t, g, liars, chain.Precommit).mustCommitBy(1)
+			newPlot(t, g, liars, chain.Precommit).mustCommitBy(1) // The round is over by then, and nobody locks.
+			newPlot(t, g, liars, chain.Prevote).mustCommitDespiteALoneLock()
 			return
 		}
 	}
@@ -35,7 +36,7 @@ func TestLiarsWithEveryOtherTurnCannotHaltTheChain(t *testing.T) {
 func TestTheNextProposerHearsOfALateLock(t *testing.T) {
 	g := chaintest.New(31)
 	order := proposers.New(g.Genesis).Order(1)
-	newPlot(t, g, append(order[:1:1], order[22:]...), chain.Prevote).mustCommitBy(1)
+	newPlot(t, g, append(order[:1:1], order[22:]...), chain.Prevote).mustCommitDespiteALoneLock()
 }
 
 // plot is the first height of a network that loses nothing, and in which every message takes plotDelay.
@@ -83,6 +84,17 @@ func (p *plot) mustCommitBy(round int) {
 	}
 	if p.round > round {
 		p.t.Fatalf("the commit took until round %d, and %s", p.round, p.now.Sub(p.Time))
+	}
+}
+
+// mustCommitDespiteALoneLock also fails if the attack has missed, as it would after a change to the timeouts.
+func (p *plot) mustCommitDespiteALoneLock() {
+	p.mustCommitBy(1)
+	precommits := p.votes[chain.Position{Height: 1, Step: chain.Precommit}]
+	for _, i := range p.honest {
+		if locked := !precommits[i].Digest.IsZero(); locked != (i == p.victim(0)) {
+			p.t.Errorf("only the victim should have locked in round 0, but for validator %d that is %t", i, locked)
+		}
 	}
 }
 

@@ -44,12 +44,16 @@ func TestALiarCannotHideAPolkaInEveryRound(t *testing.T) {
 	lie(first.Time, &wire.Seal{Statement: sign(0, chain.Seal, second.Hash()), Header: &second}, honest[2])
 
 	headers, prevotes, polkas := map[chain.Hash]*chain.Header{first.Hash(): first}, map[int]map[int]chain.Statement{}, map[int]chain.Proof{}
+	var locked chain.Set // in round 0
 	overhear := func(m wire.Message) {
 		if seal, ok := m.(*wire.Seal); ok {
 			headers[seal.Header.Hash()] = seal.Header
 		}
 		for _, vote := range wire.Statements(m) {
 			r := vote.Round
+			if vote.Position == (chain.Position{Height: 1, Step: chain.Precommit}) && vote.Signer != liar && !vote.Digest.IsZero() {
+				locked.Add(vote.Signer)
+			}
 			if vote.Height != 1 || vote.Step != chain.Prevote || vote.Signer == liar || len(prevotes[r]) == 3 {
 				continue
 			}
@@ -108,7 +112,9 @@ func TestALiarCannotHideAPolkaInEveryRound(t *testing.T) {
 				}
 			}
 			if clear(nodes[from].sent); nodes[from].Status().Height > 0 {
-				t.Logf("committed after %s and %d rounds", now.Sub(g.Time), len(prevotes))
+				if locked.Len() != 1 || len(prevotes) != 2 {
+					t.Errorf("%d locked in round 0, and the commit took %d rounds; want one lock that costs one round", locked.Len(), len(prevotes))
+				}
 				return
 			}
 		}
