@@ -69,6 +69,15 @@ func (l *liar) intercept(from *node, m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Recollection: // Its own lies would scare it into silence.
 		return &wire.Recollection{Nonce: m.Nonce, Tip: m.Tip}
+	case *wire.Votes: // They would here too, since a validator takes any statement that its record lacks for a lost disk.
+		if votes := slices.DeleteFunc(slices.Clone(m.Votes), l.isOwn); len(votes) > 0 {
+			return &wire.Votes{Votes: votes}
+		}
+		return nil
+	case *wire.Open, *wire.Part, *wire.Seal:
+		if l.isOwn(wire.Statements(m)[0]) {
+			return nil
+		}
 	case *wire.Post:
 		if l.uses("swallowed posts") {
 			l.world.coverage["lie: swallowed posts"]++
@@ -83,6 +92,8 @@ func (l *liar) intercept(from *node, m wire.Message) wire.Message {
 	}
 	return m
 }
+
+func (l *liar) isOwn(s chain.Statement) bool { return s.Signer == l.node.id }
 
 func (l *liar) sign(at chain.Position, digest chain.Hash) chain.Statement {
 	c := claim{l.node.id, at, digest}

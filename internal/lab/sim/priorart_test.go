@@ -17,10 +17,7 @@ import (
 // These are bugs that other engines have had. See docs/prior-art.md.
 
 // inRoundZero runs for some heights, and fails if a round does, unless its proposer was banned at that height.
-func (w *world) inRoundZero(heights uint64) { w.losingNoRoundOf(w.nodes, heights) }
-
-// losingNoRoundOf is inRoundZero for the rounds of some proposers only.
-func (w *world) losingNoRoundOf(proposers []*node, heights uint64) {
+func (w *world) inRoundZero(heights uint64) {
 	type ban struct {
 		by, of *node
 		height uint64
@@ -41,7 +38,7 @@ func (w *world) losingNoRoundOf(proposers []*node, heights uint64) {
 			round := must(n.process.store.Proof(height)).Certificate.Round
 			for failed := range round {
 				proposer := w.nodes[w.witness.order(height).Proposer(failed)]
-				if !bans[ban{n, proposer, height}] && slices.Contains(proposers, proposer) && n.liar == nil {
+				if !bans[ban{n, proposer, height}] && n.liar == nil {
 					w.fail("%s committed block %d in round %d", n, height, round)
 					return
 				}
@@ -88,19 +85,13 @@ func (w *world) opened(n *node) bool {
 }
 
 func TestReplaysAndFloodsCostNoRound(t *testing.T) {
-	amidFloods(t, 1, func(w *world) { w.inRoundZero(10) })
-}
-
-// On most seeds a flooder loses a round of its own, for its replica hears of the votes that it has forged and stops signing.
-func TestReplaysAndFloodsCostNoHonestRound(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(2); seed <= 7; seed++ {
-		amidFloods(t, seed, func(w *world) { w.losingNoRoundOf(w.honest(), 10) })
+	for seed := range uint64(4) {
+		floodWithoutLosingARound(t, plain(seed+1, 7, 1))
 	}
 }
 
-func amidFloods(t *testing.T, seed uint64, script func(*world)) {
-	s := plain(seed, 7, 1)
+func floodWithoutLosingARound(t *testing.T, s scenario) {
 	s.liars = map[int][]string{0: {"flood", "blob flood"}, 1: {"flood", "blob flood"}, 7: {"flood", "blob flood"}}
 	stage(t, s, func(w *world) {
 		// Parts without their open or seal, of every round of this height and the next that is a liar's.
@@ -117,7 +108,7 @@ func amidFloods(t *testing.T, seed uint64, script func(*world)) {
 				return true
 			})
 		}
-		script(w)
+		w.inRoundZero(10)
 	})
 }
 

@@ -60,7 +60,6 @@ func TestARefusedPostIsNotCommittedThoughValidatorsPause(t *testing.T) {
 	}
 }
 
-// As the flood begins, the followers together take on a little more than there is room for. Those few end undecided.
 func TestFollowersRefuseAFloodByThemselves(t *testing.T) {
 	t.Parallel()
 	stage(t, plain(1, 4, 6), func(w *world) {
@@ -72,7 +71,7 @@ func TestFollowersRefuseAFloodByThemselves(t *testing.T) {
 		var y tally
 		y.flood(w, 30*time.Second)
 		w.run(20 * time.Second)
-		if t.Logf("%+v", y); y.saved < 30*w.maxBlobs || y.saved+y.refused < y.sent*99/100 || y.slowestRefusal > 0 {
+		if t.Logf("%+v", y); y.saved < 30*w.maxBlobs || y.saved+y.refused < y.sent || y.slowestRefusal > 0 {
 			t.Error("the flood should fill every block, and the rest of it be refused at once")
 		}
 	})
