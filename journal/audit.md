@@ -95,6 +95,39 @@ The check of signatures is a sample: certificates, what peers had saved of each 
 The first review also ran each of the 12 fuzzers for 45 s, each with a cap on allocation, which found [one loose decoder](bugs.md#a-layout-could-list-any-number-of-blobs).
 And it checked the fault tests that their authors had changed, mostly by undoing the fix that each guards. Three allowed more than their reasons called for, and were tightened.
 
+## The tests that were changed
+
+2027-01-05. An independent review read every change since `d4fbc82` to a test, a checker or a fault generator, and asked of each whether it is as strict as before.
+
+**One loosening hid a bug.** Long storms and outages had been given fewer posts, after some seeds missed the calm's deadline. The reason given was true: seed 4910 made 90 blocks in its 90 seconds, and seed 611
+filled 94% of its slots. Of 800 such seeds at the full load, the nine that took over a minute were all working off a backlog. But at that load seed 297 failed in another way. The write that released a recovered lock
+took effect and yet reported failure, so the node stopped before it announced the release. The release was lawful, but no log would have shown it. It is now announced before it is written.
+The full load is back, and only a backlog that full blocks could not commit in a minute moves the deadline.
+
+**Another had no author.** A validator now takes any statement that its record lacks for a lost disk, so the simulator's liars heard their own lies repeated, raised a floor and fell silent: 43 times in 50 seeds,
+where it had been twice. That is also why the test of floods failed on 7 of 12 seeds. A liar's replica is no longer shown its own statements. It is twice again, and that test passes on all 12 with no excuse.
+
+| Also loosened | What was done |
+|---|---|
+| `inRoundZero` excused a liar's later round | Restored, on four seeds |
+| `TestFollowersRefuseAFloodByThemselves` let 1% end undecided | None may |
+| The retry window was not checked in real time once a quorum's clocks had been even slightly wrong | It is waived only if they were far off, which the old faults never allowed |
+| A low floor was excused in any outage with a liar | Only if liars and lost disks hold a third of the power |
+| The seeds that once failed drew other scenarios | Their 39 old scenarios are saved and replayed |
+| The scripted attacks on locks still attacked, but nothing said so, and two of the three passed with the reports of locks removed | Each asserts a lone lock that costs one round, and all three fail without the reports |
+| `TestHogsAreBounded` lost its waiters and listeners, and `TestAStrangerKeepsNoProbe…` its burst | Both are back. A burst may still push out a connection that has sent nothing, as [the docs](../docs/api.md#limits) say |
+
+**A new rule made the old expectation wrong**, and the new one is as strict: `TestBoundsFollowBlockTime` (expiry also counts blocks), `TestASwappedPolka…` (a seal signs its polka's round), the consensus transcripts, the relations of timeouts
+and `TestScoresCountWhatHappened` (waits run from a quorum of opens), the four tests of resending posts (one rule, with a table of its own), `TestOneAddressGetsOnlyItsPart` (connections are shared, no longer capped by address),
+the queue's tests of flooders (room belongs to authors, no longer to names), and the signer's three tests of recall (a recovery takes no lock from a peer; their other cases are tests of package `voter`). The lint orders folders, and no longer the packages within one.
+
+**Stricter:** the check of blocks' dates wherever the old one applied, the excuse for a lost lock, a damaged index (the node may not stop), `TestIdleSockets…` (384 sockets, from 128), and two lying standbys (every post is saved).
+
+**As strict:** both scripted forks, `lockedAlone`, the invented history, `compareDisks`, `TestDamagedBytes…`, `TestAnOldReceipt…`, and the missing range of a node that rebuilds, which must still state one by the deadline.
+
+**Limits of new checks**, which loosen nothing old: progress ignores posts that are sent once, and the bound on rounds leaves out a height whose parent is dated ahead.
+That last one is narrower than "whatever happened before". Such a height is held only to the minute that follows a correction of the clocks.
+
 ## Runs of chaos
 
 `barge chaos` held every promise in these runs, and no node crashed or failed to rejoin. A node that stopped on a corrupt index had its store removed, as the runbook says (about 45 times an hour).
