@@ -293,7 +293,7 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 ## Followers did not get over the loss of their validators
 
 - **Symptom:** with a region's validators down, its followers could neither post nor read for over 20 s, and never came back. Rolling restarts left trees 9 deep.
-- **Found by** the first tests of `internal/protocol/feed`.
+- **Found by** the first tests of `internal/protocol/followtree`.
 - **Cause:** standbys were tried three at a time for 3 s each, nearest first, and nothing ever looked for a better place.
 - **Fix:** see [followers.md](followers.md).
 - **Tests:** `TestARegionOutlivesItsValidatorsAndReturnsToThem`, `TestTreesStayShallowThroughRollingRestarts`, `TestTreesMendWhenAThirdOfTheParentsFail`.

@@ -7,7 +7,7 @@ The first design kept three standbys, and searched for an upstream only when it 
 
 ## What a model of 2,000 nodes showed
 
-The tests of `internal/protocol/feed` run the real code for 120 validators and 1,880 followers in five regions, on a simulated clock, without blocks.
+The tests of `internal/protocol/followtree` run the real code for 120 validators and 1,880 followers in five regions, on a simulated clock, without blocks.
 
 | | First design (ce3769c) | Now |
 |---|---|---|
@@ -106,6 +106,8 @@ We did not build the others. A second place would double a validator's bytes for
 The price of the majority is that liars who have most of a validator's sessions can now oust an honest child, where before they had to wait for a restart.
 
 ## What a failing origin costs a post
+
+Since 2027-01-05 [one rule](signed-posts.md#one-rule-for-sending-again) has replaced those of this section.
 
 In the simulator, the longest of 12 waits. Without a fault it is 1.2 s.
 

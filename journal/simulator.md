@@ -62,7 +62,7 @@ Each check was corrected, and its seeds are kept.
 | 324, 600, 1402, 2065, 2884 | A liar offered a one-byte blob that was also in a batch, and so split it. Nothing can prevent that | The offer is recorded as the post that it is, and `docs/promises.md` says so |
 | 1464 | A crash hid a commit, so the calm ended one block before the audit's goal | Heights found at a restart count |
 | 1676 | One write of sync committed a block and pruned it, so it could not be read back | Blocks below `Kept` are not read back |
-| 2052, 2577 | Liars and validators whose clocks were days ahead made a quorum, and dated a block | Such clocks and the liars together stay under a quorum |
+| 2052, 2577 | Liars and validators whose clocks were days ahead made a quorum, and dated a block | Such clocks and the liars together stay under a quorum. That hid a real bug: see [clocks.md](clocks.md) |
 | 15690, 36544 | A node 120 ms away, or several such hops, had to be within one 100 ms block of the tip | A follower is allowed the travel time. Validators were too, wrongly: they are held to one block again, and pass |
 
 The bugs that it found in the system are in [bugs.md](bugs.md). None broke agreement: they were about getting a post
