@@ -660,3 +660,13 @@ The bugs below were found in those new mechanisms.
 - **Cause:** places were shared by key first, and a replayed key costs nothing. Among equal keys the stage evicted one whose work had not begun, which was always the newcomer.
 - **Fix:** among equal groups it evicts the one whose site holds the most places under any key.
 - **Test:** `TestReplaysOfManyKnocksFromFewSitesKeepNobodyOut`.
+
+## A lying standby took over a post by signing the same bytes
+
+- **Symptom:** one validator that was a follower's first standby kept a change to the registry, or a post in the commons, out of the chain for as long as it liked. It dropped the post, and handed the same bytes
+  back under its own signature, dated ahead. With a signature dated now it sent the post to the back of the queue, behind its own flood. An offer of the same bytes did that too, since the honest standbys then confirmed the post.
+- **Found by** an independent review, from reading. The simulator's liars signed only junk of their own, or bytes in a registered namespace.
+- **Cause:** pools, replies and queries knew a post by its blobs alone, and a pool kept whichever signature ended last. But any member can sign in those two places, and a post waits for its signed time and its author's turn.
+- **Fix:** a post's ID covers its author. A change has no owner, so each node that takes one on signs it itself. And a pool, like the queue, ignores a peer's post that is dated ahead, which had held room that no block could free.
+- **Tests:** `TestAPeersSignatureDatedAheadHoldsNoPostBack`, `TestAFloodersSignatureTakesNoPostToTheBackOfTheQueue` and `TestNoPoolKeepsAPeersPostThatIsDatedAhead`.
+- **Tried without success:** offering a change first with a signature near its end, so that the queue keeps that one. It cost no block at five moments of an interval.

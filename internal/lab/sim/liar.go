@@ -86,7 +86,7 @@ func (l *liar) intercept(from *node, m wire.Message) wire.Message {
 		}
 	case *wire.QueueQuery:
 		if l.uses("swallowed posts") {
-			l.send(from, &wire.QueueReply{Refs: m.Refs})
+			l.send(from, &wire.QueueReply{IDs: m.IDs})
 			return nil
 		}
 	}

@@ -342,4 +342,6 @@ func (l *liar) offer(refs ...chain.BlobRef) *wire.Offer {
 	return &wire.Offer{Signed: l.world.chain.SignPost(l.node.key, l.node.ticket(), refs, l.tip().Elapsed)}
 }
 
-func postID(m *wire.Post) chain.Hash { return queue.ID(pool.Refs(m.Signed.Refs[0].Namespace, m.Blobs)) }
+func postID(m *wire.Post) chain.Hash {
+	return queue.ID(m.Signed.Author, pool.Refs(m.Signed.Refs[0].Namespace, m.Blobs))
+}

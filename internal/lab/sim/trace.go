@@ -41,9 +41,9 @@ func describe(m wire.Message) string {
 	case *wire.Offer:
 		return fmt.Sprintf("offer of %d, blob %s first", len(m.Signed.Refs), short(m.Signed.Refs[0].Commitment))
 	case *wire.QueueQuery:
-		return fmt.Sprintf("query about %d posts, blob %s first", len(m.Refs), short(m.Refs[0].Commitment))
+		return fmt.Sprintf("query about %d posts, %s first", len(m.IDs), short(m.IDs[0]))
 	case *wire.QueueReply:
-		return fmt.Sprintf("%d posts are queued, blob %s first", len(m.Refs), short(m.Refs[0].Commitment))
+		return fmt.Sprintf("%d posts are queued, %s first", len(m.IDs), short(m.IDs[0]))
 	case *wire.Shard:
 		return fmt.Sprintf("shard %d of blob %s, coded by %d", m.Index, short(m.Manifest.Commitment), m.Manifest.Origin)
 	case *wire.Poll:

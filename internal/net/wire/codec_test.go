@@ -52,8 +52,8 @@ func samples(n *chaintest.Network, blobSize int) map[Kind]Message {
 		kindPost:       &Post{post, block.Blobs()},
 		kindPostReply:  &PostReply{hash, true},
 		kindOffer:      &Offer{post, header.Heard[:1]},
-		kindQueueQuery: &QueueQuery{slices.Repeat(header.Blobs[:1], MaxQueried)},
-		kindQueueReply: &QueueReply{slices.Repeat(header.Blobs[:1], MaxQueried)},
+		kindQueueQuery: &QueueQuery{slices.Repeat([]chain.Hash{header.Hash()}, MaxQueried)},
+		kindQueueReply: &QueueReply{slices.Repeat([]chain.Hash{header.Hash()}, MaxQueried)},
 		kindWant:       &Want{hash},
 		kindBlob:       &Blob{block.Blobs()[0]},
 		kindHeartbeat: &Heartbeat{

@@ -95,9 +95,9 @@ func (d *decoder) message(frame *pb.Frame) Message {
 	case *pb.Frame_Offer:
 		return &Offer{Signed: d.post(f.Offer.Signed), Committed: d.set(f.Offer.Committed)}
 	case *pb.Frame_QueueQuery:
-		return &QueueQuery{Refs: list(d, f.QueueQuery.Refs, 1, MaxQueried, d.ref)}
+		return &QueueQuery{IDs: d.postIDs(f.QueueQuery.Ids)}
 	case *pb.Frame_QueueReply:
-		return &QueueReply{Refs: list(d, f.QueueReply.Refs, 1, MaxQueried, d.ref)}
+		return &QueueReply{IDs: d.postIDs(f.QueueReply.Ids)}
 	case *pb.Frame_Shard:
 		return d.shard(f.Shard)
 	case *pb.Frame_Want:
@@ -184,6 +184,11 @@ func (d *decoder) block(m *pb.Block) Block {
 
 func (d *decoder) proof(m *pb.Proof) *chain.Proof {
 	return &chain.Proof{Header: d.header(m.GetHeader()), Certificate: d.certificate(m.GetCertificate())}
+}
+
+func (d *decoder) postIDs(joined []byte) []chain.Hash {
+	d.require(len(joined) > 0, "list length")
+	return split[chain.Hash](d, joined, MaxQueried)
 }
 
 func (d *decoder) waiting(m *pb.Waiting) Waiting {

@@ -50,9 +50,9 @@ func frameOf(m Message) *pb.Frame {
 	case *Offer:
 		f.Message = &pb.Frame_Offer{Offer: &pb.Offer{Signed: canonical(m.Signed), Committed: m.Committed}}
 	case *QueueQuery:
-		f.Message = &pb.Frame_QueueQuery{QueueQuery: &pb.QueueQuery{Refs: each(m.Refs, canonical)}}
+		f.Message = &pb.Frame_QueueQuery{QueueQuery: &pb.QueueQuery{Ids: join(m.IDs)}}
 	case *QueueReply:
-		f.Message = &pb.Frame_QueueReply{QueueReply: &pb.QueueReply{Refs: each(m.Refs, canonical)}}
+		f.Message = &pb.Frame_QueueReply{QueueReply: &pb.QueueReply{Ids: join(m.IDs)}}
 	case *Shard:
 		f.Message = &pb.Frame_Shard{Shard: &pb.Shard{
 			Origin: uint64(m.Manifest.Origin), Commitment: m.Manifest.Commitment[:], Size: uint64(m.Manifest.Size),

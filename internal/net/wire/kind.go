@@ -109,7 +109,7 @@ func (l Limits) Size(k Kind) int {
 	case kindOffer:
 		return fixed + l.blobs*ref
 	case kindQueueQuery, kindQueueReply:
-		return fixed + MaxQueried*ref
+		return fixed + MaxQueried*len(chain.Hash{})
 	case kindHeartbeat:
 		return fixed + MaxWaiting*waiting
 	case kindPoll, kindHave:

@@ -88,11 +88,11 @@ type (
 	}
 
 	// QueueQuery asks which of a follower's posts are on their way into a block.
-	// It names each post by the first of its blobs that is not committed.
-	QueueQuery struct{ Refs []chain.BlobRef }
+	// It names each post as [PostReply] does.
+	QueueQuery struct{ IDs []chain.Hash }
 
 	// QueueReply lists those that are.
-	QueueReply struct{ Refs []chain.BlobRef }
+	QueueReply struct{ IDs []chain.Hash }
 
 	// Shard is one piece of an erasure-coded blob.
 	Shard struct {

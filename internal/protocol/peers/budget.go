@@ -28,7 +28,7 @@ func (b *Budget) Spend(now time.Time, cost, limit time.Duration) bool {
 // TakeAnswer charges the peer for the answer to a small request, and reports whether it could pay.
 func (p *Peer) TakeAnswer(now time.Time) bool { return p.answers.Take(now, timing.AnswerEvery, 20) }
 
-// ChargeRefs charges it for an answer that lists blobs: one more answer for every 128 of them. It may go into debt.
+// ChargeRefs charges it for an answer that lists posts: one more answer for every 128 of them. It may go into debt.
 // The longest list can then be had every 250 ms, which is within [timing.PostWait].
 func (p *Peer) ChargeRefs(count int) {
 	p.answers.fullAt = p.answers.fullAt.Add(time.Duration(count/128) * timing.AnswerEvery)

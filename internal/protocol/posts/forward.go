@@ -60,7 +60,7 @@ func (f *Forwarder) admit(a queue.Account, blobs int, leeway queue.Leeway) bool 
 
 func (*Forwarder) waiting() []wire.Waiting { return nil }
 
-func (*Forwarder) queued(map[chain.BlobRef]bool) {}
+func (*Forwarder) queued(map[chain.Hash]bool) {}
 
 // Forward sends each post to the standby that is due to get it, and asks all of them about the posts that were sent.
 func (f *Forwarder) Forward() {
@@ -73,14 +73,14 @@ func (f *Forwarder) Forward() {
 	f.send(excess)
 	var query wire.QueueQuery
 	for _, post := range posts {
-		if post.Deliveries.Begun() && len(query.Refs) < wire.MaxQueried {
-			query.Refs = append(query.Refs, post.Pending()[0])
+		if post.Deliveries.Begun() && len(query.IDs) < wire.MaxQueried {
+			query.IDs = append(query.IDs, post.PendingID())
 		}
 	}
 	if posts[0].Deliveries.Age(now) > timing.DoubtStandbysAfter(f.env.Genesis.BlockInterval.Duration) {
 		f.seekWitness(now)
 	}
-	if len(query.Refs) > 0 && f.env.DueOrWake(f.queried.Add(timing.QueryEvery)) {
+	if len(query.IDs) > 0 && f.env.DueOrWake(f.queried.Add(timing.QueryEvery)) {
 		f.queried = now
 		f.env.Send(&query, f.outlets.Outlets(now)...)
 		f.env.WakeAt(now.Add(timing.QueryEvery))
@@ -148,7 +148,7 @@ func (f *Forwarder) OnReply(p *peers.Peer, m *wire.PostReply) {
 	now := f.env.Now()
 	for _, post := range f.intake.sendable() {
 		switch {
-		case queue.ID(post.Pending()) != m.ID:
+		case post.PendingID() != m.ID:
 		case m.Accepted:
 			if failed, ok := post.Deliveries.Accept(p.Key, now); ok {
 				f.outlets.Disappointed(failed, now)
@@ -163,7 +163,7 @@ func (f *Forwarder) OnReply(p *peers.Peer, m *wire.PostReply) {
 // OnQueued takes a standby's word that some posts are on their way into a block.
 func (f *Forwarder) OnQueued(p *peers.Peer, m *wire.QueueReply) {
 	for _, post := range f.intake.sendable() {
-		if slices.Contains(m.Refs, post.Pending()[0]) {
+		if slices.Contains(m.IDs, post.PendingID()) {
 			post.Deliveries.Confirm(p.Key, f.env.Now())
 		}
 	}

@@ -52,16 +52,14 @@ func (o *Offerer) ResetQueue() {
 	o.queue, o.watch = queue.New(o.intake.shares, o.inventory.Has), watch{}
 }
 
-func (o *Offerer) queued(set map[chain.BlobRef]bool) {
+func (o *Offerer) queued(set map[chain.Hash]bool) {
 	for _, e := range o.queue.Order() {
 		if o.moves(e) {
-			set[e.Refs[0]] = true
+			set[e.ID()] = true
 		}
 	}
-	for _, h := range o.watch.blocks {
-		for _, ref := range h.Blobs {
-			set[ref] = true // The follower is about to see that block.
-		}
+	for _, id := range slices.Concat(o.watch.committed...) {
+		set[id] = true // The follower is about to see that block.
 	}
 }
 
@@ -73,7 +71,7 @@ func (o *Offerer) moves(e *queue.Entry) bool {
 // Committed removes from the queue the blobs of a block, and the posts that can no longer be committed.
 func (o *Offerer) Committed(h *chain.Header) {
 	// An entry outlasts its signature by a block and a little, so that a new signature keeps its place.
-	ended := o.watch.elapsed() - timing.OverlookedAfter
+	ended := o.watch.elapsed - timing.OverlookedAfter
 	o.watch.note(o.env, h, o.queue.Order())
 	o.queue.Commit(h.Blobs, o.env.Now())
 	o.queue.Drop(func(e *queue.Entry) bool {
@@ -125,7 +123,7 @@ func (o *Offerer) Offer() {
 			post.Spread = false
 			o.validators.Broadcast(offerOf(post))
 			o.enqueue(o.env.Index, post.Signed, refs)
-			o.watch.forgive(refs[0])
+			o.watch.forgive(post.PendingID())
 			for _, ref := range refs {
 				o.heights.Notify(host.Offered, ref.Commitment)
 			}
@@ -155,8 +153,7 @@ func (o *Offerer) OnOffer(p *peers.Peer, m *wire.Offer) error {
 // It reports whether the offer was new.
 func (o *Offerer) enqueue(origin int, signed chain.VerifiedPost, refs []chain.BlobRef) bool {
 	now := o.elapsedAt(o.env.Clock())
-	early := signed.Time() > o.elapsedAt(o.env.Clock().Add(2*o.env.Genesis.ClockBound.Duration))
-	if len(refs) == 0 || early || signed.End() < o.heights.Tip().Elapsed || o.heights.Registry().Authorise(signed) != nil {
+	if len(refs) == 0 || o.intake.isEarly(signed) || signed.End() < o.heights.Tip().Elapsed || o.heights.Registry().Authorise(signed) != nil {
 		return false
 	}
 	e, added := o.queue.Add(origin, signed, refs, o.env.Now())

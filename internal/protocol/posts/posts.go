@@ -45,8 +45,8 @@ type queueView interface {
 	admit(a queue.Account, blobs int, leeway queue.Leeway) bool
 	// waiting returns what to tell followers.
 	waiting() []wire.Waiting
-	// queued adds to a set the blobs of other nodes' posts that this one can confirm to a follower.
-	queued(set map[chain.BlobRef]bool)
+	// queued adds to a set the IDs of other nodes' posts that this one can confirm to a follower.
+	queued(set map[chain.Hash]bool)
 }
 
 // Intake is the posts that this node is answerable for.
@@ -125,11 +125,18 @@ func (in *Intake) takeForwarded(p *peers.Peer, signed chain.VerifiedPost, blobs 
 	// The sender and this node must agree on which blobs are left, or its batch could be split. Whoever
 	// is behind is soon not: the sender starts over when it sees a block with one of the blobs.
 	refs := pool.Refs(signed.Namespace(), blobs)
-	if !slices.Equal(refs, uncommitted(in.env, signed)) {
+	if in.isEarly(signed) || !slices.Equal(refs, uncommitted(in.env, signed)) {
 		return
 	}
+	if signed.Namespace() == chain.RegistryNamespace {
+		// The pool has one post for a change, which must not depend on a peer's choice of a signature.
+		var err error
+		if signed, err = in.sign(refs); err != nil {
+			return
+		}
+	}
 	if _, _, err := in.take(signed, blobs, true); err == nil || errors.Is(err, ErrOverloaded) {
-		in.env.Send(&wire.PostReply{ID: queue.ID(refs), Accepted: err == nil}, p.Key)
+		in.env.Send(&wire.PostReply{ID: queue.ID(signed.Author(), refs), Accepted: err == nil}, p.Key)
 	}
 }
 
@@ -138,14 +145,14 @@ func (in *Intake) OnQuery(p *peers.Peer, m *wire.QueueQuery) {
 	if in.heights.Behind() || !p.TakeAnswer(in.env.Now()) {
 		return
 	}
-	queued := map[chain.BlobRef]bool{}
+	queued := map[chain.Hash]bool{}
 	in.queue.queued(queued)
 	for _, post := range in.sendable() {
-		queued[post.Pending()[0]] = true
+		queued[post.PendingID()] = true
 	}
-	if refs := slices.DeleteFunc(slices.Clone(m.Refs), func(ref chain.BlobRef) bool { return !queued[ref] }); len(refs) > 0 {
-		p.ChargeRefs(len(refs))
-		in.env.Send(&wire.QueueReply{Refs: refs}, p.Key)
+	if ids := slices.DeleteFunc(slices.Clone(m.IDs), func(id chain.Hash) bool { return !queued[id] }); len(ids) > 0 {
+		p.ChargeRefs(len(ids))
+		in.env.Send(&wire.QueueReply{IDs: ids}, p.Key)
 	}
 }
 
@@ -169,7 +176,7 @@ func (in *Intake) take(signed chain.VerifiedPost, blobs []chain.Blob, forwarded 
 			lacking++
 		}
 	}
-	switch post := in.pool.Find(queue.ID(refs)); {
+	switch post := in.pool.Find(queue.ID(signed.Author(), refs)); {
 	case in.env.Err() != nil:
 		return nil, nil, ErrUnavailable
 	case lacking == 0:

@@ -30,6 +30,13 @@ func (in *Intake) check(post chain.VerifiedPost) error {
 	return in.env.Genesis.AdmitPost(in.heights.Tip(), in.heights.Registry(), post)
 }
 
+// isEarly reports whether a peer's post is dated further ahead than the peer's clock can explain.
+// An honest node keeps such a post until its time, so nobody else need give it room.
+func (in *Intake) isEarly(post chain.VerifiedPost) bool {
+	g := in.env.Genesis
+	return post.Time() > g.ElapsedAt(in.heights.Tip(), in.env.Clock().Add(2*g.ClockBound.Duration))
+}
+
 // sign makes this node the author of some blobs. It dates them by the tip and not by a clock, so a wrong clock cannot
 // misdate them. Any block that this node lacks is then later than the signature, which takes its blobs for repeats.
 func (in *Intake) sign(refs []chain.BlobRef) (chain.VerifiedPost, error) {

@@ -17,43 +17,37 @@ const overlookedAt = 2
 // watch compares each block with this validator's queue, to find the posts that proposers do not
 // seem to have. An origin may have given its offer or its bytes to only a few validators.
 type watch struct {
-	strikes map[chain.BlobRef]int // by the first blob of an entry
-	blocks  []*chain.Header       // the last [timing.MaxLag]
+	strikes   map[chain.Hash]int // by [queue.Entry.ID]
+	committed [][]chain.Hash     // the entries that each of the last [timing.MaxLag] blocks took
+	elapsed   time.Duration      // of the last block, or zero
 }
 
 // note takes a block, and the queue as it stood before that block.
 func (w *watch) note(env *host.Env, h *chain.Header, order []*queue.Entry) {
-	w.blocks = append(w.blocks[max(0, len(w.blocks)+1-timing.MaxLag):], h)
+	var committed []chain.Hash
 	sealed := env.Now().Add(-max(0, env.Clock().Sub(h.Time)))
-	strikes, ahead, size := map[chain.BlobRef]int{}, 0, env.Genesis.MaxBlobs
+	strikes, ahead, size := map[chain.Hash]int{}, 0, env.Genesis.MaxBlobs
 	for _, e := range order {
+		id := e.ID()
 		if !w.overlooked(e) {
 			ahead += len(e.Refs)
 		}
-		first := e.Refs[0]
-		if slices.ContainsFunc(h.Blobs, first.Repeats) || sealed.Sub(e.Since()) < timing.OverlookedAfter {
-			continue
-		}
-		switch strikes[first] = w.strikes[first]; {
+		switch strikes[id] = w.strikes[id]; {
+		case slices.ContainsFunc(h.Blobs, e.Refs[0].Repeats):
+			committed = append(committed, id)
+		case sealed.Sub(e.Since()) < timing.OverlookedAfter:
 		case ahead > size: // No block could have had it too. Under overload, sending it again would only add to that.
 		case len(h.Blobs)+len(e.Refs) <= size:
-			strikes[first] += overlookedAt
+			strikes[id] += overlookedAt
 		default:
-			strikes[first]++
+			strikes[id]++
 		}
 	}
-	w.strikes = strikes
+	w.strikes, w.elapsed = strikes, h.Elapsed
+	w.committed = append(w.committed[max(0, len(w.committed)+1-timing.MaxLag):], committed)
 }
 
-func (w *watch) overlooked(e *queue.Entry) bool { return w.strikes[e.Refs[0]] >= overlookedAt }
+func (w *watch) overlooked(e *queue.Entry) bool { return w.strikes[e.ID()] >= overlookedAt }
 
 // forgive clears the strikes of a post that this validator has just offered itself.
-func (w *watch) forgive(first chain.BlobRef) { delete(w.strikes, first) }
-
-// elapsed returns [chain.Header.Elapsed] of the last block that was noted, or zero.
-func (w *watch) elapsed() time.Duration {
-	if len(w.blocks) == 0 {
-		return 0
-	}
-	return w.blocks[len(w.blocks)-1].Elapsed
-}
+func (w *watch) forgive(id chain.Hash) { delete(w.strikes, id) }

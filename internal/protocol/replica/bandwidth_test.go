@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
 )
 
 // holder returns one of 120 validators, which has some blobs to be pulled, and the requests for them.
@@ -105,7 +106,7 @@ func TestLongRepliesAboutTheQueueAreChargedBySize(t *testing.T) {
 	s.Post("demo", []chain.Blob{blob}, func([]chain.Receipt, error) {})
 	for _, c := range []struct{ refs, least, most int }{{48, 200, 200}, {wire.MaxQueried, 40, 45}} {
 		for range 200 {
-			s.Receive(follower, &wire.QueueQuery{Refs: slices.Repeat([]chain.BlobRef{blob.Ref("demo")}, c.refs)})
+			s.Receive(follower, &wire.QueueQuery{IDs: slices.Repeat([]chain.Hash{queue.ID(s.g.Validators[0].Key, []chain.BlobRef{blob.Ref("demo")})}, c.refs)})
 			s.wait(50 * time.Millisecond)
 		}
 		if replies := len(take[*wire.QueueReply](s, follower)); replies < c.least || replies > c.most {

@@ -174,10 +174,10 @@ var blobMisuses = []misuse{
 		return &wire.Offer{Signed: v.g.SignPost(v.g.Keys[v.liar], nil, v.tip.Blobs, v.tip.Elapsed)}
 	}},
 	{"a refusal of a post that was never sent", toFollowers(ignored), func(v *target) wire.Message {
-		return &wire.PostReply{ID: queue.ID(junkRefs)}
+		return &wire.PostReply{ID: junkID(v)}
 	}},
 	{"a confirmation of a post that was never sent", toFollowers(ignored), func(v *target) wire.Message {
-		return &wire.QueueReply{Refs: junkRefs}
+		return &wire.QueueReply{IDs: []chain.Hash{junkID(v)}}
 	}},
 	{"a shard under a false manifest", amongValidators(badSignature), func(v *target) wire.Message {
 		s := shard.NewCoder(v.g.Genesis).Split(v.blob, v.g.Keys[v.liar])[0]
@@ -209,7 +209,7 @@ var requestMisuses = []misuse{
 	{"a flood of queries", always(limited), func(v *target) wire.Message {
 		v.PostSigned(v.g.Post(v.tip.Elapsed, junkRefs...), []chain.Blob{junk}, func([]chain.Receipt, error) {})
 		v.wait(0)
-		return &wire.QueueQuery{Refs: junkRefs}
+		return &wire.QueueQuery{IDs: []chain.Hash{junkID(v)}}
 	}},
 	{"a flood of requests for whom the node feeds", reactions{"asked to be fed", limited, "asked to be fed", limited}, func(*target) wire.Message {
 		return &wire.Follow{Peek: true}
@@ -287,3 +287,6 @@ func (v *target) syncReply(blocks ...wire.Block) *wire.SyncReply {
 	v.wait(250 * time.Millisecond)
 	return &wire.SyncReply{ID: take[*wire.SyncRequest](v.scene, v.sender)[0].ID, Height: 5, Blocks: blocks}
 }
+
+// junkID names the post of junkRefs that [chaintest.Network.Post] signs.
+func junkID(v *target) chain.Hash { return queue.ID(v.g.Post(0, junkRefs...).Author(), junkRefs) }

@@ -965,7 +965,7 @@ func (x *Offer) GetCommitted() []byte {
 
 type QueueQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refs          [][]byte               `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // 32 bytes each
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,16 +1000,16 @@ func (*QueueQuery) Descriptor() ([]byte, []int) {
 	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *QueueQuery) GetRefs() [][]byte {
+func (x *QueueQuery) GetIds() []byte {
 	if x != nil {
-		return x.Refs
+		return x.Ids
 	}
 	return nil
 }
 
 type QueueReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refs          [][]byte               `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // 32 bytes each
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,9 +1044,9 @@ func (*QueueReply) Descriptor() ([]byte, []int) {
 	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *QueueReply) GetRefs() [][]byte {
+func (x *QueueReply) GetIds() []byte {
 	if x != nil {
-		return x.Refs
+		return x.Ids
 	}
 	return nil
 }
@@ -2080,13 +2080,13 @@ const file_wire_proto_rawDesc = "" +
 	"\baccepted\x18\x02 \x01(\bR\baccepted\"=\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06signed\x18\x01 \x01(\fR\x06signed\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\fR\tcommitted\" \n" +
+	"\tcommitted\x18\x02 \x01(\fR\tcommitted\"\x1e\n" +
 	"\n" +
-	"QueueQuery\x12\x12\n" +
-	"\x04refs\x18\x01 \x03(\fR\x04refs\" \n" +
+	"QueueQuery\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\x1e\n" +
 	"\n" +
-	"QueueReply\x12\x12\n" +
-	"\x04refs\x18\x01 \x03(\fR\x04refs\"\xc3\x01\n" +
+	"QueueReply\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\xc3\x01\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\x1e\n" +
 	"\n" +

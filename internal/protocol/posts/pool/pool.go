@@ -70,6 +70,9 @@ func (p *Post) Pending() (refs []chain.BlobRef) {
 	return refs
 }
 
+// PendingID is the name by which other nodes know the post, since they are sent only those blobs.
+func (p *Post) PendingID() chain.Hash { return queue.ID(p.Signed.Author(), p.Pending()) }
+
 // PendingBlobs returns their bytes.
 func (p *Post) PendingBlobs() (blobs []chain.Blob) {
 	for i, blob := range p.Blobs {
@@ -183,7 +186,7 @@ func (p *Pool) Find(id chain.Hash) *Post {
 func (p *Pool) Add(signed chain.VerifiedPost, blobs []chain.Blob, receipts []chain.Receipt, now time.Time) *Post {
 	ns := signed.Namespace()
 	post := &Post{Namespace: ns, Blobs: blobs, Refs: Refs(ns, blobs), Signed: signed, request: request{now, slices.Clone(receipts)}}
-	post.ID = queue.ID(post.Refs)
+	post.ID = queue.ID(signed.Author(), post.Refs)
 	p.posts = append(p.posts, post)
 	p.count(post, 1)
 	p.added++

@@ -56,6 +56,9 @@ type standing struct {
 // Namespace returns the namespace of the entry's blobs.
 func (e *Entry) Namespace() chain.Namespace { return e.Refs[0].Namespace }
 
+// ID names the post that the entry's blobs make.
+func (e *Entry) ID() chain.Hash { return ID(e.Post.Author(), e.Refs) }
+
 // Since returns when the entry was first offered.
 func (e *Entry) Since() time.Time { return e.since }
 
@@ -294,9 +297,14 @@ func (q *Queue) Pick(taken []chain.BlobRef, usable func(*Entry) bool) []chain.Bl
 	return all[len(taken):]
 }
 
-// ID names a post by its blobs, in order.
-func ID(refs []chain.BlobRef) chain.Hash {
-	b := []byte("barge/1/post\x00")
+// ID names a post by its author and its blobs, in order. Any member can sign another's bytes in the commons, and
+// that is a different post: it waits for its own author's turn, so it must never stand in for the first one.
+// A change to the registry has no owner, so it has the same name whoever has signed it.
+func ID(author chain.PublicKey, refs []chain.BlobRef) chain.Hash {
+	if refs[0].IsRegistry() {
+		author = chain.PublicKey{}
+	}
+	b := append([]byte("barge/1/post\x00"), author[:]...)
 	for _, ref := range refs {
 		b = ref.Append(b)
 	}
