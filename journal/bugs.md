@@ -670,3 +670,11 @@ The bugs below were found in those new mechanisms.
 - **Fix:** a post's ID covers its author. A change has no owner, so each node that takes one on signs it itself. And a pool, like the queue, ignores a peer's post that is dated ahead, which had held room that no block could free.
 - **Tests:** `TestAPeersSignatureDatedAheadHoldsNoPostBack`, `TestAFloodersSignatureTakesNoPostToTheBackOfTheQueue` and `TestNoPoolKeepsAPeersPostThatIsDatedAhead`.
 - **Tried without success:** offering a change first with a signature near its end, so that the queue keeps that one. It cost no block at five moments of an interval.
+
+## Posts that were about to end held the front of the queue
+
+- **Symptom:** three namespaces with a share of 0.01 each raised the longest wait of another, which kept within its share, from 1.2 to 3.1 s in the simulator. One namespace, or the commons, had no effect.
+- **Found by** an independent review. The floods of the long runs had only fresh signatures, and one hostile writer.
+- **Cause:** no proposer picks a post whose signature ends within an interval and a half. Such a post spends no token, so its namespace stayed within its share and went first, and nothing behind it was spread.
+- **Fix:** such a post is not at the front. The longest wait is 1.13 s again, also if the signatures last 0.8 s longer.
+- **Test:** `TestPostsThatAreAboutToEndKeepNoOtherFromTheFront`.

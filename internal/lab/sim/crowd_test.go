@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/net/wire"
 )
 
 // crowded has seven validators, of which two are liars, and three followers, of which the last is one.
@@ -79,4 +81,35 @@ func TestNoFloodShutsAnEntryNodeOutOfTheCommons(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No proposer picks a post whose signature is about to end, so such posts spend no token and are always within their share.
+func TestPostsThatAreAboutToEndKeepNoOtherFromTheFront(t *testing.T) {
+	t.Parallel()
+	s := crowded(1)
+	s.retention = 20 * time.Second // A signature then lasts for 10 s.
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		hostile, r := []chain.Namespace{"x", "y", "z"}, w.chain.FirstRegistry
+		for _, name := range hostile {
+			r = r.With(chain.Registration{Name: name, Writers: []chain.PublicKey{greedyWriter.Public()}, Share: chain.BlobPerSecond / 100})
+		}
+		w.enact(w.chain.SignRegistry(w.chain.OperatorKey, r))
+		w.run(w.chain.PostLifetime())
+		c, l := newCrowd(w, 20*time.Second), w.nodes[0].liar
+		c.repeat(6, func() {
+			blob, signedAt := c.blob(), l.tip().Elapsed+1400*time.Millisecond-w.chain.PostLifetime()
+			l.tellValidators(&wire.Offer{Signed: w.chain.SignPost(greedyWriter, nil, []chain.BlobRef{blob.Ref(hostile[c.serial%3])}, signedAt)})
+			l.tellValidators(&wire.Blob{Blob: blob})
+		})
+		c.repeat(2, func() { c.postInNewName(w.nodes[8]) })
+		w.run(5 * time.Second)
+		for i := range 8 {
+			c.postModestly(w.nodes[7])
+			if w.run(healthyWait + 100*time.Millisecond); c.waiting > 0 {
+				t.Errorf("post %d waits", i)
+			}
+		}
+	})
 }

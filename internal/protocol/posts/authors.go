@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // A fresh seal carries a writer's signature for each blob in a registered namespace. A blob in the commons needs
@@ -72,5 +73,6 @@ func (o *Offerer) lastsUntilSeal(e *queue.Entry) bool {
 	return o.allows(e, now) && e.Post.ValidAt(now+o.margin())
 }
 
-// margin is longer than an honest proposer keeps a block open.
-func (o *Offerer) margin() time.Duration { return o.env.Genesis.BlockInterval.Duration * 3 / 2 }
+func (o *Offerer) margin() time.Duration {
+	return timing.SignatureMargin(o.env.Genesis.BlockInterval.Duration)
+}

@@ -226,3 +226,7 @@ const (
 	// that a node admits cannot keep up that rate together, so none of them goes without.
 	AnyDocumentEvery = 50 * time.Millisecond
 )
+
+// SignatureMargin is how long a post's signature must still last for a proposer
+// to pick the post. It is longer than an honest proposer keeps a block open.
+func SignatureMargin(interval time.Duration) time.Duration { return interval * 3 / 2 }

@@ -21,6 +21,9 @@ const (
 func (q *Queue) Front() (front []*Entry) {
 	var ahead tally
 	for _, e := range q.Order() {
+		if e.Post.End() < q.shares.elapsed+timing.SignatureMargin(q.genesis.BlockInterval.Duration) {
+			continue // No proposer will pick it. It spends no token either, so such posts could hold the front for good.
+		}
 		if ahead.of(e) < frontBlocks*q.genesis.MaxBlobs || e.idle > timing.OfferBytesWait {
 			front = append(front, e)
 		}
