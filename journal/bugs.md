@@ -678,3 +678,11 @@ The bugs below were found in those new mechanisms.
 - **Cause:** no proposer picks a post whose signature ends within an interval and a half. Such a post spends no token, so its namespace stayed within its share and went first, and nothing behind it was spread.
 - **Fix:** such a post is not at the front. The longest wait is 1.13 s again, also if the signatures last 0.8 s longer.
 - **Test:** `TestPostsThatAreAboutToEndKeepNoOtherFromTheFront`.
+
+## Followers that sent large frames slowly delayed everybody's batches
+
+- **Symptom:** behind 95 followers that each began a large frame and never finished it, a prompt batch waited 8.9 s.
+- **Found by** reading the code. The one test of it had no slow sender waiting in line.
+- **Cause:** the memory for large frames went first come, first served, and every frame had 3 s of grace, whatever its sender had done before.
+- **Fix:** it goes by what each key has lately held, and for how long. Charging bytes only as they arrive would not do: an attacker can send all but the last byte at once.
+- **Test:** `TestSlowLargeFramesDoNotDelayAPromptOne`, `TestStartingAfreshGainsAKeyNoMemory`.

@@ -1,81 +1,124 @@
 package p2p
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/barge-chain/barge/chain"
 )
 
-// budget shares out something that a peer holds while it is sending, and so
-// could hold for ever. Callers wait in turn, and while one waits, any holder
-// that has had its grace is evicted.
+// budget shares out memory that a peer holds while it is sending, and so could hold for ever.
+//
+// It goes by each key's usage: the bytes that the key has lately held, multiplied by how long it held them.
+// The waiting key with the least usage is served first. If there is no room for it, the sender with the most usage
+// is evicted, provided that it is ahead by more than a tolerance. Usage belongs to the key, so neither finishing
+// a frame nor reconnecting clears it. Nobody is evicted while there is room, however slow its link is.
 type budget struct {
-	grace    time.Duration
-	turn     chan struct{} // held by the first in line
-	released chan struct{}
+	tolerance float64 // byte-seconds
 
-	mu        sync.Mutex
-	free      int
-	evictable []*lease // oldest first
+	mu               sync.Mutex
+	free             int
+	waiting, holding []*lease                    // oldest first
+	usage            map[chain.PublicKey]float64 // byte-seconds
+	updated          time.Time
 }
 
 // lease is a share of a budget. The nil lease holds nothing.
 type lease struct {
-	budget *budget
-	size   int
-	since  time.Time
-	evict  func()
+	budget  *budget
+	key     chain.PublicKey
+	size    int
+	granted chan struct{}
+	evict   func() // nil once the peer has done its part
+	evicted bool
 }
 
-func newBudget(size int, grace time.Duration) *budget {
-	return &budget{grace: grace, free: size, turn: make(chan struct{}, 1), released: make(chan struct{}, 1)}
+func newBudget(size int) *budget {
+	return &budget{tolerance: float64(size) * usageTolerance.Seconds(), free: size, usage: map[chain.PublicKey]float64{}}
 }
 
 // acquire waits for a share. evict must cause it to be released soon.
-func (b *budget) acquire(ctx context.Context, size int, evict func()) (*lease, error) {
-	select {
-	case b.turn <- struct{}{}:
-		defer func() { <-b.turn }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	l := &lease{budget: b, size: size, evict: evict}
-	for !b.grant(l) {
-		if overdue := b.takeOverdue(); overdue != nil {
-			overdue.evict()
+func (b *budget) acquire(ctx context.Context, key chain.PublicKey, size int, evict func()) (*lease, error) {
+	l := &lease{budget: b, key: key, size: size, granted: make(chan struct{}), evict: evict}
+	b.mu.Lock()
+	b.waiting = append(b.waiting, l)
+	b.mu.Unlock()
+	for {
+		for _, evict := range b.review() {
+			evict()
 		}
 		select {
-		case <-b.released:
-		case <-time.After(b.grace / 10):
+		case <-l.granted:
+			return l, nil
+		case <-time.After(usageReview):
 		case <-ctx.Done():
+			l.release()
 			return nil, ctx.Err()
 		}
 	}
-	return l, nil
 }
 
-func (b *budget) grant(l *lease) bool {
+// review grants what there is room for, and returns the evictions that make room for the next in line.
+func (b *budget) review() (evictions []func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if l.size > b.free {
-		return false
-	}
-	b.free -= l.size
-	l.since = time.Now()
-	b.evictable = append(b.evictable, l)
-	return true
-}
-
-func (b *budget) takeOverdue() *lease {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.evictable) == 0 || time.Since(b.evictable[0].since) < b.grace {
+	b.updateUsage()
+	next := b.grant()
+	if next == nil {
 		return nil
 	}
-	oldest := b.evictable[0]
-	b.evictable = slices.Delete(b.evictable, 0, 1)
-	return oldest
+	room := b.free
+	var senders []*lease
+	for _, l := range b.holding {
+		if l.evicted {
+			room += l.size
+		} else if l.evict != nil && b.usage[l.key] > b.usage[next.key]+b.tolerance {
+			senders = append(senders, l)
+		}
+	}
+	slices.SortFunc(senders, b.byUsage)
+	for _, l := range slices.Backward(senders) {
+		if room >= next.size {
+			break
+		}
+		l.evicted, room, evictions = true, room+l.size, append(evictions, l.evict)
+	}
+	return evictions
+}
+
+// grant serves those who wait, least usage first. It returns the first for whom there is no room, if any.
+func (b *budget) grant() *lease {
+	for len(b.waiting) > 0 {
+		l := slices.MinFunc(b.waiting, b.byUsage)
+		if l.size > b.free {
+			return l
+		}
+		b.free -= l.size
+		b.waiting, b.holding = l.removeFrom(b.waiting), append(b.holding, l)
+		close(l.granted)
+	}
+	return nil
+}
+
+func (b *budget) byUsage(x, y *lease) int { return cmp.Compare(b.usage[x.key], b.usage[y.key]) }
+
+// updateUsage must be called before the holders change.
+func (b *budget) updateUsage() {
+	now := time.Now()
+	kept := math.Exp(-now.Sub(b.updated).Seconds() / usageMemory.Seconds())
+	b.updated = now
+	for key := range b.usage {
+		if b.usage[key] *= kept; b.usage[key] < 1 {
+			delete(b.usage, key)
+		}
+	}
+	for _, l := range b.holding {
+		b.usage[l.key] += float64(l.size) * usageMemory.Seconds() * (1 - kept)
+	}
 }
 
 // settle says that the peer has done its part, so that evicting it would free nothing.
@@ -83,21 +126,29 @@ func (l *lease) settle() {
 	if l == nil {
 		return
 	}
-	b := l.budget
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.evictable = slices.DeleteFunc(b.evictable, func(other *lease) bool { return other == l })
+	l.budget.mu.Lock()
+	defer l.budget.mu.Unlock()
+	l.evict = nil
 }
 
+// release gives back the share, or the place in line.
 func (l *lease) release() {
 	if l == nil {
 		return
 	}
-	l.settle()
-	l.budget.mu.Lock()
-	l.budget.free += l.size
-	l.budget.mu.Unlock()
-	signal(l.budget.released)
+	b := l.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.updateUsage()
+	if slices.Contains(b.holding, l) {
+		b.free += l.size
+	}
+	b.waiting, b.holding = l.removeFrom(b.waiting), l.removeFrom(b.holding)
+	b.grant()
+}
+
+func (l *lease) removeFrom(leases []*lease) []*lease {
+	return slices.DeleteFunc(leases, func(other *lease) bool { return other == l })
 }
 
 // signal wakes whoever waits on c, now or next. c has a buffer of one.

@@ -70,7 +70,12 @@ const (
 	// from their first byte until the caller takes them.
 	largeFrame      = 160 << 10
 	largeFrameBytes = 24 << 20
-	largeFrameGrace = 3 * time.Second
+
+	// Who gives way when that memory is full; see [budget]. The tolerance is the usage of holding all of it
+	// for so long, which is that of holding a full batch for 0.8 s. It lets a burst of honest senders finish.
+	usageTolerance = 25 * time.Millisecond
+	usageMemory    = time.Minute // usage fades to 1/e in this time
+	usageReview    = 50 * time.Millisecond
 )
 
 // MemberSockets returns how many sockets a node that dials so many peers needs

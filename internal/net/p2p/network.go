@@ -98,7 +98,7 @@ func Listen(cfg Config) (*Network, error) {
 	n := &Network{
 		genesis: cfg.Genesis, limits: limits, hello: hello, identity: identity, endpoint: endpoint, log: newQuietLogger(cfg.Logger),
 		inbox:       newInbox(),
-		largeFrames: newBudget(max(largeFrameBytes, 3*limits.Largest()), largeFrameGrace),
+		largeFrames: newBudget(max(largeFrameBytes, 3*limits.Largest())),
 		pacer:       newPacer(NewUplink(cfg.UplinkMbit * 1e6 / 8)),
 		sessions:    map[chain.PublicKey]*session{},
 		lost:        map[chain.PublicKey]uint64{},

@@ -88,7 +88,7 @@ func (r *reader) beginFrame(l lane, start []byte) error {
 	}
 	f := &r.partial[l]
 	if size > largeFrame {
-		if f.lease, err = r.network.largeFrames.acquire(r.ctx, size, func() { r.fail(errHoarding) }); err != nil {
+		if f.lease, err = r.network.largeFrames.acquire(r.ctx, r.peer.Key, size, func() { r.fail(errHoarding) }); err != nil {
 			return err
 		}
 		r.expectSoon()
