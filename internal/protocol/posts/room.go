@@ -38,7 +38,7 @@ func (in *Intake) hasRoom(signed chain.VerifiedPost, blobs int, forwarded bool) 
 	}
 	if forwarded {
 		leeway = queue.Forwarded
-	} else if names[ns]*len(names) < waiting {
+	} else if names[ns] == 0 || (names[ns]+blobs)*len(names) <= waiting {
 		leeway = queue.Modest
 	}
 	inPool := load.Reserves(account, blobs) || account.Author == in.env.Self.Key || load.Excess()+blobs <= limit

@@ -20,7 +20,7 @@ type Leeway int
 const (
 	// Plain is for a node's own clients.
 	Plain Leeway = 8
-	// Modest is for those of them whose namespace has less waiting there than the node's others.
+	// Modest is for those of them whose namespace has nothing waiting there, or would have no more than the average of the node's namespaces.
 	Modest Leeway = 9
 	// Forwarded is for a post that a follower has taken on.
 	Forwarded Leeway = 10
