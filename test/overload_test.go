@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
 
@@ -71,6 +73,9 @@ func summarise(waits []time.Duration) string {
 
 // A flood of three times what the chain can take runs for a minute. Polite
 // namespaces post at the first flooded follower, at another and at a validator.
+//
+// The commons is divided among entry nodes first. A flood at all seven leaves each of them less than
+// one polite namespace posts, or that much for 41 namespaces, so there the polite ones have a reserved share.
 func TestOverload(t *testing.T) {
 	t.Parallel()
 	const length, warmUp = time.Minute, 10 * time.Second
@@ -87,6 +92,10 @@ func TestOverload(t *testing.T) {
 			t.Parallel()
 			n := harness.Start(t, harness.Size(4, 3), oneBlockASecond)
 			entries := slices.Concat(n.Followers, n.Validators)[:c.entries]
+			polite := []*devnet.Process{n.Followers[0], n.Followers[1], n.Validators[0]}
+			if c.entries > 1 {
+				reserve(n, polite, chain.Rate(int64(chain.BlobPerSecond)*int64(time.Second)/int64(c.politeGap)))
+			}
 			var flood answers
 			var senders sync.WaitGroup
 			defer senders.Wait()
@@ -96,7 +105,7 @@ func TestOverload(t *testing.T) {
 				})
 			})
 			time.Sleep(warmUp)
-			for _, p := range []*devnet.Process{n.Followers[0], n.Followers[1], n.Validators[0]} {
+			for _, p := range polite {
 				senders.Go(func() {
 					waits := postEvery(t, p, chain.Namespace("polite-"+p.Name), c.politeGap, length).waits(t)
 					if t.Logf("polite posts at %s: %s", p.Name, summarise(waits)); quantile(waits, 0.99) > 6*time.Second {
@@ -113,6 +122,21 @@ func TestOverload(t *testing.T) {
 			expectPromptRefusals(t, flood)
 		})
 	}
+}
+
+// reserve gives the polite namespace of each of some nodes a share, with that node as its writer.
+func reserve(n *harness.Network, nodes []*devnet.Process, share chain.Rate) {
+	operator, err := home.ReadKey(filepath.Join(n.Dir, devnet.OperatorKeyFile))
+	n.Must(err)
+	c, err := client.New(client.Config{Genesis: n.Genesis, Nodes: []string{nodes[0].API}})
+	n.Must(err)
+	_, err = c.ChangeRegistry(n.Context(), operator, func(r chain.Registry) (chain.Registry, error) {
+		for _, p := range nodes {
+			r = r.With(chain.Registration{Name: chain.Namespace("polite-" + p.Name), Writers: []chain.PublicKey{n.Status(p).Key}, Share: share})
+		}
+		return r, nil
+	})
+	n.Must(err)
 }
 
 func expectFull(t *testing.T, n *harness.Network, first uint64, length time.Duration) {
