@@ -70,6 +70,16 @@ The first run at 31 collapsed, and seven validators had not shown it. Cautious p
 one widened the front, and the other had each post sent and spread again. That load left more slots empty. Now only reserved posts can be passed over, and only a block's worth can be overlooked
 at a time. A scan of all offers for each message, which took two fifths of a validator's time, went in the same change, so the run does not say which of the three mattered most.
 
+## Three faults that the old flood test found
+
+`TestOverload` runs real processes, and had not been run with the new order. Three of its four cases failed.
+
+- A node's spare room was for namespaces with less waiting than its average. With forty flooding names the average was 1.3, so they took that room and a polite one got 429. A post must now leave its namespace at or below the average.
+- In two cases the flood enters at every node. The commons is now divided among entry nodes first, so a polite namespace there asks for more than its part, and we gave it a reserved share instead. **It still waited 16 s.**
+  Being within a share was judged afresh for each block, and the order was by arrival. The open commons had nearly all of the rate, so each block brought more of its old backlog within its share, ahead of the newer post.
+  The floods of the simulator and of the benchmark had met only a small commons. Posts now go by when they came within their share.
+- With half the rate reserved and used, sixteen blocks of excess took 33 s, longer than a client waits. That room now shrinks as the rate is reserved.
+
 ## What is left
 
 - With a third of 31 validators reconnecting all the time, proposers stay cautious and many blobs must be pulled. That costs a post about a block, and leaves one slot in twenty empty.

@@ -8,6 +8,7 @@ const (
 	earnedBlocks = 8
 	// Whatever else waits is excess. All accounts divide sharedBlocks of it equally, and none gets
 	// more than ownBlocks: it may be served at half the chain's rate, and clients wait 30 s.
+	// For the same reason the shared room shrinks, to ownBlocks at the least, as the rate is reserved.
 	sharedBlocks, ownBlocks = 16, 8
 	// reservedChanges is the room of the registry's namespace, in blobs.
 	reservedChanges = 2
@@ -85,5 +86,7 @@ func (l *Load) Fits(a Account, blobs int, leeway Leeway) bool {
 			levelled += min(excess, mine)
 		}
 	}
-	return mine <= scaled(ownBlocks) && levelled <= scaled(sharedBlocks)
+	unreserved := l.genesis.Rate() - l.registry.Reserved()
+	shared := int(int64(scaled(sharedBlocks)) * int64(unreserved) / int64(l.genesis.Rate()))
+	return mine <= scaled(ownBlocks) && levelled <= max(shared, scaled(ownBlocks))
 }

@@ -14,7 +14,9 @@ const FIFOBlocks = 4
 // arrange returns entries, which are oldest first, in the order in which they are to be committed:
 //
 //  1. Changes to the registry.
-//  2. Posts within their share, oldest first. The commons has one share for all its posts.
+//  2. Posts within their share, first those that have been so for longest. For most that is since their arrival, but
+//     a flood's old posts come within its share one by one, and would otherwise all overtake a newer post of another's.
+//     The commons has one share for all its posts.
 //  3. The rest, by turns among the registered namespaces and the commons.
 //
 // In a crowded commons the authors take turns, and within an author's turns its namespaces do.
@@ -40,17 +42,20 @@ func (q *Queue) arrange(entries []*Entry) []*Entry {
 		}
 	}
 	var within, beyond []*Entry
-	ahead := map[chain.Namespace]int{}
+	ahead, latest := map[chain.Namespace]int{}, map[chain.Namespace]int{}
+	q.arranged++
 	for _, e := range slices.Concat(registered, commons) {
 		name := e.account.Namespace
 		if e.spare = ahead[name] >= q.shares.Left(name, q.genesis.BlockInterval.Duration); e.spare {
-			beyond = append(beyond, e)
+			e.entitled, beyond = 0, append(beyond, e)
 		} else {
-			within = append(within, e)
+			// The posts of one share keep their order.
+			latest[name] = max(latest[name], cmp.Or(e.entitled, q.arranged))
+			e.entitled, within = latest[name], append(within, e)
 		}
 		ahead[name] += len(e.Refs)
 	}
-	slices.SortStableFunc(within, func(a, b *Entry) int { return a.place - b.place })
+	slices.SortStableFunc(within, func(a, b *Entry) int { return cmp.Or(a.entitled-b.entitled, a.place-b.place) })
 	q.shares.spare.takeTurns(beyond, (*Entry).share)
 	return slices.Concat(changes, within, beyond)
 }

@@ -42,6 +42,8 @@ type Entry struct {
 	place int
 	turn  float64
 	spare bool
+	// entitled is the number of the arrangement since which it has been within its share, or zero.
+	entitled int
 }
 
 // standing is how an entry has fared near the front.
@@ -79,6 +81,7 @@ type Queue struct {
 	full     map[Account]bool
 	origins  []origin
 	reviewed time.Time
+	arranged int // counts the calls of arrange
 }
 
 // origin is what is known of one validator's offers. It belongs to the key, and outlasts any session.

@@ -285,3 +285,23 @@ func TestBytesGivenToOneValidatorAloneLoseItsFront(t *testing.T) {
 		t.Fatal("still behind posts that no proposer has")
 	}
 }
+
+// The commons has nearly all of the chain's rate, so each block brings more of its old backlog within its share.
+func TestAnOldBacklogDoesNotOvertakeAPostWithinItsShare(t *testing.T) {
+	f := newFixture("small")
+	f.registry = f.registry.With(chain.Registration{Name: "small", Share: chain.BlobPerSecond / 10})
+	f.registry.Commons = chain.CommonsOpen
+	flood := func() []chain.BlobRef {
+		for origin := range 7 {
+			f.fill(origin, "")
+		}
+		return f.block()
+	}
+	for range 10 {
+		flood()
+	}
+	post := f.offer(9, "small", 1)
+	if !slices.Contains(slices.Concat(flood(), flood(), flood(), flood()), post[0]) {
+		t.Fatal("it was not in the next four blocks")
+	}
+}
