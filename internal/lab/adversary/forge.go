@@ -30,12 +30,21 @@ type forge struct {
 	coder  *shard.Coder
 	shards map[chain.Hash][]wire.Message
 	haves  map[int]*wire.Have // by validator, the fullest answer to its latest poll
+	asked  map[question]bool
+}
+
+// question is one blob in one validator's poll.
+type question struct {
+	from, round int
+	height      uint64
+	commitment  chain.Hash
 }
 
 func newForge(c *cast, arena *sim.Arena, deaf bool) *forge {
 	return &forge{
 		cast: c, arena: arena, deaf: deaf, blobs: map[chain.Hash]chain.Blob{},
 		signed: map[chain.Statement]chain.Statement{}, shards: map[chain.Hash][]wire.Message{}, haves: map[int]*wire.Have{},
+		asked: map[question]bool{},
 	}
 }
 
@@ -299,6 +308,8 @@ func (f *forge) cargo(move Move, block Block, r *round) (messages []wire.Message
 }
 
 // notePoll prepares the false answer to an honest validator's poll, and reports whether it asks anything new.
+// A validator repeats both of its open polls in each new session. That must not count as new, or a rule that
+// hangs up on every poll would set itself off without end.
 func (f *forge) notePoll(from int, m *wire.Poll) (isNew bool) {
 	have := wire.Have{Height: m.Height, Round: m.Round}
 	if last := f.haves[from]; last != nil && last.Height == m.Height && last.Round == m.Round {
@@ -306,7 +317,10 @@ func (f *forge) notePoll(from int, m *wire.Poll) (isNew bool) {
 	}
 	for _, commitment := range m.Commitments {
 		if !slices.Contains(have.Commitments, commitment) {
-			have.Commitments, isNew = append(have.Commitments, commitment), true
+			have.Commitments = append(have.Commitments, commitment)
+		}
+		if q := (question{from, m.Round, m.Height, commitment}); !f.asked[q] {
+			f.asked[q], isNew = true, true
 		}
 	}
 	f.haves[from] = &have
