@@ -305,3 +305,31 @@ func TestAnOldBacklogDoesNotOvertakeAPostWithinItsShare(t *testing.T) {
 		t.Fatal("it was not in the next four blocks")
 	}
 }
+
+func TestFloodingAuthorsGetEqualPartsAndAModestNameAtOneOfThemIsServedSoon(t *testing.T) {
+	f := newFixture()
+	served, posted := map[chain.Namespace]int{}, map[chain.BlobRef]int{}
+	for second := range 140 {
+		if second%4 == 0 {
+			posted[f.offer(0, "polite", 1)[0]] = second
+		}
+		for origin := range 7 {
+			f.fill(origin, chain.Namespace(fmt.Sprint("flood", origin)))
+		}
+		for _, ref := range f.block() {
+			served[ref.Namespace]++
+			if at, ok := posted[ref]; ok && second-at > 3 {
+				t.Errorf("the post of second %d waited until second %d", at, second)
+			}
+		}
+	}
+	if served["polite"] != len(posted) {
+		t.Errorf("%d of %d polite posts were served", served["polite"], len(posted))
+	}
+	served["flood0"] += served["polite"]
+	for origin := range 7 {
+		if got := served[chain.Namespace(fmt.Sprint("flood", origin))]; got < 114 || got > 126 {
+			t.Errorf("author %d got %d of 840 slots", origin, got)
+		}
+	}
+}
