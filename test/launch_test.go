@@ -25,7 +25,11 @@ func TestARealLaunchAndALaterFollower(t *testing.T) {
 	network := &devnet.Network{Dir: dir}
 	address := func(node, port int) string { return fmt.Sprint("127.0.0.1:", base+node*devnet.PortsPerNode+port) }
 	for i, name := range []string{"alice", "bob", "carol", "dave", "edge"} {
-		network.Nodes = append(network.Nodes, devnet.Node{Name: name, Home: name, P2P: address(i, 0), API: "http://" + address(i, 1)})
+		role := home.Validator
+		if name == "edge" {
+			role = home.Follower
+		}
+		network.Nodes = append(network.Nodes, devnet.Node{Name: name, Role: role, Home: name, P2P: address(i, 0), API: "http://" + address(i, 1)})
 	}
 
 	// All that reaches the operator's desk is each validator's contact.json.

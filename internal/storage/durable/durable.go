@@ -3,6 +3,7 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -46,7 +47,7 @@ func Replace(fs vfs.FS, path string, contents []byte) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err = f.Write(contents); err == nil {
+	if _, err = f.Write(bytes.Clone(contents)); err == nil { // A vfs.File may change what it is given.
 		err = f.Sync()
 	}
 	if err == nil {
