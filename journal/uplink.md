@@ -78,6 +78,20 @@ Both now use `peers.Shared`, one budget that remembers what each validator has d
 
 A reply about the queue is now charged by its length, so a follower gets 4 of the longest a second, and not 20. The tests are in `replica/bandwidth_test.go`, and failed without these changes.
 
+In the simulator, 10 liars among 31 that drop shards (`withheld-shards`) added floods, against 300 posts in namespaces with shares. Each row is one run, and the ideal p99 is 2.01 s. [BENCHMARKS.md](../BENCHMARKS.md#and-a-flood) has 120 validators.
+
+| The flood | p50 | p99 |
+|---|---|---|
+| None | 1.25 s | 3.37 s |
+| Pulls, before this change | 85 s | 23 posts unsaved |
+| Pulls | 1.27 s | 3.37 s |
+| Posts and offers | 1.82 s | 5.55 s |
+| All of these | 2.64 s | 21.11 s |
+| All, with the relays' budget patched to count the simulator's small blobs as whole ones | 1.82 s | 6.97 s |
+
+We first suspected that the 21 s came from honest pulls waiting behind the liars'. But the two honest relays of one region had 12 s of sending to do after 120 posts, because no budget held their relaying back.
+The simulator should weigh its blobs for that budget too, and does not yet. We have not found where the rest of the delay comes from.
+
 ## Left open
 
 - A setting above the link's real speed gives no protection, and what the HTTP API sends is not charged.
