@@ -11,8 +11,12 @@ import "time"
 // them up before a client could retry. A node that is further back needs its link for sync.
 const MaxLag = 8
 
-// CautiousHeights is for how many heights after a slow or failed round with blobs a validator names only
-// blobs that a quorum says it has. Liars can so spoil one honest round in that many heights.
+// FirstCautiousHeights is for how many heights after a slow or failed round with blobs a validator names only
+// blobs that a quorum says it has. That delays every post, so it is short: one slow round is usually chance.
+const FirstCautiousHeights = 30
+
+// CautiousHeights takes its place if the trouble comes back within as many heights.
+// Liars can so spoil one honest round in that many heights, on average.
 const CautiousHeights = 300
 
 // The replica's loop.

@@ -46,9 +46,14 @@ func newSupply(c Config, validators *peers.Validators) *supply {
 
 // noteTrouble takes the blobs of a sealed block whose round has failed or was slow. If it has none, they were not the cause.
 func (s *supply) noteTrouble(refs []chain.BlobRef) {
-	if len(refs) > 0 {
-		s.cautiousUntil = s.heights.Current().Number() + timing.CautiousHeights
+	if len(refs) == 0 {
+		return
 	}
+	height, span := s.heights.Current().Number(), uint64(timing.FirstCautiousHeights)
+	if s.cautiousUntil != 0 && !s.cautious() && height < s.cautiousUntil+timing.CautiousHeights {
+		span = timing.CautiousHeights
+	}
+	s.cautiousUntil = max(s.cautiousUntil, height+span)
 }
 
 func (s *supply) cautious() bool { return s.heights.Current().Number() < s.cautiousUntil }
