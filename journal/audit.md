@@ -165,3 +165,20 @@ The rehearsal on ten VMs found that [a healed region and 1% loss together swampe
 
 On 740 VMs, [two recorders ended their minute early](../docs/testing.md#two-thousand-nodes), and `5c7f33f` mended that for a share. A recorder with `--host` but no `--start-at`
 still had the defect, and is now refused. We could have let it wait like a share instead, but its load is one of the separate ones that were rejected above.
+
+## A second independent check
+
+Someone who wrote none of the node checked `477c0ea` with a new client, fault driver and checker that share no code with Barge. The client signed posts and verified blocks, certificates and registries
+itself. Five networks of 4 to 7 validators and 3 followers ran for six minutes each: two steady, one eager, one with a window of 30 s, and one with a window of a minute whose quorum had wrong clocks.
+They took blobs, batches, repeats, payloads, false manifests, Alt-DA and Nitro calls, and forged and replayed signatures and registries. Meanwhile there were 813 faults: kills, pauses, partitions, floods by a follower,
+old, empty and damaged disks, lost indexes (also all at once), wrong clocks, registry changes, a revoked ticket, and 26 runs of `barge recover`. **None of the 215,635 answers, over 3,489 heights, was false.**
+No node crashed, all but the revoked followers saved a new post within 32 s of each healing, and in a flood a writer within its share waited 1.0 s at most. Each of the 39 checks caught a planted false line.
+Twenty-one networks at five earlier commits gave 733,914 more answers. Those from before reserved shares failed the check of shares, as they should.
+
+It met two limits that [the promises](../docs/promises.md) state, and the documents now say both more plainly. When every validator was restored by the runbook, four times in five a validator signed twice at the height
+that was open, since no validator remembered the first signature. The chain did not fork. And jumps of a quorum's clocks made a block expire at 0.78 of a window of 120 blocks, because each jump lets the chain
+make up ten. The checker first flagged both, and also a 504 from an empty node that did not yet know that a namespace was registered; that post was never committed.
+It was amended to allow those three cases before the last run, and nobody else has reviewed the amendments.
+
+Not covered: no node lied, no unsynced write was lost, and links had no delay. Double signing was seen only where a node reported it. Posts with a token, TLS, floods by strangers, archives and full disks were not tried.
+`barge verify` passed on 34 of the 39 disks. Four still had blobs that were damaged on purpose, since the check did not wait for the scrub, and the revoked follower of one network had no peer from which to finish rebuilding its index.
