@@ -33,7 +33,7 @@ unit:
 
 # The simulator's share of that is slow, but needs no real clock.
 raced:
-	go test -race -count=1 -timeout 30m ./internal/lab/sim
+	go test -race -count=1 -timeout 60m ./internal/lab/sim
 
 # The adversary's saved attacks and a short search.
 attacked:

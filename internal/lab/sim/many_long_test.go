@@ -18,6 +18,7 @@ var manyValidators = flag.Int("validators", 250, "how many TestManyValidatorsGet
 // The longest messages are the lists of votes, certificates and recollections that mend a fault.
 // Each passes through the codec here, so one that has outgrown its frame fails the run.
 func TestManyValidatorsGetOverFaults(t *testing.T) {
+	t.Parallel()
 	s := plain(1, *manyValidators, 5)
 	s.blobSize = chain.MaxBlobSize
 	stage(t, s, func(w *world) {
@@ -35,6 +36,7 @@ var manyFollowers = flag.Int("followers", 400, "how many TestManyFollowersGetOve
 
 // A region is cut off for longer than sessions last, and then over a quarter of all nodes lose power at once.
 func TestManyFollowersGetOverFaults(t *testing.T) {
+	t.Parallel()
 	s := plain(1, 120, *manyFollowers)
 	stage(t, s, func(w *world) {
 		for _, n := range w.nodes {
