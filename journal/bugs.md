@@ -686,3 +686,11 @@ The bugs below were found in those new mechanisms.
 - **Cause:** the memory for large frames went first come, first served, and every frame had 3 s of grace, whatever its sender had done before.
 - **Fix:** it goes by what each key has lately held, and for how long. Charging bytes only as they arrive would not do: an attacker can send all but the last byte at once.
 - **Test:** `TestSlowLargeFramesDoNotDelayAPromptOne`, `TestStartingAfreshGainsAKeyNoMemory`.
+
+## A proposer that kept hanging up kept its round
+
+- **Symptom:** a proposer that reconnected and hung up every 150 ms was not given up on in a minute.
+- **Found by** an independent review. The tests had ended its session only once.
+- **Cause:** the end of its session replaced the wait for its proposal with one of 200 ms, even if that ended later.
+- **Fix:** the wait ends at the earlier of the two times.
+- **Test:** `TestAProposerGainsNoTimeByHangingUp`.
