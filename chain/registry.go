@@ -81,7 +81,7 @@ func (g *Genesis) CommonsShare(r *Registry) Rate {
 func (r Registry) With(n Registration) Registry {
 	r = r.Without(n.Name)
 	i, _ := r.search(n.Name)
-	n.Writers = sortKeys(n.Writers)
+	n.Writers = SortKeys(n.Writers)
 	r.Namespaces = slices.Insert(r.Namespaces, i, n)
 	return r
 }
@@ -94,7 +94,7 @@ func (r Registry) Without(name Namespace) Registry {
 
 // Revoking returns a copy in which a follower's ticket is void.
 func (r Registry) Revoking(key PublicKey) Registry {
-	r.Revoked = sortKeys(append(slices.Clip(r.Revoked), key))
+	r.Revoked = SortKeys(append(slices.Clip(r.Revoked), key))
 	return r
 }
 
@@ -111,10 +111,11 @@ func (g *Genesis) VerifyRegistry(r *Registry) error {
 	if !ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes("registry", r.appendContent(nil)), r.Signature[:], zip215) {
 		return fmt.Errorf("%w: the registry was not signed by this chain's operator", ErrSignature)
 	}
-	return g.validateRegistry(r)
+	return g.ValidateRegistry(r)
 }
 
-func (g *Genesis) validateRegistry(r *Registry) error {
+// ValidateRegistry checks that the content of r is valid on this chain, whoever signed it.
+func (g *Genesis) ValidateRegistry(r *Registry) error {
 	if size := len(r.Append(nil)); size > MaxBlobSize {
 		return fmt.Errorf("the registry is too large: it takes %d bytes, and %w", size, ErrBlobTooLarge)
 	}
@@ -132,7 +133,7 @@ func (g *Genesis) validateRegistry(r *Registry) error {
 	if g.CommonsShare(r) > g.Rate()-r.Reserved() {
 		return fmt.Errorf("the shares add up to %s blobs a second and the commons has %s more, but the chain carries %s", r.Reserved(), r.Commons, g.Rate())
 	}
-	if !slices.Equal(r.Revoked, sortKeys(r.Revoked)) {
+	if !slices.Equal(r.Revoked, SortKeys(r.Revoked)) {
 		return errors.New("the revoked keys must be listed in order, each once")
 	}
 	for _, key := range r.Revoked {
@@ -149,7 +150,7 @@ func (r Registration) validate(chainRate Rate) error {
 		return ErrNamespace
 	case len(r.Writers) < 1 || len(r.Writers) > MaxWriters:
 		return fmt.Errorf("it must have 1 to %d writers", MaxWriters)
-	case !slices.Equal(r.Writers, sortKeys(r.Writers)):
+	case !slices.Equal(r.Writers, SortKeys(r.Writers)):
 		return errors.New("its writers must be listed in order, each once")
 	case r.Share > chainRate: // This also keeps the sum from overflowing.
 		return fmt.Errorf("its share is %s blobs a second, and the chain carries %s", r.Share, chainRate)
@@ -212,8 +213,8 @@ func readKeys(r *reader) []PublicKey {
 
 func compareKeys(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
-// sortKeys returns a sorted copy without repeats.
-func sortKeys(keys []PublicKey) []PublicKey {
+// SortKeys returns a sorted copy without repeats.
+func SortKeys(keys []PublicKey) []PublicKey {
 	return slices.Compact(slices.SortedFunc(slices.Values(keys), compareKeys))
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/wan"
-	"github.com/barge-chain/barge/internal/node/launch"
 )
 
 func init() { register(initCommand) }
@@ -63,15 +62,6 @@ func (f *networkFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.History.Blobs, "history-blobs", f.History.Blobs, "blobs in each block of the history")
 	flags.IntVar(&f.History.BlobSize, "history-blob-size", f.History.BlobSize, "`bytes` in each blob of the history")
 	flags.StringSliceVar(&f.History.Behind, "behind", nil, "`nodes` that get none of the history, such as v003,f000")
-}
-
-func addRuleFlags(flags *pflag.FlagSet, r *launch.Rules) {
-	flags.DurationVar(&r.BlockInterval, "block-interval", r.BlockInterval, "time between blocks")
-	flags.IntVar(&r.MaxBlobs, "max-blobs", r.MaxBlobs, "most blobs in a block")
-	flags.DurationVar(&r.Retention, "retention", r.Retention, "how long blobs are served")
-	flags.StringVar((*string)(&r.Pace), "pace", string(r.Pace), "steady (a block each interval) or eager (a block as soon as there are blobs)")
-	flags.TextVar(&r.Commons, "commons", r.Commons, "the `rule` for names that are not registered: open, closed, or a share in blobs a second")
-	flags.DurationVar(&r.ClockBound, "clock-bound", r.ClockBound, "how far apart the clocks of two nodes may be")
 }
 
 func (f *networkFlags) create() (*devnet.Network, error) {

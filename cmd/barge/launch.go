@@ -53,7 +53,7 @@ validators and 'barge ticket' for a follower.`,
 func genesisCommand() *cobra.Command {
 	var dir, chainID, keyFile string
 	rules := launch.DefaultRules()
-	rules.Commons = chain.CommonsClosed
+	rules.Registry.Commons = chain.CommonsClosed
 	cmd := &cobra.Command{
 		Use:     "genesis CONTACT...",
 		GroupID: groupLaunch,
@@ -61,8 +61,8 @@ func genesisCommand() *cobra.Command {
 		Long: `Genesis reads each validator's contact.json, and writes genesis.json and
 contacts.json into a folder. Both are public: send the folder to every validator,
 who runs 'barge join'. The operator's key admits followers and registers
-namespaces. It is made if it does not exist. Unless --commons says otherwise, the
-chain takes posts only to namespaces that 'barge namespace set' has registered.`,
+namespaces. It is made if it does not exist. Unless --commons or the file of
+--registry opens the commons, the chain takes posts only to registered namespaces.`,
 		Example: "  barge genesis --dir charter --chain-id tidewater --operator-key operator.key contacts/*.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
@@ -76,22 +76,24 @@ chain takes posts only to namespaces that 'barge namespace set' has registered.`
 				}
 			}
 			operator, err := home.ReadKey(keyFile)
-			if errors.Is(err, fs.ErrNotExist) {
+			isNew := errors.Is(err, fs.ErrNotExist)
+			if isNew {
 				operator = home.NewKey()
-				err = home.WriteKey(keyFile, operator)
-			}
-			if err != nil {
+			} else if err != nil {
 				return err
 			}
 			charter, err := launch.Assemble(chainID, rules, operator.Public(), validators)
+			if err == nil && isNew {
+				err = home.WriteKey(keyFile, operator)
+			}
 			if err != nil {
 				return err
 			}
 			if err := charter.Write(dir); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The genesis of %s has %d validators and the hash %s.\nSend %s to each of them. Back up %s, and show it to nobody.\n",
-				chainID, len(validators), charter.Genesis.Hash(), dir, keyFile)
+			fmt.Fprintf(cmd.OutOrStdout(), "The genesis of %s has %d validators and the hash %s.\nIt registers %d namespaces, and its commons is %s.\nSend %s to each validator. Back up %s, and show it to nobody.\n",
+				chainID, len(validators), charter.Genesis.Hash(), len(rules.Registry.Namespaces), rules.Registry.Commons, dir, keyFile)
 			return nil
 		},
 	}

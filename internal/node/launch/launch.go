@@ -36,7 +36,7 @@ type Rules struct {
 	Retention     time.Duration
 	Pace          chain.Pace
 	ClockBound    time.Duration
-	Commons       chain.Commons // in the first registry, which has no namespaces
+	Registry      chain.Registry // the first one
 	// GenesisTime is the present if it is zero.
 	GenesisTime time.Time
 }
@@ -45,7 +45,7 @@ type Rules struct {
 func DefaultRules() Rules {
 	return Rules{
 		BlockInterval: time.Second, MaxBlobs: 6, Retention: 432 * time.Hour,
-		Pace: chain.Steady, ClockBound: 500 * time.Millisecond, Commons: chain.CommonsOpen,
+		Pace: chain.Steady, ClockBound: 500 * time.Millisecond, Registry: chain.Registry{Commons: chain.CommonsOpen},
 	}
 }
 
@@ -81,7 +81,7 @@ func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []ho
 		BlockInterval: chain.Duration{Duration: r.BlockInterval},
 		Retention:     chain.Duration{Duration: r.Retention},
 		ClockBound:    chain.Duration{Duration: r.ClockBound},
-		FirstRegistry: chain.Registry{Commons: r.Commons},
+		FirstRegistry: r.Registry,
 	}
 	for _, v := range validators {
 		if err := v.Validate(); err != nil {
