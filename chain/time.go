@@ -1,6 +1,11 @@
 package chain
 
-import "time"
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"time"
+)
 
 // Time is block time: milliseconds since the Unix epoch. It is a type of its
 // own so that it cannot be mixed up with the monotonic clock of timeouts.
@@ -36,8 +41,25 @@ type Duration struct{ time.Duration }
 // MarshalText writes Go's duration syntax.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
-// UnmarshalText reads Go's duration syntax.
+// UnmarshalText reads what [ParseDuration] does.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
+	d.Duration, err = ParseDuration(string(text))
 	return err
+}
+
+// leadingDays splits a duration such as 1d12h into its days and the rest.
+var leadingDays = regexp.MustCompile(`^([\d.]+)d([\d.].*)?$`)
+
+// ParseDuration reads Go's duration syntax, which here may begin with days of 24 hours, as in 18d or 1d12h.
+func ParseDuration(text string) (time.Duration, error) {
+	days, rest := "0", text
+	if parts := leadingDays.FindStringSubmatch(text); parts != nil {
+		days, rest = parts[1], "0s"+parts[2]
+	}
+	hours, errDays := time.ParseDuration(days + "h") // one for each day
+	d, errRest := time.ParseDuration(rest)
+	if errDays != nil || errRest != nil || hours > (math.MaxInt64-max(d, 0))/24 {
+		return 0, fmt.Errorf("a duration has a unit and is under 292 years, such as 500ms, 90s, 12h or 18d, not %q", text)
+	}
+	return 24*hours + d, nil
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
 )
 
@@ -17,6 +18,33 @@ func requireFlags(cmd *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
+}
+
+// allowDays lets every flag that takes a duration take days too, as the files do.
+func allowDays(cmd *cobra.Command) {
+	for _, child := range cmd.Commands() {
+		allowDays(child)
+	}
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		if flag.Value.Type() != "duration" {
+			return
+		}
+		flag.Value = withDays{flag.Value}
+		if flag.DefValue == "0s" {
+			flag.DefValue = "0" // The help leaves out a default of zero, and knows it only in this form.
+		}
+	})
+}
+
+// withDays reads a duration for a flag that knows only Go's syntax.
+type withDays struct{ pflag.Value }
+
+func (w withDays) Set(text string) error {
+	d, err := chain.ParseDuration(text)
+	if err != nil {
+		return err
+	}
+	return w.Value.Set(d.String())
 }
 
 // choices are the values of the flags that have only a few.

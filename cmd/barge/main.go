@@ -97,6 +97,7 @@ line was wrong. Those that use a network have more codes, and print JSON with --
 		root.AddCommand(command())
 	}
 	markFailures(root)
+	allowDays(root)
 	addCompletions(root)
 	return root
 }

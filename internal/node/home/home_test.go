@@ -64,7 +64,7 @@ func TestLoadExplainsWhatIsWrong(t *testing.T) {
 		{"v000", setting("archive =", "archiv ="), `there is no setting "storage.archiv"`},
 		{"v000", setting("archive = false", "archive = 'no'"), "archive = 'no'"},
 		{"v000", setting("keep = '0s'", "keep = '30 days'"), "30 days"},
-		{"v000", setting("keep = '0s'", "keep = 30"), "missing unit"},
+		{"v000", setting("keep = '0s'", "keep = 30"), "a duration has a unit"},
 		{"v000", setting("'INFO'", "'loud'"), "loud"},
 		{"v000", setting("'text'", "'xml'"), `log.format is "xml"`},
 		{"v000", setting("listen = ''", "listen = '0.0.0.0:7003'"), "profiling is never public"},
