@@ -23,14 +23,17 @@ func NewKey() chain.PrivateKey {
 	return chain.NewPrivateKey(seed)
 }
 
-// WriteKey writes a key that only its owner can read. It never replaces a file,
-// because a lost validator key cannot be made again.
+// WriteKey writes a key that only its owner can read, and that git ignores. It never
+// replaces a file, because a lost validator key cannot be made again.
 func WriteKey(path string, key chain.PrivateKey) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s already exists, and a key is never overwritten: choose another path", path)
 	} else if err != nil {
 		return err
+	}
+	if err := hideFromGit(path); err != nil {
+		return errors.Join(fmt.Errorf("no key was written, because git could not be told to ignore it: %w", err), file.Close(), os.Remove(path))
 	}
 	_, err = fmt.Fprintf(file, "%x\n", key.Seed())
 	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path)))
