@@ -41,6 +41,8 @@ With --history the nodes start with a past. If copies of it would take more than
 	return cmd
 }
 
+const defaultNetworkDir = "devnet"
+
 // networkFlags are the flags of every command that can create a network.
 type networkFlags struct {
 	devnet.Options
@@ -49,7 +51,7 @@ type networkFlags struct {
 
 func (f *networkFlags) add(flags *pflag.FlagSet) {
 	f.Options = devnet.DefaultOptions()
-	flags.StringVar(&f.dir, "dir", "devnet", "the network's `folder`")
+	flags.StringVar(&f.dir, "dir", defaultNetworkDir, "the network's `folder`")
 	flags.IntVar(&f.Validators, "validators", f.Validators, "number of validators")
 	flags.IntVar(&f.Followers, "followers", f.Followers, "number of followers")
 	flags.IntVar(&f.BasePort, "base-port", f.BasePort, "first port; each node takes four")

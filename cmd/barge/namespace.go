@@ -37,7 +37,7 @@ the chain, and the operator's key changes it.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(namespaceKeygenCommand(), namespaceSetCommand(), namespaceRemoveCommand(), namespaceCommonsCommand(), namespaceListCommand())
+	cmd.AddCommand(namespaceKeygenCommand(), namespaceSetCommand(), namespaceApplyCommand(), namespaceRemoveCommand(), namespaceCommonsCommand(), namespaceListCommand())
 	return cmd
 }
 
@@ -45,6 +45,7 @@ func namespaceKeygenCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "keygen FILE",
 		Short:   "Write a writer's private key, and print the public one",
+		Long:    "Keygen writes a new private key, which only you can read, and has git ignore it by a line in the .gitignore beside it.",
 		Example: "  barge namespace keygen acme.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

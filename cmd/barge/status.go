@@ -23,11 +23,12 @@ func statusCommand() *cobra.Command {
 		Short:   "Show what nodes say about themselves",
 		Long:    "Status asks each node once. It exits with 0 if all are live, and otherwise with 5.",
 		Example: `  barge status
+  barge status --node f000
   barge status --node http://10.0.0.1:7001,http://10.0.0.2:7001
   barge status --json | jq .height`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := flags.checkNodes(); err != nil {
+			if err := flags.resolveNodes(); err != nil {
 				return err
 			}
 			statuses, failures := askStatuses(cmd.Context(), flags.nodes)
@@ -49,7 +50,8 @@ func statusCommand() *cobra.Command {
 			return nil
 		},
 	}
-	flags.addNodes(cmd)
+	flags.add(cmd)
+	cmd.Flag("genesis").Usage = "a test network's genesis `file`, to look up the names of its nodes ($BARGE_GENESIS)"
 	return cmd
 }
 

@@ -102,3 +102,30 @@ func TestNoPartOfAFileIsTakenForTheWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDifferenceNamesEveryChangeAndNothingElse(t *testing.T) {
+	before := apply(t, `{"commons": "open", "revoked": ["A"], "namespaces": [
+		{"name": "gone", "writers": ["A"], "share": 1},
+		{"name": "kept", "writers": ["A"], "share": 1},
+		{"name": "rotated", "writers": ["A", "B"], "share": 1},
+		{"name": "wider", "writers": ["A"], "share": 1}]}`, chain.Registry{})
+	after := apply(t, `{"commons": "0.5", "revoked": ["C"], "namespaces": [
+		{"name": "kept", "writers": ["A"], "share": 1},
+		{"name": "new", "writers": ["B"], "share": 0},
+		{"name": "rotated", "writers": ["B", "C"], "share": 1},
+		{"name": "wider", "writers": ["A"], "share": 2}]}`, before)
+	want := fmt.Sprintf(`- gone: share 1
++ new: share 0
++ new: writer %[2]s
+- rotated: writer %[1]s
++ rotated: writer %[3]s
+~ wider: share 2, was 1
+~ (commons): 0.5, was open
++ (revoked): %[3]s`, keys[0], keys[1], keys[2])
+	if got := strings.Join(registryfile.Diff(&before, &after), "\n"); got != want {
+		t.Errorf("got\n%s\nwant\n%s", got, want)
+	}
+	if lines := registryfile.Diff(&after, &after); lines != nil {
+		t.Errorf("a registry differs from itself by %q", lines)
+	}
+}

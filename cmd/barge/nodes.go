@@ -1,0 +1,41 @@
+package main
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/barge-chain/barge/internal/lab/devnet"
+)
+
+// resolveNodes replaces each name in --node, such as f000, by that node's URL. Names are those
+// of the test network that the genesis file lies in, or else of the one that 'barge devnet' makes by default.
+func (f *clientFlags) resolveNodes() error {
+	if len(f.nodes) == 0 {
+		return usageErrorf("name a node with --node")
+	}
+	dir := defaultNetworkDir
+	if f.genesis != "" {
+		dir = filepath.Dir(f.genesis)
+	}
+	list := filepath.Join(dir, devnet.NetworkFile)
+	for i, name := range f.nodes {
+		if strings.HasPrefix(name, "http://") || strings.HasPrefix(name, "https://") {
+			continue
+		}
+		network, err := devnet.Load(dir)
+		if errors.Is(err, devnet.ErrNoNetwork) {
+			return usageErrorf("--node %q is not a URL such as http://127.0.0.1:7001, and there is no %s in which to look up a name: "+
+				"for a test network elsewhere, give its --genesis ($BARGE_GENESIS)", name, list)
+		} else if err != nil {
+			return err
+		}
+		at := slices.IndexFunc(network.Nodes, func(n devnet.Node) bool { return n.Name == name })
+		if at < 0 {
+			return usageErrorf("--node %q is neither a URL such as http://127.0.0.1:7001 nor a name in %s", name, list)
+		}
+		f.nodes[i] = network.Nodes[at].API
+	}
+	return nil
+}
