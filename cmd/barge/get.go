@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -32,10 +34,15 @@ them. With --json it prints their receipt, with the bytes in base64 as "data".
 
 A place always names a blob. A commitment names a payload if it is a manifest's,
 and otherwise a blob. A script that is given commitments by others should say
-which it expects, with --blob or --payload.` + clientExitHelp,
+which it expects, with --blob or --payload.
+
+A blob's commitment is the SHA-256 of its bytes. A payload's is not, and only its
+receipt has it. To learn whether a post of either kind landed, post the same
+bytes again: within the retry window that prints the same receipt.` + clientExitHelp,
 		Example: `  barge get 5891b5b522d5df086d0ff0b110fbd9d21bb4fc7163af34d08286a2e846f6be03
   barge get 42/0 --output frame.bin
-  barge get --receipt $(sha256sum < frame.bin | cut -c1-64)   # did that post land?`,
+  barge get --receipt 5891b5b522d5df086d0ff0b110fbd9d21bb4fc7163af34d08286a2e846f6be03
+  barge post my-rollup frame.bin   # did that post land? If so, this prints its receipt`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if commitment, err := chain.ParseHash(args[0]); err == nil {
@@ -73,7 +80,9 @@ which it expects, with --blob or --payload.` + clientExitHelp,
 // get asks for a blob's receipt only if it must, since that takes a block or two.
 func (f *getFlags) get(ctx context.Context, cmd *cobra.Command, c *client.Client, commitment chain.Hash) (err error) {
 	var blob client.Blob
-	if blob.Data, err = c.Get(ctx, commitment); err != nil {
+	if blob.Data, err = c.Get(ctx, commitment); errors.Is(err, client.ErrNotFound) && !f.asBlob {
+		return fmt.Errorf("%w\nA payload is found by the commitment in its receipt, not by the SHA-256 of its bytes", err)
+	} else if err != nil {
 		return err
 	}
 	if _, err := chain.DecodeManifest(blob.Data); f.asPayload || err == nil && !f.asBlob {

@@ -14,10 +14,9 @@ import (
 func TestEveryCommandHasExamplesThatParse(t *testing.T) {
 	// An example's command line ends at a comment, a pipe or the end of a substitution.
 	invocation := regexp.MustCompile(`(?m)\bbarge ([^#|)\n]*)`)
-	substitution := regexp.MustCompile(`\$\(sha256sum.*?\)`)
 	var check func(cmd *cobra.Command)
 	check = func(cmd *cobra.Command) {
-		text := substitution.ReplaceAllString(strings.ReplaceAll(cmd.Example, "\\\n", ""), "hash")
+		text := strings.ReplaceAll(cmd.Example, "\\\n", "")
 		examples := invocation.FindAllStringSubmatch(text, -1)
 		if len(examples) == 0 {
 			t.Errorf("%s has no example", cmd.CommandPath())

@@ -71,6 +71,20 @@ func TestAPayloadFillsBlocksAndARetryTakesNoSlot(t *testing.T) {
 	}
 }
 
+func TestTooMuchForABlobIsPointedToPayloads(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, data := n.Add(), string(make([]byte, chain.MaxBlobSize+1))
+		for _, refusal := range []answer{
+			ask(node, "POST /v1/namespaces/a/blobs", []byte(data)),
+			ask(node, "POST /v1/namespaces/a/batches", []byte("--b\r\n\r\n"+data+"\r\n--b--\r\n"), "Content-Type", "multipart/form-data; boundary=b"),
+		} {
+			if !bytes.Contains(refusal.want(t, http.StatusRequestEntityTooLarge).body, []byte("/payloads")) {
+				t.Errorf("the refusal is %s", refusal.body)
+			}
+		}
+	})
+}
+
 func TestABadPayloadAcceptsNothing(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, tooLong := n.Add(), randomBytes(chain.MaxPayloadSize+1)
