@@ -694,3 +694,11 @@ The bugs below were found in those new mechanisms.
 - **Cause:** the end of its session replaced the wait for its proposal with one of 200 ms, even if that ended later.
 - **Fix:** the wait ends at the earlier of the two times.
 - **Test:** `TestAProposerGainsNoTimeByHangingUp`.
+
+## A clock that stepped past 2157 spent every budget for 136 years
+
+- **Symptom:** after all clocks had been in 2163 for 8 s, every node said `live`, but a restarted validator never voted, and three of four could not commit.
+- **Found by** an independent review, which changed Go's `time.Now` under real processes. Our wrong clocks were simulated, and at most a century off.
+- **Cause:** `time.Now` has no monotonic reading after March 2157, so budgets, bans and the pacing of the uplink were timed by the wall clock.
+- **Fix:** they all use package `monotonic`, and a node that starts at such a date waits for the correction. [clocks.md](clocks.md#dates-at-which-go-has-no-monotonic-clock) has the options.
+- **Tests:** `TestAClockThatIsAnEraAheadLeavesNoTrace` and `TestANodeMeasuresTimeMonotonically`.

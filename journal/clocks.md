@@ -84,6 +84,20 @@ A limit on the timeouts would break the argument for progress, so from round 16 
 | Holding posts back (since [replaced](signed-posts.md)), a receipt from a synced block | They use the node's time, so a step does not reach them. [promises.md](../docs/promises.md#wrong-clocks) has what a wrong start costs |
 | Tokens, timeouts, bans, an order to recover | Tokens have no dates, and timeouts and bans are monotonic. An order that a step has made stale is discarded with a message that says to give it again |
 
+## Dates at which Go has no monotonic clock
+
+The table above says that timeouts and bans are monotonic, which was true only until March 2157. For later dates `time.Now` leaves its monotonic reading out, and an NTP source that is
+wrong by one era gives 2163. An independent review stepped all clocks there for 8 s. Every budget that was used meanwhile was then spent for 136 years. The simulator could not see it, since it brings its own clock.
+
+Package `monotonic` takes one reading and counts from it, and a lint keeps `time.Now` out of the node except for dates. Its times are ordinary ones, so sockets and contexts take them.
+A process that starts at such a date has no reading to count from. We considered three answers, and built the last.
+
+- *Read the clock through `go:linkname` or a system call.* Those times could not be given to a socket, and the fake clock of `testing/synctest` would not reach them.
+- *Refuse to start.* The chain would then need an operator or a supervisor after the correction.
+- *Wait until the date is usable,* and say so in the log. Such a node could not have voted anyway, but it serves no reads meanwhile.
+
+What is left is in the standard library. An HTTP request whose header is arriving just as the clock steps back from such a date has no deadline for its body. It can still be evicted, like any other.
+
 ## How it is checked
 
 The simulator's fault now puts any number of clocks wrong by up to a century, under running nodes or as they restart. One seed in 25 has a long storm and a full window of 300 blocks.

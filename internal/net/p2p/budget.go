@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 // budget shares out memory that a peer holds while it is sending, and so could hold for ever.
@@ -108,7 +109,7 @@ func (b *budget) byUsage(x, y *lease) int { return cmp.Compare(b.usage[x.key], b
 
 // updateUsage must be called before the holders change.
 func (b *budget) updateUsage() {
-	now := time.Now()
+	now := monotonic.Now()
 	kept := math.Exp(-now.Sub(b.updated).Seconds() / usageMemory.Seconds())
 	b.updated = now
 	for key := range b.usage {

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 const quietTime = 10 * time.Second
@@ -37,7 +39,7 @@ func (l *quietLogger) rarely(level slog.Level, message string, args ...any) {
 		l.mu.Unlock()
 		return
 	}
-	l.topics[message] = topic{logged: time.Now()}
+	l.topics[message] = topic{logged: monotonic.Now()}
 	l.mu.Unlock()
 	if last.skipped > 0 {
 		args = append(args, "similar", last.skipped)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 var errEvicted = errors.New("evicted to make room for another connection")
@@ -82,7 +84,7 @@ func (s *stage) enter(ctx context.Context, path ...any) *place {
 
 // giveTurns gives one turn in each interval, on average, until ctx ends.
 func (s *stage) giveTurns(ctx context.Context, interval time.Duration) {
-	for due := time.Now().Add(-burstTime); ctx.Err() == nil; {
+	for due := monotonic.Now().Add(-burstTime); ctx.Err() == nil; {
 		if !s.giveTurn() {
 			select {
 			case <-s.entered:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 const (
@@ -65,7 +66,7 @@ func write(w http.ResponseWriter, contentType string, data []byte) error {
 func writeStatus(w http.ResponseWriter, status int, contentType string, data []byte) {
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
+	_ = http.NewResponseController(w).SetWriteDeadline(monotonic.Now().Add(sendTimeout))
 	w.WriteHeader(status)
 	_, _ = w.Write(data)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/api/fair"
 )
 
@@ -98,7 +99,7 @@ func (c *connection) chargeTo(who caller, why purpose) {
 // a slow client holds up nobody. The room is held until [connection.rest].
 func (c *connection) work() error {
 	c.rest()
-	for deadline := time.Now().Add(turnTimeout); c.takeTurn(deadline); {
+	for deadline := monotonic.Now().Add(turnTimeout); c.takeTurn(deadline); {
 		if c.answer = c.limits.answers.Take(c.client(), 1, c.evict); c.answer != nil {
 			return nil
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 // keepAlive is how often a quiet stream carries a comment, so that proxies leave it open.
@@ -94,7 +95,7 @@ func (s *server) event(ctx context.Context, height uint64, ns chain.Namespace) (
 // push reports whether the listener took data in time.
 func push(w http.ResponseWriter, data []byte) bool {
 	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(sendTimeout))
+	_ = control.SetWriteDeadline(monotonic.Now().Add(sendTimeout))
 	_, err := w.Write(data)
 	return err == nil && control.Flush() == nil
 }

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 // reloadInterval is how soon a renewed certificate comes into use.
@@ -16,7 +18,7 @@ const reloadInterval = time.Minute
 func takingTurns(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !unwrap(hello.Conn).takeTurn(time.Now().Add(turnTimeout)) {
+		if !unwrap(hello.Conn).takeTurn(monotonic.Now().Add(turnTimeout)) {
 			return nil, errors.New("this address asks for more handshakes than its share")
 		}
 		return nil, nil
@@ -31,12 +33,12 @@ func LoadTLS(certFile, keyFile string, logger *slog.Logger) (*tls.Config, error)
 		return nil, fmt.Errorf("check api.tls_cert and api.tls_key: %w", err)
 	}
 	var mu sync.Mutex
-	current, loaded := &cert, time.Now()
+	current, loaded := &cert, monotonic.Now()
 	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if time.Since(loaded) >= reloadInterval {
-			loaded = time.Now()
+			loaded = monotonic.Now()
 			if renewed, err := tls.LoadX509KeyPair(certFile, keyFile); err != nil {
 				logger.Warn("keeping the old TLS certificate", "error", err)
 			} else {

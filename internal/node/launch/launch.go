@@ -74,7 +74,7 @@ func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 // Assemble makes the charter of a chain whose validators have equal power.
 func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []home.Contact) (Charter, error) {
 	if r.GenesisTime.IsZero() {
-		r.GenesisTime = time.Now()
+		r.GenesisTime = time.Now().UTC()
 	}
 	params := chain.Params{
 		ChainID: chainID, Time: chain.TimeOf(r.GenesisTime), Pace: r.Pace, MaxBlobs: r.MaxBlobs, Operator: operator,

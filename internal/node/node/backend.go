@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -31,7 +32,7 @@ func (n *node) PostSigned(ctx context.Context, post chain.VerifiedPost, blobs []
 type submission func(done func([]chain.Receipt, error)) (forget func())
 
 func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, error) {
-	began := time.Now()
+	began := monotonic.Now()
 	receipts, err := n.await(ctx, submit)
 	switch {
 	case err == nil:

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -49,7 +50,7 @@ func (n *node) repeat(ctx context.Context, what string, chore func() error) erro
 }
 
 func (n *node) obeyRecovery() error {
-	ordered, err := n.home.Dir.TakeRecovery(time.Now())
+	ordered, err := n.home.Dir.TakeRecovery(time.Now().UTC())
 	if errors.Is(err, home.ErrStaleRecovery) {
 		n.log.Warn(err.Error())
 		return nil
@@ -75,7 +76,7 @@ func (n *node) scrub(ctx context.Context) error {
 		count := held.Tip.Height + 1 - held.Kept
 		start := rand.Uint64N(max(count, 1))
 		for i := range count {
-			began := time.Now()
+			began := monotonic.Now()
 			if err := n.scrubBlock(held.Kept + (start+i)%count); err != nil {
 				return err
 			}

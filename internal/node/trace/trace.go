@@ -35,7 +35,7 @@ type Ring struct {
 func (r *Ring) Add(kind string, height uint64, round int, hash chain.Hash) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	event := Event{time.Now().UnixNano(), kind, height, round, hash}
+	event := Event{time.Now().UTC().UnixNano(), kind, height, round, hash}
 	if len(r.events) < capacity {
 		r.events = append(r.events, event)
 		return

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/barge-chain/barge/internal/monotonic"
 )
 
 const (
@@ -52,7 +54,7 @@ func (ts *Turns) Take(ctx context.Context, client Client, deadline time.Time) *T
 		ts.free--
 		e.count++
 		ts.mu.Unlock()
-		turn.grantedAt = time.Now()
+		turn.grantedAt = monotonic.Now()
 		turn.resumedAt = turn.grantedAt
 		return turn
 	}
@@ -65,7 +67,7 @@ func (ts *Turns) Take(ctx context.Context, client Client, deadline time.Time) *T
 	defer timeout.Stop()
 	select {
 	case <-turn.granted:
-		turn.resumedAt = time.Now()
+		turn.resumedAt = monotonic.Now()
 		return turn
 	case <-timeout.C:
 	case <-ctx.Done():
@@ -116,7 +118,7 @@ func (ts *Turns) grant() {
 		}
 		least.count++
 		turn := least.queue.Remove(least.queue.Front()).(*Turn)
-		turn.grantedAt = time.Now()
+		turn.grantedAt = monotonic.Now()
 		close(turn.granted)
 		if least.queue.Len() == 0 {
 			delete(ts.waiting, least)
