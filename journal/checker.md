@@ -63,8 +63,14 @@ Each is a patch, and names only the search to run. The checker knows nothing of 
 | A recovery counts an answer from the lock's own round | Agreement |
 | A lock yields to a stale polka | Agreement |
 | A lock is lost in a restart | Agreement |
+| A third of nil prevotes is taken for a quorum | Progress |
 | Half of the power is a quorum | Agreement |
+| A certificate may be one vote short | Agreement |
 | A seal is not logged | Single signing |
+
+An independent review weakened the threshold for nil prevotes, and the checker passed: in earlier rounds it offered whole quorums or nothing. Now it offers one vote less wherever a round had no nil quorum,
+and it asks the real code whether a certificate with too few votes is one. We first kept in the state whether those few nil votes had been cast. That took `rounds-3-liar-1` from 359,591 states to 885,493,
+so they are now offered whether or not they were. That adds behaviours and removes none, and sound code ignores them.
 
 ## The specification is gone
 

@@ -43,7 +43,7 @@ func (b *batcher) tryAll() {
 		b.try(nothing, m)
 	}
 	b.try(giveUpEarly)
-	if nils := b.nilQuorums(); nils != nil {
+	if nils := b.earlierNils(); nils != nil {
 		b.tryWithPolkas(nothing, nils)
 	}
 	for _, step := range []chain.Step{chain.Open, chain.Prevote, chain.Precommit} {
@@ -176,12 +176,15 @@ func (b *batcher) proposals() (choices []message) {
 	return choices
 }
 
-// nilQuorums returns a quorum of nil prevotes for each earlier round, if each has one.
-func (b *batcher) nilQuorums() (nils []message) {
+// earlierNils returns nil prevotes for every earlier round: a quorum if the round had one, and otherwise one vote less.
+// It does not ask whether those few were cast. Sound code does nothing with them, and to remember them would more than double the states.
+func (b *batcher) earlierNils() (nils []message) {
 	for round := range b.round {
-		if nils = append(nils, message{kind: nilQuorum, round: round}); !slices.Contains(b.sent, nils[round]) {
-			return nil
+		m := message{kind: nilQuorum, round: round}
+		if !slices.Contains(b.sent, m) {
+			m.kind = shortNils
 		}
+		nils = append(nils, m)
 	}
 	return nils
 }

@@ -29,7 +29,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-const validators = 4
+// The validators have equal power.
+const validators, quorum = 4, 3
 
 // Nobody fills a part of a Config that no validator plays.
 const Nobody = -1
@@ -257,6 +258,7 @@ func (s *search) record(at state, said, sure []message) state {
 }
 
 // quorumWith returns the quorum that a vote is part of, if the liar's vote is all that it may lack.
+// Too few votes for a block count as well, if the real code would take them for a certificate.
 func (s *search) quorumWith(vote message, sent []message) []message {
 	var signers chain.Set
 	if s.Liar != Nobody {
@@ -267,8 +269,9 @@ func (s *search) quorumWith(vote message, sent []message) []message {
 			signers.Add(int(m.from))
 		}
 	}
-	switch {
-	case !vote.step.IsVote() || !s.forge.IsQuorum(s.forge.Power(signers)):
+	switch votes := signers.Len(); {
+	case !vote.step.IsVote():
+	case votes < quorum && (vote.block == 0 || !s.forge.certifies(ballot{vote.step, votes})):
 	case vote.step == chain.Prevote && vote.block == 0:
 		return []message{{kind: nilQuorum, round: vote.round}}
 	case vote.step == chain.Prevote:

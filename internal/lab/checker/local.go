@@ -216,8 +216,12 @@ func (t *turn) deliver(m message) {
 	switch m.kind {
 	case statement:
 		t.voter.Add(f.statement(m.from, m.round, m.step, m.block))
-	case nilQuorum:
-		for _, vote := range f.prevotes(t.self, m.round, 0) {
+	case nilQuorum, shortNils:
+		votes := f.prevotes(t.self, m.round, 0)
+		if m.kind == shortNils {
+			votes = votes[1:]
+		}
+		for _, vote := range votes {
 			t.voter.Add(vote)
 		}
 	case proposal:

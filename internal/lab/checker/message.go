@@ -23,6 +23,8 @@ const (
 	nilQuorum // of prevotes
 	commit
 
+	shortNils // nil prevotes that are one short of a quorum
+
 	// The parts of an answer in a handshake, besides a report.
 	answer
 	recalled // a statement by the one who asks
@@ -95,6 +97,8 @@ func (m message) String() string {
 		return fmt.Sprintf("the polka for %s in round %d%s", m.block, m.round, blobs)
 	case nilQuorum:
 		return fmt.Sprintf("a quorum of nil prevotes in round %d", m.round)
+	case shortNils:
+		return fmt.Sprintf("nil prevotes in round %d, one short of a quorum", m.round)
 	case answer:
 		return fmt.Sprintf("v%d's answer", m.from)
 	}
@@ -162,12 +166,14 @@ type forge struct {
 	statements map[message]chain.Verified
 	polkas     map[message]chain.Polka
 	proposals  map[message]chain.Proposal
+	certified  map[ballot]bool
 }
 
 func newForge(proposer func(round int) int) *forge {
 	f := &forge{
 		Network: chaintest.New(validators), headers: []*chain.Header{nil}, digests: []chain.Hash{{}},
 		statements: map[message]chain.Verified{}, polkas: map[message]chain.Polka{}, proposals: map[message]chain.Proposal{},
+		certified: map[ballot]bool{},
 	}
 	for i := range 2 * maxRounds {
 		h := f.Extend(f.Anchor(), chain.Header{Time: f.Anchor().Time + chain.Time(1+i), Round: i / 2, Proposer: proposer(i / 2)})
@@ -214,6 +220,28 @@ func (f *forge) polka(except, round int8, b block) chain.Polka {
 		f.polkas[m] = must(must(f.Assemble(f.headers[b], f.prevotes(except, round, b))).Polka())
 	}
 	return f.polkas[m]
+}
+
+// ballot is so many votes of one step, for one block.
+type ballot struct {
+	step  chain.Step
+	votes int
+}
+
+// certifies reports whether the real code accepts a ballot as a certificate. The liar may
+// show one with any number of votes, so it is the code, and not the search, that refuses those with too few.
+func (f *forge) certifies(b ballot) bool {
+	if _, ok := f.certified[b]; !ok {
+		h := f.headers[freshBlock(0)]
+		c := &chain.Certificate{Position: chain.Position{Height: height, Step: b.step}, Digest: h.Hash()}
+		for signer := range b.votes {
+			c.Signers.Add(signer)
+			c.Signatures = append(c.Signatures, f.statement(int8(signer), 0, b.step, freshBlock(0)).Statement().Signature)
+		}
+		_, err := f.Certify(chain.Proof{Header: h, Certificate: c})
+		f.certified[b] = err == nil
+	}
+	return f.certified[b]
 }
 
 // proposal returns what comes of verifying a seal that was signed for the polka of
