@@ -130,7 +130,11 @@ func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
 	if len(outcome.Incidents) > 0 {
 		err = errors.Join(err, fmt.Errorf("the first of %d incidents: %w", len(outcome.Incidents), outcome.Incidents[0]))
 	}
-	return errors.Join(err, judgeRecords(out, f.Network, []string{path}, 0))
+	report, unreadable := judgeRecords(out, f.Network, []string{path}, 0)
+	if unreadable != nil {
+		return errors.Join(err, unreadable)
+	}
+	return errors.Join(err, verdictOn(report, false))
 }
 
 func printOutcome(out io.Writer, o chaos.Outcome) {

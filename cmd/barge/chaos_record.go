@@ -135,6 +135,7 @@ func (f *recordFlags) record(cmd *cobra.Command) (err error) {
 func chaosCheckCommand() *cobra.Command {
 	var networkFile string
 	var skew time.Duration
+	var noOperator bool
 	cmd := &cobra.Command{
 		Use:   "check FILE...",
 		Short: "Judge records against each promise",
@@ -142,27 +143,37 @@ func chaosCheckCommand() *cobra.Command {
 It fails if one is broken, if nothing in the records tests it, or if they do not
 follow every node to the end.
 
+The promise of shares needs a registered namespace, and so the operator's key.
+'barge chaos record' has none, so judge its records with --no-operator-key. That
+promise may then go untested, but a breach of it still fails.
+
 A file whose name ends in evidence.jsonl is read as a node's data/evidence.jsonl,
 and one that ends in blocks.jsonl as the output of 'barge watch --json'.
 If a node got an empty, old or damaged disk, say so in one more file, with a time
 at which it was down:
   {"Started":{"At":"2030-01-01T12:00:00.000Z","Node":"v003","Disk":"empty"}}`,
-		Example: "  barge chaos check --network net/network.json --skew 50ms records/*.jsonl.gz",
+		Example: "  barge chaos check --network net/network.json --no-operator-key --skew 50ms records/*.jsonl.gz",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
 			network, err := devnet.Load(filepath.Dir(networkFile))
 			if err != nil {
 				return err
 			}
-			return judgeRecords(cmd.OutOrStdout(), network, files, skew)
+			report, err := judgeRecords(cmd.OutOrStdout(), network, files, skew)
+			if err != nil {
+				return err
+			}
+			return verdictOn(report, noOperator)
 		},
 	}
 	addNetworkFileFlag(cmd, &networkFile)
 	cmd.Flags().DurationVar(&skew, "skew", 0, "how far apart the clocks of the recording machines may be")
+	cmd.Flags().BoolVar(&noOperator, "no-operator-key", false, "the recorders could not register a namespace, so the promise of shares may be unchecked")
 	return cmd
 }
 
-func judgeRecords(out io.Writer, network *devnet.Network, files []string, skew time.Duration) error {
+// judgeRecords merges the records of a network, and prints and returns the report on them.
+func judgeRecords(out io.Writer, network *devnet.Network, files []string, skew time.Duration) (audit.Report, error) {
 	g := network.Genesis
 	checker := audit.New(g)
 	checker.Skew = skew
@@ -173,28 +184,39 @@ func judgeRecords(out io.Writer, network *devnet.Network, files []string, skew t
 		if strings.HasSuffix(path, "evidence.jsonl") {
 			statements, err := node.ReadEvidence(g, path)
 			if err != nil {
-				return err
+				return audit.Report{}, err
 			}
 			for _, s := range statements {
 				checker.Observe(audit.Signed{At: time.Now(), Statement: s})
 			}
 		} else if strings.HasSuffix(path, "blocks.jsonl") {
 			if err := recorder.ReplayBlocks(g, path, checker.Observe); err != nil {
-				return err
+				return audit.Report{}, err
 			}
 		} else if whole, err := recorder.Replay(path, checker.Observe); err != nil {
-			return err
+			return audit.Report{}, err
 		} else if !whole {
 			fmt.Fprintf(out, "%s breaks off, and is judged as far as it goes.\n", path)
 		}
 	}
 	report := checker.Report()
 	fmt.Fprint(out, report)
-	switch {
+	return report, nil
+}
+
+// verdictOn fails a report in which a promise was broken or went untested.
+func verdictOn(report audit.Report, noOperator bool) error {
+	var excused []audit.Promise
+	if noOperator {
+		excused = append(excused, audit.Shares)
+	}
+	switch unchecked := report.Unchecked(excused...); {
 	case report.Broken():
 		return errors.New("a promise was broken")
-	case !report.Passed():
-		return errors.New("not every promise was tested: record for longer than the retention window")
+	case slices.Equal(unchecked, []audit.Promise{audit.Shares}):
+		return errors.New("the promise of shares was not tested: if the recorders lacked the operator's key, give 'barge chaos check' --no-operator-key")
+	case len(unchecked) > 0:
+		return fmt.Errorf("%d promises were not tested: record for longer than the retention window", len(unchecked))
 	}
 	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/barge-chain/barge/internal/lab/audit"
 )
 
 func TestARecorderOfOnlySomeNodesMustBeAShare(t *testing.T) {
@@ -36,6 +38,28 @@ func TestARecorderOfOnlySomeNodesMustBeAShare(t *testing.T) {
 		exit, _ := errors.AsType[exitError](err)
 		if refused := exit.code == exitUsage && strings.Contains(err.Error(), "--start-at"); refused == accepted || accepted != errors.Is(err, fs.ErrExist) {
 			t.Errorf("with %q: %v", flags, err)
+		}
+	}
+}
+
+func TestOnlyARecorderWithoutTheOperatorsKeyMayLeaveSharesUnchecked(t *testing.T) {
+	var held audit.Report
+	for p := range held.Verdicts {
+		held.Verdicts[p].Checked = 1
+	}
+	for _, noOperator := range []bool{false, true} {
+		if err := verdictOn(held, noOperator); err != nil {
+			t.Errorf("every promise held: %v", err)
+		}
+		for p := range held.Verdicts {
+			unchecked, broken, promise := held, held, audit.Promise(p)
+			unchecked.Verdicts[p].Checked, broken.Verdicts[p].Breaches = 0, 1
+			if err := verdictOn(unchecked, noOperator); (err == nil) != (noOperator && promise == audit.Shares) {
+				t.Errorf("with %q unchecked, and --no-operator-key=%t: %v", promise, noOperator, err)
+			}
+			if verdictOn(broken, noOperator) == nil {
+				t.Errorf("with %q broken, and --no-operator-key=%t, the run passed", promise, noOperator)
+			}
 		}
 	}
 }

@@ -240,7 +240,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newStory()
 			twist(s)
-			if report := s.report(); !report.Passed() || report.UndetectableLosses > 0 {
+			if report := s.report(); !passed(report) || report.UndetectableLosses > 0 {
 				t.Fatal(report)
 			}
 		})
@@ -250,7 +250,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 func TestUndetectableLossIsChargedToF(t *testing.T) {
 	s := newStory()
 	s.forget(EmptyDisk, "v001", "v002")
-	if r := s.report(); !r.Passed() || r.UndetectableLosses != 1 || !slices.Equal(r.Charged, []string{"v003"}) || r.TooManyFaulty {
+	if r := s.report(); !passed(r) || r.UndetectableLosses != 1 || !slices.Equal(r.Charged, []string{"v003"}) || r.TooManyFaulty {
 		t.Fatal(r)
 	}
 	s.add(Byzantine{"v002"})
@@ -259,8 +259,11 @@ func TestUndetectableLossIsChargedToF(t *testing.T) {
 	}
 }
 
+// passed reports whether a story broke no promise, and tested all that it can without a registered namespace.
+func passed(r Report) bool { return !r.Broken() && len(r.Unchecked(Shares)) == 0 }
+
 func TestNothingCheckedIsNoPass(t *testing.T) {
-	if r := New(chaintest.New(4).Genesis).Report(); r.Passed() || r.Broken() {
+	if r := New(chaintest.New(4).Genesis).Report(); len(r.Unchecked()) != len(r.Verdicts) || r.Broken() {
 		t.Fatal(r)
 	}
 }

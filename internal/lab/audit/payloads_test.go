@@ -93,7 +93,7 @@ func TestWhatIsAllowedOfAPayloadPasses(t *testing.T) {
 	s := newStory()
 	s.add(s.payload(16, 14, 15), s.readPayload(13, 16, NotFound, ""))
 	s.add(s.payload(12, 11, 5), s.readPayload(13, 12, OK, "whole"), s.readPayload(20.5, 12, Expired, ""))
-	if r := s.report(); !r.Passed() {
+	if r := s.report(); !passed(r) {
 		t.Error(r)
 	}
 }

@@ -77,15 +77,14 @@ func (r Report) Broken() bool {
 	return slices.ContainsFunc(r.Verdicts[:], func(v Verdict) bool { return v.Breaches > 0 })
 }
 
-// Passed reports whether every promise was put to the test, and held. Shares may be untested, because
-// only the operator can register a namespace. A run that has the operator's key must look at that verdict itself.
-func (r Report) Passed() bool {
-	for p, v := range r.Verdicts {
-		if v.Checked == 0 && Promise(p) != Shares {
-			return false
+// Unchecked returns the promises that nothing in the record put to the test, apart from those that it was not meant to test.
+func (r Report) Unchecked(except ...Promise) (unchecked []Promise) {
+	for p := range promises {
+		if r.Verdicts[p].Checked == 0 && !slices.Contains(except, p) {
+			unchecked = append(unchecked, p)
 		}
 	}
-	return !r.Broken()
+	return unchecked
 }
 
 // Add folds in the counts and examples of another run.
