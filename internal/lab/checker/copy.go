@@ -117,7 +117,7 @@ func forgetAndDescribe(b []byte, v reflect.Value) []byte {
 		return b
 	case *voter.Voter:
 		if !x.Asking() {
-			forget(v, answers)
+			forget(settable(v.FieldByName("handshake")), answers)
 		}
 	case *chain.Statement:
 		return append(b, x.Signature[:]...)

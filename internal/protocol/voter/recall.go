@@ -1,0 +1,51 @@
+package voter
+
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// This file is how the caller takes part in a handshake. The rules are in handshake.go.
+
+// Asking reports whether answers are still needed.
+func (v *Voter) Asking() bool { return v.handshake.purpose != settled }
+
+// Question returns what to ask a validator, or nil if it has answered.
+func (v *Voter) Question(validator int) *wire.Recall { return v.handshake.question(&v.seat, validator) }
+
+// Answer answers a validator's question, whatever our own state: syncing and
+// silent validators remember too. The tip is the highest commit that we know, or nil.
+func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *wire.Recollection {
+	return &wire.Recollection{Nonce: question.Nonce, Own: v.signer.Witnessed(validator).Statements(), Tip: tip, Polka: v.LockProof()}
+}
+
+// Recollect takes a validator's answer. It returns the answer's commit if that
+// is higher than any so far, and otherwise zero. An error means that the answer is forged.
+func (v *Voter) Recollect(from int, answer *wire.Recollection) (tip chain.Certified, err error) {
+	if answer.Polka != nil {
+		if err := v.Report(from, *answer.Polka); err != nil {
+			return tip, err
+		}
+	}
+	return v.handshake.hear(&v.seat, from, answer)
+}
+
+// NoteCommits takes the highest height for which any peer, a follower too, has shown a commit, and our own
+// vote in such a commit, or nil. If a quorum was restored from backups, only these show that our record is old.
+func (v *Voter) NoteCommits(highest uint64, own *chain.Verified) {
+	v.handshake.noteCommits(&v.seat, highest, own)
+}
+
+// Confirmed reports whether a quorum has answered since the start, or since the order to recover.
+func (v *Voter) Confirmed() bool { return v.handshake.confirmed(&v.seat) }
+
+// Floor returns the height through which nothing is signed.
+func (v *Voter) Floor() uint64 { return v.signer.Floor() }
+
+// Recover is the operator's way out when the quorum needs a validator that has
+// lost its record, or the blobs of its lock. It trusts the peers' memory in their
+// place, and reports whether there is anything to recover from.
+func (v *Voter) Recover(w World) bool { return v.handshake.beginRecovery(&v.seat, w) }
+
+// StopAwaiting ends the time that [AwaitAnswers] began.
+func (v *Voter) StopAwaiting() { v.handshake.stopAwaiting() }
