@@ -63,7 +63,7 @@ func (s *Seeker) isWorthAsking(l lead, now time.Time) bool {
 		return false // Each may be down, and cost a second.
 	}
 	if s.upstream == nil {
-		return len(s.known) <= 1 || now.Sub(s.shunned[l.Key]) >= timing.PardonAfter
+		return len(s.links.known) <= 1 || now.Sub(s.shunned[l.Key]) >= timing.PardonAfter
 	}
 	if l.canVouch {
 		l.depth-- // It stands for its upstream.

@@ -32,7 +32,7 @@ func falseFirst(a, b bool) int {
 // Outlets returns the peers to hand posts to, the best first. A standby is usually
 // a validator, and so a hop closer than an upstream deep in a tree.
 func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey) {
-	for _, l := range s.answering(now) {
+	for _, l := range s.links.answering(now) {
 		keys = append(keys, l.Key)
 	}
 	if l := s.upstream; keys == nil && l != nil && l.state == answering {
@@ -42,16 +42,22 @@ func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey) {
 }
 
 // Disappointed notes that a post handed to a peer came to nothing.
-func (s *linkSet) Disappointed(key chain.PublicKey, now time.Time) {
-	if l := find(s.active, key); l != nil {
+func (s *Seeker) Disappointed(key chain.PublicKey, now time.Time) {
+	if l := find(s.links.active, key); l != nil {
 		l.failed = now
 	}
 }
 
 // Roam is for a follower that gets nowhere: its few links may be alive and yet
 // lack or withhold what it needs. It has the oldest standby replaced.
-func (s *linkSet) Roam(now time.Time) {
-	if links := s.answering(now); len(links) > 0 && now.Sub(s.roamed) > timing.RoamEvery {
+func (s *Seeker) Roam(now time.Time) {
+	if now.Sub(s.links.roamed) > timing.RoamEvery {
+		s.links.disfavourOldest(now)
+	}
+}
+
+func (s *linkSet) disfavourOldest(now time.Time) {
+	if links := s.answering(now); len(links) > 0 {
 		slices.MinFunc(links, func(a, b *link) int { return a.dialed.Compare(b.dialed) }).failed = now
 	}
 }
