@@ -70,6 +70,14 @@ func importPath(spec *ast.ImportSpec) string {
 	return unquoted
 }
 
+// importName returns the name by which a file calls a package.
+func importName(spec *ast.ImportSpec) string {
+	if spec.Name != nil {
+		return spec.Name.Name
+	}
+	return path.Base(strings.TrimSuffix(importPath(spec), "/v2"))
+}
+
 // folderOf returns the index of the folder that holds a file or package, or -1.
 func folderOf(folders []string, name string) int {
 	return slices.IndexFunc(folders, func(folder string) bool { return strings.HasPrefix(name+"/", folder+"/") })
@@ -124,11 +132,7 @@ func ambientUses(s source) (uses []string) {
 		if slices.ContainsFunc(ambientPackages, func(root string) bool { return strings.HasPrefix(pkg+"/", root+"/") }) {
 			uses = append(uses, "the package "+pkg)
 		}
-		name := path.Base(pkg)
-		if spec.Name != nil {
-			name = spec.Name.Name
-		}
-		imported[name] = pkg
+		imported[importName(spec)] = pkg
 	}
 	for node := range ast.Preorder(s.syntax) {
 		switch node := node.(type) {
