@@ -7,11 +7,12 @@
 package main
 
 import (
+	"crypto/sha256"
 	_ "embed"
+	"encoding/binary"
 	"encoding/json"
 	"flag"
 	"fmt"
-	"hash/fnv"
 	"log"
 	"maps"
 	"os"
@@ -33,7 +34,9 @@ var (
 	judges = []string{"./internal/net/wire", "./internal/lab/sim", "./internal/lab/adversary", "./internal/lab/checker"}
 
 	files   = flag.String("files", "", "a pattern for the files whose mutants are all tried")
+	except  = flag.String("except", "^$", "a pattern for the files whose mutants are not tried")
 	sample  = flag.Uint("sample", 0, "the percentage of the other files' mutants to try")
+	from    = flag.Uint("from", 0, "the percentile at which the sample begins, so that two samples can have no mutant in common")
 	again   = flag.String("again", "", "the output of a run on the same code: try only what that did not kill")
 	budget  = flag.Duration("budget", 30*time.Second, "the CPU time of tests that one mutant may survive")
 	slowest = flag.Duration("slowest", 20*time.Second, "the CPU time beyond which a test is left out")
@@ -95,7 +98,8 @@ func instrument(scratch string) (mutants []mutant, overlay string) {
 	return mutants, write("overlay.json", encoded)
 }
 
-// choose returns the mutants to try. The sample goes by a hash of each one's place, so it is the same in every run.
+// choose returns the mutants to try. The sample goes by a hash of each one's package and text,
+// so a mutant stays in it or out of it when other lines are edited.
 func choose(mutants []mutant) (chosen []mutant) {
 	var earlier []byte
 	if *again != "" {
@@ -109,11 +113,15 @@ func choose(mutants []mutant) (chosen []mutant) {
 			killed[fields[1]+"\t"+fields[2]] = true
 		}
 	}
-	whole := regexp.MustCompile(*files)
+	whole, left := regexp.MustCompile(*files), regexp.MustCompile(*except)
+	alike := map[string]int{}
 	for _, m := range mutants {
-		hash := fnv.New32a()
-		hash.Write([]byte(m.place()))
-		if !killed[m.place()] && (whole.MatchString(m.file) || uint(hash.Sum32()%100) < *sample) {
+		name := fmt.Sprintln(filepath.Dir(m.file), m.operator, m.code)
+		alike[name]++
+		hash := sha256.Sum256(fmt.Append(nil, name, alike[name]))
+		percentile := uint(binary.BigEndian.Uint64(hash[:]) % 100)
+		sampled := *from <= percentile && percentile < *from+*sample
+		if !killed[m.place()] && !left.MatchString(m.file) && (sampled || whole.MatchString(m.file)) {
 			chosen = append(chosen, m)
 		}
 	}
