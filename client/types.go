@@ -47,6 +47,7 @@ type Status struct {
 
 	Sync    *Sync    `json:"sync,omitempty" doc:"Present while the node is catching up"`
 	Rebuild *Rebuild `json:"rebuild,omitempty" doc:"Present while the node rebuilds its index; until it has, height is 0"`
+	Repair  *Repair  `json:"repair,omitempty" doc:"Present while the node knows of committed blocks that lack their certificate or a blob"`
 }
 
 // Sync is the progress of a node that is catching up.
@@ -62,6 +63,12 @@ type Rebuild struct {
 	Stage       string `json:"stage" enum:"catalog,headers,blobs" doc:"Reading its own catalog, fetching headers from peers, or locating blobs, in that order"`
 	Height      uint64 `json:"height" doc:"The last committed block, which the node will report once it has finished"`
 	HeightsLeft uint64 `json:"heights_left" doc:"In this stage"`
+}
+
+// Repair counts the committed blocks that a node must fetch again.
+type Repair struct {
+	Pending     int `json:"pending" doc:"Blocks that it is asking its peers for"`
+	Unavailable int `json:"unavailable" doc:"Blocks that every connected peer has pruned. Only a node that keeps them longer can supply them"`
 }
 
 // Batch is the answer to a post of several blobs, in the order they were sent.

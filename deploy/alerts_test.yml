@@ -175,6 +175,7 @@ tests:
     input_series:
       - {series: 'barge_damaged_reads_total{instance="a"}', values: 0x9 1x80}
       - {series: 'barge_repairs_pending{instance="b"}', values: 0x79 1x10}
+      - {series: 'barge_repairs_unavailable{instance="c"}', values: 0x79 1x10}
     alert_rule_test:
       - {eval_time: 5m, alertname: BargeDiskDamaged}
       - eval_time: 15m
@@ -187,3 +188,5 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warn, instance: b}
             exp_annotations: {summary: b found damaged blocks on its disk}
+          - exp_labels: {severity: warn, instance: c}
+            exp_annotations: {summary: c found damaged blocks on its disk}

@@ -702,3 +702,13 @@ The bugs below were found in those new mechanisms.
 - **Cause:** `time.Now` has no monotonic reading after March 2157, so budgets, bans and the pacing of the uplink were timed by the wall clock.
 - **Fix:** they all use package `monotonic`, and a node that starts at such a date waits for the correction. [clocks.md](clocks.md#dates-at-which-go-has-no-monotonic-clock) has the options.
 - **Tests:** `TestAClockThatIsAnEraAheadLeavesNoTrace` and `TestANodeMeasuresTimeMonotonically`.
+## A rebuild did not fetch the certificates that it had lost
+
+- **Symptom:** an archive lost its index and one catalog file. It rebuilt the index, said `live`, and lost 1,023 certificates for good, though four peers had them for another minute. A second archive could not sync past them.
+- **Found by** an independent review. The simulator's clients and the tests read every block, and a read asks for a repair.
+- **Cause:** only a read or the scrub asked for a repair, and the scrub starts at a random height and takes days for a full window.
+- **Siblings:** a missing or short segment waited for the scrub too, and so did a missing catalog file, whose certificates the next rebuild would have lost. The search around a repaired block stopped at an empty block and ignored certificates.
+  Repairs went one block to a request, 4,096 were remembered at most, and one that the connected peers had pruned was forgotten, although an archive might connect later.
+- **Fix:** the index records the blocks that await a repair, and a [survey](../docs/storage.md#finding-damage) at every start and after a rebuild adds what the files' lengths show. The syncer holds them as runs of heights until they are fetched or pruned.
+  Finding lost certificates without a record would have meant reading all 8.4 GB of them at every start.
+- **Tests:** `TestANodeFetchesWhatItsDiskHasLostWithoutBeingAsked`, `TestOneReadMendsAStretchThatHasEmptyBlocks` and `TestARunIsRepairedAsFarAsPeersHoldItAndTheRestWhenAnArchiveConnects`.

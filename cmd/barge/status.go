@@ -86,6 +86,9 @@ func describeStatus(s client.Status) string {
 	} else if s.Sync != nil && s.Sync.Target > s.Height {
 		line("sync", "to %d at %.0f blocks/s, about %v left", s.Sync.Target, s.Sync.BlocksPerSecond, time.Duration(s.Sync.RemainingSeconds)*time.Second)
 	}
+	if s.Repair != nil {
+		line("repair", "%d blocks left to fetch again, and %d that every connected peer has pruned", s.Repair.Pending, s.Repair.Unavailable)
+	}
 	line("round", "%d, proposed by %s", s.Round, s.Proposer)
 	if s.Role == "validator" {
 		line("voting", "%t", s.Voting)

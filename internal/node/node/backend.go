@@ -105,6 +105,9 @@ func (n *node) Status() client.Status {
 			RemainingSeconds: s.Sync.Remaining.Seconds(), HeadersLeft: s.Sync.HeadersLeft,
 		}
 	}
+	if s.Sync.Repairs+s.Sync.Unavailable > 0 {
+		status.Repair = &client.Repair{Pending: s.Sync.Repairs, Unavailable: s.Sync.Unavailable}
+	}
 	return status
 }
 

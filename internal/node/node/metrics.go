@@ -92,6 +92,7 @@ func (r registry) addStatus(n *node) {
 	r.gauge("backlog_blobs", "Blobs waiting in the whole network, as far as this validator knows; 0 on a follower.", func() int { return status().Backlog })
 	r.gauge("sync_target_height", "The highest height known to be committed.", func() int { s := status(); return int(max(s.Height, s.Sync.Target)) })
 	r.gauge("repairs_pending", "Damaged blocks that are still to be fetched again.", func() int { return status().Sync.Repairs })
+	r.gauge("repairs_unavailable", "Damaged blocks that every connected peer has pruned.", func() int { return status().Sync.Unavailable })
 }
 
 func (r registry) addClock(n *node) {

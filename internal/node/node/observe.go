@@ -78,6 +78,9 @@ func (n *node) report(ctx context.Context) error {
 		if fault := n.clockFault(); fault != "" {
 			n.log.Warn("check the clocks", "reason", fault)
 		}
+		if sync := n.view.status().Sync; sync.Repairs > 0 {
+			n.log.Warn("still repairing blocks", "pending", sync.Repairs, "unavailable", sync.Unavailable)
+		}
 		switch s, rebuild := n.view.status(), n.rebuildProgress(); {
 		case rebuild != nil:
 			n.log.Info("still rebuilding the index", "stage", rebuild.Stage, "heights_left", rebuild.HeightsLeft, "target", rebuild.Height, "reason", s.Reason)

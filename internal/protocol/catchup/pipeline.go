@@ -107,17 +107,22 @@ func (l *pipeline) rate(r *request, reply Checked, now time.Time) {
 
 // keep holds a reply until its turn, if it brings anything new.
 func (l *pipeline) keep(r *request, reply Checked) {
-	n := reply.count()
-	if n == 0 {
+	if reply.count() == 0 {
 		return
 	}
 	c := reply.chunk(r.peer)
 	if slices.ContainsFunc(l.chunks, func(held chunk) bool { return held.has(c.first) && held.has(c.last) }) {
 		return
 	}
-	if l.chunks = append(l.chunks, c); r.purpose == forHeaders {
+	l.chunks = append(l.chunks, c)
+	l.noteSizes(reply)
+}
+
+// noteSizes has the next requests ask for as many heights as would have filled this reply.
+func (l *pipeline) noteSizes(reply Checked) {
+	if n := len(reply.headers); n > 0 {
 		l.headerBytes = reply.bytes / n
-	} else {
+	} else if n := len(reply.blocks); n > 0 {
 		l.blockBytes = reply.bytes / n
 	}
 }

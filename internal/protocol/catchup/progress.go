@@ -15,12 +15,14 @@ type Progress struct {
 	Remaining   time.Duration // at that rate; while headers are left, for those alone
 	HeadersLeft uint64        // of the expired heights that are being crossed by their headers
 	Repairs     int           // damaged blocks that are still to be fetched
+	Unavailable int           // damaged blocks that every connected peer has pruned
 	Reason      string        // why nothing moves, if that is known
 }
 
 // Progress describes the state as of the last Step.
 func (s *Syncer) Progress() Progress {
-	p := Progress{Target: s.Target(), Rate: s.meter.rate, Repairs: len(s.repairs)}
+	p := Progress{Target: s.Target(), Rate: s.meter.rate}
+	p.Repairs, p.Unavailable = s.repairs.count(s.peers)
 	left := p.Target - s.tip
 	if left > 0 {
 		p.Reason = s.obstacle()

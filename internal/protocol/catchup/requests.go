@@ -99,7 +99,8 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	case reply.pruned:
 		s.receivePruned(r, reply)
 	case r.purpose == forRepair:
-		s.receiveRepair(reply)
+		s.out.Repairs = append(s.out.Repairs, s.repairs.receive(reply)...)
+		s.pipeline.noteSizes(reply)
 	default:
 		s.pipeline.rate(r, reply, now)
 		if (r.purpose == forHeaders) == (s.descent != nil) {

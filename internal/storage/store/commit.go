@@ -73,8 +73,9 @@ func (s *Store) persist(blocks []chain.Block, next state) error {
 	}
 	// Readers see a batch before they see the bounds that go with it, so it
 	// deletes only what the previous bounds had already given up.
-	changes.deleteHeights(tagCertificate, previous.Swept, previous.Kept)
-	changes.deleteHeights(tagLayout, previous.Swept, previous.Kept)
+	for _, tag := range []byte{tagCertificate, tagDamaged, tagLayout} {
+		changes.deleteHeights(tag, previous.Swept, previous.Kept)
+	}
 	next.Swept, next.Staging, next.Cataloged = previous.Kept, s.segments.end, s.catalog.syncedThrough()
 	if err := s.apply(changes, next); err != nil {
 		return err

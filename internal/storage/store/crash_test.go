@@ -26,7 +26,7 @@ type promises struct {
 	bounds   Bounds
 	pending  uint64       // the tip that the call in progress leads to
 	staged   []chain.Hash // synced, and not given up since
-	backfill span         // returned from Backfill
+	backfill Span         // returned from Backfill
 	damaged  bool         // the workload has broken a segment and not yet mended it
 }
 
@@ -143,7 +143,7 @@ func (w *workload) batch() {
 func (w *workload) rebase() {
 	tip := w.tip()
 	for _, low := range []uint64{tip + 5, tip + 1} {
-		w.do(func() error { return w.store.Backfill(w.headers(low, low+3)) }, func(p *promises) { p.backfill = span{low, tip + 8} })
+		w.do(func() error { return w.store.Backfill(w.headers(low, low+3)) }, func(p *promises) { p.backfill = Span{low, tip + 8} })
 	}
 	w.advance(tip+9, func() error { return w.store.Rebase(w.blocks[tip+9]) })
 }

@@ -12,6 +12,7 @@ import (
 // filters cover. A hint adds a height.
 const (
 	tagCertificate = 'c' // | height                                  → certificate, or nothing if it is lost
+	tagDamaged     = 'd' // | height                                  → nothing; the block awaits a repair
 	tagHeader      = 'h' // | height                                  → header
 	tagLayout      = 'l' // | height                                  → layout
 	tagNamespace   = 'n' // | SHA-256(namespace)[:8] | height
@@ -115,8 +116,8 @@ func decodeLayout(data []byte) (layout, error) {
 	return l, nil
 }
 
-// span is a run of backfilled headers, each the parent of the next. High is 0 if unused.
-type span struct{ Low, High uint64 }
+// Span is a run of heights, with both ends included.
+type Span struct{ Low, High uint64 }
 
 // maxSpans bounds how many interrupted backfills are remembered.
 const maxSpans = 8
@@ -127,10 +128,10 @@ type state struct {
 	Sequence uint64 // counts batches
 	Genesis  chain.Hash
 	Bounds
-	Swept      uint64   // no certificate or layout is left below this height
-	Staging    location // records from here on belong to no committed block
-	Backfilled [maxSpans]span
-	Cataloged  uint64 // the catalog's entries through this height are durable
+	Swept      uint64         // no certificate, layout or record of damage is left below this height
+	Staging    location       // records from here on belong to no committed block
+	Backfilled [maxSpans]Span // runs of headers above the tip, each the parent of the next; High is 0 if unused
+	Cataloged  uint64         // the catalog's entries through this height are durable
 	Rebuild    rebuildState
 }
 

@@ -12,7 +12,7 @@ import (
 // committed. Their blobs are found by content, in the segments that lie between
 // the layouts on either side of the gap.
 //
-// Their certificates are lost, which counts as damage until a repair brings one.
+// Their certificates are lost, so they are recorded as damaged, for [Store.Survey] to report.
 type locator struct {
 	store *Store
 
@@ -127,6 +127,7 @@ func (l *locator) fill(next state) error {
 		}
 		changes.set(key(tagLayout, h.Height), places.encode())
 		changes.set(key(tagCertificate, h.Height), nil)
+		changes.set(key(tagDamaged, h.Height), nil)
 	}
 	if st.Located == l.last {
 		l.last = 0

@@ -1,0 +1,84 @@
+package catchup
+
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// maxEmptyBlocks is how many blocks without blobs a search for more damage passes over.
+const maxEmptyBlocks = 1024
+
+// Mender tells a [Syncer] which blocks of the store need repair, and stores what it fetches for them.
+// Peers prune those blocks in time, so it does not wait for a reader or the scrub to meet them.
+type Mender struct {
+	env     *host.Env
+	syncer  *Syncer
+	started bool
+}
+
+// NewMender returns a Mender that has not yet looked at the store.
+func NewMender(env *host.Env, syncer *Syncer) *Mender { return &Mender{env: env, syncer: syncer} }
+
+// Tend must precede each [Syncer.Step]. Its first call begins a survey of the
+// store, which is at the node's start or at the end of a rebuild.
+func (m *Mender) Tend() {
+	held := m.env.Store.Bounds()
+	m.syncer.Pruned(held.Kept)
+	if !m.started && held.Tip.Height > 0 {
+		m.survey(held.Kept)
+	}
+	m.started = true
+}
+
+func (m *Mender) survey(from uint64) {
+	m.env.Background(func() func() {
+		damaged, next, err := m.env.Store.Survey(from)
+		return func() {
+			if err != nil { // If the store has failed, the replica learns that from the store itself.
+				m.env.Logger.Warn("cannot survey some blocks, and leaves them to the scrub", "from", from, "error", err)
+			}
+			for _, run := range damaged {
+				m.syncer.RepairRun(run.Low, run.High)
+			}
+			if next > 0 {
+				m.survey(next)
+			}
+		}
+	})
+}
+
+// Store writes the blocks of [Actions.Repairs]. Damage comes in runs, so it
+// then inspects their neighbours, and one read mends a whole stretch of a file.
+func (m *Mender) Store(blocks []chain.Block) {
+	if !m.env.Check(m.env.Store.Repair(blocks...)) {
+		return
+	}
+	for i, b := range blocks {
+		height := b.Header().Height
+		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: height, Hash: b.Hash()})
+		if i == 0 || blocks[i-1].Header().Height != height-1 {
+			m.inspect(height, -1)
+		}
+		if i == len(blocks)-1 || blocks[i+1].Header().Height != height+1 {
+			m.inspect(height, +1)
+		}
+	}
+}
+
+// inspect reads the nearest block with blobs on one side of a height, and asks for its repair if it is damaged.
+func (m *Mender) inspect(height uint64, direction int64) {
+	m.env.Background(func() func() {
+		for range maxEmptyBlocks {
+			height += uint64(direction)
+			b, err := readBlock(m.env.Store, height)
+			if store.Repairable(err) {
+				return func() { m.syncer.RepairRun(height, height) }
+			}
+			if err != nil || len(b.Blobs) > 0 {
+				break
+			}
+		}
+		return nil
+	})
+}

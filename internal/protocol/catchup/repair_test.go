@@ -1,0 +1,60 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+func (w *world) wantRepaired(first, last uint64, pending, unavailable int) {
+	w.t.Helper()
+	got, p := slices.Sorted(slices.Values(w.repaired)), w.Progress()
+	if len(got) != (span{first, last}).len() || got[0] != first || got[len(got)-1] != last || p.Repairs != pending || p.Unavailable != unavailable {
+		w.t.Fatalf("%d blocks are repaired, not those from %d to %d: %+v", len(got), first, last, p)
+	}
+}
+
+func TestARunIsRepairedAsFarAsPeersHoldItAndTheRestWhenAnArchiveConnects(t *testing.T) {
+	w := newWorld(t, old(), honest(4)...)
+	w.startAt(oldTip)
+	w.RepairRun(1, oldTip)
+	w.run(10 * time.Second)
+	kept := w.servers[0].Bounds().Kept
+	w.wantRepaired(kept, oldTip, 0, int(kept-1))
+
+	w.connect(&server{name: "archive", archive: true})
+	w.run(10 * time.Second)
+	w.wantRepaired(1, oldTip, 0, 0)
+}
+
+func TestBlocksThatNobodyHasDoNotHideTheRestOfTheirRun(t *testing.T) {
+	lacking := &server{name: "lacking", tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		if len(r.Blocks) > 0 && r.Blocks[0].Proof.Header.Height <= 100 {
+			r.Blocks = nil
+		}
+		return r
+	}}
+	w := newWorld(t, small(), lacking)
+	w.startAt(smallTip)
+	w.RepairRun(1, 1000)
+	w.run(10 * time.Minute)
+	w.wantRepaired(101, 1000, 100, 0)
+	if w.Pruned(51); w.Progress().Repairs != 50 {
+		t.Errorf("it still counts blocks that it has pruned: %+v", w.Progress())
+	}
+}
+
+func TestABlockThatAReaderWaitsForGoesBeforeALongRun(t *testing.T) {
+	w := newWorld(t, full(), honest(2)...)
+	w.startAt(300)
+	w.RepairRun(1, 300)
+	w.run(100 * time.Millisecond)
+	w.Repair(290)
+	if w.run(100 * time.Millisecond); !slices.Contains(w.repaired, 290) {
+		t.Errorf("it has repaired %v", w.repaired)
+	}
+	w.run(10 * time.Second)
+	w.wantRepaired(1, 300, 0, 0)
+}

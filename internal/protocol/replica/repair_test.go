@@ -1,0 +1,118 @@
+package replica_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/catchup"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// extend adds blocks to a chain until it has a length. Every third block has a blob, which starts with a label.
+func extend(g *chaintest.Network, blocks []chain.Block, length int, label string) []chain.Block {
+	blocks = blocks[:len(blocks):len(blocks)]
+	for len(blocks) < length {
+		parent, blobs := g.Anchor(), []chain.Blob(nil)
+		if len(blocks) > 0 {
+			parent = blocks[len(blocks)-1].Header().Anchor()
+		}
+		if len(blocks)%3 == 0 {
+			blobs = append(blobs, chaintest.Blob(fmt.Append(nil, label, len(blocks))))
+		}
+		blocks = append(blocks, g.Block(parent, "a", blobs...))
+	}
+	return blocks
+}
+
+// storeOf commits blocks to a disk, ten to a segment.
+func storeOf(t *testing.T, disk vfs.FS, g *chaintest.Network, blocks []chain.Block) *store.Store {
+	s, err := store.Open(disk, "store", g.Genesis, store.Options{SegmentBytes: 1})
+	must(t, err)
+	t.Cleanup(func() { s.Close() })
+	for i := 0; i < len(blocks); i += 10 {
+		must(t, s.Commit(blocks[i:min(i+10, len(blocks))]...))
+	}
+	return s
+}
+
+// serve lets time pass while each validator answers the node's sync requests from its own ledger.
+func (s *scene) serve(d time.Duration, ledgers ...catchup.Ledger) {
+	for end := s.at.Add(d); s.at < end; s.wait(10 * time.Millisecond) {
+		for from, ledger := range ledgers {
+			key := s.g.Validators[from].Key
+			sent := s.sent[key]
+			delete(s.sent, key)
+			for _, m := range sent {
+				if request, ok := m.(*wire.SyncRequest); ok {
+					s.hear(from, catchup.Serve(ledger, request))
+				}
+			}
+		}
+	}
+}
+
+func (s *scene) mustHoldWhole(blocks []chain.Block) {
+	s.t.Helper()
+	for _, b := range blocks {
+		height := b.Header().Height
+		must(s.t, s.store.Check(height))
+		if h, _ := s.store.Header(height); h.Hash() != b.Hash() {
+			s.t.Fatalf("it holds another block at height %d", height)
+		}
+	}
+}
+
+// A scene has no scrub and no reader, so only the node itself can find what it lacks.
+func TestANodeFetchesWhatItsDiskHasLostWithoutBeingAsked(t *testing.T) {
+	g := chaintest.New(4)
+	blocks := extend(g, nil, 1100, "main")
+	peer := storeOf(t, vfs.NewMem(), g, blocks)
+	for name, lost := range map[string][]string{
+		"the index and a catalog file": {"index", "witness", "blobs/0000000000.cat"},
+		"two segments":                 {"blobs/0000000002.seg", "blobs/0000000050.seg"},
+		"a catalog file":               {"blobs/0000000000.cat"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			own := storeOf(t, disk, g, blocks[:1090])
+			must(t, errors.Join(own.SyncCatalog(), own.Commit(blocks[1090:]...), own.Close()))
+			for _, path := range lost {
+				must(t, disk.RemoveAll("store/"+path))
+			}
+			s := newSceneOn(t, disk, g, asFollower, 1)
+			s.hear(0, &wire.Quorum{Proof: blocks[1099].Proof()})
+			s.serve(2*time.Second, peer, peer, peer, peer)
+			s.mustHoldWhole(blocks)
+			if left := s.Status().Sync.Repairs; left > 0 {
+				t.Errorf("it says that %d repairs are left", left)
+			}
+		})
+	}
+}
+
+func TestOneReadMendsAStretchThatHasEmptyBlocks(t *testing.T) {
+	g, disk := chaintest.New(4), vfs.NewMem()
+	blocks := extend(g, nil, 40, "main")
+	peer := storeOf(t, vfs.NewMem(), g, blocks)
+	must(t, storeOf(t, disk, g, blocks).Close())
+	s := newSceneOn(t, disk, g, asFollower, 1)
+	s.wait(0)
+	must(t, disk.Remove("store/blobs/0000000002.seg"))
+	s.Repair(16)
+	s.serve(time.Second, peer, peer, peer, peer)
+	s.mustHoldWhole(blocks)
+}

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"errors"
+	"os"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// heightsPerSurvey bounds the time of one call of [Store.Survey], which Close waits for.
+const heightsPerSurvey = 8 << 10
+
+// Survey finds the damage that can be seen without reading a blob, in a bounded
+// number of blocks from a height on. It returns the blocks that need [Store.Repair],
+// and the height at which to go on, which is zero once it has reached the tip.
+//
+// Those blocks are the ones whose certificate a rebuild has lost, and the ones
+// whose segment is missing or cut short. They stay on record in the index until they
+// are repaired or pruned, because a segment that is partly repaired can have its full length.
+// Entries whose catalog file is missing or cut short are written again at once.
+func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
+	st := s.current.Load()
+	v := &survey{store: s, cataloged: st.Cataloged, sizes: map[string]int64{}}
+	heights := Span{Low: max(from, st.Kept)}
+	if heights.High = min(heights.Low+heightsPerSurvey-1, st.Tip.Height); heights.High < st.Tip.Height {
+		next = heights.High + 1
+	}
+	if _, err := read(s, func() (struct{}, error) { return struct{}{}, v.visit(heights) }); err != nil {
+		return nil, next, err
+	}
+	for _, height := range v.withoutEntry {
+		if err := s.MendCatalog(height); err != nil {
+			return nil, next, err
+		}
+	}
+	if len(v.withoutBlob) > 0 {
+		if err := s.write(&s.writing, func() error { return s.recordDamage(v.withoutBlob) }); err != nil {
+			return nil, next, err
+		}
+	}
+	damaged, err = read(s, func() ([]Span, error) { return s.recordedDamage(heights) })
+	return damaged, next, err
+}
+
+func (s *Store) recordDamage(heights []uint64) error {
+	changes := s.index.newBatch()
+	for _, height := range heights {
+		if s.pruned(height) == nil {
+			changes.set(key(tagDamaged, height), nil)
+		}
+	}
+	return s.apply(changes, *s.current.Load())
+}
+
+func (s *Store) recordedDamage(within Span) (runs []Span, err error) {
+	err = s.index.heights(tagDamaged, within.Low, func(height uint64) bool {
+		switch last := len(runs) - 1; {
+		case height > within.High:
+			return false
+		case last >= 0 && runs[last].High == height-1:
+			runs[last].High = height
+		default:
+			runs = append(runs, Span{height, height})
+		}
+		return true
+	})
+	return runs, err
+}
+
+// survey compares the lengths of files with what the index says is in them.
+type survey struct {
+	store     *Store
+	cataloged uint64           // entries above this height may still be on their way
+	sizes     map[string]int64 // by path; zero for a file that is missing
+
+	withoutBlob, withoutEntry []uint64
+}
+
+func (v *survey) visit(heights Span) error {
+	for height := heights.Low; height <= heights.High; height++ {
+		if err := errors.Join(v.checkBlobs(height), v.checkEntry(height)); err != nil && !errors.Is(err, ErrPruned) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *survey) checkBlobs(height uint64) error {
+	l, err := v.store.layout(height)
+	if err != nil {
+		return err
+	}
+	for i, at := range l.Blobs {
+		size, err := v.size(v.store.segments.path(at.Segment))
+		if err != nil {
+			return err
+		}
+		room := size - int64(at.Offset) - recordHeadSize
+		if room >= chain.MaxBlobSize {
+			continue // Any blob would fit, so the header need not be read.
+		}
+		h, err := v.store.header(height)
+		if err != nil {
+			return err
+		}
+		if i < len(h.Blobs) && room < int64(h.Blobs[i].Size) {
+			v.withoutBlob = append(v.withoutBlob, height)
+			break
+		}
+	}
+	return nil
+}
+
+func (v *survey) checkEntry(height uint64) error {
+	catalog := v.store.catalog
+	size, err := v.size(catalog.path(height / entriesPerFile))
+	if err == nil && height <= v.cataloged && size <= catalog.offset(height) {
+		v.withoutEntry = append(v.withoutEntry, height)
+	}
+	return err
+}
+
+func (v *survey) size(path string) (int64, error) {
+	if size, known := v.sizes[path]; known {
+		return size, nil
+	}
+	switch info, err := v.store.segments.fs.Stat(path); {
+	case err == nil:
+		v.sizes[path] = info.Size()
+	case errors.Is(err, os.ErrNotExist):
+		v.sizes[path] = 0
+	default:
+		return 0, v.store.fuse.readFailed(err)
+	}
+	return v.sizes[path], nil
+}

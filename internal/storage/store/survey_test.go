@@ -1,0 +1,72 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func surveyed(t *testing.T, s *Store) (heights []uint64) {
+	t.Helper()
+	runs, next, err := s.Survey(1)
+	if ok(t, err); next != 0 {
+		t.Fatalf("the survey is to go on at %d", next)
+	}
+	for _, run := range runs {
+		for height := run.Low; height <= run.High; height++ {
+			heights = append(heights, height)
+		}
+	}
+	return heights
+}
+
+func TestASurveyReportsExactlyTheDamagedBlocksUntilTheyAreRepaired(t *testing.T) {
+	c := newHistory(5)
+	fs, _ := c.filled(t, smallArchive, 80)
+	spoilEntries(t, c, fs, 70, 71, 75)
+	short := numberedPath(fs, testDir+"/blobs", 1, segmentSuffix)
+	rewrite(t, fs, short, contents(t, fs, short)[:2000])
+	ok(t, errors.Join(fs.Remove(numberedPath(fs, testDir+"/blobs", 3, segmentSuffix)), DiscardIndex(fs, testDir)))
+	s, _ := c.rebuilt(t, fs, smallArchive)
+	var damaged []uint64
+	for height := uint64(1); height <= 80; height++ {
+		if s.Check(height) != nil {
+			damaged = append(damaged, height)
+		}
+	}
+	if len(damaged) < 6 {
+		t.Fatalf("only %v are damaged", damaged)
+	}
+	// Repairing from the top gives the segments their full length while they still have holes.
+	for left := len(damaged); ; left-- {
+		if got := surveyed(t, s); !slices.Equal(got, damaged[:left]) {
+			t.Fatalf("the survey reports %v, not %v", got, damaged[:left])
+		}
+		if left == 0 {
+			break
+		}
+		ok(t, errors.Join(s.Repair(c.blocks[damaged[left-1]]), s.Close()))
+		s = c.open(t, fs, smallArchive)
+	}
+	c.agrees(t, s)
+}
+
+func TestASurveyGoesOnWhereItStopped(t *testing.T) {
+	t.Parallel()
+	c := newHistory(1)
+	for range heightsPerSurvey + 1 {
+		c.add(0)
+	}
+	s := c.open(t, vfs.NewMem(), smallArchive)
+	ok(t, s.Commit(c.blocks[1:]...))
+	ok(t, s.recordDamage([]uint64{heightsPerSurvey, heightsPerSurvey + 1}))
+	for from, want := uint64(1), uint64(heightsPerSurvey); want <= heightsPerSurvey+1; want++ {
+		runs, next, err := s.Survey(from)
+		if ok(t, err); !slices.Equal(runs, []Span{{want, want}}) || (next == 0) != (from > 1) {
+			t.Fatalf("from %d it reports %v, and goes on at %d", from, runs, next)
+		}
+		from = next
+	}
+}
