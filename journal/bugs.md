@@ -712,3 +712,11 @@ The bugs below were found in those new mechanisms.
 - **Fix:** the index records the blocks that await a repair, and a [survey](../docs/storage.md#finding-damage) at every start and after a rebuild adds what the files' lengths show. The syncer holds them as runs of heights until they are fetched or pruned.
   Finding lost certificates without a record would have meant reading all 8.4 GB of them at every start.
 - **Tests:** `TestANodeFetchesWhatItsDiskHasLostWithoutBeingAsked`, `TestOneReadMendsAStretchThatHasEmptyBlocks` and `TestARunIsRepairedAsFarAsPeersHoldItAndTheRestWhenAnArchiveConnects`.
+
+## A full disk could not prune while its index was damaged
+
+- **Symptom:** the error said to lower `storage.keep`, but with a damaged or missing index every start then failed with the same error.
+- **Found by** an independent review. The tests had filled disks and damaged indexes, but never both.
+- **Cause:** only the index said what had expired, a rebuild pruned in its last step, and the rebuild needed room.
+- **Fix:** without a whole index the catalog says what has expired. Those segments go before any rebuild, since a disk can have room for a start and still fill halfway.
+- **Test:** `TestAFullDiskIsPrunedWithoutItsIndex`.

@@ -12,7 +12,7 @@ import (
 // without waiting for a commit, for which a full disk would have no room.
 func (s *Store) pruneAtStart() error {
 	next := *s.current.Load()
-	if err := s.expire(&next.Bounds, nil); err != nil {
+	if err := s.expire(&next.Bounds, s.index.header); err != nil {
 		return err
 	}
 	if next.Bounds != s.Bounds() {
@@ -30,30 +30,70 @@ func (s *Store) pruneAtStart() error {
 	return s.prune()
 }
 
-// makeRoom unlinks the segments that have expired, in a store that is too full
-// to be opened for writing. It reports whether there were any.
+// makeRoom unlinks the segments that have expired, in a store that cannot be opened
+// for writing. It reports whether there were any. It goes by the index if that is
+// whole, and otherwise by the catalog.
 //
-// Only here are blobs removed before the index says so. The next Open records
-// it, as its first write. If that never happens and the window is then raised
-// again, those blobs are found missing: they are refused, and never wrong.
+// Only here and in a rebuild are blobs removed before the index says so. The store
+// records it as soon as it can. If the window is raised again before that, those blobs
+// are found missing: they are refused and fetched again, and never wrong.
 func makeRoom(fs vfs.FS, dir string, g *chain.Genesis, options Options) (freed bool, err error) {
-	s := newStore(fs, dir, g, options)
+	freed, err = newStore(fs, dir, g, options).pruneByIndex(fs, dir)
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRebuilding) {
+		return newStore(fs, dir, g, options).pruneByCatalog()
+	}
+	return freed, err
+}
+
+func (s *Store) pruneByIndex(fs vfs.FS, dir string) (freed bool, err error) {
 	if err := s.load(fs, dir, true); err != nil {
 		return false, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	bounds := s.Bounds()
-	if err := s.expire(&bounds, nil); err != nil || bounds.Tip.Height == 0 {
+	if err := s.expire(&bounds, s.index.header); err != nil || bounds.Tip.Height == 0 {
 		return false, err
 	}
 	l, err := s.layout(bounds.Kept)
 	if err != nil {
 		return false, err
 	}
-	numbers, err := s.segments.list()
-	if err != nil || len(numbers) == 0 || numbers[0] >= l.Floor {
+	return s.unlinkExpired(bounds.Kept, l)
+}
+
+// pruneByCatalog needs no index. It leaves the catalog's own files alone, because they may have the last copies of their headers.
+func (s *Store) pruneByCatalog() (freed bool, err error) {
+	top, err := s.catalog.last(0)
+	if top == nil {
 		return false, err
 	}
-	s.options.Logger.Warn("the disk is full: deleting the blobs that have expired", "below_height", bounds.Kept)
-	return true, s.segments.remove(numbers[0], l.Floor)
+	bounds := Bounds{top.Header.Anchor(), top.Earliest, top.Kept}
+	err = s.expire(&bounds, func(height uint64) (*chain.Header, error) {
+		for ; height < top.Header.Height; height++ {
+			if e, err := s.catalog.read(height); err != nil {
+				return nil, err
+			} else if e != nil {
+				return e.Header, nil
+			}
+		}
+		return top.Header, nil
+	})
+	if err != nil {
+		return false, err
+	}
+	first, err := s.catalog.read(bounds.Kept)
+	if first == nil {
+		return false, err
+	}
+	return s.unlinkExpired(bounds.Kept, first.layout)
+}
+
+// unlinkExpired removes the segments below those of the first block that is kept, and reports whether there were any.
+func (s *Store) unlinkExpired(kept uint64, first layout) (freed bool, err error) {
+	numbers, err := s.segments.list()
+	if err != nil || len(numbers) == 0 || numbers[0] >= first.Floor {
+		return false, err
+	}
+	s.options.Logger.Warn("deleting the blobs that have expired, to make room for the index", "below_height", kept)
+	return true, s.segments.remove(numbers[0], first.Floor)
 }

@@ -64,6 +64,54 @@ func TestAStartPrunesEvenAFullDisk(t *testing.T) {
 	}
 }
 
+func TestAFullDiskIsPrunedWithoutItsIndex(t *testing.T) {
+	remove := func(t *testing.T, _ *history, fs vfs.FS) { ok(t, DiscardIndex(fs, testDir)) }
+	begin := func(t *testing.T, c *history, fs vfs.FS) {
+		remove(t, c, fs)
+		ok(t, c.open(t, fs, Options{Archive: true}).Close())
+	}
+	for name, test := range map[string]struct {
+		harm func(*testing.T, *history, vfs.FS)
+		disk func(vfs.FS) vfs.FS
+	}{
+		"it is gone":            {remove, fullDisk},
+		"its rebuild has begun": {begin, fullDisk},
+		"a little room is left": {begin, func(fs vfs.FS) vfs.FS { return fs }},
+		"entries are gone with it": {func(t *testing.T, c *history, fs vfs.FS) {
+			remove(t, c, fs)
+			spoilEntries(t, c, fs, 1, 2, 3, 4, 30, 31)
+		}, fullDisk},
+		"it is damaged": {func(t *testing.T, _ *history, fs vfs.FS) {
+			for path := range files(t, fs, testDir+"/index", "") {
+				if strings.Contains(path, "/MANIFEST-") {
+					rewrite(t, fs, path, []byte(strings.Repeat("rot", 100)))
+				}
+			}
+		}, fullDisk},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, fs := newHistory(1), vfs.NewMem()
+			s := c.open(t, fs, Options{Keep: time.Hour, SegmentBytes: 1})
+			for range 100 {
+				ok(t, s.Commit(c.add(0, c.blob(100))))
+			}
+			ok(t, s.Close())
+			test.harm(t, c, fs)
+
+			disk := test.disk(fs)
+			if s, err := Open(disk, testDir, c.Genesis, Options{}); err == nil {
+				ok(t, s.Close())
+			}
+			left := len(files(t, fs, testDir, segmentSuffix))
+			s, _ = c.rebuilt(t, disk, Options{})
+			if bounds := s.Bounds(); bounds.Kept < 60 || left != int(101-bounds.Kept) {
+				t.Errorf("%d segments were left before the rebuild, and the bounds are %+v", left, bounds)
+			}
+			c.agrees(t, s)
+		})
+	}
+}
+
 func TestAFullDiskLosesNothingThatIsToBeKept(t *testing.T) {
 	for _, options := range []Options{{Keep: time.Hour, SegmentBytes: 1}, {Archive: true, SegmentBytes: 1}} {
 		c, fs := newHistory(1), vfs.NewMem()
@@ -74,6 +122,12 @@ func TestAFullDiskLosesNothingThatIsToBeKept(t *testing.T) {
 		_, err := Open(fullDisk(fs), testDir, c.Genesis, options)
 		if fails(t, err, diskerr.ErrFull); !maps.Equal(before, files(t, fs, testDir, "")) {
 			t.Errorf("%+v: the files have changed", options)
+		}
+		before = files(t, fs, testDir+"/blobs", "")
+		ok(t, DiscardIndex(fs, testDir))
+		_, err = Open(fullDisk(fs), testDir, c.Genesis, options)
+		if fails(t, err, diskerr.ErrFull); !maps.Equal(before, files(t, fs, testDir+"/blobs", "")) {
+			t.Errorf("%+v: without the index, the blobs have changed", options)
 		}
 	}
 }
