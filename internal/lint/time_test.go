@@ -2,6 +2,7 @@ package lint
 
 import (
 	"go/ast"
+	"go/types"
 	"strings"
 	"testing"
 )
@@ -29,7 +30,7 @@ func TestABareUseOfNowIsNoticed(t *testing.T) {
 func bareUsesOfNow(s source) (count int) {
 	isNow := func(node ast.Node) bool {
 		selector, ok := node.(*ast.SelectorExpr)
-		return ok && selector.Sel.Name == "Now" && firstName(selector).Name == "time"
+		return ok && types.ExprString(selector) == "time.Now"
 	}
 	for node := range ast.Preorder(s.syntax) {
 		if isNow(node) {
