@@ -17,10 +17,10 @@ import (
 const module = "github.com/barge-chain/barge/"
 
 // layers lists the folders, lowest first. A package may import from its own folder and from those before it.
-var layers = strings.Fields("chain client internal/monotonic internal/storage internal/net internal/protocol internal/node internal/lab cmd")
+var layers = strings.Fields("chain client internal/limit internal/monotonic internal/storage internal/net internal/protocol internal/node internal/lab cmd")
 
 // replayed lists the folders whose code the simulator must be able to replay from a seed.
-var replayed = strings.Fields("chain internal/protocol")
+var replayed = strings.Fields("chain internal/limit internal/protocol")
 
 // Ambient inputs that a protocol package may not touch: whole packages with
 // those below them, and single functions.
