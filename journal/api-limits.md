@@ -56,7 +56,30 @@ Peak memory under these floods is 185 to 295 MB, against 241 before: it follows 
 - A token's share was released with a 504, although the post stayed queued. It now counts until it is committed. The API is not told when the queue drops such a post, so it stops counting after 48 blocks.
 - A web page could post to a loopback node by pointing its own name at 127.0.0.1, since the browser then sees no foreign origin. Such a node now checks the `Host`, and so does the admin port.
 
+## Clients that stall TLS
+
+A turn is the one thing that others wait for and cannot evict, so it must end before anything that a client can delay. We had ended it in the socket's `Write`, since every write gets there.
+But TLS has a lock above the socket. An independent review filled a connection's send queue and sent a bad record, so that TLS's alert blocked with that lock held. The handler then got its turn and never reached the socket.
+One stranger shut out token holders, `/livez` and `/metrics` for 63 s. A key update does the same.
+
+| Option | Result |
+|---|---|
+| A short deadline for writes that TLS makes by itself | Not built. The stranger would hold the turn for that long, again and again |
+| Take a turn back after some time | Not built. It would hide the next mistake of this kind and still let it cost that time, and a slow disk would no longer be limited |
+| A second wrapper, between TLS and HTTP | Not built. `net/http` would no longer do the handshake, and its background read could not be told from a handler's |
+| End the turn in the handler's writer and body | Chosen. They are a handler's only ways to its client, so nothing below them matters. Three routes had each rested before reading a body, and no longer need to |
+
+Looking for the same mistake elsewhere found three more, each of which a test shows on `6060c07`.
+
+- **A stranger could keep a node from stopping.** `http.Server.Shutdown` closes each connection's TLS in turn, which waits for the same lock. The node now closes the sockets itself.
+- **Strangers with one place each kept everybody else without a token out.** A newcomer evicted only a client that held *more*, so 128 addresses that never read an answer made `/livez` say 429.
+  228 did the same to changes of the registry. A client's only claim now wins a tie.
+- **A handshake could do its key exchange outside any turn,** by using TLS 1.2 or by making the node ask for a second hello. Each read of that part of a handshake now takes a turn.
+
+The peer port has neither fault: its turns are paced and never held, and it has always closed the socket and not the TLS.
+
 ## What is left
 
 The link is not divided, so readers can still fill a node's uplink. Accepting a connection takes no turn: with 20,000 new connections a second, every request took 60 ms longer.
+Nor does parsing take one: headers, TLS records and key updates cost the processor in proportion to the bytes that strangers send.
 A list is one long turn, so a flood of lists still delays reads by tens of milliseconds, and more on a crowded machine.

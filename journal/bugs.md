@@ -720,3 +720,11 @@ The bugs below were found in those new mechanisms.
 - **Cause:** only the index said what had expired, a rebuild pruned in its last step, and the rebuild needed room.
 - **Fix:** without a whole index the catalog says what has expired. Those segments go before any rebuild, since a disk can have room for a start and still fill halfway.
 - **Test:** `TestAFullDiskIsPrunedWithoutItsIndex`.
+
+## A stranger who stalled TLS shut the API
+
+- **Symptom:** one stranger with two connections kept token holders, `/livez` and `/metrics` out for 63 s. One connection could keep a node from stopping.
+- **Found by** an independent review. Our strangers had never used TLS.
+- **Cause:** a request's turn ended at the socket, and TLS's lock on writing lies above that. A client can keep the lock held by making TLS send an alert that it does not read.
+- **Fix:** the turn ends in the handler's writer and body, above HTTP and TLS. [api-limits.md](api-limits.md#clients-that-stall-tls) has the options, and three faults of the same kind.
+- **Tests:** `TestAClientThatBlocksItsTLSHoldsNoTurn`, `TestAClientThatBlocksItsTLSKeepsNoNodeFromStopping`, `TestStrangersWhoHoldOnePlaceEachKeepNobodyOut` and `TestEachCostlyFlightOfAHandshakeTakesATurn`.

@@ -5,8 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,46 +15,8 @@ import (
 
 var errOverBudget = errors.New("the request has had all the bytes that one may")
 
-// listener makes a [connection] of each socket that it accepts.
-type listener struct {
-	net.Listener
-	limits   *limits
-	stopping context.Context
-	open     sync.WaitGroup // the connections whose handlers may still run
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	if tcp, ok := socket.(*net.TCPConn); ok {
-		limitUnsent(tcp)
-	}
-	c := &connection{Conn: socket, limits: l.limits, stranger: strangerAt(socket.RemoteAddr())}
-	c.ctx, c.cancel = context.WithCancel(context.WithValue(l.stopping, connectionKey{}, c))
-	c.caller, c.purpose = c.stranger, connecting
-	c.claim = l.limits.connections.Displace(c.client(), 1, c.evict) // An older one can always make way.
-	return c, nil
-}
-
-// track is an [http.Server.ConnState].
-func (l *listener) track(conn net.Conn, state http.ConnState) {
-	switch c := unwrap(conn); state {
-	case http.StateNew:
-		l.open.Add(1)
-	case http.StateIdle:
-		c.received.Store(0)
-	case http.StateClosed:
-		c.rest()
-		c.claim.Release()
-		c.cancel()
-		l.open.Done()
-	}
-}
-
 // connection is a client's socket, and what its current request holds of the [limits].
-// It lies below HTTP and TLS, so it sees every byte of their framing and every write that may block.
+// It lies below HTTP and TLS, so it sees every byte of their framing.
 type connection struct {
 	net.Conn
 	limits   *limits
@@ -66,12 +26,14 @@ type connection struct {
 	stranger caller      // who it is without a token
 
 	received atomic.Int64 // bytes of the current request
-	turn     atomic.Pointer[fair.Turn]
+	busy     atomic.Bool  // from a request's header to the end of its answer
 
-	// Only the goroutine that serves the connection uses these.
-	caller  caller
-	purpose purpose
-	answer  *fair.Claim
+	// Only the goroutine that serves the connection changes these.
+	caller    caller
+	purpose   purpose
+	turn      *fair.Turn // the current request's
+	answer    *fair.Claim
+	handshake handshake
 }
 
 type connectionKey struct{}
@@ -95,8 +57,8 @@ func (c *connection) chargeTo(who caller, why purpose) {
 }
 
 // work waits until the request may compute an answer: it needs a turn, and room
-// to hold the answer. The turn ends with the first write to the socket, so that
-// a slow client holds up nobody. The room is held until [connection.rest].
+// to hold the answer. The turn ends before the request next reads or writes: see
+// [answerWriter]. The room can be evicted, so it is held until [connection.rest].
 func (c *connection) work() error {
 	c.rest()
 	for deadline := monotonic.Now().Add(turnTimeout); c.takeTurn(deadline); {
@@ -124,14 +86,14 @@ func (c *connection) rest() {
 }
 
 func (c *connection) takeTurn(deadline time.Time) bool {
-	turn := c.limits.turnsFor(c.purpose).Take(c.ctx, c.client(), deadline)
-	c.turn.Store(turn)
-	return turn != nil
+	c.turn = c.limits.turnsFor(c.purpose).Take(c.ctx, c.client(), deadline)
+	return c.turn != nil
 }
 
 func (c *connection) endTurn() {
-	if turn := c.turn.Swap(nil); turn != nil {
-		turn.End()
+	if c.turn != nil {
+		c.turn.End()
+		c.turn = nil
 	}
 }
 
@@ -165,13 +127,19 @@ func (c *connection) Read(p []byte) (int, error) {
 	if left <= 0 {
 		return 0, errOverBudget
 	}
+	c.handshake.pause()
 	n, err := c.Conn.Read(p[:min(int64(len(p)), left)])
 	c.received.Add(int64(n))
+	if err == nil && c.handshake.costly {
+		if err := c.resumeHandshake(); err != nil {
+			return 0, err
+		}
+	}
 	return n, err
 }
 
 func (c *connection) Write(p []byte) (int, error) {
-	c.endTurn()
+	c.handshake.pause()
 	return c.Conn.Write(p)
 }
 

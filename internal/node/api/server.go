@@ -5,7 +5,8 @@
 // routes.go lists the routes, and both the router and the OpenAPI document are
 // built from that list. lookup.go holds the rules for what a node may claim to
 // know, post.go the one way in for blobs, signed.go who their author is, payload.go what spans several, and
-// limits.go every bound and who is charged for what. connection.go applies those bounds to one request.
+// limits.go every bound and who is charged for what. connection.go applies those bounds to one request,
+// and exchange.go keeps a slow client from holding what others wait for.
 package api
 
 import (
@@ -74,10 +75,12 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 	conns := &listener{Listener: l, limits: s.limits, stopping: ctx}
 	l = conns
 	if cfg.TLS != nil {
-		// This offers HTTP/1.1 only, so a bound on connections is one on requests.
 		l = tls.NewListener(l, takingTurns(cfg.TLS))
 	}
+	var protocols http.Protocols
+	protocols.SetHTTP1(true) // Without HTTP/2, a bound on connections is one on requests.
 	httpServer := &http.Server{
+		Protocols:         &protocols,
 		Handler:           s.handler(),
 		ConnContext:       func(_ context.Context, conn net.Conn) context.Context { return unwrap(conn).ctx },
 		ConnState:         conns.track,
@@ -90,21 +93,13 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 
 		DisableGeneralOptionsHandler: true, // It would answer without taking a turn.
 	}
-	var shutdown sync.WaitGroup
-	shutdown.Go(func() {
-		<-ctx.Done()
-		grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
-		defer cancel()
-		_ = httpServer.Shutdown(grace) // Whoever is still there afterwards is cut off.
-		_ = httpServer.Close()
-	})
+	context.AfterFunc(ctx, func() { l.Close() })
 	err := httpServer.Serve(l)
-	stop()
-	shutdown.Wait()
-	conns.open.Wait()
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
+	if ctx.Err() != nil {
+		err = nil
 	}
+	stop()
+	conns.drain()
 	return err
 }
 
@@ -143,6 +138,7 @@ func (s *server) metered(mux http.Handler) http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		// Otherwise the first write of an answer would wait for a body that may never come.
 		_ = http.NewResponseController(w).EnableFullDuplex()
+		w, r = exchange(w, r)
 
 		serve := func(r *http.Request, who caller) {
 			c := connectionOf(r.Context())
@@ -187,7 +183,6 @@ func discardRest(w http.ResponseWriter, r *http.Request) {
 	for err == nil {
 		if _, err = io.CopyN(io.Discard, r.Body, discardBytes); err == nil {
 			err = c.work() // Reading may block, so each piece is paid for after it.
-			c.rest()
 		}
 	}
 	if errors.Is(err, errOverBudget) {

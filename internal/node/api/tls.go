@@ -9,21 +9,47 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/node/api/fair"
 )
 
 // reloadInterval is how soon a renewed certificate comes into use.
 const reloadInterval = time.Minute
 
-// takingTurns makes each handshake wait for a turn, once the client's hello has arrived.
-func takingTurns(config *tls.Config) *tls.Config {
-	config = config.Clone()
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !unwrap(hello.Conn).takeTurn(monotonic.Now().Add(turnTimeout)) {
-			return nil, errors.New("this address asks for more handshakes than its share")
-		}
-		return nil, nil
+// handshake is what a connection holds during a TLS handshake. One goroutine does all of that and waits
+// only for the socket, so it holds a turn only from a read of the socket to the next read or write.
+type handshake struct {
+	costly bool // from the client's hello to the step that has the last of the key exchange and the signature
+	turn   *fair.Turn
+}
+
+func (h *handshake) pause() {
+	if h.turn != nil {
+		h.turn.End()
+		h.turn = nil
 	}
-	return config
+}
+
+func (c *connection) resumeHandshake() error {
+	if c.handshake.turn = c.limits.turnsFor(connecting).Take(c.ctx, c.client(), monotonic.Now().Add(turnTimeout)); c.handshake.turn == nil {
+		return errors.New("this address asks for more handshakes than its share")
+	}
+	return nil
+}
+
+// takingTurns makes the costly steps of each handshake wait for turns. Usually all of them follow the client's
+// hello, but a client can put them off to its next flight by using TLS 1.2, or by offering no key that fits.
+func takingTurns(config *tls.Config) *tls.Config {
+	outer := config.Clone()
+	outer.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		c, own := unwrap(hello.Conn), config.Clone()
+		c.handshake.costly = true
+		own.VerifyConnection = func(tls.ConnectionState) error { // Nothing costly follows the next read.
+			c.handshake.costly = false
+			return nil
+		}
+		return own, c.resumeHandshake()
+	}
+	return outer
 }
 
 // LoadTLS serves the certificate in a pair of PEM files, and notices when they are replaced.

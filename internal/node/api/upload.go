@@ -27,7 +27,7 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	if err != nil {
 		return nil, err
 	}
-	bounded := *r // The server needs its own body back, to see how much is unread.
+	bounded := *r // What is beyond the limit must stay readable, to be discarded.
 	bounded.Body = http.MaxBytesReader(w, r.Body, int64(limit))
 	u := &upload{permit: p, request: &bounded, atMost: limit, conn: connectionOf(r.Context())}
 	if r.ContentLength <= withFraming(limit) { // A body that is a little too long is read too, so that its sender sees the refusal.
@@ -53,7 +53,6 @@ func (u *upload) reserve(bytes int) error {
 		return queueFull()
 	}
 	u.memory = append(u.memory, claim)
-	u.conn.rest()
 	return nil
 }
 

@@ -32,8 +32,9 @@ type Claim struct {
 func NewPool(size int) *Pool { return &Pool{free: int64(size), ledger: newLedger()} }
 
 // Take claims an amount for a client. It returns nil if the pool is full and
-// the client itself would hold the most. If the claim is evicted later, evict
-// is called, and must make the holder let go promptly.
+// the client itself would hold the most. A client's only claim wins a tie, or a
+// crowd with one claim each could keep everybody else out. If the claim is
+// evicted later, evict is called, and must make the holder let go promptly.
 func (p *Pool) Take(client Client, amount int, evict func()) *Claim {
 	return p.take(client, amount, evict, false)
 }
@@ -56,9 +57,10 @@ func (p *Pool) take(client Client, amount int, evict func(), displaceOwn bool) *
 	defer p.mu.Unlock()
 	claim := &Claim{pool: p, amount: int64(amount), evict: evict}
 	claim.enter(client)
+	winsTies := displaceOwn || claim.owner.queue.Len() == 1
 	for p.free < 0 {
 		victim := p.oldestOfLargest()
-		if victim == claim || !displaceOwn && victim.owner.compare(claim.owner) <= 0 {
+		if victim == claim || !winsTies && victim.owner.compare(claim.owner) <= 0 {
 			claim.leave()
 			return nil
 		}
