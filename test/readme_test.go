@@ -43,12 +43,28 @@ func TestTheReadmeWorks(t *testing.T) {
 	if explorer := regexp.MustCompile(`explorer at <(.*?)>`).FindStringSubmatch(readme)[1]; !strings.Contains(term.screen, "explorer at "+explorer) {
 		t.Errorf("the README names the explorer %s, but devnet prints\n%s", explorer, term.screen)
 	}
-	var printed string
+	var script string // One terminal runs the rest, so what a block exports holds in the next.
 	for _, block := range blocks[1:] {
-		printed += shell(dir, block[1])
+		script += block[1]
 	}
-	if !regexp.MustCompile(`(?s)^{"height":.*}\nhello, barge.* 11 bytes.* 12 bytes.* 11 bytes.* is live`).MatchString(printed) {
-		t.Errorf("want a receipt, the blob, a second receipt, both again and a status, but got\n%s", printed)
+	printed := shell(dir, script)
+	rest := printed
+	for _, step := range []struct{ what, pattern string }{
+		{"curl's receipt and blob", `^{"height":.*}\nhello, barge`},
+		{"a receipt and its blob", `in demo, 11 bytes.*\nmore cargo\n`},
+		{"both blobs, watched", ` 12 bytes.*\n.* 11 bytes`},
+		{"a status", `v000 .* is live`},
+		{"a payload, read back", `a payload at \d+ in demo, 1988895 bytes.*\nthe same 2 MB\n`},
+		{"a registration and its writer's post", `Registry 1 is in force.\n.* in acme, 12 bytes`},
+		{"a stranger's post, refused", `not a writer of the namespace acme.*\nrefused without the key\n`},
+		{"a dry run", `~ acme: share 1, was 0.5\n.*dry run`},
+		{"the applied file", `~ acme: share 1, was 0.5\nRegistry 2 is in force.\n$`},
+	} {
+		found := regexp.MustCompile(step.pattern).FindStringIndex(rest)
+		if found == nil {
+			t.Fatalf("want %s next, but the commands printed\n%s", step.what, printed)
+		}
+		rest = rest[found[1]:]
 	}
 	term.pressCtrlC(t)
 }
