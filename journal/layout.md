@@ -46,10 +46,8 @@ The test of sizes in `internal/lint` now has no exceptions.
 
 ## What is left
 
-- **Some questions still change something.** `Queue.Front` finds out which origins to distrust, `Inventory.Gather` moves blobs into the cache, and
-  `voter.keepHeader` keeps a header. When they do so is part of the behaviour, so a change belongs with new traces.
+- **One question still changes something.** `Inventory.Gather` moves the blobs that it finds into the cache. When it does so is part of the behaviour, so a change belongs with new traces.
 - **The parts of `validator` share a package**, so between them only convention keeps fields private.
-- **Three relations that one would expect do not hold**, and the values were left as they were:
-  - `VotesGrace` (350 ms) exceeds `VoteTimeout` in round 0 (300 ms), so the wait for the last votes can end before they are asked for.
+- **Two relations that one would expect do not hold**, and the values were left as they were:
   - `SyncHedge` (300 ms) is less than two crossings of the world (340 ms), so a request to the farthest peer is always sent to a second one too.
   - `PartGrace` (150 ms) is less than one crossing (170 ms), so a blob that sets out with its part from further away may be pulled while it is on its way.

@@ -47,7 +47,7 @@ Then two liars could hold a post for ever, whereas under this rule a standby's w
 
 The longest wait of 12 posts, in the simulator, with ten validators:
 
-| The first standbys | `d4fbc82` | Now |
+| The first standbys | `d4fbc82` | `d07544a` |
 |---|---|---|
 | One or three are dead | 1.1 s | 1.1 s |
 | One is frozen; three are | 1.1 s; 2.1 s | 1.3 s; 2.4 s |
