@@ -18,5 +18,9 @@ The page says "not found" or "expired" only when the node did.
 **It does not follow a node that is catching up,** which would send it thousands of blocks a second, and a hidden tab lets go of
 its stream, because a browser has six connections to a node.
 
+**It finds payloads as any client would.** A block does not say which blobs are pieces. A manifest's size follows from its namespace and its number of pieces, so the page reads only blobs of such a size,
+sixteen at most for a namespace on a page, and asks the node whether each is a true manifest. An index from pieces to manifests would be exact, but it would cost every node disk for the sake of a label.
+The price: a piece has no name until its manifest is committed, or if that is over a thousand blobs or sixteen manifests further on.
+
 **No framework and no build step,** so `go build` is the whole build. Blobs are anybody's bytes: the policy
 requires Trusted Types and defines none, so a browser that knows them refuses to turn any string into markup.

@@ -28,3 +28,24 @@ The README worked as written. So did the launch, tokens, a later follower, a res
 
 Left as it is: an unknown route or a wrong method gets 400, not 404 or 405. That surprises a person for a moment, and the answer now names the
 method and the path. A 404 would tell a rollup with a mistyped URL that its data never existed.
+
+## A second newcomer, at `6060c07`
+
+Another independent review tried the registry and payloads, which had come since.
+
+| What tripped | Now |
+|---|---|
+| The README showed no `barge get`, payload or registration, and the runbook's `operator.key` is not where a devnet has it | The README has all three, and its test runs them as one shell session |
+| `--node f000` was refused | A name is looked up in the `network.json` beside `--genesis`, or in `devnet/` |
+| 2 MB posted with curl got a 413 that named no way out | It names `/payloads` |
+| The recipe "did that post land?" hashed the file, and so said `not_found` for a payload that was saved | The recipe is to post again, and the error says why a hash finds no payload |
+| Generated keys were not ignored by git | Each is listed in a `.gitignore` beside it |
+| Forty rollups took forty commands | [One file](registry.md#a-whole-registry-from-a-file), for a running chain or a genesis |
+| The explorer showed a payload as nameless pieces | Rows [name their payload](explorer.md), which has a page |
+| 100,000 words had no glossary | [There is one](../docs/glossary.md) |
+
+**Keys.** A pattern in this repository's `.gitignore` would cover neither a key with another name nor one made in a rollup's own repository. `.git/info/exclude` would leave the user's files alone, but it needs a repository to exist
+already, and does not travel with a copied home. So Barge adds a line to a file that may be the user's, unless one there covers the key.
+
+**Finding a payload by its file** was considered, and left out. The client could look up each piece and rebuild the manifest, but a lookup gives the newest copy of a piece, which may be somebody else's,
+and the answer would then be a false `not_found` again.

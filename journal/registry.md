@@ -41,6 +41,18 @@ The command edits the registry that a node shows it. The obvious check, that the
 one of those is never committed. A lying node could show that one to a later command, whose number 6 would then be valid and would drop the winner's change. So the client
 accepts only a registry that a certified header names. A node can still show an old one, but the edit of that is refused as stale.
 
+## A whole registry from a file
+
+Registering forty rollups took forty commands of four seconds each, since one change is pending at a time, and a genesis could be given none. The chain already replaces the registry whole,
+so `barge namespace apply` needed no change to the protocol. These were the choices. Only the chosen ones were built.
+
+- **The file is the listing,** and not a format of its own, so an operator can start from what is in force, and go back to a saved one. The listing's `sequence` is ignored.
+  Refusing a file with an old one would guard against undoing somebody's `set`, but a file under version control would then be stale after its own first use. The dry run and the printed difference guard instead.
+- **Revocations only grow.** If the file replaced them too, going back to last week's listing would let a revoked follower in again.
+- **Reading is strict,** because what the file lacks is removed. Go's `encoding/json` takes the last of two fields with one name, and matches names in any case, so a bad merge could have dropped namespaces
+  without a word. The file is read with `go-json-experiment/json`, the draft of that package's next version, which refuses both and says where.
+- **A file that changes nothing makes no new registry,** so it can be applied on every deployment. That holds only while no change is pending: one that had timed out could otherwise come into force just after the command had said that all was as the file says.
+
 ## How it is checked
 
 A quarter of the simulator's seeds have an operator who sends changes to any node, based on whatever that node has in force, so that many race and lose. Every lying validator

@@ -2,14 +2,12 @@ package browser
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
@@ -47,16 +45,7 @@ func TestAPostArrivesAndCanBeFoundAndDownloaded(t *testing.T) {
 	b.sees("#page", "not before %s UTC: kept 18 days more .*bytes match .*%s",
 		r.ExpiresAt.Std().UTC().Format(time.DateTime), regexp.QuoteMeta(hostile))
 
-	downloads := t.TempDir()
-	_, err := chromedp.CallBrowser(b.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: downloads})
-	n.Must(err)
-	b.click("#page [download]")
-	n.Eventually("the blob is downloaded", func() error {
-		if data, err := os.ReadFile(filepath.Join(downloads, r.Commitment.String()+".bin")); string(data) != hostile {
-			return fmt.Errorf("the file holds %q, %v", data, err)
-		}
-		return nil
-	})
+	b.downloads(r.Commitment.String()+".bin", []byte(hostile))
 
 	b.search(chain.Sum([]byte("never posted")))
 	b.sees("#page", "^Not found")
@@ -66,6 +55,46 @@ func TestAPostArrivesAndCanBeFoundAndDownloaded(t *testing.T) {
 	b.sees("#page", "Search for a height")
 	b.search("0x" + strings.ToUpper(r.Commitment.String()))
 	b.sees("#page", "^Blob %d / 0", r.Height)
+}
+
+func TestAPayloadIsShownAsOneAndItsPiecesAreNamed(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(1, 0), secondBlocks)
+	node, data := harness.Client(n.All[0]), harness.RandomBytes(2*chain.MaxBlobSize+1024)
+	b := open(t, n.All[0])
+	r, err := node.PostPayload(t.Context(), "demo", data)
+	n.Must(err)
+	bytes, err := node.BlobAt(t.Context(), r.Height, 0)
+	n.Must(err)
+	manifest, err := chain.DecodeManifest(bytes)
+	n.Must(err)
+	namesAll := func(list string) { // Pieces are committed in any order.
+		b.sees(list+" .row", "payload of 257 KiB %s", r.Commitment)
+		for i, piece := range manifest.Pieces {
+			b.sees(list+" .row", "piece %d/3 of %.8s %s", i+1, r.Commitment, piece.Commitment)
+		}
+		b.sees(list+" .role", `^payload of 257 KiB( piece \S+ of \w+){3}$`)
+	}
+	namesAll("#blobs")
+
+	// Neither a copy of the manifest in another namespace nor a false manifest is a payload.
+	manifest.Size++
+	for _, fake := range append(n.Post(n.All[0], "copy", bytes), n.Post(n.All[0], "demo", manifest.Blob().Bytes())...) {
+		b.search(fmt.Sprint(fake.Height, "/0"))
+		b.sees("#page", "^Blob %d / 0", fake.Height)
+	}
+	b.search("demo")
+	namesAll("#page")
+
+	// A piece leads to its payload, though that is in a later block, and the payload to its pieces.
+	first := manifest.Pieces[0]
+	b.search(first.Height)
+	b.sees("#page .row", "piece 1/3 of %.8s %s", r.Commitment, first.Commitment)
+	b.search(first.Commitment)
+	b.sees("#page", "^Blob .* piece 1 of 3 of the payload %s", r.Commitment)
+	b.click("#page dd a code")
+	b.sees("#page", "^Payload of 257 KiB .* 263,168 bytes .* 3 pieces %d piece 1 %s 128 KiB .* piece 3 .* 1 KiB$", first.Height, first.Commitment)
+	b.downloads(r.Commitment.String()+".bin", data)
 }
 
 func TestANamespaceIsListedNewestFirstAndOldBlocksHaveExpired(t *testing.T) {

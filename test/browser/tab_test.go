@@ -3,13 +3,16 @@
 package browser
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"sync"
 	"testing"
 
+	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 
 	"github.com/barge-chain/barge/internal/lab/devnet"
@@ -64,6 +67,22 @@ func (b tab) search(query any) {
 func (b tab) click(selector string) {
 	b.t.Helper()
 	b.do(chromedp.Click(chromedp.CSS(selector)))
+}
+
+// downloads clicks the page's Download button, and waits for a file with these bytes.
+func (b tab) downloads(name string, want []byte) {
+	b.t.Helper()
+	dir := b.t.TempDir()
+	if _, err := chromedp.CallBrowser(b.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: dir}); err != nil {
+		b.t.Fatal(err)
+	}
+	b.click("#page .primary[download]")
+	harness.Eventually(b.t, name+" is downloaded", func() error {
+		if data, err := os.ReadFile(filepath.Join(dir, name)); !bytes.Equal(data, want) {
+			return fmt.Errorf("the file holds %.100q, %v", data, err)
+		}
+		return nil
+	})
 }
 
 // sees waits until the text of the visible elements that a selector finds,

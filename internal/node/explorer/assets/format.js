@@ -3,6 +3,7 @@
 export const count = n => n.toLocaleString('en');
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? '' : 's'}`;
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
+export const hex = bytes => Array.from(bytes, byte => byte.toString(16).padStart(2, '0'));
 export const instant = ms => new Date(ms).toISOString().slice(0, 19).replace('T', ' ') + ' UTC';
 
 export function size(bytes) {

@@ -4,7 +4,8 @@ import {drawThroughput, drawWait} from './charts.js';
 import {$, facts, h, showNewestFirst} from './dom.js';
 import {count, plural, size, span, sum} from './format.js';
 import {histogram, node} from './node.js';
-import {MAX_BLOB, blobRow, colour, receiptsOf} from './parts.js';
+import {MAX_BLOB, blobRow, colour, nameRows, receiptsOf} from './parts.js';
+import {payloadsAmong} from './payloads.js';
 import {drawValidators} from './validators.js';
 
 const BARGES = 14; // enough to fill the widest river
@@ -90,4 +91,5 @@ function drawBlobs() {
   if (matchMedia('(hover: hover)').matches && $('blobs').matches(':not(:empty):hover')) return;
   const receipts = node.blocks.flatMap(receiptsOf).slice(-LATEST_BLOBS);
   showNewestFirst($('blobs'), receipts, r => `${r.height}/${r.commitment}/${r.index}`, blobRow);
+  payloadsAmong(receipts).then(payloads => nameRows($('blobs'), payloads));
 }

@@ -1,9 +1,10 @@
-// The pages of a block, a blob and a namespace. Each is drawn once, from the node's answers.
+// The pages of a block, a blob, a payload and a namespace. Each is drawn once, from the node's answers.
 
 import {facts, h} from './dom.js';
-import {count, instant, plural, size, span, sum} from './format.js';
+import {count, hex, instant, plural, size, span, sum} from './format.js';
 import {get, getJSON, node, now} from './node.js';
-import {blobRow, blockLink, lifetime, namespaceTag, receiptsOf} from './parts.js';
+import {MAX_BLOB, blobRow, blockLink, colour, lifetime, nameRows, namespaceTag, receiptsOf} from './parts.js';
+import {payloadAt, payloadOf, payloadsFrom, roleOf} from './payloads.js';
 import {conduct} from './validators.js';
 
 const LISTED = 25; // at least so many of a namespace's blobs on a page
@@ -35,6 +36,17 @@ const heading = (title, ...actions) => h('header.heading', h('h1', title), h('na
 const card = (title, ...content) => h('section.card', h('header', h('h2', title)), ...content);
 const details = values => h('section.card', h('dl.facts.long', facts(values)));
 
+// blobList is shown at once. Its rows get their payloads' names as those are found.
+function blobList(receipts) {
+  const list = h('div.rows', receipts.map(blobRow));
+  (async () => {
+    for (const [namespace, own] of Map.groupBy(receipts, receipt => receipt.namespace)) {
+      nameRows(list, await payloadsFrom(namespace, Math.min(...own.map(receipt => receipt.height))));
+    }
+  })();
+  return list;
+}
+
 async function blockPage(height) {
   const block = await getJSON(`v1/blocks/${height}`);
   const time = Date.parse(block.time);
@@ -51,7 +63,7 @@ async function blockPage(height) {
       Proposer: `${block.proposer}, in round ${block.round}`,
       Certificate: `${signers.length} of ${plural(node.genesis.validators.length, 'validator')}, in round ${round}`,
     }),
-    card(`${plural(block.blobs.length, 'blob')}, ${size(sum(block.blobs, blob => blob.size))}`, h('div.rows', receiptsOf(block).map(blobRow))),
+    card(`${plural(block.blobs.length, 'blob')}, ${size(sum(block.blobs, blob => blob.size))}`, blobList(receiptsOf(block))),
     card('Validators', h('dl.facts.long', facts(roll(block)))),
   ];
 }
@@ -73,30 +85,56 @@ async function hashPage(hash) {
   const block = node.blocks.find(block => block.hash === hash);
   if (block) return blockPage(block.height);
   const recent = node.blocks.flatMap(receiptsOf).findLast(receipt => receipt.commitment === hash);
-  return blobPage(recent ?? await getJSON(`v1/blobs/${hash}/receipt`));
+  const receipt = recent ?? await getJSON(`v1/blobs/${hash}/receipt`);
+  const payload = await payloadAt(hash); // The newest blob may be somebody's copy of its manifest.
+  return payload ? payloadPage(payload) : blobPage(receipt);
 }
 
 async function blobPage(receipt) {
+  const payload = await payloadOf(receipt);
+  if (payload) return payloadPage(payload);
   const path = `v1/blobs/${receipt.commitment}`;
   const bytes = new Uint8Array(await (await get(path)).arrayBuffer());
-  const expiry = Date.parse(receipt.expires_at);
+  const role = roleOf(receipt, await payloadsFrom(receipt.namespace, receipt.height));
   return [
-    heading(`Blob ${count(receipt.height)} / ${receipt.index}`,
-      h('a.button.primary', {href: path, download: `${receipt.commitment}.bin`}, 'Download')),
+    heading(`Blob ${count(receipt.height)} / ${receipt.index}`, download(path, receipt)),
     details({
       Commitment: h('code', receipt.commitment),
-      Namespace: h('a', {href: `#/namespace/${receipt.namespace}`}, namespaceTag(receipt.namespace)),
-      Block: blockLink(receipt.height),
-      Size: plural(receipt.size, 'byte'),
-      Expires: [`not before ${instant(expiry)}: ${lifetime(receipt)}`,
-        h('progress', {value: Math.max(0, expiry - now()), max: node.genesis.retention, 'aria-label': 'Time left'})],
+      'Part of': role && [`piece ${role.piece} of ${role.payload.pieces.length} of the payload `,
+        h('a', {href: `#/hash/${role.payload.commitment}`}, h('code', role.payload.commitment))],
+      ...whereabouts(receipt),
       Checked: await check(bytes, receipt.commitment),
     }),
     card(bytes.length > PREVIEWED ? `The first ${PREVIEWED} bytes` : 'Content', preview(bytes.subarray(0, PREVIEWED))),
   ];
 }
 
-const hex = bytes => Array.from(bytes, byte => byte.toString(16).padStart(2, '0'));
+// A manifest gives no index for a piece, so each links to its commitment.
+const payloadPage = payload => [
+  heading(`Payload of ${size(payload.size)}`,
+    h('a.button', {href: `v1/blobs/${payload.commitment}`, download: `${payload.commitment}.manifest`}, 'Manifest'),
+    download(`v1/payloads/${payload.commitment}`, payload)),
+  details({Commitment: h('code', payload.commitment), ...whereabouts(payload)}),
+  card(plural(payload.pieces.length, 'piece'), h('div.rows', payload.pieces.map((piece, i) => h('a.row', {href: `#/hash/${piece.commitment}`},
+    h('span.place', count(piece.height)),
+    h('span.tag', {'--colour': colour(payload.namespace)}, `piece ${i + 1}`),
+    h('code', piece.commitment),
+    h('span.size', size(Math.min(MAX_BLOB, payload.size - i * MAX_BLOB))))))),
+];
+
+const download = (path, {commitment}) => h('a.button.primary', {href: path, download: `${commitment}.bin`}, 'Download');
+
+// whereabouts gives the facts that the receipts of a blob and of a payload share.
+function whereabouts(receipt) {
+  const expiry = Date.parse(receipt.expires_at);
+  return {
+    Namespace: h('a', {href: `#/namespace/${receipt.namespace}`}, namespaceTag(receipt.namespace)),
+    Block: blockLink(receipt.height),
+    Size: plural(receipt.size, 'byte'),
+    Expires: [`not before ${instant(expiry)}: ${lifetime(receipt)}`,
+      h('progress', {value: Math.max(0, expiry - now()), max: node.genesis.retention, 'aria-label': 'Time left'})],
+  };
+}
 
 async function check(bytes, commitment) {
   if (!crypto.subtle) return 'no: browsers offer SHA-256 only over HTTPS';
@@ -119,7 +157,7 @@ async function namespacePage(namespace, through) {
       through && h('a.button', {href: `#/namespace/${namespace}`}, 'Newest'),
       from > earliest_height && h('a.button', {href: `#/namespace/${namespace}/${from - 1}`}, 'Older →')),
     ...(status ? [usageCard(status)] : []),
-    card(`${plural(receipts.length, 'blob')} in blocks ${count(from)} to ${count(to)}`, h('div.rows', receipts.map(blobRow))),
+    card(`${plural(receipts.length, 'blob')} in blocks ${count(from)} to ${count(to)}`, blobList(receipts)),
   ];
 }
 

@@ -3,6 +3,7 @@
 import {h} from './dom.js';
 import {count, size, span} from './format.js';
 import {node, now} from './node.js';
+import {roleOf} from './payloads.js';
 
 export const MAX_BLOB = 131072;
 const COLOURS = 10; // --cargo-0 and on
@@ -28,8 +29,19 @@ export function lifetime(receipt) {
   return left > 0 ? `kept ${span(left)} more` : 'past its promised time';
 }
 
-export const blobRow = receipt => h('a.row', {href: `#/block/${receipt.height}/${receipt.index}`},
+// A row keeps its receipt for nameRows.
+export const blobRow = receipt => Object.assign(h('a.row', {href: `#/block/${receipt.height}/${receipt.index}`},
   h('span.place', count(receipt.height), h('small', ` / ${receipt.index}`)),
   namespaceTag(receipt.namespace),
-  h('code', receipt.commitment),
-  h('span.size', size(receipt.size)));
+  h('span.content', h('span.role'), h('code', receipt.commitment)),
+  h('span.size', size(receipt.size))), {receipt});
+
+// nameRows says in each row of a list which of some payloads its blob belongs to, if any.
+export function nameRows(list, payloads) {
+  for (const row of list.children) {
+    const {payload, piece} = roleOf(row.receipt, payloads) ?? {};
+    if (!payload) continue;
+    const name = payload.commitment.slice(0, 8);
+    row.querySelector('.role').textContent = piece ? `piece ${piece}/${payload.pieces.length} of ${name}` : `payload of ${size(payload.size)}`;
+  }
+}

@@ -1,0 +1,75 @@
+// Which blobs are the pieces or the manifest of a payload.
+//
+// A block does not say. Only a manifest does, and it is committed after its pieces, in their namespace.
+
+import {hex} from './format.js';
+import {get, getJSON} from './node.js';
+
+const TAG = 'barge/1/manifest\0';
+const PIECE = 8 + 32; // bytes in a manifest: a height and a commitment
+const MOST_PIECES = 64;
+const READ = 16; // at most so many blobs for one question, since anybody can post some of a manifest's size
+const REMEMBERED = 256; // blobs that were read
+const ASK_AGAIN = 5000; // milliseconds after a refusal
+
+const answers = new Map(); // promises of a payload or of null, by a blob's commitment
+
+// piecesOffset is where the list of pieces begins: after the tag, the namespace with its length, a size and a block's hash.
+const piecesOffset = namespace => TAG.length + 1 + namespace.length + 4 + 32;
+
+function hasManifestSize({namespace, size}) {
+  const pieces = (size - piecesOffset(namespace)) / PIECE;
+  return Number.isInteger(pieces) && pieces >= 1 && pieces <= MOST_PIECES;
+}
+
+// payloadsAmong returns the payloads whose manifests are among some receipts, each as its receipt with its pieces.
+export async function payloadsAmong(receipts) {
+  const payloads = [];
+  for (const receipt of receipts.filter(hasManifestSize).slice(0, READ)) payloads.push(await payloadOf(receipt));
+  return payloads.filter(Boolean);
+}
+
+// payloadsFrom returns the first payloads of a namespace whose manifests are at a height or after it.
+export async function payloadsFrom(namespace, height) {
+  const page = await getJSON(`v1/namespaces/${namespace}/blobs?from=${height}`).catch(() => ({receipts: []}));
+  return payloadsAmong(page.receipts);
+}
+
+// payloadOf returns the payload whose manifest a blob is, or null. A copy in another namespace does not count.
+export async function payloadOf(receipt) {
+  const payload = hasManifestSize(receipt) && await payloadAt(receipt.commitment);
+  return payload?.namespace === receipt.namespace ? payload : null;
+}
+
+// payloadAt returns the payload that has a commitment, or null.
+export function payloadAt(commitment) {
+  if (!answers.has(commitment)) {
+    if (answers.size === REMEMBERED) answers.delete(answers.keys().next().value);
+    answers.set(commitment, readPayload(commitment).catch(() => {
+      setTimeout(() => answers.delete(commitment), ASK_AGAIN);
+      return null;
+    }));
+  }
+  return answers.get(commitment);
+}
+
+// Anybody can post bytes that look like a manifest, so the node is left to say whether it is true.
+async function readPayload(commitment) {
+  const bytes = new Uint8Array(await (await get(`v1/blobs/${commitment}`)).arrayBuffer());
+  if (new TextDecoder().decode(bytes.subarray(0, TAG.length)) !== TAG) return null;
+  const receipt = await getJSON(`v1/payloads/${commitment}/receipt`);
+  const pieces = [];
+  for (let at = piecesOffset(receipt.namespace); at < bytes.length; at += PIECE) {
+    pieces.push({height: Number(new DataView(bytes.buffer).getBigUint64(at)), commitment: hex(bytes.subarray(at + 8, at + PIECE)).join('')});
+  }
+  return {...receipt, pieces};
+}
+
+// roleOf returns a payload that a blob belongs to, with the blob's number among its pieces, which is 0 for the manifest.
+export function roleOf({namespace, height, commitment}, payloads) {
+  for (const payload of payloads.filter(payload => payload.namespace === namespace)) {
+    const piece = 1 + payload.pieces.findIndex(piece => piece.height === height && piece.commitment === commitment);
+    if (piece || payload.commitment === commitment) return {payload, piece};
+  }
+  return null;
+}
