@@ -16,7 +16,7 @@ import (
 func (w *world) worstBacklog(d time.Duration) (worst time.Duration) {
 	for end := w.now + d; w.now < end && len(w.failures) == 0; w.run(10 * time.Millisecond) {
 		for _, n := range w.running() {
-			worst = max(worst, n.process.uplinkFree-w.now)
+			worst = max(worst, n.process.backlog())
 		}
 	}
 	return worst

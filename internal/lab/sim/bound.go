@@ -77,7 +77,7 @@ func (w *world) isTimely(height uint64, round int) bool {
 			return false
 		}
 		// It sends a whole block to every validator, after what it has queued. A pull and its answer follow the seal.
-		upload := max(0, p.uplinkFree-w.now) + time.Duration(w.maxBlobs*w.blobSize*len(w.powers))*time.Second/time.Duration(w.bandwidth)
+		upload := p.backlog() + time.Duration(w.maxBlobs*w.blobSize*len(w.powers))*time.Second/time.Duration(w.bandwidth)
 		for _, peer := range honest {
 			delay := w.distance(n, peer)*5/4 + w.lag
 			if delay > timing.Delay(round) || upload+3*delay > timing.SealTimeout(round) {
@@ -100,7 +100,7 @@ func (w *world) isUndisturbed() bool {
 		}
 		for _, peer := range honest {
 			s := n.process.peering(peer).socket
-			if peer != n && (s == nil || s.far.closed || s.far.owner.dead || s.drained[0] > w.now+w.distance(n, peer)*5/4) {
+			if peer != n && (s == nil || s.far.closed || s.far.owner.dead || s.drained[urgentLane] > w.now+w.distance(n, peer)*5/4) {
 				return false
 			}
 		}

@@ -16,14 +16,13 @@ import (
 )
 
 const (
-	framing = 25 // bytes of a chunk's header and a TLS record
 	// socketTime is an estimate for each end of a message: half of what journal/transport.md measured for both.
 	socketTime = 23 * time.Microsecond
 	turnTime   = 500 * time.Microsecond // as in the node's loop
 )
 
-// machine is a [replica.Host] that never fails but, unlike a process, pays for what it
-// does: its one core is busy for as long as the code really took, and every byte takes its link.
+// machine is a [replica.Host] that never fails but, unlike a process, has no list of prices:
+// its one core is busy for as long as the code really took, and every byte takes its link.
 type machine struct {
 	*fleet
 	contact wire.Contact
@@ -119,7 +118,7 @@ func threadTime() time.Duration {
 
 // transmit queues a packet on the sender's link, and then on the receiver's.
 func (m *machine) transmit(p packet) {
-	size, to := wan.WithHeaders(len(p.frame)+framing), p.to
+	size, to := wan.WithHeaders(len(p.frame)+framingBytes), p.to
 	m.totals[p.account+"-msgs"]++
 	m.totals[p.account+"-kB"] += float64(size) / 1000
 	m.charge("sockets", socketTime)

@@ -21,6 +21,7 @@ type socket struct {
 	owner  *process
 	far    *socket
 	closed bool
+	flow   *flow // what it sends, if machines are limited
 	// When the last message will have arrived, in each of p2p's two lanes.
 	drained [2]time.Duration
 }
@@ -62,6 +63,9 @@ func (p *process) Ban(key chain.PublicKey, reason error) {
 		p.world.fail("%s banned %s, which is honest: %v", p.node, n, reason)
 	}
 	p.peering(n).bannedUntil = p.world.now + banTime
+	if p.loop != nil {
+		p.loop.inbox.dropMessages(n)
+	}
 	p.world.after(0, func() { p.drop(n) }) // A host never calls back into the replica.
 }
 
@@ -97,8 +101,10 @@ func connect(p, q *process) {
 		if peer.socket != nil {
 			peer.socket.close()
 		}
-		peer.socket = s
-		s.owner.tell(func(p *process) { p.replica.Connected(n.contact) })
+		if peer.socket = s; p.world.limited {
+			s.flow = newFlow(s)
+		}
+		s.owner.tell(n, nil, func(p *process) { p.replica.Connected(n.contact) })
 	}
 	p.world.log("%s and %s connect", p.node, q.node)
 }
@@ -119,7 +125,7 @@ func (s *socket) close() {
 		return
 	}
 	s.closed, p.peering(n).socket = true, nil
-	p.tell(func(p *process) { p.replica.Disconnected(n.contact.Key) })
+	p.tell(n, nil, func(p *process) { p.replica.Disconnected(n.contact.Key) })
 	p.redial(n, firstRedial)
 }
 

@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// These check the model of a limited machine, not the protocol.
+
+// onLimitedMachines returns a healthy network with full-sized blobs, on one core and 100 Mbit/s each.
+func onLimitedMachines(validators, followers int) scenario {
+	s := plain(1, validators, followers)
+	s.limited, s.codec, s.lag, s.blobSize, s.latency = true, false, 0, chain.MaxBlobSize, 60*time.Millisecond
+	s.retention = 5 * time.Second // Disks are in memory.
+	return s
+}
+
+// wiring is limited machines without replicas, each in a region of its own and connected to the first.
+// What reaches a machine stays in its inbox.
+type wiring struct{ *world }
+
+func newWiring(machines int, latency time.Duration) wiring {
+	s := onLimitedMachines(machines, 0)
+	s.latency = latency
+	w := &world{scenario: s, chain: s.network(), net: newDice(1, 1), fate: newDice(1, 2), coverage: map[string]int{}}
+	w.limits, w.meter, w.nodes = wire.LimitsOf(w.chain.Genesis), newMeter(w), make([]*node, machines)
+	for id := range w.nodes {
+		n := newNode(w, id, fmt.Sprint("v", id))
+		w.nodes[id], n.contact.Region = n, n.String()
+		n.process = newProcess(n, n.disk)
+		if n.process.pausedUntil = time.Hour; id > 0 {
+			connect(w.nodes[0].process, n.process)
+		}
+	}
+	for _, n := range w.nodes {
+		n.process.loop.inbox = inbox{queues: make([]peerQueue, machines)}
+	}
+	return wiring{w}
+}
+
+func (w wiring) flow(from, to int) *flow {
+	return w.nodes[from].process.peering(w.nodes[to]).socket.flow
+}
+
+func (w wiring) sendBlobs(from, to, count int) {
+	f := w.frameOf(&wire.Blob{Blob: chaintest.Blob(make([]byte, chain.MaxBlobSize))})
+	for range count {
+		w.flow(from, to).push(f)
+	}
+}
+
+// take reads so many frames at a machine as they come, and returns them with the time that took.
+func (w wiring) take(at, count int) (frames []*frame, took time.Duration) {
+	began := w.now
+	for len(frames) < count && w.now < began+time.Minute {
+		if e, ok := w.nodes[at].process.loop.inbox.next(); ok {
+			frames = append(frames, e.frame)
+		} else {
+			w.run(time.Millisecond)
+		}
+	}
+	return frames, w.now - began
+}
+
+func within(t *testing.T, what string, got, least, most time.Duration) {
+	t.Helper()
+	if t.Logf("%s: %v", what, got); got < least || got > most {
+		t.Errorf("%s: want %v to %v", what, least, most)
+	}
+}
+
+// A blob is 91 packets, so from a window of ten it leaves in four flights.
+func TestAnIdleConnectionStartsSlowly(t *testing.T) {
+	const way = 100 * time.Millisecond
+	w := newWiring(2, way)
+	blob := func() time.Duration {
+		w.sendBlobs(0, 1, 1)
+		_, took := w.take(1, 1)
+		return took
+	}
+	within(t, "on a new connection", blob(), 7*way, 8*way)
+	w.run(way)
+	within(t, "on a busy one", blob(), way, 2*way)
+	w.run(3 * time.Second)
+	within(t, "after a pause", blob(), 7*way, 8*way)
+}
+
+func TestAnUrgentFramePassesBulkOnes(t *testing.T) {
+	w := newWiring(2, time.Millisecond)
+	w.sendBlobs(0, 1, 20)
+	w.flow(0, 1).push(w.frameOf(&wire.Heartbeat{}))
+	if frames, _ := w.take(1, 1); frames[0].kind.IsBulk() {
+		t.Error("a blob came first")
+	}
+}
+
+// A hundred blobs are 1.1 s of a link.
+func TestFlowsShareALink(t *testing.T) {
+	const peers, each = 50, 2
+	t.Run("up", func(t *testing.T) {
+		w := newWiring(1+peers, 10*time.Millisecond)
+		for peer := range peers {
+			w.sendBlobs(0, 1+peer, each)
+		}
+		_, took := w.take(1, each)
+		within(t, "the first peer has its blobs", took, time.Second, 1200*time.Millisecond)
+	})
+	t.Run("down", func(t *testing.T) {
+		w := newWiring(1+peers, 10*time.Millisecond)
+		for peer := range peers {
+			w.sendBlobs(1+peer, 0, each)
+		}
+		_, took := w.take(0, peers*each)
+		if within(t, "all have arrived", took, time.Second, 3*time.Second); w.coverage["downlink overflow"] == 0 {
+			t.Error("the downlink dropped nothing")
+		}
+	})
+}
+
+func TestAPeerThatIsNotReadBacksUpUntilItsSessionEnds(t *testing.T) {
+	w := newWiring(2, time.Millisecond)
+	w.sendBlobs(0, 1, 100)
+	w.run(10 * time.Second)
+	if held := w.nodes[1].process.loop.inbox.bytes; held > 1<<20 {
+		t.Errorf("the inbox holds %d bytes", held)
+	}
+	if frames, _ := w.take(1, 100); len(frames) < 100 {
+		t.Errorf("only %d blobs came once it was read again", len(frames))
+	}
+	s := w.flow(0, 1).socket
+	for i := 0; i < 150 && !s.closed; i++ {
+		w.sendBlobs(0, 1, 1)
+		w.run(20 * time.Millisecond)
+	}
+	if !s.closed {
+		t.Error("the session has survived 19 MB that nobody read")
+	}
+}
+
+func TestPeersTakeTurnsInAnInbox(t *testing.T) {
+	w := newWiring(3, time.Millisecond)
+	w.sendBlobs(1, 0, 3)
+	w.run(time.Second)
+	w.flow(2, 0).push(w.frameOf(&wire.Heartbeat{}))
+	w.run(time.Second)
+	if frames, _ := w.take(0, 2); frames[1].kind.IsBulk() {
+		t.Error("one peer had two turns in a row")
+	}
+}
+
+// postSteadily posts full blobs at honest nodes in turn, and returns them at once.
+func (w *world) postSteadily(perSecond, seconds int, entries []*node) (posts []*post) {
+	for i := range perSecond * seconds {
+		p := &post{namespace: chain.Namespace(fmt.Sprint("rollup-", i%10)), blobs: []chain.Blob{chaintest.Blob(w.fate.bytes(w.blobSize))}}
+		posts = append(posts, p)
+		w.after(time.Duration(i)*time.Second/time.Duration(perSecond), func() { w.clients.sendTo(entries[i%len(entries)], p) })
+	}
+	return posts
+}
+
+func unsaved(posts []*post) int {
+	return len(slices.DeleteFunc(slices.Clone(posts), func(p *post) bool { return p.saved }))
+}
+
+func TestAFullBlockAmong120CostsAboutWhatItReallyDoes(t *testing.T) {
+	if largestReplayed < 120 {
+		t.Skip("needs the tag long")
+	}
+	stage(t, onLimitedMachines(120, 0), func(w *world) {
+		w.clients.quiet = true
+		w.run(2 * time.Second)
+		w.postSteadily(7, 7, w.nodes)
+		w.run(3 * time.Second)
+		spent := func() (all time.Duration) {
+			for _, n := range w.nodes {
+				all += n.process.loop.spent
+			}
+			return all
+		}
+		before := spent()
+		w.run(4 * w.interval)
+		within(t, "a validator's core for each block", (spent()-before)/120/4, 75*time.Millisecond, 125*time.Millisecond)
+	})
+}
+
+func TestASlowCoreMakesItsNodeLate(t *testing.T) {
+	stage(t, onLimitedMachines(4, 0), func(w *world) {
+		w.clients.quiet = true
+		slow := w.nodes[0]
+		w.run(2 * time.Second)
+		slow.core.slowness = 10_000
+		w.run(20 * time.Second)
+		if slow.tip()+3 > w.witness.height {
+			w.fail("the slow validator is at height %d of %d", slow.tip(), w.witness.height)
+		}
+		slow.core.slowness = 1
+		w.calm()
+	})
+}
+
+func TestTheMeterPassesAHealthyNetworkAndCatchesASenderThatRepeatsItself(t *testing.T) {
+	for _, repeats := range []bool{false, true} {
+		s := onLimitedMachines(7, 2)
+		s.boundsWork = true
+		result := play(s, nil, func(w *world) {
+			blob, p := &wire.Blob{Blob: chaintest.Blob(make([]byte, chain.MaxBlobSize))}, w.nodes[0]
+			w.run(time.Second)
+			w.every(w.fate, 25*time.Millisecond, func() bool {
+				p.process.do(func() { p.process.Send(blob, w.nodes[1].contact.Key) })
+				return repeats
+			})
+			w.run(10 * time.Second)
+			w.calm()
+			t.Logf("%.0f%% of the bound was used", 100*w.meter.peak)
+		})
+		if caught := strings.Contains(fmt.Sprint(result.Err), "bound on work"); caught != repeats || !repeats && result.Err != nil {
+			t.Errorf("with repeats %t: %v", repeats, result.Err)
+		}
+	}
+}
+
+func TestLimitedMachinesReplayExactly(t *testing.T) {
+	var traces [2]strings.Builder
+	for i := range traces {
+		s := onLimitedMachines(7, 2)
+		s.stormLength, s.faultGap, s.faults = 8*time.Second, time.Second, []string{"weather", "pause", "kill", "reconnect"}
+		if err := play(s, &traces[i], (*world).stormAndCalm).Err; err != nil {
+			t.Fatal(err)
+		}
+	}
+	if traces[0].String() != traces[1].String() {
+		t.Error("two runs differ")
+	}
+}

@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+)
+
+// The terms of the bound on work. See [workBound].
+const (
+	namedCopies = 4 // of each byte that a proposer has named
+	turnBlocks  = 4 // blocks' worth for each of a validator's own turns
+	turnsAhead  = 1 // turns for which it may have been sent posts before they begin
+
+	// These count once for each validator of the chain.
+	roundBytes  = 1 << 10 // for each round
+	secondBytes = 1 << 10 // for each second
+
+	// blobOverhead is added to each blob's size, for the signatures, proofs and headers that travel with its pieces.
+	blobOverhead = 4 << 10
+)
+
+// demand is what has happened so far that may cost one validator bytes.
+type demand struct {
+	validators int
+	elapsed    time.Duration
+	rounds     int // that any honest validator has entered
+	turns      int // those of them that were this validator's
+	named      int // bytes of the blobs that proposers have named, once for each round that names them
+	block      int // bytes of a full block of the run's largest blobs
+	posted     int // bytes of its followers' posts, each once for each session
+}
+
+// workBound returns how many bytes an honest validator may have received from honest peers, sync apart.
+// No term grows with how late anything is, except the fixed amounts for each round and each second.
+func workBound(d demand) int {
+	fixed := d.validators * (d.rounds*roundBytes + int(1+d.elapsed/time.Second)*secondBytes)
+	return namedCopies*d.named + fixed + d.posted + (d.turns+turnsAhead)*turnBlocks*d.block
+}
+
+// meter holds the honest validators on limited machines to [workBound], at every frame that they receive.
+type meter struct {
+	world    *world
+	accounts []account // by validator
+
+	rounds      map[roundID]bool
+	order       proposers.Order // at orderHeight
+	orderHeight uint64
+	names       map[naming]bool
+	named       int
+	largestBlob int
+	peak        float64 // the largest part of its bound that any validator has used
+}
+
+type account struct {
+	received      int
+	byKind        map[wire.Kind]int
+	turns, posted int
+	posts         map[handover]bool
+}
+
+type roundID struct {
+	height uint64
+	round  int
+}
+
+type naming struct {
+	roundID
+	blob chain.Hash
+}
+
+// handover is a follower's post in one session.
+type handover struct {
+	socket    *socket
+	signature signatureID
+}
+
+func newMeter(w *world) *meter {
+	m := &meter{world: w, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize}
+	for range w.powers {
+		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handover]bool{}})
+	}
+	return m
+}
+
+// entered sees an honest validator begin a round.
+func (m *meter) entered(height uint64, round int) {
+	if id := (roundID{height, round}); m.world.limited && !m.rounds[id] {
+		if m.rounds[id] = true; height != m.orderHeight {
+			m.order, m.orderHeight = m.world.witness.order(height), height
+		}
+		m.accounts[m.order.Proposer(round)].turns++
+	}
+}
+
+// sent sees each frame that leaves a node. A blob is named by the frame in which a proposer, honest or not, signs for it.
+func (m *meter) sent(from *node, f *frame) {
+	if len(f.refs) == 0 {
+		return
+	}
+	for _, s := range wire.Statements(f.message) {
+		for _, ref := range f.refs {
+			if name := (naming{roundID{s.Height, s.Round}, ref.Commitment}); s.Signer == from.id && !m.names[name] {
+				m.names[name] = true
+				m.named += ref.Size + blobOverhead
+			}
+		}
+	}
+}
+
+// posted sees each blob that a client posts. Some are larger than the scenario's usual ones.
+func (m *meter) posted(blobs []chain.Blob) {
+	for _, b := range blobs {
+		m.largestBlob = max(m.largestBlob, b.Size())
+	}
+}
+
+// received sees each frame that has crossed a link, before the weather can lose or repeat it.
+func (m *meter) received(s *socket, f *frame) {
+	w, to, from := m.world, s.owner.node, s.far.owner.node
+	if !to.validates() || to.liar != nil || from.liar != nil || f.kind.IsSync() {
+		return
+	}
+	a := &m.accounts[to.id]
+	a.received += f.size
+	a.byKind[f.kind] += f.size
+	if !from.validates() && f.kind.IsBulk() && len(f.signatures) > 0 {
+		if post := (handover{s, f.signatures[0]}); !a.posts[post] {
+			a.posts[post] = true
+			a.posted += f.size
+		}
+	}
+	d := demand{
+		validators: len(w.powers), elapsed: w.now, rounds: len(m.rounds), turns: a.turns,
+		named: m.named, block: w.maxBlobs * (m.largestBlob + blobOverhead), posted: a.posted,
+	}
+	bound := workBound(d)
+	if m.peak = max(m.peak, float64(a.received)/float64(bound)); a.received > bound && w.boundsWork && !w.isOver() {
+		w.fail("%s has received %d bytes from honest peers (%s), and the bound on work is %d for %+v", to, a.received, a, bound, d)
+	}
+}
+
+// String says which kinds of frame the bytes came in.
+func (a *account) String() string {
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(a.byKind)) {
+		parts = append(parts, fmt.Sprint(kind, " ", a.byKind[kind]))
+	}
+	return strings.Join(parts, ", ")
+}
