@@ -104,3 +104,10 @@ func TestOneChangeIsPendingAtATime(t *testing.T) {
 		tip = net.Header(tip, "other").Anchor()
 	}
 }
+
+func TestRegisteringANameAgainReplacesIt(t *testing.T) {
+	r := chain.Registry{}.With(registration("a", 1)).With(registration("a", 2))
+	if len(r.Namespaces) != 1 || r.Namespaces[0].Share != 2 {
+		t.Errorf("got %+v", r.Namespaces)
+	}
+}
