@@ -21,7 +21,7 @@ type history struct {
 
 // newHistory makes blocks a second apart, each with so many blobs of one size.
 func newHistory(heights int, retention time.Duration, blobs, size int) *history {
-	h := &history{Network: chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = retention })}
+	h := &history{Network: chaintest.New(1, func(p *chain.Params) { p.Retention.Duration, p.MaxBlobs = retention, max(p.MaxBlobs, blobs) })}
 	var contents []chain.Blob
 	for i := range blobs {
 		contents = append(contents, chaintest.Blob(slices.Repeat([]byte{byte(i)}, size)))

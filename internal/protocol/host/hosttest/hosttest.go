@@ -23,6 +23,7 @@ type Host struct {
 	Sent   map[chain.PublicKey][]wire.Message
 	Banned []chain.PublicKey
 	Events []host.Event
+	Work   []func() (then func()) // for the background
 }
 
 // New returns the Env of the node that has a key, with some blocks in its store, and the Host behind it.
@@ -64,8 +65,27 @@ func (*Host) Hangup(chain.PublicKey) {}
 // Ban adds to Banned.
 func (h *Host) Ban(key chain.PublicKey, _ error) { h.Banned = append(h.Banned, key) }
 
-// Background drops the work.
-func (*Host) Background(func() func()) {}
+// Take returns what a peer has been sent, and removes it from Sent.
+func (h *Host) Take(key chain.PublicKey) []wire.Message {
+	defer delete(h.Sent, key)
+	return h.Sent[key]
+}
+
+// Background adds to Work.
+func (h *Host) Background(work func() (then func())) { h.Work = append(h.Work, work) }
+
+// RunBackground does the oldest Work, and reports whether there was any.
+func (h *Host) RunBackground() bool {
+	if len(h.Work) == 0 {
+		return false
+	}
+	work := h.Work[0]
+	h.Work = h.Work[1:]
+	if then := work(); then != nil {
+		then()
+	}
+	return true
+}
 
 // Notify adds to Events.
 func (h *Host) Notify(e host.Event) { h.Events = append(h.Events, e) }

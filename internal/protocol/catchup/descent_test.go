@@ -1,0 +1,298 @@
+package catchup
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// pruning is a chain with a window of 20 blocks. A peer at its tip serves from block 79 on, and has kept five more.
+var pruning = newHistory(100, 20*time.Second, 1, 10)
+
+// prunedScript returns a script at height 10 whose peer a has just shown that it has pruned the next block. Twenty headers fit in a reply.
+func prunedScript(t *testing.T, prepare ...func(*script)) *script {
+	s := newScript(t, pruning)
+	s.pipeline.headerBytes = replyBytes * 3 / 4 / 19
+	s.moveTo(10)
+	s.peer("a", 100)
+	for _, change := range prepare {
+		change(s)
+	}
+	s.asks(0, "a:11-12")
+	s.answer("a:11-12")
+	return s
+}
+
+func TestHeadersAreFetchedDownwardAndTheBlocksAtTheEdgeAreNotFetchedTwice(t *testing.T) {
+	s := prunedScript(t)
+	s.asks(0, "a:h59-78 a:h39-58")
+	s.answer("a:h39-58")
+	if s.asks(0, "a:h11-38"); len(s.last.Backfill) > 0 || s.Progress().HeadersLeft != 68 {
+		t.Fatalf("it stored headers that nothing vouches for, or has lost count: %+v", s.Progress())
+	}
+	s.answer("a:h59-78")
+	if s.asks(0, ""); len(s.last.Backfill) != 40 || s.last.Backfill[0].Height != 39 || s.Progress().HeadersLeft != 28 {
+		t.Fatalf("it stored %d headers: %+v", len(s.last.Backfill), s.Progress())
+	}
+	s.Backfilled(38, s.last.Backfill[0].Parent)
+	s.Backfilled(50, chain.Hash{}) // The descent never goes up again.
+	s.answer("a:h11-38")
+	if s.asks(0, ""); s.last.Rebase == nil || s.last.Rebase.Header().Height != 79 || s.anchor.Height != 100 {
+		t.Errorf("it ended at %d", s.anchor.Height)
+	}
+}
+
+func TestTheNextHeadersAreAskedForEvenIfThePipelineIsFull(t *testing.T) {
+	s := prunedScript(t)
+	s.asks(0, "a:h59-78 a:h39-58")
+	s.pipeline.depth = 1
+	s.answer("a:h59-78", empty)
+	s.peer("b", 100)
+	s.asks(0, "b:h59-78")
+}
+
+func TestTheHeadersOfABannedPeerAreDroppedAndNoOthers(t *testing.T) {
+	s := prunedScript(t)
+	s.peer("b", 0)
+	s.descent, s.pipeline.depth = &descent{78, pruning.blocks[77].Hash()}, 4
+	s.asks(0, "a:h59-78 a:h39-58 a:h19-38")
+	s.Hint(s.peer("c", 100).key(), 100, s.now)
+	s.asks(0, "c:h11-18")
+	s.answer("c:h11-18")
+	s.answer("a:h39-58")
+	s.answer("a:h19-38", func(r *wire.SyncReply) { r.Headers = r.Headers[1:] })
+	if s.asks(0, "c:h19-78"); len(s.last.Bans) != 1 {
+		t.Errorf("it banned %v", s.last.Bans)
+	}
+}
+
+func TestOneStepLinksOneBatchOfHeaders(t *testing.T) {
+	s := prunedScript(t)
+	s.step(0)
+	s.answer("a:h59-78")
+	s.answer("a:h39-58")
+	s.pipeline.chunks[0].bytes = batchBytes
+	if s.step(0); len(s.last.Backfill) != 20 {
+		t.Errorf("the first step stored %d headers", len(s.last.Backfill))
+	}
+	s.wakesAfter(0)
+	s.Backfilled(38, pruning.blocks[37].Hash()) // The rest was stored before a crash.
+	if s.step(0); len(s.last.Backfill) > 0 || len(s.pipeline.chunks) > 0 {
+		t.Error("it stored or holds headers that the store has")
+	}
+}
+
+func TestADescentIsCalledOffIfTheTipReachesTheEdge(t *testing.T) {
+	s := prunedScript(t)
+	s.step(0)
+	s.answer("a:h39-58")
+	s.moveTo(78)
+	if s.step(0); s.last.Rebase != nil || s.anchor.Height != 100 || len(s.pipeline.chunks) > 0 {
+		t.Errorf("it rebased, or is at %d", s.anchor.Height)
+	}
+}
+
+func TestARebaseWaitsAWhileForAPeerThatMayHaveKeptTheBlocks(t *testing.T) {
+	for name, c := range map[string]struct {
+		peer  peer
+		waits bool
+	}{
+		"one that has not been asked":    {peer{}, true},
+		"one that claims the block":      {peer{claim: 11, struckAt: time.Unix(1e9, 0)}, true},
+		"one that has just denied it":    {peer{claim: 10, struckAt: time.Unix(1e9, 0).Add(-timing.FirstBench)}, false},
+		"one that denied it a while ago": {peer{struckAt: time.Unix(1e9, 0).Add(-timing.FirstBench - instant)}, true},
+		"one that is benched":            {peer{claim: 100, benchedUntil: time.Unix(2e9, 0)}, false},
+		"one that has pruned it":         {peer{claim: 100, pruned: 11}, false},
+	} {
+		s := prunedScript(t)
+		b := s.peer("b", 0)
+		c.peer.key = b.key()
+		*s.byKey[b.key()] = c.peer
+		if s.step(0); (s.descent == nil) != c.waits {
+			t.Errorf("with %s, it waits: %t", name, !c.waits)
+		}
+	}
+}
+
+func TestTheWaitForSuchAPeerBeginsAgainWithEachBlock(t *testing.T) {
+	s := prunedScript(t)
+	wait := func(d time.Duration, descends bool) {
+		t.Helper()
+		s.now = s.now.Add(d)
+		s.peer(s.now.String(), 0) // There is always one that has not disappointed.
+		if s.step(0); (s.descent != nil) != descends {
+			t.Fatalf("it descends: %t", !descends)
+		}
+	}
+	wait(timing.SyncSurvey-instant, false)
+	s.moveTo(11)
+	wait(instant, false)
+	wait(timing.SyncSurvey-instant, false)
+	wait(instant, true)
+}
+
+func TestABlockThatIsHeldIsCommittedBeforeAnyRebase(t *testing.T) {
+	s := prunedScript(t)
+	s.pipeline.chunks = []chunk{{span: span{11, 11}, blocks: pruning.blocks[10:11]}}
+	if s.step(0); s.anchor.Height != 11 {
+		t.Errorf("the tip is %d", s.anchor.Height)
+	}
+}
+
+func TestTheFreshestEdgeIsUsed(t *testing.T) {
+	for _, tips := range [][2]uint64{{90, 100}, {100, 90}} {
+		s := newScript(t, pruning)
+		s.peer("a", 100).tip, s.peer("b", 100).tip = tips[0], tips[1]
+		s.certify(100)
+		s.step(0)
+		s.answer("a:1-2")
+		s.step(0)
+		s.answer("b:1-2")
+		if s.step(0); s.Progress().HeadersLeft != 78 {
+			t.Errorf("with peers at %v: %+v", tips, s.Progress())
+		}
+	}
+}
+
+func TestAPeerThatShowsNoBlockWithItsClaimOfPruningIsBenched(t *testing.T) {
+	s := newScript(t, pruning)
+	a := s.peer("a", 100)
+	s.step(0)
+	if s.answer("a:1-2", empty); !s.isBenched(a) || !s.mayHoldNext(s.byKey[a.key()]) {
+		t.Error("it was believed")
+	}
+}
+
+func TestOnlyBlocksInsideALongerWindowHoldOffARebase(t *testing.T) {
+	for _, c := range []struct {
+		keep          time.Duration
+		tip           uint64 // of 100
+		jumped, holds bool
+	}{
+		{time.Hour, 10, false, true}, {time.Hour, 0, false, false}, {time.Hour, 10, true, false}, {time.Hour, 100, true, true},
+		{90 * time.Second, 10, false, true}, {90 * time.Second, 9, false, false}, {20 * time.Second, 90, false, false},
+	} {
+		s := newScript(t, pruning)
+		if s.rebase.window, s.rebase.jumped = c.keep, c.jumped; c.tip > 0 {
+			s.moveTo(c.tip)
+		}
+		s.certify(100)
+		if s.step(0); s.rebase.keeping != c.holds {
+			t.Errorf("%+v: wrong", c)
+		}
+	}
+}
+
+func TestAKeeperThatIsStuckSaysWhyAndAsksAgainOnceItsWindowCouldHavePassed(t *testing.T) {
+	s := prunedScript(t, func(s *script) { s.rebase.window = 100 * time.Second })
+	s.asks(0, "")
+	s.wantReason("pruned block 11, and skipping it would drop blobs")
+	s.asks(10*time.Second+timing.SyncTimeout-instant, "")
+	s.asks(instant, "a:11-12 a:13-14")
+	s.wantReason("no peer has delivered")
+	s.answer("a:13-14")
+	s.asks(0, "")
+}
+
+func TestAKeeperThatHasJustRebasedMayDoSoAgain(t *testing.T) {
+	s := newScript(t, pruning)
+	s.rebase.window = time.Hour
+	s.peer("a", 100)
+	s.step(0)
+	s.answer("a:1-2", func(r *wire.SyncReply) { r.Blocks = r.Blocks[:1] })
+	s.step(0)
+	s.answer("a:h1-78")
+	s.step(0)
+	s.certify(100)
+	if s.step(timing.SyncTimeout); s.anchor.Height != 79 || s.rebase.keeping {
+		t.Errorf("at %d it holds on to blocks that its peers had too", s.anchor.Height)
+	}
+}
+
+func TestProgressSaysWhyNothingMoves(t *testing.T) {
+	s := newScript(t, tiny)
+	s.rebase.archive = true
+	s.step(0)
+	s.wantReason("")
+	s.certify(100)
+	s.step(0)
+	s.wantReason("no peer is connected")
+	s.peer("a", 100)
+	s.step(2 * timing.SyncTimeout)
+	s.wantReason("")
+	s.step(timing.SyncPrompt)
+	s.wantReason("no peer has delivered what follows block 0")
+	s.moveTo(1)
+	s.step(0)
+	s.wantReason("")
+
+	s = prunedScript(t, func(s *script) { s.rebase.archive = true })
+	s.step(0)
+	s.wantReason("pruned block 11, and an archive")
+	s = prunedScript(t)
+	s.step(0)
+	s.wantReason("")
+}
+
+func TestTheRateIsSmoothedAndGivesTheTimeThatIsLeft(t *testing.T) {
+	s := newScript(t, tiny)
+	s.step(0)
+	s.now = s.now.Add(time.Hour) // Time at the tip does not count.
+	s.certify(100)
+	s.step(0)
+	for _, c := range []struct {
+		after     time.Duration
+		tip       uint64
+		rate      float64
+		remaining time.Duration
+	}{
+		{time.Second / 2, 5, 0, 0}, {time.Second / 2, 10, 10, 9 * time.Second}, {time.Second, 50, 20, 2500 * time.Millisecond}, {time.Second, 100, 0, 0},
+	} {
+		s.moveTo(c.tip)
+		if s.step(c.after); s.Progress().Rate != c.rate || s.Progress().Remaining != c.remaining {
+			t.Errorf("%+v: got %+v", c, s.Progress())
+		}
+	}
+}
+
+func TestInADescentTheRateIsThatOfTheHeaders(t *testing.T) {
+	s := prunedScript(t, func(s *script) { s.certify(11) })
+	s.step(0)
+	s.answer("a:h59-78")
+	if s.step(time.Second); s.Progress().Rate != 20 || s.Progress().Remaining != 2400*time.Millisecond {
+		t.Errorf("got %+v", s.Progress())
+	}
+}
+
+func TestARebuildFetchesTheHeadersThatTheStoreLacksAndSaysWhatHoldsItUp(t *testing.T) {
+	s := newScript(t, tiny)
+	r := NewRebuilder(s.Syncer)
+	step := func(after time.Duration, asks string, stepsStore bool, reason string) {
+		t.Helper()
+		s.now = s.now.Add(after)
+		got := s.apply(r.Step(s.now))
+		if why := r.Progress().Reason; got != asks || s.last.StepRebuild != stepsStore || (why == "") != (reason == "") || !strings.Contains(why, reason) {
+			t.Fatalf("it asked for %q, stepped the store (%t), and says %q", got, s.last.StepRebuild, why)
+		}
+	}
+	step(0, "", true, "")
+	step(0, "", false, "")
+	r.Stepped(store.Rebuild{Stage: store.FetchingHeaders, Missing: store.Link{Height: 30, Hash: tiny.blocks[29].Hash()}})
+	step(0, "", false, "no peer is connected")
+	s.peer("a", 0)
+	s.certify(29)
+	step(0, "", false, "no peer has shown that it has header 30")
+	s.certify(30)
+	step(0, "a:h1-30", false, "")
+	step(2*timing.SyncTimeout, "", false, "")
+	step(instant, "", false, "no peer has delivered header 30")
+	s.answer("a:h1-30")
+	if step(0, "", true, ""); len(s.last.Backfill) != 30 {
+		t.Errorf("it stored %d headers", len(s.last.Backfill))
+	}
+}

@@ -1,0 +1,131 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+func TestOnlyABlockBelowThoseThatAreKeptIsCalledPruned(t *testing.T) {
+	ledger := &server{history: pruning, tip: 100, damaged: 74}
+	for from, pruned := range map[uint64]bool{0: false, 1: true, 73: true, 74: false, 75: false, 101: false} {
+		reply := Serve(ledger, &wire.SyncRequest{From: from, Count: 1})
+		if reply.Pruned != pruned || (reply.Tip != nil) != pruned || pruned && reply.Blocks[0].Proof.Header.Height != 79 {
+			t.Errorf("from %d: pruned is %t, with %d blocks", from, reply.Pruned, len(reply.Blocks))
+		}
+	}
+}
+
+// An asker bans a peer that goes on past the bytes of a reply.
+func TestAReplyEndsWithWhatReachesItsSize(t *testing.T) {
+	blocks, headers := newHistory(12, time.Hour, 1, chain.MaxBlobSize), newHistory(80, time.Hour, 255, 1)
+	for h, want := range map[*history]int{blocks: 10, headers: 71} {
+		reply := Serve(&server{history: h, tip: uint64(len(h.blocks))}, &wire.SyncRequest{From: 1, Count: 100, HeadersOnly: h == headers})
+		if checked := Check(h.Genesis, reply); checked.err != nil || checked.count() != want {
+			t.Errorf("the reply has %d items, not %d: %v", checked.count(), want, checked.err)
+		}
+	}
+}
+
+// serving is a Server with three blocks, which feeds the follower with the key {1}.
+type serving struct {
+	*Server
+	host  *hosttest.Host
+	table *peers.Table
+}
+
+func newServing(t *testing.T, self chain.PublicKey) serving {
+	env, host := hosttest.New(t, tiny.Network, self, tiny.blocks[:3]...)
+	table, syncer := peers.NewTable(env), New(tiny.Genesis, false, 0)
+	heights := pending.New(env, syncer, forks.NewGuard(env, table, 0))
+	heights.Restore()
+	return serving{NewServer(env, heights, table, syncer, func(key chain.PublicKey) bool { return key == chain.PublicKey{1} }), host, table}
+}
+
+func (s serving) follower(id byte) *peers.Peer {
+	return s.table.Add(wire.Contact{Key: chain.PublicKey{id}})
+}
+
+// replies answers all that waits, and returns what a peer has been sent.
+func (s serving) replies(p *peers.Peer) (replies []*wire.SyncReply) {
+	for s.Answer(time.Time{}); s.host.RunBackground(); s.Answer(time.Time{}) {
+	}
+	for _, m := range s.host.Take(p.Key) {
+		replies = append(replies, m.(*wire.SyncReply))
+	}
+	return replies
+}
+
+func TestEachPeerMayHaveOnlySoManyRequestsWaitingAndTheyEndWithItsSession(t *testing.T) {
+	s := newServing(t, chain.PublicKey{9})
+	greedy, modest, gone := s.follower(1), s.follower(2), s.follower(3)
+	for _, p := range append(slices.Repeat([]*peers.Peer{greedy}, 2*maxWaiting), gone, modest) {
+		s.OnRequest(p, &wire.SyncRequest{From: 1, Count: 1})
+	}
+	s.Disconnected(gone)
+	if s.Answer(time.Time{}); len(s.host.Work) != maxServing {
+		t.Errorf("%d replies are read at once", len(s.host.Work))
+	}
+	if got := []int{len(s.replies(greedy)), len(s.replies(modest)), len(s.replies(gone))}; !slices.Equal(got, []int{maxWaiting, 1, 0}) {
+		t.Errorf("they got %v replies", got)
+	}
+}
+
+func TestAValidatorThatWasFarBehindLeavesOldBlocksToTheTree(t *testing.T) {
+	validator := tiny.Validators[0].Key
+	for name, c := range map[string]struct {
+		self   chain.PublicKey
+		asker  byte
+		from   uint64
+		after  time.Duration
+		served bool
+	}{
+		"another's follower": {validator, 2, 1, timing.SpareLinkFor - time.Millisecond, false},
+		"a while later":      {validator, 2, 1, timing.SpareLinkFor, true},
+		"its own child":      {validator, 1, 1, 0, true},
+		"a new block":        {validator, 2, 2, 0, true},
+		"at a follower":      {chain.PublicKey{9}, 2, 1, 0, true},
+	} {
+		s := newServing(t, c.self)
+		s.syncer.Certified(tiny.blocks[2].Certified)
+		s.farBehindAt = s.host.Now()
+		s.host.Time = s.host.Time.Add(c.after)
+		asker := s.follower(c.asker)
+		s.OnRequest(asker, &wire.SyncRequest{From: c.from, Count: 1})
+		if got := s.replies(asker); len(got) != 1 || got[0].Height != 3 || (len(got[0].Blocks) == 1) != c.served {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+func TestABlockThatIsHeldAndCannotBeServedIsRepaired(t *testing.T) {
+	held := store.Bounds{Kept: 5, Earliest: 7, Tip: chain.Anchor{Height: 9}}
+	for _, c := range []struct {
+		request wire.SyncRequest
+		reply   wire.SyncReply
+		repairs int
+	}{
+		{wire.SyncRequest{From: 5, Count: 1}, wire.SyncReply{}, 1},
+		{wire.SyncRequest{From: 9, Count: 1}, wire.SyncReply{}, 1},
+		{wire.SyncRequest{From: 1, Count: 1}, wire.SyncReply{Pruned: true}, 1},
+		{wire.SyncRequest{From: 4, Count: 1}, wire.SyncReply{}, 0},
+		{wire.SyncRequest{From: 10, Count: 1}, wire.SyncReply{}, 0},
+		{wire.SyncRequest{From: 5}, wire.SyncReply{}, 0},
+		{wire.SyncRequest{From: 5, Count: 1, HeadersOnly: true}, wire.SyncReply{}, 0},
+		{wire.SyncRequest{From: 5, Count: 1}, wire.SyncReply{Blocks: make([]wire.Block, 1)}, 0},
+	} {
+		s := Server{syncer: New(tiny.Genesis, false, 0)}
+		if s.repairUnserved(held, &c.request, &c.reply); s.syncer.Progress().Repairs != c.repairs {
+			t.Errorf("%+v: wrong", c)
+		}
+	}
+}
