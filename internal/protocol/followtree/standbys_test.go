@@ -1,0 +1,164 @@
+package followtree
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+func TestAFollowerDialsThreeNearContactsAndAsksTheFirstThatConnects(t *testing.T) {
+	s := newScript(t, "Aabcd")
+	s.does(0, "dial a, dial b, dial c")
+	s.wantOutlets("")
+	s.Connected(contactOf('x'), s.now) // It dialed us.
+	s.Connected(contactOf('b'), s.now)
+	s.does(0, "ask b")
+	s.wantOutlets("b")
+	s.accept('b')
+	s.connect('a', "a")
+	if s.does(0, ""); len(s.leads) > 0 {
+		t.Error("a follower that is fed has taken a lead")
+	}
+}
+
+func TestALinkThatFallsSilentIsFirstNotReliedOnAndThenGivenUp(t *testing.T) {
+	s := fedScript(t, "abcd", "")
+	delete(s.beating, 'a')
+	s.does(timing.HeartbeatOverdue, "")
+	s.wantOutlets("abc")
+	s.does(instant, "dial d")
+	s.wantOutlets("bc")
+	s.does(timing.LinkSilence-timing.HeartbeatOverdue-instant, "")
+	s.does(instant, "leave a, hangup a, ask b")
+}
+
+func TestAStandbyWhoseSessionEndsIsReplacedAndTriedLast(t *testing.T) {
+	s := fedScript(t, "abcd", "")
+	s.disconnect('a')
+	s.wantOutlets("bc")
+	s.does(0, "leave a, hangup a, dial d, ask b")
+	if a := s.links.known[0]; a.failed != s.now || a.standby {
+		t.Errorf("a is %+v", a)
+	}
+}
+
+func TestAContactThatCannotBeReachedIsNotBlamed(t *testing.T) {
+	s := fedScript(t, "abcde", "")
+	s.disconnect('c')
+	s.does(0, "hangup c, dial d")
+	s.Disconnected(keyOf('d'), s.now) // An older session ends while it dials.
+	s.does(timing.LinkSilence/2, "")
+	s.links.scouted = s.now
+	if s.does(timing.LinkSilence/2+instant, "hangup d, dial e"); !s.links.known[3].failed.IsZero() {
+		t.Error("d is blamed")
+	}
+}
+
+func TestAFollowerWithFewContactsKeepsThemAll(t *testing.T) {
+	s := fedScript(t, "abc", "")
+	s.disconnect('b')
+	s.does(0, "")
+	s.wantOutlets("ac")
+	s.Connected(contactOf('b'), s.now)
+	s.wantOutlets("acb")
+
+	pointedTo := s.links.dial(s.links.newLink(contactOf('x')), s.now)
+	if s.links.giveUp(pointedTo, s.now); pointedTo.standby {
+		t.Error("a follower that is no contact has become a standby")
+	}
+}
+
+func TestALinkAnswersAtOnceOnlyIfItsSessionIsOpen(t *testing.T) {
+	s := fedScript(t, "abcde", "")
+	s.Connected(contactOf('d'), s.now)
+	s.Connected(contactOf('e'), s.now)
+	s.disconnect('e')
+	s.disconnect('b')
+	s.disconnect('c')
+	s.step(0)
+	s.wantOutlets("ad")
+}
+
+func TestWhileTooFewStandbysAnswerANearAndAFarContactAreTriedToo(t *testing.T) {
+	s := newScript(t, "abcdeAB")
+	s.does(0, "dial a, dial b, dial c")
+	s.does(timing.ScoutEvery(0), "")
+	s.does(instant, "dial d, dial A")
+	s.does(timing.ScoutEvery(0), "")
+	s.does(instant, "dial e, dial B")
+
+	s = fedScript(t, "abcdeA", "")
+	s.does(time.Hour, "")
+	s.disconnect('c')
+	s.does(0, "hangup c, dial d") // The wait begins when a standby is lost.
+}
+
+func TestAFarStandbyIsGivenUpOnceANearOneAnswers(t *testing.T) {
+	s := fedScript(t, "abAc", "")
+	s.wantOutlets("abA")
+	s.connect('c', "c")
+	s.does(0, "")
+	s.wantOutlets("abc")
+	s.does(0, "hangup A")
+}
+
+func TestAStandbyThatDisappointsIsSwappedButNotOften(t *testing.T) {
+	s := fedScript(t, "abcde", "")
+	s.Disappointed(keyOf('x'), s.now)
+	s.Disappointed(keyOf('b'), s.now)
+	s.wantOutlets("acb")
+	s.does(0, "dial d")
+	s.connect('d', "d")
+	s.Disappointed(keyOf('c'), s.now.Add(-instant))
+	s.does(0, "")
+	s.does(timing.RoamEvery, "hangup b")
+	s.does(instant, "dial e")
+}
+
+func TestADisappointmentIsForgotten(t *testing.T) {
+	s := fedScript(t, "abc", "")
+	s.Disappointed(keyOf('a'), s.now)
+	s.step(timing.StandbyDisfavour - instant)
+	s.wantOutlets("bca")
+	s.step(instant)
+	s.wantOutlets("abc")
+}
+
+func TestAFollowerThatGetsNowhereDropsItsOldestStandbyButNotOften(t *testing.T) {
+	s := fedScript(t, "abc", "")
+	s.links.known[1].dialed, s.links.roamed = s.now.Add(-time.Hour), s.now
+	s.step(timing.RoamEvery)
+	s.Roam(s.now)
+	s.wantOutlets("abc")
+	s.step(instant)
+	s.Roam(s.now)
+	s.wantOutlets("acb")
+}
+
+func TestAStandbyThatCommitsLateFallsOutOfFavour(t *testing.T) {
+	s := fedScript(t, "abc", "")
+	late := func() { s.Heartbeat(keyOf('a'), &wire.Heartbeat{Height: 4, Lineage: lineageOf("a")}, s.now) }
+	s.tip = 5
+	s.step(timing.StandbyDelay)
+	s.step(timing.StandbyDelay - instant)
+	late()
+	s.wantOutlets("abc")
+	s.step(instant)
+	s.beat('b', "b")
+	late()
+	s.wantOutlets("bca")
+}
+
+func TestPostsGoToTheUpstreamOnlyIfNoStandbyAnswers(t *testing.T) {
+	s := fedScript(t, "a", "")
+	s.join(s.links.dial(s.links.newLink(contactOf('x')), s.now), s.now)
+	s.connect('x', "ax")
+	s.wantOutlets("a")
+	s.disconnect('a')
+	s.wantOutlets("x")
+	delete(s.beating, 'x')
+	s.step(timing.HeartbeatOverdue + instant)
+	s.wantOutlets("")
+}
