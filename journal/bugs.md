@@ -728,3 +728,11 @@ The bugs below were found in those new mechanisms.
 - **Cause:** a request's turn ended at the socket, and TLS's lock on writing lies above that. A client can keep the lock held by making TLS send an alert that it does not read.
 - **Fix:** the turn ends in the handler's writer and body, above HTTP and TLS. [api-limits.md](api-limits.md#clients-that-stall-tls) has the options, and three faults of the same kind.
 - **Tests:** `TestAClientThatBlocksItsTLSHoldsNoTurn`, `TestAClientThatBlocksItsTLSKeepsNoNodeFromStopping`, `TestStrangersWhoHoldOnePlaceEachKeepNobodyOut` and `TestEachCostlyFlightOfAHandshakeTakesATurn`.
+
+## After a false 409, the client said that a change would never be in force
+
+- **Symptom:** a node said that another change had taken the sequence number, and kept or committed the change all the same. `ChangeRegistry` then gave an error other than `ErrPending`, or made the edit a second time.
+- **Found by** an independent review, from reading. No test had a node lie on that route.
+- **Cause:** the client took the 409 as proof that its change had lost, and began again as if nothing had been sent.
+- **Fix:** whatever the node says, the client follows certified headers until the registry is replaced, and sees by which. Any error before that is `ErrPending`.
+- **Tests:** `TestAChangeThatIsInForceAfterAFalse409IsReportedSo` and `TestAChangeThatALiarKeepsAfterAFalse409IsPending`.

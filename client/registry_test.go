@@ -1,0 +1,83 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+// revoking is an edit that, like removing a name, fails if it has been made already.
+func revoking(name string) func(chain.Registry) (chain.Registry, error) {
+	key := chaintest.Key(name).Public()
+	return func(r chain.Registry) (chain.Registry, error) {
+		if r.IsRevoked(key) {
+			return r, errors.New("it is revoked already")
+		}
+		return r.Revoking(key), nil
+	}
+}
+
+// enact commits a registry behind the client's back, and waits until it is in force.
+func enact(ctx context.Context, node *apitest.Node, r *chain.Registry) {
+	must(node.PostRegistry(ctx, r))
+	time.Sleep(chain.RegistryDelay*time.Second - time.Second/2)
+	node.Enforce(r)
+	time.Sleep(time.Second)
+}
+
+// answering409 says of the first change that another has its number, after it has passed the change to then.
+func answering409(n *apitest.Network, then func(*chain.Registry)) transport {
+	return func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path != "/v1/registry" || then == nil {
+			return n.HTTP.Transport.RoundTrip(r)
+		}
+		then(must(chain.DecodeRegistry(must(io.ReadAll(r.Body)))))
+		then = nil
+		return reply(r, http.StatusConflict, `{"status":409,"code":"`+string(client.ErrStale)+`"}`)
+	}
+}
+
+func TestAChangeThatIsInForceAfterAFalse409IsReportedSo(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			node := n.Add()
+			c := connect(n, answering409(n, func(ours *chain.Registry) {
+				if enact(ctx, node, ours); replaced {
+					enact(ctx, node, n.SignRegistry(n.OperatorKey, must(revoking("later")(*ours))))
+				}
+			}), node)
+			if r, err := c.ChangeRegistry(ctx, n.OperatorKey, revoking("ours")); err != nil || r.Sequence != 1 {
+				t.Errorf("replaced since: %t; got %+v, %v", replaced, r, err)
+			}
+		})
+	}
+}
+
+func TestAChangeThatALiarKeepsAfterAFalse409IsPending(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := connect(n, answering409(n, func(*chain.Registry) {}), n.Add())
+		if _, err := c.ChangeRegistry(ctx, n.OperatorKey, revoking("ours")); !errors.Is(err, client.ErrPending) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAChangeThatIsOvertakenIsMadeAgain(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node, rival := n.Add(), n.SignRegistry(n.OperatorKey, must(revoking("rival")(n.FirstRegistry)))
+		c := connect(n, answering409(n, func(*chain.Registry) { enact(ctx, node, rival) }), node)
+		want := n.SignRegistry(n.OperatorKey, must(revoking("ours")(*rival)))
+		if r, err := c.ChangeRegistry(ctx, n.OperatorKey, revoking("ours")); err != nil || !bytes.Equal(r.Append(nil), want.Append(nil)) {
+			t.Errorf("got %+v, %v", r, err)
+		}
+	})
+}
