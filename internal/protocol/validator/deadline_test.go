@@ -1,0 +1,143 @@
+package validator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
+)
+
+const never = -1
+
+// endOf returns how long after the genesis a timer runs out.
+func (r *rig) endOf(timer consensus.Timer, fetching bool) time.Duration {
+	if end, ok := r.deadline.end(timer, fetching); ok {
+		return end.Sub(network.Time.Std())
+	}
+	return never
+}
+
+// openQuorum has a quorum enter a round, without its proposer.
+func (r *rig) openQuorum(round int) {
+	r.vote(round, chain.Open, chain.Hash{}, r.except(proposerOf(r.heights.Current().Number(), round))[:5]...)
+}
+
+// part has the proposer of a round name a blob.
+func (r *rig) part(height uint64, round, index int) {
+	ref, proposer := chaintest.Blob([]byte{byte(index)}).Ref("demo"), proposerOf(height, round)
+	at := chain.Position{Height: height, Round: round, Step: chain.Part, Index: index}
+	r.hear(proposer, &wire.Part{Statement: network.SignStatement(network.Keys[proposer], at, ref.Hash()), Ref: ref})
+}
+
+// A block with room is due 1,250 ms after the genesis, and a full one after 1,000 ms. The clock bound is 500 ms.
+func TestWhenTheWaitForAProposalEnds(t *testing.T) {
+	proposer := proposerOf(1, 0)
+	parts := func(r *rig, count int) {
+		for index := range count {
+			r.part(1, 0, index)
+		}
+	}
+	for name, c := range map[string]struct {
+		play func(*rig)
+		want time.Duration
+	}{
+		"no quorum has opened":  {func(r *rig) { r.open() }, never},
+		"a quorum has":          {func(r *rig) { r.wait(100 * ms); r.openQuorum(0) }, 350 * ms},
+		"and the proposer":      {func(r *rig) { r.open(); r.openQuorum(0) }, 2000 * ms},
+		"a quorum opens late":   {func(r *rig) { r.open(); r.wait(1900 * ms); r.openQuorum(0) }, 2150 * ms},
+		"the stream has room":   {func(r *rig) { parts(r, 5); r.openQuorum(0) }, 2000 * ms},
+		"it is full":            {func(r *rig) { parts(r, 6); r.openQuorum(0) }, 1750 * ms},
+		"it fills after a tick": {func(r *rig) { r.wait(1100 * ms); parts(r, 6); r.openQuorum(0) }, 1850 * ms},
+		"it fills too late":     {func(r *rig) { r.wait(1400 * ms); parts(r, 6); r.openQuorum(0) }, 2000 * ms},
+		"other streams go on": {func(r *rig) {
+			parts(r, 6)
+			r.wait(1100 * ms)
+			r.open()
+			r.part(1, 1, 0)
+			r.part(2, 0, 0)
+			r.openQuorum(0)
+		}, 1750 * ms},
+		"an early seal":             {func(r *rig) { r.seal(r.header(), nil) }, 1750 * ms},
+		"a late seal":               {func(r *rig) { r.wait(1400 * ms); r.seal(r.header(), nil) }, 1900 * ms},
+		"the proposer is behind":    {func(r *rig) { r.hear(proposer, &wire.Progress{}); r.openQuorum(0) }, 750 * ms},
+		"another is behind":         {func(r *rig) { r.hear(r.except(proposer)[0], &wire.Progress{}); r.openQuorum(0) }, 250 * ms},
+		"the proposer hangs up":     {func(r *rig) { r.open(); r.wait(10 * ms); r.disconnect(proposer) }, 210 * ms},
+		"and comes back":            {func(r *rig) { r.disconnect(proposer); r.connect(proposer) }, never},
+		"and another comes back":    {func(r *rig) { r.disconnect(proposer); r.disconnect(proposerOf(1, 1)); r.connect(proposerOf(1, 1)) }, 200 * ms},
+		"another hangs up":          {func(r *rig) { r.disconnect(proposerOf(1, 1)) }, never},
+		"a later round":             {func(r *rig) { r.openQuorum(1) }, 300 * ms},
+		"with its stream":           {func(r *rig) { r.openQuorum(1); r.open() }, 2125 * ms},
+		"when the block is due":     {func(r *rig) { r.wait(3000 * ms); r.openQuorum(1); r.open() }, 4200 * ms},
+		"its proposer is long gone": {func(r *rig) { r.disconnect(proposerOf(1, 1)); r.openQuorum(1) }, 275 * ms / 4},
+		"it voted at this height": {func(r *rig) {
+			r.vote(0, chain.Prevote, chain.Hash{}, proposerOf(1, 1))
+			r.disconnect(proposerOf(1, 1))
+			r.openQuorum(1)
+		}, 300 * ms},
+	} {
+		r := newRig(t, bystander())
+		if c.play(r); r.endOf(consensus.Proposal, false) != c.want {
+			t.Errorf("%s: it ends after %s, not %s", name, r.endOf(consensus.Proposal, false), c.want)
+		}
+	}
+}
+
+func TestAProposerIsGoneOnlyIfTheLastBlockWasCommittedWithoutIt(t *testing.T) {
+	for voted, gone := range map[bool]bool{true: false, false: true} {
+		r, proposer := newRig(t, bystander()), proposerOf(2, 0)
+		r.disconnect(proposer)
+		if r.others = r.except(proposer); voted {
+			r.hear(r.others[0], &wire.Votes{Votes: []chain.Statement{sign(proposer, 1, 0, chain.Prevote, chain.Hash{})}})
+		}
+		if r.commit(r.header()); r.deadline.proposerIsGone() != gone {
+			t.Errorf("with a vote (%t) it is gone: %t", voted, !gone)
+		}
+	}
+	r := newRig(t, proposerOf(1, 1))
+	if r.openQuorum(1); r.deadline.proposerIsGone() {
+		t.Error("it has given up on itself")
+	}
+}
+
+func TestWhenTheProposerOfTheFirstRoundIsOverdue(t *testing.T) {
+	r := newRig(t, bystander())
+	for _, c := range []struct {
+		play func()
+		want time.Duration
+	}{{func() {}, 1250 * ms / 4}, {r.open, 1625 * ms}, {func() { r.seal(r.header(), nil) }, never}} {
+		if c.play(); r.endOf(consensus.Overdue, false) != c.want {
+			t.Errorf("it is overdue after %s, not %s", r.endOf(consensus.Overdue, false), c.want)
+		}
+	}
+	if r := startRig(t, bystander()); r.endOf(consensus.Overdue, false) != never {
+		t.Error("the timer runs although the validator does not vote")
+	}
+}
+
+func TestOnlyTheWaitForReportsIsLongerWhileBlobsAreFetched(t *testing.T) {
+	r := newRig(t, bystander())
+	for timer, want := range map[consensus.Timer][2]time.Duration{
+		consensus.Reports: {250 * ms, 625 * ms}, consensus.Prevotes: {625 * ms, 625 * ms}, consensus.Precommits: {625 * ms, 625 * ms},
+	} {
+		if r.endOf(timer, false) != never || r.endOf(timer, true) != never {
+			t.Errorf("the %s timer ends before it has started", timer)
+		}
+		r.deadline.start(timer)
+		if got := [2]time.Duration{r.endOf(timer, false), r.endOf(timer, true)}; got != want {
+			t.Errorf("the %s timer ends after %v", timer, got)
+		}
+	}
+}
+
+func TestAWrongClockCannotPutOffTheDueTimeForLong(t *testing.T) {
+	for skew, want := range map[time.Duration]time.Duration{-time.Hour: 2250 * ms, time.Hour: 0} {
+		r := newRig(t, bystander())
+		r.host.Time = r.host.Time.Add(skew)
+		if r.deadline.beginHeight(); r.deadline.blockDue.Sub(r.env.Now()) != want {
+			t.Errorf("with a clock that is off by %s, the block is due in %s", skew, r.deadline.blockDue.Sub(r.env.Now()))
+		}
+	}
+}
