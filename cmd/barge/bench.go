@@ -27,8 +27,9 @@ type benchFlags struct {
 	reportFlags
 	plan                                  bench.Plan
 	network, binary, host, startAt, token string
-	public, signed                        bool
+	public, tls, signed                   bool
 	strangers                             int
+	attacked                              []string
 	syncers, flooders, payloads           uint
 }
 
@@ -48,7 +49,7 @@ with its --host and the same other flags, then 'barge bench report'.`,
 		Example: `  barge bench --validators 16 --followers 16 --posts 1000
   barge bench --saturate --duration 10m
   barge bench --proposer-fault freeze --posts 1000
-  barge bench --public --strangers 64 --restarts 3 --posts 1000
+  barge bench --public --tls --strangers 64 --restarts 3 --posts 1000
   barge bench --wan --followers 10 --syncers 5 --history 12 --history-blobs 6 --history-blob-size 131072
   barge bench --signed --flooders 5 --validators 31 --followers 10 --wan --posts 1000
   barge bench --payloads 5 --validators 31 --followers 5 --wan
@@ -95,9 +96,11 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	seconds(&p.KillAt, "kill-at", 20*time.Second, "when to kill them")
 	flags.IntVar(&p.Restarts, "restarts", 0, "after the load, kill and restart a validator this many times, and time its first vote")
 	flags.BoolVar(&f.public, "public", false, "give the nodes the API's default limits, and post with a token")
+	flags.BoolVar(&f.tls, "tls", false, "with --public, serve the API over TLS; it needs Linux")
 	flags.BoolVar(&f.signed, "signed", false, "register each sequencer's namespace with a share, and sign its posts with its own key")
 	flags.UintVar(&f.flooders, "flooders", 0, "so many followers, and as many validators as may be faulty, flood posts and offers")
 	flags.IntVar(&f.strangers, "strangers", 0, "attack both ports of every node from this many loopback addresses")
+	flags.StringSliceVar(&f.attacked, "attacked", nil, "the `names` of the only nodes that the strangers can reach")
 	flags.UintVar(&f.syncers, "syncers", 0, "the last so many followers run no node, and fetch the first blocks from every node without end")
 	flags.StringVar(&f.network, "network", "", "the network.json `file` of a running network, beside its genesis.json")
 	flags.StringVar(&f.binary, "binary", "", "the `program` that runs the nodes, such as an older barge (default this one)")
@@ -131,6 +134,10 @@ func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 		return errors.New("faults need nodes that bench started itself: stop them, and use --dir in place of --network")
 	case f.network != "" && filepath.Base(f.network) != devnet.NetworkFile:
 		return fmt.Errorf("--network must name a file called %s", devnet.NetworkFile)
+	case f.attacked != nil && f.strangers == 0:
+		return errors.New("--attacked needs --strangers")
+	case f.tls && !f.public:
+		return errors.New("--tls needs --public")
 	case !seeded:
 		f.plan.Seed = uint64(rand.Uint32())
 	}
@@ -174,7 +181,7 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 		return err
 	}
 	if f.public {
-		if f.token, err = makePublic(network); err != nil {
+		if f.token, err = makePublic(network, f.tls); err != nil {
 			return fmt.Errorf("--public: %w", err)
 		}
 	}
@@ -269,7 +276,7 @@ func (f *benchFlags) play(cmd *cobra.Command, site bench.Site) (record *bench.Re
 	}
 	// They come once the run is watching the nodes, which they might otherwise prevent.
 	from := f.plan.Start.Std().Add(time.Second - bench.LeadIn(site.Genesis))
-	attackErr := amidStrangers(cmd, site.Network, f.strangers, from, func() { record, err = bench.Run(cmd.Context(), f.plan, site) })
+	attackErr := amidStrangers(cmd, site.Network, f.attacked, f.strangers, from, func() { record, err = bench.Run(cmd.Context(), f.plan, site) })
 	return record, cmp.Or(err, attackErr)
 }
 

@@ -16,9 +16,7 @@ import (
 
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/strangers"
-	"github.com/barge-chain/barge/internal/lab/traffic"
 	"github.com/barge-chain/barge/internal/node/home"
-	"github.com/barge-chain/barge/internal/node/token"
 )
 
 // strangerPause keeps the strangers from taking the processor of the nodes beside them.
@@ -47,9 +45,11 @@ node's peer port and at its API. 'barge bench --strangers' runs it for every nod
 			attack.Genesis = network.Genesis
 			attack.Peer, peerErr = netip.ParseAddrPort(network.Nodes[i].P2P)
 			attack.API, apiErr = netip.ParseAddrPort(strings.TrimPrefix(network.Nodes[i].API, "http://"))
-			if err := errors.Join(peerErr, apiErr); err != nil {
+			config, configErr := home.ReadConfig(network.Home(network.Nodes[i]))
+			if err := errors.Join(peerErr, apiErr, configErr); err != nil {
 				return err
 			}
+			attack.TLS = config.API.TLSCert != ""
 			connections, err := attack.Run(cmd.Context())
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "The strangers made %d connections to %s.\n", connections, args[0])
@@ -63,19 +63,28 @@ node's peer port and at its API. 'barge bench --strangers' runs it for every nod
 	return cmd
 }
 
-// amidStrangers calls measure, and has strangers attack every node from a given time until
-// it returns. Each node's are a process of their own, because together they would need too many files.
-func amidStrangers(cmd *cobra.Command, network *devnet.Network, addresses int, from time.Time, measure func()) error {
+// amidStrangers calls measure, and has strangers attack the named nodes, or else all, from a given time
+// until it returns. Each node's are a process of their own, because together they would need too many files.
+// They run at a low priority, or the program that times the posts would queue behind them.
+func amidStrangers(cmd *cobra.Command, network *devnet.Network, names []string, addresses int, from time.Time, measure func()) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	var attackers devnet.Fleet
-	for _, node := range network.Nodes {
-		name := node.Name + "-strangers"
+	if names == nil {
+		for _, node := range network.Nodes {
+			names = append(names, node.Name)
+		}
+	}
+	for _, victim := range names {
+		if !slices.ContainsFunc(network.Nodes, func(n devnet.Node) bool { return n.Name == victim }) {
+			return usageErrorf("--attacked: the network has no node %s", victim)
+		}
+		name := victim + "-strangers"
 		attackers = append(attackers, &devnet.Process{
 			Node: devnet.Node{Name: name}, LogPath: filepath.Join(network.Dir, "logs", name+".log"), Env: []string{"GOMAXPROCS=2"},
-			Command: []string{self, "bench", "strangers", "--dir", network.Dir, "--addresses", strconv.Itoa(addresses), node.Name},
+			Command: []string{"nice", self, "bench", "strangers", "--dir", network.Dir, "--addresses", strconv.Itoa(addresses), victim},
 		})
 	}
 	started := make(chan error, 1)
@@ -90,31 +99,4 @@ func amidStrangers(cmd *cobra.Command, network *devnet.Network, addresses int, f
 		cmd.PrintErrln(p.LogTail(1))
 	}
 	return err
-}
-
-// makePublic gives every node the settings of one on a public address: the API's
-// default limits, and posts only with a token. It returns a token for all of them.
-func makePublic(network *devnet.Network) (secret string, err error) {
-	grant := token.Grant{Name: "bench", Namespaces: traffic.Namespaces(), Share: 1 << 20}
-	tokens := network.Home(network.Nodes[0]).Tokens()
-	if secret, err = tokens.Add(grant); err != nil {
-		return "", err
-	}
-	for i, node := range network.Nodes {
-		dir := network.Home(node)
-		config, err := home.ReadConfig(dir)
-		if err != nil {
-			return "", err
-		}
-		listen := config.API.Listen
-		config.API = home.DefaultConfig().API
-		config.API.Listen = listen
-		if err = config.Write(dir); err == nil && i > 0 {
-			err = os.CopyFS(string(dir.Tokens()), os.DirFS(string(tokens)))
-		}
-		if err != nil {
-			return "", err
-		}
-	}
-	return secret, nil
 }

@@ -36,6 +36,7 @@ const (
 type Attack struct {
 	Genesis   *chain.Genesis
 	Peer, API netip.AddrPort
+	TLS       bool // whether the API serves it
 	// Addresses is how many the strangers have, each in a /24 of its own. At the peer
 	// port one of them is 127.0.0.1, which the members use too. At the API none is the clients'.
 	Addresses int
@@ -58,7 +59,11 @@ func (a Attack) Run(ctx context.Context) (connections int64, err error) {
 	api := &siege{port: a.API, firstAddress: 1, addresses: a.Addresses, sockets: apiSockets, pause: a.Pause}
 	var both sync.WaitGroup
 	both.Go(func() { peer.run(ctx, peerTactics(a.Genesis)) })
-	phases := slices.AppendSeq([][]tactic{apiTactics()}, slices.Chunk(apiTactics(), 1))
+	tactics := apiTactics()
+	if a.TLS {
+		tactics = tlsTactics(tactics)
+	}
+	phases := slices.AppendSeq([][]tactic{tactics}, slices.Chunk(tactics, 1))
 	for i := 0; ctx.Err() == nil; i++ {
 		ctx, cancel := context.WithTimeout(ctx, phase)
 		both.Go(func() {

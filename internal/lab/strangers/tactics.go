@@ -16,8 +16,9 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
+const tlsRecord = "\x16\x03\x01\x3f\xff" // the start of one that is 16 KiB long
+
 func peerTactics(g *chain.Genesis) []tactic {
-	const tlsRecord = "\x16\x03\x01\x3f\xff" // the start of one that is 16 KiB long
 	return []tactic{
 		send(""), send(""), send(""), drip(tlsRecord), freshTLS,
 		forgeKnock(g, g.Validators[0].Key), forgeKnock(g, chain.PublicKey{1}),
@@ -26,9 +27,6 @@ func peerTactics(g *chain.Genesis) []tactic {
 
 func apiTactics() []tactic {
 	namespace := "/v1/namespaces/" + string(traffic.Namespaces()[0])
-	request := func(line string, bodyBytes int) string {
-		return fmt.Sprintf("%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n", line, bodyBytes)
-	}
 	return []tactic{
 		// Idle connections, before a request, within one and after one.
 		send(""), drip("GET /v1/status HTTP/1.1\r\nX-Slow: "), send(request("GET /v1/status", 0)),
@@ -39,6 +37,48 @@ func apiTactics() []tactic {
 		send(request("GET /v1/events", 0)), send(request("GET /v1/events?from=1", 0)),
 		send(strings.Repeat(request("GET "+namespace+"/blobs", 0), 20)),
 	}
+}
+
+func request(line string, bodyBytes int) string {
+	return fmt.Sprintf("%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n", line, bodyBytes)
+}
+
+// tlsTactics attacks TLS itself, and plays the tactics of plain HTTP inside it.
+func tlsTactics(plain []tactic) []tactic {
+	hello := recordHello()
+	tactics := []tactic{drip(tlsRecord), send(hello), replayAndLeave(hello), blockAnAlert}
+	for _, play := range plain {
+		tactics = append(tactics, func(conn net.Conn) { play(unverified(conn)) })
+	}
+	return tactics
+}
+
+func unverified(conn net.Conn) *tls.Conn {
+	return tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+}
+
+// recordHello returns the start of a handshake. Replaying it costs a stranger nothing, and the node a key exchange and a signature.
+func recordHello() string {
+	near, far := net.Pipe()
+	defer far.Close()
+	go unverified(near).Handshake()
+	hello := make([]byte, 1<<14)
+	n, _ := far.Read(hello) // A pipe delivers one write whole.
+	return string(hello[:n])
+}
+
+func replayAndLeave(hello string) tactic {
+	return func(conn net.Conn) {
+		_, _ = io.WriteString(conn, hello)
+		_, _ = conn.Read(make([]byte, 1))
+	}
+}
+
+// blockAnAlert asks for more than the socket can queue and reads nothing. It then sends bytes that TLS must answer with an alert.
+func blockAnAlert(conn net.Conn) {
+	_ = conn.(*net.TCPConn).SetReadBuffer(1)
+	_, _ = io.WriteString(unverified(conn), strings.Repeat(request("GET /metrics", 0), 20))
+	drip("\x17\x03\x03\x00\x20" + strings.Repeat("x", 32))(conn)
 }
 
 // send writes some bytes, and then only reads. In every tactic an error just ends the connection.
