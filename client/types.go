@@ -55,7 +55,7 @@ type Sync struct {
 	Target           uint64  `json:"target" doc:"The highest height known to be committed"`
 	BlocksPerSecond  float64 `json:"blocks_per_second"`
 	RemainingSeconds float64 `json:"remaining_seconds" doc:"An estimate; 0 while there is none"`
-	HeadersLeft      uint64  `json:"headers_left,omitempty" doc:"Of expired heights, which are checked by their headers alone; until they are, the rate and the estimate are about these"`
+	HeadersLeft      uint64  `json:"headers_left,omitempty" doc:"Headers to check before any block is fetched, as for expired heights; until they are checked, the rate and the estimate are about these"`
 }
 
 // Rebuild says how far a node has come in rebuilding a lost or damaged index.

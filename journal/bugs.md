@@ -736,3 +736,20 @@ The bugs below were found in those new mechanisms.
 - **Cause:** the client took the 409 as proof that its change had lost, and began again as if nothing had been sent.
 - **Fix:** whatever the node says, the client follows certified headers until the registry is replaced, and sees by which. Any error before that is `ErrPending`.
 - **Tests:** `TestAChangeThatIsInForceAfterAFalse409IsReportedSo` and `TestAChangeThatALiarKeepsAfterAFalse409IsPending`.
+## An abandoned branch could still stop a node
+
+- **Symptom:** after a fork had been settled, a peer that answered a repair with the abandoned block ended the node with "cannot repair block 16 with another block". And one abandoned certificate stopped a node that was
+  still fetching those heights with `fork:`.
+- **Found by** an independent review, from reading. The tests confirmed both.
+- **Cause:** the guard only declined to call a settled rival evidence, and still let the replica act on it. Above the tip it had nothing by which to tell the branches apart.
+- **Fix:** the guard refuses such a commit, and a sync reply that holds one counts as empty. A node that is below the settled height [first links the headers](forks.md#the-way-back) down from a commit above it.
+  A node that was left on the abandoned branch used to stop at the first block that did not follow from its tip. It now stops at those headers, because that block alone does not say which of the two is abandoned.
+- **Tests:** `TestARepairThatIsAnsweredWithAnAbandonedBlockAsksAnotherPeer`, `TestANodeThatJoinsAfterAForkIsSettledFollowsTheChosenBranch` and `TestANodeThatWasLeftOnTheAbandonedBranchStops`.
+
+## Some nodes did not stop at a fork
+
+- **Symptom:** the runbook said that every node soon stops, but one or two of six ran on, in each of six runs.
+- **Found by** an independent review. Our test had one follower, and that one brought the other branch.
+- **Cause:** the first node to return stopped all its peers within milliseconds. They kept their network open for a second, but had sent the evidence only to the sessions that they had then. The other returning nodes connected just after, and were told nothing.
+- **Fix:** a stopping node shows the evidence to each peer that connects, for two seconds. A node that comes later still cannot know, and the runbook now says so.
+- **Test:** `TestANodeThatConnectsToOneThatIsStoppingForAForkStopsToo`.

@@ -36,13 +36,15 @@ so there the store reports the header that does not link. Certificates for heigh
 A hash in each heartbeat would find two branches at one height, but validators send each other none, and it would be a claim that needs a second message.
 Showing the certificate to one more peer every 2 s uses the mechanism that was there, for 4 KB a second.
 
-A node that finds a fork sends both certificates to its peers and keeps its sessions for a second. Otherwise the first to notice would take the evidence with it.
+A node that finds a fork sends both certificates to its peers and keeps its network open for two seconds, in which it sends them to each peer that connects. Otherwise the first to notice would take the evidence with it.
 
 ## The way back
 
 Stopping has a cost that we saw only while writing the runbook: the losing certificates stay valid, so any member that kept one could stop the mended network again, for ever.
-`fork.settled_through` makes a node ignore rivals of its own blocks up to a height. It does not help a node that has yet to fetch those heights, and an abandoned branch that is
-*longer* makes validators think that they are behind. A pinned checkpoint would mend both. Until then the runbook says to keep the longer branch.
+`fork.settled_through` makes a node ignore rivals of its own blocks up to a height. At first it did not help a node that had yet to fetch those heights.
+Such a node now follows the hash chain down from the first commit that it sees above that height, since only the chosen branch has one. A hash in the configuration would also protect a node that
+meets only the abandoned branch, but the operator would have to find and copy it, and it does not exist yet if the chosen branch is the shorter. Neither was needed for the repair of a block, whose header the node has.
+An abandoned branch that is *longer* still makes validators think that they are behind, so the runbook says to keep the longer branch.
 
 ## Siblings, and why the long runs missed it
 

@@ -115,3 +115,22 @@ func TestAForkStopsEveryNodeUntilTheOperatorChoosesABranch(t *testing.T) {
 	n.WaitReady(n.All...)
 	n.Check(saved, n.All...)
 }
+
+// The second follower starts only when the others have just found the fork.
+func TestANodeThatConnectsToOneThatIsStoppingForAForkStopsToo(t *testing.T) {
+	n := harness.Start(t, harness.Size(4, 2))
+	n.ExpectEvidence()
+	restored, _ := restoreAQuorum(t, n)
+	abandoned := n.Status(n.Followers[0]).Height
+	n.Kill(n.Followers...)
+	n.Start(restored...)
+	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > abandoned+2 })
+	n.Must(n.Followers[0].Start())
+	for _, p := range restored {
+		n.WaitLog(p, "fork: ")
+	}
+	n.Must(n.Followers[1].Start())
+	for _, p := range harness.Without(n.All, n.Validators[3]) {
+		expectExitForAFork(t, p)
+	}
+}

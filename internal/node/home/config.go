@@ -60,7 +60,7 @@ type Storage struct {
 
 // Fork holds the operator's decision after a fork.
 type Fork struct {
-	SettledThrough uint64 `toml:"settled_through" comment:"Keep this node's blocks through this height, whatever other certificates show."`
+	SettledThrough uint64 `toml:"settled_through" comment:"The highest height of an abandoned branch. Its certificates are ignored."`
 }
 
 // Log configures what goes to standard error.

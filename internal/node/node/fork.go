@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/net/p2p"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/storage/durable"
@@ -20,7 +21,8 @@ import (
 var ErrFork = errors.New(`this node stays down until its operator has chosen a branch: see "A fork" in docs/runbook.md`)
 
 // forkLinger is how long the sessions outlive a node that has stopped for a fork, so that the evidence reaches its peers.
-const forkLinger = time.Second
+// It covers the longest pause of a peer that is dialing, and a handshake across the world.
+const forkLinger = 2 * time.Second
 
 // Fork is the content of a file of evidence: two branches that differ at a height.
 type Fork struct {
@@ -64,6 +66,21 @@ func (n *node) keepIfFork(stopped error) error {
 		return fmt.Errorf("%w; %w", e, ErrFork)
 	}
 	return errors.Join(fmt.Errorf("%w; the evidence is in %s; %w", e, path, ErrFork), file.Close())
+}
+
+// spread keeps the network open for a moment after the replica has stopped. The replica has shown
+// the evidence to the peers that it knew of, and this shows it to each one that connects meanwhile.
+func (n *node) spread(evidence *forks.Evidence) {
+	for end := time.After(forkLinger); ; {
+		select {
+		case <-end:
+			return
+		case <-n.network.Ready():
+			if event, ok := n.network.Next(); ok && event.Kind == p2p.Connected {
+				evidence.Show(host{n.network, n}, event.Peer.Key)
+			}
+		}
+	}
 }
 
 // refuseIfForked keeps a node down for as long as it has evidence of a fork that is not settled.

@@ -3,6 +3,7 @@ package catchup
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -22,15 +23,15 @@ type Checked struct {
 	bytes   int
 }
 
-// Commits returns the verified commits of a reply, whether or not a [Syncer] has a use for them.
-func (c *Checked) Commits() (commits []chain.Certified) {
-	for _, b := range c.blocks {
-		commits = append(commits, b.Certified)
+// Screen shows accept every verified commit of a reply, whether or not a [Syncer] has a use for it.
+// If it refuses a block, the reply counts as one without blocks, so that another peer is asked.
+func (c *Checked) Screen(accept func(chain.Certified) bool) {
+	if slices.ContainsFunc(c.blocks, func(b chain.Block) bool { return !accept(b.Certified) }) {
+		c.blocks, c.bytes = nil, 0
 	}
-	if !c.tip.IsZero() {
-		commits = append(commits, c.tip)
+	if !c.tip.IsZero() && !accept(c.tip) {
+		c.tip = chain.Certified{}
 	}
-	return commits
 }
 
 func (c *Checked) count() int { return len(c.blocks) + len(c.headers) }

@@ -60,7 +60,12 @@ func TestEveryCommitOfAReplyIsReported(t *testing.T) {
 	first := n.Block(n.Anchor(), "a")
 	tip := n.Block(first.Header().Anchor(), "a")
 	checked := Check(n.Genesis, &wire.SyncReply{Blocks: []wire.Block{{Proof: first.Proof()}}, Tip: new(tip.Proof())})
-	if !slices.Equal(checked.Commits(), []chain.Certified{first.Certified, tip.Certified}) {
-		t.Errorf("it reports %d commits: %v", len(checked.Commits()), checked.err)
+	var commits []chain.Certified
+	checked.Screen(func(c chain.Certified) bool { commits = append(commits, c); return true })
+	if !slices.Equal(commits, []chain.Certified{first.Certified, tip.Certified}) || checked.count() != 1 {
+		t.Errorf("it reports %d commits: %v", len(commits), checked.err)
+	}
+	if checked.Screen(func(chain.Certified) bool { return false }); checked.count() > 0 || !checked.tip.IsZero() {
+		t.Error("it keeps commits that were refused")
 	}
 }

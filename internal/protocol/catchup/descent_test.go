@@ -59,7 +59,7 @@ func TestTheNextHeadersAreAskedForEvenIfThePipelineIsFull(t *testing.T) {
 func TestTheHeadersOfABannedPeerAreDroppedAndNoOthers(t *testing.T) {
 	s := prunedScript(t)
 	s.peer("b", 0)
-	s.descent, s.pipeline.depth = &descent{78, pruning.blocks[77].Hash()}, 4
+	s.descent, s.pipeline.depth = &descent{next: 78, hash: pruning.blocks[77].Hash()}, 4
 	s.asks(0, "a:h59-78 a:h39-58 a:h19-38")
 	s.Hint(s.peer("c", 100).key(), 100, s.now)
 	s.asks(0, "c:h11-18")

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
 )
 
 // Evidence is two committed headers that cannot be in one chain: they have the
@@ -33,6 +35,12 @@ func (e *Evidence) Hashes() (known, other chain.Hash) {
 		return b.Header.Hash()
 	}
 	return at(e.Known), at(e.Other)
+}
+
+// Show sends a peer the commits of both branches, so that it stops too.
+func (e *Evidence) Show(h host.Host, to chain.PublicKey) {
+	h.Send(&wire.Quorum{Proof: e.Known.Commit}, to)
+	h.Send(&wire.Quorum{Proof: e.Other.Commit}, to)
 }
 
 func (e *Evidence) Error() string {

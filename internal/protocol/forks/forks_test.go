@@ -26,6 +26,8 @@ func (l stored) Proof(height uint64) (chain.Proof, error) {
 	return l[height-1].Proof(), nil
 }
 
+func (stored) Ancestor(*chain.Header, uint64) (*chain.Header, error) { return nil, store.ErrNotFound }
+
 // branch returns twelve blocks, by height, which differ from those of the main branch from some height on.
 func branch(n *chaintest.Network, from int) []chain.Block {
 	blocks, parent := []chain.Block{{}}, n.Anchor()
@@ -51,18 +53,19 @@ func TestWhichCommitsShowAFork(t *testing.T) {
 		want            uint64 // the height of the fork that is found, or zero
 		provenByCommits bool
 	}{
-		"an old block of its own":            {height: 3},
-		"the next block":                     {shown: []int{6, 7, 12}, height: 6},
-		"another tip":                        {parts: 5, height: 5, want: 5, provenByCommits: true},
-		"another block that has expired":     {parts: 1, height: 2, want: 2},
-		"a next block with another parent":   {parts: 4, height: 6, want: 5, provenByCommits: true},
-		"another decision":                   {shown: []int{6, 9, 10, 11}, parts: 6, height: 6, want: 6, provenByCommits: true},
-		"another highest":                    {shown: []int{12, 9}, parts: 8, height: 12, want: 12, provenByCommits: true},
-		"another parent of the highest":      {shown: []int{12}, parts: 8, height: 11, want: 11, provenByCommits: true},
-		"a run of blocks that changes sides": {shown: []int{12, 6, 7, 8, 9}, parts: 8, height: 10, want: 9, provenByCommits: true},
-		"a fork that is settled":             {settled: 4, parts: 3, height: 4},
-		"a fork above what is settled":       {settled: 4, parts: 3, height: 5, want: 5, provenByCommits: true},
-		"a settled branch that goes on":      {settled: 9, parts: 3, height: 6, want: 5, provenByCommits: true},
+		"an old block of its own":                    {height: 3},
+		"the next block":                             {shown: []int{6, 7, 12}, height: 6},
+		"another tip":                                {parts: 5, height: 5, want: 5, provenByCommits: true},
+		"another block that has expired":             {parts: 1, height: 2, want: 2},
+		"a next block with another parent":           {parts: 4, height: 6, want: 5, provenByCommits: true},
+		"another decision":                           {shown: []int{6, 9, 10, 11}, parts: 6, height: 6, want: 6, provenByCommits: true},
+		"another highest":                            {shown: []int{12, 9}, parts: 8, height: 12, want: 12, provenByCommits: true},
+		"another parent of the highest":              {shown: []int{12}, parts: 8, height: 11, want: 11, provenByCommits: true},
+		"a run of blocks that changes sides":         {shown: []int{12, 6, 7, 8, 9}, parts: 8, height: 10, want: 9, provenByCommits: true},
+		"a fork that is settled":                     {settled: 4, parts: 3, height: 4},
+		"a fork above what is settled":               {settled: 4, parts: 3, height: 5, want: 5, provenByCommits: true},
+		"an abandoned next block":                    {settled: 9, parts: 3, height: 6},
+		"a chosen block after its own abandoned tip": {settled: 5, parts: 3, height: 6, want: 5, provenByCommits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := &watch{ledger: stored(main[1:6]), settled: c.settled}

@@ -23,7 +23,8 @@ type Guard struct {
 	own    *chain.Verified // this validator's vote in the highest commit that has one, until it is taken
 	ownAt  uint64          // the height of that commit
 	showAt time.Time
-	shown  int // counts the peers that were shown the highest commit in turn
+	traced bool // TakeChosen has returned its commit
+	shown  int  // counts the peers that were shown the highest commit in turn
 }
 
 // NewGuard returns the Guard of a replica that starts now. The operator has settled the
@@ -52,10 +53,11 @@ func (g *Guard) Highest() *chain.Proof {
 // It spares verifying the many certificates that tell nothing new.
 func (g *Guard) Disputes(h *chain.Header) bool { return g.watch.disputes(h) }
 
-// Accept must see every verified commit, by whichever path it came. It reports
-// false if the replica has stopped, as it does with an [*Evidence] if the commit shows a fork.
+// Accept must see every verified commit, by whichever path it came, and reports whether the
+// replica may act on it. It may not if the commit may be of a branch that the operator has abandoned,
+// or if the replica has stopped, as it does with an [*Evidence] if the commit shows a fork.
 func (g *Guard) Accept(c chain.Certified) bool {
-	if g.env.Err() != nil || !g.check(g.watch.check(c)) {
+	if g.env.Err() != nil {
 		return false
 	}
 	if g.env.IsValidator() && c.Header().Height > g.ownAt && c.Certificate().Signers.Has(g.env.Index) {
@@ -63,11 +65,21 @@ func (g *Guard) Accept(c chain.Certified) bool {
 		i := slices.IndexFunc(votes, func(vote chain.Verified) bool { return vote.Statement().Signer == g.env.Index })
 		g.own, g.ownAt = new(votes[i]), c.Header().Height
 	}
-	return true
+	return !g.watch.doubts(c) && g.check(g.watch.check(c))
 }
 
-// CheckRebase is [host.Env.Check] for the store's steps toward the block at the
-// edge of the window. Headers that lead from it to another block than the tip are a fork.
+// TakeChosen returns a commit of the chosen branch, once, if this node has yet to fetch heights at which
+// an abandoned branch has blocks. [Guard.Accept] refuses those heights until the store has all headers below that commit.
+func (g *Guard) TakeChosen() *chain.Proof {
+	if g.traced || g.watch.chosen == nil || g.env.Store.Bounds().Tip.Height >= g.watch.settled {
+		return nil
+	}
+	g.traced = true
+	return g.watch.chosen
+}
+
+// CheckRebase is [host.Env.Check] for the store's steps toward a later commit, such
+// as the one at the edge of the window. Headers that lead from it to another block than the tip are a fork.
 func (g *Guard) CheckRebase(err error, edge chain.Proof) bool {
 	if unlinked, ok := errors.AsType[*store.UnlinkedError](err); ok {
 		err = g.watch.unlinked(unlinked.Header, edge)
@@ -79,8 +91,7 @@ func (g *Guard) CheckRebase(err error, edge chain.Proof) bool {
 func (g *Guard) check(err error) bool {
 	if e, ok := errors.AsType[*Evidence](err); ok {
 		for _, p := range g.peers.All() {
-			g.env.Send(&wire.Quorum{Proof: e.Known.Commit}, p.Key)
-			g.env.Send(&wire.Quorum{Proof: e.Other.Commit}, p.Key)
+			e.Show(g.env, p.Key)
 		}
 	}
 	return g.env.Check(err)

@@ -22,13 +22,17 @@ type ledger interface {
 	Bounds() store.Bounds
 	Header(height uint64) (*chain.Header, error)
 	Proof(height uint64) (chain.Proof, error)
+	Ancestor(of *chain.Header, height uint64) (*chain.Header, error)
 }
 
 // watch compares commits with the ledger and with each other. It finds a fork
 // only in verified commits, so less than a third of the power cannot make it find one.
 type watch struct {
 	ledger  ledger
-	settled uint64 // the height through which the ledger stands, whatever other commits show
+	settled uint64 // the highest height of a branch that the operator has abandoned
+	// chosen is the first commit seen above that height. Only the chosen branch has
+	// any there, so its ancestors say which of the commits up to that height to believe.
+	chosen *chain.Proof
 
 	highest chain.Proof
 	// above holds commits that were above the tip when they were checked: those
@@ -39,14 +43,30 @@ type watch struct {
 // disputes reports whether a header would show a fork if a quorum had committed it.
 func (w *watch) disputes(h *chain.Header) bool {
 	rival, _ := w.rival(h, h.Hash())
+	return rival != nil && h.Height > w.settled
+}
+
+// doubts reports whether a commit may be of the abandoned branch. Its certificate
+// is valid for ever, so it must neither be believed nor count as evidence.
+func (w *watch) doubts(c chain.Certified) bool {
+	h := c.Header()
+	if h.Height > w.settled {
+		return false
+	}
+	if w.chosen != nil && h.Height > w.ledger.Bounds().Tip.Height {
+		ancestor, err := w.ledger.Ancestor(w.chosen.Header, h.Height)
+		return err != nil || ancestor.Hash() != c.Hash()
+	}
+	rival, _ := w.rival(h, c.Hash())
 	return rival != nil
 }
 
-// check takes a verified commit, wherever it was seen. An error is an [*Evidence],
+// check takes a verified commit that is not in doubt, wherever it was seen. An error is an [*Evidence],
 // unless the ledger could not be read.
 func (w *watch) check(c chain.Certified) error {
 	h := c.Header()
 	switch rival, commit := w.rival(h, c.Hash()); {
+	case h.Height <= w.settled:
 	case commit != nil:
 		return &Evidence{Branch{rival, *commit}, Branch{h, c.Proof()}}
 	case rival != nil:
@@ -61,6 +81,9 @@ func (w *watch) keep(commit chain.Proof) {
 	h, tip := commit.Header, w.ledger.Bounds().Tip.Height
 	if h.Height > w.height() {
 		w.highest = commit
+	}
+	if h.Height > w.settled && w.chosen == nil {
+		w.chosen = &commit
 	}
 	if h.Height <= tip {
 		return
@@ -87,7 +110,7 @@ func (w *watch) rival(h *chain.Header, hash chain.Hash) (*chain.Header, *chain.P
 	switch tip := w.ledger.Bounds().Tip; {
 	case h.Height <= tip.Height:
 		// A header that cannot be read is the store's to report. It must not be for a peer to stop us by naming it.
-		if own, err := w.ledger.Header(h.Height); err == nil && h.Height > w.settled && own.Hash() != hash {
+		if own, err := w.ledger.Header(h.Height); err == nil && own.Hash() != hash {
 			return own, nil
 		}
 		return nil, nil
@@ -96,7 +119,7 @@ func (w *watch) rival(h *chain.Header, hash chain.Hash) (*chain.Header, *chain.P
 		return own, nil
 	}
 	for _, p := range w.above {
-		if conflict(p.Header, p.Certificate.Digest, h, hash) {
+		if (h.Height <= w.settled || p.Header.Height > w.settled) && conflict(p.Header, p.Certificate.Digest, h, hash) {
 			return p.Header, &p
 		}
 	}

@@ -48,7 +48,7 @@ func newSceneOf(t *testing.T, g *chaintest.Network, index int, seed uint64) *sce
 	return newSceneOn(t, vfs.NewMem(), g, index, seed)
 }
 
-func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed uint64) *scene {
+func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed uint64, adjust ...func(*replica.Config)) *scene {
 	s := &scene{deafHost: deafHost{g.Time}, t: t, g: g, wanted: map[chain.Hash]bool{}, sent: map[chain.PublicKey][]wire.Message{}}
 	key := chaintest.Key("f000")
 	if index != asFollower {
@@ -64,11 +64,14 @@ func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.Replica, err = replica.New(replica.Config{
+	config := replica.Config{
 		Genesis: g.Genesis, Key: key, Self: wire.Contact{Key: key.Public()},
 		Store: blocks, Log: log, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
-	})
-	if err != nil {
+	}
+	for _, change := range adjust {
+		change(&config)
+	}
+	if s.Replica, err = replica.New(config); err != nil {
 		t.Fatal(err)
 	}
 	for other, v := range g.Validators {

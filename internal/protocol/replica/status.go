@@ -74,7 +74,7 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 	case r.heights.Rebuilding():
 		return Syncing, strings.TrimSuffix("rebuilding its index; "+sync.Reason, "; ")
 	case sync.HeadersLeft > 0:
-		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("checking the headers of expired heights; %d are left", sync.HeadersLeft))
+		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("checking headers before it fetches blocks; %d are left", sync.HeadersLeft))
 	case r.heights.Behind():
 		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("%d heights behind", sync.Target-tip.Height))
 	case !r.heights.Registries().IsCurrent():
