@@ -709,6 +709,7 @@ The bugs below were found in those new mechanisms.
 - **Cause:** only a read or the scrub asked for a repair, and the scrub starts at a random height and takes days for a full window.
 - **Siblings:** a missing or short segment waited for the scrub too, and so did a missing catalog file, whose certificates the next rebuild would have lost. The search around a repaired block stopped at an empty block and ignored certificates.
   Repairs went one block to a request, 4,096 were remembered at most, and one that the connected peers had pruned was forgotten, although an archive might connect later.
+  And one pass of the scrub over an old archive can outlast the peers' window, so that window now gets passes of its own (`TestAnArchiveScrubsWhatItsPeersStillHoldApart`).
 - **Fix:** the index records the blocks that await a repair, and a [survey](../docs/storage.md#finding-damage) at every start and after a rebuild adds what the files' lengths show. The syncer holds them as runs of heights until they are fetched or pruned.
   Finding lost certificates without a record would have meant reading all 8.4 GB of them at every start.
 - **Tests:** `TestANodeFetchesWhatItsDiskHasLostWithoutBeingAsked`, `TestOneReadMendsAStretchThatHasEmptyBlocks` and `TestARunIsRepairedAsFarAsPeersHoldItAndTheRestWhenAnArchiveConnects`.

@@ -3,8 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -63,21 +66,32 @@ func (n *node) obeyRecovery() error {
 }
 
 // scrub reads every block that is held, again and again, so that damage is
-// found and mended while peers still have the bytes.
+// found and mended while peers still have the bytes. A pass over an archive can take
+// longer than they keep them, so the blocks inside the chain's window get passes of their own.
 func (n *node) scrub(ctx context.Context) error {
 	for n.rebuildProgress() != nil {
 		if !sleep(ctx, choreInterval) {
 			return nil
 		}
 	}
+	passes, ctx := errgroup.WithContext(ctx)
+	passes.Go(func() error { return n.scrubNewest(ctx, math.MaxUint64) })
+	if g, storage := n.home.Genesis, n.home.Config.Storage; storage.Archive || storage.Keep.Duration > g.Retention.Duration {
+		passes.Go(func() error { return n.scrubNewest(ctx, uint64(g.Retention.Duration/g.BlockInterval.Duration)) })
+	}
+	return passes.Wait()
+}
+
+// scrubNewest makes pass after pass over at most so many of the newest blocks.
+func (n *node) scrubNewest(ctx context.Context, blocks uint64) error {
 	for {
 		// Each pass starts anywhere, so that frequent restarts leave nothing unread.
 		held := n.store.Bounds()
-		count := held.Tip.Height + 1 - held.Kept
+		count := min(blocks, held.Tip.Height+1-held.Kept)
 		start := rand.Uint64N(max(count, 1))
 		for i := range count {
 			began := monotonic.Now()
-			if err := n.scrubBlock(held.Kept + (start+i)%count); err != nil {
+			if err := n.scrubBlock(held.Tip.Height + 1 - count + (start+i)%count); err != nil {
 				return err
 			}
 			if !sleep(ctx, min(scrubRest*time.Since(began), 5*time.Second)) {
