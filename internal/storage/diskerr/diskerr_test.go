@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -32,5 +33,16 @@ func TestAMissingOrShortFileMayBeDamageUnlessAnotherCallFailed(t *testing.T) {
 	missing := &fs.PathError{Op: "open", Path: "file", Err: syscall.ENOENT}
 	if Is(nil) || Is(missing) || Is(io.ErrUnexpectedEOF) || !Is(errors.Join(missing, syscall.EIO)) {
 		t.Fail()
+	}
+}
+
+func TestAnErrorIsExplainedOnceAndNamesItsKindOnce(t *testing.T) {
+	for cause, kind := range map[error]error{syscall.ENOSPC: ErrFull, fmt.Errorf("version 9: %w", ErrFormat): ErrFormat} {
+		if text := Explain(Explain(cause)).Error(); strings.Count(text, kind.Error()) != 1 || strings.Count(text, ";") != 1 {
+			t.Error(text)
+		}
+	}
+	if Explain(nil) != nil || !Is(Explain(errors.New("anything"))) {
+		t.Error("nil has become an error, or an explained error has no kind")
 	}
 }
