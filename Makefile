@@ -59,11 +59,10 @@ checked:
 	go test -count=1 ./internal/lab/checker -size short
 	internal/lab/sim/planted.sh internal/lab/checker/testdata/planted/*.patch
 
-# Mutation testing, which is not part of `make test`: every mutant in the files that check signatures,
-# quorums, links or durability, and a fifth of the rest. MUTANTS takes further flags.
-CHECKS := ^chain/(certificate|verified|statement|header|post|registry|key|succession)\.go|/(consensus|voter|signer|pending|forks|wal|durable)/
-CHECKS := $(CHECKS)|validator/(judge|deadline|repair|proposer)|catchup/check|store/(commit|stage|segments)\.go
+# Mutation testing, which is not part of `make test`. It leaves out the way from a post to a block,
+# which is being replaced. MUTANTS takes further flags, such as -sample 20.
+UNMUTATED := /protocol/(posts|blobs|pending/stream|timing)/|validator/(proposer|supply)\.go|replica/replica\.go
 mutants:
 	go -C tools build -o ../bin/ ./mutants
 	mkdir -p out
-	bin/mutants -files '$(CHECKS)' -sample 20 $(MUTANTS) >out/mutants.tsv
+	bin/mutants -except '$(UNMUTATED)' $(MUTANTS) >out/mutants.tsv

@@ -33,9 +33,9 @@ var (
 	// judges is the packages whose tests may kill a mutant, besides the mutated ones.
 	judges = []string{"./internal/net/wire", "./internal/lab/sim", "./internal/lab/adversary", "./internal/lab/checker"}
 
-	files   = flag.String("files", "", "a pattern for the files whose mutants are all tried")
+	files   = flag.String("files", "", "a pattern for the files whose mutants are tried")
 	except  = flag.String("except", "^$", "a pattern for the files whose mutants are not tried")
-	sample  = flag.Uint("sample", 0, "the percentage of the other files' mutants to try")
+	sample  = flag.Uint("sample", 100, "the percentage of the mutants to try")
 	from    = flag.Uint("from", 0, "the percentile at which the sample begins, so that two samples can have no mutant in common")
 	again   = flag.String("again", "", "the output of a run on the same code: try only what that did not kill")
 	budget  = flag.Duration("budget", 30*time.Second, "the CPU time of tests that one mutant may survive")
@@ -113,7 +113,7 @@ func choose(mutants []mutant) (chosen []mutant) {
 			killed[fields[1]+"\t"+fields[2]] = true
 		}
 	}
-	whole, left := regexp.MustCompile(*files), regexp.MustCompile(*except)
+	wanted, unwanted := regexp.MustCompile(*files), regexp.MustCompile(*except)
 	alike := map[string]int{}
 	for _, m := range mutants {
 		name := fmt.Sprintln(filepath.Dir(m.file), m.operator, m.code)
@@ -121,7 +121,7 @@ func choose(mutants []mutant) (chosen []mutant) {
 		hash := sha256.Sum256(fmt.Append(nil, name, alike[name]))
 		percentile := uint(binary.BigEndian.Uint64(hash[:]) % 100)
 		sampled := *from <= percentile && percentile < *from+*sample
-		if !killed[m.place()] && !left.MatchString(m.file) && (sampled || whole.MatchString(m.file)) {
+		if sampled && !killed[m.place()] && wanted.MatchString(m.file) && !unwanted.MatchString(m.file) {
 			chosen = append(chosen, m)
 		}
 	}
