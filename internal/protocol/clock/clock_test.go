@@ -123,3 +123,38 @@ func TestAReadGoesByAWallClockThatTheNodeIsStillCatchingUpWith(t *testing.T) {
 		t.Error("a block from before the read counts as newer than it")
 	}
 }
+
+func TestAReadingTellsAStepFromADriftAndCountsFromTheLastCommit(t *testing.T) {
+	for skew, want := range map[time.Duration]clock.Reading{time.Hour: {Step: time.Hour}, 100 * time.Millisecond: {Drift: 100 * time.Millisecond}} {
+		m := boot()
+		m.run(time.Minute)
+		m.read()
+		m.skew, want.Time, want.SinceCommit = skew, m.real(), time.Second
+		if got := m.read(); got != want {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	}
+}
+
+func TestADriftIsFollowedHoweverOftenTheClockIsRead(t *testing.T) {
+	m := boot()
+	for m.skew = 10 * time.Millisecond; m.uptime < time.Second; m.uptime += time.Millisecond {
+		m.read()
+	}
+	if m.offset() != m.skew {
+		t.Errorf("the node has moved by %s", m.offset())
+	}
+}
+
+func TestABlockAgreesWithTheNodeIfAValidatorWouldVoteForIt(t *testing.T) {
+	const ms = time.Millisecond
+	for age, agrees := range map[time.Duration]bool{-501 * ms: false, -500 * ms: true, 1500 * ms: true, 1501 * ms: false} {
+		m := boot()
+		m.date = func() chain.Time { return m.real().Add(-age) }
+		m.run(time.Minute)
+		m.skew = time.Hour
+		if m.run(20 * time.Second); (m.offset() == 0) != agrees {
+			t.Errorf("with blocks that are %s old, it has moved by %s", age, m.offset())
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// newMending returns a Mender and the blocks of its store, which a picture describes:
+// a dot is an empty block, an o one with a blob, and an x one whose blob has been lost.
+func newMending(t *testing.T, picture string) (*Mender, *hosttest.Host, []chain.Block) {
+	env, host := hosttest.New(t, tiny.Network, chain.PublicKey{1})
+	disk := vfs.NewMem()
+	s, err := store.Open(disk, "store", tiny.Genesis, store.Options{SegmentBytes: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	var blocks []chain.Block
+	for i, kind := range picture {
+		var blobs []chain.Blob
+		if kind != '.' {
+			blobs = append(blobs, chaintest.Blob([]byte{byte(i)}))
+		}
+		blocks = append(blocks, tiny.Block(s.Bounds().Tip, "demo", blobs...))
+		if err = s.Commit(blocks[i]); err == nil && kind == 'x' {
+			names, _ := disk.List("store/blobs")
+			err = disk.Remove("store/blobs/" + slices.Max(slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".cat") })))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	env.Store = s
+	return NewMender(env, New(tiny.Genesis, false, 0)), host, blocks
+}
+
+func wantListed(t *testing.T, s *Syncer, want ...span) {
+	t.Helper()
+	var got []span
+	for _, r := range s.repairs {
+		got = append(got, r.span)
+	}
+	if slices.SortFunc(got, func(a, b span) int { return cmp.Compare(a.first, b.first) }); !slices.Equal(got, want) {
+		t.Errorf("the repairs are %v, not %v", got, want)
+	}
+}
+
+func TestAStoreIsSurveyedOnceAtTheStart(t *testing.T) {
+	m, host, _ := newMending(t, "oxxoxo")
+	m.syncer.RepairRun(0, 0) // Only pruned heights lie below the first that is kept.
+	for range 2 {
+		m.Tend()
+	}
+	if !host.RunBackground() || host.RunBackground() {
+		t.Error("there was not exactly one survey")
+	}
+	wantListed(t, m.syncer, span{2, 3}, span{5, 5})
+}
+
+func TestARepairLooksForMoreDamageAsFarAsTheNextBlobOnEitherSide(t *testing.T) {
+	m, host, blocks := newMending(t, "x.xxxoxx.x")
+	m.Store([]chain.Block{blocks[2], blocks[3], blocks[6], blocks[7]})
+	if len(host.Work) != 4 || len(host.Events) != 4 {
+		t.Errorf("it looks in %d places, and reported %d repairs", len(host.Work), len(host.Events))
+	}
+	for host.RunBackground() {
+	}
+	wantListed(t, m.syncer, span{1, 1}, span{5, 5}, span{10, 10})
+}
+
+func TestARepairThatCannotBeStoredStopsTheNode(t *testing.T) {
+	m, host, _ := newMending(t, "x")
+	if m.Store(tiny.blocks[:1]); m.env.Err() == nil || len(host.Events) > 0 {
+		t.Error("another block was taken for a repair")
+	}
+}
+
+func TestAServerThatCannotReadABlockRepairsIt(t *testing.T) {
+	m, _, _ := newMending(t, "oxo")
+	s := newServing(t, chain.PublicKey{9})
+	s.env.Store = m.env.Store
+	asker := s.follower(2)
+	s.OnRequest(asker, &wire.SyncRequest{From: 2, Count: 1})
+	s.replies(asker)
+	wantListed(t, s.syncer, span{2, 2})
+}
+
+func TestEachDamagedBlockIsListedOnceAndReadersCanListOnlySoMany(t *testing.T) {
+	s := New(tiny.Genesis, false, 0)
+	s.Repair(0)
+	s.RepairRun(3, 6)
+	s.Repair(4)
+	s.RepairRun(1, 8)
+	wantListed(t, s, span{1, 2}, span{3, 3}, span{4, 4}, span{5, 6}, span{7, 8})
+	s.repairs = make(repairs, maxRepairs-1)
+	s.Repair(1)
+	if s.Repair(2); len(s.repairs) != maxRepairs {
+		t.Errorf("%d repairs are listed", len(s.repairs))
+	}
+}
+
+func TestOnlySoManyRepairsAreUnderWayAndEachIsSoonAskedOfTheNextPeer(t *testing.T) {
+	s := newScript(t, tiny)
+	s.moveTo(100)
+	s.peer("a", 0)
+	s.peer("b", 0)
+	s.RepairRun(1, 9)
+	s.asks(0, "a:1-2")
+	s.wakesAfter(timing.SyncHedge)
+	s.asks(timing.SyncHedge, "b:5-6")
+	for height := uint64(20); height < 30; height += 2 {
+		s.RepairRun(height, height)
+	}
+	s.asks(0, "a:20-20 a:22-22")
+	s.Hint(s.peer("c", 0).key(), 1, s.now)
+	s.asks(0, "")
+}

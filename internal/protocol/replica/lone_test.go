@@ -1,0 +1,297 @@
+package replica_test
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/catchup"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// soloNetwork has one validator, and a window of 20 blocks.
+var soloNetwork = chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = 20 * time.Second })
+
+// lone is a follower whose one contact is that validator. The test plays it, and answers sync from its store.
+type lone struct {
+	*replica.Replica
+	t         *testing.T
+	host      *hosttest.Host
+	disk      vfs.FS
+	own, peer *store.Store
+	upstream  wire.Contact
+}
+
+func newLone(t *testing.T) *lone {
+	env, host := hosttest.New(t, soloNetwork, soloNetwork.Validators[0].Key)
+	l := &lone{t: t, host: host, disk: vfs.NewMem(), peer: env.Store, upstream: wire.Contact{Key: env.Self.Key, Name: "v000"}}
+	l.start()
+	return l
+}
+
+func (l *lone) must(err error) {
+	l.t.Helper()
+	if err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *lone) start() {
+	own, err := store.Open(l.disk, "store", soloNetwork.Genesis, store.Options{})
+	l.must(err)
+	l.t.Cleanup(func() { own.Close() })
+	key := chaintest.Key("f000")
+	l.own, l.host.Work = own, nil
+	l.Replica, err = replica.New(replica.Config{
+		Genesis: soloNetwork.Genesis, Key: key, Self: wire.Contact{Key: key.Public()}, Contacts: []wire.Contact{l.upstream},
+		Store: own, Host: l.host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
+	})
+	l.must(err)
+	_, err = l.Advance()
+	l.must(err)
+	l.Connected(l.upstream)
+}
+
+// advance runs the follower and its background work until it has nothing to do, or has stopped.
+func (l *lone) advance() error {
+	for {
+		if _, err := l.Advance(); err != nil || !l.host.RunBackground() {
+			return err
+		}
+	}
+}
+
+func (l *lone) wait(d time.Duration) {
+	l.t.Helper()
+	l.host.Time = l.host.Time.Add(d)
+	l.must(l.advance())
+}
+
+func (l *lone) hear(m wire.Message) {
+	l.t.Helper()
+	l.Receive(l.upstream.Key, m)
+	l.wait(0)
+}
+
+// grow adds empty blocks to the validator's chain, moves the clock to the date of the last, and returns its commit.
+func (l *lone) grow(count int) *wire.Quorum {
+	var b chain.Block
+	for range count {
+		b = soloNetwork.Block(l.peer.Bounds().Tip, "")
+		l.must(l.peer.Commit(b))
+	}
+	l.host.Time = max(l.host.Time, b.Header().Time)
+	return &wire.Quorum{Proof: b.Proof()}
+}
+
+// serve answers the requests for sync that have been sent, and returns them.
+func (l *lone) serve() (requests []*wire.SyncRequest, err error) {
+	for _, m := range l.host.Take(l.upstream.Key) {
+		if request, ok := m.(*wire.SyncRequest); ok {
+			requests = append(requests, request)
+			l.Receive(l.upstream.Key, catchup.Serve(l.peer, request))
+		}
+	}
+	return requests, l.advance()
+}
+
+// catchUp answers requests until there are no more, or the follower has stopped.
+func (l *lone) catchUp() error {
+	for {
+		if requests, err := l.serve(); err != nil || len(requests) == 0 {
+			return err
+		}
+	}
+}
+
+// join has the validator accept the follower as its child.
+func (l *lone) join() {
+	l.hear(&wire.Heartbeat{Lineage: []chain.PublicKey{l.upstream.Key}})
+	l.hear(&wire.FollowReply{Accepted: true})
+}
+
+func (l *lone) count(kind replica.EventKind) int {
+	return len(slices.DeleteFunc(slices.Clone(l.host.Events), func(e replica.Event) bool { return e.Kind != kind }))
+}
+
+func (l *lone) wantStatus(state replica.State, reason string) {
+	l.t.Helper()
+	if s := l.Status(); s.State != state || !regexp.MustCompile("^"+reason+"$").MatchString(s.Reason) {
+		l.t.Errorf("it is %s (%s), not %s (%s)", s.State, s.Reason, state, reason)
+	}
+}
+
+// With a block a second, a block is stale after 4 s.
+func TestANodeIsLiveOnlyWhileItCommitsFreshBlocks(t *testing.T) {
+	const stale, ms = 4 * time.Second, time.Millisecond
+	l := newLone(t)
+	l.wait(stale - ms)
+	l.wantStatus(replica.Syncing, "just started.*block")
+	l.wait(ms)
+	l.wantStatus(replica.Stalled, "no block has been committed lately.*; no upstream feeds this follower")
+
+	l = newLone(t)
+	l.hear(l.grow(1))
+	l.wantStatus(replica.Live, "")
+	l.wait(stale)
+	l.wantStatus(replica.Live, "")
+	l.wait(ms)
+	l.join()
+	l.wantStatus(replica.Stalled, "no block has been committed lately.*Z")
+
+	late := l.grow(1)
+	l.host.Time = late.Proof.Header.Time.Add(stale + soloNetwork.ClockBound.Duration)
+	l.hear(late)
+	l.wantStatus(replica.Live, "")
+	l.wait(ms)
+	l.wantStatus(replica.Stalled, "the latest block is 5s old.*clock")
+
+	l.hear(l.grow(5))
+	l.wantStatus(replica.Syncing, "5 heights behind")
+}
+
+func TestANodeThatCrossesExpiredHeightsSaysSo(t *testing.T) {
+	l := newLone(t)
+	l.hear(l.grow(100))
+	_, err := l.serve()
+	l.must(err)
+	l.wantStatus(replica.Syncing, "checking headers.*; 78 are left")
+	if l.must(l.catchUp()); l.Status().Height != 100 || l.count(replica.Rebased) != 1 {
+		t.Errorf("it rebased %d times: %+v", l.count(replica.Rebased), l.Status())
+	}
+}
+
+func TestHeadersThatLeadToAnotherBranchStopANode(t *testing.T) {
+	l := newLone(t)
+	h := soloNetwork.Header(soloNetwork.Anchor(), "")
+	h.Time++
+	l.hear(&wire.Quorum{Proof: soloNetwork.Commit(soloNetwork.Extend(soloNetwork.Anchor(), *h)).Proof()})
+	l.hear(l.grow(100))
+	if _, forked := errors.AsType[*forks.Evidence](l.catchUp()); !forked || l.Status().Height != 1 || l.count(replica.Rebased) > 0 {
+		t.Errorf("it went on: %+v", l.Status())
+	}
+}
+
+func TestABlockThatCannotBeWrittenIsNotReported(t *testing.T) {
+	for name, deliver := range map[string]func(*lone){
+		"by the stream": func(l *lone) { l.Receive(l.upstream.Key, l.grow(1)) },
+		"by sync":       func(l *lone) { l.hear(l.grow(2)) },
+	} {
+		l := newLone(t)
+		deliver(l)
+		l.must(l.own.Close())
+		if err := l.catchUp(); !errors.Is(err, store.ErrClosed) || l.count(replica.Committed)+l.count(replica.Synced) > 0 {
+			t.Errorf("%s: it reported %v, and says %v", name, l.host.Events, err)
+		}
+	}
+}
+
+func TestANodeThatRebuildsItsIndexSaysWhatItWaitsFor(t *testing.T) {
+	l := newLone(t)
+	l.hear(l.grow(100))
+	l.must(errors.Join(l.catchUp(), l.own.Close(), store.DiscardIndex(l.disk, "store")))
+	l.start()
+	l.wantStatus(replica.Syncing, "rebuilding its index")
+	l.wait(0)
+	l.wantStatus(replica.Syncing, "rebuilding its index; no peer has shown that it has header 78")
+	l.hear(l.grow(1))
+	if l.must(l.catchUp()); l.count(replica.Rebuilt) != 1 || l.Status().Height < 100 {
+		t.Errorf("it has not finished: %+v", l.Status())
+	}
+}
+
+func TestANodeFetchesARegistryThatItHasLostAndThenDropsThoseWhomItRevokes(t *testing.T) {
+	l, revoked := newLone(t), wire.Contact{Key: chain.PublicKey{1}}
+	document := chaintest.Blob(soloNetwork.SignRegistry(soloNetwork.OperatorKey, soloNetwork.FirstRegistry.Revoking(revoked.Key)).Append(nil))
+	l.must(l.peer.Commit(soloNetwork.Block(soloNetwork.Anchor(), chain.RegistryNamespace, document)))
+	l.hear(l.grow(100)) // The block with the registry has expired.
+	l.must(l.catchUp())
+	l.Connected(revoked)
+	l.wantStatus(replica.Syncing, replica.LacksRegistry)
+	l.wait(time.Second)
+	if !slices.ContainsFunc(l.host.Take(l.upstream.Key), func(m wire.Message) bool { _, ok := m.(*wire.Want); return ok }) || l.count(replica.RegistryChanged) > 0 {
+		t.Fatal("it has not asked for the registry")
+	}
+	l.hear(&wire.Blob{Blob: document})
+	l.wantStatus(replica.Live, "")
+	if l.Connected(revoked); l.Status().Peers != 1 || l.count(replica.RegistryChanged) != 1 {
+		t.Errorf("it has %d peers, and reported %d changes", l.Status().Peers, l.count(replica.RegistryChanged))
+	}
+}
+
+func TestAFollowerReportsItsUpstreamOnceAndLosesItWithTheSession(t *testing.T) {
+	l := newLone(t)
+	l.join()
+	if l.wait(0); l.Status().Upstream != "v000" || l.count(replica.UpstreamChanged) != 1 {
+		t.Errorf("it reported %d changes: %+v", l.count(replica.UpstreamChanged), l.Status())
+	}
+	l.Disconnected(l.upstream.Key)
+	if l.wait(0); l.Status().Upstream != "" || l.count(replica.UpstreamChanged) != 1 {
+		t.Errorf("it reported %d changes: %+v", l.count(replica.UpstreamChanged), l.Status())
+	}
+}
+
+func TestAFollowerMovesToALaterRoundOnlyWithItsUpstream(t *testing.T) {
+	l, other := newLone(t), wire.Contact{Key: chain.PublicKey{1}}
+	l.join()
+	l.Connected(other)
+	for _, c := range []struct {
+		from                    wire.Contact
+		height                  uint64
+		round, reaches, streams int
+	}{{other, 1, 3, 0, 0}, {l.upstream, 1, 3, 3, 1}, {l.upstream, 1, 2, 3, 2}, {l.upstream, 2, 9, 3, 3}} {
+		at := chain.Position{Height: c.height, Round: c.round, Step: chain.Open}
+		l.Receive(c.from.Key, &wire.Open{Statement: soloNetwork.SignStatement(soloNetwork.Keys[0], at, chain.Hash{})})
+		if s := l.Status(); s.Round != c.reaches || s.Streams != c.streams {
+			t.Errorf("%+v: it is in round %d, with %d streams", c, s.Round, s.Streams)
+		}
+	}
+}
+
+func TestAFollowerLeavesAnUpstreamForBlocksThatItHadToFetchOnlyOnceItHasCaughtUp(t *testing.T) {
+	l := newLone(t)
+	l.join()
+	fetch := func(blocks int, upstream string) {
+		t.Helper()
+		l.grow(blocks)
+		l.host.Time = l.host.Time.Add(2 * time.Second)
+		l.hear(&wire.Heartbeat{Height: l.peer.Bounds().Tip.Height, Lineage: []chain.PublicKey{l.upstream.Key}})
+		l.wait(time.Second / 4)
+		if l.must(l.catchUp()); l.Status().Upstream != upstream || l.Status().Height != l.peer.Bounds().Tip.Height {
+			t.Fatalf("%+v", l.Status())
+		}
+	}
+	fetch(1, "v000")
+	sixth := soloNetwork.Block(l.peer.Bounds().Tip, "")
+	for sixth.Header().Height < 6 {
+		sixth = soloNetwork.Block(sixth.Header().Anchor(), "")
+	}
+	l.Receive(l.upstream.Key, &wire.Quorum{Proof: sixth.Proof()})
+	fetch(1, "v000")
+	fetch(1, "v000")
+	fetch(3, "v000")
+	fetch(1, "")
+}
+
+func TestEachCommitIsAnnouncedAtOnce(t *testing.T) {
+	l := newLone(t)
+	commit := l.grow(1)
+	l.wait(0)
+	clear(l.host.Sent)
+	l.hear(commit)
+	if !slices.ContainsFunc(l.host.Take(l.upstream.Key), func(m wire.Message) bool { beat, ok := m.(*wire.Heartbeat); return ok && beat.Height == 1 }) {
+		t.Error("there was no heartbeat")
+	}
+}
