@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/monotonic"
 )
 
@@ -20,7 +21,7 @@ type quietLogger struct {
 }
 
 type topic struct {
-	logged  time.Time
+	lines   limit.Bucket
 	skipped int
 }
 
@@ -34,12 +35,12 @@ func (l *quietLogger) warn(message string, args ...any) { l.rarely(slog.LevelWar
 func (l *quietLogger) rarely(level slog.Level, message string, args ...any) {
 	l.mu.Lock()
 	last := l.topics[message]
-	if time.Since(last.logged) < quietTime {
-		l.topics[message] = topic{last.logged, last.skipped + 1}
+	if !last.lines.Take(monotonic.Now(), quietTime, quietTime) {
+		l.topics[message] = topic{last.lines, last.skipped + 1}
 		l.mu.Unlock()
 		return
 	}
-	l.topics[message] = topic{logged: monotonic.Now()}
+	l.topics[message] = topic{lines: last.lines}
 	l.mu.Unlock()
 	if last.skipped > 0 {
 		args = append(args, "similar", last.skipped)

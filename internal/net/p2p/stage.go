@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/monotonic"
 )
 
@@ -84,7 +85,8 @@ func (s *stage) enter(ctx context.Context, path ...any) *place {
 
 // giveTurns gives one turn in each interval, on average, until ctx ends.
 func (s *stage) giveTurns(ctx context.Context, interval time.Duration) {
-	for due := monotonic.Now().Add(-burstTime); ctx.Err() == nil; {
+	var turns limit.Bucket
+	for ctx.Err() == nil {
 		if !s.giveTurn() {
 			select {
 			case <-s.entered:
@@ -92,8 +94,8 @@ func (s *stage) giveTurns(ctx context.Context, interval time.Duration) {
 			}
 			continue
 		}
-		due = due.Add(interval + max(0, time.Since(due)-burstTime))
-		if wait := time.Until(due); wait > 0 {
+		turns.Charge(monotonic.Now(), interval)
+		if wait := time.Until(turns.ReadyAt(0, burstTime)); wait > 0 {
 			sleep(ctx, wait)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
@@ -44,7 +45,7 @@ type Keeper struct {
 	passed  chain.Hash       // the last blob that passed Check at this succession
 	askAt   time.Time
 
-	toFollowers peers.Budget // of registries, for all of them together
+	toFollowers limit.Bucket // of registries, for all of them together
 }
 
 // NewKeeper returns a Keeper that must be given the tip before any other use.
@@ -167,7 +168,7 @@ func (k *Keeper) OnWant(p *peers.Peer, m *wire.Want) bool {
 	}
 	// Neither budget is charged unless both can pay.
 	now, shared := k.env.Now(), k.toFollowers
-	if !p.IsValidator() && !shared.Take(now, timing.AnyDocumentEvery, 8) || !p.TakeDocument(now) {
+	if !p.IsValidator() && !shared.Take(now, timing.AnyDocumentEvery, 8*timing.AnyDocumentEvery) || !p.TakeDocument(now) {
 		return false
 	}
 	k.toFollowers = shared

@@ -115,8 +115,7 @@ func TestWhenAValidatorAsksForWhatItLacks(t *testing.T) {
 func TestOnlyTheNextProposerAsksAgainWithoutBackingOff(t *testing.T) {
 	for _, self := range []int{proposerOf(2), bystander(1)} {
 		s := newScene(t, self)
-		for try := range 4 {
-			want := timing.Retry(try)
+		for try, want := range []time.Duration{0, timing.FirstRetry, 2 * timing.FirstRetry, 4 * timing.FirstRetry, timing.LastRetry} {
 			if self == proposerOf(2) {
 				want = timing.FirstRetry
 			}

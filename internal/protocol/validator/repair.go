@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
@@ -50,7 +51,7 @@ const (
 type asking struct {
 	lack    lack
 	next    time.Time
-	tries   int
+	pauses  limit.Backoff
 	hurried bool
 }
 
@@ -110,8 +111,7 @@ func (r *repair) askIfOverdue() {
 	if !r.env.DueOrWake(a.next) {
 		return
 	}
-	a.tries++
-	pause := timing.Retry(a.tries)
+	pause := a.pauses.Next(timing.FirstRetry, timing.LastRetry)
 	if r.heights.Next().Proposer() == r.env.Index {
 		pause = timing.FirstRetry // Once the others have committed, they will not wait long for our open.
 	}

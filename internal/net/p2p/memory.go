@@ -1,36 +1,35 @@
 package p2p
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/monotonic"
 )
 
-// budget shares out memory that a peer holds while it is sending, and so could hold for ever.
+// memory shares out the bytes that a peer holds while it is sending, and so could hold for ever.
 //
 // It goes by each key's usage: the bytes that the key has lately held, multiplied by how long it held them.
 // The waiting key with the least usage is served first. If there is no room for it, the sender with the most usage
 // is evicted, provided that it is ahead by more than a tolerance. Usage belongs to the key, so neither finishing
 // a frame nor reconnecting clears it. Nobody is evicted while there is room, however slow its link is.
-type budget struct {
+type memory struct {
 	tolerance float64 // byte-seconds
 
 	mu               sync.Mutex
 	free             int
-	waiting, holding []*lease                    // oldest first
-	usage            map[chain.PublicKey]float64 // byte-seconds
+	waiting, holding []*lease                     // oldest first
+	usage            limit.Turns[chain.PublicKey] // byte-seconds
 	updated          time.Time
 }
 
-// lease is a share of a budget. The nil lease holds nothing.
+// lease is a share of a [memory]. The nil lease holds nothing.
 type lease struct {
-	budget  *budget
+	memory  *memory
 	key     chain.PublicKey
 	size    int
 	granted chan struct{}
@@ -38,18 +37,18 @@ type lease struct {
 	evicted bool
 }
 
-func newBudget(size int) *budget {
-	return &budget{tolerance: float64(size) * usageTolerance.Seconds(), free: size, usage: map[chain.PublicKey]float64{}}
+func newMemory(size int) *memory {
+	return &memory{tolerance: float64(size) * usageTolerance.Seconds(), free: size}
 }
 
 // acquire waits for a share. evict must cause it to be released soon.
-func (b *budget) acquire(ctx context.Context, key chain.PublicKey, size int, evict func()) (*lease, error) {
-	l := &lease{budget: b, key: key, size: size, granted: make(chan struct{}), evict: evict}
-	b.mu.Lock()
-	b.waiting = append(b.waiting, l)
-	b.mu.Unlock()
+func (m *memory) acquire(ctx context.Context, key chain.PublicKey, size int, evict func()) (*lease, error) {
+	l := &lease{memory: m, key: key, size: size, granted: make(chan struct{}), evict: evict}
+	m.mu.Lock()
+	m.waiting = append(m.waiting, l)
+	m.mu.Unlock()
 	for {
-		for _, evict := range b.review() {
+		for _, evict := range m.review() {
 			evict()
 		}
 		select {
@@ -64,24 +63,24 @@ func (b *budget) acquire(ctx context.Context, key chain.PublicKey, size int, evi
 }
 
 // review grants what there is room for, and returns the evictions that make room for the next in line.
-func (b *budget) review() (evictions []func()) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.updateUsage()
-	next := b.grant()
+func (m *memory) review() (evictions []func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.updateUsage()
+	next := m.grant()
 	if next == nil {
 		return nil
 	}
-	room := b.free
+	room := m.free
 	var senders []*lease
-	for _, l := range b.holding {
+	for _, l := range m.holding {
 		if l.evicted {
 			room += l.size
-		} else if l.evict != nil && b.usage[l.key] > b.usage[next.key]+b.tolerance {
+		} else if l.evict != nil && m.usageOf(l) > m.usageOf(next)+m.tolerance {
 			senders = append(senders, l)
 		}
 	}
-	slices.SortFunc(senders, b.byUsage)
+	slices.SortFunc(senders, m.byUsage)
 	for _, l := range slices.Backward(senders) {
 		if room >= next.size {
 			break
@@ -92,43 +91,39 @@ func (b *budget) review() (evictions []func()) {
 }
 
 // grant serves those who wait, least usage first. It returns the first for whom there is no room, if any.
-func (b *budget) grant() *lease {
-	for len(b.waiting) > 0 {
-		l := slices.MinFunc(b.waiting, b.byUsage)
-		if l.size > b.free {
+func (m *memory) grant() *lease {
+	for len(m.waiting) > 0 {
+		l := slices.MinFunc(m.waiting, m.byUsage)
+		if l.size > m.free {
 			return l
 		}
-		b.free -= l.size
-		b.waiting, b.holding = l.removeFrom(b.waiting), append(b.holding, l)
+		m.free -= l.size
+		m.waiting, m.holding = l.removeFrom(m.waiting), append(m.holding, l)
 		close(l.granted)
 	}
 	return nil
 }
 
-func (b *budget) byUsage(x, y *lease) int { return cmp.Compare(b.usage[x.key], b.usage[y.key]) }
+func (m *memory) byUsage(x, y *lease) int { return m.usage.Compare(x.key, y.key) }
 
 // updateUsage must be called before the holders change.
-func (b *budget) updateUsage() {
+func (m *memory) updateUsage() {
 	now := monotonic.Now()
-	kept := math.Exp(-now.Sub(b.updated).Seconds() / usageMemory.Seconds())
-	b.updated = now
-	for key := range b.usage {
-		if b.usage[key] *= kept; b.usage[key] < 1 {
-			delete(b.usage, key)
-		}
+	for _, l := range m.holding {
+		m.usage.Charge(now, l.key, float64(l.size)*now.Sub(m.updated).Seconds(), usageHalfLife)
 	}
-	for _, l := range b.holding {
-		b.usage[l.key] += float64(l.size) * usageMemory.Seconds() * (1 - kept)
-	}
+	m.updated = now
 }
+
+func (m *memory) usageOf(l *lease) float64 { return m.usage.Usage(l.key).At(m.updated, usageHalfLife) }
 
 // settle says that the peer has done its part, so that evicting it would free nothing.
 func (l *lease) settle() {
 	if l == nil {
 		return
 	}
-	l.budget.mu.Lock()
-	defer l.budget.mu.Unlock()
+	l.memory.mu.Lock()
+	defer l.memory.mu.Unlock()
 	l.evict = nil
 }
 
@@ -137,15 +132,15 @@ func (l *lease) release() {
 	if l == nil {
 		return
 	}
-	b := l.budget
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.updateUsage()
-	if slices.Contains(b.holding, l) {
-		b.free += l.size
+	m := l.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.updateUsage()
+	if slices.Contains(m.holding, l) {
+		m.free += l.size
 	}
-	b.waiting, b.holding = l.removeFrom(b.waiting), l.removeFrom(b.holding)
-	b.grant()
+	m.waiting, m.holding = l.removeFrom(m.waiting), l.removeFrom(m.holding)
+	m.grant()
 }
 
 func (l *lease) removeFrom(leases []*lease) []*lease {

@@ -45,7 +45,7 @@ func TestSlowLargeFramesDoNotDelayAPromptOne(t *testing.T) {
 func TestStartingAfreshGainsAKeyNoMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const frame = largeFrameBytes / 12
-		b := newBudget(largeFrameBytes)
+		b := newMemory(largeFrameBytes)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		for i := range maxFollowers {
