@@ -11,8 +11,11 @@
 package fair
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
+
+	"github.com/barge-chain/barge/internal/limit"
 )
 
 const depth = 4
@@ -22,16 +25,17 @@ type Client [depth]string
 
 // account is how much one client, or one group of them, has.
 type account struct {
-	amount int64
-	users  int // the clients that count towards it
+	amount int64       // what it holds of a [Pool]
+	usage  limit.Usage // the microseconds that it has had of [Turns]
+	users  int         // the clients that count towards it
 }
 
 // entry is a client that has something or waits for something.
 type entry struct {
-	client   Client
-	accounts [depth]*account // of its groups, and last its own
-	queue    list.List       // its claims or its waiting requests, oldest first
-	count    int             // of turns in this period; only [Turns] uses it
+	client    Client
+	accounts  [depth]*account // of its groups, and last its own
+	queue     list.List       // its claims or its waiting requests, oldest first
+	allowance limit.Bucket    // of turns; only [Turns] uses it
 }
 
 func (e *entry) add(amount int64) {
@@ -40,12 +44,12 @@ func (e *entry) add(amount int64) {
 	}
 }
 
-func (e *entry) amount() int64 { return e.accounts[depth-1].amount }
+func (e *entry) own() *account { return e.accounts[depth-1] }
 
 // compare is positive if e has more than other, judged by their widest groups that differ.
 func (e *entry) compare(other *entry) int {
 	return slices.CompareFunc(e.accounts[:], other.accounts[:], func(a, b *account) int {
-		return int(min(max(a.amount-b.amount, -1), 1))
+		return cmp.Or(cmp.Compare(a.amount, b.amount), a.usage.Compare(b.usage))
 	})
 }
 
@@ -87,9 +91,9 @@ func (l *ledger) open(client Client) *entry {
 	return e
 }
 
-// closeIfUnused forgets a client that has nothing and waits for nothing.
+// closeIfUnused forgets a client that holds nothing and waits for nothing.
 func (l *ledger) closeIfUnused(e *entry) {
-	if e.amount() > 0 || e.queue.Len() > 0 || e.count > 0 {
+	if e.own().amount > 0 || e.queue.Len() > 0 {
 		return
 	}
 	delete(l.entries, e.client)

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// period is how often the limits start anew and the time that clients have used is halved.
+	// period is the half-life of the time that clients have used, and how much of its allowance a client
+	// can save up. It is also how often those that have run out are looked at again.
 	period = time.Second
 	// overhead is charged for each turn on top of its length. It stands for the
 	// work around it, such as parsing a request and writing the answer.
@@ -22,7 +23,7 @@ const (
 // client that has recently used the least time, so a client that asks for little
 // waits only for a turn that has already begun, however much the others ask for.
 type Turns struct {
-	limit int
+	cost time.Duration // of a turn, from a client's allowance
 
 	mu      sync.Mutex
 	free    int
@@ -40,9 +41,13 @@ type Turn struct {
 	grantedAt, resumedAt time.Time
 }
 
-// NewTurns allows a number of turns at once, and each client a limit of turns a second. Zero is no limit.
-func NewTurns(atOnce, limit int) *Turns {
-	return &Turns{limit: limit, free: atOnce, ledger: newLedger(), waiting: map[*entry]struct{}{}}
+// NewTurns allows a number of turns at once, and each client so many turns a second. Zero is no limit.
+func NewTurns(atOnce, perSecond int) *Turns {
+	ts := &Turns{free: atOnce, ledger: newLedger(), waiting: map[*entry]struct{}{}}
+	if perSecond > 0 {
+		ts.cost = time.Second / time.Duration(perSecond)
+	}
+	return ts
 }
 
 // Take waits for a turn. It returns nil if the deadline comes or ctx ends first.
@@ -50,9 +55,8 @@ func (ts *Turns) Take(ctx context.Context, client Client, deadline time.Time) *T
 	turn := &Turn{turns: ts, client: client}
 	ts.mu.Lock()
 	e := ts.open(client)
-	if ts.free > 0 && ts.isWithinLimit(e) { // Then nobody who may have a turn is waiting.
+	if ts.free > 0 && e.queue.Len() == 0 && e.allowance.Take(monotonic.Now(), ts.cost, period) {
 		ts.free--
-		e.count++
 		ts.mu.Unlock()
 		turn.grantedAt = monotonic.Now()
 		turn.resumedAt = turn.grantedAt
@@ -96,29 +100,30 @@ func (t *Turn) End() {
 	delay := min(t.resumedAt.Sub(t.grantedAt), standardTurn)
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	e := ts.open(t.client)
-	e.add((delay + took + overhead).Microseconds())
-	e.count += int(took / standardTurn)
+	now, e := monotonic.Now(), ts.open(t.client)
+	for _, a := range e.accounts {
+		a.usage.Charge(now, float64((delay + took + overhead).Microseconds()), period)
+	}
+	// A long turn counts as several, but leaves a debt of at most one period.
+	e.allowance.Charge(now, min(took/standardTurn*ts.cost, 2*period-e.allowance.Spent(now)))
 	ts.free++
 	ts.grant()
 }
 
-func (ts *Turns) isWithinLimit(e *entry) bool { return ts.limit == 0 || e.count < ts.limit }
-
 func (ts *Turns) grant() {
-	for ; ts.free > 0; ts.free-- {
+	for now := monotonic.Now(); ts.free > 0; ts.free-- {
 		var least *entry
 		for e := range ts.waiting {
-			if ts.isWithinLimit(e) && (least == nil || e.compare(least) < 0) {
+			if !now.Before(e.allowance.ReadyAt(ts.cost, period)) && (least == nil || e.compare(least) < 0) {
 				least = e
 			}
 		}
 		if least == nil {
 			return
 		}
-		least.count++
+		least.allowance.Charge(now, ts.cost)
 		turn := least.queue.Remove(least.queue.Front()).(*Turn)
-		turn.grantedAt = monotonic.Now()
+		turn.grantedAt = now
 		close(turn.granted)
 		if least.queue.Len() == 0 {
 			delete(ts.waiting, least)
@@ -138,10 +143,11 @@ func (ts *Turns) open(client Client) *entry {
 func (ts *Turns) nextPeriod() {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
+	now := monotonic.Now()
 	for _, e := range ts.ledger.entries {
-		e.add(-min(e.amount(), e.amount()/2+overhead.Microseconds()))
-		e.count = min(max(0, e.count-ts.limit), ts.limit) // An excess is carried over, but costs at most one period.
-		ts.ledger.closeIfUnused(e)
+		if e.allowance.Spent(now) == 0 && e.own().usage.At(now, period) < float64(overhead.Microseconds()) {
+			ts.ledger.closeIfUnused(e)
+		}
 	}
 	ts.grant()
 	if ts.ticking = len(ts.ledger.entries) > 0; ts.ticking {
