@@ -202,6 +202,24 @@ func (x *index) heights(tag byte, from uint64, visit func(height uint64) (more b
 	return x.explain(iter.Close())
 }
 
+// layouts visits the layouts of a run of heights, which costs far less than looking up each.
+func (x *index) layouts(within Span, visit func(height uint64, l layout) error) error {
+	iter, err := x.db.NewIter(&pebble.IterOptions{LowerBound: key(tagLayout, within.Low), UpperBound: key(tagLayout, max(within.Low, within.High+1))})
+	if err != nil {
+		return x.explain(err)
+	}
+	for iter.First(); iter.Valid(); iter.Next() {
+		l, err := decodeLayout(iter.Value())
+		if err = x.explain(err); err == nil {
+			err = visit(binary.BigEndian.Uint64(iter.Key()[1:]), l)
+		}
+		if err != nil {
+			return errors.Join(err, iter.Close())
+		}
+	}
+	return x.explain(iter.Close())
+}
+
 // loadState returns nil for a new index.
 //
 // Pebble takes some damage to its log or manifest for a torn write, and silently

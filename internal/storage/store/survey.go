@@ -20,7 +20,7 @@ const heightsPerSurvey = 8 << 10
 // Entries whose catalog file is missing or cut short are written again at once.
 func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 	st := s.current.Load()
-	v := &survey{store: s, cataloged: st.Cataloged, sizes: map[string]int64{}}
+	v := &survey{store: s, cataloged: st.Cataloged, sizes: map[numberedFile]int64{}}
 	heights := Span{Low: max(from, st.Kept)}
 	if heights.High = min(heights.Low+heightsPerSurvey-1, st.Tip.Height); heights.High < st.Tip.Height {
 		next = heights.High + 1
@@ -70,38 +70,40 @@ func (s *Store) recordedDamage(within Span) (runs []Span, err error) {
 // survey compares the lengths of files with what the index says is in them.
 type survey struct {
 	store     *Store
-	cataloged uint64           // entries above this height may still be on their way
-	sizes     map[string]int64 // by path; zero for a file that is missing
+	cataloged uint64                 // entries above this height may still be on their way
+	sizes     map[numberedFile]int64 // zero for a file that is missing
 
 	withoutBlob, withoutEntry []uint64
 }
 
-func (v *survey) visit(heights Span) error {
-	for height := heights.Low; height <= heights.High; height++ {
-		if err := errors.Join(v.checkBlobs(height), v.checkEntry(height)); err != nil && !errors.Is(err, ErrPruned) {
-			return err
-		}
-	}
-	return nil
+// numberedFile names a segment or a file of the catalog.
+type numberedFile struct {
+	number uint64
+	suffix string
 }
 
-func (v *survey) checkBlobs(height uint64) error {
-	l, err := v.store.layout(height)
-	if err != nil {
-		return err
-	}
+func (v *survey) visit(heights Span) error {
+	return v.store.index.layouts(heights, func(height uint64, l layout) error {
+		return errors.Join(v.checkBlobs(height, l), v.checkEntry(height))
+	})
+}
+
+func (v *survey) checkBlobs(height uint64, l layout) error {
+	var h *chain.Header
 	for i, at := range l.Blobs {
-		size, err := v.size(v.store.segments.path(at.Segment))
+		size, err := v.size(numberedFile{at.Segment, segmentSuffix})
 		if err != nil {
 			return err
 		}
+		// The header has the blob's size, but is needed only near the end of a file.
 		room := size - int64(at.Offset) - recordHeadSize
-		if room >= chain.MaxBlobSize {
-			continue // Any blob would fit, so the header need not be read.
+		if room >= chain.MaxBlobSize || at.Segment == l.End.Segment && size >= int64(l.End.Offset) && at.before(l.End) {
+			continue
 		}
-		h, err := v.store.header(height)
-		if err != nil {
-			return err
+		if h == nil {
+			if h, err = v.store.header(height); err != nil {
+				return err
+			}
 		}
 		if i < len(h.Blobs) && room < int64(h.Blobs[i].Size) {
 			v.withoutBlob = append(v.withoutBlob, height)
@@ -112,25 +114,25 @@ func (v *survey) checkBlobs(height uint64) error {
 }
 
 func (v *survey) checkEntry(height uint64) error {
-	catalog := v.store.catalog
-	size, err := v.size(catalog.path(height / entriesPerFile))
-	if err == nil && height <= v.cataloged && size <= catalog.offset(height) {
+	size, err := v.size(numberedFile{height / entriesPerFile, catalogSuffix})
+	if err == nil && height <= v.cataloged && size <= v.store.catalog.offset(height) {
 		v.withoutEntry = append(v.withoutEntry, height)
 	}
 	return err
 }
 
-func (v *survey) size(path string) (int64, error) {
-	if size, known := v.sizes[path]; known {
+func (v *survey) size(file numberedFile) (int64, error) {
+	if size, known := v.sizes[file]; known {
 		return size, nil
 	}
-	switch info, err := v.store.segments.fs.Stat(path); {
+	fs := v.store.segments.fs
+	switch info, err := fs.Stat(numberedPath(fs, v.store.segments.dir, file.number, file.suffix)); {
 	case err == nil:
-		v.sizes[path] = info.Size()
+		v.sizes[file] = info.Size()
 	case errors.Is(err, os.ErrNotExist):
-		v.sizes[path] = 0
+		v.sizes[file] = 0
 	default:
 		return 0, v.store.fuse.readFailed(err)
 	}
-	return v.sizes[path], nil
+	return v.sizes[file], nil
 }
