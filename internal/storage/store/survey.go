@@ -83,9 +83,20 @@ type numberedFile struct {
 }
 
 func (v *survey) visit(heights Span) error {
-	return v.store.index.layouts(heights, func(height uint64, l layout) error {
+	next := heights.Low
+	err := v.store.index.layouts(heights, func(height uint64, l layout) error {
+		if height == next {
+			next++
+		}
 		return errors.Join(v.checkBlobs(height, l), v.checkEntry(height))
 	})
+	// A layout was passed over. Its block has just been pruned, or else the lookup finds the index corrupt.
+	if err == nil && next <= heights.High {
+		if _, err = v.store.layout(next); errors.Is(err, ErrPruned) {
+			return nil
+		}
+	}
+	return err
 }
 
 func (v *survey) checkBlobs(height uint64, l layout) error {
@@ -97,7 +108,7 @@ func (v *survey) checkBlobs(height uint64, l layout) error {
 		}
 		// The header has the blob's size, but is needed only near the end of a file.
 		room := size - int64(at.Offset) - recordHeadSize
-		if room >= chain.MaxBlobSize || at.Segment == l.End.Segment && size >= int64(l.End.Offset) && at.before(l.End) {
+		if room >= chain.MaxBlobSize {
 			continue
 		}
 		if h == nil {
