@@ -124,3 +124,20 @@ Two seeds failed on the way, both by mistakes in the new checks:
   That wait is a known cost of wrong clocks, but the argument for the bound had not excluded it. It now does, and so does the check.
 
 The review's own scripts pass on the new core. Its two recoveries commit 4.6 s and 1.5 s after the command, and its masked polka costs no honest round among 31 or 120.
+
+## Machines that run short
+
+2027-01-05. On real machines a flood stopped the chain, and on one crowded core most posts were never saved. No seed could show either: work was free, and a downlink took any number of bytes at once.
+So a scenario can now have [limited machines](../docs/testing.md#limited-machines), and be held to [a bound on work](../docs/testing.md#the-bound-on-work).
+
+| How to charge for CPU | Why, or why not |
+|---|---|
+| The time that the code really took, as `BenchmarkValidators` does | A seed would not replay |
+| Counting the calls that check a signature | It needs a test switch in `chain`, or a build with another library |
+| A price for each type of message | Each new message would need one, and a forgotten one would be free |
+| **Prices by size, lane and the signatures among a message's fields** | Chosen. It pays for signatures that a replica ignores, and not for what a replica computes by itself |
+
+The prices are those of [validators.md](validators.md) for the slower core, rounded. At `28c6a8f`, `TestAFullBlockAmong120CostsAboutWhatItReallyDoes` (tag `long`) gives 108.5 ms for a full block, where a one-core VM needs about 100.
+That is one total at one size, so the single prices are rough.
+
+Links are modelled by segment, with a window, because slow start and loss at a full downlink both depend on it. On a round trip of 200 ms, a full blob takes 728 ms over a new connection, 132 ms over a busy one, and 716 ms after a pause of 3 s.
