@@ -17,6 +17,13 @@ func (s *Set) Add(validator int) {
 	(*s)[validator/8] |= 1 << (validator % 8)
 }
 
+// Join puts all the members of another set in this one.
+func (s *Set) Join(other Set) {
+	for validator := range other.All() {
+		s.Add(validator)
+	}
+}
+
 // Has reports whether a validator is in the set.
 func (s Set) Has(validator int) bool {
 	return validator/8 < len(s) && s[validator/8]&(1<<(validator%8)) != 0

@@ -5,84 +5,114 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 const (
-	// servedBlocks is how many blocks' worth of blobs all validators together may pull from this one
-	// in an interval, and also at once. With the default limits that is 38 Mbit/s.
+	// servedBlocks is how many blocks' worth of bytes all validators together may get from this one
+	// in an interval, and half of that at once. With the default limits that is 38 Mbit/s.
 	servedBlocks = 6
 	// waitingBlocks is how many blocks' worth of one validator's requests may wait.
 	waitingBlocks = 4
+	// leastAnswer is the fewest bytes that a request is charged for, since each takes a message or a search.
+	leastAnswer = 4 << 10
 )
 
 // Server answers other validators' requests for blobs, within one budget for all of them. When that
 // is spent, requests wait, and the validator that has been sent the least lately goes first.
+// It serves the blobs that are not committed, and those of the tip. Sync serves older ones.
 type Server struct {
 	env        *host.Env
 	validators *peers.Validators
 	inventory  *Inventory
-	served     peers.Shared
-	waiting    [][]request // by validator, oldest first
+	striper    *Striper
+	layout     shard.Layout
+
+	budget  limit.Bucket
+	turns   limit.Turns[int]
+	askers  []int       // the validators whose requests wait
+	waiting [][]request // by validator, oldest first
+	pieces  map[chain.Hash][]*wire.Piece
 }
 
 type request struct {
-	commitment chain.Hash
-	at         time.Time
+	wire.Want
+	at time.Time
 }
 
 // NewServer returns a Server with no requests.
-func NewServer(inventory *Inventory, validators *peers.Validators) *Server {
+func NewServer(inventory *Inventory, validators *peers.Validators, striper *Striper) *Server {
 	env := inventory.env
-	return &Server{env: env, validators: validators, inventory: inventory, waiting: make([][]request, len(env.Genesis.Validators))}
+	return &Server{
+		env: env, validators: validators, inventory: inventory, striper: striper, layout: shard.ForRepair(env.Genesis),
+		waiting: make([][]request, len(env.Genesis.Validators)), pieces: map[chain.Hash][]*wire.Piece{},
+	}
 }
 
-// OnWant queues a request, in place of an earlier one for the same blob, and answers what it can.
-func (s *Server) OnWant(p *peers.Peer, m *wire.Want) {
-	waiting := slices.DeleteFunc(s.waiting[p.Index()], func(r request) bool { return r.commitment == m.Commitment })
-	if len(waiting) == waitingBlocks*s.env.Genesis.MaxBlobs {
-		waiting = waiting[1:]
+// OnWant queues a request, in place of an earlier one for the same, and answers what it can.
+func (s *Server) OnWant(asker int, m *wire.Want) {
+	if len(s.waiting[asker]) == 0 {
+		s.askers = append(s.askers, asker)
 	}
-	s.waiting[p.Index()] = append(waiting, request{m.Commitment, s.env.Now()})
+	waiting := slices.DeleteFunc(s.waiting[asker], func(r request) bool { return r.Want == *m })
+	s.waiting[asker] = appendBounded(waiting, request{*m, s.env.Now()}, waitingBlocks*s.env.Genesis.MaxBlobs)
 	s.Answer()
 }
 
-// Answer sends as many of the requested blobs as the budget allows.
+// Answer sends as much of what was asked for as the budget allows.
 func (s *Server) Answer() {
-	g, now := s.env.Genesis, s.env.Now()
-	limit := g.BlockInterval.Duration
-	cost := limit / time.Duration(servedBlocks*g.MaxBlobs)
-	for next := s.leastServed(); next >= 0 && s.env.DueOrWake(s.served.RoomAt(cost, limit)); next = s.leastServed() {
-		r, p := s.waiting[next][0], s.validators.Get(next)
-		s.waiting[next] = s.waiting[next][1:]
-		if p == nil || now.Sub(r.at) > timing.WantLife {
-			continue
+	g := s.env.Genesis
+	for len(s.askers) > 0 && s.env.DueOrWake(s.budget.ReadyAt(0, g.BlockInterval.Duration/2)) {
+		asker, now := slices.MinFunc(s.askers, s.turns.Compare), s.env.Now()
+		r, p := s.waiting[asker][0], s.validators.Get(asker)
+		if s.waiting[asker] = s.waiting[asker][1:]; len(s.waiting[asker]) == 0 {
+			s.askers = slices.DeleteFunc(s.askers, func(other int) bool { return other == asker })
 		}
-		if blob, ok := s.find(p, r.commitment); ok && p.TakeBlob(now, g) && s.served.Spend(s.env.Now(), next, cost, limit) {
-			s.env.Send(&wire.Blob{Blob: blob}, p.Key)
+		if p != nil && now.Sub(r.at) <= 2*timing.Transfer(g) { // By then the asker has turned to others.
+			blocks := float64(max(leastAnswer, s.send(p, r.Want))) / float64(g.MaxBlockBytes())
+			s.budget.Charge(now, time.Duration(blocks/servedBlocks*float64(g.BlockInterval.Duration)))
+			s.turns.Charge(now, asker, blocks, timing.UsageHalfLife)
 		}
 	}
 }
 
-// leastServed returns the validator whose turn it is, or -1 if no request waits.
-func (s *Server) leastServed() int {
-	next, now := -1, s.env.Now()
-	for i, waiting := range s.waiting {
-		if len(waiting) > 0 && (next < 0 || s.served.Used(now, i) < s.served.Used(now, next)) {
-			next = i
+// send answers one request, and returns how many bytes of blobs that took.
+func (s *Server) send(p *peers.Peer, m wire.Want) (bytes int) {
+	blob, ok := s.inventory.find(m.Commitment)
+	switch {
+	case !ok:
+	case m.Form == wire.Whole:
+		s.env.Send(&wire.Blob{Blob: blob}, p.Key)
+		return blob.Size()
+	case m.Form == wire.Striped:
+		return s.striper.Send(blob, p)
+	default:
+		for _, piece := range s.ownPieces(blob) {
+			s.env.Send(piece, p.Key)
+			bytes += len(piece.Data)
 		}
 	}
-	return next
+	return bytes
 }
 
-// find also looks on disk, since the asker may be a height behind us.
-func (s *Server) find(p *peers.Peer, commitment chain.Hash) (chain.Blob, bool) {
-	blob, ok := s.inventory.Get(commitment)
-	if !ok && p.TakeLookup(s.env.Now(), s.env.Genesis) {
-		return s.inventory.findAnywhere(commitment)
+// ownPieces codes a blob once in a height, however many ask for it.
+func (s *Server) ownPieces(blob chain.Blob) []*wire.Piece {
+	commitment := blob.Commitment()
+	if s.pieces[commitment] == nil {
+		root, fragments := s.layout.Split(blob)
+		first, end := s.layout.Owned(s.env.Index)
+		for _, f := range fragments[first:end] {
+			f.Data = slices.Clone(f.Data) // The other fragments share its memory.
+			s.pieces[commitment] = append(s.pieces[commitment], &wire.Piece{Commitment: commitment, Form: wire.Coded, Root: root, Fragment: f})
+		}
 	}
-	return blob, ok
+	return s.pieces[commitment]
 }
+
+// Sweep drops, after a commit, the pieces that were coded.
+func (s *Server) Sweep() { clear(s.pieces) }

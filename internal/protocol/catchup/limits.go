@@ -31,7 +31,7 @@ const (
 // transit is what a block larger than a usual reply adds to the waits of sync: the rest of it at 100 Mbit/s.
 // To ask again for what is still under way would only take the link from it.
 func transit(blockBytes int) time.Duration {
-	return time.Duration(max(0, blockBytes-replyBytes)) * timing.SyncPerByte
+	return time.Duration(max(0, blockBytes-replyBytes)) * timing.PerByte
 }
 
 // headerSize and blockSize estimate bytes, on the wire and in memory alike. The

@@ -29,22 +29,32 @@ func falseFirst(a, b bool) int {
 	return 1
 }
 
-// Outlets returns the peers to hand posts to, the best first. A standby is usually
-// a validator, and so a hop closer than an upstream deep in a tree.
-func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey) {
+// Outlets returns the peers to hand posts to, the best first, and how many of the first are near and in
+// favour. A standby is usually a validator, and so a hop closer than an upstream deep in a tree.
+func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey, near int) {
 	for _, l := range s.links.answering(now) {
-		keys = append(keys, l.Key)
+		if keys = append(keys, l.Key); !l.far && now.Sub(l.failed) >= timing.StandbyDisfavour {
+			near++
+		}
 	}
 	if l := s.upstream; keys == nil && l != nil && l.state == answering {
 		keys = append(keys, l.Key)
 	}
-	return keys
+	return keys, near
 }
 
-// Disappointed notes that a post handed to a peer came to nothing.
-func (s *Seeker) Disappointed(key chain.PublicKey, now time.Time) {
-	if l := find(s.links.active, key); l != nil {
-		l.failed = now
+// Doubt is for a follower whose posts come to nothing. It has the oldest standby replaced. If all are near, the
+// new one is from another region and stays for a while, since all the validators of one region may be liars.
+func (s *Seeker) Doubt(now time.Time) {
+	links := &s.links
+	if now.Sub(links.roamed) <= timing.RoamEvery {
+		return
+	}
+	links.disfavourOldest(now)
+	far := links.spare(func(a, b *link) int { return falseFirst(!a.far, !b.far) })
+	if far != nil && far.far && !slices.ContainsFunc(links.answering(now), func(l *link) bool { return l.far }) {
+		links.dial(far, now).standby = true
+		links.roamed, links.doubted = now, now
 	}
 }
 
@@ -91,12 +101,12 @@ func (s *linkSet) keepStandbys(now time.Time) {
 			s.scout(now)
 		}
 	case now.Sub(links[standbys-1].failed) < timing.StandbyDisfavour:
-		// Under overload every validator refuses posts, so this must be slow.
+		// Under overload every follower doubts its standbys, so this must be slow.
 		if now.Sub(s.roamed) > timing.RoamEvery {
 			s.dialBetter(now)
 			s.roamed = now
 		}
-	case links[standbys-1].far:
+	case links[standbys-2].far || links[standbys-1].far && now.Sub(s.doubted) > timing.ShunFor:
 		s.dialBetter(now)
 	}
 }

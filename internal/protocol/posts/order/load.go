@@ -1,4 +1,4 @@
-package queue
+package order
 
 import "github.com/barge-chain/barge/chain"
 
@@ -14,19 +14,16 @@ const (
 	reservedChanges = 2
 )
 
-// Leeway scales the room for excess, in eighths. Each node on a post's way allows a little more than the
-// one before, which judged by older news. So a flood is nearly always refused by its entry node.
+// Leeway adds so many blocks to the room for excess.
 type Leeway int
 
 const (
 	// Plain is for a node's own clients.
-	Plain Leeway = 8
+	Plain Leeway = iota
 	// Modest is for those of them whose namespace has nothing waiting there, or would have no more than the average of the node's namespaces.
-	Modest Leeway = 9
-	// Forwarded is for a post that a follower has taken on.
-	Forwarded Leeway = 10
-	// offered is for a post that another validator has taken on.
-	offered Leeway = 16
+	Modest
+	// Forwarded is for a post that a follower has taken on. It is the most, so that a flood is nearly always refused by its entry node.
+	Forwarded
 )
 
 // Load counts waiting blobs by account, and says who may add to them.
@@ -59,12 +56,12 @@ func (l *Load) Blobs(a Account) int { return l.blobs[a] }
 func (l *Load) Excess() int { return l.total }
 
 func (l *Load) reserved(a Account) int {
-	if a.isRegistry() {
+	if a.IsRegistry() {
 		return reservedChanges
 	}
 	g := l.genesis
 	if registration, _ := l.registry.Lookup(a.Namespace); registration.Share > 0 {
-		return burstBlocks*g.MaxBlobs + int(blobsIn(registration.Share, earnedBlocks*g.BlockInterval.Duration))
+		return burstBlocks*g.MaxBlobs + int(earnedBlocks*g.BlockInterval.Duration/registration.Share.Period())
 	}
 	return 0
 }
@@ -72,21 +69,20 @@ func (l *Load) reserved(a Account) int {
 // Reserves reports whether more blobs fit in an account's reserved room, which nobody else can take.
 func (l *Load) Reserves(a Account, blobs int) bool { return l.blobs[a]+blobs <= l.reserved(a) }
 
-// Fits reports whether an account may add blobs. Beyond its reserved room it may if the shared room would
-// hold them, were no other account to have more of it than this one. An account with nothing waiting always may.
-func (l *Load) Fits(a Account, blobs int, leeway Leeway) bool {
+// Fits reports whether an account may add blobs. Beyond its reserved room it may if they are within its ration, and the shared
+// room would hold them were no other account to have more of it than this one. An account with nothing waiting always may.
+func (l *Load) Fits(a Account, blobs, ration int, leeway Leeway) bool {
 	if l.Reserves(a, blobs) || l.blobs[a] == 0 {
 		return true
 	}
-	scaled := func(blocks int) int { return blocks * l.genesis.MaxBlobs * int(leeway) / int(Plain) }
-	mine := l.blobs[a] + blobs - l.reserved(a)
+	g, mine := l.genesis, l.blobs[a]+blobs-l.reserved(a)
 	levelled := mine
 	for other, excess := range l.excess {
 		if other != a {
 			levelled += min(excess, mine)
 		}
 	}
-	unreserved := l.genesis.Rate() - l.registry.Reserved()
-	shared := int(int64(scaled(sharedBlocks)) * int64(unreserved) / int64(l.genesis.Rate()))
-	return mine <= scaled(ownBlocks) && levelled <= max(shared, scaled(ownBlocks))
+	own, extra := ownBlocks*g.MaxBlobs, int(leeway)*g.MaxBlobs
+	shared := int(int64(sharedBlocks*g.MaxBlobs) * int64(g.Rate()-l.registry.Reserved()) / int64(g.Rate()))
+	return mine <= min(own, ration)+extra && levelled <= max(shared, own)+extra
 }
