@@ -100,7 +100,7 @@ func (w *world) isUndisturbed() bool {
 		}
 		for _, peer := range honest {
 			s := n.process.peering(peer).socket
-			if peer != n && (s == nil || s.far.closed || s.far.owner.dead || s.drained[urgentLane] > w.now+w.distance(n, peer)*5/4) {
+			if peer != n && (s == nil || s.far.closed || s.far.owner.dead || s.drained[urgentLane] > w.now+w.distance(n, peer)*5/4 || s.isHeldUp()) {
 				return false
 			}
 		}

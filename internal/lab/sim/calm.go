@@ -58,6 +58,8 @@ func (w *world) heal() {
 	w.log("the storm is over")
 	w.stormy, w.healed, w.clients.quiet = false, true, true
 	w.weather, w.barriers, w.contest = weather{}, nil, nil
+	w.calmSince = w.now
+	w.endShortage()
 	w.correctClocks()
 	for _, n := range w.honest() {
 		if n.process != nil {

@@ -52,6 +52,9 @@ func (w *world) storm() {
 	if w.registryChanges {
 		w.registrar.start()
 	}
+	if len(w.shortages) > 0 {
+		w.startShortages()
+	}
 	all := append(slices.Clone(faults), ambush)
 	w.every(w.fate, w.faultGap, func() bool {
 		if running := w.running(); w.stormy && len(running) > 0 {

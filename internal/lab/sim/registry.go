@@ -96,7 +96,7 @@ func (x *witness) checkRegistry(p *process) {
 		x.audit.Observe(governed)
 	}
 	for _, socket := range p.sockets() {
-		if n := socket.far.owner.node; s.Registry.IsRevoked(n.contact.Key) {
+		if n := socket.far.owner.node; socket.known && s.Registry.IsRevoked(n.contact.Key) {
 			w.fail("%s keeps a session with %s, whose ticket is revoked", p.node, n)
 		}
 	}

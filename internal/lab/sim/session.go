@@ -21,6 +21,7 @@ type socket struct {
 	owner  *process
 	far    *socket
 	closed bool
+	known  bool  // Its replica has been told of it, which a busy one is late.
 	flow   *flow // what it sends, if machines are limited
 	// When the last message will have arrived, in each of p2p's two lanes.
 	drained [2]time.Duration
@@ -104,7 +105,10 @@ func connect(p, q *process) {
 		if peer.socket = s; p.world.limited {
 			s.flow = newFlow(s)
 		}
-		s.owner.tell(n, nil, func(p *process) { p.replica.Connected(n.contact) })
+		s.owner.tell(n, nil, func(p *process) {
+			s.known = true
+			p.replica.Connected(n.contact)
+		})
 	}
 	p.world.log("%s and %s connect", p.node, q.node)
 }

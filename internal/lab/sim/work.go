@@ -20,10 +20,10 @@ const (
 
 	// These count once for each validator of the chain.
 	roundBytes  = 1 << 10 // for each round
-	secondBytes = 1 << 10 // for each second
+	secondBytes = 2 << 10 // for each second
 
 	// blobOverhead is added to each blob's size, for the signatures, proofs and headers that travel with its pieces.
-	blobOverhead = 4 << 10
+	blobOverhead = 1 << 10
 )
 
 // demand is what has happened so far that may cost one validator bytes.
