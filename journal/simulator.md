@@ -141,3 +141,47 @@ The prices are those of [validators.md](validators.md) for the slower core, roun
 That is one total at one size, so the single prices are rough.
 
 Links are modelled by segment, with a window, because slow start and loss at a full downlink both depend on it. On a round trip of 200 ms, a full blob takes 728 ms over a new connection, 132 ms over a busy one, and 716 ms after a pause of 3 s.
+
+### What they show
+
+"Origin" is the protocol of `6060c07`, in which a post's origin spreads it. "Proposer" is the draft `8aef6f2`, in which only the proposer does. Both had this simulator. Times are simulated, and each cell is the one run of its seed.
+
+**The shortage of CPU is reproduced.** `TestNodesThatShareACoreSaveEveryPost` has 50 validators and 10 followers on one core, at 3 blobs a second for a minute.
+
+| | Origin | Proposer |
+|---|---|---|
+| Unsaved of 180, a minute after the last post | 170 | 0 |
+| The same with real processes | 178 | 0 |
+| Blocks, and the rounds that they took | 23 in 47 | 65 in 66 |
+| Bytes received for each byte posted | 3.1 | 2.4 |
+| Most of the bound on work that was used | 146% | 57% |
+
+That core is 2.5 times as fast as a VM's. With a VM's, the origin's way saved none.
+
+**The flood is reproduced only as a delay.** In `TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost` 10 of 31 validators flood, and cores and links are 31/120 of a VM's.
+The longest wait is 3.44 s by the origin's way and 1.49 s by the proposer's, against a limit of 2.5 s. A validator receives 18.8 and 5.2 bytes for each byte that the registered namespace posts.
+But in no run did the chain stop, as it did on real machines, and every run that ended saved every post. These are the other runs, made while the bound's terms and the flood were still being set:
+
+| Validators | Core, as a part of a VM's | Mbit/s | Volleys a second | Origin: longest wait; most of the bound | Proposer: the same |
+|---|---|---|---|---|---|
+| 16 | 16/120 | 100 | 20, one offer fewer | not taken; 117% | not taken; 58% |
+| 31 | 31/120 | 100 | the same | 2.58 s; 98% | |
+| 49 | 49/120 | 100 | the same | 1.48 s; 131% | |
+| 16 | 16/120 | 100 | 20 | 2.71 s; 82% | 1.54 s; 62% |
+| 16 | 16/180 | 100 | 20 | | 3.47 s; 57% |
+| 16 | 16/240 | 100 | 20 | 3.75 s; 107% | 6.89 s; 61% |
+| 16 | 16/120 | 30 | 20 | 2.68 s; 74% | 2.26 s; 60% |
+| 16 | 16/120 | 20 | 20 | 4.16 s; 71% | 2.45 s; 47% |
+| 16 | 16/120 | 15 | 20 | | 2.61 s; 47% |
+| 31 | 31/120 | 26 | 2 | 3.42 s; 81% | 1.61 s; 54% |
+| 120 | 1 | 100 | 2 | stopped after 17 s of 33; 143% | 2.61 s; 208% |
+
+- The likely reason that the chain goes on is that a replica's own computing is free here. In a profile of the first row, over a third of the time went to reviewing the shared queue on every pass.
+  That grows with the flooders, and makes their full rate too slow to simulate among 120. We have not shown that it is the cause.
+- Among 120 the draft breaks the bound as soon as the flood begins. One validator had 4.2 MB of shards from honest peers when 7 KB had been named, probably the liars' stripes, which honest neighbours relay to a proposer.
+
+**The bound's fixed terms were set by trial.** With 4 KiB added to each blob no seed came near the bound, since most seeds' blobs have 300 bytes at most. With 1 KiB, and 1 KiB a second for each validator, the origin's way failed 5 of 100 seeds.
+The draft failed 1 of 200, mostly on parts and seals that were sent again. With 2 KiB a second, the origin's way fails seed 53 of the first 100, and the draft none of 400.
+
+Seeds 1 to 100 took 31 s of CPU before and 30 s after, on shared cores, though five of the latter ended early.
+One check was wrong on a busy machine: seed 9 blamed a replica for a session with a revoked follower while the news of that session was still in its inbox. A session now counts once the replica has been told of it.
