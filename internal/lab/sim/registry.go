@@ -109,7 +109,7 @@ func (x *witness) checkRegistry(p *process) {
 func (l *liar) forgeRegistry(to *node, m wire.Message) wire.Message {
 	forged := l.reseal(m, func(h *chain.Header) {
 		blob := l.shown(l.badRegistry())
-		l.broadcast(&wire.Blob{Blob: blob})
+		l.hand(blob)
 		h.Blobs = []chain.BlobRef{blob.Ref(chain.RegistryNamespace)}
 	})
 	if l.targets(to) && l.chance(0.2) {
@@ -124,7 +124,7 @@ func (l *liar) offerRegistries() {
 		blob := l.shown(l.badRegistry())
 		l.broadcast(l.offer(blob.Ref(chain.RegistryNamespace)))
 		if l.chance(0.5) {
-			l.broadcast(&wire.Blob{Blob: blob})
+			l.hand(blob)
 		}
 	}
 }
