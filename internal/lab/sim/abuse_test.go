@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 )
 
@@ -32,11 +33,27 @@ func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
 		w.run(2 * time.Second)
 		for i, l := range w.plot.liars {
 			blob := smallBallast()[i]
-			piece := shard.NewCoder(w.chain.Genesis).Split(blob, l.node.key)[0]
+			root, stripes := shard.ForStripes(blob.Size()).Split(blob)
+			stripe := &wire.Stripe{Piece: wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: stripes[0]}}
+			stripe.For.Add(i)
+			stripe.For.Add((i + 1) % len(w.plot.liars))
+			previous := (i + len(w.plot.liars) - 1) % len(w.plot.liars)
+			layout := shard.ForProposer(w.chain.Genesis, l.node.id)
+			shardRoot, shards := layout.Split(blob)
 			l.broadcast(l.offer(blob.Ref("junk")))
 			w.every(w.fate, 40*time.Millisecond, func() bool {
+				// It does no relaying itself, so its link has room for this.
 				for _, s := range l.node.process.sockets() {
-					s.far.deliver(piece) // It does no relaying itself, so its link has room for this.
+					s.far.deliver(stripe)
+					s.far.deliver(&wire.Want{Commitment: blob.Commitment(), Form: wire.Relayed, Origin: i})
+					s.far.deliver(&wire.Want{Commitment: smallBallast()[previous].Commitment(), Form: wire.Relayed, Origin: previous})
+					// It spreads for the first round that is its own, whether or not that will ever be open.
+					height := w.witness.height + 1
+					m := wire.Manifest{Height: height, Round: slices.Index(w.witness.order(height), i), Sizes: []int{blob.Size()}, Root: shardRoot}
+					m.Signature = w.chain.Sign(l.node.key, "manifest", blobs.Claim(m))
+					if first, end := layout.Owned(s.far.owner.node.id); first < end {
+						s.far.deliver(&wire.Shard{Manifest: m, Fragment: shards[first]})
+					}
 				}
 				return true
 			})

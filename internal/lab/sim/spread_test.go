@@ -10,19 +10,18 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
-var shardArrival = regexp.MustCompile(`(\w+) <- \w+  shard (\d+) of blob (\w+)`)
+var shardArrival = regexp.MustCompile(`(\w+) <- \w+  shard (\d+) of \S+ \d+ blobs under (\w+)`)
 
 func TestEachShardReachesEachValidatorOnce(t *testing.T) {
 	for name, sizes := range map[string][]int{
-		"even regions":             {7, 7, 7},
-		"uneven regions":           {9, 3, 2, 1},
-		"regions of one":           {1, 1, 1, 1, 1},
-		"a single region":          {7},
-		"more members than shards": {27, 2},
+		"even regions":    {7, 7, 7},
+		"uneven regions":  {9, 3, 2, 1},
+		"regions of one":  {1, 1, 1, 1, 1},
+		"a single region": {7},
+		"a large region":  {27, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,21 +46,23 @@ func TestEachShardReachesEachValidatorOnce(t *testing.T) {
 				w.calm()
 			})
 
-			arrivals := map[string]int{}
+			arrivals, batches := map[string]int{}, map[string]bool{}
 			for _, match := range shardArrival.FindAllStringSubmatch(trace.String(), -1) {
-				arrival := fmt.Sprintf("%s got shard %s of blob %s", match[1], match[2], match[3])
+				arrival := fmt.Sprintf("%s got shard %s of batch %s", match[1], match[2], match[3])
+				batches[match[3]] = true
 				if arrivals[arrival]++; arrivals[arrival] > 1 {
 					t.Fatalf("%s twice", arrival)
 				}
 			}
-			// Each validator is the origin of one blob, and rebuilds all the others.
-			rebuilds := len(regions) * (len(regions) - 1)
-			if want := rebuilds * shard.NewCoder(s.network().Genesis).Total(); len(arrivals) != want {
+			// Each validator but the proposer has one shard of a batch, and gets them all.
+			others := len(regions) - 1
+			if want := len(batches) * others * others; len(arrivals) != want || want == 0 {
 				t.Errorf("%d shards arrived; want %d", len(arrivals), want)
 			}
+			// Each validator is the origin of one blob.
 			received, pulled := result.Coverage[replica.Received.String()], result.Coverage[replica.Pulled.String()]
-			if received != rebuilds || pulled > 0 {
-				t.Errorf("%d blobs were received, with %d pulls; want %d with none", received, pulled, rebuilds)
+			if want := len(regions) * len(regions); received != want || pulled > 0 {
+				t.Errorf("%d blobs were received, with %d pulls; want %d with none", received, pulled, want)
 			}
 		})
 	}
