@@ -133,7 +133,7 @@ func TestWhatAllStandbysRefuseIsOnlyUndecided(t *testing.T) {
 		follower.preferFirst(2)
 		w.clients.quiet = true
 		w.run(3 * time.Second)
-		y := tally{namespace: modestNamespace} // It is within its share, so whatever their heartbeats say its posts leave the follower.
+		y := tally{namespace: modestNamespace}
 		if y.trickle(w, follower); y.undecided == 0 || y.refused > 0 {
 			t.Errorf("%+v", y)
 		}
@@ -150,5 +150,5 @@ func TestAFollowerLeavesStandbysThatAllClaimToHaveNoRoom(t *testing.T) {
 			}
 			return nil
 		})
-	}, "flood refused")
+	}, "lie: false refusals")
 }

@@ -178,8 +178,8 @@ func TestAFollowerHandsOnTheNewPartOfABatchOnce(t *testing.T) {
 		w.save(w.nodes[4], blobs[0])
 		before := w.coverage[replica.Posted.String()]
 		w.save(w.nodes[4], blobs...)
-		if taken := w.coverage[replica.Posted.String()] - before; taken != 3 {
-			t.Errorf("blobs were taken on %d times, not twice at the follower and once at a validator", taken)
+		if taken := w.coverage[replica.Posted.String()] - before; taken != 2+3 {
+			t.Errorf("blobs were taken on %d times, not twice at the follower and once at each of its standbys", taken)
 		}
 	})
 }

@@ -59,9 +59,9 @@ func TestEachShardReachesEachValidatorOnce(t *testing.T) {
 			if want := len(batches) * others * others; len(arrivals) != want || want == 0 {
 				t.Errorf("%d shards arrived; want %d", len(arrivals), want)
 			}
-			// Each validator is the origin of one blob.
+			// Each validator is the origin of one blob, and gets all the others.
 			received, pulled := result.Coverage[replica.Received.String()], result.Coverage[replica.Pulled.String()]
-			if want := len(regions) * len(regions); received != want || pulled > 0 {
+			if want := len(regions) * others; received != want || pulled > 0 {
 				t.Errorf("%d blobs were received, with %d pulls; want %d with none", received, pulled, want)
 			}
 		})

@@ -205,8 +205,8 @@ func TestAFloodedFollowerKeepsAnHonestOrigin(t *testing.T) {
 				}
 			}
 		}
-		if len(origins) != 1 {
-			w.fail("the flood was held by %d validators", len(origins))
+		if len(origins) != 3 {
+			w.fail("the flood was held by %d validators, not by the first three standbys", len(origins))
 		}
 	})
 }
