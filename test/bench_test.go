@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -55,6 +56,28 @@ func TestBenchTimesPayloads(t *testing.T) {
 	text, err := harness.Barge(t, "bench", "--block-interval=100ms", "--payloads=1", "--public")
 	if err != nil || strings.Count(text, "saved in") != 4 {
 		t.Fatalf("%v\n%s", err, text)
+	}
+}
+
+func TestBenchStopsTheChainForAnOutage(t *testing.T) {
+	t.Parallel()
+	r := runBench(t, "--seed=1", "--signed", "--outage=2s", "--outage-at=1s")
+	if len(r.Faults) != 2 || r.LongestGap < 1.5 || r.FirstCommit == bench.Never || r.Wait.Max < 1 {
+		t.Errorf("two of four validators did not stop the chain for a while:\n%s", r.Text())
+	}
+}
+
+// A flooder ends by saying what it sent, and the report covers the honest nodes alone.
+func TestBenchRunsFlooders(t *testing.T) {
+	t.Parallel()
+	for stay, reconnects := range map[string]string{"true": "0", "false": "[1-9][0-9]*"} {
+		text, err := harness.Barge(t, "bench", "--seed=1", "--duration=4s", "--reads=0", "--signed",
+			"--flooding-validators=1", "--flooding-followers=1", "--flooders-stay="+stay)
+		for _, want := range []string{`on 4 nodes`, `v003 sent [1-9]`, `f000 sent [1-9].* reconnected ` + reconnects + ` times`} {
+			if err != nil || !regexp.MustCompile(want).MatchString(text) {
+				t.Fatalf("%v, and want %q in:\n%s", err, want, text)
+			}
+		}
 	}
 }
 

@@ -30,7 +30,8 @@ type benchFlags struct {
 	public, tls, signed                   bool
 	strangers                             int
 	attacked                              []string
-	syncers, flooders, payloads           uint
+	syncers, payloads                     uint
+	flood                                 floodFlags
 }
 
 func benchCommand() *cobra.Command {
@@ -50,8 +51,9 @@ with its --host and the same other flags, then 'barge bench report'.`,
   barge bench --saturate --duration 10m
   barge bench --proposer-fault freeze --posts 1000
   barge bench --public --tls --strangers 64 --restarts 3 --posts 1000
+  barge bench --outage 1m --duration 3m
   barge bench --wan --followers 10 --syncers 5 --history 12 --history-blobs 6 --history-blob-size 131072
-  barge bench --signed --flooders 5 --validators 31 --followers 10 --wan --posts 1000
+  barge bench --signed --flooding-validators 10 --flooding-followers 5 --validators 31 --followers 10 --wan --posts 1000
   barge bench --payloads 5 --validators 31 --followers 5 --wan
   barge bench --network net/network.json --host 192.0.2.7 --seed 1 --start-at 2030-01-01T12:00:00Z --out run1`,
 		Args: cobra.NoArgs,
@@ -94,16 +96,18 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	seconds(&p.FaultEvery, "fault-every", 20*time.Second, "time between proposer faults; each lasts half of it")
 	flags.IntVar(&p.KillValidators, "kill-validators", 0, "kill this many validators at once, for good")
 	seconds(&p.KillAt, "kill-at", 20*time.Second, "when to kill them")
+	seconds(&p.Outage, "outage", 0, "freeze a third of the validators for this long, which leaves no quorum")
+	seconds(&p.OutageAt, "outage-at", 10*time.Second, "when to freeze them")
 	flags.IntVar(&p.Restarts, "restarts", 0, "after the load, kill and restart a validator this many times, and time its first vote")
 	flags.BoolVar(&f.public, "public", false, "give the nodes the API's default limits, and post with a token")
 	flags.BoolVar(&f.tls, "tls", false, "with --public, serve the API over TLS; it needs Linux")
 	flags.BoolVar(&f.signed, "signed", false, "register each sequencer's namespace with a share, and sign its posts with its own key")
-	flags.UintVar(&f.flooders, "flooders", 0, "so many followers, and as many validators as may be faulty, flood posts and offers")
+	f.flood.add(flags)
 	flags.IntVar(&f.strangers, "strangers", 0, "attack both ports of every node from this many loopback addresses")
 	flags.StringSliceVar(&f.attacked, "attacked", nil, "the `names` of the only nodes that the strangers can reach")
 	flags.UintVar(&f.syncers, "syncers", 0, "the last so many followers run no node, and fetch the first blocks from every node without end")
 	flags.StringVar(&f.network, "network", "", "the network.json `file` of a running network, beside its genesis.json")
-	flags.StringVar(&f.binary, "binary", "", "the `program` that runs the nodes, such as an older barge (default this one)")
+	flags.StringVar(&f.binary, "binary", "", "the `program` that runs the nodes and the flooders, such as an older barge (default this one)")
 	flags.StringVar(&f.token, "token", "", "for posting to other machines; it must allow every namespace")
 	flags.StringVar(&f.host, "host", "", "play only the share of this `host` of the hosts file, and write its record to --out")
 	flags.StringVar(&f.startAt, "start-at", "", "when the load begins, as RFC 3339 or Unix seconds (default at once)")
@@ -115,10 +119,12 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("posts", "duration")
 	cmd.MarkFlagsMutuallyExclusive("network", "dir")
 	cmd.MarkFlagsMutuallyExclusive("network", "binary")
+	cmd.MarkFlagsMutuallyExclusive("network", "flooding-followers")
+	cmd.MarkFlagsMutuallyExclusive("network", "flooding-validators")
 	for _, other := range notWithPayloads {
 		cmd.MarkFlagsMutuallyExclusive("payloads", other)
 	}
-	for _, ofOneMachine := range []string{"public", "signed", "flooders", "strangers", "syncers", "restarts"} {
+	for _, ofOneMachine := range []string{"public", "strangers", "syncers", "restarts"} {
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "network")
 		cmd.MarkFlagsMutuallyExclusive(ofOneMachine, "host")
 	}
@@ -194,23 +200,31 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 		return err
 	}
 	nodes = nodes[:len(nodes)-int(f.syncers)]
-	honest, flooders, err := setFloodersAside(honest, f.flooders)
+	honest, flooders, err := f.flood.setAside(honest)
 	if err != nil {
 		return err
 	}
-	self, err := os.Executable()
-	if err != nil {
-		return err
+	binary := f.binary
+	if binary == "" {
+		if binary, err = os.Executable(); err != nil {
+			return err
+		}
 	}
-	return network.Run(cmp.Or(f.binary, self), without(nodes, flooders), func(fleet devnet.Fleet) error {
+	ordinary := without(nodes, flooders)
+	return network.Run(binary, ordinary, func(fleet devnet.Fleet) (err error) {
+		stopFlooders, err := f.flood.start(cmd, network, binary, without(nodes, ordinary), f.plan.Start)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, stopFlooders()) }()
 		ready, cancel := context.WithTimeout(cmd.Context(), 5*time.Minute)
 		defer cancel()
 		if err := fleet.WaitReady(ready); err != nil {
 			return err
 		}
-		err := amidFlooders(cmd, network, flooders, func() error {
-			return amidSyncers(cmd, network, f.syncers, func() error { return f.measure(cmd, honest, fleet) })
-		})
+		if len(ordinary) > 0 { // A host of flooders alone has nothing to record.
+			err = amidSyncers(cmd, network, f.syncers, func() error { return f.measure(cmd, honest, fleet) })
+		}
 		if f.host != "" { // Other hosts may need these nodes to the very end.
 			select {
 			case <-cmd.Context().Done():
@@ -243,7 +257,7 @@ func (f *benchFlags) measure(cmd *cobra.Command, network *devnet.Network, fleet 
 		registering, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 		defer cancel()
 		var err error
-		if site.Writers, err = bench.RegisterWriters(registering, network); err != nil {
+		if site.Writers, err = bench.RegisterWriters(registering, site); err != nil {
 			return fmt.Errorf("--signed: %w", err)
 		}
 	}

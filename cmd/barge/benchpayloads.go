@@ -12,7 +12,7 @@ import (
 
 // notWithPayloads lists the flags of the ordinary load, which --payloads replaces.
 var notWithPayloads = []string{
-	"rate", "saturate", "posts", "duration", "flood", "reads", "proposer-fault", "kill-validators", "restarts", "signed", "strangers", "host", "start-at", "out",
+	"rate", "saturate", "posts", "duration", "flood", "reads", "proposer-fault", "kill-validators", "outage", "restarts", "signed", "strangers", "host", "start-at", "out",
 }
 
 func (f *benchFlags) measurePayloads(cmd *cobra.Command, site bench.Site) error {

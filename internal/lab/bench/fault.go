@@ -36,6 +36,23 @@ func (r *run) killValidators(ctx context.Context) {
 	}
 }
 
+// denyQuorum has every host choose the same third of the validators, and freeze those that are its own.
+// They come from the other end of the order than the victims of [run.killValidators].
+func (r *run) denyQuorum(ctx context.Context) {
+	if r.plan.Outage == 0 || !r.sleepUntil(ctx, r.plan.OutageAt) {
+		return
+	}
+	// The genesis also counts the flooders, which the site leaves out and which go on voting.
+	third, order := (len(r.Genesis.Validators)+2)/3, r.commonRandom().Perm(len(r.Validators()))
+	for _, i := range order[len(order)-third:] {
+		if victim := r.Fleet.Get(r.Validators()[i].Name); victim != nil {
+			r.hit(Freeze, victim)
+			defer victim.Resume()
+		}
+	}
+	r.sleepUntil(ctx, r.plan.Heal())
+}
+
 // hitProposers has every host look at the same moments whether the proposer is its own.
 func (r *run) hitProposers(ctx context.Context) {
 	if r.plan.ProposerFault == "" {
@@ -100,7 +117,7 @@ func (r *run) hit(kind FaultKind, victim *devnet.Process) {
 func (r *run) checkProcesses() {
 	killed := map[string]bool{}
 	for _, fault := range r.record.Faults {
-		killed[fault.Node] = r.plan.KillValidators > 0
+		killed[fault.Node] = killed[fault.Node] || fault.Kind == Kill && r.plan.KillValidators > 0
 	}
 	for _, p := range r.Fleet {
 		if !p.Running() && !killed[p.Name] {

@@ -114,7 +114,7 @@ func (l *ledger) summary(start chain.Time) (blocks []Block) {
 	for _, height := range slices.Sorted(maps.Keys(l.blocks)) {
 		b := l.blocks[height]
 		block := Block{
-			Height: height, Slot: secondsOf(b.Slot.Sub(start)),
+			Height: height, Time: secondsOf(b.Time.Sub(start)), Slot: secondsOf(b.Slot.Sub(start)),
 			Proposer: b.Proposer, Round: b.Certificate.Round, Blobs: len(b.Blobs),
 		}
 		for _, blob := range b.Blobs {

@@ -73,6 +73,7 @@ type Reads struct {
 // Block is what the report needs of a committed header.
 type Block struct {
 	Height   uint64  `json:"height"`
+	Time     Seconds `json:"time"` // by its proposer's clock
 	Slot     Seconds `json:"slot"`
 	Proposer string  `json:"proposer"`
 	Round    int     `json:"round"` // in which it was committed

@@ -96,6 +96,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	r.startPosts(loading)
 	r.load.Go(func() { r.readAll(loading) })
 	r.load.Go(func() { r.killValidators(loading) })
+	r.load.Go(func() { r.denyQuorum(loading) })
 	r.load.Go(func() { r.hitProposers(loading) })
 	r.load.Wait()
 	r.awaitEmptyQueue(loading)

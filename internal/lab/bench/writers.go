@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -18,52 +20,62 @@ const reservedPart = 11.0 / 12
 // Writers holds the key of each namespace whose sequencer signs its own posts.
 type Writers map[chain.Namespace]chain.PrivateKey
 
-// RegisterWriters gives each sequencer a new key, and registers its namespace with a share in
-// proportion to its mean rate. It returns once the change is in force at every node.
-func RegisterWriters(ctx context.Context, network *devnet.Network) (Writers, error) {
-	operator, err := home.ReadKey(filepath.Join(network.Dir, devnet.OperatorKeyFile))
+// RegisterWriters gives each sequencer a key, and registers its namespace with a share in
+// proportion to its mean rate. It returns once the change is in force at every node of the site.
+// The keys follow from the operator's, so all hosts agree on them, and only the first node's host sends the change.
+func RegisterWriters(ctx context.Context, site Site) (Writers, error) {
+	operator, err := home.ReadKey(filepath.Join(site.Dir, devnet.OperatorKeyFile))
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.New(client.Config{Genesis: network.Genesis, Nodes: []string{network.Nodes[0].API}})
-	if err != nil {
-		return nil, err
+	writers, seed := Writers{}, operator.Seed()
+	var wanted []chain.Registration
+	for sequencer, name := range traffic.Namespaces()[:traffic.Sequencers] {
+		writers[name] = chain.NewPrivateKey(chain.Sum(append(seed[:], name...)))
+		share := chain.Rate(reservedPart * float64(site.Genesis.Rate()) * traffic.PartOf(sequencer))
+		wanted = append(wanted, chain.Registration{Name: name, Writers: []chain.PublicKey{writers[name].Public()}, Share: share})
 	}
-	writers, reserved := Writers{}, reservedPart*float64(network.Genesis.Rate())
-	_, err = c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
-		for sequencer, name := range traffic.Namespaces()[:traffic.Sequencers] {
-			writers[name] = home.NewKey()
-			r = r.With(chain.Registration{
-				Name: name, Writers: []chain.PublicKey{writers[name].Public()}, Share: chain.Rate(reserved * traffic.PartOf(sequencer)),
-			})
+	if site.Local()[0] == site.Nodes[0] {
+		if err := register(ctx, site.Network, operator, wanted); err != nil {
+			return nil, err
 		}
-		return r, nil
-	})
-	if err != nil {
-		return nil, err
 	}
-	return writers, awaitHeightOf(ctx, network.Nodes[0], network.Nodes)
+	for _, node := range site.Local() {
+		// All come into force in one change, so one of them tells.
+		if err := awaitRegistration(ctx, node, wanted[0]); err != nil {
+			return nil, err
+		}
+	}
+	return writers, nil
 }
 
-// awaitHeightOf waits until some nodes have every block that the first has now.
-func awaitHeightOf(ctx context.Context, first devnet.Node, nodes []devnet.Node) error {
-	target, err := client.Node{URL: first.API}.Status(ctx)
+func register(ctx context.Context, network *devnet.Network, operator chain.PrivateKey, wanted []chain.Registration) error {
+	c, err := client.New(client.Config{Genesis: network.Genesis, Nodes: []string{network.Nodes[0].API}})
 	if err != nil {
 		return err
 	}
-	for _, node := range nodes {
-		for {
-			status, err := client.Node{URL: node.API}.Status(ctx)
-			if err != nil {
-				return err
-			}
-			if status.Height >= target.Height {
-				break
-			}
-			sleep(ctx, retryPause)
+	_, err = c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
+		for _, registration := range wanted {
+			r = r.With(registration)
 		}
+		return r, nil
+	})
+	return err
+}
+
+func awaitRegistration(ctx context.Context, node devnet.Node, wanted chain.Registration) error {
+	for {
+		inForce, err := client.Node{URL: node.API}.Namespaces(ctx)
+		if err != nil {
+			return fmt.Errorf("waiting for the registry at %s: %w", node.Name, err)
+		}
+		if slices.ContainsFunc(inForce.Namespaces, func(r chain.Registration) bool {
+			return r.Name == wanted.Name && slices.Equal(r.Writers, wanted.Writers)
+		}) {
+			return nil
+		}
+		sleep(ctx, retryPause)
 	}
-	return nil
 }
 
 // send makes one attempt at a post. A sequencer that has a key signs it, with

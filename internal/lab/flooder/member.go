@@ -27,6 +27,7 @@ import (
 // member is the replica's host.
 type member struct {
 	*p2p.Network
+	Options
 	home    *home.Home
 	store   *store.Store
 	replica *replica.Replica
@@ -37,13 +38,21 @@ type member struct {
 	stopping   <-chan struct{}
 }
 
+// Options say when and how a member floods.
+type Options struct {
+	// From is when the flood begins. Until then the member only keeps the rules.
+	From time.Time
+	// Stay keeps the member from dropping its sessions again and again.
+	Stay bool
+}
+
 // Run takes the place of a node that is not running, and floods some targets until ctx ends.
-func Run(ctx context.Context, dir home.Dir, targets []wire.Contact) (sent Sent, err error) {
+func Run(ctx context.Context, dir home.Dir, targets []wire.Contact, options Options) (sent Sent, err error) {
 	h, err := home.Load(dir)
 	if err != nil {
 		return sent, err
 	}
-	m, quiet := &member{home: h, turns: proposers.New(h.Genesis), results: make(chan func())}, slog.New(slog.DiscardHandler)
+	m, quiet := &member{Options: options, home: h, turns: proposers.New(h.Genesis), results: make(chan func())}, slog.New(slog.DiscardHandler)
 	if m.store, err = store.Open(vfs.Default, dir.Store(), h.Genesis, store.Options{Logger: quiet}); err != nil {
 		return sent, err
 	}
@@ -88,8 +97,10 @@ func (m *member) loop(ctx context.Context, f *flood) error {
 		case <-m.Ready():
 		case then := <-m.results:
 			then()
-		case <-volleys:
-			f.volley()
+		case now := <-volleys:
+			if now.After(m.From) {
+				f.volley()
+			}
 		}
 		for began := time.Now(); time.Since(began) < time.Millisecond && m.deliver(f); {
 		}

@@ -2,6 +2,7 @@ package report
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/barge-chain/barge/internal/lab/bench"
@@ -19,6 +20,10 @@ type Chain struct {
 	FollowerGap Seconds `json:"longest_follower_gap"`
 	// Recovery is the time from killing validators until blocks came at their pace again.
 	Recovery Seconds `json:"recovery,omitzero"`
+	// FirstCommit is the time from the end of the outage to the next block.
+	FirstCommit Seconds `json:"first_commit,omitzero"`
+	// LostRounds counts the rounds that decided nothing. After an outage it begins with the second block.
+	LostRounds int `json:"lost_rounds"`
 	// LateRounds are the heights that took more than one round.
 	LateRounds []Commit `json:"late_rounds"`
 }
@@ -50,6 +55,19 @@ func (r *run) chain() Chain {
 		c.BytesPerSecond += rate * float64(commit.Bytes)
 		if share > 0 && commit.Round > 0 {
 			c.LateRounds = append(c.LateRounds, commit)
+		}
+	}
+	from := Seconds(math.Inf(-1))
+	if r.Plan.Outage > 0 {
+		from = bench.Never
+		if i := slices.IndexFunc(times, func(at Seconds) bool { return at > r.Plan.Heal() }); i >= 0 {
+			from = times[i]
+		}
+		c.FirstCommit = from - r.Plan.Heal()
+	}
+	for _, commit := range c.LateRounds {
+		if commit.At > from {
+			c.LostRounds += commit.Round
 		}
 	}
 	c.LongestGap = r.longestGap(times)

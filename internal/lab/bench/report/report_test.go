@@ -63,6 +63,46 @@ func TestP99CountsTheUnsaved(t *testing.T) {
 	}
 }
 
+func TestTheMeanIsSetAgainstTheIdeals(t *testing.T) {
+	record := steady(nil)
+	record.Posts = []bench.Post{{Due: 0.25, Answered: 0.75, Height: 3}, {Due: 0.75, Answered: 2.25, Height: 4}}
+	r := mustReport(t, record)
+	expect(t, "the mean", r.Mean, 1)
+	expect(t, "the mean above ideal", r.MeanAboveIdeal, 0.75)
+
+	record.Posts[1].Height = 0
+	expect(t, "the mean with a post unsaved", mustReport(t, record).MeanAboveIdeal, bench.Never)
+}
+
+func TestASlotIsWastedOnlyWhileAPostWaits(t *testing.T) {
+	record := steady(nil)
+	for i := range record.Blocks {
+		record.Blocks[i].Time, record.Blocks[i].Blobs = record.Blocks[i].Slot, 0
+	}
+	record.Blocks[14].Blobs = 1
+	// Height 14 is sealed at 11.25 s. Three posts miss its two slots and the one that is free at height 15.
+	late := bench.Post{Due: 10, Height: 16}
+	// One post is saved in time, and one that is never saved misses the last two blocks.
+	record.Posts = []bench.Post{late, late, late, {Due: 20.5, Height: 25}, {Due: 58}}
+	if got := mustReport(t, record).EmptySlots; got != 2+1+2 {
+		t.Errorf("%d slots were counted as empty, want 5", got)
+	}
+}
+
+func TestAnOutageIsMeasuredFromItsEnd(t *testing.T) {
+	record := steady(func(height int) bool { return height >= 13 && height <= 24 })
+	record.Plan.Outage, record.Plan.OutageAt = 10, 10
+	record.Blocks[5].Round, record.Blocks[12].Round, record.Blocks[13].Round, record.Blocks[20].Round = 1, 4, 2, 1
+	record.Posts = []bench.Post{{Due: 12, Answered: 23, Height: 25}, {Due: 27, Answered: 30, Height: 32}, {Due: 40, Answered: 42, Height: 44}}
+	r := mustReport(t, record)
+	expect(t, "the first commit", r.FirstCommit, 2.5)
+	expect(t, "the rounds lost after it", float64(r.LostRounds), 3)
+	expect(t, "the time until waits are normal", r.NormalAfter, 7)
+
+	record.Posts = append(record.Posts, bench.Post{Due: 55, Answered: 60, Height: 62})
+	expect(t, "that time, with a slow post near the end", mustReport(t, record).NormalAfter, bench.Never)
+}
+
 func TestPace(t *testing.T) {
 	r := mustReport(t, steady(nil))
 	expect(t, "blocks a second", r.BlocksPerSecond, 1)

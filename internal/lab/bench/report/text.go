@@ -36,14 +36,25 @@ func (r *Report) Text() string {
 func (r *Report) figures() table {
 	t := table{{"posts", r.Wait.Count}, {"unsaved", r.Unsaved}, {"retried", r.Retried}}
 	if !r.Plan.Saturate { // At the ceiling, a wait only measures the queue that the run itself keeps.
-		t = append(t, table{{"p50", r.Wait.P50}, {"p99", r.Wait.P99}, {"ideal_p99", r.Ideal.P99}, {"p99_above_ideal", r.AboveIdeal}}...)
+		t = append(t, table{
+			{"mean", r.Mean}, {"p50", r.Wait.P50}, {"p99", r.Wait.P99}, {"longest_wait", r.Wait.Max}, {"ideal_p99", r.Ideal.P99},
+			{"mean_above_ideal", r.MeanAboveIdeal}, {"p99_above_ideal", r.AboveIdeal}, {"empty_slots", r.EmptySlots},
+		}...)
 	}
 	t.add("blocks_per_second", fmt.Sprintf("%.3f", r.BlocksPerSecond))
 	t.add("blobs_per_second", fmt.Sprintf("%.3f", r.BlobsPerSecond))
 	t.add("longest_gap", r.LongestGap)
 	t.add("longest_follower_gap", r.FollowerGap)
+	t.add("lost_rounds", r.LostRounds)
 	if r.Plan.KillValidators > 0 {
 		t.add("recovery", r.Recovery)
+	}
+	if r.Plan.Outage > 0 {
+		t = append(t, table{{"first_commit", r.FirstCommit}, {"waits_normal_after", r.NormalAfter}}...)
+	}
+	for _, u := range r.Usage {
+		t.add(u.Role+"_cpu_ms_per_block", fmt.Sprintf("%.1f", u.CPUPerBlock.Mean))
+		t.add(u.Role+"_received_per_byte", fmt.Sprintf("%.2f", u.Received.Mean))
 	}
 	for _, restart := range r.Restarts {
 		t.add("restart_to_vote", restart.Voted)

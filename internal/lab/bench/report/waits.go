@@ -16,8 +16,15 @@ type Waits struct {
 	Ideal Spread `json:"ideal"`
 	// AboveIdeal is the p99 of Wait less the p99 of Ideal: the number that matters most.
 	AboveIdeal Seconds `json:"p99_above_ideal"`
-	Unsaved    int     `json:"unsaved"`
-	Retried    int     `json:"retried"`
+	// Mean is the mean wait, and MeanAboveIdeal that less the ideal's. It varies far less between runs than a p99.
+	Mean           Seconds `json:"mean"`
+	MeanAboveIdeal Seconds `json:"mean_above_ideal"`
+	// EmptySlots counts the slots that blocks left empty although a post had waited for over an interval.
+	EmptySlots int `json:"empty_slots"`
+	// NormalAfter is the time from the end of the outage until new posts had their usual waits again.
+	NormalAfter Seconds `json:"waits_normal_after,omitzero"`
+	Unsaved     int     `json:"unsaved"`
+	Retried     int     `json:"retried"`
 	// Lateness is how long after their time posts were first sent. It is a part of
 	// the wait that the load generator caused, and so should be next to nothing.
 	Lateness   Spread                     `json:"lateness"`
@@ -68,7 +75,13 @@ func (r *run) waits(posts []post) Waits {
 		Slowest:    slowestFirst(posts)[:min(listed, len(posts))],
 	}
 	w.AboveIdeal = w.Wait.P99 - w.Ideal.P99
+	w.EmptySlots = r.emptySlots()
+	if r.Plan.Outage > 0 {
+		w.NormalAfter = r.normalAfter(posts)
+	}
 	for _, p := range posts {
+		w.Mean += p.Wait() / Seconds(len(posts))
+		w.MeanAboveIdeal += (p.Wait() - p.Ideal) / Seconds(len(posts))
 		if p.Height == 0 {
 			w.Unsaved++
 		}
@@ -77,6 +90,40 @@ func (r *run) waits(posts []post) Waits {
 		}
 	}
 	return w
+}
+
+// emptySlots allows each post one interval to reach a proposer.
+func (r *run) emptySlots() (slots int) {
+	for height, block := range r.blocks {
+		waiting := 0
+		for _, p := range r.Posts {
+			if p.Due+r.Interval < block.Time && (p.Height == 0 || p.Height > height) {
+				waiting++
+			}
+		}
+		slots += min(waiting, r.MaxBlobs-block.Blobs)
+	}
+	return slots
+}
+
+// A wait is normal if it is within so many intervals of the ideal. Waits are back
+// to normal once all are, provided that the load goes on for long enough to show it.
+const (
+	normalSlack = 2
+	normalFor   = 10
+)
+
+func (r *run) normalAfter(posts []post) Seconds {
+	last := r.Plan.Heal()
+	for _, p := range posts {
+		if p.Wait() > p.Ideal+normalSlack*r.Interval {
+			last = max(last, p.Due)
+		}
+	}
+	if last > r.length-normalFor*r.Interval {
+		return bench.Never
+	}
+	return last - r.Plan.Heal()
 }
 
 // spreadsBy sorts posts into groups, and describes a time in each.
