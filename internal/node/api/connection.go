@@ -52,6 +52,11 @@ func (c *connection) client() fair.Client { return c.caller.client(c.purpose) }
 
 // chargeTo says who pays for the connection and its work, until the next call.
 func (c *connection) chargeTo(who caller, why purpose) {
+	if who.class == strangers {
+		who = c.limits.known.classify(c.stranger)
+	} else {
+		c.limits.known.note(c.stranger, who)
+	}
 	c.caller, c.purpose = who, why
 	c.claim.Renew(c.client())
 }

@@ -28,7 +28,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 	c := &connection{Conn: socket, limits: l.limits, stranger: strangerAt(socket.RemoteAddr())}
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(l.stopping, connectionKey{}, c))
-	c.caller, c.purpose = c.stranger, connecting
+	c.caller, c.purpose = l.limits.known.classify(c.stranger), connecting
 	c.claim = l.limits.connections.Displace(c.client(), 1, c.evict) // An older one can always make way.
 	return c, nil
 }

@@ -158,6 +158,38 @@ func TestManyAddressesTakeNothingFromATokenOrAnotherNetwork(t *testing.T) {
 	})
 }
 
+// A sequencer's new connections and anonymous reads show no token, but come from an address that has.
+func TestAnAddressThatHasShownATokenOutweighsACrowdForAnHour(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		tokens, option := withTokens(t)
+		node := n.Add(option, func(c *api.Config) { c.MaxConnections = 128 })
+		show := func(bearer, from string) { wantServed(t, node, from, head("GET /livez", bearer), time.Second) }
+		keptOf60 := func() int {
+			var conns []net.Conn
+			for i := range 60 {
+				if conns = append(conns, open(node, bystander, "")); i%2 == 0 {
+					statusOf(conns[i], head("GET /v1/status"))
+				}
+			}
+			hold(node, 256, "", sixtyFourAddresses)
+			return len(slices.DeleteFunc(conns, isClosed))
+		}
+		show("Authorization: Bearer "+must(tokens.Add(grant("honest", "a", 6))), bystander)
+		roaming := "Authorization: Bearer " + must(tokens.Add(grant("roaming", "b", 6)))
+		for i := range 5000 { // More than the node remembers.
+			show(roaming, fmt.Sprintf("2001:db8:%x::1", i))
+		}
+		if kept := keptOf60(); kept != 60 {
+			t.Errorf("it kept %d of 60 connections", kept)
+		}
+		n.Halt(time.Hour)
+		time.Sleep(time.Hour)
+		if kept := keptOf60(); kept > 2 {
+			t.Errorf("an hour later it still kept %d", kept)
+		}
+	})
+}
+
 func TestUploadsThatNeverEndKeepNoOtherPostOut(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()

@@ -18,7 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/limit"
 )
 
-const depth = 4
+const depth = 5
 
 // Client is a path in the tree of clients, with the widest group first.
 type Client [depth]string

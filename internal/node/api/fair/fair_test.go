@@ -3,7 +3,9 @@ package fair
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,6 +127,30 @@ func TestALongTurnCountsAsSeveral(t *testing.T) {
 		w.start(t, Client{"lists"}, 64, 20*time.Millisecond)
 		if w.Wait(); (w.had["lists"] - 10*200*standardTurn).Abs() > 100*time.Millisecond {
 			t.Errorf("an allowance of 1 s bought %v", w.had["lists"])
+		}
+	})
+}
+
+func TestALineOfTurnsLetsOtherGoroutinesRun(t *testing.T) {
+	const line = 500
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		turns, deadline := NewTurns(1, 0), time.Now().Add(time.Hour)
+		first := turns.Take(t.Context(), Client{"crowd"}, deadline)
+		var served atomic.Int64
+		for range line {
+			go func() {
+				turns.Take(t.Context(), Client{"crowd"}, deadline).End()
+				served.Add(1)
+			}()
+		}
+		synctest.Wait()
+		ran := 0
+		for first.End(); served.Load() < line; runtime.Gosched() {
+			ran++
+		}
+		if ran < line/4 {
+			t.Errorf("during %d turns another goroutine ran %d times", line, ran)
 		}
 	})
 }

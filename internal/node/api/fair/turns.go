@@ -2,6 +2,7 @@ package fair
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -71,6 +72,9 @@ func (ts *Turns) Take(ctx context.Context, client Client, deadline time.Time) *T
 	defer timeout.Stop()
 	select {
 	case <-turn.granted:
+		// Let everything else that is ready run first. Go runs a goroutine that another has woken ahead of those that
+		// the network has, so a long line of turns would otherwise keep the node's peers and new requests waiting.
+		runtime.Gosched()
 		turn.resumedAt = monotonic.Now()
 		return turn
 	case <-timeout.C:
