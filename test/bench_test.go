@@ -73,7 +73,7 @@ func TestBenchRunsFlooders(t *testing.T) {
 	for stay, reconnects := range map[string]string{"true": "0", "false": "[1-9][0-9]*"} {
 		text, err := harness.Barge(t, "bench", "--seed=1", "--duration=4s", "--reads=0", "--signed",
 			"--flooding-validators=1", "--flooding-followers=1", "--flooders-stay="+stay)
-		for _, want := range []string{`on 4 nodes`, `v003 sent [1-9]`, `f000 sent [1-9].* reconnected ` + reconnects + ` times`} {
+		for _, want := range []string{`on 4 nodes`, `v003 sent ([1-9][0-9]* [a-z ]+,? (and )?){8}withheld [1-9]`, `f000 sent [1-9].* reconnected ` + reconnects + ` times`} {
 			if err != nil || !regexp.MustCompile(want).MatchString(text) {
 				t.Fatalf("%v, and want %q in:\n%s", err, want, text)
 			}

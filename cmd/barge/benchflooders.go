@@ -24,8 +24,8 @@ func benchFlooderCommand() *cobra.Command {
 		Use:   "flooder NODE",
 		Short: "Take the place of a node on this machine, and flood the others until interrupted",
 		Long: `Flooder follows the chain with the key of a node that is not running, and as a
-validator votes and proposes by the rules. Meanwhile it floods every other node
-with posts and offers. 'barge bench' runs it for each of its flooders.`,
+validator votes and proposes by the rules. Meanwhile it relays nothing, and floods
+the other nodes, the coming proposers above all. 'barge bench' runs it for each of its flooders.`,
 		Example: "  barge bench flooder --dir net v006",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -58,8 +58,7 @@ with posts and offers. 'barge bench' runs it for each of its flooders.`,
 			}
 			sent, err := flooder.Run(cmd.Context(), own, targets, options)
 			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s sent %d posts, %d offers with bytes, %d without and %d replays, and reconnected %d times.\n",
-					args[0], sent.Posts, sent.Offers, sent.OffersWithoutBytes, sent.Replays, sent.Reconnects)
+				fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", args[0], sent)
 			}
 			return err
 		},
@@ -67,19 +66,24 @@ with posts and offers. 'barge bench' runs it for each of its flooders.`,
 	cmd.Flags().StringVar(&dir, "dir", "devnet", "the network's `folder`")
 	cmd.Flags().StringVar(&startAt, "start-at", "", "when the flood begins, as RFC 3339 or Unix seconds (default at once)")
 	cmd.Flags().BoolVar(&options.Stay, "stay", false, "keep the sessions, and do not reconnect again and again")
+	cmd.Flags().BoolVar(&options.Thrifty, "thrifty", false, "send each node only about as much as it reads without delay")
+	cmd.Flags().StringVar(&options.Region, "region", "", "claim to be in this `region` (default the node's own)")
 	return cmd
 }
 
 // floodFlags say which members of a network flood the others, and how.
 type floodFlags struct {
 	followers, validators uint
-	stay                  bool
+	stay, thrifty         bool
+	region                string
 }
 
 func (f *floodFlags) add(flags *pflag.FlagSet) {
 	flags.UintVar(&f.followers, "flooding-followers", 0, "the first so many followers flood every node with posts")
-	flags.UintVar(&f.validators, "flooding-validators", 0, "the last so many validators flood the others with posts and offers")
+	flags.UintVar(&f.validators, "flooding-validators", 0, "the last so many validators flood the others, and relay nothing")
 	flags.BoolVar(&f.stay, "flooders-stay", false, "flooders keep their sessions, and do not reconnect again and again")
+	flags.BoolVar(&f.thrifty, "flooders-thrifty", false, "flooders send each node only about as much as it reads without delay")
+	flags.StringVar(&f.region, "flooders-region", "", "all flooders claim to be in this `region`")
 }
 
 // setAside returns a network without its flooders, and those nodes.
@@ -102,7 +106,7 @@ func (f *floodFlags) setAside(network *devnet.Network) (honest *devnet.Network, 
 func (f *floodFlags) start(cmd *cobra.Command, network *devnet.Network, binary string, flooders []devnet.Node, load chain.Time) (stop func() error, err error) {
 	fleet := network.Fleet(binary, flooders)
 	for _, p := range fleet {
-		p.Command = []string{binary, "bench", "flooder", "--dir", network.Dir, fmt.Sprint("--stay=", f.stay), p.Name}
+		p.Command = []string{binary, "bench", "flooder", "--dir", network.Dir, fmt.Sprint("--stay=", f.stay), fmt.Sprint("--thrifty=", f.thrifty), "--region=" + f.region, p.Name}
 		p.Env = []string{"GOMAXPROCS=2"}
 		if load != 0 {
 			p.Command = append(p.Command, "--start-at", load.Add(-bench.LeadIn(network.Genesis)).String())

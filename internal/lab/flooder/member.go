@@ -1,10 +1,15 @@
-// Package flooder plays a member of the network that floods it with posts and
-// offers, and otherwise keeps the rules. It is made of the parts of a real node: a
+// Package flooder plays a member of the network that floods it and relays nothing, but
+// votes and proposes by the rules. It is made of the parts of a real node: a
 // replica that follows, votes and proposes, on the real store and transport. The
 // flood is sent beside that replica, with the same key, so nodes need no test switch.
+//
+//	flood.go   each volley's aim and price, and a follower's posts
+//	offers.go  a validator's offers, and the bytes that some of them have
+//	litter.go  its stripes, shards, requests and blobs
 package flooder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,6 +23,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/p2p"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -32,6 +38,10 @@ type member struct {
 	store   *store.Store
 	replica *replica.Replica
 	turns   *proposers.Schedule
+	index   int // as a validator, or -1
+	sent    Sent
+
+	spreading chain.Position // the last round in which the replica has spread blobs
 
 	results    chan func() // of work in the background
 	background sync.WaitGroup
@@ -44,6 +54,10 @@ type Options struct {
 	From time.Time
 	// Stay keeps the member from dropping its sessions again and again.
 	Stay bool
+	// Thrifty keeps its junk to about what each target reads without delay. Otherwise its votes and blocks can wait behind the junk.
+	Thrifty bool
+	// Region, if it is set, is where the member claims to be.
+	Region string
 }
 
 // Run takes the place of a node that is not running, and floods some targets until ctx ends.
@@ -52,7 +66,9 @@ func Run(ctx context.Context, dir home.Dir, targets []wire.Contact, options Opti
 	if err != nil {
 		return sent, err
 	}
-	m, quiet := &member{Options: options, home: h, turns: proposers.New(h.Genesis), results: make(chan func())}, slog.New(slog.DiscardHandler)
+	h.Config.Region = cmp.Or(options.Region, h.Config.Region)
+	m := &member{Options: options, home: h, turns: proposers.New(h.Genesis), index: h.Genesis.IndexOf(h.Key.Public()), results: make(chan func())}
+	quiet := slog.New(slog.DiscardHandler)
 	if m.store, err = store.Open(vfs.Default, dir.Store(), h.Genesis, store.Options{Logger: quiet}); err != nil {
 		return sent, err
 	}
@@ -77,7 +93,7 @@ func Run(ctx context.Context, dir home.Dir, targets []wire.Contact, options Opti
 	}
 	f := newFlood(m, targets, random)
 	err = m.loop(ctx, f)
-	return f.sent, err
+	return m.sent, err
 }
 
 func (m *member) loop(ctx context.Context, f *flood) error {
@@ -112,11 +128,12 @@ func (m *member) deliver(f *flood) bool {
 	event, ok := m.Next()
 	switch event.Kind {
 	case p2p.Connected:
+		f.connected(event.Peer)
 		m.replica.Connected(event.Peer)
 	case p2p.Disconnected:
 		m.replica.Disconnected(event.Peer.Key)
 	case p2p.Message:
-		f.overhear(event.Message)
+		f.overhear(event.Peer.Key, event.Message)
 		m.replica.Receive(event.Peer.Key, event.Message)
 	}
 	return ok
@@ -126,8 +143,27 @@ func (*member) Now() time.Time    { return time.Now() }
 func (*member) Clock() chain.Time { return chain.TimeOf(time.Now()) }
 
 func (m *member) Notify(event replica.Event) {
-	if event.Kind == replica.Committed {
+	switch event.Kind {
+	case host.Committed:
 		m.turns.Add(event.Header)
+	case host.Spread:
+		m.spreading = chain.Position{Height: event.Height, Round: event.Round}
+	}
+}
+
+// Send carries the replica's messages. Once the flood has begun, it leaves out the shards and pieces of other proposers' blobs.
+func (m *member) Send(message wire.Message, to ...chain.PublicKey) {
+	relayed := false
+	switch message := message.(type) {
+	case *wire.Shard:
+		relayed = m.spreading != chain.Position{Height: message.Manifest.Height, Round: message.Manifest.Round}
+	case *wire.Piece:
+		relayed = true
+	}
+	if relayed && time.Now().After(m.From) {
+		m.sent.Withheld++
+	} else {
+		m.Network.Send(message, to...)
 	}
 }
 
