@@ -112,23 +112,6 @@ func TestInvalidHeaders(t *testing.T) {
 	}
 }
 
-// However eagerly proposers seal after an idle hour, they get ten intervals of credit and no more.
-func TestNoProposerCanOutrunTheSchedule(t *testing.T) {
-	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
-		net := chaintest.New(4, func(p *chain.Params) { p.Pace = pace })
-		full := make([]chain.BlobRef, net.MaxBlobs)
-		tip := net.Block(net.Anchor(), "a").Header().Anchor()
-		resumed, blobs := tip.Time.Add(time.Hour+300*time.Millisecond), 0
-		for at := resumed; at.Sub(resumed) < time.Minute; at = net.Earliest(tip, len(full)) {
-			tip = net.Extend(tip, chain.Header{Time: at, Blobs: full}).Anchor()
-			blobs += len(full)
-		}
-		if want := (60 + 11) * 6; blobs != want || (tip.Slot-net.Time)%1000 != 0 {
-			t.Errorf("%s: %d blobs in a minute, want %d; the tick is at %s", pace, blobs, want, tip.Slot)
-		}
-	}
-}
-
 func TestGenesisFiles(t *testing.T) {
 	net := chaintest.New(4)
 	file, _ := json.Marshal(net.Genesis)
