@@ -48,7 +48,7 @@ func (r *run) collectTrace(node *local, after int64) int64 {
 		after = e.At
 		kept := Event{At: secondsOf(time.Unix(0, e.At).Sub(r.plan.Start.Std())), Kind: replica.EventKind(e.Kind), Height: e.Height, Round: e.Round}
 		switch kept.Kind {
-		case replica.Offered, replica.PartSigned:
+		case replica.Offered, replica.Fetched, replica.PartSigned:
 			kept.Hash = idOf(e.Hash)
 		case replica.Sealed, replica.Precommitted, replica.Decided, replica.Committed:
 		default:

@@ -10,8 +10,9 @@ import (
 
 // StageNames are the consecutive parts of a wait. They end when:
 var StageNames = []string{
-	"origin",    // a validator has the blob
-	"queue",     // the proposer streams it as a part
+	"origin",    // the first validator offers the blob to the coming proposers
+	"fetch",     // the proposer of its block has the bytes
+	"queue",     // that proposer has spread it, and names it in a part
 	"seal",      // the proposer seals the block
 	"prevote",   // the validators near the entry node have a quorum of prevotes, and precommit
 	"precommit", // they have a quorum of precommits
@@ -27,11 +28,12 @@ type StageSplit struct {
 	Ideal  Seconds   `json:"ideal"`
 }
 
-// milestone names something that happened, to a blob, to a height, or to a height in a region.
+// milestone names something that happened to a blob or a height: anywhere, at one node, or in a region.
 type milestone struct {
 	kind   replica.EventKind
 	height uint64
 	blob   bench.ID
+	node   string
 	region string
 }
 
@@ -52,6 +54,9 @@ func (r *run) milestones() milestones {
 			switch block := r.blocks[e.Height]; e.Kind {
 			case replica.Offered:
 				key.height = 0
+				m.note(milestone{kind: replica.Fetched, blob: e.Hash, node: node.Name}, e.At) // An origin need not fetch.
+			case replica.Fetched:
+				key.height, key.node = 0, node.Name
 			case replica.PartSigned, replica.Sealed:
 				if node.Name != block.Proposer {
 					continue
@@ -62,19 +67,29 @@ func (r *run) milestones() milestones {
 					continue
 				}
 			}
-			m.times[key] = append(m.times[key], e.At)
+			m.note(key, e.At)
 		}
 	}
 	return m
 }
 
+func (m milestones) note(key milestone, at Seconds) { m.times[key] = append(m.times[key], at) }
+
 // split returns the stages of a post's wait, or nil if it was not traced all the
 // way. They add up to the wait, but each may be off by the skew of two clocks.
 func (m milestones) split(p bench.Post) []Seconds {
-	region := m.regions[p.Node]
-	stages, last := make([]Seconds, 0, len(StageNames)), p.Due
+	region, offers := m.regions[p.Node], m.times[milestone{kind: replica.Offered, blob: p.Blob}]
+	if len(offers) == 0 {
+		return nil
+	}
+	// A proposer that has no event had the bytes from an earlier round's shards. Its wait then counts as time in the queue.
+	offered := slices.Min(offers)
+	last := offered
+	if fetches := m.times[milestone{kind: replica.Fetched, blob: p.Blob, node: m.blocks[p.Height].Proposer}]; len(fetches) > 0 {
+		last = slices.Min(fetches)
+	}
+	stages := []Seconds{offered - p.Due, last - offered}
 	for _, key := range []milestone{
-		{kind: replica.Offered, blob: p.Blob},
 		{kind: replica.PartSigned, height: p.Height, blob: p.Blob},
 		{kind: replica.Sealed, height: p.Height},
 		{kind: replica.Precommitted, height: p.Height, region: region},
