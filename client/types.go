@@ -43,7 +43,7 @@ type Status struct {
 	Streams      int    `json:"streams" doc:"Proposal streams held in memory"`
 	StreamBytes  int    `json:"stream_bytes"`
 	PendingBlobs int    `json:"pending_blobs" doc:"Posted here and not yet committed"`
-	Backlog      int    `json:"backlog" doc:"Blobs waiting in the whole network, as far as this validator knows; 0 on a follower"`
+	Offers       int    `json:"offers" doc:"Offers of posts that this validator keeps for its turns to propose, one for each post and origin; 0 on a follower"`
 
 	Sync    *Sync    `json:"sync,omitempty" doc:"Present while the node is catching up"`
 	Rebuild *Rebuild `json:"rebuild,omitempty" doc:"Present while the node rebuilds its index; until it has, height is 0"`

@@ -98,8 +98,8 @@ func describeStatus(s client.Status) string {
 	line("key", "%s", s.Key)
 	line("peers", "%d", s.Peers)
 	line("waiting", "%d blobs posted here", s.PendingBlobs)
-	if s.Role == "validator" { // A follower does not see the queue.
-		fmt.Fprintf(&b, ", %d in the network", s.Backlog)
+	if s.Role == "validator" { // A follower never proposes.
+		fmt.Fprintf(&b, ", %d offers for its turns", s.Offers)
 	}
 	return b.String()
 }

@@ -94,7 +94,7 @@ func (n *node) Status() client.Status {
 		Name: n.home.Config.Name, Role: string(n.home.Role()), Key: n.home.Key.Public(), State: client.State(s.State), Reason: s.Reason,
 		Round: s.Round, Proposer: n.home.Genesis.Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
 		GenesisHash: n.home.Genesis.Hash(), Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
-		PendingBlobs: s.PendingBlobs, Backlog: s.Backlog, Rebuild: n.rebuildProgress(),
+		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(),
 	}
 	if fault := n.clockFault(); fault != "" {
 		status.Reason = strings.TrimPrefix(status.Reason+"; "+fault, "; ")

@@ -89,7 +89,7 @@ func (r registry) addStatus(n *node) {
 	r.gauge("streams", "Proposal streams held in memory.", func() int { return status().Streams })
 	r.gauge("stream_bytes", "Bytes of uncommitted blobs and shards held in memory.", func() int { return status().StreamBytes })
 	r.gauge("pending_blobs", "Blobs posted here and not yet committed.", func() int { return status().PendingBlobs })
-	r.gauge("backlog_blobs", "Blobs waiting in the whole network, as far as this validator knows; 0 on a follower.", func() int { return status().Backlog })
+	r.gauge("offers", "Offers of posts that this validator keeps for its turns to propose; 0 on a follower.", func() int { return status().Offers })
 	r.gauge("sync_target_height", "The highest height known to be committed.", func() int { s := status(); return int(max(s.Height, s.Sync.Target)) })
 	r.gauge("repairs_pending", "Damaged blocks that are still to be fetched again.", func() int { return status().Sync.Repairs })
 	r.gauge("repairs_unavailable", "Damaged blocks that every connected peer has pruned.", func() int { return status().Sync.Unavailable })

@@ -35,9 +35,9 @@ type Status struct {
 	Round, Proposer int
 	Peers           int
 	Streams         int
-	StreamBytes     int // of the blobs and shards in the cache
+	StreamBytes     int // of the blobs in the cache
 	PendingBlobs    int // posted here
-	Backlog         int // in the validators' queue; zero on a follower
+	Offers          int // kept for this validator's turns; zero on a follower
 	Voting          bool
 	Floor           uint64 // if it is still ahead: the height through which nothing is signed
 	Upstream        string
@@ -62,7 +62,7 @@ func (r *Replica) Status() Status {
 		return s
 	}
 	v := r.validator.Status(s.State == Stalled)
-	s.Voting, s.Backlog, s.Floor = v.Voting, v.Backlog, v.Floor
+	s.Voting, s.Offers, s.Floor = v.Voting, v.Offers, v.Floor
 	s.addReasons(v.Reasons...)
 	return s
 }

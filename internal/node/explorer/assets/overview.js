@@ -81,7 +81,7 @@ function drawNode() {
     Round: `${status.round}, proposed by ${status.proposer}`,
     'Failed rounds': `${failed} in ${plural(node.blocks.length, 'block')}`,
     Streams: `${status.streams}, holding ${size(status.stream_bytes)}`,
-    Waiting: `${count(status.pending_blobs)} posted here${validator ? `, ${count(status.backlog)} in all` : ''}`,
+    Waiting: `${count(status.pending_blobs)} posted here${validator ? `, ${count(status.offers)} offers for its turns` : ''}`,
     'Blocks held': status.height ? `${count(status.earliest_height)} to ${count(height())}` : 'none',
     'Disk free': free >= 0 && `${count(Math.floor(free / 2 ** 30))} GiB`,
   }));
