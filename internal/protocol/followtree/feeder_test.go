@@ -40,7 +40,7 @@ func newFeeding(t *testing.T, isValidator bool) feeding {
 	heights.Restore()
 	intake := posts.NewIntake(env, heights, network.Keys[0], nil)
 	inventory := blobs.NewInventory(env, heights, intake, func(time.Time) {})
-	return feeding{NewFeeder(env, heights, table, inventory, func() []chain.PublicKey { return lineage }, func() []wire.Waiting { return nil }), t, host}
+	return feeding{NewFeeder(env, heights, table, inventory, func() []chain.PublicKey { return lineage }), t, host}
 }
 
 func (f feeding) follower(name rune) *peers.Peer {

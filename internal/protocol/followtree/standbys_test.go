@@ -104,22 +104,67 @@ func TestAFarStandbyIsGivenUpOnceANearOneAnswers(t *testing.T) {
 	s.does(0, "hangup A")
 }
 
-func TestAStandbyThatDisappointsIsSwappedButNotOften(t *testing.T) {
+func TestADoubtSwapsTheOldestStandbyButNotOften(t *testing.T) {
 	s := fedScript(t, "abcde", "")
-	s.Disappointed(keyOf('x'), s.now)
-	s.Disappointed(keyOf('b'), s.now)
+	s.links.known[1].dialed = s.now.Add(-time.Hour)
+	s.Doubt(s.now)
 	s.wantOutlets("acb")
 	s.does(0, "dial d")
 	s.connect('d', "d")
-	s.Disappointed(keyOf('c'), s.now.Add(-instant))
 	s.does(0, "")
 	s.does(timing.RoamEvery, "hangup b")
-	s.does(instant, "dial e")
+	s.Doubt(s.now)
+	s.wantOutlets("acd")
+	s.does(instant, "")
+	s.Doubt(s.now)
+	s.wantOutlets("cda")
+	s.does(0, "dial e")
 }
 
-func TestADisappointmentIsForgotten(t *testing.T) {
+// All the validators of one region may be liars.
+func TestADoubtOfNearStandbysBringsAFarOneThatStaysForAWhile(t *testing.T) {
+	s := fedScript(t, "abcdeAB", "")
+	s.links.known[1].dialed = s.now.Add(-time.Hour)
+	s.Doubt(s.now)
+	s.does(0, "dial A")
+	s.connect('A', "A")
+	s.does(0, "")
+	s.wantOutlets("acA")
+	s.does(0, "hangup b")
+	s.does(timing.ShunFor, "")
+	s.does(instant, "dial d")
+	s.connect('d', "d")
+	s.does(0, "")
+	s.wantOutlets("acd")
+}
+
+func TestAFurtherDoubtSwapsANearStandbyAndKeepsTheFarOne(t *testing.T) {
+	s := fedScript(t, "abcdeAB", "")
+	s.links.known[1].dialed, s.links.known[2].dialed = s.now.Add(-time.Hour), s.now.Add(-time.Minute)
+	s.Doubt(s.now)
+	s.connect('A', "A")
+	s.step(0)
+	s.step(timing.RoamEvery + instant)
+	s.Doubt(s.now)
+	s.does(0, "dial d")
+	s.connect('d', "d")
+	s.step(0)
+	s.wantOutlets("adA")
+}
+
+func TestOnlyStandbysThatAreNearAndInFavourCountAsNear(t *testing.T) {
+	s := fedScript(t, "abA", "")
+	for _, want := range []int{2, 1} {
+		if _, near := s.Outlets(s.now); near != want {
+			t.Errorf("%d count as near, not %d", near, want)
+		}
+		s.Doubt(s.now)
+	}
+}
+
+func TestADoubtIsForgotten(t *testing.T) {
 	s := fedScript(t, "abc", "")
-	s.Disappointed(keyOf('a'), s.now)
+	s.Doubt(s.now)
 	s.step(timing.StandbyDisfavour - instant)
 	s.wantOutlets("bca")
 	s.step(instant)

@@ -262,7 +262,7 @@ func (w *world) shape() (s shape) {
 		if n.down {
 			continue
 		}
-		if keys := n.seeker.Outlets(w.clock()); len(keys) == 0 || w.byKey[keys[0]].down {
+		if keys, _ := n.seeker.Outlets(w.clock()); len(keys) == 0 || w.byKey[keys[0]].down {
 			s.noOutlet++
 		} else if w.byKey[keys[0]].Region != n.Region {
 			s.farOutlets++

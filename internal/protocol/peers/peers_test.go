@@ -13,16 +13,28 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-func TestABudgetAllowsABurstAndThenItsRate(t *testing.T) {
-	var b peers.Budget
-	taken := func(seconds int64) (count int) {
-		for count < 100 && b.Take(time.Unix(seconds, 0), time.Second, 3) {
-			count++
+func TestAPeersBudgetsAllowABurstAndThenTheirRate(t *testing.T) {
+	n := chaintest.New(2)
+	env, host := hosttest.New(t, n, n.Validators[0].Key)
+	p := peers.NewTable(env).Add(wire.Contact{Key: n.Validators[1].Key})
+	for name, c := range map[string]struct {
+		take  func(time.Time) bool
+		every time.Duration
+		burst int
+	}{
+		"answers":    {p.TakeAnswer, timing.AnswerEvery, 20},
+		"follows":    {p.TakeFollow, timing.FollowEvery, 2},
+		"registries": {p.TakeDocument, timing.DocumentEvery, 2},
+	} {
+		taken := func(periods time.Duration) (count int) {
+			for count < 100 && c.take(host.Now().Add(periods*c.every)) {
+				count++
+			}
+			return count
 		}
-		return count
-	}
-	if got := []int{taken(0), taken(0), taken(2), taken(1000)}; !slices.Equal(got, []int{3, 0, 2, 3}) {
-		t.Errorf("it allowed %v", got)
+		if got := []int{taken(0), taken(0), taken(1), taken(1000)}; !slices.Equal(got, []int{c.burst, 0, 1, c.burst}) {
+			t.Errorf("it allowed %v %s", got, name)
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 	sign := func(at time.Duration, refs ...chain.BlobRef) signed { return signed{n.SignPost(writer, nil, refs, at)} }
 	forged := signed{n.SignPost(n.Keys[0], nil, refs{fresh}, 0)}
 	forged[0].Author = writer.Public()
-	end := n.PostLifetime()
+	member, end := n.Post(0, common).Signed(), n.PostLifetime()
 	for name, c := range map[string]struct {
 		registry chain.Registry
 		elapsed  time.Duration
@@ -47,6 +47,7 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 		"the rest of a batch":                {open, end, refs{fresh}, sign(0, used, fresh), true},
 		"old bytes, signed after the window": {open, end, refs{used}, sign(end, used), true},
 		"a blob in the open commons":         {open, end, refs{common}, nil, true},
+		"a signed blob in the open commons":  {open, end, refs{common}, signed{member}, true},
 		"a blob in the closed commons":       {closed, end, refs{common}, nil, false},
 		"no signature":                       {open, end, refs{fresh}, nil, false},
 		"that of another blob":               {open, end, refs{fresh, used}, sign(0, fresh), false},
@@ -56,9 +57,12 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 		"one that has not begun":             {open, end, refs{fresh}, sign(end+time.Millisecond, fresh), false},
 		"one that has been used":             {open, end, refs{used}, sign(0, used), false},
 	} {
-		err := posts.CheckAuthors(&host.Env{Genesis: n.Genesis, Store: s}, &c.registry, &chain.Header{Elapsed: c.elapsed, Blobs: c.blobs}, c.posts)
+		authors, err := posts.CheckAuthors(&host.Env{Genesis: n.Genesis, Store: s}, &c.registry, &chain.Header{Elapsed: c.elapsed, Blobs: c.blobs}, c.posts)
 		if (err == nil) != c.valid {
 			t.Errorf("%s: %v", name, err)
+		}
+		if _, known := authors[c.blobs[0]]; known != (c.valid && c.posts != nil) || known && authors[c.blobs[0]] != c.posts[0].Author {
+			t.Errorf("%s: the authors are %v", name, authors)
 		}
 	}
 }

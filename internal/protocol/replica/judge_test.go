@@ -13,11 +13,11 @@ import (
 
 // prevoteOn has the proposer seal a header, and returns the validator's prevote if it casts one at once.
 func (v *target) prevoteOn(h *chain.Header, parentCommit *chain.Certificate) (chain.Statement, bool) {
+	seal := signAt(v.proposer, 2, 0, chain.Seal, chain.SealDigest(h, parentCommit))
+	v.hear(v.proposer, &wire.Seal{Statement: seal, Header: h, ParentCommit: parentCommit})
 	for _, blob := range []chain.Blob{v.blob, v.tipBlob, junk} {
 		v.hear(v.proposer, &wire.Blob{Blob: blob})
 	}
-	seal := signAt(v.proposer, 2, 0, chain.Seal, chain.SealDigest(h, parentCommit))
-	v.hear(v.proposer, &wire.Seal{Statement: seal, Header: h, ParentCommit: parentCommit})
 	return v.signed(v.self, chain.Position{Height: 2, Step: chain.Prevote})
 }
 

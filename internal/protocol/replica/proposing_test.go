@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -14,12 +18,201 @@ func TestABlockWithRoomIsSealedAtItsTickIfAPostHasWaitedAWholeInterval(t *testin
 	play := func(postedAfter time.Duration) time.Duration {
 		s := newSeated(t, 0).after(postedAfter)
 		s.PostSigned(s.g.Post(0, junkRefs...), []chain.Blob{junk}, func([]chain.Receipt, error) {})
-		if s.timeToSign(0, chain.Part) > 0 {
-			t.Error("the blob was not named at once")
-		}
-		return postedAfter + s.timeToSign(0, chain.Seal)
+		named := postedAfter + s.timeToSign(0, chain.Part)
+		mustTake(t, "it named the blob", named, tick-timing.SpreadLead)
+		return named + s.timeToSign(0, chain.Seal)
 	}
 	mustGain(t, play(0), play(tick/2), due-tick)
+}
+
+// newFirstProposer returns the first proposer of a chain with six blobs a block.
+func newFirstProposer(t *testing.T, pace chain.Pace) *seated {
+	return newSeatedOn(t, vfs.NewMem(), chaintest.New(4, func(p *chain.Params) { p.Pace = pace }), 0)
+}
+
+// spread returns the blobs of each batch that the validator has spread since the last call,
+// as they are rebuilt without the shards of as many validators as may be liars.
+func (s *seated) spread(round int) (batches [][]chain.Blob) {
+	layout, assemblies := shard.ForProposer(s.g.Genesis, s.self), map[chain.Hash]*shard.Assembly{}
+	for _, other := range s.others[(len(s.g.Validators)-1)/3:] {
+		for _, m := range take[*wire.Shard](s.scene, s.g.Validators[other].Key) {
+			if assemblies[m.Manifest.Root] == nil {
+				assemblies[m.Manifest.Root] = layout.Assemble(m.Manifest.Root, m.Manifest.Sizes...)
+			}
+			batch, err := assemblies[m.Manifest.Root].Add(m.Fragment)
+			if err != nil || layout.Owner(m.Index) != other || m.Manifest.Round != round {
+				s.t.Fatalf("validator %d was sent shard %d of round %d: %v", other, m.Index, m.Manifest.Round, err)
+			}
+			if batch != nil {
+				batches = append(batches, batch)
+			}
+		}
+	}
+	return batches
+}
+
+func (s *seated) mustHaveSpread(round int, when string, want ...[]chain.Blob) {
+	s.t.Helper()
+	same := func(a, b []chain.Blob) bool {
+		return len(a) == len(b) && !slices.ContainsFunc(a, func(blob chain.Blob) bool { return !slices.ContainsFunc(b, blob.Ref("demo").Matches) })
+	}
+	if got := s.spread(round); !slices.EqualFunc(got, want, same) {
+		s.t.Errorf("%s it spread %d blobs in %d batches, not %d in %d", when, len(slices.Concat(got...)), len(got), len(slices.Concat(want...)), len(want))
+	}
+}
+
+// sealed returns the header that the validator has sealed last.
+func (s *seated) sealed() *chain.Header {
+	seals := take[*wire.Seal](s.scene, s.g.Validators[s.others[0]].Key)
+	return seals[len(seals)-1].Header
+}
+
+// tenNetwork has ten validators, and blocks of as many blobs as they code together.
+var tenNetwork = chaintest.New(10, func(p *chain.Params) { p.MaxBlobs = 5 })
+
+func TestAProposerNamesPostsInAFewBatches(t *testing.T) {
+	const ms = time.Millisecond
+	s, blobs := newSeatedOn(t, vfs.NewMem(), tenNetwork, 0), fullBlobs(4, "post")
+	s.after(tick/2).post(blobs[0], blobs[1])
+	s.wait(tick/2 - timing.SpreadLead - ms)
+	s.mustHaveSpread(0, "long before its tick")
+	s.wait(ms)
+	s.mustHaveSpread(0, "shortly before its tick", blobs[:2])
+	s.post(blobs[2])
+	s.wait(timing.SpreadLead - ms)
+	s.mustHaveSpread(0, "soon after a batch")
+	s.wait(ms)
+	s.mustHaveSpread(0, "a while after a batch", blobs[2:3])
+	s.wait(due - tick - ms)
+	s.post(blobs[3])
+	s.mustHaveSpread(0, "a while after another", blobs[3:])
+	if mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), ms); len(s.sealed().Blobs) != len(blobs) {
+		t.Error("its block lacks a post")
+	}
+}
+
+func TestAPostThatWaitsForTheNextBatchIsNamedWithTheSeal(t *testing.T) {
+	s, blobs := newSeatedOn(t, vfs.NewMem(), tenNetwork, 0), fullBlobs(2, "post")
+	s.after(due - timing.SpreadLead/2).post(blobs[0])
+	s.post(blobs[1])
+	s.mustHaveSpread(0, "before the seal", blobs[:1])
+	mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), timing.SpreadLead/2)
+	if s.mustHaveSpread(0, "with the seal", blobs[1:]); len(s.sealed().Blobs) != len(blobs) {
+		t.Error("its block lacks a post")
+	}
+}
+
+func TestAFullBlockIsSpreadAtOnceAndSealedAtItsTick(t *testing.T) {
+	s, blobs := newSeatedOn(t, vfs.NewMem(), tenNetwork, 0), fullBlobs(6, "post")
+	s.post(blobs[:4]...)
+	s.mustHaveSpread(0, "with room left")
+	s.post(blobs[4])
+	s.mustHaveSpread(0, "with no room left", blobs[:5])
+	s.post(blobs[5])
+	mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), tick)
+	if s.mustHaveSpread(0, "after that"); len(s.sealed().Blobs) != 5 {
+		t.Error("its block is not full")
+	}
+}
+
+func TestAnOfferWithoutBytesDoesNotDelayASteadyBlock(t *testing.T) {
+	s := newFirstProposer(t, chain.Steady).after(due - timing.Linger/2)
+	if s.hear(s.seat[1], s.offerOf(junk)); !s.wanted[junk.Commitment()] {
+		t.Error("it did not ask for the bytes")
+	}
+	mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), timing.Linger/2)
+}
+
+func TestAnEagerBlockLingersForBytesThatAreOnTheirWayButOnlyOnce(t *testing.T) {
+	for answered, want := range map[bool]time.Duration{true: timing.Linger / 2, false: timing.Linger} {
+		s, blobs := newFirstProposer(t, chain.Eager).after(tick*3/4), fullBlobs(3, "post")
+		s.hear(s.seat[1], s.offerOf(blobs[0]))
+		s.post(blobs[1])
+		if s.wait(timing.Linger / 2); answered {
+			s.hear(s.seat[1], &wire.Blob{Blob: blobs[0]})
+		} else {
+			s.hear(s.seat[2], s.offerOf(blobs[2]))
+		}
+		mustTake(t, "it sealed", timing.Linger/2+s.timeToSign(0, chain.Seal), want)
+		if named := s.sealed().Blobs; len(named) != map[bool]int{true: 2, false: 1}[answered] {
+			t.Errorf("with an answer: %t, its block has %v", answered, named)
+		}
+	}
+}
+
+func TestAProposerAsksAnOriginForOneBlocksWorthHoweverLongItTakes(t *testing.T) {
+	s, blobs := newFirstProposer(t, chain.Steady), fullBlobs(21, "offered")
+	s.hear(s.seat[1], s.offerOf(blobs[:20]...))
+	if s.wait(tick); takeAll[*wire.Want](s.scene, s.others...) != s.g.MaxBlobs {
+		t.Errorf("it has asked for %d blobs, or for one twice", len(s.wanted))
+	}
+	s.hear(s.seat[2], s.offerOf(blobs[20]))
+	s.hear(s.seat[2], &wire.Blob{Blob: blobs[20]})
+	if s.timeToSign(0, chain.Seal); !slices.Equal(s.sealed().Blobs, []chain.BlobRef{blobs[20].Ref("demo")}) {
+		t.Error("the silent origin has kept another's post out")
+	}
+}
+
+// The second proposer is offered one bad post and one good one, and is then sent the bytes of both.
+func TestAProposerTakesNoBadOffer(t *testing.T) {
+	tip, committed, _ := propose(wideNetwork.Anchor(), 1)
+	member, good := wideNetwork.Keys[0], chaintest.Blob([]byte("good"))
+	forged := wideNetwork.SignPost(member, nil, junkRefs, tip.Elapsed)
+	forged.Signature[0]++
+	for name, c := range map[string]struct {
+		post   chain.SignedPost
+		banned bool
+	}{
+		"a false signature": {forged, true},
+		"a stranger's post": {wideNetwork.SignPost(chaintest.Key("stranger"), nil, junkRefs, tip.Elapsed), false},
+		"a future post":     {wideNetwork.SignPost(member, nil, junkRefs, time.Hour), false},
+		"a committed blob":  {wideNetwork.SignPost(member, nil, tip.Blobs, tip.Elapsed), false},
+	} {
+		s := &seated{scene: newScene(t, proposerOf(2)), self: proposerOf(2)}
+		honest, liar := s.others[0], s.others[1]
+		s.confirm(s.others...)
+		s.at = tip.Time
+		s.hear(honest, &wire.Quorum{Proof: proofWithout(s.self, tip, 0, chain.Precommit)})
+		s.hear(honest, &wire.Blob{Blob: committed[0]})
+		clear(s.sent)
+		if offer := (&wire.Offer{Posts: []wire.Offered{{Signed: c.post}}}); c.banned {
+			s.mustBan(liar, offer)
+		} else {
+			s.hear(liar, offer)
+		}
+		s.hear(honest, s.offerOf(good))
+		for _, blob := range []chain.Blob{junk, committed[0], good} {
+			s.hear(honest, &wire.Blob{Blob: blob})
+		}
+		s.wait(due)
+		if named := s.sealed().Blobs; takeAll[*wire.Want](s.scene, liar) > 0 || !slices.Equal(named, []chain.BlobRef{good.Ref("demo")}) {
+			t.Errorf("%s: it asked the liar, or its block has %v", name, named)
+		}
+	}
+}
+
+// The others may never have got the shards that it sent before it crashed.
+func TestARestartedProposerSpreadsWhatItHadNamed(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		disk, blobs := vfs.NewMem(), fullBlobs(2, "post")
+		before := newSeatedOn(t, disk, tenNetwork, 0)
+		before.post(blobs...)
+		if before.timeToSign(0, chain.Part); sealed {
+			before.timeToSign(0, chain.Seal)
+		}
+		if err := before.store.Close(); err != nil {
+			t.Fatal(err)
+		}
+		s := newSeatedOn(t, disk, tenNetwork, 0)
+		s.after(before.at.Sub(s.at))
+		s.mustHaveSpread(0, "after the restart", blobs)
+		for _, other := range s.others {
+			s.Connected(wire.Contact{Key: s.g.Validators[other].Key})
+		}
+		s.mustHaveSpread(0, "in new sessions", blobs)
+		s.wait(tick)
+		s.mustHaveSpread(0, "as time passed")
+	}
 }
 
 // secondSeal has the second block's proposer commit the first in some round, with

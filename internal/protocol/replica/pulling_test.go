@@ -1,84 +1,213 @@
 package replica_test
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
+	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-func TestOnlySixBlobsArePulledAtATimeWhileBlobsKeepArriving(t *testing.T) {
-	h, blobs, stream := propose(wideNetwork.Anchor(), 20)
-	polka := &wire.Quorum{Proof: chain.Proof{Header: h, Certificate: wideNetwork.Certificate(h, 0, chain.Prevote)}}
-	var offers []wire.Message
-	for i := range h.Blobs {
-		offers = append(offers, &wire.Offer{Signed: wideNetwork.Post(0, h.Blobs[i]).Signed()})
-	}
-	for _, c := range []struct {
-		namedBy  string
-		self     int
-		messages []wire.Message
-	}{
-		{"a stream", bystander(1), stream},
-		{"a polka", bystander(1), []wire.Message{polka}},
-		{"a commit", bystander(1), []wire.Message{commitOf(h)}},
-		{"offers to the proposer", h.Proposer, offers},
-	} {
-		t.Run(c.namedBy, func(t *testing.T) {
-			s := newScene(t, c.self)
-			arrive := func(blob chain.Blob) { s.hear(s.others[0], &wire.Blob{Blob: blob}) }
+func TestOnlySixBlobsArePulledAtATimeAndOnlyADeliveryMakesRoom(t *testing.T) {
+	g, blobs := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = 24 }), fullBlobs(20, "named")
+	for namedBy, step := range map[string]chain.Step{"a stream": chain.Seal, "a polka": chain.Prevote, "a commit": chain.Precommit} {
+		t.Run(namedBy, func(t *testing.T) {
+			s := newSeatedOn(t, vfs.NewMem(), g, 3)
+			h, messages := s.firstBlock(blobs...)
+			if step != chain.Seal {
+				messages = []wire.Message{s.proofBy(s.others, h, step)}
+			}
 			expect := func(want int, when string) {
 				t.Helper()
-				if len(s.wanted) != want {
+				if s.wait(5 * time.Second); len(s.wanted) != want {
 					t.Fatalf("%s, %d blobs have been pulled, not %d", when, len(s.wanted), want)
 				}
 			}
-			arrive(chaintest.Blob([]byte("another")))
-			for _, m := range c.messages {
+			for _, m := range messages {
 				s.hear(s.others[0], m)
 			}
-			for i := range 6 { // for longer than any grace, and through some retries
-				s.wait(100 * time.Millisecond)
-				arrive(chaintest.Blob([]byte{byte(i)}))
-			}
-			expect(6, "while other blobs arrive")
-			arrive(blobs[0])
+			expect(6, "after a long silence")
+			s.hear(s.others[0], &wire.Blob{Blob: junk})
+			expect(6, "after another blob")
+			s.hear(s.others[0], &wire.Blob{Blob: blobs[0]})
 			expect(7, "after one answer")
-			s.wait(149 * time.Millisecond)
-			expect(7, "after 149 ms of silence")
-			s.wait(time.Millisecond)
-			expect(20, "after 150 ms of silence")
 		})
 	}
 }
 
-// Forty far validators have prevoted, and none answers. Any of them may be the only one that has the blob.
-func TestEveryHolderIsAskedWithinThreeTries(t *testing.T) {
-	g := chaintest.New(120)
-	proposer := proposers.New(g.Genesis).Order(1).Proposer(0)
-	s := newSceneOf(t, g, (proposer+1)%120, 1)
-	draft := *g.Header(g.Anchor(), "demo", chaintest.Blob([]byte("withheld")))
-	draft.Proposer = proposer
-	h := g.Extend(g.Anchor(), draft)
+// amongHolders is one of 120 validators, all far from it. It lacks the blobs of the first block, which is full.
+type amongHolders struct {
+	*seated
+	block  *chain.Header
+	stream []wire.Message
+	blobs  []chain.Blob
+}
+
+func newAmongHolders(t *testing.T, seat int) *amongHolders {
+	s := &amongHolders{seated: newSeatedOn(t, vfs.NewMem(), chaintest.New(120), seat), blobs: fullBlobs(6, "withheld")}
 	for _, other := range s.others {
-		s.Connected(wire.Contact{Key: g.Validators[other].Key, Region: "far"})
+		s.Connected(wire.Contact{Key: s.g.Validators[other].Key, Region: "far"})
 	}
+	s.block, s.stream = s.firstBlock(s.blobs...)
+	s.after(due)
+	return s
+}
+
+// serveUntil has some holders answer each request after a round trip, and some liars answer only with
+// false pieces, until the validator has reported an event. It returns how long that took, or a minute.
+func (s *amongHolders) serveUntil(event host.EventKind, honest, liars []int) time.Duration {
+	layout, began, mail := shard.ForRepair(s.g.Genesis), s.at, map[chain.Time][]letter{}
+	pieces := map[chain.Hash][]wire.Piece{}
+	for _, blob := range s.blobs {
+		root, fragments := layout.Split(blob)
+		for _, f := range fragments {
+			pieces[blob.Commitment()] = append(pieces[blob.Commitment()], wire.Piece{Commitment: blob.Commitment(), Form: wire.Coded, Root: root, Fragment: f})
+		}
+	}
+	for ; s.at.Sub(began) < time.Minute; s.wait(10 * time.Millisecond) {
+		for _, l := range mail[s.at] {
+			s.hear(l.from, l.m)
+		}
+		if len(s.reported(event)) > 0 {
+			break
+		}
+		answerAt := s.at.Add(2 * timing.Delay(s.Status().Round))
+		for _, holder := range slices.Concat(liars, honest) {
+			for _, want := range take[*wire.Want](s.scene, s.g.Validators[holder].Key) {
+				piece, lies := pieces[want.Commitment][holder], slices.Contains(liars, holder)
+				if lies {
+					piece.Data = make([]byte, len(piece.Data))
+				}
+				if want.Form == wire.Coded {
+					mail[answerAt] = append(mail[answerAt], letter{from: holder, m: &piece})
+				} else if !lies {
+					blob := s.blobs[slices.IndexFunc(s.blobs, func(b chain.Blob) bool { return b.Commitment() == want.Commitment })]
+					mail[answerAt] = append(mail[answerAt], letter{from: holder, m: &wire.Blob{Blob: blob}})
+				}
+			}
+		}
+	}
+	return s.at.Sub(began)
+}
+
+// Forty far validators have prevoted, and none answers. Any of them may be the only one that has the blobs.
+func TestEveryHolderIsAskedSoonAndOnlyOnceForItsPiece(t *testing.T) {
+	s := newAmongHolders(t, 3)
 	holders := s.others[:40]
 	for _, holder := range holders {
-		prevote := g.SignStatement(g.Keys[holder], chain.Position{Height: 1, Step: chain.Prevote}, h.Hash())
-		s.hear(holder, &wire.Votes{Votes: []chain.Statement{prevote}})
+		s.hear(holder, votesOf(s.statement(holder, 0, chain.Prevote, s.block.Hash())))
 	}
-	part := g.SignStatement(g.Keys[proposer], chain.Position{Height: 1, Step: chain.Part}, h.Blobs[0].Hash())
-	s.hear(proposer, &wire.Part{Statement: part, Ref: h.Blobs[0]})
-	s.wait(timing.PartGrace + timing.FirstRetry + 2*timing.FarRetry)
-	for _, holder := range holders {
-		if !slices.ContainsFunc(s.sent[g.Validators[holder].Key], func(m wire.Message) bool { _, ok := m.(*wire.Want); return ok }) {
-			t.Fatalf("validator %d was not asked", holder)
+	for _, m := range s.stream {
+		s.hear(s.block.Proposer, m)
+	}
+	const seconds = 10
+	wholes := 0
+	for _, c := range []struct {
+		after  time.Duration
+		pieces int
+	}{{2 * timing.Delay(0), len(s.blobs)}, {seconds * time.Second, 0}} {
+		s.wait(c.after)
+		for _, holder := range holders {
+			wants := take[*wire.Want](s.scene, s.g.Validators[holder].Key)
+			all, pieces := len(wants), len(slices.DeleteFunc(wants, func(w *wire.Want) bool { return w.Form != wire.Coded }))
+			if wholes += all - pieces; pieces != c.pieces {
+				t.Fatalf("in %s validator %d was asked for %d pieces, not %d", c.after, holder, pieces, c.pieces)
+			}
+		}
+	}
+	if wholes == 0 || wholes > (seconds+1)*s.g.MaxBlobs {
+		t.Errorf("in %d s it asked for %d whole blobs", seconds, wholes)
+	}
+}
+
+// The second proposer is told of a lock on blobs that it lacks. The polka has 39 liars among its signers.
+func TestAProposerRepairsAReportedLockInItsRoundAndSpreadsItAgain(t *testing.T) {
+	for name, c := range map[string]struct{ holders, forgers int }{
+		"the liars are silent":        {42, 0},
+		"the liars send false pieces": {42, 39},
+		"one honest holder is left":   {1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newAmongHolders(t, 1)
+			liars, honest := s.others[:39], s.others[39:81]
+			polka := s.proofBy(s.others[:81], s.block, chain.Prevote)
+			s.everybody(1, chain.Open)
+			for _, reporter := range append(liars[:39:39], honest[0]) {
+				s.hear(reporter, polka)
+			}
+			took := s.serveUntil(host.Reproposed, honest[:c.holders], liars[:c.forgers])
+			if t.Log("it took", took); took > timing.ReportsTimeout(1)+timing.FetchTimeout(1) || s.sealed().Hash() != s.block.Hash() {
+				t.Fatal("it gave up on the lock")
+			}
+			s.mustHaveSpread(1, "as it proposed the block again", s.blobs)
+		})
+	}
+}
+
+// The liars look like holders, and each may be tried before the honest one.
+func TestACommittedBlockCanBeHadFromOneHonestHolderAmidLiars(t *testing.T) {
+	s := newAmongHolders(t, 3)
+	s.hear(s.others[0], s.proofBy(s.others[:81], s.block, chain.Precommit))
+	// It asks for a block's worth in an interval, so each of the forty has had its turn by then.
+	if took := s.serveUntil(host.Committed, s.others[39:40], s.others[:39]); took > 41*time.Second {
+		t.Errorf("it took %s", took)
+	}
+}
+
+// A validator that has prevoted for a block may be among its few honest holders, whether or not it has seen the polka.
+func TestBlobsThatNobodyAskedForCannotEvictABlockThatOthersHaveLocked(t *testing.T) {
+	for _, locks := range []bool{false, true} {
+		s, blobs := newSeatedOn(t, vfs.NewMem(), chaintest.New(4), 3).after(tick), fullBlobs(6, "locked")
+		h, stream := s.firstBlock(blobs...)
+		for _, m := range stream {
+			s.hear(h.Proposer, m)
+		}
+		for _, blob := range blobs {
+			s.hear(h.Proposer, &wire.Blob{Blob: blob})
+		}
+		rounds := 2
+		if locks { // A lock also outlasts all that later proposers may send, which is more than the cache holds.
+			rounds = 40
+			s.hear(h.Proposer, s.proofBy(s.others, h, chain.Prevote))
+		}
+		for round := 1; round <= rounds; round++ {
+			s.everybody(round, chain.Open)
+			if proposer := s.order().Proposer(round); proposer != s.self {
+				named := fullBlobs(6, fmt.Sprint("round", round))
+				for _, m := range s.partsOf(round, named) {
+					s.hear(proposer, m)
+				}
+				for _, blob := range named {
+					s.hear(proposer, &wire.Blob{Blob: blob})
+				}
+			}
+		}
+		held := s.Status().StreamBytes
+		for i := range uint32(7000) { // The cache has room for about 6,000 of these.
+			s.Receive(s.key(int(i%3)), &wire.Blob{Blob: chaintest.Blob(binary.BigEndian.AppendUint32(nil, i))})
+		}
+		for _, blob := range fullBlobs(100, "unasked") {
+			s.hear(s.seat[0], &wire.Blob{Blob: blob})
+		}
+		if s.Status().StreamBytes != held {
+			t.Errorf("locked: %t; its cache went from %d bytes to %d", locks, held, s.Status().StreamBytes)
+		}
+		clear(s.sent)
+		for _, blob := range blobs {
+			s.hear(s.seat[1], &wire.Want{Commitment: blob.Commitment()})
+		}
+		if served := takeAll[*wire.Blob](s.scene, s.seat[1]); served != len(blobs) {
+			t.Errorf("locked: %t; it has %d of the block's %d blobs", locks, served, len(blobs))
 		}
 	}
 }

@@ -18,7 +18,8 @@ type recovery struct {
 	alive      []int // the proposer of round 1 first
 	block      *chain.Header
 	blobs      []chain.Blob
-	answered   int // how many of the messages to the others have been looked at for questions
+	supplied   bool // the second of those two has the blobs
+	answered   int  // how many of the messages to the others have been looked at for questions
 }
 
 func newRecovery(t *testing.T) *recovery {
@@ -48,6 +49,9 @@ func (r *recovery) answerFor(d time.Duration, own []chain.Statement, polka *chai
 			}
 		}
 		r.answered = len(sent)
+		if r.supplied && takeAll[*wire.Want](r.scene, r.alive[1]) > 0 {
+			r.hear(r.alive[1], &wire.Blob{Blob: r.blobs[0]})
+		}
 	}
 }
 
@@ -102,7 +106,7 @@ func TestALiarCannotChooseARecoveredLock(t *testing.T) {
 // The block may have been decided, so the lock must hold if anyone can still supply it.
 func TestARecoveredLockHoldsIfAPeerHasItsPolkaAndBlobs(t *testing.T) {
 	r := newRecovery(t)
-	r.hear(r.alive[1], &wire.Blob{Blob: r.blobs[0]})
+	r.supplied = true
 	own := []chain.Statement{r.sign(r.self, 0, chain.Precommit, r.block.Hash()), r.sign(r.self, 1, chain.Open, chain.Hash{})}
 	if r.prevotesAFreshBlock(own, r.polka(0)) || !r.hasSent(r.sign(r.self, 1, chain.Prevote, chain.Hash{})) {
 		t.Fatal("it did not refuse another block")

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -124,10 +125,33 @@ func TestVotesThatOvertakeTwoCommitsAreKept(t *testing.T) {
 	}
 }
 
-func TestAPostIsAcknowledgedToTheFollowerThatSentIt(t *testing.T) {
+func TestAFollowersPostIsOfferedToTheComingProposersAndServedToThem(t *testing.T) {
 	v := newTarget(t, false, true)
-	v.send(&wire.Post{Signed: v.postBy(v.g.Keys[v.liar]), Blobs: []chain.Blob{junk}})
-	if replies := take[*wire.PostReply](v.scene, v.sender); len(replies) != 1 || !replies[0].Accepted || v.Status().Backlog != 1 {
-		t.Errorf("it replied %v, and has queued %d blobs", replies, v.Status().Backlog)
+	post := v.postBy(v.g.Keys[v.liar])
+	v.send(&wire.Post{Signed: post, Blobs: []chain.Blob{junk}})
+	if len(take[*wire.Refusal](v.scene, v.sender)) > 0 || v.Status().PendingBlobs != 1 {
+		t.Errorf("it has not taken the post on: %+v", v.Status())
+	}
+	for _, other := range v.others {
+		key, coming := v.g.Validators[other].Key, other == v.proposer || other == proposerIn(2, 1) || other == proposerOf(3)
+		if offers := take[*wire.Offer](v.scene, key); coming != (len(offers) > 0) || coming && offers[0].Posts[0].Signed.Signature != post.Signature {
+			t.Errorf("validator %d, whose turn is coming: %t, was offered %v", other, coming, offers)
+		}
+	}
+	if v.hear(v.proposer, &wire.Want{Commitment: junk.Commitment()}); takeAll[*wire.Blob](v.scene, v.proposer) != 1 {
+		t.Error("the proposer did not get the bytes")
+	}
+}
+
+func TestAFollowerIsToldWhenThereIsNoRoomForItsPost(t *testing.T) {
+	s, follower := newSceneOf(t, chaintest.New(4), 0, 1), chaintest.Key("f000")
+	s.Connected(wire.Contact{Key: follower.Public()})
+	const posts = 500
+	for i := range posts {
+		blob := chaintest.Blob(fmt.Append(nil, i))
+		s.Receive(follower.Public(), &wire.Post{Signed: s.g.SignPost(follower, s.g.Ticket("f000"), []chain.BlobRef{blob.Ref("demo")}, 0), Blobs: []chain.Blob{blob}})
+	}
+	if taken, refused := s.Status().PendingBlobs, len(take[*wire.Refusal](s, follower.Public())); taken == 0 || refused == 0 || taken+refused != posts {
+		t.Errorf("of %d posts it took %d and refused %d", posts, taken, refused)
 	}
 }

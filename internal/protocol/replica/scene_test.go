@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -29,7 +32,7 @@ type scene struct {
 	g      *chaintest.Network
 	wake   time.Time
 	others []int
-	wanted map[chain.Hash]bool // every blob that it has pulled
+	wanted map[chain.Hash]bool // every blob that it has asked for
 	sent   map[chain.PublicKey][]wire.Message
 	work   []func() func() // for the background
 	forger chain.PublicKey // who is about to be banned
@@ -60,13 +63,13 @@ func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed
 	}
 	s.store = blocks
 	t.Cleanup(func() { blocks.Close() })
-	log, _, err := wal.Open(disk, "signing.log")
+	log, frames, err := wal.Open(disk, "signing.log")
 	if err != nil {
 		t.Fatal(err)
 	}
 	config := replica.Config{
 		Genesis: g.Genesis, Key: key, Self: wire.Contact{Key: key.Public()},
-		Store: blocks, Log: log, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
+		Store: blocks, Log: log, Frames: frames, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
 	}
 	for _, change := range adjust {
 		change(&config)
@@ -222,4 +225,87 @@ func proofWithout(self int, h *chain.Header, round int, step chain.Step) chain.P
 		}
 	}
 	return chain.Proof{Header: h, Certificate: c}
+}
+
+// fullBlobs returns so many different blobs of the largest size.
+func fullBlobs(count int, label string) (blobs []chain.Blob) {
+	for i := range count {
+		blobs = append(blobs, chaintest.Blob(fmt.Append(nil, label, i, strings.Repeat(".", chain.MaxBlobSize))[:chain.MaxBlobSize]))
+	}
+	return blobs
+}
+
+// order returns who proposes in each round of the first height.
+func (s *scene) order() proposers.Order { return proposers.New(s.g.Genesis).Order(1) }
+
+// statement is a validator's, about the first height.
+func (s *scene) statement(signer, round int, step chain.Step, digest chain.Hash) chain.Statement {
+	return s.g.SignStatement(s.g.Keys[signer], chain.Position{Height: 1, Round: round, Step: step}, digest)
+}
+
+// everybody has all the other validators sign a step of the first height for no block.
+func (s *scene) everybody(round int, step chain.Step) {
+	for _, other := range s.others {
+		s.Receive(s.g.Validators[other].Key, votesOf(s.statement(other, round, step, chain.Hash{})))
+	}
+	s.wait(0)
+}
+
+// firstBlock returns the header that the first proposer builds of some blobs, and its stream.
+func (s *scene) firstBlock(blobs ...chain.Blob) (h *chain.Header, stream []wire.Message) {
+	draft := *s.g.Header(s.g.Anchor(), "demo", blobs...)
+	draft.Proposer = s.order().Proposer(0)
+	h = s.g.Extend(s.g.Anchor(), draft)
+	return h, append(s.partsOf(0, blobs), &wire.Seal{Statement: s.statement(h.Proposer, 0, chain.Seal, h.Hash()), Header: h})
+}
+
+// partsOf returns the open and the parts with which a round's proposer names some blobs.
+func (s *scene) partsOf(round int, blobs []chain.Blob) []wire.Message {
+	proposer := s.order().Proposer(round)
+	stream := []wire.Message{&wire.Open{Statement: s.statement(proposer, round, chain.Open, chain.Hash{})}}
+	for i, blob := range blobs {
+		at, ref := chain.Position{Height: 1, Round: round, Step: chain.Part, Index: i}, blob.Ref("demo")
+		stream = append(stream, &wire.Part{Statement: s.g.SignStatement(s.g.Keys[proposer], at, ref.Hash()), Ref: ref})
+	}
+	return stream
+}
+
+// proofBy has some validators, in their order, vote for the first block in round 0.
+func (s *scene) proofBy(signers []int, h *chain.Header, step chain.Step) *wire.Quorum {
+	c := &chain.Certificate{Position: chain.Position{Height: 1, Step: step}, Digest: h.Hash()}
+	for _, signer := range signers {
+		c.Signers.Add(signer)
+		c.Signatures = append(c.Signatures, s.statement(signer, 0, step, c.Digest).Signature)
+	}
+	return &wire.Quorum{Proof: chain.Proof{Header: h, Certificate: c}}
+}
+
+// shardOf returns one validator's shard of some blobs, as a proposer would spread them in a round.
+func (s *scene) shardOf(owner, proposer int, at chain.Position, batch ...chain.Blob) *wire.Shard {
+	layout := shard.ForProposer(s.g.Genesis, proposer)
+	root, fragments := layout.Split(batch...)
+	m := wire.Manifest{Height: at.Height, Round: at.Round, Root: root}
+	for _, blob := range batch {
+		m.Sizes = append(m.Sizes, blob.Size())
+	}
+	m.Signature = s.g.Sign(s.g.Keys[proposer], "manifest", blobs.Claim(m))
+	first, _ := layout.Owned(owner)
+	return &wire.Shard{Manifest: m, Fragment: fragments[first]}
+}
+
+// offerOf offers each of some blobs as a post of its own.
+func (s *scene) offerOf(blobs ...chain.Blob) *wire.Offer {
+	offer := &wire.Offer{}
+	for _, blob := range blobs {
+		offer.Posts = append(offer.Posts, wire.Offered{Signed: s.g.Post(0, blob.Ref("demo")).Signed()})
+	}
+	return offer
+}
+
+// post has a client post each of some blobs by itself.
+func (s *scene) post(blobs ...chain.Blob) {
+	for _, blob := range blobs {
+		s.Post("demo", []chain.Blob{blob}, func([]chain.Receipt, error) {})
+	}
+	s.wait(0)
 }
