@@ -1,99 +1,423 @@
 package pool_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/posts/poststest"
+	"github.com/barge-chain/barge/internal/protocol/registry"
 )
+
+const ms = time.Millisecond
 
 var (
-	net    = chaintest.New(4)
-	blobs  = []chain.Blob{chaintest.Blob([]byte("one")), chaintest.Blob([]byte("two"))}
-	start  = time.Unix(1, 0)
-	signed = net.Post(0, pool.Refs("a", blobs)...)
+	writer = chaintest.Key("writer")
+	// net has the namespace "rollup", with half a blob a second.
+	net = chaintest.New(40, func(p *chain.Params) {
+		p.FirstRegistry = p.FirstRegistry.With(chain.Registration{Name: "rollup", Writers: []chain.PublicKey{writer.Public()}, Share: chain.BlobPerSecond / 2})
+	})
+	blobs = []chain.Blob{chaintest.Blob([]byte("one")), chaintest.Blob([]byte("two"))}
+	refs  = pool.Refs("a", blobs)
+	late  = net.RetryWindow() + time.Second
 )
 
-func TestAPostEndsWhenAllItsBlobsAreCommittedInItsNamespace(t *testing.T) {
-	p, tip := pool.New(net.Genesis), net.Anchor()
-	var got []chain.Receipt
-	post := p.Add(signed, blobs, make([]chain.Receipt, 2), start)
-	post.Wait(make([]chain.Receipt, 2), start, pool.Renewable, func(receipts []chain.Receipt, _ error) { got = receipts })
-	post.Wait(make([]chain.Receipt, 2), start, pool.Renewable, func([]chain.Receipt, error) { t.Error("a forgotten waiter was called") })()
-	commit := func(ns chain.Namespace, blobs ...chain.Blob) {
-		h := net.Header(tip, ns, blobs...)
-		tip = h.Anchor()
-		p.Commit(h, h.Time, start)
+// node is a pool with its world. It fails the test if a request is answered twice.
+type node struct {
+	*pool.Pool
+	*poststest.World
+	t       *testing.T
+	last    pool.Client
+	answers map[pool.Client]pool.Answer
+}
+
+func newNode(t *testing.T) *node {
+	w := poststest.New(net)
+	return &node{Pool: pool.New(net.Genesis, w.Key.Public()), World: w, t: t, answers: map[pool.Client]pool.Answer{}}
+}
+
+func (n *node) post(ns chain.Namespace, blobs ...chain.Blob) pool.Client {
+	n.last++
+	n.Submit(n, n.last, ns, blobs)
+	return n.last
+}
+
+func (n *node) postSigned(key chain.PrivateKey, at time.Duration, ns chain.Namespace, blobs ...chain.Blob) pool.Client {
+	n.last++
+	n.SubmitSigned(n, n.last, n.Signed(key, at, pool.Refs(ns, blobs)), blobs)
+	return n.last
+}
+
+// take gives the pool a block as a node does.
+func (n *node) take(h *chain.Header) {
+	n.Shares().Commit(h, n.Commit(n, n.Append(h)))
+	n.Renew(n)
+}
+
+// block commits some blobs a second from now.
+func (n *node) block(refs ...chain.BlobRef) { n.blockAfter(time.Second, refs...) }
+
+func (n *node) blockAfter(d time.Duration, refs ...chain.BlobRef) {
+	n.Wait(d)
+	n.take(n.Header(refs...))
+}
+
+func (n *node) answer(client pool.Client) (pool.Answer, bool) {
+	for _, a := range n.Answers() {
+		if _, twice := n.answers[a.Client]; twice {
+			n.t.Errorf("request %d was answered twice", a.Client)
+		}
+		n.answers[a.Client] = a
 	}
-	commit("b", blobs...)
-	if commit("a", blobs[1]); got != nil {
-		t.Fatal("answered too early")
-	}
-	if commit("a", blobs[0]); len(got) != 2 || got[0].Height != 3 || got[1].Height != 2 || p.Blobs() != 0 {
-		t.Fatalf("got %+v", got)
+	a, ok := n.answers[client]
+	return a, ok
+}
+
+// expect checks the heights in a client's receipts. With none, the client must still be waiting.
+func (n *node) expect(client pool.Client, heights ...uint64) {
+	n.t.Helper()
+	a, _ := n.answer(client)
+	if a.Err != nil || !slices.EqualFunc(a.Receipts, heights, func(r chain.Receipt, height uint64) bool {
+		return r.Height == height && r == net.Receipt(n.Headers[height-1], r.Index)
+	}) {
+		n.t.Fatalf("request %d got %+v, want receipts of the heights %v", client, a, heights)
 	}
 }
 
-func TestAnAncientBlockIsNoAnswer(t *testing.T) {
-	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
-	today := h.Time.Add(500 * time.Hour)
-	p.Add(signed, blobs, make([]chain.Receipt, 2), start)
-	if p.Commit(h, today, start); p.Blobs() != 2 {
-		t.Fatal("a post got a receipt that had already expired")
+func (n *node) expectError(client pool.Client, want error) {
+	n.t.Helper()
+	if a, _ := n.answer(client); !errors.Is(a.Err, want) || a.Receipts != nil {
+		n.t.Fatalf("request %d got %+v, want the error %q", client, a, want)
 	}
+}
+
+func (n *node) expectBlobs(want int) {
+	n.t.Helper()
+	if n.Blobs() != want {
+		n.t.Fatalf("the pool has %d blobs, want %d", n.Blobs(), want)
+	}
+}
+
+// only returns the one post that can be sent.
+func (n *node) only() pool.Ranked {
+	n.t.Helper()
+	foremost := n.Foremost(n, 1)
+	if len(foremost) != 1 {
+		n.t.Fatalf("%d posts can be sent", len(foremost))
+	}
+	return foremost[0]
+}
+
+func (n *node) expectNothingToSend() {
+	n.t.Helper()
+	if foremost := n.Foremost(n, 1); foremost != nil {
+		n.t.Fatalf("it would send %v", foremost[0].Refs)
+	}
+}
+
+func TestAPostEndsWhenAllItsBlobsAreCommittedInItsNamespace(t *testing.T) {
+	n := newNode(t)
+	client, forgotten := n.post("a", blobs...), n.post("a", blobs...)
+	n.Forget(forgotten)
+	n.block(pool.Refs("b", blobs)...)
+	n.block(refs[1])
+	n.expect(client)
+	if rest := n.only(); !slices.Equal(rest.Refs, refs[:1]) || !slices.Equal(pool.Refs("a", rest.Pooled.PendingBlobs()), refs[:1]) {
+		t.Fatalf("it would send %v", rest.Refs)
+	}
+	n.block(refs[0])
+	n.expect(client, 3, 2)
+	n.expect(forgotten)
+	n.expectBlobs(0)
+}
+
+func TestARepeatGetsItsReceiptsAtOnce(t *testing.T) {
+	n := newNode(t)
+	n.block(refs...)
+	n.expect(n.post("a", blobs...), 1, 1)
+	n.expectBlobs(0)
+}
+
+func TestAnAncientBlockIsNoAnswer(t *testing.T) {
+	n := newNode(t)
+	ancient := n.Header(refs...)
+	n.Wait(500 * time.Hour)
+	client := n.post("a", blobs...)
+	n.take(ancient)
+	n.expect(client)
+	n.expectNothingToSend()
+	n.block()
+	n.only()
+	n.block(refs...)
+	n.expect(client, 3, 3)
 }
 
 // The node is behind. It meets the block only after the same bytes have been posted again, past the window.
 func TestABlockMustBeAnAnswerToTheLastWaiterToo(t *testing.T) {
-	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
-	late := net.RetryWindow() + time.Second
-	p.Add(signed, blobs, make([]chain.Receipt, 2), start).Renew(signed, false, make([]chain.Receipt, 2), start.Add(late))
-	if p.Commit(h, h.Time.Add(late), start.Add(late)); p.Blobs() != 2 {
-		t.Fatal("a post got a receipt from before its retry window")
-	}
+	n := newNode(t)
+	old := n.Header(refs...)
+	n.post("a", blobs...)
+	n.Wait(net.RetryWindow())
+	last := n.post("a", blobs...)
+	n.take(old)
+	n.expect(last)
+	n.expectBlobs(2)
 }
 
 // One request came inside the block's retry window and one after it, both before the node had the block.
 func TestEachRequestIsAnsweredByItsOwnRetryWindow(t *testing.T) {
-	p, old := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
-	late := net.RetryWindow() + time.Second
-	var inside, after []chain.Receipt
-	post := p.Add(signed, blobs, make([]chain.Receipt, 2), start)
-	post.Wait(make([]chain.Receipt, 2), start, pool.Renewable, func(receipts []chain.Receipt, _ error) { inside = append(inside, receipts...) })
-	post.Renew(signed, false, make([]chain.Receipt, 2), start.Add(late))
-	post.Wait(make([]chain.Receipt, 2), start.Add(late), pool.Renewable, func(receipts []chain.Receipt, _ error) { after = append(after, receipts...) })
-
-	p.Commit(old, old.Time.Add(late), start.Add(late))
-	fresh := net.Header(old.Anchor(), "a", blobs...)
-	fresh.Time = old.Time.Add(late)
-	p.Commit(fresh, fresh.Time, start.Add(late))
-	if len(inside) != 2 || inside[0].Height != old.Height || len(after) != 2 || after[0].Height != fresh.Height {
-		t.Fatalf("the request inside the window got %+v, and the one after it %+v", inside, after)
-	}
+	n := newNode(t)
+	old, inside := n.Header(refs...), n.post("a", blobs...)
+	n.Wait(late)
+	after := n.post("a", blobs...)
+	n.take(old)
+	n.block(refs...)
+	n.expect(inside, 1, 1)
+	n.expect(after, 2, 2)
 }
 
 func TestABatchKeepsItsEarlierReceiptsWhenALaterRequestJoinsIt(t *testing.T) {
-	p, old := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs[0])
-	late := net.RetryWindow() + time.Second
-	var got []chain.Receipt
-	post := p.Add(signed, blobs, []chain.Receipt{net.Receipt(old, 0), {}}, start)
-	post.Wait([]chain.Receipt{net.Receipt(old, 0), {}}, start, pool.Renewable, func(receipts []chain.Receipt, _ error) { got = receipts })
-	post.Renew(signed, false, make([]chain.Receipt, 2), start.Add(late))
-
-	fresh := net.Header(old.Anchor(), "a", blobs...)
-	fresh.Time = old.Time.Add(late)
-	if p.Commit(fresh, fresh.Time, start.Add(late)); len(got) != 2 || got[0].Height != old.Height || got[1].Height != fresh.Height {
-		t.Fatalf("got %+v", got)
-	}
+	n := newNode(t)
+	n.block(refs[0])
+	first := n.post("a", blobs...)
+	n.Wait(late)
+	second := n.post("a", blobs...)
+	n.block(refs...)
+	n.expect(first, 1, 2)
+	n.expect(second, 2, 2)
 }
 
 func TestABlockSealedAfterThePostAnswersItHoweverLateItCommits(t *testing.T) {
-	p, h := pool.New(net.Genesis), net.Header(net.Anchor(), "a", blobs...)
-	p.Add(signed, blobs, make([]chain.Receipt, 2), start)
-	late := 2 * net.RetryWindow()
-	if p.Commit(h, h.Time.Add(late), start.Add(late)); p.Blobs() != 0 {
-		t.Fatal("the post would be committed again and again")
+	n := newNode(t)
+	client, h := n.post("a", blobs...), n.Header(refs...)
+	n.Wait(2 * net.RetryWindow())
+	n.take(h)
+	n.expect(client, 1, 1)
+	n.expectBlobs(0)
+}
+
+// The tip is stale, so the node's signature is one for which the blob is a repeat, although the receipt is too old.
+func TestASignatureThatABlockHasUsedIsNotSent(t *testing.T) {
+	n := newNode(t)
+	n.block(refs[0])
+	n.blockAfter(net.RetryWindow() - time.Second)
+	n.Wait(2 * time.Second)
+	client := n.post("a", blobs...)
+	n.expectNothingToSend()
+	n.block()
+	n.only()
+	n.block(refs...)
+	n.expect(client, 4, 4)
+}
+
+func TestARefusedPostLeavesNothingBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		post func(n *node) pool.Client
+		want error
+	}{
+		"a blob twice":      {func(n *node) pool.Client { return n.post("a", blobs[0], blobs[0]) }, pool.ErrInvalid},
+		"not a writer":      {func(n *node) pool.Client { return n.post("rollup", blobs...) }, pool.ErrForbidden},
+		"dated too far on":  {func(n *node) pool.Client { return n.postSigned(writer, net.PostLead()+ms, "rollup", blobs...) }, pool.ErrMisdated},
+		"while catching up": {func(n *node) pool.Client { n.CatchingUp = true; return n.post("rollup", blobs...) }, pool.ErrUnavailable},
+		"other blobs than were signed": {func(n *node) pool.Client {
+			n.SubmitSigned(n, 1, net.Post(0, refs...), blobs[:1])
+			return 1
+		}, pool.ErrInvalid},
+		"a change that is not valid": {func(n *node) pool.Client {
+			n.Verdicts[blobs[0].Commitment()] = registry.ErrRefused
+			return n.post(chain.RegistryNamespace, blobs[0])
+		}, registry.ErrRefused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNode(t)
+			n.expectError(c.post(n), c.want)
+			n.expectBlobs(0)
+		})
+	}
+}
+
+// failingDisk is a world whose disk fails during the search for repeats.
+type failingDisk struct{ *poststest.World }
+
+func (w failingDisk) Earlier(chain.BlobRef, time.Duration) (chain.Receipt, bool) {
+	w.CatchingUp = true
+	return chain.Receipt{}, false
+}
+
+func TestAPostIsNotTakenForNewBecauseTheDiskHasFailed(t *testing.T) {
+	n := newNode(t)
+	n.Submit(failingDisk{n.World}, 1, "a", blobs)
+	n.expectError(1, pool.ErrUnavailable)
+}
+
+func TestAPostIsSignedAgainOnlyWhileAClientWaits(t *testing.T) {
+	n := newNode(t)
+	client := n.post("a", blobs...)
+	n.block(refs[0])
+	n.blockAfter(net.PostLifetime())
+	if signed := n.only().Pooled.Signed(); signed.Time != n.Tip().Elapsed || !slices.Equal(signed.Refs, refs[1:]) {
+		t.Fatalf("it has signed %v at %v", signed.Refs, signed.Time)
+	}
+	n.Forget(client)
+	n.blockAfter(net.PostLifetime())
+	n.expectBlobs(2)
+	n.blockAfter(ms)
+	n.expectBlobs(0)
+}
+
+func TestANodeThatKnowsOfMoreBlocksSignsNothingAgain(t *testing.T) {
+	n := newNode(t)
+	client := n.post("a", blobs...)
+	n.KnowsOfMore = true
+	n.blockAfter(net.PostLifetime() + ms)
+	n.expectNothingToSend()
+	n.KnowsOfMore = false
+	n.block()
+	n.only()
+	n.expect(client)
+}
+
+func TestARequestLapsesWithTheSignatureThatItCameWith(t *testing.T) {
+	n := newNode(t)
+	early, later := n.postSigned(writer, 0, "rollup", blobs...), n.postSigned(writer, 5*time.Second, "rollup", blobs...)
+	replayed := n.postSigned(writer, 0, "rollup", blobs...)
+	n.blockAfter(net.PostLifetime())
+	n.expect(early)
+	n.block()
+	n.expectError(early, pool.ErrLapsed)
+	n.expectError(replayed, pool.ErrLapsed)
+	n.expect(later)
+	n.only()
+	n.blockAfter(5 * time.Second)
+	n.expectError(later, pool.ErrLapsed)
+	n.expectBlobs(0)
+}
+
+// The post may have left, so these are not the final ErrForbidden.
+func TestAPostLapsesWhenItsAuthorLosesTheNamespace(t *testing.T) {
+	n := newNode(t)
+	own, signed := n.post("a", blobs...), n.postSigned(writer, 0, "rollup", blobs...)
+	n.InForce, n.KnowsOfMore = n.InForce.Without("rollup").With(chain.Registration{Name: "a"}), true
+	n.block()
+	n.expectError(signed, pool.ErrLapsed)
+	n.expectNothingToSend()
+	n.KnowsOfMore = false
+	n.block()
+	n.expectError(own, pool.ErrLapsed)
+	n.expectBlobs(0)
+}
+
+func TestAChangeFailsOnceAnotherHasOvertakenIt(t *testing.T) {
+	n := newNode(t)
+	change, other := n.post(chain.RegistryNamespace, blobs[0]), n.post("a", blobs[0])
+	n.Verdicts[blobs[0].Commitment()] = registry.ErrNotYet
+	n.block()
+	n.expect(change)
+	n.Verdicts[blobs[0].Commitment()] = registry.ErrRefused
+	n.blockAfter(late)
+	n.expectError(change, registry.ErrRefused)
+	n.expect(other)
+	n.expectBlobs(1)
+}
+
+func TestARebaseEndsEveryRequest(t *testing.T) {
+	n := newNode(t)
+	first, second := n.post("a", blobs...), n.post("b", blobs...)
+	n.Rebase()
+	n.expectError(first, pool.ErrUnavailable)
+	n.expectError(second, pool.ErrUnavailable)
+	n.expectBlobs(0)
+}
+
+func TestBytesStayForAsLongAsAnyPostHasThem(t *testing.T) {
+	n := newNode(t)
+	n.post("a", blobs[0])
+	n.post("b", blobs[0])
+	for i, ns := range []chain.Namespace{"a", "b"} {
+		n.block(blobs[0].Ref(ns))
+		if _, kept := n.Blob(blobs[0].Commitment()); kept != (i == 0) {
+			t.Errorf("after the commit in %s the bytes are kept: %t", ns, kept)
+		}
+	}
+}
+
+func TestTheVersionGrowsWheneverThereMayBeMoreToSend(t *testing.T) {
+	n := newNode(t)
+	for i, event := range []func(){
+		func() { n.post("a", blobs...) },
+		func() { n.Commit(n, n.Append(n.Header(refs[0]))) },
+		func() { n.Renew(n) },
+		func() { n.Disconnected(standbys[0]) },
+		n.Rebase,
+	} {
+		before := n.Version()
+		if event(); n.Version() <= before {
+			t.Errorf("event %d left it at %d", i, n.Version())
+		}
+	}
+}
+
+// adopt hands the node some of the blobs that a follower has signed.
+func (n *node) adopt(signed chain.VerifiedPost, m wire.Post) *wire.Refusal {
+	m.Signed = signed.Signed()
+	return n.Adopt(n, signed, &m)
+}
+
+func TestAStandbyTakesAPostOnlyIfBothAgreeOnWhatIsLeftOfIt(t *testing.T) {
+	n, signed := newNode(t), net.Post(0, refs...)
+	n.adopt(signed, wire.Post{Blobs: blobs[1:]})
+	n.block(refs[0])
+	n.adopt(signed, wire.Post{Blobs: blobs})
+	n.expectBlobs(0)
+	n.adopt(signed, wire.Post{Blobs: blobs[1:]})
+	n.expectBlobs(1)
+}
+
+func TestAStandbyGivesNoRoomToAPostThatIsDatedAhead(t *testing.T) {
+	n, bound := newNode(t), 2*net.ClockBound.Duration
+	if n.adopt(net.Post(bound+ms, refs...), wire.Post{Blobs: blobs}) != nil {
+		t.Error("it was refused for lack of room")
+	}
+	n.expectBlobs(0)
+	n.adopt(net.Post(bound, refs...), wire.Post{Blobs: blobs})
+	n.expectBlobs(2)
+}
+
+func TestAStandbySignsAChangeItself(t *testing.T) {
+	n, change := newNode(t), pool.Refs(chain.RegistryNamespace, blobs[:1])
+	n.adopt(n.Signed(net.Keys[1], 0, change), wire.Post{Blobs: blobs[:1]})
+	if author := n.only().Author; author != n.Key.Public() {
+		t.Errorf("its author is %s", author)
+	}
+}
+
+func TestOnlyThePostsFirstArrivalSetsItsAgeAndWhoPushesIt(t *testing.T) {
+	for _, backup := range []bool{false, true} {
+		n, signed := newNode(t), net.Post(0, refs...)
+		n.adopt(signed, wire.Post{Blobs: blobs, Waited: time.Second, Backup: backup})
+		n.adopt(signed, wire.Post{Blobs: blobs, Waited: time.Hour, Backup: !backup})
+		post := n.only()
+		if first, pushes := n.Offer(post.Pooled); post.Waited != time.Second || !first || pushes == backup {
+			t.Errorf("as a backup: %t; it has waited %v, is new: %t, is pushed: %t", backup, post.Waited, first, pushes)
+		}
+		n.adopt(signed, wire.Post{Blobs: blobs})
+		if first, pushes := n.Offer(post.Pooled); first || pushes {
+			t.Error("it was pushed again")
+		}
+	}
+}
+
+func TestAStandbyNamesThePostThatItHasNoRoomFor(t *testing.T) {
+	n := newNode(t)
+	n.flood(1, "a")
+	refusal := n.adopt(n.Signed(net.Keys[1], 0, refs), wire.Post{Blobs: blobs})
+	if refusal == nil || refusal.ID != order.ID(net.Validators[1].Key, refs) {
+		t.Fatalf("it answered %v", refusal)
 	}
 }

@@ -1,0 +1,182 @@
+package pool_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/posts/order"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+var standbys = []chain.PublicKey{{0}, {1}, {2}}
+
+// expectHandovers checks who is handed posts now, when two standbys are near. A backup is in brackets.
+func (n *node) expectHandovers(want string) (again time.Time) {
+	n.t.Helper()
+	handovers, again := n.HandOver(n, standbys, 2)
+	var got []string
+	for _, h := range handovers {
+		format := "%d"
+		if h.Message.Backup {
+			format = "(%d)"
+		}
+		got = append(got, fmt.Sprintf(format, h.To[0]))
+	}
+	if strings.Join(got, " ") != want {
+		n.t.Fatalf("it handed posts to %v, want %q", got, want)
+	}
+	return again
+}
+
+// handed returns a node whose one post all standbys have.
+func handed(t *testing.T) (*node, pool.Client) {
+	n := newNode(t)
+	client := n.post("a", blobs...)
+	n.expectHandovers("0")
+	n.Wait(timing.BackupAfter)
+	n.expectHandovers("(1) (2)")
+	return n, client
+}
+
+// No answer of a standby is awaited, so none can keep the post from the others.
+func TestAStandbyIsSentAPostThatItDoesNotConfirm(t *testing.T) {
+	for _, refuses := range []bool{false, true} {
+		n := newNode(t)
+		n.post("a", blobs...)
+		if again := n.expectHandovers("0"); again.Sub(n.Now()) != timing.BackupAfter {
+			t.Fatalf("the backups are due in %v", again.Sub(n.Now()))
+		}
+		for _, key := range standbys {
+			if refuses {
+				n.Refused(order.ID(n.Key.Public(), refs), key, standbys)
+			}
+		}
+		n.Wait(timing.BackupAfter - ms)
+		n.expectHandovers("")
+		n.Wait(ms)
+		n.expectHandovers("(1) (2)")
+		for range 30 {
+			if n.block(); !n.expectHandovers("").IsZero() {
+				t.Fatal("it has set a timer")
+			}
+		}
+	}
+}
+
+func TestABurstIsDealtOutAmongTheNearStandbys(t *testing.T) {
+	n := newNode(t)
+	n.post("a", n.NewBlobs(2)...)
+	first := n.expectHandovers("0")
+	n.Wait(10 * ms)
+	for range 3 {
+		n.post("a", n.NewBlobs(1)...)
+	}
+	if again := n.expectHandovers("1 1 0"); again != first {
+		t.Errorf("the first post's backups are put off by %v", again.Sub(first))
+	}
+}
+
+func TestAPostWaitsForAStandbyAndTakesAFarOneIfNeedBe(t *testing.T) {
+	n := newNode(t)
+	n.post("a", blobs...)
+	n.HandOver(n, nil, 0)
+	n.Wait(time.Second)
+	if h, _ := n.HandOver(n, standbys[2:], 0); len(h) != 1 || h[0].Message.Backup || h[0].Message.Waited != time.Second {
+		t.Fatalf("it handed over %+v", h)
+	}
+}
+
+func TestOnlyTheForemostPostsAreHandedOver(t *testing.T) {
+	n := newNode(t)
+	all := n.NewBlobs(4*net.MaxBlobs + 5)
+	for _, blob := range all {
+		n.post("a", blob)
+	}
+	if handovers, _ := n.HandOver(n, standbys[:1], 1); len(handovers) != 4*net.MaxBlobs {
+		t.Fatalf("it handed over %d posts", len(handovers))
+	}
+	n.block(pool.Refs("a", all[:2])...)
+	if handovers, _ := n.HandOver(n, standbys[:1], 1); len(handovers) != 2 {
+		t.Fatalf("a commit of two posts made room for %d", len(handovers))
+	}
+}
+
+func TestAPostThatNoBlockCouldUseHoldsNoPlace(t *testing.T) {
+	n := newNode(t)
+	n.postSigned(writer, time.Second, "rollup", blobs...)
+	n.expectNothingToSend()
+	n.Wait(time.Second)
+	n.only()
+	n.Wait(net.PostLifetime() - time.Second)
+	n.expectNothingToSend()
+}
+
+func TestAPostIsHandedOverAgainOnlyToThoseWhoMayHaveLostIt(t *testing.T) {
+	n, _ := handed(t)
+	n.Disconnected(standbys[1])
+	n.expectHandovers("(1)")
+	n.post("a", blobs...)
+	n.expectHandovers("")
+	n.block(refs[0])
+	n.expectHandovers("0")
+	n.blockAfter(net.PostLifetime())
+	n.expectHandovers("0")
+}
+
+func TestAPostIsGivenUpOnlyWhenAllStandbysRefuseIt(t *testing.T) {
+	n, client := handed(t)
+	id := order.ID(n.Key.Public(), refs)
+	if n.Refused(id, standbys[0], standbys) || n.Refused(id, standbys[1], standbys) ||
+		n.Refused(id, chain.PublicKey{9}, standbys) || n.Refused(order.ID(n.Key.Public(), refs[:1]), standbys[2], standbys) {
+		t.Fatal("two refusals were enough, with a stranger's or one of another post")
+	}
+	n.expect(client)
+	if !n.Refused(id, standbys[2], standbys) {
+		t.Fatal("three were not")
+	}
+	n.expectError(client, pool.ErrTurnedAway)
+	n.expectBlobs(0)
+}
+
+func TestBlocksThatPassAPostOverHaveItsStandbysDoubted(t *testing.T) {
+	for name, c := range map[string]struct{ others, blocks int }{
+		"empty blocks":             {0, 2},
+		"blocks with just enough":  {net.MaxBlobs - 2, 2},
+		"blocks that have no room": {net.MaxBlobs - 1, 4},
+	} {
+		n, _ := handed(t)
+		n.blockAfter(2*timing.Transfer(net.Genesis) - timing.BackupAfter - ms) // The post could not have reached this one.
+		for i := 1; i <= 2*c.blocks; i++ {
+			if n.block(pool.Refs("b", n.NewBlobs(c.others))...); n.Buried() != (i%c.blocks == 0) {
+				t.Errorf("%s: wrong after %d of them", name, i)
+			}
+		}
+	}
+}
+
+func TestNoStandbyIsDoubtedForAPostThatWaitsItsTurn(t *testing.T) {
+	n := newNode(t)
+	var own []chain.BlobRef
+	for _, blob := range n.NewBlobs(5 * net.MaxBlobs) {
+		n.post("a", blob)
+		own = append(own, blob.Ref("a"))
+	}
+	for _, ref := range own {
+		n.HandOver(n, standbys, 1)
+		if n.block(slices.Concat([]chain.BlobRef{ref}, pool.Refs("b", n.NewBlobs(net.MaxBlobs-1)))...); n.Buried() {
+			t.Fatal("full blocks that served older posts raised a doubt")
+		}
+	}
+	n.postSigned(writer, n.Tip().Elapsed+10*time.Second, "rollup", blobs...)
+	for range 5 {
+		n.HandOver(n, standbys, 1)
+		if n.block(); n.Buried() {
+			t.Fatal("a post that has not left raised a doubt")
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package queue_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+)
+
+// In these tests clients post to the origins' pools, which refuse what they have no room for and offer their foremost posts for each block.
+
+// post returns the blobs of a new post, or nil if it was refused.
+func (f *fixture) post(origin int, ns chain.Namespace, count int) []chain.BlobRef {
+	refs := f.newPost(ns, count)
+	var blobs []chain.Blob
+	for _, ref := range refs {
+		blobs = append(blobs, f.bytes[ref])
+	}
+	f.Key = net.Keys[origin]
+	if f.pools[origin].Submit(f, 1, ns, blobs); f.pools[origin].Answers() != nil {
+		return nil
+	}
+	f.Wait(ms)
+	return refs
+}
+
+// forward puts a post in an origin's pool as a follower does, for which there is more room than for a client.
+func (f *fixture) forward(origin int, ns chain.Namespace) chain.BlobRef {
+	refs := f.newPost(ns, 1)
+	f.pools[origin].Adopt(f, f.Signed(net.Keys[origin], f.Tip().Elapsed, refs), &wire.Post{Blobs: []chain.Blob{f.bytes[refs[0]]}})
+	return refs[0]
+}
+
+// fill posts what there is room for, with a new name for each post if ns is empty.
+func (f *fixture) fill(origin int, ns chain.Namespace) {
+	for name := ns; ; {
+		if ns == "" {
+			name = chain.Namespace(fmt.Sprint("junk", len(f.bytes)))
+		}
+		if f.post(origin, name, 1) == nil {
+			return
+		}
+	}
+}
+
+func (f *fixture) offerPools() {
+	for origin, p := range f.pools {
+		offer := &wire.Offer{First: true}
+		for _, r := range p.Foremost(f, queue.OfferedBlocks) {
+			offer.Posts = append(offer.Posts, wire.Offered{Signed: r.Pooled.Signed(), Waited: r.Waited})
+		}
+		if offer.Posts != nil {
+			f.Add(f, origin, offer)
+		}
+	}
+}
+
+func TestANewcomerIsServedWithinATurnOfTheFlooders(t *testing.T) {
+	f := newFixture(t)
+	for origin := range 8 {
+		f.fill(origin, "flood")
+	}
+	if polite := f.post(9, "polite", 1); !slices.Contains(append(f.block(), f.block()...), polite[0]) {
+		t.Fatal("the newcomer was not in the next two blocks")
+	}
+}
+
+func TestANamespaceThatPostsLittleGoesAheadOfItsAuthorsFloods(t *testing.T) {
+	f := newFixture(t)
+	for second := range 60 {
+		for range 40 {
+			f.post(0, chain.Namespace(fmt.Sprint("flood", len(f.bytes)%40)), 1)
+		}
+		if second%10 < 9 {
+			f.block()
+		} else if polite := f.forward(0, "polite"); !slices.Contains(f.block(), polite) {
+			t.Fatalf("after %d s, its post was not in the next block", second)
+		}
+	}
+}
+
+func TestNewNamesGetAnAuthorNoMoreOfTheCommons(t *testing.T) {
+	f := newFixture(t)
+	for second := range 30 {
+		f.fill(0, "")
+		polite := f.post(1, "polite", 2)
+		if polite == nil {
+			t.Fatalf("after %d s the other author has no room", second)
+		}
+		if block := f.block(); len(block) < 6 || !slices.Contains(block, polite[0]) {
+			t.Fatalf("after %d s the block is %v", second, block)
+		}
+	}
+}
+
+func TestAChangeGoesFirstAndThenPostsWithinTheirShare(t *testing.T) {
+	f := newFixture(t, "greedy", "modest")
+	for range 5 {
+		f.fill(0, "")
+		f.fill(1, "greedy")
+		f.block()
+	}
+	modest, change := f.post(2, "modest", 3), f.post(3, chain.RegistryNamespace, 1)
+	if block := f.block(); len(block) < 6 || block[0] != change[0] || !slices.Contains(block, modest[2]) {
+		t.Fatalf("the block is %v", block)
+	}
+}
+
+func TestFloodersGetTheirSharesAndEqualPartsOfTheRest(t *testing.T) {
+	f := newFixture(t, "large", "small")
+	f.register("large", 2*chain.BlobPerSecond)
+	got := map[chain.Namespace]int{}
+	for second := range 120 {
+		f.fill(0, "large")
+		f.fill(1, "small")
+		for author := 2; author < 12; author++ {
+			f.fill(author, "commons")
+		}
+		for _, ref := range f.block() {
+			if second >= 20 {
+				got[ref.Namespace]++
+			}
+		}
+	}
+	for ns, want := range map[chain.Namespace]int{"large": 300, "small": 150, "commons": 150} {
+		if got[ns] < want-8 || got[ns] > want+8 {
+			t.Errorf("%s got %d slots of 600, want about %d", ns, got[ns], want)
+		}
+	}
+}
+
+// The commons has nearly all of the chain's rate, so each block brings more of its old backlog within its share.
+func TestAnOldBacklogDoesNotOvertakeAPostWithinItsShare(t *testing.T) {
+	f := newFixture(t)
+	f.register("small", chain.BlobPerSecond/10)
+	flood := func() []chain.BlobRef {
+		for origin := range 7 {
+			f.fill(origin, "")
+		}
+		return f.block()
+	}
+	for range 10 {
+		flood()
+	}
+	post := f.post(9, "small", 1)
+	if !slices.Contains(slices.Concat(flood(), flood(), flood(), flood()), post[0]) {
+		t.Fatal("it was not in the next four blocks")
+	}
+}
+
+func TestFloodingAuthorsGetEqualPartsAndAModestNameAtOneOfThemIsServedSoon(t *testing.T) {
+	f := newFixture(t)
+	served, posted := map[chain.Namespace]int{}, map[chain.BlobRef]int{}
+	for second := range 140 {
+		if second%4 == 0 {
+			posted[f.forward(0, "polite")] = second
+		}
+		for origin := range 7 {
+			f.fill(origin, chain.Namespace(fmt.Sprint("flood", origin)))
+		}
+		for _, ref := range f.block() {
+			served[ref.Namespace]++
+			if at, ok := posted[ref]; ok && second-at > 3 {
+				t.Errorf("the post of second %d waited until second %d", at, second)
+			}
+		}
+	}
+	if served["polite"] != len(posted) {
+		t.Errorf("%d of %d polite posts were served", served["polite"], len(posted))
+	}
+	served["flood0"] += served["polite"]
+	for origin := range 7 {
+		if got := served[chain.Namespace(fmt.Sprint("flood", origin))]; got < 114 || got > 126 {
+			t.Errorf("author %d got %d of 840 slots", origin, got)
+		}
+	}
+}

@@ -1,0 +1,373 @@
+package queue_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/posts/poststest"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+	"github.com/barge-chain/barge/internal/protocol/registry"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+const ms = time.Millisecond
+
+var (
+	net      = chaintest.New(40)
+	transfer = timing.Transfer(net.Genesis)
+)
+
+// fixture is one proposer's queue. Each origin is also the author of its posts.
+type fixture struct {
+	*queue.Queue
+	*poststest.World
+	t         *testing.T
+	far, down chain.Set
+	bytes     map[chain.BlobRef]chain.Blob // that origins give when they are asked
+	own       map[chain.Hash]chain.Blob
+	asks      []queue.Ask // so far
+	pools     []*pool.Pool
+}
+
+// newFixture registers namespaces with half a blob a second each, and gives the commons as much.
+func newFixture(t *testing.T, registered ...chain.Namespace) *fixture {
+	f := &fixture{Queue: queue.New(net.Genesis), World: poststest.New(net), t: t, bytes: map[chain.BlobRef]chain.Blob{}, own: map[chain.Hash]chain.Blob{}}
+	for _, ns := range registered {
+		f.register(ns, chain.BlobPerSecond/2)
+		f.InForce.Commons = chain.Commons(chain.BlobPerSecond / 2)
+	}
+	for _, v := range net.Validators {
+		f.pools = append(f.pools, pool.New(net.Genesis, v.Key))
+	}
+	return f
+}
+
+func (f *fixture) register(ns chain.Namespace, share chain.Rate) {
+	registration := chain.Registration{Name: ns, Share: share}
+	for _, v := range net.Validators {
+		registration.Writers = append(registration.Writers, v.Key)
+	}
+	f.InForce = f.InForce.With(registration)
+}
+
+func (f *fixture) Blob(commitment chain.Hash) (chain.Blob, bool) {
+	blob, ok := f.own[commitment]
+	return blob, ok
+}
+
+func (f *fixture) Link(origin int) (connected, near bool) {
+	return !f.down.Has(origin), !f.far.Has(origin)
+}
+
+// newPost returns new blobs whose bytes can be had.
+func (f *fixture) newPost(ns chain.Namespace, count int) []chain.BlobRef {
+	blobs := f.NewBlobs(count)
+	for _, blob := range blobs {
+		f.bytes[blob.Ref(ns)] = blob
+	}
+	return pool.Refs(ns, blobs)
+}
+
+func (f *fixture) sign(author int, refs []chain.BlobRef) chain.SignedPost {
+	return net.SignPost(net.Keys[author], nil, refs, f.Tip().Elapsed)
+}
+
+// add offers a post. The next one is a millisecond younger.
+func (f *fixture) add(origin int, post wire.Offered) []chain.BlobRef {
+	f.Add(f, origin, &wire.Offer{Posts: []wire.Offered{post}})
+	f.Wait(ms)
+	return post.Signed.Refs
+}
+
+func (f *fixture) offer(origin int, ns chain.Namespace, blobs int) []chain.BlobRef {
+	return f.add(origin, wire.Offered{Signed: f.sign(origin, f.newPost(ns, blobs))})
+}
+
+// promise offers blobs, claims that they are old, and withholds their bytes.
+func (f *fixture) promise(origin int, ns chain.Namespace, blobs int) []chain.BlobRef {
+	return f.add(origin, wire.Offered{Signed: f.sign(origin, pool.Refs(ns, f.NewBlobs(blobs))), Waited: time.Second})
+}
+
+// plan plans a block that has named some blobs, and delivers nothing.
+func (f *fixture) plan(patient bool, taken ...chain.BlobRef) queue.Plan {
+	plan := f.Plan(f, queue.Turn{Height: f.Tip().Height + 1, Room: net.MaxBlobs - len(taken), Taken: taken, Patient: patient})
+	f.asks = append(f.asks, plan.Asks...)
+	return plan
+}
+
+// deliver answers the requests for bytes that are not withheld.
+func (f *fixture) deliver(asks []queue.Ask) {
+	for _, ask := range asks {
+		if blob, ok := f.bytes[ask.Ref]; ok {
+			f.Deliver(ask.Origin, blob)
+		}
+	}
+}
+
+// fetch plans and delivers until nothing changes any more, in no time.
+func (f *fixture) fetch(taken ...chain.BlobRef) queue.Plan {
+	for {
+		version, plan := f.Queue.Version(), f.plan(false, taken...)
+		if f.deliver(plan.Asks); f.Queue.Version() == version {
+			return plan
+		}
+	}
+}
+
+func picked(plan queue.Plan) (refs []chain.BlobRef) {
+	for _, pick := range plan.Picks {
+		refs = append(refs, pool.Refs(pick.Refs[0].Namespace, pick.Blobs)...)
+	}
+	return refs
+}
+
+// block commits what can be fetched at once.
+func (f *fixture) block() []chain.BlobRef {
+	f.offerPools()
+	plan, authors := f.fetch(), map[chain.BlobRef]chain.PublicKey{}
+	for _, pick := range plan.Picks {
+		for _, ref := range pick.Refs {
+			authors[ref] = pick.Author
+		}
+	}
+	f.commit(authors, picked(plan)...)
+	return picked(plan)
+}
+
+func (f *fixture) commit(authors map[chain.BlobRef]chain.PublicKey, refs ...chain.BlobRef) {
+	f.Time = max(f.Time, f.Tip().Time.Add(time.Second))
+	h := f.Append(f.Header(refs...))
+	f.Shares().Commit(h, authors)
+	f.Commit(h)
+	f.EndTurn()
+	for origin, p := range f.pools {
+		f.Key = net.Keys[origin]
+		p.Commit(f, h)
+		p.Renew(f)
+		p.Answers()
+	}
+}
+
+func (f *fixture) expect(got []chain.BlobRef, want ...[]chain.BlobRef) {
+	f.t.Helper()
+	if !slices.Equal(got, slices.Concat(want...)) {
+		f.t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+func includes(refs, some []chain.BlobRef) bool {
+	return !slices.ContainsFunc(some, func(ref chain.BlobRef) bool { return !slices.Contains(refs, ref) })
+}
+
+func TestOldestFirstAndBatchesWhole(t *testing.T) {
+	f := newFixture(t)
+	a, b, c := f.offer(0, "a", 3), f.offer(1, "b", 5), f.offer(2, "a", 1)
+	f.add(3, wire.Offered{Signed: f.sign(0, a)}) // The same post, sent again through another origin.
+	f.expect(f.block(), a, c)
+	f.expect(f.block(), b)
+	f.expect(f.block())
+	if slices.ContainsFunc(f.asks, func(ask queue.Ask) bool { return ask.Origin == 3 }) || f.Len() != 0 {
+		t.Errorf("it asked for %v, and has %d offers left", f.asks, f.Len())
+	}
+}
+
+func TestAPostIsAsOldAsItsOldestOfferSays(t *testing.T) {
+	f := newFixture(t)
+	start, first, second := f.Now(), f.offer(0, "a", 1), f.offer(1, "b", 1)
+	f.add(2, wire.Offered{Signed: f.sign(1, second), Waited: time.Second})
+	plan := f.fetch()
+	if f.expect(picked(plan), second, first); !plan.Picks[1].Since.Equal(start) {
+		t.Errorf("the other has waited since %v", plan.Picks[1].Since)
+	}
+}
+
+func TestNoBlobIsPickedTwiceForABlock(t *testing.T) {
+	f := newFixture(t)
+	named, shared := f.offer(0, "a", 2), f.offer(0, "a", 2)
+	f.add(1, wire.Offered{Signed: f.sign(1, shared[1:])})
+	f.expect(picked(f.fetch(named[0])), shared)
+	if len(f.asks) != 2+1 {
+		t.Errorf("it asked for %v", f.asks)
+	}
+}
+
+func TestAnOriginHasRoomForFourBlocksWhichAFirstOfferClears(t *testing.T) {
+	f := newFixture(t)
+	first := f.offer(0, "a", 1)
+	for range 100 {
+		f.add(0, wire.Offered{Signed: f.sign(0, first)})
+		f.offer(0, "a", 1)
+	}
+	if f.offer(1, "a", 1); f.Len() != 4*net.MaxBlobs+1 {
+		t.Fatalf("it keeps %d offers", f.Len())
+	}
+	f.Add(f, 0, &wire.Offer{First: true})
+	if f.offer(0, "a", 1); f.Len() != 2 {
+		t.Fatalf("it keeps %d offers", f.Len())
+	}
+}
+
+func TestAnOfferMustCountAsCommittedExactlyWhatIs(t *testing.T) {
+	f := newFixture(t)
+	batch := f.offer(0, "a", 2)
+	signed := f.sign(0, batch)
+	f.add(1, wire.Offered{Signed: signed, Committed: chain.Set{0b11}})
+	f.Forget(0)
+	f.add(1, wire.Offered{Signed: signed, Committed: chain.Set{0b01}})
+	f.expect(picked(f.fetch()))
+	f.commit(nil, batch[0])
+	f.add(2, wire.Offered{Signed: signed})
+	f.expect(picked(f.fetch()))
+	f.add(3, wire.Offered{Signed: signed, Committed: chain.Set{0b01}})
+	if f.expect(f.block(), batch[1:]); len(f.asks) != 1 {
+		t.Errorf("it asked for %v", f.asks)
+	}
+}
+
+func TestAFalseSignatureCostsItsOriginAllItsOffersAndThePostNothing(t *testing.T) {
+	f := newFixture(t)
+	refs := f.newPost("a", 1)
+	forged := f.sign(1, refs)
+	forged.Signature[0]++
+	f.add(0, wire.Offered{Signed: forged})
+	f.offer(0, "a", 1)
+	f.add(1, wire.Offered{Signed: f.sign(1, refs)})
+	if plan := f.plan(false); !slices.Equal(plan.Forgers, []int{0}) || len(plan.Asks) > 0 && plan.Asks[0].Origin == 0 || f.Len() != 1 {
+		t.Fatalf("the plan is %+v", plan)
+	}
+	f.expect(f.block(), refs)
+}
+
+// Bytes are here for all of these, or could be.
+func TestAPostThatNoBlockCouldHoldDelaysNoOther(t *testing.T) {
+	now := 100 * time.Second
+	for name, spoil := range map[string]func(f *fixture, refs []chain.BlobRef) chain.SignedPost{
+		"its signature is ending": func(_ *fixture, refs []chain.BlobRef) chain.SignedPost {
+			return net.SignPost(net.Keys[0], nil, refs, now-net.PostLifetime()+time.Second)
+		},
+		"it is dated ahead": func(_ *fixture, refs []chain.BlobRef) chain.SignedPost {
+			return net.SignPost(net.Keys[0], nil, refs, now+time.Second)
+		},
+		"its author is no writer": func(_ *fixture, refs []chain.BlobRef) chain.SignedPost {
+			return net.SignPost(chaintest.Key("stranger"), nil, refs, now)
+		},
+	} {
+		for _, here := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				f := newFixture(t, "rollup", "other")
+				f.Wait(now)
+				f.commit(nil)
+				for origin := range 13 {
+					refs := f.newPost("rollup", 6)
+					for _, ref := range refs {
+						if here {
+							f.own[ref.Commitment] = f.bytes[ref]
+						}
+					}
+					f.add(origin, wire.Offered{Signed: spoil(f, refs), Waited: time.Hour})
+				}
+				same, other := f.offer(20, "rollup", 3), f.offer(21, "other", 3)
+				if block := f.block(); !includes(block, same) || !includes(block, other) || len(f.asks) != 6 {
+					t.Fatalf("it asked for %d blobs, and the block is %v", len(f.asks), block)
+				}
+			})
+		}
+	}
+}
+
+func TestOffersEndWithTheirSignatures(t *testing.T) {
+	f := newFixture(t)
+	f.offer(0, "a", 1)
+	f.Wait(net.PostLifetime() - time.Second)
+	if f.commit(nil); f.Len() != 0 {
+		t.Error("it is still kept")
+	}
+}
+
+func TestABatchGetsItsTurn(t *testing.T) {
+	f := newFixture(t, "steady")
+	f.register("batch", 0)
+	f.register("steady", chain.BlobPerSecond)
+	batch := f.offer(0, "batch", 6)
+	for range 4 {
+		if f.offer(1, "steady", 1); slices.Equal(f.block(), batch) {
+			return
+		}
+	}
+	t.Fatal("a single blob in each block has shut it out")
+}
+
+func TestJunkChangesCostOneCheckForEachOriginAndDelayNothing(t *testing.T) {
+	const liars = 13
+	f := newFixture(t)
+	junk := func() {
+		for liar := range liars {
+			for range 3 {
+				f.Verdicts[f.offer(liar, chain.RegistryNamespace, 1)[0].Commitment] = registry.ErrRefused
+			}
+		}
+	}
+	junk()
+	post, change := f.offer(20, "a", 5), f.offer(21, chain.RegistryNamespace, 1)
+	f.deliver(f.plan(true).Asks)
+	f.expect(picked(f.plan(true)), change, post)
+	for range 5 {
+		junk()
+		f.fetch(change...)
+	}
+	if f.Checks != liars+1 || len(f.asks) != liars+6 {
+		t.Errorf("it made %d checks, and asked for %d blobs", f.Checks, len(f.asks))
+	}
+	f.commit(nil, post...)
+	f.Forget(21)
+	f.expect(f.offer(0, chain.RegistryNamespace, 1), f.block()) // The next turn holds nothing against an origin.
+}
+
+func TestAChangeIsAskedForHoweverFullTheWindowAndABlockHasOnlyOne(t *testing.T) {
+	f := newFixture(t)
+	for liar := range 13 {
+		f.promise(liar, "junk", 6)
+		f.promise(liar, chain.RegistryNamespace, 1)
+	}
+	f.fetch()
+	first := f.offer(20, chain.RegistryNamespace, 1)
+	f.offer(21, chain.RegistryNamespace, 1)
+	f.expect(picked(f.fetch()), first)
+	f.expect(picked(f.fetch(first...)))
+}
+
+func TestASealHasEachSignatureOnceAndNoBlobThatHasLostIt(t *testing.T) {
+	f := newFixture(t, "a")
+	first := f.offer(0, "a", 2)
+	f.Wait(time.Second)
+	f.commit(nil)
+	second := f.offer(1, "b", 2)
+	named := slices.Concat(first, second)
+	check := func(elapsed time.Duration, want ...[]chain.BlobRef) {
+		t.Helper()
+		refs, signed := f.Signatures(f, named, elapsed)
+		if f.expect(refs, want...); !slices.EqualFunc(signed, want, func(s chain.SignedPost, refs []chain.BlobRef) bool { return slices.Equal(s.Refs, refs) }) {
+			t.Fatalf("the seal has %v", signed)
+		}
+	}
+	f.Name(f.fetch().Picks)
+	f.Forget(0)
+	f.Forget(1)
+	check(2*time.Second, first, second)
+	check(net.PostLifetime()+ms, second)
+	f.InForce.Commons = chain.CommonsClosed
+	check(2*time.Second, first)
+
+	f.commit(nil) // This forgets what was named, as a restart does.
+	check(2 * time.Second)
+	f.offer(2, "a", 1)
+	f.add(2, wire.Offered{Signed: f.sign(0, first), Committed: chain.Set{0b01}})
+	check(3 * time.Second)
+	f.add(3, wire.Offered{Signed: f.sign(0, first)})
+	check(3*time.Second, first)
+}

@@ -1,0 +1,305 @@
+package queue_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+)
+
+// expectAsks checks whom a new plan asks for a blob, and in which form.
+func (f *fixture) expectAsks(want string) queue.Plan {
+	f.t.Helper()
+	plan := f.plan(false)
+	var got []string
+	for _, ask := range plan.Asks {
+		got = append(got, fmt.Sprint(map[wire.Form]string{wire.Whole: "whole", wire.Striped: "striped", wire.Relayed: "relayed"}[ask.Form], ask.Origin))
+	}
+	if strings.Join(got, " ") != want {
+		f.t.Fatalf("it asks for %v, want %q", got, want)
+	}
+	return plan
+}
+
+func TestOriginsAreAskedOneAfterAnotherAndNoneTwiceInOneForm(t *testing.T) {
+	f := newFixture(t)
+	f.far, f.down = chain.Set{0b11010}, chain.Set{0b00001}
+	signed := f.sign(0, f.newPost("a", 1))
+	for origin := range 5 {
+		f.add(origin, wire.Offered{Signed: signed, Pushed: origin == 0 || origin >= 3})
+	}
+	for _, step := range []struct {
+		ask  string
+		wait time.Duration
+	}{{"relayed3", transfer}, {"whole2", transfer}, {"whole1", 3 * transfer}, {"whole4", 3 * transfer}, {"whole3", 3 * transfer}} {
+		if due := f.expectAsks(step.ask).Overdue; due.Sub(f.Now()) != step.wait {
+			t.Fatalf("%s is due in %v", step.ask, due.Sub(f.Now()))
+		}
+		f.Wait(step.wait - ms)
+		f.expectAsks("")
+		f.Time = f.Time.Add(2 * ms)
+	}
+	if f.Wait(10 * time.Second); !f.expectAsks("").Overdue.IsZero() {
+		t.Error("it waits for something")
+	}
+	f.deliver(f.asks[:1])
+	f.expect(picked(f.plan(false)), signed.Refs)
+}
+
+func TestPushedStripesAreCountedOnOnlyOnce(t *testing.T) {
+	f := newFixture(t)
+	f.far.Add(1)
+	f.add(1, wire.Offered{Signed: f.sign(1, f.newPost("a", 1)), Pushed: true})
+	f.expectAsks("relayed1")
+	f.EndTurn()
+	f.expectAsks("striped1")
+}
+
+func TestOnlyTheMissingBlobsAreAskedForAndOnlyThoseAreTaken(t *testing.T) {
+	f := newFixture(t)
+	batch := f.offer(1, "a", 3)
+	f.own[batch[0].Commitment] = f.bytes[batch[0]]
+	if f.Deliver(1, f.bytes[batch[1]]) {
+		t.Error("it took a blob before it had asked")
+	}
+	f.expectAsks("whole1 whole1")
+	if f.Deliver(1, chaintest.Blob([]byte("junk"))) || !f.Deliver(2, f.bytes[batch[1]]) {
+		t.Error("it should take what it has asked for, from anybody, and nothing else")
+	}
+	f.expect(picked(f.expectAsks("")))
+	f.deliver(f.asks)
+	f.expect(picked(f.expectAsks("")), batch)
+}
+
+func TestBytesOfAnotherSizeThanWasSignedAreNotPicked(t *testing.T) {
+	f := newFixture(t)
+	refs := f.newPost("a", 1)
+	f.own[refs[0].Commitment] = f.bytes[refs[0]]
+	refs[0].Size++
+	f.add(0, wire.Offered{Signed: f.sign(0, refs)})
+	f.expect(f.block())
+}
+
+func TestAPatientProposerKeepsTheSlotsOfBytesThatAreOnTheirWay(t *testing.T) {
+	f := newFixture(t)
+	here, small := f.offer(1, "a", 3), f.offer(1, "a", 2)
+	f.fetch()
+	f.promise(0, "a", 4)
+	for _, step := range []struct {
+		wait            time.Duration
+		patient, awaits bool
+		picks           []chain.BlobRef
+	}{{0, true, true, small}, {0, false, false, slices.Concat(here, small)}, {transfer + ms, true, false, slices.Concat(here, small)}} {
+		f.Wait(step.wait)
+		plan := f.plan(step.patient)
+		if f.expect(picked(plan), step.picks); plan.Awaits != step.awaits {
+			t.Errorf("%+v: it awaits bytes: %t", step, plan.Awaits)
+		}
+	}
+}
+
+func TestNothingIsAskedForThatTheBlockHasNoRoomFor(t *testing.T) {
+	f := newFixture(t)
+	for origin := range 20 {
+		f.offer(origin, "a", 1)
+	}
+	if f.fetch(); len(f.asks) != net.MaxBlobs {
+		t.Fatalf("it asked for %d blobs", len(f.asks))
+	}
+}
+
+// Nobody is late yet, and ever older posts arrive.
+func TestTheWindowIsABlockForEachOriginAndTwoForAll(t *testing.T) {
+	for origins, want := range map[int]int{1: net.MaxBlobs, 20: 2 * net.MaxBlobs} {
+		f := newFixture(t)
+		for i := range 20 {
+			f.add(i%origins, wire.Offered{Signed: f.sign(0, f.newPost("a", 1)), Waited: time.Duration(i) * 10 * ms})
+			f.plan(false)
+		}
+		if len(f.asks) != want {
+			t.Errorf("%d origins were asked for %d blobs", origins, len(f.asks))
+		}
+	}
+}
+
+func TestTimeAloneGetsNoOriginAskedForMoreThanABlock(t *testing.T) {
+	f := newFixture(t)
+	for origin := range net.Validators {
+		for range 4 * net.MaxBlobs {
+			f.offer(origin, "a", 1)
+		}
+	}
+	for range 200 {
+		f.plan(false)
+		f.Wait(250 * ms)
+	}
+	asked := map[int]int{}
+	for _, ask := range f.asks {
+		if asked[ask.Origin]++; asked[ask.Origin] > net.MaxBlobs {
+			t.Fatalf("origin %d owes more than a block", ask.Origin)
+		}
+	}
+}
+
+func TestALateOriginIsAskedAgainOnceItDeliversOrInTheNextTurn(t *testing.T) {
+	f := newFixture(t)
+	slow := f.bytes[f.offer(1, "a", 1)[0]]
+	f.expectAsks("whole1")
+	f.Wait(transfer + ms)
+	f.offer(1, "a", 1)
+	f.expectAsks("")
+	f.Deliver(1, slow)
+	f.expectAsks("whole1")
+
+	f.Wait(transfer + ms)
+	f.offer(1, "a", 1)
+	f.expectAsks("")
+	f.EndTurn()
+	f.expectAsks("whole1 whole1 whole1")
+}
+
+// The liar gets its second post asked for just before its first becomes overdue.
+func TestALateOriginsOtherRequestsHoldNoPostBack(t *testing.T) {
+	f := newFixture(t)
+	f.promise(0, "a", 1)
+	f.expectAsks("whole0")
+	f.Wait(transfer - 10*ms)
+	signed := f.sign(1, f.newPost("a", 1))
+	f.add(0, wire.Offered{Signed: signed})
+	f.add(1, wire.Offered{Signed: signed})
+	f.expectAsks("whole0")
+	f.Wait(10 * ms)
+	f.expectAsks("whole1")
+}
+
+func TestACommitEndsTheRequestsForItsBlobs(t *testing.T) {
+	f := newFixture(t)
+	refs := f.offer(1, "a", 6)
+	f.plan(false)
+	f.Commit(f.Append(f.Header(refs...)))
+	f.offer(1, "a", 1)
+	f.expectAsks("whole1")
+}
+
+func TestOffersWithoutBytesSpendNoShare(t *testing.T) {
+	f := newFixture(t, "victim")
+	for range 5 {
+		f.fill(0, "")
+		f.block()
+	}
+	for range 30 {
+		f.promise(3, "victim", 1)
+	}
+	burst := slices.Concat(f.offer(1, "victim", 5), f.offer(1, "victim", 5))
+	var blocks []chain.BlobRef
+	for range 2 {
+		f.waitOut(1)
+		blocks = append(blocks, f.block()...)
+	}
+	if !includes(blocks, burst) {
+		t.Fatalf("the next two blocks are %v", blocks)
+	}
+}
+
+// waitOut lets requests become overdue so many times.
+func (f *fixture) waitOut(transfers int) {
+	for range transfers {
+		f.fetch()
+		f.Wait(transfer + ms)
+	}
+}
+
+func TestOffersWithoutBytesCostOneWaitHoweverManyTheyAre(t *testing.T) {
+	f := newFixture(t, "a")
+	for range 100 {
+		f.promise(3, "a", 1)
+	}
+	honest := f.offer(1, "a", 6)
+	f.waitOut(1)
+	f.expect(picked(f.fetch()), honest)
+}
+
+func TestAnOriginPaysForOffersThatEndBeforeTheyAreOverdue(t *testing.T) {
+	f := newFixture(t)
+	f.promise(3, "junk", 6)
+	f.plan(false)
+	f.Wait(transfer / 2)
+	f.Forget(3)
+	f.promise(3, "junk", 1)
+	f.expectAsks("")
+	f.Wait(transfer)
+	f.expectAsks("")
+}
+
+func TestTheCommonsTakesNoRoomInTheWindowFromARegisteredNamespace(t *testing.T) {
+	f := newFixture(t, "rollup")
+	for liar := range 13 {
+		f.add(liar, wire.Offered{Signed: f.sign(liar, f.newPost("junk", 6)), Waited: time.Duration(liar+1) * 100 * ms})
+		f.promise(liar, chain.RegistryNamespace, 1)
+		f.plan(false)
+	}
+	burst := f.offer(20, "rollup", 6)
+	f.expect(picked(f.fetch()), burst)
+}
+
+func TestLiarsThatTakeTurnsCannotKeepAPostFromBeingAskedFor(t *testing.T) {
+	for _, size := range []int{1, 6} {
+		f := newFixture(t)
+		for liar := range 13 {
+			for range 3 {
+				f.promise(liar, "junk", size)
+			}
+		}
+		honest := f.offer(20, "polite", 1)
+		f.waitOut(2)
+		f.expect(picked(f.fetch()), honest)
+	}
+}
+
+func TestEachLateOriginHasOnlyAFewMoreAsked(t *testing.T) {
+	f := newFixture(t)
+	for origin := range net.Validators {
+		f.promise(origin, "junk", 6)
+		f.promise(origin, "junk", 6)
+	}
+	f.waitOut(1)
+	if first, second := len(f.asks), len(f.plan(false).Asks); first != 6 || second != (6+3)*6 || f.plan(false).Asks != nil {
+		t.Errorf("it asked for %d blobs, and after one late origin for %d", first, second)
+	}
+}
+
+// Ever older posts overtake those that were fetched.
+func TestOnlyTheForemostPostsBytesAreKept(t *testing.T) {
+	f := newFixture(t)
+	overtake := func(origin, blobs int) []chain.BlobRef {
+		return f.add(origin, wire.Offered{Signed: f.sign(0, f.newPost("a", blobs)), Waited: time.Duration(origin) * 50 * ms})
+	}
+	for origin := range 38 {
+		overtake(origin, 1)
+		f.fetch()
+	}
+	batch := overtake(39, 2)
+	f.deliver(f.plan(false).Asks[:1])
+	f.plan(false)
+	f.Deliver(39, f.bytes[batch[1]])
+	if plan := f.plan(false); !includes(picked(plan), batch) {
+		t.Fatal("the first blob of a batch was dropped while the second was on its way")
+	}
+	kept := 0
+	for {
+		refs := picked(f.plan(false))
+		if kept += len(refs); refs == nil {
+			break
+		}
+		f.Commit(f.Append(f.Header(refs...)))
+	}
+	if kept != 3*net.MaxBlobs {
+		t.Errorf("it had kept %d blobs", kept)
+	}
+}
