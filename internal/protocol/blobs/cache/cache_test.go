@@ -1,0 +1,74 @@
+package cache_test
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/blobs/cache"
+)
+
+var g = chaintest.New(4).Genesis
+
+func full(n int) chain.Blob {
+	data := make([]byte, chain.MaxBlobSize)
+	binary.BigEndian.PutUint32(data, uint32(n))
+	return chaintest.Blob(data)
+}
+
+func has(c *cache.Cache, blob chain.Blob) bool {
+	_, ok := c.Get(blob.Commitment())
+	return ok
+}
+
+func TestAFloodEvictsNothingThatIsPinned(t *testing.T) {
+	c, pinned := cache.New(g), cache.Pins{}
+	pins := func() cache.Pins { return pinned }
+	for n := range 8 * g.MaxBlobs {
+		pinned.Add([]chain.BlobRef{full(n).Ref("a")})
+		c.Put(full(n), pins)
+	}
+	for n := range 500 {
+		if c.Put(full(1000+n), pins); c.Bytes() > 12<<20 {
+			t.Fatalf("holding %d bytes", c.Bytes())
+		}
+		if n >= 30 && !has(c, full(1000+n-30)) {
+			t.Fatal("a recent blob was evicted")
+		}
+	}
+	for commitment := range pinned {
+		if _, ok := c.Get(commitment); !ok {
+			t.Fatal("a pinned blob was evicted")
+		}
+	}
+}
+
+func TestWhatNobodyNeedsGoesWithinTwoCommits(t *testing.T) {
+	c, committed, early, pinned := cache.New(g), full(1), full(2), full(3)
+	for _, blob := range []chain.Blob{committed, early, early, pinned} {
+		c.Put(blob, nil)
+	}
+	pins := cache.Pins{pinned.Commitment(): true}
+	if c.Sweep([]chain.BlobRef{committed.Ref("a"), pinned.Ref("a")}, pins); has(c, committed) || !has(c, early) {
+		t.Fatal("a commit should drop the committed blob, and spare one whose name may still come")
+	}
+	if c.Sweep(nil, pins); has(c, early) || !has(c, pinned) {
+		t.Fatal("the next should leave only the pinned one")
+	}
+	if c.Sweep(nil, nil); c.Bytes() != 0 {
+		t.Fatalf("%d bytes are left", c.Bytes())
+	}
+}
+
+// Going through a full cache takes milliseconds, and a tiny blob costs its sender ten bytes.
+func TestAFloodOfTinyBlobsSeldomSortsTheHold(t *testing.T) {
+	const flood = 8000
+	c, sorts := cache.New(g), 0
+	for n := range uint32(flood) {
+		c.Put(chaintest.Blob(binary.BigEndian.AppendUint32(nil, n)), func() cache.Pins { sorts++; return nil })
+	}
+	if sorts == 0 || sorts > flood/100 {
+		t.Fatalf("%d blobs had the cache gone through %d times", flood, sorts)
+	}
+}
