@@ -157,7 +157,7 @@ func TestAValidatorThatAsksIsSentOnlyWhatItLacks(t *testing.T) {
 		{opened, wire.Progress{Height: 1}, "Quorum Heartbeat"},
 		{opened, wire.Progress{Height: 2, Present: all}, "Open"},
 		{opened, wire.Progress{Height: 2, Opened: true, Present: all}, ""},
-		{locked, wire.Progress{Height: 2, Opened: true, Present: all, Prevotes: all, Precommits: all}, "Open Part Seal"},
+		{locked, wire.Progress{Height: 2, Opened: true, Present: all, Prevotes: all, Precommits: all}, "Seal"},
 		{locked, wire.Progress{Height: 2, Sealed: true, LockRound: chain.NoRound, Present: all}, "Quorum Votes"},
 		{decided, wire.Progress{Height: 2}, "Quorum"},
 	} {

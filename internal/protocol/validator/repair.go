@@ -195,7 +195,11 @@ func (r *repair) help(theirs *wire.Progress) (help []wire.Message) {
 	case h.Decision() != nil:
 		return []wire.Message{h.Decision().Message}
 	}
-	if s := h.Streams().Stream(theirs.Round); !theirs.Sealed && (s.Seal != nil || !theirs.Opened) {
+	switch s := h.Streams().Stream(theirs.Round); {
+	case theirs.Sealed:
+	case s.Seal != nil:
+		help = []wire.Message{s.Seal} // It names all the blobs, so the parts would add nothing.
+	case !theirs.Opened:
 		help = s.Messages()
 	}
 	if lock := r.voter.LockProof(); lock != nil && lock.Certificate.Round > theirs.LockRound {
