@@ -182,6 +182,17 @@ func TestEachRequestIsAnsweredByItsOwnRetryWindow(t *testing.T) {
 	n.expect(after, 2, 2)
 }
 
+func TestALaterRequestWithAnOlderSignatureGetsNoReceiptFromBeforeItsWindow(t *testing.T) {
+	n := newNode(t)
+	n.block()
+	old, inside := n.Header(refs...), n.post("a", blobs...)
+	n.Wait(late)
+	after := n.postSigned(n.Key, 0, "a", blobs...)
+	n.take(old)
+	n.expect(inside, 2, 2)
+	n.expectError(after, pool.ErrLapsed)
+}
+
 func TestABatchKeepsItsEarlierReceiptsWhenALaterRequestJoinsIt(t *testing.T) {
 	n := newNode(t)
 	n.block(refs[0])
