@@ -128,6 +128,16 @@ func TestAPostIsHandedOverAgainOnlyToThoseWhoMayHaveLostIt(t *testing.T) {
 	n.expectHandovers("0")
 }
 
+func TestStandbysGetARetrysSignatureOnceTheirsIsEnding(t *testing.T) {
+	n, _ := handed(t)
+	n.blockAfter(net.PostLifetime() / 2)
+	n.post("a", blobs...)
+	n.expectHandovers("")
+	n.blockAfter(net.PostLifetime() / 2)
+	n.expectHandovers("1")
+	n.expectHandovers("")
+}
+
 func TestAPostIsGivenUpOnlyWhenAllStandbysRefuseIt(t *testing.T) {
 	n, client := handed(t)
 	id := order.ID(n.Key.Public(), refs)
