@@ -754,3 +754,19 @@ The bugs below were found in those new mechanisms.
 - **Cause:** the first node to return stopped all its peers within milliseconds. They kept their network open for a second, but had sent the evidence only to the sessions that they had then. The other returning nodes connected just after, and were told nothing.
 - **Fix:** a stopping node shows the evidence to each peer that connects, for two seconds. A node that comes later still cannot know, and the runbook now says so.
 - **Test:** `TestANodeThatConnectsToOneThatIsStoppingForAForkStopsToo`.
+
+## A retry left the standbys with a signature that ended
+
+- **Symptom:** a client posted again shortly before its first signature ended. The standbys then dropped the post, and the follower did not hand it over again until blocks had passed it by and it replaced an honest standby.
+- **Found by** the model checker's first search of a post's life.
+- **Cause:** the retry renewed the follower's signature, and the follower went by that one to tell whether the post could still be committed.
+- **Fix:** it remembers which signature it handed over, and starts again when that one is ending. Doing so at every retry would have sent the bytes three more times for each.
+- **Tests:** `TestStandbysGetARetrysSignatureOnceTheirsIsEnding` and `TestEveryLifeOfAPost`.
+
+## A request with an older signature got a receipt from before its retry window
+
+- **Symptom:** on a node that was a whole retry window behind, a request that joined a post with an older signature was given the receipt that was owed to an earlier request.
+- **Found by** the same search.
+- **Cause:** a finished post gave its receipts to all who waited, on the ground that its own request was the latest. One with an older signature does not become the post's own.
+- **Fix:** only earlier requests get them. A later one is told that its signature has lapsed.
+- **Test:** `TestALaterRequestWithAnOlderSignatureGetsNoReceiptFromBeforeItsWindow`.

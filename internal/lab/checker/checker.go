@@ -17,7 +17,12 @@
 //	faults.go   restarts, lost disks and handshakes
 //	message.go  small names for messages, and the real ones behind them
 //	trace.go    a failure in words
-//	copy.go     copying and comparing Voters
+//	copy.go     copying and comparing Voters and pools
+//
+// [CheckPosts] is a second search, of a post's life at a follower and its standbys:
+//
+//	posts.go    its steps, and the promises that it checks
+//	pools.go    one event at one pool, by the real code
 package checker
 
 import (

@@ -11,7 +11,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
-// This file copies and compares Voters by reflection, so that a field which is
+// This file copies and compares Voters and pools by reflection, so that a field which is
 // added to the protocol is part of the checker's state without anybody's doing.
 
 // received lists the fields that only hold what a validator has been sent, or which of its
@@ -36,10 +36,10 @@ func settable(field reflect.Value) reflect.Value {
 	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Elem()
 }
 
-// copier copies Voters. It remembers which types can be shared between a copy and its original.
+// copier makes deep copies. It remembers which types can be shared between a copy and its original.
 type copier map[reflect.Type]bool
 
-func (c copier) copy(v *voter.Voter) *voter.Voter {
+func copyWith[T any](c copier, v *T) *T {
 	c.detach(reflect.ValueOf(&v).Elem())
 	return v
 }

@@ -135,7 +135,7 @@ func (r *runner) move(from localID, batch []message, e event) *move {
 
 func (r *runner) begin(from localID) *turn {
 	t := &turn{runner: r, move: &move{}, local: *r.locals[from]}
-	t.voter, r.disk.frames, t.held = r.copier.copy(t.voter), t.frames, 1<<t.keeps
+	t.voter, r.disk.frames, t.held = copyWith(r.copier, t.voter), t.frames, 1<<t.keeps
 	return t
 }
 
