@@ -92,13 +92,10 @@ func TestEveryMoveIsMadeAndNoneGetsALiarBanned(t *testing.T) {
 		for try := 0; try < 4 || !made && try < 100; try++ {
 			// The first rule keeps the round from ending before its seal.
 			// The second has the honest validators split their prevotes and want blobs, which leaves polkas about.
-			genome := Genome{Opening: "LHL", Timely: 1, Posts: try%2 == 1, Rules: []Rule{
+			genome := Genome{Opening: "LHL", Timely: 1, Posts: try%2 == 1, Miscodes: try%3 == 2, Rules: []Rule{
 				{Rounds: "0", On: entered, Do: sendOpen},
 				{Rounds: "0", On: due, Do: sendSeal, Block: blockA, Else: fullBlock, To: Audience{Count: enough}},
 			}}
-			if move == sendHave {
-				genome.Rules[1].To.Order = latestTurn // The next proposer sees blobs fail a round, and so polls.
-			}
 			for range maxRules - 2 {
 				rule := b.plainRule()
 				rule.Do = move

@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/barge-chain/barge/internal/net/wire"
 )
 
 // Genome is the liars' whole strategy. It names validators by role and counts by
@@ -21,10 +23,12 @@ type Genome struct {
 	// Timely is the round of the first height from which no honest message is delayed.
 	Timely int `json:"timely,omitempty"`
 
-	Posts  bool `json:"posts,omitempty"`  // honest clients post meanwhile
-	Mute   bool `json:"mute,omitempty"`   // the liars send no heartbeats
-	Relays bool `json:"relays,omitempty"` // they pass on the shards that they are sent
-	Deaf   bool `json:"deaf,omitempty"`   // their headers show as few honest validators as heard as they may
+	Posts    bool   `json:"posts,omitempty"`    // honest clients post meanwhile
+	Mute     bool   `json:"mute,omitempty"`     // the liars send no heartbeats
+	Relays   bool   `json:"relays,omitempty"`   // they pass on the shards that they are sent, though never a stripe
+	Deaf     bool   `json:"deaf,omitempty"`     // their headers show as few honest validators as heard as they may
+	Miscodes bool   `json:"miscodes,omitempty"` // their shards disagree
+	Region   Region `json:"region,omitempty"`
 
 	// Found is the game in which a saved genome did its harm. Many attacks need its luck, so a regression test plays it.
 	Found Origin `json:"found,omitzero"`
@@ -54,9 +58,12 @@ type Rule struct {
 	// Else, if it is set, is the block that those outside the audience get in place of Block.
 	Else  Block    `json:"else,omitempty"`
 	Shift Shift    `json:"shift,omitempty"`
+	Lure  Lure     `json:"lure,omitempty"`
+	Boast Boast    `json:"boast,omitempty"`
+	Form  Form     `json:"form,omitempty"`
 	From  Senders  `json:"from,omitempty"`
 	To    Audience `json:"to,omitzero"`
-	Lasts int      `json:"lasts,omitempty"` // milliseconds, for a delay or a closed session
+	Lasts int      `json:"lasts,omitempty"` // milliseconds, for a delay, a closed session, or the delivery of a post's bytes
 }
 
 // Audience is some of the honest validators: the first Count+Plus of those in a role, in an order.
@@ -74,7 +81,7 @@ type (
 	Rounds string
 	// Turn selects rounds by who proposes.
 	Turn string
-	// Trigger is something that happens to an honest validator, once a round at most unless it is a request.
+	// Trigger is something that happens to an honest validator, once a round at most unless it is a request or an offer.
 	Trigger string
 	// Subject is whom the trigger must happen to. The empty one is each recipient for itself.
 	Subject string
@@ -86,7 +93,15 @@ type (
 	Block string
 	// Shift signs for another round or height than that of the trigger.
 	Shift string
-	// Senders says which liars vote or hang up. With any but the empty one, a stream comes through another liar than its proposer.
+	// Lure is what an offer is of. The empty one is a post in the commons for each of the block's blobs.
+	Lure string
+	// Boast is what an offer falsely says of its posts.
+	Boast string
+	// Form is how a blob is asked for. The empty one is whole.
+	Form string
+	// Region is where the liars say that they are. The empty one is the truth.
+	Region string
+	// Senders says which liars vote, offer, relay or hang up. With any but the empty one, a stream comes through another liar than its proposer.
 	Senders string
 	// Role selects validators by what they have done.
 	Role string
@@ -110,7 +125,7 @@ const (
 	precommitted Trigger = "precommitted"
 	gotCommits   Trigger = "got precommits"
 	wanted       Trigger = "sent want"
-	polled       Trigger = "sent poll"
+	gotOffer     Trigger = "got offer" // from an honest origin
 	asked        Trigger = "sent progress"
 
 	byFirst, byEnough, byLast, byProposer Subject = "first", "enough", "last", "proposer"
@@ -118,23 +133,26 @@ const (
 	openWait, sealWait, twoSealWaits, voteWait Wait = "open timeout", "seal timeout", "two seal timeouts", "vote timeout"
 	reproposalWait, fetchWait, catchUpWait     Wait = "reproposal timeout", "reports and fetch timeouts", "catch-up timeout"
 
-	sendOpens     Move = "opens"    // those that all validators sign, and not only the proposer
-	sendProgress  Move = "progress" // which says that the sender is a height behind
-	sendOpen      Move = "open"
-	sendParts     Move = "parts"
-	sendSeal      Move = "seal" // in an honest proposer's round, its own seal is passed on
-	sendPrevote   Move = "prevote"
-	sendPrecommit Move = "precommit"
-	sendPolka     Move = "polka"
-	sendCommit    Move = "commit"
-	sendOffer     Move = "offer"
-	sendBlobs     Move = "blobs"
-	sendShards    Move = "shards"
-	sendPost      Move = "post"   // an offer with its blobs
-	sendAnswer    Move = "answer" // the blob that the recipient wanted last
-	sendWant      Move = "want"
-	sendHave      Move = "have" // each liar claims every blob that the recipient has polled about
-	hangUp        Move = "hang up"
+	sendOpens       Move = "opens"    // those that all validators sign, and not only the proposer
+	sendProgress    Move = "progress" // which says that the sender is a height behind
+	sendOpen        Move = "open"
+	sendParts       Move = "parts"
+	sendSeal        Move = "seal" // in an honest proposer's round, its own seal is passed on
+	sendPrevote     Move = "prevote"
+	sendPrecommit   Move = "precommit"
+	sendPolka       Move = "polka"
+	sendCommit      Move = "commit"
+	sendOffer       Move = "offer"        // without the bytes
+	sendPost        Move = "post"         // an offer whose bytes are delivered when they are asked for
+	sendShards      Move = "shards"       // a lying proposer gives the recipient its own, to relay
+	sendRelays      Move = "relays"       // each liar passes its own shards on
+	sendEarlyShards Move = "early shards" // junk, for a far height
+	sendStripes     Move = "stripes"      // junk, for the coming proposers
+	sendPieces      Move = "pieces"       // junk, of the blob that the recipient wanted last
+	sendAnswer      Move = "answer"       // that blob itself
+	sendBlobs       Move = "blobs"        // unasked
+	sendWant        Move = "want"
+	hangUp          Move = "hang up"
 	// The rest delay honest messages, until the network is timely at the latest.
 	delayStream     Move = "delay stream"
 	delayPrevotes   Move = "delay prevotes"
@@ -150,12 +168,26 @@ const (
 	oldestPolka         Block = "oldest polka"
 	nilBlock, junkBlock Block = "nil", "junk"
 
+	batch        Lure = "batch"         // one post of all the block's blobs
+	waitingPosts Lure = "waiting posts" // those of the honest clients
+	squat        Lure = "squat"         // a batch in the busiest sequencer's namespace, of blobs that every validator has
+	change       Lure = "change"        // junk for the registry
+
+	old, pushed, oldAndPushed Boast = "old", "pushed", "old and pushed"
+
+	striped, relayed, coded Form = "striped", "relayed", "coded"
+
+	oneRegion  Region = "one"        // all claim the first region
+	everywhere Region = "everywhere" // each tells every validator that it is a neighbour
+
 	lastRound, nextRound, farRound Shift = "last round", "next round", "far round"
 	nextHeight, farHeight          Shift = "next height", "far height"
 
 	oneLiar, allButOne, allButTwo Senders = "one", "all but one", "all but two"
 
 	proposer, locked, unlocked Role = "proposer", "locked", "unlocked"
+	comingProposer             Role = "coming proposer" // of this round, or of the next height
+	neighbour                  Role = "neighbour"       // in the region of one of those
 	votedBlock, notVotedBlock  Role = "prevoted a block", "prevoted no block"
 
 	latestTurn, earlySeat, lateSeat Order = "latest turn", "earliest seat", "latest seat" // a seat is a place in the height's order
@@ -170,21 +202,28 @@ const (
 var (
 	allRounds   = []Rounds{"", "", "", "0", "0", "1", "1", "2", "3", "1+", "2+"}
 	allTurns    = []Turn{"", "", "", liarsTurn, honestTurn, beforeLiar, beforeHonest}
-	allTriggers = []Trigger{entered, entered, tick, due, gotOpens, sawSeal, prevoted, gotPrevotes, precommitted, gotCommits, wanted, polled, asked}
+	allTriggers = []Trigger{entered, entered, tick, due, gotOpens, sawSeal, prevoted, gotPrevotes, precommitted, gotCommits, wanted, gotOffer, asked}
 	allSubjects = []Subject{"", "", "", byFirst, byEnough, byLast, byProposer}
 	allWaits    = []Wait{"", "", "", "", "", voteWait, voteWait, openWait, sealWait, twoSealWaits, reproposalWait, fetchWait, catchUpWait}
 	allMoves    = []Move{
 		sendOpen, sendOpens, sendOpens, sendProgress, sendParts, sendSeal, sendSeal, sendSeal, sendPrevote, sendPrevote, sendPrevote, sendPrecommit, sendPrecommit,
-		sendPolka, sendPolka, sendCommit, sendOffer, sendBlobs, sendShards, sendPost, sendAnswer, sendWant, sendHave, hangUp,
+		sendPolka, sendPolka, sendCommit, hangUp,
+		sendOffer, sendOffer, sendPost, sendShards, sendShards, sendRelays, sendEarlyShards, sendStripes, sendPieces, sendWant, sendBlobs, sendAnswer,
 		delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn,
 	}
 	allBlocks  = []Block{"", blockA, blockB, oneBlob, fullBlock, leading, newestPolka, olderPolka, oldestPolka, nilBlock, junkBlock}
 	allShifts  = []Shift{"", lastRound, nextRound, farRound, nextHeight, farHeight}
+	allLures   = []Lure{"", "", batch, waitingPosts, squat, change}
+	allBoasts  = []Boast{"", old, pushed, oldAndPushed}
+	allForms   = []Form{"", striped, relayed, coded}
+	allRegions = []Region{"", oneRegion, everywhere}
 	allSenders = []Senders{"", "", oneLiar, allButOne, allButTwo}
-	allRoles   = []Role{"", "", "", "", "", proposer, locked, unlocked, votedBlock, notVotedBlock}
+	allRoles   = []Role{"", "", "", "", "", proposer, comingProposer, neighbour, locked, unlocked, votedBlock, notVotedBlock}
 	allOrders  = []Order{"", latestTurn, earlySeat, lateSeat, nearest, farthest}
 	allCounts  = []Count{"", one, third, enough}
 )
+
+func (f Form) wire() wire.Form { return wire.Form(slices.Index(allForms, f)) }
 
 // Load reads a genome that [Genome.Save] wrote.
 func Load(path string) (g Genome, err error) {
@@ -199,6 +238,9 @@ func Load(path string) (g Genome, err error) {
 	}
 	if strings.Trim(g.Opening+g.Cycle, "LH") != "" {
 		return g, fmt.Errorf("%s: a seating has only the letters L and H", path)
+	}
+	if !slices.Contains(allRegions, g.Region) {
+		return g, fmt.Errorf("%s: genome.go does not list the region %q", path, g.Region)
 	}
 	for i, r := range g.Rules {
 		if !r.valid() {
@@ -223,7 +265,7 @@ func (r Rule) valid() bool {
 		slices.Contains(allSubjects, r.By) && slices.Contains(allWaits, r.Wait) && slices.Contains(allMoves, r.Do) &&
 		slices.Contains(allBlocks, r.Block) && slices.Contains(allBlocks, r.Else) && slices.Contains(allShifts, r.Shift) &&
 		slices.Contains(allSenders, r.From) && slices.Contains(allRoles, r.To.Role) && slices.Contains(allOrders, r.To.Order) &&
-		slices.Contains(allCounts, r.To.Count)
+		slices.Contains(allCounts, r.To.Count) && slices.Contains(allLures, r.Lure) && slices.Contains(allBoasts, r.Boast) && slices.Contains(allForms, r.Form)
 }
 
 func (g Genome) clone() Genome {
@@ -243,7 +285,8 @@ func (g Genome) moves() string {
 
 func (g Genome) String() string {
 	text := fmt.Sprintf("seats %s(%s), timely from round %d", g.Opening, cmp.Or(g.Cycle, "H"), g.Timely) +
-		when(g.Posts, ", with posts") + when(g.Mute, ", no heartbeats") + when(g.Relays, ", relaying") + when(g.Deaf, ", hearing few")
+		when(g.Posts, ", with posts") + when(g.Mute, ", no heartbeats") + when(g.Relays, ", relaying") + when(g.Deaf, ", hearing few") +
+		when(g.Miscodes, ", miscoding") + part(", claiming the region ", g.Region, "")
 	for i, r := range g.Rules {
 		text += fmt.Sprintf("\n  %d. %s", i+1, r)
 	}
@@ -253,7 +296,8 @@ func (g Genome) String() string {
 func (r Rule) String() string {
 	return "in " + part("", r.Turn, " ") + "rounds" + part(" ", r.Rounds, "") +
 		fmt.Sprintf(", at [%s: %s]", cmp.Or(r.By, "each"), r.On) + part(" + ", r.Wait, "") + when(r.Millis != 0, fmt.Sprintf(" %+d ms", r.Millis)) +
-		": " + string(r.Do) + part(" <", r.Block, ">") + part(" for the ", r.Shift, "") + when(r.Lasts != 0, fmt.Sprintf(" for %d ms", r.Lasts)) +
+		": " + string(r.Do) + part(" <", r.Block, ">") + part(" of ", r.Lure, "") + part(", ", r.Boast, ",") + part(" ", r.Form, "") +
+		part(" for the ", r.Shift, "") + when(r.Lasts != 0, fmt.Sprintf(" for %d ms", r.Lasts)) +
 		part(" from ", r.From, "") + " to " + r.To.String() + part(", else <", r.Else, ">")
 }
 

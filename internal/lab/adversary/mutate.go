@@ -30,13 +30,14 @@ func (b breeder) rule() Rule {
 		Rounds: pick(b, allRounds), Turn: pick(b, allTurns), On: pick(b, allTriggers), By: pick(b, allSubjects),
 		Wait: pick(b, allWaits), Millis: pick(b, someMillis), Do: pick(b, b.moves), Block: pick(b, allBlocks),
 		Else: pick(b, allBlocks), Shift: pick(b, allShifts), From: pick(b, allSenders), To: b.audience(), Lasts: pick(b, someLasts),
+		Lure: pick(b, allLures), Boast: pick(b, allBoasts), Form: pick(b, allForms),
 	}
 }
 
 // plainRule leaves most genes at their plainest, since a rule with many conditions seldom does anything.
 func (b breeder) plainRule() Rule {
 	full := b.rule()
-	r := Rule{On: full.On, Do: full.Do, Block: full.Block, To: full.To}
+	r := Rule{On: full.On, Do: full.Do, Block: full.Block, Lure: full.Lure, Form: full.Form, To: full.To}
 	for _, gene := range genes {
 		if b.IntN(3) == 0 {
 			gene(&r, full)
@@ -47,12 +48,19 @@ func (b breeder) plainRule() Rule {
 
 // tidy clears the genes that r's move ignores.
 func (r Rule) tidy() Rule {
+	if r.Do != sendOffer && r.Do != sendPost {
+		r.Lure, r.Boast = "", ""
+	}
+	if r.Do != sendWant {
+		r.Form = ""
+	}
 	switch r.Do {
+	case sendPost:
 	case delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn:
 		r.Block, r.Else, r.Shift, r.From = "", "", "", ""
-	case hangUp, sendHave:
+	case hangUp:
 		r.Block, r.Else, r.Shift = "", "", ""
-	case sendOpen, sendOpens, sendProgress, sendCommit, sendAnswer:
+	case sendOpen, sendOpens, sendProgress, sendCommit, sendAnswer, sendEarlyShards, sendStripes, sendPieces:
 		r.Block, r.Else, r.Lasts = "", "", 0
 	default:
 		r.Lasts = 0
@@ -99,7 +107,7 @@ func (b breeder) child(parent, mate Genome) Genome {
 }
 
 func (b breeder) changeSetting(g *Genome) {
-	switch b.IntN(10) {
+	switch b.IntN(12) {
 	case 0, 1, 2:
 		g.Opening = ""
 		for range b.IntN(5) {
@@ -117,6 +125,10 @@ func (b breeder) changeSetting(g *Genome) {
 		g.Posts, g.Relays = !g.Posts, b.IntN(2) == 0
 	case 9:
 		g.Deaf = !g.Deaf
+	case 10:
+		g.Miscodes = !g.Miscodes
+	case 11:
+		g.Region = pick(b, allRegions)
 	}
 }
 
@@ -132,6 +144,9 @@ var genes = []func(to *Rule, from Rule){
 	func(r *Rule, o Rule) { r.Block = o.Block },
 	func(r *Rule, o Rule) { r.Else = o.Else },
 	func(r *Rule, o Rule) { r.Shift = o.Shift },
+	func(r *Rule, o Rule) { r.Lure = o.Lure },
+	func(r *Rule, o Rule) { r.Boast = o.Boast },
+	func(r *Rule, o Rule) { r.Form = o.Form },
 	func(r *Rule, o Rule) { r.From = o.From },
 	func(r *Rule, o Rule) { r.Lasts = o.Lasts },
 	func(r *Rule, o Rule) { r.To = o.To },
@@ -172,6 +187,8 @@ func simplifications(g Genome) (simpler []Genome) {
 	try(func(s *Genome) { s.Mute = false })
 	try(func(s *Genome) { s.Relays = false })
 	try(func(s *Genome) { s.Deaf = false })
+	try(func(s *Genome) { s.Miscodes = false })
+	try(func(s *Genome) { s.Region = "" })
 	for i, r := range g.Rules {
 		for _, gene := range genes {
 			try(func(s *Genome) { gene(&s.Rules[i], Rule{On: r.On, Do: r.Do}) })
@@ -183,7 +200,7 @@ func simplifications(g Genome) (simpler []Genome) {
 // size measures how much a genome says: each rule, and each gene that is not at its plainest.
 func (g Genome) size() int {
 	size := len(g.Opening) + strings.Count(g.Cycle, "L") + g.Timely
-	for _, set := range []bool{g.Posts, g.Mute, g.Relays, g.Deaf} {
+	for _, set := range []bool{g.Posts, g.Mute, g.Relays, g.Deaf, g.Miscodes, g.Region != ""} {
 		if set {
 			size++
 		}

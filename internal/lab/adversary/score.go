@@ -25,6 +25,8 @@ type Outcome struct {
 
 	Blocks, LiarsBlocks int
 	Waits               Waits
+	// Traffic is the most bytes of blobs that honest validators sent one of them, in full blocks for each round that was begun.
+	Traffic float64
 
 	// Story has a line for each round of the height that lost the most.
 	Story []string
@@ -39,8 +41,8 @@ type Outcome struct {
 func (o Outcome) Share() float64 { return float64(o.LiarsBlocks) / float64(max(o.Blocks, 1)) }
 
 func (o Outcome) String() string {
-	text := fmt.Sprintf("%d honest rounds in one height, %d of them lost (%d in all); longest height %.1f s; liars built %d of %d blocks",
-		o.Rounds, o.Lost, o.AllLost, o.Longest.Seconds(), o.LiarsBlocks, o.Blocks) + when(o.Halted, "; given up")
+	text := fmt.Sprintf("%d honest rounds in one height, %d of them lost (%d in all); longest height %.1f s; liars built %d of %d blocks; traffic %.1f",
+		o.Rounds, o.Lost, o.AllLost, o.Longest.Seconds(), o.LiarsBlocks, o.Blocks, o.Traffic) + when(o.Halted, "; given up")
 	if o.Err != nil {
 		text += "; BROKEN: " + o.Err.Error()
 	}
@@ -77,7 +79,13 @@ func (g *game) honestRounds(h *height) (begun, lost int) {
 
 func (g *game) score() {
 	o, worst := &g.outcome, g.heights[0]
+	rounds := 0
 	for _, h := range g.heights {
+		for _, r := range h.rounds {
+			if r.begun {
+				rounds++
+			}
+		}
 		begun, lost := g.honestRounds(h)
 		if lost > o.Lost {
 			worst = h
@@ -88,6 +96,7 @@ func (g *game) score() {
 	if g.trial.Trace != nil {
 		o.Story = g.story(worst)
 	}
+	o.Traffic = float64(slices.Max(g.received)) / float64(max(1, rounds)*g.MaxBlockBytes())
 	o.Waits = g.clients.waits()
 }
 

@@ -22,7 +22,8 @@ var Goals = map[string]Goal{
 		promise := o.ignorance + float64(o.AllLost-o.Lost)
 		return float64(o.Lost) + math.Floor(20*promise/(promise+2))/20
 	},
-	"length": func(o Outcome) float64 { return math.Round(o.Longest.Seconds()*10) / 10 },
+	"length":  func(o Outcome) float64 { return math.Round(o.Longest.Seconds()*10) / 10 },
+	"traffic": func(o Outcome) float64 { return math.Round(o.Traffic*10) / 10 },
 	// This one needs a trial with posts.
 	"wait": func(o Outcome) float64 {
 		return math.Round((min(o.Waits.P99, drainTime)-min(o.Waits.Ideal, drainTime)).Seconds()*10) / 10

@@ -26,7 +26,7 @@ func TestBlobsHandedToTheProposerAloneSpoilOneRoundAtMost(t *testing.T) {
 // nil, so that the round fails unless every other honest validator pulls them in time.
 func TestFalseAnswersToAPollSpoilNoMoreRounds(t *testing.T) {
 	t.Parallel()
-	if o := Play(load(t, "testdata/false-haves.json"), small(31, 15)); o.Err != nil || o.Halted || o.AllLost > 1 {
+	if o := Play(load(t, "testdata/false-holders.json"), small(31, 15)); o.Err != nil || o.Halted || o.AllLost > 1 {
 		t.Error(o)
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 var (
 	searchFor  = flag.Duration("search", 0, "TestSearch: how long to search")
-	goalName   = flag.String("goal", "rounds", "TestSearch: what to climb on: rounds, length, share or wait")
+	goalName   = flag.String("goal", "rounds", "TestSearch: what to climb on: rounds, length, share, traffic or wait")
 	without    = flag.String("without", "", "TestSearch: moves to rule out, separated by commas; 'delay' and 'cargo' name groups")
 	resume     = flag.String("resume", "", "TestSearch: a pattern of files with genomes to go on from")
 	saveTo     = flag.String("save", "", "TestSearch: a folder to save the findings in")
@@ -29,8 +29,9 @@ var (
 	seeds      = flag.Int("seeds", 1, "how many games of each size")
 	trace      = flag.Bool("trace", false, "TestReplay: print all that happens")
 	posts      = flag.Int("posts", 1000, "TestMeasure: how many posts to measure")
-	registered = flag.Bool("registered", false, "TestMeasure: the sequencers sign their posts, in namespaces with shares")
-	flooding   = flag.Bool("flood", false, "TestMeasure: all the liars also post, offer and pull without pause")
+	registered = flag.Bool("registered", false, "the sequencers sign their posts, in namespaces with shares")
+	flooding   = flag.Bool("flood", false, "all the liars also post, offer, litter and ask in every round")
+	fullBlobs  = flag.Bool("full-blobs", false, "blobs have their real size")
 )
 
 func trials(t *testing.T, defaultSizes string) (all []Trial) {
@@ -43,7 +44,10 @@ func trials(t *testing.T, defaultSizes string) (all []Trial) {
 			t.Fatalf("-validators: %q is not a number from 4 up", size)
 		}
 		for i := range uint64(*seeds) {
-			all = append(all, Trial{Validators: n, Seed: *seed + i, Heights: *heights, Patience: 5 * time.Minute, MaxLost: *maxLost, Quiet: *quiet})
+			all = append(all, Trial{
+				Validators: n, Seed: *seed + i, Heights: *heights, Patience: 5 * time.Minute, MaxLost: *maxLost, Quiet: *quiet,
+				Registered: *registered, Flood: *flooding, FullBlobs: *fullBlobs,
+			})
 		}
 	}
 	return all
@@ -64,7 +68,7 @@ func ruledOut() (moves []Move) {
 		case "delay":
 			moves = append(moves, delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn)
 		case "cargo":
-			moves = append(moves, sendOffer, sendBlobs, sendShards, sendPost, sendAnswer, sendWant, sendHave)
+			moves = append(moves, cargoMoves...)
 		default:
 			moves = append(moves, Move(name))
 		}
@@ -162,7 +166,6 @@ func TestMeasure(t *testing.T) {
 	fmt.Println(genome)
 	for _, trial := range trials(t, "120") {
 		trial.Heights, trial.Posts, trial.MaxLost = max(*heights, 1), *posts, 0
-		trial.Registered, trial.Flood = *registered, *flooding
 		o, n := Play(genome, trial), trial.Validators
 		seconds := func(d time.Duration) string {
 			if d == Forever {
@@ -175,6 +178,7 @@ func TestMeasure(t *testing.T) {
 		fmt.Printf("  liars' share of blocks          %.1f%% of %d, with %.1f%% of the power\n", 100*o.Share(), o.Blocks, 100*float64((n-1)/3)/float64(n))
 		fmt.Printf("  p99 wait                        %s, ideal %s (p50 %s; %d posts, %d unsaved)\n",
 			seconds(o.Waits.P99), seconds(o.Waits.Ideal), seconds(o.Waits.P50), o.Waits.Posts, o.Waits.Unsaved)
+		fmt.Printf("  honest rounds lost              %d\n  traffic                         %.1f blocks a round\n", o.AllLost, o.Traffic)
 		if o.Err != nil {
 			t.Error(o.Err)
 		}

@@ -14,6 +14,7 @@ type height struct {
 	number  uint64
 	parent  chain.Anchor
 	order   proposers.Order
+	next    int // who proposes first at the next height
 	began   time.Duration
 	rounds  []*round
 	headers map[chain.Hash]*chain.Header
@@ -52,6 +53,9 @@ type proposal struct {
 	sealShown  chain.Set // who has been sent a seal, and so ignores any other
 	fresh      map[Block]*chain.Header
 	junk       []chain.Blob
+	lures      map[lureKey][]chain.SignedPost
+	coded      map[string][][]wire.Message // a lying proposer's shards, by their blobs and then by batch
+	dealt      map[int][]wire.Message      // an honest proposer's, by the liar that owns them
 }
 
 // tally is the honest votes of one step, by digest in the order of first appearance.
@@ -72,7 +76,10 @@ func (h *height) round(index int) *round {
 	for len(h.rounds) <= index {
 		n := len(h.order)
 		h.rounds = append(h.rounds, &round{
-			height: h, index: len(h.rounds), happened: map[Trigger]chain.Set{}, proposal: proposal{fresh: map[Block]*chain.Header{}},
+			height: h, index: len(h.rounds), happened: map[Trigger]chain.Set{},
+			proposal: proposal{
+				fresh: map[Block]*chain.Header{}, lures: map[lureKey][]chain.SignedPost{}, coded: map[string][][]wire.Message{}, dealt: map[int][]wire.Message{},
+			},
 			received: [2][]inbox{make([]inbox, n), make([]inbox, n)}, present: make([]inbox, n),
 		})
 	}

@@ -27,6 +27,8 @@ type Opponent interface {
 	Intercepts(from, to int, m wire.Message) bool
 	// Arrived sees each message that an honest validator receives.
 	Arrived(to int, m wire.Message)
+	// Claims returns the region, as an index of [wan.Regions], in which a liar tells a validator that it is.
+	Claims(liar, validator int) int
 	// Noticed sees each event of an honest validator.
 	Noticed(validator int, e replica.Event)
 }
@@ -137,6 +139,9 @@ func (a *Arena) Log(format string, args ...any) {
 	}
 }
 
+// BlobBytes returns how many bytes of blobs, whole or coded, a message has.
+func BlobBytes(m wire.Message) int { return blobBytes(m) }
+
 // Describe puts a message on one line.
 func Describe(m wire.Message) string { return describe(m) }
 
@@ -209,7 +214,8 @@ func signatureBytes(m wire.Message) int {
 
 // Cut ends a liar's session with an honest validator, and opens a new one a while later.
 func (a *Arena) Cut(liar, validator int, lasts time.Duration) {
-	s, contact := a.seats[validator], a.seats[liar].contact
+	s := a.seats[validator]
+	contact := s.sees(a.seats[liar])
 	if s.cut[liar] {
 		return
 	}
@@ -225,6 +231,15 @@ func (a *Arena) Cut(liar, validator int, lasts time.Duration) {
 	})
 }
 
+// sees returns what another validator says of itself to this one.
+func (s *seat) sees(other *seat) wire.Contact {
+	contact := other.contact
+	if c := s.arena.config; c.Liars.Has(other.index) {
+		contact.Region = wan.Regions[c.Opponent.Claims(other.index, s.index)]
+	}
+	return contact
+}
+
 func (s *seat) boot() {
 	a, g := s.arena, s.arena.config.Network
 	s.store = a.config.Spares.take(g.Genesis)
@@ -237,7 +252,7 @@ func (s *seat) boot() {
 	a.after(0, func() {
 		for _, other := range a.seats {
 			if other != s {
-				s.replica.Connected(other.contact)
+				s.replica.Connected(s.sees(other))
 			}
 		}
 		s.wakeAt(a.now)
