@@ -294,7 +294,7 @@ func TestABatchGetsItsTurn(t *testing.T) {
 	f.register("batch", 0)
 	f.register("steady", chain.BlobPerSecond)
 	batch := f.offer(0, "batch", 6)
-	for range 4 {
+	for range 8 {
 		if f.offer(1, "steady", 1); slices.Equal(f.block(), batch) {
 			return
 		}

@@ -27,21 +27,19 @@ func (f *fixture) expectAsks(want string) queue.Plan {
 	return plan
 }
 
-func TestOriginsAreAskedOneAfterAnotherAndNoneTwiceInOneForm(t *testing.T) {
+func TestTheEarliestOriginIsAskedFirstAndNoneTwiceInOneForm(t *testing.T) {
 	f := newFixture(t)
 	f.far, f.down = chain.Set{0b11010}, chain.Set{0b00001}
 	signed := f.sign(0, f.newPost("a", 1))
-	for origin := range 5 {
-		f.add(origin, wire.Offered{Signed: signed, Pushed: origin == 0 || origin >= 3})
+	for _, origin := range []int{0, 3, 1, 2, 4} {
+		f.add(origin, wire.Offered{Signed: signed, Pushed: origin != 1})
 	}
-	for _, step := range []struct {
-		ask  string
-		wait time.Duration
-	}{{"relayed3", transfer}, {"whole2", transfer}, {"whole1", 3 * transfer}, {"whole4", 3 * transfer}, {"whole3", 3 * transfer}} {
-		if due := f.expectAsks(step.ask).Overdue; due.Sub(f.Now()) != step.wait {
-			t.Fatalf("%s is due in %v", step.ask, due.Sub(f.Now()))
+	// Each origin that is late has three more asked. The one that has failed comes last.
+	for _, asks := range []string{"relayed3", "whole1 whole2 whole4", "whole3"} {
+		if due := f.expectAsks(asks).Overdue; due.Sub(f.Now()) != transfer {
+			t.Fatalf("%s is due in %v", asks, due.Sub(f.Now()))
 		}
-		f.Wait(step.wait - ms)
+		f.Wait(transfer - ms)
 		f.expectAsks("")
 		f.Time = f.Time.Add(2 * ms)
 	}
@@ -269,7 +267,7 @@ func TestEachLateOriginHasOnlyAFewMoreAsked(t *testing.T) {
 		f.promise(origin, "junk", 6)
 	}
 	f.waitOut(1)
-	if first, second := len(f.asks), len(f.plan(false).Asks); first != 6 || second != (6+3)*6 || f.plan(false).Asks != nil {
+	if first, second := len(f.asks), len(f.plan(false).Asks); first != 6 || second != 3*6 || f.plan(false).Asks != nil {
 		t.Errorf("it asked for %d blobs, and after one late origin for %d", first, second)
 	}
 }
