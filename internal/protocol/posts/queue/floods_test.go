@@ -7,7 +7,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/posts/queue"
 )
 
 // In these tests clients post to the origins' pools, which refuse what they have no room for and offer their foremost posts for each block.
@@ -49,7 +48,7 @@ func (f *fixture) fill(origin int, ns chain.Namespace) {
 func (f *fixture) offerPools() {
 	for origin, p := range f.pools {
 		offer := &wire.Offer{First: true}
-		for _, r := range p.Foremost(f, queue.OfferedBlocks) {
+		for _, r := range p.Foremost(f, wire.OfferedBlocks) {
 			offer.Posts = append(offer.Posts, wire.Offered{Signed: r.Pooled.Signed(), Waited: r.Waited})
 		}
 		if offer.Posts != nil {

@@ -1,0 +1,191 @@
+package blobs_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
+	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
+	"github.com/barge-chain/barge/internal/protocol/blobs/cache"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+const ms = time.Millisecond
+
+var (
+	// net has seven validators, of which two may lie. Four are in one region, and the rest in another.
+	net      = chaintest.New(7)
+	transfer = timing.Transfer(net.Genesis)
+	blob     = chaintest.Blob([]byte("the bytes of a rollup"))
+	refs     = refsOf(blob)
+)
+
+// sized returns one of many different blobs of a size.
+func sized(serial, size int) chain.Blob {
+	return chaintest.Blob(binary.BigEndian.AppendUint32(bytes.Repeat([]byte{byte(serial)}, size-4), uint32(serial)))
+}
+
+func several(count, size int) (blobs []chain.Blob) {
+	for i := range count {
+		blobs = append(blobs, sized(i, size))
+	}
+	return blobs
+}
+
+func refsOf(blobs ...chain.Blob) (refs []chain.BlobRef) {
+	for _, blob := range blobs {
+		refs = append(refs, blob.Ref("a"))
+	}
+	return refs
+}
+
+func setOf(validators ...int) (s chain.Set) {
+	for _, v := range validators {
+		s.Add(v)
+	}
+	return s
+}
+
+// node is a validator with all of the package's parts.
+type node struct {
+	*blobstest.Node
+	*blobs.Inventory
+	spreader *blobs.Spreader
+	striper  *blobs.Striper
+	puller   *blobs.Puller
+	server   *blobs.Server
+
+	posted    map[chain.Hash]chain.Blob
+	needed    int   // how many blobs came that the current height needs
+	collected []int // the origins of the blobs that came in stripes
+}
+
+func (n *node) Blob(commitment chain.Hash) (chain.Blob, bool) {
+	blob, ok := n.posted[commitment]
+	return blob, ok
+}
+
+func (n *node) Version() uint64 { return uint64(len(n.posted)) }
+
+func newNode(t *testing.T, self int) *node { return newNodeOf(t, net, self) }
+
+func newNodeOf(t *testing.T, net *chaintest.Network, self int) *node {
+	n := &node{Node: blobstest.New(t, net, self, func(v int) string { return []string{"here", "far"}[min(1, v/4)] }), posted: map[chain.Hash]chain.Blob{}}
+	n.Inventory = blobs.NewInventory(n.Env, n.Heights, n, func(time.Time) { n.needed++ })
+	n.spreader = blobs.NewSpreader(n.Inventory, n.Validators, net.Keys[self])
+	n.striper = blobs.NewStriper(n.Inventory, n.Validators, func(origin int, blob chain.Blob) {
+		n.collected = append(n.collected, origin)
+		n.Receive(blob)
+	})
+	n.puller, n.server = blobs.NewPuller(n.Inventory, n.Validators), blobs.NewServer(n.Inventory, n.Validators, n.striper)
+	return n
+}
+
+func (n *node) give(blobs ...chain.Blob) *node {
+	for _, blob := range blobs {
+		n.Receive(blob)
+	}
+	return n
+}
+
+func (n *node) has(blobs ...chain.Blob) bool {
+	for _, blob := range blobs {
+		if _, ok := n.Get(blob.Commitment()); !ok {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *node) isStaged(blob chain.Blob) bool {
+	_, staged := n.Env.Store.Staged(blob.Commitment())
+	return staged
+}
+
+func TestABlobThatWasStagedBeforeARestartIsFound(t *testing.T) {
+	n := newNode(t, 0)
+	wrongSize := refs[0]
+	wrongSize.Size++
+	if _, complete := n.Gather(refs); complete || !n.MakeDurable([]chain.Blob{blob}) || n.has(blob) {
+		t.Fatal("it has the blob in memory already")
+	}
+	if _, complete := n.Gather(refs); !complete || !n.has(blob) {
+		t.Error("it was not found, or not kept in memory")
+	}
+	if _, complete := n.Gather([]chain.BlobRef{wrongSize}); complete {
+		t.Error("it passed for a blob of another size")
+	}
+}
+
+func TestOnlyTheBlobsToKeepOutliveManyFailedRounds(t *testing.T) {
+	n, others := newNode(t, 0), several(100, 4)
+	n.MakeDurable(append(others, blob))
+	n.Name(n.Heights.Current(), others[0].Ref("a"))
+	if n.Unstage(refs); !n.isStaged(blob) || !n.isStaged(others[0]) || n.isStaged(others[1]) {
+		t.Error("it should keep the lock's blob and the new stream's, and no other")
+	}
+}
+
+func TestNoFloodEvictsABlobOfTheDecision(t *testing.T) {
+	n, named, next, locked := newNode(t, 0), sized(1, 4), sized(2, 4), sized(3, 4)
+	n.Heights.Learn(net.Block(net.Anchor(), "a", blob).Certified)
+	n.Name(n.Heights.Current(), named.Ref("a"))
+	n.Name(n.Heights.Next(), next.Ref("a"))
+	n.PinAlso(func(pins cache.Pins) { pins.Add(refsOf(locked)) })
+	before := n.Supply()
+	after := n.give(blob).Supply()
+	if n.Receive(blob); before == after || n.Supply() != after || n.Events(host.Received) != 1 {
+		t.Error("the supply should change with a new blob, and only then")
+	}
+	const flood = 200
+	n.give(named, next, locked).give(several(flood, chain.MaxBlobSize)...)
+	if !n.has(blob, named, next, locked) || n.needed != 1 || n.Bytes() > flood*chain.MaxBlobSize/2 {
+		t.Errorf("it holds %d bytes, and took %d blobs for needed", n.Bytes(), n.needed)
+	}
+	if !n.Needs(next.Commitment()) || n.Needs(chain.Hash{}) {
+		t.Error("it is wrong about what it needs")
+	}
+}
+
+func TestACommitDropsItsBlobsFromMemory(t *testing.T) {
+	n := newNode(t, 0).give(blob)
+	n.Commit("a", blob)
+	if n.Sweep(); n.Bytes() != 0 {
+		t.Errorf("%d bytes are left", n.Bytes())
+	}
+}
+
+func TestAStreamsBlobsAreStagedOnceEachAsTheyArrive(t *testing.T) {
+	n, own := newNode(t, 0), sized(1, 4)
+	expectSyncs := func(want int) {
+		t.Helper()
+		if n.StageEarly(); len(n.Host.Work) != want {
+			t.Fatalf("it has begun %d syncs, want %d", len(n.Host.Work), want)
+		}
+		n.Host.RunBackground()
+	}
+	n.Name(n.Heights.Current(), refsOf(blob, own)...)
+	expectSyncs(0)
+	n.give(blob)
+	expectSyncs(1)
+	n.give(sized(2, 4))
+	expectSyncs(0)
+	n.posted[own.Commitment()] = own
+	if expectSyncs(1); !n.isStaged(blob) || !n.isStaged(own) {
+		t.Fatal("they are not staged")
+	}
+
+	// A later round, or height, that names the blob again may find it gone from the disk.
+	n.Heights.Current().Streams().MoveTo(1)
+	n.Unstage(nil)
+	n.Name(n.Heights.Current(), refs...)
+	expectSyncs(1)
+	n.Commit("a")
+	n.Name(n.Heights.Current(), refs...)
+	expectSyncs(1)
+}

@@ -1,0 +1,195 @@
+package blobs_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
+	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// pull returns who is newly asked for a piece, and who for a whole blob.
+func (n *node) pull(refs []chain.BlobRef, holders ...int) (pieces, wholes []int) {
+	n.puller.Pull(blobs.Search{Refs: refs, Holders: setOf(holders...)})
+	wants, to := blobstest.Take[*wire.Want](n.Node)
+	for i, m := range wants {
+		if m.Form == wire.Coded {
+			pieces = append(pieces, to[i])
+		} else {
+			wholes = append(wholes, to[i])
+		}
+	}
+	return pieces, wholes
+}
+
+// pieceFrom returns a holder's answer to validator 0.
+func pieceFrom(t *testing.T, holder int, of chain.Blob) *wire.Piece {
+	n := newNode(t, holder).give(of)
+	n.server.OnWant(0, &wire.Want{Commitment: of.Commitment(), Form: wire.Coded})
+	return blobstest.ExpectSent[*wire.Piece](n.Node, 0)[0]
+}
+
+func TestThePiecesOfTheHonestPartOfAQuorumBringABlob(t *testing.T) {
+	n := newNode(t, 0)
+	if pieces, wholes := n.pull(refs, 1, 2, 3, 4, 5); !slices.Equal(pieces, []int{1, 2, 3, 4, 5}) || wholes != nil || n.Events(host.Pulled) != 1 {
+		t.Fatalf("it asked %v for pieces, and %v for the whole", pieces, wholes)
+	}
+	for holder := 1; holder <= 5; holder++ {
+		if n.has(blob) || !n.puller.Wants(blob.Commitment()) || n.puller.Wants(chain.Hash{}) {
+			t.Fatalf("it is wrong about the blob before the answer of %d", holder)
+		}
+		piece := pieceFrom(t, holder, blob)
+		if holder <= 2 {
+			piece = pieceFrom(t, holder, sized(1, blob.Size()))
+			piece.Commitment = blob.Commitment()
+		}
+		n.puller.OnPiece(holder, piece)
+	}
+	if pieces, wholes := n.pull(refs, 1, 2, 3, 4, 5, 6); !n.has(blob) || pieces != nil || wholes != nil || n.puller.Wants(blob.Commitment()) {
+		t.Error("it lacks the blob, or still asks for it")
+	}
+}
+
+func TestOnlyAHolderThatWasAskedCountsAndOnlyWithItsOwnPiece(t *testing.T) {
+	n, second := newNode(t, 0), sized(1, 4)
+	n.pull(refsOf(second, blob), 1, 2, 3, 4, 5)
+	n.puller.OnPiece(6, pieceFrom(t, 6, blob))
+	n.puller.OnPiece(1, pieceFrom(t, 2, blob))
+	n.puller.OnPiece(3, pieceFrom(t, 3, blob))
+	if n.puller.OnPiece(4, pieceFrom(t, 4, blob)); n.has(blob) {
+		t.Fatal("it took a piece that it was not owed")
+	}
+	// Too few have answered, and those are the first to be asked for the whole.
+	var asked []int
+	for range 2 {
+		n.Wait(transfer + ms)
+		_, wholes := n.pull(refs, 1, 2, 3, 4, 5)
+		asked = append(asked, wholes...)
+	}
+	if slices.Sort(asked); !slices.Equal(asked, []int{3, 4}) {
+		t.Errorf("it asked %v", asked)
+	}
+	if n.puller.OnPiece(1, pieceFrom(t, 1, blob)); !n.has(blob) {
+		t.Error("a late piece was of no use")
+	}
+}
+
+func TestEachHolderIsAskedOnceForItsPieceAndOneAfterAnotherForTheWhole(t *testing.T) {
+	n := newNode(t, 0)
+	if pieces, wholes := n.pull(refs); pieces != nil || wholes != nil {
+		t.Fatal("it asked validators that have not signed for the blob")
+	}
+	pieces, asked := n.pull(refs, 1, 2)
+	if pieces != nil || len(asked) != 1 {
+		t.Fatalf("of two holders it asked %v for pieces, and %v for the whole", pieces, asked)
+	}
+	if pieces, wholes := n.pull(refs, 1, 2, 3); len(pieces) != 3 || wholes != nil {
+		t.Fatalf("of three holders it asked %v for pieces, and %v for the whole", pieces, wholes)
+	}
+	for range 5 {
+		n.Wait(transfer - 10*ms)
+		if pieces, wholes := n.pull(refs, 1, 2, 3); pieces != nil || wholes != nil {
+			t.Fatal("it asked again before an answer was due")
+		}
+		n.Wait(11 * ms)
+		_, wholes := n.pull(refs, 1, 2, 3)
+		asked = append(asked, wholes...)
+	}
+	if len(asked) != 6 || setOf(asked[:3]...).Len() != 3 || setOf(asked[3:]...).Len() != 3 {
+		t.Errorf("it asked %v", asked)
+	}
+}
+
+func TestPullingIsBoundedHoweverLateTheAnswers(t *testing.T) {
+	large := chaintest.New(7, func(p *chain.Params) { p.MaxBlobs = 8 })
+	n, block := newNodeOf(t, large, 0), several(8, 4)
+	pieces, wholes := 0, 0
+	for range 1000 {
+		p, w := n.pull(refsOf(block...), except(0)...)
+		pieces, wholes = pieces+len(p), wholes+len(w)
+		n.Wait(10 * ms)
+	}
+	if pieces != 6*6 || wholes < 60 || wholes > 11*large.MaxBlobs {
+		t.Errorf("in ten seconds it asked for %d pieces and %d whole blobs", pieces, wholes)
+	}
+	if p, _ := n.give(block[0]).pull(refsOf(block...), except(0)...); len(p) != 6 {
+		t.Errorf("a delivery had it ask for %d pieces", len(p))
+	}
+}
+
+func TestABlobOnTheDiskIsNotPulled(t *testing.T) {
+	n := newNode(t, 0)
+	n.MakeDurable([]chain.Blob{blob})
+	if pieces, wholes := n.pull(refs, except(0)...); pieces != nil || wholes != nil || !n.has(blob) {
+		t.Fail()
+	}
+}
+
+func TestABlobIsServedInTheFormThatWasAskedFor(t *testing.T) {
+	n := newNode(t, 0)
+	n.MakeDurable([]chain.Blob{blob})
+	n.Disconnect(3)
+	for _, form := range []wire.Form{wire.Whole, wire.Striped, wire.Coded} {
+		n.server.OnWant(1, &wire.Want{Commitment: chain.Hash{1}, Form: form})
+		n.server.OnWant(3, &wire.Want{Commitment: blob.Commitment(), Form: form})
+		n.server.OnWant(4, &wire.Want{Commitment: blob.Commitment(), Form: form})
+	}
+	n.server.OnWant(5, &wire.Want{Commitment: blob.Commitment(), Form: wire.Coded})
+	blobstest.ExpectSent[*wire.Blob](n.Node, 4)
+	blobstest.ExpectSent[*wire.Stripe](n.Node, 5, 6)
+	pieces := blobstest.ExpectSent[*wire.Piece](n.Node, 4, 5)
+	n.server.Sweep()
+	n.server.OnWant(5, &wire.Want{Commitment: blob.Commitment(), Form: wire.Coded})
+	if pieces[0] != pieces[1] || blobstest.ExpectSent[*wire.Piece](n.Node, 5)[0] == pieces[0] {
+		t.Error("a blob should be coded once in a height, and its piece be dropped after it")
+	}
+}
+
+func TestAllAskersTogetherGetSixBlocksASecondAndAModestOneIsNotKeptWaiting(t *testing.T) {
+	for form, size := range map[wire.Form]int{wire.Whole: chain.MaxBlobSize, wire.Coded: chain.MaxBlobSize / 3} {
+		n, served := newNode(t, 0).give(blob, sized(0, chain.MaxBlobSize)), 0
+		want := &wire.Want{Commitment: sized(0, chain.MaxBlobSize).Commitment(), Form: form}
+		for tick := range 2000 {
+			n.server.OnWant(1, want)
+			n.server.OnWant(2, want)
+			if tick == 1000 {
+				n.server.OnWant(3, &wire.Want{Commitment: blob.Commitment(), Form: wire.Whole})
+			} else if tick == 1030 && len(n.Host.Sent[net.Validators[3].Key]) != 1 {
+				t.Error("the modest one has waited for longer than one answer takes")
+			}
+			served += len(n.Host.Take(net.Validators[1].Key)) + len(n.Host.Take(net.Validators[2].Key))
+			n.Wait(ms)
+		}
+		if blocks := float64(served*size) / float64(net.MaxBlockBytes()); blocks < 14.5 || blocks > 15.5 {
+			t.Errorf("in two seconds, and with its savings, it served %.1f blocks", blocks)
+		}
+	}
+}
+
+func TestOnlyAFewFreshRequestsOfEachAskerWait(t *testing.T) {
+	small, full := several(100, 4), sized(0, chain.MaxBlobSize)
+	for wait, want := range map[time.Duration]int{2*transfer - ms: 4 * net.MaxBlobs, 2*transfer + ms: 0} {
+		n := newNode(t, 0).give(small...).give(full)
+		for range 100 {
+			n.server.OnWant(1, &wire.Want{Commitment: full.Commitment()})
+		}
+		if n.Env.NextWake().Sub(n.Env.Now()) >= timing.IdleTick {
+			t.Error("it does not wake for the requests that wait")
+		}
+		for _, blob := range append(small, slices.Repeat(small[99:], 10)...) {
+			n.server.OnWant(2, &wire.Want{Commitment: blob.Commitment()})
+		}
+		n.Wait(wait)
+		n.server.Answer()
+		sent := n.Host.Take(net.Validators[2].Key)
+		if len(sent) != want || want > 0 && sent[0].(*wire.Blob).Blob.Commitment() != small[100-want].Commitment() {
+			t.Errorf("after %v it answered %d", wait, len(sent))
+		}
+	}
+}

@@ -1,0 +1,331 @@
+package blobs_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
+	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+func proposerOf(height uint64, round int) int {
+	return proposers.New(net.Genesis).Order(height).Proposer(round)
+}
+
+// except returns the validators without some.
+func except(some ...int) []int {
+	return slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5, 6}, func(v int) bool { return slices.Contains(some, v) })
+}
+
+var (
+	proposer = proposerOf(1, 0)
+	// relay has no turn in the rounds that the tests use.
+	relay = except(proposer, proposerOf(1, 1), proposerOf(1, 2), proposerOf(1, 3), proposerOf(2, 0), proposerOf(3, 0))[0]
+	other = except(proposer, relay)[0]
+)
+
+// shardsOf returns each validator's shard of some blobs, as the proposer of a round signs them.
+func shardsOf(height uint64, round int, batch ...chain.Blob) map[int]*wire.Shard {
+	layout := shard.ForProposer(net.Genesis, proposerOf(height, round))
+	root, fragments := layout.Split(batch...)
+	m := wire.Manifest{Height: height, Round: round, Root: root}
+	for _, blob := range batch {
+		m.Sizes = append(m.Sizes, blob.Size())
+	}
+	m.Signature = net.Sign(net.Keys[proposerOf(height, round)], "manifest", blobs.Claim(m))
+	shards := map[int]*wire.Shard{}
+	for _, f := range fragments {
+		shards[layout.Owner(f.Index)] = &wire.Shard{Manifest: m, Fragment: f}
+	}
+	return shards
+}
+
+// hear gives the node the shards of so many other validators.
+func (n *node) hear(count int, shards map[int]*wire.Shard) {
+	n.T.Helper()
+	for _, owner := range except(n.Env.Index) {
+		if m := shards[owner]; m != nil && count > 0 {
+			count--
+			n.Must(n.spreader.OnShard(owner, m))
+		}
+	}
+}
+
+func (n *node) enter(round int) {
+	n.Heights.Current().Streams().MoveTo(round)
+	n.spreader.Tend()
+}
+
+func TestAProposersBlobsReachEveryHonestValidatorPastMuteRelays(t *testing.T) {
+	for name, powers := range map[string][]uint64{"equal": {1, 1, 1, 1, 1, 1, 1}, "unequal": {5, 5, 9, 7, 1, 2, 2}} {
+		net := chaintest.New(7, func(p *chain.Params) {
+			for i, power := range powers {
+				p.Validators[i].Power = power
+			}
+		})
+		var nodes []*node
+		for i := range powers {
+			nodes = append(nodes, newNodeOf(t, net, i))
+		}
+		first, block := nodes[0].Heights.Current().Proposer(), several(net.MaxBlobs, 5000)
+		nodes[first].give(block...).spreader.Spread(refsOf(block...))
+		for _, from := range slices.Concat([]int{first}, except(0, 1), except(0, 1)) {
+			shards, to := blobstest.Take[*wire.Shard](nodes[from].Node)
+			for i, m := range shards {
+				nodes[from].Must(nodes[to[i]].spreader.OnShard(from, m))
+			}
+		}
+		for i, n := range nodes {
+			if !n.has(block...) {
+				t.Errorf("with %s powers, validator %d lacks a blob", name, i)
+			}
+		}
+	}
+}
+
+func TestAProposerSpreadsEachBlobOnceInARoundAndNoShardIsLargerThanABlob(t *testing.T) {
+	block := several(net.MaxBlobs, chain.MaxBlobSize)
+	n := newNode(t, proposer).give(block[1:]...)
+	for _, step := range []struct {
+		named  int
+		shards []int
+	}{{1, nil}, {6, slices.Repeat(except(proposer), 2)}, {6, nil}} {
+		n.spreader.Spread(refsOf(block[:step.named]...))
+		for _, m := range blobstest.ExpectSent[*wire.Shard](n.Node, slices.Sorted(slices.Values(step.shards))...) {
+			if len(m.Data) > chain.MaxBlobSize {
+				t.Fatalf("a shard has %d bytes", len(m.Data))
+			}
+		}
+	}
+	n.give(block[0]).spreader.Spread(refsOf(block...))
+	if blobstest.ExpectSent[*wire.Shard](n.Node, except(proposer)...); n.Events(host.Spread) != 6 {
+		t.Errorf("it has spread %d blobs", n.Events(host.Spread))
+	}
+}
+
+func TestALoneValidatorSpreadsNothing(t *testing.T) {
+	n := newNodeOf(t, chaintest.New(1), 0).give(blob)
+	if n.spreader.Spread(refs); n.Events(host.Spread) > 0 {
+		t.Fail()
+	}
+}
+
+func TestAShardIsRelayedOnlyByItsOwnerAndOnlyOnce(t *testing.T) {
+	n, shards := newNode(t, relay), shardsOf(1, 0, blob)
+	n.hear(3, shards)
+	n.hear(3, shards)
+	if blobstest.ExpectSent[*wire.Shard](n.Node); n.has(blob) {
+		t.Fatal("three of six shards were enough")
+	}
+	// The proposer's own copy of a manifest that is known already is not verified, and so must not be passed on.
+	forged := *shards[relay]
+	forged.Manifest.Signature[0]++
+	n.hear(4, shards)
+	n.Must(n.spreader.OnShard(proposer, &forged))
+	n.Must(n.spreader.OnShard(proposer, shards[relay]))
+	if m := blobstest.ExpectSent[*wire.Shard](n.Node, except(relay, proposer)...)[0]; m.Manifest.Signature != shards[relay].Manifest.Signature || !n.has(blob) {
+		t.Error("it relayed a forged manifest, or lacks the blob")
+	}
+}
+
+func TestAValidatorThatIsFarBehindRelaysNothing(t *testing.T) {
+	n := newNode(t, relay)
+	n.Highest = 100
+	n.Must(n.spreader.OnShard(proposer, shardsOf(1, 0, blob)[relay]))
+	blobstest.ExpectSent[*wire.Shard](n.Node)
+}
+
+func TestShardsThatNoHonestValidatorSendsAreErrors(t *testing.T) {
+	shards := shardsOf(1, 0, blob)
+	spoilt := func(spoil func(m *wire.Shard)) *wire.Shard {
+		m := *shards[other]
+		spoil(&m)
+		return &m
+	}
+	third := except(proposer, relay, other)[0]
+	for name, c := range map[string]struct {
+		to, from int
+		m        *wire.Shard
+	}{
+		"another's, from a relay":      {relay, third, shards[other]},
+		"another's, from the proposer": {relay, proposer, shards[other]},
+		"its own, from a relay":        {relay, other, shards[relay]},
+		"to the proposer":              {proposer, other, shards[other]},
+		"with other bytes":             {relay, other, spoilt(func(m *wire.Shard) { m.Data = shards[third].Data[:1] })},
+		"with other sizes":             {relay, other, spoilt(func(m *wire.Shard) { m.Manifest.Sizes = []int{blob.Size() + 1} })},
+		"signed by its sender": {relay, other, spoilt(func(m *wire.Shard) {
+			m.Manifest.Signature = net.Sign(net.Keys[other], "manifest", blobs.Claim(m.Manifest))
+		})},
+	} {
+		n := newNode(t, c.to)
+		if n.spreader.OnShard(c.from, c.m) == nil {
+			t.Errorf("a shard was taken: %s", name)
+		}
+		blobstest.ExpectSent[*wire.Shard](n.Node)
+	}
+}
+
+func TestALyingProposerGetsABlocksWorthRelayedAtMost(t *testing.T) {
+	n := newNode(t, relay)
+	for _, junk := range slices.Collect(slices.Chunk(several(40, 100), 2)) {
+		n.Must(n.spreader.OnShard(proposer, shardsOf(1, 0, junk...)[relay]))
+	}
+	if relayed, _ := blobstest.Take[*wire.Shard](n.Node); len(relayed) != net.MaxBlobs/2*5 {
+		t.Errorf("it relayed %d shards", len(relayed))
+	}
+}
+
+func TestLiarsWhoUseUpTheirOwnRoomSpoilNoBatchOfTheOthers(t *testing.T) {
+	n, honest := newNode(t, relay), shardsOf(1, 0, blob)
+	for _, junk := range several(20, 100) {
+		shards := shardsOf(1, 0, junk)
+		n.hear(2, shards)
+		n.Must(n.spreader.OnShard(except(proposer, relay)[2], honest[except(proposer, relay)[2]]))
+	}
+	n.hear(5, honest)
+	if n.Must(n.spreader.OnShard(proposer, honest[relay])); !n.has(blob) {
+		t.Error("it lacks the blob")
+	}
+}
+
+// The proposer signs one root with two lists of sizes, and gives the false one to some.
+func TestBatchesThatDifferOnlyInTheirSizesAreKeptApart(t *testing.T) {
+	n, honest := newNode(t, relay), shardsOf(1, 0, blob)
+	lie := *honest[other]
+	lie.Manifest.Sizes = []int{blob.Size() + 1}
+	lie.Manifest.Signature = net.Sign(net.Keys[proposer], "manifest", blobs.Claim(lie.Manifest))
+	n.Must(n.spreader.OnShard(other, &lie))
+	if n.hear(4, honest); !n.has(blob) {
+		t.Error("it lacks the blob")
+	}
+}
+
+func TestOnlyTheShardsOfOpenAndRecentRoundsAreTaken(t *testing.T) {
+	for _, c := range []struct {
+		height       uint64
+		round, at    int
+		taken, timed bool
+	}{{1, 0, 2, true, true}, {1, 0, 3, false, false}, {1, 1, 0, false, false}, {2, 0, 3, true, false}, {2, 1, 1, false, false}, {3, 0, 0, false, false}} {
+		n := newNode(t, except(proposerOf(c.height, c.round))[0])
+		n.enter(c.at)
+		if n.hear(4, shardsOf(c.height, c.round, blob)); n.has(blob) != c.taken || n.spreader.LastShard().Equal(n.Env.Now()) != c.timed {
+			t.Errorf("%+v: it has the blob: %t, and its last shard came at %v", c, n.has(blob), n.spreader.LastShard())
+		}
+	}
+}
+
+func TestOnlyAShardThatIsOfUseProlongsTheWait(t *testing.T) {
+	n, shards := newNode(t, relay), shardsOf(1, 0, blob)
+	n.hear(4, shards)
+	n.Wait(ms)
+	if n.hear(5, shards); !n.spreader.LastShard().Before(n.Env.Now()) {
+		t.Fail()
+	}
+}
+
+func TestEarlyShardsWaitForTheirRound(t *testing.T) {
+	n, later := newNode(t, relay), sized(1, 4)
+	n.hear(4, shardsOf(1, 2, blob))
+	n.hear(4, shardsOf(3, 0, later))
+	n.enter(1)
+	n.Wait(ms)
+	n.spreader.Tend()
+	n.ExpectWake(timing.IdleTick)
+	if n.enter(2); !n.has(blob) || n.has(later) {
+		t.Fatal("it should have the blob of the round that has opened, and no other")
+	}
+	n.ExpectWake(0)
+	n.Commit("a")
+	if n.spreader.Tend(); !n.has(later) {
+		t.Error("it lacks the blob of the next height")
+	}
+}
+
+func TestAnEarlyShardThatIsForgedHasItsSenderBanned(t *testing.T) {
+	n := newNode(t, relay)
+	sender := except(relay, proposerOf(1, 1))[0]
+	forged := *shardsOf(1, 1, blob)[sender]
+	forged.Manifest.Signature[0]++
+	n.Must(n.spreader.OnShard(sender, &forged))
+	n.Must(n.spreader.OnShard(sender, &forged))
+	if n.enter(1); !slices.Equal(n.Host.Banned, []chain.PublicKey{net.Validators[sender].Key}) {
+		t.Errorf("it has banned %v", n.Host.Banned)
+	}
+}
+
+// A sender's room is a seventh of eight blocks, and each shard counts as a kilobyte more than it is.
+func TestASenderHasBoundedRoomForEarlyShardsAndCannotTakeAnothers(t *testing.T) {
+	for _, c := range []struct {
+		junk, size int
+		kept       bool
+	}{{6, chain.MaxBlobSize, true}, {7, chain.MaxBlobSize, false}, {880, 1, true}, {885, 1, false}} {
+		n, shards := newNode(t, relay), shardsOf(1, 1, blob)
+		n.hear(4, shards)
+		for range c.junk {
+			n.Must(n.spreader.OnShard(except(relay, proposerOf(1, 1))[0], &wire.Shard{Manifest: wire.Manifest{Height: 100}, Fragment: wire.Fragment{Data: make([]byte, c.size)}}))
+		}
+		if n.enter(1); n.has(blob) != c.kept {
+			t.Errorf("%+v: it has the blob: %t", c, n.has(blob))
+		}
+		if n.Must(n.spreader.OnShard(proposerOf(1, 1), shards[relay])); !n.has(blob) {
+			t.Errorf("%+v: another sender's shard was lost", c)
+		}
+	}
+}
+
+func TestANewSessionIsSentTheShardsOfTheOpenRounds(t *testing.T) {
+	n := newNode(t, relay)
+	n.enter(1)
+	for _, at := range []chain.Position{{Height: 1}, {Height: 1, Round: 1}, {Height: 2}} {
+		n.Must(n.spreader.OnShard(proposerOf(at.Height, at.Round), shardsOf(at.Height, at.Round, blob)[relay]))
+	}
+	clear(n.Host.Sent)
+	for _, peer := range except(relay) {
+		n.spreader.Connected(n.Validators.Get(peer))
+	}
+	want := slices.Concat(except(relay, proposerOf(1, 1)), except(relay, proposerOf(2, 0)))
+	for _, m := range blobstest.ExpectSent[*wire.Shard](n.Node, slices.Sorted(slices.Values(want))...) {
+		if m.Manifest.Height == 1 && m.Manifest.Round == 0 {
+			t.Error("it sent the shard of a round that is over")
+		}
+	}
+	n.Commit("a")
+	n.spreader.Connected(n.Validators.Get(except(relay, proposerOf(1, 0), proposerOf(2, 0))[0]))
+	if sent, _ := blobstest.Take[*wire.Shard](n.Node); len(sent) != 1 {
+		t.Errorf("after a commit it sent %d shards", len(sent))
+	}
+}
+
+func TestABlobIsSpreadAgainUnlessAnEarlierRoundHasSurelyBroughtItToAll(t *testing.T) {
+	second := proposerOf(1, 1)
+	// These rebuild the blob too, but their proposer has coded bytes after it that it has not declared.
+	padded := shardsOf(1, 0, blob, sized(1, 4))
+	for _, m := range padded {
+		m.Manifest.Sizes = []int{blob.Size()}
+		m.Manifest.Signature = net.Sign(net.Keys[proposer], "manifest", blobs.Claim(m.Manifest))
+	}
+	for name, c := range map[string]struct {
+		shards  map[int]*wire.Shard
+		relays  int
+		spreads int
+	}{
+		"all have relayed":       {shardsOf(1, 0, blob), 5, 1},
+		"two of five could lie":  {shardsOf(1, 0, blob), 4, 2},
+		"it was not coded truly": {padded, 5, 2},
+	} {
+		n, fresh := newNode(t, second), sized(2, 4)
+		n.Must(n.spreader.OnShard(proposer, c.shards[second]))
+		n.hear(c.relays, c.shards)
+		n.enter(1)
+		if n.give(fresh).spreader.Spread(refsOf(blob, fresh)); !n.has(blob) || n.Events(host.Spread) != c.spreads {
+			t.Errorf("%s: it has spread %d blobs", name, n.Events(host.Spread))
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package posts_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// offered has an origin offer a new blob, after a change to the offer.
+func (n *node) offered(origin int, changes ...func(*wire.Offered)) chain.Blob {
+	blobs := n.newBlobs(1)
+	post := wire.Offered{Signed: net.SignPost(net.Keys[origin], nil, pool.Refs("a", blobs), 0)}
+	for _, change := range changes {
+		change(&post)
+	}
+	n.fetcher.OnOffer(origin, &wire.Offer{Posts: []wire.Offered{post}})
+	return blobs[0]
+}
+
+func (n *node) expectPicks(want ...chain.Blob) {
+	n.T.Helper()
+	picks, _ := n.fetcher.Plan(nil, false)
+	if refs, blobs := n.fetcher.Name(picks); !slices.Equal(refs, pool.Refs("a", want)) || !slices.Equal(refs, pool.Refs("a", blobs)) {
+		n.T.Fatalf("it picks %v, want %d others", refs, len(want))
+	}
+}
+
+func TestAProposerAsksANearOriginForTheWholeBlobAndTakesNoOther(t *testing.T) {
+	n := newNode(t, proposerOf(1, 0), oneRegion)
+	blob := n.offered(bystander)
+	n.fetcher.OnBlob(bystander, blob)
+	if _, awaits := n.fetcher.Plan(nil, true); !awaits || blobstest.ExpectSent[*wire.Want](n.Node, bystander)[0].Form != wire.Whole {
+		t.Fatal("it does not await a whole blob")
+	}
+	n.ExpectWake(timing.IdleTick)
+	if _, awaits := n.fetcher.Plan(nil, false); awaits {
+		t.Fatal("it awaits the blob although it is not patient")
+	}
+	n.fetcher.OnBlob(bystander, blob)
+	n.ExpectWake(0)
+	n.expectPicks(blob)
+	if refs, signed := n.fetcher.Signatures([]chain.BlobRef{blob.Ref("a")}, 0); len(refs) != 1 || len(signed) != 1 || n.Events(host.Fetched) != 1 {
+		t.Errorf("its seal would have %v and %v", refs, signed)
+	}
+	if picks, _ := n.fetcher.Plan(pool.Refs("b", n.newBlobs(net.MaxBlobs)), false); picks != nil {
+		t.Error("it picks a post for a full block")
+	}
+}
+
+// The proposer is alone in its region, and so is the only relay.
+func TestAProposerCollectsAFarOriginsStripesAndAsksForTheWholeOnceTheyAreOverdue(t *testing.T) {
+	for pushed, asked := range map[bool][]int{true: nil, false: {bystander}} {
+		n := newNode(t, proposerOf(1, 0), ownRegions)
+		push := func(post *wire.Offered) { post.Pushed = pushed }
+		blob := n.offered(bystander, push)
+		n.expectPicks()
+		blobstest.ExpectSent[*wire.Want](n.Node, asked...)
+		n.stripe(blob)
+		n.expectPicks(blob)
+
+		n.offered(bystander, push)
+		n.expectPicks(blob)
+		clear(n.Host.Sent)
+		left := timing.Transfer(net.Genesis)
+		for _, wait := range []time.Duration{left.Truncate(ms) - 10*ms, 5 * ms} {
+			n.Wait(wait)
+			n.expectPicks(blob)
+			left -= wait
+			n.ExpectWake(left)
+		}
+		n.Wait(6 * ms)
+		if n.expectPicks(blob); blobstest.ExpectSent[*wire.Want](n.Node, bystander)[0].Form != wire.Whole {
+			t.Error("it asked for stripes again")
+		}
+	}
+}
+
+// stripe has the bystander send enough stripes of a small blob.
+func (n *node) stripe(blob chain.Blob) {
+	root, fragments := shard.ForStripes(blob.Size()).Split(blob)
+	m := &wire.Stripe{Piece: wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: fragments[0]}}
+	m.For.Add(n.Env.Index)
+	n.Must(n.striper.OnStripe(bystander, m))
+}
+
+func TestAnOriginThatOffersAFalseSignatureIsBanned(t *testing.T) {
+	n := newNode(t, proposerOf(1, 0), oneRegion)
+	n.offered(bystander, func(post *wire.Offered) { post.Signed.Signature[0]++ })
+	if n.expectPicks(); !slices.Equal(n.Host.Banned, []chain.PublicKey{net.Validators[bystander].Key}) {
+		t.Errorf("it has banned %v", n.Host.Banned)
+	}
+	n.ExpectWake(0)
+}
+
+func TestOffersGoWithTheirSessionARebaseOrACommit(t *testing.T) {
+	for i, end := range []func(n *node, blob chain.Blob){
+		func(n *node, _ chain.Blob) { n.fetcher.Disconnected(n.Validators.Get(bystander)) },
+		func(n *node, _ chain.Blob) { n.fetcher.Reset() },
+		func(n *node, blob chain.Blob) { n.commit(0, "a", blob) },
+	} {
+		n := newNode(t, proposerOf(1, 0), oneRegion)
+		blob := n.offered(bystander)
+		n.inventory.Receive(blob)
+		n.expectPicks(blob)
+		if end(n, blob); n.fetcher.Offers() != 0 {
+			t.Errorf("the offer has outlived event %d", i)
+		}
+		n.expectPicks()
+	}
+}
+
+func TestTheNextProposerFetchesWhatTheCurrentBlockLeaves(t *testing.T) {
+	n := newNode(t, proposerOf(2, 0), oneRegion)
+	taken, left := n.offered(bystander), n.offered(bystander)
+	prepare := func(want ...int) {
+		t.Helper()
+		n.fetcher.Prepare()
+		blobstest.ExpectSent[*wire.Want](n.Node, want...)
+	}
+	prepare()
+	n.Name(n.Heights.Current(), pool.Refs("a", append(n.newBlobs(5), taken))...)
+	n.Highest = 5
+	prepare()
+	n.Highest = 0
+	prepare(bystander)
+	n.fetcher.OnBlob(bystander, left)
+	n.commit(time.Second, "a", taken)
+	prepare()
+	n.expectPicks(left)
+	prepare()
+	n.Wait(timing.IdleTick)
+	n.expectPicks(left)
+
+	n = newNode(t, bystander, oneRegion)
+	n.offered(proposerOf(1, 0))
+	n.Name(n.Heights.Current(), pool.Refs("b", n.newBlobs(6))...)
+	prepare()
+}
+
+func TestNothingThatWasAskedForIsTakenAfterTheTurn(t *testing.T) {
+	for name, end := range map[string]func(n *node){
+		"a later round":  func(n *node) { n.Heights.Current().Streams().MoveTo(1); n.fetcher.Prepare() },
+		"a later height": func(n *node) { n.commit(0, "a"); n.fetcher.Prepare() },
+	} {
+		n := newNode(t, proposerOf(1, 0), ownRegions)
+		blob := n.offered(bystander)
+		n.expectPicks()
+		end(n)
+		if n.stripe(blob); n.Events(host.Fetched) > 0 {
+			t.Errorf("it took the blob in %s", name)
+		}
+	}
+}
+
+func TestANewTurnAsksAnew(t *testing.T) {
+	n := newNode(t, proposerOf(1, 0), oneRegion)
+	n.offered(bystander)
+	for range 2 {
+		n.expectPicks()
+		blobstest.ExpectSent[*wire.Want](n.Node, bystander)
+		n.commit(0, "a")
+	}
+}
+
+func TestAPostThatIsDatedAheadIsPickedOnceItsTimeHasCome(t *testing.T) {
+	n := newNode(t, proposerOf(1, 0), oneRegion)
+	blob := n.offered(bystander, func(post *wire.Offered) { post.Signed = net.SignPost(net.Keys[0], nil, post.Signed.Refs, 100*ms) })
+	n.inventory.Receive(blob)
+	n.expectPicks()
+	n.Wait(timing.IdleTick)
+	n.expectPicks(blob)
+}
+
+func TestAFloodOfOffersHasPlansMadeLessOften(t *testing.T) {
+	n := newNode(t, proposerOf(1, 0), oneRegion)
+	for i := range 263 {
+		n.offered(i % 16)
+	}
+	n.expectPicks()
+	blob := n.offered(bystander, func(post *wire.Offered) { post.Waited = time.Second })
+	n.inventory.Receive(blob)
+	n.expectPicks()
+	n.ExpectWake(2 * ms)
+	n.Wait(2 * ms)
+	n.expectPicks(blob)
+}
