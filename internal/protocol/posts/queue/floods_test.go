@@ -90,7 +90,7 @@ func TestNewNamesGetAnAuthorNoMoreOfTheCommons(t *testing.T) {
 			t.Fatalf("after %d s the other author has no room", second)
 		}
 		if block := f.block(); len(block) < 6 || !slices.Contains(block, polite[0]) {
-			t.Fatalf("after %d s the block is %v", second, block)
+			t.Errorf("after %d s it was not in the next block", second)
 		}
 	}
 }

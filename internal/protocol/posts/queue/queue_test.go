@@ -237,7 +237,8 @@ func TestAFalseSignatureCostsItsOriginAllItsOffersAndThePostNothing(t *testing.T
 	f.add(0, wire.Offered{Signed: forged})
 	f.offer(0, "a", 1)
 	f.add(1, wire.Offered{Signed: f.sign(1, refs)})
-	if plan := f.plan(false); !slices.Equal(plan.Forgers, []int{0}) || len(plan.Asks) > 0 && plan.Asks[0].Origin == 0 || f.Len() != 1 {
+	plan := f.plan(false)
+	if f.deliver(plan.Asks); !slices.Equal(plan.Forgers, []int{0}) || len(plan.Asks) > 0 && plan.Asks[0].Origin == 0 || f.Len() != 1 {
 		t.Fatalf("the plan is %+v", plan)
 	}
 	f.expect(f.block(), refs)
