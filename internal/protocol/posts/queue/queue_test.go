@@ -372,3 +372,22 @@ func TestASealHasEachSignatureOnceAndNoBlobThatHasLostIt(t *testing.T) {
 	f.add(3, wire.Offered{Signed: f.sign(0, first)})
 	check(3*time.Second, first)
 }
+
+// The batch lists the blob too, but was signed while that was still a repeat, so it is no signature for it.
+func TestASealHasASignatureForEachBlobThatIsNotSpentOnIt(t *testing.T) {
+	f := newFixture(t, "rollup")
+	refs := f.newPost("rollup", 2)
+	f.commit(nil, refs[0])
+	f.Wait(net.RetryWindow() - time.Second)
+	f.commit(nil)
+	f.add(0, wire.Offered{Signed: f.sign(0, refs), Committed: chain.Set{0b01}})
+	f.commit(nil)
+	again := f.sign(0, refs[:1])
+	f.add(0, wire.Offered{Signed: again})
+	plan := f.fetch()
+	f.expect(picked(plan), refs[1:], refs[:1])
+	f.Name(plan.Picks)
+	if _, signed := f.Signatures(f, picked(plan), f.Tip().Elapsed); len(signed) != 2 || signed[1].Signature != again.Signature {
+		t.Fatalf("the seal has the posts %v", signed)
+	}
+}
