@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -175,5 +176,26 @@ func TestFloodingAuthorsGetEqualPartsAndAModestNameAtOneOfThemIsServedSoon(t *te
 		if got := served[chain.Namespace(fmt.Sprint("flood", origin))]; got < 114 || got > 126 {
 			t.Errorf("author %d got %d of 840 slots", origin, got)
 		}
+	}
+}
+
+// A batch that does not fit in what is left of the block is never needed, and so might never be checked.
+func TestAForgedBatchSpendsNoTokenOfANamespace(t *testing.T) {
+	f := newFixture(t, "rollup")
+	for origin := range 13 {
+		refs := f.newPost("rollup", net.MaxBlobs)
+		for _, ref := range refs {
+			f.own[ref.Commitment] = f.bytes[ref]
+		}
+		forged := f.sign(0, refs)
+		forged.Signature[0]++
+		f.add(origin, wire.Offered{Signed: forged, Waited: time.Hour})
+	}
+	post := f.offer(20, "rollup", 1)
+	for range 2 * net.MaxBlobs {
+		f.offer(3, "junk", 1)
+	}
+	if block := picked(f.fetch(f.newPost("named", 1)...)); !includes(block, post) {
+		t.Fatalf("the oldest post that is within its share is not among %v", block)
 	}
 }
