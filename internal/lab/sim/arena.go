@@ -72,8 +72,9 @@ type seat struct {
 	wake    time.Duration
 	cut     []bool // by liar, whether the session is down
 
-	// When each will next be free. Small messages have a lane of their own, as in package p2p.
-	uplink, smallUplink, downlink time.Duration
+	uplink, downlink pipe
+	// When it will next be free. Small messages have a lane of their own, as in package p2p.
+	smallUplink time.Duration
 }
 
 const (
@@ -89,8 +90,10 @@ const (
 func NewArena(c ArenaConfig) *Arena {
 	a := &Arena{config: c, dice: newDice(c.Seed, 1), signed: map[claim]bool{}, sent: map[claim]bool{}, commits: map[uint64]chain.Hash{}}
 	for i, v := range c.Network.Validators {
+		n := len(c.Network.Validators)
+		newPipe := func() pipe { return pipe{agenda: &a.agenda, sessions: make([]fifo[*transfer], n)} }
 		a.seats = append(a.seats, &seat{
-			arena: a, index: i, wake: never, cut: make([]bool, len(c.Network.Validators)),
+			arena: a, index: i, wake: never, cut: make([]bool, n), uplink: newPipe(), downlink: newPipe(),
 			contact: wire.Contact{Key: v.Key, Name: v.Name, Region: wan.Regions[RegionOf(i)]},
 		})
 	}
@@ -192,13 +195,12 @@ func (a *Arena) Transmit(from, to int, m wire.Message) {
 		}
 		return
 	}
-	length, leaves := byteTime*time.Duration(wan.WithHeaders(bulk)), max(sender.uplink, a.now)
-	if sender.uplink = leaves + length; receiver.replica != nil {
-		a.after(leaves+distance-a.now, func() {
-			receiver.downlink = max(receiver.downlink, a.now) + length
-			a.after(receiver.downlink-a.now, deliver)
-		})
-	}
+	length := byteTime * time.Duration(wan.WithHeaders(bulk))
+	sender.uplink.carry(to, length, func() {
+		if receiver.replica != nil {
+			a.after(distance, func() { receiver.downlink.carry(from, length, deliver) })
+		}
+	})
 }
 
 // signatureBytes is what makes some messages without blobs much larger than the rest.
@@ -245,9 +247,19 @@ func (s *seat) boot() {
 	s.store = a.config.Spares.take(g.Genesis)
 	log, _, err := wal.Open(vfs.NewMem(), logPath)
 	check(err)
+	logger := slog.New(slog.DiscardHandler)
+	if a.config.Trace != nil {
+		untimed := func(_ []string, attr slog.Attr) slog.Attr {
+			if attr.Key == slog.TimeKey {
+				return slog.Attr{}
+			}
+			return attr
+		}
+		logger = slog.New(slog.NewTextHandler(a.config.Trace, &slog.HandlerOptions{Level: slog.LevelWarn, ReplaceAttr: untimed})).With("node", s.contact.Name)
+	}
 	s.replica = must(replica.New(replica.Config{
 		Genesis: g.Genesis, Key: g.Keys[s.index], Self: s.contact, Store: s.store.Store, Log: log, Host: s,
-		Logger: slog.New(slog.DiscardHandler), Rand: newDice(a.dice.Uint64(), 0).Rand,
+		Logger: logger, Rand: newDice(a.dice.Uint64(), 0).Rand,
 	}))
 	a.after(0, func() {
 		for _, other := range a.seats {
