@@ -35,9 +35,11 @@ unit:
 raced:
 	go test -race -count=1 -timeout 60m ./internal/lab/sim
 
-# The adversary's saved attacks and a short search.
+# The adversary's saved attacks and a short search, and then the attacks among 120 validators, with hashes for signatures.
 attacked:
 	go test -count=1 ./internal/lab/adversary
+	mkdir -p bin && internal/lab/adversary/lean.sh bin/adversary
+	cd internal/lab/adversary && ../../../bin/adversary -test.run Among120 -large -test.parallel 4
 
 modules:
 	@set -ex; for module in $(MODULES); do go -C $$module vet ./...; go -C $$module test -count=1 ./...; done

@@ -16,21 +16,29 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
+var large = flag.Bool("large", false, "TestSavedAttacksAmong120: run it, which is best done in the binary that lean.sh builds")
+
 var bound = flag.Int("bound", 3, "TestSavedAttacks: fail if a height takes more honest rounds than this; 0 checks only safety")
 
 func small(validators, heights int) Trial {
 	return Trial{Validators: validators, Seed: 1, Heights: heights, Patience: time.Minute, MaxLost: 4}
 }
 
-// Each file in testdata is an attack that the search once found. Those that still work wait in testdata/open.
-func TestSavedAttacks(t *testing.T) {
+func savedAttacks(t *testing.T) []string {
 	paths, err := filepath.Glob("testdata/*.json")
 	if err != nil || len(paths) == 0 {
 		t.Fatal("no attacks are saved", err)
 	}
-	for _, path := range paths {
+	return paths
+}
+
+func nameOf(path string) string { return strings.TrimSuffix(filepath.Base(path), ".json") }
+
+// Each file in testdata is an attack that the search once found. Those that still work wait in testdata/open.
+func TestSavedAttacks(t *testing.T) {
+	for _, path := range savedAttacks(t) {
 		for _, trial := range replays(t, load(t, path), "4,7,31") {
-			t.Run(fmt.Sprint(strings.TrimSuffix(filepath.Base(path), ".json"), "/", trial.Validators), func(t *testing.T) {
+			t.Run(fmt.Sprint(nameOf(path), "/", trial.Validators), func(t *testing.T) {
 				t.Parallel()
 				trial.Heights, trial.Trace = max(trial.Heights, 3), io.Discard // Some attacks prepare one height during another.
 				trial.MaxLost = *bound + 1
@@ -39,6 +47,37 @@ func TestSavedAttacks(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Much that is harmless among 31 is not among 120, where one request from each liar fills a link.
+func TestSavedAttacksAmong120(t *testing.T) {
+	if !*large {
+		t.Skip("needs -large")
+	}
+	for _, path := range savedAttacks(t) {
+		t.Run(nameOf(path), func(t *testing.T) {
+			t.Parallel()
+			trial := loaded(120, 20)
+			trial.Flood, trial.FullBlobs = true, true
+			expectNoHarm(t, Play(load(t, path), trial))
+		})
+	}
+}
+
+// loaded is a game in which sequencers with shares post until so many posts are saved.
+func loaded(validators, posts int) Trial {
+	trial := small(validators, 8)
+	trial.Posts, trial.Registered, trial.Trace = posts, true, io.Discard
+	return trial
+}
+
+// expectNoHarm allows the liars their own rounds, and five blocks in a hundred beyond their turns.
+func expectNoHarm(t *testing.T, o Outcome) {
+	t.Helper()
+	const mostTraffic = 4 // blocks' worth in a round
+	if t.Log(o); o.Err != nil || o.Halted || o.AllLost > 0 || o.Waits.Unsaved > 0 || o.Traffic > mostTraffic || 20*(o.LiarsBlocks-o.LiarsTurns) > o.Blocks {
+		t.Errorf("the liars did harm:\n%s", strings.Join(o.Story, "\n"))
 	}
 }
 
@@ -98,7 +137,9 @@ func TestEveryMoveIsMadeAndNoneGetsALiarBanned(t *testing.T) {
 			}}
 			for range maxRules - 2 {
 				rule := b.plainRule()
-				rule.Do = move
+				if rule.Do = move; rule.Lure == squat { // A false signature does get its liar banned.
+					rule.Lure = ""
+				}
 				genome.Rules = append(genome.Rules, rule)
 			}
 			var trace strings.Builder
@@ -152,9 +193,9 @@ func TestTheSearchClimbsAndItsFindingReplays(t *testing.T) {
 	if err := found.Genome.Save(path); err != nil {
 		t.Fatal(err)
 	}
-	loaded := load(t, path)
-	if again := goal(Play(loaded, trial)); !reflect.DeepEqual(loaded, found.Genome) || again != found.Score {
-		t.Errorf("%s\nscored %.1f, and was loaded as %s\nwhich scores %.1f", found.Genome, found.Score, loaded, again)
+	read := load(t, path)
+	if again := goal(Play(read, trial)); !reflect.DeepEqual(read, found.Genome) || again != found.Score {
+		t.Errorf("%s\nscored %.1f, and was loaded as %s\nwhich scores %.1f", found.Genome, found.Score, read, again)
 	}
 }
 

@@ -151,13 +151,15 @@ func (c *cargo) lures(rule *Rule, block Block, r *round, from int) (posts []chai
 			refs[i].Commitment = chain.Sum(fmt.Append(refs[i].Commitment[:], from, rule.Lure))
 		}
 	}
-	ns := junkNamespace
+	ns, date := junkNamespace, r.parent.Elapsed
 	switch rule.Lure {
 	case batch:
 		perPost = c.MaxBlobs
 	case squat:
 		ns, refs, perPost = traffic.Namespaces()[0], slices.Clone(c.tip), c.MaxBlobs
 		refs = append(refs, c.junkRefs(fullBlock, r)[len(refs):]...)
+	case ahead:
+		date += c.PostLead()
 	case change:
 		ns, refs = chain.RegistryNamespace, refs[:min(1, len(refs))]
 	}
@@ -166,7 +168,10 @@ func (c *cargo) lures(rule *Rule, block Block, r *round, from int) (posts []chai
 	}
 	for post := range slices.Chunk(refs, perPost) {
 		if c.CheckPost(post) == nil {
-			posts = append(posts, c.SignPost(c.Keys[from], nil, post, r.parent.Elapsed))
+			posts = append(posts, c.SignPost(c.Keys[from], nil, post, date))
+			if rule.Lure == squat {
+				posts[len(posts)-1].Author = keyOf(ns).Public()
+			}
 		}
 	}
 	r.lures[key] = posts

@@ -170,7 +170,8 @@ const (
 
 	batch        Lure = "batch"         // one post of all the block's blobs
 	waitingPosts Lure = "waiting posts" // those of the honest clients
-	squat        Lure = "squat"         // a batch in the busiest sequencer's namespace, of blobs that every validator has
+	squat        Lure = "squat"         // a batch in the name of the busiest sequencer, with a false signature, of blobs that every validator has
+	ahead        Lure = "dated ahead"   // posts that no block may have yet
 	change       Lure = "change"        // junk for the registry
 
 	old, pushed, oldAndPushed Boast = "old", "pushed", "old and pushed"
@@ -213,7 +214,7 @@ var (
 	}
 	allBlocks  = []Block{"", blockA, blockB, oneBlob, fullBlock, leading, newestPolka, olderPolka, oldestPolka, nilBlock, junkBlock}
 	allShifts  = []Shift{"", lastRound, nextRound, farRound, nextHeight, farHeight}
-	allLures   = []Lure{"", "", batch, waitingPosts, squat, change}
+	allLures   = []Lure{"", "", batch, waitingPosts, squat, ahead, change}
 	allBoasts  = []Boast{"", old, pushed, oldAndPushed}
 	allForms   = []Form{"", striped, relayed, coded}
 	allRegions = []Region{"", oneRegion, everywhere}

@@ -24,7 +24,10 @@ type Outcome struct {
 	Longest time.Duration
 
 	Blocks, LiarsBlocks int
-	Waits               Waits
+	// LiarsTurns is how many blocks the liars would have built by lot alone, or by delaying messages. Unlike
+	// their share of the power, it is a fair measure for their blocks in a short game too.
+	LiarsTurns int
+	Waits      Waits
 	// Traffic is the most bytes of blobs that honest validators sent one of them, in full blocks for each round that was begun.
 	Traffic float64
 
@@ -41,8 +44,11 @@ type Outcome struct {
 func (o Outcome) Share() float64 { return float64(o.LiarsBlocks) / float64(max(o.Blocks, 1)) }
 
 func (o Outcome) String() string {
-	text := fmt.Sprintf("%d honest rounds in one height, %d of them lost (%d in all); longest height %.1f s; liars built %d of %d blocks; traffic %.1f",
-		o.Rounds, o.Lost, o.AllLost, o.Longest.Seconds(), o.LiarsBlocks, o.Blocks, o.Traffic) + when(o.Halted, "; given up")
+	text := fmt.Sprintf("%d honest rounds in one height, %d of them lost (%d in all); longest height %.1f s; liars built %d of %d blocks, with %d turns; traffic %.1f",
+		o.Rounds, o.Lost, o.AllLost, o.Longest.Seconds(), o.LiarsBlocks, o.Blocks, o.LiarsTurns, o.Traffic) + when(o.Halted, "; given up")
+	if w := o.Waits; w.Posts > 0 {
+		text += fmt.Sprintf("; %d of %d posts unsaved, p99 %.1f s, ideal %.1f s", w.Unsaved, w.Posts, w.P99.Seconds(), w.Ideal.Seconds())
+	}
 	if o.Err != nil {
 		text += "; BROKEN: " + o.Err.Error()
 	}
