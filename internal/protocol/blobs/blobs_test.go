@@ -3,6 +3,7 @@ package blobs_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
@@ -188,4 +189,13 @@ func TestAStreamsBlobsAreStagedOnceEachAsTheyArrive(t *testing.T) {
 	n.Commit("a")
 	n.Name(n.Heights.Current(), refs...)
 	expectSyncs(1)
+}
+
+func TestNothingCountsAsDurableOnceTheDiskHasFailed(t *testing.T) {
+	n := newNode(t, 0).give(blob)
+	n.Name(n.Heights.Current(), refs...)
+	n.Env.Check(errors.New("failed"))
+	if n.StageEarly(); n.Host.Work != nil || n.MakeDurable([]chain.Blob{blob}) {
+		t.Fail()
+	}
 }

@@ -193,3 +193,18 @@ func TestOnlyAFewFreshRequestsOfEachAskerWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderHasOneTryAtItsPiece(t *testing.T) {
+	n := newNode(t, 0)
+	n.pull(refs, except(0)...)
+	for holder := 1; holder <= 3; holder++ {
+		piece := pieceFrom(t, holder, blob)
+		junk := *piece
+		junk.Root[0]++
+		n.puller.OnPiece(holder, &junk)
+		n.puller.OnPiece(holder, piece)
+	}
+	if n.has(blob) {
+		t.Error("a holder can have any number of roots kept")
+	}
+}

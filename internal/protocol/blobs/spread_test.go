@@ -316,16 +316,54 @@ func TestABlobIsSpreadAgainUnlessAnEarlierRoundHasSurelyBroughtItToAll(t *testin
 		relays  int
 		spreads int
 	}{
-		"all have relayed":       {shardsOf(1, 0, blob), 5, 1},
-		"two of five could lie":  {shardsOf(1, 0, blob), 4, 2},
-		"it was not coded truly": {padded, 5, 2},
+		"all have relayed":       {shardsOf(1, 0, blob), 5, 2},
+		"two of five could lie":  {shardsOf(1, 0, blob), 4, 3},
+		"it was not coded truly": {padded, 5, 3},
 	} {
-		n, fresh := newNode(t, second), sized(2, 4)
+		n, fresh := newNode(t, second), several(2, 5)
 		n.Must(n.spreader.OnShard(proposer, c.shards[second]))
 		n.hear(c.relays, c.shards)
 		n.enter(1)
-		if n.give(fresh).spreader.Spread(refsOf(blob, fresh)); !n.has(blob) || n.Events(host.Spread) != c.spreads {
+		if n.give(fresh...).spreader.Spread(refsOf(append(fresh, blob)...)); !n.has(blob) || n.Events(host.Spread) != c.spreads {
 			t.Errorf("%s: it has spread %d blobs", name, n.Events(host.Spread))
 		}
+	}
+}
+
+func TestANewSessionIsSentItsOwnShardByTheProposer(t *testing.T) {
+	n := newNode(t, proposer).give(blob)
+	n.spreader.Spread(refs)
+	clear(n.Host.Sent)
+	n.spreader.Connected(n.Validators.Get(relay))
+	if m := blobstest.ExpectSent[*wire.Shard](n.Node, relay)[0]; m.Index != shardsOf(1, 0, blob)[relay].Index {
+		t.Errorf("it sent shard %d", m.Index)
+	}
+}
+
+// A validator with much power has several shards of each batch.
+func TestASenderIsChargedOnceForEachBatch(t *testing.T) {
+	n, full, more := newNode(t, relay), shardsOf(1, 0, several(net.MaxBlobs, 4)...), shardsOf(1, 0, blob)
+	spoilt := *full[other]
+	spoilt.Data = nil
+	for range 2 {
+		if n.spreader.OnShard(other, &spoilt) == nil {
+			t.Fatal("its shard of a batch that it has paid for was not looked at")
+		}
+	}
+	n.Must(n.spreader.OnShard(proposer, more[relay]))
+	if n.hear(3, more); n.has(blob) {
+		t.Error("it has brought more than a block's worth, by joining a batch that another had begun")
+	}
+}
+
+func TestTheShardsOfACommittedHeightAreDroppedAndTakeNoRoom(t *testing.T) {
+	n, early, old := newNode(t, relay), shardsOf(2, 1, blob), shardsOf(1, 0, sized(1, chain.MaxBlobSize))
+	n.Commit("a")
+	n.hear(4, early)
+	for range 100 {
+		n.hear(4, old)
+	}
+	if n.enter(1); !n.has(blob) || n.has(sized(1, chain.MaxBlobSize)) {
+		t.Fail()
 	}
 }

@@ -159,7 +159,7 @@ func TestAProposerLooksAtOnlyAsManyStripesAsItHasAskedFor(t *testing.T) {
 	n.striper.OnPiece(5, pieceOf(blob))
 	for range perRelay {
 		n.striper.OnPiece(1, pieceOf(sized(1, blob.Size())))
-		n.striper.OnPiece(2, &stripeOf(1).Piece)
+		n.striper.OnPiece(2, &stripeOf(1).Piece) // This is for another blob.
 	}
 	if n.striper.OnPiece(1, pieceOf(blob)); n.collected != nil {
 		t.Fatal("it took a stripe that it was not owed, or other bytes")

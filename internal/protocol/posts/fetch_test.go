@@ -47,6 +47,7 @@ func TestAProposerAsksANearOriginForTheWholeBlobAndTakesNoOther(t *testing.T) {
 	n.fetcher.OnBlob(bystander, blob)
 	n.ExpectWake(0)
 	n.expectPicks(blob)
+	n.fetcher.Disconnected(n.Validators.Get(bystander))
 	if refs, signed := n.fetcher.Signatures([]chain.BlobRef{blob.Ref("a")}, 0); len(refs) != 1 || len(signed) != 1 || n.Events(host.Fetched) != 1 {
 		t.Errorf("its seal would have %v and %v", refs, signed)
 	}
@@ -191,4 +192,15 @@ func TestAFloodOfOffersHasPlansMadeLessOften(t *testing.T) {
 	n.ExpectWake(2 * ms)
 	n.Wait(2 * ms)
 	n.expectPicks(blob)
+}
+
+func TestALaterTurnAtTheSameHeightAsksAnew(t *testing.T) {
+	n := newNode(t, proposerOf(1, 0), oneRegion)
+	n.offered(bystander)
+	for range 2 {
+		n.expectPicks()
+		blobstest.ExpectSent[*wire.Want](n.Node, bystander)
+		n.Heights.Current().Streams().MoveTo(1)
+		n.fetcher.Prepare()
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -162,4 +163,46 @@ func TestAProposerOffersItsOwnPostsToItself(t *testing.T) {
 	n.ExpectWake(0)
 	n.expectPicks(r.blobs...)
 	blobstest.ExpectSent[*wire.Want](n.Node)
+}
+
+func TestOnlyAComingProposerGetsStripesAndOnlyABlocksWorthOfOurPosts(t *testing.T) {
+	n := newNode(t, bystander, oneRegion)
+	ours := n.post("a", n.newBlobs(1)...).blobs[0].Commitment()
+	n.expectOffers(coming...)
+	granted := func(asker int, commitment chain.Hash) (count int) {
+		for count < 100 && n.offerer.TakeStripes(asker, commitment) {
+			count++
+		}
+		return count
+	}
+	if granted(bystander, ours) > 0 || granted(coming[0], chain.Hash{}) > 0 || granted(coming[0], ours) != net.MaxBlobs {
+		t.Error("it is wrong about a stranger, another's blob or the proposer")
+	}
+	if n.commit(0, "a"); granted(proposerOf(1, 1), ours) > 0 || granted(proposerOf(2, 0), ours) != net.MaxBlobs {
+		t.Error("it is wrong about a turn that is over, or the one that has come")
+	}
+}
+
+func TestTheBlocksThatANodeHasSeenDecideWhoseTurnItIs(t *testing.T) {
+	for _, known := range []bool{true, false} {
+		n := newNode(t, bystander, oneRegion)
+		hand := func(author int, waited time.Duration) []chain.Blob {
+			blobs := n.newBlobs(1)
+			n.Must(n.OnPost(nil, &wire.Post{Signed: net.SignPost(net.Keys[author], nil, pool.Refs("a", blobs), 0), Blobs: blobs, Waited: waited}))
+			return blobs
+		}
+		// It knows the author of a committed blob from the seal, or from having had the post.
+		served, authors := n.newBlobs(1), posts.Authors{}
+		if known {
+			authors[served[0].Ref("a")] = net.Validators[1].Key
+		} else {
+			served = hand(1, 0)
+		}
+		n.Committed(n.Commit("a", served...), authors)
+		hand(1, time.Hour)
+		hand(2, time.Minute)
+		if first := n.expectOffers(proposerOf(2, 0), proposerOf(2, 1), proposerOf(3, 0))[0].Posts[0]; first.Signed.Author != net.Validators[2].Key {
+			t.Errorf("known from the seal: %t; the author that was just served goes first again", known)
+		}
+	}
 }

@@ -112,7 +112,10 @@ func TestAClientIsToldOnceUnlessItHasGivenUp(t *testing.T) {
 		t.Fatalf("it has reported %d blobs as posted", n.Events(host.Posted))
 	}
 	n.Committed(n.Commit("a", first.blobs...), nil)
-	if repeat := n.post("a", first.blobs...); len(first.receipts) != 2 || !slices.Equal(again.receipts, first.receipts) || !slices.Equal(repeat.receipts, first.receipts) {
+	if len(first.receipts) != 2 {
+		t.Fatal("the commit did not answer it")
+	}
+	if repeat := n.post("a", first.blobs...); !slices.Equal(again.receipts, first.receipts) || !slices.Equal(repeat.receipts, first.receipts) {
 		t.Errorf("the three requests got %v, %v and %v", first, again, repeat)
 	}
 	signed := &request{blobs: n.newBlobs(1)}

@@ -190,3 +190,16 @@ func TestNoStandbyIsDoubtedForAPostThatWaitsItsTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchIsHandedOverAgainWhenARequestNeedsMoreOfIt(t *testing.T) {
+	n := newNode(t)
+	n.block(refs[0])
+	n.blockAfter(net.RetryWindow() - time.Second)
+	n.post("a", blobs...)
+	n.expectHandovers("0")
+	n.block()
+	n.post("a", blobs...)
+	if n.expectHandovers("0"); len(n.only().Refs) != 2 {
+		t.Error("it does not send the blob whose retry window has ended")
+	}
+}

@@ -432,3 +432,44 @@ func TestAStandbyNamesThePostThatItHasNoRoomFor(t *testing.T) {
 		t.Fatalf("it answered %v", refusal)
 	}
 }
+
+func TestOnlyTheBlobWhoseBlockWasTooOldIsSignedAgain(t *testing.T) {
+	n := newNode(t)
+	old := n.Header(refs[0])
+	n.post("a", blobs...)
+	n.Wait(net.RetryWindow())
+	client := n.post("a", blobs...)
+	n.take(old)
+	n.block(refs[1])
+	if post := n.only(); !slices.Equal(post.Refs, refs[:1]) || post.Pooled.Signed().Time != n.Tip().Elapsed {
+		t.Fatalf("it would send %v", post.Pooled.Signed())
+	}
+	n.block(refs[0])
+	n.expect(client, 3, 2)
+}
+
+func TestASignatureIsNotSentOnceABlockThatIsNoAnswerHasUsedIt(t *testing.T) {
+	n := newNode(t)
+	n.block()
+	old := n.Header(refs...)
+	n.Wait(net.RetryWindow())
+	client := n.postSigned(n.Key, 0, "a", blobs...)
+	n.take(old)
+	n.expectError(client, pool.ErrLapsed)
+}
+
+func TestANewRequestRevivesAPostWhoseSignatureHasEnded(t *testing.T) {
+	n := newNode(t)
+	n.post("a", blobs...)
+	n.KnowsOfMore = true
+	n.blockAfter(net.PostLifetime() + ms)
+	n.post("a", blobs...)
+	n.only()
+}
+
+func TestTheRestOfABatchIsSentWithTheSignatureThatItCameWith(t *testing.T) {
+	n := newNode(t)
+	n.block(pool.Refs("rollup", blobs[:1])...)
+	n.postSigned(writer, 0, "rollup", blobs...)
+	n.only()
+}

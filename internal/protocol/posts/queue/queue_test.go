@@ -391,3 +391,51 @@ func TestASealHasASignatureForEachBlobThatIsNotSpentOnIt(t *testing.T) {
 		t.Fatalf("the seal has the posts %v", signed)
 	}
 }
+
+func TestAnOfferReplacesOnlyTheSamePostOrAnotherChange(t *testing.T) {
+	f := newFixture(t, "a")
+	post := f.offer(0, "a", 1)
+	f.add(0, wire.Offered{Signed: f.sign(0, post)})
+	f.add(0, wire.Offered{Signed: net.SignPost(chaintest.Key("no writer"), nil, post, 0)})
+	junk := f.offer(0, chain.RegistryNamespace, 1)
+	f.Verdicts[junk[0].Commitment] = registry.ErrRefused
+	later := f.offer(0, "a", 1)
+	if f.fetch(); f.Len() != 3 {
+		t.Errorf("it keeps %d offers", f.Len())
+	}
+	f.expect(f.block(), post, later)
+}
+
+func TestAPostOfARevokedWriterIsNeitherAskedForNorPicked(t *testing.T) {
+	for _, share := range []chain.Rate{0, chain.BlobPerSecond} {
+		f := newFixture(t)
+		f.register("a", share)
+		here := f.offer(0, "a", 6)
+		for _, ref := range here {
+			f.own[ref.Commitment] = f.bytes[ref]
+		}
+		f.offer(0, "a", 6)
+		honest := f.offer(1, "a", 6)
+		f.InForce = f.InForce.Revoking(net.Validators[0].Key)
+		if f.expect(f.block(), honest); len(f.asks) != 6 {
+			t.Errorf("it asked for %d blobs", len(f.asks))
+		}
+	}
+}
+
+// The liar has the bytes of a real post, and offers them first with a signature of its own making.
+func TestAForgedCopyOfAnOfferNeverReachesASeal(t *testing.T) {
+	f := newFixture(t)
+	refs := f.newPost("a", 1)
+	f.own[refs[0].Commitment] = f.bytes[refs[0]]
+	good := f.sign(1, refs)
+	forged := good
+	forged.Signature[0]++
+	f.add(0, wire.Offered{Signed: forged})
+	f.add(1, wire.Offered{Signed: good})
+	f.Name(f.plan(false).Picks)
+	f.Forget(1)
+	if _, signed := f.Signatures(f, refs, 0); len(signed) != 1 || signed[0].Signature != good.Signature {
+		t.Errorf("the seal has %v", signed)
+	}
+}

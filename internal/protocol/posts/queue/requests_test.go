@@ -301,3 +301,79 @@ func TestOnlyTheForemostPostsBytesAreKept(t *testing.T) {
 		t.Errorf("it had kept %d blobs", kept)
 	}
 }
+
+func TestRegisteredNamespacesHaveAWindowOfTheirOwn(t *testing.T) {
+	names := []chain.Namespace{"a", "b", "c", "d"}
+	for older, want := range map[time.Duration]int{0: net.MaxBlobs, 10 * ms: 2 * net.MaxBlobs} {
+		f := newFixture(t, names...)
+		for i := range 30 {
+			f.add(i, wire.Offered{Signed: f.sign(0, f.newPost(names[i%4], 1)), Waited: time.Duration(i) * older})
+			f.plan(false)
+		}
+		if len(f.asks) != want {
+			t.Errorf("with each post %v older than the last, it asked for %d blobs", older, len(f.asks))
+		}
+		f.offer(30, chain.RegistryNamespace, 1)
+		f.expectAsks("whole30")
+	}
+}
+
+func TestTheNextPlanIsDueWithTheOldestRequest(t *testing.T) {
+	f := newFixture(t)
+	f.offer(0, "a", 1)
+	first := f.expectAsks("whole0").Overdue
+	f.offer(1, "a", 1)
+	if due := f.expectAsks("whole1").Overdue; due != first {
+		t.Errorf("it is due %v later", due.Sub(first))
+	}
+}
+
+// The liars copy the offer, and claim its place before the honest origin's has arrived.
+func TestAfterAFailedRequestSeveralOriginsAreAskedByLot(t *testing.T) {
+	var asked chain.Set
+	for lot := range uint64(20) {
+		f := newFixture(t)
+		signed := f.sign(0, f.newPost("a", 1))
+		for origin := range 14 {
+			f.add(origin, wire.Offered{Signed: signed})
+		}
+		f.expectAsks("whole0")
+		f.Wait(transfer + ms)
+		asks := f.Plan(f, queue.Turn{Room: 1, Lot: lot * 0x9e3779b97f4a7c15}).Asks
+		if len(asks) != 3 {
+			t.Fatalf("it asked %v", asks)
+		}
+		for _, ask := range asks {
+			asked.Add(ask.Origin)
+		}
+	}
+	if asked.Len() != 13 {
+		t.Errorf("the lot fell only on %v", slices.Collect(asked.All()))
+	}
+}
+
+func TestAnOriginThatHasFailedIsAskedLastInLaterTurns(t *testing.T) {
+	f := newFixture(t)
+	f.promise(0, "a", 1)
+	f.waitOut(1)
+	f.plan(false)
+	f.Forget(0)
+	f.EndTurn()
+	signed := f.sign(0, f.newPost("a", 1))
+	f.add(0, wire.Offered{Signed: signed})
+	f.add(1, wire.Offered{Signed: signed})
+	f.expectAsks("whole1")
+}
+
+func TestAnOverdueRequestHoldsNoSlotAlthoughItsOriginHasDeliveredAnother(t *testing.T) {
+	f := newFixture(t)
+	f.promise(0, "a", 5)
+	slow := f.offer(0, "a", 1)
+	f.plan(false)
+	f.Wait(transfer + ms)
+	f.plan(false)
+	f.Deliver(0, f.bytes[slow[0]])
+	honest := f.offer(1, "a", 5)
+	f.deliver(f.plan(true).Asks)
+	f.expect(picked(f.plan(true)), slow, honest)
+}

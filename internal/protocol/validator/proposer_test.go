@@ -1,0 +1,154 @@
+package validator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// useNetwork changes the genesis for one test.
+func useNetwork(t *testing.T, adjust func(*chain.Params)) {
+	usual := network
+	network = chaintest.New(len(usual.Validators), adjust)
+	t.Cleanup(func() { network = usual })
+}
+
+// arrival is a post that is offered to a proposer some time into its round, and whose bytes take some time more.
+type arrival struct {
+	at, takes time.Duration
+	blobs     int
+	namespace chain.Namespace
+}
+
+// propose runs the validator's round, and tells when it named how many blobs, and when it sealed how many.
+func (r *rig) propose(arrivals ...arrival) (story string) {
+	origin := r.others[0]
+	for now := time.Duration(0); now < 3*time.Second; now += 10 * ms {
+		for i, a := range arrivals {
+			var blobs []chain.Blob
+			for j := range a.blobs {
+				blobs = append(blobs, chaintest.Blob(fmt.Append(nil, i, j)))
+			}
+			if a.at == now {
+				signed := network.SignPost(network.Keys[origin], nil, pool.Refs(a.namespace, blobs), 0)
+				r.hear(origin, &wire.Offer{Posts: []wire.Offered{{Signed: signed}}})
+			}
+			for _, blob := range blobs {
+				if a.at+a.takes == now {
+					r.hear(origin, &wire.Blob{Blob: blob})
+				}
+			}
+		}
+		if parts := sentTo[*wire.Part](r, origin); parts != nil {
+			story += fmt.Sprintf("%d at %v, ", len(parts), now)
+			for _, part := range parts {
+				if _, staged := r.env.Store.Staged(part.Ref.Commitment); !staged {
+					r.t.Error("it has named a blob that is not on its disk")
+				}
+			}
+			if sentTo[*wire.Shard](r, origin) == nil {
+				r.t.Error("it has named blobs and not spread them")
+			}
+		}
+		if seals := sentTo[*wire.Seal](r, origin); seals != nil {
+			r.must(network.ValidateHeader(r.heights.Tip(), seals[0].Header))
+			return story + fmt.Sprintf("a seal of %d at %v", len(seals[0].Header.Blobs), now)
+		}
+		r.wait(10 * ms)
+	}
+	return story
+}
+
+func TestWhenAProposerNamesPostsAndSeals(t *testing.T) {
+	steady := func(*chain.Params) {}
+	eager := func(p *chain.Params) { p.Pace = chain.Eager }
+	large := func(p *chain.Params) { p.MaxBlobs = 12 }
+	shares := func(p *chain.Params) {
+		p.FirstRegistry = p.FirstRegistry.With(chain.Registration{Name: "other", Writers: []chain.PublicKey{writer.Public()}, Share: chain.BlobPerSecond})
+		unshared := chain.Registration{Name: "spare"}
+		for _, v := range p.Validators {
+			unshared.Writers = append(unshared.Writers, v.Key)
+		}
+		p.FirstRegistry = p.FirstRegistry.With(unshared)
+	}
+	noShares := func(p *chain.Params) { shares(p); p.FirstRegistry = p.FirstRegistry.Without("other") }
+	for name, c := range map[string]struct {
+		network  func(*chain.Params)
+		arrivals []arrival
+		want     string
+	}{
+		"no posts":                     {steady, nil, "a seal of 0 at 1.25s"},
+		"a full block":                 {steady, []arrival{{100 * ms, 0, 6, "a"}}, "6 at 100ms, a seal of 6 at 1s"},
+		"a post has waited a second":   {steady, []arrival{{100 * ms, 0, 1, "a"}, {900 * ms, 0, 1, "a"}}, "1 at 800ms, 1 at 1s, a seal of 2 at 1.1s"},
+		"the last batch fills it":      {steady, []arrival{{500 * ms, 0, 1, "a"}, {850 * ms, 0, 5, "a"}}, "1 at 800ms, 5 at 850ms, a seal of 6 at 1s"},
+		"one comes just before a seal": {steady, []arrival{{1100 * ms, 0, 1, "a"}, {1200 * ms, 0, 1, "a"}}, "1 at 1.1s, 1 at 1.25s, a seal of 2 at 1.25s"},
+		"bytes that are late":          {steady, []arrival{{1200 * ms, 100 * ms, 1, "a"}}, "a seal of 0 at 1.25s"},
+		"batches of a large block":     {large, []arrival{{100 * ms, 0, 7, "a"}, {200 * ms, 0, 4, "a"}, {300 * ms, 0, 1, "a"}}, "7 at 100ms, 5 at 300ms, a seal of 12 at 1s"},
+		"a share could still claim it": {shares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 800ms, a seal of 6 at 1s"},
+		"nobody has a share":           {noShares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 100ms, a seal of 6 at 1s"},
+		"eager":                        {eager, []arrival{{500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 500ms"},
+		"eager, and more is coming":    {eager, []arrival{{400 * ms, 200 * ms, 1, "a"}, {500 * ms, 0, 1, "a"}}, "1 at 500ms, 1 at 600ms, a seal of 2 at 600ms"},
+		"eager, and it does not come":  {eager, []arrival{{400 * ms, time.Hour, 1, "a"}, {500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 750ms"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			useNetwork(t, c.network)
+			if got := newRig(t, proposerOf(1, 0)).propose(c.arrivals...); got != c.want {
+				t.Errorf("got %q, want %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestAProposerSpreadsTheBlobsOfABlockThatItProposesAgain(t *testing.T) {
+	r, blob := newRig(t, proposerOf(1, 1)), chaintest.Blob([]byte("locked"))
+	r.open()
+	h := r.header(blob.Ref("a"))
+	r.seal(h, nil)
+	r.hear(r.others[0], &wire.Blob{Blob: blob})
+	r.vote(0, chain.Prevote, h.Hash(), r.others[:4]...)
+	r.vote(1, chain.Open, chain.Hash{}, r.others...)
+	r.wait(timing.ReportsTimeout(1))
+	if len(sentTo[*wire.Seal](r, r.others...)) != 6 || len(sentTo[*wire.Shard](r, r.others...)) != 6 {
+		t.Error("it did not propose the block, or did not spread its blob")
+	}
+}
+
+func TestAWholeBlobIsTakenOnlyIfItIsNeeded(t *testing.T) {
+	r, named, junk := newRig(t, bystander()), chaintest.Blob([]byte("named")), chaintest.Blob([]byte("junk"))
+	r.open()
+	r.seal(r.header(named.Ref("a")), nil)
+	for _, blob := range []chain.Blob{junk, named} {
+		r.hear(r.others[0], &wire.Blob{Blob: blob})
+	}
+	if !r.supply.hasAll([]chain.BlobRef{named.Ref("a")}) || r.supply.hasAll([]chain.BlobRef{junk.Ref("a")}) {
+		t.Fail()
+	}
+}
+
+func TestRequestsAndTheirAnswersReachThePartsThatTheyAreFor(t *testing.T) {
+	r, blob := newRig(t, bystander()), chaintest.Blob([]byte("held"))
+	asker, origin := r.others[0], r.others[1]
+	r.supply.inventory.Receive(blob)
+	root, fragments := shard.ForStripes(blob.Size()).Split(blob)
+	stripe := &wire.Stripe{Piece: wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: fragments[0]}}
+	stripe.For.Add(asker)
+	r.hear(origin, stripe)
+	for _, form := range []wire.Form{wire.Relayed, wire.Coded, wire.Whole, wire.Striped} {
+		r.hear(asker, &wire.Want{Commitment: blob.Commitment(), Form: form, Origin: origin})
+	}
+	pieces := sentTo[*wire.Piece](r, asker)
+	if !slices.EqualFunc(pieces, []wire.Form{wire.Relayed, wire.Coded}, func(m *wire.Piece, form wire.Form) bool { return m.Form == form }) {
+		t.Errorf("it sent the pieces %v", pieces)
+	}
+	if len(sentTo[*wire.Blob](r, asker)) != 2 || sentTo[*wire.Stripe](r, r.others...) != nil {
+		t.Error("one who was offered nothing should get a whole blob in place of stripes")
+	}
+}
