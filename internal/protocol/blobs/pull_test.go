@@ -35,13 +35,24 @@ func pieceFrom(t *testing.T, holder int, of chain.Blob) *wire.Piece {
 	return blobstest.ExpectSent[*wire.Piece](n.Node, 0)[0]
 }
 
+func TestAWholeBlobIsTakenOnlyWhileItIsPulled(t *testing.T) {
+	n := newNode(t, 0)
+	if n.puller.OnBlob(1, blob); n.has(blob) {
+		t.Fatal("it took a blob that it had not asked for")
+	}
+	n.pull(refs, 1)
+	if n.puller.OnBlob(1, blob); !n.has(blob) {
+		t.Error("it dropped the answer")
+	}
+}
+
 func TestThePiecesOfTheHonestPartOfAQuorumBringABlob(t *testing.T) {
 	n := newNode(t, 0)
 	if pieces, wholes := n.pull(refs, 1, 2, 3, 4, 5); !slices.Equal(pieces, []int{1, 2, 3, 4, 5}) || wholes != nil || n.Events(host.Pulled) != 1 {
 		t.Fatalf("it asked %v for pieces, and %v for the whole", pieces, wholes)
 	}
 	for holder := 1; holder <= 5; holder++ {
-		if n.has(blob) || !n.puller.Wants(blob.Commitment()) || n.puller.Wants(chain.Hash{}) {
+		if n.has(blob) {
 			t.Fatalf("it is wrong about the blob before the answer of %d", holder)
 		}
 		piece := pieceFrom(t, holder, blob)
@@ -51,7 +62,7 @@ func TestThePiecesOfTheHonestPartOfAQuorumBringABlob(t *testing.T) {
 		}
 		n.puller.OnPiece(holder, piece)
 	}
-	if pieces, wholes := n.pull(refs, 1, 2, 3, 4, 5, 6); !n.has(blob) || pieces != nil || wholes != nil || n.puller.Wants(blob.Commitment()) {
+	if pieces, wholes := n.pull(refs, 1, 2, 3, 4, 5, 6); !n.has(blob) || pieces != nil || wholes != nil {
 		t.Error("it lacks the blob, or still asks for it")
 	}
 }

@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// servedBlocks is how many blocks' worth of bytes all validators together may get from this one
-	// in an interval, and half of that at once. With the default limits that is 38 Mbit/s.
+	// servedBlocks is how many blocks' worth of full blobs all validators together may get from this one
+	// in an interval, and also at once. With the default limits that is 38 Mbit/s.
 	servedBlocks = 6
 	// waitingBlocks is how many blocks' worth of one validator's requests may wait.
 	waitingBlocks = 4
-	// leastAnswer is the fewest bytes that a request is charged for, since each takes a message or a search.
-	leastAnswer = 4 << 10
+	// leastPiece is the fewest bytes that a request is charged for. A blob, whole or in stripes, costs a full blob at least.
+	leastPiece = 4 << 10
 )
 
 // Server answers other validators' requests for blobs, within one budget for all of them. When that
@@ -67,16 +67,24 @@ func (s *Server) OnWant(asker int, m *wire.Want) {
 // Answer sends as much of what was asked for as the budget allows.
 func (s *Server) Answer() {
 	g := s.env.Genesis
-	for len(s.askers) > 0 && s.env.DueOrWake(s.budget.ReadyAt(0, g.BlockInterval.Duration/2)) {
+	cost := func(bytes int) time.Duration {
+		return time.Duration(float64(g.BlockInterval.Duration) * float64(bytes) / float64(servedBlocks*g.MaxBlockBytes()))
+	}
+	for len(s.askers) > 0 && s.env.DueOrWake(s.budget.ReadyAt(cost(chain.MaxBlobSize), g.BlockInterval.Duration)) {
 		asker, now := slices.MinFunc(s.askers, s.turns.Compare), s.env.Now()
 		r, p := s.waiting[asker][0], s.validators.Get(asker)
 		if s.waiting[asker] = s.waiting[asker][1:]; len(s.waiting[asker]) == 0 {
 			s.askers = slices.DeleteFunc(s.askers, func(other int) bool { return other == asker })
 		}
 		if p != nil && now.Sub(r.at) <= 2*timing.Transfer(g) { // By then the asker has turned to others.
-			blocks := float64(max(leastAnswer, s.send(p, r.Want))) / float64(g.MaxBlockBytes())
-			s.budget.Charge(now, time.Duration(blocks/servedBlocks*float64(g.BlockInterval.Duration)))
-			s.turns.Charge(now, asker, blocks, timing.UsageHalfLife)
+			bytes := s.send(p, r.Want)
+			if r.Form == wire.Coded || bytes == 0 {
+				bytes = max(bytes, leastPiece)
+			} else {
+				bytes = max(bytes, chain.MaxBlobSize)
+			}
+			s.budget.Charge(now, cost(bytes))
+			s.turns.Charge(now, asker, float64(bytes), timing.UsageHalfLife)
 		}
 	}
 }

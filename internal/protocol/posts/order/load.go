@@ -66,16 +66,19 @@ func (l *Load) reserved(a Account) int {
 	return 0
 }
 
-// Reserves reports whether more blobs fit in an account's reserved room, which nobody else can take.
-func (l *Load) Reserves(a Account, blobs int) bool { return l.blobs[a]+blobs <= l.reserved(a) }
+// Beyond returns how many blobs an account would have beyond its reserved room, with so many more.
+func (l *Load) Beyond(a Account, blobs int) int { return l.blobs[a] + blobs - l.reserved(a) }
 
-// Fits reports whether an account may add blobs. Beyond its reserved room it may if they are within its ration, and the shared
-// room would hold them were no other account to have more of it than this one. An account with nothing waiting always may.
-func (l *Load) Fits(a Account, blobs, ration int, leeway Leeway) bool {
+// Reserves reports whether more blobs fit in an account's reserved room, which nobody else can take.
+func (l *Load) Reserves(a Account, blobs int) bool { return l.Beyond(a, blobs) <= 0 }
+
+// Fits reports whether an account may add blobs. Beyond its reserved room it may if the shared
+// room would hold them, were no other account to have more of it than this one. An account with nothing waiting always may.
+func (l *Load) Fits(a Account, blobs int, leeway Leeway) bool {
 	if l.Reserves(a, blobs) || l.blobs[a] == 0 {
 		return true
 	}
-	g, mine := l.genesis, l.blobs[a]+blobs-l.reserved(a)
+	g, mine := l.genesis, l.Beyond(a, blobs)
 	levelled := mine
 	for other, excess := range l.excess {
 		if other != a {
@@ -84,5 +87,5 @@ func (l *Load) Fits(a Account, blobs, ration int, leeway Leeway) bool {
 	}
 	own, extra := ownBlocks*g.MaxBlobs, int(leeway)*g.MaxBlobs
 	shared := int(int64(sharedBlocks*g.MaxBlobs) * int64(g.Rate()-l.registry.Reserved()) / int64(g.Rate()))
-	return mine <= min(own, ration)+extra && levelled <= max(shared, own)+extra
+	return mine <= own+extra && levelled <= max(shared, own)+extra
 }
