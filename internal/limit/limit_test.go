@@ -78,6 +78,10 @@ func TestUsageHalves(t *testing.T) {
 	if got := u.At(start.Add(3*time.Minute), time.Minute); math.Abs(got-125) > 1e-6 {
 		t.Errorf("the usage is %v, want 125", got)
 	}
+	refunded := u
+	if refunded.Charge(start.Add(time.Minute), -501, time.Minute); refunded != (Usage{}) {
+		t.Error("a refund of more than is left should leave nothing")
+	}
 	if (Usage{}).Compare(u) >= 0 || (Usage{}).At(start, time.Minute) != 0 {
 		t.Error("the zero value should be the least")
 	}

@@ -15,10 +15,12 @@ type Usage struct {
 	isOneAt time.Time
 }
 
-// Charge adds a weight. One that is not positive changes nothing.
+// Charge adds a weight. A negative one is a refund, which leaves a usage of zero at least.
 func (u *Usage) Charge(now time.Time, weight float64, halfLife time.Duration) {
-	if weight > 0 {
-		u.isOneAt = now.Add(time.Duration(math.Log2(u.At(now, halfLife)+weight) * float64(halfLife)))
+	if sum := u.At(now, halfLife) + weight; sum <= 0 {
+		*u = Usage{}
+	} else if weight != 0 {
+		u.isOneAt = now.Add(time.Duration(math.Log2(sum) * float64(halfLife)))
 	}
 }
 

@@ -20,7 +20,7 @@ const module = "github.com/barge-chain/barge/"
 var layers = strings.Fields("chain client internal/limit internal/monotonic internal/storage internal/net internal/protocol internal/node internal/lab cmd")
 
 // replayed lists the folders whose code the simulator must be able to replay from a seed.
-var replayed = strings.Fields("chain internal/limit internal/protocol")
+var replayed = strings.Fields("chain internal/limit internal/net/budget internal/protocol")
 
 // Ambient inputs that a protocol package may not touch: whole packages with
 // those below them, and single functions.

@@ -106,6 +106,8 @@ func (m *member) loop(ctx context.Context, f *flood) error {
 		if err != nil {
 			return err
 		}
+		status := m.replica.Status()
+		m.Reached(max(status.Height, status.Sync.Target), status.Round)
 		select {
 		case <-ctx.Done():
 			return nil

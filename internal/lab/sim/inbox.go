@@ -1,6 +1,8 @@
 package sim
 
-import "slices"
+import (
+	"github.com/barge-chain/barge/internal/net/budget"
+)
 
 // The limits of package p2p's inbox.
 const (
@@ -13,20 +15,27 @@ const (
 )
 
 // inbox holds what peers have done and a busy process has yet to hear of. As in package
-// p2p, the peers take turns, an event each, and a peer with too much waiting is not read.
+// p2p, a peer is not read while it has too much waiting, or is over its budget.
 type inbox struct {
+	events budget.Inbox[*peerQueue, peerEvent]
 	queues []peerQueue // by node
-	turns  fifo[*peerQueue]
 	bytes  int
 }
 
 type peerQueue struct {
-	events  fifo[peerEvent]
 	bytes   int
 	stalled *flow // waits for room here
 }
 
+func (q *peerQueue) wake() {
+	if f := q.stalled; f != nil {
+		q.stalled = nil
+		f.askTurn()
+	}
+}
+
 type peerEvent struct {
+	from   *node
 	frame  *frame // nil for the start or the end of a session
 	handle func()
 }
@@ -38,47 +47,35 @@ func (e peerEvent) bytes() int {
 	return e.frame.size + eventBytes
 }
 
-func (in *inbox) push(from *node, e peerEvent) {
-	q := &in.queues[from.id]
-	if len(q.events) == 0 {
-		in.turns.push(q)
+func (in *inbox) push(e peerEvent) {
+	q, kind := &in.queues[e.from.id], budget.SessionEvent
+	if e.frame != nil {
+		kind = e.frame.kind
 	}
-	q.events.push(e)
+	in.events.Push(q, kind, e)
 	q.bytes += e.bytes()
 	in.bytes += e.bytes()
 }
 
 func (in *inbox) next() (peerEvent, bool) {
-	if len(in.turns) == 0 {
-		return peerEvent{}, false
+	e, ok := in.events.Pop()
+	if ok {
+		in.forget(e)
 	}
-	q := in.turns.pop()
-	e := q.events.pop()
-	if len(q.events) > 0 {
-		in.turns.push(q)
-	}
-	in.forget(q, e)
-	return e, true
+	return e, ok
 }
 
-func (in *inbox) forget(q *peerQueue, e peerEvent) {
+func (in *inbox) forget(e peerEvent) {
+	q := &in.queues[e.from.id]
 	q.bytes -= e.bytes()
 	in.bytes -= e.bytes()
-	if f := q.stalled; f != nil {
-		q.stalled = nil
-		f.askTurn()
-	}
+	q.wake()
 }
 
 // dropMessages is for a peer that has been banned.
 func (in *inbox) dropMessages(from *node) {
-	q := &in.queues[from.id]
-	q.events = slices.DeleteFunc(q.events, func(e peerEvent) bool {
-		in.forget(q, e)
-		return e.frame != nil
-	})
-	if len(q.events) == 0 {
-		in.turns = slices.DeleteFunc(in.turns, func(other *peerQueue) bool { return other == q })
+	for _, e := range in.events.DropFrames(&in.queues[from.id]) {
+		in.forget(e)
 	}
 }
 
@@ -88,9 +85,39 @@ func (in *inbox) admits(f *flow) bool {
 	if in.bytes > inboxTotalBytes {
 		limit = 0
 	}
-	if q.bytes > limit+socketBytes {
+	if q.bytes > limit+socketBytes || f.socket.far.unreadBytes > socketBytes {
 		q.stalled = f
 		return false
 	}
 	return true
+}
+
+// read takes a frame that has arrived at a limited machine. It stays in the socket until its sender has paid for it.
+func (s *socket) read(f *frame) {
+	s.unreadBytes += f.size
+	if s.unread.push(f); len(s.unread) == 1 {
+		s.readOn(false)
+	}
+}
+
+func (s *socket) readOn(charged bool) {
+	p, from := s.owner, s.far.owner.node
+	budgets, key := p.loop.budgets, from.contact.Key
+	for ; len(s.unread) > 0 && !s.closed && !p.dead; charged = false {
+		f := s.unread[0]
+		if !charged {
+			budgets.Charge(p.Now(), key, f.kind, f.size)
+		}
+		if wait := budgets.Wait(p.Now(), key); wait > 0 {
+			if from.liar == nil {
+				p.world.note("honest peer over its budget", "%s waits %v with a %s from %s", p.node, wait, f.kind, from)
+			}
+			p.world.after(wait, func() { s.readOn(true) })
+			return
+		}
+		s.unreadBytes -= s.unread.pop().size
+		budgets.Decoded(p.Now(), key, f.message)
+		s.handOver(f)
+		p.loop.inbox.queues[from.id].wake()
+	}
 }

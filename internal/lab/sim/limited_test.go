@@ -51,7 +51,8 @@ func (w wiring) flow(from, to int) *flow {
 
 func (w wiring) sendBlobs(from, to, count int) {
 	f := w.frameOf(&wire.Blob{Blob: chaintest.Blob(make([]byte, chain.MaxBlobSize))})
-	for range count {
+	for receiver := w.nodes[to].process; count > 0; count-- {
+		receiver.loop.budgets.Sent(receiver.Now(), &wire.Want{}, 0, w.nodes[from].contact.Key) // Blobs that were not asked for would not be read.
 		w.flow(from, to).push(f)
 	}
 }

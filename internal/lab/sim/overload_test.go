@@ -35,6 +35,9 @@ func (w *world) judgeOverload(t *testing.T, posts []*post) (copies float64) {
 	if w.meter.peak > 1 {
 		t.Error("a validator received more than the bound on work")
 	}
+	if waits := w.coverage["honest peer over its budget"]; waits > 0 {
+		t.Errorf("honest peers had to wait for their budgets %d times", waits)
+	}
 	return copies
 }
 

@@ -23,6 +23,9 @@ type socket struct {
 	closed bool
 	known  bool  // Its replica has been told of it, which a busy one is late.
 	flow   *flow // what it sends, if machines are limited
+	// What has arrived from a peer that is over its budget, if machines are limited.
+	unread      fifo[*frame]
+	unreadBytes int
 	// When the last message will have arrived, in each of p2p's two lanes.
 	drained [2]time.Duration
 }
@@ -66,6 +69,7 @@ func (p *process) Ban(key chain.PublicKey, reason error) {
 	p.peering(n).bannedUntil = p.world.now + banTime
 	if p.loop != nil {
 		p.loop.inbox.dropMessages(n)
+		p.loop.budgets.Banned(p.Now(), key)
 	}
 	p.world.after(0, func() { p.drop(n) }) // A host never calls back into the replica.
 }
@@ -90,6 +94,9 @@ func (p *process) redial(n *node, backoff time.Duration) {
 
 func (p *process) admits(n *node) bool {
 	w := p.world
+	if p.loop != nil && p.loop.budgets.SessionWait(p.Now(), n.contact.Key) > 0 {
+		return false
+	}
 	return !p.dead && w.now >= p.pausedUntil && w.now >= p.peering(n).bannedUntil && w.barrierBetween(n, p.node) == nil
 }
 
@@ -104,6 +111,10 @@ func connect(p, q *process) {
 		}
 		if peer.socket = s; p.world.limited {
 			s.flow = newFlow(s)
+		}
+		if l := s.owner.loop; l != nil {
+			l.budgets.Proved(s.owner.Now(), n.contact.Key)
+			l.budgets.BeginSession(s.owner.Now(), n.contact.Key)
 		}
 		s.owner.tell(n, nil, func(p *process) {
 			s.known = true
@@ -129,6 +140,9 @@ func (s *socket) close() {
 		return
 	}
 	s.closed, p.peering(n).socket = true, nil
+	if p.loop != nil {
+		p.loop.budgets.Disconnected(p.Now(), n.contact.Key)
+	}
 	p.tell(n, nil, func(p *process) { p.replica.Disconnected(n.contact.Key) })
 	p.redial(n, firstRedial)
 }

@@ -58,9 +58,10 @@ func (s *socket) isHeldUp() bool {
 		return false
 	}
 	calm, receiver := s.owner.world.calmSince, s.far.owner
-	urgent, travelling, waiting := s.flow.lanes[urgentLane].frames, s.flow.undelivered, receiver.loop.inbox.queues[s.owner.id].events
+	inbox := &receiver.loop.inbox
+	urgent, travelling, waiting := s.flow.lanes[urgentLane].frames, s.flow.undelivered, inbox.events.Oldest(&inbox.queues[s.owner.id]).frame
 	return len(urgent) > 0 && urgent[0].made < calm ||
 		len(travelling) > 0 && travelling[0].made < calm ||
-		len(waiting) > 0 && waiting[0].frame != nil && waiting[0].frame.made < calm ||
+		waiting != nil && waiting.made < calm ||
 		receiver.core.busy && receiver.core.busySince < calm
 }

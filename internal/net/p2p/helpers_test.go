@@ -22,7 +22,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 const patience = 30 * time.Second
 
 var (
-	testChain = chaintest.New(24)
+	// The short interval gives peers large budgets, so that tests can reach the other limits.
+	testChain = chaintest.New(24, func(p *chain.Params) { p.BlockInterval.Duration = 10 * time.Millisecond })
 	fullBlob  = chaintest.Blob(bytes.Repeat([]byte{7}, chain.MaxBlobSize))
 	fullPost  = &wire.Post{Signed: chain.SignedPost{Refs: []chain.BlobRef{fullBlob.Ref("a")}}, Blobs: []chain.Blob{fullBlob, fullBlob, fullBlob, fullBlob, fullBlob, fullBlob}}
 )

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/barge-chain/barge/internal/limit"
+	"github.com/barge-chain/barge/internal/net/budget"
 )
 
 // keptOut is the longest that a peer which keeps crashing may have to wait.
@@ -28,18 +28,18 @@ func TestAKeyThatKeepsReconnectingWaitsButNotForLong(t *testing.T) {
 				if dialers != "the peer" {
 					n.Dial(peer.Self())
 				}
-				for sessions := 1; sessions <= sessionBurst+2; sessions++ {
+				for sessions := 1; sessions <= budget.SessionBurst+2; sessions++ {
 					lost := time.Now()
 					n.expect(Connected, peer)
-					if waited := time.Since(lost); waited > keptOut || sessions <= sessionBurst && waited > sessionEvery/2 {
+					if waited := time.Since(lost); waited > keptOut || sessions <= budget.SessionBurst && waited > budget.SessionEvery/2 {
 						t.Fatalf("session %d began after %v", sessions, waited)
 					}
-					if allowed := sessionBurst + int(time.Since(began)/sessionEvery); sessions > allowed {
+					if allowed := budget.SessionBurst + int(time.Since(began)/budget.SessionEvery); sessions > allowed {
 						t.Fatalf("%d sessions began in %v", sessions, time.Since(began))
 					}
 					peer.expect(Connected, n)
 					peer.mu.Lock()
-					clear(peer.starts)
+					peer.budgets.use(func(all *budget.Budgets, _ time.Time) { *all = *budget.New(testChain.Genesis) })
 					peer.end(peer.sessions[n.key], errHangup)
 					peer.mu.Unlock()
 					n.expect(Disconnected, peer)
@@ -70,17 +70,14 @@ func (n *node) knockAt(target *node, within time.Duration) bool {
 func TestAKeyWaitsBeforeTLSAndReplaysSpendNothing(t *testing.T) {
 	t.Parallel()
 	n, peer := start(t, validator(0)), start(t, validator(1))
-	for range 3 * sessionBurst {
-		if !peer.knockAt(n, sessionEvery/2) {
+	for range 3 * budget.SessionBurst {
+		if !peer.knockAt(n, budget.SessionEvery/2) {
 			t.Fatal("knocks alone made the key wait")
 		}
 	}
-	var spent limit.Bucket
-	spent.Charge(time.Now(), sessionBurst*sessionEvery)
-	n.mu.Lock()
-	n.starts[peer.key] = spent
-	n.mu.Unlock()
-	if peer.knockAt(n, sessionEvery/2) {
+	for n.budgets.beginSession(peer.key) {
+	}
+	if peer.knockAt(n, budget.SessionEvery/2) {
 		t.Error("a key without a session left was invited to TLS")
 	}
 }

@@ -31,6 +31,7 @@ func (n *node) observe(event replica.Event) {
 func (n *node) observeCommit(event replica.Event) {
 	h := event.Header
 	n.metrics.usage.Committed(h)
+	n.network.Committed(h)
 	n.view.announceCommit()
 	n.clock.committed(h)
 	bytes := 0
@@ -61,6 +62,7 @@ func (n *node) publish(status replica.Status, wake time.Time) {
 		n.network.SetRegistry(status.Registry)
 		n.log.Info("a new registry is in force", "sequence", status.Registry.Sequence, "hash", status.Registry.Hash())
 	}
+	n.network.Reached(max(status.Height, status.Sync.Target), status.Round)
 	previous := n.view.set(status, wake)
 	if status.State == previous.State && status.Voting == previous.Voting {
 		return

@@ -1,0 +1,151 @@
+package budget
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+const (
+	// margin lets the credit for an answer fade for ten seconds before it falls short.
+	margin = 1.26
+	// postRefund is what a committed post earns, times its price. It is more than one so that
+	// a follower which begins to post during a flood soon has the credit to keep blocks full.
+	postRefund = 1.5
+	// rememberedBlocks is how many blocks' worth of one follower's blobs can await their refund.
+	rememberedBlocks = 24
+	// pieceShare is what a validator holds of a blob for a neighbour, times the number of validators, if there are five regions.
+	pieceShare = 12
+)
+
+// claims is what a key may send without paying, and what that follows from.
+type claims struct {
+	credit   map[wire.Kind]*[resources]limit.Usage
+	feeds    bool         // This node has asked it for the stream of blocks.
+	signedAt uint64       // the highest height of any statement that it has sent as its own
+	posted   []chain.Hash // the blobs for which it is in Budgets.posters, oldest first
+}
+
+// Sent must see each frame before it is sent to a key. A request earns the key credit for the answer.
+// An answer that repairs one validator is charged to it, because it is much larger than the request.
+func (b *Budgets) Sent(now time.Time, m wire.Message, size int, to ...chain.PublicKey) {
+	switch m.(type) {
+	case *wire.Votes, *wire.Quorum, *wire.Seal, *wire.Recollection:
+		if len(to) == 1 && b.genesis.IndexOf(to[0]) >= 0 {
+			b.account(now, to[0]).charge(now, amount{link: float64(size)})
+		}
+	case *wire.Want, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.Recall, *wire.Post:
+		for _, key := range to {
+			b.expectAnswer(now, b.account(now, key), m)
+		}
+	}
+}
+
+func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) {
+	expect := func(kinds ...wire.Kind) {
+		for _, kind := range kinds {
+			a.grant(now, kind, priceOf(kind, b.limits.Size(kind)).times(margin))
+		}
+	}
+	n := len(b.genesis.Validators)
+	switch m := request.(type) {
+	case *wire.Want:
+		if m.Form == wire.Whole {
+			expect(wire.KindBlob)
+		} else if m.Form != wire.Striped { // Stripes go to a whole region, and are part of the guarantee.
+			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, b.limits.Size(wire.KindPiece)*pieceShare/max(n, pieceShare/2)).times(a.fragments))
+		}
+	case *wire.SyncRequest:
+		expect(wire.KindSyncReply)
+	case *wire.Recall:
+		expect(wire.KindRecollection)
+	case *wire.Post:
+		expect(wire.KindRefusal)
+	case *wire.Follow:
+		if expect(wire.KindFollowReply, wire.KindHeartbeat); m.Feed || !m.Peek {
+			a.feeds = m.Feed
+		}
+	case *wire.Progress:
+		expect(wire.KindQuorum, wire.KindHeartbeat)
+		// A validator that is ahead answers with the commit alone. Any liar can get itself asked by claiming to be.
+		if a.signedAt <= m.Height {
+			expect(wire.KindOpen, wire.KindSeal)
+			a.grant(now, wire.KindPart, priceOf(wire.KindPart, b.limits.Size(wire.KindPart)).times(float64(b.genesis.MaxBlobs)))
+			lacking := max(0, 2*n-m.Prevotes.Len()-m.Precommits.Len())
+			a.grant(now, wire.KindVotes, priceOf(wire.KindVotes, lacking*statementBytes).times(margin))
+		}
+	}
+}
+
+// Decoded must see each message of a key before the node acts on it.
+func (b *Budgets) Decoded(now time.Time, key chain.PublicKey, m wire.Message) {
+	a := b.account(now, key)
+	for _, s := range wire.Statements(m) {
+		if s.Signer < len(b.genesis.Validators) && b.genesis.Validators[s.Signer].Key == key {
+			a.signedAt = max(a.signedAt, s.Height)
+		}
+	}
+	if post, ok := m.(*wire.Post); ok {
+		for _, blob := range post.Blobs {
+			b.notePoster(a, blob.Commitment())
+		}
+	}
+}
+
+func (b *Budgets) notePoster(a *account, blob chain.Hash) {
+	if b.posters[blob] != nil {
+		return
+	}
+	b.posters[blob], a.posted = a, append(a.posted, blob)
+	if len(a.posted) > rememberedBlocks*b.genesis.MaxBlobs {
+		if b.posters[a.posted[0]] == a {
+			delete(b.posters, a.posted[0])
+		}
+		a.posted = a.posted[1:]
+	}
+}
+
+// Committed gives back the price of a block's blobs to the followers that first posted them here. Any one follower
+// may be the way in for all that the chain carries, which is far more than could be guaranteed to each.
+func (b *Budgets) Committed(now time.Time, blobs []chain.BlobRef) {
+	const signedPostBytes = 512
+	for _, ref := range blobs {
+		if a := b.posters[ref.Commitment]; a != nil {
+			delete(b.posters, ref.Commitment)
+			a.grant(now, wire.KindPost, priceOf(wire.KindPost, ref.Size+signedPostBytes).times(postRefund))
+		}
+	}
+}
+
+// Disconnected says that a key's session has ended, and with it any request to be fed.
+func (b *Budgets) Disconnected(now time.Time, key chain.PublicKey) { b.account(now, key).feeds = false }
+
+func (c *claims) grant(now time.Time, kind wire.Kind, price amount) {
+	if c.credit == nil {
+		c.credit = map[wire.Kind]*[resources]limit.Usage{}
+	}
+	if c.credit[kind] == nil {
+		c.credit[kind] = new([resources]limit.Usage)
+	}
+	for r := range resources {
+		c.credit[kind][r].Charge(now, price[r], halfLife)
+	}
+}
+
+// redeem pays one resource of a frame's price from the credit for its kind, and returns what is left to pay.
+func (c *claims) redeem(now time.Time, kind wire.Kind, r int, price float64) float64 {
+	if c.credit[kind] == nil {
+		return price
+	}
+	credit := &c.credit[kind][r]
+	paid := min(price, credit.At(now, halfLife))
+	credit.Charge(now, -paid, halfLife)
+	return price - paid
+}
+
+// isFed reports whether an upstream sends frames of a kind to the followers that it feeds.
+func isFed(kind wire.Kind) bool {
+	return kind.IsStream() || kind == wire.KindQuorum || kind == wire.KindBlob
+}

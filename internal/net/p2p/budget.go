@@ -1,0 +1,82 @@
+package p2p
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/net/budget"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// budgets makes a [budget.Budgets] safe for all sessions to use.
+type budgets struct {
+	mu  sync.Mutex
+	all *budget.Budgets
+}
+
+func (b *budgets) use(f func(all *budget.Budgets, now time.Time)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f(b.all, monotonic.Now())
+}
+
+// Reached says how far the chain has come, so that peers may send the messages of each round. See [budget.Budgets.Reached].
+func (n *Network) Reached(height uint64, round int) {
+	n.budgets.use(func(all *budget.Budgets, _ time.Time) { all.Reached(height, round) })
+}
+
+// Committed refunds the followers whose posts are in a block.
+func (n *Network) Committed(h *chain.Header) {
+	n.budgets.use(func(all *budget.Budgets, now time.Time) { all.Committed(now, h.Blobs) })
+}
+
+func (b *budgets) beginSession(key chain.PublicKey) (ok bool) {
+	b.use(func(all *budget.Budgets, now time.Time) { ok = all.BeginSession(now, key) })
+	return ok
+}
+
+// awaitStart waits until a key may begin another session, so that one which keeps reconnecting costs no
+// TLS work meanwhile. Only a handshake that proves the key is charged, so nobody but the key's holder can make it wait.
+func (n *Network) awaitStart(ctx context.Context, key chain.PublicKey) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	return n.await(ctx, key, (*budget.Budgets).SessionWait, "a peer that reconnects again and again must wait")
+}
+
+// await sleeps for as long as one of a key's budgets says to wait.
+func (n *Network) await(ctx context.Context, key chain.PublicKey, ask func(*budget.Budgets, time.Time, chain.PublicKey) time.Duration, warning string) error {
+	for ctx.Err() == nil {
+		var wait time.Duration
+		if n.budgets.use(func(all *budget.Budgets, now time.Time) { wait = ask(all, now, key) }); wait == 0 {
+			break
+		}
+		n.log.warn(warning, "key", key)
+		sleep(ctx, wait)
+	}
+	return context.Cause(ctx)
+}
+
+// payForFrame charges the peer for a frame that has begun, and waits until it has paid.
+func (r *reader) payForFrame(kind wire.Kind, size int) error {
+	r.network.budgets.use(func(all *budget.Budgets, now time.Time) { all.Charge(now, r.peer.Key, kind, size) })
+	r.readsLeft = readsPerFrame + size/bytesPerRead
+	return r.awaitBudget()
+}
+
+// payForRead charges a peer that makes more reads than its frames have paid for, by keepalives or by tiny chunks or records.
+func (r *reader) payForRead() error {
+	if r.readsLeft--; r.readsLeft >= 0 {
+		return nil
+	}
+	r.network.budgets.use(func(all *budget.Budgets, now time.Time) { all.ChargeOverhead(now, r.peer.Key) })
+	r.readsLeft = readsPerFrame
+	return r.awaitBudget()
+}
+
+func (r *reader) awaitBudget() error {
+	defer r.expectSoon()
+	return r.network.await(r.ctx, r.peer.Key, (*budget.Budgets).Wait, "a peer is over its budget, and is read more slowly")
+}

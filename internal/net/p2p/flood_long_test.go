@@ -1,0 +1,133 @@
+//go:build long
+
+package p2p
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/budget"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// volleys returns what liars may send without end, by name.
+func volleys() map[string][]byte {
+	repeat := func(l lane, m wire.Message) []byte {
+		one := chunk(l, wire.Encode(m))
+		return bytes.Repeat(one, max(1, batchBytes/len(one)))
+	}
+	vote := realChain.SignStatement(realChain.Keys[1], chain.Position{Height: 1, Step: chain.Prevote}, chain.Hash{})
+	return map[string][]byte{
+		"votes":      repeat(urgent, &wire.Votes{Votes: []chain.Statement{vote}}),
+		"wants":      repeat(urgent, &wire.Want{}),
+		"blobs":      repeat(bulk, &wire.Blob{Blob: chaintest.Blob(make([]byte, 60_000))}),
+		"keepalives": bytes.Repeat(keepalive, 1000),
+	}
+}
+
+// The liars are in another process, so that this one's time is the validator's alone. It checks every vote that it is given.
+func TestWhatAFloodCostsAValidator(t *testing.T) {
+	if address := os.Getenv("FLOOD_ADDRESS"); address != "" {
+		flood(t, address, volleys()[os.Getenv("FLOOD_VOLLEY")], os.Getenv("FLOOD_RECONNECTS") == "true")
+		return
+	}
+	const warmUp, measured = 15, 15 // seconds
+	const handshake = 2500 * time.Microsecond
+	for name := range volleys() {
+		for _, reconnects := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ",reconnects=", reconnects), func(t *testing.T) {
+				n := onRealChain(t, 0)
+				liars := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestWhatAFloodCostsAValidator$")
+				liars.Env = append(os.Environ(), "FLOOD_ADDRESS="+n.Self().Address, "FLOOD_VOLLEY="+name, fmt.Sprint("FLOOD_RECONNECTS=", reconnects))
+				if err := liars.Start(); err != nil {
+					t.Fatal(err)
+				}
+				t.Cleanup(func() { liars.Wait() })
+				n.serve(0, warmUp)
+				cpu, read := cpuTime(), n.Counters().BytesReceived
+				n.serve(warmUp, measured)
+				cpu, mbit := (cpuTime()-cpu)/measured, float64(n.Counters().BytesReceived-read)*8/1e6/measured
+				most := 55 * time.Millisecond
+				if reconnects {
+					most += 39 * handshake * 1000 / time.Duration(budget.SessionEvery.Milliseconds()) // Validators must be let back in.
+				}
+				if t.Logf("%v of a core and %.1f Mbit a second", cpu.Round(time.Millisecond), mbit); cpu > most || mbit > 31 || mbit == 0 {
+					t.Fail()
+				}
+			})
+		}
+	}
+}
+
+// serve takes in events for so many heights of a second each.
+func (n *node) serve(from, heights uint64) {
+	for height := range heights {
+		n.Reached(from+height+1, 0)
+		for end := time.After(time.Second); end != nil; {
+			select {
+			case <-end:
+				end = nil
+			case <-n.Ready():
+				for e, ok := n.Next(); ok; e, ok = n.Next() {
+					for _, s := range wire.Statements(e.Message) {
+						realChain.Authenticate(s)
+					}
+				}
+			}
+		}
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// flood runs 39 validators and all followers until the process is killed.
+func flood(t *testing.T, address string, volley []byte, reconnects bool) {
+	target := realChain.Validators[0].Key
+	for i := range 39 + maxFollowers {
+		name := fmt.Sprint("f", i)
+		cfg := Config{Genesis: realChain.Genesis, Key: chaintest.Key(name), Ticket: realChain.Ticket(name)}
+		if i < 39 {
+			cfg.Key, cfg.Ticket = realChain.Keys[1+i], nil
+		}
+		n := start(t, cfg)
+		go func() {
+			for ; ; time.Sleep(10 * time.Millisecond) {
+				socket, err := n.endpoint.DialContext(n.ctx, "tcp", address)
+				if err != nil {
+					os.Exit(0)
+				}
+				l, err := n.secure(n.ctx, socket, target, false)
+				if err == nil {
+					_, err = n.greet(l, false)
+				}
+				if err == nil {
+					go io.Copy(io.Discard, l)
+					if reconnects {
+						l.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+					}
+					for err == nil {
+						_, err = l.Write(volley)
+					}
+					n.mu.Lock()
+					n.end(n.sessions[target], errHangup)
+					n.mu.Unlock()
+					n.drain()
+				}
+				socket.Close()
+			}
+		}()
+	}
+	select {}
+}
