@@ -163,23 +163,34 @@ func TestABlobIsServedInTheFormThatWasAskedFor(t *testing.T) {
 }
 
 func TestAllAskersTogetherGetSixBlocksASecondAndAModestOneIsNotKeptWaiting(t *testing.T) {
-	for form, size := range map[wire.Form]int{wire.Whole: chain.MaxBlobSize, wire.Coded: chain.MaxBlobSize / 3} {
-		n, served := newNode(t, 0).give(blob, sized(0, chain.MaxBlobSize)), 0
-		want := &wire.Want{Commitment: sized(0, chain.MaxBlobSize).Commitment(), Form: form}
-		for tick := range 2000 {
-			n.server.OnWant(1, want)
-			n.server.OnWant(2, want)
-			if tick == 1000 {
-				n.server.OnWant(3, &wire.Want{Commitment: blob.Commitment(), Form: wire.Whole})
-			} else if tick == 1030 && len(n.Host.Sent[net.Validators[3].Key]) != 1 {
-				t.Error("the modest one has waited for longer than one answer takes")
-			}
-			served += len(n.Host.Take(net.Validators[1].Key)) + len(n.Host.Take(net.Validators[2].Key))
-			n.Wait(ms)
+	n, served := newNode(t, 0).give(blob, sized(0, chain.MaxBlobSize)), 0
+	want := &wire.Want{Commitment: sized(0, chain.MaxBlobSize).Commitment(), Form: wire.Whole}
+	for tick := range 2000 {
+		for _, greedy := range []int{1, 2, 4, 5, 6} {
+			n.server.OnWant(greedy, want)
+			served += len(n.Host.Take(net.Validators[greedy].Key))
 		}
-		if blocks := float64(served*size) / float64(net.MaxBlockBytes()); blocks < 14.5 || blocks > 15.5 {
-			t.Errorf("in two seconds, and with its savings, it served %.1f blocks", blocks)
+		if tick == 1000 {
+			n.server.OnWant(3, &wire.Want{Commitment: blob.Commitment(), Form: wire.Whole})
+		} else if tick == 1030 && len(n.Host.Sent[net.Validators[3].Key]) != 1 {
+			t.Error("the modest one has waited for longer than one answer takes")
 		}
+		n.Wait(ms)
+		n.server.Answer()
+	}
+	if blocks := float64(served) / float64(net.MaxBlobs); blocks < 17 || blocks > 18 {
+		t.Errorf("in two seconds, and with its savings, it served %.1f blocks", blocks)
+	}
+}
+
+func TestOneAskerGetsFourBlocksAtOnceAndTwoASecond(t *testing.T) {
+	n := newNode(t, 0).give(blob)
+	for range 1001 {
+		n.server.OnWant(1, &wire.Want{Commitment: blob.Commitment(), Form: wire.Coded})
+		n.Wait(ms)
+	}
+	if served := len(n.Host.Take(net.Validators[1].Key)); served != (4+2)*net.MaxBlobs {
+		t.Errorf("it was answered %d times in a second", served)
 	}
 }
 
@@ -187,19 +198,19 @@ func TestOnlyAFewFreshRequestsOfEachAskerWait(t *testing.T) {
 	small, full := several(100, 4), sized(0, chain.MaxBlobSize)
 	for wait, want := range map[time.Duration]int{2*transfer - ms: 4 * net.MaxBlobs, 2*transfer + ms: 0} {
 		n := newNode(t, 0).give(small...).give(full)
-		for range 100 {
-			n.server.OnWant(1, &wire.Want{Commitment: full.Commitment()})
+		for i := range 37 {
+			n.server.OnWant(3+i%3, &wire.Want{Commitment: full.Commitment()})
 		}
 		if n.Env.NextWake().Sub(n.Env.Now()) >= timing.IdleTick {
 			t.Error("it does not wake for the requests that wait")
 		}
-		for _, blob := range append(small, slices.Repeat(small[99:], 10)...) {
+		for _, blob := range small {
 			n.server.OnWant(2, &wire.Want{Commitment: blob.Commitment()})
 		}
 		n.Wait(wait)
 		n.server.Answer()
 		sent := n.Host.Take(net.Validators[2].Key)
-		if len(sent) != want || want > 0 && sent[0].(*wire.Blob).Blob.Commitment() != small[100-want].Commitment() {
+		if len(sent) != want || want > 0 && sent[0].(*wire.Blob).Blob.Commitment() != small[0].Commitment() {
 			t.Errorf("after %v it answered %d", wait, len(sent))
 		}
 	}

@@ -17,8 +17,8 @@ const (
 	// servedBlocks is how many blocks' worth of full blobs all validators together may get from this one
 	// in an interval, and also at once. With the default limits that is 38 Mbit/s.
 	servedBlocks = 6
-	// waitingBlocks is how many blocks' worth of one validator's requests may wait.
-	waitingBlocks = 4
+	// One validator may ask for askedBlocks blocks' worth in an interval, and for waitingBlocks at once.
+	askedBlocks, waitingBlocks = 2, 4
 	// leastPiece is the fewest bytes that a request is charged for. A blob, whole or in stripes, costs a full blob at least.
 	leastPiece = 4 << 10
 )
@@ -35,8 +35,9 @@ type Server struct {
 
 	budget  limit.Bucket
 	turns   limit.Turns[int]
-	askers  []int       // the validators whose requests wait
-	waiting [][]request // by validator, oldest first
+	askers  []int          // the validators whose requests wait
+	asked   []limit.Bucket // by validator
+	waiting [][]request    // by validator, oldest first
 	pieces  map[chain.Hash][]*wire.Piece
 }
 
@@ -50,17 +51,22 @@ func NewServer(inventory *Inventory, validators *peers.Validators, striper *Stri
 	env := inventory.env
 	return &Server{
 		env: env, validators: validators, inventory: inventory, striper: striper, layout: shard.ForRepair(env.Genesis),
+		asked:   make([]limit.Bucket, len(env.Genesis.Validators)),
 		waiting: make([][]request, len(env.Genesis.Validators)), pieces: map[chain.Hash][]*wire.Piece{},
 	}
 }
 
 // OnWant queues a request, in place of an earlier one for the same, and answers what it can.
 func (s *Server) OnWant(asker int, m *wire.Want) {
+	g := s.env.Genesis
+	if cost := g.BlockInterval.Duration / time.Duration(askedBlocks*g.MaxBlobs); !s.asked[asker].Take(s.env.Now(), cost, cost*time.Duration(waitingBlocks*g.MaxBlobs)) {
+		return
+	}
 	if len(s.waiting[asker]) == 0 {
 		s.askers = append(s.askers, asker)
 	}
 	waiting := slices.DeleteFunc(s.waiting[asker], func(r request) bool { return r.Want == *m })
-	s.waiting[asker] = appendBounded(waiting, request{*m, s.env.Now()}, waitingBlocks*s.env.Genesis.MaxBlobs)
+	s.waiting[asker] = appendBounded(waiting, request{*m, s.env.Now()}, waitingBlocks*g.MaxBlobs)
 	s.Answer()
 }
 
