@@ -20,11 +20,20 @@ func TestAHeaderIsDecodedUpToEachLimit(t *testing.T) {
 		"the largest blob":           {func(h *chain.Header) { h.Blobs[0].Size = chain.MaxBlobSize }, true},
 		"a larger one":               {func(h *chain.Header) { h.Blobs[0].Size = chain.MaxBlobSize + 1 }, false},
 		"a chain id that is no name": {func(h *chain.Header) { h.ChainID = "?" }, false},
-		"the last proposer":          {func(h *chain.Header) { h.Proposer = chain.MaxValidators - 1 }, true},
-		"one beyond it":              {func(h *chain.Header) { h.Proposer = chain.MaxValidators }, false},
-		"a set with the last":        {func(h *chain.Header) { h.Heard.Add(chain.MaxValidators - 1) }, true},
-		"a set with one beyond it":   {func(h *chain.Header) { h.Heard.Add(chain.MaxValidators) }, false},
-		"a set that is padded":       {func(h *chain.Header) { h.Heard = append(h.Heard, 0) }, false},
+		"the longest namespace": {func(h *chain.Header) {
+			h.Blobs[0].Namespace = chain.Namespace(strings.Repeat("z", chain.MaxNamespaceLength))
+		}, true},
+		"a longer one": {func(h *chain.Header) {
+			h.Blobs[0].Namespace = chain.Namespace(strings.Repeat("z", chain.MaxNamespaceLength+1))
+		}, false},
+		"one with a brace":         {func(h *chain.Header) { h.Blobs[0].Namespace = "{" }, false},
+		"the last round":           {func(h *chain.Header) { h.Round = chain.MaxRound }, true},
+		"a later one":              {func(h *chain.Header) { h.Round = chain.MaxRound + 1 }, false},
+		"the last proposer":        {func(h *chain.Header) { h.Proposer = chain.MaxValidators - 1 }, true},
+		"one beyond it":            {func(h *chain.Header) { h.Proposer = chain.MaxValidators }, false},
+		"a set with the last":      {func(h *chain.Header) { h.Heard.Add(chain.MaxValidators - 1) }, true},
+		"a set with one beyond it": {func(h *chain.Header) { h.Heard.Add(chain.MaxValidators) }, false},
+		"a set that is padded":     {func(h *chain.Header) { h.Heard = append(h.Heard, 0) }, false},
 	} {
 		h := n.Header(n.Anchor(), "demo", chaintest.Blob([]byte("a")))
 		c.change(h)

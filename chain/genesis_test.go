@@ -34,6 +34,7 @@ func TestEachSettingOfAGenesisHasItsLimits(t *testing.T) {
 		"the longest interval":      {func(p params) { p.BlockInterval.Duration = time.Hour }, ""},
 		"a longer one":              {func(p params) { p.BlockInterval.Duration = time.Hour + ms }, "block_interval must"},
 		"blocks without room":       {func(p params) { p.MaxBlobs = 0 }, "max_blobs"},
+		"blocks that are too large": {func(p params) { p.MaxBlobs = chain.MaxBlobsPerBlock + 1 }, "max_blobs"},
 		"a window of one block":     {func(p params) { p.Retention = p.BlockInterval }, ""},
 		"the tightest clocks":       {func(p params) { p.ClockBound.Duration = ms }, ""},
 		"perfect clocks":            {func(p params) { p.ClockBound.Duration = 0 }, "clock_bound"},

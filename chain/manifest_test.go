@@ -37,6 +37,9 @@ func TestTheHeadersDecideWhetherAManifestIsTrue(t *testing.T) {
 			return []*chain.Header{first, second}[asked-1], nil
 		})
 	}
+	if last := chain.NewManifest([]chain.Receipt{receipts[1], receipts[0]}).LastBlock; last != second.Hash() {
+		t.Errorf("the manifest names %s, which is not the highest block of its pieces", last)
+	}
 	if got, err := locate(chain.NewManifest(receipts), "demo", 2); err != nil || !slices.Equal(got, receipts) {
 		t.Errorf("a true manifest in the block of its last piece gave %v, %v", got, err)
 	}

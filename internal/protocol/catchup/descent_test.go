@@ -36,7 +36,7 @@ func TestHeadersAreFetchedDownwardAndTheBlocksAtTheEdgeAreNotFetchedTwice(t *tes
 		t.Fatalf("it stored headers that nothing vouches for, or has lost count: %+v", s.Progress())
 	}
 	s.answer("a:h59-78")
-	if s.asks(0, ""); len(s.last.Backfill) != 40 || s.last.Backfill[0].Height != 39 || s.Progress().HeadersLeft != 28 {
+	if s.asks(0, ""); len(s.last.Backfill) != 40 || s.last.Edge.Header.Height != 79 || s.last.Backfill[0].Height != 39 || s.Progress().HeadersLeft != 28 {
 		t.Fatalf("it stored %d headers: %+v", len(s.last.Backfill), s.Progress())
 	}
 	s.Backfilled(38, s.last.Backfill[0].Parent)

@@ -158,3 +158,11 @@ func TestAPeerOwesOnlyTheHeightsThatItClaimed(t *testing.T) {
 		}
 	}
 }
+
+func TestANewPeerIsAskedAtOnce(t *testing.T) {
+	s := newScript(t, tiny)
+	s.certify(2)
+	s.asks(0, "")
+	s.peer("a", 0)
+	s.asks(0, "a:1-2")
+}

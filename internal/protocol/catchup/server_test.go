@@ -129,3 +129,13 @@ func TestABlockThatIsHeldAndCannotBeServedIsRepaired(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReplyIsReadWhileVotesNeedTheUplink(t *testing.T) {
+	s := newServing(t, chain.PublicKey{9})
+	s.OnRequest(s.follower(1), &wire.SyncRequest{From: 1, Count: 1})
+	for _, busy := range []time.Duration{instant, 0} {
+		if s.Answer(s.host.Now().Add(busy)); (len(s.host.Work) == 0) != (busy > 0) {
+			t.Errorf("while busy for %s more, it reads %d replies", busy, len(s.host.Work))
+		}
+	}
+}

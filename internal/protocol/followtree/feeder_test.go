@@ -56,6 +56,9 @@ func (f feeding) follow(name rune, m wire.Follow) *wire.FollowReply {
 		f.t.Fatal(err)
 	}
 	if sent := f.host.Take(keyOf(name)); len(sent) > 0 {
+		if _, ok := sent[len(sent)-1].(*wire.Heartbeat); !ok {
+			f.t.Error("no heartbeat came with the answer, to show the lineage")
+		}
 		return sent[0].(*wire.FollowReply)
 	}
 	return nil
@@ -168,8 +171,11 @@ func TestOnlyAValidatorGivesItsChildsPlaceToAnother(t *testing.T) {
 		f.TipMoved()
 		f.host.Time = f.host.Time.Add(timing.ReplaceChildAfter)
 		f.TipMoved()
-		if others := f.follow('b', wire.Follow{Peek: true}).Others; (len(others) == 0) != ousted {
-			t.Errorf("the successor is told of %v", others)
+		if others := f.follow('b', wire.Follow{Peek: true}).Others; (len(others) == 0) != ousted || !f.Feeds(keyOf('a')) {
+			t.Errorf("the successor is told of %v, or its peek has ousted the child", others)
+		}
+		if f.follow('c', wire.Follow{Feed: true}).Accepted == ousted {
+			t.Errorf("a follower that was not drawn is accepted: %t", ousted)
 		}
 		if !f.follow('b', wire.Follow{Feed: true}).Accepted || f.Feeds(keyOf('a')) == ousted {
 			t.Errorf("at a validator (%t), the child is still fed: %t", isValidator, ousted)

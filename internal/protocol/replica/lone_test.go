@@ -225,7 +225,9 @@ func TestANodeFetchesARegistryThatItHasLostAndThenDropsThoseWhomItRevokes(t *tes
 		t.Fatal("it has not asked for the registry")
 	}
 	l.hear(&wire.Blob{Blob: document})
-	l.wantStatus(replica.Live, "")
+	if l.wantStatus(replica.Live, ""); l.Status().Peers != 1 {
+		t.Error("the revoked follower is still a peer")
+	}
 	if l.Connected(revoked); l.Status().Peers != 1 || l.count(replica.RegistryChanged) != 1 {
 		t.Errorf("it has %d peers, and reported %d changes", l.Status().Peers, l.count(replica.RegistryChanged))
 	}

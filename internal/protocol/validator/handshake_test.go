@@ -4,9 +4,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -114,4 +116,21 @@ func TestAStalledValidatorSaysIfItCannotReachAQuorum(t *testing.T) {
 	r.disconnect(r.others[2])
 	r.wantReasons(true, "only 4 of 7 validators")
 	r.wantReasons(false)
+}
+
+func TestAValidatorThatStartsWithAnOldTipFirstListensForFollowers(t *testing.T) {
+	r := startRig(t, bystander())
+	r.host.Time = r.host.Time.Add(time.Hour)
+	r.guard = forks.NewGuard(r.env, r.table, 0) // as if it started now
+	r.confirm(r.others[:4]...)
+	if r.wait(timing.ListenForFollowers - ms); r.Status(false).Voting {
+		t.Error("it votes at once")
+	}
+	if r.wait(ms); !r.Status(false).Voting {
+		t.Error("it does not vote")
+	}
+	clear(r.host.Sent)
+	if r.wait(timing.RecallRetry); len(sentTo[*wire.Recall](r, r.others...)) > 0 {
+		t.Error("it goes on asking")
+	}
 }

@@ -5,10 +5,12 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/cache"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -159,5 +161,45 @@ func TestOnlyConnectedValidatorsAreSentStatements(t *testing.T) {
 	sent := slices.Collect(maps.Keys(r.host.Sent))
 	if len(sent) != 5 || slices.Contains(sent, follower.Key) || slices.Contains(sent, keyOf(r.others[0])) {
 		t.Errorf("it sent its open to %d peers", len(sent))
+	}
+}
+
+func TestTheBlobsOfAPrecommitAreOnTheDiskAndStayPinnedAfterItsRound(t *testing.T) {
+	r, blob := newRig(t, bystander()), chaintest.Blob([]byte("locked"))
+	h := r.header(blob.Ref("demo"))
+	r.inventory.Receive(blob)
+	r.seal(h, nil)
+	r.vote(0, chain.Prevote, h.Hash(), r.others...)
+	if _, staged := r.env.Store.Staged(blob.Commitment()); !staged || len(r.events(host.Precommitted)) != 1 {
+		t.Errorf("it precommitted %d times, with the blob on its disk: %t", len(r.events(host.Precommitted)), staged)
+	}
+	r.openQuorum(1)
+	ranks := cache.Ranks{}
+	if r.rank(ranks); len(ranks) != 1 {
+		t.Errorf("it ranks %d blobs", len(ranks))
+	}
+}
+
+func TestANewSessionIsSentAllThatWasSignedInTheRound(t *testing.T) {
+	r := newRig(t, bystander())
+	r.seal(r.header(), nil)
+	r.disconnect(r.others[0])
+	clear(r.host.Sent)
+	if r.connect(r.others[0]); len(sentTo[*wire.Votes](r, r.others[0])) == 0 {
+		t.Error("the prevote was not sent again")
+	}
+}
+
+func TestAValidatorThatIsBehindAsksForNoRepairAndAProposerAsksEvenWithTheCommit(t *testing.T) {
+	r := newRig(t, bystander())
+	r.target = 5
+	if r.wait(time.Minute); len(sentTo[*wire.Progress](r, r.others...)) > 0 {
+		t.Error("it asked about a height that sync will bring")
+	}
+	r = newRig(t, proposerOf(2, 0))
+	r.heights.Learn(r.certified(r.header()))
+	r.hear(r.others[0], &wire.Votes{Votes: []chain.Statement{sign(r.others[0], 2, 0, chain.Open, chain.Hash{})}})
+	if len(sentTo[*wire.Progress](r, r.others[0])) != 1 {
+		t.Error("the next proposer gave no sign of life")
 	}
 }
