@@ -21,7 +21,7 @@ It wraps every place in a call that a variable of the environment switches on, s
 That is sharper than line coverage: `<` for `<=` is tried only against tests in which the two sides were ever equal. Each seed counts as a test, so a rare path meets exactly the seeds that take it.
 Log lines, locks and panics are not removed.
 
-## Before and after
+## The first pass
 
 Both runs gave each mutant 8 s of CPU, and tried the same files in full. The rest is a sample of one in five, by a hash of the place. Other work landed between them, so the mutants are not quite the same.
 
@@ -60,9 +60,48 @@ No survivor was a bug in the code. These are the worst mutants that no test had 
 - A restart found only the first segment of staged blobs, and a lock's blobs were dropped with those of failed rounds.
 - Nearly any line of `repair.go` could go, even the one that sends the request.
 
+## The second pass
+
+A second review planted twelve one-line bugs, and three passed every quick test. One took a third of nil prevotes for a quorum. Another skipped the check of writers' signatures for a header that came with its parent's commit.
+The first now fails a transcript of `consensus` and the model checker, and the second fails `TestABlobWithoutItsWritersSignatureIsRefusedInEveryKindOfFreshHeader`. We saw each fail with its bug planted.
+
+The first pass had left 76%. What survived was mostly in code that only whole networks had tested: 2,000 followers form their trees, and a node catches up, with most of the rules for doing so removed.
+`validator` and `registry` had no tests of their own at all. So we gave each part a harness that takes one step at a time, and wrote tests from each rule's stated purpose, with its boundary. They take about four seconds in all.
+
+Tests that are written against known survivors prove little about other mistakes. So we kept back 15% of the mutants, by the SHA-256 of each one's package and text, and first ran them once the tests were written.
+A few of them had been seen before under another name, since `voter` and `followtree` were reshaped in between. The way from a post to a block is left out, because it is being replaced.
+
+```sh
+make mutants MUTANTS='-sample 85 -budget 3s -seeds 40'   # before, on the code of 6060c07
+make mutants MUTANTS='-sample 85 -budget 8s'             # after, at a102109
+make mutants MUTANTS='-from 85 -sample 15 -budget 8s'    # kept back, at a102109
+```
+
+| Killed, on 8 cores of one machine | Before | After | Kept back |
+|---|---|---|---|
+| `chain` | 510 of 579: 88.1% | 585 of 589: 99.3% | 94 of 104: 90.4% |
+| `consensus`, `voter`, `signer`, `pending`, `forks` | 865 of 882: 98.1% | 907 of 926: 97.9% | 179 of 183: 97.8% |
+| `validator` | 334 of 465: 71.8% | 427 of 469: 91.0% | 62 of 73: 84.9% |
+| `catchup` | 452 of 680: 66.5% | 748 of 788: 94.9% | 120 of 133: 90.2% |
+| `followtree` | 268 of 482: 55.6% | 477 of 490: 97.3% | 67 of 73: 91.8% |
+| `registry` | 36 of 65: 55.4% | 60 of 65: 92.3% | 16 of 17: 94.1% |
+| `peers` | 86 of 113: 76.1% | 95 of 113: 84.1% | 9 of 11: 81.8% |
+| `replica` | 89 of 167: 53.3% | 134 of 165: 81.2% | 27 of 33: 81.8% |
+| `store` | 798 of 1,046: 76.3% | 1,006 of 1,140: 88.2% | 197 of 223: 88.3% |
+| `clock`, `proposers`, `wal` and the rest | 186 of 201: 92.5% | 194 of 201: 96.5% | 33 of 38: 86.8% |
+| **All** | 3,624 of 4,680: 77.4% | 4,633 of 4,946: 93.7% | 804 of 888: 90.5% |
+
+**The aim of 90% is met:** 5,437 of all 5,834 are killed, or 93.2%. The 90.5% is the better guide to a mistake that nobody has thought of, and its sampling error is two points either way, so it does not show that such mistakes are caught nine times in ten.
+Drawn as in the first pass, the files with checks and the special rules have 2,104 of 2,151 killed (97.8%), and the fifth of the rest 637 of 707 (90.1%).
+
+- The run before had a smaller budget, which makes its figure a little too low. Other changes landed in between, so the mutants are not quite the same.
+- All 397 that were not killed count against us, the one that hung too. We did not sort out the equivalent ones. The largest group is 46 in the store that ignore an error.
+- No survivor was a bug in the code. The worst of those that were kept back let a validator precommit without making the blobs durable itself, sign before it had listened for followers, and send a new session nothing.
+  Tests for these and some others came after the run. With them that sample, which is then no longer fresh, has 818 of 885 killed: 92.4%.
+
 ## The survivors in the checks
 
-Of the 36, four are killed by tests that came after the run. The other 32:
+These are from the first pass. Of the 36, four are killed by tests that came after the run. The other 32:
 
 | Where | Mutant | Why no test can tell |
 |---|---|---|
