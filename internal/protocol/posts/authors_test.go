@@ -49,6 +49,8 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 		"a blob in the open commons":         {open, end, refs{common}, nil, true},
 		"a signed blob in the open commons":  {open, end, refs{common}, signed{member}, true},
 		"a blob in the closed commons":       {closed, end, refs{common}, nil, false},
+		"a writer's post, commons closed":    {closed, end, refs{fresh}, sign(0, fresh), true},
+		"a change, commons closed":           {closed, end, refs{committed.Ref(chain.RegistryNamespace)}, nil, true},
 		"no signature":                       {open, end, refs{fresh}, nil, false},
 		"that of another blob":               {open, end, refs{fresh, used}, sign(0, fresh), false},
 		"a validator's":                      {open, end, refs{fresh}, signed{n.Post(0, fresh).Signed()}, false},

@@ -51,6 +51,7 @@ func TestAProposerAsksANearOriginForTheWholeBlobAndTakesNoOther(t *testing.T) {
 	if refs, signed := n.fetcher.Signatures([]chain.BlobRef{blob.Ref("a")}, 0); len(refs) != 1 || len(signed) != 1 || n.Events(host.Fetched) != 1 {
 		t.Errorf("its seal would have %v and %v", refs, signed)
 	}
+	n.inventory.Receive(n.offered(bystander))
 	if picks, _ := n.fetcher.Plan(pool.Refs("b", n.newBlobs(net.MaxBlobs)), false); picks != nil {
 		t.Error("it picks a post for a full block")
 	}

@@ -178,7 +178,11 @@ func TestOnlyAComingProposerGetsStripesAndOnlyABlocksWorthOfOurPosts(t *testing.
 	if granted(bystander, ours) > 0 || granted(coming[0], chain.Hash{}) > 0 || granted(coming[0], ours) != net.MaxBlobs {
 		t.Error("it is wrong about a stranger, another's blob or the proposer")
 	}
-	if n.commit(0, "a"); granted(proposerOf(1, 1), ours) > 0 || granted(proposerOf(2, 0), ours) != net.MaxBlobs {
+	n.Heights.Current().Streams().MoveTo(2)
+	if n.offerer.Offer(); granted(proposerOf(1, 1), ours) > 0 {
+		t.Error("the proposer of a past round got some")
+	}
+	if n.commit(0, "a"); granted(proposerOf(1, 2), ours) > 0 || granted(proposerOf(2, 0), ours) != net.MaxBlobs {
 		t.Error("it is wrong about a turn that is over, or the one that has come")
 	}
 }

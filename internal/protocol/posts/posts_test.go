@@ -133,6 +133,7 @@ func TestWhyANodeTakesNoPost(t *testing.T) {
 	}{
 		"it is far behind":    {func(n *node) { n.Highest = 100 }, 1, pool.ErrUnavailable},
 		"its disk has failed": {func(n *node) { n.Env.Check(errors.New("failed")) }, 1, pool.ErrUnavailable},
+		"it has no blobs":     {func(*node) {}, 0, pool.ErrInvalid},
 		"no block could fit":  {func(*node) {}, 7, pool.ErrInvalid},
 	} {
 		n := newNode(t, 0, oneRegion)
@@ -293,5 +294,30 @@ func TestAFollowerDoubtsItsStandbysIfBlocksPassAPostByOrAllRefuseIt(t *testing.T
 	}
 	if s.doubts != 2 || !errors.Is(r.err, pool.ErrTurnedAway) {
 		t.Errorf("it has doubted %d times, and the client got %v", s.doubts, r.err)
+	}
+}
+
+func TestAStandbyTakesTheRestOfABatch(t *testing.T) {
+	n := newNode(t, 0, oneRegion)
+	batch := n.newBlobs(2)
+	n.commit(time.Second, "a", batch[0])
+	if n.Must(n.OnPost(nil, &wire.Post{Signed: net.Post(0, pool.Refs("a", batch)...).Signed(), Blobs: batch[1:]})); n.Blobs() != 1 {
+		t.Fail()
+	}
+}
+
+func TestAChangeThatHasBeenReplacedGetsNoReceipt(t *testing.T) {
+	n, inForce := newNode(t, 0, oneRegion), &net.FirstRegistry
+	var changes []chain.Blob
+	for i := range byte(2) {
+		inForce = net.SignRegistry(net.OperatorKey, inForce.Revoking(chain.PublicKey{i}))
+		changes = append(changes, chaintest.Blob(inForce.Append(nil)))
+		n.commit(time.Second, chain.RegistryNamespace, changes[i])
+		for n.Heights.Registry().Sequence < inForce.Sequence {
+			n.commit(time.Second, "a")
+		}
+	}
+	if r := n.post(chain.RegistryNamespace, changes[0]); !errors.Is(r.err, registry.ErrRefused) {
+		t.Errorf("it got %v", r)
 	}
 }

@@ -85,18 +85,19 @@ func TestWhenAProposerNamesPostsAndSeals(t *testing.T) {
 		arrivals []arrival
 		want     string
 	}{
-		"no posts":                     {steady, nil, "a seal of 0 at 1.25s"},
-		"a full block":                 {steady, []arrival{{100 * ms, 0, 6, "a"}}, "6 at 100ms, a seal of 6 at 1s"},
-		"a post has waited a second":   {steady, []arrival{{100 * ms, 0, 1, "a"}, {900 * ms, 0, 1, "a"}}, "1 at 800ms, 1 at 1s, a seal of 2 at 1.1s"},
-		"the last batch fills it":      {steady, []arrival{{500 * ms, 0, 1, "a"}, {850 * ms, 0, 5, "a"}}, "1 at 800ms, 5 at 850ms, a seal of 6 at 1s"},
-		"one comes just before a seal": {steady, []arrival{{1100 * ms, 0, 1, "a"}, {1200 * ms, 0, 1, "a"}}, "1 at 1.1s, 1 at 1.25s, a seal of 2 at 1.25s"},
-		"bytes that are late":          {steady, []arrival{{1200 * ms, 100 * ms, 1, "a"}}, "a seal of 0 at 1.25s"},
-		"batches of a large block":     {large, []arrival{{100 * ms, 0, 7, "a"}, {200 * ms, 0, 4, "a"}, {300 * ms, 0, 1, "a"}}, "7 at 100ms, 5 at 300ms, a seal of 12 at 1s"},
-		"a share could still claim it": {shares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 800ms, a seal of 6 at 1s"},
-		"nobody has a share":           {noShares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 100ms, a seal of 6 at 1s"},
-		"eager":                        {eager, []arrival{{500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 500ms"},
-		"eager, and more is coming":    {eager, []arrival{{400 * ms, 200 * ms, 1, "a"}, {500 * ms, 0, 1, "a"}}, "1 at 500ms, 1 at 600ms, a seal of 2 at 600ms"},
-		"eager, and it does not come":  {eager, []arrival{{400 * ms, time.Hour, 1, "a"}, {500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 750ms"},
+		"no posts":                       {steady, nil, "a seal of 0 at 1.25s"},
+		"a full block":                   {steady, []arrival{{100 * ms, 0, 6, "a"}}, "6 at 100ms, a seal of 6 at 1s"},
+		"a post has waited a second":     {steady, []arrival{{100 * ms, 0, 1, "a"}, {900 * ms, 0, 1, "a"}}, "1 at 800ms, 1 at 1s, a seal of 2 at 1.1s"},
+		"the last batch fills it":        {steady, []arrival{{500 * ms, 0, 1, "a"}, {850 * ms, 0, 5, "a"}}, "1 at 800ms, 5 at 850ms, a seal of 6 at 1s"},
+		"a late batch fills a large one": {large, []arrival{{500 * ms, 0, 11, "a"}, {850 * ms, 0, 1, "a"}}, "11 at 500ms, 1 at 850ms, a seal of 12 at 1s"},
+		"one comes just before a seal":   {steady, []arrival{{1100 * ms, 0, 1, "a"}, {1200 * ms, 0, 1, "a"}}, "1 at 1.1s, 1 at 1.25s, a seal of 2 at 1.25s"},
+		"bytes that are late":            {steady, []arrival{{1200 * ms, 100 * ms, 1, "a"}}, "a seal of 0 at 1.25s"},
+		"batches of a large block":       {large, []arrival{{100 * ms, 0, 7, "a"}, {200 * ms, 0, 4, "a"}, {300 * ms, 0, 1, "a"}}, "7 at 100ms, 5 at 300ms, a seal of 12 at 1s"},
+		"a share could still claim it":   {shares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 800ms, a seal of 6 at 1s"},
+		"nobody has a share":             {noShares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 100ms, a seal of 6 at 1s"},
+		"eager":                          {eager, []arrival{{500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 500ms"},
+		"eager, and more is coming":      {eager, []arrival{{400 * ms, 200 * ms, 1, "a"}, {500 * ms, 0, 1, "a"}}, "1 at 500ms, 1 at 600ms, a seal of 2 at 600ms"},
+		"eager, and it does not come":    {eager, []arrival{{400 * ms, time.Hour, 1, "a"}, {500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 750ms"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			useNetwork(t, c.network)

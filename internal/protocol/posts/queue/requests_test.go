@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+	"github.com/barge-chain/barge/internal/protocol/registry"
 )
 
 // expectAsks checks whom a new plan asks for a blob, and in which form.
@@ -376,4 +377,35 @@ func TestAnOverdueRequestHoldsNoSlotAlthoughItsOriginHasDeliveredAnother(t *test
 	honest := f.offer(1, "a", 5)
 	f.deliver(f.plan(true).Asks)
 	f.expect(picked(f.plan(true)), slow, honest)
+}
+
+func TestJunkThatIsHereTakesNoRoomFromThePostsToAskFor(t *testing.T) {
+	f := newFixture(t)
+	change := f.offer(0, chain.RegistryNamespace, 1)[0]
+	f.own[change.Commitment], f.Verdicts[change.Commitment] = f.bytes[change], registry.ErrRefused
+	f.offer(1, "a", 6)
+	if asks := f.plan(false).Asks; len(asks) != 6 {
+		t.Errorf("it asked for %v", asks)
+	}
+}
+
+func TestBytesThatAreHereKeepTheirSlotsWhenTheirOriginIsLate(t *testing.T) {
+	f := newFixture(t)
+	f.offer(0, "a", 5)
+	f.promise(0, "a", 1)
+	f.waitOut(1)
+	f.offer(1, "a", 2)
+	f.expectAsks("")
+}
+
+func TestALateOriginsOtherRequestsHoldNoSlots(t *testing.T) {
+	f := newFixture(t)
+	f.promise(0, "a", 1)
+	f.plan(false)
+	f.Wait(transfer - 10*ms)
+	f.promise(0, "a", 5)
+	f.plan(false)
+	if f.Wait(10 * ms); f.plan(true).Awaits {
+		t.Fail()
+	}
 }
