@@ -230,3 +230,23 @@ func TestAHolderHasOneTryAtItsPiece(t *testing.T) {
 		t.Error("a holder can have any number of roots kept")
 	}
 }
+
+// Too few have signed for pieces to be of use.
+func TestTheBlobsOfABlockTryDifferentHoldersAndThenAskTheOneThatDelivered(t *testing.T) {
+	large := chaintest.New(31)
+	n, block, holders := newNodeOf(t, large, 0), several(4, 4), []int{1, 2, 3, 4, 5, 6, 7, 8}
+	var tried chain.Set
+	for range 2 {
+		_, wholes := n.pull(refsOf(block...), holders...)
+		tried.Join(setOf(wholes...))
+		n.Wait(transfer + ms)
+	}
+	if tried.Len() != len(holders) {
+		t.Fatalf("eight requests went to %d holders", tried.Len())
+	}
+	n.puller.OnBlob(9, block[0])
+	n.puller.OnBlob(10, blob)
+	if _, wholes := n.pull(refsOf(block...), append(holders, 9, 10)...); !slices.Equal(wholes, []int{9, 9, 9}) || !n.has(block[0]) || n.has(blob) {
+		t.Errorf("it asked %v, or took the wrong blob", wholes)
+	}
+}

@@ -174,9 +174,9 @@ func TestTheBlobsOfAPrecommitAreOnTheDiskAndStayPinnedAfterItsRound(t *testing.T
 		t.Errorf("it precommitted %d times, with the blob on its disk: %t", len(r.events(host.Precommitted)), staged)
 	}
 	r.openQuorum(1)
-	ranks := cache.Ranks{}
-	if r.rank(ranks); len(ranks) != 1 {
-		t.Errorf("it ranks %d blobs", len(ranks))
+	pins := cache.Pins{}
+	if r.pin(pins); len(pins) != 1 {
+		t.Errorf("it pins %d blobs", len(pins))
 	}
 }
 
