@@ -75,6 +75,7 @@ type seat struct {
 	uplink, downlink pipe
 	// When it will next be free. Small messages have a lane of their own, as in package p2p.
 	smallUplink time.Duration
+	syncRoom    time.Duration // when the uplink will have carried the sync replies
 }
 
 const (
@@ -196,6 +197,9 @@ func (a *Arena) Transmit(from, to int, m wire.Message) {
 		return
 	}
 	length := byteTime * time.Duration(wan.WithHeaders(bulk))
+	if _, ok := m.(*wire.SyncReply); ok {
+		sender.syncRoom = max(sender.syncRoom, a.now) + length
+	}
 	sender.uplink.carry(to, length, func() {
 		if receiver.replica != nil {
 			a.after(distance, func() { receiver.downlink.carry(from, length, deliver) })
@@ -343,7 +347,8 @@ func (s *seat) Background(work func() (then func())) {
 func (s *seat) Now() time.Time    { return s.arena.config.Network.Time.Std().Add(s.arena.now) }
 func (s *seat) Clock() chain.Time { return chain.TimeOf(s.Now()) }
 func (s *seat) Dial(wire.Contact) {} // All are connected from the start.
-// SyncRoomAt sets no limit, because the liars do not sync.
-func (s *seat) SyncRoomAt() (at time.Time) { return at }
+
+// SyncRoomAt matters although nobody is far behind, since liars can show a commit to only some.
+func (s *seat) SyncRoomAt() time.Time { return s.Now().Add(s.syncRoom - s.arena.now) }
 
 func (s *seat) Hangup(chain.PublicKey) { panic("a validator hung up on another") }
