@@ -76,7 +76,8 @@ func loaded(validators, posts int) Trial {
 func expectNoHarm(t *testing.T, o Outcome) {
 	t.Helper()
 	const mostTraffic = 4 // blocks' worth in a round
-	if t.Log(o); o.Err != nil || o.Halted || o.AllLost > 0 || o.Waits.Unsaved > 0 || o.Traffic > mostTraffic || 20*(o.LiarsBlocks-o.LiarsTurns) > o.Blocks {
+	if t.Log(o); o.Err != nil || o.Halted || o.AllLost > 0 || o.Waits.Unsaved > 0 || o.Traffic > mostTraffic || o.OverBudget > 0 ||
+		20*(o.LiarsBlocks-o.LiarsTurns) > o.Blocks {
 		t.Errorf("the liars did harm:\n%s", strings.Join(o.Story, "\n"))
 	}
 }

@@ -30,6 +30,8 @@ type Outcome struct {
 	Waits      Waits
 	// Traffic is the most bytes of blobs that honest validators sent one of them, in full blocks for each round that was begun.
 	Traffic float64
+	// OverBudget counts the messages of honest validators that another would not have read at once. It needs [Trial.FullBlobs].
+	OverBudget int
 
 	// Story has a line for each round of the height that lost the most.
 	Story []string
@@ -45,7 +47,8 @@ func (o Outcome) Share() float64 { return float64(o.LiarsBlocks) / float64(max(o
 
 func (o Outcome) String() string {
 	text := fmt.Sprintf("%d honest rounds in one height, %d of them lost (%d in all); longest height %.1f s; liars built %d of %d blocks, with %d turns; traffic %.1f",
-		o.Rounds, o.Lost, o.AllLost, o.Longest.Seconds(), o.LiarsBlocks, o.Blocks, o.LiarsTurns, o.Traffic) + when(o.Halted, "; given up")
+		o.Rounds, o.Lost, o.AllLost, o.Longest.Seconds(), o.LiarsBlocks, o.Blocks, o.LiarsTurns, o.Traffic) +
+		when(o.OverBudget > 0, fmt.Sprintf("; %d honest messages over their budget", o.OverBudget)) + when(o.Halted, "; given up")
 	if w := o.Waits; w.Posts > 0 {
 		text += fmt.Sprintf("; %d of %d posts unsaved, p99 %.1f s, ideal %.1f s", w.Unsaved, w.Posts, w.P99.Seconds(), w.Ideal.Seconds())
 	}

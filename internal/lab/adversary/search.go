@@ -24,6 +24,8 @@ var Goals = map[string]Goal{
 	},
 	"length":  func(o Outcome) float64 { return math.Round(o.Longest.Seconds()*10) / 10 },
 	"traffic": func(o Outcome) float64 { return math.Round(o.Traffic*10) / 10 },
+	// This one needs full blobs.
+	"budget": func(o Outcome) float64 { return math.Round(math.Log1p(float64(o.OverBudget))*10+o.Traffic*5) / 10 },
 	// This one needs a trial with posts.
 	"wait": func(o Outcome) float64 {
 		return math.Round((min(o.Waits.P99, drainTime)-min(o.Waits.Ideal, drainTime)).Seconds()*10) / 10

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,7 +17,7 @@ import (
 
 var (
 	searchFor  = flag.Duration("search", 0, "TestSearch: how long to search")
-	goalName   = flag.String("goal", "rounds", "TestSearch: what to climb on: rounds, length, share, traffic or wait")
+	goalName   = flag.String("goal", "rounds", "TestSearch: what to climb on: rounds, length, share, traffic, budget or wait")
 	without    = flag.String("without", "", "TestSearch: moves to rule out, separated by commas; 'delay' and 'cargo' name groups")
 	resume     = flag.String("resume", "", "TestSearch: a pattern of files with genomes to go on from")
 	saveTo     = flag.String("save", "", "TestSearch: a folder to save the findings in")
@@ -97,7 +98,10 @@ func TestSearch(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, path := range earlier {
-		s.Try(load(t, path))
+		genome := load(t, path)
+		if !slices.ContainsFunc(genome.Rules, func(r Rule) bool { return slices.Contains(ruledOut(), r.Do) }) {
+			s.Try(genome)
+		}
 	}
 	for best := -1.0; time.Since(began) < *searchFor; s.Step() {
 		if f := s.Best(1)[0]; f.Score > best {
@@ -178,7 +182,8 @@ func TestMeasure(t *testing.T) {
 		fmt.Printf("  liars' share of blocks          %.1f%% of %d, with %.1f%% of the power\n", 100*o.Share(), o.Blocks, 100*float64((n-1)/3)/float64(n))
 		fmt.Printf("  p99 wait                        %s, ideal %s (p50 %s; %d posts, %d unsaved)\n",
 			seconds(o.Waits.P99), seconds(o.Waits.Ideal), seconds(o.Waits.P50), o.Waits.Posts, o.Waits.Unsaved)
-		fmt.Printf("  honest rounds lost              %d\n  traffic                         %.1f blocks a round\n", o.AllLost, o.Traffic)
+		fmt.Printf("  honest rounds lost              %d\n  traffic                         %.1f blocks a round, and %d honest messages over their budget\n",
+			o.AllLost, o.Traffic, o.OverBudget)
 		if o.Err != nil {
 			t.Error(o.Err)
 		}

@@ -21,12 +21,12 @@ import (
 // Opponent plays all the liars of an [Arena]. It sees everything as it happens.
 type Opponent interface {
 	// Sent sees each message of an honest validator once, before it leaves.
-	Sent(from int, m wire.Message)
+	Sent(from int, m wire.Message, to []chain.PublicKey)
 	// Intercepts is asked about each copy, and takes it off the network by returning
 	// true. It may put it back later with [Arena.Transmit].
 	Intercepts(from, to int, m wire.Message) bool
 	// Arrived sees each message that an honest validator receives.
-	Arrived(to int, m wire.Message)
+	Arrived(from, to int, m wire.Message)
 	// Claims returns the region, as an index of [wan.Regions], in which a liar tells a validator that it is.
 	Claims(liar, validator int) int
 	// Noticed sees each event of an honest validator.
@@ -180,7 +180,7 @@ func (a *Arena) Transmit(from, to int, m wire.Message) {
 	}
 	deliver := func() {
 		if !receiver.cut[from] {
-			a.config.Opponent.Arrived(to, m)
+			a.config.Opponent.Arrived(from, to, m)
 			receiver.replica.Receive(sender.contact.Key, m)
 			receiver.wakeAt(a.now + reactionTime)
 		}
@@ -300,7 +300,7 @@ func (s *seat) Send(m wire.Message, to ...chain.PublicKey) {
 			a.signed[c] = true
 		}
 	}
-	a.config.Opponent.Sent(s.index, m)
+	a.config.Opponent.Sent(s.index, m, to)
 	for _, key := range to {
 		if i := a.config.Network.IndexOf(key); !a.config.Opponent.Intercepts(s.index, i, m) {
 			a.Transmit(s.index, i, m)
