@@ -367,3 +367,14 @@ func TestTheShardsOfACommittedHeightAreDroppedAndTakeNoRoom(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// A proposer can name blobs before it has forgotten the last height's rounds. The others may have dropped their blobs at the commit.
+func TestABlobThatWasRelayedAtTheLastHeightIsSpreadAgain(t *testing.T) {
+	n, shards := newNode(t, proposerOf(2, 0)), shardsOf(1, 0, blob)
+	n.Must(n.spreader.OnShard(proposer, shards[n.Env.Index]))
+	n.hear(5, shards)
+	n.Commit("a")
+	if n.spreader.Spread(refs); n.Events(host.Spread) != 1 {
+		t.Error("it was not")
+	}
+}
