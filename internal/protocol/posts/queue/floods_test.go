@@ -199,3 +199,28 @@ func TestAForgedBatchSpendsNoTokenOfANamespace(t *testing.T) {
 		t.Fatalf("the oldest post that is within its share is not among %v", block)
 	}
 }
+
+// sortCounter counts how often a plan turns to the order.
+type sortCounter struct {
+	*fixture
+	sorts int
+}
+
+func (c *sortCounter) Shares() *order.Shares {
+	c.sorts++
+	return c.fixture.Shares()
+}
+
+// Each such post would take the token of the one before it, and so be found out only in a sort of its own.
+func TestPostsWithoutAUsableSignatureCostAPlanFewSorts(t *testing.T) {
+	f := newFixture(t, "rollup")
+	for liar := range 13 {
+		for range queue.OfferedBlocks * net.MaxBlobs {
+			f.add(liar, wire.Offered{Signed: net.SignPost(net.Keys[liar], nil, f.newPost("junk", 1), f.Tip().Elapsed+net.PostLead())})
+		}
+	}
+	counter := &sortCounter{fixture: f}
+	if f.Plan(counter, queue.Turn{Height: 1, Room: net.MaxBlobs}); counter.sorts > 6 {
+		t.Errorf("it turned to the order %d times", counter.sorts)
+	}
+}
