@@ -8,6 +8,8 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/posts/order"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
 )
 
 // In these tests clients post to the origins' pools, which refuse what they have no room for and offer their foremost posts for each block.
