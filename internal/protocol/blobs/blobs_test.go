@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -14,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/blobs/cache"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 const ms = time.Millisecond
@@ -197,5 +202,30 @@ func TestNothingCountsAsDurableOnceTheDiskHasFailed(t *testing.T) {
 	n.Env.Check(errors.New("failed"))
 	if n.StageEarly(); n.Host.Work != nil || n.MakeDurable([]chain.Blob{blob}) {
 		t.Fail()
+	}
+}
+
+func TestAFailedSyncOfStagedBlobsStopsTheNode(t *testing.T) {
+	for name, stage := range map[string]func(n *node){
+		"in the background": func(n *node) { n.StageEarly(); n.Host.RunBackground() },
+		"before a vote":     func(n *node) { n.MakeDurable([]chain.Blob{blob}) },
+	} {
+		n := newNode(t, 0).give(blob)
+		var failing atomic.Bool
+		s, err := store.Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})), "store", net.Genesis, store.Options{})
+		n.Must(err)
+		n.Env.Store = s
+		n.Name(n.Heights.Current(), refs...)
+		failing.Store(true)
+		if stage(n); n.Env.Err() == nil {
+			t.Errorf("%s it went unnoticed", name)
+		}
+		failing.Store(false)
+		s.Close()
 	}
 }

@@ -250,3 +250,24 @@ func TestTheBlobsOfABlockTryDifferentHoldersAndThenAskTheOneThatDelivered(t *tes
 		t.Errorf("it asked %v, or took the wrong blob", wholes)
 	}
 }
+
+func TestAWholeBlobCostsTheServerAFullOneAndAPieceItsSize(t *testing.T) {
+	full := sized(0, chain.MaxBlobSize)
+	for name, c := range map[string]struct {
+		want    wire.Want
+		answers int
+	}{
+		"a tiny blob":           {wire.Want{Commitment: blob.Commitment(), Form: wire.Whole}, 36},
+		"a third of a full one": {wire.Want{Commitment: full.Commitment(), Form: wire.Coded}, 105},
+		"a tiny piece":          {wire.Want{Commitment: blob.Commitment(), Form: wire.Coded}, 6 * 20},
+	} {
+		n, answers := newNode(t, 0).give(blob, full), 0
+		for _, asker := range slices.Repeat(except(0), 20) {
+			n.server.OnWant(asker, &c.want)
+			answers += len(n.Host.Take(net.Validators[asker].Key))
+		}
+		if answers != c.answers {
+			t.Errorf("%s was sent %d times at once", name, answers)
+		}
+	}
+}

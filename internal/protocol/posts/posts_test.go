@@ -321,3 +321,12 @@ func TestAChangeThatHasBeenReplacedGetsNoReceipt(t *testing.T) {
 		t.Errorf("it got %v", r)
 	}
 }
+
+func TestAClockThatIsOnlyALittleAheadOfTheBlocksIsBelieved(t *testing.T) {
+	n := newNode(t, 0, oneRegion)
+	n.commit(time.Second, "a")
+	n.Wait(5 * time.Second)
+	if n.Heights.NoteCommit(); n.Intake.Clock() != n.Env.Clock() {
+		t.Fail()
+	}
+}

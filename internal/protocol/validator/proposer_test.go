@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
+	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -138,8 +139,7 @@ func TestRequestsAndTheirAnswersReachThePartsThatTheyAreFor(t *testing.T) {
 	r, blob := newRig(t, bystander()), chaintest.Blob([]byte("held"))
 	asker, origin := r.others[0], r.others[1]
 	r.supply.inventory.Receive(blob)
-	root, fragments := shard.ForStripes(blob.Size()).Split(blob)
-	stripe := &wire.Stripe{Piece: wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: fragments[0]}}
+	stripe := &wire.Stripe{Piece: *firstStripe(blob)}
 	stripe.For.Add(asker)
 	r.hear(origin, stripe)
 	for _, form := range []wire.Form{wire.Relayed, wire.Coded, wire.Whole, wire.Striped} {
@@ -151,5 +151,74 @@ func TestRequestsAndTheirAnswersReachThePartsThatTheyAreFor(t *testing.T) {
 	}
 	if len(sentTo[*wire.Blob](r, asker)) != 2 || sentTo[*wire.Stripe](r, r.others...) != nil {
 		t.Error("one who was offered nothing should get a whole blob in place of stripes")
+	}
+}
+
+// moveFar has a validator connect again from another region.
+func (r *rig) moveFar(validator int) {
+	r.disconnect(validator)
+	r.Connected(r.table.Add(wire.Contact{Key: keyOf(validator), Region: "far"}))
+}
+
+func TestAChainThatMakesUpLostTimeWaitsForNewsToReachAFarValidator(t *testing.T) {
+	for _, c := range []struct {
+		far, live bool
+		want      string
+	}{{true, true, "a seal of 0 at 170ms"}, {true, false, "a seal of 0 at 0s"}, {false, true, "a seal of 0 at 0s"}} {
+		r := newRig(t, proposerOf(1+maxLead, 0))
+		if c.far {
+			r.moveFar(r.others[1])
+		}
+		if r.wait(8 * time.Second); c.live {
+			r.peer(r.others[1]).Heard(r.env.Now())
+		}
+		for range maxLead {
+			r.commit(r.header())
+		}
+		if got := r.propose(); got != c.want {
+			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+}
+
+func firstStripe(blob chain.Blob) *wire.Piece {
+	root, fragments := shard.ForStripes(blob.Size()).Split(blob)
+	return &wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: fragments[0]}
+}
+
+func TestTheNextProposerCollectsAFarOriginsStripesOnceTheCurrentBlockIsSealed(t *testing.T) {
+	r, blob := newRig(t, proposerOf(2, 0)), chaintest.Blob([]byte("far"))
+	origin, relay := r.except(proposerOf(1, 0))[0], r.except(proposerOf(1, 0))[1]
+	r.moveFar(origin)
+	r.hear(origin, &wire.Offer{Posts: []wire.Offered{{Signed: network.Post(0, blob.Ref("a")).Signed()}}})
+	r.seal(r.header(), nil)
+	if r.hear(relay, firstStripe(blob)); len(sentTo[*wire.Want](r, origin)) != 1 || len(r.events(host.Fetched)) != 1 {
+		t.Fail()
+	}
+}
+
+func TestStripesAreDroppedAsBlocksAreCommitted(t *testing.T) {
+	r, blob := newRig(t, bystander()), chaintest.Blob([]byte("old"))
+	stripe := &wire.Stripe{Piece: *firstStripe(blob)}
+	stripe.For.Add(r.others[0])
+	r.hear(r.others[1], stripe)
+	for range 3 {
+		r.commit(r.header())
+	}
+	if r.hear(r.others[0], &wire.Want{Commitment: blob.Commitment(), Form: wire.Relayed, Origin: r.others[1]}); sentTo[*wire.Piece](r, r.others[0]) != nil {
+		t.Fail()
+	}
+}
+
+func TestAShardThatCameBeforeItsRoundIsRelayedInIt(t *testing.T) {
+	proposer, r := newRig(t, proposerOf(1, 1)), newRig(t, bystander())
+	blob := chaintest.Blob([]byte("early"))
+	proposer.inventory.Receive(blob)
+	proposer.openQuorum(1)
+	proposer.supply.spreader.Spread([]chain.BlobRef{blob.Ref("a")})
+	r.hear(proposer.env.Index, sentTo[*wire.Shard](proposer, bystander())[0])
+	before := sentTo[*wire.Shard](r, r.others...)
+	if r.openQuorum(1); before != nil || len(sentTo[*wire.Shard](r, r.others...)) != 5 {
+		t.Fail()
 	}
 }

@@ -439,3 +439,11 @@ func TestAForgedCopyOfAnOfferNeverReachesASeal(t *testing.T) {
 		t.Errorf("the seal has %v", signed)
 	}
 }
+
+func TestNoSignatureStandsInForABlobThatItDoesNotList(t *testing.T) {
+	f := newFixture(t)
+	signed := f.offer(0, "a", 1)
+	f.Name(f.fetch().Picks)
+	refs, _ := f.Signatures(f, append(f.newPost("a", 1), signed...), 0)
+	f.expect(refs, signed)
+}
