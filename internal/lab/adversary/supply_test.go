@@ -2,12 +2,14 @@ package adversary
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 )
 
 // The liars propose like anybody, and never vote, so every honest validator is needed. They
 // hand each honest proposer, and nobody else, a block's worth of blobs just as it is due.
-func TestBlobsHandedToTheProposerAloneSpoilOneRoundAtMost(t *testing.T) {
+func TestBlobsHandedToTheProposerAloneSpoilNoRound(t *testing.T) {
 	genome := Genome{Rules: []Rule{
 		{On: entered, Do: sendSeal},
 		{Turn: honestTurn, On: tick, Do: sendPost, Block: fullBlock, To: Audience{Role: proposer}},
@@ -15,18 +17,48 @@ func TestBlobsHandedToTheProposerAloneSpoilOneRoundAtMost(t *testing.T) {
 	for _, validators := range []int{7, 31} {
 		t.Run(fmt.Sprint(validators), func(t *testing.T) {
 			t.Parallel()
-			if o := Play(genome, small(validators, 20)); o.Err != nil || o.Halted || o.AllLost > 1 {
-				t.Error(o)
-			}
+			expectNoHarm(t, Play(genome, small(validators, 20)))
 		})
 	}
 }
 
-// The liars hand their blobs to just enough validators, claim to have them too, and then vote
-// nil, so that the round fails unless every other honest validator pulls them in time.
-func TestFalseAnswersToAPollSpoilNoMoreRounds(t *testing.T) {
+// The liars relay nothing, answer every request with junk, and vote nil at
+// once, so that the round fails unless every honest validator has the blobs in time.
+func TestMuteRelaysAndFalseHoldersSpoilNoRound(t *testing.T) {
 	t.Parallel()
-	if o := Play(load(t, "testdata/false-holders.json"), small(31, 15)); o.Err != nil || o.Halted || o.AllLost > 1 {
-		t.Error(o)
+	genome := load(t, "testdata/false-holders.json")
+	genome.Posts = true
+	expectNoHarm(t, Play(genome, small(31, 15)))
+}
+
+// A lying proposer gets its block committed while the next proposers lack the blobs.
+func TestALyingProposerCostsNoRoundButItsOwn(t *testing.T) {
+	for _, name := range []string{"block-for-just-enough", "disagreeing-shards", "two-streams"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectNoHarm(t, Play(load(t, "testdata/"+name+".json"), loaded(31, 45)))
+		})
+	}
+}
+
+func TestLiarsCannotHaveStripesSentToAnHonestRegion(t *testing.T) {
+	t.Parallel()
+	trial := loaded(31, 20)
+	trial.FullBlobs = true
+	expectNoHarm(t, Play(load(t, "testdata/stripes-on-demand.json"), trial))
+}
+
+// The liars build no blocks here, so all that they add to a wait comes from their offers.
+func TestFalseOffersBuryNoPost(t *testing.T) {
+	for _, name := range []string{"stolen-offers", "old-batches", "dated-ahead"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			genome := load(t, "testdata/"+name+".json")
+			genome.Rules = slices.DeleteFunc(genome.Rules, func(r Rule) bool { return r.Do == sendSeal })
+			o := Play(genome, loaded(31, 120))
+			if expectNoHarm(t, o); o.Waits.P99 > o.Waits.Ideal+3*time.Second {
+				t.Error("the posts waited too long")
+			}
+		})
 	}
 }

@@ -37,7 +37,7 @@ try() {
 		return 1
 	fi
 	hint=$(sed -n 's/^Seed: //p' "$1")
-	passes() { "$scratch/planted.test" -test.run "^${test:-TestSeeds}\$" "$@" >"$scratch/log" 2>&1; }
+	passes() { (cd "$scratch/code/$package" && "$scratch/planted.test" -test.run "^${test:-TestSeeds}\$" "$@") >"$scratch/log" 2>&1; }
 	if { [ -z "$hint" ] || passes -from "$hint" -seeds 1; } && passes "${flags[@]}"; then
 		echo "MISSED"
 		return 1
