@@ -58,6 +58,8 @@ func (n *node) hear(count int, shards map[int]*wire.Shard) {
 	}
 }
 
+func (n *node) spread(blobs ...chain.Blob) { n.spreader.Spread(n.Heights.Current(), blobs) }
+
 func (n *node) enter(round int) {
 	n.Heights.Current().Streams().MoveTo(round)
 	n.spreader.Tend()
@@ -75,7 +77,7 @@ func TestAProposersBlobsReachEveryHonestValidatorPastMuteRelays(t *testing.T) {
 			nodes = append(nodes, newNodeOf(t, net, i))
 		}
 		first, block := nodes[0].Heights.Current().Proposer(), several(net.MaxBlobs, 5000)
-		nodes[first].give(block...).spreader.Spread(refsOf(block...))
+		nodes[first].give(block...).spread(block...)
 		for _, from := range slices.Concat([]int{first}, except(0, 1), except(0, 1)) {
 			shards, to := blobstest.Take[*wire.Shard](nodes[from].Node)
 			for i, m := range shards {
@@ -92,19 +94,19 @@ func TestAProposersBlobsReachEveryHonestValidatorPastMuteRelays(t *testing.T) {
 
 func TestAProposerSpreadsEachBlobOnceInARoundAndNoShardIsLargerThanABlob(t *testing.T) {
 	block := several(net.MaxBlobs, chain.MaxBlobSize)
-	n := newNode(t, proposer).give(block[1:]...)
+	n := newNode(t, proposer)
 	for _, step := range []struct {
 		named  int
 		shards []int
-	}{{1, nil}, {6, slices.Repeat(except(proposer), 2)}, {6, nil}} {
-		n.spreader.Spread(refsOf(block[:step.named]...))
+	}{{0, nil}, {5, slices.Repeat(except(proposer), 2)}, {5, nil}} {
+		n.spread(block[:step.named]...)
 		for _, m := range blobstest.ExpectSent[*wire.Shard](n.Node, slices.Sorted(slices.Values(step.shards))...) {
 			if len(m.Data) > chain.MaxBlobSize {
 				t.Fatalf("a shard has %d bytes", len(m.Data))
 			}
 		}
 	}
-	n.give(block[0]).spreader.Spread(refsOf(block...))
+	n.spread(block...)
 	if blobstest.ExpectSent[*wire.Shard](n.Node, except(proposer)...); n.Events(host.Spread) != 6 {
 		t.Errorf("it has spread %d blobs", n.Events(host.Spread))
 	}
@@ -112,7 +114,7 @@ func TestAProposerSpreadsEachBlobOnceInARoundAndNoShardIsLargerThanABlob(t *test
 
 func TestALoneValidatorSpreadsNothing(t *testing.T) {
 	n := newNodeOf(t, chaintest.New(1), 0).give(blob)
-	if n.spreader.Spread(refs); n.Events(host.Spread) > 0 {
+	if n.spread(blob); n.Events(host.Spread) > 0 {
 		t.Fail()
 	}
 }
@@ -324,7 +326,7 @@ func TestABlobIsSpreadAgainUnlessAnEarlierRoundHasSurelyBroughtItToAll(t *testin
 		n.Must(n.spreader.OnShard(proposer, c.shards[second]))
 		n.hear(c.relays, c.shards)
 		n.enter(1)
-		if n.give(fresh...).spreader.Spread(refsOf(append(fresh, blob)...)); !n.has(blob) || n.Events(host.Spread) != c.spreads {
+		if n.give(fresh...).spread(append(fresh, blob)...); !n.has(blob) || n.Events(host.Spread) != c.spreads {
 			t.Errorf("%s: it has spread %d blobs", name, n.Events(host.Spread))
 		}
 	}
@@ -332,7 +334,7 @@ func TestABlobIsSpreadAgainUnlessAnEarlierRoundHasSurelyBroughtItToAll(t *testin
 
 func TestANewSessionIsSentItsOwnShardByTheProposer(t *testing.T) {
 	n := newNode(t, proposer).give(blob)
-	n.spreader.Spread(refs)
+	n.spread(blob)
 	clear(n.Host.Sent)
 	n.spreader.Connected(n.Validators.Get(relay))
 	if m := blobstest.ExpectSent[*wire.Shard](n.Node, relay)[0]; m.Index != shardsOf(1, 0, blob)[relay].Index {
@@ -374,7 +376,7 @@ func TestABlobThatWasRelayedAtTheLastHeightIsSpreadAgain(t *testing.T) {
 	n.Must(n.spreader.OnShard(proposer, shards[n.Env.Index]))
 	n.hear(5, shards)
 	n.Commit("a")
-	if n.spreader.Spread(refs); n.Events(host.Spread) != 1 {
+	if n.spread(blob); n.Events(host.Spread) != 1 {
 		t.Error("it was not")
 	}
 }

@@ -18,9 +18,8 @@ func TestABlockWithRoomIsSealedAtItsTickIfAPostHasWaitedAWholeInterval(t *testin
 	play := func(postedAfter time.Duration) time.Duration {
 		s := newSeated(t, 0).after(postedAfter)
 		s.PostSigned(s.g.Post(0, junkRefs...), []chain.Blob{junk}, func([]chain.Receipt, error) {})
-		named := postedAfter + s.timeToSign(0, chain.Part)
-		mustTake(t, "it named the blob", named, tick-timing.SpreadLead)
-		return named + s.timeToSign(0, chain.Seal)
+		mustTake(t, "it named the blob", s.timeToSign(0, chain.Part), 0)
+		return postedAfter + s.timeToSign(0, chain.Seal)
 	}
 	mustGain(t, play(0), play(tick/2), due-tick)
 }
@@ -73,17 +72,14 @@ var tenNetwork = chaintest.New(10, func(p *chain.Params) { p.MaxBlobs = 5 })
 func TestAProposerNamesPostsInAFewBatches(t *testing.T) {
 	const ms = time.Millisecond
 	s, blobs := newSeatedOn(t, vfs.NewMem(), tenNetwork, 0), fullBlobs(4, "post")
-	s.after(tick/2).post(blobs[0], blobs[1])
-	s.wait(tick/2 - timing.SpreadLead - ms)
-	s.mustHaveSpread(0, "long before its tick")
-	s.wait(ms)
-	s.mustHaveSpread(0, "shortly before its tick", blobs[:2])
-	s.post(blobs[2])
-	s.wait(timing.SpreadLead - ms)
+	s.after(tick / 2).post(blobs[0])
+	s.mustHaveSpread(0, "long before its tick", blobs[:1])
+	s.post(blobs[1], blobs[2])
+	s.wait(timing.BatchEvery - ms)
 	s.mustHaveSpread(0, "soon after a batch")
 	s.wait(ms)
-	s.mustHaveSpread(0, "a while after a batch", blobs[2:3])
-	s.wait(due - tick - ms)
+	s.mustHaveSpread(0, "a while after a batch", blobs[1:3])
+	s.wait(due - tick/2 - timing.BatchEvery - ms)
 	s.post(blobs[3])
 	s.mustHaveSpread(0, "a while after another", blobs[3:])
 	if mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), ms); len(s.sealed().Blobs) != len(blobs) {
@@ -93,10 +89,10 @@ func TestAProposerNamesPostsInAFewBatches(t *testing.T) {
 
 func TestAPostThatWaitsForTheNextBatchIsNamedWithTheSeal(t *testing.T) {
 	s, blobs := newSeatedOn(t, vfs.NewMem(), tenNetwork, 0), fullBlobs(2, "post")
-	s.after(due - timing.SpreadLead/2).post(blobs[0])
+	s.after(due - timing.BatchEvery/2).post(blobs[0])
 	s.post(blobs[1])
 	s.mustHaveSpread(0, "before the seal", blobs[:1])
-	mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), timing.SpreadLead/2)
+	mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), timing.BatchEvery/2)
 	if s.mustHaveSpread(0, "with the seal", blobs[1:]); len(s.sealed().Blobs) != len(blobs) {
 		t.Error("its block lacks a post")
 	}
@@ -105,9 +101,9 @@ func TestAPostThatWaitsForTheNextBatchIsNamedWithTheSeal(t *testing.T) {
 func TestAFullBlockIsSpreadAtOnceAndSealedAtItsTick(t *testing.T) {
 	s, blobs := newSeatedOn(t, vfs.NewMem(), tenNetwork, 0), fullBlobs(6, "post")
 	s.post(blobs[:4]...)
-	s.mustHaveSpread(0, "with room left")
+	s.mustHaveSpread(0, "with room left", blobs[:4])
 	s.post(blobs[4])
-	s.mustHaveSpread(0, "with no room left", blobs[:5])
+	s.mustHaveSpread(0, "with no room left", blobs[4:5])
 	s.post(blobs[5])
 	mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), tick)
 	if s.mustHaveSpread(0, "after that"); len(s.sealed().Blobs) != 5 {

@@ -215,7 +215,7 @@ func TestAShardThatCameBeforeItsRoundIsRelayedInIt(t *testing.T) {
 	blob := chaintest.Blob([]byte("early"))
 	proposer.inventory.Receive(blob)
 	proposer.openQuorum(1)
-	proposer.supply.spreader.Spread([]chain.BlobRef{blob.Ref("a")})
+	proposer.supply.spreader.Spread(proposer.heights.Current(), []chain.Blob{blob})
 	r.hear(proposer.env.Index, sentTo[*wire.Shard](proposer, bystander())[0])
 	before := sentTo[*wire.Shard](r, r.others...)
 	if r.openQuorum(1); before != nil || len(sentTo[*wire.Shard](r, r.others...)) != 5 {
