@@ -236,13 +236,12 @@ func TestTheBlobsOfABlockTryDifferentHoldersAndThenAskTheOneThatDelivered(t *tes
 	large := chaintest.New(31)
 	n, block, holders := newNodeOf(t, large, 0), several(4, 4), []int{1, 2, 3, 4, 5, 6, 7, 8}
 	var tried chain.Set
-	for range 2 {
+	for _, want := range []int{1, 5, 8} {
 		_, wholes := n.pull(refsOf(block...), holders...)
-		tried.Join(setOf(wholes...))
-		n.Wait(transfer + ms)
-	}
-	if tried.Len() != len(holders) {
-		t.Fatalf("eight requests went to %d holders", tried.Len())
+		if tried.Join(setOf(wholes...)); tried.Len() != want {
+			t.Fatalf("it has tried %d holders, not %d", tried.Len(), want)
+		}
+		n.Wait(2 * transfer)
 	}
 	n.puller.OnBlob(9, block[0])
 	n.puller.OnBlob(10, blob)

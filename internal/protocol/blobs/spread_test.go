@@ -144,7 +144,7 @@ func TestAValidatorThatIsFarBehindRelaysNothing(t *testing.T) {
 	blobstest.ExpectSent[*wire.Shard](n.Node)
 }
 
-func TestShardsThatNoHonestValidatorSendsAreErrors(t *testing.T) {
+func TestMisroutedShardsAreIgnoredAndForgedOnesAreErrors(t *testing.T) {
 	shards := shardsOf(1, 0, blob)
 	spoilt := func(spoil func(m *wire.Shard)) *wire.Shard {
 		m := *shards[other]
@@ -167,8 +167,8 @@ func TestShardsThatNoHonestValidatorSendsAreErrors(t *testing.T) {
 		})},
 	} {
 		n := newNode(t, c.to)
-		if n.spreader.OnShard(c.from, c.m) == nil {
-			t.Errorf("a shard was taken: %s", name)
+		if err, forged := n.spreader.OnShard(c.from, c.m), c.m != shards[other] && c.m != shards[relay]; (err != nil) != forged || !n.spreader.LastShard().IsZero() {
+			t.Errorf("a shard was taken, or the error is %v: %s", err, name)
 		}
 		blobstest.ExpectSent[*wire.Shard](n.Node)
 	}
