@@ -25,13 +25,13 @@ import (
 )
 
 // addWithTLS starts a node that takes only the curve P-256, and returns settings for its clients.
-func addWithTLS(t *testing.T, n *apitest.Network) (*apitest.Node, *tls.Config) {
+func addWithTLS(t *testing.T, n *apitest.Network, adjust ...func(*api.Config)) (*apitest.Node, *tls.Config) {
 	certFile, keyFile := filepath.Join(t.TempDir(), "crt"), filepath.Join(t.TempDir(), "key")
 	roots, curves := apitest.WriteCertificate(certFile, keyFile), []tls.CurveID{tls.CurveP256}
-	node := n.Add(func(c *api.Config) {
+	node := n.Add(append(adjust, func(c *api.Config) {
 		c.TLS = must(api.LoadTLS(certFile, keyFile, c.Logger))
 		c.TLS.CurvePreferences = curves
-	})
+	})...)
 	return node, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1", CurvePreferences: curves}
 }
 
@@ -113,6 +113,28 @@ func TestAClientThatBlocksItsTLSKeepsNoNodeFromStopping(t *testing.T) {
 			}
 		})
 	}
+}
+
+// aborting is a backend whose metrics hang up if the request has a query, as a payload does that expires while it is sent.
+type aborting struct{ api.Backend }
+
+func (aborting) Metrics() http.Handler {
+	return http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery != "" {
+			panic(http.ErrAbortHandler)
+		}
+	})
+}
+
+func TestAClientThatDelaysBeingHungUpOnHoldsNoTurn(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, config := addWithTLS(t, n, func(c *api.Config) { c.Backend = aborting{c.Backend} })
+		for range max(1, runtime.GOMAXPROCS(0)/4) { // None of them reads TLS's farewell.
+			must(io.WriteString(tls.Client(open(node, attacker, ""), config), head("GET /metrics?abort")))
+		}
+		synctest.Wait()
+		wantServedOverTLS(t, node, config)
+	})
 }
 
 // stalling is a client's socket that stops for good after so many reads and writes. Like a real one it takes a write at once.
