@@ -78,6 +78,24 @@ Looking for the same mistake elsewhere found three more, each of which a test sh
 
 The peer port has neither fault: its turns are paced and never held, and it has always closed the socket and not the TLS.
 
+## Handshakes on two cores
+
+The first full run amid strangers with TLS (`71a29fb`, two attacked nodes on two cores) had a p99 of 5.5 s, and posts needed up to 24 tries. The bench's sequencers share an address with its 200 anonymous reads a second.
+That address got one 65th of the strangers' time, so its reads queued and were evicted. Each came back with a new handshake, and a post on a new connection waited behind those, since it cannot show its token sooner.
+We compared remedies in one run each of 30 or 45 s, with only the two worst tactics (replayed events, then lists).
+
+| Change | Mean from a post to its origin (s) | p99 (s) | Reads that failed |
+|---|---|---|---|
+| None | 1.21 | 5.2 | 62% |
+| New connections from an address that has shown a token are charged to that token | 0.87, 1.42 | 4.7, 6.7 | 41%, 59% |
+| That, and a request yields the processor when it is granted a turn | 1.15 | 4.4 | 56% |
+| Instead, all anonymous traffic from such addresses gets half of the strangers' part | 0.12 | 2.2 | none |
+| That, and only reads yield | 0.06 | 1.9 | none |
+| **That, and every request yields** | 0.03 | 1.9 | none |
+
+Our first guess, to favour only the handshakes, left the evictions that caused them. Yielding matters because Go runs a goroutine that another has woken before those that the network has woken:
+behind a line of turns, a probe on an open connection took up to 0.15 s. The price is that an unknown address is sure of half as much as before. [BENCHMARKS.md](../BENCHMARKS.md#with-tls-on-two-cores) has the full runs, one of which missed.
+
 ## What is left
 
 The link is not divided, so readers can still fill a node's uplink. Accepting a connection takes no turn: with 20,000 new connections a second, every request took 60 ms longer.
