@@ -61,10 +61,8 @@ checked:
 	go test -count=1 ./internal/lab/checker -size short
 	internal/lab/sim/planted.sh internal/lab/checker/testdata/planted/*.patch
 
-# Mutation testing, which is not part of `make test`. It leaves out the way from a post to a block,
-# which is being replaced. MUTANTS takes further flags, such as -sample 20.
-UNMUTATED := /protocol/(posts|blobs|pending/stream|timing)/|validator/(proposer|supply)\.go|replica/replica\.go
+# Mutation testing, which is not part of `make test`. MUTANTS takes further flags, such as -sample 20.
 mutants:
 	go -C tools build -o ../bin/ ./mutants
 	mkdir -p out
-	bin/mutants -except '$(UNMUTATED)' $(MUTANTS) >out/mutants.tsv
+	bin/mutants $(MUTANTS) >out/mutants.tsv

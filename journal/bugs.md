@@ -770,3 +770,11 @@ The bugs below were found in those new mechanisms.
 - **Cause:** a finished post gave its receipts to all who waited, on the ground that its own request was the latest. One with an older signature does not become the post's own.
 - **Fix:** only earlier requests get them. A later one is told that its signature has lapsed.
 - **Test:** `TestALaterRequestWithAnOlderSignatureGetsNoReceiptFromBeforeItsWindow`.
+
+## Each rebuild of a batch allocated 8 MiB
+
+- **Symptom:** with 120 validators a rebuild allocated 8.5 MB and a split 4.6 MB, even for a blob of 19 bytes.
+- **Found by** the cap on allocation in `FuzzAssembly`, when that was ported to the new shards.
+- **Cause:** the library pools its working memory for each coder, and we make a coder for each call.
+- **Fix:** all coders share one pool. Those two calls now allocate 0.2 and 0.4 MB.
+- **Test:** `FuzzAssembly`.

@@ -99,6 +99,41 @@ Drawn as in the first pass, the files with checks and the special rules have 2,1
 - No survivor was a bug in the code. The worst of those that were kept back let a validator precommit without making the blobs durable itself, sign before it had listened for followers, and send a new session nothing.
   Tests for these and some others came after the run. With them that sample, which is then no longer fresh, has 818 of 885 killed: 92.4%.
 
+## The way of a post
+
+It was rewritten, and got new tests of each package by itself. These were first written from what the code must do, and only then held against the mutants.
+
+```sh
+bin/mutants -files '/protocol/(posts|blobs)/|validator/(proposer|supply)\.go' -seeds 20 -slowest 6s -budget 4s   # four minutes on 4 cores
+```
+
+| Run | Tests | Killed |
+|---|---|---|
+| `e045247`, `posts` and `blobs` only, before any mutant had been seen | Of those packages and `validator` | 1,365 of 1,542: 88.5% |
+| `25d32e0` | The same | 1,519 of 1,679: 90.5% |
+| `1d3cb3b` | All that take under 6 s | 1,557 of 1,698: 91.7% |
+| `2b6cfd5` | The same | 1,576 of 1,702: **92.6%** |
+
+In the last run `blobs` had 363 of 384, `cache` 29 of 31, `shard` 69 of 79, `posts` 254 of 279, `order` 155 of 162, `pool` 309 of 323, `queue` 281 of 310, and the validator's two files 116 of 134.
+Twenty slow tests took no part, nor did two of the simulator's that were failing. Only the first figure is of mutants that no test was written against, and no survivor is excused.
+
+The two worst survivors got tests after the run: `MakeDurable` could report success after a failed sync, and posts that no block could use could spend their namespace's tokens. Of the rest, most only save time or memory.
+No test tells the following from their absence. The reasons are from reading:
+
+| Where | What | Why |
+|---|---|---|
+| `Pool.finish`, `signAgain` | Handing out receipts that a post has collected | Every request that could use them has had them from `Commit` |
+| `Pool.Commit` | `post.state == Spent` | `Renew` follows, and judges the signature again |
+| `planner.pick`, `request` | A second look at a signature, or at `void` | `arrange` and `verify` have nearly always dropped such a post |
+| `Queue.Signatures` | `slices.Contains(post.Refs(), ref)` | The next term implies it |
+| `Load.Fits` | `Reserves` | With no excess the other test passes too |
+| `Puller.OnPiece`, `pieces.add` | The count of what is owed, and the commitment | Each checks what the other does, for a repair |
+| `Fetcher.endTurn` | `StopCollecting` | It frees memory, and the queue refuses the blob anyway |
+| `proposer.name` | `Spread` and `Receive` | `tend` spreads the staged blobs just afterwards, so only the overlap with the disk is lost |
+| `proposer.draft` | Dating a header no earlier than the pace allows | It is sealed only once that time has come |
+| `Offerer`, `Forwarder`, `StageEarly`, `Spread`, `trim` | The early returns when nothing has changed | They only save time |
+| `Intake`, `Spreader.Tend`, `Server.Sweep`, `rations` | Forgetting clients, rounds, pieces and accounts | A leak, which no test measures |
+
 ## The survivors in the checks
 
 These are from the first pass. Of the 36, four are killed by tests that came after the run. The other 32:

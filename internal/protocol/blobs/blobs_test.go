@@ -206,9 +206,9 @@ func TestNothingCountsAsDurableOnceTheDiskHasFailed(t *testing.T) {
 }
 
 func TestAFailedSyncOfStagedBlobsStopsTheNode(t *testing.T) {
-	for name, stage := range map[string]func(n *node){
-		"in the background": func(n *node) { n.StageEarly(); n.Host.RunBackground() },
-		"before a vote":     func(n *node) { n.MakeDurable([]chain.Blob{blob}) },
+	for name, stage := range map[string]func(n *node) (durable bool){
+		"in the background": func(n *node) bool { n.StageEarly(); return !n.Host.RunBackground() },
+		"before a vote":     func(n *node) bool { return n.MakeDurable([]chain.Blob{blob}) },
 	} {
 		n := newNode(t, 0).give(blob)
 		var failing atomic.Bool
@@ -222,7 +222,7 @@ func TestAFailedSyncOfStagedBlobsStopsTheNode(t *testing.T) {
 		n.Env.Store = s
 		n.Name(n.Heights.Current(), refs...)
 		failing.Store(true)
-		if stage(n); n.Env.Err() == nil {
+		if stage(n) || n.Env.Err() == nil {
 			t.Errorf("%s it went unnoticed", name)
 		}
 		failing.Store(false)

@@ -447,3 +447,18 @@ func TestNoSignatureStandsInForABlobThatItDoesNotList(t *testing.T) {
 	refs, _ := f.Signatures(f, append(f.newPost("a", 1), signed...), 0)
 	f.expect(refs, signed)
 }
+
+// Their signatures are true, so they stay in the queue.
+func TestPostsThatAreDatedAheadSpendNoTokenOfANamespace(t *testing.T) {
+	f := newFixture(t, "rollup")
+	for origin := range 2 {
+		f.add(origin, wire.Offered{Signed: net.SignPost(net.Keys[0], nil, f.newPost("rollup", 6), time.Minute)})
+	}
+	post := f.offer(2, "rollup", 1)
+	junk := f.offer(3, "junk", 5)
+	f.offer(3, "junk", 1)
+	for ref, blob := range f.bytes {
+		f.own[ref.Commitment] = blob
+	}
+	f.expect(f.block(), post, junk)
+}
