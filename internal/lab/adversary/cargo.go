@@ -15,7 +15,7 @@ import (
 )
 
 // cargoMoves are the moves about posts and blobs. Every sender makes them for itself.
-var cargoMoves = []Move{sendOffer, sendPost, sendShards, sendRelays, sendEarlyShards, sendStripes, sendPieces, sendWant, sendBlobs, sendAnswer}
+var cargoMoves = []Move{sendOffer, sendPost, sendHandover, sendShards, sendRelays, sendEarlyShards, sendStripes, sendPieces, sendWant, sendBlobs, sendAnswer}
 
 // cargo makes the liars' messages about posts and blobs, and keeps what they need to know for that.
 type cargo struct {
@@ -80,7 +80,7 @@ func (c *cargo) parcels(rule *Rule, block Block, r *round, to int) (all []parcel
 		}
 	case sendRelays:
 		senders = slices.DeleteFunc(senders, func(liar int) bool { return liar == r.proposer() })
-	case sendBlobs, sendAnswer:
+	case sendHandover, sendBlobs, sendAnswer:
 		senders = []int{c.liars[to%len(c.liars)]} // One liar's link could not carry blobs to many in time.
 	}
 	for i, from := range senders {
@@ -93,6 +93,12 @@ func (c *cargo) parcels(rule *Rule, block Block, r *round, to int) (all []parcel
 		case sendWant:
 			for refs, j := c.refs(block, r), i; len(refs) > 0 && j < max(len(refs), len(senders)); j += len(senders) {
 				p.messages = append(p.messages, &wire.Want{Commitment: refs[j%len(refs)].Commitment, Form: rule.Form.wire(), Origin: to})
+			}
+		case sendHandover:
+			for _, ref := range c.refs(block, r) {
+				ref.Namespace = junkNamespace
+				signed := c.SignPost(c.Keys[from], nil, []chain.BlobRef{ref}, r.parent.Elapsed)
+				p.messages = append(p.messages, &wire.Post{Signed: signed, Blobs: []chain.Blob{c.blobs[ref.Commitment]}})
 			}
 		case sendBlobs:
 			for _, ref := range c.refs(block, r) {

@@ -144,6 +144,7 @@ const (
 	sendCommit      Move = "commit"
 	sendOffer       Move = "offer"        // without the bytes
 	sendPost        Move = "post"         // an offer whose bytes are delivered when they are asked for
+	sendHandover    Move = "handover"     // posts in the commons, as a follower hands them to its standby
 	sendShards      Move = "shards"       // a lying proposer gives the recipient its own, to relay
 	sendRelays      Move = "relays"       // each liar passes its own shards on
 	sendEarlyShards Move = "early shards" // junk, for a far height
@@ -209,7 +210,7 @@ var (
 	allMoves    = []Move{
 		sendOpen, sendOpens, sendOpens, sendProgress, sendParts, sendSeal, sendSeal, sendSeal, sendPrevote, sendPrevote, sendPrevote, sendPrecommit, sendPrecommit,
 		sendPolka, sendPolka, sendCommit, hangUp,
-		sendOffer, sendOffer, sendPost, sendShards, sendShards, sendRelays, sendEarlyShards, sendStripes, sendPieces, sendWant, sendBlobs, sendAnswer,
+		sendOffer, sendOffer, sendPost, sendHandover, sendShards, sendShards, sendRelays, sendEarlyShards, sendStripes, sendPieces, sendWant, sendBlobs, sendAnswer,
 		delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn,
 	}
 	allBlocks  = []Block{"", blockA, blockB, oneBlob, fullBlock, leading, newestPolka, olderPolka, oldestPolka, nilBlock, junkBlock}
