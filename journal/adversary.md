@@ -68,3 +68,71 @@ Among 31, 8,600 such games lost two, in rounds with a full block of honest posts
 
 The seeds had missed all of these because their liars act at random times, and a run passes if the chain merely gets there within 90 s.
 No game made honest validators disagree or sign twice.
+
+## Against the proposer's way
+
+2027-01-05. Once only the proposer spread blobs, the adversary got moves for every part that a liar can play in that. An independent review read the new code, wrote each suspicion down as a genome or a unit test, and then searched from those.
+
+| Attack | Harm | What changed |
+|---|---|---|
+| `stripes-on-demand`: any validator could ask for a blob in stripes, which go to the honest validators of the region that it claims | Among 120, one request from each liar in a round cost honest proposers their rounds | Only a coming proposer gets stripes |
+| `stripes-for-a-lying-proposer`: the liars hand every validator a post, all claim one region, and ask in their own turns | Among 120, 7.1 blocks' worth of bytes a round at that region's validators, and 92,267 honest messages over their budgets in 25 heights | Nothing yet: it waits in `testdata/open` |
+| `stolen-offers`: liars copy waiting offers, claim to have pushed them, and never deliver. Origins were asked one after another | A p99 of 44.8 s among 31, over 60 posts | The first request goes to the earliest origin, and later ones go to several by lot: 3.51 s over 1,000 posts, against 2.55 s without the offers |
+| `old-batches`: batches in the commons with a false age | A p99 of 11.9 s among 31, over 300 posts | A batch goes first less often, and the commons overtakes no registered post that has waited half a block |
+| A forged batch that does not fit what is left of a block was never checked, and kept its namespace's tokens | A post within its share lost its slot | Whatever takes a token is checked |
+| That check sorted the queue again for each offer that was dated ahead | 235 ms for a plan, instead of 2 | Two sorts at most |
+| A writer offers an old batch and a new post with one blob in common | Every honest proposer's seal had the wrong signature for it, and was invalid | The seal takes a signature for which the blob is no repeat |
+| A lying proposer relays a blob, leaves it out, and offers it to the next | The next took it to be everywhere, after the commit had swept it away | Only rounds of the same height count |
+
+None of these came from the search. The last four were shown by unit tests, two of them because the arena has no cost of computing and no game lasts a retry window.
+The searches began from the saved attacks, without delays, and found no lost honest round and no breach of agreement: 15,649 games of three heights among 10 for `rounds`, and 3,240 among 13 for `wait`.
+The best for `wait` lets four liars in a row drag out their rounds. It also delivered copied posts late, which by hand became `late-deliveries`: a p99 of 3.96 s among 31 over 300 posts, against 2.32 s without.
+
+**The arena misled us twice.** With one queue for each link, five of sixteen saved attacks lost honest rounds among 120, because answers to liars held up the shards behind them. With links that sessions share equally, as TCP does, one was left.
+In that one the liars show a commit to half of the validators. The others hear the next proposer first and all sync from it, and the arena had let it answer them at once. With the node's own pacing it loses no round.
+Both failures show how little room a proposer's uplink has, and neither has been tried on real links.
+
+**Two planted bugs that it missed.** With repair by pieces taken out, the lying proposers' attacks among 31 did no harm, since whole blobs came in time. With no cap on the commons' age, `old-batches` stayed within its test's 3 s.
+
+## Figures from when origins spread blobs
+
+Each row is one run of 1,000 posts with seed 1. "Before" is `5e04108`, which has the rounds and the blob rules of `d4fbc82`. "After" is a draft of `df06090` with the same rules for blobs.
+
+| The liars | Code | Honest rounds | Their blocks | p50 | p99 | Ideal p99 |
+|---|---|---|---|---|---|---|
+| Propose empty blocks, drop shards and vote nil at once (`nil-votes`) | Before | 5 | 64.8% | 67 s | 140 unsaved | 171 s |
+| | After | 2 | 32.6% | 3.34 s | **9.81 s** | 6.70 s |
+| Drag out their own rounds (`open/wasted-turns`) | After | 1 | 1.2% | 3.08 s | **10.86 s** | 2.28 s |
+| Drop shards and propose late (`withheld-shards`) | After | 1 | 0% | 1.21 s | 3.64 s | 2.28 s |
+| Hand each proposer alone a block of blobs, and answer its polls falsely | After | 2 | 1.2% | 1.19 s | 3.06 s | 2.45 s |
+
+The sequencers now sign their posts, in namespaces with shares (`-registered`). With `-flood` the liars also spread 12 blobs a second, offer 12 more without their bytes, and each pull 12 a second from every honest validator.
+**The rounds stay within the target. The p99 is missed in every flood, and `framing` misses the share of blocks over its first 40.**
+
+Each row is one run of `33d1773` with seed 1. A flood is slow to simulate, so these runs are short. They are mostly the start, when no liar has been put last yet, and cannot be compared with the rows above.
+Every post in them was saved. With 300 posts, the floods of `nil-votes` and `framing` had not ended after 27 minutes, twice what the others took, so some of their posts may wait far longer.
+
+| The liars | Posts | Flood | Honest rounds | Their blocks | p50 | p99 | Ideal p99 |
+|---|---|---|---|---|---|---|---|
+| `withheld-shards` | 300 | No | 1 | 0% | 1.27 s | 3.73 s | 2.01 s |
+| | 300 | Yes | 1 | 0% | 2.85 s | **18.76 s** | 2.01 s |
+| | 300 | Yes, with the relays' budget (see below) | 1 | 0% | 1.95 s | **5.46 s** | 2.01 s |
+| `open/wasted-turns` | 300 | No | 2 | 7.1% | 6.21 s | **20.76 s** | 2.96 s |
+| | 300 | Yes | 1 | 6.0% | 9.52 s | **25.71 s** | 2.19 s |
+| `nil-votes` | 100 | No | 2 | 24.1% | 3.66 s | **9.22 s** | 5.13 s |
+| | 100 | Yes | 2 | 23.3% | 6.86 s | **15.02 s** | 5.13 s |
+| `framing`, which commits junk | 300 | No | 1 | 34.0% | 4.94 s | 17.01 s | 15.68 s |
+| | 100 | No | 1 | **50.0%** | 11.36 s | 17.07 s | 16.13 s |
+| | 100 | Yes | 2 | **42.9%** | 17.32 s | **21.98 s** | 13.58 s |
+
+The simulator's blobs are small, so [the relays' budget](uplink.md#pulls-and-relays), which counts bytes, never applies in these runs, and a flood can fill a relay's uplink as it could not a real one's.
+The third row multiplies the bytes in `Spreader.relay` by 32 to make up for that. The same patch left the p99 of the other three attacks as it was, over 100 posts.
+Among 31 validators pulls alone no longer add to the p99 of `withheld-shards`: 3.37 s with and without them, where before `c85d7e6` the p50 was 85 s.
+
+The last long search found no height that took more than two honest rounds, and no breach of agreement. It played 36,372 games among 4 validators, 44,321 among 7, 18,196 among 13 and 4,257 among 31,
+for 6 to 11 minutes each on two cores, on the protocol of `1a74a25` (among 7, of `477c0ea`). Those among 7 and 31 began from the saved attacks. The one round that was lost is the one that withheld blobs cost before validators turn cautious.
+A search for the liars' share among 7, with no delays, reached 13 of 30 blocks for 2 liars. Its replay among 120 had not ended after 20 minutes, so we do not know whether that is more than a lucky seating.
+
+**What its quick tests are for.** They show that the saved attacks still fail, and that the adversary itself works: it makes every move, its scores count what happened, and its search climbs.
+**They are not a net for mistakes in the protocol.** Its liars send only what gets nobody banned, and it asks little more than whether the chain agrees and goes on, which it does with many checks removed. An independent review planted
+eleven one-line bugs, and these tests noticed none. Each package's own tests are what catches those; see [mutation testing](#mutation-testing). Only a new search says anything about a change to rounds or timers.

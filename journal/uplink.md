@@ -78,7 +78,7 @@ Both now use `peers.Shared`, one budget that remembers what each validator has d
 
 A reply about the queue is now charged by its length, so a follower gets 4 of the longest a second, and not 20. The tests are in `replica/bandwidth_test.go`, and failed without these changes.
 
-In the simulator, 10 liars among 31 that drop shards (`withheld-shards`) added floods, against 300 posts in namespaces with shares. Each row is one run, and the ideal p99 is 2.01 s. [BENCHMARKS.md](../BENCHMARKS.md#and-a-flood) has 120 validators.
+In the simulator, 10 liars among 31 that drop shards (`withheld-shards`) added floods, against 300 posts in namespaces with shares. Each row is one run, and the ideal p99 is 2.01 s. [The adversary's journal](adversary.md#figures-from-when-origins-spread-blobs) has 120 validators.
 
 | The flood | p50 | p99 |
 |---|---|---|

@@ -50,7 +50,7 @@ func TestLiarsCannotHaveStripesSentToAnHonestRegion(t *testing.T) {
 
 // The liars build no blocks here, so all that they add to a wait comes from their offers.
 func TestFalseOffersBuryNoPost(t *testing.T) {
-	for _, name := range []string{"stolen-offers", "old-batches", "dated-ahead"} {
+	for _, name := range []string{"stolen-offers", "late-deliveries", "old-batches", "dated-ahead"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			genome := load(t, "testdata/"+name+".json")
