@@ -135,4 +135,4 @@ A search for the liars' share among 7, with no delays, reached 13 of 30 blocks f
 
 **What its quick tests are for.** They show that the saved attacks still fail, and that the adversary itself works: it makes every move, its scores count what happened, and its search climbs.
 **They are not a net for mistakes in the protocol.** Its liars send only what gets nobody banned, and it asks little more than whether the chain agrees and goes on, which it does with many checks removed. An independent review planted
-eleven one-line bugs, and these tests noticed none. Each package's own tests are what catches those; see [mutation testing](#mutation-testing). Only a new search says anything about a change to rounds or timers.
+eleven one-line bugs, and these tests noticed none. Each package's own tests are what catches those; see [mutation testing](../docs/testing.md#mutation-testing). Only a new search says anything about a change to rounds or timers.
