@@ -132,7 +132,3 @@ Among 31 validators pulls alone no longer add to the p99 of `withheld-shards`: 3
 The last long search found no height that took more than two honest rounds, and no breach of agreement. It played 36,372 games among 4 validators, 44,321 among 7, 18,196 among 13 and 4,257 among 31,
 for 6 to 11 minutes each on two cores, on the protocol of `1a74a25` (among 7, of `477c0ea`). Those among 7 and 31 began from the saved attacks. The one round that was lost is the one that withheld blobs cost before validators turn cautious.
 A search for the liars' share among 7, with no delays, reached 13 of 30 blocks for 2 liars. Its replay among 120 had not ended after 20 minutes, so we do not know whether that is more than a lucky seating.
-
-**What its quick tests are for.** They show that the saved attacks still fail, and that the adversary itself works: it makes every move, its scores count what happened, and its search climbs.
-**They are not a net for mistakes in the protocol.** Its liars send only what gets nobody banned, and it asks little more than whether the chain agrees and goes on, which it does with many checks removed. An independent review planted
-eleven one-line bugs, and these tests noticed none. Each package's own tests are what catches those; see [mutation testing](../docs/testing.md#mutation-testing). Only a new search says anything about a change to rounds or timers.
