@@ -62,7 +62,7 @@ func ask[T any](ctx context.Context, c *Client, timeout time.Duration, try attem
 				return o.value, nil
 			case isFinal(o.err):
 				start(len(c.nodes))
-			case errors.Is(o.err, ErrOverloaded): // The queue is the whole network's.
+			case errors.Is(o.err, ErrOverloaded): // Another node may have room, but the chain has no more slots.
 			case failures[o.node] == nil || errors.Is(failures[o.node], ErrOverloaded):
 				start(1)
 			}

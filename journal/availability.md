@@ -11,7 +11,7 @@ The seeds had missed it because their liars act at random times, and a failed ro
 
 ## What we chose
 
-After a slow or failed round with blobs, a proposer names only what a quorum says it has. [docs/protocol.md](../docs/protocol.md#getting-them-there-in-time) has the rules.
+After a slow or failed round with blobs, a proposer names only what a quorum says it has.
 
 **The proposer asks.** We first meant each validator to report its own queue unasked, and did not build that. A report is a promise to keep the blobs, so it must be bounded, and liars could
 fill one validator's report with junk. Validators would also have had to agree on when to report. A poll has neither problem, and costs one more crossing.

@@ -25,6 +25,7 @@ a stall of an hour still ends every retry window. The price is eight bytes a hea
 
 The count is only as good as the limit on the rate of blocks. Each jump ahead earns the schedule's credit of ten blocks, so the credit is now at most a tenth of
 the window, and the next mechanism keeps jumps rare. Wall clocks that gained an hour each second got 822 blocks in 100 s from the old code, and now get 100.
+The credit has since been raised to 300 intervals, of which only full blocks spend more than ten. An 18-day window so withstands [about 500 jumps](../docs/promises.md#wrong-clocks), where it withstood 15,000.
 
 ### A node does not follow a step at once
 
