@@ -48,6 +48,14 @@ func TestLiarsCannotHaveStripesSentToAnHonestRegion(t *testing.T) {
 	expectNoHarm(t, Play(load(t, "testdata/stripes-on-demand.json"), trial))
 }
 
+// It takes a few of the liars' turns to use up what origins have saved.
+func TestLyingProposersCannotFillARegionWithStripes(t *testing.T) {
+	t.Parallel()
+	trial := loaded(31, 20)
+	trial.Heights, trial.FullBlobs = 25, true
+	expectNoHarm(t, Play(load(t, "testdata/stripes-for-a-lying-proposer.json"), trial))
+}
+
 // The liars build no blocks here, so all that they add to a wait comes from their offers.
 func TestFalseOffersBuryNoPost(t *testing.T) {
 	for _, name := range []string{"stolen-offers", "late-deliveries", "old-batches", "dated-ahead"} {
