@@ -154,3 +154,25 @@ func TestTheCountOfBlocksKeepsAShortWindowThroughAJump(t *testing.T) {
 		}
 	}, "block from the future")
 }
+
+// To a node whose clock is slow, each old block that it catches up on seems newer than the read.
+func TestANodeWithASlowClockDeniesNoBlobWhileItCatchesUp(t *testing.T) {
+	t.Parallel()
+	stage(t, plain(1, 4, 1), func(w *world) {
+		const away = 2 * time.Minute
+		follower := w.nodes[4]
+		w.clients.shunned = follower
+		w.run(3 * time.Second)
+		follower.stepClock(-time.Hour)
+		follower.process.kill(away)
+		w.run(away - 5*time.Second)
+		saved := w.save(w.nodes[0], chaintest.Blob([]byte("missed")))[0]
+		w.until("the follower is up", follower.up)
+		w.until("the follower has the blob", func() bool {
+			if p := follower.process; len(p.readers) == 0 {
+				w.clients.readByHash(p, saved.Commitment)
+			}
+			return follower.process.tip() >= saved.Height
+		})
+	})
+}

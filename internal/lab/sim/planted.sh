@@ -3,7 +3,8 @@
 # is applied to a scratch copy of the code, where the seeds must then find it.
 # A patch with a line "Test: NAME" must be found by that test instead. The patches
 # in the model checker's testdata are tried likewise, each with one search of its short run, and so are the adversary's.
-# A line "Seed: N" names a seed that has caught the bug, which is tried before the search.
+# A line "Seed: N" names a seed that has caught the bug, which is tried before the search. It is tried with
+# many timings of the network, since any change to the node's own timing gives a seed another path.
 #
 #	internal/lab/sim/planted.sh [PATCH...]
 set -euo pipefail
@@ -38,7 +39,7 @@ try() {
 	fi
 	hint=$(sed -n 's/^Seed: //p' "$1")
 	passes() { (cd "$scratch/code/$package" && "$scratch/planted.test" -test.run "^${test:-TestSeeds}\$" "$@") >"$scratch/log" 2>&1; }
-	if { [ -z "$hint" ] || passes -from "$hint" -seeds 1; } && passes "${flags[@]}"; then
+	if { [ -z "$hint" ] || passes -from "$hint" -seeds 1 -timings 128 -failures 1; } && passes "${flags[@]}"; then
 		echo "MISSED"
 		return 1
 	fi
@@ -65,5 +66,5 @@ try() {
 }
 
 result=$(try "$1") && status=0 || status=1
-printf '%-34s%s\n' "$(basename "$1" .patch)" "$result"
+printf '%-36s %s\n' "$(basename "$1" .patch)" "$result"
 exit $status

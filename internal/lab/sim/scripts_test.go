@@ -116,6 +116,24 @@ func TestARetriedBatchGetsNoReceiptFromBeforeTheWindow(t *testing.T) {
 	})
 }
 
+// A node that is cut off is posted a blob twice: within the window of a block that it lacks, and after that.
+func TestARepeatThatJoinsAWaitingPostHasItsOwnWindow(t *testing.T) {
+	s := plain(1, 4, 1)
+	s.retention = 3 * time.Second
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		entry, blobs := w.nodes[4], []chain.Blob{chaintest.Blob([]byte("repeated"))}
+		w.block(8*time.Second, func(from, to *node) bool { return from == entry || to == entry })
+		w.clients.sendTo(entry, &post{namespace: "a", blobs: blobs})
+		first := w.save(w.nodes[0], blobs...)[0]
+		w.run(5 * time.Second)
+		if again := w.save(entry, blobs...)[0]; again.Height <= first.Height {
+			t.Errorf("the repeat has a receipt for block %d, whose window had ended", again.Height)
+		}
+	})
+}
+
 // Around the end of a blob's retry window, the node that has the client, the origin and
 // the proposer disagree on whether it is a repeat, for their clocks and tips differ.
 func TestABatchIsNotSplitAsTheWindowOfOneOfItsBlobsEnds(t *testing.T) {
