@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -140,11 +141,27 @@ func (m *machine) Send(message wire.Message, to ...chain.PublicKey) {
 	switch message.(type) {
 	case *wire.Votes:
 		account = "votes"
-	case *wire.Shard, *wire.Blob:
+	case *wire.Shard, *wire.Stripe, *wire.Piece, *wire.Blob:
 		account = "blobs"
 	}
+	m.noteProposer(message, len(frame)*len(to))
 	for _, key := range to {
 		m.outbox = append(m.outbox, packet{account, frame, m.machines[m.genesis.IndexOf(key)]})
+	}
+}
+
+// noteProposer counts the bytes of blobs that leave or reach a proposer. It is the
+// first to send a shard of a batch, and unless blobs are pulled nobody else is sent a blob or a piece.
+func (m *machine) noteProposer(message wire.Message, bytes int) {
+	kB := float64(bytes*len(m.machines)) / 1000 // The totals are divided among all validators.
+	switch message := message.(type) {
+	case *wire.Piece, *wire.Blob:
+		m.totals["proposer-in-kB"] += kB
+	case *wire.Shard:
+		root := message.Manifest.Root
+		if m.spreadBy[root] = cmp.Or(m.spreadBy[root], m); m.spreadBy[root] == m {
+			m.totals["proposer-out-kB"] += kB
+		}
 	}
 }
 

@@ -49,6 +49,7 @@ type fleet struct {
 
 	totals       map[string]float64 // by unit
 	sealed       map[chain.Hash]time.Duration
+	spreadBy     map[chain.Hash]*machine // by the root of a batch
 	blocks       map[uint64]chain.Hash
 	commits      int
 	sealToCommit []time.Duration
@@ -61,6 +62,7 @@ func newFleet(b *testing.B, size int) *fleet {
 	f := &fleet{
 		b: b, dice: newDice(1, 0), genesis: network.Genesis, limits: wire.LimitsOf(network.Genesis),
 		totals: map[string]float64{}, sealed: map[chain.Hash]time.Duration{}, blocks: map[uint64]chain.Hash{},
+		spreadBy: map[chain.Hash]*machine{},
 	}
 	for i, v := range network.Validators {
 		region := i % len(wan.Regions)
@@ -88,16 +90,17 @@ func (f *fleet) measure() {
 	f.totals, f.sealToCommit = map[string]float64{"pulls": 0, "helps": 0, "late-rounds": 0}, nil
 
 	var waits []time.Duration
-	posts, start := 0, f.now.Truncate(time.Second)+time.Second // Every size meets the tick at the same phase.
+	posts, posted, start := 0, 0, f.now.Truncate(time.Second)+time.Second // Every size meets the tick at the same phase.
 	for post := range traffic.Tidewater(1, *postRate) {
 		if post.At > *loadLength {
 			break
 		}
-		posts++
+		posts, posted = posts+1, posted+post.Size
 		f.after(start+post.At-f.now, func() { f.post(post, func() { waits = append(waits, f.now-start-post.At) }) })
 	}
 	f.runUntil(func() bool { return len(waits) == posts && f.commits == len(f.blocks)*size })
 
+	f.b.ReportMetric(float64(posted)/1000/float64(len(f.blocks)-warmUp), "saved-kB")
 	for unit, total := range f.totals {
 		f.b.ReportMetric(total/float64(f.commits-warmUp*size), unit)
 	}
