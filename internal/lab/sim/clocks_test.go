@@ -121,22 +121,29 @@ func (w *world) dateError() time.Duration {
 }
 
 // Each step ahead would earn the schedule's whole credit, and the blocks made with it count toward expiry.
+// Only full blocks can spend most of that credit, so the chain is tried both idle and flooded.
 func TestRacingWallClocksDoNotSpeedTheChainUp(t *testing.T) {
 	const seconds = 100
-	stage(t, plain(1, 4, 0), func(w *world) {
-		w.clients.quiet = true
-		w.run(3 * time.Second)
-		from := w.witness.height
-		for range seconds {
-			for _, n := range w.nodes {
-				n.stepClock(time.Hour)
+	for _, flooded := range []bool{false, true} {
+		s := plain(1, 4, 0)
+		if flooded {
+			s.load = 3
+		}
+		stage(t, s, func(w *world) {
+			w.clients.quiet = !flooded
+			w.run(3 * time.Second)
+			from := w.witness.height
+			for range seconds {
+				for _, n := range w.nodes {
+					n.stepClock(time.Hour)
+				}
+				w.run(time.Second)
 			}
-			w.run(time.Second)
-		}
-		if blocks := w.witness.height - from; blocks < seconds-1 || blocks > seconds+1 {
-			t.Errorf("%d blocks in %d seconds", blocks, seconds)
-		}
-	})
+			if blocks := w.witness.height - from; blocks < seconds-1 || blocks > seconds+1 {
+				t.Errorf("flooded: %t; %d blocks in %d seconds", flooded, blocks, seconds)
+			}
+		})
+	}
 }
 
 // The window is shorter than the hour that one jump may take from it, so only the count of blocks protects it.
