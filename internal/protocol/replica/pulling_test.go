@@ -154,13 +154,35 @@ func TestAProposerRepairsAReportedLockInItsRoundAndSpreadsItAgain(t *testing.T) 
 	}
 }
 
+// Forty far validators have prevoted, and all but one are silent.
+func TestTheOnlyHolderAmongFortyIsSoonAskedForTheWholeBlob(t *testing.T) {
+	const askedWithin = 750 * time.Millisecond
+	for _, only := range []int{0, 13, 26, 39} {
+		s := newAmongHolders(t, 3)
+		s.blobs = []chain.Blob{chaintest.Blob([]byte("withheld"))}
+		s.block, s.stream = s.firstBlock(s.blobs...)
+		for _, holder := range s.others[:40] {
+			s.hear(holder, votesOf(s.statement(holder, 0, chain.Prevote, s.block.Hash())))
+		}
+		for _, m := range s.stream {
+			s.hear(s.block.Proposer, m)
+		}
+		if took := s.serveUntil(host.Received, s.others[only:only+1], nil); took > askedWithin+2*timing.Delay(0) {
+			t.Errorf("with the holder %d it took %s", only, took)
+		}
+	}
+}
+
 // The liars look like holders, and each may be tried before the honest one.
 func TestACommittedBlockCanBeHadFromOneHonestHolderAmidLiars(t *testing.T) {
-	s := newAmongHolders(t, 3)
-	s.hear(s.others[0], s.proofBy(s.others[:81], s.block, chain.Precommit))
-	// It asks for a block's worth in an interval, so each of the forty has had its turn by then.
-	if took := s.serveUntil(host.Committed, s.others[39:40], s.others[:39]); took > 41*time.Second {
-		t.Errorf("it took %s", took)
+	for _, only := range []int{0, 13, 26, 39} {
+		s := newAmongHolders(t, 3)
+		s.hear(s.others[0], s.proofBy(s.others[:81], s.block, chain.Precommit))
+		liars := slices.Delete(slices.Clone(s.others[:40]), only, only+1)
+		// It tries six holders in an interval, so each of the forty has had its turn after seven.
+		if took := s.serveUntil(host.Committed, s.others[only:only+1], liars); took > 8*time.Second {
+			t.Errorf("with the holder %d it took %s", only, took)
+		}
 	}
 }
 
