@@ -114,7 +114,7 @@ func TestEveryHolderIsAskedSoonAndOnlyOnceForItsPiece(t *testing.T) {
 	for _, c := range []struct {
 		after  time.Duration
 		pieces int
-	}{{2*timing.Delay(0) + 2*timing.Spreading(s.g.MaxBlockBytes()) + time.Millisecond, len(s.blobs)}, {seconds * time.Second, 0}} {
+	}{{2*timing.Delay(0) + 2*timing.Spreading(s.g.Genesis, s.g.MaxBlockBytes()) + time.Millisecond, len(s.blobs)}, {seconds * time.Second, 0}} {
 		s.wait(c.after)
 		for _, holder := range holders {
 			wants := take[*wire.Want](s.scene, s.g.Validators[holder].Key)
