@@ -21,6 +21,13 @@ func newPieces(ref chain.BlobRef, code shard.Code) *pieces {
 	return &pieces{ref: ref, code: code, owed: map[int]int{}, byRoot: map[chain.Hash]*shard.Assembly{}}
 }
 
+func (p *pieces) bytes() (bytes int) {
+	for _, assembly := range p.byRoot {
+		bytes += assembly.Bytes()
+	}
+	return bytes
+}
+
 // add returns the blob if a piece completes it. A bad piece is only dropped, since a relay passes stripes on unchecked.
 func (p *pieces) add(from int, m *wire.Piece) (chain.Blob, bool) {
 	if m.Commitment != p.ref.Commitment || p.owed[from] == 0 {

@@ -35,7 +35,7 @@ type Status struct {
 	Round, Proposer int
 	Peers           int
 	Streams         int
-	StreamBytes     int // of the blobs in the cache
+	StreamBytes     int // of uncommitted blobs and their fragments, apart from those posted here
 	PendingBlobs    int // posted here
 	Offers          int // kept for this validator's turns; zero on a follower
 	Voting          bool
@@ -63,6 +63,7 @@ func (r *Replica) Status() Status {
 	}
 	v := r.validator.Status(s.State == Stalled)
 	s.Voting, s.Offers, s.Floor = v.Voting, v.Offers, v.Floor
+	s.StreamBytes += v.Bytes
 	s.addReasons(v.Reasons...)
 	return s
 }
