@@ -76,7 +76,7 @@ No game made honest validators disagree or sign twice.
 | Attack | Harm | What changed |
 |---|---|---|
 | `stripes-on-demand`: any validator could ask for a blob in stripes, which go to the honest validators of the region that it claims | Among 120, one request from each liar in a round cost honest proposers their rounds | Only a coming proposer gets stripes |
-| `stripes-for-a-lying-proposer`: the liars hand every validator a post, all claim one region, and ask in their own turns | Among 120, 7.1 blocks' worth of bytes a round at that region's validators, and 92,267 honest messages over their budgets in 25 heights | Nothing yet: it waits in `testdata/open` |
+| `stripes-for-a-lying-proposer`: the liars hand every validator a post, all claim one region, and ask in their own turns | Among 120, 7.1 blocks' worth of bytes a round at that region's validators, and 92,267 honest messages over their budgets in 25 heights | Nothing yet, and its test fails |
 | `stolen-offers`: liars copy waiting offers, claim to have pushed them, and never deliver. Origins were asked one after another | A p99 of 44.8 s among 31, over 60 posts | The first request goes to the earliest origin, and later ones go to several by lot: 3.51 s over 1,000 posts, against 2.55 s without the offers |
 | `old-batches`: batches in the commons with a false age | A p99 of 11.9 s among 31, over 300 posts | A batch goes first less often, and the commons overtakes no registered post that has waited half a block |
 | A forged batch that does not fit what is left of a block was never checked, and kept its namespace's tokens | A post within its share lost its slot | Whatever takes a token is checked |
@@ -87,6 +87,10 @@ No game made honest validators disagree or sign twice.
 None of these came from the search. The last four were shown by unit tests, two of them because the arena has no cost of computing and no game lasts a retry window.
 The searches began from the saved attacks, without delays, and found no lost honest round and no breach of agreement: 15,649 games of three heights among 10 for `rounds`, and 3,240 among 13 for `wait`.
 The best for `wait` lets four liars in a row drag out their rounds. It also delivered copied posts late, which by hand became `late-deliveries`: a p99 of 3.96 s among 31 over 300 posts, against 2.32 s without.
+
+Three more searches lost no honest round either: 6,568 games among 16 for `rounds` with a flood, 4,375 among 16 for `wait` with liars that build nothing, and 1,816 among 22 for `budget`, with a limit on each region's stripes in place.
+The last found a lying proposer that deals shards to just enough validators, so that one gets 4.5 blocks' worth a round in shards and repairs. It also favoured headers that show few validators as heard.
+Among 120 those add little to the liars' share: `nil-votes` with `"deaf"`, 1,000 posts and seeds 1 to 3 gave 33.1%, 31.5% and 30.9%, and a p99 of 13.91, 8.57 and 18.22 s against ideals of 8.51, 6.09 and 9.51 s.
 
 **The arena misled us twice.** With one queue for each link, five of sixteen saved attacks lost honest rounds among 120, because answers to liars held up the shards behind them. With links that sessions share equally, as TCP does, one was left.
 In that one the liars show a commit to half of the validators. The others hear the next proposer first and all sync from it, and the arena had let it answer them at once. With the node's own pacing it loses no round.
