@@ -186,7 +186,6 @@ func TestAFloodThatOutlastsItsSignaturesLeavesNoSlotEmpty(t *testing.T) {
 		modest.sendSteadily(w.nodes[10], 1030*time.Millisecond, c.until-w.now-5*time.Second, &modestWriter, modestNamespace)
 		from := w.witness.height
 		w.run(c.until - w.now)
-		modest.expectSaved(t, healthyWait+time.Second)
 		slots, empty := 0, 0
 		for height := from + 1; height <= w.witness.height; height++ {
 			if h := w.witness.headers[height]; w.nodes[h.Proposer].liar == nil {
@@ -196,6 +195,7 @@ func TestAFloodThatOutlastsItsSignaturesLeavesNoSlotEmpty(t *testing.T) {
 		if t.Logf("%d of the honest proposers' %d slots stayed empty", empty, slots); empty > 0 {
 			t.Fail()
 		}
+		modest.expectSaved(t, healthyWait+time.Second)
 	})
 }
 
