@@ -351,4 +351,6 @@ func (s *seat) Dial(wire.Contact) {} // All are connected from the start.
 // SyncRoomAt matters although nobody is far behind, since liars can show a commit to only some.
 func (s *seat) SyncRoomAt() time.Time { return s.Now().Add(s.syncRoom - s.arena.now) }
 
+func (*seat) IsThrottled(chain.PublicKey) bool { return false }
+
 func (s *seat) Hangup(chain.PublicKey) { panic("a validator hung up on another") }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/budget"
 )
 
@@ -90,6 +91,11 @@ func (in *inbox) admits(f *flow) bool {
 		return false
 	}
 	return true
+}
+
+// IsThrottled is false on a machine without limits, which keeps no budgets.
+func (p *process) IsThrottled(key chain.PublicKey) bool {
+	return p.loop != nil && p.loop.budgets.IsThrottled(p.Now(), key)
 }
 
 // read takes a frame that has arrived at a limited machine. It stays in the socket until its sender has paid for it.

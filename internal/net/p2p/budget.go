@@ -33,6 +33,12 @@ func (n *Network) Committed(h *chain.Header) {
 	n.budgets.use(func(all *budget.Budgets, now time.Time) { all.Committed(now, h.Blobs) })
 }
 
+// IsThrottled reports whether a peer's messages are being read late. See [budget.Budgets.IsThrottled].
+func (n *Network) IsThrottled(key chain.PublicKey) (is bool) {
+	n.budgets.use(func(all *budget.Budgets, now time.Time) { is = all.IsThrottled(now, key) })
+	return is
+}
+
 func (b *budgets) beginSession(key chain.PublicKey) (ok bool) {
 	b.use(func(all *budget.Budgets, now time.Time) { ok = all.BeginSession(now, key) })
 	return ok

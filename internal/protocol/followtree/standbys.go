@@ -58,6 +58,15 @@ func (s *Seeker) Doubt(now time.Time) {
 	}
 }
 
+// Disfavour has those standbys replaced that the chain does not hear. They may answer us, but they can offer no post to a proposer.
+func (s *Seeker) Disfavour(isSilent func(chain.PublicKey) bool, now time.Time) {
+	for _, l := range s.links.answering(now) {
+		if isSilent(l.Key) {
+			l.failed = now
+		}
+	}
+}
+
 // Roam is for a follower that gets nowhere: its few links may be alive and yet
 // lack or withhold what it needs. It has the oldest standby replaced.
 func (s *Seeker) Roam(now time.Time) {

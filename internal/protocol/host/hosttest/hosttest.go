@@ -19,11 +19,12 @@ import (
 
 // Host records what it is asked to do. Its time moves only when the test sets it.
 type Host struct {
-	Time   chain.Time
-	Sent   map[chain.PublicKey][]wire.Message
-	Banned []chain.PublicKey
-	Events []host.Event
-	Work   []func() (then func()) // for the background
+	Time      chain.Time
+	Sent      map[chain.PublicKey][]wire.Message
+	Banned    []chain.PublicKey
+	Throttled map[chain.PublicKey]bool // is for the test to set
+	Events    []host.Event
+	Work      []func() (then func()) // for the background
 }
 
 // New returns the Env of the node that has a key, with some blocks in its store, and the Host behind it.
@@ -55,6 +56,9 @@ func (h *Host) Send(m wire.Message, to ...chain.PublicKey) {
 		h.Sent[key] = append(h.Sent[key], m)
 	}
 }
+
+// IsThrottled looks in Throttled.
+func (h *Host) IsThrottled(key chain.PublicKey) bool { return h.Throttled[key] }
 
 // Dial does nothing.
 func (*Host) Dial(wire.Contact) {}
