@@ -247,6 +247,20 @@ func TestTheSurplusGoesFirstToWhoeverHasDrawnLeast(t *testing.T) {
 	}
 }
 
+func TestOnlyAKeyThatHasLatelyWaitedIsThrottled(t *testing.T) {
+	s, key := newScene(), followerKey(0)
+	if s.takes(key, 8*network.MaxBlobs, fullPost); s.IsThrottled(s.now, key) {
+		t.Error("it is throttled within its budget")
+	}
+	s.Charge(s.now, key, fullPost.kind, 1000*fullPost.size)
+	for end := s.now.Add(time.Second); s.now.Before(end); {
+		s.now = s.now.Add(s.Wait(s.now, key))
+	}
+	if !s.IsThrottled(s.now, key) || s.IsThrottled(s.now.Add(time.Minute), key) {
+		t.Error("want it throttled after a second of waiting, and not a minute later")
+	}
+}
+
 func TestAnswersAreFreeAndTheSameFramesUnaskedAreNot(t *testing.T) {
 	for request, answer := range map[wire.Message]frame{
 		&wire.Want{}:                   fullBlob,

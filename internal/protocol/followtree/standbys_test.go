@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -206,4 +207,10 @@ func TestPostsGoToTheUpstreamOnlyIfNoStandbyAnswers(t *testing.T) {
 	delete(s.beating, 'x')
 	s.step(timing.HeartbeatOverdue + instant)
 	s.wantOutlets("")
+}
+
+func TestAStandbyThatTheChainDoesNotHearFallsOutOfFavour(t *testing.T) {
+	s := fedScript(t, "abc", "")
+	s.Disfavour(func(key chain.PublicKey) bool { return key == keyOf('a') }, s.now)
+	s.wantOutlets("bca")
 }

@@ -64,3 +64,15 @@ func TestEveryNodeGetsTheSameOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAValidatorIsSilentOnceThreeHeadersInARowOmitIt(t *testing.T) {
+	s := proposers.New(chaintest.New(7).Genesis)
+	for i, c := range []struct {
+		firstHeard int
+		silent     bool
+	}{{0, false}, {1, false}, {1, false}, {1, true}, {0, false}} {
+		if s.Add(&chain.Header{Height: uint64(i + 1), Heard: span(c.firstHeard, 7)}); s.IsSilent(0) != c.silent || s.IsSilent(1) {
+			t.Errorf("after header %d, want validator 0 silent (%t), and 1 not", i+1, c.silent)
+		}
+	}
+}

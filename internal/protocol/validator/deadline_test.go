@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 const never = -1
@@ -99,6 +100,14 @@ func TestAProposerIsGoneOnlyIfTheLastBlockWasCommittedWithoutIt(t *testing.T) {
 	r := newRig(t, proposerOf(1, 1))
 	if r.openQuorum(1); r.deadline.proposerIsGone() {
 		t.Error("it has given up on itself")
+	}
+}
+
+func TestAThrottledProposerIsGivenUpAsSoonAsOneThatIsGone(t *testing.T) {
+	r := newRig(t, bystander())
+	r.host.Throttled = map[chain.PublicKey]bool{r.env.Genesis.Validators[proposerOf(1, 0)].Key: true}
+	if end, known := r.deadline.forProposal(); !known || !end.Equal(r.deadline.round.began.Add(timing.GoneTimeout(0))) {
+		t.Errorf("the wait ends %v into the round (known: %t)", end.Sub(r.deadline.round.began), known)
 	}
 }
 

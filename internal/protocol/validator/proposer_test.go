@@ -95,6 +95,7 @@ func TestWhenAProposerNamesPostsAndSeals(t *testing.T) {
 		"bytes that are late":            {steady, []arrival{{1200 * ms, 100 * ms, 1, "a"}}, "a seal of 0 at 1.25s"},
 		"batches of a large block":       {large, []arrival{{100 * ms, 0, 7, "a"}, {110 * ms, 0, 4, "a"}, {120 * ms, 0, 1, "a"}}, "7 at 100ms, 5 at 120ms, a seal of 12 at 1s"},
 		"a share could still claim it":   {shares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 750ms, a seal of 6 at 1s"},
+		"and a slot of the commons":      {shares, []arrival{{100 * ms, 0, 6, "a"}}, "6 at 750ms, a seal of 6 at 1s"},
 		"nobody has a share":             {noShares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 100ms, a seal of 6 at 1s"},
 		"eager":                          {eager, []arrival{{500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 500ms"},
 		"eager, and more is coming":      {eager, []arrival{{400 * ms, 200 * ms, 1, "a"}, {500 * ms, 0, 1, "a"}}, "1 at 500ms, 1 at 600ms, a seal of 2 at 600ms"},

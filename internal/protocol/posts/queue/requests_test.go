@@ -51,6 +51,24 @@ func TestTheEarliestOriginIsAskedFirstAndNoneTwiceInOneForm(t *testing.T) {
 	f.expect(picked(f.plan(false)), signed.Refs)
 }
 
+func TestAReservedPostThatHasBeenCopiedIsRequestedFromSeveralOriginsAtOnce(t *testing.T) {
+	for origins, asks := range map[int][]string{
+		3: {"relayed0", "whole1 whole2 whole0"},
+		5: {"relayed0 whole1 relayed2 whole3"},
+	} {
+		f := newFixture(t, "rollup")
+		f.far = chain.Set{0b11111}
+		signed := f.sign(0, f.newPost("rollup", 1))
+		for origin := range origins {
+			f.add(origin, wire.Offered{Signed: signed, Pushed: origin%2 == 0})
+		}
+		for _, want := range asks {
+			f.expectAsks(want)
+			f.Wait(transfer + ms)
+		}
+	}
+}
+
 func TestPushedStripesAreCountedOnOnlyOnce(t *testing.T) {
 	f := newFixture(t)
 	f.far.Add(1)
