@@ -76,7 +76,7 @@ No game made honest validators disagree or sign twice.
 | Attack | Harm | What changed |
 |---|---|---|
 | `stripes-on-demand`: any validator could ask for a blob in stripes, which go to the honest validators of the region that it claims | Among 120, one request from each liar in a round cost honest proposers their rounds | Only a coming proposer gets stripes |
-| `stripes-for-a-lying-proposer`: the liars hand every validator a post, all claim one region, and ask in their own turns | Among 120, 7.1 blocks' worth of bytes a round at that region's validators, and 92,267 honest messages over their budgets in 25 heights | Nothing yet, and its test fails |
+| `stripes-for-a-lying-proposer`: the liars hand every validator a post, all claim one region, and ask in their own turns | Among 120, 7.1 blocks' worth of bytes a round at that region's validators, and 92,267 honest messages over their budgets in 25 heights | An origin has a budget for each region, and beyond it sends whole blobs: 2.1 blocks a round, and none over a budget |
 | `stolen-offers`: liars copy waiting offers, claim to have pushed them, and never deliver. Origins were asked one after another | A p99 of 44.8 s among 31, over 60 posts | The first request goes to the earliest origin, and later ones go to several by lot: 3.51 s over 1,000 posts, against 2.55 s without the offers |
 | `old-batches`: batches in the commons with a false age | A p99 of 11.9 s among 31, over 300 posts | A batch goes first less often, and the commons overtakes no registered post that has waited half a block |
 | A forged batch that does not fit what is left of a block was never checked, and kept its namespace's tokens | A post within its share lost its slot | Whatever takes a token is checked |
