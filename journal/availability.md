@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Polls and caution have been removed. The proposer now spreads what it names, in a code for which the honest validators' shards are enough: see [the way of a post](way-of-a-post.md).
+
 ## The problem
 
 A proposer named any queued blob that it had. An independent review had 39 silent liars hand blobs to the proposer alone, just as its block was due: 70 of 86 honest turns

@@ -1,5 +1,7 @@
 # The eager pace: a wait shorter than a block
 
+The figures are from before [the way of a post was replaced](way-of-a-post.md). The wait for bytes is now 250 ms, and origins are no longer distrusted.
+
 ## The problem
 
 With the steady pace most of a sequencer's wait is for the tick, and for the ticks after it when a burst overflows a block. The eager pace

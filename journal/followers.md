@@ -107,6 +107,8 @@ The price of the majority is that liars who have most of a validator's sessions 
 
 ## What a failing origin costs a post
 
+This has been replaced: a follower now [hands each post to all three standbys](way-of-a-post.md).
+
 Since 2027-01-05 [one rule](signed-posts.md#one-rule-for-sending-again) has replaced those of this section.
 
 In the simulator, the longest of 12 waits. Without a fault it is 1.2 s.

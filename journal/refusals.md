@@ -2,6 +2,8 @@
 
 2027-01-05
 
+A refusal is still final only before the post has left. The validators' reports of their backlog have been removed, and an entry node now [judges by its own pool and the committed blocks](way-of-a-post.md).
+
 ## The problem
 
 An independent review flooded three followers while validators paused for 0.8 s, and sent each blob once. Of 318 committed blobs, 75 had been answered 429.

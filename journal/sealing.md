@@ -1,5 +1,7 @@
 # When to seal, and when to give up on a proposer
 
+The rules for the tick still hold. The shared queue that this entry assumes [has been replaced](way-of-a-post.md), and a proposer now waits up to 250 ms for bytes that it has asked for.
+
 ## Empty slots
 
 With blobs moving fast, the slowest posts on 220 VMs all had the same story. A burst arrived just before a tick, its bytes

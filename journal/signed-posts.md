@@ -2,6 +2,8 @@
 
 2027-01-05
 
+The signatures still work as told here, though a seal now carries those of the commons too. Confirmations and the rule for sending again have been removed: [a post goes to each standby once](way-of-a-post.md).
+
 ## The problem
 
 An independent review showed two faults with one cause: a post was only bytes and a name, with no author and no age.

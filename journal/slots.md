@@ -2,6 +2,8 @@
 
 2027-01-05
 
+The shares and their order still hold. The shared queue, its front and the distrust of origins have been [replaced by a queue at the proposer alone](way-of-a-post.md).
+
 ## The problem
 
 A long queue was served by turns among namespaces, and a namespace with nothing waiting was always let in. But names are free. An independent review had

@@ -1,5 +1,7 @@
 # The stream: how a blob gets to everybody before its block is due
 
+Spreading from the origin, and the queue that all validators kept, have been replaced: now [only the proposer spreads blobs](way-of-a-post.md). The stream of parts remains.
+
 ## The problem
 
 A sequencer's wait is the queue, which no engine can remove, plus two things that it can: the time until the proposer

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+The limit on sync still holds. Relaying for origins and the queries about the queue [have been removed](way-of-a-post.md), and the limits for each key [replaced by one budget](budget.md).
+
 ## The problem
 
 An independent review had a follower ask every validator for old blocks without end, through a kernel queue of 100 ms that drops from its tail.

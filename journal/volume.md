@@ -1,5 +1,7 @@
 # Ten times the volume
 
+The spreading from origins and the timed pulls that this entry tunes [have been replaced](way-of-a-post.md).
+
 ## The problem
 
 [Our target](../BENCHMARKS.md#ten-times-the-volume) is 60 blobs a block: 7.9 MB a second to every node. Nothing had ever run with more than 6.
