@@ -94,7 +94,14 @@ We compared remedies in one run each of 30 or 45 s, with only the two worst tact
 | **That, and every request yields** | 0.03 | 1.9 | none |
 
 Our first guess, to favour only the handshakes, left the evictions that caused them. Yielding matters because Go runs a goroutine that another has woken before those that the network has woken:
-behind a line of turns, a probe on an open connection took up to 0.15 s. The price is that an unknown address is sure of half as much as before. [BENCHMARKS.md](../BENCHMARKS.md#with-tls-on-two-cores) has the full runs, one of which missed.
+behind a line of turns, a probe on an open connection took up to 0.15 s. The price is that an unknown address is sure of half as much as before.
+
+On a busy machine, three full runs of `aaa6522` took the p99 from 2.03 to 2.19 s, from 1.82 to **7.56 s**, and from 1.89 to 2.02 s. We suspected another program on the same cores, and repeated the runs on a quiet machine with `d5d8b84`.
+With a token the p99 went from 2.00 to 2.00, 1.79 to 1.83 and 1.82 to 1.89 s, and with signatures from 2.00 to 2.02, 1.84 to 1.88 and 1.86 to 1.92 s. No post was retried. That fits the suspicion but does not prove it, since the code had changed too.
+The code before the remedies gave 6.2, 8.2 and 9.9 s on a third machine, whose host was busy.
+
+The remedies need a node to have about a core. With five attacked nodes on two cores, on that third machine, the p99 was 58, 39 and 27 s, rounds were lost, and about half of the reads failed.
+The cores were full, and nothing makes one node's strangers give way to another node's posts or votes. We have not profiled those runs. [BENCHMARKS.md](../BENCHMARKS.md#with-tls-on-two-cores) has every run.
 
 ## What is left
 
