@@ -41,7 +41,8 @@ type member struct {
 	index   int // as a validator, or -1
 	sent    Sent
 
-	spreading chain.Position // the last round in which the replica has spread blobs
+	asked chain.Position // the round of the last shard
+	isOwn bool
 
 	results    chan func() // of work in the background
 	background sync.WaitGroup
@@ -145,12 +146,17 @@ func (*member) Now() time.Time    { return time.Now() }
 func (*member) Clock() chain.Time { return chain.TimeOf(time.Now()) }
 
 func (m *member) Notify(event replica.Event) {
-	switch event.Kind {
-	case host.Committed:
+	if event.Kind == host.Committed {
 		m.turns.Add(event.Header)
-	case host.Spread:
-		m.spreading = chain.Position{Height: event.Height, Round: event.Round}
 	}
+}
+
+// proposes reports whether a round is this member's. It remembers the last answer, since a proposer asks for each shard.
+func (m *member) proposes(at chain.Position) bool {
+	if at != m.asked {
+		m.asked, m.isOwn = at, m.turns.Order(at.Height).Proposer(at.Round) == m.index
+	}
+	return m.isOwn
 }
 
 // Send carries the replica's messages. Once the flood has begun, it leaves out the shards and pieces of other proposers' blobs.
@@ -158,7 +164,7 @@ func (m *member) Send(message wire.Message, to ...chain.PublicKey) {
 	relayed := false
 	switch message := message.(type) {
 	case *wire.Shard:
-		relayed = m.spreading != chain.Position{Height: message.Manifest.Height, Round: message.Manifest.Round}
+		relayed = !m.proposes(chain.Position{Height: message.Manifest.Height, Round: message.Manifest.Round})
 	case *wire.Piece:
 		relayed = true
 	}
