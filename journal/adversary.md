@@ -47,7 +47,7 @@ At `5e04108`:
 - **`early-nil-prevotes`.** The liars' votes complete a quorum early, so the wait for prevotes runs out while far validators are still fetching blobs.
 
 On the core of `756d150`, or its draft, searches without the moves about blobs lost no honest round in 86,000 games among 7 and 29,000 among 4.
-Among 31, 8,600 such games lost two, in rounds with a full block of honest posts. These were still open there; [polls](availability.md), and later [a new way for posts](../docs/protocol.md#the-way-of-a-post), have since mended all but the first:
+Among 31, 8,600 such games lost two, in rounds with a full block of honest posts. These were still open there; [polls](availability.md), and later [a new way for posts](way-of-a-post.md), have since mended all but the first:
 
 - **`open/wasted-turns`.** A liar drags its round out and lets it fail with one lock. The next proposer proposes that header again, which names nobody as missed. Each such turn took about 3 s, and was never punished.
   The next header [now marks it](progress.md#wrong-guesses), but each liar still gets one such turn in 480 heights.

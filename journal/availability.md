@@ -2,7 +2,7 @@
 
 2027-01-05
 
-Polls and caution have been removed. The proposer now spreads what it names, in a code for which the honest validators' shards are enough: see [the way of a post](../docs/protocol.md#the-way-of-a-post).
+Polls and caution have been removed. The proposer now spreads what it names, in a code for which the honest validators' shards are enough: see [the way of a post](way-of-a-post.md).
 
 ## The problem
 

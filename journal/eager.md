@@ -1,6 +1,6 @@
 # The eager pace: a wait shorter than a block
 
-The figures are from before [the way of a post was replaced](../docs/protocol.md#the-way-of-a-post). The wait for bytes is now 250 ms, and origins are no longer distrusted.
+The figures are from before [the way of a post was replaced](way-of-a-post.md). The wait for bytes is now 250 ms, and origins are no longer distrusted.
 
 ## The problem
 

@@ -107,7 +107,7 @@ The price of the majority is that liars who have most of a validator's sessions 
 
 ## What a failing origin costs a post
 
-This has been replaced: a follower now [hands each post to all three standbys](../docs/protocol.md#the-way-of-a-post).
+This has been replaced: a follower now [hands each post to all three standbys](way-of-a-post.md).
 
 Since 2027-01-05 [one rule](signed-posts.md#one-rule-for-sending-again) has replaced those of this section.
 

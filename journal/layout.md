@@ -2,7 +2,7 @@
 
 2027-01-05
 
-The layers still stand. The parts of `posts` and `blobs`, and the counts below, are from before [the way of a post was replaced](../docs/protocol.md#the-way-of-a-post).
+The layers still stand. The parts of `posts` and `blobs`, and the counts below, are from before [the way of a post was replaced](way-of-a-post.md).
 
 **The problem.** The validator embedded the replica, so the protocol was one object of 44 fields and 152 methods, and
 its 21 files formed one cycle of calls. An independent review counted the cost: the current height was used in 16 files, the

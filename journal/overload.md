@@ -1,6 +1,6 @@
 # Overload: who is served, who is refused, and what stays flat
 
-The turns among namespaces that this entry chose were later [replaced by shares](slots.md), and the shared queue by [one at the proposer alone](../docs/protocol.md#the-way-of-a-post).
+The turns among namespaces that this entry chose were later [replaced by shares](slots.md), and the shared queue by [one at the proposer alone](way-of-a-post.md).
 
 ## The problem
 

@@ -67,7 +67,7 @@ We tried `VoteTimeout` at the old 300 ms and 50 a round, and then also `SealTime
 The first took 2.9 s off the p99 and the second nothing more. Both still miss by 2.6 s, and both let liars end an honest round while a validator is still fetching its blobs, which is how they once came to build 61% of the blocks.
 From outside, a liar that withholds blobs from 39 validators looks exactly like an honest proposer whose 39 slowest validators are late, so no timeout serves both. We kept the waits that the argument needs.
 
-Against `nil-votes` the timeouts made no difference, since almost no round fails. There a third of the blocks are empty, and the proposers had to poll before they named a blob, as they [no longer do](../docs/protocol.md#the-way-of-a-post).
+Against `nil-votes` the timeouts made no difference, since almost no round fails. There a third of the blocks are empty, and the proposers had to poll before they named a blob, as they [no longer do](way-of-a-post.md).
 Closing either gap would take a second proposer who need not wait for the first one's round to end. That was not built.
 
 ## Why the long runs had missed it

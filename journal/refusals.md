@@ -2,7 +2,7 @@
 
 2027-01-05
 
-A refusal is still final only before the post has left. The validators' reports of their backlog have been removed, and an entry node now [judges by its own pool and the committed blocks](../docs/protocol.md#the-way-of-a-post).
+A refusal is still final only before the post has left. The validators' reports of their backlog have been removed, and an entry node now [judges by its own pool and the committed blocks](way-of-a-post.md).
 
 ## The problem
 

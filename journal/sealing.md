@@ -1,6 +1,6 @@
 # When to seal, and when to give up on a proposer
 
-The rules for the tick still hold. The shared queue that this entry assumes [has been replaced](../docs/protocol.md#the-way-of-a-post), and a proposer now waits up to 250 ms for bytes that it has asked for.
+The rules for the tick still hold. The shared queue that this entry assumes [has been replaced](way-of-a-post.md), and a proposer now waits up to 250 ms for bytes that it has asked for.
 
 ## Empty slots
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-The signatures still work as told here, though a seal now carries those of the commons too. Confirmations and the rule for sending again have been removed: [a post goes to each standby once](../docs/protocol.md#the-way-of-a-post).
+The signatures still work as told here, though a seal now carries those of the commons too. Confirmations and the rule for sending again have been removed: [a post goes to each standby once](way-of-a-post.md).
 
 ## The problem
 

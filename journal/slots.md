@@ -2,7 +2,7 @@
 
 2027-01-05
 
-The shares and their order still hold. The shared queue, its front and the distrust of origins have been [replaced by a queue at the proposer alone](../docs/protocol.md#the-way-of-a-post).
+The shares and their order still hold. The shared queue, its front and the distrust of origins have been [replaced by a queue at the proposer alone](way-of-a-post.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The stream: how a blob gets to everybody before its block is due
 
-Spreading from the origin, and the queue that all validators kept, have been replaced: now [only the proposer spreads blobs](../docs/protocol.md#the-way-of-a-post). The stream of parts remains.
+Spreading from the origin, and the queue that all validators kept, have been replaced: now [only the proposer spreads blobs](way-of-a-post.md). The stream of parts remains.
 
 ## The problem
 

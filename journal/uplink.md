@@ -2,7 +2,7 @@
 
 2027-01-05
 
-The limit on sync still holds. Relaying for origins and the queries about the queue [have been removed](../docs/protocol.md#the-way-of-a-post), and the limits for each key [replaced by one budget](budget.md).
+The limit on sync still holds. Relaying for origins and the queries about the queue [have been removed](way-of-a-post.md), and the limits for each key [replaced by one budget](budget.md).
 
 ## The problem
 

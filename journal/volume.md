@@ -1,6 +1,6 @@
 # Ten times the volume
 
-The spreading from origins and the timed pulls that this entry tunes [have been replaced](../docs/protocol.md#the-way-of-a-post).
+The spreading from origins and the timed pulls that this entry tunes [have been replaced](way-of-a-post.md).
 
 ## The problem
 
