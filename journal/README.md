@@ -16,6 +16,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | **Moving blobs** | |
 | [stream.md](stream.md) | How does a blob reach every validator before its block is due? |
 | [drafts.md](drafts.md) | Should the origin or the proposer spread a blob, under a flood and after an outage? |
+| [way-of-a-post.md](way-of-a-post.md) | Why does only the proposer spread blobs, and what did attacks and real machines find? |
 | [availability.md](availability.md) | What keeps liars from spoiling a round with blobs that only its proposer has? |
 | [followers.md](followers.md) | How does a follower find an upstream, and leave one that fails it? |
 | [sync.md](sync.md) | How does a node catch up from peers that may lie? |
