@@ -47,6 +47,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [one-machine.md](one-machine.md) | Do 520 nodes fit on one machine? |
 | [validators.md](validators.md) | How far do all-to-all votes go? |
 | [volume.md](volume.md) | What breaks at 60 blobs a block? |
+| [room-to-grow.md](room-to-grow.md) | Does one proposer's link limit the size of a block? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
 | **Checking** | |
 | [simulator.md](simulator.md) | How are rare schedules found and replayed? |
