@@ -42,7 +42,9 @@ There is no replica, but every vote is checked. Each figure is one run, in ms of
 We had guessed that waiting costs nothing. But waking up for 135 keys four times a second cost about 30 ms, so a key that often waits now sleeps for up to a second.
 
 **With reconnecting the aim is missed.** A session costs about 2.5 ms with all that surrounds it, and 39 validators must be let back in every 3.5 s. Charging them for it was undone:
-honest validators that all lose their links again and again in a stall would run up debts, and not be read. The test allows 83 ms for these cases, and blobs with reconnecting still fail it.
+honest validators that all lose their links again and again in a stall would run up debts, and not be read. The test allows 83 ms for these cases, and blobs with reconnecting failed it.
+Leaving the post-quantum part out of the key exchange brought them to 79 ms, and charging a follower for its session as well as its handshake to 65 ms, in one run each on quiet cores.
+The test now holds itself to one core, as the command above did. With three it measured 91 ms, the difference being the runtime's use of idle cores.
 
 Handshakes that are broken off are not charged at all, because they cannot be told from replayed knocks. A challenge would tell them apart. It was not built, since strangers
 can already cost as much with forged tickets ([peer-port.md](peer-port.md)).

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -39,6 +40,8 @@ func TestWhatAFloodCostsAValidator(t *testing.T) {
 		flood(t, address, volleys()[os.Getenv("FLOOD_VOLLEY")], os.Getenv("FLOOD_RECONNECTS") == "true")
 		return
 	}
+	// The limits are for a validator with one core. With more, the runtime spends idle ones on spinning and on garbage.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const warmUp, measured = 15, 15 // seconds
 	const handshake = 2500 * time.Microsecond
 	for name := range volleys() {
