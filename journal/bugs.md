@@ -778,3 +778,18 @@ The bugs below were found in those new mechanisms.
 - **Cause:** the library pools its working memory for each coder, and we make a coder for each call.
 - **Fix:** all coders share one pool. Those two calls now allocate 0.2 and 0.4 MB.
 - **Test:** `FuzzAssembly`.
+
+## A rollup's backlog from an outage counted as beyond its share
+
+- **Symptom:** 5 s after a stall of 46 s, and under a flood, 14 honest blocks passed over a post of a rollup that had never exceeded its share. Three are allowed.
+- **Found by** an independent check of clients' records.
+- **Cause:** a share's bucket held two blocks, so it lost nearly all that it earned in the stall. The chain made up the lost slots, and gave them by turns to the backlog and the flood.
+- **Fix:** a bucket also holds what its share has earned for the slots that the chain still owes (`1c24f76`).
+- **Test:** `TestAShareKeepsWhatItEarnsInAnOutageThatTheChainWillMakeUp`.
+
+## Posts that nobody waited for held up those that somebody did
+
+- **Symptom:** after a flood in new names had ended, ordinary posts at the same nodes were refused, and then waited, for up to 25 s in all. `TestChaos` ran into its limit of 90 s.
+- **Cause:** the flood's clients had gone, but their posts filled each node's ration, and were older than any new post. Our first fix changed nothing, because the API went on waiting for a client that had hung up, so the pool never learned of it.
+- **Fix:** a hang-up ends the wait. The post goes on, but does not count toward the ration, and the node's new posts are dated before it (`c481c3a`, `192dd6f`). The same run then took 78 s, where it had taken 99.
+- **Tests:** `TestAbandonedPostsNeitherUseTheRationNorGoAheadOfANewPost` and `TestChaos`.
