@@ -63,6 +63,14 @@ type account struct {
 	byKind        map[wire.Kind]int
 	turns, posted int
 	posts         map[handover]bool
+	greeted       map[greeting]bool
+}
+
+// greeting is the first commit, or the first answer about its signatures, that a validator is sent in a session.
+// The bound leaves those two out: they come once, whether or not anything is late, and each has a whole certificate.
+type greeting struct {
+	socket *socket
+	kind   wire.Kind
 }
 
 type roundID struct {
@@ -84,7 +92,7 @@ type handover struct {
 func newMeter(w *world) *meter {
 	m := &meter{world: w, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize}
 	for range w.powers {
-		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handover]bool{}})
+		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handover]bool{}, greeted: map[greeting]bool{}})
 	}
 	return m
 }
@@ -128,6 +136,10 @@ func (m *meter) received(s *socket, f *frame) {
 		return
 	}
 	a := &m.accounts[to.id]
+	if opening := (greeting{s, f.kind}); (f.kind == wire.KindQuorum || f.kind == wire.KindRecollection) && !a.greeted[opening] {
+		a.greeted[opening] = true
+		return
+	}
 	a.received += f.size
 	a.byKind[f.kind] += f.size
 	if !from.validates() && f.kind.IsBulk() && len(f.signatures) > 0 {
