@@ -1,6 +1,6 @@
 # The way of a post: only the proposer spreads blobs
 
-2027-01-05. [protocol.md](../docs/protocol.md#the-way-of-a-post) has the rules, and [BENCHMARKS.md](../BENCHMARKS.md#the-present-way-of-a-post) the final runs.
+2027-01-05. [protocol.md](../docs/protocol.md#the-way-of-a-post) has the rules, and [BENCHMARKS.md](../BENCHMARKS.md#since-only-the-proposer-spreads-blobs) the final runs.
 
 ## The problem
 
@@ -79,6 +79,8 @@ An independent review attacked the design as soon as it ran, by reading and with
 | They deliver a second late | A p99 of 4.0 s against 2.3 s | Only a timely delivery ends the doubt (`128c908`) |
 | A forged batch in a rollup's namespace | It took the rollup's tokens | A post that takes a token is verified first (`d45b53d`) |
 | A batch in the commons with a false age | It went before every registered post for two or three blocks | The commons never overtakes a post that has waited half a block (`d5d8b84`) |
+| Liars leave junk stripes at honest relays, and have the proposer ask for them | The relays passed on more than the request had paid for, and 21 of 23 were throttled for up to 147 s | A request pays for three stripes. **A region with fewer than 14 honest validators is still open to this** |
+| A flood spends the tokens of an outage that is long past | It passed over a lawful post for 98 blocks | Such tokens give a post no age |
 | Offers that are dated ahead | Each plan took 235 ms | Two sorts at most (`c2d4823`) |
 
 ## What real machines found

@@ -265,6 +265,8 @@ func TestAnswersAreFreeAndTheSameFramesUnaskedAreNot(t *testing.T) {
 	for request, answer := range map[wire.Message]frame{
 		&wire.Want{}:                   fullBlob,
 		&wire.Want{Form: wire.Relayed}: {wire.KindPiece, 11_500},
+		&wire.Want{Form: wire.Relayed}: {wire.KindPiece, 3 * 11_500},
+		&wire.Want{Form: wire.Striped}: fullBlob,
 		&wire.SyncRequest{}:            {wire.KindSyncReply, wire.MaxSyncBytes},
 		&wire.Follow{Feed: true}:       fullBlob,
 		&wire.Follow{Peek: true}:       {wire.KindFollowReply, 2000},

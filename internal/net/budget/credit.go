@@ -18,6 +18,8 @@ const (
 	rememberedBlocks = 24
 	// pieceShare is what a validator holds of a blob for a neighbour, times the number of validators, if there are five regions.
 	pieceShare = 12
+	// furtherStripes is how many more a relay may pass on for one request, in a region of 14 or more. It cannot tell that they are a liar's junk.
+	furtherStripes = 2
 )
 
 // claims is what a key may send without paying, and what that follows from.
@@ -52,9 +54,13 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 	n := len(b.genesis.Validators)
 	switch m := request.(type) {
 	case *wire.Want:
-		if m.Form == wire.Whole {
+		switch m.Form {
+		case wire.Whole, wire.Striped: // Stripes are part of the guarantee, but an origin that has sent too many answers with the whole blob.
 			expect(wire.KindBlob)
-		} else if m.Form != wire.Striped { // Stripes go to a whole region, and are part of the guarantee.
+		case wire.Relayed:
+			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, stripeBytes).times(furtherStripes))
+			fallthrough
+		default:
 			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, b.limits.Size(wire.KindPiece)*pieceShare/max(n, pieceShare/2)).times(a.fragments))
 		}
 	case *wire.SyncRequest:

@@ -72,3 +72,16 @@ func TestAFloodOfTinyBlobsSeldomSortsTheHold(t *testing.T) {
 		t.Fatalf("%d blobs had the cache gone through %d times", flood, sorts)
 	}
 }
+
+func TestABlobThatIsRenewedOutlastsOneMoreSweep(t *testing.T) {
+	c, blob := cache.New(chaintest.New(4).Genesis), chaintest.Blob([]byte("spread twice"))
+	c.Put(blob, nil)
+	c.Sweep(nil, nil)
+	c.Renew(blob.Commitment())
+	for _, want := range []bool{true, false} {
+		c.Sweep(nil, nil)
+		if _, here := c.Get(blob.Commitment()); here != want {
+			t.Fatalf("it is here: %t", here)
+		}
+	}
+}
