@@ -48,7 +48,7 @@ We guessed that few, late batches would be best, since each batch costs messages
 |---|---|---|---|
 | `6060c07` | | 0.41 s | 0.80 / 2.18 s |
 | `d45b53d` | Begun 200 ms before the tick | 0.68 s (disturbed by a copy of logs) | 0.90 / 1.94 s |
-| `2a1ba60` | **As posts come, 60 ms apart, and ahead of a height that will be due at once** | 0.37 s | 0.77 / 1.54 s |
+| `2a1ba60` | **As posts come, and ahead of a height that will be due at once** | 0.37 s | 0.77 / 1.54 s |
 
 A part cannot be taken back. So where shares are reserved, a post without a reserved slot is named only 250 ms before the block is due.
 

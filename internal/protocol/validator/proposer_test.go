@@ -91,6 +91,7 @@ func TestWhenAProposerNamesPostsAndSeals(t *testing.T) {
 		"a post has waited a second":     {steady, []arrival{{100 * ms, 0, 1, "a"}, {900 * ms, 0, 1, "a"}}, "1 at 100ms, 1 at 900ms, a seal of 2 at 1.1s"},
 		"the last batch fills it":        {steady, []arrival{{500 * ms, 0, 1, "a"}, {850 * ms, 0, 5, "a"}}, "1 at 500ms, 5 at 850ms, a seal of 6 at 1s"},
 		"a late batch fills a large one": {large, []arrival{{500 * ms, 0, 11, "a"}, {850 * ms, 0, 1, "a"}}, "11 at 500ms, 1 at 850ms, a seal of 12 at 1s"},
+		"there is no hurry":              {steady, []arrival{{100 * ms, 0, 1, "a"}, {200 * ms, 0, 1, "a"}, {300 * ms, 0, 1, "a"}}, "1 at 100ms, 2 at 350ms, a seal of 3 at 1.1s"},
 		"one comes just before a seal":   {steady, []arrival{{1200 * ms, 0, 1, "a"}, {1210 * ms, 0, 1, "a"}}, "1 at 1.2s, 1 at 1.25s, a seal of 2 at 1.25s"},
 		"bytes that are late":            {steady, []arrival{{1200 * ms, 100 * ms, 1, "a"}}, "a seal of 0 at 1.25s"},
 		"batches of a large block":       {large, []arrival{{100 * ms, 0, 7, "a"}, {110 * ms, 0, 4, "a"}, {120 * ms, 0, 1, "a"}}, "7 at 100ms, 5 at 120ms, a seal of 12 at 1s"},
