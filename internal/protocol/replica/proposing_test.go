@@ -75,11 +75,11 @@ func TestAProposerNamesPostsInAFewBatches(t *testing.T) {
 	s.after(tick / 2).post(blobs[0])
 	s.mustHaveSpread(0, "long before its tick", blobs[:1])
 	s.post(blobs[1], blobs[2])
-	s.wait(timing.BatchEvery - ms)
+	s.wait(timing.SpreadLead - ms) // The pause is that long while the block is not nearly due.
 	s.mustHaveSpread(0, "soon after a batch")
 	s.wait(ms)
 	s.mustHaveSpread(0, "a while after a batch", blobs[1:3])
-	s.wait(due - tick/2 - timing.BatchEvery - ms)
+	s.wait(due - tick/2 - timing.SpreadLead - ms)
 	s.post(blobs[3])
 	s.mustHaveSpread(0, "a while after another", blobs[3:])
 	if mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), ms); len(s.sealed().Blobs) != len(blobs) {
