@@ -59,9 +59,10 @@ func (s *Seeker) Doubt(now time.Time) {
 }
 
 // Disfavour has those standbys replaced that the chain does not hear. They may answer us, but they can offer no post to a proposer.
+// A new standby is given time, since a validator that has just come back is not yet in the headers.
 func (s *Seeker) Disfavour(isSilent func(chain.PublicKey) bool, now time.Time) {
 	for _, l := range s.links.answering(now) {
-		if isSilent(l.Key) {
+		if isSilent(l.Key) && now.Sub(l.dialed) > timing.RoamEvery {
 			l.failed = now
 		}
 	}

@@ -211,6 +211,9 @@ func TestPostsGoToTheUpstreamOnlyIfNoStandbyAnswers(t *testing.T) {
 
 func TestAStandbyThatTheChainDoesNotHearFallsOutOfFavour(t *testing.T) {
 	s := fedScript(t, "abc", "")
-	s.Disfavour(func(key chain.PublicKey) bool { return key == keyOf('a') }, s.now)
+	isSilent := func(key chain.PublicKey) bool { return key == keyOf('a') }
+	s.Disfavour(isSilent, s.now)
+	s.wantOutlets("abc")
+	s.Disfavour(isSilent, s.now.Add(timing.RoamEvery+instant))
 	s.wantOutlets("bca")
 }
