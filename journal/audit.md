@@ -183,3 +183,15 @@ the earlier signature was really lost. The second infers jumps from the blocks' 
 
 Not covered: no node lied, no unsynced write was lost, and links had no delay. Double signing was seen only where a node reported it. Posts with a token, TLS, floods by strangers, archives and full disks were not tried.
 `barge verify` passed on 34 of the 39 disks. Four still had blobs that were damaged on purpose, since the check did not wait for the scrub, and the revoked follower of one network had no peer from which to finish rebuilding its index.
+
+## A third independent check
+
+Someone who wrote none of the node checked the new way of a post with a new recorder and checker. Each run had 10 validators and 4 followers as processes, over the emulated links of five regions, for about four minutes.
+Two rollups within their shares, a greedy one and the commons posted blobs, batches, payloads, retries and forgeries, with bursts of 20 blobs a second. Meanwhile nodes were killed, paused and cut off, and got old and empty disks and wrong clocks.
+Every run also had an outage of over 30 s, and three validators that flooded for a minute. The checker judged 23 promises, and caught each of 23 corruptions of a record.
+
+There were 25 runs, with about 36,000 posts and 1.1 million reads. The last seven were of `5381efd`. **In those, 22 of the 23 promises held, agreement, durability and exact bytes among them. The registered share did not, in five runs, just after the outage:**
+a rollup within its share was passed over by 10 to 16 honest blocks, where three are allowed. Its posts were saved in 7 to 10 s, and none was refused.
+
+[That bug](bugs.md#a-rollups-backlog-from-an-outage-counted-as-beyond-its-share) is only partly mended. One early run failed because another program had taken a node's port.
+Not covered: power loss, validators that sign twice, a quorum with wrong clocks, damaged files, changes to the registry, the eager pace, and more than ten validators.

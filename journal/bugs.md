@@ -785,6 +785,8 @@ The bugs below were found in those new mechanisms.
 - **Found by** an independent check of clients' records.
 - **Cause:** a share's bucket held two blocks, so it lost nearly all that it earned in the stall. The chain made up the lost slots, and gave them by turns to the backlog and the flood.
 - **Fix:** a bucket also holds what its share has earned for the slots that the chain still owes (`1c24f76`).
+- **Still open:** idle and greedy namespaces get those tokens too. While the tokens gave a post age, six runs of seven held, but a flood could pass over a lawful post for 98 blocks an hour later.
+  Since they give none (`61bfbfa`), five runs of five with the full window pass it over for 10 to 16 blocks. The tokens should go only to posts that were waiting during the outage.
 - **Test:** `TestAShareKeepsWhatItEarnsInAnOutageThatTheChainWillMakeUp`.
 
 ## Posts that nobody waited for held up those that somebody did
@@ -793,3 +795,22 @@ The bugs below were found in those new mechanisms.
 - **Cause:** the flood's clients had gone, but their posts filled each node's ration, and were older than any new post. Our first fix changed nothing, because the API went on waiting for a client that had hung up, so the pool never learned of it.
 - **Fix:** a hang-up ends the wait. The post goes on, but does not count toward the ration, and the node's new posts are dated before it (`c481c3a`, `192dd6f`). The same run then took 78 s, where it had taken 99.
 - **Tests:** `TestAbandonedPostsNeitherUseTheRationNorGoAheadOfANewPost` and `TestChaos`.
+
+## A blob that was spread again was swept with its older copy
+
+- **Symptom:** in the simulator a far validator fell five heights behind a fast chain.
+- **Cause:** the same bytes were spread for a later height while the cache still held them for the last block. They counted as here, so nothing was done, and the next commit swept them.
+- **Fix:** a blob that arrives again stays for as long as a new one.
+- **Tests:** `TestABlobThatIsRenewedOutlastsOneMoreSweep` and `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`.
+
+## The bound on work had no term for new sessions
+
+- **Symptom:** seed 24190 exceeded the bound when a validator restarted four times in 1.5 s, and each time got a commit and an answer about its signatures from 119 peers.
+- **Fix:** the first frame of each of those two kinds in a session is left out. **That makes the check looser.** An independent review found that it cannot hide work that grows with lateness,
+  but that it exempts more than it must, since neither frame's size is checked.
+
+## Whether the commons took turns changed from plan to plan
+
+- **Symptom:** behind one flooding node, two light users who posted at the same moment were saved two blocks apart, after up to 5 s. `TestAFollowerGetsPostsPastAnUpstreamThatDropsThem` failed in about one run of ten.
+- **Cause:** we believe that the proposer saw the flood's whole offer in some plans, and in others only what the last block had left of it. We did not trace it.
+- **Fix:** an author that has lately had three blocks' worth crowds the commons with any post. The test then passed 24 times of 24. What this costs a heavy but honest author in the commons has not been measured.
