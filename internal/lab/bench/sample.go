@@ -23,7 +23,7 @@ const (
 	sampleTimeout         = 3 * time.Second
 )
 
-// sample reads a node's metrics, and a validator's trace, from the start of the load to its
+// sample reads a node's metrics and trace from the start of the load to its
 // end, and the rest of the trace when ctx ends. A node that is down just leaves a gap.
 func (r *run) sample(ctx context.Context, node *local) {
 	early := Seconds(rand.Float64()) // so that a host's nodes are not all asked at once
@@ -41,16 +41,19 @@ func (r *run) sample(ctx context.Context, node *local) {
 
 // collectTrace keeps the events after a time that end a stage of a wait, and returns the time of the last.
 func (r *run) collectTrace(node *local, after int64) int64 {
-	if node.admin == "" || node.log.Role != home.Validator {
+	if node.admin == "" {
 		return after
 	}
 	for _, e := range node.traceAfter(after) {
 		after = e.At
 		kept := Event{At: secondsOf(time.Unix(0, e.At).Sub(r.plan.Start.Std())), Kind: replica.EventKind(e.Kind), Height: e.Height, Round: e.Round}
 		switch kept.Kind {
-		case replica.Offered, replica.Fetched, replica.PartSigned:
+		case replica.Posted, replica.Offered, replica.Fetched, replica.Spread, replica.PartSigned:
 			kept.Hash = idOf(e.Hash)
 		case replica.Sealed, replica.Precommitted, replica.Decided, replica.Committed:
+			if node.log.Role != home.Validator {
+				continue
+			}
 		default:
 			continue
 		}

@@ -143,6 +143,8 @@ func TestStagesFollowABlobAndPlot(t *testing.T) {
 	record.Posts = []bench.Post{{Blob: "b", Due: 1.5, Answered: 2.75, Node: "v000", Height: 5}}
 	record.Nodes[0].Trace = []bench.Event{
 		{At: 1.58, Kind: replica.Fetched, Height: 4, Hash: "b"},
+		{At: 1.59, Kind: replica.Spread, Height: 5, Hash: "another"},
+		{At: 1.68, Kind: replica.Spread, Height: 5, Hash: "b"},
 		{At: 1.6, Kind: replica.PartSigned, Height: 5, Hash: "another"},
 		{At: 1.7, Kind: replica.PartSigned, Height: 5, Hash: "b"},
 		{At: 2.25, Kind: replica.Sealed, Height: 5},
@@ -151,12 +153,13 @@ func TestStagesFollowABlobAndPlot(t *testing.T) {
 		{At: 2.5, Kind: replica.Committed, Height: 5},
 	}
 	record.Nodes = append(record.Nodes,
+		&bench.Log{Name: "entry", Trace: []bench.Event{{At: 1.504, Kind: replica.Posted, Height: 4, Hash: "b"}}},
 		&bench.Log{Name: "backup", Trace: []bench.Event{{At: 1.61, Kind: replica.Offered, Hash: "b"}}},
 		&bench.Log{Name: "first", Trace: []bench.Event{{At: 1.51, Kind: replica.Offered, Hash: "b"}}},
 		&bench.Log{Name: "earlier proposer", Trace: []bench.Event{{At: 1.53, Kind: replica.Fetched, Hash: "b"}}},
 	)
 	r := mustReport(t, record)
-	for i, want := range []Seconds{0.01, 0.07, 0.12, 0.55, 0.1, 0.12, 0.03, 0.25} {
+	for i, want := range []Seconds{0.004, 0.006, 0.07, 0.1, 0.02, 0.55, 0.1, 0.12, 0.03, 0.25} {
 		expect(t, "the stage "+StageNames[i], r.Stages[0].Stages[i], want)
 	}
 	expect(t, "seal to commit", r.SealToCommit.P50, 0.25)

@@ -10,9 +10,11 @@ import (
 
 // StageNames are the consecutive parts of a wait. They end when:
 var StageNames = []string{
+	"entry",     // the entry node has read, hashed and checked the post, and takes it on
 	"origin",    // the first validator offers the blob to the coming proposers
 	"fetch",     // the proposer of its block has the bytes
-	"queue",     // that proposer has spread it, and names it in a part
+	"queue",     // that proposer sends its shards
+	"part",      // it names the blob in a part
 	"seal",      // the proposer seals the block
 	"prevote",   // the validators near the entry node have a quorum of prevotes, and precommit
 	"precommit", // they have a quorum of precommits
@@ -37,7 +39,7 @@ type milestone struct {
 	region string
 }
 
-// milestones says when, once for each validator that traced it.
+// milestones says when, once for each node that traced it.
 type milestones struct {
 	*run
 	times   map[milestone][]Seconds
@@ -52,10 +54,12 @@ func (r *run) milestones() milestones {
 		for _, e := range node.Trace {
 			key := milestone{kind: e.Kind, height: e.Height, blob: e.Hash}
 			switch block := r.blocks[e.Height]; e.Kind {
+			case replica.Posted:
+				key.height = 0
 			case replica.Offered:
 				key.height = 0
 				m.note(milestone{kind: replica.Fetched, blob: e.Hash, node: node.Name}, e.At) // An origin need not fetch.
-			case replica.Fetched:
+			case replica.Fetched, replica.Spread:
 				key.height, key.node = 0, node.Name
 			case replica.PartSigned, replica.Sealed:
 				if node.Name != block.Proposer {
@@ -82,13 +86,22 @@ func (m milestones) split(p bench.Post) []Seconds {
 	if len(offers) == 0 {
 		return nil
 	}
-	// A proposer that has no event had the bytes from an earlier round's shards. Its wait then counts as time in the queue.
-	offered := slices.Min(offers)
-	last := offered
-	if fetches := m.times[milestone{kind: replica.Fetched, blob: p.Blob, node: m.blocks[p.Height].Proposer}]; len(fetches) > 0 {
-		last = slices.Min(fetches)
+	// A step may have no event, as when a proposer has the bytes from an earlier round's shards.
+	// Its stage is then empty, and the time counts toward the next.
+	var stages []Seconds
+	last, proposer := p.Due, m.blocks[p.Height].Proposer
+	for _, key := range []milestone{
+		{kind: replica.Posted, blob: p.Blob},
+		{kind: replica.Offered, blob: p.Blob},
+		{kind: replica.Fetched, blob: p.Blob, node: proposer},
+		{kind: replica.Spread, blob: p.Blob, node: proposer},
+	} {
+		at := last
+		if times := m.times[key]; len(times) > 0 {
+			at = slices.Min(times)
+		}
+		stages, last = append(stages, at-last), at
 	}
-	stages := []Seconds{offered - p.Due, last - offered}
 	for _, key := range []milestone{
 		{kind: replica.PartSigned, height: p.Height, blob: p.Blob},
 		{kind: replica.Sealed, height: p.Height},
@@ -121,7 +134,7 @@ func (m milestones) sealToCommit() Spread {
 
 func stageSplits(posts []post) (splits []StageSplit) {
 	posts = slowestFirst(posts)
-	for _, percent := range []int{100, 5, 1} {
+	for _, percent := range []int{100, 10, 2} {
 		group := slices.DeleteFunc(slices.Clone(posts[:(len(posts)*percent+99)/100]), func(p post) bool { return p.Stages == nil })
 		if len(group) == 0 {
 			continue

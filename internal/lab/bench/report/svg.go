@@ -13,7 +13,7 @@ const (
 )
 
 // palette can be told apart with the common kinds of colour blindness.
-var palette = []string{"#0072b2", "#b0b0b0", "#d55e00", "#009e73", "#e69f00", "#cc79a7", "#56b4e9", "#f0e442"}
+var palette = []string{"#0072b2", "#b0b0b0", "#d55e00", "#009e73", "#e69f00", "#cc79a7", "#56b4e9", "#f0e442", "#000000", "#882255"}
 
 type point struct{ x, y float64 }
 
