@@ -23,10 +23,10 @@ func TestGoldenVectors(t *testing.T) {
 	net, b := sample()
 	for name, pair := range map[string][2]string{
 		"genesis hash": {net.Hash().String(), "42f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b"},
-		"header":       {hex.EncodeToString(b.Header().Append(nil)), "04746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c534000000000000000142f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b000001a2ce8bd7e8000001a2ce8bd7e8000000003b9aca00df89656972ed13ca50c7339a778c96be94c5468e088520035a4843dceabed45c00000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
-		"header hash":  {b.Hash().String(), "3f9b80f33d6aa5e04edd2a412d61ccf6be281072c6d2fcd7f1b0aa82f0b083ec"},
+		"header":       {hex.EncodeToString(b.Header().Append(nil)), "04746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c534000000000000000142f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b000001a2ce8bd7e8000001a2ce8bd7e8000000003b9aca00000000003b9aca00df89656972ed13ca50c7339a778c96be94c5468e088520035a4843dceabed45c00000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
+		"header hash":  {b.Hash().String(), "185651d642662a874b7583b6c178cf1c485cd11b038809ace10a90217b1552b0"},
 		"part digest":  {b.Header().Blobs[0].Hash().String(), "53fdf7b46b241d40c5e8242ee2feed6e130573602e76108faa464e02e7a10dbb"},
-		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "00000000000000010000000005003f9b80f33d6aa5e04edd2a412d61ccf6be281072c6d2fcd7f1b0aa82f0b083ec0000f988ece7d9dbeb2955726c73141cfdcd4243315e321d3a213fec9fbb0e0b6b50eac622c6dd0208bdfd41c5cbaa1c50e2a3080f54f388926bfb45b138f7749008"},
+		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "0000000000000001000000000500185651d642662a874b7583b6c178cf1c485cd11b038809ace10a90217b1552b00000b28b1b6567bc0f1c6555fe47b767656d46ed520f84b381b79bedf5a83c1e6ccf99b46ba8886efb0d10baf75992d328c422d580a0d6c145f1b844819b87bbbb0a"},
 	} {
 		if pair[0] != pair[1] {
 			t.Errorf("%s is %s", name, pair[0])
@@ -96,6 +96,7 @@ func TestInvalidHeaders(t *testing.T) {
 	for name, spoil := range map[string]func(*chain.Header){
 		"early":     func(h *chain.Header) { h.Time-- },
 		"slot":      func(h *chain.Header) { h.Slot-- },
+		"uptime":    func(h *chain.Header) { h.Uptime += time.Second },
 		"elapsed":   func(h *chain.Header) { h.Elapsed += time.Second },
 		"height":    func(h *chain.Header) { h.Height++ },
 		"parent":    func(h *chain.Header) { h.Parent[0]++ },

@@ -19,6 +19,7 @@ type Header struct {
 	Time       Time
 	Slot       Time          // where the schedule stands; see [Pace]
 	Elapsed    time.Duration // since the genesis; see [Genesis.ElapsedAt]
+	Uptime     time.Duration // the part of that in which blocks were being made; see [Genesis.Expired]
 	Registry   Succession    // the one that governs this block, and any that is pending
 	Round      int           // in which it was built; it may commit in a later one
 	Proposer   int
@@ -33,6 +34,7 @@ type Anchor struct {
 	Hash       Hash
 	Time, Slot Time
 	Elapsed    time.Duration
+	Uptime     time.Duration
 	Registry   Succession
 }
 
@@ -43,7 +45,7 @@ func (g *Genesis) Anchor() Anchor {
 
 // Anchor returns what the block after h builds on.
 func (h *Header) Anchor() Anchor {
-	return Anchor{h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Registry}
+	return Anchor{h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Uptime, h.Registry}
 }
 
 // Hash is the digest that votes sign.
@@ -58,6 +60,7 @@ func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
 	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
 	draft.Elapsed = g.ElapsedAt(parent, draft.Time)
+	draft.Uptime = g.uptimeAt(parent, draft.Time)
 	draft.Registry = registryAfter(parent, &draft)
 	return &draft
 }
@@ -88,13 +91,14 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 // Append adds h's encoding to b:
 //
 //	length u8 | chain id | validators 32 | height u64 | parent 32 | time i64 | slot i64 | elapsed i64 |
-//	registry | round u32 | proposer u16 | length u8 | heard | length u8 | missed | count u8 | blob references
+//	uptime i64 | registry | round u32 | proposer u16 | length u8 | heard | length u8 | missed | count u8 | blob references
 func (h *Header) Append(b []byte) []byte {
 	b = append(appendName(b, h.ChainID), h.Validators[:]...)
 	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Slot))
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Elapsed))
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Uptime))
 	b = h.Registry.append(b)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
 	b = binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
@@ -111,7 +115,7 @@ func DecodeHeader(data []byte) (*Header, error) {
 	return decode(data, "header", func(r *reader) *Header {
 		return &Header{
 			ChainID: r.name(), Validators: r.hash(), Height: r.uint64(), Parent: r.hash(),
-			Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: time.Duration(r.uint64()),
+			Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: time.Duration(r.uint64()), Uptime: time.Duration(r.uint64()),
 			Registry: r.succession(), Round: r.round(), Proposer: r.validator(),
 			Heard: r.set(), Missed: r.set(), Blobs: readList(r, int(r.uint8()), readBlobRef),
 		}

@@ -25,10 +25,24 @@ func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
 	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), max(g.RetryWindow(), 2*g.PostLifetime()))
 }
 
-// Expired reports whether a block has left the retention window: the window has
-// elapsed, and the chain has made more than nine tenths of the window's blocks.
+// uptimeAt returns [Header.Uptime] for a child of parent that is dated at.
 //
-// Both are measured from next, the block after it, because a locked header may
+// Uptime advances like elapsed time, but one block adds ten intervals at most, so
+// that it leaves out outages. No header can tell an outage from a jump of the clocks,
+// and so it leaves those out too. With a short retention a block adds at most one
+// interval and a tenth of the retention.
+func (g *Genesis) uptimeAt(parent Anchor, at Time) time.Duration {
+	interval := g.BlockInterval.Duration
+	longest := min(slackIntervals*interval, interval+g.Retention.Duration/10).Truncate(time.Millisecond)
+	return parent.Uptime + min(max(0, at.Sub(parent.Time)), longest)
+}
+
+// Expired reports whether a block has left the retention window: the window has
+// elapsed, the chain has been up for more than nine tenths of it, and it has made
+// more than nine tenths of the window's blocks. The count alone would not prove that
+// time has passed, since the blocks that make up for an outage need not wait.
+//
+// All are measured from next, the block after it, because a locked header may
 // commit long after it was built. tip is any committed block.
 func (g *Genesis) Expired(next, tip Anchor) bool {
 	return g.WindowLeft(g.Retention.Duration, next, tip) < 0
@@ -38,10 +52,14 @@ func (g *Genesis) Expired(next, tip Anchor) bool {
 // returns how long a healthy chain must run on from tip before the window that
 // starts at next is over, which is negative once it is.
 func (g *Genesis) WindowLeft(window time.Duration, next, tip Anchor) time.Duration {
-	return max(window-(tip.Elapsed-next.Elapsed), g.BlocksLeft(window, next.Height, tip.Height))
+	return max(
+		window-(tip.Elapsed-next.Elapsed),
+		window-window/10-(tip.Uptime-next.Uptime),
+		g.BlocksLeft(window, next.Height, tip.Height),
+	)
 }
 
-// BlocksLeft is the half of [Genesis.WindowLeft] that depends on no clock. It
+// BlocksLeft is the part of [Genesis.WindowLeft] that depends on no clock. It
 // takes each block after the height next for one interval.
 func (g *Genesis) BlocksLeft(window time.Duration, next, tip uint64) time.Duration {
 	return window - window/10 - time.Duration(tip-next)*g.BlockInterval.Duration

@@ -66,3 +66,47 @@ func TestTheCreditIsAtMostATenthOfTheWindow(t *testing.T) {
 		t.Errorf("the schedule trails by %s", tip.Time.Sub(tip.Slot))
 	}
 }
+
+// The clocks of a quorum jump ahead as soon as the credit of the last jump is spent, which an empty eager block
+// never does. Proposers seal as early as they can. Only the time between the jumps is real.
+func TestAJumpForEveryHundredIntervalsLeavesEightTenthsOfTheWindow(t *testing.T) {
+	const window, quickest = 10 * time.Hour, 20 * time.Millisecond
+	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
+		for _, blobs := range []int{0, 1, 6} {
+			for _, jump := range []time.Duration{10 * time.Second, 5 * time.Minute, 24 * time.Hour} {
+				s := newSchedule(pace, func(p *chain.Params) { p.Retention.Duration = window })
+				next, jumps, passed := s.tip, window/(100*time.Second), time.Duration(0)
+				for !s.Expired(next, s.tip) {
+					at := max(s.Earliest(s.tip, blobs), s.tip.Time.Add(quickest))
+					if wait := at.Sub(s.tip.Time); jumps > 0 && (wait > quickest || blobs == 0 && pace == chain.Eager) {
+						at, jumps = s.tip.Time.Add(jump), jumps-1
+					} else {
+						passed += wait
+					}
+					s.seal(at, blobs)
+				}
+				if passed < window/10*8 {
+					t.Errorf("%s, %d blobs a block, jumps of %s: a block expired after %s", pace, blobs, jump, passed)
+				}
+			}
+		}
+	}
+}
+
+// Outages that add up to less than a tenth of the window do not prolong it, although the blocks that make up for them take no time.
+func TestAChainThatMakesUpForOutagesEndsTheWindowOnTime(t *testing.T) {
+	const window = 10 * time.Hour
+	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
+		s := newSchedule(pace, func(p *chain.Params) { p.Retention.Duration = window })
+		next := s.tip
+		for range 11 {
+			s.rush(s.tip.Time.Add(5*time.Minute), time.Minute, s.MaxBlobs)
+		}
+		for !s.Expired(next, s.tip) {
+			s.seal(s.Due(s.tip, s.MaxBlobs), s.MaxBlobs)
+		}
+		if age, blocks := s.tip.Time.Sub(next.Time), s.tip.Height-next.Height; age != window+time.Second || blocks != uint64(age/time.Second) {
+			t.Errorf("%s: a block expired after %s and %d blocks", pace, age, blocks)
+		}
+	}
+}

@@ -268,6 +268,7 @@ func TestVerifyRefusesEveryAlteredField(t *testing.T) {
 		func(b *client.Block) { b.Time++ },
 		func(b *client.Block) { b.Slot++ },
 		func(b *client.Block) { b.Elapsed++ },
+		func(b *client.Block) { b.Uptime++ },
 		func(b *client.Block) { b.ChainID = "other" },
 		func(b *client.Block) { b.ValidatorsHash[0]++ },
 		func(b *client.Block) { b.Proposer = "v001" },

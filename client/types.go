@@ -92,6 +92,7 @@ type Block struct {
 	Time           chain.Time       `json:"time"`
 	Slot           chain.Time       `json:"slot" doc:"Where the chain's schedule stands"`
 	Elapsed        int64            `json:"elapsed_ms" doc:"The block time since the genesis that counts toward a blob's window"`
+	Uptime         int64            `json:"uptime_ms" doc:"The same, less the chain's outages"`
 	Registry       chain.Succession `json:"registry" doc:"The hashes of the registry that governs this block, and of one that is pending"`
 	ChainID        string           `json:"chain_id"`
 	ValidatorsHash chain.Hash       `json:"validators_hash"`
@@ -120,7 +121,8 @@ type Certificate struct {
 func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 	h, c := p.Header, p.Certificate
 	b := Block{
-		Height: h.Height, Hash: c.Digest, ParentHash: h.Parent, Time: h.Time, Slot: h.Slot, Elapsed: h.Elapsed.Milliseconds(),
+		Height: h.Height, Hash: c.Digest, ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
+		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(),
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Registry: h.Registry,
 		Proposer: g.Validators[h.Proposer].Name, Round: h.Round,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
@@ -147,7 +149,8 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 	signers, errSigners := setOf(b.Certificate.Signers)
 	h := &chain.Header{
 		ChainID: b.ChainID, Validators: b.ValidatorsHash, Height: b.Height, Parent: b.ParentHash,
-		Time: b.Time, Slot: b.Slot, Elapsed: time.Duration(b.Elapsed) * time.Millisecond,
+		Time: b.Time, Slot: b.Slot,
+		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
 		Registry: b.Registry, Round: b.Round, Heard: heard, Missed: missed,
 		Proposer: slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == b.Proposer }),
 	}

@@ -25,7 +25,22 @@ a stall of an hour still ends every retry window. The price is eight bytes a hea
 
 The count is only as good as the limit on the rate of blocks. Each jump ahead earns the schedule's credit of ten blocks, so the credit is now at most a tenth of
 the window, and the next mechanism keeps jumps rare. Wall clocks that gained an hour each second got 822 blocks in 100 s from the old code, and now get 100.
-The credit has since been raised to 300 intervals, of which only full blocks spend more than ten. An 18-day window so withstands [about 500 jumps](../docs/promises.md#wrong-clocks), where it withstood 15,000.
+
+### Uptime
+
+The credit was later raised to 300 intervals, so that a backlog drains after an outage. Each jump then bought 300 blocks, and the eight tenths of an 18-day window withstood about 500 jumps in place of 15,000.
+With the eager pace nothing was left after 800. A test of headers alone shows it: with a window of ten hours and 360 jumps, a block expired after 11 to 12 minutes at either pace.
+
+No header can tell a jump from an outage. So either the credit or the count had to give way, and we weighed four rules on paper and built the last.
+
+- *Limit the credit that a window can earn.* It needs a bucket in the header. The floor falls by whatever the bucket allows, and one that is small enough makes up nothing on a chain with a short window.
+- *Do not count the blocks that spend more than ten intervals of credit.* A chain that is always behind, with full blocks at one an interval, would then count none, and never expire anything.
+- *Cap each step of `elapsed` at ten intervals.* That needs no new field, but a stall would no longer end the signatures and the retry window, and every outage would make every blob late.
+- *Sum the steps a second time, each capped at ten intervals, and demand nine tenths of the window in that sum too.* This is `uptime`. It does not mention the schedule, so no later change to the pace can weaken it.
+
+The same test now leaves eight of the ten hours, also with the eager pace, for which the count had only ever guaranteed 10 to 15%. A chain that is down for less than a tenth of the window expires its blobs on time.
+The price is eight bytes a header, and disk on a chain that is down for more than that and makes it all up: it holds those blocks as well.
+A node that is not live still goes by heights when it decides that a blob may have expired elsewhere. Its answer is then 503, and it deletes nothing.
 
 ### A node does not follow a step at once
 

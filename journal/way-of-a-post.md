@@ -103,5 +103,5 @@ That is an attack too, and the runs show what it costs: liars that seal and send
 - **A shortage of CPU no longer stops the chain, but still loses rounds.** With 60 nodes on one core, about 40% of three posts a second are saved. A full block takes 2.7 s of that core, and every height starts again with the first round's timeouts.
   Timeouts three times as long saved 63%, and a wait for the seal that follows the shards saved 59%. Neither was kept. The cure is probably timeouts that follow the last height's measured time, and fewer messages.
 - **A backlog drains at the speed of the machines.** These VMs commit a full block in 0.65 s, so 180 waiting blobs take over 30 s.
-- **Credit for lost slots weakens retention under wrong clocks.** A jump of a quorum's clocks looks like an outage. [promises.md](../docs/promises.md#wrong-clocks) has the bound.
+- **Credit for lost slots weakened retention under wrong clocks,** since a jump of a quorum's clocks looks like an outage. [Uptime](clocks.md#uptime) has since mended that.
 - **The code is not smaller.** `posts` and `blobs` have about 3,990 lines, where they had 3,392. The protocol's constants of time have gone from 73 to 59. What grew is the proposer's choice of whom to ask, and the stripes.

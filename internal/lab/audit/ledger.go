@@ -167,7 +167,10 @@ func (l *ledger) window(height, tip uint64) (expired, known bool) {
 		return false, false
 	}
 	// Expiry needs no hash, and computing two for each read would take most of a run with large blocks.
-	return l.genesis.Expired(chain.Anchor{Height: next.Height, Elapsed: next.Elapsed}, chain.Anchor{Height: last.Height, Elapsed: last.Elapsed}), true
+	place := func(h *chain.Header) chain.Anchor {
+		return chain.Anchor{Height: h.Height, Elapsed: h.Elapsed, Uptime: h.Uptime}
+	}
+	return l.genesis.Expired(place(next), place(last)), true
 }
 
 // live reports whether the block at height had certainly not expired anywhere by a moment.

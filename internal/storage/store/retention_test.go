@@ -13,10 +13,11 @@ import (
 )
 
 // firstWithin is the rule itself: the first block since whose successor the window has not
-// elapsed, or the chain has made no more than nine tenths of the window's blocks.
+// elapsed, or the chain has no more than nine tenths of the window in blocks or in uptime.
 func (c *history) firstWithin(window time.Duration, tip uint64) uint64 {
 	height := uint64(1)
-	for height < tip && c.anchor(tip).Elapsed-c.anchor(height+1).Elapsed > window && 10*time.Duration(tip-height-1)*time.Second > 9*window {
+	for height < tip && c.anchor(tip).Elapsed-c.anchor(height+1).Elapsed > window && 10*time.Duration(tip-height-1)*time.Second > 9*window &&
+		10*(c.anchor(tip).Uptime-c.anchor(height+1).Uptime) > 9*window {
 		height++
 	}
 	return height
