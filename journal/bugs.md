@@ -443,7 +443,7 @@ Every bug that a test or a check found in the system, oldest first. A fix is tol
 - **Found by** an independent review of `bff2607`.
 - **Cause and fix:** see [overload.md](overload.md#a-follower-that-blamed-honest-validators).
 - **Since 2027-01-05** [one rule](signed-posts.md) sends a post again, whatever its origin says.
-- **Test:** the case "two liars vouch for it" of `TestAStandbyIsSentAPostThatItDoesNotConfirm`.
+- **Test:** `TestEveryStandbyIsSentAPostOnceWhateverTheyAnswer`.
 
 ## A rebase waited for the node's own child
 
@@ -677,7 +677,7 @@ The bugs below were found in those new mechanisms.
 - **Found by** an independent review. The floods of the long runs had only fresh signatures, and one hostile writer.
 - **Cause:** no proposer picks a post whose signature ends within an interval and a half. Such a post spends no token, so its namespace stayed within its share and went first, and nothing behind it was spread.
 - **Fix:** such a post is not at the front. The longest wait is 1.13 s again, also if the signatures last 0.8 s longer.
-- **Test:** `TestPostsThatAreAboutToEndKeepNoOtherFromTheFront`.
+- **Test:** `TestPostsThatAreAboutToEndDelayNoOther`.
 
 ## Followers that sent large frames slowly delayed everybody's batches
 

@@ -212,7 +212,7 @@ func TestPostsGoToTheUpstreamOnlyIfNoStandbyAnswers(t *testing.T) {
 func TestAStandbyThatTheChainDoesNotHearFallsOutOfFavour(t *testing.T) {
 	s := fedScript(t, "abc", "")
 	isSilent := func(key chain.PublicKey) bool { return key == keyOf('a') }
-	s.Disfavour(isSilent, s.now)
+	s.Disfavour(isSilent, s.now.Add(timing.RoamEvery))
 	s.wantOutlets("abc")
 	s.Disfavour(isSilent, s.now.Add(timing.RoamEvery+instant))
 	s.wantOutlets("bca")

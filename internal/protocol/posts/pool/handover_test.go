@@ -44,7 +44,7 @@ func handed(t *testing.T) (*node, pool.Client) {
 }
 
 // No answer of a standby is awaited, so none can keep the post from the others.
-func TestAStandbyIsSentAPostThatItDoesNotConfirm(t *testing.T) {
+func TestEveryStandbyIsSentAPostOnceWhateverTheyAnswer(t *testing.T) {
 	for _, refuses := range []bool{false, true} {
 		n := newNode(t)
 		n.post("a", blobs...)
