@@ -80,6 +80,8 @@ func (id *identity) secure(ctx context.Context, conn net.Conn, peer chain.Public
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{id.certificate}, SessionTicketsDisabled: true,
 		// All that peers send is public, so a post-quantum key exchange would protect nothing, and it is a quarter of a handshake's work.
 		CurvePreferences: []tls.CurveID{tls.X25519},
+		// TLS would begin each session with small records, at a system call each.
+		DynamicRecordSizingDisabled: true,
 		// These two leave the certificate to VerifyConnection. TLS still checks the signature of its key.
 		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {

@@ -23,9 +23,16 @@ type tcpSocket struct{ syscall.RawConn }
 
 // tunableOf returns nil for a socket behind a proxy.
 func tunableOf(socket net.Conn) tunable {
+	if raw := rawOf(socket); raw != nil {
+		return tcpSocket{raw}
+	}
+	return nil
+}
+
+func rawOf(socket net.Conn) syscall.RawConn {
 	if direct, ok := socket.(syscall.Conn); ok {
 		if raw, err := direct.SyscallConn(); err == nil {
-			return tcpSocket{raw}
+			return raw
 		}
 	}
 	return nil

@@ -8,3 +8,5 @@ import "net"
 func tune(uintptr) {}
 
 func tunableOf(net.Conn) tunable { return nil }
+
+func withRawCalls(socket net.Conn) net.Conn { return socket }
