@@ -3,8 +3,6 @@ package chain
 import (
 	"errors"
 	"fmt"
-
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // Certificate is a quorum of equal votes for a header. One of prevotes, a
@@ -71,15 +69,11 @@ func (g *Genesis) checkSignatures(c *Certificate) error {
 	if c.Signers.Len() != len(c.Signatures) || !g.IsQuorum(g.Power(c.Signers)) {
 		return fmt.Errorf("the certificate for %s lacks a quorum", c.Position)
 	}
-	signed := g.signedBytes("statement", appendClaim(nil, c.Position, c.Digest))
-	batch := ed25519.NewBatchVerifierWithCapacity(len(c.Signatures))
-	for _, vote := range c.Votes() {
-		if vote.Signer >= len(g.keys) {
-			return fmt.Errorf("the certificate for %s names a stranger", c.Position)
-		}
-		batch.AddExpandedWithOptions(g.keys[vote.Signer], signed, vote.Signature[:], zip215)
+	votes := c.Votes()
+	if votes[len(votes)-1].Signer >= len(g.keys) {
+		return fmt.Errorf("the certificate for %s names a stranger", c.Position)
 	}
-	if !batch.VerifyBatchOnly(nil) {
+	if !g.verifyTogether(votes) {
 		return fmt.Errorf("%w in the certificate for %s", ErrSignature, c.Position)
 	}
 	return nil

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // Step is a kind of statement. A round's steps come in this order.
@@ -72,6 +74,23 @@ func (g *Genesis) VerifyStatement(s Statement) error {
 		return fmt.Errorf("%w on %s", err, s.Position)
 	}
 	return nil
+}
+
+// verifyTogether reports whether each of some statements was signed by the validator that it names.
+// From a dozen statements on, it takes under half the time of checking them one by one.
+func (g *Genesis) verifyTogether(statements []Statement) bool {
+	batch := ed25519.NewBatchVerifierWithCapacity(len(statements))
+	var signed []byte
+	for i, s := range statements {
+		if s.Signer < 0 || s.Signer >= len(g.keys) {
+			return false
+		}
+		if i == 0 || s.Position != statements[i-1].Position || s.Digest != statements[i-1].Digest {
+			signed = g.signedBytes("statement", appendClaim(nil, s.Position, s.Digest))
+		}
+		batch.AddExpandedWithOptions(g.keys[s.Signer], signed, statements[i].Signature[:], zip215)
+	}
+	return batch.VerifyBatchOnly(nil)
 }
 
 // Conflicts reports whether s and other, if both verify, prove their signer faulty.

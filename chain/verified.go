@@ -21,6 +21,22 @@ func (g *Genesis) Authenticate(s Statement) (Verified, error) {
 	return Verified{s}, nil
 }
 
+// AuthenticateAll is [Genesis.Authenticate] for many statements, and much faster while all are genuine.
+// The result has the zero Verified in the place of each that is not.
+func (g *Genesis) AuthenticateAll(statements []Statement) []Verified {
+	verified := make([]Verified, len(statements))
+	genuine := len(statements) > 1 && g.verifyTogether(statements)
+	for i, s := range statements {
+		if genuine || g.VerifyStatement(s) == nil {
+			verified[i] = Verified{s}
+		}
+	}
+	return verified
+}
+
+// IsZero reports whether v holds nothing.
+func (v Verified) IsZero() bool { return v.statement.Step == 0 }
+
 // Statement returns what was signed. Its Step is zero for the zero Verified.
 func (v Verified) Statement() Statement { return v.statement }
 

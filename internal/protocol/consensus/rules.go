@@ -40,7 +40,7 @@ func (m *Machine) observe() {
 		m.nilRounds++
 	}
 	if m.current.polka.IsZero() {
-		m.current.polka = m.polkaOfRound()
+		m.current.polka = polkaOfRound(m)
 	}
 }
 
@@ -51,7 +51,7 @@ func roundIsOver(m *Machine) bool {
 }
 
 // polkaOfRound returns the current round's polka, if there is one and its header is known.
-func (m *Machine) polkaOfRound() chain.Polka {
+func polkaOfRound(m *Machine) chain.Polka {
 	if digest, ok := m.votes.winner(m.at(chain.Prevote)); ok {
 		if certified, err := m.genesis.Assemble(m.Header(digest), m.votes.quorum(m.at(chain.Prevote))); err == nil {
 			polka, _ := certified.Polka()
@@ -135,7 +135,7 @@ func shouldStart(t Timer, m *Machine, w World) bool {
 	case Overdue:
 		return m.current.signed == 0
 	case Reports:
-		return m.needsReports(w) && m.votes.quorumReached(m.at(chain.Open), nobody)
+		return m.needsReports(w) && m.votes.quorumReached(chain.Open, nobody)
 	case Proposal:
 		// If the quorum cannot do without the proposer, no later round could end before it
 		// acts either, so we wait for its seal or its vote instead of failing this round.
@@ -143,11 +143,11 @@ func shouldStart(t Timer, m *Machine, w World) bool {
 		if proposer == m.self || m.votes.hasReached(proposer, m.at(chain.Seal)) {
 			proposer = nobody
 		}
-		return m.current.signed < chain.Prevote && m.votes.quorumReached(m.at(chain.Open), proposer)
+		return m.current.signed < chain.Prevote && m.votes.quorumReached(chain.Open, proposer)
 	case Prevotes:
-		return m.current.signed == chain.Prevote && m.votes.quorumReached(m.at(chain.Prevote), nobody)
+		return m.current.signed == chain.Prevote && m.votes.quorumReached(chain.Prevote, nobody)
 	}
-	return m.votes.quorumReached(m.at(chain.Precommit), nobody)
+	return m.votes.quorumReached(chain.Precommit, nobody)
 }
 
 func (m *Machine) sign(step chain.Step, digest chain.Hash) Action {

@@ -20,6 +20,8 @@ type tally struct {
 	round   int
 	ballots map[chain.Position]*ballot
 	latest  []chain.Verified // by signer
+	// reachedBy is, by step, the power of those whose latest statement is at that step of the current round or past it.
+	reachedBy [chain.Precommit + 1]uint64
 	// honestRound is the latest round that an honest validator has surely entered.
 	honestRound int
 }
@@ -45,8 +47,10 @@ func (t *tally) counts(at chain.Position) bool {
 
 func (t *tally) moveTo(round int) {
 	t.round = round
+	clear(t.reachedBy[:])
 	maps.DeleteFunc(t.ballots, func(at chain.Position, _ *ballot) bool { return !t.counts(at) })
 	for _, v := range t.latest {
+		t.noteReached(chain.Statement{}, v.Statement())
 		t.add(v)
 	}
 }
@@ -101,6 +105,7 @@ func (t *tally) advance(v chain.Verified) {
 	if s.Compare(t.latest[s.Signer].Statement().Position) <= 0 {
 		return
 	}
+	t.noteReached(t.latest[s.Signer].Statement(), s)
 	t.latest[s.Signer] = v
 	if s.Round > t.honestRound {
 		t.honestRound = t.findHonestRound()
@@ -127,7 +132,10 @@ func (t *tally) findHonestRound() int {
 
 // hasReached reports whether a validator has signed at a position or past it.
 func (t *tally) hasReached(validator int, at chain.Position) bool {
-	s := t.latest[validator].Statement()
+	return isAtOrPast(t.latest[validator].Statement(), at)
+}
+
+func isAtOrPast(s chain.Statement, at chain.Position) bool {
 	return s.Round > at.Round || s.Round == at.Round && s.Step >= at.Step
 }
 
@@ -143,15 +151,41 @@ func (t *tally) reached(at chain.Position) (validators chain.Set) {
 // nobody is the index of no validator.
 const nobody = -1
 
-// quorumReached reports whether a quorum has signed at a position or past it, not counting one validator.
-func (t *tally) quorumReached(at chain.Position, except int) bool {
-	var power uint64
-	for validator := range t.latest {
-		if validator != except && t.hasReached(validator, at) {
-			power += t.genesis.Validators[validator].Power
+// noteReached adds a validator's power to the steps of the current round that it has passed from one statement to the next.
+func (t *tally) noteReached(from, to chain.Statement) {
+	for step := chain.Open; step <= chain.Precommit; step++ {
+		if at := (chain.Position{Round: t.round, Step: step}); isAtOrPast(to, at) && !isAtOrPast(from, at) {
+			t.reachedBy[step] += t.genesis.Validators[to.Signer].Power
 		}
 	}
+}
+
+// quorumReached reports whether a quorum has signed at a step of the current round or past it, not counting one validator.
+func (t *tally) quorumReached(step chain.Step, except int) bool {
+	power := t.reachedBy[step]
+	if except != nobody && t.hasReached(except, chain.Position{Round: t.round, Step: step}) {
+		power -= t.genesis.Validators[except].Power
+	}
 	return t.genesis.IsQuorum(power)
+}
+
+// wouldReachQuorum reports whether the further votes of a height may take a quorum to a step that none has reached.
+func (t *tally) wouldReachQuorum(height uint64, further []chain.Statement) bool {
+	for step := chain.Open; step <= chain.Precommit; step++ {
+		power := t.reachedBy[step]
+		if t.genesis.IsQuorum(power) {
+			continue
+		}
+		for i := range further {
+			if s := &further[i]; s.Height == height && s.Step >= step {
+				power += t.genesis.Validators[s.Signer].Power
+			}
+		}
+		if t.genesis.IsQuorum(power) {
+			return true
+		}
+	}
+	return false
 }
 
 // winner returns the block that has a quorum at a position, if one has.
@@ -160,6 +194,22 @@ func (t *tally) winner(at chain.Position) (chain.Hash, bool) {
 		return b.best, true
 	}
 	return chain.Hash{}, false
+}
+
+// wouldWin reports whether a vote's block would become the winner at its position, with those of some further votes that are alike.
+func (t *tally) wouldWin(vote chain.Statement, further []chain.Statement) bool {
+	var power uint64
+	if b := t.ballots[vote.Position]; b != nil {
+		if power = b.power[vote.Digest]; t.genesis.IsQuorum(power) {
+			return false
+		}
+	}
+	for i := range further {
+		if s := &further[i]; s.Position == vote.Position && s.Digest == vote.Digest {
+			power += t.genesis.Validators[s.Signer].Power
+		}
+	}
+	return t.genesis.IsQuorum(power)
 }
 
 // quorum returns the votes for the winner, in the order of their signers, or nil.

@@ -1,0 +1,63 @@
+package validator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/voter"
+)
+
+// batchVotes is how many votes are checked together. More would be no cheaper for each, and
+// the vote that completes a quorum would wait for longer.
+const batchVotes = 16
+
+// verifier checks the signatures of votes in batches, which halves their cost. No vote counts before it is checked.
+// Votes wait until they fill a batch or could bring about a step, and for [timing.VerifyWithin] at most.
+type verifier struct {
+	env     *host.Env
+	voter   *voter.Voter
+	receive func(*peers.Peer, chain.Verified)
+
+	votes   []chain.Statement
+	senders []*peers.Peer
+	due     time.Time
+}
+
+// add takes a vote that a peer has signed itself.
+func (v *verifier) add(from *peers.Peer, vote chain.Statement) {
+	if slices.Contains(v.votes, vote) {
+		return
+	}
+	if len(v.votes) == 0 {
+		v.due = v.env.Now().Add(timing.VerifyWithin)
+	}
+	v.votes, v.senders = append(v.votes, vote), append(v.senders, from)
+	// Among few validators, a batch that is worth waiting for would never fill.
+	if len(v.votes) >= min(batchVotes, len(v.env.Genesis.Validators)/4) {
+		v.verify()
+	}
+}
+
+// verifyIfDue checks the waiting votes if they have waited for long enough, or if the machine could act on them.
+func (v *verifier) verifyIfDue() {
+	if len(v.votes) > 0 && (v.voter.Current().WouldHeed(v.votes) || v.env.DueOrWake(v.due)) {
+		v.verify()
+	}
+}
+
+// verify passes on the waiting votes, in the order of their arrival, and bans the senders of forged ones.
+func (v *verifier) verify() {
+	for i, vote := range v.env.Genesis.AuthenticateAll(v.votes) {
+		if vote.IsZero() {
+			v.env.Ban(v.senders[i].Key, fmt.Errorf("%w on %s", chain.ErrSignature, v.votes[i].Position))
+		} else {
+			v.receive(v.senders[i], vote)
+		}
+	}
+	v.votes, v.senders = v.votes[:0], v.senders[:0]
+}

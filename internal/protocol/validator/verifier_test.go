@@ -1,0 +1,104 @@
+package validator
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/voter"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+// crowd is the verifier of the last of 64 validators, of whom 43 are a quorum.
+type crowd struct {
+	*verifier
+	network   *chaintest.Network
+	host      *hosttest.Host
+	table     *peers.Table
+	conflicts int
+}
+
+func newCrowd(t *testing.T) *crowd {
+	n := chaintest.New(64)
+	env, h := hosttest.New(t, n, n.Validators[63].Key)
+	log, _, _ := wal.Open(vfs.NewMem(), "signing.log")
+	record, err := signer.Open(n.Genesis, n.Keys[63], log, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &crowd{network: n, host: h, table: peers.NewTable(env)}
+	c.verifier = &verifier{env: env, voter: voter.New(n.Genesis, record, 1, 0), receive: func(_ *peers.Peer, v chain.Verified) {
+		if c.voter.Add(v) != nil {
+			c.conflicts++
+		}
+	}}
+	for _, v := range n.Validators {
+		c.table.Add(wire.Contact{Key: v.Key})
+	}
+	return c
+}
+
+func (c *crowd) precommit(validator int, block byte) chain.Statement {
+	return c.network.SignStatement(c.network.Keys[validator], chain.Position{Height: 1, Step: chain.Precommit}, chain.Hash{block})
+}
+
+// hear returns how many precommits count afterwards.
+func (c *crowd) hear(votes ...chain.Statement) int {
+	for _, vote := range votes {
+		c.add(c.table.Get(c.network.Validators[vote.Signer].Key), vote)
+	}
+	c.verifyIfDue()
+	return c.voter.Current().Voters(chain.Precommit).Len()
+}
+
+func TestVotesWaitForABatchButAQuorumNeverWaits(t *testing.T) {
+	c := newCrowd(t)
+	for i := 1; i < 43; i++ {
+		if counted := c.hear(c.precommit(i, 1)); counted != i/batchVotes*batchVotes {
+			t.Fatalf("%d of %d votes count", counted, i)
+		}
+	}
+	if c.hear(c.precommit(0, 1)); c.voter.Current().Decision() == nil {
+		t.Fatal("the vote that completes the quorum waits")
+	}
+	if c.hear(c.precommit(50, 1)) != 43 {
+		t.Error("a vote beyond the quorum is checked alone")
+	}
+	if c.host.Time = c.host.Time.Add(timing.VerifyWithin); c.hear() != 44 {
+		t.Error("a vote waits for too long")
+	}
+}
+
+func TestVotesForAnotherBlockDelayNeitherTheTimerNorTheDecision(t *testing.T) {
+	c, counted := newCrowd(t), 0
+	for i := range 43 {
+		counted = c.hear(c.precommit(i, byte(1+i/40)))
+	}
+	if counted != 43 {
+		t.Errorf("a quorum has voted, and %d votes count", counted)
+	}
+	if c.hear(c.precommit(43, 1), c.precommit(44, 1), c.precommit(45, 1)); c.voter.Current().Decision() == nil {
+		t.Error("the votes that complete the quorum wait")
+	}
+}
+
+func TestABatchHidesNeitherAForgedVoteNorAnEquivocation(t *testing.T) {
+	c := newCrowd(t)
+	forged := c.precommit(0, 1)
+	forged.Digest[0]++
+	c.hear(c.precommit(1, 1), forged, c.precommit(2, 1), c.precommit(1, 2))
+	c.host.Time = c.host.Time.Add(timing.VerifyWithin)
+	if counted := c.hear(); counted != 2 || c.conflicts != 1 {
+		t.Errorf("%d votes count, and %d conflicts were noticed", counted, c.conflicts)
+	}
+	if len(c.host.Banned) != 1 || c.host.Banned[0] != c.network.Validators[0].Key {
+		t.Errorf("it banned %v", c.host.Banned)
+	}
+}
