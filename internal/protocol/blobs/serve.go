@@ -82,7 +82,7 @@ func (s *Server) Answer() {
 		if s.waiting[asker] = s.waiting[asker][1:]; len(s.waiting[asker]) == 0 {
 			s.askers = slices.DeleteFunc(s.askers, func(other int) bool { return other == asker })
 		}
-		if p != nil && now.Sub(r.at) <= 2*timing.Transfer(g) { // By then the asker has turned to others.
+		if p != nil && now.Sub(r.at) <= s.env.Stretch(2*timing.Transfer(g)) { // By then the asker has turned to others.
 			bytes := s.send(p, r.Want)
 			if r.Form == wire.Coded || bytes == 0 {
 				bytes = max(bytes, leastPiece)

@@ -15,6 +15,8 @@ import (
 type Env struct {
 	Host
 	*timing.Alarm
+	// Slowness is measured by a validator, at each commit. On a follower it stretches nothing.
+	timing.Slowness
 
 	Genesis *chain.Genesis
 	Self    wire.Contact

@@ -64,20 +64,20 @@ func (r *repair) lacks() (lack, time.Time) {
 	now, s, b := r.env.Now(), r.heights.Current().Stream(), r.voter.Current()
 	switch {
 	case b.Decision() != nil || b.LacksHeader():
-		return lacksHeader, now.Add(timing.HeaderGrace)
+		return lacksHeader, r.deadline.after(now, timing.HeaderGrace)
 	case b.Awaits() == chain.Precommit:
-		return lacksPrecommits, now.Add(timing.VotesGrace)
+		return lacksPrecommits, r.deadline.after(now, timing.VotesGrace)
 	case b.Awaits() == chain.Prevote || s.Seal != nil:
-		return lacksPrevotes, now.Add(timing.VotesGrace)
+		return lacksPrevotes, r.deadline.after(now, timing.VotesGrace)
 	case r.env.Genesis.IncludesHonest(r.env.Genesis.Power(b.Voters(chain.Prevote))):
-		return lacksHeader, now.Add(timing.HeaderGrace) // Others are voting on a seal that we lack.
+		return lacksHeader, r.deadline.after(now, timing.HeaderGrace) // Others are voting on a seal that we lack.
 	case s.Opened():
-		return lacksSeal, latest(now, r.deadline.sealDue()).Add(timing.StreamGrace)
+		return lacksSeal, r.deadline.after(latest(now, r.deadline.sealDue()), timing.StreamGrace)
 	}
 	if end, ok := r.deadline.forProposal(); ok {
-		return lacksOpen, end.Add(-timing.StreamGrace)
+		return lacksOpen, r.deadline.after(end, -timing.StreamGrace)
 	}
-	return lacksOpen, r.deadline.overdue().Add(-timing.FirstRetry)
+	return lacksOpen, r.deadline.after(r.deadline.overdue(), -timing.FirstRetry)
 }
 
 // isCutOff reports whether what we lack seems to be with a validator that
@@ -115,7 +115,7 @@ func (r *repair) askIfOverdue() {
 	if r.heights.Next().Proposer() == r.env.Index {
 		pause = timing.FirstRetry // Once the others have committed, they will not wait long for our open.
 	}
-	a.next = r.env.Now().Add(pause)
+	a.next = r.deadline.after(r.env.Now(), pause)
 	r.env.WakeAt(a.next)
 
 	progress := r.progress()
@@ -148,7 +148,7 @@ func (r *repair) noteOpen(p *peers.Peer, s chain.Statement) {
 	}
 	askAt := r.env.Now()
 	if s.Signer == next.Proposer() {
-		askAt = askAt.Add(timing.FirstRetry)
+		askAt = r.deadline.after(askAt, timing.FirstRetry)
 	}
 	r.ahead.Add(s.Signer)
 	r.unasked = append(r.unasked, aheadPeer{p, askAt})

@@ -1,0 +1,46 @@
+package timing
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// usualCommit is how long a seal may take to be committed on a network that is not slow:
+	// one [Delay] of round 0 for its blobs, and one for each vote.
+	usualCommit = 375 * time.Millisecond
+	// agreeing is how many heights in a row must have been slower than the estimate for it to rise.
+	agreeing = 3
+	// MaxSlowness is the most by which a wait is stretched, and so what a dead proposer can cost.
+	MaxSlowness = 16
+)
+
+// Slowness is a validator's estimate of how many times longer than usual the network takes, because
+// cores, links or disks are short. Every wait that ends in a nil vote or in a request is stretched by
+// it, since both make more work just when there is too much. The zero value stretches nothing.
+//
+// It is measured from a seal's arrival to its commit. An honest proposer's block takes as long as the
+// honest validators need. A lying proposer can delay its own, and an outage delays one. So the estimate rises only
+// as far as the last three heights all agree, and at most doubles. It falls as soon as two of them do.
+type Slowness struct {
+	recent   [agreeing]time.Duration // newest first
+	estimate time.Duration
+}
+
+// Observe takes the time from a seal's arrival to its commit.
+func (s *Slowness) Observe(took time.Duration) {
+	copy(s.recent[1:], s.recent[:])
+	s.recent[0] = took
+	sorted := s.recent
+	slices.Sort(sorted[:])
+	least, median, old := sorted[0], sorted[agreeing/2], max(s.estimate, usualCommit)
+	s.estimate = min(max(old, least), median, 2*old, MaxSlowness*usualCommit)
+}
+
+// Factor returns the estimate, which is between 1 and [MaxSlowness].
+func (s Slowness) Factor() float64 { return max(1, float64(s.estimate)/float64(usualCommit)) }
+
+// Stretch returns how long to wait in place of a duration that suits a network that is not slow.
+func (s Slowness) Stretch(usual time.Duration) time.Duration {
+	return time.Duration(float64(usual) * s.Factor())
+}
