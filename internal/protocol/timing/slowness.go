@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// usualCommit is how long a seal may take to be committed on a network that is not slow:
-	// one [Delay] of round 0 for its blobs, and one for each vote.
-	usualCommit = 375 * time.Millisecond
+	// usualCommit is how long a block that is due may take to be committed on a network that is not slow. It is
+	// four times the [Delay] of round 0: for its last blobs to reach the proposer, and then the others, and for each vote.
+	usualCommit = 500 * time.Millisecond
 	// agreeing is how many heights in a row must have been slower than the estimate for it to rise.
 	agreeing = 3
 	// MaxSlowness is the most by which a wait is stretched, and so what a dead proposer can cost.
@@ -19,7 +19,7 @@ const (
 // cores, links or disks are short. Every wait that ends in a nil vote or in a request is stretched by
 // it, since both make more work just when there is too much. The zero value stretches nothing.
 //
-// It is measured from a seal's arrival to its commit. An honest proposer's block takes as long as the
+// It is measured from when a block is due to its commit. An honest proposer's block takes as long as the
 // honest validators need. A lying proposer can delay its own, and an outage delays one. So the estimate rises only
 // as far as the last three heights all agree, and at most doubles. It falls as soon as two of them do.
 type Slowness struct {
@@ -27,7 +27,7 @@ type Slowness struct {
 	estimate time.Duration
 }
 
-// Observe takes the time from a seal's arrival to its commit.
+// Observe takes the time from when a block was due to its commit.
 func (s *Slowness) Observe(took time.Duration) {
 	copy(s.recent[1:], s.recent[:])
 	s.recent[0] = took
@@ -39,6 +39,9 @@ func (s *Slowness) Observe(took time.Duration) {
 
 // Factor returns the estimate, which is between 1 and [MaxSlowness].
 func (s Slowness) Factor() float64 { return max(1, float64(s.estimate)/float64(usualCommit)) }
+
+// IsSevere reports whether the network takes twice as long as usual. It is then better to save work than to save time.
+func (s Slowness) IsSevere() bool { return s.Factor() >= 2 }
 
 // Stretch returns how long to wait in place of a duration that suits a network that is not slow.
 func (s Slowness) Stretch(usual time.Duration) time.Duration {
