@@ -9,6 +9,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [engine.md](engine.md) | Why a state machine of our own, in a level-triggered replica? |
 | [progress.md](progress.md) | Why can liars cost a round, and never minutes? |
 | [sealing.md](sealing.md) | When does a proposer seal, and when do the others give up on it? |
+| [timeouts.md](timeouts.md) | How long does a round wait when the machines are too slow? |
 | [eager.md](eager.md) | Can the wait be shorter than a block? |
 | [recovery.md](recovery.md) | How does a validator with an old or empty disk avoid signing twice? |
 | [clocks.md](clocks.md) | What may a wrong clock cost, even on every machine at once? |

@@ -14,7 +14,7 @@ var (
 	floodedValidators = flag.Int("flooded", 31, "how many validators TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost has")
 	floodedVolleys    = flag.Float64("flooded-volleys", 20, "a second from each liar in that test")
 	crowdedValidators = flag.Int("crowded", 50, "how many validators TestNodesThatShareACoreSaveEveryPost has")
-	crowdedSlowness   = flag.Float64("crowded-slowness", 0.4, "how many times slower than a VM's the core of that test is")
+	crowdedSlowness   = flag.Float64("crowded-slowness", 0.8, "how many times slower than a VM's the core of that test is")
 )
 
 // judgeOverload fails unless every post was saved within the bound on work. It is called at the end, so that
@@ -87,7 +87,7 @@ func (c *crowd) volley(l *liar) {
 	c.offerNothing(l)
 }
 
-// All nodes run on one core of a server, which is two and a half times as fast as a VM's.
+// All nodes run on one core, on which a full block takes over two seconds. With fixed timeouts, three posts in four are never saved.
 func TestNodesThatShareACoreSaveEveryPost(t *testing.T) {
 	t.Parallel()
 	const seconds, grace, mostCopies = 60, 60 * time.Second, 2.5

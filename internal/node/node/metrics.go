@@ -23,6 +23,7 @@ type metrics struct {
 	events, posts, equivocations                      *prometheus.CounterVec
 	blobs, blobBytes, failedRounds, scrubbed, damaged prometheus.Counter
 	postWait, sealToCommit                            prometheus.Histogram
+	slowness                                          prometheus.Gauge
 }
 
 func newMetrics(n *node) *metrics {
@@ -52,6 +53,7 @@ func newMetrics(n *node) *metrics {
 		failedRounds:  r.counter("failed_rounds_total", "Rounds before the one that decided, of blocks committed while not syncing."),
 		scrubbed:      r.counter("scrubbed_blocks_total", "Blocks that the background scrub has checked."),
 		damaged:       r.counter("damaged_reads_total", "Times that a read or the scrub met a damaged block and asked for its repair."),
+		slowness:      r.NewGauge(prometheus.GaugeOpts{Name: "slowness", Help: "The factor by which this node stretched the waits of the last height."}),
 		postWait: r.histogram("post_wait_seconds", "From a post's arrival to its receipt.",
 			.05, .1, .2, .3, .4, .5, .6, .8, 1, 1.2, 1.4, 1.6, 1.8, 2, 2.5, 3, 4, 6, 10, 30),
 		sealToCommit: r.histogram("seal_to_commit_seconds", "From a block's time, by its proposer's clock, to its commit here.",

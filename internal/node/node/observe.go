@@ -38,6 +38,7 @@ func (n *node) observeCommit(event replica.Event) {
 	for _, ref := range h.Blobs {
 		bytes += ref.Size
 	}
+	n.metrics.slowness.Set(event.Slowness)
 	n.metrics.blobs.Add(float64(len(h.Blobs)))
 	n.metrics.blobBytes.Add(float64(bytes))
 

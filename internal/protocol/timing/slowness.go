@@ -21,7 +21,7 @@ const (
 //
 // It is measured from when a block is due to its commit. An honest proposer's block takes as long as the
 // honest validators need. A lying proposer can delay its own, and an outage delays one. So the estimate rises only
-// as far as the last three heights all agree, and at most doubles. It falls as soon as two of them do.
+// as far as the last three heights all agree, and by half at most. It falls as soon as two of them do.
 type Slowness struct {
 	recent   [agreeing]time.Duration // newest first
 	estimate time.Duration
@@ -34,7 +34,7 @@ func (s *Slowness) Observe(took time.Duration) {
 	sorted := s.recent
 	slices.Sort(sorted[:])
 	least, median, old := sorted[0], sorted[agreeing/2], max(s.estimate, usualCommit)
-	s.estimate = min(max(old, least), median, 2*old, MaxSlowness*usualCommit)
+	s.estimate = min(max(old, least), median, old*3/2, MaxSlowness*usualCommit)
 }
 
 // Factor returns the estimate, which is between 1 and [MaxSlowness].

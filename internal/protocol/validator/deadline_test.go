@@ -150,3 +150,56 @@ func TestAWrongClockCannotPutOffTheDueTimeForLong(t *testing.T) {
 		}
 	}
 }
+
+// slowDown has a validator measure a network that is four times as slow as usual.
+func (r *rig) slowDown() {
+	for range 8 {
+		r.env.Slowness.Observe(2 * time.Second)
+	}
+}
+
+func TestASlowNetworkStretchesTheWaitsForOthersButNotAProposersOwn(t *testing.T) {
+	r := newRig(t, bystander())
+	r.slowDown()
+	if r.openQuorum(0); r.endOf(consensus.Proposal, false) != 4*timing.OpenTimeout(0) {
+		t.Errorf("the wait for a sign of life ends after %s", r.endOf(consensus.Proposal, false))
+	}
+	r = newRig(t, proposerOf(1, 1))
+	r.slowDown()
+	r.openQuorum(1)
+	reports := timing.ReportsTimeout(1) + timing.FetchTimeout(1)
+	if end := r.endOf(consensus.Reports, true); end != reports {
+		t.Errorf("the wait for reports ends after %s", end)
+	}
+	if linger := r.proposer.lingerEnds().Sub(r.proposer.lingeringSince); linger != reports {
+		t.Errorf("a later round's proposer lingers for %s", linger)
+	}
+}
+
+func TestAHeightIsTimedFromWhenItsFirstLiveProposerShouldHaveSealed(t *testing.T) {
+	for name, c := range map[string]struct {
+		play func(*rig)
+		want time.Duration
+	}{
+		"nobody proposes":        {func(r *rig) { r.wait(3000 * ms) }, never},
+		"the block is not due":   {func(r *rig) { r.open() }, never},
+		"the seal is early":      {func(r *rig) { r.seal(r.header(), nil) }, 1000 * ms},
+		"the proposer is silent": {func(r *rig) { r.wait(3000 * ms); r.openQuorum(1); r.open() }, 3000 * ms},
+		"its round is lost": {func(r *rig) {
+			r.wait(3000 * ms)
+			r.openQuorum(1)
+			r.open()
+			r.wait(3000 * ms)
+			r.openQuorum(2)
+			r.open()
+		}, 3000 * ms},
+	} {
+		r, got := newRig(t, bystander()), time.Duration(never)
+		if c.play(r); !r.deadline.firstDue.IsZero() {
+			got = r.deadline.firstDue.Sub(network.Time.Std())
+		}
+		if got != c.want {
+			t.Errorf("%s: it is timed from %s, not %s", name, got, c.want)
+		}
+	}
+}

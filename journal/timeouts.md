@@ -1,0 +1,42 @@
+# Timeouts that follow the network
+
+## The problem
+
+With 50 validators and 10 followers on one core, a full block needs over two seconds of it. Tendermint's timeouts grow with the round, so the chain went on.
+But every height began again with those of round 0. That round was lost, the next proposer fetched and spread the blobs again, and validators asked each other for votes and blobs that were merely late.
+A proposer also gave up on the bytes that it had asked for after 250 ms, so slots stayed empty beside a backlog. About 60% of three posts a second were never saved.
+
+The simulator's twin of that run passed, because its core was fast enough for a block a second. With a core half as fast it left 137 of 180 posts unsaved, and that is now the test.
+
+## What to measure
+
+One factor stretches every wait that ends in more work ([the rules](../docs/protocol.md#slow-networks)). The question was what to take it from.
+
+- **From a validator's own vote to a quorum of votes.** Not built. It depends on whether that validator was early or late, and the last one measures nothing.
+  Nor is it safe from liars: in its own round a proposer can show a polka to some validators long before the rest.
+- **The round trip of a ping.** Not built. The median over peers is safe from liars. But one small message passes a busy machine quickly, where an exchange of all with all does not.
+- **From the seal's arrival to the commit.** Built first. It lost nearly as many rounds as before. A block of a later round has its blobs in place, so it looks quick, and two of those lower the estimate.
+  It also misses the proposer, which is the slowest of all: it has the most work and the same sixtieth of the core, and needed 0.4 to 1.2 s to spread a block.
+- **From when the block was due to the commit.** Kept. It covers the fetch, the proposer and a lost round, so an estimate that is too low corrects itself.
+
+The real runs had 182 posts (`barge bench --validators 50 --followers 10 --duration 60s --retention 60s --seed 1`, with every node on one core). The simulated ones had 180, on a core of the given slowness.
+
+| | Real: unsaved | Received for each byte | Rounds lost | Simulated, unsaved: 0.6 | 0.8 | 1.1 |
+|---|---|---|---|---|---|---|
+| Fixed timeouts (`e09bd9a`) | 110 | 4.69 | 14 | not run | 137 | 180 |
+| From the seal | 74 | 3.47 | 11 | 0 | 33 | 93 |
+| From the due time, and only whole batches ahead of the seal | 0 | 2.15 | 1 | 0 | 0 | 13 |
+
+The last row changed two things at once, and we did not measure them apart.
+
+## Liars
+
+No time within a liar's own round can be trusted, and a longer wait lets the next liar take longer still. So the estimate must not feed on itself.
+It rises only after three slow heights in a row, and then by half at most. Liars get each further turn with a chance of a third, so what they gain converges.
+`TestLiarsCannotFeedTheEstimateWithTheirOwnSlowRounds` gives them a third of the heights, in which they use up every wait, and holds the mean stretch to a tenth.
+It is 1.09, and was 1.17 when the estimate could double, as it could in the runs above.
+
+Liars can lower the estimate with two quick, empty blocks in three. That can cost an overloaded network rounds, as fixed timeouts did, but no more than that.
+
+Stretching a proposer's wait for reports would break [the argument for progress](../docs/protocol.md#why-liars-cost-a-round-and-never-minutes): validators that had measured less would give up on it.
+A factor in the header would make all agree, but the proposer could then state any. So each validator keeps its own, and stretches only its waits for others.
