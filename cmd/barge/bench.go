@@ -52,6 +52,8 @@ with its --host and the same other flags, then 'barge bench report'.`,
   barge bench --proposer-fault freeze --posts 1000
   barge bench --public --tls --strangers 64 --restarts 3 --posts 1000
   barge bench --outage 1m --duration 3m
+  barge bench --wan --validators 30 --followers 15 --cut tokyo --outage 90s --duration 2m --loss 0.01
+  barge bench --wan --validators 30 --followers 15 --clients --entry-fault cut
   barge bench --wan --followers 10 --syncers 5 --history 12 --history-blobs 6 --history-blob-size 131072
   barge bench --signed --flooding-validators 10 --flooding-followers 5 --validators 31 --followers 10 --wan --posts 1000
   barge bench --payloads 5 --validators 31 --followers 5 --wan
@@ -68,11 +70,11 @@ with its --host and the same other flags, then 'barge bench report'.`,
 			if err != nil {
 				return err
 			}
-			return f.measure(cmd, network, nil)
+			return f.measure(cmd, bench.Site{Network: network})
 		},
 	}
 	f.add(cmd)
-	cmd.AddCommand(benchReportCommand(), benchStrangersCommand(), benchFlooderCommand())
+	cmd.AddCommand(benchReportCommand(), benchPoolCommand(), benchStrangersCommand(), benchFlooderCommand())
 	return cmd
 }
 
@@ -92,12 +94,17 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	flags.Float64Var(&p.Flood, "flood", 0, "posts a second of one more namespace, which never retries")
 	flags.Float64Var(&p.Reads, "reads", traffic.ReadRate, "reads a second in the whole network")
 	flags.Uint64Var(&p.Seed, "seed", 0, "of the schedule; the bytes are new in every run (default random)")
+	flags.BoolVar(&p.Clients, "clients", false, "post through the Go client, with three nodes for each sequencer")
 	flags.StringVar((*string)(&p.ProposerFault), "proposer-fault", "", "kill or freeze the current proposer, again and again")
-	seconds(&p.FaultEvery, "fault-every", 20*time.Second, "time between proposer faults; each lasts half of it")
+	flags.StringVar((*string)(&p.EntryFault), "entry-fault", "", "kill, freeze or cut off the busiest sequencer's node, again and again")
+	seconds(&p.FaultEvery, "fault-every", 20*time.Second, "time between those faults; each lasts half of it")
 	flags.IntVar(&p.KillValidators, "kill-validators", 0, "kill this many validators at once, for good")
+	flags.IntVar(&p.KillFollowers, "kill-followers", 0, "and this many followers")
 	seconds(&p.KillAt, "kill-at", 20*time.Second, "when to kill them")
 	seconds(&p.Outage, "outage", 0, "freeze a third of the validators for this long, which leaves no quorum")
-	seconds(&p.OutageAt, "outage-at", 10*time.Second, "when to freeze them")
+	seconds(&p.OutageAt, "outage-at", 10*time.Second, "when the outage begins")
+	flags.StringVar(&p.Cut, "cut", "", "for the outage, freeze nothing but cut these `regions` off from the others, such as us-east,us-west")
+	flags.Float64Var(&p.Loss, "loss", 0, "lose this `share` of the packets between regions, each way")
 	flags.IntVar(&p.Restarts, "restarts", 0, "after the load, kill and restart a validator this many times, and time its first vote")
 	flags.BoolVar(&f.public, "public", false, "give the nodes the API's default limits, and post with a token")
 	flags.BoolVar(&f.tls, "tls", false, "with --public, serve the API over TLS; it needs Linux")
@@ -212,6 +219,12 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 	}
 	ordinary := without(nodes, flooders)
 	return network.Run(binary, ordinary, func(fleet devnet.Fleet) (err error) {
+		site := bench.Site{Network: honest, Fleet: fleet}
+		if f.plan.NeedsLinks() {
+			if site.Links, err = network.Links(f.host); err != nil {
+				return err
+			}
+		}
 		stopFlooders, err := f.flood.start(cmd, network, binary, without(nodes, ordinary), f.plan.Start)
 		if err != nil {
 			return err
@@ -223,7 +236,7 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 			return err
 		}
 		if len(ordinary) > 0 { // A host of flooders alone has nothing to record.
-			err = amidSyncers(cmd, network, f.syncers, func() error { return f.measure(cmd, honest, fleet) })
+			err = amidSyncers(cmd, network, f.syncers, func() error { return f.measure(cmd, site) })
 		}
 		if f.host != "" { // Other hosts may need these nodes to the very end.
 			select {
@@ -235,24 +248,25 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 	})
 }
 
-func (f *benchFlags) measure(cmd *cobra.Command, network *devnet.Network, fleet devnet.Fleet) error {
+func (f *benchFlags) measure(cmd *cobra.Command, site bench.Site) error {
+	network := site.Network
+	site.Host, site.Token = f.host, f.token
 	if f.payloads > 0 {
-		return f.measurePayloads(cmd, bench.Site{Network: network, Token: f.token})
+		return f.measurePayloads(cmd, site)
 	}
 	if f.host != "" {
 		if _, err := localNodes(network, f.host); err != nil {
 			return err
 		}
 	}
-	if f.plan.KillValidators > len(network.Validators()) {
-		return usageErrorf("--kill-validators is more than the network's %d validators", len(network.Validators()))
+	if err := f.plan.Fits(network); err != nil {
+		return exitError{exitUsage, err}
 	}
 	if f.out != "" {
 		if err := os.MkdirAll(f.out, 0o755); err != nil {
 			return err
 		}
 	}
-	site := bench.Site{Network: network, Host: f.host, Token: f.token, Fleet: fleet}
 	if f.signed {
 		registering, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 		defer cancel()

@@ -12,7 +12,8 @@ import (
 
 // notWithPayloads lists the flags of the ordinary load, which --payloads replaces.
 var notWithPayloads = []string{
-	"rate", "saturate", "posts", "duration", "flood", "reads", "proposer-fault", "kill-validators", "outage", "restarts", "signed", "strangers", "host", "start-at", "out",
+	"rate", "saturate", "posts", "duration", "flood", "reads", "clients", "proposer-fault", "entry-fault", "kill-validators", "kill-followers",
+	"outage", "loss", "restarts", "signed", "strangers", "host", "start-at", "out",
 }
 
 func (f *benchFlags) measurePayloads(cmd *cobra.Command, site bench.Site) error {

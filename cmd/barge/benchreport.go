@@ -22,25 +22,57 @@ func benchReportCommand() *cobra.Command {
 		Example: "  barge bench report collected --out run1",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
-			var records []*bench.Record
-			for _, dir := range dirs {
-				err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-					if err != nil || !strings.HasSuffix(path, bench.RecordSuffix) {
-						return err
-					}
-					record, err := bench.LoadRecord(path)
-					records = append(records, record)
-					return err
-				})
-				if err != nil {
-					return err
-				}
+			records, err := loadRecords(dirs)
+			if err != nil {
+				return err
 			}
 			return flags.report(cmd, records)
 		},
 	}
 	flags.add(cmd.Flags())
 	return cmd
+}
+
+func benchPoolCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "pool FOLDER...",
+		Short: "Show several runs side by side, and their posts taken together",
+		Long: `Pool finds every record in and below the folders, and sorts them into runs, which
+must have had the same flags but for the seed. It gives each run's figures, and those
+of all their posts together. Three short runs can so make the 1000 posts of a p99.`,
+		Example: "  barge bench pool run1 run2 run3",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, dirs []string) error {
+			records, err := loadRecords(dirs)
+			if err != nil {
+				return err
+			}
+			pool, err := report.NewPool(records)
+			if err != nil {
+				return err
+			}
+			fmt.Fprint(cmd.OutOrStdout(), pool.Text())
+			return failure(pool.Failures)
+		},
+	}
+}
+
+// loadRecords reads every record in and below some folders.
+func loadRecords(dirs []string) (records []*bench.Record, err error) {
+	for _, dir := range dirs {
+		err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(path, bench.RecordSuffix) {
+				return err
+			}
+			record, err := bench.LoadRecord(path)
+			records = append(records, record)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
 }
 
 // reportFlags say where a report goes.

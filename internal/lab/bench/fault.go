@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/internal/lab/devnet"
@@ -12,9 +13,11 @@ import (
 type FaultKind string
 
 // A killed node's connections close. A frozen one's stay open and fall silent.
+// One that is cut off hears nothing from its peers, but still answers its clients.
 const (
 	Kill   FaultKind = "kill"
 	Freeze FaultKind = "freeze"
+	Cut    FaultKind = "cut"
 )
 
 // Fault is a failure that the run caused.
@@ -24,28 +27,34 @@ type Fault struct {
 	Node string    `json:"node"`
 }
 
-// killValidators has every host choose the same victims, and kill those that are its own.
-func (r *run) killValidators(ctx context.Context) {
-	if r.plan.KillValidators == 0 || !r.sleepUntil(ctx, r.plan.KillAt) {
+// killForGood has every host choose the same victims, and kill those that are its own.
+// The followers come from the end of the order in which the sequencers are seated.
+func (r *run) killForGood(ctx context.Context) {
+	if !r.plan.kills() || !r.sleepUntil(ctx, r.plan.KillAt) {
 		return
 	}
-	for _, i := range r.commonRandom().Perm(len(r.Validators()))[:r.plan.KillValidators] {
-		if victim := r.Fleet.Get(r.Validators()[i].Name); victim != nil {
+	validators, followers := r.shuffled(r.Validators()), r.shuffled(r.Followers())
+	for _, node := range slices.Concat(validators[:r.plan.KillValidators], followers[len(followers)-r.plan.KillFollowers:]) {
+		if victim := r.Fleet.Get(node.Name); victim != nil {
 			r.load.Go(func() { r.hit(Kill, victim) })
 		}
 	}
 }
 
-// denyQuorum has every host choose the same third of the validators, and freeze those that are its own.
-// They come from the other end of the order than the victims of [run.killValidators].
-func (r *run) denyQuorum(ctx context.Context) {
+// causeOutage has every host cut off the plan's regions, or else choose the same third of the validators and
+// freeze those that are its own. They come from the other end of the order than the victims of [run.killForGood].
+func (r *run) causeOutage(ctx context.Context) {
 	if r.plan.Outage == 0 || !r.sleepUntil(ctx, r.plan.OutageAt) {
 		return
 	}
-	// The genesis also counts the flooders, which the site leaves out and which go on voting.
-	third, order := (len(r.Genesis.Validators)+2)/3, r.commonRandom().Perm(len(r.Validators()))
-	for _, i := range order[len(order)-third:] {
-		if victim := r.Fleet.Get(r.Validators()[i].Name); victim != nil {
+	if r.plan.Cut != "" {
+		defer r.cut(r.plan.inCut(r.Nodes))()
+		r.sleepUntil(ctx, r.plan.Heal())
+		return
+	}
+	order := r.shuffled(r.Validators())
+	for _, node := range order[len(order)-r.third():] {
+		if victim := r.Fleet.Get(node.Name); victim != nil {
 			r.hit(Freeze, victim)
 			defer victim.Resume()
 		}
@@ -53,9 +62,14 @@ func (r *run) denyQuorum(ctx context.Context) {
 	r.sleepUntil(ctx, r.plan.Heal())
 }
 
-// hitProposers has every host look at the same moments whether the proposer is its own.
-func (r *run) hitProposers(ctx context.Context) {
-	if r.plan.ProposerFault == "" {
+// third returns how many validators must be missing for there to be no quorum.
+// The genesis also counts the flooders, which the site leaves out and which go on voting.
+func (r *run) third() int { return (len(r.Genesis.Validators) + 2) / 3 }
+
+// repeatFault has every host look at the same moments whether the victim is its own.
+func (r *run) repeatFault(ctx context.Context) {
+	kind := r.plan.repeatedFault()
+	if kind == "" {
 		return
 	}
 	random := r.commonRandom()
@@ -64,13 +78,22 @@ func (r *run) hitProposers(ctx context.Context) {
 		if !r.sleepUntil(ctx, at+Seconds(random.Float64())*r.record.Interval) {
 			return
 		}
-		victim := r.Fleet.Get(r.proposer(ctx))
+		until := at + r.plan.FaultEvery/2
+		if kind == Cut {
+			r.cutEntry(ctx, until)
+			continue
+		}
+		name := r.seats[0].Name
+		if r.plan.ProposerFault != "" {
+			name = r.proposer(ctx)
+		}
+		victim := r.Fleet.Get(name)
 		if victim == nil {
 			continue
 		}
-		r.hit(r.plan.ProposerFault, victim)
-		r.sleepUntil(ctx, at+r.plan.FaultEvery/2)
-		if r.plan.ProposerFault == Freeze {
+		r.hit(kind, victim)
+		r.sleepUntil(ctx, until)
+		if kind == Freeze {
 			victim.Resume()
 		} else {
 			r.load.Go(func() { r.restart(ctx, victim) })
@@ -102,10 +125,14 @@ func (r *run) proposer(ctx context.Context) string {
 	return ""
 }
 
-func (r *run) hit(kind FaultKind, victim *devnet.Process) {
+func (r *run) noteFault(kind FaultKind, node string) {
 	r.mu.Lock()
-	r.record.Faults = append(r.record.Faults, Fault{r.now(), kind, victim.Name})
-	r.mu.Unlock()
+	defer r.mu.Unlock()
+	r.record.Faults = append(r.record.Faults, Fault{r.now(), kind, node})
+}
+
+func (r *run) hit(kind FaultKind, victim *devnet.Process) {
+	r.noteFault(kind, victim.Name)
 	if kind == Freeze {
 		victim.Pause()
 	} else {
@@ -117,7 +144,7 @@ func (r *run) hit(kind FaultKind, victim *devnet.Process) {
 func (r *run) checkProcesses() {
 	killed := map[string]bool{}
 	for _, fault := range r.record.Faults {
-		killed[fault.Node] = killed[fault.Node] || fault.Kind == Kill && r.plan.KillValidators > 0
+		killed[fault.Node] = killed[fault.Node] || fault.Kind == Kill && r.plan.kills()
 	}
 	for _, p := range r.Fleet {
 		if !p.Running() && !killed[p.Name] {

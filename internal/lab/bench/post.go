@@ -60,6 +60,10 @@ func (r *run) post(ctx context.Context, post traffic.Post, blob chain.Blob) {
 	fate := Post{Blob: idOf(blob.Commitment()), Namespace: post.Namespace, Due: secondsOf(post.At), Sent: r.now()}
 	defer r.notePost(&fate)
 	flooding, timeout := post.Namespace == traffic.FloodNamespace, patience
+	if r.plan.Clients && !flooding {
+		r.postThroughClient(ctx, post, blob, &fate)
+		return
+	}
 	if flooding { // To hang up would free its place in the node's queue, and so hide how deep that is.
 		timeout = time.Until(r.end)
 	}

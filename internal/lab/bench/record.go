@@ -35,6 +35,7 @@ type Record struct {
 	Nodes    []*Log    `json:"nodes"`
 	Faults   []Fault   `json:"faults"`
 	Restarts []Restart `json:"restarts"`
+	Refusals []Refusal `json:"refusals"`
 	// Failures are the first wrong answers. Any one fails the run.
 	Failures []string `json:"failures"`
 }
@@ -47,7 +48,7 @@ type Post struct {
 	Sent      Seconds         `json:"sent"`     // the first attempt, which a busy host makes late
 	Answered  Seconds         `json:"answered"` // the last attempt
 	Attempts  int             `json:"attempts"`
-	Node      string          `json:"node"`   // of the last attempt
+	Node      string          `json:"node"`   // that saved it, or else that of the last attempt
 	Height    uint64          `json:"height"` // zero if it was not saved
 	// Error is why the last attempt that failed did so.
 	Error string `json:"error,omitempty"`
@@ -89,6 +90,8 @@ type Log struct {
 	Commits []Event   `json:"commits"` // as its stream of blocks announced them
 	Trace   []Event   `json:"trace"`   // as the node itself timed them
 	Samples []Sample  `json:"samples"`
+	// PeakRSS is the most bytes that the process ever had resident. It is zero unless the run started the node.
+	PeakRSS float64 `json:"peak_rss"`
 }
 
 // Event is a moment at a node, by its host's clock.

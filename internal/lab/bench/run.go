@@ -32,6 +32,7 @@ type Site struct {
 	Token   string
 	Writers Writers      // may be empty
 	Fleet   devnet.Fleet // the processes of those nodes; needed only for faults
+	Links   devnet.Links // needed only for partitions and loss
 }
 
 // Local returns the nodes that the run drives.
@@ -59,7 +60,8 @@ type run struct {
 
 	nodes   []*local
 	entries []*local // those of nodes that take posts and reads
-	// entryOf is each sequencer's place in entries, or -1 if it is at another host.
+	// seats has each sequencer's node. entryOf has its place in entries, or -1 if it is at another host.
+	seats     [traffic.Sequencers]devnet.Node
 	entryOf   [traffic.Sequencers]int
 	readShare float64
 
@@ -70,6 +72,7 @@ type run struct {
 	mu       sync.Mutex
 	record   Record
 	receipts []chain.Receipt
+	clients  map[clientKey]*client.Client
 }
 
 // Run plays this host's share of a valid plan. Wrong answers are not errors:
@@ -82,6 +85,8 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 		return nil, fmt.Errorf("the start, %s, has passed; choose a later --start-at", plan.Start)
 	}
 	r.sleepUntil(ctx, -secondsOf(LeadIn(site.Genesis)))
+	r.lose(plan.Loss)
+	defer r.lose(0)
 
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
@@ -95,15 +100,18 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	defer stopLoading()
 	r.startPosts(loading)
 	r.load.Go(func() { r.readAll(loading) })
-	r.load.Go(func() { r.killValidators(loading) })
-	r.load.Go(func() { r.denyQuorum(loading) })
-	r.load.Go(func() { r.hitProposers(loading) })
+	r.load.Go(func() { r.killForGood(loading) })
+	r.load.Go(func() { r.causeOutage(loading) })
+	r.load.Go(func() { r.repeatFault(loading) })
 	r.load.Wait()
 	r.awaitEmptyQueue(loading)
 	r.checkReceipts(ctx)
 	r.checkProcesses()
 	stopWatching()
 	watchers.Wait()
+	if plan.Loss > 0 && site.Host != "" { // Other hosts may be measuring to the very end.
+		sleep(ctx, time.Until(r.end))
+	}
 	r.restartValidators(ctx)
 
 	r.record.Blocks = r.ledger.summary(plan.Start)
@@ -116,6 +124,7 @@ func newRun(plan Plan, site Site, httpClient *http.Client) *run {
 		start:   time.Now().Add(time.Until(plan.Start.Std())),
 		ledger:  ledger{genesis: site.Genesis, blocks: map[uint64]client.Block{}, placed: map[chain.BlobRef]chain.Time{}},
 		reading: make(chan struct{}, maxReadsInFlight),
+		clients: map[clientKey]*client.Client{},
 		record: Record{
 			Plan: plan, Host: site.Host, AllNodes: len(site.Nodes),
 			Interval: secondsOf(site.Genesis.BlockInterval.Duration), MaxBlobs: site.Genesis.MaxBlobs,
@@ -139,19 +148,37 @@ func newRun(plan Plan, site Site, httpClient *http.Client) *run {
 	return r
 }
 
-// seatSequencers deals the sequencers to the followers of all hosts, or for lack of any to the validators.
-func (r *run) seatSequencers() {
-	all := r.Followers()
-	if len(all) == 0 {
-		all = r.Validators()
+// entryNodes returns the nodes of all hosts that take posts and reads: the followers, or for lack of any the validators.
+func (r *run) entryNodes() []devnet.Node {
+	if len(r.Followers()) == 0 {
+		return r.Validators()
 	}
+	return r.Followers()
+}
+
+// seatSequencers deals the sequencers to the entry nodes. If the chain can go on without the regions that
+// will be cut off, none sits there, so that the chain carries the whole load and those regions miss all of it.
+func (r *run) seatSequencers() {
+	all := r.entryNodes()
 	r.entries = slices.DeleteFunc(slices.Clone(r.nodes), func(l *local) bool { return l.log.Role != all[0].Role })
 	r.readShare = float64(len(r.entries)) / float64(len(all))
-	order := r.commonRandom().Perm(len(all))
-	for sequencer := range r.entryOf {
-		name := all[order[sequencer%len(all)]].Name
-		r.entryOf[sequencer] = slices.IndexFunc(r.entries, func(l *local) bool { return l.log.Name == name })
+	order := r.shuffled(all)
+	if cut := r.plan.inCut(all); len(r.plan.inCut(r.Validators())) < r.third() && len(cut) < len(all) {
+		order = slices.DeleteFunc(order, func(n devnet.Node) bool { return slices.Contains(cut, n) })
 	}
+	for sequencer := range r.seats {
+		seat := order[sequencer%len(order)]
+		r.seats[sequencer] = seat
+		r.entryOf[sequencer] = slices.IndexFunc(r.entries, func(l *local) bool { return l.log.Name == seat.Name })
+	}
+}
+
+// shuffled returns nodes in the same random order on every host.
+func (r *run) shuffled(nodes []devnet.Node) (order []devnet.Node) {
+	for _, i := range r.commonRandom().Perm(len(nodes)) {
+		order = append(order, nodes[i])
+	}
+	return order
 }
 
 // commonRandom draws the same numbers on every host.

@@ -37,6 +37,9 @@ func (r *run) sample(ctx context.Context, node *local) {
 	}
 	<-ctx.Done()
 	r.collectTrace(node, traced)
+	if process := r.Fleet.Get(node.log.Name); process != nil {
+		node.log.PeakRSS = process.PeakMemory()
+	}
 }
 
 // collectTrace keeps the events after a time that end a stage of a wait, and returns the time of the last.

@@ -44,11 +44,10 @@ func (n *Network) Run(binary string, nodes []Node, use func(Fleet) error) (err e
 		}
 	}
 	if n.Proxied() {
-		links, err := n.EmulateLinks()
-		if err != nil {
+		if n.emulator, err = n.EmulateLinks(); err != nil {
 			return err
 		}
-		defer links.Close()
+		defer n.emulator.Close()
 	}
 	fleet := n.Fleet(binary, nodes)
 	defer func() { err = errors.Join(err, fleet.Stop()) }()

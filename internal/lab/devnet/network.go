@@ -34,6 +34,8 @@ type Network struct {
 	Mbit           uint   `json:"mbit,omitzero"` // see [Options]
 	// MbitOf gives the emulated links of some nodes, by name, another speed.
 	MbitOf map[string]float64 `json:"-"`
+
+	emulator *wan.Emulator // while Run has one
 }
 
 // Node is an entry of network.json.

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -126,6 +127,14 @@ func (p *Process) PID() int {
 		return 0
 	}
 	return p.latest.Load().process.Pid
+}
+
+// PeakMemory returns the most bytes that the running process has had resident, or 0 if the system does not say.
+func (p *Process) PeakMemory() (bytes float64) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
+	_, peak, _ := strings.Cut(string(status), "VmHWM:")
+	_, _ = fmt.Sscan(peak, &bytes)
+	return bytes * 1024
 }
 
 // Stop sends a running node SIGTERM, and fails unless it then ends cleanly.

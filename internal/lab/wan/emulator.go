@@ -62,6 +62,7 @@ type Emulator struct {
 	mu       sync.RWMutex
 	impaired map[*host]Conditions
 	sides    map[*host]int
+	farLoss  float64 // between regions
 }
 
 type host struct {
@@ -135,6 +136,13 @@ func (e *Emulator) Impair(c Conditions, names ...string) {
 	}
 }
 
+// LoseBetweenRegions sets the share of packets that every link from one region to another loses each way.
+func (e *Emulator) LoseBetweenRegions(share float64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.farLoss = share
+}
+
 // Partition lets nothing pass between nodes of different sides, not even word
 // that a connection was closed. A node on no side reaches all. It replaces the
 // last partition, and panics on an unknown name.
@@ -165,6 +173,9 @@ func (e *Emulator) path(a, b *host) path {
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	p := path{delay: RoundTrip(a.region, b.region) / 2}
+	if a.region != b.region {
+		p.loss = e.farLoss
+	}
 	p.add(e.impaired[a])
 	p.add(e.impaired[b])
 	p.cut = e.sides[a] != 0 && e.sides[b] != 0 && e.sides[a] != e.sides[b]

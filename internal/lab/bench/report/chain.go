@@ -16,7 +16,7 @@ type Chain struct {
 	BlobsPerSecond  float64 `json:"blobs_per_second"`
 	BytesPerSecond  float64 `json:"bytes_per_second"`
 	LongestGap      Seconds `json:"longest_gap"`
-	// FollowerGap is the longest that any one follower went without a block.
+	// FollowerGap is the longest that any one follower that no fault hit went without a block.
 	FollowerGap Seconds `json:"longest_follower_gap"`
 	// Recovery is the time from killing validators until blocks came at their pace again.
 	Recovery Seconds `json:"recovery,omitzero"`
@@ -72,7 +72,7 @@ func (r *run) chain() Chain {
 	}
 	c.LongestGap = r.longestGap(times)
 	for _, node := range r.Nodes {
-		if node.Role == home.Follower {
+		if node.Role == home.Follower && !r.suffered(node, bench.Kill, bench.Freeze, bench.Cut) {
 			times = times[:0]
 			for _, commit := range node.Commits {
 				times = append(times, commit.At)

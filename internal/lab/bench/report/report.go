@@ -33,10 +33,13 @@ type Report struct {
 	Stages   []StageSplit    `json:"stages"`
 	Faults   []bench.Fault   `json:"faults"`
 	Restarts []bench.Restart `json:"restarts"`
+	Refusals []bench.Refusal `json:"refusals"`
+	Return   Return          `json:"return,omitzero"`
 	// SealToCommit spans two machines' clocks, and covers every height on every validator that no fault hit.
 	SealToCommit Spread `json:"seal_to_commit"`
 
-	posts []post // by when they were due
+	posts       []post    // by when they were due
+	commitSpans []Seconds // from seal to commit
 }
 
 // Reads is how the reads fared.
@@ -59,7 +62,7 @@ func New(records []*bench.Record) (*Report, error) {
 		return nil, err
 	}
 	report := &Report{
-		Plan: r.Plan, Hosts: len(records), Nodes: len(r.Nodes), Length: r.length, Faults: r.Faults, Restarts: r.Restarts,
+		Plan: r.Plan, Hosts: len(records), Nodes: len(r.Nodes), Length: r.length, Faults: r.Faults, Restarts: r.Restarts, Refusals: r.Refusals,
 		Failures: slices.Concat(r.Failures, r.omissions(), r.forks()),
 		Chain:    r.chain(), Reads: r.reads(), posts: r.againstIdeal(),
 	}
@@ -69,7 +72,11 @@ func New(records []*bench.Record) (*Report, error) {
 	}
 	report.Waits = r.waits(report.posts)
 	report.Stages = stageSplits(report.posts)
-	report.SealToCommit = milestones.sealToCommit()
+	report.commitSpans = milestones.sealToCommit()
+	report.SealToCommit = spreadOf(report.commitSpans)
+	if r.Plan.Cut != "" {
+		report.Return = r.returnOfCut()
+	}
 	report.Usage = r.usage()
 	return report, nil
 }
@@ -106,6 +113,7 @@ func (r *run) add(record *bench.Record) {
 	r.Posts, r.Flood = append(r.Posts, record.Posts...), append(r.Flood, record.Flood...)
 	r.Nodes, r.Faults = append(r.Nodes, record.Nodes...), append(r.Faults, record.Faults...)
 	r.Restarts, r.Failures = append(r.Restarts, record.Restarts...), append(r.Failures, record.Failures...)
+	r.Refusals = append(r.Refusals, record.Refusals...)
 	for micros, n := range record.Reads.Micros {
 		r.Reads.Micros[micros] += n
 	}

@@ -50,7 +50,7 @@ func (r *run) milestones() milestones {
 	m := milestones{r, map[milestone][]Seconds{}, map[string]string{}}
 	for _, node := range r.Nodes {
 		m.regions[node.Name] = node.Region
-		victim := slices.ContainsFunc(r.Faults, func(f bench.Fault) bool { return f.Node == node.Name })
+		victim := r.suffered(node, bench.Kill, bench.Freeze, bench.Cut)
 		for _, e := range node.Trace {
 			key := milestone{kind: e.Kind, height: e.Height, blob: e.Hash}
 			switch block := r.blocks[e.Height]; e.Kind {
@@ -118,8 +118,7 @@ func (m milestones) split(p bench.Post) []Seconds {
 	return append(stages, p.Answered-last)
 }
 
-func (m milestones) sealToCommit() Spread {
-	var spans []Seconds
+func (m milestones) sealToCommit() (spans []Seconds) {
 	for key, commits := range m.times {
 		seals := m.times[milestone{kind: replica.Sealed, height: key.height}]
 		if key.kind != replica.Committed || len(seals) == 0 || seals[0] < 0 || seals[0] > m.length {
@@ -129,7 +128,7 @@ func (m milestones) sealToCommit() Spread {
 			spans = append(spans, at-seals[0])
 		}
 	}
-	return spreadOf(spans)
+	return spans
 }
 
 func stageSplits(posts []post) (splits []StageSplit) {

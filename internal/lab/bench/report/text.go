@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/barge-chain/barge/internal/lab/bench"
 )
 
 // Text is the report for people, details first. It ends with one figure a line, for scripts.
@@ -33,13 +35,25 @@ func (r *Report) Text() string {
 	return text.String()
 }
 
-func (r *Report) figures() table {
+// poolableFigures are those that can be taken over several runs at once.
+func (r *Report) poolableFigures() table {
 	t := table{{"posts", r.Wait.Count}, {"unsaved", r.Unsaved}, {"retried", r.Retried}}
 	if !r.Plan.Saturate { // At the ceiling, a wait only measures the queue that the run itself keeps.
 		t = append(t, table{
 			{"mean", r.Mean}, {"p50", r.Wait.P50}, {"p99", r.Wait.P99}, {"longest_wait", r.Wait.Max}, {"ideal_p99", r.Ideal.P99},
-			{"mean_above_ideal", r.MeanAboveIdeal}, {"p99_above_ideal", r.AboveIdeal}, {"empty_slots", r.EmptySlots},
+			{"mean_above_ideal", r.MeanAboveIdeal}, {"p99_above_ideal", r.AboveIdeal}, {"longest_above_ideal", r.LongestAboveIdeal},
 		}...)
+	}
+	if r.SealToCommit.Count > 0 {
+		t = append(t, table{{"seal_to_commit_p50", r.SealToCommit.P50}, {"seal_to_commit_p99", r.SealToCommit.P99}}...)
+	}
+	return t
+}
+
+func (r *Report) figures() table {
+	t := r.poolableFigures()
+	if !r.Plan.Saturate {
+		t.add("empty_slots", r.EmptySlots)
 	}
 	t.add("blocks_per_second", fmt.Sprintf("%.3f", r.BlocksPerSecond))
 	t.add("blobs_per_second", fmt.Sprintf("%.3f", r.BlobsPerSecond))
@@ -52,9 +66,17 @@ func (r *Report) figures() table {
 	if r.Plan.Outage > 0 {
 		t = append(t, table{{"first_commit", r.FirstCommit}, {"waits_normal_after", r.NormalAfter}}...)
 	}
+	if r.Plan.Cut != "" {
+		t = append(t, table{{"cut_voting_after", r.Return.Voting.Max}, {"cut_at_tip_after", r.Return.AtTip.Max}}...)
+	}
+	if len(r.Refusals) > 0 {
+		t.add("first_refusal", spreadBy(r.Refusals, func(r bench.Refusal) Seconds { return r.First }).Max)
+		t.add("later_refusals", spreadBy(r.Refusals, func(r bench.Refusal) Seconds { return r.Later }).Max)
+	}
 	for _, u := range r.Usage {
 		t.add(u.Role+"_cpu_ms_per_block", fmt.Sprintf("%.1f", u.CPUPerBlock.Mean))
 		t.add(u.Role+"_received_per_byte", fmt.Sprintf("%.2f", u.Received.Mean))
+		t.add(u.Role+"_peak_mb", fmt.Sprintf("%.0f", u.MemoryPeak.Max))
 	}
 	for _, restart := range r.Restarts {
 		t.add("restart_to_vote", restart.Voted)
@@ -74,6 +96,8 @@ func (r *Report) spreadTable() table {
 		t.addSpread("flood, "+answer, r.Flood[answer])
 	}
 	t.addSpread("seal to commit", r.SealToCommit)
+	t.addSpread("heal to voting", r.Return.Voting)
+	t.addSpread("heal to the tip", r.Return.AtTip)
 	t.addSpread("read, checked", r.Reads.Spread)
 	for _, why := range slices.Sorted(maps.Keys(r.Reads.Unanswered)) {
 		t.add("read, "+why, r.Reads.Unanswered[why], "", "", "", "")

@@ -13,7 +13,7 @@ type Usage struct {
 	Nodes int       `json:"nodes"`
 
 	CPUPerBlock Range `json:"cpu_ms_per_block"`
-	// Resident memory in MB: at the run's start, at its end, and the most in any sample.
+	// Resident memory in MB: at the run's start, at its end, and the most ever. For a node that the run did not start, that is the most in any sample.
 	MemoryFirst Range `json:"rss_mb_first"`
 	MemoryLast  Range `json:"rss_mb_last"`
 	MemoryPeak  Range `json:"rss_mb_peak"`
@@ -64,7 +64,7 @@ func (u *Usage) add(node *bench.Log, chain map[uint64]bench.Block) {
 		}
 		return growth / float64(units)
 	}
-	var peak float64
+	peak := node.PeakRSS
 	for _, s := range node.Samples {
 		peak = max(peak, s.RSS)
 	}

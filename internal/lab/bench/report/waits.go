@@ -19,6 +19,8 @@ type Waits struct {
 	// Mean is the mean wait, and MeanAboveIdeal that less the ideal's. It varies far less between runs than a p99.
 	Mean           Seconds `json:"mean"`
 	MeanAboveIdeal Seconds `json:"mean_above_ideal"`
+	// LongestAboveIdeal is the most that any one post waited beyond its own ideal.
+	LongestAboveIdeal Seconds `json:"longest_above_ideal"`
 	// EmptySlots counts the slots that blocks left empty although a post had waited for over an interval.
 	EmptySlots int `json:"empty_slots"`
 	// NormalAfter is the time from the end of the outage until new posts had their usual waits again.
@@ -66,19 +68,26 @@ func (r *run) againstIdeal() []post {
 }
 
 func (r *run) waits(posts []post) Waits {
-	w := Waits{
-		Wait:       spreadBy(posts, post.Wait),
-		Ideal:      spreadBy(posts, func(p post) Seconds { return p.Ideal }),
-		Lateness:   spreadBy(posts, func(p post) Seconds { return p.Sent - p.Due }),
-		Namespaces: spreadsBy(r.Posts, func(p bench.Post) (chain.Namespace, Seconds) { return p.Namespace, p.Wait() }),
-		Flood:      spreadsBy(r.Flood, func(p bench.Post) (string, Seconds) { return cmp.Or(p.Error, "saved"), p.Answered - p.Due }),
-		Slowest:    slowestFirst(posts)[:min(listed, len(posts))],
-	}
-	w.AboveIdeal = w.Wait.P99 - w.Ideal.P99
+	w := waitsOf(posts)
+	w.Namespaces = spreadsBy(r.Posts, func(p bench.Post) (chain.Namespace, Seconds) { return p.Namespace, p.Wait() })
+	w.Flood = spreadsBy(r.Flood, func(p bench.Post) (string, Seconds) { return cmp.Or(p.Error, "saved"), p.Answered - p.Due })
 	w.EmptySlots = r.emptySlots()
 	if r.Plan.Outage > 0 {
 		w.NormalAfter = r.normalAfter(posts)
 	}
+	return w
+}
+
+// waitsOf fills in what follows from the posts alone, which may be of several runs.
+func waitsOf(posts []post) Waits {
+	w := Waits{
+		Wait:              spreadBy(posts, post.Wait),
+		Ideal:             spreadBy(posts, func(p post) Seconds { return p.Ideal }),
+		LongestAboveIdeal: spreadBy(posts, func(p post) Seconds { return p.Wait() - p.Ideal }).Max,
+		Lateness:          spreadBy(posts, func(p post) Seconds { return p.Sent - p.Due }),
+		Slowest:           slowestFirst(posts)[:min(listed, len(posts))],
+	}
+	w.AboveIdeal = w.Wait.P99 - w.Ideal.P99
 	for _, p := range posts {
 		w.Mean += p.Wait() / Seconds(len(posts))
 		w.MeanAboveIdeal += (p.Wait() - p.Ideal) / Seconds(len(posts))

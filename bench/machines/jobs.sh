@@ -1,0 +1,43 @@
+# shellcheck shell=bash
+# parse_job BUILD:SCENARIO:SEED[:SECONDS] sets those four, and what the scenario consists of.
+# The numbers of victims follow from $validators and $followers.
+# shellcheck disable=SC2034,SC2154
+parse_job() {
+	IFS=: read -r build scenario seed seconds <<<"$1"
+	local usual=115 faulty=$(((validators - 1) / 3)) loss='--loss 0.01'
+	local region='--cut tokyo --outage 90s --outage-at 2s' outage='--outage 60s --outage-at 5s'
+	local americas="$outage --cut us-east,us-west"
+	local gone="--kill-validators $((validators / 10)) --kill-followers $((followers / 10)) --kill-at 0s"
+	pace=steady drain=6 flags='' cubic_alone=''
+	case $scenario in
+	steady) ;;
+	eager) pace=eager ;;
+	full) usual=90 drain=10 flags=--saturate ;;
+	f1cut | f1freeze | f1kill) usual=65 drain=10 flags="--clients --entry-fault ${scenario#f1}" ;;
+	f2) flags=$region ;;
+	f2loss) usual=120 flags="$region $loss" ;;
+	f2cubic) usual=120 drain=10 flags="$region $loss" cubic_alone=yes ;;
+	f3) usual=120 drain=10 flags=$americas ;;
+	f3gone) usual=120 drain=10 flags="$americas $gone" ;;
+	f3frozen) usual=120 drain=10 flags=$outage ;;
+	f4) usual=85 drain=12 flags="--rate 4.2 --kill-validators $faulty --kill-at 2s" ;;
+	f5) flags=$loss ;;
+	f5eager) pace=eager flags=$loss ;;
+	flood) drain=12 flags="--flooding-validators $faulty" ;;
+	stay) drain=12 flags="--flooding-validators $faulty --flooders-stay" ;;
+	h1) usual=300 drain=30 flags="--flooding-validators $faulty --flooding-followers 5" ;;
+	h1stay) usual=300 drain=30 flags="--flooding-validators $faulty --flooding-followers 5 --flooders-stay" ;;
+	*)
+		echo "there is no scenario '$scenario': see ${BASH_SOURCE[0]}" >&2
+		return 2
+		;;
+	esac
+	seconds=${seconds:-$usual}
+	if ! [[ $seed =~ ^[0-9]+$ && $seconds =~ ^[0-9]+$ ]]; then
+		echo "write a job as BUILD:SCENARIO:SEED[:SECONDS], not as $1" >&2
+		return 2
+	fi
+	# The nodes get SETUP seconds to start and register the sequencers, and 6 to stop.
+	setup=${SETUP:-15}
+	takes=$((setup + seconds + drain + 6))
+}

@@ -1,0 +1,29 @@
+#!/usr/bin/env bash
+# Adds a build of barge to a kit, with a network of each pace. See README.md.
+set -euo pipefail
+if (($# < 6)); then
+	echo "usage: prepare.sh KIT BUILD PROGRAM LAYOUT HOSTS VALIDATORS [flags of 'barge init']" >&2
+	exit 2
+fi
+kit=$1 build=$2 program=$3 layout=$4 hosts=$5 validators=$6
+shift 6
+if [[ $build$layout = *[-:]* ]]; then
+	echo "the names of a build and a layout may hold neither - nor :" >&2
+	exit 2
+fi
+
+mkdir -p "$kit/bins" "$kit/nets"
+cmp -s "$program" "$kit/bins/$build" || install "$program" "$kit/bins/$build"
+# The last build that can cut links makes the load and the reports for those that cannot.
+if [[ $("$program" bench --help) = *--cut* ]]; then
+	echo "$build" >"$kit/nets/driver"
+fi
+
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+for pace in steady eager; do
+	"$program" init --dir "$scratch/net" --hosts "$hosts" --validators "$validators" \
+		--followers $(($(grep -c '^[^#]' "$hosts") - validators)) --pace $pace "$@" >/dev/null
+	tar -C "$scratch" -c net | xz -1 >"$kit/nets/$build-$layout-$pace.txz"
+	rm -r "$scratch/net"
+done
