@@ -229,3 +229,30 @@ func TestAFailedSyncOfStagedBlobsStopsTheNode(t *testing.T) {
 		s.Close()
 	}
 }
+
+func TestBlobsThatArriveDuringAWriteShareTheNext(t *testing.T) {
+	n, block := newNode(t, 0), several(net.MaxBlobs, 5000)
+	n.Name(n.Heights.Current(), refsOf(block...)...)
+	for _, blob := range block {
+		n.give(blob).StageEarly()
+	}
+	if n.isStaged(block[0]) {
+		t.Fatal("it wrote on the replica's goroutine")
+	}
+	writes := 0
+	for ; n.Host.RunBackground(); n.StageEarly() {
+		writes++
+	}
+	if writes != 2 || !n.isStaged(block[len(block)-1]) {
+		t.Errorf("it made %d writes, want 2 that hold every blob", writes)
+	}
+}
+
+func TestAWriteThatACommitHasOvertakenIsLeftOut(t *testing.T) {
+	n := newNode(t, 0)
+	n.Persist([]chain.Blob{blob}, func() {})
+	n.Commit("a", blob)
+	if n.Host.FinishBackground(); n.isStaged(blob) {
+		t.Error("it wrote a committed blob again")
+	}
+}

@@ -36,8 +36,10 @@ func (p *pieces) add(from int, m *wire.Piece) (chain.Blob, bool) {
 	if p.owed[from]--; p.byRoot[m.Root] == nil {
 		p.byRoot[m.Root] = p.code.Assemble(m.Root, p.ref.Size)
 	}
-	if blobs, _ := p.byRoot[m.Root].Add(m.Fragment); len(blobs) == 1 && p.ref.Matches(blobs[0]) {
-		return blobs[0], true
+	rebuild, _ := p.byRoot[m.Root].Add(m.Fragment)
+	if rebuild == nil {
+		return chain.Blob{}, false
 	}
-	return chain.Blob{}, false
+	blob := rebuild()[0]
+	return blob, p.ref.Matches(blob)
 }

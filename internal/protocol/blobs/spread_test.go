@@ -3,6 +3,7 @@ package blobs_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -53,16 +54,29 @@ func (n *node) hear(count int, shards map[int]*wire.Shard) {
 	for _, owner := range except(n.Env.Index) {
 		if m := shards[owner]; m != nil && count > 0 {
 			count--
-			n.Must(n.spreader.OnShard(owner, m))
+			n.Must(n.onShard(owner, m))
 		}
 	}
 }
 
-func (n *node) spread(blobs ...chain.Blob) { n.spreader.Spread(n.Heights.Current(), blobs) }
+func (n *node) onShard(from int, m *wire.Shard) error {
+	defer n.Host.FinishBackground()
+	return n.spreader.OnShard(from, m)
+}
+
+func (n *node) tend() {
+	n.spreader.Tend()
+	n.Host.FinishBackground()
+}
+
+func (n *node) spread(blobs ...chain.Blob) {
+	n.spreader.Spread(n.Heights.Current(), blobs)
+	n.Host.FinishBackground()
+}
 
 func (n *node) enter(round int) {
 	n.Heights.Current().Streams().MoveTo(round)
-	n.spreader.Tend()
+	n.tend()
 }
 
 func TestAProposersBlobsReachEveryHonestValidatorPastMuteRelays(t *testing.T) {
@@ -81,7 +95,7 @@ func TestAProposersBlobsReachEveryHonestValidatorPastMuteRelays(t *testing.T) {
 		for _, from := range slices.Concat([]int{first}, except(0, 1), except(0, 1)) {
 			shards, to := blobstest.Take[*wire.Shard](nodes[from].Node)
 			for i, m := range shards {
-				nodes[from].Must(nodes[to[i]].spreader.OnShard(from, m))
+				nodes[from].Must(nodes[to[i]].onShard(from, m))
 			}
 		}
 		for i, n := range nodes {
@@ -130,8 +144,8 @@ func TestAShardIsRelayedOnlyByItsOwnerAndOnlyOnce(t *testing.T) {
 	forged := *shards[relay]
 	forged.Manifest.Signature[0]++
 	n.hear(4, shards)
-	n.Must(n.spreader.OnShard(proposer, &forged))
-	n.Must(n.spreader.OnShard(proposer, shards[relay]))
+	n.Must(n.onShard(proposer, &forged))
+	n.Must(n.onShard(proposer, shards[relay]))
 	if m := blobstest.ExpectSent[*wire.Shard](n.Node, except(relay, proposer)...)[0]; m.Manifest.Signature != shards[relay].Manifest.Signature || !n.has(blob) {
 		t.Error("it relayed a forged manifest, or lacks the blob")
 	}
@@ -140,7 +154,7 @@ func TestAShardIsRelayedOnlyByItsOwnerAndOnlyOnce(t *testing.T) {
 func TestAValidatorThatIsFarBehindRelaysNothing(t *testing.T) {
 	n := newNode(t, relay)
 	n.Highest = 100
-	n.Must(n.spreader.OnShard(proposer, shardsOf(1, 0, blob)[relay]))
+	n.Must(n.onShard(proposer, shardsOf(1, 0, blob)[relay]))
 	blobstest.ExpectSent[*wire.Shard](n.Node)
 }
 
@@ -167,7 +181,7 @@ func TestMisroutedShardsAreIgnoredAndForgedOnesAreErrors(t *testing.T) {
 		})},
 	} {
 		n := newNode(t, c.to)
-		if err, forged := n.spreader.OnShard(c.from, c.m), c.m != shards[other] && c.m != shards[relay]; (err != nil) != forged || !n.spreader.LastShard().IsZero() {
+		if err, forged := n.onShard(c.from, c.m), c.m != shards[other] && c.m != shards[relay]; (err != nil) != forged || !n.spreader.LastShard().IsZero() {
 			t.Errorf("a shard was taken, or the error is %v: %s", err, name)
 		}
 		blobstest.ExpectSent[*wire.Shard](n.Node)
@@ -177,7 +191,7 @@ func TestMisroutedShardsAreIgnoredAndForgedOnesAreErrors(t *testing.T) {
 func TestALyingProposerGetsABlocksWorthRelayedAtMost(t *testing.T) {
 	n := newNode(t, relay)
 	for _, junk := range slices.Collect(slices.Chunk(several(40, 100), 2)) {
-		n.Must(n.spreader.OnShard(proposer, shardsOf(1, 0, junk...)[relay]))
+		n.Must(n.onShard(proposer, shardsOf(1, 0, junk...)[relay]))
 	}
 	if relayed, _ := blobstest.Take[*wire.Shard](n.Node); len(relayed) != net.MaxBlobs/2*5 {
 		t.Errorf("it relayed %d shards", len(relayed))
@@ -189,10 +203,10 @@ func TestLiarsWhoUseUpTheirOwnRoomSpoilNoBatchOfTheOthers(t *testing.T) {
 	for _, junk := range several(20, 100) {
 		shards := shardsOf(1, 0, junk)
 		n.hear(2, shards)
-		n.Must(n.spreader.OnShard(except(proposer, relay)[2], honest[except(proposer, relay)[2]]))
+		n.Must(n.onShard(except(proposer, relay)[2], honest[except(proposer, relay)[2]]))
 	}
 	n.hear(5, honest)
-	if n.Must(n.spreader.OnShard(proposer, honest[relay])); !n.has(blob) {
+	if n.Must(n.onShard(proposer, honest[relay])); !n.has(blob) {
 		t.Error("it lacks the blob")
 	}
 }
@@ -203,7 +217,7 @@ func TestBatchesThatDifferOnlyInTheirSizesAreKeptApart(t *testing.T) {
 	lie := *honest[other]
 	lie.Manifest.Sizes = []int{blob.Size() + 1}
 	lie.Manifest.Signature = net.Sign(net.Keys[proposer], "manifest", blobs.Claim(lie.Manifest))
-	n.Must(n.spreader.OnShard(other, &lie))
+	n.Must(n.onShard(other, &lie))
 	if n.hear(4, honest); !n.has(blob) {
 		t.Error("it lacks the blob")
 	}
@@ -238,14 +252,14 @@ func TestEarlyShardsWaitForTheirRound(t *testing.T) {
 	n.hear(4, shardsOf(3, 0, later))
 	n.enter(1)
 	n.Wait(ms)
-	n.spreader.Tend()
+	n.tend()
 	n.ExpectWake(timing.IdleTick)
 	if n.enter(2); !n.has(blob) || n.has(later) {
 		t.Fatal("it should have the blob of the round that has opened, and no other")
 	}
 	n.ExpectWake(0)
 	n.Commit("a")
-	if n.spreader.Tend(); !n.has(later) {
+	if n.tend(); !n.has(later) {
 		t.Error("it lacks the blob of the next height")
 	}
 }
@@ -255,8 +269,8 @@ func TestAnEarlyShardThatIsForgedHasItsSenderBanned(t *testing.T) {
 	sender := except(relay, proposerOf(1, 1))[0]
 	forged := *shardsOf(1, 1, blob)[sender]
 	forged.Manifest.Signature[0]++
-	n.Must(n.spreader.OnShard(sender, &forged))
-	n.Must(n.spreader.OnShard(sender, &forged))
+	n.Must(n.onShard(sender, &forged))
+	n.Must(n.onShard(sender, &forged))
 	if n.enter(1); !slices.Equal(n.Host.Banned, []chain.PublicKey{net.Validators[sender].Key}) {
 		t.Errorf("it has banned %v", n.Host.Banned)
 	}
@@ -271,12 +285,12 @@ func TestASenderHasBoundedRoomForEarlyShardsAndCannotTakeAnothers(t *testing.T) 
 		n, shards := newNode(t, relay), shardsOf(1, 1, blob)
 		n.hear(4, shards)
 		for range c.junk {
-			n.Must(n.spreader.OnShard(except(relay, proposerOf(1, 1))[0], &wire.Shard{Manifest: wire.Manifest{Height: 100}, Fragment: wire.Fragment{Data: make([]byte, c.size)}}))
+			n.Must(n.onShard(except(relay, proposerOf(1, 1))[0], &wire.Shard{Manifest: wire.Manifest{Height: 100}, Fragment: wire.Fragment{Data: make([]byte, c.size)}}))
 		}
 		if n.enter(1); n.has(blob) != c.kept {
 			t.Errorf("%+v: it has the blob: %t", c, n.has(blob))
 		}
-		if n.Must(n.spreader.OnShard(proposerOf(1, 1), shards[relay])); !n.has(blob) {
+		if n.Must(n.onShard(proposerOf(1, 1), shards[relay])); !n.has(blob) {
 			t.Errorf("%+v: another sender's shard was lost", c)
 		}
 	}
@@ -286,7 +300,7 @@ func TestANewSessionIsSentTheShardsOfTheOpenRounds(t *testing.T) {
 	n := newNode(t, relay)
 	n.enter(1)
 	for _, at := range []chain.Position{{Height: 1}, {Height: 1, Round: 1}, {Height: 2}} {
-		n.Must(n.spreader.OnShard(proposerOf(at.Height, at.Round), shardsOf(at.Height, at.Round, blob)[relay]))
+		n.Must(n.onShard(proposerOf(at.Height, at.Round), shardsOf(at.Height, at.Round, blob)[relay]))
 	}
 	clear(n.Host.Sent)
 	for _, peer := range except(relay) {
@@ -323,7 +337,7 @@ func TestABlobIsSpreadAgainUnlessAnEarlierRoundHasSurelyBroughtItToAll(t *testin
 		"it was not coded truly": {padded, 5, 3},
 	} {
 		n, fresh := newNode(t, second), several(2, 5)
-		n.Must(n.spreader.OnShard(proposer, c.shards[second]))
+		n.Must(n.onShard(proposer, c.shards[second]))
 		n.hear(c.relays, c.shards)
 		n.enter(1)
 		if n.give(fresh...).spread(append(fresh, blob)...); !n.has(blob) || n.Events(host.Spread) != c.spreads {
@@ -348,11 +362,11 @@ func TestASenderIsChargedOnceForEachBatch(t *testing.T) {
 	spoilt := *full[other]
 	spoilt.Data = nil
 	for range 2 {
-		if n.spreader.OnShard(other, &spoilt) == nil {
+		if n.onShard(other, &spoilt) == nil {
 			t.Fatal("its shard of a batch that it has paid for was not looked at")
 		}
 	}
-	n.Must(n.spreader.OnShard(proposer, more[relay]))
+	n.Must(n.onShard(proposer, more[relay]))
 	if n.hear(3, more); n.has(blob) {
 		t.Error("it has brought more than a block's worth, by joining a batch that another had begun")
 	}
@@ -373,10 +387,49 @@ func TestTheShardsOfACommittedHeightAreDroppedAndTakeNoRoom(t *testing.T) {
 // A proposer can name blobs before it has forgotten the last height's rounds. The others may have dropped their blobs at the commit.
 func TestABlobThatWasRelayedAtTheLastHeightIsSpreadAgain(t *testing.T) {
 	n, shards := newNode(t, proposerOf(2, 0)), shardsOf(1, 0, blob)
-	n.Must(n.spreader.OnShard(proposer, shards[n.Env.Index]))
+	n.Must(n.onShard(proposer, shards[n.Env.Index]))
 	n.hear(5, shards)
 	n.Commit("a")
 	if n.spread(blob); n.Events(host.Spread) != 1 {
 		t.Error("it was not")
+	}
+}
+
+// wideNet has the validators of net, and blocks that are too large to be coded in place.
+var wideNet = chaintest.New(7, func(p *chain.Params) { p.MaxBlobs = 60 })
+
+func TestOnlyALargeBlockIsCodedInTheBackground(t *testing.T) {
+	for net, inPlace := range map[*chaintest.Network]int{net: net.MaxBlobs, wideNet: 0} {
+		self := proposers.New(net.Genesis).Order(1).Proposer(0)
+		n := newNodeOf(t, net, self)
+		n.spreader.Spread(n.Heights.Current(), several(net.MaxBlobs, 5000))
+		atOnce := n.Events(host.Spread)
+		if n.Host.FinishBackground(); atOnce != inPlace || n.Events(host.Spread) != net.MaxBlobs {
+			t.Errorf("of %d blobs it spread %d at once, and %d in all", net.MaxBlobs, atOnce, n.Events(host.Spread))
+		}
+	}
+}
+
+func TestBatchesAreRebuiltInTheBackgroundOneAtATime(t *testing.T) {
+	self := proposers.New(wideNet.Genesis).Order(1).Proposer(0)
+	source, n, batches := newNodeOf(t, wideNet, self), newNodeOf(t, wideNet, except(self)[0]), several(3, 5000)
+	for _, batch := range batches {
+		source.spread(batch)
+		shards, owners := blobstest.Take[*wire.Shard](source.Node)
+		for i, m := range shards {
+			n.Must(n.spreader.OnShard(owners[i], m))
+		}
+	}
+	if n.Wait(time.Second); !n.spreader.LastShard().Equal(n.Env.Now()) {
+		t.Error("it would pull blobs that it is rebuilding")
+	}
+	for _, batch := range batches[:2] {
+		if n.has(batch) || len(n.Host.Work) != 1 || !n.Host.RunBackground() || !n.has(batch) {
+			t.Fatal("a batch was not rebuilt in its turn")
+		}
+	}
+	n.Commit("a")
+	if n.Host.FinishBackground(); n.has(batches[2]) {
+		t.Error("it kept the blob of a height that is over")
 	}
 }

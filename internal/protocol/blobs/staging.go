@@ -6,36 +6,47 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// StageEarly writes the current stream's blobs as they arrive and syncs them in
-// the background, so that the precommit and the commit find them durable.
+// StageEarly writes the current stream's blobs in the background as they arrive, so that the precommit
+// and the commit find them durable. Those that arrive during one write share the next, and its fsync.
 func (inv *Inventory) StageEarly() {
 	supply := inv.Supply()
-	if supply == inv.stagedUpTo || inv.heights.Rebuilding() {
+	if supply == inv.stagedUpTo || !inv.disk.isIdle() || inv.heights.Rebuilding() {
 		return
 	}
 	if supply.height != inv.stagedUpTo.height {
 		clear(inv.staged)
 	}
 	inv.stagedUpTo = supply
-	var fresh []chain.Blob
 	found, _ := inv.Gather(inv.heights.Current().Stream().Refs())
-	for _, blob := range found {
-		if !inv.staged[blob.Commitment()] {
-			inv.staged[blob.Commitment()] = true
-			fresh = append(fresh, blob)
-		}
-	}
-	if len(fresh) > 0 && inv.env.Check(inv.env.Store.Stage(fresh...)) {
-		inv.env.Background(func() func() {
-			if err := inv.env.Store.Sync(); err != nil {
-				return func() { inv.env.Check(err) }
-			}
-			return nil
-		})
+	if fresh := slices.DeleteFunc(found, func(blob chain.Blob) bool { return inv.staged[blob.Commitment()] }); len(fresh) > 0 {
+		inv.Persist(fresh, func() {})
 	}
 }
 
-// MakeDurable returns once some blobs would survive a power cut, or with false if the disk has failed.
+// Persist writes some blobs of the current height in the background. It calls done once they would
+// survive a power cut, or once that height is committed. It does not if the disk has failed.
+func (inv *Inventory) Persist(blobs []chain.Blob, done func()) {
+	if inv.env.Err() != nil {
+		return
+	}
+	height, store := inv.heights.Current().Number(), inv.env.Store
+	for _, blob := range blobs {
+		inv.staged[blob.Commitment()] = true
+	}
+	inv.disk.add(func() func() {
+		err := store.StageFor(height, blobs...)
+		if err == nil {
+			err = store.Sync()
+		}
+		return func() {
+			if inv.env.Check(err) {
+				done()
+			}
+		}
+	})
+}
+
+// MakeDurable waits for the disk. It returns once some blobs would survive a power cut, or with false if the disk has failed.
 func (inv *Inventory) MakeDurable(blobs []chain.Blob) bool {
 	return inv.env.Check(inv.env.Store.Stage(blobs...)) && inv.env.Check(inv.env.Store.Sync())
 }

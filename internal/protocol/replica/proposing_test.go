@@ -43,7 +43,7 @@ func (s *seated) spread(round int) (batches [][]chain.Blob) {
 				s.t.Fatalf("validator %d was sent shard %d of round %d: %v", other, m.Index, m.Manifest.Round, err)
 			}
 			if batch != nil {
-				batches = append(batches, batch)
+				batches = append(batches, batch())
 			}
 		}
 	}

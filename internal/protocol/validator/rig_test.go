@@ -121,8 +121,10 @@ func (r *rig) except(some ...int) []int {
 func (r *rig) wait(d time.Duration) {
 	r.host.Time = r.host.Time.Add(d)
 	r.env.ResetWake()
-	r.Decide()
-	r.Tend()
+	for more := true; more; more = r.host.RunBackground() {
+		r.Decide()
+		r.Tend()
+	}
 	r.must(r.env.Err())
 }
 

@@ -79,6 +79,16 @@ func (s *Store) Stage(blobs ...chain.Blob) error {
 	})
 }
 
+// StageFor is [Store.Stage] for a caller that a commit may overtake. It does nothing once the height is committed.
+func (s *Store) StageFor(height uint64, blobs ...chain.Blob) error {
+	return s.write(&s.writing, func() (err error) {
+		if height > s.Bounds().Tip.Height {
+			_, err = s.stage(blobs)
+		}
+		return err
+	})
+}
+
 // stage returns where each blob is, by its commitment.
 func (s *Store) stage(blobs []chain.Blob) (map[chain.Hash]location, error) {
 	if s.rebuild.Load() != nil {

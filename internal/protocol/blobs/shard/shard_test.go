@@ -44,7 +44,7 @@ func checkRebuilds(t *testing.T, code shard.Code, sizes ...int) {
 		if err != nil || again != nil || lacked != (n < code.Needed) || (got != nil) != (n+1 == code.Needed) {
 			t.Fatalf("%+v: wrong about having enough after %d: %v", code, n+1, err)
 		}
-		if got != nil && !slices.EqualFunc(got, blobs, func(a, b chain.Blob) bool { return bytes.Equal(a.Bytes(), b.Bytes()) }) {
+		if got != nil && !slices.EqualFunc(got(), blobs, func(a, b chain.Blob) bool { return bytes.Equal(a.Bytes(), b.Bytes()) }) {
 			t.Fatalf("%+v: other blobs of the sizes %v were rebuilt", code, sizes)
 		}
 	}
@@ -196,7 +196,7 @@ func FuzzAssembly(f *testing.F) {
 			if err == nil && (index != 2 || !bytes.Equal(data, honest[2].Data)) {
 				t.Fatal("a forged fragment was accepted")
 			}
-			if got != nil && (got[0].Commitment() == blob.Commitment()) != (size == blob.Size()) {
+			if got != nil && (got()[0].Commitment() == blob.Commitment()) != (size == blob.Size()) {
 				t.Fatal("another blob was rebuilt")
 			}
 		})

@@ -91,6 +91,12 @@ func (h *Host) RunBackground() bool {
 	return true
 }
 
+// FinishBackground does all the Work, and any that follows from it.
+func (h *Host) FinishBackground() {
+	for h.RunBackground() {
+	}
+}
+
 // Notify adds to Events.
 func (h *Host) Notify(e host.Event) { h.Events = append(h.Events, e) }
 
