@@ -78,15 +78,46 @@ const latestPostTime = 200 * 365 * 24 * time.Hour
 
 // VerifyPost checks that p was signed by the author that it names.
 func (g *Genesis) VerifyPost(p SignedPost) (VerifiedPost, error) {
+	verified, err := g.acceptPost(p, map[Ticket]bool{})
+	if err == nil && !ed25519.VerifyWithOptions(p.Author[:], g.signedBytes("post", p.appendClaim(nil)), p.Signature[:], zip215) {
+		return VerifiedPost{}, errPostSignature
+	}
+	return verified, err
+}
+
+// VerifyPosts is [Genesis.VerifyPost] for many posts, all of which must be good. It checks
+// their signatures together and each ticket once, which for a large block takes under half the time.
+func (g *Genesis) VerifyPosts(posts []SignedPost) ([]VerifiedPost, error) {
+	batch, tickets := ed25519.NewBatchVerifierWithCapacity(len(posts)), map[Ticket]bool{}
+	verified := make([]VerifiedPost, len(posts))
+	for i, p := range posts {
+		var err error
+		if verified[i], err = g.acceptPost(p, tickets); err != nil {
+			return nil, err
+		}
+		batch.AddWithOptions(p.Author[:], g.signedBytes("post", p.appendClaim(nil)), posts[i].Signature[:], zip215)
+	}
+	if len(posts) > 0 && !batch.VerifyBatchOnly(nil) {
+		return nil, errPostSignature
+	}
+	return verified, nil
+}
+
+var errPostSignature = fmt.Errorf("%w on a post", ErrSignature)
+
+// acceptPost checks all of a post but its own signature. genuine is the tickets that have been checked already.
+func (g *Genesis) acceptPost(p SignedPost, genuine map[Ticket]bool) (VerifiedPost, error) {
 	if err := g.CheckPost(p.Refs); err != nil {
 		return VerifiedPost{}, err
 	}
-	if p.Time < 0 || p.Time > latestPostTime || p.Time%time.Millisecond != 0 ||
-		!ed25519.VerifyWithOptions(p.Author[:], g.signedBytes("post", p.appendClaim(nil)), p.Signature[:], zip215) {
-		return VerifiedPost{}, fmt.Errorf("%w on a post", ErrSignature)
+	if p.Time < 0 || p.Time > latestPostTime || p.Time%time.Millisecond != 0 {
+		return VerifiedPost{}, errPostSignature
 	}
-	if p.Ticket != nil && (p.Ticket.Key != p.Author || g.VerifyTicket(*p.Ticket) != nil) {
-		return VerifiedPost{}, fmt.Errorf("%w on the ticket of a post's author", ErrSignature)
+	if t := p.Ticket; t != nil {
+		if t.Key != p.Author || !genuine[*t] && g.VerifyTicket(*t) != nil {
+			return VerifiedPost{}, fmt.Errorf("%w on the ticket of a post's author", ErrSignature)
+		}
+		genuine[*t] = true
 	}
 	return VerifiedPost{p, p.Time + g.PostLifetime(), p.Ticket != nil || g.IndexOf(p.Author) >= 0}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,6 +47,14 @@ func TestASignatureCoversAllOfAPost(t *testing.T) {
 		change(&p)
 		if _, err := n.VerifyPost(p); err == nil {
 			t.Errorf("a post verifies with another %s", name)
+		}
+		if _, err := n.VerifyPosts([]chain.SignedPost{sign(), p, sign()}); err == nil {
+			t.Errorf("among good ones, a post verifies with another %s", name)
+		}
+	}
+	for count := range 3 {
+		if posts, err := n.VerifyPosts(slices.Repeat([]chain.SignedPost{sign()}, count)); err != nil || len(posts) != count {
+			t.Errorf("%d of %d good posts verify together: %v", len(posts), count, err)
 		}
 	}
 }

@@ -66,6 +66,11 @@ type BatchVerifier struct{ failed bool }
 // NewBatchVerifierWithCapacity returns an empty batch.
 func NewBatchVerifierWithCapacity(int) *BatchVerifier { return &BatchVerifier{} }
 
+// AddWithOptions adds a signature.
+func (b *BatchVerifier) AddWithOptions(public, message, signature []byte, o *Options) {
+	b.failed = b.failed || !VerifyWithOptions(public, message, signature, o)
+}
+
 // AddExpandedWithOptions adds a signature.
 func (b *BatchVerifier) AddExpandedWithOptions(key *ExpandedPublicKey, message, signature []byte, o *Options) {
 	b.failed = b.failed || !VerifyExpandedWithOptions(key, message, signature, o)
