@@ -48,7 +48,8 @@ func (c *cargo) noteOffer(m *wire.Offer) {
 }
 
 func (c *cargo) noteBlock(h *chain.Header) {
-	c.waiting = slices.DeleteFunc(c.waiting, func(p chain.SignedPost) bool { return order.Overlap(p.Refs, h.Blobs) })
+	taken := order.NewTaken(h.Blobs)
+	c.waiting = slices.DeleteFunc(c.waiting, func(p chain.SignedPost) bool { return taken.Overlaps(p.Refs) })
 	if len(h.Blobs) > 0 {
 		c.tip = h.Blobs
 	}

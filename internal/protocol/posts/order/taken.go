@@ -1,0 +1,34 @@
+package order
+
+import (
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Taken is the blobs of a block, for asking about many posts. No block may hold a blob twice in one namespace.
+type Taken map[takenBlob]bool
+
+type takenBlob struct {
+	namespace  chain.Namespace
+	commitment chain.Hash
+}
+
+// NewTaken returns the set of some blobs.
+func NewTaken(refs []chain.BlobRef) Taken {
+	t := make(Taken, len(refs))
+	t.Add(refs)
+	return t
+}
+
+// Add takes more blobs.
+func (t Taken) Add(refs []chain.BlobRef) {
+	for _, ref := range refs {
+		t[takenBlob{ref.Namespace, ref.Commitment}] = true
+	}
+}
+
+// Overlaps reports whether any of some blobs is taken.
+func (t Taken) Overlaps(refs []chain.BlobRef) bool {
+	return slices.ContainsFunc(refs, func(ref chain.BlobRef) bool { return t[takenBlob{ref.Namespace, ref.Commitment}] })
+}

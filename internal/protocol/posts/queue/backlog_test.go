@@ -1,0 +1,35 @@
+package queue_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/posts/poststest"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+)
+
+// BenchmarkPlan plans the block after a full one, with six blocks' worth of posts waiting at three
+// origins each. The time for each offer should hardly grow with the size of a block.
+func BenchmarkPlan(b *testing.B) {
+	for _, size := range []int{6, 60, 240} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			net := chaintest.New(40, func(p *chain.Params) { p.MaxBlobs = size })
+			f := &fixture{Queue: queue.New(net.Genesis), World: poststest.New(net)}
+			refs := pool.Refs("a", f.NewBlobs(6*size))
+			for i := range refs {
+				signed := net.SignPost(net.Keys[i%40], nil, refs[i:i+1], 0)
+				for origin := range 3 {
+					f.add((i+origin)%40, wire.Offered{Signed: signed})
+				}
+			}
+			for b.Loop() {
+				f.Plan(f, queue.Turn{Height: 1, Room: size, Taken: refs[:size], Patient: true})
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*f.Len()), "ns/offer")
+		})
+	}
+}
