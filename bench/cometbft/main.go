@@ -56,6 +56,9 @@ func initCommand() *cobra.Command {
 	flags.DurationVar(&t.GossipSleep, "gossip-sleep", t.GossipSleep, "peer_gossip_sleep_duration")
 	flags.DurationVar(&t.TimeoutPropose, "timeout-propose", t.TimeoutPropose, "timeout_propose")
 	flags.DurationVar(&t.TimeoutVote, "timeout-vote", t.TimeoutVote, "timeout_prevote and timeout_precommit")
+	flags.DurationVar(&t.FlushThrottle, "flush-throttle", t.FlushThrottle, "flush_throttle_timeout")
+	flags.StringVar(&t.Database, "database", t.Database, "db_backend: goleveldb, or pebbledb in a build with that tag")
+	flags.BoolVar(&t.LibP2P, "libp2p", t.LibP2P, "use the experimental transport, libp2p over QUIC")
 	return cmd
 }
 

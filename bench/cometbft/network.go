@@ -12,6 +12,8 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/types"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/devnet"
@@ -25,11 +27,15 @@ const settingsFile = "cometbft.json"
 type tuning struct {
 	Peers, Upstreams, MempoolPeers           int
 	GossipSleep, TimeoutPropose, TimeoutVote time.Duration
+	FlushThrottle                            time.Duration
+	Database                                 string
+	LibP2P                                   bool
 }
 
 var defaultTuning = tuning{
 	Peers: 6, Upstreams: 1, MempoolPeers: 0,
 	GossipSleep: 20 * time.Millisecond, TimeoutPropose: 3 * time.Second, TimeoutVote: 300 * time.Millisecond,
+	FlushThrottle: 10 * time.Millisecond, Database: "goleveldb",
 }
 
 type settings struct {
@@ -94,10 +100,11 @@ func linkFollowers(network *devnet.Network, upstreams int) (links [][]int) {
 	return links
 }
 
-func configure(h *home.Home, s settings) *config.Config {
+func configure(h *home.Home, s settings) (*config.Config, error) {
 	c := config.DefaultConfig().SetRoot(h.Dir.Data())
 	c.Moniker = h.Config.Name
 	c.RPC.ListenAddress = "" // The API calls the mempool directly, with no JSON or base64.
+	c.DBBackend = s.Tuning.Database
 	c.TxIndex.Indexer = "null"
 	c.Storage.DiscardABCIResponses = true
 
@@ -105,7 +112,14 @@ func configure(h *home.Home, s settings) *config.Config {
 	for _, i := range s.Links {
 		contact := h.Config.Contacts[i]
 		peers = append(peers, p2p.IDAddressString(p2p.PubKeyToID(ed25519.PubKey(contact.Key[:])), contact.Address))
+		id, err := libp2pID(contact.Key)
+		if err != nil {
+			return nil, err
+		}
+		c.P2P.LibP2PConfig.BootstrapPeers = append(c.P2P.LibP2PConfig.BootstrapPeers, config.LibP2PBootstrapPeer{Host: contact.Address, ID: id, Persistent: true})
 	}
+	c.P2P.LibP2PConfig.Enabled, c.P2P.LibP2PConfig.Limits.Mode = s.Tuning.LibP2P, config.LibP2PLimitsModeDisabled
+	c.P2P.FlushThrottleTimeout = s.Tuning.FlushThrottle
 	c.P2P.PersistentPeers, c.P2P.PersistentPeersMaxDialPeriod = strings.Join(peers, ","), 2*time.Second
 	c.P2P.ListenAddress, c.P2P.ExternalAddress = "tcp://"+h.Config.P2P.Listen, h.Config.P2P.Advertise
 	c.P2P.PexReactor, c.P2P.AddrBookStrict, c.P2P.AllowDuplicateIP = false, false, true
@@ -120,7 +134,16 @@ func configure(h *home.Home, s settings) *config.Config {
 	c.Consensus.PeerGossipSleepDuration = s.Tuning.GossipSleep
 	c.Consensus.TimeoutPropose = s.Tuning.TimeoutPropose
 	c.Consensus.TimeoutPrevote, c.Consensus.TimeoutPrecommit = s.Tuning.TimeoutVote, s.Tuning.TimeoutVote
-	return c
+	return c, nil
+}
+
+func libp2pID(key chain.PublicKey) (string, error) {
+	public, err := crypto.UnmarshalEd25519PublicKey(key[:])
+	if err != nil {
+		return "", err
+	}
+	id, err := peer.IDFromPublicKey(public)
+	return id.String(), err
 }
 
 // genesisDoc translates a genesis. A transaction costs one unit of gas, so that gas limits the blobs in a block.

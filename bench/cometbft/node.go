@@ -40,7 +40,10 @@ func runNode(ctx context.Context, dir home.Dir) error {
 	if err := home.ReadJSON(dir.Path(settingsFile), &s); err != nil {
 		return err
 	}
-	c := configure(h, s)
+	c, err := configure(h, s)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(filepath.Dir(c.PrivValidatorStateFile()), 0o755); err != nil {
 		return err
 	}
