@@ -13,6 +13,7 @@ parse_job() {
 	steady) ;;
 	eager) pace=eager ;;
 	full) usual=90 drain=10 flags=--saturate ;;
+	load[0-9]*) usual=40 flags="--rate ${scenario#load}" ;;
 	f1cut | f1freeze | f1kill) usual=65 drain=10 flags="--clients --entry-fault ${scenario#f1}" ;;
 	f2) flags=$region ;;
 	f2loss) usual=120 flags="$region $loss" ;;

@@ -15,15 +15,19 @@ fi
 mkdir -p "$kit/bins" "$kit/nets"
 cmp -s "$program" "$kit/bins/$build" || install "$program" "$kit/bins/$build"
 # The last build that can cut links makes the load and the reports for those that cannot.
-if [[ $("$program" bench --help) = *--cut* ]]; then
+if [[ $("$program" bench --help 2>&1) = *--cut* ]]; then
 	echo "$build" >"$kit/nets/driver"
 fi
 
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-for pace in steady eager; do
+# CometBFT has one pace.
+paces=steady choice=()
+[[ $("$program" init --help) != *--pace* ]] || paces='steady eager'
+for pace in $paces; do
+	[ "$pace" = steady ] || choice=(--pace "$pace")
 	"$program" init --dir "$scratch/net" --hosts "$hosts" --validators "$validators" \
-		--followers $(($(grep -c '^[^#]' "$hosts") - validators)) --pace $pace "$@" >/dev/null
+		--followers $(($(grep -c '^[^#]' "$hosts") - validators)) "${choice[@]}" "$@" >/dev/null
 	tar -C "$scratch" -c net | xz -1 >"$kit/nets/$build-$layout-$pace.txz"
 	rm -r "$scratch/net"
 done

@@ -74,7 +74,7 @@ with its --host and the same other flags, then 'barge bench report'.`,
 		},
 	}
 	f.add(cmd)
-	cmd.AddCommand(benchReportCommand(), benchPoolCommand(), benchStrangersCommand(), benchFlooderCommand())
+	cmd.AddCommand(benchReportCommand(), benchPoolCommand(), benchCurveCommand(), benchStrangersCommand(), benchFlooderCommand())
 	return cmd
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -55,6 +56,58 @@ of all their posts together. Three short runs can so make the 1000 posts of a p9
 			return failure(pool.Failures)
 		},
 	}
+}
+
+func benchCurveCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "curve BUILD=FOLDER...",
+		Short: "Show the blobs that were saved against those that were offered",
+		Long: `Curve finds the records of each build in and below its folder, and lists the runs
+by their --rate. A build may be named with several folders.`,
+		Example: "  barge bench curve --out curve.svg new=collected/new old=collected/old",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			curve, err := loadCurve(args)
+			if err != nil {
+				return err
+			}
+			if fmt.Fprint(cmd.OutOrStdout(), curve.Text()); out != "" {
+				if err := os.WriteFile(out, []byte(curve.Plot()), 0o644); err != nil {
+					return err
+				}
+			}
+			return failure(curve.Failures())
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "", "`file` for a plot, as SVG")
+	return cmd
+}
+
+func loadCurve(args []string) (*report.Curve, error) {
+	var builds []string
+	dirs := map[string][]string{}
+	for _, arg := range args {
+		build, dir, ok := strings.Cut(arg, "=")
+		if !ok {
+			return nil, fmt.Errorf("write BUILD=FOLDER, not %q", arg)
+		}
+		if dirs[build] == nil {
+			builds = append(builds, build)
+		}
+		dirs[build] = append(dirs[build], dir)
+	}
+	curve := &report.Curve{}
+	for _, build := range builds {
+		records, err := loadRecords(dirs[build])
+		if err == nil {
+			err = curve.Add(build, records)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return curve, nil
 }
 
 // loadRecords reads every record in and below some folders.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -25,24 +24,22 @@ func NewPool(records []*bench.Record) (*Pool, error) {
 	if len(records) == 0 {
 		return nil, errors.New("there is no record to report on")
 	}
-	runs, first := map[bench.Plan][]*bench.Record{}, records[0]
+	first := records[0]
 	for _, record := range records {
 		plan := record.Plan
-		runs[plan] = append(runs[plan], record)
 		if plan.Seed, plan.Start = first.Plan.Seed, first.Plan.Start; plan != first.Plan || record.AllNodes != first.AllNodes {
 			return nil, fmt.Errorf("the runs of %s and %s had different flags: pool only runs that differ in their seeds", first.Plan.Start, record.Plan.Start)
 		}
 	}
-	p := &Pool{pooled: Report{Plan: first.Plan}}
-	for _, plan := range slices.SortedFunc(maps.Keys(runs), func(a, b bench.Plan) int { return cmp.Compare(a.Start, b.Start) }) {
-		run, err := New(runs[plan])
-		if err != nil {
-			return nil, err
-		}
-		p.Runs = append(p.Runs, run)
+	runs, err := reportsOf(records)
+	if err != nil {
+		return nil, err
+	}
+	p := &Pool{Runs: runs, pooled: Report{Plan: first.Plan}}
+	for _, run := range runs {
 		p.pooled.posts, p.pooled.commitSpans = append(p.pooled.posts, run.posts...), append(p.pooled.commitSpans, run.commitSpans...)
 		for _, failure := range run.Failures {
-			p.Failures = append(p.Failures, fmt.Sprintf("seed %d: %s", plan.Seed, failure))
+			p.Failures = append(p.Failures, fmt.Sprintf("seed %d: %s", run.Plan.Seed, failure))
 		}
 	}
 	p.pooled.Waits, p.pooled.Stages, p.pooled.SealToCommit = waitsOf(p.pooled.posts), stageSplits(p.pooled.posts), spreadOf(p.pooled.commitSpans)

@@ -177,3 +177,23 @@ func TestRecordsOfTwoRunsAreRefused(t *testing.T) {
 		t.Error("they were merged")
 	}
 }
+
+func TestACurveHasEachRunByItsRate(t *testing.T) {
+	var records []*bench.Record
+	for _, plan := range []bench.Plan{{Rate: 9}, {Rate: 4}, {Saturate: true}} {
+		record := steady(func(int) bool { return false })
+		record.Plan.Rate, record.Plan.Saturate = plan.Rate, plan.Saturate
+		records = append(records, record)
+	}
+	var c Curve
+	if err := c.Add("a<b", records); err != nil || c.Add("saturated", records[2:]) == nil {
+		t.Fatalf("it is wrong about which builds have a curve: %v", err)
+	}
+	lines := strings.Split(strings.TrimSpace(c.Text()), "\n")
+	if len(lines) != 3 || strings.Fields(lines[1])[1] != "4" || strings.Fields(lines[2])[1] != "9" {
+		t.Errorf("the runs are\n%s", c.Text())
+	}
+	if plot := c.Plot(); strings.Count(plot, "<circle") != 2 || !strings.Contains(plot, "a&lt;b") {
+		t.Errorf("the plot is\n%s", plot)
+	}
+}

@@ -44,7 +44,7 @@ func linear(label string, limit float64) axis {
 	return a
 }
 
-// plot is an SVG picture being drawn. It needs no escaping, since all text is this package's own.
+// plot is an SVG picture being drawn. Text that is not this package's own must be escaped first.
 type plot struct {
 	x, y   axis
 	legend int
