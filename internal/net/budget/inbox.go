@@ -15,12 +15,11 @@ const SessionEvent wire.Kind = 0
 // others, and such an item passes the same peer's bulk frames. Nothing else changes the order of one peer's
 // items. The zero value is empty.
 type Inbox[K comparable, T any] struct {
-	queues      map[K]*queue[K, T] // never empty ones
-	first, rest []*queue[K, T]     // each queue is in one of these lines
+	queues      map[K]*queue[T] // Empty ones are kept for their next item, so the keys must be few.
+	first, rest []*queue[T]     // each queue with items is in one of these lines
 }
 
-type queue[K comparable, T any] struct {
-	key   K
+type queue[T any] struct {
 	items []item[T]
 	votes int // counts the items that go first
 }
@@ -35,11 +34,11 @@ func goesFirst(kind wire.Kind) bool {
 }
 
 // IsEmpty reports whether nothing is waiting.
-func (in *Inbox[K, T]) IsEmpty() bool { return len(in.queues) == 0 }
+func (in *Inbox[K, T]) IsEmpty() bool { return len(in.first)+len(in.rest) == 0 }
 
 // Oldest returns a peer's oldest item, or the zero value if it has none.
 func (in *Inbox[K, T]) Oldest(key K) (value T) {
-	if q := in.queues[key]; q != nil {
+	if q := in.queues[key]; q != nil && len(q.items) > 0 {
 		value = q.items[0].value
 	}
 	return value
@@ -50,16 +49,18 @@ func (in *Inbox[K, T]) Push(key K, kind wire.Kind, value T) {
 	q := in.queues[key]
 	if q == nil {
 		if in.queues == nil {
-			in.queues = map[K]*queue[K, T]{}
+			in.queues = map[K]*queue[T]{}
 		}
-		q = &queue[K, T]{key: key}
+		q = &queue[T]{}
 		in.queues[key] = q
 	}
 	q.items = append(q.items, item[T]{kind, value})
 	if goesFirst(kind) {
 		q.votes++
 	}
-	if len(q.items) == 1 || goesFirst(kind) && q.votes == 1 {
+	if len(q.items) == 1 {
+		in.line(q)
+	} else if goesFirst(kind) && q.votes == 1 {
 		in.rest = q.without(in.rest)
 		in.line(q)
 	}
@@ -83,8 +84,12 @@ func (in *Inbox[K, T]) Pop() (value T, ok bool) {
 	}
 	taken := q.items[next]
 	copy(q.items[1:], q.items[:next])
-	clear(q.items[:1])
-	if q.items = q.items[1:]; goesFirst(taken.kind) {
+	if clear(q.items[:1]); cap(q.items) == 1 {
+		q.items = q.items[:0] // Most items come alone, and take this place one after the other.
+	} else {
+		q.items = q.items[1:]
+	}
+	if goesFirst(taken.kind) {
 		q.votes--
 	}
 	in.line(q)
@@ -109,17 +114,17 @@ func (in *Inbox[K, T]) DropFrames(key K) (dropped []T) {
 }
 
 // line puts a queue that is in no line at the end of the right one.
-func (in *Inbox[K, T]) line(q *queue[K, T]) {
+func (in *Inbox[K, T]) line(q *queue[T]) {
 	switch {
 	case q.votes > 0:
 		in.first = append(in.first, q)
 	case len(q.items) > 0:
 		in.rest = append(in.rest, q)
-	default:
-		delete(in.queues, q.key)
+	case cap(q.items) > 1:
+		q.items = nil
 	}
 }
 
-func (q *queue[K, T]) without(line []*queue[K, T]) []*queue[K, T] {
-	return slices.DeleteFunc(line, func(other *queue[K, T]) bool { return other == q })
+func (q *queue[T]) without(line []*queue[T]) []*queue[T] {
+	return slices.DeleteFunc(line, func(other *queue[T]) bool { return other == q })
 }

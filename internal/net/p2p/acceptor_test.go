@@ -114,7 +114,7 @@ func TestAStolenKnockOpensNoSession(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer socket.Close()
-		l := link{socket: socket, key: target.key}
+		l := link{socket: newSocket(socket), key: target.key}
 		if l.Conn, err = victim.knock(socket, target.key); err != nil {
 			t.Fatal(err)
 		}

@@ -57,7 +57,7 @@ func (n *Network) await(ctx context.Context, key chain.PublicKey, ask func(*budg
 	for ctx.Err() == nil {
 		var wait time.Duration
 		if n.budgets.use(func(all *budget.Budgets, now time.Time) { wait = ask(all, now, key) }); wait == 0 {
-			break
+			return nil
 		}
 		n.log.warn(warning, "key", key)
 		sleep(ctx, wait)
@@ -67,9 +67,8 @@ func (n *Network) await(ctx context.Context, key chain.PublicKey, ask func(*budg
 
 // payForFrame charges the peer for a frame that has begun, and waits until it has paid.
 func (r *reader) payForFrame(kind wire.Kind, size int) error {
-	r.network.budgets.use(func(all *budget.Budgets, now time.Time) { all.Charge(now, r.peer.Key, kind, size) })
 	r.readsLeft = readsPerFrame + size/bytesPerRead
-	return r.awaitBudget()
+	return r.pay(func(all *budget.Budgets, now time.Time) { all.Charge(now, r.peer.Key, kind, size) })
 }
 
 // payForRead charges a peer that makes more reads than its frames have paid for, by keepalives or by tiny chunks or records.
@@ -77,12 +76,16 @@ func (r *reader) payForRead() error {
 	if r.readsLeft--; r.readsLeft >= 0 {
 		return nil
 	}
-	r.network.budgets.use(func(all *budget.Budgets, now time.Time) { all.ChargeOverhead(now, r.peer.Key) })
 	r.readsLeft = readsPerFrame
-	return r.awaitBudget()
+	return r.pay(func(all *budget.Budgets, now time.Time) { all.ChargeOverhead(now, r.peer.Key) })
 }
 
-func (r *reader) awaitBudget() error {
-	defer r.expectSoon()
-	return r.network.await(r.ctx, r.peer.Key, (*budget.Budgets).Wait, "a peer is over its budget, and is read more slowly")
+func (r *reader) pay(charge func(*budget.Budgets, time.Time)) error {
+	return r.network.await(r.ctx, r.peer.Key, func(all *budget.Budgets, now time.Time, key chain.PublicKey) time.Duration {
+		if charge != nil {
+			charge(all, now)
+			charge = nil
+		}
+		return all.Wait(now, key)
+	}, "a peer is over its budget, and is read more slowly")
 }

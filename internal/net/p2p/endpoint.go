@@ -23,11 +23,11 @@ func newEndpoint(cfg Config) (e *endpoint, err error) {
 	direct := &net.Dialer{Control: control, KeepAlive: -1}
 	e = &endpoint{ContextDialer: direct}
 	if cfg.Proxy != "" {
-		socks, err := proxy.SOCKS5("tcp", cfg.Proxy, nil, direct)
+		socks, err := proxy.SOCKS5("tcp", cfg.Proxy, nil, nil)
 		if err != nil {
 			return nil, err
 		}
-		e.ContextDialer = socks.(proxy.ContextDialer)
+		e.ContextDialer = proxied{direct, cfg.Proxy, socks.(socksClient)}
 	}
 	listen := net.ListenConfig{Control: control, KeepAlive: -1} // Accepted sockets inherit the options.
 	listen.SetMultipathTCP(false)
@@ -36,4 +36,27 @@ func newEndpoint(cfg Config) (e *endpoint, err error) {
 		err = fmt.Errorf("%w; stop the program that has the port, or choose another", syscall.EADDRINUSE)
 	}
 	return e, err
+}
+
+// proxied dials through a SOCKS5 proxy. Unlike the library's dialer, it returns the socket itself, which is cheaper to use.
+type proxied struct {
+	direct *net.Dialer
+	proxy  string
+	socks  socksClient
+}
+
+type socksClient interface {
+	DialWithConn(ctx context.Context, toProxy net.Conn, network, address string) (net.Addr, error)
+}
+
+func (p proxied) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := p.direct.DialContext(ctx, network, p.proxy)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := p.socks.DialWithConn(ctx, conn, network, address); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
 }

@@ -5,7 +5,6 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -19,8 +18,7 @@ type replay struct {
 
 func replaying(stream []byte) link { return link{Conn: replay{rest: bytes.NewReader(stream)}} }
 
-func (r replay) Read(p []byte) (int, error)      { return r.rest.Read(p) }
-func (r replay) SetReadDeadline(time.Time) error { return nil }
+func (r replay) Read(p []byte) (int, error) { return r.rest.Read(p) }
 
 func FuzzChunks(f *testing.F) {
 	recall, blob := wire.Encode(&wire.Recall{}), wire.Encode(&wire.Blob{Blob: chaintest.Blob([]byte("more than the start of a frame"))})
@@ -35,7 +33,7 @@ func FuzzChunks(f *testing.F) {
 			_, _ = readGreeting(replaying(stream))
 			s := n.newSession(replaying(stream), wire.Greeting{}, true)
 			defer s.close()
-			_ = (&reader{session: s}).run()
+			_ = newReader(s).run()
 			for _, more := n.Next(); more; _, more = n.Next() {
 			}
 		})

@@ -30,7 +30,7 @@ type identity struct {
 // link is an encrypted connection to the holder of a key.
 type link struct {
 	net.Conn
-	socket net.Conn
+	socket *socket
 	key    chain.PublicKey
 }
 

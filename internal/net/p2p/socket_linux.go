@@ -10,73 +10,62 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// rawSocket reads and writes without telling Go's scheduler of each system call.
+// rawIO reads and writes without telling Go's scheduler of each system call.
 //
-// The sockets never block, so the scheduler has nothing to do about those calls. But each one that
-// it is told of wakes its monitor thread, which then looks round every 20 µs. For a node that sleeps
-// between hundreds of small messages a second, that is a tenth of all its work.
-type rawSocket struct {
-	net.Conn
-	raw           syscall.RawConn
+// The sockets never block, so the scheduler has nothing to do about those calls. But each one that it is
+// told of wakes its monitor thread, which then looks round every 20 µs, and may move the work to another thread.
+type rawIO struct {
+	conn          syscall.RawConn
 	reads, writes transfer
 }
 
 // transfer is the read or the write that is under way. It is reused, so that a call allocates nothing.
 type transfer struct {
-	call  uintptr
 	data  []byte
 	count int
 	errno syscall.Errno
 	try   func(socket uintptr) (done bool)
 }
 
-// withRawCalls returns a socket behind a proxy as it is. Only one goroutine at a time may read the result, and one write it.
-func withRawCalls(socket net.Conn) net.Conn {
-	raw := rawOf(socket)
-	if raw == nil {
-		return socket
+func directOf(conn net.Conn) directIO {
+	r := &rawIO{conn: rawOf(conn)}
+	if r.conn == nil {
+		return plainIO{conn}
 	}
-	s := &rawSocket{Conn: socket, raw: raw, reads: transfer{call: unix.SYS_READ}, writes: transfer{call: unix.SYS_WRITE}}
-	s.reads.try, s.writes.try = s.reads.attempt, s.writes.attempt
-	return s
+	r.reads.try = func(socket uintptr) bool { return r.reads.call(unix.SYS_READ, socket) != unix.EAGAIN }
+	r.writes.try = func(socket uintptr) bool { r.writes.call(unix.SYS_WRITE, socket); return true }
+	return r
 }
 
-func (s *rawSocket) Read(into []byte) (int, error) {
-	if len(into) == 0 {
-		return 0, nil
-	}
-	count, err := s.reads.run(s.raw.Read, into)
-	if count == 0 && err == nil {
+func (r *rawIO) Read(into []byte) (int, error) {
+	r.reads.data = into
+	count, err := r.reads.end("read", r.conn.Read(r.reads.try))
+	if count == 0 && len(into) > 0 && err == nil {
 		err = io.EOF
 	}
 	return count, err
 }
 
-func (s *rawSocket) Write(data []byte) (written int, err error) {
-	for count := 0; written < len(data) && err == nil; written += count {
-		count, err = s.writes.run(s.raw.Write, data[written:])
-	}
-	return written, err
+func (r *rawIO) writeSome(data []byte) (int, error) {
+	r.writes.data = data
+	return r.writes.end("write", r.conn.Write(r.writes.try))
 }
 
-// run moves some of the data. wait calls its argument whenever the socket may be ready, until that is done.
-func (t *transfer) run(wait func(func(uintptr) bool) error, data []byte) (int, error) {
-	t.data = data
-	err := wait(t.try)
+func (t *transfer) call(number, socket uintptr) syscall.Errno {
+	for t.errno = unix.EINTR; t.errno == unix.EINTR; {
+		count, _, errno := unix.RawSyscall(number, socket, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
+		t.count, t.errno = int(count), errno
+	}
+	return t.errno
+}
+
+// end returns the outcome of a transfer, unless the connection has failed with some error.
+func (t *transfer) end(name string, err error) (int, error) {
 	switch t.data = nil; {
-	case err != nil:
+	case err != nil || t.errno == unix.EAGAIN:
 		return 0, err
 	case t.errno != 0:
-		return 0, &net.OpError{Op: "use", Net: "tcp", Err: os.NewSyscallError("socket", t.errno)}
+		return 0, &net.OpError{Op: name, Net: "tcp", Err: os.NewSyscallError(name, t.errno)}
 	}
 	return t.count, nil
-}
-
-func (t *transfer) attempt(socket uintptr) (done bool) {
-	for {
-		count, _, errno := unix.RawSyscall(t.call, socket, uintptr(unsafe.Pointer(&t.data[0])), uintptr(len(t.data)))
-		if t.count, t.errno = int(count), errno; errno != unix.EINTR {
-			return errno != unix.EAGAIN
-		}
-	}
 }

@@ -21,7 +21,6 @@ func setCongestion(socket uintptr, algorithm string) {
 
 type tcpSocket struct{ syscall.RawConn }
 
-// tunableOf returns nil for a socket behind a proxy.
 func tunableOf(socket net.Conn) tunable {
 	if raw := rawOf(socket); raw != nil {
 		return tcpSocket{raw}

@@ -9,4 +9,4 @@ func tune(uintptr) {}
 
 func tunableOf(net.Conn) tunable { return nil }
 
-func withRawCalls(socket net.Conn) net.Conn { return socket }
+func directOf(conn net.Conn) directIO { return plainIO{conn} }

@@ -1,0 +1,90 @@
+package p2p
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/internal/monotonic"
+)
+
+// maxUnwritten bounds what a socket keeps for a peer that does not read. The sender leaves a
+// batch at most, so the rest is what TLS has answered by itself, to requests for new keys.
+const maxUnwritten = 2 * batchBytes
+
+var errUnwritten = errors.New("the peer asks for more than it reads")
+
+// socket is the connection beneath TLS. Once its session has started, a write never waits, so
+// one goroutine can write for all sessions. What the kernel does not take is kept for [socket.drain].
+type socket struct {
+	net.Conn
+	direct directIO
+
+	mu         sync.Mutex
+	neverWaits bool
+	unwritten  []byte
+}
+
+// directIO is the cheapest way to a connection that the system has. Only one goroutine at a time may read, and one write.
+type directIO interface {
+	Read(into []byte) (int, error)
+	// writeSome writes as much as it can without waiting.
+	writeSome(data []byte) (int, error)
+}
+
+// plainIO is a connection that cannot say whether a write would wait.
+type plainIO struct{ net.Conn }
+
+func (plainIO) writeSome([]byte) (int, error) { return 0, nil }
+
+func newSocket(conn net.Conn) *socket { return &socket{Conn: conn, direct: directOf(conn)} }
+
+func (s *socket) Read(into []byte) (int, error) { return s.direct.Read(into) }
+
+func (s *socket) stopWaiting() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.neverWaits = true
+}
+
+func (s *socket) Write(data []byte) (written int, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case !s.neverWaits:
+		return s.Conn.Write(data)
+	case len(s.unwritten)+len(data) > maxUnwritten:
+		return 0, errUnwritten
+	case len(s.unwritten) == 0:
+		if written, err = s.direct.writeSome(data); err != nil {
+			return written, err
+		}
+	}
+	s.unwritten = append(s.unwritten, data[written:]...)
+	return len(data), nil
+}
+
+// isFull reports whether some of the bytes that were written have yet to reach the kernel.
+func (s *socket) isFull() bool { return len(s.forget(0)) > 0 }
+
+// drain waits until the kernel has taken them.
+func (s *socket) drain() error {
+	s.SetWriteDeadline(monotonic.Now().Add(writeTimeout))
+	for data := s.forget(0); len(data) > 0; data = s.forget(len(data)) {
+		if _, err := s.Conn.Write(data); err != nil {
+			return err
+		}
+	}
+	return s.SetWriteDeadline(time.Time{})
+}
+
+// forget drops so many of the unwritten bytes, and returns the rest.
+func (s *socket) forget(count int) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unwritten = s.unwritten[count:]; len(s.unwritten) == 0 {
+		s.unwritten = nil
+	}
+	return s.unwritten
+}
