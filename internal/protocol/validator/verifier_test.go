@@ -64,8 +64,14 @@ func TestVotesWaitForABatchButAQuorumNeverWaits(t *testing.T) {
 		if counted := c.hear(c.precommit(i, 1)); counted != i/batchVotes*batchVotes {
 			t.Fatalf("%d of %d votes count", counted, i)
 		}
+		if c.hasJoined(c.precommit(i, 1)) != (i%batchVotes > 1) {
+			t.Fatalf("vote %d: only the first and the last of a batch need the replica to act", i)
+		}
 	}
-	if c.hear(c.precommit(0, 1)); c.voter.Current().Decision() == nil {
+	if c.add(c.table.All()[0], c.precommit(0, 1)); c.hasJoined(c.precommit(0, 1)) {
+		t.Fatal("the replica would not act on a quorum")
+	}
+	if c.hear(); c.voter.Current().Decision() == nil {
 		t.Fatal("the vote that completes the quorum waits")
 	}
 	if c.hear(c.precommit(50, 1)) != 43 {
