@@ -94,8 +94,8 @@ Without BBR in the kernel the collapse remains, since nothing above TCP holds ba
 - **Only the TCP connect is repeated in parallel.** Overlapping whole handshakes would make every attempt that was
   waiting at a heal finish its cryptography.
 - **A slow peer loses its session, not single messages.** The protocol then has one kind of loss to repair, and is told of it.
-- **Sends go through a writer for each peer.** They are queued in the order given and reach the sockets only roughly
-  so. Writing from the caller would be exact, but would put 119 system calls into the event loop.
+- **Sends go through a goroutine of their own,** at first one for each peer, and now one for all.
+  Writing from the caller would put 119 system calls into the event loop.
 
 ## What went wrong
 
