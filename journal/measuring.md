@@ -30,12 +30,30 @@ of CPU in 35 s. A host's record of 45 blocks is 3 to 5 KB.
 **Commits are seen from outside**, on every node's stream of blocks, so gaps and agreement do not rest on a node's own
 timing and work for any engine. Only the stages come from the validators' traces. We do not correct for clock skew.
 
+## Faults of the network
+
+**The bench makes its own partitions and loss**, with the link emulator on one machine and with nftables on several. Before, a partition of real machines came from outside,
+by a command that took an unknown time to reach them, so the first figures for a heal were off by that much. Now each machine changes its rules
+on the clock that times its posts. It drops packets as they arrive, because a drop on the way out is reported to the sender's TCP, which a real loss is not.
+
+**While a region is cut off, the sequencers sit elsewhere.** A sequencer inside it would keep its posts back until the heal, and the others' waits would then measure
+how that backlog is shared out, against an ideal that has no backlog. What such a sequencer sees is measured apart, with `--entry-fault cut`.
+
+**A region is back when it keeps up, not when it says so.** Its votes and commits count only at a height whose successor the chain had yet to commit.
+That needs nothing from the node's status, so it measures an older build in the same way.
+
+**Each fault meets a new client.** The Go client stays with the node that last served it, so one client would be tested only by the first fault of a run.
+
+**Runs can be pooled.** Three runs of 105 s give a p99 from over 1,000 posts in a third of the machine time that three long runs take. The price is that each run's
+own p99 rests on three or four posts, so both are published.
+
 ## What we got wrong
 
 - Costs were first divided by the whole run's rate of blocks and bytes. The samples do not span quite the same time, and a
   follower came out as receiving 0.95 bytes a blob byte. Now each node's cost is set against what it committed between its own samples.
 - The flood first gave up on a post after 15 s, as a polite sequencer does. Those counted as refusals, which
   made refusals look slow, and each hang-up freed a place in the queue. Now the flood waits, and its answers are timed by kind.
+- Peak memory was first the largest of samples 15 s apart, and a catch-up can begin and end between two of them. It is now the kernel's own record.
 - Seal to commit first included validators that a fault had hit. Its p99 was then just the length of the fault.
 
 ## Tuning CometBFT

@@ -67,6 +67,34 @@ func TestBenchStopsTheChainForAnOutage(t *testing.T) {
 	}
 }
 
+func TestBenchCutsOffARegion(t *testing.T) {
+	t.Parallel()
+	r := runBench(t, "--seed=1", "--wan", "--validators=5", "--followers=5", "--block-interval=1s", "--duration=16s",
+		"--cut=tokyo", "--outage=4s", "--outage-at=1s", "--loss=0.01")
+	// JSON has null for a node that never came back, which reads as Never.
+	if back := r.Return; len(r.Faults) != 2 || back.Voting.Count != 1 || back.AtTip.Count != 2 || max(back.Voting.Max, back.AtTip.Max) == bench.Never {
+		t.Errorf("a validator and a follower were not cut off and back:\n%s", r.Text())
+	}
+	// While it lacks the new blocks, the follower must refuse to read them, or wait.
+	if r.Reads.Unanswered["unavailable"] == 0 && r.Reads.Max < 1 {
+		t.Errorf("the cut kept no block from the follower:\n%s", r.Text())
+	}
+}
+
+func TestBenchPostsThroughClientsThatFailOver(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"kill", "freeze", "cut"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			r := runBench(t, "--seed=1", "--wan", "--followers=3", "--block-interval=1s", "--signed", "--duration=13s",
+				"--clients", "--entry-fault="+kind, "--fault-every=12s")
+			if len(r.Faults) != 1 || r.Faults[0].Node[0] != 'f' || len(r.Stages) == 0 || (len(r.Refusals) == 1) != (kind == "cut") {
+				t.Errorf("one follower should have failed once:\n%s", r.Text())
+			}
+		})
+	}
+}
+
 // A flooder ends by saying what it sent, and the report covers the honest nodes alone.
 func TestBenchRunsFlooders(t *testing.T) {
 	t.Parallel()

@@ -4,7 +4,7 @@
 # shellcheck disable=SC2034,SC2154
 parse_job() {
 	IFS=: read -r build scenario seed seconds <<<"$1"
-	local usual=115 faulty=$(((validators - 1) / 3)) loss='--loss 0.01'
+	local usual=105 faulty=$(((validators - 1) / 3)) loss='--loss 0.01'
 	local region='--cut tokyo --outage 90s --outage-at 2s' outage='--outage 60s --outage-at 5s'
 	local americas="$outage --cut us-east,us-west"
 	local gone="--kill-validators $((validators / 10)) --kill-followers $((followers / 10)) --kill-at 0s"
@@ -14,14 +14,14 @@ parse_job() {
 	eager) pace=eager ;;
 	full) usual=90 drain=10 flags=--saturate ;;
 	load[0-9]*) usual=40 flags="--rate ${scenario#load}" ;;
-	f1cut | f1freeze | f1kill) usual=65 drain=10 flags="--clients --entry-fault ${scenario#f1}" ;;
-	f2) flags=$region ;;
+	f1cut | f1freeze | f1kill) drain=10 flags="--clients --entry-fault ${scenario#f1}" ;;
+	f2) usual=115 flags=$region ;;
 	f2loss) usual=120 flags="$region $loss" ;;
 	f2cubic) usual=120 drain=10 flags="$region $loss" cubic_alone=yes ;;
 	f3) usual=120 drain=10 flags=$americas ;;
 	f3gone) usual=120 drain=10 flags="$americas $gone" ;;
 	f3frozen) usual=120 drain=10 flags=$outage ;;
-	f4) usual=85 drain=12 flags="--rate 4.2 --kill-validators $faulty --kill-at 2s" ;;
+	f4) usual=75 drain=12 flags="--rate 4.2 --kill-validators $faulty --kill-at 2s" ;;
 	f5) flags=$loss ;;
 	f5eager) pace=eager flags=$loss ;;
 	flood) drain=12 flags="--flooding-validators $faulty" ;;

@@ -278,8 +278,8 @@ func (f *benchFlags) measure(cmd *cobra.Command, site bench.Site) error {
 	if f.plan.Start == 0 {
 		f.plan.Start = chain.TimeOf(time.Now().Add(bench.LeadIn(network.Genesis)))
 	}
-	cmd.PrintErrf("Measuring %d validators and %d followers for %.0f s from %s.\n",
-		len(network.Validators()), len(network.Followers()), f.plan.Length(), f.plan.Start)
+	cmd.PrintErrf("Measuring %d validators and %d followers for %.0f s from %s, which is in %.1f s.\n",
+		len(network.Validators()), len(network.Followers()), f.plan.Length(), f.plan.Start, time.Until(f.plan.Start.Std()).Seconds())
 	stop := showSeconds("seconds", f.plan.Start.Std().Add(f.plan.Length().Duration()))
 	record, err := f.play(cmd, site)
 	stop()

@@ -22,11 +22,12 @@ const RecordSuffix = ".record.json.gz"
 // Record is what one host saw of a run. It is kept small, because hundreds of
 // them have to be copied to one place.
 type Record struct {
-	Plan     Plan    `json:"plan"`
-	Host     string  `json:"host"`
-	Interval Seconds `json:"interval"`  // of the chain's blocks
-	MaxBlobs int     `json:"max_blobs"` // in a block
-	AllNodes int     `json:"all_nodes"` // on all hosts
+	Plan     Plan       `json:"plan"`
+	Host     string     `json:"host"`
+	Pace     chain.Pace `json:"pace"`
+	Interval Seconds    `json:"interval"`  // of the chain's blocks
+	MaxBlobs int        `json:"max_blobs"` // in a block
+	AllNodes int        `json:"all_nodes"` // on all hosts
 
 	Posts    []Post    `json:"posts"`
 	Flood    []Post    `json:"flood"`

@@ -126,7 +126,7 @@ func newRun(plan Plan, site Site, httpClient *http.Client) *run {
 		reading: make(chan struct{}, maxReadsInFlight),
 		clients: map[clientKey]*client.Client{},
 		record: Record{
-			Plan: plan, Host: site.Host, AllNodes: len(site.Nodes),
+			Plan: plan, Host: site.Host, AllNodes: len(site.Nodes), Pace: site.Genesis.Pace,
 			Interval: secondsOf(site.Genesis.BlockInterval.Duration), MaxBlobs: site.Genesis.MaxBlobs,
 			Reads: Reads{Micros: map[int64]int{}, Unanswered: map[string]int{}},
 		},

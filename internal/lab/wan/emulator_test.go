@@ -117,6 +117,14 @@ func TestDistanceDelayAndLossAddUp(t *testing.T) {
 	}
 }
 
+func TestLossBetweenRegionsSparesTheLinksInsideOne(t *testing.T) {
+	w := newWorld(t, 100, "us-east", "us-east", "us-west")
+	w.LoseBetweenRegions(0.25)
+	if near, far := w.path(w.host("0"), w.host("1")), w.path(w.host("0"), w.host("2")); near.loss != 0 || far.loss != 0.25 {
+		t.Errorf("the loss is %v inside a region and %v between two", near.loss, far.loss)
+	}
+}
+
 func TestRoundTripsAreSymmetric(t *testing.T) {
 	for a := range Regions {
 		for b := range a {

@@ -27,7 +27,8 @@ func NewPool(records []*bench.Record) (*Pool, error) {
 	first := records[0]
 	for _, record := range records {
 		plan := record.Plan
-		if plan.Seed, plan.Start = first.Plan.Seed, first.Plan.Start; plan != first.Plan || record.AllNodes != first.AllNodes {
+		plan.Seed, plan.Start = first.Plan.Seed, first.Plan.Start
+		if plan != first.Plan || record.AllNodes != first.AllNodes || record.Pace != first.Pace || record.Interval != first.Interval || record.MaxBlobs != first.MaxBlobs {
 			return nil, fmt.Errorf("the runs of %s and %s had different flags: pool only runs that differ in their seeds", first.Plan.Start, record.Plan.Start)
 		}
 	}

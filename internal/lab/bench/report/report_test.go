@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/bench"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -103,6 +104,59 @@ func TestAnOutageIsMeasuredFromItsEnd(t *testing.T) {
 	expect(t, "that time, with a slow post near the end", mustReport(t, record).NormalAfter, bench.Never)
 }
 
+func TestARegionIsBackWhenItsLastNodeKeepsUp(t *testing.T) {
+	record := steady(nil)
+	record.Plan.Cut, record.Plan.Outage, record.Plan.OutageAt = "tokyo", 10, 10
+	for _, name := range []string{"v001", "v002", "v003", "v004"} {
+		record.Nodes = append(record.Nodes, &bench.Log{Name: name, Commits: record.Nodes[0].Commits})
+	}
+	// Height h is committed at h-2.5 s, so both nodes are more than a block behind at first.
+	validator := &bench.Log{
+		Name: "v005", Role: home.Validator, Commits: []bench.Event{{At: 9.5, Height: 12}, {At: 21, Height: 13}, {At: 23, Height: 25}},
+		Trace: []bench.Event{{At: 21.1, Kind: replica.Precommitted, Height: 14}, {At: 23, Kind: replica.Committed, Height: 25}, {At: 23.4, Kind: replica.Precommitted, Height: 26}},
+	}
+	follower := &bench.Log{Name: "f000", Role: home.Follower, Commits: []bench.Event{{At: 24, Height: 25}, {At: 25, Height: 27}}}
+	record.Nodes = append(record.Nodes, validator, follower, &bench.Log{Name: "dead", Role: home.Follower})
+	record.Faults = []bench.Fault{{Kind: bench.Cut, Node: "v005"}, {Kind: bench.Cut, Node: "f000"}, {Kind: bench.Kill, Node: "dead"}, {Kind: bench.Cut, Node: "dead"}}
+	r := mustReport(t, record)
+	expect(t, "the time until it votes", r.Return.Voting.Max, 3.4)
+	expect(t, "the time until it is at the tip", r.Return.AtTip.Max, 5)
+
+	follower.Commits = []bench.Event{{At: 24, Height: 25}, {At: 70, Height: 63}}
+	expect(t, "that time, if a node reaches the last block only after the run", mustReport(t, record).Return.AtTip.Max, bench.Never)
+}
+
+func TestAPoolTakesItsP99FromAllPosts(t *testing.T) {
+	var records []*bench.Record
+	for seed, slow := range []int{6, 0} {
+		record := steady(nil)
+		record.Plan.Seed, record.Plan.Start = uint64(seed), chain.Time(seed)
+		for i := range 500 {
+			record.Posts = append(record.Posts, bench.Post{Answered: 1, Height: 1})
+			if i < slow {
+				record.Posts[i].Answered = 9
+			}
+		}
+		records = append(records, record)
+	}
+	records[1].Failures = []string{"a wrong answer"}
+	pool, err := NewPool(records)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, "the first run's p99", pool.Runs[0].Wait.P99, 9)
+	expect(t, "the pool's p99", pool.pooled.Wait.P99, 1)
+	expect(t, "the pool's mean", pool.pooled.Mean, 1.048)
+	if !strings.Contains(pool.Text(), "FAILED: seed 1: a wrong answer") {
+		t.Errorf("a run's failure is lost:\n%s", pool.Text())
+	}
+
+	records[1].Plan.Loss = 0.01
+	if _, err := NewPool(records); err == nil {
+		t.Error("runs with and without loss were pooled")
+	}
+}
+
 func TestPace(t *testing.T) {
 	r := mustReport(t, steady(nil))
 	expect(t, "blocks a second", r.BlocksPerSecond, 1)
@@ -129,6 +183,8 @@ func TestUsageIsPerBlockAndPerByte(t *testing.T) {
 	u := mustReport(t, record).Usage[0]
 	expect(t, "CPU a block", u.CPUPerBlock.Mean, 20)
 	expect(t, "peak memory", u.MemoryPeak.Max, 9)
+	record.Nodes[0].PeakRSS = 12e6
+	expect(t, "peak memory between two samples", mustReport(t, record).Usage[0].MemoryPeak.Max, 12)
 	expect(t, "bytes received a byte", u.Received.Mean, 2.5)
 	expect(t, "bytes written a byte", u.Written.Mean, 1.2)
 
