@@ -82,7 +82,10 @@ func (r *run) post(ctx context.Context, post traffic.Post, blob chain.Blob) {
 		pause := retryPause
 		switch refusal, _ := errors.AsType[*client.Problem](err); {
 		case refusal == nil || refusal.Code == client.ErrUnavailable:
-			place++
+			// After a few nodes it is the chain that is down, and to send the blob ten times a second would only load them.
+			if place++; refusal != nil && fate.Attempts >= clientNodes {
+				pause = max(pause, refusal.RetryAfter)
+			}
 		case refusal.Code == client.ErrOverloaded || refusal.Code == client.ErrPending:
 			pause = max(pause, refusal.RetryAfter)
 		default:
