@@ -3,15 +3,28 @@
 # Modules of their own keep the dependencies of tests and comparisons out of the node.
 MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
 
-.PHONY: build test lint unit modules long simulated raced planted attacked checked mutants tools
+CORES := $(shell nproc)
+# How many of the steps that need no real clock run at once. Each can use every core, but none does throughout.
+JOBS := $(shell echo $$(($(CORES) / 8 + 1)))
+# The tests with real clocks mostly wait. With 16 cores or more, the simulator meanwhile gets an eighth of them, at the lowest priority.
+BESIDE := $(shell [ $(CORES) -lt 16 ] || echo GOMAXPROCS=$$(($(CORES) / 8)) nice -n 19)
+
+.PHONY: build test lint timed unit modules long simulated exhaustive raced planted attacked checked mutants tools
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
 
-# The steps with real processes and clocks each want the machine to themselves. The rest can share it.
+# The last steps are listed longest first.
 test:
-	$(MAKE) -j1 tools lint unit modules long
-	$(MAKE) -j4 -O simulated raced planted attacked checked
+	$(MAKE) -j1 tools lint
+	$(MAKE) -j$(if $(BESIDE),2,1) -O timed simulated SIMULATOR='$(BESIDE)'
+	$(MAKE) -j$(JOBS) -O exhaustive planted raced checked attacked
+
+# The steps with real processes and clocks, one at a time.
+timed:
+	$(MAKE) unit
+	$(MAKE) modules
+	$(MAKE) long
 
 tools:
 	.ci/install
@@ -29,11 +42,13 @@ lint: bin/staticcheck
 
 # With the race detector, which the nodes that test/ starts then have too.
 unit:
-	go test -race -count=1 -timeout 30m $$(go list ./... | grep -vE '/internal/lab/(sim|adversary|checker)$$')
+	go test -race -count=1 -timeout 30m $$(go list ./... | grep -vE '/internal/(lab/(sim|adversary|checker)|storage/store)$$')
 
-# The simulator's share of that is slow, but needs no real clock.
+# The store's share of that is slow, but needs no real clock. A simulation has one goroutine, so it can race only with
+# Pebble's and with other simulations. The seeds try both under every kind of fault, and the scripted tests would add nothing.
 raced:
-	go test -race -count=1 -timeout 60m ./internal/lab/sim
+	go test -race -count=1 -timeout 60m ./internal/storage/store
+	go test -race -count=1 -timeout 60m ./internal/lab/sim -run '^TestSeeds'
 
 # The adversary's saved attacks and a short search, and then the attacks among 120 validators, with hashes for signatures.
 attacked:
@@ -48,9 +63,14 @@ modules:
 long:
 	go test -tags long -count=1 -timeout 60m ./test
 
+# The tag changes the sizes of the simulator's tests, so they run without it too.
 simulated:
+	$(SIMULATOR) go test -tags long -count=1 -timeout 60m ./internal/lab/sim
+	$(SIMULATOR) go test -count=1 -timeout 60m ./internal/lab/sim
+
+exhaustive:
 	go test -tags long -count=1 -timeout 60m \
-		$$(git grep -l '^//go:build.*long' -- 'internal/*_test.go' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
+		$$(git grep -l '^//go:build.*long' -- 'internal/*_test.go' ':!internal/lab/sim' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
 
 # Each planted bug must be caught by the simulator, or by the adversary.
 planted:

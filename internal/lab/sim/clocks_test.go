@@ -123,6 +123,7 @@ func (w *world) dateError() time.Duration {
 // Each step ahead would earn the schedule's whole credit, and the blocks made with it count toward expiry.
 // Only full blocks can spend most of that credit, so the chain is tried both idle and flooded.
 func TestRacingWallClocksDoNotSpeedTheChainUp(t *testing.T) {
+	t.Parallel()
 	const seconds = 100
 	for _, flooded := range []bool{false, true} {
 		s := plain(1, 4, 0)

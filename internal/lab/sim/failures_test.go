@@ -120,6 +120,7 @@ func TestAFollowerOutlastsThousandsOfHalfFinishedStreams(t *testing.T) {
 
 // The audit sees every commit, so a gap or a replay at any of the restarts breaks a promise.
 func TestAValidatorFarBehindResumesFromTheRightAnchor(t *testing.T) {
+	t.Parallel()
 	s := plain(1, 4, 0)
 	s.history, s.retention = farBehind, 432*time.Hour
 	stage(t, s, func(w *world) {

@@ -12,6 +12,8 @@ set -euo pipefail
 root=$(cd "$(dirname "$0")/../../.." && pwd)
 [ $# -gt 0 ] || set -- "$root"/internal/lab/sim/testdata/planted/*.patch
 if [ $# -gt 1 ]; then
+	# The copies share what is compiled here. Otherwise each of the first few would compile the libraries for itself.
+	go -C "$root" test -c -trimpath -vet=off -o /dev/null ./internal/lab/sim
 	results=$(printf '%s\0' "$@" | xargs -0 -n 1 -P $(($(nproc) / 4 + 1)) "$0") && status=0 || status=1
 	sort <<<"$results"
 	failed=$(grep -cE 'MISSED|NOT TRIED' <<<"$results") || true

@@ -60,6 +60,7 @@ func (w *world) stream(h *chain.Header) (messages []wire.Message) {
 }
 
 func TestNoStreamOutlivesItsHeight(t *testing.T) {
+	t.Parallel()
 	s := plain(1, 4, 1)
 	s.load, s.retention = 0.1, time.Minute
 	stage(t, s, func(w *world) {

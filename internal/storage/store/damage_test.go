@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
@@ -118,6 +121,9 @@ func TestDamageToEveryKindOfFile(t *testing.T) {
 	c.commitTo(t, s, 12)
 	ok(t, s.Close())
 	sizes, outcomes := files(t, fs, testDir, ""), map[string]int{}
+	var mu sync.Mutex
+	var trials errgroup.Group
+	trials.SetLimit(runtime.GOMAXPROCS(0))
 	for _, path := range slices.Sorted(maps.Keys(sizes)) {
 		original := contents(t, fs, path)
 		try := func(data []byte) {
@@ -125,15 +131,18 @@ func TestDamageToEveryKindOfFile(t *testing.T) {
 			if ok(t, damaged.Remove(path)); data != nil {
 				rewrite(t, damaged, path, data)
 			}
-			defer func() {
-				if t.Failed() {
-					t.Logf("%s was %d bytes and is now %d", path, len(original), len(data))
-				}
-			}()
-			outcomes[c.survives(t, damaged, 12)]++
+			trials.Go(func() error {
+				t.Run(fmt.Sprintf("%s with %d of %d bytes", path, len(data), len(original)), func(t *testing.T) {
+					outcome := c.survives(t, damaged, 12)
+					mu.Lock()
+					defer mu.Unlock()
+					outcomes[outcome]++
+				})
+				return nil
+			})
 		}
 		try(nil)
-		for at := len(original) - 1; at >= 0; at -= 1 + c.rand.IntN(1+len(original)/flipsPerFile) {
+		for at := len(original) - 1; at >= 0 && !t.Failed(); at -= 1 + c.rand.IntN(1+len(original)/flipsPerFile) {
 			flipped := bytes.Clone(original)
 			flipped[at] ^= 1 << c.rand.IntN(8)
 			try(flipped)
@@ -142,6 +151,7 @@ func TestDamageToEveryKindOfFile(t *testing.T) {
 			}
 		}
 	}
+	ok(t, trials.Wait())
 	if t.Log(outcomes); len(outcomes) != 3 {
 		t.Error("some outcome was never reached")
 	}
