@@ -171,6 +171,7 @@ func unsaved(posts []*post) int {
 }
 
 func TestAFullBlockAmong120CostsAboutWhatItReallyDoes(t *testing.T) {
+	t.Parallel()
 	if largestReplayed < 120 {
 		t.Skip("needs the tag long")
 	}
@@ -225,6 +226,41 @@ func TestTheMeterPassesAHealthyNetworkAndCatchesASenderThatRepeatsItself(t *test
 			t.Errorf("with repeats %t: %v", repeats, result.Err)
 		}
 	}
+}
+
+func TestTheMeterAllowsOneCommitASessionAndOneRecollectionAStart(t *testing.T) {
+	t.Parallel()
+	stage(t, onLimitedMachines(4, 0), func(w *world) {
+		w.run(3 * time.Second)
+		commit := w.chain.Block(w.chain.Anchor(), "a").Proof()
+		polka, bloated := commit, commit
+		polka.Certificate, bloated.Header = new(*commit.Certificate), new(*commit.Header)
+		polka.Certificate.Step = chain.Prevote
+		bloated.Header.Blobs = slices.Repeat([]chain.BlobRef{{Namespace: "a"}}, 100)
+		to, from := w.nodes[0], w.nodes[1].process
+		session := func(p *process) *socket { return &socket{owner: p, far: &socket{owner: from}} }
+		first, restarted := session(to.process), &process{node: to}
+		size := func(m wire.Message) int { return len(wire.Encode(m)) }
+		for i, c := range []struct {
+			socket  *socket
+			message wire.Message
+			allowed int
+		}{
+			{first, &wire.Quorum{Proof: polka}, 0},
+			{first, &wire.Quorum{Proof: commit}, size(&wire.Quorum{Proof: commit})},
+			{first, &wire.Quorum{Proof: commit}, 0},
+			{session(to.process), &wire.Quorum{Proof: bloated}, w.meter.greetingCap[wire.KindQuorum]},
+			{session(to.process), &wire.Recollection{Tip: &commit}, 0}, // This peer has answered since the start.
+			{session(restarted), &wire.Recollection{Tip: &commit}, size(&wire.Recollection{Tip: &commit})},
+			{session(restarted), &wire.Recollection{Tip: &commit}, 0},
+		} {
+			before := w.meter.accounts[to.id].greetings
+			w.meter.received(c.socket, w.frameOf(c.message))
+			if allowed := w.meter.accounts[to.id].greetings - before; allowed != c.allowed {
+				t.Errorf("frame %d raised the bound by %d bytes, not %d", i, allowed, c.allowed)
+			}
+		}
+	})
 }
 
 func TestLimitedMachinesReplayExactly(t *testing.T) {

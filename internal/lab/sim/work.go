@@ -35,13 +35,14 @@ type demand struct {
 	named      int // bytes of the blobs that proposers have named, once for each round that names them
 	block      int // bytes of a full block of the run's largest blobs
 	posted     int // bytes of its followers' posts, each once for each session
+	greetings  int // bytes of one commit for each session, and of one recollection from each peer for each of its starts
 }
 
 // workBound returns how many bytes an honest validator may have received from honest peers, sync apart.
 // No term grows with how late anything is, except the fixed amounts for each round and each second.
 func workBound(d demand) int {
 	fixed := d.validators * (d.rounds*roundBytes + int(1+d.elapsed/time.Second)*secondBytes)
-	return namedCopies*d.named + fixed + d.posted + (d.turns+turnsAhead)*turnBlocks*d.block
+	return namedCopies*d.named + fixed + d.posted + d.greetings + (d.turns+turnsAhead)*turnBlocks*d.block
 }
 
 // meter holds the honest validators on limited machines to [workBound], at every frame that they receive.
@@ -55,6 +56,7 @@ type meter struct {
 	names       map[naming]bool
 	named       int
 	largestBlob int
+	greetingCap map[wire.Kind]int
 	peak        float64 // the largest part of its bound that any validator has used
 }
 
@@ -62,15 +64,45 @@ type account struct {
 	received      int
 	byKind        map[wire.Kind]int
 	turns, posted int
+	greetings     int
 	posts         map[handover]bool
 	greeted       map[greeting]bool
 }
 
-// greeting is the first commit, or the first answer about its signatures, that a validator is sent in a session.
-// The bound leaves those two out: they come once, whether or not anything is late, and each has a whole certificate.
+// greeting is an occasion for which the bound allows one frame with whole certificates, whether or not
+// anything is late. Each session begins with a commit, and a validator that starts asks each peer what it had signed.
 type greeting struct {
-	socket *socket
-	kind   wire.Kind
+	session *socket  // for a commit
+	start   *process // for a recollection, together with
+	peer    int
+}
+
+// greetingOf returns the occasion that a frame may be for.
+func greetingOf(s *socket, f *frame) (g greeting, ok bool) {
+	switch m := f.message.(type) {
+	case *wire.Quorum:
+		return greeting{session: s}, m.Proof.Certificate.Step == chain.Precommit
+	case *wire.Recollection:
+		return greeting{start: s.owner, peer: s.far.owner.node.id}, true
+	}
+	return g, false
+}
+
+// largestGreetings returns the sizes of those two frames, with full blocks that every validator has signed.
+func largestGreetings(g *chain.Genesis) map[wire.Kind]int {
+	var all chain.Set
+	for i := range g.Validators {
+		all.Add(i)
+	}
+	ref := chain.BlobRef{Namespace: chain.Namespace(strings.Repeat("n", chain.MaxNamespaceLength))}
+	proof := chain.Proof{
+		Header:      g.Extend(g.Anchor(), chain.Header{Heard: all, Missed: all, Blobs: slices.Repeat([]chain.BlobRef{ref}, g.MaxBlobs)}),
+		Certificate: &chain.Certificate{Signers: all, Signatures: make([]chain.Signature, len(g.Validators))},
+	}
+	return map[wire.Kind]int{
+		wire.KindQuorum:       len(wire.Encode(&wire.Quorum{Proof: proof})),
+		wire.KindRecollection: len(wire.Encode(&wire.Recollection{Own: make([]chain.Statement, wire.MaxRemembered), Tip: &proof, Polka: &proof})),
+	}
 }
 
 type roundID struct {
@@ -90,7 +122,7 @@ type handover struct {
 }
 
 func newMeter(w *world) *meter {
-	m := &meter{world: w, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize}
+	m := &meter{world: w, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Genesis)}
 	for range w.powers {
 		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handover]bool{}, greeted: map[greeting]bool{}})
 	}
@@ -136,9 +168,9 @@ func (m *meter) received(s *socket, f *frame) {
 		return
 	}
 	a := &m.accounts[to.id]
-	if opening := (greeting{s, f.kind}); (f.kind == wire.KindQuorum || f.kind == wire.KindRecollection) && !a.greeted[opening] {
-		a.greeted[opening] = true
-		return
+	if occasion, ok := greetingOf(s, f); ok && !a.greeted[occasion] {
+		a.greeted[occasion] = true
+		a.greetings += min(f.size, m.greetingCap[f.kind])
 	}
 	a.received += f.size
 	a.byKind[f.kind] += f.size
@@ -150,7 +182,7 @@ func (m *meter) received(s *socket, f *frame) {
 	}
 	d := demand{
 		validators: len(w.powers), elapsed: w.now, rounds: len(m.rounds), turns: a.turns,
-		named: m.named, block: w.maxBlobs * (m.largestBlob + blobOverhead), posted: a.posted,
+		named: m.named, block: w.maxBlobs * (m.largestBlob + blobOverhead), posted: a.posted, greetings: a.greetings,
 	}
 	bound := workBound(d)
 	if m.peak = max(m.peak, float64(a.received)/float64(bound)); a.received > bound && w.boundsWork && !w.isOver() {
