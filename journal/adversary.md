@@ -98,6 +98,14 @@ Both failures show how little room a proposer's uplink has, and neither has been
 
 **Two planted bugs that it missed.** With repair by pieces taken out, the lying proposers' attacks among 31 did no harm, since whole blobs came in time. With no cap on the commons' age, `old-batches` stayed within its test's 3 s.
 
+## Against giving up on a throttled proposer
+
+A validator gives up early on a proposer that is over its budget, and leaves such a validator out of `heard`. Liars choose where they are over it, so they can make the honest validators disagree about both.
+The arena at first throttled nobody. It now has the move `overspend`, which costs the liars nothing: their messages still arrive at once.
+
+Two searches of 150 s among 10 validators, without the moves that carry blobs, began from five genomes that use it. In 40,983 games on `rounds` no honest round was lost, and in 3,223 on `share` the best built no more blocks than they had turns.
+No finding kept the move once it was shrunk. These searches were short, so the hand-written `throttled-at-some.json` is saved as a start for longer ones.
+
 ## Figures from when origins spread blobs
 
 Each row is one run of 1,000 posts with seed 1. "Before" is `5e04108`, which has the rounds and the blob rules of `d4fbc82`. "After" is a draft of `df06090` with the same rules for blobs.

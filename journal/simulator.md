@@ -185,3 +185,17 @@ The draft failed 1 of 200, mostly on parts and seals that were sent again. With 
 
 Seeds 1 to 100 took 31 s of CPU before and 30 s after, on shared cores, though five of the latter ended early.
 One check was wrong on a busy machine: seed 9 blamed a replica for a session with a revoked follower while the news of that session was still in its inbox. A session now counts once the replica has been told of it.
+
+## The time that the tests take
+
+`make test` took 30 minutes on 32 cores, most of which were idle. Its last steps ran side by side, but the longest set their pace.
+
+| Step | Before | What we changed |
+|---|---|---|
+| The simulator with the race detector | 965 s, for tests that need 270 s of CPU without it | A simulation has one goroutine, so only Pebble's goroutines and state that simulations share can race. The seeds reach both, and only they are now raced |
+| The simulator with the tag `long` | 450 s | It runs beside the tests with real clocks. Three scripts of 29 to 51 s no longer run before the others |
+| The store with the tag `long` | 400 s, nearly all in one test | That test draws the same damage, and tries it on every core |
+| The store with the race detector | 200 s, while the next step waited | It needs no real clock, so it is among the last steps |
+
+A third of the simulator's CPU time checks signatures, and a cache that its nodes share would save most of that. We did not build one: it would need a hook in package `chain` or a second stand-in for the library, and the simulator is no longer on the critical path.
+What is left there is the real time of the tests with real processes, about 500 s, and that of the flood in package `p2p`, 256 s.

@@ -109,6 +109,18 @@ func TestScoresCountWhatHappened(t *testing.T) {
 	}
 }
 
+func TestAProposerThatOverspendsIsGivenUpBeforeItsSeal(t *testing.T) {
+	t.Parallel()
+	genome := Genome{Opening: "L", Rules: []Rule{{Rounds: "0", On: entered, Do: sendOpen}, {Rounds: "0", On: due, Do: sendSeal}}}
+	if o := Play(genome, small(7, 1)); o.Err != nil || o.LiarsBlocks != 1 {
+		t.Errorf("within its budget: %s", o)
+	}
+	genome.Rules = append(genome.Rules, Rule{On: entered, Do: overspend})
+	if o := Play(genome, small(7, 1)); o.Err != nil || o.LiarsBlocks != 0 || o.Rounds != 1 {
+		t.Errorf("over its budget: %s", o)
+	}
+}
+
 func TestSeatingGivesTheLiarsTheirTurns(t *testing.T) {
 	for want, genome := range map[string]Genome{
 		"HHHHHHHLLL": {}, "LLHHHHHHHL": {Opening: "LL"}, "HLHLHLHHHH": {Opening: "H", Cycle: "LH"}, "LLLHHHHHHH": {Opening: "LLLL"},

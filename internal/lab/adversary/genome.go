@@ -63,7 +63,7 @@ type Rule struct {
 	Form  Form     `json:"form,omitempty"`
 	From  Senders  `json:"from,omitempty"`
 	To    Audience `json:"to,omitzero"`
-	Lasts int      `json:"lasts,omitempty"` // milliseconds, for a delay, a closed session, or the delivery of a post's bytes
+	Lasts int      `json:"lasts,omitempty"` // milliseconds, for a delay, a closed session, a throttle, or the delivery of a post's bytes
 }
 
 // Audience is some of the honest validators: the first Count+Plus of those in a role, in an order.
@@ -101,7 +101,7 @@ type (
 	Form string
 	// Region is where the liars say that they are. The empty one is the truth.
 	Region string
-	// Senders says which liars vote, offer, relay or hang up. With any but the empty one, a stream comes through another liar than its proposer.
+	// Senders says which liars vote, offer, relay, hang up or overspend. With any but the empty one, a stream comes through another liar than its proposer.
 	Senders string
 	// Role selects validators by what they have done.
 	Role string
@@ -154,6 +154,7 @@ const (
 	sendBlobs       Move = "blobs"        // unasked
 	sendWant        Move = "want"
 	hangUp          Move = "hang up"
+	overspend       Move = "overspend" // the liars exceed their budgets at the recipient, which throttles them
 	// The rest delay honest messages, until the network is timely at the latest.
 	delayStream     Move = "delay stream"
 	delayPrevotes   Move = "delay prevotes"
@@ -209,7 +210,7 @@ var (
 	allWaits    = []Wait{"", "", "", "", "", voteWait, voteWait, openWait, sealWait, twoSealWaits, reproposalWait, fetchWait, catchUpWait}
 	allMoves    = []Move{
 		sendOpen, sendOpens, sendOpens, sendProgress, sendParts, sendSeal, sendSeal, sendSeal, sendPrevote, sendPrevote, sendPrevote, sendPrecommit, sendPrecommit,
-		sendPolka, sendPolka, sendCommit, hangUp,
+		sendPolka, sendPolka, sendCommit, hangUp, overspend,
 		sendOffer, sendOffer, sendPost, sendHandover, sendShards, sendShards, sendRelays, sendEarlyShards, sendStripes, sendPieces, sendWant, sendBlobs, sendAnswer,
 		delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn,
 	}

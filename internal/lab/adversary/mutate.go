@@ -58,7 +58,7 @@ func (r Rule) tidy() Rule {
 	case sendPost:
 	case delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn:
 		r.Block, r.Else, r.Shift, r.From = "", "", "", ""
-	case hangUp:
+	case hangUp, overspend:
 		r.Block, r.Else, r.Shift = "", "", ""
 	case sendOpen, sendOpens, sendProgress, sendCommit, sendAnswer, sendEarlyShards, sendStripes, sendPieces:
 		r.Block, r.Else, r.Lasts = "", "", 0

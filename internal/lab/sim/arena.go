@@ -71,6 +71,8 @@ type seat struct {
 	replica *replica.Replica // nil for a liar
 	wake    time.Duration
 	cut     []bool // by liar, whether the session is down
+	// By liar, until when it counts as over its budget.
+	throttled []time.Duration
 
 	uplink, downlink pipe
 	// When it will next be free. Small messages have a lane of their own, as in package p2p.
@@ -94,7 +96,7 @@ func NewArena(c ArenaConfig) *Arena {
 		n := len(c.Network.Validators)
 		newPipe := func() pipe { return pipe{agenda: &a.agenda, sessions: make([]fifo[*transfer], n)} }
 		a.seats = append(a.seats, &seat{
-			arena: a, index: i, wake: never, cut: make([]bool, n), uplink: newPipe(), downlink: newPipe(),
+			arena: a, index: i, wake: never, cut: make([]bool, n), throttled: make([]time.Duration, n), uplink: newPipe(), downlink: newPipe(),
 			contact: wire.Contact{Key: v.Key, Name: v.Name, Region: wan.Regions[RegionOf(i)]},
 		})
 	}
@@ -237,6 +239,14 @@ func (a *Arena) Cut(liar, validator int, lasts time.Duration) {
 	})
 }
 
+// Throttle has an honest validator take a liar to be over its budget for a while. The
+// liar's messages still arrive at once, which leaves it every choice that a real one has.
+func (a *Arena) Throttle(liar, validator int, lasts time.Duration) {
+	s := a.seats[validator]
+	s.throttled[liar] = a.now + lasts
+	s.wakeAt(a.now)
+}
+
 // sees returns what another validator says of itself to this one.
 func (s *seat) sees(other *seat) wire.Contact {
 	contact := other.contact
@@ -351,6 +361,9 @@ func (s *seat) Dial(wire.Contact) {} // All are connected from the start.
 // SyncRoomAt matters although nobody is far behind, since liars can show a commit to only some.
 func (s *seat) SyncRoomAt() time.Time { return s.Now().Add(s.syncRoom - s.arena.now) }
 
-func (*seat) IsThrottled(chain.PublicKey) bool { return false }
+// IsThrottled is true only of liars. See [Arena.Throttle].
+func (s *seat) IsThrottled(key chain.PublicKey) bool {
+	return s.arena.now < s.throttled[s.arena.config.Network.IndexOf(key)]
+}
 
 func (s *seat) Hangup(chain.PublicKey) { panic("a validator hung up on another") }
