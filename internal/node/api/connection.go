@@ -19,8 +19,9 @@ var errOverBudget = errors.New("the request has had all the bytes that one may")
 // It lies below HTTP and TLS, so it sees every byte of their framing.
 type connection struct {
 	net.Conn
+	outer    net.Conn // what HTTP is spoken on: this connection, or TLS over it
 	limits   *limits
-	ctx      context.Context // ends when the connection is evicted or the node stops
+	ctx      context.Context // ends when the connection is evicted, its client has gone or the node stops
 	cancel   context.CancelFunc
 	claim    *fair.Claim // on the connections
 	stranger caller      // who it is without a token
@@ -40,6 +41,13 @@ type connectionKey struct{}
 
 // connectionOf takes a request's context.
 func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
+
+// contextOf is an [http.Server.ConnContext].
+func contextOf(_ context.Context, conn net.Conn) context.Context {
+	c := unwrap(conn)
+	c.outer = conn
+	return c.ctx
+}
 
 func unwrap(conn net.Conn) *connection {
 	if secure, ok := conn.(*tls.Conn); ok {

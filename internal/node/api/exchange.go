@@ -12,17 +12,20 @@ import (
 // Ending it at the socket would be too late: TLS has a lock above the socket, which a client can keep held.
 type answerWriter struct {
 	http.ResponseWriter
-	conn *connection
+	conn  *connection
+	watch *hangupWatch
 }
 
 func (w answerWriter) Write(p []byte) (int, error) {
 	w.conn.endTurn()
+	w.watch.beginAnswer()
 	return w.ResponseWriter.Write(p)
 }
 
 // FlushError and SetWriteDeadline are all that an [http.ResponseController] can reach.
 func (w answerWriter) FlushError() error {
 	w.conn.endTurn()
+	w.watch.beginAnswer()
 	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
@@ -41,9 +44,12 @@ func (r bodyReader) Read(p []byte) (int, error) {
 	return r.body.Read(p)
 }
 
-// exchange returns what a handler gets in place of the server's own writer and request.
-func exchange(w http.ResponseWriter, r *http.Request) (http.ResponseWriter, *http.Request) {
-	c, copied := connectionOf(r.Context()), *r // The server needs its own body back, to see how much is unread.
+// exchange returns what a handler gets in place of the server's own writer and request, whose
+// context would end as soon as the client stops sending. end must be called when the handler has returned.
+func exchange(w http.ResponseWriter, r *http.Request) (_ http.ResponseWriter, _ *http.Request, end func()) {
+	watch, end := watchHangup(r)
+	c := connectionOf(r.Context())
+	copied := r.WithContext(c.ctx) // The server needs its own body back, to see how much is unread.
 	copied.Body = io.NopCloser(bodyReader{r.Body, c})
-	return answerWriter{w, c}, &copied
+	return answerWriter{w, c, watch}, copied, end
 }

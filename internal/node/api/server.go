@@ -6,7 +6,7 @@
 // built from that list. lookup.go holds the rules for what a node may claim to
 // know, post.go the one way in for blobs, signed.go who their author is, payload.go what spans several, and
 // limits.go every bound and who is charged for what. connection.go applies those bounds to one request,
-// and exchange.go keeps a slow client from holding what others wait for.
+// exchange.go keeps a slow client from holding what others wait for, and hangup.go finds out whether a client has gone.
 package api
 
 import (
@@ -82,7 +82,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 	httpServer := &http.Server{
 		Protocols:         &protocols,
 		Handler:           s.handler(),
-		ConnContext:       func(_ context.Context, conn net.Conn) context.Context { return unwrap(conn).ctx },
+		ConnContext:       contextOf,
 		ConnState:         conns.track,
 		ErrorLog:          log.New(ownFaults{cfg.Logger}, "", 0),
 		MaxHeaderBytes:    headerLimit(cfg.Genesis),
@@ -138,7 +138,8 @@ func (s *server) metered(mux http.Handler) http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		// Otherwise the first write of an answer would wait for a body that may never come.
 		_ = http.NewResponseController(w).EnableFullDuplex()
-		w, r = exchange(w, r)
+		w, r, end := exchange(w, r)
+		defer end()
 
 		serve := func(r *http.Request, who caller) {
 			c := connectionOf(r.Context())

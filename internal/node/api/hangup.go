@@ -1,0 +1,89 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"time"
+)
+
+// hangupPoll is how often a connection whose client has stopped sending is checked for a reset.
+const hangupPoll = 20 * time.Millisecond
+
+// hangupWatch ends a connection's context if its client has gone, and not if it has only closed its sending half.
+//
+// Both look the same to a reader, and [net/http] takes both for a hang-up. They differ only when something is written, because a
+// client that has gone answers with a reset. So if the answer is slow to come, the watch sends an interim response, which HTTP/1.1 clients skip.
+type hangupWatch struct {
+	conn   *connection
+	served chan struct{}
+	// mayProbe holds a token until the answer begins. The watch borrows it while it writes.
+	mayProbe  chan struct{}
+	answering bool // only the handler uses it
+}
+
+// watchHangup watches until stop is called.
+func watchHangup(r *http.Request) (w *hangupWatch, stop func()) {
+	w = &hangupWatch{conn: connectionOf(r.Context()), served: make(chan struct{}), mayProbe: make(chan struct{}, 1)}
+	if w.answering = !r.ProtoAtLeast(1, 1); !w.answering { // HTTP/1.0 has no interim responses.
+		w.mayProbe <- struct{}{}
+	}
+	unwatch := context.AfterFunc(r.Context(), func() {
+		if w.clientHasGone() {
+			w.conn.cancel()
+		}
+	})
+	return w, func() {
+		unwatch()
+		close(w.served)
+		w.beginAnswer()
+	}
+}
+
+// beginAnswer must be called before any of the answer is sent.
+func (w *hangupWatch) beginAnswer() {
+	if !w.answering {
+		<-w.mayProbe
+		w.answering = true
+	}
+}
+
+// clientHasGone is called once the client has stopped sending. It returns false when the request has been served.
+func (w *hangupWatch) clientHasGone() bool {
+	tcp, isTCP := w.conn.Conn.(*net.TCPConn)
+	for probed := false; w.pause(); probed = true {
+		if !probed && w.probe() != nil {
+			return true
+		}
+		if isTCP {
+			// A write of nothing sends no packet, and returns the socket's error.
+			if _, err := tcp.Write(nil); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (w *hangupWatch) pause() (unserved bool) {
+	select {
+	case <-time.After(hangupPoll):
+		return true
+	case <-w.served:
+		return false
+	}
+}
+
+// probe sends nothing once the answer has begun, since that provokes the reset as well.
+func (w *hangupWatch) probe() (err error) {
+	select {
+	case <-w.mayProbe:
+		_, err = io.WriteString(w.conn.outer, "HTTP/1.1 100 Continue\r\n\r\n")
+		w.mayProbe <- struct{}{}
+	default:
+	}
+	return err
+}
