@@ -26,12 +26,15 @@ type Status struct {
 	Key    chain.PublicKey `json:"key" doc:"The node's public key: as a writer, and for a follower the one in its ticket"`
 	State  State           `json:"state" enum:"live,syncing,stalled"`
 	Reason string          `json:"reason,omitempty" doc:"Why the node is not live or not voting, and what is wrong with its clock"`
+	// CannotCommit is narrower than [Stalled], which one slow round can cause.
+	CannotCommit string `json:"cannot_commit,omitempty" doc:"Present while the node is cut off or its chain has stopped, and says why. It then answers posts with 503 at once"`
 
 	GenesisHash    chain.Hash `json:"genesis_hash" doc:"Identifies the chain. A signed post covers it"`
 	Height         uint64     `json:"height" doc:"The last committed block"`
 	EarliestHeight uint64     `json:"earliest_height" doc:"The first block inside this node's window"`
 	Hash           chain.Hash `json:"hash" doc:"Of the last committed block"`
 	Time           chain.Time `json:"time" doc:"Of the last committed block"`
+	Blobs          int        `json:"blobs" doc:"In the last committed block"`
 
 	Round    int    `json:"round" doc:"Of the height being decided"`
 	Proposer string `json:"proposer" doc:"The name of that round's proposer"`

@@ -76,6 +76,9 @@ func describeStatus(s client.Status) string {
 	if s.Reason != "" {
 		line("reason", "%s", s.Reason)
 	}
+	if s.CannotCommit != "" {
+		line("posts", "get 503, since %s", s.CannotCommit)
+	}
 	if s.Height == 0 {
 		line("height", "0: no block yet")
 	} else {

@@ -32,6 +32,9 @@ func (w *world) judgeOverload(t *testing.T, posts []*post) (copies float64) {
 	if unsaved(posts) > 0 {
 		t.Error("posts were left unsaved")
 	}
+	if stalls := w.coverage["post sent away in a stall"]; stalls > 0 {
+		t.Errorf("a chain that was only slow was taken for stalled %d times", stalls)
+	}
 	if w.meter.peak > 1 {
 		t.Error("a validator received more than the bound on work")
 	}

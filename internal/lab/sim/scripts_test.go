@@ -259,7 +259,7 @@ func TestARepeatIsStillHeldBackAfterOldBlocksFromAStalePeer(t *testing.T) {
 	}
 }
 
-// save posts blobs at a node, and runs until it has their receipts. Only a rebase excuses a refusal.
+// save posts blobs at a node, and runs until it has their receipts. Only a rebase, or being cut off from a chain that has gone on, excuses a refusal.
 func (w *world) save(entry *node, blobs ...chain.Blob) (receipts []chain.Receipt) {
 	var send func()
 	send = func() {
@@ -267,6 +267,13 @@ func (w *world) save(entry *node, blobs ...chain.Blob) (receipts []chain.Receipt
 			entry.process.replica.Post("a", blobs, func(got []chain.Receipt, err error) {
 				if receipts = got; errors.Is(err, replica.ErrUnavailable) && w.coverage[replica.Rebased.String()] > 0 {
 					w.after(time.Millisecond, send)
+				} else if errors.Is(err, replica.ErrStalled) && entry.process.replica.Status().Height < w.witness.height {
+					w.every(w.fate, time.Millisecond, func() (waits bool) {
+						if waits = entry.process.replica.Status().CannotCommit != ""; !waits {
+							send()
+						}
+						return waits
+					})
 				} else if err != nil {
 					w.fail("%s refused a post: %v", entry, err)
 				}

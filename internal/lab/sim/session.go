@@ -6,6 +6,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Sessions behave as package p2p's do, on a shorter scale.
@@ -21,8 +22,9 @@ type socket struct {
 	owner  *process
 	far    *socket
 	closed bool
-	known  bool  // Its replica has been told of it, which a busy one is late.
-	flow   *flow // what it sends, if machines are limited
+	known  bool          // Its replica has been told of it, which a busy one is late.
+	heard  time.Duration // when a frame or a keepalive last arrived
+	flow   *flow         // what it sends, if machines are limited
 	// What has arrived from a peer that is over its budget, if machines are limited.
 	unread      fifo[*frame]
 	unreadBytes int
@@ -54,6 +56,19 @@ func (p *process) Hangup(key chain.PublicKey) {
 		p.peering(n).wanted = false
 		p.drop(n)
 	}
+}
+
+// Silence counts the keepalives that a running peer would have got through, although none is simulated.
+func (p *process) Silence(key chain.PublicKey) time.Duration {
+	w, n := p.world, p.world.byKey[key]
+	s := p.peering(n).socket
+	if s == nil {
+		return 0 // The replica is about to be told that the session has ended.
+	}
+	if far := s.far.owner; !s.far.closed && !far.dead && w.now >= far.pausedUntil && w.barrierBetween(n, p.node) == nil {
+		s.heard = w.now - (w.now-s.heard)%timing.KeepaliveEvery
+	}
+	return w.now - s.heard
 }
 
 // Ban ends a session and refuses the peer for a while.
@@ -101,7 +116,7 @@ func (p *process) admits(n *node) bool {
 }
 
 func connect(p, q *process) {
-	a, b := &socket{owner: p}, &socket{owner: q}
+	a, b := &socket{owner: p, heard: p.world.now}, &socket{owner: q, heard: p.world.now}
 	a.far, b.far = b, a
 	for _, s := range []*socket{a, b} {
 		n := s.far.owner.node

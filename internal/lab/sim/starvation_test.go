@@ -27,7 +27,7 @@ func (sw *stopwatch) send(entry *node, delay time.Duration, author *chain.Privat
 	w := entry.world
 	sw.sent++
 	w.after(delay, func() {
-		p, began := &post{namespace: ns, author: author}, w.now
+		p, began := &post{namespace: ns, author: author, loyal: true}, w.now
 		for range blobs {
 			p.blobs = append(p.blobs, chaintest.Blob(w.fate.bytes(w.blobSize)))
 		}

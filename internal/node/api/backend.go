@@ -2,12 +2,16 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 )
+
+// ErrStalled is a [Backend]'s answer to a post while its status has a CannotCommit. The post keeps its place in the queue for a retry.
+var ErrStalled = fmt.Errorf("%w: it is cut off, or its chain has stopped", client.ErrUnavailable)
 
 // Backend is the running node, as the API sees it. Its methods are called from
 // many goroutines at once, and only Post may block.
@@ -23,7 +27,7 @@ type Backend interface {
 	PostSigned(ctx context.Context, post chain.VerifiedPost, blobs []chain.Blob) ([]chain.Receipt, error)
 
 	// Status returns a recent snapshot. The API fills in Height, EarliestHeight,
-	// Hash and Time from the store.
+	// Hash, Time and Blobs from the store.
 	Status() client.Status
 
 	// Registry returns the registry that is in force at the height being decided. It is never nil.

@@ -29,6 +29,8 @@ var (
 		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block"},
 		"to":         {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
 
+		"fallback_after": {Schema: textSchema, Description: "A duration such as 5m. Once the node has been unable to commit for so long, a store gets the error that makes Nitro fall back. If absent, it never does"},
+
 		client.HeaderAuthor:    {Schema: textSchema, Description: "Of a signed post, which needs no token: the writer's Ed25519 public key, in hex"},
 		client.HeaderTime:      {Schema: numberSchema, Description: "Of a signed post: the elapsed_ms of a recent block"},
 		client.HeaderBlobs:     {Schema: textSchema, Description: "Of a signed post: commitment:size of each blob, in order, with commas between"},
@@ -53,7 +55,8 @@ func describe(routes []route) ([]byte, error) {
 		OpenAPI: "3.1.0",
 		Info: &huma.Info{
 			Title: "Barge", Version: "1",
-			Description: "Post a blob to any node and wait until it is saved. Then any node returns the exact bytes.",
+			Description: "Post a blob to any node and wait until it is saved. Then any node returns the exact bytes. " +
+				"A node that is cut off, or whose chain has stopped, answers posts with 503 at once. That is not final: post the same bytes again, here or elsewhere.",
 		},
 		Components: &huma.Components{Schemas: schemas, SecuritySchemes: map[string]*huma.SecurityScheme{
 			"bearer": {Type: "http", Scheme: "bearer"},

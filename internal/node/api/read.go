@@ -131,6 +131,11 @@ func (s *server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	status, bounds := s.Backend.Status(), s.Store.Bounds()
 	status.Height, status.EarliestHeight = bounds.Tip.Height, bounds.Earliest
 	status.Hash, status.Time = bounds.Tip.Hash, bounds.Tip.Time
+	if bounds.Tip.Height > 0 {
+		if tip, err := s.Store.Header(bounds.Tip.Height); err == nil { // A node whose index is damaged must still give its status.
+			status.Blobs = len(tip.Blobs)
+		}
+	}
 	return writeJSON(w, status)
 }
 
@@ -145,6 +150,9 @@ func (s *server) getLive(w http.ResponseWriter, _ *http.Request) error {
 func (s *server) getReady(w http.ResponseWriter, r *http.Request) error {
 	if err := s.requireLive(); err != nil {
 		return err
+	}
+	if reason := s.Backend.Status().CannotCommit; reason != "" {
+		return refuse(client.ErrUnavailable, "This node cannot commit: %s. Ask again, or ask another node.", reason)
 	}
 	return s.getLive(w, r)
 }

@@ -114,14 +114,14 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "POST /nitro/{namespace}", serve: s.nitro,
 		id: "nitro", summary: "Arbitrum Nitro: the daprovider_* JSON-RPC methods for posting and syncing",
-		takes: content{typeJSON, rpcCall{}}, returns: content{typeJSON, rpcReply{}},
+		query: []string{"fallback_after"}, takes: content{typeJSON, rpcCall{}}, returns: content{typeJSON, rpcReply{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden},
 	}, {
 		pattern: "GET /livez", serve: s.getLive,
 		id: "getLive", summary: "Succeeds while the node is up", returns: text,
 	}, {
 		pattern: "GET /readyz", serve: s.getReady,
-		id: "getReady", summary: "Succeeds while the node is caught up", returns: text, refusals: current,
+		id: "getReady", summary: "Succeeds while the node is caught up and can commit", returns: text, refusals: current,
 	}, {
 		pattern: "GET /metrics", serve: s.getMetrics,
 		id: "getMetrics", summary: "Prometheus metrics", returns: text,

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"sync"
 
@@ -9,9 +11,23 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// overdueBlocks is for how long a blob counts after its request has timed out: twice what a node's full
-// queue takes. There must be an end, because the API is not told if the queue drops a post that nobody waits for.
-const overdueBlocks = 48
+// For how many blocks a blob counts after its request has ended without it. There must be an
+// end, because the API is not told if the queue drops a post that nobody waits for.
+const (
+	overdueBlocks = 48 // after a timeout: twice what a node's full queue takes
+	heldBlocks    = 8  // after a stall, when the queue soon drops a post whose client does not return
+)
+
+// blocksLeftInQueue returns for how many blocks the blobs of a request that has ended so may stay in the queue.
+func blocksLeftInQueue(ctx context.Context, err error) uint64 {
+	switch {
+	case errors.Is(err, ErrStalled):
+		return heldBlocks
+	case err != nil && ctx.Err() != nil:
+		return overdueBlocks
+	}
+	return 0
+}
 
 // shares holds each token to its share, which bounds both the blobs in its open requests and its blobs in
 // the queue. In the queue a blob counts once, so a retry after a timeout is not refused on its own account.
@@ -27,12 +43,11 @@ type tokenLoad struct {
 	blobs map[chain.BlobRef]queued // in the queue
 }
 
-// queued is a blob that was handed to the chain. The heights are the store's tip at the time.
+// queued is a blob that was handed to the chain. The heights are those of the store's tip.
 type queued struct {
 	waiters    int
 	postedAt   uint64
-	timedOut   bool
-	timedOutAt uint64
+	staysUntil uint64 // though nobody waits for it
 }
 
 func newShares(s *store.Store) *shares { return &shares{store: s, tokens: map[string]*tokenLoad{}} }
@@ -60,10 +75,10 @@ func (s *shares) open(p permit) (release func(), err error) {
 	}, nil
 }
 
-// queue counts the blobs of an open post. If the post times out they stay in the queue, and so go on counting.
-func (s *shares) queue(p permit, blobs []chain.Blob) (release func(timedOut bool), err error) {
+// queue counts the blobs of an open post. They go on counting for as many blocks as release is given.
+func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64), err error) {
 	if p.holder == "" {
-		return func(bool) {}, nil
+		return func(uint64) {}, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -87,14 +102,14 @@ func (s *shares) queue(p permit, blobs []chain.Blob) (release func(timedOut bool
 		q.waiters++
 		u.blobs[blob.Ref(p.namespace)] = q
 	}
-	return func(timedOut bool) {
+	return func(blocks uint64) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		u.open -= more
 		for _, blob := range blobs {
 			q := u.blobs[blob.Ref(p.namespace)]
-			if q.waiters--; timedOut {
-				q.timedOut, q.timedOutAt = true, s.store.Bounds().Tip.Height
+			if q.waiters--; blocks > 0 {
+				q.staysUntil = max(q.staysUntil, s.store.Bounds().Tip.Height+blocks)
 			}
 			u.blobs[blob.Ref(p.namespace)] = q
 		}
@@ -106,7 +121,7 @@ func (s *shares) hasLeft(ref chain.BlobRef, q queued) bool {
 	switch {
 	case q.waiters > 0:
 		return false
-	case !q.timedOut, s.store.Bounds().Tip.Height >= q.timedOutAt+overdueBlocks:
+	case s.store.Bounds().Tip.Height >= q.staysUntil:
 		return true
 	}
 	place, found, err := s.store.NewestIn(ref.Namespace, ref.Commitment)

@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -41,6 +42,9 @@ func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, er
 	case errors.Is(err, replica.ErrTurnedAway): // It has left this node, so the refusal is not final.
 		n.metrics.posts.WithLabelValues("overloaded").Inc()
 		err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
+	case errors.Is(err, replica.ErrStalled):
+		n.metrics.posts.WithLabelValues("unavailable").Inc()
+		err = api.ErrStalled
 	case errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated):
 		n.metrics.posts.WithLabelValues("refused").Inc()
 	case errors.Is(err, replica.ErrOverloaded):
@@ -94,7 +98,7 @@ func (n *node) Status() client.Status {
 		Name: n.home.Config.Name, Role: string(n.home.Role()), Key: n.home.Key.Public(), State: client.State(s.State), Reason: s.Reason,
 		Round: s.Round, Proposer: n.home.Genesis.Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
 		GenesisHash: n.home.Genesis.Hash(), Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
-		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(),
+		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(), CannotCommit: s.CannotCommit,
 	}
 	if fault := n.clockFault(); fault != "" {
 		status.Reason = strings.TrimPrefix(status.Reason+"; "+fault, "; ")

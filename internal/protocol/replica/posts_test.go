@@ -25,6 +25,7 @@ func (deafHost) Send(wire.Message, ...chain.PublicKey) {}
 func (deafHost) Dial(wire.Contact)                     {}
 func (deafHost) SyncRoomAt() (at time.Time)            { return at }
 func (deafHost) IsThrottled(chain.PublicKey) bool      { return false }
+func (deafHost) Silence(chain.PublicKey) time.Duration { return 0 }
 func (deafHost) Hangup(chain.PublicKey)                {}
 func (deafHost) Ban(chain.PublicKey, error)            {}
 func (deafHost) Background(func() func())              {}

@@ -28,21 +28,27 @@ const LacksRegistry = "fetching the registry from its peers"
 
 // Status is a snapshot of a replica.
 type Status struct {
-	State  State
-	Reason string // why it is not live, or not voting
-	Height uint64
+	State        State
+	Reason       string // why it is not live, or not voting
+	CannotCommit string // why posts are answered with [ErrStalled], if they are
+	Height       uint64
 	// Round and Proposer are those of the height being decided.
 	Round, Proposer int
 	Peers           int
-	Streams         int
-	StreamBytes     int // of uncommitted blobs and their fragments, apart from those posted here
-	PendingBlobs    int // posted here
-	Offers          int // kept for this validator's turns; zero on a follower
-	Voting          bool
-	Floor           uint64 // if it is still ahead: the height through which nothing is signed
-	Upstream        string
-	Sync            catchup.Progress
-	Registry        *chain.Registry // in force at the height being decided
+	Memory
+	Voting   bool
+	Floor    uint64 // if it is still ahead: the height through which nothing is signed
+	Upstream string
+	Sync     catchup.Progress
+	Registry *chain.Registry // in force at the height being decided
+}
+
+// Memory counts what a replica keeps of blocks that are not yet committed.
+type Memory struct {
+	Streams      int
+	StreamBytes  int // of uncommitted blobs and their fragments, apart from those posted here
+	PendingBlobs int // posted here
+	Offers       int // kept for this validator's turns; zero on a follower
 }
 
 // Status describes the replica as of the last [Replica.Advance].
@@ -50,8 +56,8 @@ func (r *Replica) Status() Status {
 	current, next := r.heights.Current(), r.heights.Next()
 	s := Status{
 		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
-		Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(),
-		PendingBlobs: r.intake.Blobs(), Sync: r.syncProgress(), Registry: r.heights.Registry(),
+		Memory: Memory{Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(), PendingBlobs: r.intake.Blobs()},
+		Sync:   r.syncProgress(), Registry: r.heights.Registry(), CannotCommit: r.stall,
 	}
 	s.State, s.Reason = r.state(s.Sync)
 	if !r.heights.Registries().IsCurrent() {

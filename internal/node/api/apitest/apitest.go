@@ -130,6 +130,7 @@ type Node struct {
 	state    client.State
 	cutOff   bool
 	refusal  error
+	stall    string
 	registry *chain.Registry
 	commit   chan struct{}
 	repairs  []uint64
@@ -176,11 +177,20 @@ func (node *Node) CutOff(state client.State) {
 	node.cutOff, node.state = true, state
 }
 
-// Heal undoes [Node.CutOff].
+// Stall cuts the node off, and has it say that it cannot commit. Posts that are waiting learn that too.
+func (node *Node) Stall() {
+	node.network.mu.Lock()
+	defer node.network.mu.Unlock()
+	node.cutOff, node.state, node.stall = true, client.Stalled, "it hears nobody"
+	close(node.commit)
+	node.commit = make(chan struct{})
+}
+
+// Heal undoes [Node.CutOff] and [Node.Stall].
 func (node *Node) Heal() {
 	node.network.mu.Lock()
 	defer node.network.mu.Unlock()
-	node.cutOff, node.state = false, client.Live
+	node.cutOff, node.state, node.stall = false, client.Live, ""
 	node.catchUp()
 }
 
@@ -268,6 +278,9 @@ func (b backend) offer(ns chain.Namespace, blobs []chain.Blob, since uint64) (re
 	n := b.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if b.refusal == nil && b.stall != "" {
+		return nil, api.ErrStalled
+	}
 	if b.refusal != nil || b.cutOff {
 		return nil, b.refusal
 	}
@@ -286,7 +299,7 @@ func (b backend) offer(ns chain.Namespace, blobs []chain.Blob, since uint64) (re
 func (b backend) Status() client.Status {
 	b.network.mu.Lock()
 	defer b.network.mu.Unlock()
-	return client.Status{Name: "f000", Role: "follower", State: b.state}
+	return client.Status{Name: "f000", Role: "follower", State: b.state, CannotCommit: b.stall}
 }
 
 func (b backend) Registry() *chain.Registry {

@@ -60,6 +60,9 @@ func (h *Host) Send(m wire.Message, to ...chain.PublicKey) {
 // IsThrottled looks in Throttled.
 func (h *Host) IsThrottled(key chain.PublicKey) bool { return h.Throttled[key] }
 
+// Silence says that every peer is heard.
+func (*Host) Silence(chain.PublicKey) time.Duration { return 0 }
+
 // Dial does nothing.
 func (*Host) Dial(wire.Contact) {}
 

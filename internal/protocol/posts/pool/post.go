@@ -28,14 +28,16 @@ const (
 
 // Post is blobs of one namespace that must share a block.
 type Post struct {
-	id     chain.Hash
-	blobs  []chain.Blob
-	refs   []chain.BlobRef
-	signed chain.VerifiedPost // it covers at least the blobs that are pending
-	since  time.Time          // when it reached its entry node
-	backup bool
-	state  State
+	id      chain.Hash
+	blobs   []chain.Blob
+	refs    []chain.BlobRef
+	signed  chain.VerifiedPost // it covers at least the blobs that are pending
+	since   time.Time          // when it reached its entry node
+	backup  bool
+	adopted bool // a follower has handed it over
+	state   State
 	delivery
+	hold
 
 	request    // the latest, which needs the most
 	waiters    []waiter

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// postOnce posts a new blob at a node, and passes on how that ended.
+func (w *world) postOnce(n *node, done func(error)) {
+	p, blob := n.process, chaintest.Blob(w.fate.bytes(w.blobSize))
+	p.do(func() { p.replica.Post("a", []chain.Blob{blob}, func(_ []chain.Receipt, err error) { done(err) }) })
+}
+
+// cutSilently parts some nodes from the others. No session ends, so only silence shows it.
+func (w *world) cutSilently(d time.Duration, side []*node) {
+	w.barriers = append(w.barriers, &barrier{until: w.now + d, holds: true, blocks: func(from, to *node) bool {
+		return slices.Contains(side, from) != slices.Contains(side, to)
+	}})
+}
+
+// Nodes 0 to 6 are validators, and the other four followers.
+func TestANodeThatCannotCommitSaysSoWithinFourSeconds(t *testing.T) {
+	const outage = 12 * time.Second
+	for name, fault := range map[string]func(*world) (stuck []*node){
+		"a follower is cut off": func(w *world) []*node {
+			w.cutSilently(outage, w.nodes[7:8])
+			return w.nodes[7:8]
+		},
+		"a validator is cut off": func(w *world) []*node {
+			w.cutSilently(outage, w.nodes[:1])
+			return w.nodes[:1]
+		},
+		"two validators are cut off with the followers": func(w *world) []*node {
+			w.cutSilently(outage, w.nodes[5:])
+			return w.nodes[5:]
+		},
+		"the validators are split": func(w *world) []*node {
+			w.cutSilently(outage, w.nodes[:3])
+			return w.nodes
+		},
+		"three validators freeze": func(w *world) []*node {
+			for _, n := range w.nodes[:3] {
+				n.process.pause(outage)
+			}
+			return w.nodes[3:]
+		},
+		"three validators are killed": func(w *world) []*node {
+			for _, n := range w.nodes[:3] {
+				n.process.kill(outage)
+			}
+			return w.nodes[3:]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(5) {
+				stage(t, plain(seed+1, 7, 4), func(w *world) {
+					for _, f := range w.nodes[7:] {
+						f.contacts = w.nodes[0].contacts // A follower that knows only another is cut off with it.
+					}
+					w.run(5*time.Second + time.Duration(seed)*210*time.Millisecond)
+					w.clients.quiet = true
+					cut, stuck, unanswered := w.now, fault(w), 0
+					for ; w.now < cut+outage-time.Second; w.run(time.Second / 2) {
+						for _, n := range slices.DeleteFunc(w.running(), func(n *node) bool { return n.process.pausedUntil > w.now }) {
+							sent, isStuck := w.now, slices.Contains(stuck, n)
+							unanswered++
+							w.postOnce(n, func(err error) {
+								switch unanswered--; {
+								case !isStuck && errors.Is(err, replica.ErrStalled):
+									t.Errorf("seed %d: %s can commit, and sent its client away %v after the fault", seed+1, n, w.now-cut)
+								case isStuck && w.now > max(cut+4*time.Second, sent+50*time.Millisecond):
+									t.Errorf("seed %d: %s took until %v to answer a post of %v with: %v", seed+1, n, w.now-cut, sent-cut, err)
+								}
+							})
+						}
+					}
+					w.until("every post has its answer", func() bool { return unanswered == 0 })
+					w.calm()
+				})
+			}
+		})
+	}
+}
+
+// stopVoting has some validators lose their signing records. They are still heard and yet do not vote, just as in a long round.
+func (w *world) stopVoting(validators []*node) {
+	for _, n := range validators {
+		w.loseDisk(n.process, audit.EmptyDisk)
+		w.until("it is back", n.up)
+	}
+	w.run(time.Second)
+}
+
+func TestANodeThatHearsAQuorumOutwaitsSlowRounds(t *testing.T) {
+	stage(t, plain(1, 4, 1), func(w *world) {
+		w.run(3500 * time.Millisecond)
+		w.clients.quiet = true
+		stopped := w.now
+		w.stopVoting(w.nodes[:2])
+		answers := 0
+		for _, n := range w.nodes[2:] {
+			w.postOnce(n, func(err error) {
+				if answers++; !errors.Is(err, replica.ErrStalled) || w.now < stopped+15*time.Second {
+					t.Errorf("%s answered %v after the chain stopped: %v", n, w.now-stopped, err)
+				}
+			})
+		}
+		if w.run(21 * time.Second); answers != 3 {
+			t.Errorf("%d of 3 clients were sent away", answers)
+		}
+	})
+}
+
+// A client tries its own node and two others, and then returns to its own until that takes the post.
+func TestPostsThatWereSentAwayInAnOutageAreServedOldestFirst(t *testing.T) {
+	for _, c := range []struct{ followers, namespaces int }{{12, 10}, {3, 1}, {1, 1}} { // One node has room for a third of the posts.
+		t.Run(fmt.Sprint(c.followers, " followers"), func(t *testing.T) { sitOutAnOutage(t, c.followers, c.namespaces) })
+	}
+}
+
+func sitOutAnOutage(t *testing.T, entries, namespaces int) {
+	const outage, rate = time.Minute, 3
+	s := onLimitedMachines(7, entries)
+	s.retention, s.blobSize, s.bandwidth = time.Hour, s.blobSize/8, s.bandwidth/8 // to spare memory
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		for _, n := range w.nodes {
+			n.contact.Region = wan.Regions[RegionOf(n.id)]
+			if !n.validates() {
+				n.contacts = w.nodes[0].contacts
+			}
+		}
+		w.run(5 * time.Second)
+		w.cutSilently(outage, w.nodes[:3])
+		followers, saved, longest := w.nodes[7:], 0, time.Duration(0)
+		for i := range rate * 90 {
+			blobs, began := []chain.Blob{chaintest.Blob(w.fate.bytes(w.blobSize))}, w.now
+			var try func(attempt int)
+			try = func(attempt int) {
+				p := followers[(i+attempt)%len(followers)].process
+				p.do(func() {
+					p.replica.Post(chain.Namespace(fmt.Sprint("rollup-", i%namespaces)), blobs, func(_ []chain.Receipt, err error) {
+						switch {
+						case err == nil:
+							saved, longest = saved+1, max(longest, w.now-began)
+						case attempt < 2:
+							w.after(0, func() { try(attempt + 1) })
+						default:
+							w.after(w.fate.between(time.Second, 2*time.Second), func() { try(len(followers)) })
+						}
+					})
+				})
+			}
+			try(0)
+			w.run(time.Second / rate)
+		}
+		w.until("all are saved", func() bool { return saved == rate*90 })
+		within(t, "the longest wait", longest, outage, outage+5*time.Second)
+	})
+}

@@ -1,0 +1,48 @@
+package api_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+func TestANodeThatCannotCommitDoesNotCallThatOverload(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		node.RefusePosts(client.ErrOverloaded)
+		ask(node, "POST /v1/namespaces/a/blobs", []byte("x")).want(t, http.StatusTooManyRequests)
+		node.Stall()
+		for _, route := range []string{"POST /v1/namespaces/a/blobs", "POST /v1/namespaces/a/payloads", "POST /altda/a/put"} {
+			ask(node, route, []byte("x")).want(t, http.StatusServiceUnavailable)
+		}
+	})
+}
+
+func TestNitroIsToldToFallBackOnlyAfterTheStallThatItsURLNames(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, store := n.Add(), call("store", "0x1234", "0x0")
+		pointer := nitroIn(node, "a?fallback_after=1m", store).Result.Certificate
+		want := func(namespace string, body []byte, fallback bool) {
+			t.Helper()
+			e := nitroIn(node, namespace, body).Error
+			if e == nil || e.Data.Code != client.ErrUnavailable || strings.Contains(e.Message, "DA provider requests fallback to next writer") != fallback {
+				t.Errorf("%s got %s", namespace, must(json.Marshal(e)))
+			}
+		}
+		node.Stall()
+		time.Sleep(59 * time.Second)
+		want("a?fallback_after=1m", store, false)
+		time.Sleep(time.Second)
+		want("a?fallback_after=1m", store, true)
+		want("a", store, false)
+		want("a?fallback_after=1m", recoverCall("recoverPayload", pointer[:20]+"0f"+pointer[22:]), false) // a later height
+		for _, bad := range []string{"", "60", "-1m"} {
+			ask(node, "POST /nitro/a?fallback_after="+bad, store).want(t, http.StatusBadRequest)
+		}
+	})
+}
