@@ -5,6 +5,10 @@
 // by such a block. It moves among the nodes that it was given, and keeps trying
 // until its context ends.
 //
+// It stays with the node that last answered. If a request has waited a second, it compares
+// that node's status with the others', and also asks one of those if its own is frozen or falls behind.
+// A chain that is slow for everybody is not sent any post twice. Share one Client among all of a program's requests.
+//
 // Two things cannot be proved, and are taken on the nodes' word: that an answer
 // is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
 // returned only when every node was asked, none did better, and more than half agree.
@@ -41,8 +45,9 @@ type Client struct {
 	key        *chain.PrivateKey
 	time       chainTime
 	nodes      []Node
-	hedgeAfter time.Duration // how long to wait for one node before also asking the next
-	preferred  atomic.Int32  // the node that last gave a good answer
+	hedgeAfter time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read
+	watch      watch
+	preferred  atomic.Int32 // the node that last gave a good answer
 }
 
 // New checks cfg. It makes no request.
@@ -57,6 +62,7 @@ func New(cfg Config) (*Client, error) {
 		}
 		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP})
 	}
+	c.watch.sightings = make([]sighting, len(c.nodes))
 	return c, nil
 }
 
@@ -102,7 +108,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 	// A node could pass off the receipt of an earlier post, with little of its window left.
 	oldest := chain.TimeOf(time.Now()).Add(c.genesis.Retention.Duration - c.genesis.RetryWindow() - time.Minute)
 	var taken atomic.Int32 // attempts that are under way, or that a node may have taken
-	receipts, err := ask(ctx, c, postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
+	receipts, err := askAround(ctx, c, len(refs), postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
 		taken.Add(1)
 		receipts, err := send(ctx, n)
 		if !mayBeTaken(err) {

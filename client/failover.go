@@ -12,7 +12,7 @@ import (
 
 const (
 	postTimeout = 45 * time.Second // longer than a node takes to say "pending"
-	maxHedges   = 2                // a slow chain must not be sent every post many times over
+	maxHedges   = 2                // attempts that may run beside the first
 	minPause    = 100 * time.Millisecond
 	maxPause    = 2 * time.Second
 )
@@ -31,73 +31,125 @@ type outcome[T any] struct {
 	err   error
 }
 
-// ask returns the first good answer. It starts with the preferred node, and
-// brings in one more whenever a node fails or the wait grows long.
-func ask[T any](ctx context.Context, c *Client, timeout time.Duration, try attempt[T]) (value T, err error) {
+// ask returns the first good answer to a read.
+func ask[T any](ctx context.Context, c *Client, timeout time.Duration, try attempt[T]) (T, error) {
+	return askAround(ctx, c, 0, timeout, try)
+}
+
+// askAround returns the first good answer to a request that posts so many blobs. A [call] decides whom to ask and when.
+func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Duration, try attempt[T]) (value T, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes := make(chan outcome[T])
-	first, started := int(c.preferred.Load()), 0
-	start := func(more int) {
-		for end := min(started+more, len(c.nodes)); started < end; started++ {
-			go keepTrying(ctx, c, (first+started)%len(c.nodes), timeout, try, outcomes)
-		}
+	call := &call{
+		client: c, blobs: blobs, next: int(c.preferred.Load()),
+		candidates: make([]candidate, len(c.nodes)), failures: make([]error, len(c.nodes)),
 	}
-	start(1)
-
-	failures := make([]error, len(c.nodes))
-	hedge := time.Tick(c.hedgeAfter)
-	for hedges := 0; ; {
+	for tick := time.Tick(minPause); ; {
+		for _, node := range call.due(ctx) {
+			go func() {
+				bounded, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				value, err := try(bounded, c.nodes[node])
+				select {
+				case outcomes <- outcome[T]{node, value, err}:
+				case <-ctx.Done():
+				}
+			}()
+		}
 		select {
 		case <-ctx.Done():
-			return value, c.gaveUp(ctx, failures)
-		case <-hedge:
-			if hedges++; hedges <= maxHedges {
-				start(1)
-			}
+		case <-tick:
 		case o := <-outcomes:
-			switch {
-			case o.err == nil:
+			if o.err == nil {
 				c.preferred.Store(int32(o.node))
 				return o.value, nil
-			case isFinal(o.err):
-				start(len(c.nodes))
-			case errors.Is(o.err, ErrOverloaded): // Another node may have room, but the chain has no more slots.
-			case failures[o.node] == nil || errors.Is(failures[o.node], ErrOverloaded):
-				start(1)
 			}
-			failures[o.node] = o.err
-			if err := verdict(failures); err != nil {
+			if ctx.Err() == nil {
+				call.fail(o.node, o.err)
+			}
+			if err := verdict(call.failures); err != nil {
 				return value, err
 			}
+		}
+		if ctx.Err() != nil {
+			return value, c.gaveUp(ctx, call.failures)
 		}
 	}
 }
 
-// keepTrying asks one node until it gives a good answer or a final refusal.
-func keepTrying[T any](ctx context.Context, c *Client, node int, timeout time.Duration, try attempt[T], outcomes chan<- outcome[T]) {
-	for pause := minPause; ; pause = min(2*pause, maxPause) {
-		bounded, cancel := context.WithTimeout(ctx, timeout)
-		value, err := try(bounded, c.nodes[node])
-		cancel()
-		if ctx.Err() != nil {
-			return
+// call is one request on its way round the nodes. It relies on one node at a time, beginning with the preferred one.
+// It turns to the next when that fails, or when [Client.betterNode] finds against it, and then leaves the first attempt running.
+type call struct {
+	client *Client
+	blobs  int
+
+	candidates []candidate // by node
+	failures   []error     // the latest, by node
+	next       int         // whose turn it is
+	retryAt    time.Time   // until when no node is asked again, since one has asked for a pause
+	refused    bool        // a node has just given a final refusal, which needs the word of all the others
+}
+
+// candidate is one node's part in a call.
+type candidate struct {
+	wait    *wait // nil unless an attempt is running
+	doubted bool
+	pause   time.Duration
+	retryAt time.Time
+}
+
+// due returns the nodes to make an attempt at now.
+func (c *call) due(ctx context.Context) (nodes []int) {
+	running, relies := 0, false
+	for i := range c.candidates {
+		candidate := &c.candidates[i]
+		if candidate.wait == nil {
+			continue
 		}
-		select {
-		case outcomes <- outcome[T]{node, value, err}:
-		case <-ctx.Done():
+		if running++; !candidate.doubted {
+			if better, ok := c.client.betterNode(ctx, candidate.wait, c.blobs); ok {
+				candidate.doubted, c.next = true, better
+			}
 		}
-		if err == nil || isFinal(err) {
-			return
+		relies = relies || !candidate.doubted
+	}
+	wanted := !relies && running <= maxHedges
+	for i, first := 0, c.next; i < len(c.candidates); i++ {
+		node := (first + i) % len(c.candidates)
+		if c.candidates[node].wait == nil && (wanted || c.refused) && c.mayTry(ctx, node) {
+			c.candidates[node].wait, c.candidates[node].doubted = &wait{node: node, began: time.Now()}, false
+			nodes, wanted, c.next = append(nodes, node), false, node+1
 		}
-		if p, ok := errors.AsType[*Problem](err); ok {
-			pause = max(pause, min(p.RetryAfter, maxPause))
+	}
+	c.refused = false
+	return nodes
+}
+
+// mayTry reports whether it is time to ask a node. A post is not sent again to one whose status says that it cannot
+// commit. That node keeps the post's place, and in an outage the uploads of all that wait would fill the client's link.
+func (c *call) mayTry(ctx context.Context, node int) bool {
+	failure := c.failures[node]
+	if failure == nil || isFinal(failure) {
+		return failure == nil
+	}
+	if c.blobs > 0 && errors.Is(failure, ErrUnavailable) {
+		if s := c.client.look(ctx, node, 2*firstLookEvery); s.status.CannotCommit != "" && s.isRecent() {
+			return false
 		}
-		select {
-		case <-time.After(pause + rand.N(pause/2)):
-		case <-ctx.Done():
-			return
-		}
+	}
+	return time.Until(c.retryAt) <= 0 && time.Until(c.candidates[node].retryAt) <= 0
+}
+
+// fail notes how an attempt has ended.
+func (c *call) fail(node int, err error) {
+	after := func(pause time.Duration) time.Time { return time.Now().Add(pause + rand.N(pause/2)) }
+	candidate := &c.candidates[node]
+	candidate.wait, candidate.pause = nil, min(max(2*candidate.pause, minPause), maxPause)
+	candidate.retryAt = after(candidate.pause)
+	c.failures[node], c.refused = err, isFinal(err)
+	if p, ok := errors.AsType[*Problem](err); ok && p.RetryAfter > 0 {
+		c.retryAt = after(min(p.RetryAfter, maxPause))
 	}
 }
 

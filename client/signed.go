@@ -100,7 +100,7 @@ func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, b
 			return receipts, err
 		}
 	}
-	if _, err := c.latestFrom(ctx, n); err != nil {
+	if err := c.learnTime(ctx, n); err != nil {
 		return nil, fmt.Errorf("%w, for want of the chain's time: %v", errNotSent, err)
 	}
 	receipts, err := send()
@@ -108,6 +108,24 @@ func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, b
 		err = fmt.Errorf("%w: %v", errNotSent, err)
 	}
 	return receipts, err
+}
+
+// learnTime gets the latest block from a node. From one that cannot commit it gets the last
+// that it has, because a post must reach the node during an outage to have a place in the queue after it.
+func (c *Client) learnTime(ctx context.Context, n Node) error {
+	_, refusal := c.latestFrom(ctx, n)
+	if !errors.Is(refusal, ErrUnavailable) {
+		return refusal
+	}
+	status, err := n.Status(ctx)
+	if err != nil || status.CannotCommit == "" {
+		return refusal
+	}
+	block, err := c.blockFrom(ctx, n, status.Height)
+	if err == nil {
+		c.time.learn(block.Header())
+	}
+	return err
 }
 
 func isMisdated(err error) bool {

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	// lookAfter is how long a request waits before the client looks at the nodes' statuses.
+	lookAfter = time.Second
+	// A node is asked for its status four times in the time that a request has waited, within these limits.
+	firstLookEvery, lastLookEvery = 250 * time.Millisecond, time.Second
+	// silentAfter is how long a status may take, and lookTimeout when it is asked for again.
+	silentAfter, lookTimeout = 750 * time.Millisecond, 2 * time.Second
+	// laggingAfter is how long after another node one may commit a block. Healthy nodes on different continents differ by half of that.
+	laggingAfter = 600 * time.Millisecond
+	// rivals is how many answering nodes a slow one is compared with.
+	rivals = 2
+)
+
+// watch is what the nodes have lately said of themselves. All of a client's
+// calls share it, so a thousand waiting posts cause no more requests than one.
+//
+// Nothing in it is verified. It only decides when one more node is asked, and never ends a request.
+type watch struct {
+	mu        sync.Mutex
+	sightings []sighting // by node
+}
+
+type sighting struct {
+	status  Status
+	failed  bool      // the last look got no status
+	asked   time.Time // when that look began
+	pending time.Time // when the look that is under way began, or zero
+}
+
+// answers reports whether the status is recent.
+func (s sighting) answers() bool { return !s.failed && s.isRecent() && !s.isLate() }
+
+// silent reports whether the node has just failed to give one.
+func (s sighting) silent() bool { return s.failed && s.isRecent() || s.isLate() }
+
+func (s sighting) isRecent() bool { return time.Since(s.asked) < lookTimeout+lastLookEvery }
+
+func (s sighting) isLate() bool { return !s.pending.IsZero() && time.Since(s.pending) > silentAfter }
+
+// look returns what is known of a node, and has that renewed in the background if it is older than every.
+func (c *Client) look(ctx context.Context, node int, every time.Duration) sighting {
+	w := &c.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s := &w.sightings[node]
+	if s.pending.IsZero() && time.Since(s.asked) >= every {
+		s.pending = time.Now()
+		go func() {
+			bounded, cancel := context.WithTimeout(ctx, lookTimeout)
+			defer cancel()
+			status, err := c.nodes[node].Status(bounded)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			switch {
+			case ctx.Err() != nil: // The call has ended, which says nothing of the node.
+				s.pending = time.Time{}
+			case errors.Is(err, ErrOverloaded): // Nor does a limit on our reads.
+				*s = sighting{asked: s.pending}
+			default:
+				*s = sighting{status: status, failed: err != nil, asked: s.pending}
+			}
+		}()
+	}
+	return *s
+}
+
+// wait is the time that one attempt has taken so far, and what the chain has done meanwhile.
+type wait struct {
+	node  int
+	began time.Time
+	first mark // the first height that another node showed
+	ahead mark // one that another node had when this one did not
+}
+
+type mark struct {
+	height uint64
+	at     time.Time
+}
+
+// betterNode returns another node, once there is evidence that it would serve a request sooner. blobs is zero for a read.
+//
+// A long wait alone is no evidence against the node that has a post. If the chain is slow or has a backlog then
+// every post waits, and sending each to more nodes would multiply the load just when it can least be carried.
+func (c *Client) betterNode(ctx context.Context, w *wait, blobs int) (better int, ok bool) {
+	waited := time.Since(w.began)
+	if waited < lookAfter || len(c.nodes) == 1 {
+		return 0, false
+	}
+	if blobs == 0 && waited >= c.hedgeAfter {
+		return (w.node + 1) % len(c.nodes), true
+	}
+	every := min(max(waited/4, firstLookEvery), lastLookEvery)
+	own := c.look(ctx, w.node, every)
+	better, rival := c.bestRival(ctx, w.node, every)
+	if !rival.answers() {
+		return 0, false
+	}
+	lags := own.answers() && w.lags(own, rival)
+	return better, own.silent() || lags || c.passesOver(w, rival.status, blobs)
+}
+
+// bestRival returns the one with the highest chain among the next few nodes that are not silent.
+func (c *Client) bestRival(ctx context.Context, node int, every time.Duration) (best int, seen sighting) {
+	for i, left := 1, rivals; i < len(c.nodes) && left > 0; i++ {
+		other := (node + i) % len(c.nodes)
+		s := c.look(ctx, other, every)
+		if !s.silent() {
+			left--
+		}
+		if s.answers() && (!seen.answers() || s.status.Height > seen.status.Height) {
+			best, seen = other, s
+		}
+	}
+	return best, seen
+}
+
+// lags reports whether the node still lacks a block that a rival had a while ago.
+func (w *wait) lags(own, rival sighting) bool {
+	if own.status.State == "" {
+		return false // Its answer was a refusal.
+	}
+	if own.status.Height >= w.ahead.height {
+		w.ahead = mark{rival.status.Height, time.Now()}
+	}
+	return own.asked.Sub(w.ahead.at) >= laggingAfter
+}
+
+// passesOver reports whether the chain has kept its pace and has room for a post, and yet has not taken it. Its node may be withholding it.
+func (c *Client) passesOver(w *wait, rival Status, blobs int) bool {
+	if w.first.at.IsZero() {
+		w.first = mark{rival.Height, time.Now()}
+	}
+	due := uint64(time.Since(w.first.at) / c.genesis.BlockInterval.Duration)
+	return time.Since(w.began) >= c.hedgeAfter && rival.Height >= w.first.height+max(2, due) && rival.Blobs+blobs <= c.genesis.MaxBlobs
+}
