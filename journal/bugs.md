@@ -814,3 +814,9 @@ The bugs below were found in those new mechanisms.
 - **Symptom:** behind one flooding node, two light users who posted at the same moment were saved two blocks apart, after up to 5 s. `TestAFollowerGetsPostsPastAnUpstreamThatDropsThem` failed in about one run of ten.
 - **Cause:** we believe that the proposer saw the flood's whole offer in some plans, and in others only what the last block had left of it. We did not trace it.
 - **Fix:** an author that has lately had three blocks' worth crowds the commons with any post. The test then passed 24 times of 24. What this costs a heavy but honest author in the commons has not been measured.
+
+## A block that was fetched twice held up the next one's shards
+
+The saved attack `block-for-just-enough` began to cost an honest round among 120 validators when an unrelated change altered the order of turns. The liar's block had reached only some validators.
+The rest pulled its blobs, and after 150 ms also asked for the whole block by sync, from the first to show that it had it: the next proposer. Amid the liars' flood those replies took over two seconds,
+and the proposer's shards waited behind them in the same lane. Thirteen validators could not relay, which left too few. A validator that knows the block now leaves it to the pull for a second longer.
