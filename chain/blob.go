@@ -88,6 +88,14 @@ func (r BlobRef) Matches(b Blob) bool {
 	return b.commitment == r.Commitment && len(b.data) == r.Size
 }
 
+// SizeOf returns how many bytes some blobs have together.
+func SizeOf(refs []BlobRef) (bytes int) {
+	for _, ref := range refs {
+		bytes += ref.Size
+	}
+	return bytes
+}
+
 // Repeats reports whether r and other are the same post.
 func (r BlobRef) Repeats(other BlobRef) bool {
 	return r.Commitment == other.Commitment && r.Namespace == other.Namespace

@@ -15,8 +15,9 @@ import (
 type Env struct {
 	Host
 	*timing.Alarm
-	// Slowness is measured by a validator, at each commit. On a follower it stretches nothing.
+	// A validator measures these two at each commit. On a follower they stay as they begin.
 	timing.Slowness
+	Capacity timing.Capacity
 
 	Genesis *chain.Genesis
 	Self    wire.Contact
