@@ -15,9 +15,8 @@ import (
 type Env struct {
 	Host
 	*timing.Alarm
-	// A validator measures these two at each commit. On a follower they stay as they begin.
+	// Slowness is measured by a validator, at each commit. On a follower it stretches nothing.
 	timing.Slowness
-	Capacity timing.Capacity
 
 	Genesis *chain.Genesis
 	Self    wire.Contact

@@ -1,0 +1,61 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+const (
+	// firstCapacity is assumed until blocks have shown otherwise. Its shards leave a link of 100 Mbit/s in a second.
+	firstCapacity = 48 * chain.MaxBlobSize
+	// leastCapacity keeps a block worth its votes, which cost the same whatever it holds.
+	leastCapacity = 6 * chain.MaxBlobSize
+	// lateBlocks is how many blocks in a row must be late for the capacity to fall, since a liar can delay its own.
+	lateBlocks = 3
+)
+
+// Capacity returns how many bytes of blobs the network commits in good time, which is two intervals, or two seconds if that is more.
+// The genesis may allow far more than the machines carry, and such a block would be lost in round after round.
+//
+// It is a congestion window, and comes from the committed headers alone. While blocks keep the pace it is up to twice their
+// size, and it never falls for want of posts. Once they are late, it is what would have been on time.
+func (s *Shares) Capacity() int {
+	if bytes := slices.Max(s.carried[:]); bytes > 0 {
+		return bytes
+	}
+	return firstCapacity
+}
+
+// CapacityIn returns how many bytes a round's proposer should put into its block. Each lost round halves that, so that a height which began too boldly ends.
+func (s *Shares) CapacityIn(round int) int { return max(s.Capacity()>>round, leastCapacity) }
+
+// IsFull reports whether the next block has no room to speak of: it has all the blobs that it may, or was large and nearly late.
+func (s *Shares) IsFull(h *chain.Header) bool {
+	took, allowed := s.timeOf(h)
+	return len(h.Blobs) == s.genesis.MaxBlobs || chain.SizeOf(h.Blobs) >= leastCapacity && took > allowed*3/4
+}
+
+// timeOf returns how long after its parent the next block was sealed, and how long is in good time.
+func (s *Shares) timeOf(h *chain.Header) (took, allowed time.Duration) {
+	if s.last != nil {
+		took = h.Elapsed - s.last.Elapsed
+	}
+	return took, 2 * max(s.genesis.BlockInterval.Duration, time.Second)
+}
+
+// noteCarried takes the next block. The time since its parent's seal went into that one's votes and this one's shards, so both sizes count.
+func (s *Shares) noteCarried(h *chain.Header) {
+	if s.last == nil {
+		return
+	}
+	took, allowed := s.timeOf(h)
+	mean := (chain.SizeOf(s.last.Blobs) + chain.SizeOf(h.Blobs)) / 2
+	carried := int(float64(mean) * float64(allowed) / float64(max(took, allowed/2)))
+	if took <= allowed {
+		carried = max(carried, s.Capacity())
+	}
+	copy(s.carried[1:], s.carried[:])
+	s.carried[0] = max(carried, leastCapacity)
+}
