@@ -208,7 +208,7 @@ func (c *cargo) shards(block Block, r *round, from, to int) (messages []wire.Mes
 	refs := c.refs(block, r)
 	key := fmt.Sprint(refs)
 	if r.coded[key] == nil {
-		for batch := range slices.Chunk(refs, min(blobs.BatchBlobs(c.Genesis), layout.Needed)) {
+		for batch := range slices.Chunk(refs, min(blobs.BatchOf(c.Genesis.MaxBlobs), layout.Needed)) {
 			r.coded[key] = append(r.coded[key], c.code(batch, r, layout))
 		}
 	}

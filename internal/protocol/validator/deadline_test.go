@@ -203,3 +203,21 @@ func TestAHeightIsTimedFromWhenItsFirstLiveProposerShouldHaveSealed(t *testing.T
 		}
 	}
 }
+
+func TestTheSealIsAwaitedLongerWhileItsShardsComeButOnlyAsLongAsTheyMayTake(t *testing.T) {
+	blob := chaintest.Blob(make([]byte, chain.MaxBlobSize))
+	for at, want := range map[time.Duration]time.Duration{
+		1000 * ms: 2000 * ms,
+		1760 * ms: 2010 * ms,
+		1990 * ms: 2000*ms + 2*timing.Spreading(network.Genesis, blob.Size()),
+	} {
+		proposer, r := newRig(t, proposerOf(1, 0)), newRig(t, bystander())
+		proposer.supply.spreader.Spread(proposer.heights.Current(), []chain.Blob{blob})
+		r.open()
+		r.openQuorum(0)
+		r.wait(at)
+		if r.hear(proposer.env.Index, sentTo[*wire.Shard](proposer, bystander())[0]); r.endOf(consensus.Proposal, false) != want {
+			t.Errorf("with a shard after %s the wait ends after %s, not %s", at, r.endOf(consensus.Proposal, false), want)
+		}
+	}
+}

@@ -21,12 +21,7 @@ const (
 //
 // It is a congestion window, and comes from the committed headers alone. While blocks keep the pace it is up to twice their
 // size, and it never falls for want of posts. Once they are late, it is what would have been on time.
-func (s *Shares) Capacity() int {
-	if bytes := slices.Max(s.carried[:]); bytes > 0 {
-		return bytes
-	}
-	return firstCapacity
-}
+func (s *Shares) Capacity() int { return slices.Max(s.carried[:]) }
 
 // CapacityIn returns how many bytes a round's proposer should put into its block. Each lost round halves that, so that a height which began too boldly ends.
 func (s *Shares) CapacityIn(round int) int { return max(s.Capacity()>>round, leastCapacity) }

@@ -462,3 +462,16 @@ func TestPostsThatAreDatedAheadSpendNoTokenOfANamespace(t *testing.T) {
 	}
 	f.expect(f.block(), post, junk)
 }
+
+func TestThePostThatUsesUpABlocksBytesIsItsLast(t *testing.T) {
+	for left, want := range map[int]int{0: 0, 1: 2, net.MaxBlockBytes(): 4} {
+		f := newFixture(t)
+		f.offer(0, "demo", 2)
+		f.offer(1, "demo", 2)
+		turn := queue.Turn{Height: f.Tip().Height + 1, Room: net.MaxBlobs, Spent: net.MaxBlockBytes() - left}
+		asks := f.Plan(f, turn).Asks
+		if f.deliver(asks); len(asks) != want || len(picked(f.Plan(f, turn))) != want {
+			t.Errorf("with %d bytes left it asks for %d blobs and picks %d, not %d", left, len(asks), len(picked(f.Plan(f, turn))), want)
+		}
+	}
+}
