@@ -5,7 +5,7 @@
 // by such a block. It moves among the nodes that it was given, and keeps trying
 // until its context ends.
 //
-// It stays with the node that last answered. If a request has waited a second, it compares
+// It stays with the node that last answered. If a request has waited half a second, it compares
 // that node's status with the others', and also asks one of those if its own is frozen or falls behind.
 // A chain that is slow for everybody is not sent any post twice. Share one Client among all of a program's requests.
 //

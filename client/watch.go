@@ -8,14 +8,15 @@ import (
 )
 
 const (
-	// lookAfter is how long a request waits before the client looks at the nodes' statuses.
-	lookAfter = time.Second
+	// lookAfter is how long a request waits before the client looks at the nodes' statuses. Many healthy posts take longer,
+	// but a post that is hedged must still wait for a block, and both together may cost 3 s at most.
+	lookAfter = 500 * time.Millisecond
 	// A node is asked for its status four times in the time that a request has waited, within these limits.
 	firstLookEvery, lastLookEvery = 250 * time.Millisecond, time.Second
 	// silentAfter is how long a status may take, and lookTimeout when it is asked for again.
 	silentAfter, lookTimeout = 750 * time.Millisecond, 2 * time.Second
-	// laggingAfter is how long after another node one may commit a block. Healthy nodes on different continents differ by half of that.
-	laggingAfter = 600 * time.Millisecond
+	// laggingAfter is how long after another node one may commit a block. Healthy nodes on different continents differ by about 300 ms.
+	laggingAfter = 450 * time.Millisecond
 	// rivals is how many answering nodes a slow one is compared with.
 	rivals = 2
 )

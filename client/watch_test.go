@@ -81,7 +81,7 @@ func TestAFailedNodeCostsARequestTwoSecondsAndTheNextNothing(t *testing.T) {
 					time.Sleep(phase)
 					fault(poster)
 					fault(reader)
-					for i, extra := range []time.Duration{2100 * time.Millisecond, 0} {
+					for i, extra := range []time.Duration{2 * time.Second, 0} {
 						began := time.Now()
 						receipt := must(poster.Post(ctx, "a", fmt.Append(nil, i)))
 						if took := time.Since(began); took > time.Second+extra {
