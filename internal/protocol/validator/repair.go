@@ -26,6 +26,7 @@ type repair struct {
 	heartbeat  func() *wire.Heartbeat
 
 	asking asking
+	seals  map[int]*sentSeal // by validator, at this height
 	// The validators that have opened the next height, and so can show this one's commit.
 	ahead   chain.Set
 	unasked []aheadPeer
@@ -34,6 +35,14 @@ type repair struct {
 type aheadPeer struct {
 	*peers.Peer
 	askAt time.Time
+}
+
+// sentSeal is the seal with which a session's questions were last answered.
+type sentSeal struct {
+	to     *peers.Peer
+	seal   *wire.Seal
+	again  time.Time
+	pauses limit.Backoff
 }
 
 // lack is what a validator is waiting for.
@@ -55,7 +64,7 @@ type asking struct {
 	hurried bool
 }
 
-func (r *repair) beginHeight() { r.ahead, r.unasked = nil, nil }
+func (r *repair) beginHeight() { r.ahead, r.unasked, r.seals = nil, nil, map[int]*sentSeal{} }
 
 func (r *repair) beginRound() { r.asking = asking{} }
 
@@ -173,13 +182,31 @@ func (r *repair) onProgress(p *peers.Peer, theirs *wire.Progress) {
 	if !p.TakeAnswer(r.env.Now()) {
 		return
 	}
-	help := r.help(theirs)
+	help := slices.DeleteFunc(r.help(theirs), func(m wire.Message) bool { return r.isOnItsWay(p, m) })
 	for _, m := range help {
 		r.env.Send(m, p.Key)
 	}
 	if len(help) > 0 {
 		r.heights.Notify(host.Helped, chain.Hash{})
 	}
+}
+
+// isOnItsWay reports whether an answer is a seal that a peer has lately been sent, and otherwise counts it as sent.
+// A seal is large, and a session loses nothing, so a peer that asks again has most likely not read it yet.
+func (r *repair) isOnItsWay(p *peers.Peer, answer wire.Message) bool {
+	seal, ok := answer.(*wire.Seal)
+	if !ok {
+		return false
+	}
+	sent := r.seals[p.Index()]
+	if sent == nil || sent.to != p || sent.seal != seal {
+		sent = &sentSeal{to: p, seal: seal}
+		r.seals[p.Index()] = sent
+	} else if r.env.Now().Before(sent.again) {
+		return true
+	}
+	sent.again = r.deadline.after(r.env.Now(), sent.pauses.Next(timing.LastRetry, 4*timing.LastRetry))
+	return false
 }
 
 // help returns what we have that another validator lacks.

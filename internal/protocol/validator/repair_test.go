@@ -105,3 +105,23 @@ func TestWhatAValidatorIsSentForItsProgress(t *testing.T) {
 	r.heights.Learn(r.certified(r.header()))
 	expect(wire.Progress{Height: 3}, "Quorum")
 }
+
+func TestAPeerThatKeepsAskingIsSentASealEverLessOftenUntilItHasANewSession(t *testing.T) {
+	r := newRig(t, bystander())
+	r.seal(r.header(), nil)
+	asker := r.except(proposerOf(1, 0))[0]
+	ask := func() {
+		r.wait(100 * ms)
+		r.hear(asker, &wire.Progress{Height: 1, LockRound: chain.NoRound})
+	}
+	seals := 0
+	for range 20 {
+		ask()
+		seals += len(sentTo[*wire.Seal](r, asker))
+	}
+	r.disconnect(asker)
+	r.connect(asker)
+	if ask(); seals != 3 || len(sentTo[*wire.Seal](r, asker)) != 1 {
+		t.Errorf("it was sent %d seals in two seconds, or none in its new session", seals)
+	}
+}
