@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/barge-chain/barge/internal/node/home"
@@ -21,7 +22,18 @@ func tuneCollector(role home.Role) (ballast []byte) {
 	}
 	debug.SetGCPercent(20)
 	if role == home.Validator {
-		return make([]byte, 5*28<<20)
+		return make([]byte, 5*24<<20)
 	}
-	return make([]byte, 5*12<<20)
+	return make([]byte, 5*8<<20)
+}
+
+// maxThreads is twice the cores that the largest blocks need. Each further thread
+// holds memory of its own, and is woken for work that another has already taken.
+const maxThreads = 8
+
+// limitThreads applies maxThreads, unless GOMAXPROCS says otherwise.
+func limitThreads() {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
+		runtime.GOMAXPROCS(maxThreads)
+	}
 }

@@ -10,7 +10,7 @@ import (
 // commitBlocks hands over the blocks that follow the tip, a batch at a time.
 func (s *Syncer) commitBlocks() {
 	for bytes := 0; ; {
-		if bytes >= batchBytes {
+		if bytes >= batchBytes || len(s.out.Commit) >= maxBlocks { // The store makes several copies of each certificate.
 			s.clock.wakeAt(s.clock.now)
 			break
 		}

@@ -16,8 +16,8 @@ const (
 	maxBlocks   = wire.MaxSyncBlocks          // in a reply
 	maxHeaders  = wire.MaxSyncHeaders         // in a reply
 	overshoot   = 16                          // heights asked for beyond a peer's claim
-	windowBytes = 24 << 20                    // or peerDepth blocks, if that is more
-	batchBytes  = 8 << 20                     // handed to the store in one Step, which blocks the caller
+	windowBytes = 12 << 20                    // or peerDepth blocks, if that is more
+	batchBytes  = 4 << 20                     // handed to the store in one Step, which blocks the caller
 
 	// The pipeline deepens while replies are prompt, so it fills a fast link and
 	// does not bury live traffic on a slow one.
