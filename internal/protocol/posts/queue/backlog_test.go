@@ -33,3 +33,18 @@ func BenchmarkPlan(b *testing.B) {
 		})
 	}
 }
+
+func TestALargeBlockOfPostsWithManyOriginsIsNotFetchedSeveralTimes(t *testing.T) {
+	net := chaintest.New(40, func(p *chain.Params) { p.MaxBlobs = 240 })
+	f := &fixture{Queue: queue.New(net.Genesis), World: poststest.New(net)}
+	f.register("rollup", 200*chain.BlobPerSecond)
+	for _, ref := range pool.Refs("rollup", f.NewBlobs(net.MaxBlobs)) {
+		signed := net.SignPost(net.Keys[0], nil, []chain.BlobRef{ref}, 0)
+		for origin := range 5 {
+			f.add(origin, wire.Offered{Signed: signed})
+		}
+	}
+	if asks := len(f.Plan(f, queue.Turn{Height: 1, Room: net.MaxBlobs}).Asks); asks <= net.MaxBlobs || asks > net.MaxBlobs*5/4 {
+		t.Errorf("it asks for %d blobs to fill a block of %d", asks, net.MaxBlobs)
+	}
+}
