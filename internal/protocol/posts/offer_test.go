@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/host"
@@ -208,5 +209,31 @@ func TestTheBlocksThatANodeHasSeenDecideWhoseTurnItIs(t *testing.T) {
 		if first := n.expectOffers(proposerOf(2, 0), proposerOf(2, 1), proposerOf(3, 0))[0].Posts[0]; first.Signed.Author != net.Validators[2].Key {
 			t.Errorf("known from the seal: %t; the author that was just served goes first again", known)
 		}
+	}
+}
+
+func TestALongBacklogIsSortedLessOftenThanPostsCome(t *testing.T) {
+	const backlog, later = 300, 100
+	n := newNodeOf(t, chaintest.New(len(net.Validators), func(p *chain.Params) { p.MaxBlobs = 240 }), 0, oneRegion)
+	outlets := &standbys{keys: []chain.PublicKey{n.Net.Validators[1].Key}}
+	forwarder := posts.NewForwarder(n.Intake, outlets)
+	for range backlog {
+		n.post("a", n.newBlobs(1)...)
+	}
+	var offers, forwards int
+	for range later {
+		n.Must(n.post("a", n.newBlobs(1)...).err)
+		n.Wait(time.Millisecond)
+		n.offerer.Offer()
+		forwarder.Forward()
+		offered, _ := blobstest.Take[*wire.Offer](n.Node)
+		forwarded, _ := blobstest.Take[*wire.Post](n.Node)
+		offers, forwards = offers+min(1, len(offered)), forwards+min(1, len(forwarded))
+		if wait := n.Env.NextWake().Sub(n.Env.Now()); offered == nil && wait > 20*time.Millisecond {
+			t.Fatalf("a new post waits for %v", wait)
+		}
+	}
+	if offers < 10 || offers > 20 || forwards < 10 || forwards > 20 {
+		t.Errorf("for %d posts in as many milliseconds it offered %d times and forwarded %d times", later, offers, forwards)
 	}
 }

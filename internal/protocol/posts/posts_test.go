@@ -61,6 +61,10 @@ type node struct {
 }
 
 func newNode(t *testing.T, self int, region func(int) string) *node {
+	return newNodeOf(t, net, self, region)
+}
+
+func newNodeOf(t *testing.T, net *chaintest.Network, self int, region func(int) string) *node {
 	n := &node{Node: blobstest.New(t, net, self, region)}
 	n.Intake = posts.NewIntake(n.Env, n.Heights, net.Keys[self], nil)
 	n.inventory = blobs.NewInventory(n.Env, n.Heights, n.Intake, func(time.Time) {})

@@ -29,6 +29,7 @@ const (
 // Post is blobs of one namespace that must share a block.
 type Post struct {
 	id      chain.Hash
+	source  source
 	blobs   []chain.Blob
 	refs    []chain.BlobRef
 	signed  chain.VerifiedPost // it covers at least the blobs that are pending
