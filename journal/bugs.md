@@ -808,6 +808,8 @@ The bugs below were found in those new mechanisms.
 - **Symptom:** seed 24190 exceeded the bound when a validator restarted four times in 1.5 s, and each time got a commit and an answer about its signatures from 119 peers.
 - **Fix:** the first frame of each of those two kinds in a session is left out. **That makes the check looser.** An independent review found that it cannot hide work that grows with lateness,
   but that it exempts more than it must, since neither frame's size is checked.
+- **Since tightened:** the bound allows one commit for each session and one recollection from each peer for each start, each up to the size that a full block gives it. That seed and 2,000 others pass.
+- **Test:** `TestTheMeterAllowsOneCommitASessionAndOneRecollectionAStart`.
 
 ## Whether the commons took turns changed from plan to plan
 
