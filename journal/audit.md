@@ -193,5 +193,5 @@ Every run also had an outage of over 30 s, and three validators that flooded for
 There were 25 runs, with about 36,000 posts and 1.1 million reads. The last seven were of `5381efd`. **In those, 22 of the 23 promises held, agreement, durability and exact bytes among them. The registered share did not, in five runs, just after the outage:**
 a rollup within its share was passed over by 10 to 16 honest blocks, where three are allowed. Its posts were saved in 7 to 10 s, and none was refused.
 
-[That bug](bugs.md#a-rollups-backlog-from-an-outage-counted-as-beyond-its-share) is only partly mended. One early run failed because another program had taken a node's port.
+[That bug](bugs.md#a-rollups-backlog-from-an-outage-counted-as-beyond-its-share) has since been mended. One early run failed because another program had taken a node's port.
 Not covered: power loss, validators that sign twice, a quorum with wrong clocks, damaged files, changes to the registry, the eager pace, and more than ten validators.

@@ -785,9 +785,12 @@ The bugs below were found in those new mechanisms.
 - **Found by** an independent check of clients' records.
 - **Cause:** a share's bucket held two blocks, so it lost nearly all that it earned in the stall. The chain made up the lost slots, and gave them by turns to the backlog and the flood.
 - **Fix:** a bucket also holds what its share has earned for the slots that the chain still owes (`1c24f76`).
-- **Still open:** idle and greedy namespaces get those tokens too. While the tokens gave a post age, six runs of seven held, but a flood could pass over a lawful post for 98 blocks an hour later.
-  Since they give none (`61bfbfa`), five runs of five with the full window pass it over for 10 to 16 blocks. The tokens should go only to posts that were waiting during the outage.
-- **Test:** `TestAShareKeepsWhatItEarnsInAnOutageThatTheChainWillMakeUp`.
+- **That was not enough:** idle and greedy namespaces got those tokens too. While the tokens gave a post age, a flood could pass over a lawful post for 98 blocks an hour later. Once they gave none (`61bfbfa`), it did so for 10 to 16 blocks just after the outage.
+- **What could not work:** every rule that reads only the committed blocks, since a rollup's backlog and a flood look the same there. Judging the waiting posts by their ages fails too: refusals thin a flood until what waits keeps to the share.
+  Charging each blob as of its arrival would need ages in the seal, and one lying proposer could then wipe out a rollup's tokens.
+- **Second fix:** only an entry node sees the arrivals, refused ones included. So it marks a post whose namespace has exceeded its share there, as a network marks packets at its edge, and such a namespace gets no tokens from an outage.
+  The new test also found a lawful post refused behind its own backlog, because only the first two blocks' worth could have tokens.
+- **Tests:** `TestAShareKeepsWhatItEarnsInAnOutageThatTheChainWillMakeUp`, `TestNoFloodKeepsANamespaceFromItsShareAfterAnOutage`.
 
 ## Posts that nobody waited for held up those that somebody did
 
