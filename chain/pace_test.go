@@ -16,6 +16,7 @@ func TestWhenABlockIsDue(t *testing.T) {
 		want          chain.Time
 	}{
 		{chain.Steady, 0, 0, 1250}, {chain.Steady, 0, 5, 1250}, {chain.Steady, 0, 6, 1000},
+		{chain.Steady, 250, 5, 1250}, {chain.Steady, 600, 5, 1150}, {chain.Steady, 750, 5, 1000}, {chain.Steady, 750, 6, 250},
 		{chain.Steady, 5000, 5, 1}, {chain.Steady, 5000, 6, 1},
 		{chain.Eager, 0, 0, 1000}, {chain.Eager, 0, 1, 167}, {chain.Eager, 0, 6, 1000},
 		{chain.Eager, 5000, 0, 1000}, {chain.Eager, 5000, 1, 1},
@@ -102,7 +103,7 @@ func TestABlockWithRoomNeitherSpendsNorForfeitsTheCreditOfAnOutage(t *testing.T)
 		if took := s.tip.Time.Sub(resumed).Truncate(time.Second); took != 1000*time.Second {
 			t.Errorf("%s: 1000 blocks with room took %s", name, took)
 		}
-		if blocks := s.rush(s.tip.Time, 500*time.Millisecond, s.MaxBlobs); blocks != 100 {
+		if blocks := s.rush(s.tip.Time, 200*time.Millisecond, s.MaxBlobs); blocks != 100 {
 			t.Errorf("%s: %d full blocks could follow at once, not 100", name, blocks)
 		}
 	}

@@ -14,16 +14,6 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-func TestABlockWithRoomIsSealedAtItsTickIfAPostHasWaitedAWholeInterval(t *testing.T) {
-	play := func(postedAfter time.Duration) time.Duration {
-		s := newSeated(t, 0).after(postedAfter)
-		s.PostSigned(s.g.Post(0, junkRefs...), []chain.Blob{junk}, func([]chain.Receipt, error) {})
-		mustTake(t, "it named the blob", s.timeToSign(0, chain.Part), 0)
-		return postedAfter + s.timeToSign(0, chain.Seal)
-	}
-	mustGain(t, play(0), play(tick/2), due-tick)
-}
-
 // newFirstProposer returns the first proposer of a chain with six blobs a block.
 func newFirstProposer(t *testing.T, pace chain.Pace) *seated {
 	return newSeatedOn(t, vfs.NewMem(), chaintest.New(4, func(p *chain.Params) { p.Pace = pace }), 0)

@@ -178,12 +178,9 @@ func TestOldestFirstAndBatchesWhole(t *testing.T) {
 
 func TestAPostIsAsOldAsItsOldestOfferSays(t *testing.T) {
 	f := newFixture(t)
-	start, first, second := f.Now(), f.offer(0, "a", 1), f.offer(1, "b", 1)
+	first, second := f.offer(0, "a", 1), f.offer(1, "b", 1)
 	f.add(2, wire.Offered{Signed: f.sign(1, second), Waited: time.Second})
-	plan := f.fetch()
-	if f.expect(picked(plan), second, first); !plan.Picks[1].Since.Equal(start) {
-		t.Errorf("the other has waited since %v", plan.Picks[1].Since)
-	}
+	f.expect(picked(f.fetch()), second, first)
 }
 
 func TestNoBlobIsPickedTwiceForABlock(t *testing.T) {

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/lab/traffic"
+	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+var (
+	tidewaterValidators = flag.Int("tidewater", 20, "how many validators TestTheWaitInFiveRegions has")
+	tidewaterSeconds    = flag.Int("tidewater-seconds", 60, "for how long that test posts")
+	tidewaterSeed       = flag.Uint64("tidewater-seed", 1, "of that test's traffic")
+)
+
+// stages are the events in a blob's life that a wait is split at. The last is its receipt.
+var stages = []replica.EventKind{replica.Offered, replica.Spread, replica.Sealed, replica.Decided, replica.Committed}
+
+// timedPost is when a post was due, and when it reached each of the stages.
+type timedPost struct {
+	due     time.Duration
+	reached map[replica.EventKind]time.Duration
+}
+
+func (p timedPost) wait() time.Duration { return p.reached[replica.Committed] - p.due }
+
+// inFiveRegions spreads the nodes over the regions of package wan.
+func (w *world) inFiveRegions() {
+	w.realDistances = true
+	for _, n := range w.nodes {
+		n.contact.Region = wan.Regions[RegionOf(n.id)]
+	}
+	for _, n := range w.nodes {
+		n.contacts = nil
+		for _, v := range shuffled(w.fate, w.validators()) {
+			n.contacts = append(n.contacts, v.contact)
+		}
+	}
+}
+
+// postAsTidewater plays Tidewater's traffic at the followers, and returns the posts once all are saved.
+func (w *world) postAsTidewater(seed uint64, rate float64, length time.Duration) (posts []timedPost) {
+	first, saved := map[chain.Hash]map[replica.EventKind]time.Duration{}, 0
+	w.observer = func(e replica.Event) {
+		if first[e.Hash] == nil {
+			first[e.Hash] = map[replica.EventKind]time.Duration{}
+		}
+		if _, seen := first[e.Hash][e.Kind]; !seen || e.Kind == replica.Spread {
+			first[e.Hash][e.Kind] = w.now
+		}
+	}
+	followers := w.nodes[len(w.powers):]
+	for p := range traffic.Tidewater(seed, rate) {
+		if p.At > length {
+			break
+		}
+		timed := timedPost{w.now + p.At, map[replica.EventKind]time.Duration{}}
+		posts = append(posts, timed)
+		w.after(p.At, func() {
+			w.clients.sendTo(followers[p.Sequencer%len(followers)], &post{namespace: p.Namespace, blobs: []chain.Blob{p.Blob(seed)}, then: func(_ *process, r chain.Receipt) {
+				for _, stage := range stages {
+					timed.reached[stage] = max(first[r.Commitment][stage], first[r.BlockHash][stage])
+				}
+				timed.reached[replica.Committed], saved = w.now, saved+1
+			}})
+		})
+	}
+	w.run(length)
+	w.until("all posts are saved", func() bool { return saved == len(posts) })
+	return posts
+}
+
+// idealWaits returns the waits in a chain without a network, which takes a block's worth at each tick, first come first served.
+func (w *world) idealWaits(posts []timedPost) (waits []time.Duration) {
+	tip, _ := w.witness.anchor(w.witness.height)
+	tick, taken := (tip.Slot.Std().Sub(w.clock())+w.now)%w.interval, 0
+	for _, p := range posts {
+		for tick < p.due || taken == w.maxBlobs {
+			tick, taken = tick+w.interval, 0
+		}
+		waits, taken = append(waits, tick-p.due), taken+1
+	}
+	return waits
+}
+
+// figures are those of some waits.
+type figures struct{ mean, p50, p99 time.Duration }
+
+func figuresOf(waits []time.Duration) (f figures) {
+	waits = slices.Sorted(slices.Values(waits))
+	for _, wait := range waits {
+		f.mean += wait / time.Duration(len(waits))
+	}
+	rank := func(part float64) time.Duration { return waits[int(math.Ceil(part*float64(len(waits))))-1] }
+	return figures{f.mean, rank(0.5), rank(0.99)}
+}
+
+func (f figures) String() string {
+	return fmt.Sprintf("mean %.3f, p50 %.3f, p99 %.3f s", f.mean.Seconds(), f.p50.Seconds(), f.p99.Seconds())
+}
+
+// describeStages gives the mean time that some posts took to reach each stage from the one before.
+func describeStages(posts []timedPost) string {
+	var texts []string
+	for i, stage := range stages {
+		var sum time.Duration
+		for _, p := range posts {
+			if sum += p.reached[stage]; i == 0 {
+				sum -= p.due
+			} else {
+				sum -= p.reached[stages[i-1]]
+			}
+		}
+		texts = append(texts, fmt.Sprintf("%s %.3f", stage, sum.Seconds()/float64(len(posts))))
+	}
+	return strings.Join(texts, ", ")
+}
+
+func TestTheWaitInFiveRegions(t *testing.T) {
+	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
+		t.Run(string(pace), func(t *testing.T) {
+			t.Parallel()
+			s := onLimitedMachines(*tidewaterValidators, 20)
+			s.seed, s.pace, s.clockBound, s.retention = *tidewaterSeed, pace, 500*time.Millisecond, 20*time.Second
+			stage(t, s, func(w *world) {
+				w.clients.quiet = true
+				w.inFiveRegions()
+				for _, n := range w.nodes {
+					n.skew = 0
+				}
+				for _, n := range w.validators() {
+					n.core.slowness = 120 / float64(len(w.powers)) // It has that many fewer peers to work for.
+				}
+				w.run(5 * time.Second)
+				from := w.witness.height
+				posts := w.postAsTidewater(*tidewaterSeed, 3, time.Duration(*tidewaterSeconds)*time.Second)
+				slices.SortStableFunc(posts, func(a, b timedPost) int { return int(a.due - b.due) })
+				ideal := figuresOf(w.idealWaits(posts))
+				slices.SortFunc(posts, func(a, b timedPost) int { return int(b.wait() - a.wait()) })
+				var waits []time.Duration
+				for _, p := range posts {
+					waits = append(waits, p.wait())
+				}
+				t.Logf("%d posts in %d blocks: %v; ideal: %v", len(posts), w.witness.height-from, figuresOf(waits), ideal)
+				t.Logf("all: %s", describeStages(posts))
+				t.Logf("the slowest twentieth: %s", describeStages(posts[:len(posts)/20]))
+			})
+		})
+	}
+}
