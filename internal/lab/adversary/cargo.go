@@ -124,7 +124,7 @@ func (c *cargo) offer(rule *Rule, posts []chain.SignedPost, r *round, from, to i
 	m := &wire.Offer{First: c.offeredAt[[2]int{from, to}] != r.number}
 	c.offeredAt[[2]int{from, to}] = r.number
 	for _, post := range posts {
-		offered := wire.Offered{Signed: post, Pushed: rule.Boast == pushed || rule.Boast == oldAndPushed}
+		offered := wire.Offered{Signed: post, Pushes: rule.Boast == pushed || rule.Boast == oldAndPushed}
 		if rule.Boast == old || rule.Boast == oldAndPushed {
 			offered.Waited = time.Hour
 		}
@@ -251,10 +251,8 @@ func (c *cargo) junk(move Move, r *round, from, to int) wire.Message {
 	case sendEarlyShards:
 		return &wire.Shard{Manifest: wire.Manifest{Height: r.number + 1<<40, Sizes: []int{len(c.noise)}, Root: root}, Fragment: fragment}
 	case sendStripes:
-		m := &wire.Stripe{Piece: wire.Piece{Commitment: c.lastWants[r.proposer()].Commitment, Form: wire.Relayed, Root: root, Fragment: fragment}}
-		m.For.Add(r.proposer())
-		m.For.Add(r.next)
-		return m
+		proposer := []int{r.proposer(), r.next}[(from+to)%2] // Each relay gets junk for both.
+		return &wire.Stripe{Piece: wire.Piece{Commitment: c.lastWants[proposer].Commitment, Form: wire.Relayed, Root: root, Fragment: fragment}, For: proposer}
 	}
 	m := &wire.Piece{Commitment: c.lastWants[to].Commitment, Form: wire.Relayed, Root: root, Fragment: fragment}
 	if c.lastWants[to].Form == wire.Coded {

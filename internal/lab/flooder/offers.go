@@ -63,7 +63,7 @@ func (f *flood) offer(s replica.Status, proposers []chain.PublicKey) {
 	}
 	m := &wire.Offer{First: f.volleys%replaceEvery == 0}
 	for _, post := range posts {
-		m.Posts = append(m.Posts, wire.Offered{Signed: post, Waited: f.falseAge(), Pushed: f.random.IntN(2) == 0})
+		m.Posts = append(m.Posts, wire.Offered{Signed: post, Waited: f.falseAge(), Pushes: f.random.IntN(2) == 0})
 	}
 	m.Posts = m.Posts[:min(len(m.Posts), wire.OfferedBlocks*f.home.Genesis.MaxBlobs)]
 	to := f.keys
@@ -108,7 +108,7 @@ func (f *flood) deliverTo(proposer chain.PublicKey, m *wire.Want) {
 func (f *flood) stripe(piece wire.Piece, proposer chain.PublicKey) *wire.Stripe {
 	m := &wire.Stripe{Piece: piece}
 	m.Form = wire.Relayed
-	m.For.Add(f.home.Genesis.IndexOf(proposer))
+	m.For = f.home.Genesis.IndexOf(proposer)
 	return m
 }
 

@@ -34,9 +34,8 @@ func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
 		for i, l := range w.plot.liars {
 			blob := smallBallast()[i]
 			root, stripes := shard.ForStripes(blob.Size()).Split(blob)
-			stripe := &wire.Stripe{Piece: wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: stripes[0]}}
-			stripe.For.Add(i)
-			stripe.For.Add((i + 1) % len(w.plot.liars))
+			stripe := &wire.Stripe{Piece: wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: stripes[0]}, For: i}
+			forNext := &wire.Stripe{Piece: stripe.Piece, For: (i + 1) % len(w.plot.liars)}
 			previous := (i + len(w.plot.liars) - 1) % len(w.plot.liars)
 			layout := shard.ForProposer(w.chain.Genesis, l.node.id)
 			shardRoot, shards := layout.Split(blob)
@@ -45,6 +44,7 @@ func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
 				// It does no relaying itself, so its link has room for this.
 				for _, s := range l.node.process.sockets() {
 					s.far.deliver(stripe)
+					s.far.deliver(forNext)
 					s.far.deliver(&wire.Want{Commitment: blob.Commitment(), Form: wire.Relayed, Origin: i})
 					s.far.deliver(&wire.Want{Commitment: smallBallast()[previous].Commitment(), Form: wire.Relayed, Origin: previous})
 					// It spreads for the first round that is its own, whether or not that will ever be open.

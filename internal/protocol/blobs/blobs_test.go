@@ -88,7 +88,7 @@ func newNodeOf(t *testing.T, net *chaintest.Network, self int) *node {
 		n.collected = append(n.collected, origin)
 		n.Receive(blob)
 	})
-	n.puller, n.server = blobs.NewPuller(n.Inventory, n.Validators), blobs.NewServer(n.Inventory, n.Validators, n.striper)
+	n.puller, n.server = blobs.NewPuller(n.Inventory, n.Validators), blobs.NewServer(n.Inventory, n.Validators)
 	return n
 }
 

@@ -152,8 +152,7 @@ func TestABlobIsServedInTheFormThatWasAskedFor(t *testing.T) {
 		n.server.OnWant(4, &wire.Want{Commitment: blob.Commitment(), Form: form})
 	}
 	n.server.OnWant(5, &wire.Want{Commitment: blob.Commitment(), Form: wire.Coded})
-	blobstest.ExpectSent[*wire.Blob](n.Node, 4)
-	blobstest.ExpectSent[*wire.Stripe](n.Node, 5, 6)
+	blobstest.ExpectSent[*wire.Blob](n.Node, 4, 4) // It is the offerer that sends stripes.
 	pieces := blobstest.ExpectSent[*wire.Piece](n.Node, 4, 5)
 	n.server.Sweep()
 	n.server.OnWant(5, &wire.Want{Commitment: blob.Commitment(), Form: wire.Coded})

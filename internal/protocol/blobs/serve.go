@@ -19,7 +19,7 @@ const (
 	servedBlocks = 6
 	// One validator may ask for askedBlocks blocks' worth in an interval, and for waitingBlocks at once.
 	askedBlocks, waitingBlocks = 2, 4
-	// leastPiece is the fewest bytes that a request is charged for. A blob, whole or in stripes, costs a full blob at least.
+	// leastPiece is the fewest bytes that a request is charged for. A whole blob costs a full blob at least.
 	leastPiece = 4 << 10
 )
 
@@ -30,7 +30,6 @@ type Server struct {
 	env        *host.Env
 	validators *peers.Validators
 	inventory  *Inventory
-	striper    *Striper
 	layout     shard.Layout
 
 	budget  limit.Bucket
@@ -47,10 +46,10 @@ type request struct {
 }
 
 // NewServer returns a Server with no requests.
-func NewServer(inventory *Inventory, validators *peers.Validators, striper *Striper) *Server {
+func NewServer(inventory *Inventory, validators *peers.Validators) *Server {
 	env := inventory.env
 	return &Server{
-		env: env, validators: validators, inventory: inventory, striper: striper, layout: shard.ForRepair(env.Genesis),
+		env: env, validators: validators, inventory: inventory, layout: shard.ForRepair(env.Genesis),
 		asked:   make([]limit.Bucket, len(env.Genesis.Validators)),
 		waiting: make([][]request, len(env.Genesis.Validators)), pieces: map[chain.Hash][]*wire.Piece{},
 	}
@@ -100,11 +99,9 @@ func (s *Server) send(p *peers.Peer, m wire.Want) (bytes int) {
 	blob, ok := s.inventory.find(m.Commitment)
 	switch {
 	case !ok:
-	case m.Form == wire.Whole:
+	case m.Form != wire.Coded:
 		s.env.Send(&wire.Blob{Blob: blob}, p.Key)
 		return blob.Size()
-	case m.Form == wire.Striped:
-		return s.striper.Send(blob, p)
 	default:
 		for _, piece := range s.ownPieces(blob) {
 			s.env.Send(piece, p.Key)

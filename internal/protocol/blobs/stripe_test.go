@@ -17,8 +17,8 @@ const (
 	perRelay, heldStripes = 11, 44
 )
 
-func stripeOf(commitment byte, proposers ...int) *wire.Stripe {
-	return &wire.Stripe{Piece: wire.Piece{Commitment: chain.Hash{commitment}, Form: wire.Relayed}, For: setOf(proposers...)}
+func stripeOf(commitment byte, proposer int) *wire.Stripe {
+	return &wire.Stripe{Piece: wire.Piece{Commitment: chain.Hash{commitment}, Form: wire.Relayed}, For: proposer}
 }
 
 func wantOf(commitment byte) *wire.Want {
@@ -30,8 +30,8 @@ func TestStripesBringABlobWhetherTheyComeBeforeOrAfterTheRequest(t *testing.T) {
 	for _, pushed := range []bool{true, false} {
 		from, region := newNode(t, origin), []*node{newNode(t, 0), newNode(t, 1), newNode(t, 2), newNode(t, 3)}
 		send := func() {
-			if bytes := from.striper.Send(full, from.Validators.Get(0)); bytes != shard.MostStripes*shard.StripeSize {
-				t.Errorf("it has sent %d bytes", bytes)
+			if !from.striper.Send(full, from.Validators.Get(0)) {
+				t.Error("it has no room for one blob")
 			}
 			stripes, to := blobstest.Take[*wire.Stripe](from.Node)
 			for i, m := range stripes {
@@ -63,22 +63,10 @@ func TestStripesBringABlobWhetherTheyComeBeforeOrAfterTheRequest(t *testing.T) {
 	}
 }
 
-func TestOneSetOfStripesServesTwoProposersOfARegion(t *testing.T) {
-	n := newNode(t, origin)
-	n.striper.Send(blob, n.Validators.Get(0), n.Validators.Get(2))
-	if m := blobstest.ExpectSent[*wire.Stripe](n.Node, 1, 2)[0]; !slices.Equal(m.For, setOf(0, 2)) {
-		t.Errorf("it is for %v", m.For)
-	}
-	n.striper.Send(blob, n.Validators.Get(0), n.Validators.Get(4))
-	if m := blobstest.ExpectSent[*wire.Stripe](n.Node, 0, 3, 4, 5); !slices.Equal(m[0].For, setOf(0)) || !slices.Equal(m[3].For, setOf(4)) {
-		t.Errorf("they are for %v and %v", m[0].For, m[3].For)
-	}
-}
-
 func TestStripesThatNoHonestOriginSendsAreErrors(t *testing.T) {
 	coded, large := stripeOf(1, 0), stripeOf(1, 0)
 	coded.Form, large.Data = wire.Coded, make([]byte, shard.StripeSize+1)
-	for i, m := range []*wire.Stripe{coded, large, stripeOf(1, 0, 2, 3)} {
+	for i, m := range []*wire.Stripe{coded, large, stripeOf(1, len(net.Validators))} {
 		if newNode(t, 1).striper.OnStripe(origin, m) == nil {
 			t.Errorf("stripe %d was taken", i)
 		}
@@ -90,7 +78,8 @@ func TestARelayPassesAStripeOnlyToAProposerThatItIsForAndThatAsksAndOnce(t *test
 	n.striper.OnWant(0, &wire.Want{Commitment: chain.Hash{1}, Origin: len(net.Validators)})
 	n.striper.OnWant(0, wantOf(2))
 	n.striper.OnWant(3, wantOf(1))
-	n.Must(n.striper.OnStripe(origin, stripeOf(1, 0, 2)))
+	n.Must(n.striper.OnStripe(origin, stripeOf(1, 0)))
+	n.Must(n.striper.OnStripe(origin, stripeOf(1, 2)))
 	n.Must(n.striper.OnStripe(5, stripeOf(2, 0)))
 	blobstest.ExpectSent[*wire.Piece](n.Node)
 	for range 2 {
@@ -159,7 +148,7 @@ func TestAProposerLooksAtOnlyAsManyStripesAsItHasAskedFor(t *testing.T) {
 	n.striper.OnPiece(5, pieceOf(blob))
 	for range perRelay {
 		n.striper.OnPiece(1, pieceOf(sized(1, blob.Size())))
-		n.striper.OnPiece(2, &stripeOf(1).Piece) // This is for another blob.
+		n.striper.OnPiece(2, &stripeOf(1, 0).Piece) // This is for another blob.
 	}
 	if n.striper.OnPiece(1, pieceOf(blob)); n.collected != nil {
 		t.Fatal("it took a stripe that it was not owed, or other bytes")

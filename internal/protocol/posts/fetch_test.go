@@ -59,29 +59,26 @@ func TestAProposerAsksANearOriginForTheWholeBlobAndTakesNoOther(t *testing.T) {
 
 // The proposer is alone in its region, and so is the only relay.
 func TestAProposerCollectsAFarOriginsStripesAndAsksForTheWholeOnceTheyAreOverdue(t *testing.T) {
-	for pushed, asked := range map[bool][]int{true: nil, false: {bystander}} {
-		n := newNode(t, proposerOf(1, 0), ownRegions)
-		push := func(post *wire.Offered) { post.Pushed = pushed }
-		blob := n.offered(bystander, push)
-		n.expectPicks()
-		blobstest.ExpectSent[*wire.Want](n.Node, asked...)
-		n.stripe(blob)
-		n.expectPicks(blob)
+	n := newNode(t, proposerOf(1, 0), ownRegions)
+	blob := n.offered(bystander, func(*wire.Offered) {})
+	n.expectPicks()
+	blobstest.ExpectSent[*wire.Want](n.Node, bystander)
+	n.stripe(blob)
+	n.expectPicks(blob)
 
-		n.offered(bystander, push)
+	n.offered(bystander, func(*wire.Offered) {})
+	n.expectPicks(blob)
+	clear(n.Host.Sent)
+	left := timing.Transfer(net.Genesis)
+	for _, wait := range []time.Duration{left.Truncate(ms) - 10*ms, 5 * ms} {
+		n.Wait(wait)
 		n.expectPicks(blob)
-		clear(n.Host.Sent)
-		left := timing.Transfer(net.Genesis)
-		for _, wait := range []time.Duration{left.Truncate(ms) - 10*ms, 5 * ms} {
-			n.Wait(wait)
-			n.expectPicks(blob)
-			left -= wait
-			n.ExpectWake(left)
-		}
-		n.Wait(6 * ms)
-		if n.expectPicks(blob); blobstest.ExpectSent[*wire.Want](n.Node, bystander)[0].Form != wire.Whole {
-			t.Error("it asked for stripes again")
-		}
+		left -= wait
+		n.ExpectWake(left)
+	}
+	n.Wait(6 * ms)
+	if n.expectPicks(blob); blobstest.ExpectSent[*wire.Want](n.Node, bystander)[0].Form != wire.Whole {
+		t.Error("it asked for stripes again")
 	}
 }
 
@@ -89,7 +86,7 @@ func TestAProposerCollectsAFarOriginsStripesAndAsksForTheWholeOnceTheyAreOverdue
 func (n *node) stripe(blob chain.Blob) {
 	root, fragments := shard.ForStripes(blob.Size()).Split(blob)
 	m := &wire.Stripe{Piece: wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: fragments[0]}}
-	m.For.Add(n.Env.Index)
+	m.For = n.Env.Index
 	n.Must(n.striper.OnStripe(bystander, m))
 }
 

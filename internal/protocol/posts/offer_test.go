@@ -60,7 +60,7 @@ func TestNothingIsOfferedForAStreamThatIsClosedOrFromFarBehind(t *testing.T) {
 	}{
 		"it has room": {func(*node) {}, coming},
 		"it is full":  {func(n *node) { n.Name(n.Heights.Current(), pool.Refs("b", n.newBlobs(1))...) }, coming[1:]},
-		"sealed":      {func(n *node) { n.Heights.Current().Stream().Seal = &wire.Seal{} }, coming[1:]},
+		"sealed":      {func(n *node) { n.Heights.Current().Stream().Seal = &wire.Seal{Header: &chain.Header{}} }, coming[1:]},
 		"decided":     {func(n *node) { n.Heights.Learn(net.Block(net.Anchor(), "b").Certified) }, coming[1:]},
 		"far behind":  {func(n *node) { n.Highest = 100 }, nil},
 	} {
@@ -101,34 +101,21 @@ func TestAFloodLeavesRoomInAnOfferForAPostWithinItsShare(t *testing.T) {
 	}
 }
 
-// pushes returns for whom stripes are sent now, once for each blob. It checks that the offers say so.
+// pushes returns for whom stripes are sent now, once for each blob.
 func (n *node) pushes() (to []int) {
-	n.T.Helper()
 	n.offerer.Offer()
-	stripes, relays := blobstest.Take[*wire.Stripe](n.Node)
-	for i, m := range stripes {
+	stripes, _ := blobstest.Take[*wire.Stripe](n.Node)
+	for _, m := range stripes {
 		if m.Index == 0 {
-			to = append(to, relays[i])
+			to = append(to, m.For)
 		}
-	}
-	var said []int
-	offers, proposers := blobstest.Take[*wire.Offer](n.Node)
-	for i, m := range offers {
-		for _, post := range m.Posts {
-			if post.Pushed {
-				said = append(said, slices.Repeat(proposers[i:i+1], len(post.Signed.Refs))...)
-			}
-		}
-	}
-	if !slices.Equal(said, to) {
-		n.T.Errorf("it pushed to %v, and says so to %v", to, said)
 	}
 	return to
 }
 
-func TestANewPostIsPushedOnceToFarProposersWithinAThirdOfABlock(t *testing.T) {
-	n, both := newNode(t, bystander, ownRegions), sorted(proposerOf(1, 0), proposerOf(2, 0))
-	for i, want := range [][]int{both, both, nil} {
+func TestANewPostIsPushedOnceToAFarProposerWithinAThirdOfABlock(t *testing.T) {
+	n, first := newNode(t, bystander, ownRegions), []int{proposerOf(1, 0)}
+	for i, want := range [][]int{first, first, nil} {
 		if n.post("a", n.newBlobs(1)...); !slices.Equal(n.pushes(), want) {
 			t.Errorf("post %d was not pushed to just %v", i, want)
 		}
@@ -137,22 +124,46 @@ func TestANewPostIsPushedOnceToFarProposersWithinAThirdOfABlock(t *testing.T) {
 		t.Error("an old post was pushed")
 	}
 	n.Disconnect(proposerOf(2, 0))
-	for i, c := range []struct {
-		blobs int
-		want  []int
-	}{{2, []int{proposerOf(3, 0), proposerOf(3, 0)}}, {1, nil}} {
-		if n.post("a", n.newBlobs(c.blobs)...); !slices.Equal(n.pushes(), c.want) {
-			t.Errorf("at the next height, post %d was not pushed to just %v", i, c.want)
+	if n.post("a", n.newBlobs(1)...); n.pushes() != nil {
+		t.Error("a post was pushed for a proposer that has no session")
+	}
+}
+
+func TestAPostIsPushedAgainOnlyIfABlockWithRoomHasLeftItOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		others int
+		named  bool
+		want   []int
+	}{"left out": {5, false, []int{proposerOf(2, 0)}}, "named": {4, true, nil}, "a full block": {6, false, nil}} {
+		n := newNode(t, bystander, ownRegions)
+		refs, ours := pool.Refs("b", n.newBlobs(c.others)), n.post("a", n.newBlobs(1)...)
+		if n.pushes(); c.named {
+			refs = append(refs, ours.blobs[0].Ref("a"))
+		}
+		n.Name(n.Heights.Current(), refs...)
+		n.Heights.Current().Stream().Seal = &wire.Seal{Header: &chain.Header{Blobs: refs}}
+		if got := n.pushes(); !slices.Equal(got, c.want) {
+			t.Errorf("%s: it pushed to %v", name, got)
+		}
+		if n.Wait(time.Second); n.pushes() != nil {
+			t.Errorf("%s: it pushed twice in a turn", name)
 		}
 	}
 }
 
-func TestAPostBehindABacklogIsNotPushed(t *testing.T) {
-	for backlog, want := range map[int]int{5: 2, 6: 0} {
+func TestABackupAndAPostBehindABacklogAreNotPushed(t *testing.T) {
+	for _, c := range []struct {
+		backlog, want int
+		backup        bool
+	}{{5, 1, false}, {6, 0, false}, {0, 0, true}} {
 		n := newNode(t, bystander, ownRegions)
-		n.post("a", n.newBlobs(backlog)...)
-		if n.post("a", n.newBlobs(1)...); len(n.pushes()) != want {
-			t.Errorf("behind %d blobs it was not pushed %d times", backlog, want)
+		for i := range c.backlog + 1 {
+			blobs := n.newBlobs(1)
+			n.Must(n.OnPost(nil, &wire.Post{Signed: net.Post(0, pool.Refs("a", blobs)...).Signed(), Blobs: blobs, Backup: i < c.backlog || c.backup}))
+		}
+		pushes := n.pushes()
+		if offers, _ := blobstest.Take[*wire.Offer](n.Node); len(pushes) != c.want || offers[0].Posts[c.backlog].Pushes == c.backup {
+			t.Errorf("%+v: it pushed to %v, and offered %+v", c, pushes, offers[0].Posts[c.backlog])
 		}
 	}
 }
@@ -166,24 +177,29 @@ func TestAProposerOffersItsOwnPostsToItself(t *testing.T) {
 	blobstest.ExpectSent[*wire.Want](n.Node)
 }
 
-func TestOnlyAComingProposerGetsStripesAndOnlyABlocksWorthOfOurPosts(t *testing.T) {
-	n := newNode(t, bystander, oneRegion)
-	ours := n.post("a", n.newBlobs(1)...).blobs[0].Commitment()
-	n.expectOffers(coming...)
-	granted := func(asker int, commitment chain.Hash) (count int) {
-		for count < 100 && n.offerer.TakeStripes(asker, commitment) {
-			count++
+func TestOnlyAComingProposerGetsStripesAndOnlyABlocksWorthOfOurPostsAndOnce(t *testing.T) {
+	n := newNode(t, bystander, ownRegions)
+	ours := slices.Concat(n.post("a", n.newBlobs(6)...).blobs, n.post("a", n.newBlobs(6)...).blobs)
+	n.pushes()
+	granted := func(asker int, blobs ...chain.Blob) (count int) {
+		for _, blob := range blobs {
+			if n.offerer.Stripe(asker, blob.Commitment()) {
+				count++
+			}
 		}
 		return count
 	}
-	if granted(bystander, ours) > 0 || granted(coming[0], chain.Hash{}) > 0 || granted(coming[0], ours) != net.MaxBlobs {
+	if granted(bystander, ours...) > 0 || granted(coming[0], n.newBlobs(1)...) > 0 || granted(coming[0], ours...) != net.MaxBlobs {
 		t.Error("it is wrong about a stranger, another's blob or the proposer")
 	}
+	if granted(coming[0], ours...); len(n.pushes()) != net.MaxBlobs-2 {
+		t.Error("it has sent a blob that it had pushed, or one twice")
+	}
 	n.Heights.Current().Streams().MoveTo(2)
-	if n.offerer.Offer(); granted(proposerOf(1, 1), ours) > 0 {
+	if n.offerer.Offer(); granted(proposerOf(1, 1), ours...) > 0 {
 		t.Error("the proposer of a past round got some")
 	}
-	if n.commit(0, "a"); granted(proposerOf(1, 2), ours) > 0 || granted(proposerOf(2, 0), ours) != net.MaxBlobs {
+	if n.commit(0, "a"); granted(proposerOf(1, 2), ours...) > 0 || granted(proposerOf(2, 0), ours...) != net.MaxBlobs {
 		t.Error("it is wrong about a turn that is over, or the one that has come")
 	}
 }

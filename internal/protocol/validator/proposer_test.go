@@ -142,7 +142,7 @@ func TestRequestsAndTheirAnswersReachThePartsThatTheyAreFor(t *testing.T) {
 	asker, origin := r.others[0], r.others[1]
 	r.supply.inventory.Receive(blob)
 	stripe := &wire.Stripe{Piece: *firstStripe(blob)}
-	stripe.For.Add(asker)
+	stripe.For = asker
 	r.hear(origin, stripe)
 	for _, form := range []wire.Form{wire.Relayed, wire.Coded, wire.Whole, wire.Striped} {
 		r.hear(asker, &wire.Want{Commitment: blob.Commitment(), Form: form, Origin: origin})
@@ -202,7 +202,7 @@ func TestTheNextProposerCollectsAFarOriginsStripesOnceTheCurrentBlockIsSealed(t 
 func TestStripesAreDroppedAsBlocksAreCommitted(t *testing.T) {
 	r, blob := newRig(t, bystander()), chaintest.Blob([]byte("old"))
 	stripe := &wire.Stripe{Piece: *firstStripe(blob)}
-	stripe.For.Add(r.others[0])
+	stripe.For = r.others[0]
 	r.hear(r.others[1], stripe)
 	for range 3 {
 		r.commit(r.header())

@@ -414,11 +414,11 @@ func TestOnlyThePostsFirstArrivalSetsItsAgeAndWhoPushesIt(t *testing.T) {
 		n.adopt(signed, wire.Post{Blobs: blobs, Waited: time.Second, Backup: backup})
 		n.adopt(signed, wire.Post{Blobs: blobs, Waited: time.Hour, Backup: !backup})
 		post := n.only()
-		if first, pushes := n.Offer(post.Pooled); post.Waited != time.Second || !first || pushes == backup {
+		if first, pushes := n.Offer(post.Pooled), !post.Pooled.IsBackup(); post.Waited != time.Second || !first || pushes == backup {
 			t.Errorf("as a backup: %t; it has waited %v, is new: %t, is pushed: %t", backup, post.Waited, first, pushes)
 		}
 		n.adopt(signed, wire.Post{Blobs: blobs})
-		if first, pushes := n.Offer(post.Pooled); first || pushes {
+		if n.Offer(post.Pooled) {
 			t.Error("it was pushed again")
 		}
 	}

@@ -78,6 +78,9 @@ func (r request) collect(receipts []chain.Receipt) (answered bool) {
 // State returns where the post stands.
 func (p *Post) State() State { return p.state }
 
+// IsBackup reports whether another origin is the one to push its bytes.
+func (p *Post) IsBackup() bool { return p.backup }
+
 // Signed returns its signature.
 func (p *Post) Signed() chain.SignedPost { return p.signed.Signed() }
 

@@ -20,7 +20,7 @@ func (f *fixture) expectAsks(want string) queue.Plan {
 	plan := f.plan(false)
 	var got []string
 	for _, ask := range plan.Asks {
-		got = append(got, fmt.Sprint(map[wire.Form]string{wire.Whole: "whole", wire.Striped: "striped", wire.Relayed: "relayed"}[ask.Form], ask.Origin))
+		got = append(got, fmt.Sprint(map[wire.Form]string{wire.Whole: "whole", wire.Striped: "striped"}[ask.Form], ask.Origin))
 	}
 	if strings.Join(got, " ") != want {
 		f.t.Fatalf("it asks for %v, want %q", got, want)
@@ -33,10 +33,10 @@ func TestTheEarliestOriginIsAskedFirstAndNoneTwiceInOneForm(t *testing.T) {
 	f.far, f.down = chain.Set{0b11010}, chain.Set{0b00001}
 	signed := f.sign(0, f.newPost("a", 1))
 	for _, origin := range []int{0, 3, 1, 2, 4} {
-		f.add(origin, wire.Offered{Signed: signed, Pushed: origin != 1})
+		f.add(origin, wire.Offered{Signed: signed, Pushes: origin != 1})
 	}
 	// Each origin that is late has three more asked. The one that has failed comes last.
-	for _, asks := range []string{"relayed3", "whole1 whole2 whole4", "whole3"} {
+	for _, asks := range []string{"striped3", "whole1 whole2 whole4", "whole3"} {
 		if due := f.expectAsks(asks).Overdue; due.Sub(f.Now()) != transfer {
 			t.Fatalf("%s is due in %v", asks, due.Sub(f.Now()))
 		}
@@ -53,14 +53,14 @@ func TestTheEarliestOriginIsAskedFirstAndNoneTwiceInOneForm(t *testing.T) {
 
 func TestAReservedPostThatHasBeenCopiedIsRequestedFromSeveralOriginsAtOnce(t *testing.T) {
 	for origins, asks := range map[int][]string{
-		3: {"relayed0", "whole1 whole2 whole0"},
-		5: {"relayed0 whole1 relayed2 whole3"},
+		3: {"striped0", "whole1 whole2 whole0"},
+		5: {"striped0 striped2 striped4 whole1"},
 	} {
 		f := newFixture(t, "rollup")
 		f.far = chain.Set{0b11111}
 		signed := f.sign(0, f.newPost("rollup", 1))
 		for origin := range origins {
-			f.add(origin, wire.Offered{Signed: signed, Pushed: origin%2 == 0})
+			f.add(origin, wire.Offered{Signed: signed, Pushes: origin%2 == 0})
 		}
 		for _, want := range asks {
 			f.expectAsks(want)
@@ -69,13 +69,13 @@ func TestAReservedPostThatHasBeenCopiedIsRequestedFromSeveralOriginsAtOnce(t *te
 	}
 }
 
-func TestPushedStripesAreCountedOnOnlyOnce(t *testing.T) {
+func TestTheOriginThatPushesIsAskedBeforeAnEarlierOne(t *testing.T) {
 	f := newFixture(t)
-	f.far.Add(1)
-	f.add(1, wire.Offered{Signed: f.sign(1, f.newPost("a", 1)), Pushed: true})
-	f.expectAsks("relayed1")
-	f.EndTurn()
-	f.expectAsks("striped1")
+	f.far = chain.Set{0b110}
+	signed := f.sign(1, f.newPost("a", 1))
+	f.add(1, wire.Offered{Signed: signed})
+	f.add(2, wire.Offered{Signed: signed, Pushes: true})
+	f.expectAsks("striped2")
 }
 
 func TestOnlyTheMissingBlobsAreAskedForAndOnlyThoseAreTaken(t *testing.T) {
