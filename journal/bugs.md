@@ -789,6 +789,10 @@ The bugs below were found in those new mechanisms.
 - **What could not work:** every rule that reads only the committed blocks, since a rollup's backlog and a flood look the same there. Judging the waiting posts by their ages fails too: refusals thin a flood until what waits keeps to the share.
   Charging each blob as of its arrival would need ages in the seal, and one lying proposer could then wipe out a rollup's tokens.
 - **Second fix:** only an entry node sees the arrivals, refused ones included. So it marks a post whose namespace has exceeded its share there, as a network marks packets at its edge, and such a namespace gets no tokens from an outage.
+  A made-up slot no longer fills the buckets either, since that gave a flood its share several times a second.
+- **Two more leaks** showed once the test ran on thirty seeds. A proposer counted a share's tokens without the blobs that it had just named, or that its parent was about to take, so one token paid for a blob in every plan.
+  And it looked an interval ahead while the commit did not, so with blocks in quick succession that token was never charged. Junk also spent the outage's credit as fast as the machines allowed; a block that it fills now waits for its tick.
+- **A wrong guess:** we tried three orders among the posts with such tokens before we saw that the checker was counting a rollup's own backlog as passing it over. It now leaves out the earlier posts of the same namespace.
   The new test also found a lawful post refused behind its own backlog, because only the first two blocks' worth could have tokens.
 - **Tests:** `TestAShareKeepsWhatItEarnsInAnOutageThatTheChainWillMakeUp`, `TestNoFloodKeepsANamespaceFromItsShareAfterAnOutage`.
 

@@ -27,7 +27,14 @@ func (j *judge) shares() {
 	if len(j.timely) == 0 {
 		return
 	}
-	unclaimed := j.unclaimedSlots()
+	unclaimed, firstPosted := j.unclaimedSlots(), map[chain.BlobRef]int64{}
+	for _, p := range j.posts {
+		for _, ref := range p.what.Blobs {
+			if at, seen := firstPosted[ref]; !seen || p.began.nanos < at {
+				firstPosted[ref] = p.began.nanos
+			}
+		}
+	}
 	for _, p := range j.posts {
 		timely := func(s span) bool { return s.began.before(p.began) && p.began.before(s.ended) }
 		i := slices.IndexFunc(j.timely, timely)
@@ -40,7 +47,12 @@ func (j *judge) shares() {
 				break
 			}
 			proposer := j.nodes[j.genesis.Validators[e.header.Proposer].Name]
-			if (proposer == nil || !proposer.byzantine) && e.sealed > p.began.clock().Add(travelTime) && unclaimed[e.height] >= len(p.what.Blobs) {
+			// After an outage a namespace's own backlog is committed faster than its share, and is rightly ahead of its later posts.
+			slots := slices.DeleteFunc(slices.Clone(unclaimed[e.height]), func(other chain.BlobRef) bool {
+				at, seen := firstPosted[other]
+				return other.Namespace == ref.Namespace && seen && at <= p.began.nanos
+			})
+			if (proposer == nil || !proposer.byzantine) && e.sealed > p.began.clock().Add(travelTime) && len(slots) >= len(p.what.Blobs) {
 				passes++
 			}
 		}
@@ -83,31 +95,33 @@ func (j *judge) withinShare(p timed[Post]) bool {
 	return true
 }
 
-// unclaimedSlots returns for each height how many slots were empty, or went to blobs beyond their shares.
-func (j *judge) unclaimedSlots() map[uint64]int {
-	unclaimed := map[uint64]int{}
+// unclaimedSlots returns for each height the blobs beyond their shares, and a zero one for each empty slot.
+func (j *judge) unclaimedSlots() map[uint64][]chain.BlobRef {
+	unclaimed := map[uint64][]chain.BlobRef{}
 	fullAt := map[chain.Namespace]time.Duration{} // when each bucket is full again; the commons has the empty name
 	for _, e := range j.ledger.ordered {
 		registry, known := j.registryAt(e.height)
 		if !known {
 			continue
 		}
-		unclaimed[e.height] = j.genesis.MaxBlobs
+		unclaimed[e.height] = make([]chain.BlobRef, max(0, j.genesis.MaxBlobs-len(e.header.Blobs)))
 		for _, ref := range e.header.Blobs {
 			registration, registered := registry.Lookup(ref.Namespace)
 			if !registered {
 				registration.Share = j.genesis.CommonsShare(registry)
 			}
 			if ref.IsRegistry() {
-				unclaimed[e.height]--
-			} else if registration.Share > 0 {
+				continue
+			}
+			if registration.Share > 0 {
 				period := registration.Share.Period()
 				// A batch may overdraw its bucket, by less than a block.
 				if next := max(fullAt[registration.Name], e.header.Elapsed) + period; next-e.header.Elapsed < period*time.Duration((burstBlocks+1)*j.genesis.MaxBlobs) {
 					fullAt[registration.Name] = next
-					unclaimed[e.height]--
+					continue
 				}
 			}
+			unclaimed[e.height] = append(unclaimed[e.height], ref)
 		}
 	}
 	return unclaimed

@@ -18,7 +18,9 @@ func restoreQuorum(w *world, restored int, lost, down time.Duration) {
 	for _, n := range w.nodes[:restored] {
 		n.backup = synced(n.disk)
 	}
+	backedUp := w.witness.height
 	w.run(lost)
+	w.until("the backups lack a block", func() bool { return w.witness.height > backedUp })
 	w.clients.quiet = true
 	for i, n := range w.validators() {
 		if i >= restored {
