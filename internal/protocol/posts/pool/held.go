@@ -16,45 +16,40 @@ type hold struct {
 	heldUntil time.Time // zero until the first block after the stall
 }
 
-// maxArrivals bounds [arrivals]. It is over 20 minutes of posts at three a second.
-const maxArrivals = 4096
+// maxAges bounds [ages]. It is over 20 minutes of posts at three a second.
+const maxAges = 4096
 
-// arrivals remembers when each post first came to this node during a stall, also if there was no room to hold it.
-// A client behind a load balancer may return to any node that it has tried, and later than a hold lasts.
-type arrivals struct {
-	stalled bool
-	first   map[chain.Hash]time.Time
-	until   time.Time // when they are forgotten, once the stall is over
+// ages remembers when each post first came that this node has sent away in a stall, or whose signature has ended.
+// If its client makes it again it keeps that age, so after an outage the oldest go first.
+type ages map[chain.Hash]age
+
+type age struct {
+	since time.Time
+	until time.Time // when it is forgotten; zero until the next block
 }
 
-// note returns the age with which a post begins, given the one that it would have otherwise.
-func (a *arrivals) note(id chain.Hash, since time.Time) time.Time {
-	if first, ok := a.first[id]; ok {
-		return first
+func (a ages) remember(id chain.Hash, since time.Time) {
+	if _, known := a[id]; known || len(a) < maxAges {
+		a[id] = age{since: since}
 	}
-	if a.stalled && len(a.first) < maxArrivals {
-		if a.first == nil {
-			a.first = map[chain.Hash]time.Time{}
+}
+
+func (a ages) nextBlock(now time.Time) {
+	for id, post := range a {
+		if post.until.IsZero() {
+			a[id] = age{post.since, now.Add(timing.RememberAgesFor)}
+		} else if !now.Before(post.until) {
+			delete(a, id)
 		}
-		a.first[id] = since
-	}
-	return since
-}
-
-func (a *arrivals) nextBlock(now time.Time) {
-	if a.stalled {
-		a.stalled, a.until = false, now.Add(timing.RememberArrivalsFor)
-	} else if !now.Before(a.until) {
-		a.first = nil
 	}
 }
 
 // Dismiss answers every waiting client with [ErrStalled], and holds their posts.
 func (p *Pool) Dismiss() {
-	p.arrivals.stalled = true
+	p.stalled = true
 	for _, post := range p.posts {
 		if len(post.waiters) > 0 {
-			p.arrivals.note(post.id, post.since)
+			p.ages.remember(post.id, post.since)
 			post.hold = hold{held: !post.adopted} // A follower still relies on a post that it has handed over.
 			p.answer(post, ErrStalled, func(waiter) bool { return true })
 		}
