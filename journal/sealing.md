@@ -1,6 +1,6 @@
 # When to seal, and when to give up on a proposer
 
-The rules for the tick still hold. The shared queue that this entry assumes [has been replaced](way-of-a-post.md), and a proposer now waits up to 250 ms for bytes that it has asked for.
+A block with room now [stays open for longer](#most-of-the-interval). The shared queue that this entry assumes [has been replaced](way-of-a-post.md), and a proposer now waits up to 250 ms for bytes that it has asked for.
 
 ## Empty slots
 
@@ -32,6 +32,30 @@ second, but two blocks can be 0.75 or 1.25 s apart. Going further would turn the
 **Reading "above ideal" with this in mind.** The ideal chain seals exactly on the tick. Part of our margin to it comes from not
 doing so, and on loopback our p99 can be *below* ideal. The gain is real for a sequencer, but it is a gain in queueing, not in
 the network; seal to commit is the figure for the latter.
+
+## Most of the interval
+
+2027-01-05, `3571b65`. We had stopped at a quarter of an interval because a longer hold seemed to mean longer gaps, and a frozen proposer already costs nearly the 2.5 s that we allow.
+The two limits can be set apart. A block with room now stays open until 0.75 s past its tick, but never more than 1.25 s after its parent. After a full block the chain so drifts back to the late phase in three steps.
+[The model](models/sealing.py) has 100,000 posts, and charges a block for shards that leave with its seal.
+
+| Above ideal | Mean | p50 | p99 |
+|---|---|---|---|
+| Seal on the tick | +0.43 s | +0.42 s | +0.41 s |
+| Open for 0.25 s, unless a post is a second old | +0.34 s | +0.34 s | +0.23 s |
+| Open for 0.25 s | +0.34 s | +0.32 s | +0.23 s |
+| Open for 0.5 s, gaps up to 1.25 s | +0.28 s | +0.24 s | +0.03 s |
+| **Open for 0.75 s, gaps up to 1.25 s** | +0.25 s | +0.21 s | -0.14 s |
+| The same, unless a post is a second old | +0.26 s | +0.25 s | -0.09 s |
+| Open for 2 s, gaps up to 1.25 s | +0.21 s | +0.17 s | -0.55 s |
+
+The exception for old posts only raises the tail, so it is gone. The last row is better still, but it saves up whole blocks. With less than one interval, each second of the schedule has exactly one block, which is what the steady pace promises.
+Two blocks can now be as little as a commit apart.
+
+Two things came with it.
+
+- **A flood must not close a block early.** Junk would otherwise fill every block by its tick, and take this gain from the rollups. Where shares are reserved, a block that only posts beyond their shares would fill stays open too.
+- **A slow clock must not keep one open.** The exception for old posts had hidden that: with three clocks in ten 0.7 s behind, the p90 rose past its test's limit. The longest gap is now also counted from the proposer's own commit, and the p90 there is 1.24 s.
 
 ## Bursts, and a far validator
 

@@ -56,6 +56,12 @@ A part cannot be taken back. So where shares are reserved, a post without a rese
 
 In the draft, relays passed stripes on as they came, so every origin could fill the proposer's link through its neighbours. Now relays hold them until the proposer asks. The origin still pushes them, so asking costs a round trip within the region and not one across the world.
 
+At first an origin pushed each post to the proposers of two heights at once. That doubled its traffic, and still missed the posts that came just as a height changed.
+Since `80ca1f1` it pushes to one, and to the next only if a block with room closes without the post. In the simulator the waits are the same at both paces (means of 1.187 and 1.183 s, and 0.798 and 0.796 s), with half the stripes.
+
+We looked for the hop that the eager pace has lost, and found two ways to it, neither of them built. A prevote that does not wait for the blobs would save about 0.1 s. But a lying proposer could then lock one honest validator on blobs that nobody
+else has, and fetching those past 39 false holders takes seconds. A code that needs only 39% of the shards would save about 35 ms on a block of one blob, and cost larger ones as much.
+
 ### Who refuses a flood
 
 Validators used to report their backlog to followers, so liars could have posts refused. Now an entry node goes by its own pool and the committed blocks.

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	tidewaterValidators = flag.Int("tidewater", 20, "how many validators TestTheWaitInFiveRegions has")
+	tidewaterValidators = flag.Int("tidewater", 30, "how many validators TestTheWaitInFiveRegions has")
 	tidewaterSeconds    = flag.Int("tidewater-seconds", 60, "for how long that test posts")
 	tidewaterSeed       = flag.Uint64("tidewater-seed", 1, "of that test's traffic")
 )
@@ -124,6 +124,7 @@ func describeStages(posts []timedPost) string {
 	return strings.Join(texts, ", ")
 }
 
+// The limits are a little above what the test measures, so that a change which costs every post a hop shows.
 func TestTheWaitInFiveRegions(t *testing.T) {
 	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
 		t.Run(string(pace), func(t *testing.T) {
@@ -136,13 +137,9 @@ func TestTheWaitInFiveRegions(t *testing.T) {
 				for _, n := range w.nodes {
 					n.skew = 0
 				}
-				for _, n := range w.validators() {
-					n.core.slowness = 120 / float64(len(w.powers)) // It has that many fewer peers to work for.
-				}
 				w.run(5 * time.Second)
 				from := w.witness.height
 				posts := w.postAsTidewater(*tidewaterSeed, 3, time.Duration(*tidewaterSeconds)*time.Second)
-				slices.SortStableFunc(posts, func(a, b timedPost) int { return int(a.due - b.due) })
 				ideal := figuresOf(w.idealWaits(posts))
 				slices.SortFunc(posts, func(a, b timedPost) int { return int(b.wait() - a.wait()) })
 				var waits []time.Duration
@@ -152,6 +149,13 @@ func TestTheWaitInFiveRegions(t *testing.T) {
 				t.Logf("%d posts in %d blocks: %v; ideal: %v", len(posts), w.witness.height-from, figuresOf(waits), ideal)
 				t.Logf("all: %s", describeStages(posts))
 				t.Logf("the slowest twentieth: %s", describeStages(posts[:len(posts)/20]))
+				limit := figures{mean: 750 * time.Millisecond, p99: 1500 * time.Millisecond}
+				if pace == chain.Steady {
+					limit = figures{mean: ideal.mean + 450*time.Millisecond, p99: ideal.p99 + 500*time.Millisecond}
+				}
+				if got := figuresOf(waits); got.mean > limit.mean || got.p99 > limit.p99 {
+					t.Errorf("want a mean of %v and a p99 of %v at most", limit.mean, limit.p99)
+				}
 			})
 		})
 	}
