@@ -1,0 +1,44 @@
+package posts
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Sorting costs about a tenth of this for each blob of a pool, or each offer, beyond the first few.
+const freePosts, restPerBlob, restPerOffer = 64, 25 * time.Microsecond, 10 * time.Microsecond
+
+func rest(posts int, each time.Duration) time.Duration { return time.Duration(posts-freePosts) * each }
+
+// review says when a part is to sort its posts again, which it does at once in a new situation. Each new post
+// could change the order too, but a backlog is sorted less often than posts come, and takes a tenth of the time at most.
+type review[Situation comparable] struct {
+	situation Situation
+	version   uint64    // of the posts
+	at        time.Time // of the last review; zero to have one at once
+	wanted    time.Time // when that one asked for the next, or zero
+}
+
+// isDueOrWake reports whether to sort the posts now, and then counts that as done. rest is the least time between two reviews.
+func (r *review[Situation]) isDueOrWake(env *host.Env, s Situation, version uint64, rest time.Duration) bool {
+	due := r.at.Add(timing.IdleTick) // A signature that is dated ahead may have become valid by then.
+	if version != r.version {
+		due = r.at.Add(rest)
+	} else if !r.wanted.IsZero() && r.wanted.Before(due) {
+		due = r.wanted
+	}
+	if s == r.situation && !env.DueOrWake(due) {
+		return false
+	}
+	*r = review[Situation]{situation: s, version: version, at: env.Now()}
+	return true
+}
+
+// againAt asks for the next review by some time, unless that is zero.
+func (r *review[Situation]) againAt(env *host.Env, t time.Time) {
+	if r.wanted = t; !t.IsZero() {
+		env.WakeAt(t)
+	}
+}
