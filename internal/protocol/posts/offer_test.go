@@ -253,3 +253,17 @@ func TestALongBacklogIsSortedLessOftenThanPostsCome(t *testing.T) {
 		t.Errorf("for %d posts in as many milliseconds it offered %d times and forwarded %d times", later, offers, forwards)
 	}
 }
+
+func TestNothingIsPushedOnAnOverloadedNetwork(t *testing.T) {
+	n := newNode(t, bystander, ownRegions)
+	for !n.Env.IsSevere() {
+		n.Env.Slowness.Observe(time.Minute)
+	}
+	ours := n.post("a", n.newBlobs(1)...).blobs[0]
+	if to := n.pushes(); to != nil {
+		t.Errorf("it pushed to %v", to)
+	}
+	if !n.offerer.Stripe(proposerOf(1, 0), ours.Commitment()) {
+		t.Error("the proposer gets no stripes when it asks")
+	}
+}
