@@ -167,3 +167,31 @@ func sitOutAnOutage(t *testing.T, entries, namespaces int) {
 		within(t, "the longest wait", longest, outage, outage+5*time.Second)
 	})
 }
+
+// The flood's client posts without pause at the node of a light user, and makes again each post that was not saved.
+func TestAFloodGainsLittleFromAShortStall(t *testing.T) {
+	const outage = 6 * time.Second
+	stage(t, plain(1, 4, 1), func(w *world) {
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		w.cutSilently(outage, w.nodes[:2])
+		w.run(outage / 2)
+		entry := w.nodes[4]
+		for range 400 {
+			blobs := []chain.Blob{chaintest.Blob(w.fate.bytes(8))}
+			var try func()
+			try = func() {
+				entry.process.do(func() {
+					entry.process.replica.Post("flood", blobs, func(_ []chain.Receipt, err error) {
+						if err != nil {
+							w.after(time.Second, try)
+						}
+					})
+				})
+			}
+			try()
+		}
+		w.run(outage/2 + 2*time.Second)
+		within(t, "the light user's longest wait", slices.Max(w.postEvery(3*time.Second, 3, entry)), 0, outage+healthyWait)
+	})
+}
