@@ -7,7 +7,7 @@
 //
 // It stays with the node that last answered. If a request has waited half a second, it compares
 // that node's status with the others', and also asks one of those if its own is frozen or falls behind.
-// A chain that is slow for everybody is not sent any post twice. Share one Client among all of a program's requests.
+// No post is sent twice for a slow chain while the node is saving others. Share one Client among all of a program's requests.
 //
 // Two things cannot be proved, and are taken on the nodes' word: that an answer
 // is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
@@ -62,7 +62,7 @@ func New(cfg Config) (*Client, error) {
 		}
 		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP})
 	}
-	c.watch.sightings = make([]sighting, len(c.nodes))
+	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([]time.Time, len(c.nodes))
 	return c, nil
 }
 

@@ -62,7 +62,9 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 		case <-tick:
 		case o := <-outcomes:
 			if o.err == nil {
-				c.preferred.Store(int32(o.node))
+				if c.preferred.Store(int32(o.node)); blobs > 0 {
+					c.noteSaved(o.node)
+				}
 				return o.value, nil
 			}
 			if ctx.Err() == nil {

@@ -17,6 +17,9 @@ const (
 	silentAfter, lookTimeout = 750 * time.Millisecond, 2 * time.Second
 	// laggingAfter is how long after another node one may commit a block. Healthy nodes on different continents differ by about 300 ms.
 	laggingAfter = 450 * time.Millisecond
+	// unservedAfter is how much longer than a healthy chain needs a node may go without saving any of a client's waiting posts.
+	// A flood delays a post that is within its share by less, and so does a lost round.
+	unservedAfter = 5 * time.Second
 	// rivals is how many answering nodes a slow one is compared with.
 	rivals = 2
 )
@@ -27,7 +30,8 @@ const (
 // Nothing in it is verified. It only decides when one more node is asked, and never ends a request.
 type watch struct {
 	mu        sync.Mutex
-	sightings []sighting // by node
+	sightings []sighting  // by node
+	saved     []time.Time // when each node last gave receipts
 }
 
 type sighting struct {
@@ -89,8 +93,8 @@ type mark struct {
 
 // betterNode returns another node, once there is evidence that it would serve a request sooner. blobs is zero for a read.
 //
-// A long wait alone is no evidence against the node that has a post. If the chain is slow or has a backlog then
-// every post waits, and sending each to more nodes would multiply the load just when it can least be carried.
+// A long wait alone is no evidence against a node that is saving other posts of ours. If the chain is slow or has a backlog
+// then every post waits, and sending each to more nodes would multiply the load just when it can least be carried.
 func (c *Client) betterNode(ctx context.Context, w *wait, blobs int) (better int, ok bool) {
 	waited := time.Since(w.began)
 	if waited < lookAfter || len(c.nodes) == 1 {
@@ -106,7 +110,22 @@ func (c *Client) betterNode(ctx context.Context, w *wait, blobs int) (better int
 		return 0, false
 	}
 	lags := own.answers() && w.lags(own, rival)
-	return better, own.silent() || lags || c.passesOver(w, rival.status, blobs)
+	return better, own.silent() || lags || c.passesOver(w, rival.status, blobs) || c.savesNothing(w)
+}
+
+// noteSaved records that a node has given receipts.
+func (c *Client) noteSaved(node int) {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	c.watch.saved[node] = time.Now()
+}
+
+// savesNothing reports whether the node has long saved neither this post nor any other. That
+// rests on no status, so it also holds against a liar that keeps the blocks full, or whose friend says that they are.
+func (c *Client) savesNothing(w *wait) bool {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	return min(time.Since(w.began), time.Since(c.watch.saved[w.node])) >= c.hedgeAfter+unservedAfter
 }
 
 // bestRival returns the one with the highest chain among the next few nodes that are not silent.

@@ -188,3 +188,29 @@ func TestThreeFullNodesAreNotAskedMoreOftenThanOne(t *testing.T) {
 		}
 	})
 }
+
+// Whoever withholds a post can also keep the blocks full, or have a friend claim that they are.
+func TestANodeThatWithholdsAPostIsLeftThoughTheBlocksAreFull(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c, flooder, began := newTrio(n), newTrio(n), time.Now()
+		c.replaceFirst(func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost {
+				return frozen(r)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		})
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for second := range 60 {
+			for i := range n.Genesis.MaxBlobs {
+				flood.Go(func() {
+					time.Sleep(time.Duration(second) * time.Second)
+					must(flooder.Post(ctx, "flood", fmt.Append(nil, second, i)))
+				})
+			}
+		}
+		if c.postMany(ctx, 1); time.Since(began) > 10*time.Second {
+			t.Errorf("the post took %v", time.Since(began))
+		}
+	})
+}
