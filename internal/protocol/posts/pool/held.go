@@ -16,40 +16,69 @@ type hold struct {
 	heldUntil time.Time // zero until the first block after the stall
 }
 
-// maxAges bounds [ages]. It is over 20 minutes of posts at three a second.
-const maxAges = 4096
+// A namespace with a share has room of its own in [ages], for what the share earns in ownAges, so no other's flood
+// makes a node forget its posts. All others have sharedAges between them, which is over 20 minutes of posts at three a second.
+const (
+	ownAges    = 20 * time.Minute
+	sharedAges = 4096
+)
 
-// ages remembers when each post first came that this node has sent away in a stall, or whose signature has ended.
-// If its client makes it again it keeps that age, so after an outage the oldest go first.
-type ages map[chain.Hash]age
+// ages remembers when each post first came that this node has sent away in a stall, or whose signature has ended. If its client
+// makes it again it keeps that age, so after an outage the oldest go first. The empty name has the posts that are without a share.
+type ages map[chain.Namespace]map[chain.Hash]age
 
 type age struct {
 	since time.Time
 	until time.Time // when it is forgotten; zero until the next block
 }
 
-func (a ages) remember(id chain.Hash, since time.Time) {
-	if _, known := a[id]; known || len(a) < maxAges {
-		a[id] = age{since: since}
+// roomOf returns under which name a post is remembered, and how many can be.
+func roomOf(w World, post *Post) (chain.Namespace, int) {
+	if r, _ := w.Registry().Lookup(post.source.namespace); r.Share > 0 {
+		return r.Name, 1 + int(ownAges/r.Share.Period())
 	}
+	return "", sharedAges
+}
+
+func (a ages) recall(w World, post *Post) (since time.Time, known bool) {
+	name, _ := roomOf(w, post)
+	first, known := a[name][post.id]
+	return first.since, known
+}
+
+// remember leaves out a follower's post, which says its age each time that it is handed over.
+func (a ages) remember(w World, post *Post) {
+	name, room := roomOf(w, post)
+	if _, known := a[name][post.id]; !known && (post.adopted || len(a[name]) >= room) {
+		return
+	}
+	if a[name] == nil {
+		a[name] = map[chain.Hash]age{}
+	}
+	a[name][post.id] = age{since: post.since}
 }
 
 func (a ages) nextBlock(now time.Time) {
-	for id, post := range a {
-		if post.until.IsZero() {
-			a[id] = age{post.since, now.Add(timing.RememberAgesFor)}
-		} else if !now.Before(post.until) {
-			delete(a, id)
+	for name, posts := range a {
+		for id, post := range posts {
+			if post.until.IsZero() {
+				posts[id] = age{post.since, now.Add(timing.RememberAgesFor)}
+			} else if !now.Before(post.until) {
+				delete(posts, id)
+			}
+		}
+		if len(posts) == 0 {
+			delete(a, name)
 		}
 	}
 }
 
 // Dismiss answers every waiting client with [ErrStalled], and holds their posts.
-func (p *Pool) Dismiss() {
+func (p *Pool) Dismiss(w World) {
 	p.stalled = true
 	for _, post := range p.posts {
 		if len(post.waiters) > 0 {
-			p.ages.remember(post.id, post.since)
+			p.ages.remember(w, post)
 			post.hold = hold{held: !post.adopted} // A follower still relies on a post that it has handed over.
 			p.answer(post, ErrStalled, func(waiter) bool { return true })
 		}
