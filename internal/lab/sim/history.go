@@ -15,7 +15,11 @@ import (
 func (w *world) invent() {
 	blocks, tip := make([]chain.Block, w.history), w.chain.Anchor()
 	for i := range blocks {
-		blocks[i] = w.chain.Block(tip, "past", chaintest.Blob(w.fate.bytes(16)))
+		blobs := []chain.Blob{chaintest.Blob(w.fate.bytes(16))}
+		for range w.fullBlobs {
+			blobs = append(blobs, chaintest.Blob(w.fate.bytes(chain.MaxBlobSize)))
+		}
+		blocks[i] = w.chain.Block(tip, "past", blobs...)
 		tip = blocks[i].Header().Anchor()
 		w.witness.headers[tip.Height] = blocks[i].Header()
 		w.witness.audit.Observe(audit.Block{Proof: blocks[i].Proof()})
@@ -32,7 +36,9 @@ func (w *world) invent() {
 				must(record.Vote(b.Certificate().Position, b.Hash()))
 			}
 			check(log.Close())
-		} else if w.fate.chance(0.7) {
+		} else if w.absent.Has(n.id) {
+			continue
+		} else if w.absent == nil && w.fate.chance(0.7) {
 			held = blocks[:w.fate.IntN(len(blocks)/4)]
 		}
 		s := must(n.openStore(n.disk))

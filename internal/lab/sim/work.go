@@ -58,6 +58,8 @@ type meter struct {
 	largestBlob int
 	greetingCap map[wire.Kind]int
 	peak        float64 // the largest part of its bound that any validator has used
+
+	onFrame func(from, to *node, f *frame) // if a script has set it, is shown each frame that has crossed a link
 }
 
 type account struct {
@@ -164,6 +166,9 @@ func (m *meter) posted(blobs []chain.Blob) {
 // received sees each frame that has crossed a link, before the weather can lose or repeat it.
 func (m *meter) received(s *socket, f *frame) {
 	w, to, from := m.world, s.owner.node, s.far.owner.node
+	if m.onFrame != nil {
+		m.onFrame(from, to, f)
+	}
 	if !to.validates() || to.liar != nil || from.liar != nil || f.kind.IsSync() {
 		return
 	}
