@@ -12,8 +12,10 @@ import (
 )
 
 var (
-	returnValidators = flag.Int("return-validators", 6, "how many validators each region of TestARegionReturns has")
-	returnFollowers  = flag.Int("return-followers", 20, "how many followers the region that returns has")
+	returnValidators = flag.Int("return-validators", regionValidators, "how many validators the region of TestARegionReturns has")
+	returnOthers     = flag.Int("return-others", regionValidators/2, "how many validators the other regions have, with four fifths of the power")
+	returnFollowers  = flag.Int("return-followers", regionValidators*10/3, "how many followers the region that returns has")
+	returnMbit       = flag.Int("return-mbit", 100, "what each link of that region carries")
 	returnSeed       = flag.Uint64("return-seed", 1, "for that test")
 	returnTimeline   = flag.Bool("return-timeline", false, "has that test log the region's progress twice a second")
 )
@@ -23,18 +25,21 @@ type homecoming struct {
 	validators, all time.Duration // until the last of them had made up what it had missed
 	ocean           float64       // bytes of sync that entered the region, for each that it had missed
 	copies          float64       // bytes of sync that a node of the region received, for each that it had missed
-	before, after   time.Duration // the longest wait of a post elsewhere, before the heal and after it
+	wait            time.Duration // the longest of a post elsewhere, from a second before the heal on
 }
 
-// cutOffRegion has a region return that has missed 90 blocks of three full blobs, while posts go on at that rate.
-// Only that region has many followers, since the others would only take memory: disks are in it.
-func cutOffRegion(t *testing.T, packetLoss float64) (h homecoming) {
-	const blocks, perSecond, away, watched = 90, 3, 8 * time.Second, 12 * time.Second
+// cutOffRegion has a region return that has missed 90 blocks of three full blobs, while posts go on at that rate. To save
+// time, all but the last seven are made up. To save memory, which holds the disks, the other regions have few nodes.
+func cutOffRegion(t *testing.T, packetLoss float64, atHeal func(region []*node)) (h homecoming) {
+	const blocks, perSecond, away, watched = 83, 3, 8 * time.Second, 12 * time.Second
 	others := len(wan.Regions) - 1
-	validators := *returnValidators * len(wan.Regions)
+	validators := *returnValidators + *returnOthers
 	s := onLimitedMachines(validators, *returnFollowers+others)
 	s.seed, s.retention, s.latency, s.packetLoss = *returnSeed, time.Hour, 75*time.Millisecond, packetLoss
 	s.history, s.fullBlobs = blocks, perSecond
+	for id := range *returnOthers {
+		s.powers[id] = uint64(others * *returnValidators / *returnOthers)
+	}
 	first, end := validators-*returnValidators, validators+*returnFollowers // The last validators sign no block of the past.
 	for id := first; id < end; id++ {
 		s.absent.Add(id)
@@ -45,7 +50,7 @@ func cutOffRegion(t *testing.T, packetLoss float64) (h homecoming) {
 		region, entries := w.nodes[first:end], w.nodes[end:]
 		for _, n := range w.nodes {
 			if n.contact.Region = wan.Regions[n.id%others]; isAway(n) {
-				n.contact.Region = wan.Regions[others]
+				n.contact.Region, n.link.bandwidth = wan.Regions[others], *returnMbit*125_000
 			}
 		}
 		for _, n := range w.nodes {
@@ -59,28 +64,33 @@ func cutOffRegion(t *testing.T, packetLoss float64) (h homecoming) {
 		heal := away
 		posts := w.postSteadily(perSecond, int((away/2+watched)/time.Second), entries)
 		for i, p := range posts {
-			sent, longest := w.now+time.Duration(i)*time.Second/perSecond, &h.after
-			if sent < heal-time.Second {
-				longest = &h.before
+			if sent := w.now + time.Duration(i)*time.Second/perSecond; sent >= heal-time.Second {
+				p.then = func(*process, chain.Receipt) { h.wait = max(h.wait, w.now-sent) }
 			}
-			p.then = func(*process, chain.Receipt) { *longest = max(*longest, w.now-sent) }
 		}
 		w.run(away / 2)
 
+		if atHeal != nil {
+			atHeal(region)
+		}
 		missed := float64((blocks*perSecond + len(posts) - unsaved(posts)) * w.blobSize)
+		between := map[string]float64{} // copies within the region, by the kinds of sender and receiver
 		w.meter.onFrame = func(from, to *node, f *frame) {
 			if f.kind == wire.KindSyncReply && isAway(to) {
+				if isAway(from) {
+					between[from.contact.Name[:1]+to.contact.Name[:1]] += float64(f.size) / missed
+				}
 				if h.copies += float64(f.size) / missed / float64(len(region)); !isAway(from) {
 					h.ocean += float64(f.size) / missed
 				}
 			}
 		}
 		// A node is back once it has the block before the newest. Each is looked at until it first is.
-		behind := slices.Clone(region)
+		behind := slices.DeleteFunc(slices.Clone(region), func(n *node) bool { return n.process.pausedUntil > w.now })
 		for step := 0; w.now < heal+5*watched && (len(behind) > 0 || unsaved(posts) > 0) && !w.isOver(); step++ {
 			if *returnTimeline && step%5 == 0 && len(behind) > 0 {
-				t.Logf("%4.1f s: validators lack %v blocks, and followers %v; %.1f copies over the ocean, %.2f for each node", (w.now - heal).Seconds(),
-					w.lags(region[:*returnValidators]), w.lags(region[*returnValidators:]), h.ocean, h.copies)
+				t.Logf("%4.1f s: validators lack %v blocks, and followers %v; %.1f copies over the ocean, %.2f for each node; %.0f among validators, %.0f from them to followers, %.0f among followers", (w.now - heal).Seconds(),
+					w.lags(region[:*returnValidators]), w.lags(region[*returnValidators:]), h.ocean, h.copies, between["vv"], between["vf"], between["ff"])
 			}
 			w.run(100 * time.Millisecond)
 			for _, n := range behind {
@@ -110,13 +120,34 @@ func (w *world) lags(nodes []*node) [3]uint64 {
 	return [3]uint64{all[0], all[len(all)/2], all[len(all)-1]}
 }
 
+func (h homecoming) check(t *testing.T, validators, all, wait time.Duration, ocean float64) {
+	t.Helper()
+	within(t, "until the validators vote", h.validators, 0, validators)
+	within(t, "until all nodes are at the tip", h.all, 0, all)
+	within(t, "the longest wait of a post elsewhere", h.wait, 0, wait)
+	if h.ocean > ocean || h.copies > 1.25 {
+		t.Errorf("each block crossed the ocean %.1f times, and reached each node %.2f times", h.ocean, h.copies)
+	}
+}
+
+// These tests do not run in parallel, because each takes gigabytes.
 func TestARegionReturns(t *testing.T) {
-	t.Parallel()
-	cutOffRegion(t, 0)
+	cutOffRegion(t, 0, nil).check(t, 6*time.Second, 10*time.Second, healthyWait+time.Second, 1.5)
 }
 
 // The simulator's TCP is cubic alone, which moves about 100 KB a second over such a link.
 func TestARegionReturnsOverLossyLinks(t *testing.T) {
-	t.Parallel()
-	cutOffRegion(t, 0.01)
+	if *returnOthers < 12 {
+		t.Skip("needs the tag long: fewer validators have too few such links to carry the chain at all")
+	}
+	cutOffRegion(t, 0.01, nil).check(t, 9*time.Second, 15*time.Second, healthyWait+2*time.Second, 4)
+}
+
+// A frozen validator keeps its sessions, so its partners wait for the blocks that are its to fetch.
+func TestARegionReturnsWithAQuarterOfItsNodesFrozen(t *testing.T) {
+	cutOffRegion(t, 0, func(region []*node) {
+		for i := 0; i < len(region); i += 4 {
+			region[i].process.pause(time.Hour)
+		}
+	}).check(t, 9*time.Second, 15*time.Second, healthyWait+2*time.Second, 2)
 }

@@ -269,7 +269,7 @@ func TestAnswersAreFreeAndTheSameFramesUnaskedAreNot(t *testing.T) {
 		&wire.Want{Form: wire.Striped}: fullBlob,
 		&wire.SyncRequest{}:            {wire.KindSyncReply, wire.MaxSyncBytes},
 		&wire.Follow{Feed: true}:       fullBlob,
-		&wire.Follow{Peek: true}:       {wire.KindFollowReply, 2000},
+		&wire.Follow{Feed: true}:       {wire.KindFollowReply, 2000},
 		&wire.Progress{Height: 1}:      {wire.KindVotes, 2 * validators * 115},
 		&wire.Progress{Height: 2}:      {wire.KindQuorum, 8000},
 		&wire.Recall{}:                 {wire.KindRecollection, 16_000},

@@ -70,9 +70,8 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 	case *wire.Post:
 		expect(wire.KindRefusal)
 	case *wire.Follow:
-		if expect(wire.KindFollowReply, wire.KindHeartbeat); m.Feed || !m.Peek {
-			a.feeds = m.Feed
-		}
+		expect(wire.KindFollowReply, wire.KindHeartbeat)
+		a.feeds = m.Feed
 	case *wire.Progress:
 		expect(wire.KindQuorum, wire.KindHeartbeat)
 		// A validator that is ahead answers with the commit alone. Any liar can get itself asked by claiming to be.

@@ -20,6 +20,9 @@ func (s *Syncer) commitBlocks() {
 		}
 		s.out.Commit = append(s.out.Commit, c.blocks[s.tip+1-c.first:]...)
 		s.tip, bytes = c.last, bytes+c.bytes
+		if c.peer != nil {
+			s.out.From = c.peer.key
+		}
 	}
 	s.pipeline.chunks = slices.DeleteFunc(s.pipeline.chunks, func(c chunk) bool { return c.last <= s.tip })
 }
@@ -35,7 +38,7 @@ func (s *Syncer) requestBlocks() {
 		if want.first > s.tip+1 && (!room || want.first > s.target.height) {
 			return
 		}
-		p := s.choose(want.first, s.mayHoldNext)
+		p := s.choose(want.first, peerDepth, s.mayHoldNext)
 		if p == nil {
 			return
 		}

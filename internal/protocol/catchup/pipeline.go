@@ -17,6 +17,8 @@ type pipeline struct {
 	chunks   []chunk // replies that wait for their turn
 
 	blockBytes, headerBytes int // the mean size in the latest reply
+
+	sharedTime time.Duration // the mean time that the last few shared requests took
 }
 
 // chunk is a reply that waits for its turn. It holds blocks or headers.
@@ -35,7 +37,7 @@ func (l *pipeline) expire(clock *alarm) {
 			continue
 		}
 		r.slow = clock.due(r.slowAt)
-		if !r.overdue && clock.due(r.deadline) {
+		if !r.overdue && clock.due(r.deadline) && (!r.shared || clock.due(r.sent.Add(l.patience()))) {
 			if r.overdue = true; r.purpose != forRepair {
 				r.strike(clock.now)
 			}
@@ -45,6 +47,10 @@ func (l *pipeline) expire(clock *alarm) {
 		return !r.answered && clock.now.Sub(r.sent) > timing.SyncReplyLifetime
 	})
 }
+
+// patience returns how long a shared request may take at least. Where links or cores are slow all replies are, and
+// to ask twice would make them slower still. The peers that lie are too few to drag the mean after them without end.
+func (l *pipeline) patience() time.Duration { return min(2*l.sharedTime, timing.ShareLinger) }
 
 // underWay returns the heights of the requests that are still counted on.
 func (l *pipeline) underWay(why purpose, tip uint64) []span {
@@ -93,6 +99,8 @@ func (l *pipeline) rate(r *request, reply Checked, now time.Time) {
 	switch {
 	case reply.count() < r.owed() && reply.bytes < replyBytes:
 		r.strike(now) // Behind, damaged or dribbling: others may do better.
+	case r.shared: // It waited for a new connection or for other askers, which says nothing about our link.
+		l.sharedTime += (now.Sub(r.sent) - l.sharedTime) / 4
 	case r.slow && l.depth > minDepth:
 		l.depth--
 	case r.slow:

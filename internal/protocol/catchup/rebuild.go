@@ -22,7 +22,7 @@ func NewRebuilder(s *Syncer) *Rebuilder { return &Rebuilder{syncer: s} }
 // Stepped reports how far the store has come with the step that [Actions.StepRebuild] asked for.
 func (r *Rebuilder) Stepped(progress store.Rebuild) {
 	s := r.syncer
-	r.stepping, s.descent, s.pipeline.chunks, s.changed = false, nil, nil, true
+	r.stepping, s.descent, s.pipeline.chunks, s.clock.changed = false, nil, nil, true
 	if progress.Stage == store.FetchingHeaders {
 		s.descent = &descent{next: progress.Missing.Height, hash: progress.Missing.Hash}
 	}

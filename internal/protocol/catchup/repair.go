@@ -31,7 +31,7 @@ func (s *Syncer) Repair(height uint64) {
 	listed := slices.ContainsFunc(s.repairs, func(r repair) bool { return r.span == block })
 	if height > 0 && !listed && len(s.repairs) < maxRepairs {
 		s.repairs.remove(block)
-		s.repairs, s.changed = slices.Insert(s.repairs, 0, repair{span: block}), true
+		s.repairs, s.clock.changed = slices.Insert(s.repairs, 0, repair{span: block}), true
 	}
 }
 
@@ -41,7 +41,7 @@ func (s *Syncer) RepairRun(first, last uint64) {
 	for _, r := range s.repairs {
 		fresh.remove(r.span)
 	}
-	s.repairs, s.changed = append(s.repairs, fresh...), true
+	s.repairs, s.clock.changed = append(s.repairs, fresh...), true
 }
 
 // Pruned reports that this node no longer keeps the blocks below a height, so that they need no repair.

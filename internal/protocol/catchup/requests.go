@@ -31,6 +31,7 @@ type request struct {
 	purpose  purpose
 	peer     *peer
 	claim    uint64 // the peer's, when it was asked
+	shared   bool   // it is for a single block, among nodes that are behind together
 	sent     time.Time
 	slowAt   time.Time
 	deadline time.Time
@@ -39,21 +40,23 @@ type request struct {
 	answered bool // the reply is being checked
 }
 
-func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration) {
+func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration) *request {
 	s.pipeline.lastID++
 	began := s.clock.now
 	if why != forHeaders {
 		began = began.Add(transit(max(s.pipeline.blockBytes, s.target.bytes)))
 	}
-	s.pipeline.requests = append(s.pipeline.requests, &request{
+	r := &request{
 		span: heights, id: s.pipeline.lastID, purpose: why, peer: p, claim: p.claim,
 		sent: s.clock.now, slowAt: began.Add(timing.SyncPrompt), deadline: began.Add(timeout),
-	})
+	}
+	s.pipeline.requests = append(s.pipeline.requests, r)
 	s.clock.wakeAt(began.Add(min(timeout, timing.SyncPrompt)))
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
 		ID: s.pipeline.lastID, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
 		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1),
 	}})
+	return r
 }
 
 // Expects reports whether a reply is worth checking. It says so once for each
@@ -68,7 +71,7 @@ func (s *Syncer) Expects(from chain.PublicKey, reply *wire.SyncReply) bool {
 		s.pipeline.requests = slices.Delete(s.pipeline.requests, i, i+1) // Somebody else was quicker.
 		return false
 	}
-	r.answered, s.changed = true, true
+	r.answered, s.clock.changed = true, true
 	return true
 }
 
@@ -80,7 +83,7 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	}
 	r := s.pipeline.requests[i]
 	s.pipeline.requests = slices.Delete(s.pipeline.requests, i, i+1)
-	s.clock.now, s.changed = now, true
+	s.clock.now, s.clock.changed = now, true
 	if err := errors.Join(reply.err, r.mismatch(reply)); err != nil {
 		s.ban(r.peer, fmt.Errorf("bad sync reply: %w", err))
 		return
@@ -105,6 +108,7 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 		s.pipeline.rate(r, reply, now)
 		if (r.purpose == forHeaders) == (s.descent != nil) {
 			s.pipeline.keep(r, reply)
+			s.Sharer.noteBlocks(reply)
 		}
 	}
 }

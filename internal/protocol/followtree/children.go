@@ -3,8 +3,11 @@
 // A follower takes the proposal stream from one upstream, which [Seeker]
 // chooses. An upstream feeds at most a few [Children] and points the rest at
 // those, so a validator's load does not grow with the number of followers and
-// nobody needs a list of them all. A validator feeds only one, and replace.go
-// says when that one must give up its place.
+// nobody needs a list of them all.
+//
+// The trees mend as Plumtree's do. Each follower also has a few neighbours, which its standbys
+// have drawn by lot. It fetches from them the blocks that its upstream fails to send, and asks the
+// one that delivers to be its upstream. No node's word about another is needed for that.
 package followtree
 
 import (
@@ -38,36 +41,27 @@ type child struct {
 // Children is the followers that this node feeds. The zero value has none.
 type Children struct {
 	all []*child
-	replacement
+	audience
 }
 
-// Request answers a follower that wants to be fed, or no longer to be, or only
-// to know whom we feed. lineage is this node's own.
-func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.PublicKey) *wire.FollowReply {
-	cs.drop(from.Key)
-	if !m.Feed && !m.Peek {
-		return nil
-	}
-	if cs.successor != nil && *cs.successor == from.Key {
-		if !m.Feed {
-			return &wire.FollowReply{} // There is room for it.
-		}
+// Request answers a follower that wants to be fed. lineage is this node's own.
+func (cs *Children) Request(from wire.Contact, height uint64, lineage []chain.PublicKey) *wire.FollowReply {
+	if cs.Drop(from.Key); cs.successor != nil && *cs.successor == from.Key {
 		cs.all, cs.successor, cs.since = nil, nil, time.Time{}
 	}
-	if m.Feed && hasRoom(lineage, len(cs.all), from.Key) {
-		cs.all = append(cs.all, &child{Contact: from, height: m.Height, sent: map[any]bool{}})
-		return &wire.FollowReply{Accepted: true}
+	if len(cs.all) >= places(lineage) || len(lineage) == 0 || len(lineage) >= maxLineage || slices.Contains(lineage, from.Key) {
+		return cs.refusal()
 	}
+	cs.all = append(cs.all, &child{Contact: from, height: height, sent: map[any]bool{}})
+	return &wire.FollowReply{Accepted: true}
+}
+
+func (cs *Children) refusal() *wire.FollowReply {
 	refusal := &wire.FollowReply{}
 	for _, c := range cs.all {
 		refusal.Others = append(refusal.Others, c.Contact)
 	}
 	return refusal
-}
-
-// hasRoom reports whether a node with a lineage and so many children would feed another.
-func hasRoom(lineage []chain.PublicKey, children int, another chain.PublicKey) bool {
-	return children < places(lineage) && len(lineage) > 0 && len(lineage) < maxLineage && !slices.Contains(lineage, another)
 }
 
 // places returns how many children a node with a lineage may have.
@@ -85,19 +79,20 @@ func (cs *Children) Has(key chain.PublicKey) bool {
 
 // Remove forgets a peer whose session has ended.
 func (cs *Children) Remove(key chain.PublicKey) {
-	cs.drop(key)
-	cs.reports = slices.DeleteFunc(cs.reports, func(r report) bool { return r.from == key })
+	cs.Drop(key)
+	cs.members = slices.DeleteFunc(cs.members, func(m member) bool { return m.Key == key })
 }
 
-func (cs *Children) drop(key chain.PublicKey) {
+// Drop stops feeding a follower.
+func (cs *Children) Drop(key chain.PublicKey) {
 	cs.all = slices.DeleteFunc(cs.all, func(c *child) bool { return c.Key == key })
 }
 
 // Heard notes how far a follower's chain goes, and whether it is fed.
-func (cs *Children) Heard(key chain.PublicKey, m *wire.Heartbeat) {
-	cs.note(report{from: key, fed: len(m.Lineage) > 0})
+func (cs *Children) Heard(from wire.Contact, m *wire.Heartbeat) {
+	cs.note(member{from, len(m.Lineage) > 0})
 	for _, c := range cs.all {
-		if c.Key == key {
+		if c.Key == from.Key {
 			c.height = m.Height
 		}
 	}

@@ -171,8 +171,8 @@ func TestOnlyAValidatorGivesItsChildsPlaceToAnother(t *testing.T) {
 		f.TipMoved()
 		f.host.Time = f.host.Time.Add(timing.ReplaceChildAfter)
 		f.TipMoved()
-		if others := f.follow('b', wire.Follow{Peek: true}).Others; (len(others) == 0) != ousted || !f.Feeds(keyOf('a')) {
-			t.Errorf("the successor is told of %v, or its peek has ousted the child", others)
+		if !f.Feeds(keyOf('a')) {
+			t.Error("the child is ousted before its successor has asked")
 		}
 		if f.follow('c', wire.Follow{Feed: true}).Accepted == ousted {
 			t.Errorf("a follower that was not drawn is accepted: %t", ousted)
@@ -186,14 +186,14 @@ func TestOnlyAValidatorGivesItsChildsPlaceToAnother(t *testing.T) {
 func TestOnlyTheLatestWordOfConnectedFollowersCountsAgainstAChild(t *testing.T) {
 	fed := &wire.Heartbeat{Lineage: lineageOf("v")}
 	for name, mend := range map[string]func(*Children){
-		"it is fed now": func(cs *Children) { cs.Heard(keyOf('c'), fed) },
+		"it is fed now": func(cs *Children) { cs.Heard(contactOf('c'), fed) },
 		"it has left":   func(cs *Children) { cs.Remove(keyOf('c')) },
 	} {
 		var cs Children
 		review := func(second int64) { cs.Review(time.Unix(second, 0), rand.New(rand.NewPCG(1, 2))) }
-		cs.Heard(keyOf('a'), fed)
+		cs.Heard(contactOf('a'), fed)
 		for _, unfed := range "bccc" {
-			cs.Heard(keyOf(unfed), &wire.Heartbeat{})
+			cs.Heard(contactOf(unfed), &wire.Heartbeat{})
 		}
 		review(1)
 		review(100)
@@ -207,7 +207,7 @@ func TestOnlyTheLatestWordOfConnectedFollowersCountsAgainstAChild(t *testing.T) 
 func TestNoTreeGrowsBeyondTheLongestLineage(t *testing.T) {
 	for length, accepted := range map[int]bool{maxLineage - 1: true, maxLineage: false} {
 		var cs Children
-		if cs.Request(contactOf('a'), &wire.Follow{Feed: true}, make([]chain.PublicKey, length)).Accepted != accepted {
+		if cs.Request(contactOf('a'), 0, make([]chain.PublicKey, length)).Accepted != accepted {
 			t.Errorf("with a lineage of %d, it accepts: %t", length, !accepted)
 		}
 	}
@@ -215,13 +215,32 @@ func TestNoTreeGrowsBeyondTheLongestLineage(t *testing.T) {
 
 func TestWhatIsRememberedOfAChildIsBounded(t *testing.T) {
 	var cs Children
-	cs.Request(contactOf('a'), &wire.Follow{Feed: true}, lineageOf("v"))
+	cs.Request(contactOf('a'), 0, lineageOf("v"))
 	if len(cs.Lacking(timing.MaxLag, "near")) != 1 || len(cs.Lacking(timing.MaxLag+1, "far")) != 0 {
 		t.Error("it is not fed for exactly as far as it may lag")
 	}
 	for item := range 3 * maxSent {
 		if cs.Lacking(1, item); len(cs.all[0].sent) > maxSent+1 {
 			t.Fatalf("%d items are remembered", len(cs.all[0].sent))
+		}
+	}
+}
+
+func TestEachAnswerNamesSomeOtherFollowersOfTheAskersRegionByLot(t *testing.T) {
+	f, named := newFeeding(t, true), map[rune]int{}
+	for _, name := range "abcdefgAB" {
+		f.OnHeartbeat(f.follower(name), &wire.Heartbeat{})
+	}
+	f.Disconnected(f.follower('g'))
+	for range 100 {
+		f.host.Time = f.host.Time.Add(timing.FollowEvery)
+		for _, c := range f.follow('a', wire.Follow{Feed: true}).Sample {
+			named[rune(c.Key[0])]++
+		}
+	}
+	for _, name := range "bcdef" {
+		if named[name] < 40 || named[name] > 80 || len(named) != 5 {
+			t.Fatalf("it has named %v", named)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func TestFollowersFormShallowTreesAndMoveWithoutMissingABlock(t *testing.T) {
 }
 
 func TestTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
-	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze, "withholding": withhold} {
+	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze, "withholding": withhold, "colluding": collude} {
 		t.Run(name, func(t *testing.T) {
 			w := settled(t)
 			for _, n := range slices.Concat(w.validators, w.followers) {
@@ -65,17 +65,21 @@ func TestTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
 }
 
 func TestFollowersThatWithholdCannotKeepEveryPlaceOfARegion(t *testing.T) {
-	w := settled(t)
-	for _, n := range w.followers {
-		if path, _ := n.path(); len(path) == 1 && n.Region == "0" {
-			withhold(n)
-		}
-	}
-	w.expect("all are fed", time.Minute, allFed)
-	w.run(10 * time.Second)
-	w.misses = 0
-	if w.run(time.Minute); w.misses > 0 {
-		t.Errorf("%d more blocks had to be fetched", w.misses)
+	for name, lie := range map[string]func(*node){"alone": withhold, "colluding": collude} {
+		t.Run(name, func(t *testing.T) {
+			w := settled(t)
+			for _, n := range w.followers {
+				if path, _ := n.path(); len(path) == 1 && n.Region == "0" {
+					lie(n)
+				}
+			}
+			w.expect("all are fed", time.Minute, allFed)
+			w.run(10 * time.Second)
+			w.misses = 0
+			if w.run(time.Minute); w.misses > 0 {
+				t.Errorf("%d more blocks had to be fetched", w.misses)
+			}
+		})
 	}
 }
 
@@ -86,7 +90,7 @@ func TestAValidatorsChildIsOustedOnlyIfMostAreUnfedForLong(t *testing.T) {
 	}{{3, 60, false}, {4, 9, false}, {4, 12, true}} {
 		var children followtree.Children
 		ask := func(follower byte) bool {
-			return children.Request(wire.Contact{Key: chain.PublicKey{follower}}, &wire.Follow{Feed: true}, []chain.PublicKey{{9}}).Accepted
+			return children.Request(wire.Contact{Key: chain.PublicKey{follower}}, 0, []chain.PublicKey{{9}}).Accepted
 		}
 		ask(6)
 		random, taken := rand.New(rand.NewPCG(1, 2)), 0
@@ -96,7 +100,7 @@ func TestAValidatorsChildIsOustedOnlyIfMostAreUnfedForLong(t *testing.T) {
 				if int(follower) >= c.unfed {
 					beat.Lineage = []chain.PublicKey{{9}, {follower + 1}}
 				}
-				children.Heard(chain.PublicKey{follower + 1}, beat)
+				children.Heard(wire.Contact{Key: chain.PublicKey{follower + 1}}, beat)
 			}
 			children.Review(time.Unix(int64(second), 0), random)
 			for follower := range byte(5) {
@@ -116,13 +120,13 @@ func TestAValidatorsChildIsOustedOnlyIfMostAreUnfedForLong(t *testing.T) {
 func TestAStallOfTheChainDoesNotCostAChildItsPlace(t *testing.T) {
 	var children followtree.Children
 	child, other, validator := chain.PublicKey{1}, chain.PublicKey{2}, []chain.PublicKey{{9}}
-	children.Request(wire.Contact{Key: child}, &wire.Follow{Feed: true}, validator)
+	children.Request(wire.Contact{Key: child}, 0, validator)
 	random := rand.New(rand.NewPCG(1, 2))
-	children.Heard(other, &wire.Heartbeat{Lineage: append(validator, child, other)})
+	children.Heard(wire.Contact{Key: other}, &wire.Heartbeat{Lineage: append(validator, child, other)})
 	children.Review(time.Unix(1, 0), random)
-	children.Heard(other, &wire.Heartbeat{})
+	children.Heard(wire.Contact{Key: other}, &wire.Heartbeat{})
 	children.Review(time.Unix(60, 0), random)
-	if children.Request(wire.Contact{Key: other}, &wire.Follow{Feed: true}, validator).Accepted {
+	if children.Request(wire.Contact{Key: other}, 0, validator).Accepted {
 		t.Error("the child was ousted at the first commit after the stall")
 	}
 }
@@ -212,7 +216,7 @@ func TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed(t *testing.T) {
 	var children followtree.Children
 	asker := wire.Contact{Key: chain.PublicKey{1}}
 	for _, lineage := range [][]chain.PublicKey{nil, {{9}, asker.Key, {8}}} {
-		if children.Request(asker, &wire.Follow{Feed: true}, lineage).Accepted {
+		if children.Request(asker, 0, lineage).Accepted {
 			t.Errorf("accepted with the lineage %v", lineage)
 		}
 	}
@@ -221,7 +225,7 @@ func TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed(t *testing.T) {
 func TestAChildIsSentEachItemOnceUnlessItIsAheadOrFarBehind(t *testing.T) {
 	var children followtree.Children
 	for i, height := range []uint64{99, 100, 50} {
-		children.Request(wire.Contact{Key: chain.PublicKey{byte(i)}}, &wire.Follow{Feed: true, Height: height}, []chain.PublicKey{{9}, {8}})
+		children.Request(wire.Contact{Key: chain.PublicKey{byte(i)}}, height, []chain.PublicKey{{9}, {8}})
 	}
 	if first, again := children.Lacking(100, "seal"), children.Lacking(100, "seal"); !slices.Equal(first, []chain.PublicKey{{0}}) || len(again) > 0 {
 		t.Errorf("it goes to %v, and then to %v", first, again)

@@ -1,7 +1,7 @@
 package followtree
 
 import (
-	"strings"
+	"cmp"
 	"testing"
 	"time"
 
@@ -83,9 +83,9 @@ func TestAShunnedNodeIsForgottenSoonerByAFollowerThatIsFedFromAfar(t *testing.T)
 	for contacts, memory := range map[string]time.Duration{"abc": timing.ShunFor, "Abc": timing.StandbyDisfavour} {
 		s := fedScript(t, contacts, "")
 		s.shunned[keyOf('x')], s.shunned[keyOf('y')] = s.now.Add(-memory), s.now.Add(-memory-instant)
-		s.leads, s.peeks = []lead{{link: s.links.newLink(contactOf('x'))}}, 1
-		if s.beginSearch(s.now); len(s.shunned) != 1 || s.leadNames() != contacts || s.peeks != 0 {
-			t.Errorf("with %s it shuns %d, and has %d peeks at %s", contacts, len(s.shunned), s.peeks, s.leadNames())
+		s.leads = []lead{{link: s.links.linkTo(contactOf('x'))}}
+		if s.beginSearch(s.now); len(s.shunned) != 1 || s.leadNames() != contacts {
+			t.Errorf("with %s it shuns %d, and has the leads %s", contacts, len(s.shunned), s.leadNames())
 		}
 	}
 }
@@ -101,129 +101,139 @@ func TestAnAnswerAddsOnlySoManyLeads(t *testing.T) {
 	}
 }
 
-// waryScript returns a Seeker whose upstream x has just withheld its blocks.
-func waryScript(t *testing.T, contacts string) *script {
-	s := fedScript(t, contacts, "")
-	s.join(s.links.dial(s.links.newLink(contactOf('x')), s.now), s.now)
-	s.connect('x', "ax")
-	s.starve()
-	s.links.release(s.needs)
-	s.log = nil
+// introduce has a node that was asked refuse, and name its children and a sample.
+func (s *script) introduce(name rune, children, sample string) {
+	reply := &wire.FollowReply{}
+	for _, child := range children {
+		reply.Others = append(reply.Others, contactOf(child))
+	}
+	for _, other := range sample {
+		reply.Sample = append(reply.Sample, contactOf(other))
+	}
+	s.Reply(keyOf(name), reply, s.now)
+}
+
+// neighbourlyScript returns a Seeker that has the standby a and the neighbours p, q and r, and is fed by x.
+func neighbourlyScript(t *testing.T) *script {
+	s := unfedScript(t, "ab")
+	s.does(0, "ask a")
+	s.introduce('a', "x", "zpqrs")
+	s.does(0, "dial p, dial q, dial r, ask b")
+	s.introduce('b', "", "st")
+	s.does(0, "dial x")
+	for _, name := range "pqrx" {
+		s.connect(name, "a"+string(name))
+	}
+	s.does(0, "ask x")
+	s.accept('x')
 	return s
 }
 
-func TestAWaryFollowerJoinsANodeThatAnotherGetsItsBlocksThrough(t *testing.T) {
-	s := waryScript(t, "a")
-	s.does(0, "peek a")
-	s.refuse('a', "p")
-	s.does(0, "dial p")
+func TestAStarvedFollowerAsksTheNeighbourThatDeliveredAndNoChildOfAnybody(t *testing.T) {
+	s := neighbourlyScript(t)
+	s.Delivered(keyOf('r'))
+	s.starve()
+	s.does(0, "leave x, hangup x, ask r")
+	s.refuse('r', "y")
+	for _, want := range []string{"hangup r, ask p", "hangup p, ask q", "hangup q, ask a", "ask b"} {
+		s.does(0, want)
+		s.refuse(rune(want[len(want)-1]), "y")
+	}
+	s.does(0, "")
+}
+
+// Liars can call everybody, and be the quickest to deliver.
+func TestAFollowerThatCalledUsIsNotAskedForHavingDelivered(t *testing.T) {
+	s := neighbourlyScript(t)
+	s.connect('y', "ay")
+	s.Delivered(keyOf('y'))
+	s.starve()
+	if s.does(0, "leave x, hangup x, ask p"); s.leadNames() != "abqr" {
+		t.Errorf("the leads are %s", s.leadNames())
+	}
+}
+
+func TestAStarvedFollowerReplacesTheNeighboursThatAreUnfedOrHaveFailedIt(t *testing.T) {
+	s := neighbourlyScript(t)
+	s.beat('p', "")
+	s.Delivered(keyOf('q'))
+	s.starve()
+	s.does(0, "leave x, hangup x, ask q")
+	s.accept('q')
+	s.does(0, "hangup p")
+	s.starve()
+	s.does(0, "leave q, hangup q, ask r")
+	s.refuse('r', "")
+	s.does(0, "hangup r, ask a")
+	s.introduce('a', "", "xqstuv")
+	s.does(0, "dial s, dial t, dial u, ask b")
+	s.connect('s', "")
+	s.connect('t', "at")
+	s.refuse('b', "")
+	s.does(0, "ask t")
+}
+
+func TestTheNeighboursThatALiarHasNamedGoWithIt(t *testing.T) {
+	s := unfedScript(t, "ab")
+	s.does(0, "ask a")
+	s.Reply(keyOf('a'), &wire.FollowReply{Accepted: true, Sample: []wire.Contact{contactOf('p')}}, s.now)
 	s.connect('p', "ap")
-	s.does(0, "peek p")
-	s.refuse('p', "q")
-	s.does(0, "dial q") // p has room, so its link is kept.
-	s.connect('q', "apq")
-	s.does(0, "peek q")
-	s.refuse('q', "rstu")
-	if s.does(0, "hangup q, ask p"); s.peeks != maxPeeks-3 {
-		t.Errorf("%d peeks are left", s.peeks)
-	}
+	s.Delivered(keyOf('p'))
+	s.starve()
+	s.does(0, "dial p, leave a, hangup p, ask b")
 }
 
-func TestAPeekVouchesOnlyForOthersThatHaveRoomAndFeedTheNode(t *testing.T) {
-	s := waryScript(t, "a")
-	for name, standing := range map[rune]standing{'o': unseen, 'p': unproven, 'q': unproven, 'r': unproven} {
-		s.leads = append(s.leads, lead{link: s.links.newLink(contactOf(name)), standing: standing})
-	}
-	q := s.links.newLink(contactOf('q'))
-	if s.peeked(request{to: q}, []wire.Contact{contactOf('s')}); s.leadNames() != "opqr" {
-		t.Fatalf("a node that is not fed has left the leads %s", s.leadNames())
-	}
-	q.lineage = lineageOf("aopq")
-	s.peeked(request{to: q}, nil)
-	for _, l := range s.leads {
-		if (l.standing == vouched) != (l.Key == keyOf('p')) {
-			t.Errorf("%c has the standing %d", l.Key[0], l.standing)
+func TestAFollowerThatWasStarvedClimbsAgainOnceANodeAboveItHas(t *testing.T) {
+	for lineage, climbs := range map[string]bool{"vwxyb": false, "": false, "uwxb": true} {
+		s := fedScript(t, "abc", "vwx")
+		s.starve()
+		s.join(s.links.known[1], s.now)
+		s.Committed(true, s.now.Add(instant))
+		s.beat('b', lineage)
+		if s.beat('b', cmp.Or(lineage, "uwxb")); s.mayClimb(s.now) != climbs {
+			t.Errorf("after the lineage %q it climbs: %t", lineage, !climbs)
 		}
 	}
 }
 
-func TestAWaryFollowerWithNoUpstreamSettlesOnceItsTimeIsUp(t *testing.T) {
-	s := waryScript(t, "abcd")
-	s.does(0, "peek a")
-	s.refuse('a', "")
-	s.does(0, "peek b")
-	s.refuse('b', "p")
-	s.does(timing.SearchEvery+instant, "ask c")
-	s.refuse('c', "")
-	s.does(0, "dial p")
-	if s.leadNames() != "a" {
-		t.Errorf("the leads are %s, though a contact that is no standby is only for a peek", s.leadNames())
-	}
-}
-
-func TestOnlyTheFirstWarySearchLooksIntoOtherNearTrees(t *testing.T) {
-	for contacts, want := range map[string]int{"abcdeABC": 5, "abcdefghijklmnop": waryRoots} {
-		s := waryScript(t, contacts)
-		if s.beginSearch(s.now); len(s.leads) != want || strings.ContainsAny(s.leadNames(), "ABC") {
-			t.Errorf("of %s it looks into %s", contacts, s.leadNames())
-		}
-		s.nextSearch = s.now
-		if s.beginSearch(s.now); s.leadNames() != "abc" {
-			t.Errorf("its second search looks into %s", s.leadNames())
-		}
-		s.upstream, s.nextSearch = s.links.known[0], time.Time{}
-		if s.beginSearch(s.now); s.leadNames() != "abc" || s.peeks != maxPeeks {
-			t.Errorf("its climb looks into %s", s.leadNames())
-		}
-	}
+func TestOnlyAStandbyIntroducesNeighbours(t *testing.T) {
+	s := unfedScript(t, "a")
+	s.does(0, "ask a")
+	s.refuse('a', "x")
+	s.does(0, "dial x")
+	s.connect('x', "ax")
+	s.does(0, "ask x")
+	s.introduce('x', "", "pqr")
+	s.does(0, "hangup x")
 }
 
 func TestTheOrderInWhichLeadsAreTaken(t *testing.T) {
 	type offer struct {
-		name     rune // b and c are standbys, and s is shunned
-		depth    int
-		standing standing
-		canVouch bool
+		name  rune // b is a standby, d has delivered, and s is shunned
+		depth int
 	}
 	for name, c := range map[string]struct {
-		fed, wary bool // if it is fed, its upstream a is 3 hops from a validator
-		peeks     int
-		leads     []offer
-		want      string
+		fed   bool // if it is, its upstream a is 3 hops from a validator
+		leads []offer
+		want  string
 	}{
-		"unfed: standbys, then the deepest, then the far, then the shunned": {
-			false, false, 0, []offer{{'s', 9, unseen, false}, {'P', 9, unseen, false}, {'p', 1, unseen, false}, {'q', 2, unseen, false}, {'b', 0, unseen, false}}, "bqpPs",
-		},
-		"unfed and peeking: the vouched first and the unproven last": {
-			false, true, 1, []offer{{'c', 9, unproven, false}, {'q', 2, unseen, false}, {'b', 0, unseen, false}, {'r', 0, vouched, false}}, "rbqc",
-		},
-		"unfed with no peek left: the unproven like any other": {
-			false, true, 0, []offer{{'q', 2, unseen, false}, {'p', 3, unproven, false}}, "pq",
+		"unfed: the deliverer, standbys, then the deepest, then the far, then the shunned": {
+			false, []offer{{'s', 9}, {'P', 9}, {'p', 1}, {'q', 2}, {'b', 0}, {'d', 1}}, "dbqpPs",
 		},
 		"climbing: only better places, the highest first": {
-			true, false, 0, []offer{{'q', 2, unseen, false}, {'r', 3, unseen, false}, {'P', 0, unseen, false}, {'s', 0, unseen, false}, {'a', 0, unseen, false}, {'p', 1, unseen, false}}, "pq",
-		},
-		"climbing warily: down the tree, and never to the unproven": {
-			true, true, 1, []offer{{'o', 2, unproven, false}, {'p', 1, unseen, false}, {'q', 3, unseen, true}, {'t', 4, unseen, true}, {'r', 1, vouched, false}, {'u', 1, unproven, false}}, "rqp",
-		},
-		"climbing warily with no peek left: only to the vouched": {
-			true, true, 0, []offer{{'p', 1, unseen, false}, {'r', 1, vouched, false}}, "r",
+			true, []offer{{'q', 2}, {'r', 3}, {'P', 0}, {'s', 0}, {'a', 0}, {'p', 1}}, "pq",
 		},
 	} {
 		s := fedScript(t, "abc", "vwx")
-		if s.peeks, s.shunned[keyOf('s')] = c.peeks, s.now.Add(-timing.PardonAfter); !c.fed {
+		if s.deliverer, s.shunned[keyOf('s')] = keyOf('d'), s.now.Add(-timing.PardonAfter); !c.fed {
 			s.upstream = nil
 		}
-		if c.wary {
-			s.delivery.starvedAt, s.delivery.withheld = s.now, true
-		}
 		for _, o := range c.leads {
-			l := &link{Contact: contactOf(o.name), far: o.name == 'P', standby: o.name == 'b' || o.name == 'c'}
-			s.leads = append(s.leads, lead{link: l, depth: o.depth, standing: o.standing, canVouch: o.canVouch})
+			s.leads = append(s.leads, lead{s.links.linkTo(contactOf(o.name)), o.depth})
 		}
 		got := ""
-		for next, ok := s.takeLead(s.now); ok; next, ok = s.takeLead(s.now) {
-			got += string(rune(next.Key[0]))
+		for s.dialLead(s.now); s.asking.to != nil; s.dialLead(s.now) {
+			got, s.asking = got+string(rune(s.asking.to.Key[0])), request{}
 		}
 		if got != c.want || len(s.leads) > 0 {
 			t.Errorf("%s: it took %s, and left %s", name, got, s.leadNames())

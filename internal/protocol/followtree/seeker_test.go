@@ -63,39 +63,38 @@ func TestBlocksThatAreFetchedWhileCatchingUpAreNotTheUpstreamsFault(t *testing.T
 	}
 }
 
-func TestOnlyAnUpstreamThatClaimedToBeFedAndNeverSentABlockMakesAFollowerWary(t *testing.T) {
+func TestOnlyAnUpstreamThatIsAliveStarvesAFollower(t *testing.T) {
 	for name, c := range map[string]struct {
-		before         func(*script)
-		starving, wary bool
+		before   func(*script)
+		starving bool
 	}{
-		"it withheld":         {func(*script) {}, true, true},
-		"it once sent one":    {func(s *script) { s.Committed(true, s.now.Add(instant)) }, true, false},
-		"only its forerunner": {func(s *script) { s.delivery.fedAt = s.now.Add(-instant) }, true, true},
-		"it was not fed":      {func(s *script) { s.beat('a', "") }, true, false},
-		"it had gone quiet":   {func(s *script) { s.upstream.lose() }, false, false},
+		"it withheld":       {func(*script) {}, true},
+		"it once sent one":  {func(s *script) { s.Committed(true, s.now.Add(instant)) }, true},
+		"it was not fed":    {func(s *script) { s.beat('a', "") }, true},
+		"it had gone quiet": {func(s *script) { s.upstream.lose() }, false},
 	} {
 		s := fedScript(t, "abc", "")
 		c.before(s)
-		if s.starve(); s.delivery.starving() != c.starving || s.wary(s.now) != c.wary {
+		if s.starve(); s.starving() != c.starving {
 			t.Errorf("%s: %+v", name, s.delivery)
 		}
 	}
 }
 
-func TestAfterBeingStarvedAFollowerGivesTheNextUpstreamOneBlockAndStaysWaryForAWhile(t *testing.T) {
-	s := fedScript(t, "abC", "")
+func TestAfterBeingStarvedAFollowerGivesTheNextUpstreamOneBlockAndClimbsOnlyFromAfar(t *testing.T) {
+	s := fedScript(t, "abC", "vwx")
 	s.starve()
 	starved := s.now
 	s.join(s.links.known[1], s.now)
-	if !s.wary(starved.Add(timing.ShunFor-instant)) || s.wary(starved.Add(timing.ShunFor)) {
-		t.Error("it is not wary for as long as it shuns")
+	if s.mayClimb(starved.Add(timing.ShunFor-instant)) || !s.mayClimb(starved.Add(timing.ShunFor)) {
+		t.Error("it does not stay put for as long as it shuns")
 	}
 	s.Committed(false, s.now.Add(timing.ExcuseFor+instant))
 	if _, fed := s.Upstream(); fed {
 		t.Error("it has kept the second upstream")
 	}
-	if s.join(s.links.known[2], s.now); s.wary(s.now) {
-		t.Error("it is choosy although every block comes from afar")
+	if s.join(s.links.known[2], s.now); !s.mayClimb(s.now) {
+		t.Error("it stays put although every block comes from afar")
 	}
 }
 

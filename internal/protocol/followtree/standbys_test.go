@@ -65,7 +65,7 @@ func TestAFollowerWithFewContactsKeepsThemAll(t *testing.T) {
 	s.Connected(contactOf('b'), s.now)
 	s.wantOutlets("acb")
 
-	pointedTo := s.links.dial(s.links.newLink(contactOf('x')), s.now)
+	pointedTo := s.links.dial(s.links.linkTo(contactOf('x')), s.now)
 	if s.links.giveUp(pointedTo, s.now); pointedTo.standby {
 		t.Error("a follower that is no contact has become a standby")
 	}
@@ -199,7 +199,7 @@ func TestAStandbyThatCommitsLateFallsOutOfFavour(t *testing.T) {
 
 func TestPostsGoToTheUpstreamOnlyIfNoStandbyAnswers(t *testing.T) {
 	s := fedScript(t, "a", "")
-	s.join(s.links.dial(s.links.newLink(contactOf('x')), s.now), s.now)
+	s.join(s.links.dial(s.links.linkTo(contactOf('x')), s.now), s.now)
 	s.connect('x', "ax")
 	s.wantOutlets("a")
 	s.disconnect('a')

@@ -1,6 +1,7 @@
 package followtree_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	redial          = 700 * time.Millisecond
 	sessionTimeout  = 5 * time.Second
 )
+
+var seed = flag.Uint64("world-seed", 1, "for the tests that run 2,000 nodes")
 
 // world runs Seekers and Children as replicas do, on a simulated network and
 // clock. There are no blocks: each second a follower is just told whether one
@@ -40,11 +43,12 @@ type node struct {
 	children          followtree.Children
 	sessions, wanted  []*node
 	down, withholding bool
+	colluding         bool
 }
 
 // newWorld starts every node within a second, with all validators as its contacts.
 func newWorld(t *testing.T, validators, followers int) *world {
-	w := &world{t: t, rand: rand.New(rand.NewPCG(1, 2)), agenda: map[time.Duration][]func(){}, byKey: map[chain.PublicKey]*node{}}
+	w := &world{t: t, rand: rand.New(rand.NewPCG(*seed, 2)), agenda: map[time.Duration][]func(){}, byKey: map[chain.PublicKey]*node{}}
 	var contacts []wire.Contact
 	for i := range validators {
 		w.validators = append(w.validators, w.add(fmt.Sprint("v", i), i))
@@ -110,9 +114,11 @@ func (n *node) handle(event func()) {
 func (n *node) commit() {
 	if n.seeker != nil {
 		_, fed := n.path()
-		if n.seeker.Committed(fed, n.w.clock()); !fed {
+		if !fed {
 			n.w.misses++
+			n.seeker.Delivered(n.deliverer().Key)
 		}
+		n.seeker.Committed(fed, n.w.clock())
 	} else {
 		n.children.Review(n.w.clock(), n.w.rand)
 	}
@@ -121,6 +127,26 @@ func (n *node) commit() {
 			n.Send(n.heartbeat(), peer.Key)
 		}
 	}
+}
+
+// deliverer returns from whom sync would fetch a missed block: a follower that was fed it, and failing that a validator.
+// The liars are given every advantage. They deliver, although they feed nobody, and those that collude are the quickest.
+func (n *node) deliverer() *node {
+	if len(n.sessions) == 0 {
+		return n
+	}
+	rank := func(peer *node) int {
+		switch _, fed := peer.path(); {
+		case peer.down || !fed && !peer.colluding:
+			return 0
+		case peer.seeker == nil:
+			return 1
+		case !peer.colluding:
+			return 2
+		}
+		return 3
+	}
+	return slices.MaxFunc(n.sessions, func(a, b *node) int { return rank(a) - rank(b) })
 }
 
 // path returns the nodes above a follower, its upstream first, and whether blocks come down them.
@@ -138,14 +164,27 @@ func (n *node) path() (path []*node, fed bool) {
 
 // ousted reports whether a validator no longer feeds a follower, which is not told.
 func (n *node) ousted(child *node) bool {
-	return n.seeker == nil && !slices.Contains(n.children.Request(n.Contact, &wire.Follow{Peek: true}, nil).Others, child.Contact)
+	return n.seeker == nil && !n.children.Has(child.Key)
 }
 
 func (n *node) heartbeat() *wire.Heartbeat {
 	if n.seeker == nil {
 		return &wire.Heartbeat{Lineage: []chain.PublicKey{n.Key}}
 	}
+	if n.colluding {
+		return &wire.Heartbeat{Lineage: []chain.PublicKey{n.w.validators[0].Key, n.accomplices(1)[0].Key, n.Key}}
+	}
 	return &wire.Heartbeat{Lineage: n.seeker.Lineage(n.w.clock())}
+}
+
+// accomplices returns some followers of a liar's region that collude with it.
+func (n *node) accomplices(count int) (contacts []wire.Contact) {
+	for len(contacts) < count {
+		if f := n.w.followers[n.w.rand.IntN(len(n.w.followers))]; f.colluding && f.Region == n.Region {
+			contacts = append(contacts, f.Contact)
+		}
+	}
+	return contacts
 }
 
 func (n *node) Dial(c wire.Contact) {
@@ -218,17 +257,22 @@ func (n *node) Send(m wire.Message, to ...chain.PublicKey) {
 func (n *node) receive(from *node, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Follow:
-		if reply := n.children.Request(from.Contact, m, n.heartbeat().Lineage); reply != nil {
-			n.Send(reply, from.Key)
-			n.Send(n.heartbeat(), from.Key)
+		if n.children.Drop(from.Key); !m.Feed {
+			return
 		}
+		reply := n.children.Request(from.Contact, m.Height, n.heartbeat().Lineage)
+		if reply.Sample = n.children.Sample(from.Contact, n.w.rand); n.colluding {
+			reply.Accepted, reply.Sample = true, n.accomplices(3)
+		}
+		n.Send(reply, from.Key)
+		n.Send(n.heartbeat(), from.Key)
 	case *wire.FollowReply:
 		n.seeker.Reply(from.Key, m, n.w.clock())
 	case *wire.Heartbeat:
 		if n.seeker != nil {
 			n.seeker.Heartbeat(from.Key, m, n.w.clock())
 		} else {
-			n.children.Heard(from.Key, m)
+			n.children.Heard(from.Contact, m)
 		}
 	}
 }
@@ -245,6 +289,9 @@ func (n *node) fail(noticed time.Duration) {
 func kill(n *node)     { n.fail(0) }
 func freeze(n *node)   { n.fail(sessionTimeout) }
 func withhold(n *node) { n.withholding = true }
+
+// A node that colludes always claims to be fed through another liar, accepts everybody, and names only liars.
+func collude(n *node) { n.withholding, n.colluding = true, true }
 
 // shape describes the trees of the followers that are up.
 type shape struct {

@@ -59,10 +59,10 @@ func TestANewSessionRefillsNoBudget(t *testing.T) {
 	r, host, _ := askedValidator(t)
 	for range 100 {
 		r.Connected(wire.Contact{Key: followerKey(0)})
-		r.Receive(followerKey(0), &wire.Follow{Peek: true})
+		r.Receive(followerKey(0), &wire.Follow{Feed: true})
 	}
-	if host.refused != 20 {
-		t.Errorf("a follower got %d answers at one instant, where its budget is 20", host.refused)
+	if answers := host.accepted + host.refused; answers != 2 {
+		t.Errorf("a follower got %d answers at one instant, where its budget is 2", answers)
 	}
 }
 

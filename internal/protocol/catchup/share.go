@@ -1,0 +1,196 @@
+package catchup
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Nodes of one region that are far behind together share the work, a block at a time.
+//
+// Within the region each asks every peer for one block, so that all uplinks are in use. From other regions
+// each block is fetched once: the region's validators take the heights in turn, in the order of the genesis.
+// Nobody promises anything. A block that has not appeared in the region after [timing.ShareWait]
+// is fetched by the next validator too, and after twice as long by whoever lacks it.
+const (
+	// crossingDepth is how many blocks a node has coming from other regions at once, each on a connection of its own.
+	crossingDepth = 6
+	// lastTurn is that of all nodes but the first and the second to fetch a height.
+	lastTurn = 2
+	// Only blocks of a mean size between these are shared. Smaller ones are not worth
+	// a request each, and of larger ones the window holds too few to keep many peers busy.
+	minSharedBytes, maxSharedBytes = replyBytes / 8, replyBytes
+)
+
+// Sharer is the part of a [Syncer] that fetches blocks while its region is behind as a whole.
+type Sharer struct {
+	syncer  *Syncer
+	hasNews bool // Blocks have come that peers have not been told of.
+
+	partners   []partner
+	isFollower bool                 // It has no turn of its own.
+	blockBytes int                  // the mean size of the last few blocks
+	until      uint64               // The node shares until its tip is here.
+	wanted     map[uint64]time.Time // since when each height has been awaited in the region
+}
+
+// partner is a validator of this node's region.
+type partner struct {
+	*peer
+	before bool // The genesis lists it before this node.
+}
+
+// AddPartner says that a connected peer is a validator of this node's region. The
+// two indexes are the peer's and this node's among the validators, which is -1 for a follower.
+func (h *Sharer) AddPartner(key chain.PublicKey, index, own int) {
+	h.partners, h.isFollower = append(h.partners, partner{h.syncer.byKey[key], index < own}), own < 0
+}
+
+func (h *Sharer) remove(p *peer) {
+	h.partners = slices.DeleteFunc(h.partners, func(q partner) bool { return q.peer == p })
+}
+
+func (h *Sharer) noteBlocks(reply Checked) {
+	h.hasNews = h.hasNews || len(reply.blocks) > 0 && h.syncer.target.height > h.syncer.tip+2
+	for range reply.blocks {
+		h.blockBytes += (reply.bytes/len(reply.blocks) - h.blockBytes) / 16
+	}
+}
+
+func (p *peer) isFar() bool { return p.cost >= peers.FarCost }
+
+// shares reports whether to fetch blocks by [Sharer.request]. Once begun, that goes on to the end of what was missing.
+func (h *Sharer) shares() bool {
+	s := h.syncer
+	isFarBehind := func(height uint64) bool { return height+timing.MaxLag < s.target.height }
+	isCompanion := func(p *peer) bool { return p.heard && !p.isFar() && isFarBehind(p.claim) && h.isWithinReach(p) }
+	switch {
+	case h.blockBytes < minSharedBytes || h.blockBytes > maxSharedBytes:
+		h.until = 0
+	case isFarBehind(s.tip) && slices.ContainsFunc(s.peers, isCompanion):
+		h.until = min(s.target.height, s.tip+maxAnnounced)
+	}
+	maps.DeleteFunc(h.wanted, func(height uint64, _ time.Time) bool { return height <= s.tip || h.until <= s.tip })
+	return h.until > s.tip
+}
+
+// isWithinReach reports whether a peer has come far enough to announce blocks that this node lacks.
+func (h *Sharer) isWithinReach(p *peer) bool { return p.claim+maxAnnounced > h.syncer.tip }
+
+// request asks for the missing blocks one by one. It looks a little beyond the target, because the chain goes on meanwhile.
+func (h *Sharer) request() {
+	s := h.syncer
+	covered, _ := s.pipeline.covered(forBlocks, s.tip)
+	var missing []uint64
+	for height := s.tip + 1; height <= min(s.target.height+overshoot, s.tip+maxAnnounced); height++ {
+		if !slices.ContainsFunc(covered, func(c span) bool { return c.has(height) }) {
+			missing = append(missing, height)
+		}
+	}
+	h.cross(h.swap(missing))
+}
+
+// window returns how many bytes may be held. A validator has more peers to keep busy than a follower, and more memory.
+func (h *Sharer) window() int {
+	if h.isFollower {
+		return windowBytes
+	}
+	return windowBytes * 3 / 2
+}
+
+// lookahead returns the height up to which blocks of the usual size fill the window.
+func (h *Sharer) lookahead() uint64 { return h.syncer.tip + uint64(h.window()/h.blockBytes) }
+
+// mostUnderWay returns how many blocks may be asked for at once. If all turn out to be full, they take twice windowBytes.
+func (h *Sharer) mostUnderWay() int { return max(2*windowBytes/h.syncer.g.MaxBlockBytes(), peerDepth) }
+
+// swap asks each peer of this region that is free for the lowest missing block that it has. It returns the heights that none has.
+func (h *Sharer) swap(missing []uint64) (abroad []uint64) {
+	s := h.syncer
+	asked, held := len(s.pipeline.underWay(forBlocks, s.tip)), 0
+	for _, c := range s.pipeline.chunks {
+		held += c.bytes
+	}
+	isReady := func(p *peer) bool { return !p.isFar() && s.mayHoldNext(p) && s.clock.due(p.restingUntil) }
+	near := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return !isReady(p) })
+	for _, height := range missing {
+		room := height == s.tip+1 || height <= h.lookahead() && held < h.window() && asked < h.mostUnderWay()
+		if room && h.askOne(height, func(p *peer) bool { return p.has(height) && isReady(p) }) {
+			asked++
+		} else if !slices.ContainsFunc(near, func(p *peer) bool { return p.favoured(height, s.clock.now) }) {
+			abroad = append(abroad, height)
+		}
+	}
+	return abroad
+}
+
+// cross asks other regions for those of some heights that are this validator's to fetch, and then for those that have not come in time.
+func (h *Sharer) cross(heights []uint64) {
+	s := h.syncer
+	wanted, depth := h.wanted, min(crossingDepth, h.mostUnderWay())
+	place, members := h.place()
+	isLate := func(height, turn uint64) bool {
+		return !wanted[height].IsZero() && s.clock.due(wanted[height].Add(time.Duration(turn)*max(timing.ShareWait, s.pipeline.patience())))
+	}
+	var own, late []uint64
+	for _, height := range heights {
+		if height <= min(h.lookahead(), s.target.height) && wanted[height].IsZero() {
+			wanted[height] = s.clock.now
+		}
+		turn := min((place+members-height%members)%members, lastTurn)
+		if h.isFollower && members > 1 {
+			turn = lastTurn
+		}
+		if turn == 0 && height <= max(h.lookahead(), s.tip+uint64(depth)*members) {
+			own = append(own, height)
+		} else if isLate(height, turn) {
+			late = append(late, height)
+		}
+	}
+	crossing := h.crossing()
+	for _, height := range slices.Concat(own, late) {
+		// In the end the next block is asked of anybody, since a peer may have more than it has said.
+		anybody := height == s.tip+1 && isLate(height, lastTurn)
+		if crossing < depth && h.askOne(height, func(p *peer) bool { return (p.isFar() || anybody) && s.clock.due(p.restingUntil) }) {
+			crossing++
+		}
+	}
+}
+
+// askOne asks for a single block, if a candidate has no other request to answer.
+func (h *Sharer) askOne(height uint64, candidate func(*peer) bool) bool {
+	s := h.syncer
+	p := s.choose(height, 1, func(p *peer) bool { return candidate(p) && s.mayHoldNext(p) })
+	if p != nil {
+		s.send(p, forBlocks, span{height, height}, timing.SyncTimeout).shared = true
+	}
+	return p != nil
+}
+
+// place returns how many of the nodes that take turns come before this one, and how many they are with it.
+// Validators must agree on that, so only a follower leaves out the partners that have disappointed it.
+func (h *Sharer) place() (before, members uint64) {
+	for _, p := range h.partners {
+		if h.isWithinReach(p.peer) && !(h.isFollower && p.benched(h.syncer.clock.now)) {
+			if members++; p.before {
+				before++
+			}
+		}
+	}
+	return before, members + 1
+}
+
+// crossing counts the requests that may still be taking a link between regions. To
+// ask again for all that is overdue would only add to the bytes on links that are slow.
+func (h *Sharer) crossing() (n int) {
+	for _, r := range h.syncer.pipeline.requests {
+		if r.shared && r.peer.isFar() && !r.answered && !h.syncer.clock.due(r.sent.Add(timing.ShareLinger)) {
+			n++
+		}
+	}
+	return n
+}
