@@ -47,7 +47,9 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [baseline.md](baseline.md) | How fast was the first version that worked? |
 | [one-machine.md](one-machine.md) | Do 520 nodes fit on one machine? |
 | [validators.md](validators.md) | How far do all-to-all votes go? |
-| [volume.md](volume.md) | What breaks at 60 blobs a block? |
+| [volume.md](volume.md) | What breaks at 60 blobs a block, and at 240? |
+| [background.md](background.md) | What leaves the replica's goroutine? |
+| [backlog.md](backlog.md) | What grows with the square of the backlog? |
 | [room-to-grow.md](room-to-grow.md) | Does one proposer's link limit the size of a block? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
 | **Checking** | |

@@ -79,6 +79,21 @@ The first row is the default. We had expected to keep the limit of two mempool p
 peers connect first, and the likely result is a transaction that circles among a few validators until one of them proposes. Three were
 enough here, and cheaper; whether they reach all of 120 validators is worth a run of its own, and so is 4 peers.
 
+### Saturated, with four cores
+
+CometBFT's QA reports saturate it with transactions of 1 KiB at about 0.4 MB a second, so they say little about ours. From its configuration and change log we took three more settings: Pebble in place of
+LevelDB, a shorter flush throttle, and the experimental libp2p transport. These ran on [the second set of VMs](volume.md#240-blobs-a-block) at `760f327`, with Pebble, one run of 18 or 20 s each.
+
+| Blobs a block | Setting | Blobs a second | Seal to commit p50, s | CPU ms a block | Received per blob byte |
+|---|---|---|---|---|---|
+| 60 | 4 peers | 59.7 | 0.98 | 600 | 5.6 |
+| 120 | 4 peers, gossip sleep 10 ms, flush throttle 2 ms | 80.3 | 1.44 | 1,118 | 5.6 |
+| 120 | The same with 6 peers, 3 of them for the mempool | 82.0 | 1.41 | 1,125 | 6.6 |
+| 120 | 4 peers, gossip sleep 10 ms, libp2p | 0 | | | |
+
+A validator's VM used 1.4 of its four cores, so the limit is the time that a block takes over several hops. Larger blocks may therefore carry more, which we have not tried.
+With libp2p it made empty blocks, and none once the load began. On loopback it carried 30 a second, with more CPU than the usual transport. QUIC makes no use of a large MTU, so our tunnels may be to blame.
+
 ## First figures
 
 Commit 758d5f7, 16 validators and 16 followers on loopback, `--seed 1`, one run each, one after another on the same busy

@@ -1,6 +1,6 @@
 # Ten times the volume
 
-The spreading from origins and the timed pulls that this entry tunes [have been replaced](way-of-a-post.md).
+The spreading from origins and the timed pulls that this entry tunes [have been replaced](way-of-a-post.md). [The last section](#240-blobs-a-block) is about the code since then.
 
 ## The problem
 
@@ -10,7 +10,7 @@ We expected fixed limits to refuse it, and loops over a block's blobs to fill th
 the code as it was (`dca01ea`) carried 60 and even 240 blobs a second among 10 validators and 5 followers. It broke only once links had a limit,
 and then **well below that limit**: the timers that recover lost bytes took a queue for a loss, and asked for copies of what was in the queue.
 
-All runs but [the last](#on-real-machines) are on one machine, most on a RAM disk with 8 s of retention. The emulated links have no slow start.
+All runs before [those on real machines](#on-real-machines) are on one machine, most on a RAM disk with 8 s of retention. The emulated links have no slow start.
 
 ## Bottlenecks, in the order found
 
@@ -112,3 +112,31 @@ one with four followers, tunnels included. We had predicted that 120 would be ma
 
 So the next step is not a faster path but a gentler failure: a proposer that names fewer blobs after a failed round, and a sync that skips the blobs already held. Neither is built.
 Until then `max_blobs` is the only brake, and must be set to what the machines can carry.
+
+## 240 blobs a block
+
+2027-01-05
+
+These runs had 40 validators on VMs with four cores and 40 followers on VMs with two, in five regions, with links of 2 Gbit/s and an MTU of 60,000. The network is emulated by tunnels, which use the VMs' cores.
+They are first looks: each is one short run with seed 1 and 30 s of retention, and the two sets of VMs were different machines.
+
+| VMs | Commit | `max_blobs`; load | s | Blobs a second | Rounds lost | Seal to commit p50 / p99, ms | A validator: CPU ms a block; bytes received a byte |
+|---|---|---|---|---|---|---|---|
+| First | `e09bd9a` | 120; saturated, signed | 26 | 120 | 0 | 249 / 298 | 340; 1.95 |
+| First | `e09bd9a` | 240; saturated, signed | 30 | **227** | 0 | 292 / 426 | 592; 2.00 |
+| First | `e09bd9a` | 240; 220 a second | 20 | 219 | 0 | 275 / 579 | 487; 1.97 |
+| First | `d4fbc82` | 240; saturated | 20 | 263 | 1 | 247 / 563 | 669; 1.91 |
+| Second | `760f327` | 240; saturated, signed | 25 | **244** | 0 | 249 / 388 | 548; 1.96 |
+| Second | `760f327` | 240; 480 a second, signed | 30 | 239 | 0 | 254 / 773 | 510; 2.04 |
+
+A rate above 240 is a chain making up for a slow start. The first two runs lack the records of two validators, which we failed to collect.
+
+**The old code carries 240 on these machines too.** We had expected it to collapse, as it did [above](#on-real-machines). But that was among 120 validators with two cores and small packets,
+whose tunnels took most of the CPU. So these machines show only that the new way of a post has caught up, at about four fifths of the CPU. They cannot show overload either, since `max_blobs` ends at 255.
+
+What stood between 227 and 240 was [the proposer's one goroutine](background.md). At twice the rate [the backlog's cost](backlog.md) came next.
+
+**What is left.** At 240 a validator's node takes 0.53 of a core and its whole VM 1.3. It receives 61 MB a second, and sends 89 if it feeds a follower. Sockets with TLS are over a third of the node's CPU, and the page cache a sixth.
+No budget, outbox or cache had to change, and followers received 1.00 bytes a byte.
+
+Memory is in proportion to the block. Saturated, the worst validator peaked at 415 MB and the worst follower at 133. At twice the rate the posts that wait made that 833 and 721, after 30 s, and it had not levelled off.
