@@ -829,3 +829,11 @@ The bugs below were found in those new mechanisms.
 The saved attack `block-for-just-enough` began to cost an honest round among 120 validators when an unrelated change altered the order of turns. The liar's block had reached only some validators.
 The rest pulled its blobs, and after 150 ms also asked for the whole block by sync, from the first to show that it had it: the next proposer. Amid the liars' flood those replies took over two seconds,
 and the proposer's shards waited behind them in the same lane. Thirteen validators could not relay, which left too few. A validator that knows the block now leaves it to the pull for a second longer.
+
+## No seed let a message wait
+
+- **Symptom:** none. An independent review made the replica say of every single vote that it can wait, which loses the wake-up at each quorum, and `TestTheWaitInFiveRegions` still passed.
+- **Cause:** the simulator skipped the replica's turn only on machines with endless cores, and every seed has limited ones. Also, 99 seeds in 100 have too few validators to check votes in batches, and work in the background was never more than 80 ms late.
+- **Fix:** a limited machine skips the turn as a node does. With that mistake the test now fails at both paces (a mean of 0.83 s against 0.66 s with the eager one). The node itself proved sound:
+  in 150 seeds, with batches among any number of validators, a turn after each of 90,928 messages that could wait sent something twice, and both times a request for sync that the batch's alarm would have sent within 20 ms.
+- **Tests:** that one, `TestStormsWhileVotesAreCheckedInBatches` and `TestStormsWhileWorkInTheBackgroundIsLate`.
