@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -89,6 +90,12 @@ func (r *run) send(ctx context.Context, node *local, name chain.Namespace, blob 
 	}
 	chainTime := time.Duration(r.ledger.last().Elapsed) * time.Millisecond
 	receipts, err := node.PostSigned(ctx, r.Genesis.SignPost(key, nil, []chain.BlobRef{blob.Ref(name)}, chainTime), blob.Bytes())
+	// The first block after a long outage ends every signature, and may reach the node before it reaches the ledger.
+	if p, ok := errors.AsType[*client.Problem](err); ok && p.ChainTime != nil {
+		if nodeTime := time.Duration(*p.ChainTime) * time.Millisecond; nodeTime >= chainTime+r.Genesis.PostLifetime() {
+			receipts, err = node.PostSigned(ctx, r.Genesis.SignPost(key, nil, []chain.BlobRef{blob.Ref(name)}, nodeTime), blob.Bytes())
+		}
+	}
 	if err != nil || len(receipts) != 1 {
 		return chain.Receipt{}, err // The check of the receipt reports an empty one.
 	}
