@@ -224,3 +224,16 @@ func TestAShardThatCameBeforeItsRoundIsRelayedInIt(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestAProposerGoesOnFetchingWhileItsDiskWrites(t *testing.T) {
+	r := newRig(t, proposerOf(1, 0))
+	r.diskHangs = true
+	if story := r.propose(arrival{0, 0, 2, "a"}, arrival{300 * ms, 0, 1, "b"}); story != "" {
+		t.Fatalf("with nothing on its disk it signed %s", story)
+	}
+	spread := slices.DeleteFunc(slices.Clone(r.host.Events), func(e host.Event) bool { return e.Kind != host.Spread })
+	r.diskHangs = false
+	if story := r.propose(); len(spread) != 3 || story != "3 at 10ms, a seal of 3 at 10ms" {
+		t.Errorf("it spread %d blobs while it waited, and then signed %s", len(spread), story)
+	}
+}

@@ -54,6 +54,8 @@ type rig struct {
 	others []int
 	hints  map[chain.PublicKey]uint64
 	target uint64
+
+	diskHangs bool // Nothing gets done in the background.
 }
 
 // startRig returns a validator that has only just asked the others about its signing record.
@@ -121,7 +123,7 @@ func (r *rig) except(some ...int) []int {
 func (r *rig) wait(d time.Duration) {
 	r.host.Time = r.host.Time.Add(d)
 	r.env.ResetWake()
-	for more := true; more; more = r.host.RunBackground() {
+	for more := true; more; more = !r.diskHangs && r.host.RunBackground() {
 		r.Decide()
 		r.Tend()
 	}
