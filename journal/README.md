@@ -41,6 +41,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [pointers.md](pointers.md) | What does a rollup's pointer mean? |
 | [payloads.md](payloads.md) | How do 8 MiB fit a chain of 128 KiB blobs? |
 | [api-limits.md](api-limits.md) | How is its API divided among strangers? |
+| [failover.md](failover.md) | When does a node give up on a post, and a client on a node? |
 | [explorer.md](explorer.md) | Why is the explorer an ordinary client? |
 | **Speed and scale** | |
 | [measuring.md](measuring.md) | How much of a p99 is the engine's? |

@@ -837,3 +837,8 @@ and the proposer's shards waited behind them in the same lane. Thirteen validato
 - **Fix:** a limited machine skips the turn as a node does. With that mistake the test now fails at both paces (a mean of 0.83 s against 0.66 s with the eager one). The node itself proved sound:
   in 150 seeds, with batches among any number of validators, a turn after each of 90,928 messages that could wait sent something twice, and both times a request for sync that the batch's alarm would have sent within 20 ms.
 - **Tests:** that one, `TestStormsWhileVotesAreCheckedInBatches` and `TestStormsWhileWorkInTheBackgroundIsLate`.
+## A client that closed its sending half got a 504 at once
+
+- **Symptom:** a post followed by `shutdown(SHUT_WR)`, as `nc -N` sends it, was answered `pending` before any block.
+- **Cause:** `net/http` ends a request's context when its input ends, and the API took that for a hang-up.
+- **Fix:** the node [asks with an interim response](failover.md#a-client-that-closes-its-sending-half). `TestAClientThatStopsSendingGetsItsReceiptAndOneThatLeavesIsForgotten` guards both sides.
