@@ -26,6 +26,9 @@ func (s *Shares) Capacity() int { return slices.Max(s.carried[:]) }
 // CapacityIn returns how many bytes a round's proposer should put into its block. Each lost round halves that, so that a height which began too boldly ends.
 func (s *Shares) CapacityIn(round int) int { return max(s.Capacity()>>round, leastCapacity) }
 
+// IntervalsWorth returns how many bytes of blobs the network commits in one interval. Posts that move further ahead of their blocks than a few of those only take its time.
+func (s *Shares) IntervalsWorth() int { return max(s.Capacity()/2, leastCapacity) }
+
 // IsFull reports whether the next block has no room to speak of: it has all the blobs that it may, or was large and nearly late.
 func (s *Shares) IsFull(h *chain.Header) bool {
 	took, allowed := s.timeOf(h)

@@ -64,3 +64,11 @@ func TestALargeBlockThatIsNearlyLateIsFull(t *testing.T) {
 		t.Errorf("full are %v, not %v", got, want)
 	}
 }
+
+func TestAnIntervalsWorthIsHalfTheCapacityButNoLessThanASmallBlock(t *testing.T) {
+	fresh, _, _ := carry()
+	slow, _, _ := carry(carried{1, 9}, carried{1, 9}, carried{1, 9})
+	if a, b := fresh.IntervalsWorth()/chain.MaxBlobSize, slow.IntervalsWorth()/chain.MaxBlobSize; a != 24 || b != 6 {
+		t.Errorf("it is %d blobs at first, and %d at least", a, b)
+	}
+}

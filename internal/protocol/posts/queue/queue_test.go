@@ -472,3 +472,16 @@ func TestThePostThatUsesUpABlocksBytesIsItsLast(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadedProposerAsksAFarOriginForWholeBlobsAndWaitsLonger(t *testing.T) {
+	f := newFixture(t)
+	f.far.Add(0)
+	f.offer(0, "demo", 1)
+	turn := queue.Turn{Height: f.Tip().Height + 1, Room: net.MaxBlobs}
+	for range 5 {
+		turn.Slowness.Observe(time.Second)
+	}
+	if plan := f.Plan(f, turn); len(plan.Asks) != 1 || plan.Asks[0].Form != wire.Whole || plan.Overdue.Sub(f.Now()) != 2*transfer {
+		t.Errorf("it asks %+v, and waits %s", plan.Asks, plan.Overdue.Sub(f.Now()))
+	}
+}
