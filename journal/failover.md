@@ -38,6 +38,9 @@ We simulated a minute without a quorum at 3 posts a second, with clients that tr
 The first row is the same code with one more line in `Pool.Dismiss`, which removes a post that has not left. Without the hold, whoever retries first after the outage takes the room.
 A hold ends 4 s after the first block, since the posts of clients that have given up would otherwise fill the pool for most of a minute.
 
+With real processes on three cores (`73f22d1`, `barge bench --wan --signed --validators 15 --followers 15 --cut us-east,us-west --outage 1m --outage-at 5s --duration 100s --seed 1 --clients`) the longest wait was 66.4 s.
+One round was lost, and waits were normal after 21.9 s. Just before, the same command shared those cores with a second network: the longest wait was 75.5 s, and waits were not normal again by the end.
+
 **What is worse than before.** `TestTheBacklogOfAnOutageIsSoonGone` has ten names at nine nodes in the commons. Its longest wait rose from 64.1 to 69.3 s, with a limit of 70. A crowded commons takes turns among authors and names,
 so we think that an old post whose client returns a second late finds its name's turn taken. With clients that retry at a random node it was 74.6 s. We guessed that those lost their age because they found no room, and added the memory of first tries; it was then 75.7 s.
 That is a miss for sequencers behind a load balancer that does not keep them at one node. The memory stays, for clients that retry slowly and for posts beyond the room. An age that the client carries from node to node is untried.
