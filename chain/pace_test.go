@@ -103,8 +103,9 @@ func TestABlockWithRoomNeitherSpendsNorForfeitsTheCreditOfAnOutage(t *testing.T)
 		if took := s.tip.Time.Sub(resumed).Truncate(time.Second); took != 1000*time.Second {
 			t.Errorf("%s: 1000 blocks with room took %s", name, took)
 		}
-		if blocks := s.rush(s.tip.Time, 200*time.Millisecond, s.MaxBlobs); blocks != 100 {
-			t.Errorf("%s: %d full blocks could follow at once, not 100", name, blocks)
+		untilTick := time.Second - s.tip.Time.Sub(s.tip.Slot)%time.Second
+		if blocks := s.rush(s.tip.Time, untilTick-time.Millisecond, s.MaxBlobs); blocks != 100 {
+			t.Errorf("%s: %d full blocks could follow before the next tick, not 100", name, blocks)
 		}
 	}
 }
