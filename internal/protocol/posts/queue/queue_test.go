@@ -485,3 +485,26 @@ func TestAnOverloadedProposerAsksAFarOriginForWholeBlobsAndWaitsLonger(t *testin
 		t.Errorf("it asks %+v, and waits %s", plan.Asks, plan.Overdue.Sub(f.Now()))
 	}
 }
+
+// The forgery is the last of a long backlog, so it is not checked for a token, a slot or a request.
+func TestAForgedOfferCostsANamespaceNoTokenFromAnOutage(t *testing.T) {
+	f := newFixture(t, "rollup")
+	f.register("unshared", 0)
+	f.commit(nil)
+	f.Wait(2 * time.Minute)
+	f.commit(nil)
+	for range 3 {
+		f.commit(nil, f.newPost("rollup", net.MaxBlobs)...)
+	}
+	var backlog []chain.BlobRef
+	for range 3 * net.MaxBlobs {
+		backlog = append(backlog, f.offer(0, "rollup", 1)...)
+	}
+	forged := f.sign(0, f.newPost("rollup", 1))
+	forged.Signature[0]++
+	f.add(2, wire.Offered{Signed: forged, Excess: true})
+	for range net.MaxBlobs {
+		f.offer(1, "unshared", 1)
+	}
+	f.expect(picked(f.fetch()), backlog[:net.MaxBlobs])
+}
