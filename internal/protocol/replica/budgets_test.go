@@ -19,11 +19,14 @@ import (
 // askedHost counts what followers get out of a validator while its clock stands still.
 type askedHost struct {
 	servingHost
-	accepted, refused int
+	accepted, refused, recollections int
 }
 
 func (h *askedHost) Send(m wire.Message, to ...chain.PublicKey) {
 	h.servingHost.Send(m, to...)
+	if _, ok := m.(*wire.Recollection); ok {
+		h.recollections++
+	}
 	if reply, ok := m.(*wire.FollowReply); ok && reply.Accepted {
 		h.accepted++
 	} else if ok {
@@ -56,13 +59,18 @@ func askedValidator(t *testing.T) (*replica.Replica, *askedHost, *chain.Genesis)
 func followerKey(i int) chain.PublicKey { return chaintest.Key(fmt.Sprint("f", i)).Public() }
 
 func TestANewSessionRefillsNoBudget(t *testing.T) {
-	r, host, _ := askedValidator(t)
-	for range 100 {
+	r, host, g := askedValidator(t)
+	for i := range 100 {
+		r.Connected(wire.Contact{Key: g.Validators[1].Key})
+		r.Receive(g.Validators[1].Key, &wire.Recall{Nonce: uint64(i)})
 		r.Connected(wire.Contact{Key: followerKey(0)})
 		r.Receive(followerKey(0), &wire.Follow{Feed: true})
 	}
 	if answers := host.accepted + host.refused; answers != 2 {
 		t.Errorf("a follower got %d answers at one instant, where its budget is 2", answers)
+	}
+	if host.recollections != 20 {
+		t.Errorf("a validator got %d answers at one instant, where its budget is 20", host.recollections)
 	}
 }
 
