@@ -58,6 +58,12 @@ An independent review showed that a liar can keep them full and never answer. So
 After a 429 the client tries the other nodes once, since a token's share and a node's memory are each node's own. From then on it makes one request for each `Retry-After`, not one for each node.
 In an outage it watches statuses instead of uploading: 180 full blobs, each sent to three nodes every second, would be 70 MB/s. A signed post needs the chain's time, which a stalled node does not give as `latest`, so the client takes it from that node's last block.
 
+## What attacks found
+
+Besides the withholding node above, the same review filled the memory of first tries: 4,096 refused posts in a stall, from a client or a follower, made a node forget a rollup's.
+Each share now has its own room there, and a follower's posts take none (`ff631b7`). Names in the commons still share one table, so a flood can cost them their ages.
+A node that saves some of a client's posts and withholds others is still trusted while blocks are full. The review found no way for liars to make a node that hears an honest quorum, or an honest standby, say that it is cut off.
+
 ## A client that closes its sending half
 
 `net/http` ends a request's context when the input ends, so such a client got a 504 at once. Ignoring the end of the input would have kept every abandoned post waiting for 30 s, and every abandoned payload going.

@@ -40,3 +40,23 @@ Liars can lower the estimate with two quick, empty blocks in three. That can cos
 
 Stretching a proposer's wait for reports would break [the argument for progress](../docs/protocol.md#why-liars-cost-a-round-and-never-minutes): validators that had measured less would give up on it.
 A factor in the header would make all agree, but the proposer could then state any. So each validator keeps its own, and stretches only its waits for others.
+
+## What attacks found
+
+An independent review played 7 liars among 22 validators in five regions, at 3 posts a second for 150 s (`TestWhatLiarsDoToTheSlowness` at `617ab2c`; run on `8b8da96`, one seed each). None made the estimate run away, or had a client sent away.
+
+| The liars | Slowness: mean | Highest | Posts' p99, s |
+|---|---|---|---|
+| None | 1.00 | 1.42 | 1.8 |
+| Seal 0.45 s late, times the slowness | 1.03 | 1.86 | 2.5 |
+| The same, and neither vote nor relay | 1.02 | 1.62 | 2.6 |
+| Seal 0.65 s late, times the slowness | 1.01 | 1.50 | 2.8 |
+| The same, and relay nothing, and offer posts without bytes | 1.07 | 1.81 | 3.6 |
+| Hide their seals from some | 1.01 | 1.48 | 1.8 |
+| Withhold all blobs | 1.03 | 1.47 | 4.7 |
+
+By reading, the time after which a node sends its clients away is not stretched. Ten liars' heights in a row, which come about once a day, could raise the factor far enough for one height to outlast it. That was not played.
+
+**Liars can shrink [the capacity](../docs/protocol.md#how-large-a-block-is), and this is open.** It matters only if `max_blobs` is over six. Three late blocks lower it to what they held, and a liar chooses both the size and the lateness of its own.
+With an early date it makes the next block late too. In a model where a third of the blocks are such (`TestWhatLiarsDoToTheCapacity`, the same commit), honest blocks had room for 176 of 255 blobs on average, and a sixth of them for fewer than 60.
+Without the early dates it was 218, and empty blocks on time cost nothing.
