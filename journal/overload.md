@@ -72,3 +72,51 @@ The test judges only the median. So few posts cannot show a small shift of the p
 `TestSoak` keeps every block full with a window of 20 s, while 8 of 12 nodes are killed or stopped in turn, some for longer than the window.
 A restart would hide a leak, so the other four run throughout, and their last quarter is compared with their second.
 `make test` runs it for four minutes; `-soak 2h` is the real thing. It allows memory to grow by 15%, about 10 MB, so a slower leak needs a longer run.
+
+## More than the machines carry
+
+Everything above assumes that the machines can commit a full block in time. With `max_blobs` far above that, longer [timeouts](timeouts.md) were not enough. The first full block was lost in round after round,
+so no height ended from which to learn. The target is 90% of the best rate at twice that load, with at most 2.5 bytes received for each byte saved.
+
+All runs in this table had 16 validators and 4 followers on one core for 40 s (`barge bench --max-blobs 255 --reads 0`), on a machine whose other cores were busy. With `--max-blobs` of 24 to 64 that core carried 21 to 34 blobs a second.
+
+| | Load | Blobs a second | Received for each byte | Rounds lost |
+|---|---|---|---|---|
+| Stretched timeouts alone (`7a44788`) | 70 a second | 3.7 | 16.9 | 9 |
+| | saturated | 2.5 | 19.0 | 9 |
+| Each proposer limits its block by its own timing (`9c4972d`) | 70 a second | 12.5, 12.9 | 3.3, 3.5 | 5, 4 |
+| | saturated | 2.3 | 11.7 | 9 |
+| Every node takes the limit from the headers (`f3cee1e`) | 60 a second | 29.0 | 2.1 | 0 |
+| | saturated | 20.5 | 2.5 | 1 |
+
+**Limiting the block was the smaller half.** Every other bound was still counted in blocks of 255. Followers handed over a thousand posts each, and took every smaller block for one with room.
+So they suspected their standbys, changed them and sent everything again, and validators spent a third of their time on sorting and offering it all.
+A follower has no rounds to time, so [the capacity](../docs/protocol.md#how-large-a-block-is) comes from the headers, which every node has.
+
+We did not build a proposer that is clocked by acknowledgements of its batches. It would need no estimate, but to carry 240 blobs a second across the world it would keep a hundred in flight, which is already too much for a slow network.
+
+**The capacity starts at 48 blobs,** so a new chain or a restarted node reaches 255 only with the sixth full block. Starting higher would make a slow network's first blocks that much longer.
+Three late blocks in a row are needed to lower it. Liars who get three turns in a row can therefore cut a large chain's blocks to six blobs, and it takes about ten full blocks to grow back. Tidewater's six are never affected.
+
+### On real machines
+
+40 validators on one-core VMs and 10 followers on two-core VMs made one network, over five regions with a large MTU and 2 Gbit/s. There were two such networks, A and B. The posts were signed, and the retention was 120 s.
+
+| Build | Network | `max_blobs`, load | Blobs a second | Received for each byte | Rounds lost | Longest gap (s) | A validator's peak (MB) |
+|---|---|---|---|---|---|---|---|
+| `8b8da96` | A | 64, saturated for 60 s | 64.3 | 1.93 | 1 | 1.7 | 151 |
+| | A | 128, saturated for 35 s | 62.1 | 2.09 | 1 | 2.4 | 229 |
+| | A | 255, 140 a second for 70 s | **54.7** | 2.44 | 1 | 3.5 | 360 |
+| | B | 96, saturated for 35 s | 68.2 | 2.00 | 0 | 1.9 | 201 |
+| | B | 255, 140 a second for 64 s | 64.6 | 2.31 | 0 | 3.3 | 450 |
+| `f78ea88`, stretched timeouts alone | B | 255, 140 a second for 70 s | 58.4 | **2.62** | 9 | 7.4 | 607 |
+
+That is 85% and 95% of each network's best. These machines did not collapse without the capacity, since 255 blobs took them only a few seconds. The proposer sets the pace: the mean VM was about 60% busy.
+Validators took on nine copies of posts for each one committed, and proposers fetched 1.3 for each slot, the far ones as stripes. Two changes followed (`f4fd04c`).
+
+| 20 validators and 5 followers on one core, `--wan --mbit 1000 --signed --rate 50 --duration 50s`, seeds 1 and 2 | Blobs a second | Received for each byte |
+|---|---|---|
+| Before (`89e48c2`) | 14.2, 13.9 | 2.83, 2.60 |
+| Half as many posts move ahead of their blocks | 15.3, 16.4 | 2.28, 2.21 |
+| And an overloaded proposer asks for whole blobs | 16.9, 18.2 | 2.37, 2.28 |
+| The best: `--saturate`, with `--max-blobs` 32 and 24 | 18.6, 17.6 | 1.99, 1.98 |

@@ -24,10 +24,28 @@ The real runs had 182 posts (`barge bench --validators 50 --followers 10 --durat
 | | Real: unsaved | Received for each byte | Rounds lost | Simulated, unsaved: 0.6 | 0.8 | 1.1 |
 |---|---|---|---|---|---|---|
 | Fixed timeouts (`e09bd9a`) | 110 | 4.69 | 14 | not run | 137 | 180 |
-| From the seal | 74 | 3.47 | 11 | 0 | 33 | 93 |
-| From the due time, and only whole batches ahead of the seal | 0 | 2.15 | 1 | 0 | 0 | 13 |
+| From the seal (`bafaf98`) | 74 | 3.47 | 11 | 0 | 33 | 93 |
+| From the due time, and only whole batches ahead of the seal (`0e0343f`) | 0 | 2.15 | 1 | 0 | 0 | 13 |
 
-The last row changed two things at once, and we did not measure them apart.
+The last row changed two things at once, and we did not measure them apart. Its seeds 2 and 3 also saved every post, with 2.24 and 2.26 bytes for each and four lost rounds.
+Both changes were measured on top of `bcba0ec`, without the savings of CPU that their commits follow. [BENCHMARKS.md](../BENCHMARKS.md#too-little-cpu) has later runs.
+
+## The first heights of a shortage
+
+The estimate needs three heights to rise. With large blocks those were lost, nearly all in the same way: validators gave up on the seal while its proposer's shards were still arriving.
+So the wait for the seal, like that for the shards, goes on while useful shards come. It grows by no more than those shards may take, which is 250 ms for six blobs, so a liar gains little by trickling them.
+We had hoped that the estimate would replace this kind of rule. It cannot, since only what arrives within a round tells of a shortage that has just begun.
+
+Two other requests made more work just when there was too much. A validator [fetched a block whole](bugs.md#a-block-that-was-fetched-twice-held-up-the-next-ones-shards) while it was pulling its blobs,
+and one that kept asking was sent the seal ten times a second.
+
+## With few validators left, and after an outage
+
+We looked for time to take out in the simulator, with 120 validators in five regions on one-core machines, and changed nothing.
+
+- **With 39 killed at once,** a seal is committed in 0.35 to 0.45 s, which is the distance to the farthest of the 81. A dead proposer's round ended before its block was due.
+- **A backlog drains at about two blocks a second.** A height takes 0.4 to 0.5 s if its blobs were spread during the one before, and 0.7 s if they were fetched too late for that.
+  The next proposer starts to fetch only once it knows what the current block takes, and a far origin's bytes then need 0.35 to 0.5 s. Fetching the second block's worth sooner is untried.
 
 ## Liars
 
