@@ -95,6 +95,7 @@ const (
 	wakes poolEventKind = iota
 	submits
 	forgets
+	dismisses
 	commits
 	isRefused
 	disconnects
@@ -237,6 +238,8 @@ func (p *pools) run(e poolEvent) *outcome {
 		}
 	case forgets:
 		next.pool.Forget(pool.Client(e.index))
+	case dismisses:
+		next.pool.Dismiss(w)
 	case commits:
 		next.tip = e.block
 		next.pool.Commit(w, w.Append(e.block.header))

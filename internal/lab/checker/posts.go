@@ -35,6 +35,8 @@ type PostConfig struct {
 	Standbys int
 	// Faults is how often a session may be lost, a standby restart or refuse a post, or a client give up.
 	Faults int
+	// Stalls is how often the follower may take its chain for stalled, and send its clients away.
+	Stalls int
 	// Crowded leaves the follower room for only one blob.
 	Crowded bool
 }
@@ -55,7 +57,7 @@ type life struct {
 	left     handed                       // all that the follower has ever sent, sorted; the liars know it
 	clients  [mostRequests]client
 
-	posted, waited, faults int8
+	posted, waited, faults, stalls int8
 	// excused means that a standby was handed a post while it lacked blocks. It may have ignored
 	// the post then, and only in that case may the follower have to replace an honest standby.
 	excused bool
@@ -133,6 +135,7 @@ func (p *pools) steps(at life) (steps []func(*walk)) {
 	mayFail := int(at.faults) < p.Faults
 	add(int(at.posted) < len(p.Requests), (*walk).post)
 	add(int(at.waited) < len(p.Waits), func(w *walk) { w.waited++; w.wait(p.Waits[at.waited]) })
+	add(int(at.stalls) < p.Stalls, (*walk).stall)
 	for i, c := range at.clients {
 		add(mayFail && c.waits, func(w *walk) { w.faults++; w.giveUp(i) })
 	}
@@ -214,6 +217,18 @@ func (w *walk) giveUp(i int) {
 	w.tell("client", i, "gives up")
 	w.clients[i].waits = false
 	w.apply(0, poolEvent{kind: forgets, index: i})
+}
+
+func (w *walk) stall() {
+	w.tell("the follower sends its clients away")
+	w.stalls++
+	if w.apply(0, poolEvent{kind: dismisses}); w.anybodyWaits() {
+		w.breaks("no post forgotten", "a client still waits although the chain has stalled")
+	}
+}
+
+func (w *walk) anybodyWaits() bool {
+	return slices.ContainsFunc(w.clients[:], func(c client) bool { return c.waits })
 }
 
 func (w *walk) wait(d time.Duration) {
@@ -311,7 +326,7 @@ func (w *walk) turnTimely() {
 	defer func(before life) { w.life = before }(w.life)
 	w.tell("THE NETWORK TURNS TIMELY")
 	w.settle()
-	for blocks := 0; w.broken == "" && slices.ContainsFunc(w.clients[:], func(c client) bool { return c.waits }); blocks++ {
+	for blocks := 0; w.broken == "" && w.anybodyWaits(); blocks++ {
 		if blocks == timelyBlocks {
 			w.breaks("no post forgotten", "a client still waits after %d honest blocks", blocks)
 		}
@@ -322,6 +337,10 @@ func (w *walk) turnTimely() {
 	}
 	if w.broken != "" {
 		return
+	}
+	if w.stalls > 0 { // The time for which a post is held begins with the first block after the stall.
+		w.commit("")
+		w.settle()
 	}
 	w.wait(2 * w.net.PostLifetime())
 	w.commit("")

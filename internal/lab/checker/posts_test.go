@@ -36,6 +36,8 @@ func postSearches() map[string]PostConfig {
 		"window-edge":  {Requests: own("a", "a"), Waits: waits(nearWindow, second), Blocks: 3, Standbys: 1, Faults: 1},
 		"signed":       {Requests: []Request{{"ab", true}, {"ab", false}, {"ab", true}}, Waits: waits(pastSignature), Blocks: 2, Standbys: 1},
 		"signed-later": {Requests: []Request{{"ab", false}, {"ab", true}}, Waits: waits(second, pastWindow), Blocks: 2, Standbys: 1},
+		"stall":        {Requests: own("ab", "ab"), Waits: waits(pastSignature, 4*second), Blocks: 2, Standbys: 1, Stalls: 1},
+		"stall-signed": {Requests: []Request{{"a", true}, {"a", false}}, Waits: waits(pastWindow), Blocks: 2, Standbys: 1, Stalls: 2},
 	})
 	if *size == "long" {
 		for name, c := range searches {
