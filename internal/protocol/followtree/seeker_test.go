@@ -149,3 +149,15 @@ func TestAStandbyThatBecomesFedIsALeadOnlyForAFollowerThatNeedsOne(t *testing.T)
 		}
 	}
 }
+
+func TestAStarvedFollowerExcusesItsNextUpstreamForHalfTheUsualTime(t *testing.T) {
+	for after, kept := range map[time.Duration]bool{timing.ExcuseFor / 2: true, timing.ExcuseFor/2 + instant: false} {
+		s := fedScript(t, "abc", "")
+		s.starve()
+		s.join(s.links.known[1], s.now)
+		s.Committed(false, s.now.Add(after))
+		if _, fed := s.Upstream(); fed != kept {
+			t.Errorf("it keeps an upstream that has missed a block after %v: %t", after, fed)
+		}
+	}
+}
