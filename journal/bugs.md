@@ -842,3 +842,10 @@ and the proposer's shards waited behind them in the same lane. Thirteen validato
 - **Symptom:** a post followed by `shutdown(SHUT_WR)`, as `nc -N` sends it, was answered `pending` before any block.
 - **Cause:** `net/http` ends a request's context when its input ends, and the API took that for a hang-up.
 - **Fix:** the node [asks with an interim response](failover.md#a-client-that-closes-its-sending-half). `TestAClientThatStopsSendingGetsItsReceiptAndOneThatLeavesIsForgotten` guards both sides.
+
+## Every new session was sent the open rounds' shards
+
+- **Symptom:** seed 644 exceeded the bound on work, with 83 of 200 timings. A validator started three times within one slow round.
+- **Cause:** each peer sent it the shards of that round and of the next height in every new session, although it had the first blob on its disk. So the work grew with the number of restarts, and a liar could have had the same by hanging up.
+- **Fix:** a validator is sent shards again once in a round. After that it pulls what it lacks. The bound is unchanged, and the seed passes with 400 timings.
+- **Test:** `TestAValidatorThatKeepsConnectingIsSentARoundsShardsAgainOnlyOnce`.

@@ -356,6 +356,18 @@ func TestANewSessionIsSentItsOwnShardByTheProposer(t *testing.T) {
 	}
 }
 
+func TestAValidatorThatKeepsConnectingIsSentARoundsShardsAgainOnlyOnce(t *testing.T) {
+	n := newNode(t, proposer).give(blob)
+	n.spreader.Connected(n.Validators.Get(relay)) // There is nothing to send yet, so this does not count.
+	n.spread(blob)
+	clear(n.Host.Sent)
+	for range 3 {
+		n.spreader.Connected(n.Validators.Get(relay))
+	}
+	n.spreader.Connected(n.Validators.Get(other))
+	blobstest.ExpectSent[*wire.Shard](n.Node, min(relay, other), max(relay, other))
+}
+
 // A validator with much power has several shards of each batch.
 func TestASenderIsChargedOnceForEachBatch(t *testing.T) {
 	n, full, more := newNode(t, relay), shardsOf(1, 0, several(net.MaxBlobs, 4)...), shardsOf(1, 0, blob)
