@@ -849,3 +849,11 @@ and the proposer's shards waited behind them in the same lane. Thirteen validato
 - **Cause:** each peer sent it the shards of that round and of the next height in every new session, although it had the first blob on its disk. So the work grew with the number of restarts, and a liar could have had the same by hanging up.
 - **Fix:** a validator is sent shards again once in a round. After that it pulls what it lacks. The bound is unchanged, and the seed passes with 400 timings.
 - **Test:** `TestAValidatorThatKeepsConnectingIsSentARoundsShardsAgainOnlyOnce`.
+
+## A peer that announced blocks could stop another's sync for good
+
+- **Symptom:** in seeds 1308 and 1436 a follower behind the pruning edge asked a neighbour for the same headers every 12 ms, and never anybody else. The neighbour held those blocks above its tip, and so had no headers to serve.
+- **Cause:** an announcement made a peer the first choice for any request, but only a false claim of a *tip* got it benched. One liar could do the same with blocks. And while blocks were shared, a prompt
+  refusal cost only a rest of 2 s, so eight liars passed the next block around for the ten minutes of a test, although an honest peer of the region had it.
+- **Fix:** announcements count only for shared requests. A peer that fails one is not relied on for as long as a bench would last.
+- **Tests:** `TestHeadersAreNotAskedOfAPeerThatOnlyHoldsTheirBlocks`, `TestAPeerThatAnnouncesBlocksAndSendsNoneDoesNotStopSync` and `TestLiarsOfTheRegionCannotPassASharedBlockAroundForEver`.

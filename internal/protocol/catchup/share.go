@@ -108,7 +108,8 @@ func (h *Sharer) lookahead() uint64 { return h.syncer.tip + uint64(h.window()/h.
 // mostUnderWay returns how many blocks may be asked for at once. If all turn out to be full, they take twice windowBytes.
 func (h *Sharer) mostUnderWay() int { return max(2*windowBytes/h.syncer.g.MaxBlockBytes(), peerDepth) }
 
-// swap asks each peer of this region that is free for the lowest missing block that it has. It returns the heights that none has.
+// swap asks each peer of this region that is free for the lowest missing block that it has. It returns the heights for which
+// it relies on none. A peer that has lately failed is asked only for those, or liars could pass a height around among themselves.
 func (h *Sharer) swap(missing []uint64) (abroad []uint64) {
 	s := h.syncer
 	asked, held := len(s.pipeline.underWay(forBlocks, s.tip)), 0
@@ -119,9 +120,14 @@ func (h *Sharer) swap(missing []uint64) (abroad []uint64) {
 	near := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return !isReady(p) })
 	for _, height := range missing {
 		room := height == s.tip+1 || height <= h.lookahead() && held < h.window() && asked < h.mostUnderWay()
-		if room && h.askOne(height, func(p *peer) bool { return p.has(height) && isReady(p) }) {
+		isTrusted := func(p *peer) bool {
+			return p.has(height) && !p.benched(s.clock.now) && !s.clock.now.Before(p.doubtedUntil)
+		}
+		relies := slices.ContainsFunc(near, isTrusted)
+		if room && h.askOne(height, func(p *peer) bool { return isReady(p) && (isTrusted(p) || !relies && p.has(height)) }) {
 			asked++
-		} else if !slices.ContainsFunc(near, func(p *peer) bool { return p.favoured(height, s.clock.now) }) {
+		}
+		if !relies {
 			abroad = append(abroad, height)
 		}
 	}
@@ -164,7 +170,7 @@ func (h *Sharer) cross(heights []uint64) {
 // askOne asks for a single block, if a candidate has no other request to answer.
 func (h *Sharer) askOne(height uint64, candidate func(*peer) bool) bool {
 	s := h.syncer
-	p := s.choose(height, 1, func(p *peer) bool { return candidate(p) && s.mayHoldNext(p) })
+	p := s.choose(height, 1, (*peer).has, func(p *peer) bool { return candidate(p) && s.mayHoldNext(p) })
 	if p != nil {
 		s.send(p, forBlocks, span{height, height}, timing.SyncTimeout).shared = true
 	}
