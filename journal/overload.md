@@ -96,7 +96,9 @@ A follower has no rounds to time, so [the capacity](../docs/protocol.md#how-larg
 We did not build a proposer that is clocked by acknowledgements of its batches. It would need no estimate, but to carry 240 blobs a second across the world it would keep a hundred in flight, which is already too much for a slow network.
 
 **The capacity starts at 48 blobs,** so a new chain or a restarted node reaches 255 only with the sixth full block. Starting higher would make a slow network's first blocks that much longer.
-Three late blocks in a row are needed to lower it. Liars who get three turns in a row can therefore cut a large chain's blocks to six blobs, and it takes about ten full blocks to grow back. Tidewater's six are never affected.
+Three late blocks in a row are needed to lower it. We took that for three liars' turns, but an independent review showed that two suffice, since a liar's date makes the next block late too.
+With empty blocks they cut the capacity from 96 blobs to six. Now it falls by half at most. In `TestLiarsKeepLittleOutOfHonestBlocks` a third of the blocks are such, and an honest block holds 237 of its 255 blobs, where it held 181.
+Asking for four late blocks would give 248, but a network that is really too slow would wait that much longer. Tidewater's six blobs are never affected.
 
 ### On real machines
 

@@ -75,6 +75,6 @@ An independent review played 7 liars among 22 validators in five regions, at 3 p
 
 By reading, the time after which a node sends its clients away is not stretched. Ten liars' heights in a row, which come about once a day, could raise the factor far enough for one height to outlast it. That was not played.
 
-**Liars can shrink [the capacity](../docs/protocol.md#how-large-a-block-is), and this is open.** It matters only if `max_blobs` is over six. Three late blocks lower it to what they held, and a liar chooses both the size and the lateness of its own.
+**Liars could shrink [the capacity](../docs/protocol.md#how-large-a-block-is).** It matters only if `max_blobs` is over six. Three late blocks lowered it to what they held, and a liar chooses both the size and the lateness of its own.
 With an early date it makes the next block late too. In a model where a third of the blocks are such (`TestWhatLiarsDoToTheCapacity`, the same commit), honest blocks had room for 176 of 255 blobs on average, and a sixth of them for fewer than 60.
-Without the early dates it was 218, and empty blocks on time cost nothing.
+Without the early dates it was 218, and empty blocks on time cost nothing. It [now falls by half at most](overload.md#more-than-the-machines-carry).

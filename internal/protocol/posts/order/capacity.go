@@ -20,7 +20,8 @@ const (
 // The genesis may allow far more than the machines carry, and such a block would be lost in round after round.
 //
 // It is a congestion window, and comes from the committed headers alone. While blocks keep the pace it is up to twice their
-// size, and it never falls for want of posts. Once they are late, it is what would have been on time.
+// size, and it never falls for want of posts. Once they are late, it falls toward what would have been on time,
+// but by no more than half in three blocks: liars can make a few late that hold nothing.
 func (s *Shares) Capacity() int { return slices.Max(s.carried[:]) }
 
 // CapacityIn returns how many bytes a round's proposer should put into its block. Each lost round halves that, so that a height which began too boldly ends.
@@ -51,9 +52,10 @@ func (s *Shares) noteCarried(h *chain.Header) {
 	took, allowed := s.timeOf(h)
 	mean := (chain.SizeOf(s.last.Blobs) + chain.SizeOf(h.Blobs)) / 2
 	carried := int(float64(mean) * float64(allowed) / float64(max(took, allowed/2)))
-	if took <= allowed {
-		carried = max(carried, s.Capacity())
+	kept := s.Capacity()
+	if took > allowed {
+		kept /= 2
 	}
 	copy(s.carried[1:], s.carried[:])
-	s.carried[0] = max(carried, leastCapacity)
+	s.carried[0] = max(carried, kept, leastCapacity)
 }

@@ -1,6 +1,7 @@
 package order_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ func carry(blocks ...carried) (shares *order.Shares, capacities []int, full []bo
 	shares.Commit(&chain.Header{}, nil)
 	for _, b := range blocks {
 		h.Elapsed += time.Duration(b.seconds * float64(time.Second))
-		next := chain.Header{Elapsed: h.Elapsed, Blobs: slices.Repeat([]chain.BlobRef{{Namespace: "demo", Size: chain.MaxBlobSize}}, b.blobs)}
+		next := chain.Header{Elapsed: h.Elapsed, Blobs: fullBlobs(b.blobs)}
 		full = append(full, shares.IsFull(&next))
 		shares.Commit(&next, nil)
 		capacities = append(capacities, shares.Capacity()/chain.MaxBlobSize)
@@ -36,12 +37,12 @@ func TestCapacityFollowsWhatBlocksHaveCarried(t *testing.T) {
 		blocks []carried
 		want   []int
 	}{
-		"it grows while blocks keep the pace":   {[]carried{{48, 1}, {48, 1}, {96, 1}, {144, 0.2}}, []int{48, 96, 144, 240}},
-		"and more slowly as they get late":      {[]carried{{48, 1}, {48, 1.5}, {64, 2}}, []int{48, 64, 64}},
-		"an idle chain keeps it":                {[]carried{{48, 1}, {48, 1}, {0, 1}, {0, 1}, {0, 1}, {0, 1}}, []int{48, 96, 96, 96, 96, 96}},
-		"so do an outage and two liars":         {[]carried{{0, 1}, {0, 600}, {0, 1}, {0, 4}, {0, 4}, {0, 1}}, []int{48, 48, 48, 48, 48, 48}},
-		"three late blocks lower it":            {[]carried{{48, 1}, {48, 4}, {48, 6}, {48, 8}, {48, 8}}, []int{48, 48, 48, 24, 16}},
-		"but not below what is worth the votes": {[]carried{{1, 9}, {1, 9}, {1, 9}}, []int{48, 48, 6}},
+		"it grows while blocks keep the pace": {[]carried{{48, 1}, {48, 1}, {96, 1}, {144, 0.2}}, []int{48, 96, 144, 240}},
+		"and more slowly as they get late":    {[]carried{{48, 1}, {48, 1.5}, {64, 2}}, []int{48, 64, 64}},
+		"an idle chain keeps it":              {[]carried{{48, 1}, {48, 1}, {0, 1}, {0, 1}, {0, 1}, {0, 1}}, []int{48, 96, 96, 96, 96, 96}},
+		"so do an outage and two liars":       {[]carried{{0, 1}, {0, 600}, {0, 1}, {0, 4}, {0, 4}, {0, 1}}, []int{48, 48, 48, 48, 48, 48}},
+		"three late blocks lower it":          {[]carried{{48, 1}, {48, 3}, {48, 4}, {48, 8}, {48, 8}}, []int{48, 48, 48, 32, 24}},
+		"by half at most, and only so far":    {slices.Repeat([]carried{{1, 9}}, 12), []int{48, 48, 24, 24, 24, 12, 12, 12, 6, 6, 6, 6}},
 	} {
 		if _, got, _ := carry(c.blocks...); !slices.Equal(got, c.want) {
 			t.Errorf("%s: it is %v blobs, not %v", name, got, c.want)
@@ -67,8 +68,41 @@ func TestALargeBlockThatIsNearlyLateIsFull(t *testing.T) {
 
 func TestAnIntervalsWorthIsHalfTheCapacityButNoLessThanASmallBlock(t *testing.T) {
 	fresh, _, _ := carry()
-	slow, _, _ := carry(carried{1, 9}, carried{1, 9}, carried{1, 9})
+	slow, _, _ := carry(slices.Repeat([]carried{{1, 9}}, 9)...)
 	if a, b := fresh.IntervalsWorth()/chain.MaxBlobSize, slow.IntervalsWorth()/chain.MaxBlobSize; a != 24 || b != 6 {
 		t.Errorf("it is %d blobs at first, and %d at least", a, b)
 	}
+}
+
+// Each liar's block is empty and a little late, and its early date makes the honest block after it late too.
+func TestTwoLiarsInARowLeaveHalfTheCapacity(t *testing.T) {
+	_, got, _ := carry(carried{48, 1}, carried{48, 1}, carried{6, 1}, carried{0, 2.1}, carried{0, 2.1}, carried{6, 2.1})
+	if got[5] < got[2]/2 {
+		t.Errorf("it is %v blobs", got)
+	}
+}
+
+// The machines could carry every block in a second. A third of the blocks are liars', who make their own and the next one late.
+func TestLiarsKeepLittleOutOfHonestBlocks(t *testing.T) {
+	shares, _, _ := carry()
+	random, elapsed, afterLiar, blobs, blocks := rand.New(rand.NewPCG(1, 2)), time.Duration(0), false, 0, 0
+	for range 3000 {
+		liar, size := random.IntN(3) == 0, min(255, shares.Capacity()/chain.MaxBlobSize)
+		if elapsed += time.Second; liar || afterLiar {
+			elapsed += 1100 * ms
+		}
+		if afterLiar = liar; liar {
+			size = 0
+		} else {
+			blobs, blocks = blobs+size, blocks+1
+		}
+		shares.Commit(&chain.Header{Elapsed: elapsed, Blobs: fullBlobs(size)}, nil)
+	}
+	if t.Logf("an honest block has %d blobs on average", blobs/blocks); blobs/blocks < 255*9/10 {
+		t.Error("that is less than nine tenths of what it may have")
+	}
+}
+
+func fullBlobs(count int) []chain.BlobRef {
+	return slices.Repeat([]chain.BlobRef{{Namespace: "demo", Size: chain.MaxBlobSize}}, count)
 }
