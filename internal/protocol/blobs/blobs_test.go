@@ -256,3 +256,16 @@ func TestAWriteThatACommitHasOvertakenIsLeftOut(t *testing.T) {
 		t.Error("it wrote a committed blob again")
 	}
 }
+
+func TestABlobThatComesAgainStaysForAsLongAsANewOne(t *testing.T) {
+	n, once := newNode(t, 0), sized(1, 4)
+	n.Receive(once)
+	for range 2 {
+		n.Receive(blob)
+		n.Commit("a")
+		n.Inventory.Sweep()
+	}
+	if !n.has(blob) || n.has(once) {
+		t.Fail()
+	}
+}

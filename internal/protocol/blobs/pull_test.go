@@ -269,3 +269,51 @@ func TestAWholeBlobCostsTheServerAFullOneAndAPieceItsSize(t *testing.T) {
 		}
 	}
 }
+
+// The proposer is the first holder, and its link to us may be what has failed.
+func TestTheRequestToTheOnlyHolderDoesNotDelayOneToTheSecond(t *testing.T) {
+	n := newNode(t, 0)
+	for i, c := range []struct{ holders, want []int }{{[]int{1}, []int{1}}, {[]int{1}, nil}, {[]int{1, 2}, []int{2}}, {[]int{1, 2, 3}, nil}} {
+		if _, wholes := n.pull(refs, c.holders...); !slices.Equal(wholes, c.want) {
+			t.Errorf("in step %d it asked %v", i, wholes)
+		}
+	}
+}
+
+func TestWhoDeliveredIsForgottenOnceNothingIsPulled(t *testing.T) {
+	n := newNode(t, 0)
+	n.pull(refs, 1)
+	n.puller.OnBlob(1, blob)
+	n.pull(refs, 1)
+	if _, wholes := n.pull(refsOf(sized(1, 4)), 2); !slices.Equal(wholes, []int{2}) {
+		t.Errorf("it asked %v", wholes)
+	}
+}
+
+func TestASecondCopyOfABlobProvesNothingOfItsSender(t *testing.T) {
+	for _, senders := range [][]int{{5, 6}, {6, 5}} {
+		n, block := newNode(t, 0), several(2, 4)
+		n.pull(refsOf(block...), 1)
+		for _, from := range senders {
+			n.puller.OnBlob(from, block[0])
+		}
+		n.Wait(2 * transfer)
+		if _, wholes := n.pull(refsOf(block...), 1); !slices.Equal(wholes, senders[:1]) {
+			t.Errorf("after copies from %v it asked %v", senders, wholes)
+		}
+	}
+}
+
+func TestARequestForAnUnknownBlobCostsTheServerAsMuchAsASmallPiece(t *testing.T) {
+	n, full, answers := newNode(t, 0), sized(0, chain.MaxBlobSize), 0
+	for _, asker := range slices.Repeat([]int{1, 2, 3, 4}, 16) {
+		n.server.OnWant(asker, &wire.Want{Commitment: chain.Hash{1}, Form: wire.Whole})
+	}
+	for _, asker := range slices.Repeat([]int{5, 6}, 20) {
+		n.give(full).server.OnWant(asker, &wire.Want{Commitment: full.Commitment(), Form: wire.Whole})
+		answers += len(n.Host.Take(net.Validators[asker].Key))
+	}
+	if answers != 6*net.MaxBlobs-2 {
+		t.Errorf("it had room left for %d blobs", answers)
+	}
+}

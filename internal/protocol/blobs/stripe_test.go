@@ -3,6 +3,7 @@ package blobs_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -156,5 +157,25 @@ func TestAProposerLooksAtOnlyAsManyStripesAsItHasAskedFor(t *testing.T) {
 	n.striper.OnPiece(2, pieceOf(blob))
 	if n.striper.OnPiece(3, pieceOf(blob)); len(n.collected) != 1 {
 		t.Errorf("it collected the blob %d times", len(n.collected))
+	}
+}
+
+func TestAnOriginSendsARegionOnlyItsPartOfWhatTheRelaysTake(t *testing.T) {
+	n, full := newNode(t, origin), sized(1, chain.MaxBlobSize)
+	sendAll := func() (count int) {
+		for ; count < 100 && n.striper.Send(full, n.Validators.Get(0)); count++ {
+			n.striper.Sweep()
+		}
+		stripes, _ := blobstest.Take[*wire.Stripe](n.Node)
+		if len(stripes) != count*shard.MostStripes {
+			t.Errorf("it sent %d stripes of %d blobs", len(stripes), count)
+		}
+		return count
+	}
+	// Four relays take nine blobs' worth a second each from seven origins, and stripes are five thirds of a blob.
+	saved := sendAll()
+	n.Wait(time.Second)
+	if earned := sendAll(); saved != 30 || earned != 3 || !n.striper.Send(full, n.Validators.Get(5)) {
+		t.Errorf("it sent %d blobs at once and %d a second later, or none to another region", saved, earned)
 	}
 }

@@ -55,6 +55,7 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 		"that of another blob":               {open, end, refs{fresh, used}, sign(0, fresh), false},
 		"a validator's":                      {open, end, refs{fresh}, signed{n.Post(0, fresh).Signed()}, false},
 		"a forged one":                       {open, end, refs{fresh}, forged, false},
+		"a forged one in the commons":        {open, end, refs{common}, forged, false},
 		"one that has ended":                 {open, end + time.Millisecond, refs{fresh}, sign(0, fresh), false},
 		"one that has not begun":             {open, end, refs{fresh}, sign(end+time.Millisecond, fresh), false},
 		"one that has been used":             {open, end, refs{used}, sign(0, used), false},

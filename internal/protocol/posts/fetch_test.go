@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
@@ -200,5 +201,34 @@ func TestALaterTurnAtTheSameHeightAsksAnew(t *testing.T) {
 		blobstest.ExpectSent[*wire.Want](n.Node, bystander)
 		n.Heights.Current().Streams().MoveTo(1)
 		n.fetcher.Prepare()
+	}
+}
+
+func TestAPlanFillsTheBlockOnlyUpToTheCapacityOfItsRound(t *testing.T) {
+	large := chaintest.New(len(net.Validators), func(p *chain.Params) { p.MaxBlobs = 60 })
+	n := newNodeOf(t, large, proposerOf(1, 0), oneRegion)
+	var refs []chain.BlobRef
+	for i := range byte(large.MaxBlobs) {
+		blob := chaintest.Blob(slices.Repeat([]byte{i}, chain.MaxBlobSize))
+		n.inventory.Receive(blob)
+		n.fetcher.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: large.Post(0, blob.Ref("a")).Signed()}}})
+		refs = append(refs, blob.Ref("a"))
+	}
+	for _, c := range []struct{ round, named, want int }{{0, 0, 48}, {0, 10, 38}, {1, 0, 24}} {
+		n.Heights.Current().Streams().MoveTo(c.round)
+		if picks, _ := n.fetcher.Plan(refs[:c.named], false); len(picks) != c.want {
+			t.Errorf("%+v: it picks %d", c, len(picks))
+		}
+	}
+}
+
+func TestAProposerOnAnOverloadedNetworkAsksAFarOriginForTheWholeBlob(t *testing.T) {
+	n := newNode(t, proposerOf(1, 0), ownRegions)
+	for !n.Env.IsSevere() {
+		n.Env.Slowness.Observe(time.Minute)
+	}
+	n.offered(bystander)
+	if n.expectPicks(); blobstest.ExpectSent[*wire.Want](n.Node, bystander)[0].Form != wire.Whole {
+		t.Fail()
 	}
 }

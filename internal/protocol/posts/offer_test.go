@@ -267,3 +267,24 @@ func TestNothingIsPushedOnAnOverloadedNetwork(t *testing.T) {
 		t.Error("the proposer gets no stripes when it asks")
 	}
 }
+
+func TestAProposerGetsNoStripesBeforeItHasHadAnOffer(t *testing.T) {
+	n := newNode(t, bystander, ownRegions)
+	blobs := n.newBlobs(1)
+	n.PostSigned(net.Post(time.Second, pool.Refs("a", blobs)...), blobs, func([]chain.Receipt, error) {})
+	if n.expectOffers(); n.offerer.Stripe(coming[0], blobs[0].Commitment()) {
+		t.Fail()
+	}
+}
+
+// The proposer is then sent the whole blob.
+func TestStripesThatTheRelaysHaveNoRoomForDoNotCountAsSent(t *testing.T) {
+	n, full := newNode(t, bystander, ownRegions), chaintest.Blob(make([]byte, chain.MaxBlobSize))
+	for range 100 {
+		n.striper.Send(full, n.Validators.Get(coming[0]))
+	}
+	n.post("a", full)
+	if n.expectOffers(coming...); n.offerer.Stripe(coming[0], full.Commitment()) {
+		t.Fail()
+	}
+}

@@ -66,6 +66,7 @@ func TestWhenTheWaitForAProposalEnds(t *testing.T) {
 		"the proposer is behind":    {func(r *rig) { r.hear(proposer, &wire.Progress{}); r.openQuorum(0) }, 750 * ms},
 		"another is behind":         {func(r *rig) { r.hear(r.except(proposer)[0], &wire.Progress{}); r.openQuorum(0) }, 250 * ms},
 		"the proposer hangs up":     {func(r *rig) { r.open(); r.wait(10 * ms); r.disconnect(proposer) }, 210 * ms},
+		"just before its end":       {func(r *rig) { r.openQuorum(0); r.wait(100 * ms); r.disconnect(proposer) }, 250 * ms},
 		"and comes back":            {func(r *rig) { r.disconnect(proposer); r.connect(proposer) }, never},
 		"and another comes back":    {func(r *rig) { r.disconnect(proposer); r.disconnect(proposerOf(1, 1)); r.connect(proposerOf(1, 1)) }, 200 * ms},
 		"another hangs up":          {func(r *rig) { r.disconnect(proposerOf(1, 1)) }, never},
@@ -219,5 +220,17 @@ func TestTheSealIsAwaitedLongerWhileItsShardsComeButOnlyAsLongAsTheyMayTake(t *t
 		if r.hear(proposer.env.Index, sentTo[*wire.Shard](proposer, bystander())[0]); r.endOf(consensus.Proposal, false) != want {
 			t.Errorf("with a shard after %s the wait ends after %s, not %s", at, r.endOf(consensus.Proposal, false), want)
 		}
+	}
+}
+
+func TestEachHeightIsTimedAnew(t *testing.T) {
+	r := newRig(t, bystander())
+	for range 5 {
+		h := r.header()
+		r.seal(h, nil)
+		r.commit(h)
+	}
+	if factor := r.env.Slowness.Factor(); factor != 1 {
+		t.Errorf("heights that were on time make it %.1f times as slow", factor)
 	}
 }

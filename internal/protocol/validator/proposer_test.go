@@ -92,6 +92,7 @@ func TestWhenAProposerNamesPostsAndSeals(t *testing.T) {
 		"the last batch fills it":        {steady, []arrival{{500 * ms, 0, 1, "a"}, {850 * ms, 0, 5, "a"}}, "1 at 500ms, 5 at 850ms, a seal of 6 at 1s"},
 		"a late batch fills a large one": {large, []arrival{{500 * ms, 0, 11, "a"}, {850 * ms, 0, 1, "a"}}, "11 at 500ms, 1 at 850ms, a seal of 12 at 1s"},
 		"there is no hurry":              {steady, []arrival{{100 * ms, 0, 1, "a"}, {200 * ms, 0, 1, "a"}, {300 * ms, 0, 1, "a"}}, "1 at 100ms, 2 at 350ms, a seal of 3 at 1.25s"},
+		"there is near the seal":         {steady, []arrival{{1100 * ms, 0, 1, "a"}, {1110 * ms, 0, 1, "a"}}, "1 at 1.1s, 1 at 1.16s, a seal of 2 at 1.25s"},
 		"one comes just before a seal":   {steady, []arrival{{1200 * ms, 0, 1, "a"}, {1210 * ms, 0, 1, "a"}}, "1 at 1.2s, 1 at 1.25s, a seal of 2 at 1.25s"},
 		"bytes that are late":            {steady, []arrival{{1200 * ms, 100 * ms, 1, "a"}}, "a seal of 0 at 1.25s"},
 		"batches of a large block":       {large, []arrival{{100 * ms, 0, 7, "a"}, {110 * ms, 0, 4, "a"}, {120 * ms, 0, 1, "a"}}, "7 at 100ms, 5 at 120ms, a seal of 12 at 1s"},
@@ -235,5 +236,98 @@ func TestAProposerGoesOnFetchingWhileItsDiskWrites(t *testing.T) {
 	r.diskHangs = false
 	if story := r.propose(); len(spread) != 3 || story != "3 at 10ms, a seal of 3 at 10ms" {
 		t.Errorf("it spread %d blobs while it waited, and then signed %s", len(spread), story)
+	}
+}
+
+func TestOnAnOverloadedNetworkOnlyAFullBatchLeavesBeforeTheSeal(t *testing.T) {
+	r := newRig(t, proposerOf(1, 0))
+	r.slowDown()
+	if got := r.propose(arrival{100 * ms, 0, 1, "a"}); got != "1 at 1.25s, a seal of 1 at 1.25s" {
+		t.Errorf("got %q", got)
+	}
+}
+
+// The parent is dated a second after our clock, and 1.25 s after its commit the tick of its child has not come.
+func TestAClockThatIsBehindKeepsNoBlockOpenBeyondItsTick(t *testing.T) {
+	r := newRig(t, proposerOf(2, 0))
+	r.commitNow(r.header())
+	if got := r.propose(); got != "a seal of 0 at 2s" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestOnlyTheFirstRoundsProposerLingersAsLongAsTheNetworkIsSlow(t *testing.T) {
+	for round, want := range []time.Duration{4 * timing.Linger, timing.ReportsTimeout(1) + timing.FetchTimeout(1)} {
+		r := newRig(t, proposerOf(1, round))
+		r.slowDown()
+		r.openQuorum(round)
+		if got := r.proposer.lingerEnds().Sub(r.proposer.lingeringSince); got != want {
+			t.Errorf("in round %d it lingers for %v", round, got)
+		}
+	}
+}
+
+func TestABatchOfFullBlobsIsAnEighthOfWhatTheNetworkCarries(t *testing.T) {
+	useNetwork(t, func(p *chain.Params) { p.MaxBlobs = 240 })
+	p := newRig(t, proposerOf(1, 0)).proposer
+	for size, want := range map[int]int{chain.MaxBlobSize: 6, chain.MaxBlobSize / 2: 12, 1: 30} {
+		if got := p.batchBlobs(slices.Repeat([]chain.Blob{chaintest.Blob(make([]byte, size))}, 2)); got != want {
+			t.Errorf("a batch has %d blobs of %d bytes, want %d", got, size, want)
+		}
+	}
+}
+
+func TestWhenTheNextProposerSpreadsPostsAheadOfItsHeight(t *testing.T) {
+	usual := func(*chain.Params) {}
+	shares := func(p *chain.Params) {
+		p.FirstRegistry = p.FirstRegistry.With(chain.Registration{Name: "other", Writers: []chain.PublicKey{writer.Public()}, Share: chain.BlobPerSecond})
+		p.FirstRegistry = p.FirstRegistry.With(chain.Registration{Name: "a", Writers: []chain.PublicKey{p.Validators[0].Key}})
+	}
+	for name, c := range map[string]struct {
+		network func(*chain.Params)
+		late    time.Duration // the time from the current block's seal
+		lacking bool          // that block's blob
+		posts   int
+		want    int
+	}{
+		"its block is nearly due":       {usual, 750 * ms, false, 6, 6},
+		"it is not":                     {usual, 740 * ms, false, 6, 0},
+		"the current block is not here": {usual, 750 * ms, true, 6, 0},
+		"a share could claim the slots": {shares, 1100 * ms, false, 6, 0},
+		"one batch follows another":     {usual, 1100 * ms, false, 2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			useNetwork(t, c.network)
+			r, current := newRig(t, proposerOf(2, 0)), chaintest.Blob([]byte("current"))
+			if !c.lacking {
+				r.inventory.Receive(current)
+			}
+			r.seal(r.header(current.Ref("b")), nil)
+			r.wait(c.late)
+			var offered []wire.Offered
+			for i := range c.posts {
+				blob := chaintest.Blob([]byte{byte(i)})
+				r.inventory.Receive(blob)
+				if offered = append(offered, wire.Offered{Signed: network.Post(0, blob.Ref("a")).Signed()}); c.posts < network.MaxBlobs || i == c.posts-1 {
+					r.hear(r.others[0], &wire.Offer{Posts: offered})
+				}
+			}
+			if got := len(r.events(host.Spread)); got != c.want {
+				t.Errorf("it has spread %d blobs", got)
+			}
+		})
+	}
+}
+
+func TestAHeaderCountsItsProposerAsHeardAndNobodyWhoIsThrottled(t *testing.T) {
+	r := newRig(t, proposerOf(2, 0))
+	last := r.others[5] // It does not sign the commit.
+	r.commit(r.header())
+	r.vote(0, chain.Open, chain.Hash{}, last)
+	for _, throttled := range []bool{false, true} {
+		r.host.Throttled = map[chain.PublicKey]bool{keyOf(last): throttled, keyOf(r.env.Index): throttled}
+		if heard := r.proposer.heard(); heard.Has(last) == throttled || !heard.Has(r.env.Index) {
+			t.Errorf("throttled: %t; it has heard %v", throttled, slices.Collect(heard.All()))
+		}
 	}
 }

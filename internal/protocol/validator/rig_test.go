@@ -210,6 +210,11 @@ func (r *rig) certified(h *chain.Header) chain.Certified {
 // commit moves the tip over an empty block, as a replica does.
 func (r *rig) commit(h *chain.Header) {
 	r.host.Time = max(r.host.Time, h.Time)
+	r.commitNow(h)
+}
+
+// commitNow does so without waiting for the block's date.
+func (r *rig) commitNow(h *chain.Header) {
 	block, err := r.certified(h).Fill(nil)
 	r.must(err)
 	r.must(r.env.Store.Commit(block))

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/posts/poststest"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -201,5 +203,51 @@ func TestABatchIsHandedOverAgainWhenARequestNeedsMoreOfIt(t *testing.T) {
 	n.post("a", blobs...)
 	if n.expectHandovers("0"); len(n.only().Refs) != 2 {
 		t.Error("it does not send the blob whose retry window has ended")
+	}
+}
+
+func TestTheNextBackupsAreDueWithThePostThatLeftFirstWhateverItsPlace(t *testing.T) {
+	n := newNode(t)
+	n.post("a", blobs[0])
+	due := n.expectHandovers("0")
+	n.Wait(10 * ms)
+	n.post(chain.RegistryNamespace, blobs[1])
+	if again := n.expectHandovers("1"); !again.Equal(due) {
+		t.Errorf("they are due %v later", again.Sub(due))
+	}
+}
+
+// newLargeNode is on a chain that allows larger blocks than the network is known to carry.
+func newLargeNode(t *testing.T) (n *node, full []chain.Blob) {
+	large := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = 60 })
+	n = newNode(t)
+	n.World = poststest.New(large)
+	n.Pool = pool.New(large.Genesis, n.Key.Public())
+	for i := range byte(30) {
+		full = append(full, chaintest.Blob(slices.Repeat([]byte{i}, chain.MaxBlobSize)))
+	}
+	return n, full
+}
+
+func TestABlocksWorthOfPostsIsWhatTheNetworkCarriesInAnInterval(t *testing.T) {
+	n, full := newLargeNode(t)
+	for _, blob := range full {
+		n.post("a", blob)
+	}
+	if got := len(n.Foremost(n, 1)); got*chain.MaxBlobSize != n.Shares().IntervalsWorth() {
+		t.Errorf("it is %d blobs", got)
+	}
+}
+
+func TestABlockThatIsAsLargeAsTheNetworkCarriesHadNoRoomForAPost(t *testing.T) {
+	n, full := newLargeNode(t)
+	n.post("a", blobs[0])
+	n.HandOver(n, standbys, 1)
+	n.block()
+	n.Wait(time.Second)
+	for i := range 4 {
+		if n.blockAfter(2*time.Second, pool.Refs("b", full[6*i:6*i+6])...); n.Buried() != (i == 3) {
+			t.Errorf("wrong after %d of them", i+1)
+		}
 	}
 }

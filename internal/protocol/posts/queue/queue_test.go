@@ -2,6 +2,7 @@ package queue_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -506,5 +507,7 @@ func TestAForgedOfferCostsANamespaceNoTokenFromAnOutage(t *testing.T) {
 	for range net.MaxBlobs {
 		f.offer(1, "unshared", 1)
 	}
+	f.expectAsks(strings.TrimSpace(strings.Repeat("whole0 ", net.MaxBlobs))) // Later plans no longer have the forgery.
+	f.deliver(f.asks)
 	f.expect(picked(f.fetch()), backlog[:net.MaxBlobs])
 }

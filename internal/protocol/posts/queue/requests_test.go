@@ -427,3 +427,87 @@ func TestALateOriginsOtherRequestsHoldNoSlots(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestAnOriginIsNoLongerLateOnceItDeliversAlthoughAnotherRequestIsOverdue(t *testing.T) {
+	f := newFixture(t)
+	slow := f.bytes[f.offer(1, "a", 1)[0]]
+	f.promise(1, "a", 1)
+	f.expectAsks("whole1 whole1")
+	f.Wait(transfer + ms)
+	f.offer(1, "a", 1)
+	f.expectAsks("")
+	f.Deliver(1, slow)
+	f.expectAsks("whole1")
+}
+
+func TestOnlyADeliveryOnTimeClearsAnOriginOfDoubt(t *testing.T) {
+	for onTime, want := range map[bool]string{false: "whole1", true: "whole0"} {
+		f := newFixture(t)
+		f.offer(0, "a", 1)
+		asks := f.plan(false).Asks
+		f.Wait(transfer + ms)
+		f.plan(false)
+		if f.deliver(asks); onTime {
+			f.offer(0, "a", 1)
+			f.fetch()
+		}
+		signed := f.sign(0, f.newPost("a", 1))
+		f.add(0, wire.Offered{Signed: signed})
+		f.add(1, wire.Offered{Signed: signed})
+		f.expectAsks(want)
+	}
+}
+
+func TestOneOriginIsAskedForAChangeHoweverManyOfferIt(t *testing.T) {
+	f := newFixture(t)
+	signed := f.sign(0, f.newPost(chain.RegistryNamespace, 1))
+	for origin := range 5 {
+		f.add(origin, wire.Offered{Signed: signed})
+	}
+	f.expectAsks("whole0")
+}
+
+func TestALateOriginHasNoOtherPostFetchedTwice(t *testing.T) {
+	f := newFixture(t)
+	f.promise(0, "a", 1)
+	f.waitOut(1)
+	signed := f.sign(1, f.newPost("a", 1))
+	for origin := 1; origin <= 3; origin++ {
+		f.add(origin, wire.Offered{Signed: signed})
+	}
+	f.expectAsks("whole1")
+}
+
+// They come through the relays, so it is not the origin's own link that they depend on.
+func TestALateOriginsStripesAreAwaitedUntilTheyAreOverdue(t *testing.T) {
+	f := newFixture(t)
+	f.far = chain.Set{0b1}
+	f.promise(0, "a", 1)
+	f.expectAsks("striped0")
+	f.Forget(0)
+	f.Wait(transfer - 10*ms)
+	signed := f.sign(1, f.newPost("a", 1))
+	f.add(0, wire.Offered{Signed: signed})
+	f.add(1, wire.Offered{Signed: signed})
+	f.expectAsks("striped0")
+	f.Wait(10 * ms)
+	f.expectAsks("")
+}
+
+func TestAReservedPostWhoseRequestHasFailedIsRequestedFromSeveralOriginsAtOnce(t *testing.T) {
+	f := newFixture(t, "rollup")
+	signed := f.sign(0, f.newPost("rollup", 1))
+	f.add(0, wire.Offered{Signed: signed})
+	f.expectAsks("whole0")
+	f.Wait(transfer + ms)
+	for origin := 10; origin < 13; origin++ { // These take the places that stand in for the late origin.
+		f.promise(origin, "rollup", 1)
+	}
+	f.plan(false)
+	for origin := 1; origin <= 3; origin++ {
+		f.add(origin, wire.Offered{Signed: signed})
+	}
+	if asks := f.plan(false).Asks; len(asks) != 3 {
+		t.Errorf("it asks for %v", asks)
+	}
+}

@@ -1,0 +1,58 @@
+package order_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/protocol/posts/order"
+)
+
+func TestBlobsThatAreAboutToBeCommittedHaveTheFirstTokens(t *testing.T) {
+	for taken, want := range map[int]string{2*net.MaxBlobs - 1: "ab", 2 * net.MaxBlobs: "bA"} {
+		w := newWorld("a", "b")
+		posts := []*order.Post{w.post(1, "a", 1, 100*ms), w.post(1, "b", 1, 0)}
+		if got := spell(w.Shares().Arrange(posts, w.post(1, "a", taken, 0).Refs...)); got != want {
+			t.Errorf("behind %d blobs the order is %s, want %s", taken, got, want)
+		}
+	}
+}
+
+func TestNoAgeLetsTheCommonsOvertakeARegisteredPostThatHasWaitedHalfABlock(t *testing.T) {
+	w := newWorld("a", "b")
+	w.expect(t, "ca", w.post(1, "commons", 1, 3*time.Second), w.post(1, "a", 1, 499*ms))
+	w.expect(t, "bac", w.post(1, "commons", 1, 3*time.Second), w.post(1, "a", 1, 501*ms), w.post(1, "b", 1, 900*ms))
+}
+
+func TestFourBlocksOfBacklogDoNotYetCrowdTheCommons(t *testing.T) {
+	w := newWorld()
+	newest := w.post(9, "b", 1, 0)
+	posts := slices.Concat(w.singles(8, 1, "a", time.Second), w.singles(8, 2, "a", time.Second), w.singles(7, 3, "a", time.Second))
+	if place := slices.Index(w.Shares().Arrange(append(posts, newest)), newest); place != len(posts) {
+		t.Errorf("the newest post is at %d", place)
+	}
+}
+
+// After an outage, authors with a backlog go oldest first whatever they have had. Otherwise the one that was served goes last.
+func TestAnOutageIsOverFourLostSlotsAndItsBacklogLastsAsLongAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		gaps []time.Duration // in seconds
+		want string
+	}{
+		"four slots are lost":        {[]time.Duration{5}, "ylo"},
+		"five are":                   {[]time.Duration{6}, "loy"},
+		"twice three":                {[]time.Duration{4, 4}, "ylo"},
+		"the backlog is nearly gone": {[]time.Duration{6, 1, 1, 1, 1}, "loy"},
+		"it is gone":                 {[]time.Duration{6, 1, 1, 1, 1, 1}, "ylo"},
+	} {
+		w := newWorld()
+		w.commit(time.Second, w.singles(4, 1, "early", 0)...)
+		for _, gap := range c.gaps {
+			w.Wait(gap * time.Second)
+			w.Shares().Commit(w.Append(w.Header()), nil)
+		}
+		t.Run(name, func(t *testing.T) {
+			w.expect(t, c.want, w.post(2, "young", 1, 50*time.Second), w.post(1, "old", 1, time.Minute), w.post(3, "light", 1, 0))
+		})
+	}
+}
