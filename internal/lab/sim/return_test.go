@@ -30,15 +30,15 @@ type homecoming struct {
 
 // cutOffRegion has a region return that has missed 90 blocks of three full blobs, while posts go on at that rate. To save
 // time, all but the last seven are made up. To save memory, which holds the disks, the other regions have few nodes.
-func cutOffRegion(t *testing.T, packetLoss float64, atHeal func(region []*node)) (h homecoming) {
+func cutOffRegion(t *testing.T, elsewhere int, packetLoss float64, atHeal func(region []*node)) (h homecoming) {
 	const blocks, perSecond, away, watched = 83, 3, 8 * time.Second, 12 * time.Second
 	others := len(wan.Regions) - 1
-	validators := *returnValidators + *returnOthers
+	validators := *returnValidators + elsewhere
 	s := onLimitedMachines(validators, *returnFollowers+others)
 	s.seed, s.retention, s.latency, s.packetLoss = *returnSeed, time.Hour, 75*time.Millisecond, packetLoss
 	s.history, s.fullBlobs = blocks, perSecond
-	for id := range *returnOthers {
-		s.powers[id] = uint64(others * *returnValidators / *returnOthers)
+	for id := range elsewhere {
+		s.powers[id] = uint64(others * *returnValidators / elsewhere)
 	}
 	first, end := validators-*returnValidators, validators+*returnFollowers // The last validators sign no block of the past.
 	for id := first; id < end; id++ {
@@ -132,20 +132,21 @@ func (h homecoming) check(t *testing.T, validators, all, wait time.Duration, oce
 
 // These tests do not run in parallel, because each takes gigabytes.
 func TestARegionReturns(t *testing.T) {
-	cutOffRegion(t, 0, nil).check(t, 6*time.Second, 10*time.Second, healthyWait+time.Second, 1.5)
+	cutOffRegion(t, *returnOthers, 0, nil).check(t, 6*time.Second, 10*time.Second, healthyWait+time.Second, 1.5)
 }
 
 // The simulator's TCP is cubic alone, which moves about 100 KB a second over such a link.
 func TestARegionReturnsOverLossyLinks(t *testing.T) {
-	if *returnOthers < 12 {
-		t.Skip("needs the tag long: fewer validators have too few such links to carry the chain at all")
+	if regionValidators < 24 {
+		t.Skip("needs the tag long")
 	}
-	cutOffRegion(t, 0.01, nil).check(t, 9*time.Second, 15*time.Second, healthyWait+2*time.Second, 4)
+	// Fewer than 96 validators elsewhere have too few such links to carry the chain, even without a heal.
+	cutOffRegion(t, 96, 0.01, nil).check(t, 9*time.Second, 15*time.Second, healthyWait+2*time.Second, 4)
 }
 
 // A frozen validator keeps its sessions, so its partners wait for the blocks that are its to fetch.
 func TestARegionReturnsWithAQuarterOfItsNodesFrozen(t *testing.T) {
-	cutOffRegion(t, 0, func(region []*node) {
+	cutOffRegion(t, *returnOthers, 0, func(region []*node) {
 		for i := 0; i < len(region); i += 4 {
 			region[i].process.pause(time.Hour)
 		}

@@ -85,13 +85,24 @@ func (h *Sharer) isWithinReach(p *peer) bool { return p.claim+maxAnnounced > h.s
 func (h *Sharer) request() {
 	s := h.syncer
 	covered, _ := s.pipeline.covered(forBlocks, s.tip)
+	isCovered := func(height uint64) bool {
+		return slices.ContainsFunc(covered, func(c span) bool { return c.has(height) })
+	}
 	var missing []uint64
 	for height := s.tip + 1; height <= min(s.target.height+overshoot, s.tip+maxAnnounced); height++ {
-		if !slices.ContainsFunc(covered, func(c span) bool { return c.has(height) }) {
+		if !isCovered(height) || h.isOnlyCrossing(height) {
 			missing = append(missing, height)
 		}
 	}
-	h.cross(h.swap(missing))
+	h.cross(slices.DeleteFunc(h.swap(missing), isCovered))
+}
+
+// isOnlyCrossing reports whether a height is awaited from other regions alone. If a
+// peer nearby gets it first, it is asked too, since a lossy link may take seconds more.
+func (h *Sharer) isOnlyCrossing(height uint64) bool {
+	l := &h.syncer.pipeline
+	return !slices.ContainsFunc(l.chunks, func(c chunk) bool { return c.has(height) }) &&
+		!slices.ContainsFunc(l.requests, func(r *request) bool { return r.has(height) && (r.answered || !r.overdue && !r.peer.isFar()) })
 }
 
 // window returns how many bytes may be held. A validator has more peers to keep busy than a follower, and more memory.

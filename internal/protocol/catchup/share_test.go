@@ -69,6 +69,16 @@ func TestABlockThatNoPartnerBringsIsFetchedByTheNextAndThenByAll(t *testing.T) {
 	s.asks(instant, "D:2-2 E:3-3 F:6-6")
 }
 
+func TestABlockThatIsStillCrossingIsAlsoAskedOfAPartnerThatHasGotIt(t *testing.T) {
+	s := returning(t, false)
+	s.asks(0, "A:1-1 B:5-5 C:9-9")
+	s.answer("B:5-5")
+	s.holds("a", 1, 5)
+	s.asks(0, "a:1-1")
+	s.holds("b", 1, 5)
+	s.asks(0, "")
+}
+
 func TestAFollowerLeavesTheOceanToItsValidatorsForAWhile(t *testing.T) {
 	s := returning(t, true)
 	s.asks(0, "")
