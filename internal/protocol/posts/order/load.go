@@ -75,7 +75,7 @@ func (l *Load) Reserves(a Account, blobs int) bool { return l.Beyond(a, blobs) <
 // Fits reports whether an account may add blobs. Beyond its reserved room it may if the shared
 // room would hold them, were no other account to have more of it than this one. An account with nothing waiting always may.
 func (l *Load) Fits(a Account, blobs int, leeway Leeway) bool {
-	if l.Reserves(a, blobs) || l.blobs[a] == 0 {
+	if l.blobs[a] == 0 {
 		return true
 	}
 	g, mine := l.genesis, l.Beyond(a, blobs)

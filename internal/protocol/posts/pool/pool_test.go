@@ -473,3 +473,19 @@ func TestTheRestOfABatchIsSentWithTheSignatureThatItCameWith(t *testing.T) {
 	n.postSigned(writer, 0, "rollup", blobs...)
 	n.only()
 }
+
+// clockAhead is a node whose date is beyond the retry window of every block.
+type clockAhead struct{ *node }
+
+func (w clockAhead) Clock() chain.Time { return w.Time.Add(late) }
+
+func TestABlockThatLookedTooOldByAWrongClockAnswersAPostOnceTheClockIsRight(t *testing.T) {
+	n := newNode(t)
+	client := n.post("a", blobs...)
+	n.Wait(time.Second)
+	n.Commit(clockAhead{n}, n.Append(n.Header(refs...)))
+	n.expect(client)
+	n.Renew(n)
+	n.expect(client, 1, 1)
+	n.expectBlobs(0)
+}

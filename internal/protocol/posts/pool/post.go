@@ -75,9 +75,6 @@ func (r request) collect(receipts []chain.Receipt) (answered bool) {
 	return answered
 }
 
-// State returns where the post stands.
-func (p *Post) State() State { return p.state }
-
 // IsBackup reports whether another origin is the one to push its bytes.
 func (p *Post) IsBackup() bool { return p.backup }
 
