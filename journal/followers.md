@@ -25,7 +25,7 @@ The changes:
 - **A contact that cannot be reached is not blamed**, so neighbours keep being tried. A far standby is given up only when a near one answers.
 - **Followers climb.** One that is fed from afar, or is more than three hops down, searches again while it is being fed.
 - **A follower remembers who withheld**, offers nobody a place while it is unfed itself, and changes a standby when a search finds nothing.
-- **After being starved it looks for a node that is [vouched for](#asking-for-a-witness).** Near the top honest nodes are full, so the ones with room are the ones that withhold.
+- **After being starved it looked for a node that was [vouched for](#asking-for-a-witness), and now asks its [neighbours](#neighbours).** Near the top honest nodes are full, so the ones with room are the ones that withhold.
 
 Withholding took several tries, which at first ended in trusting only deeper nodes. Unfed after 30 s, of about 1,200, each step on top of the last:
 
@@ -59,6 +59,8 @@ The last row passes the test, but takes 40 s on another of six seeds. It also wi
 which this test cannot see because it has no streams.
 
 ## Asking for a witness
+
+[Neighbours](#neighbours) have replaced this. Its last commit is `f34efd0`.
 
 The number of unfed fell by only a sixth each second, though two nodes in three were honest. A search stops at the first node with room, and one that withholds always has room.
 Depth is only a guess at honesty. But there is evidence: a follower's heartbeat has a lineage only while blocks reach it, so it vouches for every node above it.
@@ -96,6 +98,33 @@ Without faults nothing has changed, to the dial. One mistake on the way: with a 
 What is left: under withholders the trees are up to 9 deep. Followers forget after five minutes, try the top again, and fetch about as many blocks as the first time, as they did before.
 Two liars can vouch for each other, which the model's withholders do not. Trying two upstreams at once was not built: it doubles the bytes just when they may be late for lack of bandwidth.
 
+## Neighbours
+
+Vouching rests on one follower's word about another, so we made the model's liars collude. Each claims to be fed through another liar, accepts everybody, and names only liars.
+With a third of all nodes doing that, **926 of 1,880 followers were unfed after 30 s, and 475 after two minutes.**
+
+Plumtree has evidence that liars cannot give each other: who really delivered the block that was missed. So each follower keeps three neighbours, which its standbys draw by lot, and when it is starved it asks the one that delivered.
+The model gives the liars every advantage there. They do deliver, and those that collude deliver first. Seconds until all are fed, each step on top of the last:
+
+| | A third withhold | A third collude |
+|---|---|---|
+| Ask the deliverer, then the standbys, then the other neighbours | 38 unfed after 30 s | 36 unfed after 30 s |
+| Standbys last, and replace a neighbour that has no room (3 seeds) | 20, 22, over 30 | over 30 |
+| Drop the neighbours that a standby named once it has failed (3 seeds) | 23 to 28 | 27 to over 30 |
+| Excuse a starved follower's new upstream for 0.5 s, not 1 s (12 seeds) | 10 to 20 | 13 to 23 |
+| **The same on 40 seeds that played no part in the choice** (`5e5e8f3`) | median 13, longest 18 | median 15, longest 24 |
+| The same without putting the deliverer first (12 seeds) | median 16, longest 20 | median 15, longest 18 |
+
+Only the last but one was committed. No other test of the model failed on those 40 seeds, and the package went from 1,114 lines to about 1,010.
+
+**The deliverer matters less than we guessed.** A liar can deliver by sync and still feed nobody. What holds against collusion is that the candidates are drawn by lot, that a follower which calls is never one of them, and that each liar fools a follower once.
+
+Climbing is still the danger, since a follower that moves up to a liar takes its subtree along. So one that was starved stays put for five minutes. On its own that left a region's trees 7 and 8 deep two minutes after its validators had come back.
+Letting those climb whose upstream had admitted to being unfed mended that, but with colluding liars 23 to 31 were then unfed after 30 s. Now a follower climbs again once a node above it has moved to another tree, and the region is shallow again in 21 to 26 s.
+After other failures that starve followers, a tree can stay deeper than it need be for those five minutes.
+
+The validator's lot, below, stays. We found nothing that could replace it: a validator sees no delivery but its own, and any order that a follower can influence goes to the liars.
+
 ## A liar in a validator's only place
 
 When the children of a region's 24 validators all withheld, 348 of its 376 followers were still unfed after a minute, and fetched every block from validators.
@@ -103,7 +132,7 @@ A validator cannot see what its child does, but its other followers' heartbeats 
 All are then fed after 18 to 27 s, over 13 seeds. The liars keep the places that were not needed.
 
 We did not build the others. A second place would double a validator's bytes for as long as the liar stayed. Ousting on one complaint would hand every place to any liar, and so would a place that went to the first to ask.
-The price of the majority is that liars who have most of a validator's sessions can now oust an honest child, where before they had to wait for a restart.
+The price of the majority is that liars who have most of a validator's sessions can now oust an honest child, where before they had to wait for a restart. By saying that they are fed, they can also keep a lying one in its place.
 
 ## What a failing origin costs a post
 
