@@ -66,6 +66,7 @@ func TestWhenTheWaitForAProposalEnds(t *testing.T) {
 		"the proposer is behind":    {func(r *rig) { r.hear(proposer, &wire.Progress{}); r.openQuorum(0) }, 750 * ms},
 		"another is behind":         {func(r *rig) { r.hear(r.except(proposer)[0], &wire.Progress{}); r.openQuorum(0) }, 250 * ms},
 		"the proposer hangs up":     {func(r *rig) { r.open(); r.wait(10 * ms); r.disconnect(proposer) }, 210 * ms},
+		"after a quorum":            {func(r *rig) { r.open(); r.openQuorum(0); r.disconnect(proposer) }, 200 * ms},
 		"just before its end":       {func(r *rig) { r.openQuorum(0); r.wait(100 * ms); r.disconnect(proposer) }, 250 * ms},
 		"and comes back":            {func(r *rig) { r.disconnect(proposer); r.connect(proposer) }, never},
 		"and another comes back":    {func(r *rig) { r.disconnect(proposer); r.disconnect(proposerOf(1, 1)); r.connect(proposerOf(1, 1)) }, 200 * ms},
@@ -232,5 +233,23 @@ func TestEachHeightIsTimedAnew(t *testing.T) {
 	}
 	if factor := r.env.Slowness.Factor(); factor != 1 {
 		t.Errorf("heights that were on time make it %.1f times as slow", factor)
+	}
+}
+
+func TestWithTheEagerPaceAStreamWithRoomIsDueNoSoonerThanAnEmptyOne(t *testing.T) {
+	useNetwork(t, func(p *chain.Params) { p.Pace = chain.Eager })
+	r := newRig(t, bystander())
+	r.open()
+	empty := r.deadline.sealDue()
+	if r.part(1, 0, 0); !r.deadline.sealDue().Equal(empty) {
+		t.Errorf("it is due %v sooner", empty.Sub(r.deadline.sealDue()))
+	}
+}
+
+func TestFetchingALocksBlobsDoesNotChangeTheWaitForVotes(t *testing.T) {
+	r := newRig(t, bystander())
+	r.openQuorum(1)
+	if r.deadline.start(consensus.Prevotes); r.endOf(consensus.Prevotes, true) != timing.VoteTimeout(1) {
+		t.Errorf("it ends after %v", r.endOf(consensus.Prevotes, true))
 	}
 }

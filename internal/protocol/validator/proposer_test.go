@@ -99,6 +99,7 @@ func TestWhenAProposerNamesPostsAndSeals(t *testing.T) {
 		"a share could still claim it":   {shares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 1.25s, a seal of 6 at 1.25s"},
 		"and a slot of the commons":      {shares, []arrival{{100 * ms, 0, 6, "a"}}, "6 at 750ms, a seal of 6 at 1s"},
 		"nobody has a share":             {noShares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 100ms, a seal of 6 at 1s"},
+		"and they fill it late":          {noShares, []arrival{{1100 * ms, 0, 6, "spare"}}, "6 at 1.1s, a seal of 6 at 1.1s"},
 		"eager":                          {eager, []arrival{{500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 500ms"},
 		"eager, and more is coming":      {eager, []arrival{{400 * ms, 200 * ms, 1, "a"}, {500 * ms, 0, 1, "a"}}, "1 at 500ms, 1 at 600ms, a seal of 2 at 600ms"},
 		"eager, and it does not come":    {eager, []arrival{{400 * ms, time.Hour, 1, "a"}, {500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 750ms"},
@@ -329,5 +330,13 @@ func TestAHeaderCountsItsProposerAsHeardAndNobodyWhoIsThrottled(t *testing.T) {
 		if heard := r.proposer.heard(); heard.Has(last) == throttled || !heard.Has(r.env.Index) {
 			t.Errorf("throttled: %t; it has heard %v", throttled, slices.Collect(heard.All()))
 		}
+	}
+}
+
+// The clock may step back between the decision to seal and the seal, which waits for the disk.
+func TestAHeaderIsNeverDatedEarlierThanThePaceAllows(t *testing.T) {
+	r := newRig(t, proposerOf(1, 0))
+	if header, _ := r.proposer.draft(nil); header.Time != network.Earliest(r.heights.Tip(), 0) {
+		t.Errorf("it is dated %v after the genesis", header.Time.Sub(network.Time))
 	}
 }
