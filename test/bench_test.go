@@ -59,6 +59,14 @@ func TestBenchTimesPayloads(t *testing.T) {
 	}
 }
 
+func TestBenchTimesSignedPayloads(t *testing.T) {
+	t.Parallel()
+	text, err := harness.Barge(t, "bench", "--block-interval=100ms", "--payloads=1", "--signed", "--commons=closed")
+	if err != nil || strings.Count(text, "saved in") != 2 {
+		t.Fatalf("%v\n%s", err, text)
+	}
+}
+
 func TestBenchStopsTheChainForAnOutage(t *testing.T) {
 	t.Parallel()
 	r := runBench(t, "--seed=1", "--signed", "--outage=2s", "--outage-at=1s")

@@ -251,9 +251,6 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 func (f *benchFlags) measure(cmd *cobra.Command, site bench.Site) error {
 	network := site.Network
 	site.Host, site.Token = f.host, f.token
-	if f.payloads > 0 {
-		return f.measurePayloads(cmd, site)
-	}
 	if f.host != "" {
 		if _, err := localNodes(network, f.host); err != nil {
 			return err
@@ -274,6 +271,9 @@ func (f *benchFlags) measure(cmd *cobra.Command, site bench.Site) error {
 		if site.Writers, err = bench.RegisterWriters(registering, site); err != nil {
 			return fmt.Errorf("--signed: %w", err)
 		}
+	}
+	if f.payloads > 0 {
+		return f.measurePayloads(cmd, site)
 	}
 	if f.plan.Start == 0 {
 		f.plan.Start = chain.TimeOf(time.Now().Add(bench.LeadIn(network.Genesis)))

@@ -34,16 +34,21 @@ func (s PayloadSeries) String() string {
 
 // Payloads posts count payloads of 1 and of 8 MiB in each of the two ways, one at a time and at
 // each follower in turn, and reads each back at the next. Any error or wrong answer ends the run.
+// If the site has writers, the one with the smallest share signs, and then only the client can cut.
 func Payloads(ctx context.Context, site Site, count int, seed uint64) ([]PayloadSeries, error) {
 	g, entries := site.Genesis, site.Followers()
 	if len(entries) == 0 {
 		entries = site.Validators()
 	}
+	cutters := []string{"node", "client"}
+	if site.Writers != nil {
+		cutters = []string{"client"}
+	}
 	var all []PayloadSeries
 	random := rand.New(rand.NewPCG(seed, seed))
 	for _, size := range []int{1 << 20, chain.MaxPayloadSize} {
 		blocks := (size/chain.MaxBlobSize + g.MaxBlobs) / g.MaxBlobs
-		for _, cutBy := range []string{"node", "client"} {
+		for _, cutBy := range cutters {
 			series := PayloadSeries{Size: size, CutBy: cutBy, Ideal: secondsOf(time.Duration(blocks) * g.BlockInterval.Duration)}
 			for i := range count {
 				// Without a pause each post would begin just after a commit, at the same phase of the chain's tick.
@@ -61,7 +66,12 @@ func Payloads(ctx context.Context, site Site, count int, seed uint64) ([]Payload
 func (s *PayloadSeries) measure(ctx context.Context, site Site, entry, other string) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Ideal.Duration()+payloadTimeout)
 	defer cancel()
-	verifier, err := client.New(client.Config{Genesis: site.Genesis, Nodes: []string{entry}, Token: site.Token})
+	name := traffic.Namespaces()[traffic.Sequencers-1]
+	config := client.Config{Genesis: site.Genesis, Nodes: []string{entry}, Token: site.Token}
+	if key, ok := site.Writers[name]; ok {
+		config.Key = &key
+	}
+	verifier, err := client.New(config)
 	if err != nil {
 		return err
 	}
@@ -73,7 +83,7 @@ func (s *PayloadSeries) measure(ctx context.Context, site Site, entry, other str
 	crand.Read(data)
 
 	began := time.Now()
-	receipt, err := post(ctx, traffic.Namespaces()[0], data)
+	receipt, err := post(ctx, name, data)
 	if err != nil {
 		return err
 	}
