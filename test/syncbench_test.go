@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -156,10 +155,11 @@ func BenchmarkRejoinAmong120Validators(b *testing.B) {
 	late := n.Validators[119]
 	taskset, err := exec.LookPath("taskset")
 	n.Must(err)
+	first, last := allowedCores(b)
 	for _, p := range n.All {
-		cores := fmt.Sprint("4-", runtime.NumCPU()-1)
+		cores := fmt.Sprint(first+4, "-", last)
 		if p == late {
-			cores, p.Env = "0-3", nil // Without the limit on threads that nodes on one machine get.
+			cores, p.Env = fmt.Sprint(first, "-", first+3), nil // Without the limit on threads that nodes on one machine get.
 		}
 		p.Command = append([]string{taskset, "-c", cores}, p.Command...)
 	}
@@ -168,6 +168,19 @@ func BenchmarkRejoinAmong120Validators(b *testing.B) {
 		seconds := rejoin(n, late).Seconds()
 		reportRun(b, seconds, "s", n.Metric(late, "process_cpu_seconds_total"), "cpu-s", queued(n, late), "queued-s", memory(n, late, "VmHWM"), "peak-MB")
 	}
+}
+
+// allowedCores returns the range of cores that this process may use, which must be five or more in a row.
+func allowedCores(b *testing.B) (first, last int) {
+	status, err := os.ReadFile("/proc/self/status")
+	if err != nil {
+		b.Fatal(err)
+	}
+	list := matches(`Cpus_allowed_list:\s*(\S+)`, string(status))[0]
+	if _, err := fmt.Sscanf(list, "%d-%d", &first, &last); err != nil || last-first < 4 {
+		b.Fatalf("this needs five cores in a row, and has %s", list)
+	}
+	return first, last
 }
 
 // queued returns the seconds for which a node's threads waited for a core. If
