@@ -857,3 +857,11 @@ and the proposer's shards waited behind them in the same lane. Thirteen validato
   refusal cost only a rest of 2 s, so eight liars passed the next block around for the ten minutes of a test, although an honest peer of the region had it.
 - **Fix:** announcements count only for shared requests. A peer that fails one is not relied on for as long as a bench would last.
 - **Tests:** `TestHeadersAreNotAskedOfAPeerThatOnlyHoldsTheirBlocks`, `TestAPeerThatAnnouncesBlocksAndSendsNoneDoesNotStopSync` and `TestLiarsOfTheRegionCannotPassASharedBlockAroundForEver`.
+
+## A flood's first posts outwaited their clients
+
+- **Symptom:** `TestOverload`, with one namespace at every node, had a post that was taken on and not saved within 30 s.
+- **Cause:** an entry node takes on all of a flood until one post has waited through five full blocks. Since blocks that only a flood fills are [held open](sealing.md), those five take longer,
+  and each node had about two posts more to save at less than half a blob a second. Over twelve simulated seeds the longest wait had gone from 23 to 29 s (`e09bd9a`) to 26 to 37 s.
+- **Fix:** rationing begins after four full blocks, which gives 21 to 25 s. The price is that a light user behind the longest backlog that goes oldest first can now be rationed too.
+- **Test:** `TestAPostThatIsTakenOnAmidAFloodIsSavedBeforeItsClientGivesUp`, of whose four seeds three failed before.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -225,6 +226,48 @@ func TestAFullBatchBeyondItsShareIsNotShutOutBySinglePosts(t *testing.T) {
 			w.run(length + clientsPatience + 3*time.Second)
 			batches.expectSaved(t, clientsPatience)
 			singles.expectSaved(t, healthyWait+time.Second)
+		})
+	}
+}
+
+// Every node is flooded in the commons, with three times the chain's rate between them, and no client tries again.
+// Ten seconds later three rollups begin to use their shares, which halves the pace at which the flood is served.
+func TestAPostThatIsTakenOnAmidAFloodIsSavedBeforeItsClientGivesUp(t *testing.T) {
+	t.Parallel()
+	const length, warmUp, politeGap, clientsPatience = time.Minute, 10 * time.Second, 970 * time.Millisecond, 30 * time.Second
+	for seed := range uint64(4) {
+		stage(t, plain(seed, 4, 3), func(w *world) {
+			w.clients.quiet = true
+			w.run(3 * time.Second)
+			r, names := w.chain.FirstRegistry, traffic.Namespaces()[:3]
+			for _, name := range names {
+				share := chain.Rate(float64(chain.BlobPerSecond) / politeGap.Seconds())
+				r = r.With(chain.Registration{Name: name, Writers: []chain.PublicKey{modestWriter.Public()}, Share: share})
+			}
+			w.enact(w.chain.SignRegistry(w.chain.OperatorKey, r))
+			w.run(time.Duration(seed) * time.Second / 12) // The flood begins at different times after a block.
+			var polite, flood stopwatch
+			for i, name := range names {
+				for at := warmUp; at < warmUp+length; at += politeGap {
+					polite.send(w.nodes[3+i], at, &modestWriter, name, 1)
+				}
+			}
+			for i := range int(18 * (warmUp + length).Seconds()) {
+				w.after(time.Duration(i)*time.Second/18, func() {
+					began := w.now
+					flood.sent++
+					w.postOnce(w.nodes[i%len(w.nodes)], func(err error) {
+						if errors.Is(err, pool.ErrOverloaded) {
+							flood.sent--
+						} else if err == nil {
+							flood.waits = append(flood.waits, w.now-began)
+						}
+					})
+				})
+			}
+			w.run(warmUp + length + clientsPatience)
+			flood.expectSaved(t, clientsPatience)
+			polite.expectSaved(t, healthyWait+time.Second)
 		})
 	}
 }
