@@ -129,13 +129,15 @@ The new builds were drafts of `5e5e8f3`, with a window of 24 MiB and without the
 and it sent 5 to 6 MB a second. Most of that work is the tunnel's, which pays for every byte in either direction. A validator must take in 35 MB and now send as much again, so it cannot vote before about 9 s, and followers get little until it does.
 Sharing turns bytes over the ocean into bytes on a validator's uplink, and that pays less where the two directions share a processor.
 
-Four followers on one such VM need 140 MB between them, which is 11 s of its link and over 20 s of its core. We did not run that layout.
+Four followers on one such VM need 140 MB between them, which is 11 s of its link and over 20 s of its core. One run had that layout, with all 520 nodes on 220 one-core VMs at `9f2a6e2`.
+The validators voted after **19.4 s**, and the median follower still lacked 21 blocks after 24 s, when the run ended. The one validator's VM that we looked at was 94% busy, a quarter of that with time taken by its host,
+and the median validator's own process used an eighth of a core. Validators received about 1.4 copies of what they had missed, so some requests are probably still made twice. Peak memory was 142 and 64 MB.
 
 ## Left open
 
 - If followers return and their validators never left, nothing spares the validators' links.
 - An independent review found that a validator that stays far behind, and whose one child lies, gives nothing to followers that know no other node. They follow once it has caught up.
 - After a heal, the region's held posts go ahead of newer ones from elsewhere, and a round or two may fail while they are spread over lossy links. Posts elsewhere waited up to 2 to 11 s, before and after.
-- A validator's memory on the VMs passed 150 MB. The window has been made smaller since, and that is not measured. Replies are paced by `p2p.uplink_mbit`, so on a machine that is slower than its setting they also wait in memory.
+- A validator's memory on the VMs passed 150 MB with the larger window, and is only just below it with the smaller. Replies are paced by `p2p.uplink_mbit`, so on a machine that is slower than its setting they also wait in memory.
 - Blocks of over 1.25 MiB on average are not shared, and neither are those under 160 KiB.
 - Validators that announce blocks and then send each just before it is overdue can slow their region. Only frozen ones were measured.
