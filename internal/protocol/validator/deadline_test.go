@@ -224,15 +224,18 @@ func TestTheSealIsAwaitedLongerWhileItsShardsComeButOnlyAsLongAsTheyMayTake(t *t
 	}
 }
 
-func TestEachHeightIsTimedAnew(t *testing.T) {
-	r := newRig(t, bystander())
-	for range 5 {
-		h := r.header()
-		r.seal(h, nil)
-		r.commit(h)
-	}
-	if factor := r.env.Slowness.Factor(); factor != 1 {
-		t.Errorf("heights that were on time make it %.1f times as slow", factor)
+func TestOnlyHeightsThatAreCommittedLongAfterTheirSealsMakeTheNetworkCountAsSlow(t *testing.T) {
+	for took, slow := range map[time.Duration]bool{0: false, 700 * ms: true} {
+		r := newRig(t, bystander())
+		for range 3 {
+			h := r.header()
+			r.seal(h, nil)
+			r.wait(took)
+			r.commit(h)
+		}
+		if factor := r.env.Slowness.Factor(); factor > 1 != slow {
+			t.Errorf("heights that took %v make it %.1f times as slow", took, factor)
+		}
 	}
 }
 

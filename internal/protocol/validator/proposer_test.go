@@ -80,6 +80,12 @@ func TestWhenAProposerNamesPostsAndSeals(t *testing.T) {
 		}
 		p.FirstRegistry = p.FirstRegistry.With(unshared)
 	}
+	reserved := func(p *chain.Params) {
+		shares(p)
+		registration, _ := p.FirstRegistry.Lookup("spare")
+		registration.Name, registration.Share = "rollup", chain.BlobPerSecond
+		p.FirstRegistry = p.FirstRegistry.With(registration)
+	}
 	noShares := func(p *chain.Params) { shares(p); p.FirstRegistry = p.FirstRegistry.Without("other") }
 	for name, c := range map[string]struct {
 		network  func(*chain.Params)
@@ -98,6 +104,7 @@ func TestWhenAProposerNamesPostsAndSeals(t *testing.T) {
 		"batches of a large block":       {large, []arrival{{100 * ms, 0, 7, "a"}, {110 * ms, 0, 4, "a"}, {120 * ms, 0, 1, "a"}}, "7 at 100ms, 5 at 120ms, a seal of 12 at 1s"},
 		"a share could still claim it":   {shares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 1.25s, a seal of 6 at 1.25s"},
 		"and a slot of the commons":      {shares, []arrival{{100 * ms, 0, 6, "a"}}, "6 at 750ms, a seal of 6 at 1s"},
+		"a post within its share":        {reserved, []arrival{{100 * ms, 0, 1, "rollup"}}, "1 at 100ms, a seal of 1 at 1.25s"},
 		"nobody has a share":             {noShares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 100ms, a seal of 6 at 1s"},
 		"and they fill it late":          {noShares, []arrival{{1100 * ms, 0, 6, "spare"}}, "6 at 1.1s, a seal of 6 at 1.1s"},
 		"eager":                          {eager, []arrival{{500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 500ms"},
@@ -320,14 +327,14 @@ func TestWhenTheNextProposerSpreadsPostsAheadOfItsHeight(t *testing.T) {
 	}
 }
 
-func TestAHeaderCountsItsProposerAsHeardAndNobodyWhoIsThrottled(t *testing.T) {
+func TestAHeaderCountsAThrottledValidatorAsHeardOnlyIfItHasSignedTheCommit(t *testing.T) {
 	r := newRig(t, proposerOf(2, 0))
 	last := r.others[5] // It does not sign the commit.
 	r.commit(r.header())
 	r.vote(0, chain.Open, chain.Hash{}, last)
 	for _, throttled := range []bool{false, true} {
-		r.host.Throttled = map[chain.PublicKey]bool{keyOf(last): throttled, keyOf(r.env.Index): throttled}
-		if heard := r.proposer.heard(); heard.Has(last) == throttled || !heard.Has(r.env.Index) {
+		r.host.Throttled = map[chain.PublicKey]bool{keyOf(last): throttled, keyOf(r.others[0]): throttled, keyOf(r.env.Index): throttled}
+		if heard := r.proposer.heard(); heard.Has(last) == throttled || !heard.Has(r.others[0]) || !heard.Has(r.env.Index) {
 			t.Errorf("throttled: %t; it has heard %v", throttled, slices.Collect(heard.All()))
 		}
 	}
@@ -338,5 +345,15 @@ func TestAHeaderIsNeverDatedEarlierThanThePaceAllows(t *testing.T) {
 	r := newRig(t, proposerOf(1, 0))
 	if header, _ := r.proposer.draft(nil); header.Time != network.Earliest(r.heights.Tip(), 0) {
 		t.Errorf("it is dated %v after the genesis", header.Time.Sub(network.Time))
+	}
+}
+
+func TestABlockThatIsDueTakesNoMorePostsWhileItWaitsForTheDisk(t *testing.T) {
+	r := newRig(t, proposerOf(1, 0))
+	r.diskHangs = true
+	r.propose(arrival{0, 0, 2, "a"}, arrival{1300 * ms, 0, 1, "b"})
+	r.diskHangs = false
+	if story := r.propose(); story != "2 at 10ms, a seal of 2 at 10ms" {
+		t.Errorf("it signed %s", story)
 	}
 }

@@ -2,6 +2,7 @@ package order_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,5 +55,21 @@ func TestAnOutageIsOverFourLostSlotsAndItsBacklogLastsAsLongAgain(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			w.expect(t, c.want, w.post(2, "young", 1, 50*time.Second), w.post(1, "old", 1, time.Minute), w.post(3, "light", 1, 0))
 		})
+	}
+}
+
+func TestAnAuthorsNewPostStaysBehindItsBacklogFromAnOutage(t *testing.T) {
+	w := newWorld()
+	w.commit(time.Second)
+	w.Wait(time.Minute)
+	w.Shares().Commit(w.Append(w.Header()), nil)
+	w.expect(t, "on", w.post(1, "new", 1, 0), w.post(1, "old", 1, time.Minute))
+}
+
+func TestAHeavyAuthorThatIsAloneInTheCommonsGoesOldestFirst(t *testing.T) {
+	w := newWorld()
+	w.commit(time.Second, w.post(1, "heavy", 3*net.MaxBlobs+1, 0))
+	if got := spell(w.Shares().Arrange([]*order.Post{w.post(1, "heavy", 1, time.Second), w.post(1, "light", 1, 0)})); strings.ToLower(got) != "hl" {
+		t.Errorf("the order is %s", got)
 	}
 }

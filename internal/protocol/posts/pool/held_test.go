@@ -172,3 +172,13 @@ func TestOnlySoManyAgesAreRememberedAndEachRequestInAStallRenewsOne(t *testing.T
 		t.Error("it does not remember just the one that was made again")
 	}
 }
+
+func TestAPostThatWasSentAwayKeepsItsAgeHoweverItLeavesThePool(t *testing.T) {
+	n := newNode(t)
+	n.post("a", blobs[0])
+	n.Dismiss(n)
+	n.Rebase()
+	if n.block(); !n.isRemembered(blobs[0]) {
+		t.Fail()
+	}
+}

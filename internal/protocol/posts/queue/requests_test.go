@@ -511,3 +511,15 @@ func TestAReservedPostWhoseRequestHasFailedIsRequestedFromSeveralOriginsAtOnce(t
 		t.Errorf("it asks for %v", asks)
 	}
 }
+
+// Such a post takes no token, so the order does not look at its signature.
+func TestAPostBeyondItsShareThatIsDatedAheadIsNeitherAskedForNorPicked(t *testing.T) {
+	f := newFixture(t)
+	f.register("unshared", 0)
+	here, elsewhere := f.newPost("unshared", 1), f.newPost("unshared", 1)
+	f.own[here[0].Commitment] = f.bytes[here[0]]
+	for _, refs := range [][]chain.BlobRef{here, elsewhere} {
+		f.add(0, wire.Offered{Signed: net.SignPost(net.Keys[0], nil, refs, time.Second)})
+	}
+	f.expect(picked(f.expectAsks("")))
+}
