@@ -78,3 +78,11 @@ By reading, the time after which a node sends its clients away is not stretched.
 **Liars could shrink [the capacity](../docs/protocol.md#how-large-a-block-is).** It matters only if `max_blobs` is over six. Three late blocks lowered it to what they held, and a liar chooses both the size and the lateness of its own.
 With an early date it makes the next block late too. In a model where a third of the blocks are such (`TestWhatLiarsDoToTheCapacity`, the same commit), honest blocks had room for 176 of 255 blobs on average, and a sixth of them for fewer than 60.
 Without the early dates it was 218, and empty blocks on time cost nothing. It [now falls by half at most](overload.md#more-than-the-machines-carry).
+
+## What is still wrong
+
+**A proposer's wait for bytes is part of what is measured, and is stretched by the result.** If every proposer uses it up, the estimate settles at up to twice what the machines alone would give.
+Under the flood by 39 validators on one-core VMs the slowness stood between 1.1 and 3.4, and a seal came 0.57 s into its height on average. We could not tell from the traces whose bytes the proposers were waiting for.
+
+A simulated flood on slow cores (`TestAFloodOnSlowCores` at `244bfb3`; 31 validators, six seeds) did not show a cost. A rollup's mean wait was 2.7 s as it is, 2.7 s with that wait not stretched, and 2.7 s with nothing stretched.
+The same commit waited no longer for posts that others could replace, which changed no run, and was removed. So stretching neither cures a flood there nor makes it worse. On real machines the two have not been compared.
