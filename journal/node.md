@@ -33,7 +33,7 @@ heavily shared with other work. Each figure is one run's mean over the nodes; co
 | Ballast of 32 and 16 MiB | 0.14, 0.14 | 53.1, 50.7 | 87, 88 | 0.16, 0.16 | 15.4, 13.2 | 47, 47 |
 | Ballast of 64 and 32 MiB, `GOGC=50` | 0.14, 0.14 | 52.5, 52.8 | 80, 81 | 0.12, 0.13 | 13.6, 13.2 | 45, 45 |
 
-The last is in use. Against the default runs that alternated with it (the third and fourth) it saves 5% of a
+The last was chosen, and [later tightened](cpu.md#peak-memory). Against the default runs that alternated with it (the third and fourth) it saves 5% of a
 validator's CPU and 15% of a follower's. Unlike the second, it also allows less garbage than the default once the
 live heap is larger than the ballast. Seal to commit varied more with the machine's other load (a median of 144 to
 309 ms) than with the collector, so these runs say nothing about latency.

@@ -38,4 +38,4 @@ each gave 6.00 blobs a second.
 - Saturated, seal to commit has a p99 of 1.2 to 1.7 s, against 0.4 to 0.5 s at half the load. The chain makes the time up. We did not find the cause; the 520
   nodes then write and delete 400 MB a second on one disk.
 - In a profile of 120 validators on a busy machine, checking votes one by one took 32% of the time, and checking the certificate made of those same votes 5% more.
-  Checking votes in batches was not tried.
+  They are [now checked in batches](cpu.md).
