@@ -227,7 +227,7 @@ func TestTheSealIsAwaitedLongerWhileItsShardsComeButOnlyAsLongAsTheyMayTake(t *t
 func TestOnlyHeightsThatAreCommittedLongAfterTheirSealsMakeTheNetworkCountAsSlow(t *testing.T) {
 	for took, slow := range map[time.Duration]bool{0: false, 700 * ms: true} {
 		r := newRig(t, bystander())
-		for range 3 {
+		for range 5 {
 			h := r.header()
 			r.seal(h, nil)
 			r.wait(took)
