@@ -134,6 +134,46 @@ No test tells the following from their absence. The reasons are from reading:
 | `Offerer`, `Forwarder`, `StageEarly`, `Spread`, `trim` | The early returns when nothing has changed | They only save time |
 | `Intake`, `Spreader.Tend`, `Server.Sweep`, `rations` | Forgetting clients, rounds, pieces and accounts | A leak, which no test measures |
 
+### After the work on stalls and overload
+
+That work added held posts, the capacity, the estimate of slowness and spreading ahead of a height, and the score fell below 90%. This time we also tried `timing` and `deadline.go`.
+We kept back 30% of the mutants, and looked at none of their survivors until the tests for the other 70% were written.
+
+```sh
+bin/mutants -files '/protocol/(posts|blobs|timing)/|validator/(proposer|supply|deadline)\.go' -seeds 20 -slowest 6s -budget 4s   # three minutes on 6 cores
+# with -sample 70 for the first column, and -from 70 -sample 30 for the second
+```
+
+| Killed | Written against | Kept back | All |
+|---|---|---|---|
+| Before, `de689ef` | 1,403 of 1,595: 88.0% | 571 of 647: 88.3% | 1,974 of 2,242: **88.0%** |
+| With the new tests | 1,502 of 1,583: 94.9%, at `836b779` | 588 of 646: **91.0%**, at `00a0b9b` | |
+| With tests for some of those kept back, `a8f6d94` | | | 2,104 of 2,221: **94.7%** |
+
+| Killed | Before | Kept back, at `00a0b9b` | All, at `a8f6d94` |
+|---|---|---|---|
+| `blobs`, with `cache` and `shard` | 493 of 548 | 151 of 160 | 521 of 548 |
+| `posts` | 268 of 309 | 82 of 88 | 292 of 307 |
+| `order` | 236 of 259 | 65 of 70 | 242 of 249 |
+| `pool` | 378 of 436 | 107 of 117 | 418 of 432 |
+| `queue` | 330 of 371 | 90 of 103 | 336 of 366 |
+| `timing` | 28 of 29 | 15 of 15 | 28 of 29 |
+| The validator's three files | 241 of 290 | 78 of 93 | 267 of 290 |
+
+The 91.0% is the better guide to a new mistake. Its sampling error is two points either way, and the validator's files (84%) and the queue (87%) are below the aim in it.
+Between 27 and 30 slow tests took no part in each run, among them most of the floods and the adversary's attacks. No survivor is excused, and none was a bug in the code. These were the worst:
+
+- A validator never measured how slow the network is, so no wait was ever stretched.
+- Nothing was spread ahead of a height, or the slots that this had spent were given out again.
+- The remembered ages had no bound, and were never forgotten.
+- An origin sent a region any number of stripes.
+- A seal could carry a forged signature of a post in the commons.
+- A proposer that hung up after a quorum of opens was awaited for the whole time.
+
+Eight conditions could change nothing, and are gone. We had hoped for more dead code. But `Pool.finish` and `signAgain`, which the table above takes for redundant, are needed when a wrong clock is put right, and now have a test. So has the date in `proposer.draft`.
+
+The tool still evaluates a term that it drops. So a term that checks a signature still voids a forged offer, and its mutant can survive although a test fails when the term is deleted by hand. That makes the queue's figure a little too low.
+
 ## The survivors in the checks
 
 These are from the first pass. Of the 36, four are killed by tests that came after the run. The other 32:
