@@ -69,6 +69,36 @@ func TestAReservedPostThatHasBeenCopiedIsRequestedFromSeveralOriginsAtOnce(t *te
 	}
 }
 
+func TestABacklogOfReservedPostsIsHardlyFetchedTwice(t *testing.T) {
+	for posts, want := range map[int]int{net.MaxBlobs: 4 * net.MaxBlobs, net.MaxBlobs + 1: net.MaxBlobs + 3} {
+		f := newFixture(t, "rollup")
+		for range posts {
+			signed := f.sign(0, f.newPost("rollup", 1))
+			for origin := range 5 {
+				f.add(origin, wire.Offered{Signed: signed})
+			}
+		}
+		if asks := len(f.plan(false).Asks); asks != want {
+			t.Errorf("for %d posts it made %d requests", posts, asks)
+		}
+	}
+}
+
+func TestABlockWithARollupsPostWaitsForNoOtherKind(t *testing.T) {
+	f := newFixture(t, "rollup")
+	f.promise(1, "junk", 1)
+	if !f.plan(true).Awaits {
+		t.Error("an empty block does not wait for the commons")
+	}
+	named := f.newPost("rollup", 1)
+	if f.plan(true, named...).Awaits {
+		t.Error("a block that has named a rollup's post waits for the commons")
+	}
+	if f.promise(2, "rollup", 1); !f.plan(true, named...).Awaits {
+		t.Error("it does not wait for the rollup")
+	}
+}
+
 func TestTheOriginThatPushesIsAskedBeforeAnEarlierOne(t *testing.T) {
 	f := newFixture(t)
 	f.far = chain.Set{0b110}
