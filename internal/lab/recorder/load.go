@@ -83,19 +83,22 @@ func (r *Recorder) sendPosts(ctx context.Context) {
 	}
 }
 
-// sendFloods overfills the queue of one namespace now and then, at any nodes. Each
-// post is sent once, so that the chain shows whether one that was refused got in.
+// sendFloods overfills the queue of one namespace now and then. Each node has room of its own, so every other flood goes to one node,
+// which must refuse some of it, and the rest go to any. Each post is sent once, so that the chain shows whether one that was refused got in.
 func (r *Recorder) sendFloods(ctx context.Context) {
 	joined, common := time.Now(), rand.New(rand.NewPCG(r.Seed, floodStream))
 	interval, size := r.Genesis.BlockInterval.Duration, floodBlocks*r.Genesis.MaxBlobs
+	var n *node
 	for i := 0; ; i++ {
 		flood, within := time.Duration(i/size), time.Duration(i%size)
 		due := r.began.Add(interval + flood*floodEvery*interval + within*floodLength*interval/time.Duration(size))
-		n := r.entry(common)
+		if drawn := r.entry(common); flood%2 == 1 || within == 0 {
+			n = drawn
+		}
 		if !sleep(ctx, time.Until(due)) {
 			return
 		}
-		if n != nil && due.After(joined) {
+		if n := n; n != nil && due.After(joined) {
 			blobs := []chain.Blob{r.note(fmt.Sprint("flood ", i))}
 			r.load.run(func(ctx context.Context) { r.send(ctx, n, traffic.FloodNamespace, blobs, audit.Post{Once: true}) })
 			if int(within) == size/2 { // The queue is filling, so it may take one piece and refuse the other.
