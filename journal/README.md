@@ -46,6 +46,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | **Speed and scale** | |
 | [measuring.md](measuring.md) | How much of a p99 is the engine's? |
 | [baseline.md](baseline.md) | How fast was the first version that worked? |
+| [tail.md](tail.md) | Where do the slowest posts spend their time on the Tidewater network, with and without faults? |
 | [cpu.md](cpu.md) | Where does a block's processor time go, and what sets the peak of memory? |
 | [one-machine.md](one-machine.md) | Do 520 nodes fit on one machine? |
 | [validators.md](validators.md) | How far do all-to-all votes go? |

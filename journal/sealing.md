@@ -52,6 +52,10 @@ The two limits can be set apart. A block with room now stays open until 0.75 s p
 The exception for old posts only raises the tail, so it is gone. The last row is better still, but it saves up whole blocks. With less than one interval, each second of the schedule has exactly one block, which is what the steady pace promises.
 Two blocks can now be as little as a commit apart.
 
+**Real machines did not show the gain.** On the Tidewater network, `de689ef` had a mean 0.53 s above ideal with either hold. The p99 was 2.55 s with 0.75 s, and 2.40 s with 0.25 s.
+Those are single runs of 250 posts, and two runs of nearly the same build differed by 0.24 s in the p99.
+The model lets a full block commit in 0.3 s, where these VMs take [0.5 to 0.7 s](tail.md#the-healthy-wait). The longer hold stays for now, on the word of the model and the simulator, and should go if three long runs show no gain.
+
 Two things came with it.
 
 - **A flood must not close a block early.** Junk would otherwise fill every block by its tick, and take this gain from the rollups. Where shares are reserved, a block that only posts beyond their shares would fill stays open too.

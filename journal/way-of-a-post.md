@@ -105,9 +105,11 @@ That is an attack too, and the runs show what it costs: liars that seal and send
 ## What is still wrong
 
 - **The healthy wait is a little worse.** Side by side with `6060c07`, the mean above ideal is 0.45 s against 0.36 s, the eager mean 0.80 s against 0.66 s, and CPU a fifth higher. The single runs above had suggested no loss, because the old code's were made on other VMs, with some of them missing.
-- **A flood by 39 validators still raises the p99 to between 6 and 14 s.** Blocks of later rounds often hold junk while rollups' posts wait, probably because their proposers have had no time to fetch.
+- **A flood by 39 validators still raises the p99 to between 6 and 14 s.** Blocks of later rounds often held junk while rollups' posts waited, probably because their proposers had had no time to fetch.
+  [A later run](tail.md#a-flood) kept the shares, but not the pace.
 - **A shortage of CPU no longer stops the chain, but still loses rounds.** With 60 nodes on one core, about 40% of three posts a second are saved. A full block takes 2.7 s of that core, and every height starts again with the first round's timeouts.
   Timeouts three times as long saved 63%, and a wait for the seal that follows the shards saved 59%. Neither was kept. [Timeouts that follow the last heights](timeouts.md) have since cured it.
-- **A backlog drains at the speed of the machines.** These VMs commit a full block in 0.65 s, so 180 waiting blobs take over 30 s.
+- **A backlog drains at the speed of the machines.** These VMs commit a full block in 0.65 s, so 180 waiting blobs take over 30 s. With 400 followers [it is slower still](tail.md#a-backlog).
 - **Credit for lost slots weakened retention under wrong clocks,** since a jump of a quorum's clocks looks like an outage. [Uptime](clocks.md#uptime) has since mended that.
 - **The code is not smaller.** `posts` and `blobs` have about 3,990 lines, where they had 3,392. The protocol's constants of time have gone from 73 to 59. What grew is the proposer's choice of whom to ask, and the stripes.
+  Shares after an outage, failing over and overload have since taken it to about 4,450. A search for terms that change nothing, guided by mutants, removed only 25 lines.
