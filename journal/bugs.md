@@ -865,3 +865,11 @@ and the proposer's shards waited behind them in the same lane. Thirteen validato
   and each node had about two posts more to save at less than half a blob a second. Over twelve simulated seeds the longest wait had gone from 23 to 29 s (`e09bd9a`) to 26 to 37 s.
 - **Fix:** rationing begins after four full blocks, which gives 21 to 25 s. The price is that a light user behind the longest backlog that goes oldest first can now be rationed too.
 - **Test:** `TestAPostThatIsTakenOnAmidAFloodIsSavedBeforeItsClientGivesUp`, of whose four seeds three failed before.
+
+## A full batch of the commons lost its turn
+
+- **Symptom:** the planted bug `batches-first`, which lets a batch go first far too often, did no harm any more.
+- **Cause:** since `0626386` a block that had a rollup's post waited for no other kind. The rollup's post was named at once, so a batch whose turn it was no longer fitted when its bytes came.
+  No test saw that honest batches lost their turn too, since the bytes in those tests arrive at once.
+- **Fix:** the block also waits for the batch that has been put first, which happens at one height in eight.
+- **Test:** `TestABlockWithARollupsPostWaitsForABatchWhoseTurnItIs`.

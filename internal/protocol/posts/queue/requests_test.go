@@ -553,3 +553,21 @@ func TestAPostBeyondItsShareThatIsDatedAheadIsNeitherAskedForNorPicked(t *testin
 	}
 	f.expect(picked(f.expectAsks("")))
 }
+
+func TestABlockWithARollupsPostWaitsForABatchWhoseTurnItIs(t *testing.T) {
+	f := newFixture(t, "rollup")
+	f.promise(1, "batch", net.MaxBlobs)
+	turns := 0
+	for range 8 {
+		post := f.newPost("rollup", 1)
+		f.add(2, wire.Offered{Signed: f.sign(2, post)})
+		f.own[post[0].Commitment] = f.bytes[post[0]]
+		if plan := f.plan(true); plan.Awaits && len(plan.Picks) == 0 {
+			turns++
+		}
+		f.commit(nil, post...)
+	}
+	if turns != 1 {
+		t.Errorf("%d of eight blocks kept their room for the batch", turns)
+	}
+}
