@@ -36,6 +36,7 @@ type Sharer struct {
 	blockBytes int                  // the mean size of the last few blocks
 	until      uint64               // The node shares until its tip is here.
 	wanted     map[uint64]time.Time // since when each height has been awaited in the region
+	swapped    map[uint64]bool      // the heights that a peer of the region has been asked for
 }
 
 // partner is a validator of this node's region.
@@ -75,6 +76,7 @@ func (h *Sharer) shares() bool {
 		h.until = min(s.target.height, s.tip+maxAnnounced)
 	}
 	maps.DeleteFunc(h.wanted, func(height uint64, _ time.Time) bool { return height <= s.tip || h.until <= s.tip })
+	maps.DeleteFunc(h.swapped, func(height uint64, _ bool) bool { return height <= s.tip })
 	return h.until > s.tip
 }
 
@@ -120,7 +122,8 @@ func (h *Sharer) lookahead() uint64 { return h.syncer.tip + uint64(h.window()/h.
 func (h *Sharer) mostUnderWay() int { return max(2*windowBytes/h.syncer.g.MaxBlockBytes(), peerDepth) }
 
 // swap asks each peer of this region that is free for the lowest missing block that it has. It returns the heights for which
-// it relies on none. A peer that has lately failed is asked only for those, or liars could pass a height around among themselves.
+// it relies on none. A peer that has lately declined may have been busy, so it still gets first requests.
+// It gets a second request for a height only if none is relied on, or liars could pass that height around among themselves.
 func (h *Sharer) swap(missing []uint64) (abroad []uint64) {
 	s := h.syncer
 	asked, held := len(s.pipeline.underWay(forBlocks, s.tip)), 0
@@ -135,8 +138,11 @@ func (h *Sharer) swap(missing []uint64) (abroad []uint64) {
 			return p.has(height) && !p.benched(s.clock.now) && !s.clock.now.Before(p.doubtedUntil)
 		}
 		relies := slices.ContainsFunc(near, isTrusted)
-		if room && h.askOne(height, func(p *peer) bool { return isReady(p) && (isTrusted(p) || !relies && p.has(height)) }) {
-			asked++
+		mayAsk := func(p *peer) bool {
+			return isReady(p) && p.has(height) && (isTrusted(p) || !relies || !h.swapped[height] && !p.benched(s.clock.now))
+		}
+		if room && h.askOne(height, mayAsk) {
+			asked, h.swapped[height] = asked+1, true
 		}
 		if !relies {
 			abroad = append(abroad, height)
