@@ -511,3 +511,48 @@ func TestAForgedOfferCostsANamespaceNoTokenFromAnOutage(t *testing.T) {
 	f.deliver(f.asks)
 	f.expect(picked(f.fetch()), backlog[:net.MaxBlobs])
 }
+
+func TestALyingStandbysMarkCostsANamespaceNoTokenFromAnOutage(t *testing.T) {
+	f := newFixture(t, "rollup")
+	f.register("unshared", 0)
+	f.commit(nil)
+	f.Wait(2 * time.Minute)
+	f.commit(nil)
+	for range 3 {
+		f.commit(nil, f.newPost("rollup", net.MaxBlobs)...)
+	}
+	var backlog []chain.BlobRef
+	for range 3 * net.MaxBlobs {
+		backlog = append(backlog, f.offer(0, "rollup", 1)...)
+	}
+	genuine := f.sign(0, f.newPost("rollup", 1))
+	f.add(2, wire.Offered{Signed: genuine, Excess: true})
+	for range net.MaxBlobs {
+		f.offer(1, "unshared", 1)
+	}
+	f.expect(picked(f.fetch()), backlog[:net.MaxBlobs])
+}
+
+func TestForgedPostsThatAreMarkedSpendNoTokenFromAnOutage(t *testing.T) {
+	f := newFixture(t, "rollup")
+	f.register("unshared", 0)
+	f.commit(nil)
+	f.Wait(2 * time.Minute)
+	f.commit(nil)
+	for range 3 {
+		f.commit(nil, f.newPost("rollup", net.MaxBlobs)...)
+	}
+	for origin := range 26 {
+		forged := f.sign(0, f.newPost("rollup", net.MaxBlobs))
+		forged.Signature[0]++
+		for _, ref := range forged.Refs {
+			f.own[ref.Commitment] = f.bytes[ref]
+		}
+		f.add(2+origin/2, wire.Offered{Signed: forged, Waited: time.Hour, Excess: true})
+	}
+	for range net.MaxBlobs {
+		f.offer(0, "rollup", 1)
+		f.offer(1, "unshared", 1)
+	}
+	f.expectAsks(strings.TrimSpace(strings.Repeat("whole0 ", net.MaxBlobs)))
+}
