@@ -788,7 +788,7 @@ The bugs below were found in those new mechanisms.
 - **That was not enough:** idle and greedy namespaces got those tokens too. While the tokens gave a post age, a flood could pass over a lawful post for 98 blocks an hour later. Once they gave none (`61bfbfa`), it did so for 10 to 16 blocks just after the outage.
 - **What could not work:** every rule that reads only the committed blocks, since a rollup's backlog and a flood look the same there. Judging the waiting posts by their ages fails too: refusals thin a flood until what waits keeps to the share.
   Charging each blob as of its arrival would need ages in the seal, and one lying proposer could then wipe out a rollup's tokens.
-- **Second fix:** only an entry node sees the arrivals, refused ones included. So it marks a post whose namespace has exceeded its share there, as a network marks packets at its edge, and such a post gets no token from an outage. At first one mark counted against the whole namespace, which let a lying standby mark it.
+- **Second fix:** only an entry node sees the arrivals, refused ones included. So it marks a post whose namespace has exceeded its share there, as a network marks packets at its edge, and such a namespace gets no tokens from an outage.
   A made-up slot no longer fills the buckets either, since that gave a flood its share several times a second.
 - **Two more leaks** showed once the test ran on thirty seeds. A proposer counted a share's tokens without the blobs that it had just named, or that its parent was about to take, so one token paid for a blob in every plan.
   And it looked an interval ahead while the commit did not, so with blocks in quick succession that token was never charged. Junk also spent the outage's credit as fast as the machines allowed; a block that it fills now waits for its tick.

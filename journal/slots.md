@@ -84,7 +84,7 @@ at a time. A scan of all offers for each message, which took two fifths of a val
 
 ## What attacks found
 
-An independent review attacked what an outage does to the order. Each finding has a test.
+An independent review attacked what an outage does to the order. Each of the first four has a test.
 
 | Attack or fault | Effect | Change |
 |---|---|---|
@@ -92,7 +92,7 @@ An independent review attacked what an outage does to the order. Each finding ha
 | A validator forges an offer with the mark `excess`, as the last of a rollup's backlog | It was never checked, and cost the rollup its tokens from the outage | A mark needs a good signature (`de5f410`) |
 | An author's younger posts return first after an outage | Its oldest post waited four laps of all other authors | The first block's worth of each backlog goes oldest first (`9f2a6e2`). Over eight seeds the longest wait after a minute's outage was 62.7 to 63.4 s, against 62.8 to 65.6 |
 | No attack | A rewrite had lost the rule that nothing is pushed on an overloaded network | Restored (`a23c2e9`) |
-| A liar marks a real post that no honest origin has offered yet. A standby has such posts | As with the forged offer | A mark applies only to its own post. The price is that a flood which is spread over many nodes gets tokens for the posts that went unmarked |
+| A liar marks a real post that no honest origin has offered yet. A standby has such posts | As with the forged offer | **Open.** If a mark applied only to its own post this would end, but a flood spread over many nodes would get more of its tokens |
 
 **Two simulated tests pass on their own seed, and not on all.** At `0278a1b`, with seeds 1 to 8, `TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost` gave 2.1, 4.3, 2.7, 2.0, 1.3, 5.8, 2.2 and 2.5 s (just under its limit of 2.5).
 The two worst are from the flood's first seconds, when liars had two and four turns close together, and a later round's proposer sealed before the bytes that it had asked for came. Letting it wait a whole transfer gave 4.5 and 5.1 s, and was not kept.
