@@ -50,6 +50,9 @@ We guessed that few, late batches would be best, since each batch costs messages
 | `d45b53d` | Begun 200 ms before the tick | 0.68 s (disturbed by a copy of logs) | 0.90 / 1.94 s |
 | `2a1ba60` | **As posts come, and ahead of a height that will be due at once** | 0.37 s | 0.77 / 1.54 s |
 
+That was too eager for the first half of an interval, when no block can be sealed yet: a full block of posts that came one by one took up to four batches, at 17 ms of every validator's core each.
+Until half a second before the tick, only full batches now leave. In the simulator that took such a block from 132 ms to 108 among 120 validators, and changed the mean wait among 30 by 0.006 s at most, over three seeds. It has not run on VMs.
+
 A part cannot be taken back. So where shares are reserved, a post without a reserved slot is named only 250 ms before the block is due.
 
 ### How bytes reach the proposer

@@ -91,9 +91,9 @@ func TestAPostThatWaitsForTheNextBatchIsNamedWithTheSeal(t *testing.T) {
 func TestAFullBlockIsSpreadAtOnceAndSealedAtItsTick(t *testing.T) {
 	s, blobs := newSeatedOn(t, vfs.NewMem(), tenNetwork, 0), fullBlobs(6, "post")
 	s.post(blobs[:4]...)
-	s.mustHaveSpread(0, "with room left", blobs[:4])
+	s.mustHaveSpread(0, "with room left, long before its tick")
 	s.post(blobs[4])
-	s.mustHaveSpread(0, "with no room left", blobs[4:5])
+	s.mustHaveSpread(0, "with no room left", blobs[:5])
 	s.post(blobs[5])
 	mustTake(t, "it sealed", s.timeToSign(0, chain.Seal), tick)
 	if s.mustHaveSpread(0, "after that"); len(s.sealed().Blobs) != 5 {
