@@ -873,3 +873,11 @@ and the proposer's shards waited behind them in the same lane. Thirteen validato
   No test saw that honest batches lost their turn too, since the bytes in those tests arrive at once.
 - **Fix:** the block also waits for the batch that has been put first, which happens at one height in eight.
 - **Test:** `TestABlockWithARollupsPostWaitsForABatchWhoseTurnItIs`.
+
+## One follower of a returning region fell behind the others
+
+- **Symptom:** `TestARegionReturns` with 24 validators had its last follower at the tip after 11.5 s, where its limit is 10.
+- **Cause:** since `2590fd4`, a peer that had declined a shared block was not asked again for 10 s while another peer had the block. But honest validators decline while they catch up themselves.
+  That follower got four blocks a second while the others got fifteen, probably because it had asked most of its peers too early.
+- **Fix:** such a peer still gets first requests. Only a second request for a height must go to a peer that has not failed, so liars still cannot pass it around.
+- **Result:** 9.6, 9.7, 9.9, 9.4 and 10.6 s for seeds 1 to 5. The test runs the first. The limit is close to what the followers' links allow, and the fifth seed misses it.

@@ -92,7 +92,19 @@ An independent review attacked what an outage does to the order. Each of the fir
 | A validator forges an offer with the mark `excess`, as the last of a rollup's backlog | It was never checked, and cost the rollup its tokens from the outage | A mark needs a good signature (`de5f410`) |
 | An author's younger posts return first after an outage | Its oldest post waited four laps of all other authors | The first block's worth of each backlog goes oldest first (`9f2a6e2`). Over eight seeds the longest wait after a minute's outage was 62.7 to 63.4 s, against 62.8 to 65.6 |
 | No attack | A rewrite had lost the rule that nothing is pushed on an overloaded network | Restored (`a23c2e9`) |
-| A liar marks a real post that no honest origin has offered yet. A standby has such posts | As with the forged offer | **Open.** If a mark applied only to its own post this would end, but a flood spread over many nodes would get more of its tokens |
+| A liar marks a real post that no honest origin has offered yet. A standby has such posts | As with the forged offer | **Open.** We built a mark that applies only to its own post, and a review rejected it: see below |
+| A registered writer spreads its flood so evenly that no entry node sees it exceed the share | It is not marked, and gets its own share of the lost slots | **Open.** Only the proposer sees all origins, and each offers it just its foremost posts |
+
+A review measured both kinds of mark after a simulated outage of 120 s, with clients that retry and a lawful backlog of about 180 posts. These are the flood's blobs that were committed before that backlog had cleared, for two seeds.
+
+| The flood enters at | A mark counts for the namespace (kept) | For its own post (`691295e`) | No marks |
+|---|---|---|---|
+| One node | 19, 23 | 19, 23 | 115, 113 |
+| Mostly two nodes | 25, 23 | 109, 101 | 115, 113 |
+| One node, and all | 20, 20 | 116, 104 | 116, 116 |
+| All nodes evenly | 120, 118 | 120, 118 | 120, 118 |
+
+The same review found that `TestNoFloodKeepsANamespaceFromItsShareAfterAnOutage` passes without any marks, since its lawful client never retries and so has a short backlog. `TestNoFloodPassesOverABacklogThatIsRetried` has the first three rows, and fails without them.
 
 **Two simulated tests pass on their own seed, and not on all.** At `0278a1b`, with seeds 1 to 8, `TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost` gave 2.1, 4.3, 2.7, 2.0, 1.3, 5.8, 2.2 and 2.5 s (just under its limit of 2.5).
 The two worst are from the flood's first seconds, when liars had two and four turns close together, and a later round's proposer sealed before the bytes that it had asked for came. Letting it wait a whole transfer gave 4.5 and 5.1 s, and was not kept.
