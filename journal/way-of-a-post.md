@@ -115,4 +115,4 @@ That is an attack too, and the runs show what it costs: liars that seal and send
 - **A backlog drains at the speed of the machines.** These VMs commit a full block in 0.65 s, so 180 waiting blobs take over 30 s. With 400 followers [it is slower still](tail.md#a-backlog).
 - **Credit for lost slots weakened retention under wrong clocks,** since a jump of a quorum's clocks looks like an outage. [Uptime](clocks.md#uptime) has since mended that.
 - **The code is not smaller.** `posts` and `blobs` have about 3,990 lines, where they had 3,392. The protocol's constants of time have gone from 73 to 59. What grew is the proposer's choice of whom to ask, and the stripes.
-  Shares after an outage, failing over and overload have since taken it to about 4,450. A search for terms that change nothing, guided by mutants, removed only 25 lines.
+  Shares after an outage, failing over and overload have since taken it to 4,466, and the constants to 69. A search for terms that change nothing, guided by mutants, removed only 25 lines.
