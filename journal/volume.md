@@ -118,7 +118,7 @@ Until then `max_blobs` is the only brake, and must be set to what the machines c
 2027-01-05
 
 These runs had 40 validators on VMs with four cores and 40 followers on VMs with two, in five regions, with links of 2 Gbit/s and an MTU of 60,000. The network is emulated by tunnels, which use the VMs' cores.
-They are first looks: each is one short run with seed 1 and 30 s of retention, and the two sets of VMs were different machines.
+They are first looks, before [the published runs](../BENCHMARKS.md#volume-and-overload): each is one short run with seed 1 and 30 s of retention, and the two sets of VMs were different machines.
 
 | VMs | Commit | `max_blobs`; load | s | Blobs a second | Rounds lost | Seal to commit p50 / p99, ms | A validator: CPU ms a block; bytes received a byte |
 |---|---|---|---|---|---|---|---|
