@@ -195,3 +195,43 @@ a rollup within its share was passed over by 10 to 16 honest blocks, where three
 
 [That bug](bugs.md#a-rollups-backlog-from-an-outage-counted-as-beyond-its-share) has since been mended. One early run failed because another program had taken a node's port.
 Not covered: power loss, validators that sign twice, a quorum with wrong clocks, damaged files, changes to the registry, the eager pace, and more than ten validators.
+
+## A fourth independent check
+
+Someone who wrote none of the node took over the third check's recorder and checker, with its network and faults, and extended them from the documents alone. The checker now judges 30 promises.
+The new ones are the header's sums, the 503 at a node that cannot commit, its absence in a flood or a slow round, when a block with room is sealed, a rollup's retries after an outage, and what `barge post` and `barge get` answer and cost with three nodes.
+Clients now retry through an outage's 503s, half of them at the same node, so that the whole backlog is still there afterwards. Each run ends with single failed nodes under those commands, and with links so slow that a height takes up to 9 s.
+
+The checker caught each of 41 corruptions of a record. On `5381efd` it finds the old breach of the share, the late 503 and the slow failover.
+There were 26 runs, with 59,000 posts and 1.3 million reads. Odd seeds keep blobs for 100 s, and even ones for 18 days. An "e" marks the eager pace.
+
+| Commit | Seeds with no line failed | Seeds with a line failed |
+|---|---|---|
+| `524a5e6`, with the third check's clients and without the commands | 3, 6, 10 | |
+| `8a61b1b` | 2, 8 | 5e |
+| `642b108` | 7e, 12, 16 | 4e |
+| `6110cb5` | | 9, 14e |
+| `5132a49` | 18, 20e, 22 | 11 |
+| `234472c` | 24 | |
+| `1f93f52` | 2, 3, 5e, 6, 8, 12 | 4e, 9, 10 |
+
+**The five promises held in every run.** No answer was false, no node crashed, and all rejoined. Posts that were waiting when a node lost its quorum were answered within 2.9 s, and no flood or slow round caused that 503.
+
+**Three other promises were broken, and were not mended at `1f93f52`.**
+
+- **The share, for a backlog after an outage.** With 18 days' retention it held in 16 runs of 18, and both failures were of `1f93f52`. In seed 4e a rollup's retries were passed over by up to 13 blocks, where three are allowed.
+  A validator that had been frozen for the 41 s of the outage had 19 of the rollup's blobs waiting in its sockets. It probably took them for a flood, since they arrived at once, but that was not proven.
+  In seed 10 they were passed over by four blocks, for no known reason. The posts were saved, and none was refused.
+  With 100 s of retention, seed 9 at `6110cb5` and seed 11 failed too. The tokens for an outage are the chain's credit, which is at most a tenth of the retention, and the promise had left that out.
+- **The 503 "at once from then on".** In seed 11 a validator restarted during the outage. For its first 2.5 s a node does not say that it is cut off, so a follower dropped `cannot_commit` for a second, and three posts waited up to 0.55 s for their 503.
+- **A failed node costs a post less than 3 s.** The yardstick was a plain post that was sent to the second node at the same moment. Three of 288 posts took longer than that by 3.6, 6.6 and 8.0 s (seeds 10 and 9 at `1f93f52`).
+  Blocks were full, and the last two waited behind their own namespace's backlog, so queueing may explain them rather than the failover.
+
+**The other failed lines ask for more than the documents promise,** and were left as they are. In seeds 5e at `8a61b1b` and 14e, a follower that had just changed its upstream was `syncing` for under 0.1 s, and said 503 to three reads of fresh receipts.
+In seed 9 at `6110cb5` another program filled the machine's disk, all validators stopped for 3 s, and 182 reads of expired blobs got 503.
+
+**One new check was replaced after it had failed.** At first both posts of the comparison above went to the commons, where each waits for its own turn, and seeds 5e at `8a61b1b` and 4e at `642b108` failed by 5.0 and 3.05 s.
+In the last 18 runs both used a reserved share, with the same limit.
+
+Not covered: power loss, validators that sign twice, a quorum with wrong clocks, damaged files, changes to the registry, a post's age after a 503, a long-lived `Client`, `max_blobs` above six, and more than ten validators.
+The nodes shared cores, so none of these times is a measurement.

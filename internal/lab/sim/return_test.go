@@ -140,7 +140,7 @@ func TestARegionReturnsOverLossyLinks(t *testing.T) {
 	if regionValidators < 24 {
 		t.Skip("needs the tag long")
 	}
-	// Fewer than 96 validators elsewhere have too few such links to carry the chain, even without a heal.
+	// The other regions have their full size. Twelve validators have too few such links to carry the chain, even without a heal.
 	cutOffRegion(t, 96, 0.01, nil).check(t, 9*time.Second, 15*time.Second, healthyWait+2*time.Second, 4)
 }
 
