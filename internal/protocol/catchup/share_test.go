@@ -110,6 +110,20 @@ func TestAPeerThatDoesNotSendWhatItAnnouncedRestsAndIsBenchedIfItWasSlowToSaySo(
 	}
 }
 
+func TestAPeerThatHasDeclinedGetsFirstRequestsButNoSecondOne(t *testing.T) {
+	s := returning(t, false)
+	s.step(0)
+	s.holds("a", 2)
+	s.asks(0, "a:2-2")
+	s.answer("a:2-2", empty, func(r *wire.SyncReply) { r.Height = 0 })
+	s.holds("b", 2, 3)
+	s.asks(timing.FirstRest, "b:2-2")
+	s.holds("a", 2, 3)
+	s.asks(0, "a:3-3")
+	s.answer("a:3-3", empty, func(r *wire.SyncReply) { r.Height = 0 })
+	s.asks(2*timing.FirstRest, "")
+}
+
 func TestWhereRepliesAreSlowARequestIsWaitedForLonger(t *testing.T) {
 	for mean, wait := range map[time.Duration]time.Duration{0: timing.SyncTimeout, 2 * time.Second: 4 * time.Second, time.Hour: timing.ShareLinger} {
 		s := returning(t, true)

@@ -113,6 +113,17 @@ func TestAThrottledProposerIsGivenUpAsSoonAsOneThatIsGone(t *testing.T) {
 	}
 }
 
+// Its shards would wait behind its junk, as its seal has.
+func TestAThrottledProposerIsGivenUpAfterItsSealToo(t *testing.T) {
+	r := newRig(t, bystander())
+	r.open()
+	r.seal(r.header(), nil)
+	r.host.Throttled = map[chain.PublicKey]bool{r.env.Genesis.Validators[proposerOf(1, 0)].Key: true}
+	if end, known := r.deadline.forProposal(); !known || !end.Equal(r.deadline.round.began.Add(timing.GoneTimeout(0))) {
+		t.Errorf("the wait ends %v into the round (known: %t)", end.Sub(r.deadline.round.began), known)
+	}
+}
+
 func TestWhenTheProposerOfTheFirstRoundIsOverdue(t *testing.T) {
 	r := newRig(t, bystander())
 	for _, c := range []struct {
