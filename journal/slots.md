@@ -106,6 +106,10 @@ A review measured both kinds of mark after a simulated outage of 120 s, with cli
 
 The same review found that `TestNoFloodKeepsANamespaceFromItsShareAfterAnOutage` passes without any marks, since its lawful client never retries and so has a short backlog. `TestNoFloodPassesOverABacklogThatIsRetried` has the first three rows, and fails without them.
 
+**Marks are probably the wrong mechanism.** They miss a flood that is spread out, a liar can forge one, and [an independent check](audit.md#a-fourth-independent-check) suggests that an honest node which wakes from a freeze marks an honest rollup.
+All three come from judging arrivals at one node. The untried alternative is to delete the marks, and to give every namespace its share of the lost slots, whether it floods or not.
+A flood would then gain no more than its own share, and a lawful backlog would take the 18 s above and not 12. The promise would have to count lost slots as part of a share.
+
 **Two simulated tests pass on their own seed, and not on all.** At `0278a1b`, with seeds 1 to 8, `TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost` gave 2.1, 4.3, 2.7, 2.0, 1.3, 5.8, 2.2 and 2.5 s (just under its limit of 2.5).
 The two worst are from the flood's first seconds, when liars had two and four turns close together, and a later round's proposer sealed before the bytes that it had asked for came. Letting it wait a whole transfer gave 4.5 and 5.1 s, and was not kept.
 `TestTheBacklogOfAnOutageIsSoonGone` took 70.4 s on seed 3, where its limit is 70. With `9f2a6e2` the worst of eight was 68.4 s, but on seed 5 a later post took 2.6 s, where the limit is 2.5.
