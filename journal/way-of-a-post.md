@@ -52,6 +52,7 @@ We guessed that few, late batches would be best, since each batch costs messages
 
 That was too eager for the first half of an interval, when no block can be sealed yet: a full block of posts that came one by one took up to four batches, at 17 ms of every validator's core each.
 Until half a second before the tick, only full batches now leave. In the simulator that took such a block from 132 ms to 108 among 120 validators, and changed the mean wait among 30 by 0.006 s at most, over three seeds. It has not run on VMs.
+A rollup's post that waited so could lose its slot to a batch of the commons, and one took 2.53 s in a test whose limit is 2.5. So this applies only where no shares are reserved, and registered rollups still pay for up to four batches.
 
 A part cannot be taken back. So where shares are reserved, a post without a reserved slot is named only 250 ms before the block is due.
 

@@ -105,7 +105,7 @@ func TestWhenAProposerNamesPostsAndSeals(t *testing.T) {
 		"batches of a large block":       {large, []arrival{{100 * ms, 0, 7, "a"}, {110 * ms, 0, 4, "a"}, {120 * ms, 0, 1, "a"}}, "7 at 100ms, 5 at 120ms, a seal of 12 at 1s"},
 		"a share could still claim it":   {shares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 1.25s, a seal of 6 at 1.25s"},
 		"and a slot of the commons":      {shares, []arrival{{100 * ms, 0, 6, "a"}}, "6 at 750ms, a seal of 6 at 1s"},
-		"a post within its share":        {reserved, []arrival{{100 * ms, 0, 1, "rollup"}}, "1 at 500ms, a seal of 1 at 1.25s"},
+		"a post within its share":        {reserved, []arrival{{100 * ms, 0, 1, "rollup"}}, "1 at 100ms, a seal of 1 at 1.25s"},
 		"nobody has a share":             {noShares, []arrival{{100 * ms, 0, 6, "spare"}}, "6 at 100ms, a seal of 6 at 1s"},
 		"and they fill it late":          {noShares, []arrival{{1100 * ms, 0, 6, "spare"}}, "6 at 1.1s, a seal of 6 at 1.1s"},
 		"eager":                          {eager, []arrival{{500 * ms, 0, 1, "a"}}, "1 at 500ms, a seal of 1 at 500ms"},
