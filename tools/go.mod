@@ -1,7 +1,7 @@
 // The code generators and the linter, kept apart so that the node does not depend on them.
 module github.com/barge-chain/barge/tools
 
-go 1.26.7
+go 1.26.8
 
 tool (
 	github.com/bufbuild/buf/cmd/buf

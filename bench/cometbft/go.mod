@@ -1,6 +1,6 @@
 module github.com/barge-chain/barge/bench/cometbft
 
-go 1.26.0
+go 1.26.8
 
 require (
 	github.com/barge-chain/barge v0.0.0

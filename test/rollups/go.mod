@@ -1,7 +1,7 @@
 // The rollups' own clients, kept apart so that the node does not depend on them.
 module github.com/barge-chain/barge/test/rollups
 
-go 1.26.0
+go 1.26.8
 
 require (
 	github.com/barge-chain/barge v0.0.0
