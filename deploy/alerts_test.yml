@@ -25,6 +25,18 @@ tests:
             exp_annotations: {summary: No node is committing blocks}
       - {eval_time: 35m, alertname: BargeNodeBehind}
 
+  - name: a chain whose nodes are all down has stalled
+    interval: 1m
+    input_series:
+      - {series: 'barge_state{instance="a",state="live"}', values: 1x9 stale}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: BargeChainStalled}
+      - eval_time: 11m
+        alertname: BargeChainStalled
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: No node is committing blocks}
+
   - name: one clock is wrong from its start, and later another steps
     interval: 30s
     input_series:
