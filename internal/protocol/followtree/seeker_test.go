@@ -39,6 +39,16 @@ func TestAnUpstreamIsLeftIfItsLineageIsACycleTooLongOrLongEmpty(t *testing.T) {
 	s.does(instant, "leave a, ask b")
 }
 
+// A peer bans whoever sends a lineage that is too long, so no claim may get one passed on.
+func TestALineageThatIsTooLongIsNeverPassedOn(t *testing.T) {
+	s := fedScript(t, "a", "")
+	s.beat('a', "vza")
+	s.does(0, "leave a, ask a")
+	s.beat('a', strings.Repeat("v", 15)+"a")
+	s.accept('a')
+	s.wantLineage("")
+}
+
 // starve has the upstream leave two blocks to be fetched.
 func (s *script) starve() {
 	s.now = s.now.Add(timing.ExcuseFor + instant)
