@@ -334,3 +334,12 @@ func TestVotesGoFirstWithinTheOrderOfLanesAndSessions(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+// Any peer can name contacts, which a follower then dials and asks.
+func TestAKeyThatNoHandshakeHasProvedGetsNoAccount(t *testing.T) {
+	s, madeUp := newScene(), followerKey(1)
+	s.Sent(s.now, &wire.Follow{Feed: true}, 10, madeUp)
+	if wait := s.SessionWait(s.now, madeUp); wait != 0 || len(s.accounts) > 0 {
+		t.Errorf("it must wait for %v, and there are %d accounts", wait, len(s.accounts))
+	}
+}

@@ -40,7 +40,9 @@ func (b *Budgets) Sent(now time.Time, m wire.Message, size int, to ...chain.Publ
 		}
 	case *wire.Want, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.Recall, *wire.Post:
 		for _, key := range to {
-			b.expectAnswer(now, b.account(now, key), m)
+			if b.accounts[key] != nil || b.genesis.IndexOf(key) >= 0 { // Any other key has had no session, and may be made up.
+				b.expectAnswer(now, b.account(now, key), m)
+			}
 		}
 	}
 }
