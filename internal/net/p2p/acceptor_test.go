@@ -119,7 +119,7 @@ func TestAStolenKnockOpensNoSession(t *testing.T) {
 			t.Fatal(err)
 		}
 		if l.Conn, err = thief.identity.secure(t.Context(), l.Conn, target.key, false); err == nil {
-			_, err = thief.greet(l, false)
+			_, err = thief.greet(l, false, func() {})
 		}
 		if err == nil || errors.Is(err, errRefused) != want {
 			t.Errorf("got %v; want the knock itself to be refused only at another node", err)

@@ -113,7 +113,7 @@ func flood(t *testing.T, address string, volley []byte, reconnects bool) {
 				}
 				l, err := n.secure(n.ctx, socket, target, false)
 				if err == nil {
-					_, err = n.greet(l, false)
+					_, err = n.greet(l, false, func() {})
 				}
 				if err == nil {
 					go io.Copy(io.Discard, l)

@@ -117,7 +117,7 @@ func (n *node) impersonate(target *node) link {
 	n.t.Cleanup(func() { socket.Close() })
 	l, err := n.secure(n.ctx, socket, target.key, false)
 	if err == nil {
-		_, err = n.greet(l, false)
+		_, err = n.greet(l, false, func() {})
 	}
 	if err != nil {
 		n.t.Fatal(err)

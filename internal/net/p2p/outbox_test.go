@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
@@ -29,16 +30,13 @@ func TestOutboxesGrowWithTheBlock(t *testing.T) {
 }
 
 // countWaiting sends m to some peers in turn, and counts how often it can before a session ends.
-// The sessions have no writer, so no socket takes a part.
 func countWaiting(t *testing.T, network *chaintest.Network, peers int, m wire.Message, most int) (sent int) {
 	n := start(t, Config{Genesis: network.Genesis, Key: network.Keys[0]})
 	defer n.Close()
 	others := network.Validators[1 : 1+peers]
-	n.mu.Lock()
 	for _, v := range others {
-		n.begin(n.newSession(link{}, wire.Greeting{Contact: wire.Contact{Key: v.Key}}, true))
+		silentSessions(n, v.Key)
 	}
-	n.mu.Unlock()
 	for ; sent < most; sent++ {
 		n.Send(m, others[sent%peers].Key)
 		if slices.ContainsFunc(others, func(v chain.Validator) bool { return n.session(v.Key) == nil }) {
@@ -46,4 +44,71 @@ func countWaiting(t *testing.T, network *chaintest.Network, peers int, m wire.Me
 		}
 	}
 	return sent
+}
+
+// silentSessions begins sessions that have no writer, so that all which is sent to them stays in their outboxes.
+func silentSessions(n *node, keys ...chain.PublicKey) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, key := range keys {
+		n.begin(n.newSession(link{}, wire.Greeting{Contact: wire.Contact{Key: key}}, true))
+	}
+}
+
+func followerKeys(count int) (keys []chain.PublicKey) {
+	for i := range count {
+		keys = append(keys, follower(i).Key.Public())
+	}
+	return keys
+}
+
+func TestSlowReadersGiveWayToAPeerThatHoldsMoreForAMoment(t *testing.T) {
+	const fit = outboxTotalBytes / (6*chain.MaxBlobSize + 1024)
+	followers := followerKeys(fit + 1)
+	for name, honest := range map[string]chain.PublicKey{"validator": testChain.Validators[1].Key, "follower": followers[fit]} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, validator(0))
+			silentSessions(n, append(followers[:fit:fit], honest)...)
+			for _, slow := range followers[:fit] {
+				n.Send(fullPost, slow)
+			}
+			time.Sleep(time.Second)
+			n.Send(fullPost, honest)
+			n.Send(fullPost, honest)
+			if n.session(honest) == nil || n.queued.Load() > outboxTotalBytes {
+				t.Errorf("the honest session is %p, and %d bytes are queued", n.session(honest), n.queued.Load())
+			}
+		})
+	}
+}
+
+func TestANewSessionDoesNotClearAKeysUsage(t *testing.T) {
+	n, keys := start(t, validator(0)), followerKeys(3)
+	slow := keys[2]
+	silentSessions(n, keys...)
+	for range 20 {
+		n.Send(fullPost, slow)
+	}
+	time.Sleep(2 * time.Second)
+	silentSessions(n, slow)
+	for i := 0; !slices.ContainsFunc(keys, func(key chain.PublicKey) bool { return n.session(key) == nil }); i++ {
+		n.Send(fullPost, keys[i%3])
+	}
+	if n.session(slow) != nil {
+		t.Error("another key gave way")
+	}
+}
+
+func TestNoValidatorGivesWayForBytesThatFollowersHold(t *testing.T) {
+	n, slow, followers := start(t, validator(0)), testChain.Validators[1].Key, followerKeys(60)
+	silentSessions(n, append(followers, slow)...)
+	for range 10 {
+		n.Send(fullPost, slow)
+	}
+	for _, key := range followers {
+		n.Send(fullPost, key)
+	}
+	if n.session(slow) == nil {
+		t.Error("the validator's session has ended")
+	}
 }
