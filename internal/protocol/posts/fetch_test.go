@@ -102,7 +102,14 @@ func TestAnOriginThatOffersAFalseSignatureIsBanned(t *testing.T) {
 
 func TestOffersGoWithTheirSessionARebaseOrACommit(t *testing.T) {
 	for i, end := range []func(n *node, blob chain.Blob){
-		func(n *node, _ chain.Blob) { n.fetcher.Disconnected(n.Validators.Get(bystander)) },
+		func(n *node, _ chain.Blob) {
+			n.offered(bystander)
+			if n.fetcher.Disconnected(n.Validators.Get(bystander)); n.fetcher.Offers() != 1 {
+				t.Error("only the offer that the plan counts on should outlast its session")
+			}
+			n.commit(0, "a")
+			n.fetcher.Prepare()
+		},
 		func(n *node, _ chain.Blob) { n.fetcher.Reset() },
 		func(n *node, blob chain.Blob) { n.commit(0, "a", blob) },
 	} {

@@ -288,3 +288,36 @@ func TestStripesThatTheRelaysHaveNoRoomForDoNotCountAsSent(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// signAgain posts some blobs with a signature that a proposer can use for some time more.
+func (n *node) signAgain(ns chain.Namespace, blobs []chain.Blob, left time.Duration) {
+	at := net.ElapsedAt(n.Heights.Tip(), n.Env.Clock()) + left + net.BlockInterval.Duration*3/2 - net.PostLifetime()
+	n.PostSigned(net.Post(at, pool.Refs(ns, blobs)...), blobs, func([]chain.Receipt, error) {})
+}
+
+func TestPostsThatAreSignedAgainAndAgainKeepNoOtherFromTheNextProposer(t *testing.T) {
+	for _, left := range []time.Duration{150 * ms, 700 * ms, 2400 * ms, 2600 * ms, time.Minute / 2} {
+		n := newNode(t, bystander, oneRegion)
+		n.Wait(net.PostLifetime())
+		n.commit(0, "a")
+		batches := [][]chain.Blob{n.newBlobs(net.MaxBlobs), n.newBlobs(net.MaxBlobs)}
+		for range 8 {
+			for _, batch := range batches {
+				n.signAgain("rollup", batch, left)
+			}
+			n.offerer.Offer()
+			n.Wait(100 * ms)
+		}
+		blobstest.Take[*wire.Offer](n.Node)
+		blobs := n.newBlobs(1)
+		post := &wire.Post{Signed: net.Post(n.Heights.Tip().Elapsed, pool.Refs("rollup", blobs)...).Signed(), Blobs: blobs}
+		if left > 2*net.LongestGap() { // Such batches are committed, and rightly go before a younger post.
+			post.Waited = time.Minute
+		}
+		n.Must(n.OnPost(nil, post))
+		n.offerer.Offer()
+		if _, to := blobstest.Take[*wire.Offer](n.Node); !slices.Contains(to, proposerOf(3, 0)) {
+			t.Errorf("behind signatures with %v left, a post was offered only to %v", left, to)
+		}
+	}
+}

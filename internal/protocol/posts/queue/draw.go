@@ -1,0 +1,107 @@
+package queue
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/posts/order"
+)
+
+// Liars can claim the foremost places in the order, and a turn is too short to wait for one group of them after another.
+// So once a proposer has been let down, it also asks origins by lot, whatever they claim: so many that honestDrawn
+// of them are honest on average if a third of the power lies, or else all. One wait then gets past any number of liars.
+const honestDrawn = 6
+
+// draw asks origins by lot for some posts that the block lacks. Those within registered shares have a draw of their own.
+// There is none while blocks are full of such posts: the origins that are asked first do deliver then, and the others have a backlog.
+func draw(p *planner, w *window, lacking []*order.Post) {
+	for _, reserved := range []bool{true, false} {
+		if !p.letDown || !p.world.Shares().HadRoom(reserved) {
+			continue
+		}
+		origins, choices := choicesAmong(p, lacking, reserved)
+		var owing chain.Set
+		for _, r := range p.requests {
+			if r.drawn && r.reserved == reserved && p.isTimely(r) {
+				owing.Add(r.origin)
+			}
+		}
+		places := drawSize(p.genesis, origins) - owing.Len()
+		slices.SortFunc(origins, func(a, b int) int { return cmp.Compare(placeBy(p.lot, a), placeBy(p.lot, b)) })
+		for _, origin := range origins {
+			if places > 0 && w.owed[origin] == 0 && askDrawn(p, w, choices[origin]) {
+				places--
+			}
+		}
+	}
+}
+
+// choice is a post that one origin could be asked for.
+type choice struct {
+	post  *order.Post
+	offer *offer
+}
+
+// choicesAmong returns the origins that are not late and offer posts of one kind, and for each those posts in their order.
+func choicesAmong(p *planner, posts []*order.Post, reserved bool) (origins []int, choices map[int][]choice) {
+	choices = map[int][]choice{}
+	for _, post := range posts {
+		if post.Reserved() != reserved || post.Account.IsRegistry() {
+			continue
+		}
+		for _, o := range p.offers[post.Index] {
+			if connected, _ := p.world.Link(o.origin); connected && !o.withdrawn && !p.origins[o.origin].late {
+				if choices[o.origin] == nil {
+					origins = append(origins, o.origin)
+				}
+				choices[o.origin] = append(choices[o.origin], choice{post, o})
+			}
+		}
+	}
+	return origins, choices
+}
+
+// drawSize returns how many of some origins to ask at once. The most that can lie are those with the least power.
+func drawSize(g *chain.Genesis, origins []int) int {
+	var powers []uint64
+	for _, origin := range origins {
+		powers = append(powers, g.Validators[origin].Power)
+	}
+	slices.Sort(powers)
+	var power uint64
+	for liars := range powers {
+		if power += powers[liars]; g.IncludesHonest(power) {
+			honest := len(origins) - liars
+			return (honestDrawn*len(origins) + honest - 1) / honest
+		}
+	}
+	return len(origins)
+}
+
+// askDrawn asks one origin for a post, and for more while they are small. It reports whether there was any.
+//
+// It first takes the posts that nobody owes. It takes the others only if liars may have copied their offers.
+// Only one blob comes in stripes, since the relays keep few requests.
+func askDrawn(p *planner, w *window, choices []choice) bool {
+	owed := func(c choice) int { return len(p.requestsFor(c.post)) }
+	slices.SortStableFunc(choices, func(a, b choice) int { return owed(a) - owed(b) })
+	bytes := 0
+	for _, c := range choices {
+		post, o := c.post, c.offer
+		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > chain.MaxBlobSize || w.owed[o.origin]+len(post.Refs) > p.genesis.MaxBlobs) {
+			break
+		}
+		wasAsked := slices.ContainsFunc(p.requestsFor(post), func(r *request) bool { return r.origin == o.origin })
+		if wasAsked || p.isComing(post) && len(p.offers[post.Index]) <= usualOrigins || p.signature(post).IsZero() || o.void {
+			continue
+		}
+		r := p.ask(post, o, bytes > 0 || len(post.Refs) > 1)
+		r.drawn, bytes = true, bytes+chain.SizeOf(post.Refs)
+		p.count(w, r)
+	}
+	return bytes > 0
+}
+
+// placeBy returns an origin's place in an order that none can know.
+func placeBy(lot uint64, origin int) uint64 { return uint64(origin+1) * (lot | 1) >> 1 }
