@@ -650,7 +650,7 @@ The bugs below were found in those new mechanisms.
 - **Found by** the same review.
 - **Cause:** a read goes by the later of the node's two clocks, but the reading held the wall clock only after a step.
 - **Fix:** it always holds it.
-- **Test:** `TestAReadGoesByAWallClockThatTheNodeIsStillCatchingUpWith`.
+- **Test:** a read no longer goes by any clock: `TestNotFoundWaitsUntilTheNodeHasAllThatWasCommittedBeforeTheRead`.
 
 ## One host with many knocks kept every follower out
 

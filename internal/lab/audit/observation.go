@@ -116,8 +116,6 @@ type Read struct {
 	Index        int        `json:",omitempty"`
 	Answer       Answer
 	Got          chain.Hash `json:",omitzero"` // the hash of the bytes that came back
-	// SlowClock says that the node was behind the chain by about as much as its clock was behind the blocks' dates.
-	SlowClock bool `json:",omitempty"`
 }
 
 // Lookup is a request for the newest receipt of a commitment, and its answer.

@@ -20,7 +20,7 @@ func (j *judge) reading() {
 			!j.holds(WholeBlocks, r.what.Answer == OK) {
 			j.breach(WholeBlocks, "%s, though it had committed the block", describe(r))
 		}
-		if slices.ContainsFunc(places, func(p place) bool { return p.committed.before(r.began) }) && !r.what.SlowClock &&
+		if slices.ContainsFunc(places, func(p place) bool { return p.committed.before(r.began) }) &&
 			!j.holds(NeverDenied, r.what.Answer != NotFound) {
 			j.breach(NeverDenied, "%s, though the blob was saved before the read began", describe(r))
 		}

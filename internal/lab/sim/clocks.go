@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -105,44 +106,21 @@ func (w *world) correctClocks() {
 	}
 }
 
-// readPatience is how long a read by hash waits for its blob, or for a block that rules it out.
-const readPatience = 5 * time.Second
-
 // readByHash asks a process for a blob by its commitment, with the API's rule for saying that there is none.
 func (c *clients) readByHash(p *process, commitment chain.Hash) {
-	w, g := c.world, c.world.chain.Genesis
-	read := audit.Read{Began: w.clock(), Node: p.String(), Commitment: commitment, Answer: audit.NotFound, SlowClock: p.lagsLikeItsClock()}
-	horizon := p.readClock().Horizon(g, p.tipTime())
-	p.readers = append(p.readers, func() (done bool) {
+	w := c.world
+	read := audit.Read{Began: w.clock(), Node: p.String(), Commitment: commitment, Answer: audit.NotFound}
+	lacks := func() bool {
 		_, found, err := p.store.Newest(commitment)
-		if found || err != nil || w.clock().Sub(read.Began) > readPatience {
-			return true
-		}
-		if !horizon.Passed(p.tipTime(), w.clock().Sub(read.Began)) {
-			return false
-		}
-		read.Ended = w.clock()
-		w.witness.audit.Observe(read)
-		return true
-	})
-	p.answerReaders()
-}
-
-func (p *process) tipTime() chain.Time { return p.store.Bounds().Tip.Time }
-
-func (p *process) answerReaders() {
-	p.readers = slices.DeleteFunc(p.readers, func(answer func() bool) bool { return answer() })
-}
-
-// lagsLikeItsClock reports whether the process is in the one case in which docs/promises.md allows a
-// wrong 404: it lacks a committed block whose date is just about to come, by both its clocks.
-func (p *process) lagsLikeItsClock() bool {
-	x := p.world.witness
-	soon := max(p.wall(), p.Clock()).Add(2 * p.world.clockBound)
-	for height := p.tip() + 1; height <= x.height; height++ {
-		if h := x.headers[height]; h != nil && h.Time > soon && h.Time <= soon.Add(2*readPatience) {
-			return slices.ContainsFunc(p.world.nodes, (*node).hasJumped)
-		}
+		return !found && err == nil
 	}
-	return false
+	if !lacks() {
+		return
+	}
+	p.replica.Confirm(chain.Sum(fmt.Append(nil, p, w.now)), func() {
+		if w.coverage["read confirmed"]++; !p.dead && lacks() {
+			read.Ended = w.clock()
+			w.witness.audit.Observe(read)
+		}
+	})
 }

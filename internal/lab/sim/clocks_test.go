@@ -176,9 +176,11 @@ func TestANodeWithASlowClockDeniesNoBlobWhileItCatchesUp(t *testing.T) {
 		w.run(away - 5*time.Second)
 		saved := w.save(w.nodes[0], chaintest.Blob([]byte("missed")))[0]
 		w.until("the follower is up", follower.up)
+		var nextRead time.Duration
 		w.until("the follower has the blob", func() bool {
-			if p := follower.process; len(p.readers) == 0 {
-				w.clients.readByHash(p, saved.Commitment)
+			if p := follower.process; w.now >= nextRead {
+				nextRead = w.now + 10*time.Millisecond
+				p.do(func() { w.clients.readByHash(p, saved.Commitment) })
 			}
 			return follower.process.tip() >= saved.Height
 		})

@@ -85,7 +85,7 @@ func (s *server) followPointer(r *http.Request, encoded []byte) (located, error)
 	if err := s.withBlob(r.Context(), place, decodeInto(&m)); err != nil {
 		return located{}, err
 	}
-	_, payload, err := s.locatePayload(m, s.Genesis.Receipt(header, index))
+	_, payload, err := s.locatePayload(r.Context(), m, s.Genesis.Receipt(header, index))
 	return payload, err
 }
 

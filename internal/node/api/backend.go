@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -38,6 +39,13 @@ type Backend interface {
 
 	// NextCommit returns a channel that is closed once the store's tip has moved.
 	NextCommit() <-chan struct{}
+
+	// Confirm returns a channel that is closed once the store and the registry are shown to have all that has been
+	// committed anywhere by now. That rests on what a quorum signs after the call, and on no clock. It may never be closed.
+	Confirm() <-chan struct{}
+
+	// StalledFor returns for how long the node has been watching the chain without a commit. Time in which it did not run, or rebuilt its index, does not count.
+	StalledFor() time.Duration
 
 	// Repair asks for a damaged block to be fetched again.
 	Repair(height uint64)

@@ -1,12 +1,10 @@
 package api_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
@@ -56,14 +54,13 @@ func TestNoWrongClockLetsALaggingNodeDenyABlob(t *testing.T) {
 	}
 }
 
-func TestANodeThatCannotRuleABlobOutNamesItsClock(t *testing.T) {
+func TestOnlyAQuorumLetsANodeWithASlowClockRuleABlobOut(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()
 		node.SetClock(-time.Hour, 0)
-		err := errOf(node.Blob(t.Context(), chaintest.Blob([]byte("never posted")).Commitment()))
-		if wantCode(t, "by hash", err, client.ErrUnavailable); err != nil && !strings.Contains(err.Error(), "this machine's clock") {
-			t.Error(err)
-		}
+		wantCode(t, "in touch with the validators", errOf(node.Blob(t.Context(), unknown)), client.ErrNotFound)
+		node.CutOff(client.Live)
+		wantCode(t, "cut off", errOf(node.Blob(t.Context(), unknown)), client.ErrUnavailable)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 func (s *server) getBlob(w http.ResponseWriter, r *http.Request) error {
@@ -129,6 +130,9 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	status, bounds := s.Backend.Status(), s.Store.Bounds()
+	if status.Rebuild != nil { // The store has its range a moment before the rebuild ends.
+		bounds = store.Bounds{Tip: s.Genesis.Anchor(), Earliest: 1}
+	}
 	status.Height, status.EarliestHeight = bounds.Tip.Height, bounds.Earliest
 	status.Hash, status.Time = bounds.Tip.Hash, bounds.Tip.Time
 	if bounds.Tip.Height > 0 {

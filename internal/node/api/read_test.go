@@ -45,15 +45,72 @@ func TestAnyNodeReturnsWhatWasPosted(t *testing.T) {
 	})
 }
 
-func TestNotFoundWaitsForABlockPastTheHorizon(t *testing.T) {
+// Blocks with fresh dates go on coming, as they seem to after a pause of the machine, but the node stays some behind.
+func TestNotFoundWaitsUntilTheNodeHasAllThatWasCommittedBeforeTheRead(t *testing.T) {
+	const lag = 3
+	for _, leaf := range []string{"", "/receipt"} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			prompt, late := n.Add(), n.Add()
+			late.CutOff(client.Live)
+			late.SetClock(-lag*time.Second, 0)
+			time.Sleep((lag - 1) * time.Second)
+			saved := must(prompt.Post(t.Context(), "a", []byte("new")))
+			var feed sync.WaitGroup
+			feed.Go(func() {
+				for _, b := range n.Blocks() {
+					time.Sleep(time.Second)
+					late.Deliver(b)
+				}
+			})
+			feed.Go(func() {
+				if a := ask(late, "GET /v1/blobs/"+saved.Commitment.String()+leaf, nil); a.StatusCode != http.StatusOK {
+					t.Errorf("a saved blob got %s", a.body)
+				}
+			})
+			a := ask(late, "GET /v1/blobs/"+unknown.String()+leaf, nil)
+			if tip := late.Store.Bounds().Tip.Height; a.StatusCode != http.StatusNotFound || tip != saved.Height {
+				t.Errorf("with the tip at %d, and %d committed before the read: %s", tip, saved.Height, a.body)
+			}
+			feed.Wait()
+		})
+	}
+}
+
+func TestNotFoundComesWhateverTheClockBoundAndTheInterval(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ask(n.Add(), "GET /v1/blobs/"+unknown.String(), nil).want(t, http.StatusNotFound)
+	}, func(p *chain.Params) {
+		p.ClockBound.Duration, p.BlockInterval.Duration, p.Retention.Duration = time.Minute, time.Hour, time.Hour
+	})
+}
+
+func TestANodeThatStartsOnAnOldDiskServesNoBlobPastItsDate(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()
-		for _, leaf := range []string{"", "/receipt"} {
-			horizon := chain.TimeOf(time.Now()).Add(2 * n.ClockBound.Duration)
-			ask(node, "GET /v1/blobs/"+unknown.String()+leaf, nil).want(t, http.StatusNotFound)
-			if tip := node.Store.Bounds().Tip.Time; tip <= horizon || tip.Sub(horizon) > n.BlockInterval.Duration {
-				t.Errorf("404 came with the tip at %s; the horizon was %s", tip, horizon)
-			}
+		r := must(node.Post(t.Context(), "a", []byte("old")))
+		node.CutOff(client.Stalled)
+		node.Restart()
+		must(node.Blob(t.Context(), r.Commitment))
+		time.Sleep(2 * retention)
+		node.Restart()
+		wantCode(t, "by hash", errOf(node.Blob(t.Context(), r.Commitment)), client.ErrUnavailable)
+		wantCode(t, "by place", errOf(node.BlobAt(t.Context(), r.Height, 0)), client.ErrUnavailable)
+		time.AfterFunc(time.Second, node.Heal)
+		wantCode(t, "once it has caught up", errOf(node.BlobAt(t.Context(), r.Height, 0)), client.ErrExpired)
+	})
+}
+
+// endingRebuild is a backend whose store already has its range again.
+type endingRebuild struct{ api.Backend }
+
+func (endingRebuild) Status() client.Status { return client.Status{Rebuild: &client.Rebuild{}} }
+
+func TestAStatusWithARebuildHasNoRange(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add(func(c *api.Config) { c.Backend = endingRebuild{c.Backend} })
+		time.Sleep(2 * retention)
+		if s := must(node.Status(t.Context())); s.Height != 0 || s.EarliestHeight != 1 || s.Hash != n.Hash() {
+			t.Errorf("the status is %+v", s)
 		}
 	})
 }

@@ -40,7 +40,8 @@ func TestOnlyTheOperatorsSignatureChangesTheRegistry(t *testing.T) {
 			}
 		}
 		node.RefusePosts(chain.ErrStaleRegistry)
-		wantCode(t, "when the chain has moved on", errOf(node.PostRegistry(t.Context(), next)), client.ErrStale)
+		rival := n.SignRegistry(n.OperatorKey, edited.Revoking(chaintest.Key("f001").Public()))
+		wantCode(t, "when the chain has moved on", errOf(node.PostRegistry(t.Context(), rival)), client.ErrStale)
 		node.CutOff(client.Stalled)
 		wantCode(t, "at a node that may lag", errOf(node.Namespaces(t.Context())), client.ErrUnavailable)
 	})
@@ -85,4 +86,50 @@ func TestEveryWayOfPostingCountsTowardsUsage(t *testing.T) {
 		}
 		ask(node, "GET /v1/namespaces/NO", nil).want(t, http.StatusBadRequest)
 	})
+}
+
+// After a stall longer than the retry window, the protocol knows only that the number is taken.
+func TestACommittedRegistryThatIsNotYetInForceGetsItsReceiptAgain(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, next := n.Add(), n.SignRegistry(n.OperatorKey, n.FirstRegistry.Revoking(chaintest.Key("a").Public()))
+		receipt := must(node.PostRegistry(t.Context(), next))
+		node.RefusePosts(chain.ErrStaleRegistry)
+		if again, err := node.PostRegistry(t.Context(), next); again != receipt {
+			t.Errorf("got %+v, %v", again, err)
+		}
+	})
+}
+
+func TestNothingIsRefusedByARegistryThatMayHaveBeenReplaced(t *testing.T) {
+	newcomer, data := chaintest.Key("newcomer"), []byte("frame")
+	for _, belief := range []client.State{client.Live, client.Syncing, client.Stalled} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			node := n.Add()
+			node.CutOff(belief)
+			ask(node, "POST /v1/namespaces/a/blobs", data, pairs(signNow(n, node, newcomer, "a", data))...).want(t, http.StatusServiceUnavailable)
+			for _, route := range []string{"POST /v1/namespaces/a/blobs", "POST /v1/namespaces/a/payloads", "POST /altda/a/put", "GET /v1/namespaces/b"} {
+				ask(node, route, data).want(t, http.StatusServiceUnavailable)
+			}
+		}, ownedByWriter)
+	}
+}
+
+func TestAPostIsJudgedByTheRegistryThatArrivesWhileItWaits(t *testing.T) {
+	newcomer, data := chaintest.Key("newcomer"), []byte("frame")
+	for _, isSigned := range []bool{false, true} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			node := n.Add()
+			node.CutOff(client.Live)
+			time.AfterFunc(time.Second, func() {
+				writers := []chain.PublicKey{n.Keys[0].Public(), newcomer.Public()}
+				node.Enforce(n.SignRegistry(n.OperatorKey, n.FirstRegistry.With(chain.Registration{Name: "a", Writers: writers})))
+				node.Heal()
+			})
+			var signature []string
+			if isSigned {
+				signature = pairs(signNow(n, node, newcomer, "a", data))
+			}
+			ask(node, "POST /v1/namespaces/a/blobs", data, signature...).want(t, http.StatusOK)
+		}, ownedByWriter)
+	}
 }

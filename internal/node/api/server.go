@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -62,6 +63,8 @@ type server struct {
 	limits   *limits
 	shares   *shares
 	inUse    signaturesInUse
+
+	hasBeenCurrent atomic.Bool // whether [server.confirm] has ever succeeded
 }
 
 // Serve answers requests on l until ctx ends. When it returns, nothing uses the store.

@@ -65,7 +65,18 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 	case err != nil:
 		return post, refuse(client.ErrInvalid, "Correct %s: %v.", client.HeaderBlobs, err)
 	}
-	if err := s.Genesis.AdmitPost(s.Store.Bounds().Tip, s.Backend.Registry(), post); err != nil {
+	tip := s.Store.Bounds().Tip
+	err = s.Genesis.AdmitPost(tip, s.Backend.Registry(), post)
+	// Blocks that this node lacks could have made the author a writer, or reached the signature's time. None can revive one that has ended.
+	if errors.Is(err, chain.ErrNotAuthorised) || err != nil && post.Time() > tip.Elapsed {
+		c := connectionOf(r.Context())
+		c.chargeTo(c.stranger, posting)
+		if err := s.requireCurrent(r.Context()); err != nil {
+			return chain.VerifiedPost{}, err
+		}
+		err = s.Genesis.AdmitPost(s.Store.Bounds().Tip, s.Backend.Registry(), post)
+	}
+	if err != nil {
 		return chain.VerifiedPost{}, s.refuseSignature(err)
 	}
 	return post, nil

@@ -46,3 +46,15 @@ func TestNitroIsToldToFallBackOnlyAfterTheStallThatItsURLNames(t *testing.T) {
 		}
 	})
 }
+
+func TestTheAgeOfADiskDoesNotMakeNitroFallBack(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		node.Stall()
+		time.Sleep(2 * time.Minute)
+		node.Restart()
+		if e := nitroIn(node, "a?fallback_after=1m", call("store", "0x1234", "0x0")).Error; e == nil || strings.Contains(e.Message, "fallback") {
+			t.Errorf("got %s", must(json.Marshal(e)))
+		}
+	})
+}

@@ -134,6 +134,8 @@ func (n *node) rebuildProgress() *client.Rebuild {
 
 func (n *node) NextCommit() <-chan struct{} { return n.view.nextCommit() }
 
+func (n *node) StalledFor() time.Duration { return n.view.stall() }
+
 // Repair drops the request if the loop is swamped: the next read or scrub asks again.
 func (n *node) Repair(height uint64) {
 	select {

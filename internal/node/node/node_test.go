@@ -33,6 +33,30 @@ func TestALoopThatDoesNotRunIsNotLive(t *testing.T) {
 	})
 }
 
+func TestOnlyAStallThatTheLoopHasWatchedCounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var v view
+		for _, step := range []struct {
+			after  time.Duration
+			status replica.Status
+			want   time.Duration
+		}{
+			{0, replica.Status{}, 0},
+			{time.Second, replica.Status{Rebuilding: true}, 0},
+			{time.Second, replica.Status{Height: 7}, 0},
+			{time.Second, replica.Status{Height: 7}, time.Second},
+			{time.Hour, replica.Status{Height: 7}, time.Second}, // It was frozen.
+			{time.Second, replica.Status{Height: 7}, 2 * time.Second},
+			{time.Second, replica.Status{Height: 8}, 0},
+		} {
+			time.Sleep(step.after)
+			if v.set(step.status, time.Now()); v.stall() != step.want {
+				t.Errorf("after %+v the stall is %v", step, v.stall())
+			}
+		}
+	})
+}
+
 func TestEvidenceIsBoundedForEachValidatorAcrossRestarts(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "evidence")
 	for restart, liars := range [][]string{{"v001"}, {"v001"}, {"v001", "v002"}} {

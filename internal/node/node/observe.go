@@ -65,6 +65,7 @@ func (n *node) publish(status replica.Status, wake time.Time) {
 	}
 	n.network.Reached(max(status.Height, status.Sync.Target), status.Round)
 	previous := n.view.set(status, wake)
+	n.confirming.announce()
 	if status.State == previous.State && status.Voting == previous.Voting {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
@@ -16,14 +17,30 @@ type view struct {
 	latest    replica.Status
 	wake      time.Time
 	committed chan struct{} // made when somebody waits
+
+	setAt      time.Time
+	stalledFor time.Duration
 }
 
 // set stores the status that holds until wake, and returns the one before.
 func (v *view) set(status replica.Status, wake time.Time) (previous replica.Status) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	previous, v.latest, v.wake = v.latest, status, wake
+	now := monotonic.Now()
+	if gap := now.Sub(v.setAt); status.Height != v.latest.Height || status.Rebuilding {
+		v.stalledFor = 0
+	} else if gap <= overdue { // A loop that has not been running has seen nothing of the chain.
+		v.stalledFor += gap
+	}
+	previous, v.latest, v.wake, v.setAt = v.latest, status, wake, now
 	return previous
+}
+
+// stall returns for how long the loop has run without a commit.
+func (v *view) stall() time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.stalledFor
 }
 
 // status never says "live" on behalf of a loop that has not run for a while,

@@ -31,6 +31,7 @@ type Clock struct {
 
 	committed time.Time // when the last block was, or started
 	agreed    time.Time // when the last block was whose date agreed with the node's time
+	hasAgreed bool      // whether any has, also before a step
 }
 
 // New returns a Clock that believes the wall clock's first reading.
@@ -47,7 +48,7 @@ func (c *Clock) Read(now time.Time, wall chain.Time) Reading {
 	} else {
 		c.step(now, implied)
 	}
-	r := Reading{Time: c.time(now), SinceCommit: now.Sub(c.committed)}
+	r := Reading{Time: c.time(now), SinceCommit: now.Sub(c.committed), Adrift: !c.hasAgreed}
 	if c.stepped.IsZero() {
 		r.Drift = wall.Sub(r.Time)
 	} else {
@@ -91,6 +92,6 @@ func (c *Clock) step(now time.Time, implied chain.Time) {
 func (c *Clock) Committed(now time.Time, date chain.Time) {
 	c.committed = now
 	if age, bound := c.time(now).Sub(date), c.genesis.ClockBound.Duration; -bound <= age && age <= bound+timing.MaxLateness(0) {
-		c.agreed = now
+		c.agreed, c.hasAgreed = now, true
 	}
 }

@@ -76,7 +76,7 @@ func TestStepsThatAreTakenBackDoNotAddUp(t *testing.T) {
 		m.skew = time.Hour
 		m.run(9 * time.Second)
 		m.skew = 0
-		if m.run(time.Second); m.read() != (clock.Reading{Time: m.real(), SinceCommit: m.uptime}) {
+		if m.run(time.Second); m.read() != (clock.Reading{Time: m.real(), SinceCommit: m.uptime, Adrift: true}) {
 			t.Fatalf("after %s the reading is %+v", m.uptime, m.read())
 		}
 	}
@@ -110,17 +110,6 @@ func TestTheFaultNamesTheClock(t *testing.T) {
 	}
 	if got := (clock.Reading{Time: now}).Fault(genesis, chain.Anchor{Height: 1, Time: now.Add(time.Second)}); got != "" {
 		t.Errorf("clocks within the bound are called %q", got)
-	}
-}
-
-// The node started 0.9 s slow. Its wall clock is then brought within the clock bound, which the node follows only gradually.
-func TestAReadGoesByAWallClockThatTheNodeIsStillCatchingUpWith(t *testing.T) {
-	m := &machine{skew: -450 * time.Millisecond}
-	m.clock = clock.New(genesis, m.now(), m.real().Add(2*m.skew))
-	m.run(time.Second)
-	existing := m.real().Add(genesis.ClockBound.Duration) // the latest date that a block can have by now
-	if m.read().Horizon(genesis, genesis.Time).Passed(existing, time.Second) {
-		t.Error("a block from before the read counts as newer than it")
 	}
 }
 

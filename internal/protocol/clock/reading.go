@@ -18,35 +18,13 @@ type Reading struct {
 	Drift time.Duration
 	// SinceCommit is how long the node has run since it last committed a block, or since it started.
 	SinceCommit time.Duration
+	// Adrift says that no block which the node has committed since it started was new by its time. Its disk may then be of any age.
+	Adrift bool
 }
 
 // Latest returns the later of the node's time and the wall clock. It is late
 // enough if either of them is right.
 func (r Reading) Latest() chain.Time { return r.Time.Add(max(0, r.Step, r.Drift)) }
-
-// Horizon tells which blocks are newer than a question. A node may say what
-// the chain does not hold only once it has committed such a block.
-type Horizon struct {
-	// now is the latest date that a validator can have given a block when the question arrived.
-	now chain.Time
-	// after is a date that no block had reached if its receipt had been issued by then.
-	after chain.Time
-}
-
-// Horizon returns the horizon of a question that arrives at this reading. It is
-// never below the node's tip, which is certainly older than the question.
-func (r Reading) Horizon(g *chain.Genesis, tip chain.Time) Horizon {
-	margin := 2 * g.ClockBound.Duration
-	return Horizon{now: r.Latest().Add(margin), after: max(r.Latest(), tip).Add(margin)}
-}
-
-// Passed reports whether a tip is newer than the question, which has waited so long by the monotonic clock.
-//
-// A tip from the future shows that the validators' clocks were ahead of this
-// node's when the question arrived. Its date then says nothing about when it was made.
-func (h Horizon) Passed(tip chain.Time, waited time.Duration) bool {
-	return tip > h.after && tip <= h.now.Add(waited)
-}
 
 // Fault says what is wrong with the clocks, for the node's status. It is empty if nothing is known to be.
 func (r Reading) Fault(g *chain.Genesis, tip chain.Anchor) string {

@@ -2,28 +2,36 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// tendStall judges whether this node can get a post committed. If not, it tells the waiting clients, and if it is cut off, its followers.
+// stallWatch knows whether this node can get a post committed.
+type stallWatch struct {
+	r         *Replica
+	startedAt time.Time
+	reason    string // why it cannot, or ""
+}
+
+// tend judges whether this node can get a post committed. If not, it tells the waiting clients, and if it is cut off, its followers.
 //
 // The time since the last block cannot decide that soon enough, because a liar's round or an overloaded chain takes as long as
 // a client should wait. So a node goes by whom it still hears, and by the time alone only once no round can explain the wait.
-func (r *Replica) tendStall() {
-	progressed := r.startedAt
+func (w *stallWatch) tend() {
+	r, progressed := w.r, w.startedAt
 	if at := r.heights.CommittedAt(); at.After(progressed) {
 		progressed = at
 	}
-	r.stall = ""
+	w.reason = ""
 	if r.env.DueOrWake(progressed.Add(timing.CutOffAfter)) {
-		r.stall = r.missingQuorum()
+		w.reason = w.missingQuorum()
 	}
-	r.feeder.SetCutOff(r.stall != "")
-	if limit := timing.LongestHeight(r.env.Genesis.BlockInterval.Duration); r.stall == "" && r.env.DueOrWake(progressed.Add(limit)) {
-		r.stall = fmt.Sprintf("a quorum can be reached, but no block has come in %v", limit)
+	r.feeder.SetCutOff(w.reason != "")
+	if limit := timing.LongestHeight(r.env.Genesis.BlockInterval.Duration); w.reason == "" && r.env.DueOrWake(progressed.Add(limit)) {
+		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", limit)
 	}
-	if r.stall != "" {
+	if w.reason != "" {
 		r.intake.Dismiss()
 	}
 }
@@ -31,7 +39,8 @@ func (r *Replica) tendStall() {
 // missingQuorum returns "" if this node hears a quorum of validators, or as a follower hears a peer that does.
 //
 // Of the other followers only the upstream counts. The trees have no cycles, so two followers cannot take each other's word for it.
-func (r *Replica) missingQuorum() string {
+func (w *stallWatch) missingQuorum() string {
+	r := w.r
 	if r.validator != nil {
 		return r.validator.MissingQuorum()
 	}

@@ -32,6 +32,7 @@ type Status struct {
 	Reason       string // why it is not live, or not voting
 	CannotCommit string // why posts are answered with [ErrStalled], if they are
 	Height       uint64
+	Rebuilding   bool // its index, so that it commits nothing whatever the chain does
 	// Round and Proposer are those of the height being decided.
 	Round, Proposer int
 	Peers           int
@@ -57,7 +58,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
 		Memory: Memory{Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(), PendingBlobs: r.intake.Blobs()},
-		Sync:   r.syncProgress(), Registry: r.heights.Registry(), CannotCommit: r.stall,
+		Sync:   r.syncProgress(), Registry: r.heights.Registry(), CannotCommit: r.stall.reason, Rebuilding: r.heights.Rebuilding(),
 	}
 	s.State, s.Reason = r.state(s.Sync)
 	if !r.heights.Registries().IsCurrent() {
@@ -86,7 +87,7 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("%d heights behind", sync.Target-tip.Height))
 	case !r.heights.Registries().IsCurrent():
 		return Syncing, "" // Status adds the reason, which can also go with the cases above.
-	case committedAt.IsZero() && now.Sub(r.startedAt) < stale:
+	case committedAt.IsZero() && now.Sub(r.stall.startedAt) < stale:
 		return Syncing, "just started, and waiting for a first block"
 	case committedAt.IsZero() || now.Sub(committedAt) > stale:
 		return Stalled, fmt.Sprintf("no block has been committed lately; the last is dated %s, and this machine's clock says %s", tip.Time, r.env.Clock())

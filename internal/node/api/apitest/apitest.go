@@ -134,9 +134,11 @@ type Node struct {
 	registry *chain.Registry
 	commit   chan struct{}
 	repairs  []uint64
+	confirms map[uint64]chan struct{} // by the height that closes them
 
 	committed  time.Time
 	skew, step time.Duration
+	adrift     bool
 }
 
 // Add starts a live node on a public address, which takes posts from anybody
@@ -153,7 +155,7 @@ func (n *Network) AddAt(ip net.IP, adjust ...func(*api.Config)) *Node {
 	node := &Node{
 		Node: client.Node{URL: "http://" + address.String(), HTTP: n.HTTP}, FS: vfs.NewMem(),
 		network: n, listener: newListener(address), state: client.Live, commit: make(chan struct{}), committed: time.Now(),
-		registry: &n.FirstRegistry,
+		registry: &n.FirstRegistry, confirms: map[uint64]chan struct{}{},
 	}
 	cfg := api.Config{Genesis: n.Genesis, Backend: backend{node}, Logger: slog.New(slog.DiscardHandler), OpenPosts: true}
 	cfg.Usage = usage.New(n.Genesis, cfg.Backend.Registry)
@@ -186,12 +188,20 @@ func (node *Node) Stall() {
 	node.commit = make(chan struct{})
 }
 
+// Restart has the node forget all that it has seen of the chain's pace, until its next commit.
+func (node *Node) Restart() {
+	node.network.mu.Lock()
+	defer node.network.mu.Unlock()
+	node.committed, node.adrift = time.Now(), true
+}
+
 // Heal undoes [Node.CutOff] and [Node.Stall].
 func (node *Node) Heal() {
 	node.network.mu.Lock()
 	defer node.network.mu.Unlock()
 	node.cutOff, node.state, node.stall = false, client.Live, ""
 	node.catchUp()
+	node.confirm()
 }
 
 // SetClock puts the node's time off by skew, and its wall clock off from that by step.
@@ -240,7 +250,17 @@ func (node *Node) Deliver(b chain.Block) {
 func (node *Node) add(blocks ...chain.Block) {
 	check(node.Store.Commit(blocks...))
 	close(node.commit)
-	node.commit, node.committed = make(chan struct{}), time.Now()
+	node.commit, node.committed, node.adrift = make(chan struct{}), time.Now(), false
+	node.confirm()
+}
+
+func (node *Node) confirm() {
+	for height, confirmed := range node.confirms {
+		if height <= node.Store.Bounds().Tip.Height {
+			close(confirmed)
+			delete(node.confirms, height)
+		}
+	}
 }
 
 type backend struct{ *Node }
@@ -312,7 +332,23 @@ func (b backend) Clock() clock.Reading {
 	b.network.mu.Lock()
 	defer b.network.mu.Unlock()
 	now := time.Now()
-	return clock.Reading{Time: chain.TimeOf(now.Add(b.skew)), Step: b.step, SinceCommit: now.Sub(b.committed)}
+	return clock.Reading{Time: chain.TimeOf(now.Add(b.skew)), Step: b.step, SinceCommit: now.Sub(b.committed), Adrift: b.adrift}
+}
+
+func (b backend) StalledFor() time.Duration { return b.Clock().SinceCommit }
+
+// Confirm answers at once, unless the node is cut off. It must then be healed, or be delivered the blocks that there are by now.
+func (b backend) Confirm() <-chan struct{} {
+	b.network.mu.Lock()
+	defer b.network.mu.Unlock()
+	height := uint64(len(b.network.blocks))
+	if b.confirms[height] == nil {
+		b.confirms[height] = make(chan struct{})
+	}
+	if !b.cutOff {
+		defer b.confirm()
+	}
+	return b.confirms[height]
 }
 
 func (b backend) NextCommit() <-chan struct{} {

@@ -1,0 +1,263 @@
+// Package inquiry answers whether this node holds every block that had been committed, anywhere, when a
+// client asked. Only then may it say what the chain does not hold, or whom the registry does not allow.
+//
+// The node makes a digest that nobody could know before, and asks the validators to sign it together with their
+// head: the highest height at which they have committed or precommitted a block. It is current once its tip has
+// reached the heads of a quorum. That quorum has an honest signer of every earlier certificate, and no clock has a part in it.
+// A liar that names too high a head, or none, only fails to count.
+//
+// A follower has no sessions with a quorum, so it asks a few peers to inquire for it. Each hashes the digests
+// that it is sent into its own, and returns the signatures with the path that leads to it. So it can withhold, but not lie.
+// However many clients and peers ask, a node begins one inquiry in each [timing.InquireEvery] at most.
+package inquiry
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Node is what an [Inquirer] needs of the rest of the node.
+type Node interface {
+	// Reached returns the height through which the node has every block, and the registry that follows from them.
+	Reached() uint64
+	// Head returns a validator's head. It is unknown on a follower, and for as long as a validator may have forgotten a precommit.
+	Head() (height uint64, known bool)
+	// Sources returns whom to ask. overdue says that the usual ones have not settled an inquiry in time.
+	Sources(overdue bool) []chain.PublicKey
+}
+
+// Inquirer makes one node's inquiries, and answers those of its peers.
+type Inquirer struct {
+	env  *host.Env
+	key  chain.PrivateKey
+	node Node
+
+	secret  chain.Hash // depends on the nonce of every client so far
+	clients []client
+	relayed []question // followers', for the next inquiry
+	asked   []question // validators', for this one's head
+	signing []limit.Bucket
+
+	open   []*inquiry
+	begun  uint64 // how many have been
+	nextAt time.Time
+}
+
+// client waits for an inquiry that begins after it came.
+type client struct {
+	came  time.Time
+	after uint64 // the number of the last inquiry before it
+	done  func()
+}
+
+// question is a peer's latest digest.
+type question struct {
+	from   chain.PublicKey
+	digest chain.Hash
+	path   []chain.Hash // from that to the digest of the inquiry that covers it
+}
+
+type inquiry struct {
+	number  uint64
+	began   time.Time
+	digest  chain.Hash
+	covers  []question
+	awaited []chain.PublicKey // Each is heard once, so no peer can have signatures checked unasked.
+
+	path  []chain.Hash // from the digest to what the heads are signed with
+	heads []wire.Head
+}
+
+// New returns an Inquirer that nobody waits for.
+func New(env *host.Env, key chain.PrivateKey, node Node) *Inquirer {
+	return &Inquirer{env: env, key: key, node: node, signing: make([]limit.Bucket, len(env.Genesis.Validators))}
+}
+
+// Confirm calls done once the node holds every block that has been committed by now, or never if that is not shown
+// within [timing.ReadPatience]. Nobody else may be able to guess the nonce, or the answers could be made beforehand.
+func (in *Inquirer) Confirm(nonce chain.Hash, done func()) {
+	in.secret = join(in.secret, nonce)
+	in.clients = append(in.clients, client{in.env.Now(), in.begun, done})
+}
+
+// OnInquiry notes a peer's question. It replaces the peer's last one, since a later answer serves for that too.
+func (in *Inquirer) OnInquiry(p *peers.Peer, m *wire.Inquiry) {
+	list := &in.relayed
+	if p.IsValidator() {
+		if list = &in.asked; !in.env.IsValidator() {
+			return
+		}
+	}
+	*list = append(slices.DeleteFunc(*list, func(q question) bool { return q.from == p.Key }), question{from: p.Key, digest: m.Digest})
+}
+
+// OnTestimony takes the answer to one of this node's inquiries. An error means that it is forged.
+func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
+	i := slices.IndexFunc(in.open, func(q *inquiry) bool { return q.digest == m.Digest && slices.Contains(q.awaited, p.Key) })
+	if i < 0 {
+		return nil
+	}
+	q, g := in.open[i], in.env.Genesis
+	q.awaited = slices.DeleteFunc(q.awaited, func(key chain.PublicKey) bool { return key == p.Key })
+	if in.env.IsValidator() {
+		if len(m.Path) > 0 || len(m.Heads) != 1 || m.Heads[0].Signer != p.Index() {
+			return errors.New("a validator's testimony has more than its own head")
+		}
+		err := verify(g, m)
+		if err == nil {
+			q.heads = append(q.heads, m.Heads[0])
+		}
+		return err
+	}
+	if q.heads != nil && highest(m.Heads) >= highest(q.heads) {
+		return nil
+	}
+	if !isQuorum(g, m.Heads) {
+		return errors.New("a testimony lacks a quorum")
+	}
+	err := verify(g, m)
+	if err == nil {
+		q.path, q.heads = m.Path, m.Heads
+	}
+	return err
+}
+
+// Tend begins the inquiry that is due, ends those that the tip has settled, and answers the validators.
+func (in *Inquirer) Tend() {
+	now, patience := in.env.Now(), timing.ReadPatience(in.env.Genesis.BlockInterval.Duration)
+	in.clients = slices.DeleteFunc(in.clients, func(c client) bool { return now.Sub(c.came) > patience })
+	in.open = slices.DeleteFunc(in.open, func(q *inquiry) bool { return in.settle(q) || now.Sub(q.began) > patience })
+	if len(in.clients)+len(in.relayed) > 0 && in.env.DueOrWake(in.nextAt) {
+		if q := in.begin(); !in.settle(q) {
+			in.open = append(in.open, q)
+			in.env.WakeAt(in.nextAt)
+		}
+	}
+	in.asked = slices.DeleteFunc(in.asked, in.testify)
+}
+
+// begin asks for all who wait, also if they were asked for before: a message may have been lost.
+func (in *Inquirer) begin() *inquiry {
+	now := in.env.Now()
+	overdue := len(in.open) > 0 && in.open[len(in.open)-1].number == in.begun && now.Sub(in.open[0].began) >= timing.InquiryOverdue
+	in.begun, in.nextAt, in.secret = in.begun+1, now.Add(timing.InquireEvery), chain.Sum(in.secret[:])
+	leaves := append(in.relayed, question{digest: in.secret})
+	q := &inquiry{number: in.begun, began: now, digest: gather(leaves), covers: leaves[:len(leaves)-1], awaited: in.node.Sources(overdue)}
+	in.relayed = nil
+	in.env.Send(&wire.Inquiry{Digest: q.digest}, slices.Clone(q.awaited)...)
+	return q
+}
+
+// settle reports whether the tip has reached a quorum's heads, and then tells all whom the inquiry was for.
+func (in *Inquirer) settle(q *inquiry) bool {
+	isOwn := func(h wire.Head) bool { return h.Signer == in.env.Index }
+	if head, known := in.node.Head(); known && !slices.ContainsFunc(q.heads, isOwn) {
+		q.heads = append(q.heads, in.sign(q.digest, head))
+	}
+	if !isQuorum(in.env.Genesis, q.heads) {
+		return false
+	}
+	tip := in.node.Reached()
+	reached := slices.DeleteFunc(slices.Clone(q.heads), func(h wire.Head) bool { return h.Height > tip })
+	if !isQuorum(in.env.Genesis, reached) {
+		return false
+	}
+	for _, covered := range q.covers {
+		if path := slices.Concat(covered.path, q.path); len(path) <= wire.MaxInquiryPath {
+			in.env.Send(&wire.Testimony{Digest: covered.digest, Path: path, Heads: reached}, covered.from)
+		}
+	}
+	for len(in.clients) > 0 && in.clients[0].after < q.number {
+		done := in.clients[0].done
+		in.clients = in.clients[1:]
+		done()
+	}
+	return true
+}
+
+// testify answers a validator, unless that must wait. None gets more signatures than an honest one asks for.
+func (in *Inquirer) testify(q question) (answered bool) {
+	const cost, capacity = timing.InquireEvery, 2 * timing.InquireEvery
+	head, known := in.node.Head()
+	bucket := &in.signing[in.env.Genesis.IndexOf(q.from)]
+	if !known || !in.env.DueOrWake(bucket.ReadyAt(cost, capacity)) {
+		return false
+	}
+	bucket.Charge(in.env.Now(), cost)
+	in.env.Send(&wire.Testimony{Digest: q.digest, Heads: []wire.Head{in.sign(q.digest, head)}}, q.from)
+	return true
+}
+
+const purpose = "head"
+
+func claim(digest chain.Hash, height uint64) []byte {
+	return binary.BigEndian.AppendUint64(digest[:], height)
+}
+
+func (in *Inquirer) sign(digest chain.Hash, height uint64) wire.Head {
+	return wire.Head{Signer: in.env.Index, Height: height, Signature: in.env.Genesis.Sign(in.key, purpose, claim(digest, height))}
+}
+
+func verify(g *chain.Genesis, m *wire.Testimony) error {
+	root := m.Digest
+	for _, sibling := range m.Path {
+		root = join(root, sibling)
+	}
+	for _, h := range m.Heads {
+		if err := g.Verify(h.Signer, purpose, claim(root, h.Height), h.Signature); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isQuorum(g *chain.Genesis, heads []wire.Head) bool {
+	var signers chain.Set
+	for _, h := range heads {
+		if h.Signer >= len(g.Validators) || signers.Has(h.Signer) {
+			return false
+		}
+		signers.Add(h.Signer)
+	}
+	return g.IsQuorum(g.Power(signers))
+}
+
+func highest(heads []wire.Head) (height uint64) {
+	for _, h := range heads {
+		height = max(height, h.Height)
+	}
+	return height
+}
+
+// gather returns the root of a Merkle tree over some questions, and gives each its path.
+func gather(leaves []question) chain.Hash {
+	if len(leaves) == 1 {
+		return leaves[0].digest
+	}
+	halves := [2][]question{leaves[:len(leaves)/2], leaves[len(leaves)/2:]}
+	roots := [2]chain.Hash{gather(halves[0]), gather(halves[1])}
+	for side, half := range halves {
+		for i := range half {
+			half[i].path = append(half[i].path, roots[1-side])
+		}
+	}
+	return join(roots[0], roots[1])
+}
+
+// join hashes two digests in either order. A path need only show that its root was made after its leaf.
+func join(a, b chain.Hash) chain.Hash {
+	if bytes.Compare(a[:], b[:]) > 0 {
+		a, b = b, a
+	}
+	return chain.Sum(slices.Concat(a[:], b[:]))
+}

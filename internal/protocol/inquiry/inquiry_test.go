@@ -1,0 +1,185 @@
+package inquiry
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+var network = chaintest.New(4)
+
+type node struct {
+	*Inquirer
+	*hosttest.Host
+	table     *peers.Table
+	tip, head uint64
+	votes     bool
+	sources   []chain.PublicKey
+	overdue   bool
+	sent      []wire.Message
+}
+
+func (n *node) Reached() uint64      { return n.tip }
+func (n *node) Head() (uint64, bool) { return n.head, n.votes }
+
+func (n *node) Sources(overdue bool) []chain.PublicKey {
+	n.overdue = overdue
+	return slices.Clone(n.sources)
+}
+
+func (n *node) confirm() *bool {
+	done := new(bool)
+	n.Confirm(chain.Sum(fmt.Append(nil, n.key.Public(), len(n.clients))), func() { *done = true })
+	return done
+}
+
+func (n *node) receive(from *node, m wire.Message) error {
+	p := n.table.Get(from.key.Public())
+	if p == nil {
+		p = n.table.Add(wire.Contact{Key: from.key.Public()})
+	}
+	if m, ok := m.(*wire.Inquiry); ok {
+		n.OnInquiry(p, m)
+		return nil
+	}
+	return n.OnTestimony(p, m.(*wire.Testimony))
+}
+
+// mesh is four validators, two followers that ask the first of them, and one that asks the second follower. All are at height 9.
+type mesh []*node
+
+func newMesh(t *testing.T) (m mesh) {
+	for i, key := range append(slices.Clone(network.Keys), chaintest.Key("f0"), chaintest.Key("f1"), chaintest.Key("f2")) {
+		env, h := hosttest.New(t, network, key.Public())
+		n := &node{Host: h, table: peers.NewTable(env), tip: 9, head: 9, votes: i < 4}
+		n.Inquirer, m = New(env, key, n), append(m, n)
+	}
+	for i, sources := range [][]int{{1, 2, 3}, {0, 2, 3}, {0, 1, 3}, {0, 1, 2}, {0}, {0}, {5}} {
+		for _, source := range sources {
+			m[i].sources = append(m[i].sources, m[source].key.Public())
+		}
+	}
+	return m
+}
+
+func (m mesh) run(t *testing.T, d time.Duration) {
+	const step = 10 * time.Millisecond
+	for range d / step {
+		for _, from := range m {
+			from.Time = from.Time.Add(step)
+			from.Tend()
+			for _, to := range m {
+				for _, message := range from.Take(to.key.Public()) {
+					from.sent = append(from.sent, message)
+					if err := to.receive(from, message); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+		}
+	}
+}
+
+// Block 10 was committed by the last three validators. One of them now lies, and the others have only precommitted it or are silent.
+func TestNoNodeIsCurrentWithoutABlockThatAQuorumHadPrecommitted(t *testing.T) {
+	for _, asker := range []int{0, 4, 6} {
+		m := newMesh(t)
+		m[1].head, m[2].votes, m[3].head = 10, false, 0
+		done := m[asker].confirm()
+		m.run(t, time.Second)
+		for _, n := range m {
+			if n != m[asker] {
+				n.tip = 10
+			}
+		}
+		if m.run(t, time.Second); *done {
+			t.Errorf("node %d is current without block 10", asker)
+		}
+		m[asker].tip = 10
+		if m.run(t, 10*time.Millisecond); !*done {
+			t.Errorf("node %d is not current with it", asker)
+		}
+	}
+}
+
+func TestALiarWhoNamesAFarHeadDelaysNobody(t *testing.T) {
+	m := newMesh(t)
+	m[1].head = 1 << 60
+	done := m[4].confirm()
+	if m.run(t, 100*time.Millisecond); !*done {
+		t.Error("the follower still waits")
+	}
+}
+
+func TestOnlyAnInquiryThatBeganAfterARequestServesIt(t *testing.T) {
+	m := newMesh(t)
+	first := m[4].confirm()
+	m.run(t, 10*time.Millisecond)
+	second := m[4].confirm()
+	if m.run(t, timing.InquireEvery/2); !*first || *second {
+		t.Fatalf("the first request is served: %t, and the second: %t", *first, *second)
+	}
+	old := *m[0].sent[len(m[0].sent)-1].(*wire.Testimony)
+	m[4:5].run(t, timing.InquireEvery/2+10*time.Millisecond)
+	if err := m[4].receive(m[0], &old); err != nil {
+		t.Errorf("a late answer is called %v", err)
+	}
+	old.Digest = m[4].open[0].digest
+	if m[4].receive(m[0], &old) == nil {
+		t.Error("old heads pass for new ones")
+	}
+	if m[4].Tend(); *second {
+		t.Error("old heads have served the second request")
+	}
+}
+
+func TestAFollowerNeedsTheHeadsOfAQuorum(t *testing.T) {
+	for _, signers := range [][]int{{0, 1}, {0, 1, 1}} {
+		m := newMesh(t)
+		m[4].confirm()
+		m[4].Tend()
+		forged := &wire.Testimony{Digest: m[4].open[0].digest}
+		for _, signer := range signers {
+			forged.Heads = append(forged.Heads, m[signer].sign(forged.Digest, 0))
+		}
+		if m[4].receive(m[0], forged) == nil {
+			t.Errorf("it takes the heads of %v", signers)
+		}
+	}
+}
+
+func TestAFollowerDoubtsSourcesThatWithhold(t *testing.T) {
+	m := newMesh(t)
+	m[4].confirm()
+	if m[4:5].run(t, timing.InquiryOverdue-timing.InquireEvery/2); m[4].overdue {
+		t.Error("it doubts too soon")
+	}
+	if m[4:5].run(t, timing.InquireEvery); !m[4].overdue {
+		t.Error("it does not doubt")
+	}
+}
+
+func TestNoNumberOfQuestionsCostsTheValidatorsMore(t *testing.T) {
+	const seconds = 10
+	m := newMesh(t)
+	var served []*bool
+	for i := range seconds * 100 {
+		served = append(served, m[0].confirm(), m[4].confirm(), m[5].confirm(), m[6].confirm())
+		_ = m[2].receive(m[3], &wire.Inquiry{Digest: chain.Hash{byte(i)}})
+		m.run(t, 10*time.Millisecond)
+	}
+	if honest, flooded := len(m[1].sent), len(m[2].sent); honest > seconds || flooded > 2*seconds+2 {
+		t.Errorf("a validator has signed %d heads, and one that a liar floods %d", honest, flooded)
+	}
+	if m.run(t, 3*timing.InquireEvery); slices.ContainsFunc(served, func(done *bool) bool { return !*done }) {
+		t.Error("a request was not served")
+	}
+}

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// Confirm calls done once this node holds every block that has been committed anywhere by now.
+// If that cannot be shown within [timing.ReadPatience] it never does. The nonce must be secret and new.
+func (r *Replica) Confirm(nonce chain.Hash, done func()) { r.inquirer.Confirm(nonce, done) }
+
+// inquiring is the replica as an [inquiry.Node].
+type inquiring struct{ r *Replica }
+
+func (n inquiring) Reached() uint64 {
+	if !n.r.heights.Registries().IsCurrent() {
+		return 0
+	}
+	return n.r.heights.Tip().Height
+}
+
+func (n inquiring) Head() (uint64, bool) {
+	if n.r.validator == nil || n.r.heights.Rebuilding() {
+		return 0, false
+	}
+	return n.r.validator.Head()
+}
+
+// Sources returns the validators that the node has sessions with. A follower's may all be liars, so if they fail
+// it while blocks come, it has one replaced. Of the followers it asks only its upstream, so that no question goes in circles.
+func (n inquiring) Sources(overdue bool) (keys []chain.PublicKey) {
+	r := n.r
+	for _, p := range r.peers.All() {
+		if p.IsValidator() {
+			keys = append(keys, p.Key)
+		}
+	}
+	if r.follower == nil {
+		return keys
+	}
+	if upstream, ok := r.follower.seeker.Upstream(); ok && (overdue || keys == nil) && r.env.Genesis.IndexOf(upstream.Key) < 0 {
+		keys = append(keys, upstream.Key)
+	}
+	if now := r.env.Now(); overdue && !r.heights.Behind() && now.Sub(r.heights.CommittedAt()) < timing.StaleAfter(r.env.Genesis.BlockInterval.Duration) {
+		r.follower.seeker.Doubt(now)
+	}
+	return keys
+}
