@@ -24,7 +24,7 @@ type Backend interface {
 	Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error)
 
 	// PostSigned is Post for the blobs of a post that its author has signed. Either may
-	// also refuse with an error of [chain.Genesis.AdmitPost]. Once either has returned, the node signs nothing more for that call.
+	// also refuse with an error of [chain.Genesis.AdmitPost]. Once either has returned, the node signs nothing for that call as of a later block than its tip.
 	PostSigned(ctx context.Context, post chain.VerifiedPost, blobs []chain.Blob) ([]chain.Receipt, error)
 
 	// Status returns a recent snapshot. The API fills in Height, EarliestHeight,

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"sync/atomic"
@@ -29,12 +28,15 @@ type connection struct {
 	received atomic.Int64 // bytes of the current request
 	busy     atomic.Bool  // from a request's header to the end of its answer
 
+	lines int // that [lineLimit] has handed over since the last request ended
+
 	// Only the goroutine that serves the connection changes these.
 	caller    caller
 	purpose   purpose
 	turn      *fair.Turn // the current request's
 	answer    *fair.Claim
 	handshake handshake
+	late      bool // a request's body has not arrived in time, so the connection takes no other
 }
 
 type connectionKey struct{}
@@ -49,12 +51,7 @@ func contextOf(_ context.Context, conn net.Conn) context.Context {
 	return c.ctx
 }
 
-func unwrap(conn net.Conn) *connection {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
-	return conn.(*connection)
-}
+func unwrap(conn net.Conn) *connection { return conn.(*lineLimit).socket }
 
 func (c *connection) client() fair.Client { return c.caller.client(c.purpose) }
 

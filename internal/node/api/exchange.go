@@ -1,9 +1,13 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"net/http"
+	"os"
 	"time"
+
+	"github.com/barge-chain/barge/client"
 )
 
 // answerWriter and [bodyReader] are a handler's only ways to its client, and both end the request's turn first.
@@ -35,13 +39,27 @@ func (w answerWriter) SetWriteDeadline(deadline time.Time) error {
 
 // bodyReader also gives back the room for an answer, since a request that is still reading has none yet.
 type bodyReader struct {
-	body io.Reader
-	conn *connection
+	request *http.Request
+	conn    *connection
 }
 
 func (r bodyReader) Read(p []byte) (int, error) {
 	r.conn.rest()
-	return r.body.Read(p)
+	n, err := r.request.Body.Read(p)
+	r.request.Trailer = nil // Nothing uses it, and its fields take as much memory as a header's.
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		r.conn.late = true
+	}
+	return n, err
+}
+
+// unlessLate replaces what a parser has made of a body that did not arrive in time. That says
+// nothing about the body, since a link may have been cut or this node paused, so the refusal must not be final.
+func unlessLate(r *http.Request, err error) error {
+	if connectionOf(r.Context()).late {
+		return refuse(client.ErrOverloaded, "The body took over %v to arrive, and nothing of it was taken. Send it again.", requestTimeout)
+	}
+	return err
 }
 
 // exchange returns what a handler gets in place of the server's own writer and request, whose
@@ -49,7 +67,8 @@ func (r bodyReader) Read(p []byte) (int, error) {
 func exchange(w http.ResponseWriter, r *http.Request) (_ http.ResponseWriter, _ *http.Request, end func()) {
 	watch, end := watchHangup(r)
 	c := connectionOf(r.Context())
+	r.Trailer = nil                // The names that the header has announced.
 	copied := r.WithContext(c.ctx) // The server needs its own body back, to see how much is unread.
-	copied.Body = io.NopCloser(bodyReader{r.Body, c})
+	copied.Body = io.NopCloser(bodyReader{r, c})
 	return answerWriter{w, c, watch}, copied, end
 }

@@ -10,8 +10,9 @@ import (
 	"time"
 )
 
-// hangupPoll is how often a connection whose client has stopped sending is checked for a reset.
-const hangupPoll = 20 * time.Millisecond
+// A connection whose client has stopped sending is checked for a reset after firstHangupPoll. The pause
+// then doubles up to lastHangupPoll, because a client can stay so for good, and pays nothing for the checks.
+const firstHangupPoll, lastHangupPoll = 20 * time.Millisecond, 2 * time.Second
 
 // hangupWatch ends a connection's context if its client has gone, and not if it has only closed its sending half.
 //
@@ -22,7 +23,8 @@ type hangupWatch struct {
 	served chan struct{}
 	// mayProbe holds a token until the answer begins. The watch borrows it while it writes.
 	mayProbe  chan struct{}
-	answering bool // only the handler uses it
+	answering bool          // only the handler uses it
+	paused    time.Duration // the last time
 }
 
 // watchHangup watches until stop is called.
@@ -69,8 +71,9 @@ func (w *hangupWatch) clientHasGone() bool {
 }
 
 func (w *hangupWatch) pause() (unserved bool) {
+	w.paused = min(max(firstHangupPoll, 2*w.paused), lastHangupPoll)
 	select {
-	case <-time.After(hangupPoll):
+	case <-time.After(w.paused):
 		return true
 	case <-w.served:
 		return false

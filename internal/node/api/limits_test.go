@@ -2,10 +2,13 @@ package api_test
 
 import (
 	"bufio"
+	"bytes"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -132,6 +135,58 @@ func TestStoppingEndsEveryRequest(t *testing.T) {
 		requests.Wait()
 		if !isClosed(stuck) || time.Since(start) > 2*time.Second {
 			t.Errorf("stopping took %v", time.Since(start))
+		}
+	})
+}
+
+func TestARequestThatIsHeldUpIsNotCalledMalformed(t *testing.T) {
+	const length = "Content-Length: 1000"
+	for _, start := range []string{
+		head("POST /v1/namespaces/a/blobs", length) + "half",
+		head("POST /v1/namespaces/a/payloads", length) + "half",
+		head("POST /v1/namespaces/a/batches", length, "Content-Type: "+formType) + "--b\r\nContent-Dispo",
+		head("POST /altda/a/put", length) + "half",
+		head("POST /v1/registry", length) + "half",
+	} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			if status := statusOf(open(n.Add(), bystander, ""), start); status != http.StatusTooManyRequests {
+				t.Errorf("%.40q got %d", start, status)
+			}
+		})
+	}
+	run(t, func(t *testing.T, n *apitest.Network) {
+		if status := statusOf(open(n.Add(), bystander, ""), "POST /altda/a/put HTTP/1.1\r\nHos"); status != 0 {
+			t.Errorf("half a header got %d", status)
+		}
+	})
+}
+
+func TestAHeaderHasABoundedNumberOfLines(t *testing.T) {
+	with := func(fields int) string { return head("GET /livez", slices.Repeat([]string{"A:"}, fields)...) }
+	run(t, func(t *testing.T, n *apitest.Network) {
+		plain := n.Add()
+		secure, config := addWithTLS(t, n)
+		for _, dial := range []func() net.Conn{
+			func() net.Conn { return open(plain, attacker, "") },
+			func() net.Conn { return tls.Client(open(secure, attacker, ""), config) },
+		} {
+			conn := dial()
+			answers := bufio.NewReader(conn)
+			// They come in one write, so each header but the first is read ahead.
+			go io.WriteString(conn, with(61)+postOf(bytes.Repeat([]byte("\n"), 9000))+with(61)+with(61)+with(200))
+			for i, want := range []int{200, 200, 200, 200, 400} {
+				answer := must(http.ReadResponse(answers, nil))
+				if _, _ = io.ReadAll(answer.Body); answer.StatusCode != want {
+					t.Errorf("request %d got %s", i, answer.Status)
+				}
+			}
+			began := time.Now()
+			if status := statusOf(dial(), strings.TrimSuffix(with(200), "\r\n")); status != http.StatusBadRequest || time.Since(began) > 0 {
+				t.Errorf("an unfinished header got %d after %v", status, time.Since(began))
+			}
+		}
+		if status := statusOf(open(secure, bystander, ""), with(0)); status != http.StatusBadRequest {
+			t.Errorf("plain text to TLS got %d", status)
 		}
 	})
 }

@@ -43,6 +43,7 @@ func (l *listener) track(conn net.Conn, state http.ConnState) {
 		c.busy.Store(true)
 	case http.StateIdle:
 		c.received.Store(0)
+		c.lines = 0
 		if c.busy.Store(false); l.stopping.Err() != nil {
 			_ = c.Close()
 		}

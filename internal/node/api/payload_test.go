@@ -329,3 +329,55 @@ func TestReadersWhoStallHoldOnePieceEach(t *testing.T) {
 		}
 	})
 }
+
+func TestAPayloadStopsWhenItsTokenIsRevoked(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		tokens, option := withTokens(t)
+		node := n.Add(option)
+		node.Token = must(tokens.Add(grant("seq", "a", 2)))
+		must(tokens.Add(grant("other", "a", 2)))
+		time.AfterFunc(time.Second, func() { must(0, tokens.Revoke("seq")) })
+		wantCode(t, "the payload", errOf(node.PostPayload(t.Context(), "a", randomBytes(12*chain.MaxBlobSize))), client.ErrUnavailable)
+		if slots(n) != "22" {
+			t.Errorf("it was posted in blocks of %s", slots(n))
+		}
+	})
+}
+
+func TestAPayloadWaitsForNoRoomInAStall(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, began := n.Add(), time.Now()
+		time.AfterFunc(time.Second, func() { node.RefusePosts(client.ErrOverloaded) })
+		time.AfterFunc(2*time.Second, node.Stall)
+		wantCode(t, "the payload", errOf(node.PostPayload(t.Context(), "a", randomBytes(30*chain.MaxBlobSize))), client.ErrUnavailable)
+		if took := time.Since(began); took > 3*time.Second {
+			t.Errorf("the 503 came after %v", took)
+		}
+	})
+}
+
+func TestNitroReadersWhoWaitForATurnHoldNoBuffer(t *testing.T) {
+	const readers = 200
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add(func(c *api.Config) { c.ReadsPerSecond = 2 })
+		r := must(node.PostPayload(t.Context(), "a", randomBytes(4*chain.MaxBlobSize)))
+		body := recoverCall("recoverPayload", payloadPointer(r.Height, r.Commitment))
+		heap := func() int {
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.GC() // The second empties the pools.
+			runtime.ReadMemStats(&stats)
+			return int(stats.HeapAlloc)
+		}
+		before := heap()
+		for i := range readers {
+			conn := open(node, fmt.Sprint("203.0.113.", i), head("POST /nitro/a", fmt.Sprint("Content-Length: ", len(body)))+string(body))
+			defer conn.Close()
+			go io.Copy(io.Discard, conn)
+			synctest.Wait()
+		}
+		if each := (heap() - before) / readers; each > chain.MaxBlobSize/2 {
+			t.Errorf("each reader holds %d bytes", each)
+		}
+	})
+}

@@ -5,7 +5,7 @@
 // routes.go lists the routes, and both the router and the OpenAPI document are
 // built from that list. lookup.go holds the rules for what a node may claim to
 // know, post.go the one way in for blobs, signed.go who their author is, payload.go what spans several, and
-// limits.go every bound and who is charged for what. connection.go applies those bounds to one request,
+// limits.go every bound and who is charged for what. connection.go applies those bounds to one request, lines.go to its header,
 // exchange.go keeps a slow client from holding what others wait for, and hangup.go finds out whether a client has gone.
 package api
 
@@ -14,7 +14,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -76,9 +75,9 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 		cfg.Logger.Warn("refusing posts on a public address until a token is added with 'barge token add' or api.open_posts is set", "address", l.Addr())
 	}
 	conns := &listener{Listener: l, limits: s.limits, stopping: ctx}
-	l = conns
+	lines := linesListener{listener: conns}
 	if cfg.TLS != nil {
-		l = tls.NewListener(l, takingTurns(cfg.TLS))
+		lines.tls = takingTurns(cfg.TLS)
 	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true) // Without HTTP/2, a bound on connections is one on requests.
@@ -87,7 +86,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 		Handler:           s.handler(),
 		ConnContext:       contextOf,
 		ConnState:         conns.track,
-		ErrorLog:          log.New(ownFaults{cfg.Logger}, "", 0),
+		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    headerLimit(cfg.Genesis),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestTimeout,
@@ -97,7 +96,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 		DisableGeneralOptionsHandler: true, // It would answer without taking a turn.
 	}
 	context.AfterFunc(ctx, func() { l.Close() })
-	err := httpServer.Serve(l)
+	err := httpServer.Serve(lines)
 	if ctx.Err() != nil {
 		err = nil
 	}

@@ -41,7 +41,7 @@ func (c *connection) resumeHandshake() error {
 func takingTurns(config *tls.Config) *tls.Config {
 	outer := config.Clone()
 	outer.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		c, own := unwrap(hello.Conn), config.Clone()
+		c, own := hello.Conn.(*connection), config.Clone()
 		c.handshake.costly = true
 		own.VerifyConnection = func(tls.ConnectionState) error { // Nothing costly follows the next read.
 			c.handshake.costly = false

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -15,6 +17,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // The methods of this file make a node an [api.Backend].
@@ -59,36 +62,75 @@ func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, er
 	return receipts, err
 }
 
+// await never waits for a loop that is stuck, as it is while its disk or its log hangs.
 func (n *node) await(ctx context.Context, submit submission) ([]chain.Receipt, error) {
+	if n.view.isStuck() {
+		return nil, replica.ErrStalled
+	}
 	type outcome struct {
 		receipts []chain.Receipt
 		err      error
 	}
-	done := make(chan outcome, 1)
-	var forget func() // only on the loop
-	select {
-	case n.calls <- func() {
-		forget = submit(func(receipts []chain.Receipt, err error) { done <- outcome{receipts, err} })
-	}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-n.stopping:
-		return nil, errStopping
-	}
-	select {
-	case o := <-done:
-		return o.receipts, o.err
-	case <-ctx.Done():
-		// The answer names a date after which the post is not committed, so the replica must have stopped signing it.
-		forgotten := make(chan struct{})
-		n.call(func() { forget(); close(forgotten) })
-		select {
-		case <-forgotten:
-		case <-n.stopping:
+	done, request := make(chan outcome, 1), &request{}
+	call := func() {
+		if !request.abandoned.Load() {
+			request.forget = submit(func(receipts []chain.Receipt, err error) { done <- outcome{receipts, err} })
 		}
-		return nil, ctx.Err()
-	case <-n.stopping:
-		return nil, errStopping
+	}
+	check := time.NewTicker(timing.IdleTick)
+	defer check.Stop()
+	for calls := n.calls; ; {
+		select {
+		case calls <- call:
+			calls = nil
+		case o := <-done:
+			return o.receipts, o.err
+		case <-check.C:
+			if n.view.isStuck() {
+				n.abandoned.add(request)
+				return nil, replica.ErrStalled
+			}
+		case <-ctx.Done():
+			n.abandoned.add(request)
+			return nil, ctx.Err()
+		case <-n.stopping:
+			return nil, errStopping
+		}
+	}
+}
+
+// request is one client's wait for a post.
+type request struct {
+	abandoned atomic.Bool
+	forget    func() // only on the loop; nil until the replica has the post
+}
+
+// abandoned holds the requests that have ended, and that the replica has yet to forget.
+//
+// Their answers name a date after which the post is not committed, from the store's tip at that time. The replica signs a post again only
+// after a commit, and as of that block. So the date holds if it forgets them after each commit, and nobody need wait for that.
+type abandoned struct {
+	mu       sync.Mutex
+	requests []*request
+}
+
+func (a *abandoned) add(r *request) {
+	r.abandoned.Store(true)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.requests = append(a.requests, r)
+}
+
+// forget must be called on the loop.
+func (a *abandoned) forget() {
+	a.mu.Lock()
+	requests := a.requests
+	a.requests = nil
+	a.mu.Unlock()
+	for _, r := range requests {
+		if r.forget != nil {
+			r.forget()
+		}
 	}
 }
 

@@ -2,10 +2,13 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 func TestALoopThatDoesNotRunIsNotLive(t *testing.T) {
@@ -30,6 +34,36 @@ func TestALoopThatDoesNotRunIsNotLive(t *testing.T) {
 		expect(replica.Live)
 		time.Sleep(time.Millisecond)
 		expect(replica.Stalled)
+	})
+}
+
+func TestAPostDoesNotWaitForALoopThatIsStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{calls: make(chan func(), callQueue)}
+		n.view.set(replica.Status{State: replica.Live}, time.Now().Add(timing.IdleTick))
+		submitted, forgotten := 0, 0
+		post := func(patience, within time.Duration, want error) {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			began := time.Now()
+			_, err := n.await(ctx, func(func([]chain.Receipt, error)) func() { submitted++; return func() { forgotten++ } })
+			if !errors.Is(err, want) || time.Since(began) > within {
+				t.Errorf("got %v after %v", err, time.Since(began))
+			}
+		}
+		var loop sync.WaitGroup
+		loop.Go(func() { (<-n.calls)() }) // It takes the first post, and nothing more.
+		post(time.Second, time.Second, context.DeadlineExceeded)
+		post(time.Minute, 3*time.Second, replica.ErrStalled)
+		post(time.Minute, 0, replica.ErrStalled)
+		if n.view.status().CannotCommit == "" {
+			t.Error("the status does not say that the node cannot commit")
+		}
+		loop.Wait()
+		(<-n.calls)()
+		if n.abandoned.forget(); submitted != 1 || forgotten != 1 {
+			t.Errorf("the replica was given %d posts, and told to forget %d", submitted, forgotten)
+		}
 	})
 }
 

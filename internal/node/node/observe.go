@@ -15,6 +15,7 @@ func (n *node) observe(event replica.Event) {
 	n.metrics.events.WithLabelValues(kind).Inc()
 	switch event.Kind {
 	case replica.Committed:
+		n.abandoned.forget()
 		n.observeCommit(event)
 	case replica.Equivocation:
 		n.observeEvidence(event.Evidence)

@@ -11,6 +11,11 @@ import (
 // overdue is how late the loop may be before its last word is no longer believed.
 const overdue = 2 * time.Second
 
+// stuckAfter is how late it may be before the node's clients are sent elsewhere.
+const stuckAfter = 3 * time.Second
+
+const notRunning = "this node has not been running: it was frozen, or its disk or processor is overloaded"
+
 // view is what other goroutines may know of the replica.
 type view struct {
 	mu        sync.Mutex
@@ -53,10 +58,16 @@ func (v *view) status() replica.Status {
 	case v.wake.IsZero():
 		status.State, status.Reason = replica.Syncing, "this node is starting"
 	case status.State == replica.Live && time.Since(v.wake) > overdue:
-		status.State, status.Reason = replica.Stalled, "this node has not been running: it was frozen, or its disk or processor is overloaded"
+		status.State, status.Reason = replica.Stalled, notRunning
+	}
+	if !v.wake.IsZero() && time.Since(v.wake) > stuckAfter {
+		status.CannotCommit = notRunning
 	}
 	return status
 }
+
+// isStuck reports whether the loop is too late to be waited for.
+func (v *view) isStuck() bool { return v.status().CannotCommit == notRunning }
 
 func (v *view) nextCommit() <-chan struct{} {
 	v.mu.Lock()
