@@ -138,24 +138,27 @@ func (in *Inquirer) Tend() {
 	in.clients = slices.DeleteFunc(in.clients, func(c client) bool { return now.Sub(c.came) > patience })
 	in.open = slices.DeleteFunc(in.open, func(q *inquiry) bool { return in.settle(q) || now.Sub(q.began) > patience })
 	if len(in.clients)+len(in.relayed) > 0 && in.env.DueOrWake(in.nextAt) {
-		if q := in.begin(); !in.settle(q) {
-			in.open = append(in.open, q)
-			in.env.WakeAt(in.nextAt)
-		}
+		in.begin()
 	}
 	in.asked = slices.DeleteFunc(in.asked, in.testify)
 }
 
 // begin asks for all who wait, also if they were asked for before: a message may have been lost.
-func (in *Inquirer) begin() *inquiry {
+func (in *Inquirer) begin() {
 	now := in.env.Now()
 	overdue := len(in.open) > 0 && in.open[len(in.open)-1].number == in.begun && now.Sub(in.open[0].began) >= timing.InquiryOverdue
+	sources := in.node.Sources(overdue)
+	if len(sources) == 0 && !in.env.IsValidator() {
+		return
+	}
 	in.begun, in.nextAt, in.secret = in.begun+1, now.Add(timing.InquireEvery), chain.Sum(in.secret[:])
 	leaves := append(in.relayed, question{digest: in.secret})
-	q := &inquiry{number: in.begun, began: now, digest: gather(leaves), covers: leaves[:len(leaves)-1], awaited: in.node.Sources(overdue)}
+	q := &inquiry{number: in.begun, began: now, digest: gather(leaves), covers: leaves[:len(leaves)-1], awaited: slices.Clone(sources)}
 	in.relayed = nil
-	in.env.Send(&wire.Inquiry{Digest: q.digest}, slices.Clone(q.awaited)...)
-	return q
+	if in.env.Send(&wire.Inquiry{Digest: q.digest}, sources...); !in.settle(q) {
+		in.open = append(in.open, q)
+		in.env.WakeAt(in.nextAt)
+	}
 }
 
 // settle reports whether the tip has reached a quorum's heads, and then tells all whom the inquiry was for.
