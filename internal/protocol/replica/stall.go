@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -12,6 +13,9 @@ type stallWatch struct {
 	r         *Replica
 	startedAt time.Time
 	reason    string // why it cannot, or ""
+
+	round     chain.Position // the height and round that it last saw
+	excusedAt time.Time      // when a round last failed that may have been a liar's
 }
 
 // tend judges whether this node can get a post committed. If not, it tells the waiting clients, and if it is cut off, its followers.
@@ -19,21 +23,46 @@ type stallWatch struct {
 // The time since the last block cannot decide that soon enough, because a liar's round or an overloaded chain takes as long as
 // a client should wait. So a node goes by whom it still hears, and by the time alone only once no round can explain the wait.
 func (w *stallWatch) tend() {
-	r, progressed := w.r, w.startedAt
-	if at := r.heights.CommittedAt(); at.After(progressed) {
-		progressed = at
-	}
+	r, committedAt := w.r, w.r.heights.CommittedAt()
+	progressed := later(w.startedAt, committedAt)
 	w.reason = ""
 	if r.env.DueOrWake(progressed.Add(timing.CutOffAfter)) {
 		w.reason = w.missingQuorum()
 	}
-	r.feeder.SetCutOff(w.reason != "")
-	if limit := timing.LongestHeight(r.env.Genesis.BlockInterval.Duration); w.reason == "" && r.env.DueOrWake(progressed.Add(limit)) {
+	// A node that has just started gives its own clients time, but tells no follower that it hears what it does not.
+	r.feeder.SetCutOff(w.reason != "" || committedAt.IsZero() && w.missingQuorum() != "")
+	w.watchRounds()
+	if limit := timing.LongestHeight(r.env.Genesis.BlockInterval.Duration); w.reason == "" && r.env.DueOrWake(later(progressed, w.excusedAt).Add(limit)) {
 		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", limit)
 	}
 	if w.reason != "" {
 		r.intake.Dismiss()
 	}
+}
+
+// watchRounds excuses the time of failed rounds for as long as all their proposers together can be liars, since any number of those may come in a row.
+//
+// A follower sees no votes, and a liar can open its own round at any time. So it believes only the round that comes next.
+func (w *stallWatch) watchRounds() {
+	h, g := w.r.heights.Current(), w.r.env.Genesis
+	if h.Number() != w.round.Height {
+		w.round = chain.Position{Height: h.Number()}
+	}
+	if h.Round() <= w.round.Round {
+		return
+	}
+	isBelieved := w.r.validator != nil || h.Round() == w.round.Round+1
+	w.round.Round = h.Round()
+	if isBelieved && !g.IncludesHonest(g.Power(h.Order().Before(h.Round()))) {
+		w.excusedAt = w.r.env.Now()
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 // missingQuorum returns "" if this node hears a quorum of validators, or as a follower hears a peer that does.

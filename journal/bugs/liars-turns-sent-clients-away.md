@@ -1,0 +1,14 @@
+# Five liars' turns in a row made every healthy node answer posts with 503
+
+- **Bug:** 70
+- **State:** fixed
+- **Found by:** an independent review of suspected faults
+- **Tests:** `TestLiarsRoundsSendNoClientAway`
+
+**How it showed.** Among 120 validators, five liars that dragged their rounds out made a height last 21.7 s, and all 81 honest ones sent their clients away.
+
+**Cause.** A node that heard a quorum gave up 20 s after its last block. Any fixed limit can be passed by enough such turns.
+
+**Fix.** The 20 s begin anew with each round, for as long as the proposers of the failed ones can all be liars. A follower sees no votes, so it believes only the round that comes next.
+
+**Cost.** If rounds go on failing for another reason, as with wrong clocks at half the validators, the 503 comes only after the turns of a third of the power, and posts get 504 until then. An upstream that lies, and whose friends have the next turns, can delay its follower's 503 by 20 s for each. A follower that misses rounds can still say 503 too soon.
