@@ -27,18 +27,25 @@ func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
 
 // uptimeAt returns [Header.Uptime] for a child of parent that is dated at.
 //
-// Uptime advances like elapsed time, but one block adds ten intervals at most, so
-// that it leaves out outages. No header can tell an outage from a jump of the clocks,
-// and so it leaves those out too. With a short retention a block adds at most one
-// interval and a tenth of the retention.
+// Uptime advances like elapsed time, but a block that comes more than ten intervals after its parent adds only
+// one, so that it leaves out outages. No header can tell an outage from a jump of the clocks, and so it
+// leaves those out too. With a short retention the limit is one interval and a tenth of the retention.
 func (g *Genesis) uptimeAt(parent Anchor, at Time) time.Duration {
-	interval := g.BlockInterval.Duration
-	longest := min(slackIntervals*interval, interval+g.Retention.Duration/10).Truncate(time.Millisecond)
-	return parent.Uptime + min(max(0, at.Sub(parent.Time)), longest)
+	interval, step := g.BlockInterval.Duration, max(0, at.Sub(parent.Time))
+	if step > min(slackIntervals*interval, interval+g.Retention.Duration/10) {
+		step = interval
+	}
+	return parent.Uptime + step
+}
+
+// margin is by how much the uptime must exceed a window. It is for the time that wrong clocks can pass off as uptime: the 1% by
+// which a node's time can run fast, and jumps too small to be seen. It is an eightieth, in whole such jumps, so a short window has none.
+func (g *Genesis) margin(window time.Duration) time.Duration {
+	return (window / 80).Truncate(slackIntervals * g.BlockInterval.Duration)
 }
 
 // Expired reports whether a block has left the retention window: the window has
-// elapsed, the chain has been up for more than nine tenths of it, and it has made
+// elapsed, the chain has been up for all of it and a margin, and it has made
 // more than nine tenths of the window's blocks. The count alone would not prove that
 // time has passed, since the blocks that make up for an outage need not wait.
 //
@@ -54,7 +61,7 @@ func (g *Genesis) Expired(next, tip Anchor) bool {
 func (g *Genesis) WindowLeft(window time.Duration, next, tip Anchor) time.Duration {
 	return max(
 		window-(tip.Elapsed-next.Elapsed),
-		window-window/10-(tip.Uptime-next.Uptime),
+		window+g.margin(window)-(tip.Uptime-next.Uptime),
 		g.BlocksLeft(window, next.Height, tip.Height),
 	)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 )
 
 // child returns a valid block that is dated so long after its parent.
@@ -25,11 +26,12 @@ func TestHowManyBlocksAWindowLasts(t *testing.T) {
 		jumps  []time.Duration // of the first blocks; the rest are an interval apart
 		blocks int
 	}{
-		"right clocks":                     {nil, 1001},
-		"one jump takes an hour":           {[]time.Duration{year}, 1001 - 59},
-		"setting it back takes no more":    {[]time.Duration{year, -year}, 1001 - 59 + 1},
-		"many jumps leave nine tenths":     {[]time.Duration{year, year, year, year}, 901},
-		"a block from the future goes too": {[]time.Duration{-year}, 1001 + 1},
+		"right clocks":                     {nil, 1011},
+		"one jump takes nothing":           {[]time.Duration{year}, 1011},
+		"nor does setting it back":         {[]time.Duration{year, -year}, 1011 + 1},
+		"nor do many jumps":                {[]time.Duration{year, year, year, year}, 1011},
+		"a small one takes the margin":     {[]time.Duration{10 * time.Minute}, 1002},
+		"a block from the future goes too": {[]time.Duration{-year}, 1011 + 1},
 	} {
 		next := child(t, net, net.Anchor(), 2*year)
 		blocks := 0
@@ -93,9 +95,9 @@ func TestAJumpForEveryHundredIntervalsLeavesEightTenthsOfTheWindow(t *testing.T)
 	}
 }
 
-// Outages that add up to less than a tenth of the window do not prolong it, although the blocks that make up for them take no time.
-func TestAChainThatMakesUpForOutagesEndsTheWindowOnTime(t *testing.T) {
-	const window = 10 * time.Hour
+// No header can tell an outage from a jump of the clocks, so outages prolong the window. They do so by no more than their own length.
+func TestOutagesProlongTheWindowByTheirLength(t *testing.T) {
+	const window, margin, outages = 10 * time.Hour, 450 * time.Second, 11 * (5*time.Minute - time.Second)
 	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
 		s := newSchedule(pace, func(p *chain.Params) { p.Retention.Duration = window })
 		next := s.tip
@@ -105,8 +107,57 @@ func TestAChainThatMakesUpForOutagesEndsTheWindowOnTime(t *testing.T) {
 		for !s.Expired(next, s.tip) {
 			s.seal(s.Due(s.tip, s.MaxBlobs), s.MaxBlobs)
 		}
-		if age, blocks := s.tip.Time.Sub(next.Time), s.tip.Height-next.Height; age != window+time.Second || blocks != uint64(age/time.Second) {
+		if age, blocks := s.tip.Time.Sub(next.Time), s.tip.Height-next.Height; age != window+margin+outages+time.Second || blocks != uint64(age/time.Second) {
 			t.Errorf("%s: a block expired after %s and %d blocks", pace, age, blocks)
 		}
+	}
+}
+
+// heldFor returns for how long, in real time, a steady chain holds a block if its validators' clocks jump ahead after each of the first blocks.
+func heldFor(window, jump time.Duration, jumps int) (passed time.Duration) {
+	s := newSchedule(chain.Steady, func(p *chain.Params) { p.Retention.Duration = window })
+	for next := s.tip; !s.Expired(next, s.tip); jumps-- {
+		at := s.Due(s.tip, s.MaxBlobs)
+		if jumps > 0 {
+			passed, at = passed+time.Second, s.tip.Time.Add(time.Second+jump)
+		} else {
+			passed += at.Sub(s.tip.Time)
+		}
+		s.seal(at, s.MaxBlobs)
+	}
+	return passed
+}
+
+func TestJumpsOfTheClocksExpireNothingBeforeItsDate(t *testing.T) {
+	for _, c := range []struct {
+		window, jump time.Duration
+		jumps        int
+	}{{100 * time.Second, time.Hour, 1}, {100 * time.Second, 10 * time.Second, 50}, {10 * time.Hour, 24 * time.Hour, 1000}, {10 * time.Hour, 9 * time.Second, 50}} {
+		if held := heldFor(c.window, c.jump, c.jumps); held < c.window {
+			t.Errorf("%+v: a block expired after %v", c, held)
+		}
+	}
+}
+
+func TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate(t *testing.T) {
+	if known.Open(t, 13) {
+		return
+	}
+	if held := heldFor(10*time.Hour, 9*time.Second, 100); held < 10*time.Hour {
+		t.Errorf("a block expired after %v", held)
+	}
+}
+
+// No design can pass this: a receipt's date is the word of the validators' clocks, and they do not know that they are wrong.
+func TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead(t *testing.T) {
+	if known.Open(t, 13) {
+		return
+	}
+	const window = 100 * time.Second
+	net := chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = window })
+	now := net.Time.Add(time.Second)
+	h := net.Extend(net.Anchor(), chain.Header{Time: now.Add(time.Hour), Blobs: []chain.BlobRef{chaintest.Blob([]byte("x")).Ref("a")}})
+	if promised, held := net.Receipt(h, 0).ExpiresAt.Sub(now), heldFor(window, 0, 0); held < promised {
+		t.Errorf("the receipt promises %v, and the block is held for %v", promised, held)
 	}
 }

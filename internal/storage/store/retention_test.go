@@ -13,11 +13,11 @@ import (
 )
 
 // firstWithin is the rule itself: the first block since whose successor the window has not
-// elapsed, or the chain has no more than nine tenths of the window in blocks or in uptime.
+// elapsed, or the chain has no more than the window in uptime, or than nine tenths of it in blocks. A window this short has no margin.
 func (c *history) firstWithin(window time.Duration, tip uint64) uint64 {
 	height := uint64(1)
 	for height < tip && c.anchor(tip).Elapsed-c.anchor(height+1).Elapsed > window && 10*time.Duration(tip-height-1)*time.Second > 9*window &&
-		10*(c.anchor(tip).Uptime-c.anchor(height+1).Uptime) > 9*window {
+		c.anchor(tip).Uptime-c.anchor(height+1).Uptime > window {
 		height++
 	}
 	return height
