@@ -14,6 +14,7 @@ type stallWatch struct {
 	startedAt time.Time
 	reason    string // why it cannot, or ""
 
+	heardAt   time.Time      // when a follower last heard a peer that hears a quorum; zero if one has said otherwise since
 	round     chain.Position // the height and round that it last saw
 	excusedAt time.Time      // when a round last failed that may have been a liar's
 }
@@ -26,6 +27,9 @@ func (w *stallWatch) tend() {
 	r, committedAt := w.r, w.r.heights.CommittedAt()
 	progressed := later(w.startedAt, committedAt)
 	w.reason = ""
+	if r.follower != nil {
+		w.listen()
+	}
 	if r.env.DueOrWake(progressed.Add(timing.CutOffAfter)) {
 		w.reason = w.missingQuorum()
 	}
@@ -65,19 +69,32 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
-// missingQuorum returns "" if this node hears a quorum of validators, or as a follower hears a peer that does.
+// listen notes what a follower's peers say. Their word outlasts their sessions, since on a slow chain a follower gives up its standbys before it has others.
 //
 // Of the other followers only the upstream counts. The trees have no cycles, so two followers cannot take each other's word for it.
-func (w *stallWatch) missingQuorum() string {
+func (w *stallWatch) listen() {
 	r := w.r
-	if r.validator != nil {
-		return r.validator.MissingQuorum()
-	}
 	upstream, _ := r.follower.seeker.Upstream()
+	var heardAt time.Time
 	for _, p := range r.peers.All() {
-		if (p.IsValidator() || p.Key == upstream.Key) && p.HearsQuorum() && r.env.Silence(p.Key) < timing.CutOffAfter {
-			return ""
+		switch {
+		case !p.IsValidator() && p.Key != upstream.Key:
+		case p.HearsQuorum():
+			heardAt = later(heardAt, r.env.Now().Add(-r.env.Silence(p.Key)))
+		case p.IsCutOff():
+			w.heardAt = time.Time{}
 		}
+	}
+	w.heardAt = later(w.heardAt, heardAt)
+}
+
+// missingQuorum returns "" if this node hears a quorum of validators, or as a follower has lately heard a peer that does.
+func (w *stallWatch) missingQuorum() string {
+	if w.r.validator != nil {
+		return w.r.validator.MissingQuorum()
+	}
+	if w.r.env.Now().Sub(w.heardAt) < timing.CutOffAfter {
+		return ""
 	}
 	return "no peer can be reached that hears a quorum of validators"
 }

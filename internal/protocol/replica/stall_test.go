@@ -5,6 +5,7 @@ import (
 
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 func TestAValidatorThatStartsInAnOutageTellsItsFollowersSo(t *testing.T) {
@@ -23,5 +24,23 @@ func TestAValidatorThatStartsInAnOutageTellsItsFollowersSo(t *testing.T) {
 	}
 	if s.Connected(wire.Contact{Key: s.g.Validators[s.others[0]].Key}); saysCutOff() {
 		t.Error("it says that it is cut off, though it hears a quorum")
+	}
+}
+
+// On a slow chain a follower gives up its standbys, whose heartbeats are late, before others have answered.
+func TestAFollowerThatIsChangingItsStandbysSendsNoClientAway(t *testing.T) {
+	for _, anotherIsCutOff := range []bool{false, true} {
+		s := newScene(t, asFollower)
+		s.hear(0, &wire.Heartbeat{})
+		s.wait(2 * timing.CutOffAfter)
+		if s.Disconnected(s.g.Validators[0].Key); anotherIsCutOff {
+			s.hear(1, &wire.Heartbeat{CutOff: true})
+		}
+		if s.wait(timing.CutOffAfter / 2); (s.Status().CannotCommit != "") != anotherIsCutOff {
+			t.Errorf("another standby says that it is cut off: %t, and the follower says %q", anotherIsCutOff, s.Status().CannotCommit)
+		}
+		if s.wait(timing.CutOffAfter); s.Status().CannotCommit == "" {
+			t.Error("it goes on believing a peer that has gone")
+		}
 	}
 }

@@ -1,0 +1,14 @@
+# A slow chain sent clients away with 503
+
+- **Bug:** 50
+- **State:** fixed
+- **Found by:** an independent review of the project's history
+- **Tests:** `TestAFollowerThatIsChangingItsStandbysSendsNoClientAway`, `TestNodesThatShareACoreSaveEveryPost`
+
+**How it showed.** With 60 simulated nodes on one core and no fault, followers said that no peer heard a quorum. They did on four of eight other seeds of that test.
+
+**Cause.** A follower gives up standbys whose heartbeats are late. Until new ones answered it had no session with a validator and no upstream, and it judged by its open sessions alone.
+
+**Fix.** A peer's word that it hears a quorum holds for 2.5 s, also if the session ends, unless another says that it is cut off. None of those eight seeds then sends a client away.
+
+**Cost.** If a follower's only sources end just before they would have said that they are cut off, its 503 can take up to 5 s and not 4.
