@@ -8,8 +8,8 @@ import (
 
 // This file judges by the observer's clock, which is right whatever the nodes' clocks say.
 
-// resumeWithin is how soon the chain must commit once the wall clocks are right again.
-const resumeWithin = time.Minute
+// ResumeWithin is how soon the chain must commit once the wall clocks are right again.
+const ResumeWithin = time.Minute
 
 // realWindows checks that no node gave up a block in the first eight tenths of
 // its window in real time. A node deletes only what lies below its range, and
@@ -48,9 +48,9 @@ func (j *judge) givenUp(n *node, height uint64, at moment) {
 // resumption checks that the chain commits soon after wrong clocks have been corrected.
 func (j *judge) resumption() {
 	for _, at := range j.corrections {
-		before, after := j.ledger.heightBy(at), j.ledger.heightBy(moment{nanos: at.nanos + int64(resumeWithin)})
+		before, after := j.ledger.heightBy(at), j.ledger.heightBy(moment{nanos: at.nanos + int64(ResumeWithin)})
 		if !j.holds(Progress, after >= before+newBlocks) {
-			j.breach(Progress, "the clocks were right from %s on, but in %s the chain went only from block %d to %d", at, resumeWithin, before, after)
+			j.breach(Progress, "the clocks were right from %s on, but in %s the chain went only from block %d to %d", at, ResumeWithin, before, after)
 		}
 	}
 }

@@ -102,7 +102,16 @@ func (w *world) correctClocks() {
 		n.setClock()
 	}
 	if slices.ContainsFunc(w.nodes, (*node).hasJumped) {
-		w.witness.audit.Observe(audit.ClocksCorrected{At: w.clock()})
+		w.corrections = append(w.corrections, w.clock())
+	}
+}
+
+// judgeResumption has the chain held to resume after the clocks were corrected, unless the run ended beyond f before its time for that was up.
+func (w *world) judgeResumption() {
+	for _, at := range w.corrections {
+		if !w.beyondF || w.clock().Sub(at) >= audit.ResumeWithin {
+			w.witness.audit.Observe(audit.ClocksCorrected{At: at})
+		}
 	}
 }
 

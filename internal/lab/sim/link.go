@@ -21,6 +21,7 @@ type link struct {
 	bandwidth int // in bytes a second
 
 	upFree, downFree time.Duration // when each direction will have carried what it has been given
+	stormFree        time.Duration // when the downlink will have carried what it was given in the storm
 	turns            fifo[*flow]   // the flows that wait for the uplink
 	serving          bool          // serve is running or planned
 }
@@ -66,6 +67,8 @@ func (l *link) receive(bytes int) (through time.Duration, ok bool) {
 	if l.downFree > now+max(queueTime, l.timeFor(initialWindow)) {
 		return 0, false
 	}
-	l.downFree = max(l.downFree, now) + l.timeFor(bytes)
+	if l.downFree = max(l.downFree, now) + l.timeFor(bytes); l.world.stormy {
+		l.stormFree = l.downFree
+	}
 	return l.downFree, true
 }

@@ -52,7 +52,7 @@ func (w *world) endShortage() {
 }
 
 // isHeldUp reports whether something that the socket sent in the storm is still queued at
-// either end or on the way, or the peer's core is still busy with a pass from the storm.
+// either end or on the way, or the peer's core or downlink is still busy with what came in the storm.
 func (s *socket) isHeldUp() bool {
 	if s.flow == nil {
 		return false
@@ -63,5 +63,6 @@ func (s *socket) isHeldUp() bool {
 	return len(urgent) > 0 && urgent[0].made < calm ||
 		len(travelling) > 0 && travelling[0].made < calm ||
 		waiting != nil && waiting.made < calm ||
-		receiver.core.busy && receiver.core.busySince < calm
+		receiver.core.busy && receiver.core.busySince < calm ||
+		receiver.link.stormFree > s.owner.world.now
 }

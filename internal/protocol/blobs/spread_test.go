@@ -424,7 +424,7 @@ func TestOnlyALargeBlockIsCodedInTheBackground(t *testing.T) {
 
 func TestBatchesAreRebuiltInTheBackgroundOneAtATime(t *testing.T) {
 	self := proposers.New(wideNet.Genesis).Order(1).Proposer(0)
-	source, n, batches := newNodeOf(t, wideNet, self), newNodeOf(t, wideNet, except(self)[0]), several(3, 5000)
+	source, n, batches := newNodeOf(t, wideNet, self), newNodeOf(t, wideNet, except(self)[0]), several(3, chain.MaxBlobSize)
 	for _, batch := range batches {
 		source.spread(batch)
 		shards, owners := blobstest.Take[*wire.Shard](source.Node)
@@ -443,5 +443,17 @@ func TestBatchesAreRebuiltInTheBackgroundOneAtATime(t *testing.T) {
 	n.Commit("a")
 	if n.Host.FinishBackground(); n.has(batches[2]) {
 		t.Error("it kept the blob of a height that is over")
+	}
+}
+
+func TestManyTinyBatchesShareTheirWayToTheBackground(t *testing.T) {
+	n := newNodeOf(t, wideNet, proposers.New(wideNet.Genesis).Order(1).Proposer(0))
+	n.spreader.Spread(n.Heights.Current(), several(wideNet.MaxBlobs, 40))
+	trips := 0
+	for n.Host.RunBackground() {
+		trips++
+	}
+	if spread := n.Events(host.Spread); trips > 2 || spread != wideNet.MaxBlobs {
+		t.Errorf("it spread %d blobs in %d trips", spread, trips)
 	}
 }

@@ -33,7 +33,7 @@ func (inv *Inventory) Persist(blobs []chain.Blob, done func()) {
 	for _, blob := range blobs {
 		inv.staged[blob.Commitment()] = true
 	}
-	inv.disk.add(func() func() {
+	inv.disk.add(tripBytes, func() func() { // An fsync is no small job, however few its bytes.
 		err := store.StageFor(height, blobs...)
 		if err == nil {
 			err = store.Sync()

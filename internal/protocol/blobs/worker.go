@@ -1,32 +1,55 @@
 package blobs
 
-import "github.com/barge-chain/barge/internal/protocol/host"
+import (
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/host"
+)
+
+// tripBytes is how many bytes of small jobs go to the background together. The way there and back waits twice for a busy core,
+// however little there is to do, so a block of many tiny batches would otherwise outlast its round.
+const tripBytes = chain.MaxBlobSize
 
 // worker runs jobs in the background, one at a time and in order. So a large block
 // takes one more core and one job's memory, and its first batch is not held up by its last.
 type worker struct {
 	env  *host.Env
-	jobs []func() (then func()) // The first is running.
+	jobs []job // The first are running.
+}
+
+type job struct {
+	bytes int
+	run   func() (then func())
 }
 
 func (w *worker) isIdle() bool { return len(w.jobs) == 0 }
 
-// add queues a job. It must touch nothing that the replica changes, and leave that to what it returns.
-func (w *worker) add(job func() (then func())) {
-	if w.jobs = append(w.jobs, job); len(w.jobs) == 1 {
+// add queues a job on so many bytes. It must touch nothing that the replica changes, and leave that to what it returns.
+func (w *worker) add(bytes int, run func() (then func())) {
+	if w.jobs = append(w.jobs, job{bytes, run}); len(w.jobs) == 1 {
 		w.start()
 	}
 }
 
 func (w *worker) start() {
-	job := w.jobs[0]
+	count := 1
+	for bytes := w.jobs[0].bytes; count < len(w.jobs) && bytes+w.jobs[count].bytes <= tripBytes; count++ {
+		bytes += w.jobs[count].bytes
+	}
+	trip := slices.Clone(w.jobs[:count])
 	w.env.Background(func() func() {
-		then := job()
+		var results []func()
+		for _, j := range trip {
+			results = append(results, j.run())
+		}
 		return func() {
-			if w.jobs[0], w.jobs = nil, w.jobs[1:]; !w.isIdle() {
+			if w.jobs = slices.Delete(w.jobs, 0, count); !w.isIdle() {
 				w.start()
 			}
-			then()
+			for _, then := range results {
+				then()
+			}
 		}
 	})
 }
