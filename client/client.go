@@ -12,17 +12,20 @@
 // Two things cannot be proved, and are taken on the nodes' word: that an answer
 // is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
 // returned only when every node was asked, none did better, and more than half agree.
+// The latest block and the registry are as new as the newest among more than half of the nodes.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -60,9 +63,9 @@ func New(cfg Config) (*Client, error) {
 		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not the URL of a node, such as http://127.0.0.1:7001", node)
 		}
-		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP})
+		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash()})
 	}
-	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([]time.Time, len(c.nodes))
+	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	return c, nil
 }
 
@@ -76,8 +79,8 @@ func (c *Client) Genesis() *chain.Genesis { return c.genesis }
 // the later ones were answered: post it again, or ask for its [Client.Receipt].
 // After any other error no honest node has it from this call.
 func (c *Client) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
-	receipts, err := c.post(ctx, ns, [][]byte{data}, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
-		receipt, err := n.Post(ctx, ns, data)
+	receipts, err := c.post(ctx, ns, [][]byte{data}, func(ctx context.Context, n Node, blobs [][]byte) ([]chain.Receipt, error) {
+		receipt, err := n.Post(ctx, ns, blobs[0])
 		return []chain.Receipt{receipt}, err
 	})
 	if err != nil {
@@ -89,12 +92,17 @@ func (c *Client) Post(ctx context.Context, ns chain.Namespace, data []byte) (cha
 // PostBatch is [Client.Post] for up to a block's worth of blobs. Those that are
 // not committed already share one block, in order.
 func (c *Client) PostBatch(ctx context.Context, ns chain.Namespace, blobs ...[]byte) ([]chain.Receipt, error) {
-	return c.post(ctx, ns, blobs, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
+	return c.post(ctx, ns, blobs, func(ctx context.Context, n Node, blobs [][]byte) ([]chain.Receipt, error) {
 		return n.PostBatch(ctx, ns, blobs...)
 	})
 }
 
-func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, send attempt[[]chain.Receipt]) ([]chain.Receipt, error) {
+// post works on its own copy of the blobs, because an attempt may outlive it, and the caller may then reuse their memory.
+func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, send func(context.Context, Node, [][]byte) ([]chain.Receipt, error)) ([]chain.Receipt, error) {
+	blobs = slices.Clone(blobs)
+	for i, data := range blobs {
+		blobs[i] = bytes.Clone(data)
+	}
 	refs, err := describe(ns, blobs)
 	if err != nil {
 		return nil, err
@@ -103,14 +111,16 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 		if err := c.genesis.CheckPost(refs); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		send = func(ctx context.Context, n Node) ([]chain.Receipt, error) { return c.sendSigned(ctx, n, refs, blobs) }
+		send = func(ctx context.Context, n Node, blobs [][]byte) ([]chain.Receipt, error) {
+			return c.sendSigned(ctx, n, refs, blobs)
+		}
 	}
 	// A node could pass off the receipt of an earlier post, with little of its window left.
 	oldest := chain.TimeOf(time.Now()).Add(c.genesis.Retention.Duration - c.genesis.RetryWindow() - time.Minute)
 	var taken atomic.Int32 // attempts that are under way, or that a node may have taken
 	receipts, err := askAround(ctx, c, len(refs), postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
 		taken.Add(1)
-		receipts, err := send(ctx, n)
+		receipts, err := send(ctx, n, blobs)
 		if !mayBeTaken(err) {
 			taken.Add(-1)
 		}
@@ -245,13 +255,6 @@ func (c *Client) blob(ctx context.Context, receipt chain.Receipt) (Blob, error) 
 func (c *Client) Block(ctx context.Context, height uint64) (chain.Certified, error) {
 	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
 		return c.blockFrom(ctx, n, height)
-	})
-}
-
-// Latest returns the last header that a live node has committed.
-func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
-	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
-		return c.latestFrom(ctx, n)
 	})
 }
 

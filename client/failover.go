@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 )
@@ -47,8 +48,9 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 	}
 	for tick := time.Tick(minPause); ; {
 		for _, node := range call.due(ctx) {
+			transfer := &call.candidates[node].wait.transfer
 			go func() {
-				bounded, cancel := context.WithTimeout(ctx, timeout)
+				bounded, cancel := context.WithTimeout(context.WithValue(ctx, transferKey{}, transfer), timeout)
 				defer cancel()
 				value, err := try(bounded, c.nodes[node])
 				select {
@@ -63,16 +65,16 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 		case o := <-outcomes:
 			if o.err == nil {
 				if c.preferred.Store(int32(o.node)); blobs > 0 {
-					c.noteSaved(o.node)
+					c.noteSaved(call.candidates[o.node].wait)
 				}
 				return o.value, nil
 			}
 			if ctx.Err() == nil {
 				call.fail(o.node, o.err)
 			}
-			if err := verdict(call.failures); err != nil {
-				return value, err
-			}
+		}
+		if err := call.verdict(ctx); err != nil {
+			return value, err
 		}
 		if ctx.Err() != nil {
 			return value, c.gaveUp(ctx, call.failures)
@@ -120,7 +122,7 @@ func (c *call) due(ctx context.Context) (nodes []int) {
 	for i, first := 0, c.next; i < len(c.candidates); i++ {
 		node := (first + i) % len(c.candidates)
 		if c.candidates[node].wait == nil && (wanted || c.refused) && c.mayTry(ctx, node) {
-			c.candidates[node].wait, c.candidates[node].doubted = &wait{node: node, began: time.Now()}, false
+			c.candidates[node].wait, c.candidates[node].doubted = c.client.newWait(node), false
 			nodes, wanted, c.next = append(nodes, node), false, node+1
 		}
 	}
@@ -153,6 +155,20 @@ func (c *call) fail(node int, err error) {
 	if p, ok := errors.AsType[*Problem](err); ok && p.RetryAfter > 0 {
 		c.retryAt = after(min(p.RetryAfter, maxPause))
 	}
+}
+
+// verdict returns a refusal once it stands. A node that gives not even its status counts as failed, or a frozen one would hold up every refusal until the attempt timed out.
+func (c *call) verdict(ctx context.Context) error {
+	if !slices.ContainsFunc(c.failures, isFinal) {
+		return nil
+	}
+	failures := slices.Clone(c.failures)
+	for node, candidate := range c.candidates {
+		if failures[node] == nil && candidate.wait != nil && c.client.isFrozen(ctx, candidate.wait) {
+			failures[node] = errors.New("it does not answer")
+		}
+	}
+	return verdict(failures)
 }
 
 // isFinal reports whether asking the same node again would get the same refusal.

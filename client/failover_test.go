@@ -2,16 +2,20 @@ package client_test
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -362,4 +366,92 @@ func TestAPostThatTimesOutIsPendingOnlyIfANodeMayHaveIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPostIsDoneWithTheCallersBytesWhenItReturns(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		ctx, cancel := context.WithCancel(ctx)
+		reused, uploaded, frame := make(chan struct{}), make(chan []byte), []byte("first frame")
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			cancel()
+			<-reused
+			uploaded <- must(io.ReadAll(r.Body))
+			return nil, r.Context().Err()
+		}, n.Add())
+		_, _ = c.Post(ctx, "a", frame)
+		copy(frame, "other")
+		close(reused)
+		if got := string(<-uploaded); got != "first frame" {
+			t.Errorf("the node was sent %q", got)
+		}
+	})
+}
+
+func TestAPostForAnotherChainIsRefusedBeforeItIsTaken(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node, other := n.Add(), chaintest.New(5)
+		c := must(client.New(client.Config{Genesis: other.Genesis, Nodes: []string{node.URL}, HTTP: n.HTTP}))
+		if _, err := c.Post(ctx, "a", []byte("x")); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("the post ended with: %v", err)
+		}
+		if _, err := node.Blob(ctx, chain.Sum([]byte("x"))); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("a read of it ended with: %v", err)
+		}
+	})
+}
+
+// slowLink carries 1 Mbit/s, which the bodies that are read through it share, 8 KiB at a time.
+type slowLink struct {
+	mu     sync.Mutex
+	freeAt time.Time
+	bytes  int
+}
+
+type slowBody struct {
+	io.ReadCloser
+	link *slowLink
+}
+
+func (b slowBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p[:min(len(p), 8<<10)])
+	b.link.mu.Lock()
+	wait := max(0, time.Until(b.link.freeAt)) + time.Duration(n)*8*time.Microsecond
+	b.link.freeAt, b.link.bytes = time.Now().Add(wait), b.link.bytes+n
+	b.link.mu.Unlock()
+	time.Sleep(wait)
+	return n, err
+}
+
+func TestASlowLinkIsNotFilledWithCopies(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		var up, down slowLink
+		c, data := newTrio(n, func(cfg *client.Config) {
+			cfg.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+				body, err := io.ReadAll(slowBody{cmp.Or[io.ReadCloser](r.Body, http.NoBody), &up})
+				if err != nil {
+					return nil, err
+				}
+				r = r.Clone(r.Context())
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				resp, err := n.HTTP.Transport.RoundTrip(r)
+				if err == nil {
+					resp.Body = slowBody{resp.Body, &down}
+				}
+				return resp, err
+			})}
+		}), randomBytes(2<<20)
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		receipt, err := c.PostPayload(ctx, "a", data)
+		if err == nil {
+			_, err = c.GetPayload(ctx, receipt.Commitment)
+		}
+		cancel()
+		time.Sleep(time.Minute) // What was abandoned ends.
+		up.mu.Lock()
+		down.mu.Lock()
+		if most := len(data) * 3 / 2; err != nil || up.bytes > most || down.bytes > most {
+			t.Errorf("for %d bytes it sent %d and received %d: %v", len(data), up.bytes, down.bytes, err)
+		}
+	})
 }

@@ -99,7 +99,7 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob) ([]chain.
 	batches.SetLimit(waiting / size)
 	for i, batch := range slices.Collect(slices.Chunk(distinct, size)) {
 		batches.Go(func() error {
-			receipts, err := f.send(ctx, wanted, batch)
+			receipts, err := f.sendPieces(ctx, wanted, batch)
 			copy(committed[i*size:], receipts)
 			return err
 		})
@@ -112,6 +112,20 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob) ([]chain.
 		receipts[i] = committed[indexes[piece.Commitment()]]
 	}
 	return receipts, nil
+}
+
+// sendPieces sends a batch, in halves if it is too large. A client does not know its token's share, which bounds a batch.
+func (f *feeding) sendPieces(ctx, wanted context.Context, batch []chain.Blob) ([]chain.Receipt, error) {
+	receipts, err := f.send(ctx, wanted, batch)
+	if len(batch) == 1 || !errors.Is(err, ErrTooLarge) {
+		return receipts, err
+	}
+	first, err := f.sendPieces(ctx, wanted, batch[:len(batch)/2])
+	if err != nil {
+		return nil, err
+	}
+	second, err := f.sendPieces(ctx, wanted, batch[len(batch)/2:])
+	return append(first, second...), err
 }
 
 // send waits for room in the queue once the payload has begun to leave. Until then a refusal stands.

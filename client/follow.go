@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -36,7 +37,11 @@ func (c *Client) Blocks(ctx context.Context, from uint64) iter.Seq2[chain.Certif
 
 func (c *Client) blockOrLatest(ctx context.Context, height uint64) (chain.Certified, error) {
 	if height == 0 {
-		return c.Latest(ctx)
+		latest, err := c.Latest(ctx)
+		if err != nil {
+			return latest, err
+		}
+		height = latest.Header().Height
 	}
 	return c.Block(ctx, height)
 }
@@ -76,6 +81,7 @@ func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) it
 			yield(Blob{}, err)
 			return
 		}
+		lost := make([]time.Duration, len(c.nodes))
 		for block, err := range c.Blocks(ctx, from) {
 			if err != nil {
 				yield(Blob{}, err)
@@ -85,10 +91,24 @@ func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) it
 				if ref.Namespace != ns {
 					continue
 				}
-				if blob, err := c.blob(ctx, c.genesis.Receipt(block.Header(), i)); !yield(blob, err) || err != nil {
+				if blob, err := c.followedBlob(ctx, block.Header(), i, lost); !yield(blob, err) || err != nil {
 					return
 				}
 			}
 		}
 	}
+}
+
+// followedBlob reads a blob for a follower. One that is behind stays with a node only while that is twice as fast as
+// full blocks need. Otherwise it turns to the node at which it has lost the least time, which lost counts.
+// So a node that is slow, by whatever margin, gets no more of a follower's time than any other.
+func (c *Client) followedBlob(ctx context.Context, h *chain.Header, index int, lost []time.Duration) (Blob, error) {
+	began, node := time.Now(), c.preferred.Load()
+	blob, err := c.blob(ctx, c.genesis.Receipt(h, index))
+	took, enough := time.Since(began), c.genesis.BlockInterval.Duration/time.Duration(2*c.genesis.MaxBlobs)
+	if err == nil && took > enough && began.Sub(h.Time.Std()) > c.hedgeAfter {
+		lost[node] += took
+		c.preferred.CompareAndSwap(node, int32(slices.Index(lost, slices.Min(lost))))
+	}
+	return blob, err
 }

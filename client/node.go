@@ -29,11 +29,16 @@ type Node struct {
 	URL   string       // such as "http://127.0.0.1:7001"
 	Token string       // for posting, if the node asks for one
 	HTTP  *http.Client // nil means http.DefaultClient
+	// Chain, if not zero, is the hash of the genesis that posts are meant for. A node of another chain refuses them.
+	Chain chain.Hash
 }
+
+// HeaderGenesis names the chain that a post is meant for, by the hash of its genesis in hex.
+const HeaderGenesis = "Barge-Genesis"
 
 // Post sends a blob and waits until it is committed.
 func (n Node) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
-	return decode[chain.Receipt](n.do(ctx, http.MethodPost, namespacePath(ns, "blobs"), rawBytes(), data))
+	return decode[chain.Receipt](n.do(ctx, http.MethodPost, namespacePath(ns, "blobs"), rawBytes(), bytes.Clone(data)))
 }
 
 // PostBatch sends blobs that are to share one block, in order, and waits until they are committed.
@@ -77,7 +82,7 @@ func (n Node) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt
 
 // PostPayload has the node cut data into blobs, and waits until all of them are committed.
 func (n Node) PostPayload(ctx context.Context, ns chain.Namespace, data []byte) (chain.PayloadReceipt, error) {
-	return decode[chain.PayloadReceipt](n.do(ctx, http.MethodPost, namespacePath(ns, "payloads"), rawBytes(), data))
+	return decode[chain.PayloadReceipt](n.do(ctx, http.MethodPost, namespacePath(ns, "payloads"), rawBytes(), bytes.Clone(data)))
 }
 
 // Payload has the node put a payload together.
@@ -166,7 +171,7 @@ func (n Node) get(ctx context.Context, path string) (*http.Response, error) {
 	return n.do(ctx, http.MethodGet, path, nil, nil)
 }
 
-// do returns a response only if its status is 200.
+// do returns a response only if its status is 200. The body may still be read after that, so it must not be the caller's memory.
 func (n Node) do(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
@@ -176,6 +181,13 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	if n.Token != "" && method == http.MethodPost { // A node that is only read from must not learn it.
 		req.Header.Set("Authorization", "Bearer "+n.Token)
 	}
+	if n.Chain != (chain.Hash{}) && method == http.MethodPost {
+		req.Header.Set(HeaderGenesis, n.Chain.String())
+	}
+	t, _ := ctx.Value(transferKey{}).(*transfer)
+	if t != nil && len(body) > 0 {
+		req.Body = t.meter(req.Body)
+	}
 	httpClient := n.HTTP
 	if httpClient == nil {
 		httpClient = http.DefaultClient
@@ -183,6 +195,9 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	resp, err := httpClient.Do(req)
 	if err != nil {
 		return nil, err
+	}
+	if t != nil {
+		resp.Body = t.meter(resp.Body)
 	}
 	if resp.Request == nil {
 		resp.Request = req

@@ -90,3 +90,18 @@ func TestNoNodeCanPassOffAPayload(t *testing.T) {
 		}
 	})
 }
+
+func TestAPayloadIsPostedWithATokenWhoseShareIsOneBlob(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node, data := n.Add(), randomBytes(300_000)
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if r.ContentLength > chain.MaxBlobSize+1024 {
+				return refusing(client.ErrTooLarge)(r)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, node)
+		if r, err := c.PostPayload(ctx, "a", data); err != nil || r != must(node.PostPayload(ctx, "a", data)) {
+			t.Errorf("got %+v, %v", r, err)
+		}
+	})
+}

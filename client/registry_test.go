@@ -81,3 +81,15 @@ func TestAChangeThatIsOvertakenIsMadeAgain(t *testing.T) {
 		}
 	})
 }
+
+// A follower is dropped as soon as its revocation governs the next height, so it never gets a block that the change governs.
+func TestAChangeIsReportedThroughTheNodeThatItRevokes(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		time.Sleep(time.Second)
+		time.AfterFunc(chain.RegistryDelay*time.Second, func() { node.CutOff(client.Live) })
+		if _, err := connect(n, nil, node).ChangeRegistry(ctx, n.OperatorKey, revoking("node")); err != nil {
+			t.Error(err)
+		}
+	})
+}

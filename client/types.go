@@ -157,6 +157,9 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 		Registry: b.Registry, Round: b.Round, Heard: heard, Missed: missed,
 		Proposer: slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == b.Proposer }),
 	}
+	if h.Elapsed.Milliseconds() != b.Elapsed || h.Uptime.Milliseconds() != b.Uptime {
+		return chain.Proof{}, errors.New("its elapsed_ms or uptime_ms is out of range")
+	}
 	for i, entry := range b.Blobs {
 		if entry.Index != i {
 			return chain.Proof{}, errors.New("its blobs are not all listed in order")

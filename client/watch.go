@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 )
@@ -20,6 +21,8 @@ const (
 	// unservedAfter is how much longer than a healthy chain needs a node may go without saving any of a client's waiting posts.
 	// A flood delays a post that is within its share by less, and so does a lost round.
 	unservedAfter = 5 * time.Second
+	// A transfer that still moves after crawlsAfter shows a slow link, or a node that drips. That counts for crawlMemory.
+	crawlsAfter, crawlMemory = 500 * time.Millisecond, 1500 * time.Millisecond
 	// rivals is how many answering nodes a slow one is compared with.
 	rivals = 2
 )
@@ -27,12 +30,17 @@ const (
 // watch is what the nodes have lately said of themselves. All of a client's
 // calls share it, so a thousand waiting posts cause no more requests than one.
 //
-// Nothing in it is verified. It only decides when one more node is asked, and never ends a request.
+// Nothing in it is verified. It decides when one more node is asked, and when a frozen one is no longer waited for.
 type watch struct {
 	mu        sync.Mutex
-	sightings []sighting  // by node
-	saved     []time.Time // when each node last gave receipts
+	sightings []sighting // by node
+	saved     [][]saving // by node, the latest few seconds' worth
+	crawledAt time.Time  // when a transfer last moved that had been going on for crawlsAfter
+	triedAt   time.Time  // when an attempt was last repeated while transfers crawled
 }
+
+// saving is a post that a node has given receipts for.
+type saving struct{ began, ended time.Time }
 
 type sighting struct {
 	status  Status
@@ -80,10 +88,16 @@ func (c *Client) look(ctx context.Context, node int, every time.Duration) sighti
 
 // wait is the time that one attempt has taken so far, and what the chain has done meanwhile.
 type wait struct {
-	node  int
-	began time.Time
-	first mark // the first height that another node showed
-	ahead mark // one that another node had when this one did not
+	node      int
+	began     time.Time
+	preferred int32 // the client's node at that time
+	first     mark  // the first height that another node showed
+	ahead     mark  // one that another node had when this one did not
+	transfer  transfer
+}
+
+func (c *Client) newWait(node int) *wait {
+	return &wait{node: node, preferred: c.preferred.Load(), began: time.Now(), transfer: transfer{watch: &c.watch}}
 }
 
 type mark struct {
@@ -101,7 +115,7 @@ func (c *Client) betterNode(ctx context.Context, w *wait, blobs int) (better int
 		return 0, false
 	}
 	if blobs == 0 && waited >= c.hedgeAfter {
-		return (w.node + 1) % len(c.nodes), true
+		return (w.node + 1) % len(c.nodes), c.mayHedge(w, crawlMemory)
 	}
 	every := min(max(waited/4, firstLookEvery), lastLookEvery)
 	own := c.look(ctx, w.node, every)
@@ -110,22 +124,36 @@ func (c *Client) betterNode(ctx context.Context, w *wait, blobs int) (better int
 		return 0, false
 	}
 	lags := own.answers() && w.lags(own, rival)
-	return better, own.silent() || lags || c.passesOver(w, rival.status, blobs) || c.savesNothing(w)
+	if own.silent() || lags {
+		return better, c.mayHedge(w, crawlMemory)
+	}
+	// The end of an upload waits unseen in the socket, and only then does the post begin to wait for a block.
+	return better, (c.passesOver(w, rival.status, blobs) || c.savesNothing(w)) && c.mayHedge(w, c.hedgeAfter+unservedAfter)
 }
 
-// noteSaved records that a node has given receipts.
-func (c *Client) noteSaved(node int) {
+// isFrozen reports whether a node has neither moved an attempt's bytes lately, nor given its status.
+func (c *Client) isFrozen(ctx context.Context, w *wait) bool {
+	return time.Since(w.began) >= lookAfter && c.look(ctx, w.node, firstLookEvery).silent() && !w.transfer.isCrawling()
+}
+
+// noteSaved records that an attempt has got its receipts.
+func (c *Client) noteSaved(w *wait) {
 	c.watch.mu.Lock()
 	defer c.watch.mu.Unlock()
-	c.watch.saved[node] = time.Now()
+	recent := slices.DeleteFunc(c.watch.saved[w.node], func(s saving) bool { return time.Since(s.ended) >= c.hedgeAfter+unservedAfter })
+	c.watch.saved[w.node] = append(recent, saving{w.began, time.Now()})
 }
 
-// savesNothing reports whether the node has long saved neither this post nor any other. That
+// savesNothing reports whether the node has long saved neither this post nor any that was ahead of it. That
 // rests on no status, so it also holds against a liar that keeps the blocks full, or whose friend says that they are.
+// A post that came more than a block later does not count: it shows no backlog, but that this one was passed over.
 func (c *Client) savesNothing(w *wait) bool {
 	c.watch.mu.Lock()
 	defer c.watch.mu.Unlock()
-	return min(time.Since(w.began), time.Since(c.watch.saved[w.node])) >= c.hedgeAfter+unservedAfter
+	patience := c.hedgeAfter + unservedAfter
+	return time.Since(w.began) >= patience && !slices.ContainsFunc(c.watch.saved[w.node], func(s saving) bool {
+		return time.Since(s.ended) < patience && s.began.Sub(w.began) <= c.genesis.BlockInterval.Duration
+	})
 }
 
 // bestRival returns the one with the highest chain among the next few nodes that are not silent.

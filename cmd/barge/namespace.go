@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -80,11 +81,19 @@ func onRegistry(cmd *cobra.Command, parse func(args []string) (edit, error)) *co
 			return usageErrorf("--operator-key: %w", err)
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
-			r, err := c.ChangeRegistry(ctx, operator, change)
-			if err != nil {
+			// An edit that does not apply still takes the next number. A change that has timed out could otherwise take it, and make the refusal false.
+			var refusal error
+			r, err := c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
+				edited, err := change(r)
+				if refusal = err; refusal != nil {
+					return r, nil
+				}
+				return edited, nil
+			})
+			if err = cmp.Or(err, refusal); err != nil {
 				return err
 			}
-			return flags.printLine(cmd, client.NewNamespaces(c.Genesis(), r), fmt.Sprintf("Registry %d is in force.", r.Sequence))
+			return tookEffect(flags.printLine(cmd, client.NewNamespaces(c.Genesis(), r), fmt.Sprintf("Registry %d is in force.", r.Sequence)))
 		})
 	}
 	return cmd

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"time"
@@ -36,7 +37,7 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 			if err := namespace.Validate(); err != nil {
 				return usageErrorf("the first argument, %q, must be the namespace: %v", args[0], err)
 			}
-			blobs, err := readBlobs(cmd.InOrStdin(), args[1:])
+			blobs, err := awaitBlobs(cmd.Context(), cmd.InOrStdin(), args[1:])
 			if err != nil {
 				return err
 			}
@@ -46,11 +47,11 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 					if err != nil {
 						return err
 					}
-					return flags.printPayloadReceipt(cmd, receipt)
+					return tookEffect(flags.printPayloadReceipt(cmd, receipt))
 				}
 				receipts, err := c.PostBatch(ctx, namespace, blobs...)
 				for i := 0; err == nil && i < len(receipts); i++ {
-					err = flags.printReceipt(cmd, receipts[i])
+					err = tookEffect(flags.printReceipt(cmd, receipts[i]))
 				}
 				return err
 			})
@@ -62,6 +63,23 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 	cmd.Flags().StringVar(&flags.keyFile, "key", "", "sign with the writer's key in this `file`, so that any node takes the post with no token")
 	cmd.MarkFlagsMutuallyExclusive("token", "key")
 	return cmd
+}
+
+// awaitBlobs is readBlobs, but a signal ends it. A read from a pipe or a terminal cannot be interrupted.
+func awaitBlobs(ctx context.Context, stdin io.Reader, paths []string) ([][]byte, error) {
+	var blobs [][]byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		blobs, err = readBlobs(stdin, paths)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return blobs, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("nothing was posted: %w", context.Cause(ctx))
+	}
 }
 
 func readBlobs(stdin io.Reader, paths []string) ([][]byte, error) {

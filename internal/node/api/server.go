@@ -171,6 +171,10 @@ func (s *server) adapt(serve handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost && browsers.Check(r) != nil {
 			writeProblem(w, refuse(client.ErrForbidden, "A web page of another origin may not post here."))
+		} else if meant := r.Header.Get(client.HeaderGenesis); meant != "" && !strings.EqualFold(meant, s.Genesis.Hash().String()) {
+			problem := refuse(client.ErrInvalid, "This node follows %s, which is another chain than %s names. Check the genesis and the node's address.", s.Genesis.ChainID, client.HeaderGenesis)
+			problem.Genesis = s.Genesis.Hash()
+			writeProblem(w, problem)
 		} else if err := serve(w, r); err != nil {
 			writeProblem(w, s.problemOf(err))
 		}

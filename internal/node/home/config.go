@@ -125,7 +125,7 @@ func (c Config) Write(dir Dir) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(dir.Path(ConfigFile), data, 0o644)
+	return writeWhole(dir.Path(ConfigFile), data)
 }
 
 // Validate checks each setting by itself.

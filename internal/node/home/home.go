@@ -19,9 +19,12 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/node/token"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 // The files of a home.
@@ -264,5 +267,14 @@ func WriteJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o644)
+	return writeWhole(path, append(data, '\n'))
+}
+
+// writeWhole gives a public file all of its new contents or none, so that a command can be run again after a full disk.
+func writeWhole(path string, data []byte) error {
+	file, err := durable.Replace(vfs.Default, path, data)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }

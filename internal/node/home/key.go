@@ -36,7 +36,10 @@ func WriteKey(path string, key chain.PrivateKey) error {
 		return errors.Join(fmt.Errorf("no key was written, because git could not be told to ignore it: %w", err), file.Close(), os.Remove(path))
 	}
 	_, err = fmt.Fprintf(file, "%x\n", key.Seed())
-	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path)))
+	if err = errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path))); err != nil {
+		return errors.Join(err, os.Remove(path)) // Nobody knows this key yet, and half of it would keep the next try out.
+	}
+	return nil
 }
 
 // ReadKey reads what [WriteKey] wrote, and refuses a key that others can read.

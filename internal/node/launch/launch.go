@@ -68,7 +68,10 @@ func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 	if err := home.WriteKey(dir.Path(home.KeyFile), key); err != nil {
 		return home.Contact{}, err
 	}
-	return self, home.WriteJSON(dir.Path(ContactFile), self)
+	if err := home.WriteJSON(dir.Path(ContactFile), self); err != nil {
+		return home.Contact{}, errors.Join(err, os.Remove(dir.Path(home.KeyFile))) // Nobody knows the key yet, and it would keep the next try out.
+	}
+	return self, nil
 }
 
 // Assemble makes the charter of a chain whose validators have equal power.
@@ -102,7 +105,10 @@ func (c Charter) Write(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	return errors.Join(home.WriteJSON(genesis, c.Genesis), home.WriteJSON(filepath.Join(dir, ContactsFile), c.Contacts))
+	if err := home.WriteJSON(filepath.Join(dir, ContactsFile), c.Contacts); err != nil {
+		return err
+	}
+	return home.WriteJSON(genesis, c.Genesis) // Last, since it marks the folder as done.
 }
 
 // Read is the inverse of [Charter.Write].

@@ -1,0 +1,176 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+// postSteadily has a namespace post so many blobs each second, until ctx ends.
+func postSteadily(ctx context.Context, node *apitest.Node, ns chain.Namespace, perSecond int) (wait func()) {
+	var posts sync.WaitGroup
+	posts.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			posts.Go(func() { _, _ = node.Post(ctx, ns, fmt.Append(nil, "frame ", i)) })
+			time.Sleep(time.Second / time.Duration(perSecond))
+		}
+	})
+	return posts.Wait
+}
+
+// The slow node gives true bytes, just before the client would ask another, or even look at the statuses.
+func TestOneSlowNodeOfThreeDoesNotCostFollowItsBlobs(t *testing.T) {
+	for delay, perSecond := range map[time.Duration]int{2900 * time.Millisecond: 2, 400 * time.Millisecond: 6} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			liar, honest, other := n.Add(), n.Add(), n.Add()
+			ctx, cancel := context.WithCancel(ctx)
+			defer postSteadily(ctx, honest, "a", perSecond)()
+			defer cancel()
+			dawdling := func(r *http.Request) (*http.Response, error) {
+				if strings.Contains(r.URL.Path, "/blobs/") {
+					select {
+					case <-time.After(delay):
+					case <-r.Context().Done():
+					}
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}
+			began, count := time.Now(), 0
+			for _, err := range connect(n, dawdling, liar, honest, other).Follow(ctx, "a", 1) {
+				if err != nil {
+					t.Fatalf("after %v and %d of %d blobs: %v", time.Since(began), count, perSecond*len(n.Blocks()), err)
+				}
+				if count++; count == 200*perSecond {
+					return
+				}
+			}
+		})
+	}
+}
+
+// The first node saves every post but one, while blocks are full.
+func TestAWithheldPostMovesOnWhileLaterOnesAreSaved(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		liar, honest, other := n.Add(), n.Add(), n.Add()
+		ctx, cancel := context.WithCancel(ctx)
+		defer postSteadily(ctx, honest, "filler", n.MaxBlobs)()
+		defer cancel()
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost && bytes.Equal(must(io.ReadAll(must(r.GetBody()))), []byte("censored")) {
+				<-r.Context().Done()
+				return nil, r.Context().Err()
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, liar, honest, other)
+		time.Sleep(3 * time.Second)
+		go func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				_, _ = c.Post(ctx, "a", fmt.Append(nil, "passed ", i))
+				time.Sleep(3 * time.Second)
+			}
+		}()
+		began := time.Now()
+		must(c.Post(ctx, "a", []byte("censored")))
+		if took := time.Since(began); took > 15*time.Second {
+			t.Errorf("the withheld post took %v", took)
+		}
+		cancel()
+		time.Sleep(4 * time.Second)
+	})
+}
+
+// docs/promises.md: with three nodes, a frozen one "costs a post or a read less than 3 s".
+func TestAFrozenNodeCostsARefusalLessThanThreeSeconds(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		nodes := []*apitest.Node{n.Add(), n.Add(), n.Add()}
+		absent := chain.Sum([]byte("absent"))
+		for name, request := range map[string]func(*client.Client) error{
+			"Get":        func(c *client.Client) error { _, err := c.Get(ctx, absent); return err },
+			"GetPayload": func(c *client.Client) error { _, err := c.GetPayload(ctx, absent); return err },
+		} {
+			took := func(first transport) time.Duration {
+				began := time.Now()
+				if err := request(connect(n, first, nodes...)); !errors.Is(err, client.ErrNotFound) {
+					t.Fatal(err)
+				}
+				return time.Since(began)
+			}
+			if healthy, failed := took(nil), took(frozen); failed-healthy >= 3*time.Second {
+				t.Errorf("%s of an absent blob takes %v, and %v with one frozen node", name, healthy, failed)
+			}
+		}
+	})
+}
+
+// Block.Verify "checks that a quorum of g's validators committed exactly what b says".
+func TestVerifyRefusesTimesThatWrapAround(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		block := must(n.Add().Block(ctx, 1))
+		block.Elapsed += 1 << 58
+		block.Uptime -= 1 << 58
+		if _, err := block.Verify(n.Genesis); err == nil {
+			t.Errorf("verified a block with elapsed_ms %d and uptime_ms %d", block.Elapsed, block.Uptime)
+		}
+	})
+}
+
+// replaying answers requests for the latest block and the registry as a node does now, and passes on all others.
+func replaying(ctx context.Context, n *apitest.Network, node *apitest.Node) transport {
+	old := map[string][]byte{
+		"/v1/blocks/latest": must(json.Marshal(must(node.Latest(ctx)))),
+		"/v1/namespaces":    must(json.Marshal(must(node.Namespaces(ctx)))),
+	}
+	return func(r *http.Request) (*http.Response, error) {
+		if answer, ok := old[r.URL.Path]; ok {
+			return reply(r, http.StatusOK, string(answer))
+		}
+		return n.HTTP.Transport.RoundTrip(r)
+	}
+}
+
+func TestNoNodeCanPassOffAnOldRegistryOrBlockAsTheLatest(t *testing.T) {
+	for _, outage := range []time.Duration{0, 10 * time.Second} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			liar, honest, other := n.Add(), n.Add(), n.Add()
+			time.Sleep(time.Second)
+			c, r := connect(n, replaying(ctx, n, liar), liar, honest, other), n.SignRegistry(n.OperatorKey, must(revoking("x")(n.FirstRegistry)))
+			enact(ctx, honest, r)
+			other.Enforce(r)
+			height := must(honest.Latest(ctx)).Height
+			if outage > 0 { // The liar is then the only one to answer.
+				honest.Stall()
+				other.Stall()
+				time.AfterFunc(outage, honest.Heal)
+			}
+			if got := must(c.Registry(ctx)).Sequence; got != 1 {
+				t.Errorf("got registry %d", got)
+			}
+			if got := must(c.Latest(ctx)).Header().Height; got < height {
+				t.Errorf("got block %d after block %d", got, height)
+			}
+		})
+	}
+}
+
+func TestOneNodeOfThreeIsEnoughForAFreshLatestBlock(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c, began := newTrio(n), time.Now()
+		c.replaceFirst(frozen)
+		c.nodes[1].Stall()
+		if must(c.Latest(ctx)); time.Since(began) >= 3*time.Second {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
