@@ -8,9 +8,12 @@ import (
 
 // StageEarly writes the current stream's blobs in the background as they arrive, so that the precommit
 // and the commit find them durable. Those that arrive during one write share the next, and its fsync.
+//
+// A follower writes a block's blobs only as it commits them. It signs nothing, and takes the round from its upstream,
+// which could show it rounds that never were. What is staged at a height stays on disk for the whole window.
 func (inv *Inventory) StageEarly() {
 	supply := inv.Supply()
-	if supply == inv.stagedUpTo || !inv.disk.isIdle() || inv.heights.Rebuilding() {
+	if !inv.env.IsValidator() || supply == inv.stagedUpTo || !inv.disk.isIdle() || inv.heights.Rebuilding() {
 		return
 	}
 	if supply.height != inv.stagedUpTo.height {

@@ -38,7 +38,7 @@ func (s *Syncer) requestBlocks() {
 		if want.first > s.tip+1 && (!room || want.first > s.target.height) {
 			return
 		}
-		p := s.choose(want.first, peerDepth, (*peer).claims, s.mayHoldNext)
+		p := s.choose(want.first, s.mayHoldNext)
 		if p == nil {
 			return
 		}
@@ -55,8 +55,10 @@ func (s *Syncer) requestBlocks() {
 			// what it had heard of would trail a fast chain by a round trip for good.
 			reach = max(reach, p.claim+overshoot)
 		}
-		want.last = min(want.last, max(reach, want.first), want.first+fitting(s.pipeline.blockBytes, maxBlocks)-1)
-		s.send(p, forBlocks, want, timeout)
+		upTo := func(last uint64) span {
+			return span{want.first, min(want.last, max(last, want.first), want.first+fitting(s.pipeline.blockBytes, maxBlocks)-1)}
+		}
+		s.send(p, forBlocks, upTo(reach), timeout).wanted = upTo(s.target.height).len()
 	}
 }
 

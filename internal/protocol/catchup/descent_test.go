@@ -119,8 +119,8 @@ func TestARebaseWaitsAWhileForAPeerThatMayHaveKeptTheBlocks(t *testing.T) {
 	}
 }
 
-func TestTheWaitForSuchAPeerBeginsAgainWithEachBlock(t *testing.T) {
-	s := prunedScript(t)
+func TestTheWaitForSuchAPeerBeginsAgainOnlyWithBlocksThatGainOnTheChain(t *testing.T) {
+	var s *script
 	wait := func(d time.Duration, descends bool) {
 		t.Helper()
 		s.now = s.now.Add(d)
@@ -129,10 +129,17 @@ func TestTheWaitForSuchAPeerBeginsAgainWithEachBlock(t *testing.T) {
 			t.Fatalf("it descends: %t", !descends)
 		}
 	}
+	const enough = goodPace * uint64(timing.SyncSurvey/time.Second)
+	s = prunedScript(t)
 	wait(timing.SyncSurvey-instant, false)
-	s.moveTo(11)
+	s.moveTo(10 + enough)
 	wait(instant, false)
 	wait(timing.SyncSurvey-instant, false)
+	wait(instant, true)
+
+	s = prunedScript(t)
+	wait(timing.SyncSurvey-instant, false)
+	s.moveTo(10 + enough - 1)
 	wait(instant, true)
 }
 

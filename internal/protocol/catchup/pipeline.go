@@ -12,9 +12,8 @@ import (
 // stored yet. It decides how much of that there may be.
 type pipeline struct {
 	requests []*request // oldest first
-	lastID   uint64
-	depth    int     // how many requests may be under way
-	chunks   []chunk // replies that wait for their turn
+	depth    int        // how many requests may be under way
+	chunks   []chunk    // replies that wait for their turn
 
 	blockBytes, headerBytes int // the mean size in the latest reply
 
@@ -31,7 +30,8 @@ type chunk struct {
 }
 
 // expire marks the requests that are slow or overdue, and forgets those that nobody will answer.
-func (l *pipeline) expire(clock *alarm) {
+func (s *Syncer) expire() {
+	l, clock := &s.pipeline, &s.clock
 	for _, r := range l.requests {
 		if r.answered {
 			continue
@@ -39,7 +39,7 @@ func (l *pipeline) expire(clock *alarm) {
 		r.slow = clock.due(r.slowAt)
 		if !r.overdue && clock.due(r.deadline) && (!r.shared || clock.due(r.sent.Add(l.patience()))) {
 			if r.overdue = true; r.purpose != forRepair {
-				r.strike(clock.now)
+				s.giveUp(r)
 			}
 		}
 	}
@@ -49,7 +49,7 @@ func (l *pipeline) expire(clock *alarm) {
 }
 
 // patience returns how long a shared request may take at least. Where links or cores are slow all replies are, and
-// to ask twice would make them slower still. The peers that lie are too few to drag the mean after them without end.
+// to ask twice would make them slower still. Liars can drag the mean after them, which [Sharer.pays] bounds.
 func (l *pipeline) patience() time.Duration { return min(2*l.sharedTime, timing.ShareLinger) }
 
 // underWay returns the heights of the requests that are still counted on.

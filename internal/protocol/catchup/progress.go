@@ -54,6 +54,43 @@ func (s *Syncer) obstacle() string {
 	return ""
 }
 
+// goodPace is how many times faster than the chain a node must go to count as catching up. Peers can hold it to just that.
+const goodPace = 4
+
+// outruns reports whether so many heights in some time are a [goodPace].
+func (s *Syncer) outruns(heights uint64, took time.Duration) bool {
+	return float64(heights) >= goodPace*took.Seconds()/s.g.BlockInterval.Seconds()
+}
+
+// stint is a stretch of time over which the tip's rise is measured. The zero value begins at its first use.
+type stint struct {
+	began time.Time
+	tip   uint64
+}
+
+// ends reports whether the stint has lasted some time, and how far the tip has risen in it. If so, the next begins.
+func (t *stint) ends(clock *alarm, tip uint64, length time.Duration) (risen uint64, over bool) {
+	if t.began.IsZero() {
+		*t = stint{clock.now, tip}
+	}
+	if risen, over = tip-t.tip, !clock.now.Before(t.began.Add(length)); over {
+		*t = stint{clock.now, tip}
+	}
+	clock.wakeAt(t.began.Add(length))
+	return risen, over
+}
+
+// Crawls reports whether the node has lately been behind, and has gained little or nothing on the chain.
+func (s *Syncer) Crawls() bool { return s.crawls }
+
+func (s *Syncer) watchPace() {
+	if s.target.height <= s.tip+1 || s.descent != nil {
+		s.pace, s.crawls = stint{}, false
+	} else if risen, over := s.pace.ends(&s.clock, s.tip, timing.SyncTrial); over {
+		s.crawls = !s.outruns(risen, timing.SyncTrial)
+	}
+}
+
 // meter measures how fast the tip rises or, in a descent, how fast headers are linked.
 type meter struct {
 	descending bool

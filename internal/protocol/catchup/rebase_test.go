@@ -176,3 +176,13 @@ func TestAnEdgeFoundEarlierDropsNothingThatIsToBeKept(t *testing.T) {
 		t.Fatalf("rebased from %d on %v", last, w.rebases)
 	}
 }
+
+// After a settled fork, the chain passes fork.settled_through while a node is crossing the expired heights.
+func TestARebaseGoesOnAfterACommitIsTraced(t *testing.T) {
+	w := newWorld(t, old(), &server{name: "peer", delay: tick})
+	for w.descent == nil {
+		w.run(tick)
+	}
+	w.Trace(new(old().blocks[oldTip-1].Proof()))
+	w.reach(oldTip, 5*time.Second)
+}

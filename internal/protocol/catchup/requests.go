@@ -27,10 +27,12 @@ const (
 
 type request struct {
 	span
-	id       uint64
+	id       uint64 // random, or a late reply to an earlier run of this node could pass for a false one to this
 	purpose  purpose
 	peer     *peer
 	claim    uint64 // the peer's, when it was asked
+	wanted   int    // how many heights a peer that is not behind would send
+	wary     bool   // this node was
 	shared   bool   // it is for a single block, among nodes that are behind together
 	sent     time.Time
 	slowAt   time.Time
@@ -41,19 +43,18 @@ type request struct {
 }
 
 func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration) *request {
-	s.pipeline.lastID++
 	began := s.clock.now
 	if why != forHeaders {
 		began = began.Add(transit(max(s.pipeline.blockBytes, s.target.bytes)))
 	}
 	r := &request{
-		span: heights, id: s.pipeline.lastID, purpose: why, peer: p, claim: p.claim,
+		span: heights, id: s.Rand.Uint64(), purpose: why, peer: p, claim: p.claim, wanted: heights.len(), wary: s.isWary(),
 		sent: s.clock.now, slowAt: began.Add(timing.SyncPrompt), deadline: began.Add(timeout),
 	}
 	s.pipeline.requests = append(s.pipeline.requests, r)
 	s.clock.wakeAt(began.Add(min(timeout, timing.SyncPrompt)))
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
-		ID: s.pipeline.lastID, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
+		ID: r.id, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
 		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1),
 	}})
 	return r
@@ -97,6 +98,7 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 		r.peer.claim = min(r.claim, reply.height) // Unless a newer hint has overtaken the reply.
 	}
 	s.Hint(from, reply.height, now)
+	s.judge(r, reply)
 
 	switch {
 	case reply.pruned:

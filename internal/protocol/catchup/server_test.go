@@ -139,3 +139,42 @@ func TestNoReplyIsReadWhileVotesNeedTheUplink(t *testing.T) {
 		}
 	}
 }
+
+// slowClock is a host on which a millisecond passes whenever work in the background looks at the clock.
+type slowClock struct {
+	*hosttest.Host
+	working bool
+}
+
+func (h *slowClock) Now() time.Time {
+	if h.working {
+		h.Time = h.Time.Add(time.Millisecond)
+	}
+	return h.Host.Now()
+}
+
+func TestGreedyFollowersGetAFifthOfAValidatorsTimeAndDelayNoValidator(t *testing.T) {
+	s := newServing(t, tiny.Validators[0].Key)
+	clock := &slowClock{Host: s.host}
+	s.env.Host = clock
+	greedy, began, served := s.follower(1), s.host.Time, 0
+	for ; s.host.Time.Sub(began) < 20*time.Second; s.host.Time = s.host.Time.Add(time.Millisecond) {
+		s.OnRequest(greedy, &wire.SyncRequest{From: 1, Count: 3, HeadersOnly: true})
+		s.Answer(time.Time{})
+		for _, work := range s.host.Work {
+			clock.working = true
+			then := work()
+			clock.working = false
+			then()
+		}
+		s.host.Work, served = nil, served+len(s.host.Take(greedy.Key))
+	}
+	if spent := time.Duration(served) * time.Millisecond; spent < 4*time.Second || spent > 4*time.Second+2*timing.ServingBurst {
+		t.Errorf("it read for %s of 20 s", spent)
+	}
+	s.readTime[false].Charge(s.host.Now(), time.Hour)
+	validator := s.table.Add(wire.Contact{Key: tiny.Validators[0].Key})
+	if s.OnRequest(validator, &wire.SyncRequest{From: 1, Count: 1}); len(s.replies(validator)) != 1 {
+		t.Error("a validator waits for the followers' time")
+	}
+}

@@ -37,6 +37,10 @@ type Sharer struct {
 	until      uint64               // The node shares until its tip is here.
 	wanted     map[uint64]time.Time // since when each height has been awaited in the region
 	swapped    map[uint64]bool      // the heights that a peer of the region has been asked for
+
+	trial  stint  // the current one, of sharing or of fetching alone
+	alone  bool   // Sharing was too slow.
+	toBeat uint64 // the heights that its last trial brought
 }
 
 // partner is a validator of this node's region.
@@ -75,9 +79,35 @@ func (h *Sharer) shares() bool {
 	case isFarBehind(s.tip) && slices.ContainsFunc(s.peers, isCompanion):
 		h.until = min(s.target.height, s.tip+maxAnnounced)
 	}
+	if !h.pays() {
+		h.until = 0
+	}
 	maps.DeleteFunc(h.wanted, func(height uint64, _ time.Time) bool { return height <= s.tip || h.until <= s.tip })
 	maps.DeleteFunc(h.swapped, func(height uint64, _ bool) bool { return height <= s.tip })
 	return h.until > s.tip
+}
+
+// pays reports whether sharing is worth going on with. It rests on the word of peers, who may be just fast enough to
+// be kept, so it is judged by its result alone. If a trial of it has gained too little on the
+// chain, the node fetches by itself, for as long as that is faster. On a slow link it will not be.
+func (h *Sharer) pays() bool {
+	s := h.syncer
+	if s.tip >= s.target.height || !h.alone && h.until <= s.tip {
+		h.trial, h.alone = stint{}, false
+		return true
+	}
+	risen, over := h.trial.ends(&s.clock, s.tip, timing.SyncTrial)
+	switch {
+	case !over:
+	case h.alone:
+		h.alone = risen > h.toBeat
+	case !s.outruns(risen, timing.SyncTrial):
+		h.alone, h.toBeat = true, risen
+		for _, r := range s.pipeline.requests {
+			r.overdue = r.overdue || r.shared
+		}
+	}
+	return !h.alone
 }
 
 // isWithinReach reports whether a peer has come far enough to announce blocks that this node lacks.
@@ -187,7 +217,7 @@ func (h *Sharer) cross(heights []uint64) {
 // askOne asks for a single block, if a candidate has no other request to answer.
 func (h *Sharer) askOne(height uint64, candidate func(*peer) bool) bool {
 	s := h.syncer
-	p := s.choose(height, 1, (*peer).has, func(p *peer) bool { return candidate(p) && s.mayHoldNext(p) })
+	p := s.chooseByWord(height, 1, (*peer).has, func(p *peer) bool { return candidate(p) && s.mayHoldNext(p) })
 	if p != nil {
 		s.send(p, forBlocks, span{height, height}, timing.SyncTimeout).shared = true
 	}

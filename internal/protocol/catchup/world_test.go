@@ -43,12 +43,20 @@ type server struct {
 	archive bool
 	damaged uint64
 	claim   uint64                                // announced instead of the tip, if set
+	claims  func() uint64                         // or what this returns
 	tamper  func(*wire.SyncReply) *wire.SyncReply // returns nil to stay silent
 	asked   int
 	banned  bool
 }
 
 func (s *server) key() chain.PublicKey { return chain.PublicKey(chain.Sum([]byte(s.name))) }
+
+func (s *server) announced() uint64 {
+	if s.claims != nil {
+		return s.claims()
+	}
+	return max(s.tip, s.claim)
+}
 
 func (s *server) Bounds() store.Bounds {
 	b := store.Bounds{Tip: s.blocks[s.tip-1].Header().Anchor(), Earliest: 1, Kept: 1}
@@ -126,7 +134,7 @@ func (w *world) connect(s *server) {
 	}
 	w.servers = append(w.servers, s)
 	w.AddPeer(s.key(), s.cost)
-	w.Hint(s.key(), max(s.tip, s.claim), w.clock)
+	w.Hint(s.key(), s.announced(), w.clock)
 }
 
 func (w *world) startAt(height uint64) { w.anchor = w.history.blocks[height-1].Header().Anchor() }
@@ -176,7 +184,7 @@ func (w *world) heartbeats() {
 		if w.growing {
 			s.tip = min(s.tip+1, uint64(len(s.blocks)))
 		}
-		w.Hint(s.key(), max(s.tip, s.claim), w.clock)
+		w.Hint(s.key(), s.announced(), w.clock)
 	}
 }
 

@@ -244,3 +244,11 @@ func TestEachAnswerNamesSomeOtherFollowersOfTheAskersRegionByLot(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeOffersNoPlaceToAFollowerThatIsFarAheadOfIt(t *testing.T) {
+	for height, accepted := range map[uint64]bool{timing.MaxLag: true, timing.MaxLag + 1: false} {
+		if newFeeding(t, true).follow('a', wire.Follow{Feed: true, Height: height}).Accepted != accepted {
+			t.Errorf("one that is %d ahead is accepted: %t", height, !accepted)
+		}
+	}
+}

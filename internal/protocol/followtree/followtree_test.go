@@ -242,3 +242,42 @@ func TestTheUpstreamsNameComesFromItsHandshake(t *testing.T) {
 		t.Errorf("the upstream is called %q", upstream.Name)
 	}
 }
+
+// 39 validators lie, among them all of one region. Each answers a request to feed just in time.
+func TestValidatorsThatMisleadKeepNoFollowerUnfed(t *testing.T) {
+	for name, answer := range map[string]func(liar, asker *node){
+		"they name themselves": func(liar, asker *node) {
+			liar.Send(&wire.FollowReply{Others: slices.Repeat([]wire.Contact{liar.Contact}, 4)}, asker.Key)
+		},
+		"they name each other": func(liar, asker *node) {
+			reply := &wire.FollowReply{}
+			for len(reply.Others) < 4 {
+				if v := liar.w.validators[liar.w.rand.IntN(120)]; v.mislead != nil {
+					reply.Others = append(reply.Others, v.Contact)
+				}
+			}
+			liar.Send(reply, asker.Key)
+		},
+		"they name nobody": func(liar, asker *node) { liar.Send(&wire.FollowReply{}, asker.Key) },
+		"they say that they have just been fed": func(liar, asker *node) {
+			liar.Send(&wire.FollowReply{}, asker.Key)
+			liar.Send(&wire.Heartbeat{}, asker.Key)
+			liar.Send(liar.heartbeat(), asker.Key)
+		},
+		"they accept, and say that the asker feeds them": func(liar, asker *node) {
+			liar.Send(&wire.FollowReply{Accepted: true}, asker.Key)
+			liar.Send(&wire.Heartbeat{Lineage: []chain.PublicKey{asker.Key}}, asker.Key)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 120, 400)
+			for i, v := range w.validators {
+				if v.Region == "0" || i < 19 {
+					v.mislead = func(asker *node) { w.after(700*time.Millisecond, func() { answer(v, asker) }) }
+				}
+			}
+			w.expect("all are fed", time.Minute, allFed)
+		})
+	}
+}

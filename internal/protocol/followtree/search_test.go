@@ -229,7 +229,7 @@ func TestTheOrderInWhichLeadsAreTaken(t *testing.T) {
 			s.upstream = nil
 		}
 		for _, o := range c.leads {
-			s.leads = append(s.leads, lead{s.links.linkTo(contactOf(o.name)), o.depth})
+			s.leads = append(s.leads, lead{link: s.links.linkTo(contactOf(o.name)), depth: o.depth})
 		}
 		got := ""
 		for s.dialLead(s.now); s.asking.to != nil; s.dialLead(s.now) {

@@ -43,8 +43,8 @@ func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey, near int) {
 	return keys, near
 }
 
-// Doubt is for a follower whose posts come to nothing. It has the oldest standby replaced. If all are near, the
-// new one is from another region and stays for a while, since all the validators of one region may be liars.
+// Doubt is for a follower that gets too few blocks, or whose posts come to nothing. It has the oldest standby replaced. If all are near,
+// the new one is from another region and stays for a while, since all the validators of one region may be behind, cut off or liars.
 func (s *Seeker) Doubt(now time.Time) {
 	links := &s.links
 	if now.Sub(links.roamed) <= timing.RoamEvery {
@@ -68,7 +68,7 @@ func (s *Seeker) Disfavour(isSilent func(chain.PublicKey) bool, now time.Time) {
 	}
 }
 
-// Roam is for a follower that gets nowhere: its few links may be alive and yet
+// Roam is for a follower that finds no upstream: its few links may be alive and yet
 // lack or withhold what it needs. It has the oldest standby replaced.
 func (s *Seeker) Roam(now time.Time) {
 	if now.Sub(s.links.roamed) > timing.RoamEvery {

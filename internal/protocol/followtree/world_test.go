@@ -44,6 +44,7 @@ type node struct {
 	sessions, wanted  []*node
 	down, withholding bool
 	colluding         bool
+	mislead           func(asker *node) // answers a request to be fed
 }
 
 // newWorld starts every node within a second, with all validators as its contacts.
@@ -258,6 +259,10 @@ func (n *node) receive(from *node, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Follow:
 		if n.children.Drop(from.Key); !m.Feed {
+			return
+		}
+		if n.mislead != nil {
+			n.mislead(from)
 			return
 		}
 		reply := n.children.Request(from.Contact, m.Height, n.heartbeat().Lineage)
