@@ -38,7 +38,7 @@ func (s *Syncer) requestBlocks() {
 		if want.first > s.tip+1 && (!room || want.first > s.target.height) {
 			return
 		}
-		p := s.choose(want.first, s.mayHoldNext)
+		p := s.Chooser.choose(want.first, s.mayHoldNext)
 		if p == nil {
 			return
 		}

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,59 +17,82 @@ import (
 // lossWeight is how many times its length a wait in vain counts for.
 const lossWeight = 5
 
-// credit is what is left of a node's trust in the word of its peers.
-type credit struct {
+// Chooser is the part of a [Syncer] that says whom to ask and when, and judges what comes of it.
+type Chooser struct {
+	// Rand draws the lots and the IDs of requests. A node replaces it with one that no peer can foresee, and that differs from run to run.
+	Rand *rand.Rand
+
+	syncer *Syncer
+	fedAt  time.Time // see [Syncer.Fed]
+
 	waryUntil     time.Time
 	chargedUntil  time.Time // Requests that were under way together count once.
 	followersTurn bool      // A validator has failed since a follower was last tried.
+
+	pace   stint
+	crawls bool
 }
 
-func (s *Syncer) isWary() bool { return s.clock.now.Before(s.credit.waryUntil) }
+// deeds is what a [Chooser] has seen of a peer.
+type deeds struct {
+	proven   bool      // It has delivered while this node was wary, and has not failed since.
+	failedAt time.Time // when it last let this node down, with or without a strike
+}
+
+func (c *Chooser) isWary() bool { return c.syncer.clock.now.Before(c.waryUntil) }
 
 // letDown notes that a peer has not delivered in full and promptly what it was asked for at some time, whatever its excuse.
 // The first [timing.SyncTimeout] is free, since one honest peer may fail at any time.
-func (s *Syncer) letDown(p *peer, asked time.Time) {
-	c, now := &s.credit, s.clock.now
-	lost := min(now.Sub(asked), now.Sub(c.chargedUntil), timing.SyncTimeout)
+func (c *Chooser) letDown(p *peer, asked time.Time) {
+	now := c.syncer.clock.now
+	lost := min(now.Sub(asked), now.Sub(c.chargedUntil), timing.ShareLinger)
 	owed := max(c.waryUntil.Sub(now), -lossWeight*timing.SyncTimeout) + lossWeight*lost
 	c.waryUntil, c.chargedUntil = now.Add(min(owed, timing.LongestBench)), now
 	c.followersTurn = p.isValidator
 	p.proven, p.failedAt = false, now
 }
 
+// giveUp holds a request that was not answered in time against its peer.
+func (c *Chooser) giveUp(r *request) {
+	if r.strike(c.syncer.clock.now); !r.shared && r.purpose != forRepair {
+		c.letDown(r.peer, r.sent)
+	}
+}
+
 // judge notes how a reply to a request for a run of heights has served this node.
-func (s *Syncer) judge(r *request, reply Checked) {
+func (c *Chooser) judge(r *request, reply Checked) {
 	switch short := reply.count() < r.wanted && reply.bytes < replyBytes; {
 	case r.shared || r.purpose == forRepair || r.overdue:
 	case short || r.slow || reply.pruned:
-		s.letDown(r.peer, r.sent)
+		c.letDown(r.peer, r.sent)
 	case r.wary && r.sent.After(r.peer.failedAt): // At other times its word got it asked, so every liar could earn this.
 		r.peer.proven = true
 	}
 }
 
 // choose returns the peer to ask for a run of blocks or headers that has a height, or nil to wait.
-func (s *Syncer) choose(height uint64, candidate func(*peer) bool) *peer {
-	if s.isWary() {
-		return s.chooseByDeeds(height, candidate)
+func (c *Chooser) choose(height uint64, candidate func(*peer) bool) *peer {
+	if c.isWary() {
+		return c.byDeeds(height, candidate)
 	}
-	return s.chooseByWord(height, peerDepth, (*peer).claims, candidate)
+	return c.byWord(height, peerDepth, (*peer).claims, candidate)
 }
 
-// chooseByWord lets each peer have depth requests under way. If any candidate has the height and
+// byWord lets each peer have depth requests under way. If any candidate has the height and
 // is not benched, it takes the cheapest of those, or waits for one. Otherwise the rest take turns.
-func (s *Syncer) chooseByWord(height uint64, depth int, has func(*peer, uint64) bool, candidate func(*peer) bool) *peer {
+func (c *Chooser) byWord(height uint64, depth int, has func(*peer, uint64) bool, candidate func(*peer) bool) *peer {
+	s := c.syncer
 	var fallback *peer
 	wait := false
 	for _, p := range s.peers {
 		switch {
 		case !candidate(p) || (!has(p, height) && s.target.height < height):
 		case has(p, height) && !p.benched(s.clock.now):
-			if s.pipeline.load(p) < depth && s.liveHadItsChance(p, height) {
+			if s.pipeline.load(p) < depth && c.liveHadItsChance(p, height) {
 				return p
 			}
 			wait = true
-		case s.mayTry(p, height):
+		case c.mayTry(p, height):
 			if fallback == nil || p.struckAt.Before(fallback.struckAt) {
 				fallback = p
 			}
@@ -80,9 +104,10 @@ func (s *Syncer) chooseByWord(height uint64, depth int, has func(*peer, uint64) 
 	return fallback
 }
 
-// chooseByDeeds takes a peer that has delivered, and otherwise draws a validator. Only a follower may have
+// byDeeds takes a peer that has delivered, and otherwise draws a validator. Only a follower may have
 // the block, as an archive does, so after each validator that fails one of those is tried. They take turns.
-func (s *Syncer) chooseByDeeds(height uint64, candidate func(*peer) bool) *peer {
+func (c *Chooser) byDeeds(height uint64, candidate func(*peer) bool) *peer {
+	s := c.syncer
 	var validators []*peer
 	var follower *peer
 	served := false // by a peer that has delivered, once it is free
@@ -90,11 +115,11 @@ func (s *Syncer) chooseByDeeds(height uint64, candidate func(*peer) bool) *peer 
 		switch {
 		case !candidate(p) || (!p.claims(height) && s.target.height < height):
 		case p.proven && p.claims(height):
-			if s.pipeline.load(p) < peerDepth && s.liveHadItsChance(p, height) {
+			if s.pipeline.load(p) < peerDepth && c.liveHadItsChance(p, height) {
 				return p
 			}
 			served = true
-		case !s.mayTry(p, height):
+		case !c.mayTry(p, height):
 		case p.isValidator:
 			validators = append(validators, p)
 		case follower == nil || p.goesBefore(follower, height):
@@ -105,11 +130,11 @@ func (s *Syncer) chooseByDeeds(height uint64, candidate func(*peer) bool) *peer 
 		follower = nil
 		validators = slices.DeleteFunc(validators, func(p *peer) bool { return p.benched(s.clock.now) || !p.claims(height) })
 	}
-	if len(validators) == 0 || follower != nil && s.credit.followersTurn {
-		s.credit.followersTurn = s.credit.followersTurn && follower == nil
+	if len(validators) == 0 || follower != nil && c.followersTurn {
+		c.followersTurn = c.followersTurn && follower == nil
 		return follower
 	}
-	return validators[s.Rand.IntN(len(validators))]
+	return validators[c.Rand.IntN(len(validators))]
 }
 
 // goesBefore puts first the follower that claims a height, and then the one that failed longest ago.
@@ -121,24 +146,45 @@ func (p *peer) goesBefore(q *peer, height uint64) bool {
 }
 
 // mayTry reports whether a peer that is not relied on may be sent a request now. It gets one at a time.
-func (s *Syncer) mayTry(p *peer, height uint64) bool {
-	return s.pipeline.load(p) == 0 && s.clock.due(p.restingUntil) && s.liveHadItsChance(p, height)
+func (c *Chooser) mayTry(p *peer, height uint64) bool {
+	return c.syncer.pipeline.load(p) == 0 && c.syncer.clock.due(p.restingUntil) && c.liveHadItsChance(p, height)
 }
 
 // liveHadItsChance holds back a request for a height that has only just been
 // decided. In a healthy network it arrives by itself, and sync sends nothing.
-func (s *Syncer) liveHadItsChance(p *peer, height uint64) bool {
+func (c *Chooser) liveHadItsChance(p *peer, height uint64) bool {
+	s := c.syncer
 	switch {
 	case max(p.claim, s.target.height) > s.tip+1:
 		return true
 	case p.claim == height:
-		return s.clock.due(s.graceEnds(p.claimedAt))
+		return s.clock.due(c.graceEnds(p.claimedAt))
 	default:
-		return s.clock.due(s.graceEnds(s.target.since))
+		return s.clock.due(c.graceEnds(s.target.since))
 	}
 }
 
 // graceEnds lets a large block take longer, for as long as its blobs keep coming.
-func (s *Syncer) graceEnds(decided time.Time) time.Time {
-	return decided.Add(timing.SyncGrace + s.Patience + min(max(0, s.fedAt.Sub(decided)), transit(s.g.MaxBlockBytes())))
+func (c *Chooser) graceEnds(decided time.Time) time.Time {
+	return decided.Add(timing.SyncGrace + c.syncer.Patience + min(max(0, c.fedAt.Sub(decided)), transit(c.syncer.g.MaxBlockBytes())))
+}
+
+// Crawls reports whether the node has lately been behind, and has gained little or nothing on the chain.
+func (c *Chooser) Crawls() bool { return c.crawls }
+
+func (c *Chooser) watchPace() {
+	s := c.syncer
+	if s.target.height <= s.tip+1 || s.descent != nil {
+		c.pace, c.crawls = stint{}, false
+	} else if risen, over := c.pace.ends(&s.clock, s.tip, timing.SyncTrial); over {
+		c.crawls = !outruns(s.g, risen, timing.SyncTrial)
+	}
+}
+
+// LinkDelay returns how long the last replies say that a block takes over this node's link, or zero if that is too short to matter.
+func (c *Chooser) LinkDelay() time.Duration {
+	if quickest := slices.Min(c.syncer.pipeline.replyTimes[:]); quickest > timing.SyncHedge {
+		return min(quickest, c.syncer.g.BlockInterval.Duration)
+	}
+	return 0
 }

@@ -49,7 +49,7 @@ func dribble(w *world, s *server) {
 // lie, and name the node's region or another. The 80 honest validators are far, and connect last.
 func besieged(t *testing.T, h *history, height, seed uint64, liarsAreNear bool, tactic func(*world, *server)) *world {
 	w := newWorld(t, h)
-	w.Rand = rand.New(rand.NewPCG(seed, 0))
+	w.Chooser.Rand = rand.New(rand.NewPCG(seed, 0))
 	w.growing = true
 	for i := range 96 + 119 {
 		s := &server{name: fmt.Sprint(i), tip: height, archive: true, cost: peers.FarCost, delay: 150 * time.Millisecond}
@@ -175,7 +175,7 @@ func TestANodeKnowsWhenItGainsTooLittleOnTheChain(t *testing.T) {
 		crawls bool
 	}{{39, true}, {79, false}, {80, true}, {99, false}} {
 		s.moveTo(c.tip)
-		if s.step(timing.SyncTrial); s.Crawls() != c.crawls {
+		if s.step(timing.SyncTrial); s.Chooser.Crawls() != c.crawls {
 			t.Errorf("at %d it crawls: %t", c.tip, !c.crawls)
 		}
 	}
@@ -184,7 +184,7 @@ func TestANodeKnowsWhenItGainsTooLittleOnTheChain(t *testing.T) {
 func TestAReplyToAnEarlierRunIsNotExpected(t *testing.T) {
 	before, after := newScript(t, tiny), newScript(t, tiny)
 	for i, s := range []*script{before, after} {
-		s.Rand = rand.New(rand.NewPCG(uint64(i), 0))
+		s.Chooser.Rand = rand.New(rand.NewPCG(uint64(i), 0))
 		s.moveTo(uint64(10 - i))
 		s.peer("a", 100)
 		s.step(0)

@@ -17,7 +17,8 @@ type pipeline struct {
 
 	blockBytes, headerBytes int // the mean size in the latest reply
 
-	sharedTime time.Duration // the mean time that the last few shared requests took
+	sharedTime time.Duration    // the mean time that the last few shared requests took
+	replyTimes [3]time.Duration // of the last other replies with blocks, the newest first
 }
 
 // chunk is a reply that waits for its turn. It holds blocks or headers.
@@ -30,16 +31,15 @@ type chunk struct {
 }
 
 // expire marks the requests that are slow or overdue, and forgets those that nobody will answer.
-func (s *Syncer) expire() {
-	l, clock := &s.pipeline, &s.clock
+func (l *pipeline) expire(clock *alarm, giveUp func(*request)) {
 	for _, r := range l.requests {
 		if r.answered {
 			continue
 		}
 		r.slow = clock.due(r.slowAt)
-		if !r.overdue && clock.due(r.deadline) && (!r.shared || clock.due(r.sent.Add(l.patience()))) {
+		if !r.overdue && clock.due(r.deadline) && clock.due(r.sent.Add(l.patienceFor(r))) {
 			if r.overdue = true; r.purpose != forRepair {
-				s.giveUp(r)
+				giveUp(r)
 			}
 		}
 	}
@@ -51,6 +51,25 @@ func (s *Syncer) expire() {
 // patience returns how long a shared request may take at least. Where links or cores are slow all replies are, and
 // to ask twice would make them slower still. Liars can drag the mean after them, which [Sharer.pays] bounds.
 func (l *pipeline) patience() time.Duration { return min(2*l.sharedTime, timing.ShareLinger) }
+
+// noteTime takes how long a reply with blocks took to arrive, whether or not it is of any use.
+func (l *pipeline) noteTime(took time.Duration) {
+	copy(l.replyTimes[1:], l.replyTimes[:])
+	l.replyTimes[0] = took
+}
+
+// linkPatience is the same for other blocks. It goes by the quickest of the last
+// replies, since our own link slows all of them, and a liar can slow only its own.
+func (l *pipeline) linkPatience() time.Duration {
+	return min(3*slices.Min(l.replyTimes[:]), timing.ShareLinger)
+}
+
+func (l *pipeline) patienceFor(r *request) time.Duration {
+	if r.shared {
+		return l.patience()
+	}
+	return l.linkPatience()
+}
 
 // underWay returns the heights of the requests that are still counted on.
 func (l *pipeline) underWay(why purpose, tip uint64) []span {

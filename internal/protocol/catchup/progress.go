@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -58,8 +59,8 @@ func (s *Syncer) obstacle() string {
 const goodPace = 4
 
 // outruns reports whether so many heights in some time are a [goodPace].
-func (s *Syncer) outruns(heights uint64, took time.Duration) bool {
-	return float64(heights) >= goodPace*took.Seconds()/s.g.BlockInterval.Seconds()
+func outruns(g *chain.Genesis, heights uint64, took time.Duration) bool {
+	return float64(heights) >= goodPace*took.Seconds()/g.BlockInterval.Seconds()
 }
 
 // stint is a stretch of time over which the tip's rise is measured. The zero value begins at its first use.
@@ -78,17 +79,6 @@ func (t *stint) ends(clock *alarm, tip uint64, length time.Duration) (risen uint
 	}
 	clock.wakeAt(t.began.Add(length))
 	return risen, over
-}
-
-// Crawls reports whether the node has lately been behind, and has gained little or nothing on the chain.
-func (s *Syncer) Crawls() bool { return s.crawls }
-
-func (s *Syncer) watchPace() {
-	if s.target.height <= s.tip+1 || s.descent != nil {
-		s.pace, s.crawls = stint{}, false
-	} else if risen, over := s.pace.ends(&s.clock, s.tip, timing.SyncTrial); over {
-		s.crawls = !s.outruns(risen, timing.SyncTrial)
-	}
 }
 
 // meter measures how fast the tip rises or, in a descent, how fast headers are linked.

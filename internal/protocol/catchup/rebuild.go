@@ -32,7 +32,7 @@ func (r *Rebuilder) Stepped(progress store.Rebuild) {
 func (r *Rebuilder) Step(now time.Time) Actions {
 	s := r.syncer
 	s.clock.now, s.clock.wake = now, time.Time{}
-	if s.expire(); s.descent != nil {
+	if s.pipeline.expire(&s.clock, s.Chooser.giveUp); s.descent != nil {
 		s.linkHeaders()
 	}
 	if r.needsHeaders() {

@@ -48,7 +48,7 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 		began = began.Add(transit(max(s.pipeline.blockBytes, s.target.bytes)))
 	}
 	r := &request{
-		span: heights, id: s.Rand.Uint64(), purpose: why, peer: p, claim: p.claim, wanted: heights.len(), wary: s.isWary(),
+		span: heights, id: s.Chooser.Rand.Uint64(), purpose: why, peer: p, claim: p.claim, wanted: heights.len(), wary: s.Chooser.isWary(),
 		sent: s.clock.now, slowAt: began.Add(timing.SyncPrompt), deadline: began.Add(timeout),
 	}
 	s.pipeline.requests = append(s.pipeline.requests, r)
@@ -68,6 +68,9 @@ func (s *Syncer) Expects(from chain.PublicKey, reply *wire.SyncReply) bool {
 		return false
 	}
 	r := s.pipeline.requests[i]
+	if len(reply.Blocks) > 0 && !r.shared {
+		s.pipeline.noteTime(s.clock.seen.Sub(r.sent))
+	}
 	if r.overdue && r.purpose != forRepair && r.last <= s.tip {
 		s.pipeline.requests = slices.Delete(s.pipeline.requests, i, i+1) // Somebody else was quicker.
 		return false
@@ -98,7 +101,7 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 		r.peer.claim = min(r.claim, reply.height) // Unless a newer hint has overtaken the reply.
 	}
 	s.Hint(from, reply.height, now)
-	s.judge(r, reply)
+	s.Chooser.judge(r, reply)
 
 	switch {
 	case reply.pruned:

@@ -101,7 +101,7 @@ func (h *Sharer) pays() bool {
 	case !over:
 	case h.alone:
 		h.alone = risen > h.toBeat
-	case !s.outruns(risen, timing.SyncTrial):
+	case !outruns(s.g, risen, timing.SyncTrial):
 		h.alone, h.toBeat = true, risen
 		for _, r := range s.pipeline.requests {
 			r.overdue = r.overdue || r.shared
@@ -217,7 +217,7 @@ func (h *Sharer) cross(heights []uint64) {
 // askOne asks for a single block, if a candidate has no other request to answer.
 func (h *Sharer) askOne(height uint64, candidate func(*peer) bool) bool {
 	s := h.syncer
-	p := s.chooseByWord(height, 1, (*peer).has, func(p *peer) bool { return candidate(p) && s.mayHoldNext(p) })
+	p := s.Chooser.byWord(height, 1, (*peer).has, func(p *peer) bool { return candidate(p) && s.mayHoldNext(p) })
 	if p != nil {
 		s.send(p, forBlocks, span{height, height}, timing.SyncTimeout).shared = true
 	}

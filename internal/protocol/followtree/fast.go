@@ -1,0 +1,40 @@
+package followtree
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/internal/limit"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// fast is a time in which a follower does without an upstream. While it is behind it cannot use
+// the newest blocks, and on a tight link they take the room that it needs to catch up.
+type fast struct {
+	on        bool
+	doubts    limit.Backoff
+	nextDoubt time.Time
+}
+
+// Pace is told before each step whether the follower is behind and gains too little on the chain.
+// If so, it fasts until most of its standbys are no further than it is.
+//
+// The standbys may be what is slow, so they are replaced in turn. That happens ever
+// more seldom, since its own link may be, and each change loses a reply that is under way.
+func (s *Seeker) Pace(crawls bool, tip uint64, now time.Time) {
+	switch f := &s.fast; {
+	case crawls:
+		s.leave(s.upstream)
+		s.leave(s.asking.to)
+		s.unfedSince = now
+		if f.on = true; now.After(f.nextDoubt) {
+			s.links.roamed, f.nextDoubt = time.Time{}, now.Add(f.doubts.Next(timing.RoamEvery, timing.StandbyDisfavour))
+			s.Doubt(now)
+		}
+	case f.on:
+		all := s.links.answering(now)
+		if ahead := slices.DeleteFunc(slices.Clone(all), func(l *link) bool { return l.height <= tip }); 2*len(ahead) <= len(all) {
+			*f = fast{}
+		}
+	}
+}
