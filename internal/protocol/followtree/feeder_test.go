@@ -101,7 +101,7 @@ func TestAChildIsSentTheStreamAndThenTheDecisionWheneverItJoins(t *testing.T) {
 	f := newFeeding(t, false)
 	h := f.heights.Current()
 	open := &wire.Open{Statement: network.SignStatement(network.Keys[h.Proposer()], chain.Position{Height: 1, Step: chain.Open}, chain.Hash{})}
-	_, verified, _ := f.heights.CheckStream(f.follower('x'), open)
+	_, verified, _ := f.heights.CheckStream(f.follower('x'), open, false)
 	h.Streams().Add(verified)
 	f.Feed()
 	f.follow('a', wire.Follow{Feed: true})

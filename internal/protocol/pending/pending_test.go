@@ -145,7 +145,7 @@ func TestHowFarBehindANodeIs(t *testing.T) {
 func TestOnlyAPeersOwnStatementHintsAtItsTip(t *testing.T) {
 	n := newValidator(t)
 	for _, s := range []chain.Statement{sign(1, 0, chain.Open, chain.Hash{}), sign(2, 7, chain.Open, chain.Hash{}), sign(1, 9, chain.Open, chain.Hash{})} {
-		if _, _, err := n.CheckStream(n.validator, &wire.Open{Statement: s}); err != nil {
+		if _, _, err := n.CheckStream(n.validator, &wire.Open{Statement: s}, false); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -160,12 +160,12 @@ func TestAnEarlySealIsPostponedOnlyIfItIsSmall(t *testing.T) {
 	seal.Posts = []chain.SignedPost{{Refs: make([]chain.BlobRef, net.MaxBlobs)}}
 	large, longer := seal, seal
 	longer.Posts = append(longer.Posts, chain.SignedPost{Refs: make([]chain.BlobRef, 1)})
-	if _, _, err := n.CheckStream(n.validator, &wire.Open{Statement: seal.Statement}); err == nil {
+	if _, _, err := n.CheckStream(n.validator, &wire.Open{Statement: seal.Statement}, false); err == nil {
 		t.Error("a seal's statement passed for an open")
 	}
 	large.ParentCommit = n.blocks[5].Certificate()
 	for _, m := range []*wire.Seal{&seal, &large, &longer} {
-		if h, _, err := n.CheckStream(n.validator, m); h != nil || err != nil {
+		if h, _, err := n.CheckStream(n.validator, m, false); h != nil || err != nil {
 			t.Fatal(h, err)
 		}
 	}
@@ -182,7 +182,7 @@ func TestTheFirstPartStandsAndItsSignerIsAccusedOnceAndOnlyOnProof(t *testing.T)
 		if forged {
 			part.Statement.Signature[0]++
 		}
-		h, verified, err := n.CheckStream(n.follower, part)
+		h, verified, err := n.CheckStream(n.follower, part, false)
 		if h != nil {
 			h.Streams().Add(verified)
 		}

@@ -11,8 +11,10 @@ import (
 
 // CheckStream authenticates an open, a part or a seal, whoever passed it on. It
 // returns the height to whose streams the message is new, or nil if it is not
-// to be kept. An error means that no honest peer would have sent it.
-func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message) (*Height, stream.Verified, error) {
+// to be kept. An error means that no honest peer would have sent it. If the peer leads, the caller follows it to any later round.
+//
+// A frame pays for one signature, so a seal's certificate is checked only if the seal is then kept. Otherwise every copy would be new.
+func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message, leads bool) (*Height, stream.Verified, error) {
 	s, err := stream.Claim(hs.env.Genesis, m)
 	if err != nil {
 		return nil, stream.Verified{}, err
@@ -25,19 +27,29 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message) (*Height, stream.V
 		}
 		return nil, stream.Verified{}, nil
 	}
-	held := h.streams.Stream(s.Round).At(s.Position)
-	if held != nil && !hs.IsNewEvidence(*held, s) {
+	if held := h.streams.Stream(s.Round).At(s.Position); held != nil {
+		return nil, stream.Verified{}, hs.accuseIfSigned(*held, s)
+	}
+	if kept := h.streams.Covers(s.Round) || leads && s.Round > h.Round(); !kept && s.Step == chain.Seal {
 		return nil, stream.Verified{}, nil
 	}
 	verified, err := stream.Verify(hs.env.Genesis, h.Order(), m)
 	if err != nil {
 		return nil, verified, err
 	}
-	if held != nil {
-		hs.Accuse(*held, s)
-		return nil, verified, nil
-	}
 	return h, verified, nil
+}
+
+// accuseIfSigned checks a statement only if it is new evidence beside the one that is held.
+func (hs *Heights) accuseIfSigned(held, s chain.Statement) error {
+	if !hs.IsNewEvidence(held, s) {
+		return nil
+	}
+	err := hs.env.Genesis.VerifyStatement(s)
+	if err == nil {
+		hs.Accuse(held, s)
+	}
+	return err
 }
 
 // isSmall reports whether a seal may be kept unverified. It is too large with a certificate,
@@ -99,7 +111,7 @@ func (hs *Heights) HintBy(p *peers.Peer, s chain.Statement) {
 }
 
 // IsNewEvidence reports whether two statements conflict, and their signer has not yet
-// been accused at their height. That limits a liar to one report, and one signature check, a height.
+// been accused at their height just before.
 func (hs *Heights) IsNewEvidence(first, second chain.Statement) bool {
 	return first.Conflicts(second) && hs.accused[first.Signer] != first.Height
 }

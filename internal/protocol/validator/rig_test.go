@@ -137,7 +137,7 @@ func (r *rig) hear(from int, m wire.Message) {
 	p.Heard(r.env.Now())
 	switch m.(type) {
 	case *wire.Open, *wire.Part, *wire.Seal:
-		h, verified, err := r.heights.CheckStream(p, m)
+		h, verified, err := r.heights.CheckStream(p, m, false)
 		if r.must(err); h != nil {
 			r.Streamed(p, h, verified.Signed())
 			h.Streams().Add(verified)

@@ -1,0 +1,247 @@
+package mesh
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/store"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+// mesh is validators whose messages take 5 ms. One that is not started is played by the test.
+type mesh struct {
+	*chaintest.Network
+	t        *testing.T
+	now      chain.Time
+	machines []*machine
+	mail     map[chain.Time][]func()
+	sessions map[[2]int]int // by pair, the number of its open session
+	starts   int
+
+	// tap returns what is delivered in place of a replica's message, or nil. It also sees those for validators that are not started.
+	tap func(from, to int, m wire.Message) wire.Message
+
+	signed map[[2]any]chain.Statement // by signer and position, the first statement that its own replica sent
+	twice  []string
+}
+
+type machine struct {
+	mesh *mesh
+	id   int
+	disk *vfs.MemFS
+	*replica.Replica
+	store  *store.Store
+	log    *wal.Log
+	wake   chain.Time
+	work   []func() func()
+	events []replica.Event
+	banned []string
+	err    error // with which it has stopped
+}
+
+func newMesh(t *testing.T, g *chaintest.Network) *mesh {
+	w := &mesh{Network: g, t: t, now: g.Time, mail: map[chain.Time][]func(){}, sessions: map[[2]int]int{}, signed: map[[2]any]chain.Statement{}}
+	w.tap = func(_, _ int, m wire.Message) wire.Message { return m }
+	for id := range g.Validators {
+		w.machines = append(w.machines, &machine{mesh: w, id: id, disk: vfs.NewCrashableMem()})
+		t.Cleanup(func() { w.stop(id) })
+	}
+	return w
+}
+
+func (w *mesh) must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// start runs some validators on the disks that they have.
+func (w *mesh) start(ids ...int) {
+	for _, id := range ids {
+		n := w.machines[id]
+		var frames [][]byte
+		var err error
+		n.store, err = store.Open(n.disk, "store", w.Genesis, store.Options{})
+		w.must(err)
+		n.log, frames, err = wal.Open(n.disk, "signing.log")
+		w.must(err)
+		w.starts++
+		n.Replica, err = replica.New(replica.Config{
+			Genesis: w.Genesis, Key: w.Keys[id], Self: wire.Contact{Key: w.Validators[id].Key}, Store: n.store, Log: n.log, Frames: frames,
+			Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
+		})
+		w.must(err)
+		n.wake, n.work, n.err = w.now, nil, nil
+	}
+}
+
+func (w *mesh) stop(id int) {
+	if n := w.machines[id]; n.Replica != nil {
+		n.Replica = nil
+		w.isolate(id)
+		n.store.Close()
+		n.log.Close()
+	}
+}
+
+// backup returns an atomic snapshot of a validator's disk.
+func (w *mesh) backup(id int) *vfs.MemFS {
+	return w.machines[id].disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// restore starts a validator again on another disk, with no sessions.
+func (w *mesh) restore(id int, disk *vfs.MemFS) {
+	w.stop(id)
+	w.machines[id].disk = disk
+	w.start(id)
+}
+
+func pairOf(a, b int) [2]int { return [2]int{min(a, b), max(a, b)} }
+
+// connect opens the sessions among some validators.
+func (w *mesh) connect(ids ...int) {
+	for _, a := range ids {
+		for _, b := range ids {
+			if a < b && w.sessions[pairOf(a, b)] == 0 {
+				w.starts++
+				w.sessions[pairOf(a, b)] = w.starts
+				w.machines[a].do(func(r *replica.Replica) { r.Connected(wire.Contact{Key: w.Validators[b].Key}) })
+				w.machines[b].do(func(r *replica.Replica) { r.Connected(wire.Contact{Key: w.Validators[a].Key}) })
+			}
+		}
+	}
+}
+
+func (w *mesh) cut(a, b int) {
+	if w.sessions[pairOf(a, b)] != 0 {
+		delete(w.sessions, pairOf(a, b))
+		w.machines[a].do(func(r *replica.Replica) { r.Disconnected(w.Validators[b].Key) })
+		w.machines[b].do(func(r *replica.Replica) { r.Disconnected(w.Validators[a].Key) })
+	}
+}
+
+func (w *mesh) isolate(id int) {
+	for other := range w.machines {
+		w.cut(id, other)
+	}
+}
+
+// send carries a message through the codec and a session, if there is one.
+func (w *mesh) send(from int, m wire.Message, to ...int) {
+	m, err := wire.LimitsOf(w.Genesis).Decode(wire.Encode(m))
+	w.must(err)
+	for _, id := range to {
+		session := w.sessions[pairOf(from, id)]
+		w.after(5*time.Millisecond, func() {
+			if session != 0 && w.sessions[pairOf(from, id)] == session {
+				w.machines[id].do(func(r *replica.Replica) { r.Receive(w.Validators[from].Key, m) })
+			}
+		})
+	}
+}
+
+func (w *mesh) after(d time.Duration, f func()) {
+	w.mail[w.now.Add(d)] = append(w.mail[w.now.Add(d)], f)
+}
+
+func (w *mesh) run(d time.Duration) { w.until(d, func() bool { return false }) }
+
+// until runs until a condition holds or the time is up, and reports whether it holds.
+func (w *mesh) until(limit time.Duration, holds func() bool) bool {
+	for end := w.now.Add(limit); w.now < end && !holds(); {
+		w.now++
+		for _, deliver := range w.mail[w.now] {
+			deliver()
+		}
+		delete(w.mail, w.now)
+		for _, n := range w.machines {
+			n.advance()
+		}
+	}
+	return holds()
+}
+
+func (w *mesh) await(what string, holds func() bool) {
+	w.t.Helper()
+	if !w.until(time.Minute, holds) {
+		w.t.Fatalf("the scenario did not get as far as: %s", what)
+	}
+}
+
+func (w *mesh) tip(id int) uint64 { return w.machines[id].store.Bounds().Tip.Height }
+
+func (w *mesh) sign(signer int, height uint64, round int, step chain.Step, digest chain.Hash) chain.Statement {
+	return w.SignStatement(w.Keys[signer], chain.Position{Height: height, Round: round, Step: step}, digest)
+}
+
+func (n *machine) do(f func(*replica.Replica)) {
+	if n.Replica != nil && n.err == nil {
+		f(n.Replica)
+		n.wake = n.mesh.now
+	}
+}
+
+func (n *machine) advance() {
+	for n.Replica != nil && n.err == nil && n.wake <= n.mesh.now {
+		var wake time.Time
+		wake, n.err = n.Advance()
+		if n.wake = max(n.mesh.now+1, chain.TimeOf(wake.Add(time.Millisecond-1))); len(n.work) > 0 {
+			work := n.work[0]
+			n.work, n.wake = n.work[1:], n.mesh.now
+			if then := work(); then != nil {
+				then()
+			}
+		}
+	}
+}
+
+func (n *machine) has(kind replica.EventKind) bool {
+	for _, e := range n.events {
+		if e.Kind == kind {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *machine) Send(m wire.Message, to ...chain.PublicKey) {
+	w := n.mesh
+	for _, s := range wire.Statements(m) {
+		if first, known := w.signed[[2]any{s.Signer, s.Position}]; s.Signer == n.id && !known {
+			w.signed[[2]any{s.Signer, s.Position}] = s
+		} else if s.Signer == n.id && first.Conflicts(s) {
+			w.twice = append(w.twice, fmt.Sprintf("validator %d signed %s for %.8s and for %.8s", n.id, s.Position, first.Digest, s.Digest))
+		}
+	}
+	for _, key := range to {
+		if id := w.IndexOf(key); w.sessions[pairOf(n.id, id)] != 0 {
+			if m := w.tap(n.id, id, m); m != nil && w.machines[id].Replica != nil {
+				w.send(n.id, m, id)
+			}
+		}
+	}
+}
+
+func (n *machine) Ban(key chain.PublicKey, err error) {
+	n.banned = append(n.banned, fmt.Sprint(n.mesh.IndexOf(key), ": ", err))
+}
+
+func (n *machine) Now() time.Time                      { return n.mesh.now.Std() }
+func (n *machine) Clock() chain.Time                   { return n.mesh.now }
+func (n *machine) Background(work func() func())       { n.work = append(n.work, work) }
+func (n *machine) Notify(e replica.Event)              { n.events = append(n.events, e) }
+func (*machine) SyncRoomAt() (at time.Time)            { return at }
+func (*machine) IsThrottled(chain.PublicKey) bool      { return false }
+func (*machine) Silence(chain.PublicKey) time.Duration { return 0 }
+func (*machine) Dial(wire.Contact)                     {}
+func (*machine) Hangup(chain.PublicKey)                {}
