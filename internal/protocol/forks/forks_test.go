@@ -95,25 +95,24 @@ func TestWhichCommitsShowAFork(t *testing.T) {
 }
 
 func TestWhenAStartingValidatorMaySign(t *testing.T) {
-	start, tip := time.Unix(1000, 0), chain.Anchor{Height: 5, Time: chain.TimeOf(time.Unix(5000, 0))}
+	const tip = 5
+	start := time.Unix(1000, 0)
 	for name, c := range map[string]struct {
-		listened, age time.Duration
-		highest       uint64
-		want          bool
+		listened time.Duration
+		highest  uint64
+		want     bool
 	}{
-		"at once with a fresh block":            {0, time.Second, 5, true},
-		"also if it is only just fresh":         {0, timing.FreshTip, 5, true},
-		"not at once with an old one":           {timing.ListenForFollowers - 1, time.Minute, 5, false},
-		"nor with one that seems to be to come": {0, -time.Minute, 5, false},
-		"once it has listened":                  {timing.ListenForFollowers, time.Minute, 5, true},
-		"never below a certificate":             {time.Hour, time.Second, 6, false},
+		"not at once":                {0, tip, false},
+		"nor before it has listened": {timing.ListenForFollowers - 1, tip, false},
+		"once it has listened":       {timing.ListenForFollowers, tip, true},
+		"never below a certificate":  {time.Hour, tip + 1, false},
 	} {
 		gate := newGate(start)
-		if got, _ := gate.pass(start.Add(c.listened), tip.Time.Add(c.age), tip, c.highest); got != c.want {
+		if got, _ := gate.pass(start.Add(c.listened), tip, c.highest); got != c.want {
 			t.Errorf("%s: it passes: %t", name, got)
 		}
-		if again, wake := gate.pass(start, tip.Time.Add(time.Hour), tip, 0); again != c.want || wake.IsZero() != c.want {
-			t.Errorf("%s: once its block is old it passes: %t, and wakes at %s", name, again, wake)
+		if again, wake := gate.pass(start, tip, 0); again != c.want || wake.IsZero() != c.want {
+			t.Errorf("%s: asked again it passes: %t, and wakes at %s", name, again, wake)
 		}
 	}
 }

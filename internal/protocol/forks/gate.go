@@ -3,7 +3,6 @@ package forks
 import (
 	"time"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -19,12 +18,12 @@ type gate struct {
 func newGate(now time.Time) gate { return gate{listenUntil: now.Add(timing.ListenForFollowers)} }
 
 // pass reports whether the validator may begin to sign: it holds the highest commit that it
-// was shown, and has either listened long enough or holds a block that was made just now.
+// was shown, and has listened long enough. A fresh tip spares it nothing, since a snapshot can be put back at once.
 // Once it has passed, it always does. If only time is lacking, wake is when to retry.
-func (g *gate) pass(now time.Time, clock chain.Time, tip chain.Anchor, highest uint64) (passed bool, wake time.Time) {
+func (g *gate) pass(now time.Time, tip, highest uint64) (passed bool, wake time.Time) {
 	switch {
-	case g.passed || highest > tip.Height:
-	case now.Before(g.listenUntil) && clock.Sub(tip.Time).Abs() > timing.FreshTip:
+	case g.passed || highest > tip:
+	case now.Before(g.listenUntil):
 		wake = g.listenUntil
 	default:
 		g.passed = true

@@ -32,7 +32,10 @@ type Guard struct {
 func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
 	g := &Guard{
 		env: env, peers: table, watch: &watch{ledger: env.Store, settled: settled},
-		gate: newGate(env.Now()), showAt: env.Now().Add(timing.ShowCommitEvery),
+		showAt: env.Now().Add(timing.ShowCommitEvery),
+	}
+	if env.Clock() > env.Genesis.Time || env.Store.Bounds().Tip.Height > 0 { // Before the launch there is no block to hear of, and by such a clock none is due.
+		g.gate = newGate(env.Now())
 	}
 	if last, err := env.Store.LastCommit(); env.Check(err) && last != nil {
 		g.watch.keep(*last)
@@ -130,7 +133,7 @@ func (g *Guard) TakeOwnVote() (vote *chain.Verified) {
 
 // MaySign reports whether a validator that has started may begin to sign. Once true, it stays so.
 func (g *Guard) MaySign() bool {
-	passed, wake := g.gate.pass(g.env.Now(), g.env.Clock(), g.env.Store.Bounds().Tip, g.watch.height())
+	passed, wake := g.gate.pass(g.env.Now(), g.env.Store.Bounds().Tip.Height, g.watch.height())
 	if !wake.IsZero() {
 		g.env.WakeAt(wake)
 	}

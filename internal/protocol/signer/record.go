@@ -21,7 +21,14 @@ type record struct {
 	// commit was lost with our store and nobody else has it: it must then be decided again.
 	own       [2]standing
 	floor     uint64
+	loss      loss
 	witnessed []Memory // by signer
+}
+
+// loss is what is known of the last time that the record was found to have forgotten something.
+type loss struct {
+	unbounded bool   // no floor is known to be high enough yet
+	recovered uint64 // the height through which the operator has chosen the peers' memory over a floor
 }
 
 // standing is how far we have come at one height.
@@ -53,6 +60,7 @@ type entry struct {
 	message   wire.Message // signed with our key
 	lock      *Lock
 	floor     *uint64
+	loss      *loss
 	witnessed *chain.Statement
 }
 
@@ -71,6 +79,8 @@ func (r *record) apply(e entry) {
 		r.edit(e.lock.At.Height).lock = e.lock
 	case e.floor != nil:
 		r.floor = *e.floor
+	case e.loss != nil:
+		r.loss = *e.loss
 	case e.witnessed.Signer < len(r.witnessed):
 		r.witnessed[e.witnessed.Signer].add(*e.witnessed)
 	}
@@ -78,7 +88,7 @@ func (r *record) apply(e entry) {
 
 // summary returns entries that add up to the whole record.
 func (r *record) summary() []entry {
-	entries := []entry{{floor: &r.floor}}
+	entries := []entry{{floor: &r.floor}, {loss: &r.loss}}
 	for _, s := range r.own {
 		for _, m := range s.round {
 			entries = append(entries, entry{message: m})
@@ -111,6 +121,7 @@ const (
 	kindBareLock             // a statement, unsigned; one for nil releases the lock
 	kindFloor                // u64
 	kindWitnessed            // a statement
+	kindLoss                 // recovered u64 | unbounded u8
 )
 
 var errEntry = errors.New("an entry of a kind or shape that this version does not know")
@@ -133,6 +144,12 @@ func (e entry) encode() (kind byte, body []byte) {
 		return kindBareLock, chain.Statement{Position: e.lock.At, Digest: e.lock.Digest}.Append(nil)
 	case e.floor != nil:
 		return kindFloor, binary.BigEndian.AppendUint64(nil, *e.floor)
+	case e.loss != nil:
+		body = append(binary.BigEndian.AppendUint64(nil, e.loss.recovered), 0)
+		if e.loss.unbounded {
+			body[8] = 1
+		}
+		return kindLoss, body
 	}
 	return kindWitnessed, e.witnessed.Append(nil)
 }
@@ -167,6 +184,10 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 	case kindFloor:
 		if len(body) == 8 {
 			return entry{floor: new(binary.BigEndian.Uint64(body))}, nil
+		}
+	case kindLoss:
+		if len(body) == 9 && body[8] <= 1 {
+			return entry{loss: &loss{recovered: binary.BigEndian.Uint64(body), unbounded: body[8] == 1}}, nil
 		}
 	case kindBareLock:
 		s, err := chain.DecodeStatement(body)

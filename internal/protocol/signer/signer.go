@@ -8,6 +8,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -71,12 +72,18 @@ func (s *Signer) Last(height uint64) chain.Position { return s.at(height).last.P
 // record was lost and something may already have been.
 func (s *Signer) Floor() uint64 { return s.floor }
 
+// Unbounded reports whether the record is known to be lost, and no floor to be high enough. Nothing is signed meanwhile.
+func (s *Signer) Unbounded() bool { return s.loss.unbounded }
+
+// Recovered returns the height through which [Signer.Adopt] has put the peers' memory in the place of a floor.
+func (s *Signer) Recovered() uint64 { return s.loss.recovered }
+
 // Damaged reports whether the log has lost entries and no floor is set yet.
 func (s *Signer) Damaged() bool { return s.log.Damaged() }
 
 // Covers reports whether the record knows all that was signed at a height, so that signing can go on there.
 func (s *Signer) Covers(height uint64) bool {
-	return !s.log.Damaged() && height > s.floor && height+1 >= s.highest()
+	return !s.log.Damaged() && !s.loss.unbounded && height > s.floor && height+1 >= s.highest()
 }
 
 // Allows reports whether a position may still be signed.
@@ -189,10 +196,16 @@ func (s *Signer) Explains(own chain.Statement) bool {
 		own.Compare(last.Position) < 0 || own.Position == last.Position && own.Digest == last.Digest
 }
 
-// RaiseFloor durably forbids signing through a height.
+// NoteLoss durably forbids all signing until [Signer.RaiseFloor] or [Signer.Adopt]. The floor will be at least some height.
+func (s *Signer) NoteLoss(height uint64) error {
+	floor := max(s.floor, height)
+	return s.save(entry{floor: &floor}, entry{loss: &loss{unbounded: true}})
+}
+
+// RaiseFloor durably forbids signing through a height, and allows it above.
 func (s *Signer) RaiseFloor(height uint64) error {
 	floor := max(s.floor, height)
-	return s.save(entry{floor: &floor})
+	return s.save(entry{floor: &floor}, entry{loss: &loss{}})
 }
 
 // Adopt rebuilds the record of the two heights above a tip from what peers
@@ -211,7 +224,8 @@ func (s *Signer) Adopt(own *Memory, tip uint64) (changed bool, err error) {
 			}
 		}
 	}
-	return len(entries) > 0, s.save(append(entries, entry{floor: &tip})...)
+	recovered := cmp.Or(s.loss.recovered, tip+2) // Only a new loss moves it on.
+	return len(entries) > 0, s.save(append(entries, entry{floor: &tip}, entry{loss: &loss{recovered: recovered}})...)
 }
 
 // Strip makes the lock at a height bare, as if it had been adopted.

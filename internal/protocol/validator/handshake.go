@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/peers"
@@ -22,6 +23,7 @@ type handshake struct {
 	validators *peers.Validators
 	signer     *signer.Signer
 	voter      *voter.Voter
+	puller     *blobs.Puller
 
 	retryAt    time.Time
 	answersDue time.Time // when a recovery stops waiting for more than a quorum; zero if none waits
@@ -37,8 +39,14 @@ func (h *handshake) advance() {
 	if !h.voter.Asking() {
 		return
 	}
-	if !h.answersDue.IsZero() && h.env.DueOrWake(h.answersDue) {
-		h.voter.StopAwaiting()
+	if !h.answersDue.IsZero() {
+		// No lock is released before each who has shown its polka has been asked for a missing blob, and has had the whole wait.
+		if header, holders := h.voter.Sought(); header != nil && h.puller.Canvass(header.Blobs, holders) {
+			h.awaitAnswers()
+		}
+		if h.env.DueOrWake(h.answersDue) {
+			h.voter.StopAwaiting()
+		}
 	}
 	if h.env.DueOrWake(h.retryAt) {
 		h.retryAt = h.env.Now().Add(timing.RecallRetry)

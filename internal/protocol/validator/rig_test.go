@@ -139,7 +139,7 @@ func (r *rig) hear(from int, m wire.Message) {
 	case *wire.Open, *wire.Part, *wire.Seal:
 		h, verified, err := r.heights.CheckStream(p, m, false)
 		if r.must(err); h != nil {
-			r.Streamed(p, h, verified.Signed())
+			r.Streamed(p, h, verified.Signed(), verified.Polka())
 			h.Streams().Add(verified)
 		}
 	default:

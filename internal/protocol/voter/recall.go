@@ -8,7 +8,7 @@ import (
 // This file is how the caller takes part in a handshake. The rules are in handshake.go.
 
 // Asking reports whether answers are still needed.
-func (v *Voter) Asking() bool { return v.handshake.purpose != settled }
+func (v *Voter) Asking() bool { return v.handshake.purpose != settled || v.Unbounded() }
 
 // Question returns what to ask a validator, or nil if it has answered.
 func (v *Voter) Question(validator int) *wire.Recall { return v.handshake.question(&v.seat, validator) }
@@ -16,7 +16,14 @@ func (v *Voter) Question(validator int) *wire.Recall { return v.handshake.questi
 // Answer answers a validator's question, whatever our own state: syncing and
 // silent validators remember too. The tip is the highest commit that we know, or nil.
 func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *wire.Recollection {
-	return &wire.Recollection{Nonce: question.Nonce, Own: v.signer.Witnessed(validator).Statements(), Tip: tip, Polka: v.LockProof()}
+	var highest uint64
+	if tip != nil {
+		highest = tip.Header.Height
+	}
+	return &wire.Recollection{
+		Nonce: question.Nonce, Own: v.signer.Witnessed(validator).Statements(), Tip: tip, Polka: v.LockProof(),
+		Unsure: v.handshake.isUnsure(&v.seat, highest),
+	}
 }
 
 // Recollect takes a validator's answer. It returns the answer's commit if that
@@ -41,6 +48,19 @@ func (v *Voter) Confirmed() bool { return v.handshake.confirmed(&v.seat) }
 
 // Floor returns the height through which nothing is signed.
 func (v *Voter) Floor() uint64 { return v.signer.Floor() }
+
+// Unbounded reports whether the record is lost, and nothing is signed until a quorum of the others has answered.
+func (v *Voter) Unbounded() bool { return v.signer.Unbounded() }
+
+// Sought returns the block of a bare lock that is in question, and who has shown its polka. It is nil if nobody has.
+func (v *Voter) Sought() (*chain.Header, chain.Set) {
+	for _, p := range v.current.Reports().Distinct() {
+		if v.handshake.purpose == relocking && p.Hash() == v.current.Lock().Digest {
+			return p.Header(), v.current.Reports().Holders(p)
+		}
+	}
+	return nil, nil
+}
 
 // Recover is the operator's way out when the quorum needs a validator that has
 // lost its record, or the blobs of its lock. It trusts the peers' memory in their

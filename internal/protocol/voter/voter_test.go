@@ -253,7 +253,6 @@ func TestOnlyAStatementThatARecoveryCoversIsAdoptedLater(t *testing.T) {
 		adopted bool
 	}{
 		"at once":               {func(*rig) {}, true},
-		"past its two heights":  {func(r *rig) { r.MoveTo(3) }, false},
 		"after one further on":  {func(r *rig) { r.add(ownAt(3)) }, false},
 		"with a damaged log":    {func(r *rig) { r.damaged = true }, false},
 		"after the log was too": {func(r *rig) { r.damaged = true; r.run().damaged = true }, false},
@@ -262,6 +261,65 @@ func TestOnlyAStatementThatARecoveryCoversIsAdoptedLater(t *testing.T) {
 		c.first(r)
 		if r.add(late).run(); r.Current().Voting() != c.adopted || (r.record.Last(2) == late.Position) != c.adopted {
 			t.Errorf("%s: the floor is %d, and the record reaches %s", name, r.Floor(), r.record.Last(2))
+		}
+	}
+}
+
+func TestAStatementOfARecoveredHeightNeverRaisesTheFloorAgain(t *testing.T) {
+	late := sign(self, 2, 5, chain.Prevote, chain.Hash{})
+	for name, first := range map[string]func(*rig){
+		"past its two heights": func(r *rig) { r.MoveTo(3) },
+		"after a restart":      func(r *rig) { r.restart(2).confirm() },
+		"as the height ends":   func(r *rig) { r.add(late).MoveTo(3) },
+	} {
+		r := newRig(t).recoverFrom(ownAt(1)).run()
+		first(r)
+		if r.add(late).run(); !r.Current().Voting() {
+			t.Errorf("%s: the floor is %d", name, r.Floor())
+		}
+	}
+}
+
+func TestAKnownLossEndsOnlyWithAQuorumOfOthersWhoAreSure(t *testing.T) {
+	r := newRig(t).answers(remembering(ownAt(1)), 0).run()
+	if r.restart(9).confirm(); r.Current().Voting() || !r.Asking() {
+		t.Fatal("it counted itself, or a restart made it forget its loss")
+	}
+	if r.answers(wire.Recollection{Unsure: true}, 2).run(); !r.Unbounded() || r.Question(2) != nil {
+		t.Fatal("it counted one who was unsure, or asks it again at once")
+	}
+	if r.MoveTo(10); r.Question(0) != nil || r.answers(wire.Recollection{Tip: commitAt(20)}, 2).run().Floor() != 22 || r.Asking() {
+		t.Fatalf("the floor is %d, and it asks: %t", r.Floor(), r.Asking())
+	}
+	if r.MoveTo(23); !r.run().Current().Voting() {
+		t.Error("it does not vote above the floor")
+	}
+}
+
+func TestAnAnswerIsUnsureForAsLongAsALostDiskMayHaveHadLaterCommits(t *testing.T) {
+	unsure := func(r *rig, tip uint64) bool { return r.Answer(0, &wire.Recall{}, commitAt(tip)).Unsure }
+	if !unsure(newRig(t), 1) || unsure(newRig(t).confirm(), 1) || unsure(newRig(t).confirm().lock().run().restart(1), 1) {
+		t.Error("only an empty record should be unsure, and only until a quorum has answered")
+	}
+	r := newRig(t).answers(wire.Recollection{Own: []chain.Statement{ownAt(1)}, Tip: commitAt(5)}, 0, 1).run()
+	if !unsure(r, 9) || !unsure(r.answers(wire.Recollection{}, 2).run(), 5) || unsure(r, 6) {
+		t.Error("with a floor at 7, it should be sure from the commit of height 6 on")
+	}
+}
+
+func TestAPolkaOfAnyHeightShowsAForgottenVoteAndIsRemembered(t *testing.T) {
+	for _, height := range []uint64{1, 9} {
+		h := net.Header(chain.Anchor{Height: height - 1}, "demo")
+		var votes []chain.Verified
+		for signer := 1; signer <= self; signer++ {
+			votes = append(votes, must(net.Authenticate(sign(signer, height, 0, chain.Prevote, h.Hash()))))
+		}
+		r := newRig(t).confirm()
+		if err := r.Report(0, must(net.Assemble(h, votes)).Proof()); err != nil || r.run().Floor() < height {
+			t.Errorf("at height %d the floor is %d: %v", height, r.Floor(), err)
+		}
+		if height == 1 && r.Witnessed(1) != votes[0].Statement() {
+			t.Error("another's vote in the polka was not remembered")
 		}
 	}
 }

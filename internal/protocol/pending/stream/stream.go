@@ -127,6 +127,9 @@ func Verify(g *chain.Genesis, order proposers.Order, m wire.Message) (Verified, 
 // Signed returns the message's statement.
 func (v Verified) Signed() chain.Verified { return v.signed }
 
+// Polka returns that of a seal which proposes a block again, and otherwise zero.
+func (v Verified) Polka() chain.Polka { return v.proposal.Polka() }
+
 // Buffer holds the streams of one height. The zero Buffer is empty, at round 0.
 type Buffer struct {
 	round   int

@@ -1,0 +1,36 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain/chaintest"
+)
+
+// Three validators of four are put back to a snapshot that is one block old. The fourth has that block, and dials again within a second.
+func TestAQuorumThatIsPutBackAtOnceStillListens(t *testing.T) {
+	w := newMesh(t, chaintest.New(4))
+	w.start(0, 1, 2, 3)
+	w.connect(0, 1, 2, 3)
+	w.await("three blocks", func() bool { return min(w.tip(0), w.tip(1), w.tip(2)) == 3 })
+	snapshots := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
+	w.await("one more", func() bool { return w.tip(3) == 4 })
+	w.run(100 * time.Millisecond)
+	for id, snapshot := range snapshots {
+		w.restore(id, snapshot)
+	}
+	w.connect(0, 1, 2)
+	w.run(time.Second)
+	if w.machines[0].Status().Voting {
+		t.Error("it votes before a running node has had the time to dial")
+	}
+	w.connect(0, 1, 2, 3)
+	w.run(5 * time.Second)
+	for id, n := range w.machines {
+		if n.err != nil {
+			t.Errorf("validator %d has stopped: %v", id, n.err)
+		}
+	}
+}

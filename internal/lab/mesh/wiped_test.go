@@ -1,0 +1,67 @@
+package mesh
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// Of four validators one lies, and one gets an empty disk. If that one counted itself in the quorum of
+// answers, the liar and a validator that has been cut off for some seconds would be enough to set its floor too low.
+func TestAWipedValidatorCatchesUpBeforeItVotesDespiteOneLiar(t *testing.T) {
+	const ahead, behind, wiped, liar = 0, 1, 2, 3
+	w := newMesh(t, chaintest.New(4))
+	w.start(0, 1, 2, 3)
+	w.connect(0, 1, 2, 3)
+	w.await("three blocks", func() bool { return w.tip(behind) == 3 })
+
+	w.isolate(behind)
+	w.await("two more", func() bool { return w.tip(liar) == 5 })
+	liarsPast := w.backup(liar)
+	var receipt chain.Receipt
+	w.machines[ahead].do(func(r *replica.Replica) {
+		r.Post("demo", []chain.Blob{chaintest.Blob([]byte("saved"))}, func(receipts []chain.Receipt, err error) { w.must(err); receipt = receipts[0] })
+	})
+	w.await("twenty blocks", func() bool { return w.tip(ahead) == 20 })
+	t.Logf("validator %d has given a receipt for height %d, and is at height %d", ahead, receipt.Height, w.tip(ahead))
+
+	// The liar now acts as if the chain had ended at height 5, and says nothing even of that until the floor is set.
+	w.isolate(ahead)
+	w.restore(liar, liarsPast)
+	w.restore(wiped, vfs.NewCrashableMem())
+	w.tap = func(from, _ int, m wire.Message) wire.Message {
+		if answer, ok := m.(*wire.Recollection); from == liar && ok {
+			return &wire.Recollection{Nonce: answer.Nonce}
+		} else if from == liar && !w.machines[wiped].has(replica.FloorRaised) {
+			return nil
+		}
+		return m
+	}
+	w.connect(behind, wiped, liar)
+	w.run(20 * time.Second)
+
+	for _, e := range w.machines[wiped].events {
+		if e.Kind == replica.FloorRaised {
+			t.Logf("the wiped validator knew that it had lost its record, and set its floor to %d", e.Height)
+		}
+	}
+	twice := slices.DeleteFunc(w.twice, func(s string) bool { return !strings.HasPrefix(s, fmt.Sprint("validator ", wiped)) })
+	if len(twice) > 0 {
+		t.Errorf("it signed %d positions twice; the first: %s", len(twice), twice[0])
+	}
+	for height := uint64(1); height <= min(w.tip(ahead), w.tip(behind)); height++ {
+		a, _ := w.machines[ahead].store.Header(height)
+		if b, _ := w.machines[behind].store.Header(height); a.Hash() != b.Hash() {
+			t.Fatalf("two honest validators with intact disks have committed %.8s and %.8s at height %d", a.Hash(), b.Hash(), height)
+		}
+	}
+}
