@@ -11,7 +11,7 @@ import (
 // Step is a kind of statement. A round's steps come in this order.
 type Step uint8
 
-// The first three steps are the proposer's stream, and the last two are votes.
+// The first three steps are the proposer's stream, and the next two are votes.
 // The other validators sign an open too, when they must know who is in a round.
 const (
 	Open      Step = iota + 1 // no digest
@@ -19,16 +19,18 @@ const (
 	Seal                      // the digest is a [SealDigest]
 	Prevote                   // the digest is a header's hash, or zero for nil
 	Precommit                 // likewise
+	// Pass has no digest. With it a validator that has started leaves out the rest of a round, in which it may have signed before.
+	Pass
 )
 
 // IsVote reports whether the step is a prevote or a precommit.
 func (s Step) IsVote() bool { return s == Prevote || s == Precommit }
 
 func (s Step) String() string {
-	if s < Open || s > Precommit {
+	if s < Open || s > Pass {
 		return "none"
 	}
-	return [...]string{"open", "part", "seal", "prevote", "precommit"}[s-Open]
+	return [...]string{"open", "part", "seal", "prevote", "precommit", "pass"}[s-Open]
 }
 
 // Position is a place in the protocol. An honest validator signs at most one
@@ -121,6 +123,6 @@ func appendClaim(b []byte, at Position, digest Hash) []byte {
 
 func (r *reader) position() Position {
 	p := Position{r.uint64(), r.round(), Step(r.uint8()), int(r.uint8())}
-	r.require(p.Step >= Open && p.Step <= Precommit && (p.Index == 0 || p.Step == Part))
+	r.require(p.Step >= Open && p.Step <= Pass && (p.Index == 0 || p.Step == Part))
 	return p
 }

@@ -129,7 +129,7 @@ func TestOnlyTwoDigestsOfOneSignerAtOnePositionConflict(t *testing.T) {
 func TestOnlyRealPositionsAreDecoded(t *testing.T) {
 	for at, want := range map[chain.Position]string{
 		{Step: chain.Open}: "0/0/open", {Step: chain.Part, Index: 1}: "0/0/part 1", {Height: 2, Round: 1, Step: chain.Precommit}: "2/1/precommit",
-		{}: "0/0/none", {Step: chain.Precommit + 1}: "0/0/none",
+		{Step: chain.Pass}: "0/0/pass", {}: "0/0/none", {Step: chain.Pass + 1}: "0/0/none",
 	} {
 		if _, err := chain.DecodeStatement(chain.Statement{Position: at}.Append(nil)); at.String() != want || (err != nil) != (want == "0/0/none") {
 			t.Errorf("%s should be %s, and decoding it gave %v", at, want, err)

@@ -23,13 +23,14 @@ var received = map[string][]string{
 	"signer.record":        {"witnessed"},
 	"signer.Signer":        {"unsaved"},
 	"voter.handshake":      {"nonce", "own"},
+	"voter.fence":          {"told"},
 }
 
 // byValidator lists those of them that have a place for each validator, and so keep their length.
 var byValidator = []string{"latest", "reports", "witnessed"}
 
 // answers lists the fields of the handshake that are cleared too, once it has ended.
-var answers = []string{"answered", "awaiting", "awaited"}
+var answers = []string{"answered", "awaiting", "awaited", "witnesses"}
 
 // settable returns a field of an addressable struct in a form that can be set, although it is private.
 func settable(field reflect.Value) reflect.Value {

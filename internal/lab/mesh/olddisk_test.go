@@ -11,6 +11,29 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
+// Nobody lies. A proposer's disk is put back to a snapshot that was taken in a partition, and it returns on the other side.
+func TestAnOldDiskMakesNoSecondProposal(t *testing.T) {
+	w := newMesh(t, chaintest.New(4))
+	w.start(0, 1, 2, 3)
+	w.connect(0, 1, 2, 3)
+	w.await("three blocks", func() bool { return w.tip(0) == 3 && w.tip(1) == 3 && w.tip(2) == 3 && w.tip(3) == 3 })
+	restored := w.machines[0].Status().Proposer
+	others := slices.DeleteFunc([]int{0, 1, 2, 3}, func(id int) bool { return id == restored })
+	w.stop(others[1])
+	w.stop(others[2])
+	snapshot := w.backup(restored)
+	w.run(5 * time.Second) // It seals and prevotes, which reaches others[0].
+
+	w.isolate(others[0])
+	w.restore(restored, snapshot)
+	w.start(others[1], others[2])
+	w.connect(restored, others[1], others[2])
+	w.run(10 * time.Second)
+	for _, twice := range w.twice {
+		t.Error(twice)
+	}
+}
+
 // An honest peer holds the forgotten vote only in the polka of its lock, and sends that in its answer. The blob takes 2 s to come.
 func TestAnOldDiskIsNoticedInThePolkaOfAnAnswer(t *testing.T) {
 	w := newMesh(t, chaintest.New(4))

@@ -24,7 +24,7 @@ type contest struct {
 type rigging struct {
 	blind chain.Set // do not see the seal
 	// For each vote: who sees all of them, and whose the others do not see.
-	informed, hidden [chain.Precommit + 1]chain.Set
+	informed, hidden [chain.Pass + 1]chain.Set
 }
 
 func (w *world) startContest() {

@@ -46,7 +46,7 @@ func ReadEvidence(g *chain.Genesis, path string) (statements []chain.Statement, 
 		}
 		signer := slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == e.Validator })
 		at := chain.Position{Height: e.Height, Round: e.Round, Step: chain.Open, Index: e.Index}
-		for at.Step < chain.Precommit && at.Step.String() != e.Step {
+		for at.Step < chain.Pass && at.Step.String() != e.Step {
 			at.Step++
 		}
 		for i, digest := range e.Digests {

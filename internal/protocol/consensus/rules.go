@@ -46,8 +46,10 @@ func (m *Machine) observe() {
 
 // roundIsOver is lines 55 (an honest validator is in a later round) and 65 (the
 // wait for precommits ran out). There is no need to wait once no block can get a quorum.
+// No honest validator is ever in a round before a quorum has finished the one before, which is how one that starts learns where it may have signed.
 func roundIsOver(m *Machine) bool {
-	return m.votes.honestRound > m.round || m.current.expired[Precommits] || m.votes.failed(m.at(chain.Precommit))
+	return m.votes.honestRound > m.round || m.current.expired[Precommits] ||
+		m.votes.failed(m.at(chain.Precommit)) && m.votes.quorumReached(chain.Precommit, nobody)
 }
 
 // polkaOfRound returns the current round's polka, if there is one and its header is known.
@@ -96,7 +98,7 @@ func prevoteProposal(m *Machine, w World) Action {
 func voteForPolka(m *Machine, w World) Action {
 	polka := m.current.polka
 	switch {
-	case m.current.signed == chain.Precommit || polka.IsZero() || !w.Holds(polka.Header()):
+	case m.current.signed >= chain.Precommit || polka.IsZero() || !w.Holds(polka.Header()):
 		return nil
 	case m.current.signed < chain.Prevote:
 		return m.sign(chain.Prevote, polka.Hash())

@@ -39,6 +39,20 @@ type standing struct {
 	lock   *Lock
 }
 
+// known returns the latest statement that says what was signed before it. A pass does not, since it is made for want of knowing.
+func (s standing) known() chain.Statement {
+	if s.last.Step != chain.Pass {
+		return s.last
+	}
+	known := chain.Statement{Position: chain.Position{Height: s.height, Round: s.last.Round}}
+	for _, m := range s.round {
+		if signed, _ := statementOf(m); signed.Step != chain.Pass {
+			known = signed
+		}
+	}
+	return known
+}
+
 // at returns the standing at a height, which is empty if nothing is recorded of it.
 func (r *record) at(height uint64) standing {
 	if s := r.own[height%2]; s.height == height {
@@ -72,7 +86,9 @@ func (r *record) apply(e entry) {
 		if signed.Round != s.last.Round {
 			s.round = nil
 		}
-		s.last, s.round = signed, append(s.round, e.message)
+		if s.round = append(s.round, e.message); signed.Compare(s.last.Position) > 0 { // What is adopted may come before a pass.
+			s.last = signed
+		}
 	case e.lock != nil && e.lock.Digest.IsZero():
 		r.edit(e.lock.At.Height).lock = nil
 	case e.lock != nil:

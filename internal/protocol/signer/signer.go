@@ -8,7 +8,6 @@
 package signer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -97,6 +96,22 @@ func (s *Signer) Signed(height uint64) []wire.Message { return s.at(height).roun
 // Lock returns the lock at a height, or nil.
 func (s *Signer) Lock(height uint64) *Lock { return s.at(height).lock }
 
+// Reach returns the latest rounds that our signatures may have helped to begin. A round begins only
+// after a quorum has finished the one before, and a height after a quorum has precommitted a block.
+func (s *Signer) Reach() (reach []wire.Reach) {
+	for _, at := range s.own {
+		if at.last.Step >= chain.Precommit {
+			reach = append(reach, wire.Reach{Height: at.height, Round: min(at.last.Round+1, chain.MaxRound)})
+		} else if at.last.Step != 0 {
+			reach = append(reach, wire.Reach{Height: at.height, Round: at.last.Round})
+		}
+		if at.lock != nil {
+			reach = append(reach, wire.Reach{Height: at.height + 1})
+		}
+	}
+	return reach
+}
+
 // OpenStream signs the start of a proposal stream.
 func (s *Signer) OpenStream(height uint64, round int) (*wire.Open, error) {
 	statement, err := s.sign(chain.Position{Height: height, Round: round, Step: chain.Open}, chain.Hash{})
@@ -135,7 +150,7 @@ func (s *Signer) Seal(round int, header *chain.Header, attached *chain.Certifica
 	return seal, s.save(entry{message: seal})
 }
 
-// Vote signs a prevote, a precommit for nil, or the open of a validator that is not the proposer.
+// Vote signs a prevote, a precommit for nil, a pass, or the open of a validator that is not the proposer.
 func (s *Signer) Vote(at chain.Position, digest chain.Hash) (*wire.Votes, error) {
 	return s.vote(at, digest)
 }
@@ -191,7 +206,10 @@ func (s *Signer) SaveWitnessed() error { return s.save() }
 // Explains reports whether the record accounts for a verified statement by its
 // own key. If not, the disk has forgotten something.
 func (s *Signer) Explains(own chain.Statement) bool {
-	last := s.at(own.Height).last
+	last := s.at(own.Height).known()
+	if own.Step == chain.Pass {
+		last = s.at(own.Height).last
+	}
 	return own.Height <= s.floor || own.Height+1 < s.highest() ||
 		own.Compare(last.Position) < 0 || own.Position == last.Position && own.Digest == last.Digest
 }
@@ -215,18 +233,28 @@ func (s *Signer) RaiseFloor(height uint64) error {
 func (s *Signer) Adopt(own *Memory, tip uint64) (changed bool, err error) {
 	var entries []entry
 	for _, r := range own.heights {
-		height := r.latest.Height
-		if last := s.Last(height); height > tip && r.latest.Compare(last) > 0 {
-			// Sent again, the bare statement shows how far we have come. The rest of a stream is lost.
-			entries = append(entries, entry{message: &wire.Votes{Votes: []chain.Statement{r.latest}}})
-			if r.lock.Compare(last) > 0 {
-				entries = append(entries, entry{lock: &Lock{At: r.lock.Position, Digest: r.lock.Digest}})
-			}
+		if r.latest.Height <= tip {
+			continue
+		}
+		// Sent again, the bare statement shows how far we have come. The rest of a stream is lost.
+		at := s.at(r.latest.Height)
+		if r.lock.Compare(at.known().Position) > 0 {
+			entries = append(entries, entry{lock: &Lock{At: r.lock.Position, Digest: r.lock.Digest}}, bare(r.lock))
+		}
+		if r.latest != r.lock && r.latest != at.last && r.latest.Compare(at.known().Position) > 0 {
+			entries = append(entries, bare(r.latest))
 		}
 	}
-	recovered := cmp.Or(s.loss.recovered, tip+2) // Only a new loss moves it on.
+	recovered := s.loss.recovered
+	if recovered <= tip {
+		recovered = tip + 2
+	} else if len(entries) == 0 && !s.log.Damaged() {
+		return false, nil
+	}
 	return len(entries) > 0, s.save(append(entries, entry{floor: &tip}, entry{loss: &loss{recovered: recovered}})...)
 }
+
+func bare(s chain.Statement) entry { return entry{message: &wire.Votes{Votes: []chain.Statement{s}}} }
 
 // Strip makes the lock at a height bare, as if it had been adopted.
 func (s *Signer) Strip(height uint64) error {

@@ -8,7 +8,9 @@ import (
 // This file is how the caller takes part in a handshake. The rules are in handshake.go.
 
 // Asking reports whether answers are still needed.
-func (v *Voter) Asking() bool { return v.handshake.purpose != settled || v.Unbounded() }
+func (v *Voter) Asking() bool {
+	return v.handshake.purpose != settled || v.Unbounded() || v.handshake.fence.isClaimed(&v.seat)
+}
 
 // Question returns what to ask a validator, or nil if it has answered.
 func (v *Voter) Question(validator int) *wire.Recall { return v.handshake.question(&v.seat, validator) }
@@ -22,7 +24,7 @@ func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *
 	}
 	return &wire.Recollection{
 		Nonce: question.Nonce, Own: v.signer.Witnessed(validator).Statements(), Tip: tip, Polka: v.LockProof(),
-		Unsure: v.handshake.isUnsure(&v.seat, highest),
+		Unsure: v.handshake.isUnsure(&v.seat, highest), Reach: v.signer.Reach(),
 	}
 }
 

@@ -1,0 +1,67 @@
+package voter
+
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// fence is the rounds in which a validator may have signed before it started. No disk can show that it is not an
+// old one, and what was signed may have reached nobody who answers. So it passes in those rounds, whatever its record says.
+// docs/protocol.md has the argument.
+type fence struct {
+	told   chain.Set // who has answered since the start; the validator itself has
+	claims []claim   // from the first answer of each
+
+	placed bool
+	// opening is the first height that was not known to be committed when voting began, until it is behind us.
+	opening uint64
+}
+
+// claim is how far one validator says that it has helped the rounds on.
+type claim struct {
+	from int
+	wire.Reach
+}
+
+func (f *fence) hear(from int, reach []wire.Reach) {
+	if f.told.Has(from) {
+		return
+	}
+	f.told.Add(from)
+	for _, r := range reach {
+		f.claims = append(f.claims, claim{from, r})
+	}
+}
+
+// place is called whenever voting begins, with the highest commit that is known.
+//
+// The first height of a validator that has never signed is left open. That is the launch, as far as anybody can tell.
+func (f *fence) place(s *seat, highest uint64) {
+	if !f.placed && (highest > 0 || s.signer.Height() > 0) {
+		f.opening = highest + 1
+	}
+	f.placed = true
+}
+
+// enter reports whether the round that has just begun is fenced off.
+func (f *fence) enter(s *seat) bool {
+	height, round := s.current.Height(), s.current.Round()
+	opens := height < f.opening || height == f.opening && round == 0
+	if height >= f.opening {
+		f.opening = 0
+	}
+	return opens || f.isClaimed(s)
+}
+
+// isClaimed reports whether the current round may have begun before we started: no quorum has told us that it
+// had no part in that. Any quorum will do, so a liar that claims too much is no worse than one that is silent.
+func (f *fence) isClaimed(s *seat) bool {
+	height, round := s.current.Height(), s.current.Round()
+	var claimers chain.Set
+	for _, c := range f.claims {
+		if c.Height == height && c.Round >= round {
+			claimers.Add(c.from)
+		}
+	}
+	return claimers != nil && (height > 1 || round > 0) && !s.genesis.IsQuorum(s.genesis.Power(f.told)-s.genesis.Power(claimers))
+}
