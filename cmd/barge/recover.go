@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -28,7 +29,8 @@ func recoverCommand() *cobra.Command {
 		Long: `A validator with an empty, old or damaged disk sits out the next two heights, and
 needs no help while the others hold a quorum. If they do not, the chain stalls
 and 'barge status' says so. Recover is the way out. It works on a running node,
-or on one that is started within ten minutes.
+or on one that is started within ten minutes. If the node runs and the order has
+no effect, the command says why, and fails.
 
 ` + recoveryRisk,
 		Example: "  barge recover --home devnet/v003",
@@ -44,11 +46,33 @@ or on one that is started within ten minutes.
 			if err := dir.OrderRecovery(time.Now()); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n%s will recover within a second if it is running, or else if you start it within %.0f minutes.\n",
-				recoveryRisk, h.Config.Name, home.RecoveryLifetime.Minutes())
+			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", recoveryRisk)
+			result, err := awaitRecovery(dir)
+			if err != nil {
+				return fmt.Errorf("%s has not been recovered: %w", h.Config.Name, err)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", h.Config.Name, result)
 			return nil
 		},
 	}
 	addHomeFlag(cmd, &dir)
 	return cmd
+}
+
+// orderTakenWithin is how long a node that runs may take to find the order.
+const orderTakenWithin = 3 * time.Second
+
+// awaitRecovery says what has become of the order.
+func awaitRecovery(dir home.Dir) (string, error) {
+	for began := time.Now(); time.Since(began) < 2*orderTakenWithin+home.RecoveryPatience; time.Sleep(50 * time.Millisecond) {
+		switch failure, reported := dir.RecoveryOutcome(); {
+		case failure != "":
+			return "", errors.New(failure)
+		case reported:
+			return "votes again", nil
+		case time.Since(began) > orderTakenWithin && dir.IsRecoveryWaiting():
+			return fmt.Sprintf("does not seem to run. It will recover if you start it within %.0f minutes", home.RecoveryLifetime.Minutes()), nil
+		}
+	}
+	return "", errors.New("it took the order, and has not said what came of it: see barge status")
 }

@@ -13,10 +13,15 @@ import (
 // short so that an order that got into a backup cannot act at a later restore.
 const RecoveryLifetime = 10 * time.Minute
 
+// RecoveryPatience is how long a node gives a recovery before it reports that there is no effect yet.
+const RecoveryPatience = 10 * time.Second
+
 // ErrStaleRecovery is wrapped by the error about an order that was discarded.
 var ErrStaleRecovery = errors.New("discarded an order to recover")
 
 func (d Dir) recovery() string { return filepath.Join(d.Data(), "recover") }
+
+func (d Dir) recoveryOutcome() string { return d.recovery() + ".outcome" }
 
 // OrderRecovery leaves the operator's order for the node, running or next started.
 // The time is in the file because copying a file may change its modification time.
@@ -24,14 +29,37 @@ func (d Dir) OrderRecovery(now time.Time) error {
 	if err := os.MkdirAll(d.Data(), 0o755); err != nil {
 		return err
 	}
-	draft := d.recovery() + ".tmp" // A running node must not see half an order.
-	if err := os.WriteFile(draft, []byte(now.UTC().Format(time.RFC3339)), 0o644); err != nil {
+	if err := os.Remove(d.recoveryOutcome()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := os.Chmod(draft, 0o644); err != nil { // The node may be another user, and the umask strict.
+	return leave(d.recovery(), now.UTC().Format(time.RFC3339))
+}
+
+// leave writes a file for another process, which must not see half of it.
+func leave(path, text string) error {
+	draft := path + ".tmp"
+	if err := os.WriteFile(draft, []byte(text), 0o644); err != nil {
 		return err
 	}
-	return os.Rename(draft, d.recovery())
+	if err := os.Chmod(draft, 0o644); err != nil { // The reader may be another user, and the umask strict.
+		return err
+	}
+	return os.Rename(draft, path)
+}
+
+// IsRecoveryWaiting reports whether the order has yet to be taken.
+func (d Dir) IsRecoveryWaiting() bool {
+	_, err := os.Stat(d.recovery())
+	return err == nil
+}
+
+// ReportRecovery tells the operator's command why the order had no effect, or with "" that it had.
+func (d Dir) ReportRecovery(failure string) error { return leave(d.recoveryOutcome(), failure) }
+
+// RecoveryOutcome returns what the node has reported of the last order, if it has.
+func (d Dir) RecoveryOutcome() (failure string, reported bool) {
+	text, err := os.ReadFile(d.recoveryOutcome())
+	return string(text), err == nil
 }
 
 // TakeRecovery removes the order, if there is one, and reports whether it stands.

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
@@ -31,7 +33,7 @@ func (n *node) tendStore(ctx context.Context) error {
 
 // awaitRecovery looks for the operator's order to recover. It runs by itself, because the store's chores can wait long for the disk.
 func (n *node) awaitRecovery(ctx context.Context) error {
-	return n.repeat(ctx, "look for an order to recover", n.obeyRecovery)
+	return n.repeat(ctx, "look for an order to recover", func() error { return n.obeyRecovery(ctx) })
 }
 
 // repeat does a chore every so often, and ends the node once the store has failed. Any
@@ -52,7 +54,7 @@ func (n *node) repeat(ctx context.Context, what string, chore func() error) erro
 	}
 }
 
-func (n *node) obeyRecovery() error {
+func (n *node) obeyRecovery(ctx context.Context) error {
 	ordered, err := n.home.Dir.TakeRecovery(time.Now().UTC())
 	if errors.Is(err, home.ErrStaleRecovery) {
 		n.log.Warn(err.Error())
@@ -60,9 +62,25 @@ func (n *node) obeyRecovery() error {
 	}
 	if ordered {
 		n.log.Warn("the operator has ordered this validator to recover")
-		n.call(n.replica.Recover)
+		err = n.home.Dir.ReportRecovery(n.recoverAndWait(ctx))
 	}
 	return diskerr.Explain(err)
+}
+
+// recoverAndWait returns why the order has had no effect, or "" once the validator votes again.
+func (n *node) recoverAndWait(ctx context.Context) (failure string) {
+	isSound := func(s client.Status) bool { return s.Voting && !strings.Contains(s.Reason, "barge recover") }
+	sound := isSound(n.Status())
+	if n.call(n.replica.Recover); sound {
+		return "it votes, and has nothing to recover from"
+	}
+	for began := monotonic.Now(); !isSound(n.Status()); {
+		if monotonic.Now().Sub(began) > home.RecoveryPatience || !sleep(ctx, 50*time.Millisecond) {
+			return "it still does not vote: " + n.Status().Reason + ". It needs the answers of a quorum, and every block that was committed. " +
+				"If no node has those any more, see \"Giving up blocks\" in the runbook"
+		}
+	}
+	return ""
 }
 
 // scrub reads every block that is held, again and again, so that damage is

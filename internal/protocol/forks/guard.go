@@ -52,6 +52,12 @@ func (g *Guard) Highest() *chain.Proof {
 	return new(g.watch.highest)
 }
 
+// Settled returns the highest height of a branch that the operator has abandoned, or zero.
+func (g *Guard) Settled() uint64 { return g.watch.settled }
+
+// Height returns that of [Guard.Highest], or zero.
+func (g *Guard) Height() uint64 { return g.watch.height() }
+
 // Disputes reports whether a header would show a fork if a quorum had committed it.
 // It spares verifying the many certificates that tell nothing new.
 func (g *Guard) Disputes(h *chain.Header) bool { return g.watch.disputes(h) }

@@ -22,6 +22,7 @@ type record struct {
 	own       [2]standing
 	floor     uint64
 	loss      loss
+	settled   uint64 // the height of the operator's last order to disown; see [Signer.Disown]
 	witnessed []Memory // by signer
 }
 
@@ -75,6 +76,7 @@ type entry struct {
 	lock      *Lock
 	floor     *uint64
 	loss      *loss
+	settled   *uint64
 	witnessed *chain.Statement
 }
 
@@ -97,6 +99,8 @@ func (r *record) apply(e entry) {
 		r.floor = *e.floor
 	case e.loss != nil:
 		r.loss = *e.loss
+	case e.settled != nil:
+		r.settled = *e.settled
 	case e.witnessed.Signer < len(r.witnessed):
 		r.witnessed[e.witnessed.Signer].add(*e.witnessed)
 	}
@@ -104,7 +108,7 @@ func (r *record) apply(e entry) {
 
 // summary returns entries that add up to the whole record.
 func (r *record) summary() []entry {
-	entries := []entry{{floor: &r.floor}, {loss: &r.loss}}
+	entries := []entry{{floor: &r.floor}, {loss: &r.loss}, {settled: &r.settled}}
 	for _, s := range r.own {
 		for _, m := range s.round {
 			entries = append(entries, entry{message: m})
@@ -138,6 +142,7 @@ const (
 	kindFloor                // u64
 	kindWitnessed            // a statement
 	kindLoss                 // recovered u64 | unbounded u8
+	kindSettled              // u64
 )
 
 var errEntry = errors.New("an entry of a kind or shape that this version does not know")
@@ -160,6 +165,8 @@ func (e entry) encode() (kind byte, body []byte) {
 		return kindBareLock, chain.Statement{Position: e.lock.At, Digest: e.lock.Digest}.Append(nil)
 	case e.floor != nil:
 		return kindFloor, binary.BigEndian.AppendUint64(nil, *e.floor)
+	case e.settled != nil:
+		return kindSettled, binary.BigEndian.AppendUint64(nil, *e.settled)
 	case e.loss != nil:
 		body = append(binary.BigEndian.AppendUint64(nil, e.loss.recovered), 0)
 		if e.loss.unbounded {
@@ -200,6 +207,10 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 	case kindFloor:
 		if len(body) == 8 {
 			return entry{floor: new(binary.BigEndian.Uint64(body))}, nil
+		}
+	case kindSettled:
+		if len(body) == 8 {
+			return entry{settled: new(binary.BigEndian.Uint64(body))}, nil
 		}
 	case kindLoss:
 		if len(body) == 9 && body[8] <= 1 {

@@ -256,6 +256,34 @@ func (s *Signer) Adopt(own *Memory, tip uint64) (changed bool, err error) {
 
 func bare(s chain.Statement) entry { return entry{message: &wire.Votes{Votes: []chain.Statement{s}}} }
 
+// Disown carries out, once, the operator's order to abandon a branch that ends at some height. The node's own chain ends at tip.
+//
+// The branch had statements up to one height further. Our own go if they are beyond our chain, since we then signed them
+// on that branch, and so does what we remember of the others there. Whatever else turns up of those heights is [Signer.Disowned].
+func (s *Signer) Disown(through, tip uint64) error {
+	if through <= s.settled {
+		return nil
+	}
+	s.settled = through
+	if s.highest() > tip+1 && s.highest() <= through+1 {
+		s.own = [2]standing{}
+	}
+	for i := range s.witnessed {
+		if height := s.witnessed[i].Latest().Height; height > tip+2 && height <= through+1 {
+			s.witnessed[i] = Memory{}
+		}
+	}
+	if s.log.Damaged() { // The new log must not hide that.
+		s.loss = loss{unbounded: true}
+	}
+	return s.log.Rewrite(encodeFrame(s.summary()))
+}
+
+// Disowned reports whether a statement by our key is to be ignored, because it may be of an abandoned branch.
+func (s *Signer) Disowned(own chain.Statement) bool {
+	return s.settled > 0 && own.Height <= s.settled+1 && (own.Height <= s.floor || !s.Explains(own))
+}
+
 // Strip makes the lock at a height bare, as if it had been adopted.
 func (s *Signer) Strip(height uint64) error {
 	lock := s.Lock(height)
