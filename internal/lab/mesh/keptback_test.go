@@ -40,7 +40,7 @@ func TestAKeptBackStatementDoesNotStallTheChainAgain(t *testing.T) {
 		}
 		w.run(time.Second)
 	}
-	w.tap = func(_, _ int, m wire.Message) wire.Message { return m }
+	w.tap = passAll
 
 	w.restore(recovered, vfs.NewCrashableMem())
 	w.connect(a, b, recovered)

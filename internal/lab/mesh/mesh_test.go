@@ -26,6 +26,7 @@ type mesh struct {
 	mail     map[chain.Time][]func()
 	sessions map[[2]int]int // by pair, the number of its open session
 	starts   int
+	settled  uint64 // fork.settled_through, for the validators that start from now on
 
 	// tap returns what is delivered in place of a replica's message, or nil. It also sees those for validators that are not started.
 	tap func(from, to int, m wire.Message) wire.Message
@@ -50,7 +51,7 @@ type machine struct {
 
 func newMesh(t *testing.T, g *chaintest.Network) *mesh {
 	w := &mesh{Network: g, t: t, now: g.Time, mail: map[chain.Time][]func(){}, sessions: map[[2]int]int{}, signed: map[[2]any]chain.Statement{}}
-	w.tap = func(_, _ int, m wire.Message) wire.Message { return m }
+	w.tap = passAll
 	for id := range g.Validators {
 		w.machines = append(w.machines, &machine{mesh: w, id: id, disk: vfs.NewCrashableMem()})
 		t.Cleanup(func() { w.stop(id) })
@@ -78,7 +79,7 @@ func (w *mesh) start(ids ...int) {
 		w.starts++
 		n.Replica, err = replica.New(replica.Config{
 			Genesis: w.Genesis, Key: w.Keys[id], Self: wire.Contact{Key: w.Validators[id].Key}, Store: n.store, Log: n.log, Frames: frames,
-			Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
+			ForksSettled: w.settled, Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
 		})
 		w.must(err)
 		n.wake, n.work, n.err = w.now, nil, nil
@@ -245,3 +246,15 @@ func (*machine) IsThrottled(chain.PublicKey) bool      { return false }
 func (*machine) Silence(chain.PublicKey) time.Duration { return 0 }
 func (*machine) Dial(wire.Contact)                     {}
 func (*machine) Hangup(chain.PublicKey)                {}
+
+func passAll(_, _ int, m wire.Message) wire.Message { return m }
+
+// onlyVotesTo is a tap that lets a validator hear votes and nothing else, as if it were far behind.
+func onlyVotesTo(id int) func(_, _ int, _ wire.Message) wire.Message {
+	return func(_, to int, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Votes); to == id && !ok {
+			return nil
+		}
+		return m
+	}
+}

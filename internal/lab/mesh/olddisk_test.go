@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -67,4 +69,98 @@ func TestAnOldDiskIsNoticedInThePolkaOfAnAnswer(t *testing.T) {
 	for _, twice := range w.twice {
 		t.Error(twice)
 	}
+}
+
+// running returns four validators that have all committed three blocks.
+func running(t *testing.T) *mesh {
+	w := newMesh(t, chaintest.New(4))
+	w.start(0, 1, 2, 3)
+	w.connect(0, 1, 2, 3)
+	w.await("three blocks", func() bool { return min(w.tip(0), w.tip(1), w.tip(2), w.tip(3)) == 3 })
+	return w
+}
+
+// failRounds lets no seal through, so that rounds fail until some round, in which no vote gets through either.
+func (w *mesh) failRounds(open int) {
+	w.tap = func(_, _ int, m wire.Message) wire.Message {
+		for _, s := range wire.Statements(m) {
+			if s.Step == chain.Seal || s.Round >= open && s.Step.IsVote() {
+				return nil
+			}
+		}
+		return m
+	}
+	w.run(15 * time.Second)
+	w.tap = passAll
+}
+
+func (w *mesh) expectNoSecondSignature() {
+	w.t.Helper()
+	for _, twice := range w.twice {
+		w.t.Error(twice)
+	}
+}
+
+// Nobody remembers anything of the restored validator. The others' own records show which rounds may have begun.
+func TestAnOldDiskSignsNothingAgainInALaterRound(t *testing.T) {
+	w := running(t)
+	order := proposers.New(w.Genesis).Order(4)
+	restored, down := order[2], order[0]
+	snapshot := w.backup(restored)
+	w.stop(down)
+	w.failRounds(2)
+	if _, sealed := w.signed[[2]any{restored, chain.Position{Height: 4, Round: 2, Step: chain.Seal}}]; !sealed {
+		t.Fatal("the scenario did not get as far as its seal")
+	}
+	w.tap = func(from, _ int, m wire.Message) wire.Message {
+		if answer, ok := m.(*wire.Recollection); ok {
+			return &wire.Recollection{Nonce: answer.Nonce, Tip: answer.Tip, Reach: answer.Reach}
+		}
+		if from != restored && slices.ContainsFunc(wire.Statements(m), func(s chain.Statement) bool { return s.Signer == restored }) {
+			return nil // A repair would show it a vote of its own.
+		}
+		return m
+	}
+	w.restore(restored, snapshot)
+	w.connect(order[1], order[2], order[3])
+	w.await("the chain goes on", func() bool { return w.tip(restored) > 4 })
+	w.expectNoSecondSignature()
+}
+
+func TestADiskThatIsEmptiedBeforeTheFirstBlockMakesNoSecondProposal(t *testing.T) {
+	w := newMesh(t, chaintest.New(4))
+	order := proposers.New(w.Genesis).Order(1)
+	w.start(order...)
+	w.connect(order...)
+	w.tap = func(from, _ int, m wire.Message) wire.Message {
+		if len(wire.Statements(m)) > 0 {
+			return nil
+		}
+		return m
+	}
+	w.run(3 * time.Second)
+	w.restore(order[0], vfs.NewCrashableMem())
+	w.tap = passAll
+	w.connect(order...)
+	w.await("the first block", func() bool { return w.tip(order[0]) > 0 })
+	w.expectNoSecondSignature()
+}
+
+// The liar answers first, and then leaves. The quorum needs the validator that has restarted.
+func TestALiarCannotFenceOffRoundsThatNeverBegan(t *testing.T) {
+	const restarted, slow, liar = 0, 2, 3
+	w := running(t)
+	w.stop(liar)
+	w.tap = func(from, to int, m wire.Message) wire.Message {
+		if question, ok := m.(*wire.Recall); ok && to == liar {
+			w.send(liar, &wire.Recollection{Nonce: question.Nonce, Reach: []wire.Reach{{Height: 4, Round: chain.MaxRound}, {Height: 5, Round: 1000}}}, from)
+		}
+		if _, ok := m.(*wire.Recollection); ok && from == slow && !w.machines[restarted].Status().Voting {
+			return nil
+		}
+		return m
+	}
+	w.restore(restarted, w.backup(restarted))
+	w.connect(0, 1, 2, 3)
+	w.await("the chain goes on", func() bool { return w.tip(restarted) > 6 })
 }

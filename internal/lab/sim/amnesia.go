@@ -68,6 +68,9 @@ func (a *amnesia) noteSigned(n *node, s chain.Statement) {
 	}
 	slot := claim{signer: n.id, at: s.Position}
 	if a.signed[slot] {
+		if !a.isBeyondF() {
+			a.world.fail("%s signed %s twice, although liars and lost disks hold under a third of the power", n, s.Position)
+		}
 		a.charge(n, "a second signature")
 	}
 	a.signed[slot] = true
@@ -122,14 +125,19 @@ func (a *amnesia) excusesLostLock(n *node, lock chain.Statement) bool {
 // liars and lost disks beyond f, and answers in which no honest peer showed how far the chain had come.
 func (a *amnesia) excusesFloor(n *node, signed uint64) bool {
 	w := a.world
-	liars := w.plot.members()
-	faulty := slices.Clone(liars)
+	return w.outage.isPlanned() && w.plot.members().Len() > 0 && a.isBeyondF() && a.handshakes[n].tip+2 < signed
+}
+
+// isBeyondF reports whether the liars and the validators that have lost a disk hold a third of the power.
+func (a *amnesia) isBeyondF() bool {
+	w := a.world
+	faulty := slices.Clone(w.plot.members())
 	for _, v := range w.validators() {
 		if v.forgot {
 			faulty.Add(v.id)
 		}
 	}
-	return w.outage.isPlanned() && liars.Len() > 0 && w.chain.IncludesHonest(w.chain.Power(faulty)) && a.handshakes[n].tip+2 < signed
+	return w.chain.IncludesHonest(w.chain.Power(faulty))
 }
 
 // charge counts a validator among the faulty. Once they hold a third of the power nothing is promised, so an outage ends there.

@@ -34,7 +34,7 @@ func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
 		env: env, peers: table, watch: &watch{ledger: env.Store, settled: settled},
 		showAt: env.Now().Add(timing.ShowCommitEvery),
 	}
-	if env.Clock() > env.Genesis.Time || env.Store.Bounds().Tip.Height > 0 { // Before the launch there is no block to hear of, and by such a clock none is due.
+	if !env.IsAtLaunch() { // There is then no block to hear of.
 		g.gate = newGate(env.Now())
 	}
 	if last, err := env.Store.LastCommit(); env.Check(err) && last != nil {

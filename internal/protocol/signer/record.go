@@ -22,7 +22,7 @@ type record struct {
 	own       [2]standing
 	floor     uint64
 	loss      loss
-	settled   uint64 // the height of the operator's last order to disown; see [Signer.Disown]
+	settled   uint64   // the height of the operator's last order to disown; see [Signer.Disown]
 	witnessed []Memory // by signer
 }
 

@@ -12,7 +12,8 @@ type fence struct {
 	told   chain.Set // who has answered since the start; the validator itself has
 	claims []claim   // from the first answer of each
 
-	placed bool
+	launched bool // it started after the launch
+	placed   bool
 	// opening is the first height that was not known to be committed when voting began, until it is behind us.
 	opening uint64
 }
@@ -34,10 +35,9 @@ func (f *fence) hear(from int, reach []wire.Reach) {
 }
 
 // place is called whenever voting begins, with the highest commit that is known.
-//
-// The first height of a validator that has never signed is left open. That is the launch, as far as anybody can tell.
+// Only a validator that starts with the launch has nothing to fear.
 func (f *fence) place(s *seat, highest uint64) {
-	if !f.placed && (highest > 0 || s.signer.Height() > 0) {
+	if !f.placed && (f.launched || highest > 0 || s.signer.Height() > 0) {
 		f.opening = highest + 1
 	}
 	f.placed = true

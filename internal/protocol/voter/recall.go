@@ -7,6 +7,9 @@ import (
 
 // This file is how the caller takes part in a handshake. The rules are in handshake.go.
 
+// NoteLaunched says that the validator started after the launch, so that even an empty record may have lost something.
+func (v *Voter) NoteLaunched() { v.handshake.fence.launched = true }
+
 // Asking reports whether answers are still needed.
 func (v *Voter) Asking() bool {
 	return v.handshake.purpose != settled || v.Unbounded() || v.handshake.fence.isClaimed(&v.seat)

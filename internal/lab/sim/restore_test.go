@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/lab/audit"
+)
+
+// Three validators of four, the fewest that are a quorum, are restored. A follower has the chain, and the operator recovers them.
+func TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice(t *testing.T) {
+	const seeds = 12
+	twice := 0
+	for seed := range uint64(seeds) {
+		result := stage(t, plain(seed+1, 4, 1), func(w *world) {
+			follower := w.nodes[4]
+			w.run(4 * time.Second)
+			for _, n := range w.nodes[:3] {
+				n.backup = synced(n.disk)
+			}
+			w.run(10 * time.Second)
+			// The validators fail within a few seconds of each other, and not in one instant.
+			w.nodes[3].process.kill(time.Hour)
+			w.nodes[2].process.kill(time.Hour)
+			w.clients.quiet = true
+			w.run(3 * time.Second)
+			w.nodes[1].process.kill(time.Hour)
+			w.nodes[0].process.kill(time.Hour)
+			w.run(5 * time.Second)
+			restore := func(n *node) {
+				n.disk, n.found, n.forgot = synced(n.backup), audit.OldDisk, true
+				n.start(nil)
+			}
+			restore(w.nodes[0])
+			restore(w.nodes[1])
+			w.until("step 3", func() bool { return w.nodes[0].tip() == follower.tip() && w.nodes[1].tip() == follower.tip() })
+			restore(w.nodes[2])
+			goal := follower.tip() + 3
+			for _, n := range w.nodes[:3] {
+				w.run(10 * time.Second)
+				n.process.do(n.process.replica.Recover)
+			}
+			w.until("the chain goes on", func() bool { return follower.tip() >= goal })
+		})
+		if result.Coverage["charged to f: a second signature"] > 0 {
+			twice++
+		}
+	}
+	if twice > 0 {
+		t.Errorf("a validator signed two different things for one position in %d of %d runs", twice, seeds)
+	}
+}
