@@ -13,7 +13,7 @@ answer that does not rest on them remembering a flag.
 | Refuse to start on an empty disk without a flag | Misses the restored disk, and the flag ends up in the unit file |
 | Always sit out a few heights after a start | A network that lost power everywhere never restarts |
 | Look for one's own signature in recent certificates | Sees only precommits that made a quorum, not the height in progress |
-| **Ask a quorum what they hold of this key** | Chosen. It costs a round trip at each start, and nothing if the record is whole |
+| **Ask a quorum what they hold of this key** | Chosen. It costs a round trip at each start. We later added a pass in the rounds that may have begun |
 
 ## Why the floor is T + 2
 
@@ -37,8 +37,17 @@ would have answered.
 
 ## What remains
 
-A signature that the disk lost and that no honest member of the answering quorum holds cannot be detected. That
-validator then counts among the faulty. The simulator finds such runs, and charges them to f.
+We once wrote here that a lost signature which no honest answerer holds cannot be detected, and left it at that. It cannot be detected, but it can be avoided:
+[the protocol](../docs/protocol.md#what-a-validator-may-sign-after-a-start) has the argument. Four cases are left, each with a test in `internal/lab/mesh` that is expected to fail.
+The first three take validators A, B, V and a fourth, L. In each, somebody must act alike in two worlds that it cannot tell apart.
+
+- **A restored quorum that no holder of the chain reaches.** It sees exactly what it would after a blackout at the time of the backup, and after a blackout it must go on by itself. No fix is possible.
+- **An old disk that nobody can notice, beside f liars.** B is cut off, and V's snapshot is from that moment. A, V and the liar L go on. Then V is put back, and reaches B and L, who acts as if nothing had happened.
+  V and B see exactly what they would if A had died at that moment, L were honest, and V had only restarted. They are then a quorum with L, and must go on. So V forgets its lock, or whole heights, and counts among the faulty. No fix is possible without a counter that a restore cannot put back.
+- **A recovery in which every honest holder is silent.** The same, but V knows of its loss and the operator orders it on. If A is dead and L honest, the order must start the chain. If A is only silent, that forks it. [Below](#a-recovery-that-could-halt-the-chain) is the same for a lock. No fix is possible.
+- **A third of the power loses its disks at once, in a round after the first.** Nobody is left who knows how far the rounds had come, and any round that they go on in may have been used. This one is not shown to be impossible.
+  A clock could bound that round. But only a third of the power can take the others to a far round. A validator that jumps there and is not joined is lost to the quorum for hours, and liars can make it believe that it will be joined.
+  If the others followed a single validator instead, liars could choose the rounds and so the proposers. What is left to try is an order of the operator's, on every validator, that names the round.
 
 ## A recovery that could halt the chain
 

@@ -4,6 +4,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -133,4 +134,85 @@ func TestANodeThatConnectsToOneThatIsStoppingForAForkStopsToo(t *testing.T) {
 	for _, p := range harness.Without(n.All, n.Validators[3]) {
 		expectExitForAFork(t, p)
 	}
+}
+
+// recoverUntil follows the runbook's last step: it recovers each validator whose status says so, until all nodes have reached a height.
+func recoverUntil(t *testing.T, n *harness.Network, height uint64) {
+	n.Eventually("the chain goes on", func() error {
+		for _, p := range n.Validators {
+			if strings.Contains(n.Status(p).Reason, "barge recover") {
+				out, err := harness.Barge(t, "recover", "--home", string(p.Dir))
+				t.Log(out, err) // The chain may have moved meanwhile.
+			}
+		}
+		for _, p := range n.All {
+			if s := n.Status(p); s.Height < height {
+				return fmt.Errorf("%s is at height %d: %s", p.Name, s.Height, s.Reason)
+			}
+		}
+		return nil
+	})
+}
+
+// This follows "A fork" too, but keeps the original branch.
+func TestTheOperatorCanChooseTheShorterBranch(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1))
+	n.ExpectEvidence()
+	restored, saved := restoreAQuorum(t, n)
+	original := n.Status(n.Followers[0]).Height
+	n.Kill(n.Followers...)
+	n.Start(restored...)
+	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > original+5 })
+	n.Kill(restored[1:]...)
+	abandoned := n.Status(restored[0]).Height + 2 // The others may have had more.
+	n.Kill(restored[0])
+
+	for _, p := range n.All {
+		n.Configure(p, func(c *home.Config) { c.Fork.SettledThrough = abandoned })
+	}
+	for _, p := range restored {
+		n.Must(os.RemoveAll(p.Dir.Store()))
+	}
+	n.Start(n.Validators[3], n.Followers[0], restored[0])
+	n.WaitStatus(restored[0], "has the original branch", func(s client.Status) bool { return s.Height >= original })
+	n.Start(restored[1:]...)
+	recoverUntil(t, n, abandoned+3)
+	n.Check([]chain.Receipt{saved}, n.All...)
+}
+
+// This follows "Giving up blocks". The follower alone has the blocks since the backups, but has lost its index, and their first headers with it.
+func TestTheOperatorCanGiveUpBlocksThatARebuildingNodeWaitsFor(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1), withRetention(shortWindow))
+	n.ExpectEvidence()
+	follower, backups := n.Followers[0], map[*devnet.Process]string{}
+	n.Kill(n.Validators...)
+	for _, p := range n.Validators {
+		backups[p] = t.TempDir()
+		n.Must(p.Snapshot(backups[p]))
+	}
+	backedUp := n.Status(follower).Height
+	n.Start(n.Validators...)
+	waitExpired(n, follower, backedUp+20)
+	n.Kill(n.All...)
+	for p, backup := range backups {
+		n.Must(p.Restore(backup))
+	}
+	loseIndex(n, follower)
+	n.Must(follower.Start())
+	n.Start(n.Validators[:2]...)
+	lost := n.WaitStatus(n.Validators[0], "waits for the lost blocks", func(s client.Status) bool { return s.Sync != nil && s.Sync.Target > backedUp+20 }).Sync.Target
+	n.Start(n.Validators[2:]...)
+	if out, err := harness.Barge(t, "recover", "--home", string(n.Validators[0].Dir)); err == nil || !strings.Contains(out+err.Error(), "Giving up blocks") {
+		t.Errorf("a recovery that has no effect ends with %v:\n%s", err, out)
+	}
+
+	n.Kill(n.All...)
+	n.Must(os.RemoveAll(follower.Dir.Store()))
+	for _, p := range n.All {
+		n.Configure(p, func(c *home.Config) { c.Fork.SettledThrough = lost })
+	}
+	n.Start(n.All...)
+	recoverUntil(t, n, lost+3)
 }

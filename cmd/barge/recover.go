@@ -13,9 +13,9 @@ import (
 func init() { register(recoverCommand) }
 
 const recoveryRisk = `The risk: this validator no longer knows what it signed. It adopts what its peers
-remember, and votes again at once. If it once signed something that none of them
-holds, it may now sign a second time, and if none of them has the block on which
-it was locked, it gives that lock up. Until the chain has moved on it then counts
+remember, and votes again at once. If none of them remembers its lock, or has the
+block on which it was locked, it gives that lock up, and if many have lost their
+disks it may sign a second time. Until the chain has moved on it then counts
 as one of the faulty. The chain is safe while those hold less than a third of the
 power. So first start every validator that can be started, make sure that no
 other machine runs with this key, and recover no more than the quorum needs.`

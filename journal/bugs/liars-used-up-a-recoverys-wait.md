@@ -1,9 +1,10 @@
 # Liars used up the wait of a recovery, and the chain forked
 
 - **Bug:** 2
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent review of voting and recovery
-- **Tests:** `TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer`
+- **Tests:** `TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer`, `TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork`
+- **Known issue:** If the operator runs `barge recover` while every honest validator that holds the lock or the later blocks is silent, the recovered validator counts as faulty, and beside f liars the chain can fork. No fix is possible: see `journal/recovery.md`.
 
 **How it showed.** After `barge recover` a validator released its lock, although seven honest validators had shown it the polka and had the blob. Another block was committed, and the liars then showed the commit of the first.
 

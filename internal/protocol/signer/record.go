@@ -21,15 +21,15 @@ type record struct {
 	// commit was lost with our store and nobody else has it: it must then be decided again.
 	own       [2]standing
 	floor     uint64
-	loss      loss
+	loss      Loss
 	settled   uint64   // the height of the operator's last order to disown; see [Signer.Disown]
 	witnessed []Memory // by signer
 }
 
-// loss is what is known of the last time that the record was found to have forgotten something.
-type loss struct {
-	unbounded bool   // no floor is known to be high enough yet
-	recovered uint64 // the height through which the operator has chosen the peers' memory over a floor
+// Loss is what is known of the last time that the record was found to have forgotten something.
+type Loss struct {
+	Unbounded bool   // no floor is known to be high enough yet, so nothing is signed
+	Recovered uint64 // the height through which the operator has chosen the peers' memory over a floor
 }
 
 // standing is how far we have come at one height.
@@ -75,7 +75,7 @@ type entry struct {
 	message   wire.Message // signed with our key
 	lock      *Lock
 	floor     *uint64
-	loss      *loss
+	loss      *Loss
 	settled   *uint64
 	witnessed *chain.Statement
 }
@@ -168,8 +168,8 @@ func (e entry) encode() (kind byte, body []byte) {
 	case e.settled != nil:
 		return kindSettled, binary.BigEndian.AppendUint64(nil, *e.settled)
 	case e.loss != nil:
-		body = append(binary.BigEndian.AppendUint64(nil, e.loss.recovered), 0)
-		if e.loss.unbounded {
+		body = append(binary.BigEndian.AppendUint64(nil, e.loss.Recovered), 0)
+		if e.loss.Unbounded {
 			body[8] = 1
 		}
 		return kindLoss, body
@@ -214,7 +214,7 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 		}
 	case kindLoss:
 		if len(body) == 9 && body[8] <= 1 {
-			return entry{loss: &loss{recovered: binary.BigEndian.Uint64(body), unbounded: body[8] == 1}}, nil
+			return entry{loss: &Loss{Recovered: binary.BigEndian.Uint64(body), Unbounded: body[8] == 1}}, nil
 		}
 	case kindBareLock:
 		s, err := chain.DecodeStatement(body)

@@ -71,18 +71,15 @@ func (s *Signer) Last(height uint64) chain.Position { return s.at(height).last.P
 // record was lost and something may already have been.
 func (s *Signer) Floor() uint64 { return s.floor }
 
-// Unbounded reports whether the record is known to be lost, and no floor to be high enough. Nothing is signed meanwhile.
-func (s *Signer) Unbounded() bool { return s.loss.unbounded }
-
-// Recovered returns the height through which [Signer.Adopt] has put the peers' memory in the place of a floor.
-func (s *Signer) Recovered() uint64 { return s.loss.recovered }
+// Loss returns what is known of the last loss of the record.
+func (s *Signer) Loss() Loss { return s.loss }
 
 // Damaged reports whether the log has lost entries and no floor is set yet.
 func (s *Signer) Damaged() bool { return s.log.Damaged() }
 
 // Covers reports whether the record knows all that was signed at a height, so that signing can go on there.
 func (s *Signer) Covers(height uint64) bool {
-	return !s.log.Damaged() && !s.loss.unbounded && height > s.floor && height+1 >= s.highest()
+	return !s.log.Damaged() && !s.loss.Unbounded && height > s.floor && height+1 >= s.highest()
 }
 
 // Allows reports whether a position may still be signed.
@@ -95,22 +92,6 @@ func (s *Signer) Signed(height uint64) []wire.Message { return s.at(height).roun
 
 // Lock returns the lock at a height, or nil.
 func (s *Signer) Lock(height uint64) *Lock { return s.at(height).lock }
-
-// Reach returns the latest rounds that our signatures may have helped to begin. A round begins only
-// after a quorum has finished the one before, and a height after a quorum has precommitted a block.
-func (s *Signer) Reach() (reach []wire.Reach) {
-	for _, at := range s.own {
-		if at.last.Step >= chain.Precommit {
-			reach = append(reach, wire.Reach{Height: at.height, Round: min(at.last.Round+1, chain.MaxRound)})
-		} else if at.last.Step != 0 {
-			reach = append(reach, wire.Reach{Height: at.height, Round: at.last.Round})
-		}
-		if at.lock != nil {
-			reach = append(reach, wire.Reach{Height: at.height + 1})
-		}
-	}
-	return reach
-}
 
 // OpenStream signs the start of a proposal stream.
 func (s *Signer) OpenStream(height uint64, round int) (*wire.Open, error) {
@@ -217,13 +198,13 @@ func (s *Signer) Explains(own chain.Statement) bool {
 // NoteLoss durably forbids all signing until [Signer.RaiseFloor] or [Signer.Adopt]. The floor will be at least some height.
 func (s *Signer) NoteLoss(height uint64) error {
 	floor := max(s.floor, height)
-	return s.save(entry{floor: &floor}, entry{loss: &loss{unbounded: true}})
+	return s.save(entry{floor: &floor}, entry{loss: &Loss{Unbounded: true}})
 }
 
 // RaiseFloor durably forbids signing through a height, and allows it above.
 func (s *Signer) RaiseFloor(height uint64) error {
 	floor := max(s.floor, height)
-	return s.save(entry{floor: &floor}, entry{loss: &loss{}})
+	return s.save(entry{floor: &floor}, entry{loss: &Loss{}})
 }
 
 // Adopt rebuilds the record of the two heights above a tip from what peers
@@ -245,13 +226,13 @@ func (s *Signer) Adopt(own *Memory, tip uint64) (changed bool, err error) {
 			entries = append(entries, bare(r.latest))
 		}
 	}
-	recovered := s.loss.recovered
+	recovered := s.loss.Recovered
 	if recovered <= tip {
 		recovered = tip + 2
 	} else if len(entries) == 0 && !s.log.Damaged() {
 		return false, nil
 	}
-	return len(entries) > 0, s.save(append(entries, entry{floor: &tip}, entry{loss: &loss{recovered: recovered}})...)
+	return len(entries) > 0, s.save(append(entries, entry{floor: &tip}, entry{loss: &Loss{Recovered: recovered}})...)
 }
 
 func bare(s chain.Statement) entry { return entry{message: &wire.Votes{Votes: []chain.Statement{s}}} }
@@ -274,7 +255,7 @@ func (s *Signer) Disown(through, tip uint64) error {
 		}
 	}
 	if s.log.Damaged() { // The new log must not hide that.
-		s.loss = loss{unbounded: true}
+		s.loss = Loss{Unbounded: true}
 	}
 	return s.log.Rewrite(encodeFrame(s.summary()))
 }

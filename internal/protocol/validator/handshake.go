@@ -40,8 +40,7 @@ func (h *handshake) advance() {
 		return
 	}
 	if !h.answersDue.IsZero() {
-		// No lock is released before each who has shown its polka has been asked for a missing blob, and has had the whole wait.
-		if header, holders := h.voter.Sought(); header != nil && h.puller.Canvass(header.Blobs, holders) {
+		if h.canvass() {
 			h.awaitAnswers()
 		}
 		if h.env.DueOrWake(h.answersDue) {
@@ -54,6 +53,18 @@ func (h *handshake) advance() {
 			h.ask(p)
 		}
 	}
+}
+
+// canvass asks those who have shown the polka of a bare lock for a missing blob, and reports whether any of
+// them had not been asked yet. The wait then begins again, so that the lock is not released before each has had its time.
+func (h *handshake) canvass() bool {
+	m := h.voter.Current()
+	for _, p := range m.Reports().Distinct() {
+		if m.Voting() && m.Lock().IsBare() && p.Hash() == m.Lock().Digest {
+			return h.puller.Canvass(p.Header().Blobs, m.Reports().Holders(p))
+		}
+	}
+	return false
 }
 
 // ask sends our question to a validator, unless it has answered.

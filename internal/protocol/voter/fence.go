@@ -3,6 +3,7 @@ package voter
 import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
 // fence is the rounds in which a validator may have signed before it started. No disk can show that it is not an
@@ -12,8 +13,7 @@ type fence struct {
 	told   chain.Set // who has answered since the start; the validator itself has
 	claims []claim   // from the first answer of each
 
-	launched bool // it started after the launch
-	placed   bool
+	placed bool
 	// opening is the first height that was not known to be committed when voting began, until it is behind us.
 	opening uint64
 }
@@ -22,6 +22,22 @@ type fence struct {
 type claim struct {
 	from int
 	wire.Reach
+}
+
+// reachOf returns the latest rounds that a validator's signatures may have helped to begin. A round begins only
+// after a quorum has finished the one before, and a height after a quorum has precommitted a block.
+func reachOf(record *signer.Signer) (reach []wire.Reach) {
+	for height := max(record.Height(), 1) - 1; height <= record.Height(); height++ {
+		if last := record.Last(height); last.Step >= chain.Precommit {
+			reach = append(reach, wire.Reach{Height: height, Round: min(last.Round+1, chain.MaxRound)})
+		} else if last.Step != 0 {
+			reach = append(reach, wire.Reach{Height: height, Round: last.Round})
+		}
+		if record.Lock(height) != nil {
+			reach = append(reach, wire.Reach{Height: height + 1})
+		}
+	}
+	return reach
 }
 
 func (f *fence) hear(from int, reach []wire.Reach) {
@@ -37,20 +53,23 @@ func (f *fence) hear(from int, reach []wire.Reach) {
 // place is called whenever voting begins, with the highest commit that is known.
 // Only a validator that starts with the launch has nothing to fear.
 func (f *fence) place(s *seat, highest uint64) {
-	if !f.placed && (f.launched || highest > 0 || s.signer.Height() > 0) {
+	if !f.placed && (s.Launched || highest > 0 || s.signer.Height() > 0) {
 		f.opening = highest + 1
 	}
 	f.placed = true
 }
 
-// enter reports whether the round that has just begun is fenced off.
-func (f *fence) enter(s *seat) bool {
+// mustPass reports whether the round that has just begun is fenced off, and has steps left that we would sign.
+func (f *fence) mustPass(s *seat) bool {
+	if !s.current.Voting() {
+		return false
+	}
 	height, round := s.current.Height(), s.current.Round()
 	opens := height < f.opening || height == f.opening && round == 0
 	if height >= f.opening {
 		f.opening = 0
 	}
-	return opens || f.isClaimed(s)
+	return (opens || f.isClaimed(s)) && s.signer.Allows(chain.Position{Height: height, Round: round, Step: chain.Precommit})
 }
 
 // isClaimed reports whether the current round may have begun before we started: no quorum has told us that it

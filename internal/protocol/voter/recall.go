@@ -7,12 +7,9 @@ import (
 
 // This file is how the caller takes part in a handshake. The rules are in handshake.go.
 
-// NoteLaunched says that the validator started after the launch, so that even an empty record may have lost something.
-func (v *Voter) NoteLaunched() { v.handshake.fence.launched = true }
-
 // Asking reports whether answers are still needed.
 func (v *Voter) Asking() bool {
-	return v.handshake.purpose != settled || v.Unbounded() || v.handshake.fence.isClaimed(&v.seat)
+	return v.handshake.purpose != settled || v.signer.Loss().Unbounded || v.handshake.fence.isClaimed(&v.seat)
 }
 
 // Question returns what to ask a validator, or nil if it has answered.
@@ -27,7 +24,7 @@ func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *
 	}
 	return &wire.Recollection{
 		Nonce: question.Nonce, Own: v.signer.Witnessed(validator).Statements(), Tip: tip, Polka: v.LockProof(),
-		Unsure: v.handshake.isUnsure(&v.seat, highest), Reach: v.signer.Reach(),
+		Unsure: v.handshake.isUnsure(&v.seat, highest), Reach: reachOf(v.signer),
 	}
 }
 
@@ -53,19 +50,6 @@ func (v *Voter) Confirmed() bool { return v.handshake.confirmed(&v.seat) }
 
 // Floor returns the height through which nothing is signed.
 func (v *Voter) Floor() uint64 { return v.signer.Floor() }
-
-// Unbounded reports whether the record is lost, and nothing is signed until a quorum of the others has answered.
-func (v *Voter) Unbounded() bool { return v.signer.Unbounded() }
-
-// Sought returns the block of a bare lock that is in question, and who has shown its polka. It is nil if nobody has.
-func (v *Voter) Sought() (*chain.Header, chain.Set) {
-	for _, p := range v.current.Reports().Distinct() {
-		if v.handshake.purpose == relocking && p.Hash() == v.current.Lock().Digest {
-			return p.Header(), v.current.Reports().Holders(p)
-		}
-	}
-	return nil, nil
-}
 
 // Recover is the operator's way out when the quorum needs a validator that has
 // lost its record, or the blobs of its lock. It trusts the peers' memory in their

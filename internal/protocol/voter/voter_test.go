@@ -285,7 +285,7 @@ func TestAKnownLossEndsOnlyWithAQuorumOfOthersWhoAreSure(t *testing.T) {
 	if r.restart(9).confirm(); r.Current().Voting() || !r.Asking() {
 		t.Fatal("it counted itself, or a restart made it forget its loss")
 	}
-	if r.answers(wire.Recollection{Unsure: true}, 2).run(); !r.Unbounded() || r.Question(2) != nil {
+	if r.answers(wire.Recollection{Unsure: true}, 2).run(); !r.record.Loss().Unbounded || r.Question(2) != nil {
 		t.Fatal("it counted one who was unsure, or asks it again at once")
 	}
 	if r.MoveTo(10); r.Question(0) != nil || r.answers(wire.Recollection{Tip: commitAt(20)}, 2).run().Floor() != 22 || r.Asking() {
