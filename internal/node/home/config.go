@@ -32,16 +32,22 @@ type Config struct {
 
 // P2P configures the links to other nodes.
 type P2P struct {
-	Listen     string `toml:"listen"`
-	Advertise  string `toml:"advertise" comment:"The address at which other nodes reach this one."`
+	Listen    string `toml:"listen"`
+	Advertise string `toml:"advertise" comment:"The address at which other nodes reach this one."`
+	// Proxy lets a node reach its peers where it cannot dial them itself, and lets a test network emulate distance. Its cost was not
+	// measured. It is off because it adds a hop that can fail. Set it if the machine's only way out is a proxy. See journal/one-machine.md.
 	Proxy      string `toml:"proxy,omitempty" comment:"Every connection to a peer is made through this SOCKS5 proxy."`
 	UplinkMbit int    `toml:"uplink_mbit" comment:"The speed at which this machine can send. Peers that catch up get what other messages leave of it. 0 is no limit."`
 }
 
 // API configures the HTTP server.
 type API struct {
-	Listen         string `toml:"listen"`
-	OpenPosts      bool   `toml:"open_posts" comment:"Take posts without a token even on a public address."`
+	Listen string `toml:"listen"`
+	// OpenPosts spares sequencers their tokens. It gains no speed, and nothing was measured. It is off because any stranger could then
+	// post under this node's key. Turn it on for a test network, or behind a proxy that checks who posts. See journal/api-limits.md.
+	OpenPosts bool `toml:"open_posts" comment:"Take posts without a token even on a public address."`
+	// TLSCert and TLSKey keep tokens from being read on the way. What TLS alone costs was not measured; with it, the p99 wait stayed at 2.0 s amid
+	// strangers (BENCHMARKS.md). It is off because it needs a certificate. Turn it on if tokens cross a network that you do not trust. See journal/api-limits.md.
 	TLSCert        string `toml:"tls_cert" comment:"With tls_key, serve HTTPS. PEM files, relative to the home; a renewed pair needs no restart."`
 	TLSKey         string `toml:"tls_key"`
 	ReadsPerSecond int    `toml:"reads_per_second" comment:"For one address or token; a slow read counts as several. 0 is no limit, as needed behind a proxy or a CDN."`
@@ -49,17 +55,24 @@ type API struct {
 
 // Admin configures the server for profiles and traces.
 type Admin struct {
+	// Listen shows where a node spends its time. Its cost was not measured. It is off because it has no authentication,
+	// and a profile takes CPU. Turn it on to find out why a node is slow. See journal/cpu.md.
 	Listen string `toml:"listen" comment:"Serves /debug/pprof and /debug/trace. Loopback only; empty turns it off."`
 }
 
 // Storage says how long blobs are kept.
 type Storage struct {
+	// Keep and Archive let a node serve blobs, and refill its peers, after the chain's window. They gain no speed, and nothing was measured.
+	// They are off because each further day of full blocks takes 66 GB. Turn one on where old blobs must stay readable, on two nodes
+	// at least, since nobody else can then repair them. See journal/retention.md.
 	Keep    chain.Duration `toml:"keep" comment:"Keep blobs this long, if that is longer than the chain's retention."`
 	Archive bool           `toml:"archive" comment:"Keep blobs for good."`
 }
 
 // Fork holds the operator's decision after a fork.
 type Fork struct {
+	// SettledThrough lets a node run on after a fork; there is no gain to measure. It is off because it makes the node ignore
+	// proof of one. Set it only as the runbook's procedure for a fork says. See journal/forks.md.
 	SettledThrough uint64 `toml:"settled_through" comment:"The highest height of an abandoned branch. Its certificates are ignored."`
 }
 
