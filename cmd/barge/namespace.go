@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -173,6 +174,9 @@ writer. To come back, the follower needs a new key and a new ticket.`,
 	}, func(args []string) (edit, error) {
 		var key chain.PublicKey
 		err := key.UnmarshalText([]byte(args[0]))
+		if err == nil && key == (chain.PublicKey{}) {
+			err = errors.New("all zeros is no key") // It would be listed for good, and a registry's file may not have it.
+		}
 		return func(r chain.Registry) (chain.Registry, error) { return r.Revoking(key), nil }, err
 	})
 }

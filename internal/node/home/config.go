@@ -35,7 +35,7 @@ type P2P struct {
 	Listen    string `toml:"listen"`
 	Advertise string `toml:"advertise" comment:"The address at which other nodes reach this one."`
 	// Proxy lets a node reach its peers where it cannot dial them itself, and lets a test network emulate distance. Its cost was not
-	// measured. It is off because it adds a hop that can fail. Set it if the machine's only way out is a proxy. See journal/one-machine.md.
+	// measured. It is off because it adds a hop that can fail. Set it if the machine's only way out is a proxy. See journal/transport.md.
 	Proxy      string `toml:"proxy,omitempty" comment:"Every connection to a peer is made through this SOCKS5 proxy."`
 	UplinkMbit int    `toml:"uplink_mbit" comment:"The speed at which this machine can send. Peers that catch up get what other messages leave of it. 0 is no limit."`
 }
@@ -64,7 +64,7 @@ type Admin struct {
 type Storage struct {
 	// Keep and Archive let a node serve blobs, and refill its peers, after the chain's window. They gain no speed, and nothing was measured.
 	// They are off because each further day of full blocks takes 66 GB. Turn one on where old blobs must stay readable, on two nodes
-	// at least, since nobody else can then repair them. See journal/retention.md.
+	// at least, since nobody else can then repair them. See journal/retention.md and journal/rebuild.md.
 	Keep    chain.Duration `toml:"keep" comment:"Keep blobs this long, if that is longer than the chain's retention."`
 	Archive bool           `toml:"archive" comment:"Keep blobs for good."`
 }

@@ -65,6 +65,9 @@ func (n *node) publish(status replica.Status, wake time.Time) {
 		n.log.Info("a new registry is in force", "sequence", status.Registry.Sequence, "hash", status.Registry.Hash())
 	}
 	n.network.Reached(max(status.Height, status.Sync.Target), status.Round)
+	if refusal := n.network.Refusal(); refusal != "" && status.Peers == 0 && status.Reason != "" {
+		status.Reason += "; a peer has refused this node: " + refusal
+	}
 	previous := n.view.set(status, wake)
 	n.confirming.announce()
 	if status.State == previous.State && status.Voting == previous.Voting {

@@ -1,0 +1,30 @@
+package test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+func TestANodeThatIsCatchingUpAdmitsNoRevokedFollower(t *testing.T) {
+	t.Parallel()
+	if known.Sometimes(t, 78) {
+		return
+	}
+	n := harness.Start(t, harness.Size(2, 1))
+	wiped, revoked := n.Validators[0], n.Followers[0]
+	_, err := harness.Barge(t, "ticket", "revoke", n.Status(revoked).Key.String(), "--operator-key", filepath.Join(n.Dir, devnet.OperatorKeyFile), "--node", wiped.API)
+	n.Must(err)
+	n.Kill(n.Validators...)
+	n.Must(wiped.Wipe())
+	n.Start(wiped)
+	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(100 * time.Millisecond) {
+		if s := n.Status(wiped); s.Peers > 0 {
+			t.Fatalf("at height %d it has a session with the revoked follower", s.Height)
+		}
+	}
+}
