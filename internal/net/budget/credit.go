@@ -38,7 +38,7 @@ func (b *Budgets) Sent(now time.Time, m wire.Message, size int, to ...chain.Publ
 		if len(to) == 1 && b.genesis.IndexOf(to[0]) >= 0 {
 			b.account(now, to[0]).charge(now, amount{link: float64(size)})
 		}
-	case *wire.Want, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.Recall, *wire.Post, *wire.Inquiry:
+	case *wire.Want, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.Recall, *wire.Post, *wire.Inquiry, *wire.Floods, *wire.FloodQuery:
 		for _, key := range to {
 			if b.accounts[key] != nil || b.genesis.IndexOf(key) >= 0 { // Any other key has had no session, and may be made up.
 				b.expectAnswer(now, b.account(now, key), m)
@@ -73,6 +73,10 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 		expect(wire.KindTestimony)
 	case *wire.Post:
 		expect(wire.KindRefusal)
+	case *wire.Floods:
+		expect(wire.KindFloodQuery)
+	case *wire.FloodQuery:
+		expect(wire.KindFloodProof)
 	case *wire.Follow:
 		expect(wire.KindFollowReply, wire.KindHeartbeat)
 		a.feeds = m.Feed

@@ -35,7 +35,6 @@ type Post struct {
 	signed  chain.VerifiedPost // it covers at least the blobs that are pending
 	since   time.Time          // when it reached its entry node
 	backup  bool
-	excess  bool // see [order.Arrivals]
 	adopted bool // a follower has handed it over
 	state   State
 	delivery

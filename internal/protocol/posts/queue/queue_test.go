@@ -503,7 +503,7 @@ func TestAForgedOfferCostsANamespaceNoTokenFromAnOutage(t *testing.T) {
 	}
 	forged := f.sign(0, f.newPost("rollup", 1))
 	forged.Signature[0]++
-	f.add(2, wire.Offered{Signed: forged, Excess: true})
+	f.add(2, wire.Offered{Signed: forged})
 	for range net.MaxBlobs {
 		f.offer(1, "unshared", 1)
 	}

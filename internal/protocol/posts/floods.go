@@ -1,0 +1,174 @@
+package posts
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// floods takes the proof of a flood from the node that it entered at to the proposers. A follower tells its standbys, and
+// a validator all the others, that it has one. Each asks for it, a part at a time, and adds the posts to its own [unsaved].
+type floods struct {
+	*world
+	told     map[chain.PublicKey]*listener
+	tendedAt time.Time
+
+	claims  map[chain.PublicKey]*claim
+	line    []*claim // those that are to be asked, in turn
+	queryAt time.Time
+}
+
+// listener is a peer that has been told of floods.
+type listener struct {
+	toldAt time.Time
+	sent   map[chain.Namespace]int // the number of the last post that it has had, of each proof that it may ask for
+}
+
+// claim is a peer's word that it can prove some floods.
+type claim struct {
+	from   chain.PublicKey
+	at     time.Time
+	floods []wire.Flood // that are still to be asked for
+	asked  bool         // for the first of them
+}
+
+func newFloods(w *world) *floods {
+	return &floods{world: w, told: map[chain.PublicKey]*listener{}, claims: map[chain.PublicKey]*claim{}}
+}
+
+// forget ends all with a peer's session, since a claim or a request may have been lost with it.
+func (f *floods) forget(key chain.PublicKey) {
+	delete(f.told, key)
+	delete(f.claims, key)
+	f.line = slices.DeleteFunc(f.line, func(c *claim) bool { return c.from == key })
+}
+
+// tend sends the requests and the claims that are due. listeners returns the peers that are to know of floods.
+func (f *floods) tend(listeners func() []chain.PublicKey) {
+	for len(f.line) > 0 && f.env.DueOrWake(f.queryAt) {
+		c := f.line[0]
+		f.line, c.floods = f.line[1:], slices.DeleteFunc(c.floods, func(flood wire.Flood) bool { return !f.wants(flood) })
+		if len(c.floods) > 0 {
+			c.asked, f.queryAt = true, f.Now().Add(timing.QueryFloodEvery)
+			f.env.Send(&wire.FloodQuery{Namespace: c.floods[0].Namespace}, c.from)
+		}
+	}
+	if f.Now().Sub(f.tendedAt) < timing.IdleTick {
+		return
+	}
+	f.tendedAt = f.Now()
+	proved := slices.DeleteFunc(slices.Sorted(maps.Keys(f.unsaved)), func(name chain.Namespace) bool {
+		return !f.shares.IsFlood(name) || !f.canProve(name)
+	})
+	if len(proved) == 0 {
+		clear(f.told)
+		return
+	}
+	for _, key := range listeners() {
+		if l := f.told[key]; l == nil || f.Now().Sub(l.toldAt) >= timing.ClaimFloodsEvery {
+			f.tell(key, proved)
+		}
+	}
+}
+
+// tell lets a peer ask for some of the proofs. One that it has begun goes on where it was.
+func (f *floods) tell(key chain.PublicKey, proved []chain.Namespace) {
+	f.env.Rand.Shuffle(len(proved), func(i, j int) { proved[i], proved[j] = proved[j], proved[i] })
+	m, l := &wire.Floods{}, &listener{f.Now(), map[chain.Namespace]int{}}
+	for _, name := range proved[:min(len(proved), wire.MaxFloods)] {
+		m.Floods = append(m.Floods, wire.Flood{Namespace: name, Blobs: f.unsaved.blobs(name)})
+		if l.sent[name] = 0; f.told[key] != nil {
+			l.sent[name] = f.told[key].sent[name]
+		}
+	}
+	f.told[key] = l
+	f.env.Send(m, key)
+}
+
+// canProve reports whether this node could convince a listener that has a block more.
+func (f *floods) canProve(name chain.Namespace) bool {
+	return f.unsaved.exceeds(f.world, name, f.env.Genesis.MaxBlobs)
+}
+
+// wants reports whether a proof would be of use. One is wanted for a known flood too, so that it lasts and can be passed on.
+func (f *floods) wants(flood wire.Flood) bool {
+	name := flood.Namespace
+	r, _ := f.Registry().Lookup(name)
+	return r.Share > 0 && flood.Blobs >= f.unsaved.blobs(name)+f.env.Genesis.MaxBlobs && !f.unsaved.exceeds(f.world, name, slack(f.world, name)/2)
+}
+
+func (f *floods) receive(from chain.PublicKey, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Floods:
+		// A peer has one place in the line, and seldom, so liars can keep an honest one waiting only for their own turns.
+		if c := f.claims[from]; c == nil || f.Now().Sub(c.at) >= timing.ClaimFloodsEvery/2 && !slices.Contains(f.line, c) {
+			f.claims[from] = &claim{from: from, at: f.Now(), floods: slices.Clone(m.Floods)}
+			f.line = append(f.line, f.claims[from])
+		}
+	case *wire.FloodQuery:
+		f.answer(from, m.Namespace)
+	case *wire.FloodProof:
+		if c := f.claims[from]; c != nil && c.asked {
+			return f.take(c, m)
+		}
+	}
+	return nil
+}
+
+// answer sends the next part of a proof.
+func (f *floods) answer(to chain.PublicKey, name chain.Namespace) {
+	l, b := f.told[to], f.unsaved[name]
+	if l == nil || b == nil {
+		return
+	}
+	last, mayAsk := l.sent[name]
+	if !mayAsk {
+		return
+	}
+	proof, blobs := &wire.FloodProof{}, 0
+	for _, post := range b.posts {
+		if post.number <= last || post.blobs == 0 {
+			continue
+		}
+		if proof.More = blobs >= wire.MaxProofBlobs; proof.More {
+			break
+		}
+		proof.Posts, blobs, l.sent[name] = append(proof.Posts, post.SignedPost), blobs+len(post.Refs), post.number
+	}
+	if !proof.More {
+		delete(l.sent, name)
+	}
+	f.env.Send(proof, to)
+}
+
+// take adds a part of a proof. Its sender is asked again if it may have more of use.
+func (f *floods) take(c *claim, m *wire.FloodProof) error {
+	c.asked, f.queryAt = false, f.queryAt.Add(time.Duration(len(m.Posts))*timing.ProofPerPost)
+	added := 0
+	for _, post := range m.Posts {
+		if post.Refs[0].Namespace != c.floods[0].Namespace || !counts(f.world, post) || !f.unsaved.adds(f.world, post) {
+			continue
+		}
+		verified, err := f.env.Genesis.VerifyPost(post)
+		if err != nil {
+			return err
+		}
+		if f.unsaved.note(f.world, verified); !f.unsaved.adds(f.world, post) {
+			added++
+		}
+	}
+	switch {
+	case !f.wants(c.floods[0]):
+		c.floods = c.floods[1:]
+	case added == 0:
+		return nil
+	case !m.More:
+		c.floods = c.floods[1:]
+	}
+	f.line = append(f.line, c)
+	return nil
+}

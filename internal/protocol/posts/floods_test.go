@@ -1,0 +1,104 @@
+package posts_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// largestBacklog is that of the namespace "rollup", once the chain is five minutes old.
+var largestBacklog = 2*net.MaxBlobs + int((timing.LongestBacklog+2*net.ClockBound.Duration)/time.Second)
+
+func newOldNode(t *testing.T, self int) *node {
+	n := newNode(t, self, oneRegion)
+	n.commit(timing.LongestBacklog, "a")
+	return n
+}
+
+// signMany returns so many posts of the rollup.
+func (n *node) signMany(count int) (posts []chain.SignedPost, blobs []chain.Blob) {
+	blobs = n.newBlobs(count)
+	for _, ref := range pool.Refs("rollup", blobs) {
+		posts = append(posts, net.Post(n.Heights.Tip().Elapsed, ref).Signed())
+	}
+	return posts, blobs
+}
+
+// isShown has a peer claim a flood, and answer each request with some posts. It returns the first error.
+func (n *node) isShown(from int, posts []chain.SignedPost) error {
+	peer := n.Validators.Get(from)
+	n.Must(n.OnFlood(peer, &wire.Floods{Floods: []wire.Flood{{Namespace: "rollup", Blobs: 1000}}}))
+	for {
+		n.Wait(time.Second)
+		n.offerer.Offer()
+		if queries, _ := blobstest.Take[*wire.FloodQuery](n.Node); len(queries) == 0 {
+			return nil
+		}
+		part := min(len(posts), wire.MaxProofBlobs)
+		if err := n.OnFlood(peer, &wire.FloodProof{Posts: posts[:part], More: part < len(posts)}); err != nil {
+			return err
+		}
+		posts = posts[part:]
+	}
+}
+
+func TestOnlyMoreUnsavedPostsThanAnyBacklogProveAFlood(t *testing.T) {
+	for name, c := range map[string]struct {
+		change        func(n *node, last *chain.SignedPost, first chain.SignedPost, blob chain.Blob)
+		flood, forged bool
+	}{
+		"one more":    {change: func(*node, *chain.SignedPost, chain.SignedPost, chain.Blob) {}, flood: true},
+		"a duplicate": {change: func(_ *node, last *chain.SignedPost, first chain.SignedPost, _ chain.Blob) { *last = first }},
+		"one that is committed": {change: func(n *node, _ *chain.SignedPost, _ chain.SignedPost, blob chain.Blob) {
+			n.commit(time.Second, "rollup", blob)
+		}},
+		"one that is old": {change: func(_ *node, last *chain.SignedPost, _ chain.SignedPost, _ chain.Blob) {
+			*last = net.Post(0, last.Refs...).Signed()
+		}},
+		"one of a stranger": {change: func(_ *node, last *chain.SignedPost, _ chain.SignedPost, _ chain.Blob) {
+			*last = net.SignPost(net.OperatorKey, nil, last.Refs, last.Time)
+		}},
+		"a forgery": {change: func(_ *node, last *chain.SignedPost, _ chain.SignedPost, _ chain.Blob) { last.Signature[0]++ }, forged: true},
+	} {
+		n := newOldNode(t, bystander)
+		posts, blobs := n.signMany(largestBacklog + 1)
+		c.change(n, &posts[largestBacklog], posts[0], blobs[largestBacklog])
+		if err := n.isShown(proposerOf(1, 0), posts); (err != nil) != c.forged || n.Shares().IsFlood("rollup") != c.flood {
+			t.Errorf("with %s the error is %v, and it is a flood: %t", name, err, !c.flood)
+		}
+	}
+}
+
+func TestRefusedPostsProveAFloodAndEachPeerGetsTheProofOnceForAClaim(t *testing.T) {
+	n, peer := newOldNode(t, bystander), proposerOf(1, 0)
+	for range 2 * largestBacklog {
+		n.post("rollup", n.newBlobs(1)...)
+	}
+	n.offerer.Offer()
+	if claims, _ := blobstest.Take[*wire.Floods](n.Node); len(claims) != len(net.Validators)-1 {
+		t.Fatalf("it told %d validators", len(claims))
+	}
+	for range 10 {
+		n.Must(n.OnFlood(n.Validators.Get(peer), &wire.FloodQuery{Namespace: "rollup"}))
+	}
+	parts, _ := blobstest.Take[*wire.FloodProof](n.Node)
+	if len(parts) != 2 || !parts[0].More || parts[1].More {
+		t.Fatalf("it sent %d parts", len(parts))
+	}
+	other := newOldNode(t, peer)
+	if other.Must(other.isShown(bystander, append(parts[0].Posts, parts[1].Posts...))); !other.Shares().IsFlood("rollup") {
+		t.Error("the proof has convinced nobody")
+	}
+}
+
+func TestAProofThatWasNotAskedForIsIgnored(t *testing.T) {
+	n := newOldNode(t, bystander)
+	posts, _ := n.signMany(1)
+	posts[0].Signature[0]++
+	n.Must(n.OnFlood(n.Validators.Get(proposerOf(1, 0)), &wire.FloodProof{Posts: posts}))
+}

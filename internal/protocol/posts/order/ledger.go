@@ -1,0 +1,148 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// A bucket is charged when a blob is committed, but the promise counts from when it was posted. While a namespace's
+// posts wait, behind an outage, liars' blocks or other rollups' bursts, its bucket overflows. So each registered share
+// also has a ledger, which forgets a token only once the chain has shown that nobody was waiting to use it.
+//
+// No node can tell a backlog from a flood of the same size, so a flood has a ledger too. The ledgers take turns in
+// proportion to their shares: while a backlog of some seconds is served, no flood gets more than its share of as many.
+// Only a flood that is proved to be larger than any backlog is kept from its ledger.
+
+const (
+	// A post may be this old, and some blocks, before every honest proposer knows of it.
+	travelTime, travelBlocks = 2 * time.Second, 3
+	// floodBlocks is for how many blocks a proved flood counts as one.
+	floodBlocks = 60
+)
+
+// ledger is one share's. It goes by the blocks' dates, since a short retention cuts the elapsed time of an outage short.
+type ledger struct {
+	paidTo chain.Time    // what the share has earned by then is spent, but for
+	rest   time.Duration // so much more, which is less than a date can tell
+	turn   time.Duration // of its next blob, on the scale of [arrears.turn]
+}
+
+// arrears is what the committed blocks say about how long posts within their shares may have been waiting.
+type arrears struct {
+	ledgers map[chain.Namespace]ledger
+	floods  map[chain.Namespace]int // for how many more blocks each counts as one
+
+	date    chain.Time    // of the last block
+	settled chain.Time    // All that were posted before this have been committed.
+	turn    time.Duration // of the foremost blob that a ledger last paid for, in seconds of its share
+
+	// The lull is the proposers since then that had a slot to spare. One of them is honest once they hold a third of the power.
+	lull      chain.Set
+	lullBegan chain.Time
+	// Until patientUntil the clients that an outage has sent away may return. Until
+	// blindUntil a backlog may be of any size, since its outage was longer than a ledger covers.
+	patientUntil, blindUntil chain.Time
+}
+
+func newArrears(date chain.Time) arrears {
+	return arrears{ledgers: map[chain.Namespace]ledger{}, floods: map[chain.Namespace]int{}, date: date, settled: date}
+}
+
+// begin takes the date of the next block. A node that has just started knows of no gap before it, and so assumes one.
+func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
+	if h.Time < a.date { // The clocks were set back.
+		*a = newArrears(h.Time)
+	}
+	gap := h.Time.Sub(a.date)
+	if isFirst || gap > g.BlockInterval.Duration+timing.CutOffAfter {
+		a.patientUntil = h.Time.Add(timing.RememberAgesFor)
+	}
+	if !isFirst && gap > timing.LongestBacklog+timing.LongestHeight(g.BlockInterval.Duration) {
+		a.blindUntil = h.Time.Add(2 * timing.LongestBacklog)
+	}
+	a.date = h.Time
+	for name := range a.floods {
+		if a.floods[name]--; a.floods[name] == 0 {
+			delete(a.floods, name)
+		}
+	}
+}
+
+// end takes the rest of that block. drawn is the turns of its blobs that only a ledger has paid for.
+func (a *arrears) end(g *chain.Genesis, h *chain.Header, hadSlack bool, drawn []time.Duration) {
+	switch {
+	case len(drawn) > 0:
+		a.turn, a.lull = slices.Min(drawn), nil
+	case h.Time < a.patientUntil:
+		a.lull = nil
+	case hadSlack:
+		if a.lull == nil {
+			a.lullBegan = h.Time
+		}
+		if a.lull.Add(h.Proposer); g.IncludesHonest(g.Power(a.lull)) {
+			a.settled, a.lull = max(a.settled, a.lullBegan.Add(-travelTime-travelBlocks*g.BlockInterval.Duration)), nil
+		}
+	}
+}
+
+// ledger returns a share's as of some date, without the tokens that it has forgotten.
+func (a *arrears) ledger(name chain.Namespace, at chain.Time) ledger {
+	l := a.ledgers[name]
+	if earliest := max(a.settled, at.Add(-timing.LongestBacklog)); l.paidTo < earliest {
+		l.paidTo, l.rest = earliest, 0
+	}
+	l.turn = max(l.turn, a.turn)
+	return l
+}
+
+// pay charges a ledger for one blob. If the bucket has not paid too, that takes a turn, which it returns.
+func (a *arrears) pay(name chain.Namespace, period time.Duration, alone bool) (turn time.Duration) {
+	l := a.ledger(name, a.date)
+	l.paidTo, l.rest = l.paidTo.Add((l.rest + period).Truncate(time.Millisecond)), (l.rest+period)%time.Millisecond
+	if turn = l.turn; alone {
+		l.turn += period
+	}
+	a.ledgers[name] = l
+	return turn
+}
+
+// owes reports whether a registered namespace's ledger has a token left after so many blobs, at some date.
+func (s *Shares) owes(name chain.Namespace, ahead int, at chain.Time) bool {
+	if name == "" || s.rate(name) == 0 {
+		return false
+	}
+	l, period := s.arrears.ledger(name, at), s.rate(name).Period()
+	return time.Duration(ahead+1-burstBlocks*s.genesis.MaxBlobs)*period <= at.Sub(l.paidTo)-l.rest
+}
+
+// Has reports whether a namespace has a token left after so many blobs, as of the last block.
+func (s *Shares) Has(name chain.Namespace, ahead int) bool {
+	return s.HasAt(name, ahead, s.arrears.date)
+}
+
+// HasAt is [Shares.Has] at a later date. That is so for every post within its share that has waited for less than [timing.LongestBacklog].
+func (s *Shares) HasAt(name chain.Namespace, ahead int, at chain.Time) bool {
+	_, inBucket := s.within(name, ahead, 0)
+	return inBucket || !s.IsFlood(name) && s.owes(name, ahead, max(at, s.arrears.date))
+}
+
+// LargestBacklog returns how many blobs a registered namespace that keeps within its share may
+// have waiting at some date. It does not go by the ledger, on which a node that has restarted would differ.
+func (s *Shares) LargestBacklog(name chain.Namespace, at chain.Time) int {
+	g := s.genesis
+	age := min(max(0, max(at, s.arrears.date).Sub(g.Time)), timing.LongestBacklog) + 2*g.ClockBound.Duration
+	return burstBlocks*g.MaxBlobs + int(age/s.rate(name).Period())
+}
+
+// NoteFlood takes the proof that a registered namespace has more waiting than that. For [floodBlocks] it then has only its bucket.
+func (s *Shares) NoteFlood(name chain.Namespace) {
+	if s.arrears.date >= s.arrears.blindUntil {
+		s.arrears.floods[name] = floodBlocks
+	}
+}
+
+// IsFlood reports whether a namespace has lately been proved to be one.
+func (s *Shares) IsFlood(name chain.Namespace) bool { return s.arrears.floods[name] > 0 }

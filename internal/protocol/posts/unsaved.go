@@ -1,0 +1,135 @@
+package posts
+
+import (
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// signedPerBlob bounds the memory of signatures that also name blobs which are committed.
+const signedPerBlob = 8
+
+// unsaved has for each namespace with a share the posts that its writers have lately signed, and that are not
+// committed, whether this node took them or not. Only they can prove a flood: no node's word or clock is needed.
+type unsaved map[chain.Namespace]*backlog
+
+type backlog struct {
+	posts  []*exhibit // in the order of their numbers
+	blobs  map[chain.Hash]*exhibit
+	signed int // blobs, over all the posts
+	last   int // number
+}
+
+// exhibit is a post that stands for some blobs of a backlog.
+type exhibit struct {
+	chain.SignedPost
+	number, blobs int
+}
+
+// isRecent reports whether a post was signed so lately that it counts, and that a commit of it would still be known.
+func isRecent(w *world, post chain.SignedPost) bool {
+	g := w.env.Genesis
+	age := g.ElapsedAt(w.Tip(), w.Clock()) - post.Time
+	return age >= 0 && age <= min(timing.LongestBacklog, g.RetryWindow())
+}
+
+// counts reports whether a post is recent, and by a writer of a namespace with a share.
+func counts(w *world, post chain.SignedPost) bool {
+	r, _ := w.Registry().Lookup(post.Refs[0].Namespace)
+	return r.Share > 0 && r.HasWriter(post.Author) && !w.Registry().IsRevoked(post.Author) && isRecent(w, post)
+}
+
+// slack returns how many more blobs of a namespace with a share are kept than prove a flood. A proof must stay one
+// between two claims, while blocks take some of it, and while the largest backlog of a young chain grows.
+func slack(w *world, name chain.Namespace) int {
+	r, _ := w.Registry().Lookup(name)
+	return 4*w.env.Genesis.MaxBlobs + int(4*timing.ClaimFloodsEvery/r.Share.Period())
+}
+
+// adds reports whether a post that counts would add to a backlog.
+func (u unsaved) adds(w *world, post chain.SignedPost) bool {
+	name := post.Refs[0].Namespace
+	b, most := u[name], w.shares.LargestBacklog(name, w.Clock())+slack(w, name)
+	return b == nil || b.signed < signedPerBlob*most && slices.ContainsFunc(post.Refs, func(ref chain.BlobRef) bool {
+		known := b.blobs[ref.Commitment]
+		return known == nil && len(b.blobs) < most || known != nil && known.Time < post.Time-w.env.Genesis.PostLifetime()
+	})
+}
+
+// note takes a post, and marks its namespace if that is now proved to be a flood.
+func (u unsaved) note(w *world, post chain.VerifiedPost) {
+	if !counts(w, post.Signed()) || !w.Available() || !u.adds(w, post.Signed()) {
+		return
+	}
+	name := post.Namespace()
+	if u[name] == nil {
+		u[name] = &backlog{blobs: map[chain.Hash]*exhibit{}}
+	}
+	b, added := u[name], &exhibit{SignedPost: post.Signed()}
+	for _, ref := range pool.Uncommitted(w, post) {
+		b.remove(ref)
+		b.blobs[ref.Commitment] = added
+		added.blobs++
+	}
+	if added.blobs > 0 {
+		b.last++
+		added.number, b.posts, b.signed = b.last, append(b.posts, added), b.signed+len(added.Refs)
+	}
+	if u.exceeds(w, name, 0) {
+		w.shares.NoteFlood(name)
+	}
+}
+
+// exceeds reports whether a namespace has more unsaved blobs than any backlog within its share, by some margin.
+func (u unsaved) exceeds(w *world, name chain.Namespace, margin int) bool {
+	r, _ := w.Registry().Lookup(name)
+	return r.Share > 0 && u.blobs(name) > w.shares.LargestBacklog(name, w.Clock())+margin
+}
+
+func (u unsaved) blobs(name chain.Namespace) int {
+	if u[name] == nil {
+		return 0
+	}
+	return len(u[name].blobs)
+}
+
+func (b *backlog) remove(ref chain.BlobRef) {
+	if post := b.blobs[ref.Commitment]; post != nil {
+		post.blobs--
+		delete(b.blobs, ref.Commitment)
+	}
+}
+
+// commit takes a block's blobs out.
+func (u unsaved) commit(h *chain.Header) {
+	for _, ref := range h.Blobs {
+		if b := u[ref.Namespace]; b != nil {
+			b.remove(ref)
+		}
+	}
+}
+
+// review must be called after new blocks. It drops the posts that no longer count, and renews the marks that the rest still prove.
+func (u unsaved) review(w *world) {
+	for name, b := range u {
+		b.posts = slices.DeleteFunc(b.posts, func(post *exhibit) bool {
+			if post.blobs > 0 && counts(w, post.SignedPost) {
+				return false
+			}
+			for _, ref := range post.Refs {
+				if b.blobs[ref.Commitment] == post {
+					b.remove(ref)
+				}
+			}
+			b.signed -= len(post.Refs)
+			return true
+		})
+		if len(b.posts) == 0 {
+			delete(u, name)
+		} else if u.exceeds(w, name, 0) {
+			w.shares.NoteFlood(name)
+		}
+	}
+}

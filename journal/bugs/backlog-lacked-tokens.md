@@ -1,0 +1,14 @@
+# A rollup's backlog lacked tokens
+
+- **Bug:** 45
+- **State:** fixed
+- **Found by:** an independent review of the way from a post to a block, and a check of the promises
+- **Tests:** `TestNoPostOfABacklogIsPassedOver`, `TestABacklogGetsRoomWithTheTokensFromAnOutageHoweverItComesAndAFloodDoesNot`
+
+**How it showed.** A lawful rollup was passed over by up to 46 blocks, or got 429, after several outages, behind other rollups' bursts, amid a spread flood that had an old outage's tokens, or with a short retention.
+
+**Cause.** Tokens for a backlog came from the chain's new credit, which is capped, which only an outage earns, and which never ended.
+
+**Fix.** Each share has a ledger that comes from the committed blocks alone (`order/ledger.go`). It keeps a token for five minutes, or until the chain has shown that nobody was waiting. Ledgers take turns in proportion to their shares, and room follows them.
+
+**Cost.** A registered writer can have up to five minutes of its share in a node's pool at once: 230 MB if all shares of the default chain do so at one node. Its burst goes before slots that the commons would have had beyond its share.
