@@ -24,7 +24,7 @@ const (
 	minDepth, maxDepth = 2, 12
 	peerDepth          = 3 // requests under way to one peer
 
-	maxRepairs  = 4096 // runs, beyond which a single damaged block is left for the scrub to find again
+	maxRepairs  = 4096 // single blocks, beyond which the oldest is left for the scrub to find again
 	repairDepth = 4
 )
 

@@ -96,14 +96,17 @@ func TestAServerThatCannotReadABlockRepairsIt(t *testing.T) {
 	wantListed(t, s.syncer, span{2, 2})
 }
 
-func TestEachDamagedBlockIsListedOnceAndReadersCanListOnlySoMany(t *testing.T) {
+func TestEachDamagedBlockIsCountedOnceAndReadersCanListOnlySoMany(t *testing.T) {
 	s := New(tiny.Genesis, false, 0)
 	s.Repair(0)
 	s.RepairRun(3, 6)
 	s.Repair(4)
 	s.RepairRun(1, 8)
-	wantListed(t, s, span{1, 2}, span{3, 3}, span{4, 4}, span{5, 6}, span{7, 8})
-	s.repairs = make(repairs, maxRepairs-1)
+	wantListed(t, s, span{1, 2}, span{3, 6}, span{4, 4}, span{7, 8})
+	if p := s.Progress(); p.Repairs != 8 {
+		t.Errorf("it counts %d blocks", p.Repairs)
+	}
+	s.repairs = slices.Repeat(repairs{{single: true}}, maxRepairs-1)
 	s.Repair(1)
 	if s.Repair(2); len(s.repairs) != maxRepairs {
 		t.Errorf("%d repairs are listed", len(s.repairs))

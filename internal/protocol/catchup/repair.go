@@ -23,15 +23,41 @@ type repair struct {
 	turn    int // picks the peer to ask next
 	misses  int // requests since the start of the run last moved
 	retryAt time.Time
+	single  bool // it came from [Syncer.Repair]
+	inRun   bool // and its block is in a listed run as well
 }
 
 // Repair asks for a damaged block to be fetched again before any others, since a reader may be waiting for it.
+//
+// No block is turned away, or old damage that nobody can mend would shut out new damage that
+// anybody can. The oldest single block makes room instead, and its run or the scrub still has it.
 func (s *Syncer) Repair(height uint64) {
-	block := span{height, height}
-	listed := slices.ContainsFunc(s.repairs, func(r repair) bool { return r.span == block })
-	if height > 0 && !listed && len(s.repairs) < maxRepairs {
-		s.repairs.remove(block)
-		s.repairs, s.clock.changed = slices.Insert(s.repairs, 0, repair{span: block}), true
+	if height == 0 {
+		return
+	}
+	r := repair{span: span{height, height}, single: true}
+	if i := slices.IndexFunc(s.repairs, func(q repair) bool { return q.span == r.span }); i >= 0 {
+		r = s.repairs[i]
+		s.repairs = slices.Delete(s.repairs, i, i+1)
+	} else {
+		s.repairs.makeRoom()
+		r.inRun = slices.ContainsFunc(s.repairs, func(q repair) bool { return q.has(height) })
+	}
+	s.repairs, s.clock.changed = slices.Insert(s.repairs, 0, r), true
+}
+
+func (l *repairs) makeRoom() {
+	singles, oldest := 0, -1
+	for i, r := range *l {
+		if !r.single {
+			continue
+		}
+		if singles++; oldest < 0 || r.first < (*l)[oldest].first {
+			oldest = i
+		}
+	}
+	if singles >= maxRepairs {
+		*l = slices.Delete(*l, oldest, oldest+1)
 	}
 }
 
@@ -120,6 +146,9 @@ func (l repairs) count(peers []*peer) (pending, unavailable int) {
 	}
 	gone := prunedEverywhere(peers)
 	for _, r := range l {
+		if r.inRun {
+			continue
+		}
 		if r.first <= gone {
 			unavailable += span{r.first, min(r.last, gone)}.len()
 		}

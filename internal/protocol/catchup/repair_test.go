@@ -58,3 +58,30 @@ func TestABlockThatAReaderWaitsForGoesBeforeALongRun(t *testing.T) {
 	w.run(10 * time.Second)
 	w.wantRepaired(1, 300, 0, 0)
 }
+
+func TestOldDamageThatNobodyCanMendDoesNotShutOutNewDamage(t *testing.T) {
+	for name, peers := range map[string][]*server{
+		"every peer has pruned it": honest(4),
+		"one peer does not say so": append(honest(3), &server{name: "silent", tamper: silent}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			const lost = maxRepairs + 500
+			w := newWorld(t, old(), peers...)
+			w.startAt(oldTip)
+			w.RepairRun(1, lost)
+			for height := range uint64(lost) {
+				w.Repair(height + 1)
+			}
+			w.run(time.Second)
+			for range 20 { // A reader tries again.
+				if len(w.repaired) == 0 {
+					w.Repair(oldTip - 1)
+					w.run(time.Second)
+				}
+			}
+			if p := w.Progress(); !slices.Equal(w.repaired, []uint64{oldTip - 1}) || p.Repairs+p.Unavailable != lost {
+				t.Errorf("it has repaired %v: %+v", w.repaired, p)
+			}
+		})
+	}
+}

@@ -33,7 +33,7 @@ type kind struct {
 
 var kinds = []kind{
 	{ErrFull, []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG},
-		"free some space outside the node's data, enlarge the disk or lower storage.keep, then start the node again"},
+		"free some space outside the node's data, enlarge the disk, or lower storage.keep and run barge prune, then start the node again"},
 	{ErrNoFiles, []error{syscall.EMFILE, syscall.ENFILE},
 		"raise the limit on open files (LimitNOFILE or ulimit -n, and fs.file-max); nothing is wrong with the data"},
 	{ErrNoMemory, []error{syscall.ENOMEM},

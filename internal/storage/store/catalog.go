@@ -312,18 +312,53 @@ func (s *Store) SyncCatalog() error { return s.write(&s.pruning, s.catalog.sync)
 
 // copyEntry writes the entry of a block from what the index holds of it. A block
 // that has been pruned, or whose certificate is lost, gets none.
+//
+// It first writes the entries between the end of the file and that one. The survey
+// goes by the lengths of files, so this entry would hide from it that they are missing.
 func (s *Store) copyEntry(height uint64) error {
-	proof, err := s.proof(height)
-	if errors.Is(err, ErrPruned) || errors.Is(err, ErrDamaged) {
-		return nil
-	} else if err != nil {
+	e, err := s.entryOf(height)
+	if e == nil {
 		return err
 	}
-	l, err := s.layout(height)
+	end, err := s.catalog.end(height / entriesPerFile)
 	if err != nil {
 		return err
 	}
-	return s.catalog.write(newEntry(proof, l, s.Bounds()))
+	for lost := max(end, s.Bounds().Kept); lost < height; lost++ {
+		earlier, err := s.entryOf(lost)
+		if earlier != nil {
+			err = s.catalog.write(earlier)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.catalog.write(e)
+}
+
+func (s *Store) entryOf(height uint64) (*entry, error) {
+	proof, err := s.proof(height)
+	if errors.Is(err, ErrPruned) || errors.Is(err, ErrDamaged) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	l, err := s.layout(height)
+	if err != nil {
+		return nil, err
+	}
+	return newEntry(proof, l, s.Bounds()), nil
+}
+
+// end returns the first height whose slot begins at or after the end of its file.
+func (c *catalog) end(number uint64) (uint64, error) {
+	info, err := c.fs.Stat(c.path(number))
+	if errors.Is(err, os.ErrNotExist) {
+		return number * entriesPerFile, nil
+	} else if err != nil {
+		return 0, c.fuse.readFailed(err)
+	}
+	return number*entriesPerFile + uint64((info.Size()+int64(c.slotSize)-1)/int64(c.slotSize)), nil
 }
 
 // checkEntry fails with [ErrDamaged] if a block lacks an entry that was once durable.

@@ -63,12 +63,26 @@ func (s *Store) pruneByIndex(fs vfs.FS, dir string) (freed bool, err error) {
 
 // pruneByCatalog needs no index. It leaves the catalog's own files alone, because they may have the last copies of their headers.
 func (s *Store) pruneByCatalog() (freed bool, err error) {
-	top, err := s.catalog.last(0)
-	if top == nil {
+	_, bounds, err := s.boundsByCatalog()
+	if err != nil || bounds.Tip.Height == 0 {
 		return false, err
 	}
-	bounds := Bounds{top.Header.Anchor(), top.Earliest, top.Kept}
-	err = s.expire(&bounds, func(height uint64) (*chain.Header, error) {
+	first, err := s.catalog.read(bounds.Kept)
+	if first == nil {
+		return false, err
+	}
+	return s.unlinkExpired(bounds.Kept, first.layout)
+}
+
+// boundsByCatalog returns the bounds of the catalog's last entry, and what these options leave of them. Both are zero if it has none.
+func (s *Store) boundsByCatalog() (held, left Bounds, err error) {
+	top, err := s.catalog.last(0)
+	if top == nil {
+		return held, left, err
+	}
+	held = Bounds{top.Header.Anchor(), top.Earliest, top.Kept}
+	left = held
+	err = s.expire(&left, func(height uint64) (*chain.Header, error) {
 		for ; height < top.Header.Height; height++ {
 			if e, err := s.catalog.read(height); err != nil {
 				return nil, err
@@ -78,14 +92,7 @@ func (s *Store) pruneByCatalog() (freed bool, err error) {
 		}
 		return top.Header, nil
 	})
-	if err != nil {
-		return false, err
-	}
-	first, err := s.catalog.read(bounds.Kept)
-	if first == nil {
-		return false, err
-	}
-	return s.unlinkExpired(bounds.Kept, first.layout)
+	return held, left, err
 }
 
 // unlinkExpired removes the segments below those of the first block that is kept, and reports whether there were any.

@@ -51,7 +51,7 @@ func TestAStartPrunesEvenAFullDisk(t *testing.T) {
 			}
 			ok(t, s.Close())
 
-			s = c.open(t, test.disk(fs), Options{})
+			s = c.open(t, test.disk(fs), Options{Shorten: true})
 			bounds := s.Bounds()
 			if left := len(files(t, fs, testDir, segmentSuffix)); bounds.Kept < 60 || left != int(101-bounds.Kept) {
 				t.Errorf("%d segments are left, and the bounds are %+v", left, bounds)
@@ -99,11 +99,11 @@ func TestAFullDiskIsPrunedWithoutItsIndex(t *testing.T) {
 			test.harm(t, c, fs)
 
 			disk := test.disk(fs)
-			if s, err := Open(disk, testDir, c.Genesis, Options{}); err == nil {
+			if s, err := Open(disk, testDir, c.Genesis, Options{Shorten: true}); err == nil {
 				ok(t, s.Close())
 			}
 			left := len(files(t, fs, testDir, segmentSuffix))
-			s, _ = c.rebuilt(t, disk, Options{})
+			s, _ = c.rebuilt(t, disk, Options{Shorten: true})
 			if bounds := s.Bounds(); bounds.Kept < 60 || left != int(101-bounds.Kept) {
 				t.Errorf("%d segments were left before the rebuild, and the bounds are %+v", left, bounds)
 			}

@@ -348,7 +348,7 @@ func TestAFailureOfEveryWriteOfARebuild(t *testing.T) {
 func TestARebuildDoesNotTakeBackWhatAStartHasPruned(t *testing.T) {
 	c := newHistory(1)
 	fs, _ := c.filled(t, smallArchive, 100)
-	s := c.open(t, fs, smallSegments)
+	s := c.open(t, fs, Options{Shorten: true, SegmentBytes: smallSegments.SegmentBytes})
 	pruned := s.Bounds()
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	ok(t, DiscardIndex(fs, testDir))
@@ -356,4 +356,73 @@ func TestARebuildDoesNotTakeBackWhatAStartHasPruned(t *testing.T) {
 		t.Fatalf("the range starts at %d, and had started at %d", s.Bounds().Earliest, pruned.Earliest)
 	}
 	c.agrees(t, s)
+}
+
+// A rebuild reserves a segment for a blob that it cannot find. That block may be the top entry of a later rebuild.
+func TestASecondRebuildKeepsWhatTheFirstHasMended(t *testing.T) {
+	const top, tip = 4, 5
+	c, fs, options := newHistory(1), vfs.NewCrashableMem(), Options{Archive: true, SegmentBytes: 1000}
+	for range tip + 1 {
+		c.add(0, c.blob(2000)) // a segment each
+	}
+	s := c.open(t, fs, options)
+	c.commitTo(t, s, tip)
+
+	// The index, one block's entry and that block's segment are lost. The store mends all three.
+	places, err := s.places(c.blocks[top].Header())
+	ok(t, errors.Join(err, s.Close(), fs.Remove(s.segments.path(places[0].Segment)), DiscardIndex(fs, testDir)))
+	spoilEntries(t, c, fs, top)
+	s, _ = c.rebuilt(t, fs, options)
+	ok(t, s.Repair(c.blocks[top]))
+	c.agrees(t, s)
+
+	// The index is lost again, and with it the entries above that block.
+	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+	spoilEntries(t, c, fs, tip)
+	if s, _ = c.rebuilt(t, fs, options); s.Bounds().Tip.Height != top {
+		t.Fatalf("the bounds are %+v", s.Bounds())
+	}
+	if _, err := s.Blobs(top); err != nil {
+		t.Fatal("the second rebuild itself lost the blob:", err)
+	}
+	for range 2 * garbageBlocks * c.MaxBlobs {
+		ok(t, errors.Join(s.Stage(c.blob(10)), s.Unstage(nil)))
+	}
+	if _, err := s.Blobs(top); err != nil {
+		t.Errorf("Unstage has removed the blob of committed block %d: %v", top, err)
+	}
+}
+
+// The blobs that are repaired after a rebuild lie past all others, and the index may be lost again before the next commit.
+func TestMendedBlobsDoNotKeepASecondRebuildFromStarting(t *testing.T) {
+	const lost = 260 // full blocks, which are a little over maxUndescribed
+	c, fs, options := newHistory(1), vfs.NewMem(), Options{Archive: true, SegmentBytes: 1000}
+	var heights []uint64
+	for i := range uint64(lost + 2) {
+		var blobs []chain.Blob
+		for range c.MaxBlobs {
+			blobs = append(blobs, c.blob(chain.MaxBlobSize))
+		}
+		if c.add(0, blobs...); 0 < i && i <= lost {
+			heights = append(heights, i)
+		}
+	}
+	s := c.open(t, fs, options)
+	c.commitTo(t, s, lost+1)
+	for _, height := range heights {
+		places, err := s.places(c.blocks[height].Header())
+		ok(t, errors.Join(err, fs.Remove(s.segments.path(places[0].Segment))))
+	}
+	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+	spoilEntries(t, c, fs, heights...)
+	s, _ = c.rebuilt(t, fs, options)
+	ok(t, s.Repair(c.blocks[1:lost+1]...))
+	c.agrees(t, s)
+
+	ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+	s, err := Open(fs, testDir, c.Genesis, options)
+	if err != nil {
+		t.Fatal("every blob and every entry is intact, and yet:", err)
+	}
+	ok(t, s.Close())
 }

@@ -144,3 +144,23 @@ func TestReadsRaceThePruner(t *testing.T) {
 	defer racers.Wait()
 	c.commitTo(t, s, 1500)
 }
+
+func TestSegmentsThatWereRepairedArePrunedToo(t *testing.T) {
+	c, fs, options := newHistory(1), vfs.NewMem(), Options{SegmentBytes: 1}
+	s := c.open(t, fs, options)
+	for range 10 {
+		ok(t, s.Commit(c.add(0, c.blob(100))))
+	}
+	ok(t, s.Close())
+	for path := range files(t, fs, testDir, segmentSuffix) {
+		ok(t, fs.Remove(path))
+	}
+	s = c.open(t, fs, options)
+	ok(t, s.Repair(c.span(1, 10)...))
+	for range 50 {
+		ok(t, errors.Join(s.Commit(c.add(0)), s.Prune()))
+	}
+	if left := files(t, fs, testDir, segmentSuffix); len(left) > 0 {
+		t.Errorf("an idle chain still has %v", left)
+	}
+}

@@ -77,6 +77,7 @@ func TestOpenRefuses(t *testing.T) {
 	if _, err := Open(fs, testDir, c.Genesis, Options{}); err == nil || !strings.Contains(err.Error(), "stop the node") {
 		t.Errorf("a store in use: %v", err)
 	}
+	c.commitTo(t, s, 1)
 	ok(t, s.Close())
 	_, err := Open(fs, testDir, chaintest.New(2).Genesis, Options{})
 	fails(t, err, ErrOtherChain)

@@ -70,3 +70,17 @@ func TestASurveyGoesOnWhereItStopped(t *testing.T) {
 		from = next
 	}
 }
+
+func TestNoLaterEntryHidesThatACatalogFileWasLost(t *testing.T) {
+	const tip = entriesPerFile + 50
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, smallArchive)
+	ok(t, errors.Join(s.Commit(c.span(1, tip-1)...), s.SyncCatalog(), s.Commit(c.span(tip, tip)...), s.Close()))
+	ok(t, errors.Join(fs.Remove(s.catalog.path(0)), fs.Remove(s.catalog.path(1))))
+	s = c.open(t, fs, smallArchive) // It writes the tip's entry,
+	ok(t, s.MendCatalog(500))       // and the scrub may come before the survey.
+	surveyed(t, s)
+	for height := uint64(1); height <= tip; height++ {
+		ok(t, s.checkEntry(height))
+	}
+}

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// The label says whose a store is, and for how long it keeps blobs. It lies outside
+// the index and is read first, so a start that is a mistake changes no byte.
+//
+//	format's name | genesis hash 32 | window i64 | CRC-32C of all that u32
+const labelFile = "label"
+
+// forGood is the window of an archive.
+const forGood = time.Duration(math.MaxInt64)
+
+// ErrShorter means that the options would delete blobs that the store was set to keep.
+var ErrShorter = errors.New("this node was set to keep blobs for longer than it is now")
+
+type label struct {
+	Genesis chain.Hash
+	Window  time.Duration
+}
+
+func (s *Store) ownLabel() label {
+	if s.options.Archive {
+		return label{s.genesis.Hash(), forGood}
+	}
+	return label{s.genesis.Hash(), s.window()}
+}
+
+func (l label) encode() []byte {
+	data, _ := binary.Append([]byte(comparer.Name), binary.BigEndian, l) // It fails only for types of no fixed size.
+	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+}
+
+// readLabel returns nil if the label is missing or damaged.
+func (s *Store) readLabel() (*label, error) {
+	data, err := durable.ReadFile(s.fuse.fs, s.fuse.fs.PathJoin(s.fuse.dir, labelFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, s.fuse.readFailed(err)
+	}
+	end := len(data) - crc32.Size
+	if end <= 0 || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
+		return nil, nil
+	}
+	l := new(label)
+	fields, named := bytes.CutPrefix(data[:end], []byte(comparer.Name))
+	if n, err := binary.Decode(fields, binary.BigEndian, l); !named || err != nil || n != len(fields) {
+		return nil, s.fuse.readFailed(fmt.Errorf("%w of its label, which is not %s", diskerr.ErrFormat, comparer.Name))
+	}
+	return l, nil
+}
+
+// writeLabel records the chain and the window of this start.
+func (s *Store) writeLabel() error {
+	if l, err := s.readLabel(); err != nil || l != nil && *l == s.ownLabel() {
+		return err
+	}
+	file, err := durable.Replace(s.fuse.fs, s.fuse.fs.PathJoin(s.fuse.dir, labelFile), s.ownLabel().encode())
+	if err == nil {
+		err = file.Close()
+	}
+	return s.fuse.writeFailed(err)
+}
+
+// admit refuses a store that is another chain's or another release's, or that these options would
+// cut short. It only reads. A store without a blob or a block has nothing to lose, and is anybody's.
+func (s *Store) admit(fs vfs.FS, dir string) error {
+	l, err := s.readLabel()
+	if err != nil {
+		return err
+	}
+	names, err := fs.List(s.segments.dir)
+	switch {
+	case err != nil && !errors.Is(err, os.ErrNotExist):
+		return s.fuse.readFailed(err)
+	case len(names) == 0:
+		return nil
+	case l == nil:
+		return s.admitUnlabelled(fs, dir)
+	case l.Genesis != s.genesis.Hash():
+		return s.otherChain(l.Genesis)
+	case l.Window <= s.ownLabel().Window || s.options.Shorten:
+		return nil
+	case l.Window == forGood:
+		return shorter("storage.archive")
+	}
+	return shorter(fmt.Sprintf("storage.keep = %q", l.Window))
+}
+
+// admitUnlabelled asks the catalog, or else the index, what the label would have said. Every commit gives
+// up all that has left the window, so if more has left this start's window, then that is a shorter one.
+func (s *Store) admitUnlabelled(fs vfs.FS, dir string) error {
+	held, left, err := s.boundsByCatalog()
+	if err == nil && held.Tip.Height == 0 {
+		if err = s.load(fs, dir, true); errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRebuilding) {
+			return fmt.Errorf("the store in %s has no label, no index and no catalog that is of this chain and this release: "+
+				"check the genesis file and the release, or else move the store away", dir)
+		} else if err != nil {
+			return err
+		}
+		held, left = s.Bounds(), s.Bounds()
+		err = errors.Join(s.expire(&left, s.index.header), s.Close())
+	}
+	if err == nil && left.Earliest > held.Earliest && !s.options.Shorten {
+		return shorter("storage.archive or storage.keep")
+	}
+	return err
+}
+
+func shorter(setting string) error {
+	return fmt.Errorf("%w, and no other node may have them: put %s back, or run barge prune to delete the older blobs", ErrShorter, setting)
+}
+
+func (s *Store) otherChain(genesis chain.Hash) error {
+	return fmt.Errorf("%w: %s was made for genesis %s, not %s; use that genesis file, or another home",
+		ErrOtherChain, s.fuse.dir, genesis, s.genesis.Hash())
+}

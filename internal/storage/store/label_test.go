@@ -1,0 +1,119 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
+)
+
+func fingerprint(t *testing.T, fs vfs.FS) map[string]chain.Hash {
+	sums := map[string]chain.Hash{}
+	for path := range files(t, fs, testDir, "") {
+		sums[path] = chain.Sum(contents(t, fs, path))
+	}
+	return sums
+}
+
+// refuses checks that a start fails, with no advice to rebuild the index, and changes no byte.
+func refuses(t *testing.T, fs vfs.FS, g *chain.Genesis, options Options, want error) {
+	t.Helper()
+	before := fingerprint(t, fs)
+	_, err := Open(fs, testDir, g, options)
+	if fails(t, err, want); errors.Is(err, ErrCorrupt) || !maps.Equal(before, fingerprint(t, fs)) {
+		t.Fatalf("it says %v, and the files may have changed", err)
+	}
+}
+
+// losses are the files that may be gone when a store is started in the wrong way.
+var losses = map[string][]string{
+	"nothing": nil, "the index": {"index", "witness"}, "the label": {labelFile}, "both": {"index", "witness", labelFile},
+}
+
+func lose(t *testing.T, fs vfs.FS, names []string) {
+	for _, name := range names {
+		ok(t, fs.RemoveAll(testDir+"/"+name))
+	}
+}
+
+func TestAShorterWindowDeletesNothingUntilItIsConfirmed(t *testing.T) {
+	for name, lost := range losses {
+		t.Run(name, func(t *testing.T) {
+			for _, long := range []Options{smallArchive, {Keep: time.Hour, SegmentBytes: 1}} {
+				c := newHistory(1)
+				fs, _ := c.filled(t, long, 100)
+				lose(t, fs, lost)
+				refuses(t, fs, c.Genesis, Options{}, ErrShorter)
+				refuses(t, fs, c.Genesis, Options{Keep: time.Minute}, ErrShorter)
+				refuses(t, fullDisk(fs), c.Genesis, Options{}, ErrShorter)
+
+				ok(t, Shorten(fullDisk(fs), testDir, c.Genesis, Options{}))
+				s, _ := c.rebuilt(t, fs, Options{})
+				if c.agrees(t, s); s.Bounds().Kept < 60 {
+					t.Errorf("the bounds are %+v", s.Bounds())
+				}
+			}
+		})
+	}
+}
+
+func TestAnArchiveIsGuardedBeforeAnyOfItsBlocksHasExpired(t *testing.T) {
+	c := newHistory(1)
+	fs, _ := c.filled(t, Options{}, 5)
+	ok(t, c.open(t, fs, smallArchive).Close())
+	refuses(t, fs.CrashClone(vfs.CrashCloneCfg{}), c.Genesis, Options{}, ErrShorter)
+}
+
+func TestALostLabelIsWrittenAgain(t *testing.T) {
+	c := newHistory(1)
+	fs, _ := c.filled(t, Options{}, 100)
+	want := contents(t, fs, testDir+"/"+labelFile)
+	rewrite(t, fs, testDir+"/"+labelFile, []byte("rot rot rot"))
+	if c.agrees(t, c.open(t, fs, Options{})); string(contents(t, fs, testDir+"/"+labelFile)) != string(want) {
+		t.Error("the label is still damaged")
+	}
+}
+
+func otherGenesis() *chain.Genesis { return chaintest.New(2).Genesis }
+
+func TestAnotherChainsStoreIsLeftAsItIs(t *testing.T) {
+	for name, lost := range losses {
+		t.Run(name, func(t *testing.T) {
+			c := newHistory(1)
+			fs, _ := c.filled(t, smallArchive, 10)
+			lose(t, fs, lost)
+			refuses(t, fs, otherGenesis(), smallArchive, nil)
+			s, _ := c.rebuilt(t, fs, smallArchive)
+			c.agrees(t, s)
+		})
+	}
+}
+
+func TestAnotherReleasesStoreIsLeftAsItIs(t *testing.T) {
+	c := newHistory(1)
+	fs, _ := c.filled(t, smallArchive, 10)
+	lose(t, fs, losses["the index"])
+	later := []byte("barge.store.99, and fields that are not known yet")
+	rewrite(t, fs, testDir+"/"+labelFile, binary.BigEndian.AppendUint32(later, crc32.Checksum(later, castagnoli)))
+	refuses(t, fs, c.Genesis, smallArchive, diskerr.ErrFormat)
+}
+
+func TestAStoreWithoutABlockBelongsToNoChain(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s, err := Open(fs, testDir, otherGenesis(), smallArchive)
+	ok(t, err)
+	ok(t, s.Close())
+	s = c.open(t, fs, Options{})
+	c.commitTo(t, s, 5)
+	ok(t, s.Close())
+	c.agrees(t, c.open(t, fs, Options{}))
+	refuses(t, fs, otherGenesis(), smallArchive, ErrOtherChain)
+}
