@@ -87,9 +87,16 @@ func TestARebuildShowsItsProgressAndSurvivesAKill(t *testing.T) {
 		func(o *devnet.Options) { o.History.BlobSize = 16 })
 	p, others := n.Validators[3], n.Validators[:3]
 	loseIndex(n, p)
+	n.Must(os.RemoveAll(filepath.Join(p.Dir.Store(), "headers")))
+	catalog := filesOf(n, p, "store/blobs/*.cat")
+	for _, expired := range catalog[:len(catalog)-1] {
+		n.Must(os.Remove(expired))
+	}
 
-	n.Start(p) // Without peers it cannot get past the expired headers.
-	status := n.WaitStatus(p, "needs headers", func(s client.Status) bool { return s.Rebuild != nil && s.Rebuild.Stage == "headers" })
+	n.Start(p) // Without peers it cannot get past the expired headers, of which it has no copy left.
+	status := n.WaitStatus(p, "needs headers", func(s client.Status) bool {
+		return s.Rebuild != nil && s.Rebuild.Stage == "headers" && strings.Contains(s.Reason, "no peer")
+	})
 	left := status.Rebuild.HeightsLeft
 	if status.State != client.Syncing || status.Height != 0 || status.Rebuild.Height != heights || n.Metric(p, "barge_rebuild_heights_left") != float64(left) {
 		t.Errorf("its status is %+v, %+v", status, status.Rebuild)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 // restoreQuorum backs up the first validators, lets the chain go on, and then takes all validators
@@ -72,9 +74,14 @@ func TestAQuorumRestoredFromBackupsBelievesAFollowerThatIsRebuilding(t *testing.
 		follower := w.nodes[4]
 		restoreQuorum(w, 3, 30*time.Second, 5*time.Second)
 		w.run(time.Second)
+		expired := must(follower.process.store.Header(follower.process.store.Bounds().Kept - 1)).Append(nil)
 		follower.process.kill(time.Second)
 		follower.indexHarmed = true
-		w.after(0, func() { harmIndex(w.fate, follower.disk) })
+		w.after(0, func() {
+			harmIndex(w.fate, follower.disk)
+			name := catalogFiles(follower.disk)[0] // It has the other copy of that header.
+			writeFile(follower.disk, name, bytes.Replace(must(durable.ReadFile(follower.disk, name)), expired, make([]byte, len(expired)), 1))
+		})
 		w.run(20 * time.Second)
 		for _, n := range w.nodes[:3] {
 			if status := n.process.replica.Status(); status.Voting || !follower.process.rebuilding() {

@@ -28,8 +28,8 @@ const (
 // held. It lies beside the segments, and a lost index is rebuilt from it.
 //
 // An entry is written after its block's commit is durable, so it proves that
-// this node committed the block. The commit does not wait for an fsync of the
-// entry: [Store.SyncCatalog] syncs it, and [Open] writes it again if a crash came first.
+// this node committed the block. It is durable before any reader sees that commit,
+// and [Open] writes it again if a crash came in between.
 //
 // Every height has a slot of the same size, so damage to one entry hides no
 // other, and an entry can be mended in place.
@@ -305,9 +305,7 @@ func (c *catalog) prune(kept uint64) error {
 	return nil
 }
 
-// SyncCatalog makes the catalog durable, and no other call waits for it. A power
-// cut that also destroys the index takes the store back to the last such call,
-// so a node makes one every second.
+// SyncCatalog makes the entries that were mended durable, without waiting for the next commit.
 func (s *Store) SyncCatalog() error { return s.write(&s.pruning, s.catalog.sync) }
 
 // copyEntry writes the entry of a block from what the index holds of it. A block

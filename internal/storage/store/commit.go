@@ -13,7 +13,7 @@ var errNoBlock = errors.New("the block is empty")
 // before, and the first of the tip. They are durable on return, all or none.
 // Staged blobs are not written again, and the other staged blobs are forgotten.
 //
-// It takes one fsync if the blobs are staged and synced, and otherwise two,
+// It takes two fsyncs if the blobs are staged and synced, and otherwise three,
 // however many blocks there are.
 func (s *Store) Commit(blocks ...chain.Block) error {
 	return s.write(&s.writing, func() error {
@@ -77,18 +77,20 @@ func (s *Store) persist(blocks []chain.Block, next state) error {
 		changes.deleteHeights(tag, previous.Swept, previous.Kept)
 	}
 	next.Swept, next.Staging, next.Cataloged = previous.Kept, s.segments.end, s.catalog.syncedThrough()
-	if err := s.apply(changes, next); err != nil {
+	next.Sequence++
+	if err := s.index.commit(changes, &next); err != nil {
 		return err
 	}
-	s.staged.reset(next.Staging)
+	// Nobody sees a height before the catalog has it too, or a power cut that also took the index would take it back.
 	for _, e := range entries {
 		if err := s.catalog.write(e); err != nil {
-			return err
+			return s.fuse.blow(err)
 		}
 	}
-	// Sync can fill several segments between two calls of SyncCatalog. See maxUndescribed.
-	if full && len(blocks) > 1 {
-		return s.catalog.sync()
+	if err := s.catalog.sync(); err != nil {
+		return err
 	}
+	s.current.Store(&next)
+	s.staged.reset(next.Staging)
 	return nil
 }

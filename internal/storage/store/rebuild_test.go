@@ -108,7 +108,7 @@ func TestALostIndexIsRebuiltWithoutWritingABlob(t *testing.T) {
 			})), options)
 
 			next := c.blocks[tip+1].Blobs()
-			if s.Bounds() != bounds || fetched != int(bounds.Kept-1) {
+			if s.Bounds() != bounds || fetched != 0 {
 				t.Fatalf("the bounds are %+v and were %+v; %d headers were fetched", s.Bounds(), bounds, fetched)
 			}
 			if !maps.Equal(files(t, fs, testDir, segmentSuffix), before) || writes.Load() > int64(len(next)) {
@@ -216,8 +216,8 @@ func TestTheCatalogIsMendedFromTheIndex(t *testing.T) {
 	c.commitTo(t, s, 10)
 	ok(t, s.SyncCatalog())
 	c.commitTo(t, s, 20)
-	fs = fs.CrashClone(vfs.CrashCloneCfg{}) // It takes the last ten entries.
-	spoilEntries(t, c, fs, 5)
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	spoilEntries(t, c, fs, 5, 20) // The last is as after a power cut in its commit.
 
 	s = c.open(t, fs, smallArchive)
 	fails(t, s.Check(5), ErrDamaged)
@@ -425,4 +425,63 @@ func TestMendedBlobsDoNotKeepASecondRebuildFromStarting(t *testing.T) {
 		t.Fatal("every blob and every entry is intact, and yet:", err)
 	}
 	ok(t, s.Close())
+}
+
+func TestAPowerCutThatAlsoTakesTheIndexTakesBackNoHeight(t *testing.T) {
+	c, disk := newHistory(1), vfs.NewCrashableMem()
+	var s *Store
+	var mu sync.Mutex
+	cuts := map[*vfs.MemFS]uint64{} // with the height that readers saw
+	cut := func() {
+		mu.Lock()
+		defer mu.Unlock()
+		seen := s.Bounds().Tip.Height
+		cuts[disk.CrashClone(vfs.CrashCloneCfg{})] = seen
+	}
+	var armed atomic.Bool
+	s = c.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if armed.Load() && isWrite(op) {
+			cut()
+		}
+		return nil
+	})), Options{})
+	armed.Store(true)
+	c.commitTo(t, s, 4)
+	armed.Store(false)
+	cut()
+	for fs, seen := range cuts {
+		ok(t, DiscardIndex(fs, testDir))
+		if after, _ := c.rebuilt(t, fs, Options{}); after.Bounds().Tip.Height < seen {
+			t.Fatalf("it is back at %d, from %d", after.Bounds().Tip.Height, seen)
+		}
+	}
+}
+
+func TestARebuildNeedsNoPeerForTheHeadersOfPrunedOrSkippedBlocks(t *testing.T) {
+	t.Parallel()
+	const edge, tip = entriesPerFile + 10, 3*entriesPerFile + 100
+	c, disk := newHistory(1), vfs.NewCrashableMem()
+	for range tip {
+		c.add(0)
+	}
+	s := c.open(t, disk, Options{})
+	ok(t, errors.Join(s.Backfill(c.headers(1, edge-1)), s.Rebase(c.blocks[edge]), s.Commit(c.span(edge+1, tip)...), s.Prune(), s.Close()))
+	if left := files(t, disk, testDir, catalogSuffix); len(left) != 1 {
+		t.Fatalf("the catalog has %v", left)
+	}
+	ok(t, DiscardIndex(disk, testDir))
+	s, fetched := c.rebuilt(t, disk.CrashClone(vfs.CrashCloneCfg{}), Options{})
+	if c.agrees(t, s); fetched > 0 {
+		t.Errorf("%d headers were fetched", fetched)
+	}
+
+	// A damaged copy is not believed, and a peer is asked for that header alone.
+	path := numberedPath(disk, s.headersPath(), 1, headersSuffix)
+	data := contents(t, disk, path)
+	data[len(data)-20] ^= 1
+	rewrite(t, disk, path, data)
+	s, fetched = c.rebuilt(t, disk, Options{})
+	if c.agrees(t, s); fetched == 0 || fetched > 10 {
+		t.Errorf("%d headers were fetched", fetched)
+	}
 }

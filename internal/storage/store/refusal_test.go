@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 // reportsEachRefusal does some work on a copy of a disk, once for each call that it makes outside the index,
@@ -141,6 +142,8 @@ func TestASyncOfTheCatalogCoversItsNewNameAndIsNotRepeated(t *testing.T) {
 		}
 		return nil
 	})))
+	ok(t, s.catalog.closeFile()) // The next entry may make its file anew.
+	ok(t, s.copyEntry(6))
 	for _, want := range []int32{2, 0} {
 		syncs.Store(0)
 		if ok(t, s.SyncCatalog()); syncs.Load() != want {
@@ -157,6 +160,7 @@ func TestASyncOfTheCatalogCoversItsNewNameAndIsNotRepeated(t *testing.T) {
 func TestAFailedStoreSyncsNothingWhenItCloses(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	c, s := sixBlocks(t, disk)
+	ok(t, errors.Join(disk.Remove(s.catalog.path(0)), durable.SyncDir(disk, s.catalog.dir), s.MendCatalog(6)))
 	fails(t, s.fuse.blow(errors.New("a failure")), nil)
 	fails(t, s.Close(), nil)
 	if e, _ := newStore(disk.CrashClone(vfs.CrashCloneCfg{}), testDir, c.Genesis, Options{}).catalog.last(0); e != nil {

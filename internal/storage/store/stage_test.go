@@ -185,12 +185,12 @@ func TestASegmentEndsWhenItIsFullOrOlderThanTheGrace(t *testing.T) {
 	}
 }
 
-func TestOnlyABatchThatFillsASegmentSyncsTheCatalog(t *testing.T) {
+func TestEveryCommitSyncsTheCatalog(t *testing.T) {
 	c := newHistory(1)
 	s := c.open(t, vfs.NewMem(), Options{SegmentBytes: 1000})
 	ok(t, errors.Join(s.Commit(c.add(0, c.blob(1000))), s.Commit(c.add(0), c.add(0))))
 	before := s.catalog.syncedThrough()
-	if ok(t, s.Commit(c.add(0), c.add(0, c.blob(1000)))); before != 0 || s.catalog.syncedThrough() != 5 {
+	if ok(t, s.Commit(c.add(0), c.add(0, c.blob(1000)))); before != 3 || s.catalog.syncedThrough() != 5 {
 		t.Errorf("it was synced through %d, and then through %d", before, s.catalog.syncedThrough())
 	}
 }

@@ -114,11 +114,12 @@ func TestBlobsAreWrittenOnceAndSyncsAreFew(t *testing.T) {
 	costs("staging again", 0, func() error { return s.Stage(y) })
 	costs("syncing again", 0, s.Sync)
 	costs("unstaging a little", 0, func() error { return s.Unstage(nil) })
-	costs("a staged commit", 1, func() error { return s.Commit(c.add(0, x, x, y)) })
+	costs("a staged commit that begins a file of the catalog", 3, func() error { return s.Commit(c.add(0, x, x, y)) })
 	if got := bytesIn(t, fs, testDir, segmentSuffix); got != 3000+2*recordHeadSize {
 		t.Errorf("the segments hold %d bytes", got)
 	}
-	costs("a batch", 2, func() error { return s.Commit(c.span(2, 50)...) })
+	costs("a commit with nothing to stage", 2, func() error { return s.Commit(c.add(0)) })
+	costs("a batch", 3, func() error { return s.Commit(c.span(3, 50)...) })
 	costs("pruning", 0, s.Prune)
 }
 

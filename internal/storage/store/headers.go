@@ -1,0 +1,108 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// Every header has a copy outside the index, for good: at first in the catalog, and then in a
+// file of headers. One fault can take the index of every node, and then no peer has them.
+//
+// File n has the heights of the catalog's file n, each as size u32 | header. It needs no
+// checksum, since a rebuild takes a header only if its child names its hash.
+const (
+	headersDir    = "headers"
+	headersSuffix = ".hdr"
+	// headerFilesPerCall bounds the time of one [Store.Prune]. After a rebase there may be years to copy.
+	headerFilesPerCall = 8
+)
+
+// headerFiles is what the pruner knows of those files.
+type headerFiles struct {
+	next    uint64   // all below this one exist
+	found   []uint64 // at the start
+	scanned bool
+}
+
+func (s *Store) headersPath() string { return s.fuse.fs.PathJoin(s.fuse.dir, headersDir) }
+
+// copyHeaders writes some of the missing files whose heights are all committed.
+func (s *Store) copyHeaders() (err error) {
+	files, whole := &s.headerFiles, (s.Bounds().Tip.Height+1)/entriesPerFile
+	if files.next < whole && !files.scanned {
+		if files.found, err = listNumbered(s.fuse.fs, s.headersPath(), headersSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return s.fuse.readFailed(err)
+		}
+		files.scanned = true
+	}
+	for written := 0; files.next < whole && written < headerFilesPerCall; files.next++ {
+		if _, exists := slices.BinarySearch(files.found, files.next); exists {
+			continue
+		}
+		if err := s.writeHeaders(files.next); err != nil {
+			return err
+		}
+		written++
+	}
+	return nil
+}
+
+func (s *Store) writeHeaders(number uint64) error {
+	var data []byte
+	for height := max(1, number*entriesPerFile); height < (number+1)*entriesPerFile; height++ {
+		h, err := s.index.header(height)
+		if err != nil {
+			return err
+		}
+		encoded := h.Append(nil)
+		data = append(binary.BigEndian.AppendUint32(data, uint32(len(encoded))), encoded...)
+	}
+	if err := durable.MkdirAll(s.fuse.fs, s.headersPath()); err != nil {
+		return s.fuse.writeFailed(err)
+	}
+	file, err := durable.Replace(s.fuse.fs, numberedPath(s.fuse.fs, s.headersPath(), number, headersSuffix), data)
+	if err == nil {
+		err = file.Close()
+	}
+	return s.fuse.writeFailed(err)
+}
+
+// readHeaders returns what can be decoded of a file, by hash.
+func (s *Store) readHeaders(number uint64) (map[chain.Hash]*chain.Header, error) {
+	data, err := durable.ReadFile(s.fuse.fs, numberedPath(s.fuse.fs, s.headersPath(), number, headersSuffix))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, s.fuse.readFailed(err)
+	}
+	headers := map[chain.Hash]*chain.Header{}
+	for len(data) > 4 && int64(binary.BigEndian.Uint32(data)) <= int64(len(data)-4) {
+		end := 4 + binary.BigEndian.Uint32(data)
+		if h, err := chain.DecodeHeader(data[4:end]); err == nil {
+			headers[h.Hash()] = h
+		}
+		data = data[end:]
+	}
+	return headers, nil
+}
+
+// ownHeaders returns the copies that lead down from a link, highest first, as far as they are intact and in one file.
+func (s *Store) ownHeaders(want Link) (headers []*chain.Header, err error) {
+	number := want.Height / entriesPerFile
+	copies, err := s.readHeaders(number)
+	for err == nil && want.Height > 0 && want.Height/entriesPerFile == number {
+		h := copies[want.Hash]
+		if h == nil {
+			var e *entry
+			if e, err = s.catalog.read(want.Height); e == nil || e.Header.Hash() != want.Hash {
+				break
+			}
+			h = e.Header
+		}
+		headers, want = append(headers, h), Link{h.Height - 1, h.Parent}
+	}
+	return headers, err
+}
