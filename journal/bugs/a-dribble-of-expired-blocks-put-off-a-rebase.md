@@ -3,12 +3,12 @@
 - **Bug:** 30
 - **State:** fixed
 - **Found by:** an independent review of storage and catching up
-- **Tests:** `TestAPeerThatDribblesExpiredBlocksDoesNotPutOffARebase`, `TestTheWaitForSuchAPeerBeginsAgainOnlyWithBlocksThatGainOnTheChain`
+- **Tests:** `TestAPeerThatDribblesExpiredBlocksDoesNotPutOffARebase`, `TestTheWaitForSuchAPeerDoesNotBeginAgainWithBlocksThatHaveExpired`
 
 **How it showed.** A node that was behind the window followed one faulty peer at a block a second, and stayed as far behind as it began.
 
 **Cause.** Each block began the wait of 3 s before a rebase anew, whatever the rate.
 
-**Fix.** The wait begins anew only once the tip has risen by four times what the chain makes in it. The test that asserted the old rule now asserts this one.
+**Fix.** Blocks that have left the node's own window no longer put the jump off, however fast they come. The test that asserted the old rule now asserts this one.
 
 **Cost.** A node skips expired blocks that a very slow archive could have given it. Archives and nodes with `storage.keep` skip no more than before.

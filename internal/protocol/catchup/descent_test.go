@@ -119,8 +119,8 @@ func TestARebaseWaitsAWhileForAPeerThatMayHaveKeptTheBlocks(t *testing.T) {
 	}
 }
 
-func TestTheWaitForSuchAPeerBeginsAgainOnlyWithBlocksThatGainOnTheChain(t *testing.T) {
-	var s *script
+func TestTheWaitForSuchAPeerDoesNotBeginAgainWithBlocksThatHaveExpired(t *testing.T) {
+	s := prunedScript(t)
 	wait := func(d time.Duration, descends bool) {
 		t.Helper()
 		s.now = s.now.Add(d)
@@ -129,17 +129,8 @@ func TestTheWaitForSuchAPeerBeginsAgainOnlyWithBlocksThatGainOnTheChain(t *testi
 			t.Fatalf("it descends: %t", !descends)
 		}
 	}
-	const enough = goodPace * uint64(timing.SyncSurvey/time.Second)
-	s = prunedScript(t)
 	wait(timing.SyncSurvey-instant, false)
-	s.moveTo(10 + enough)
-	wait(instant, false)
-	wait(timing.SyncSurvey-instant, false)
-	wait(instant, true)
-
-	s = prunedScript(t)
-	wait(timing.SyncSurvey-instant, false)
-	s.moveTo(10 + enough - 1)
+	s.moveTo(60)
 	wait(instant, true)
 }
 
@@ -185,8 +176,11 @@ func TestOnlyBlocksInsideALongerWindowHoldOffARebase(t *testing.T) {
 		{90 * time.Second, 10, false, true}, {90 * time.Second, 9, false, false}, {20 * time.Second, 90, false, false},
 	} {
 		s := newScript(t, pruning)
-		if s.rebase.window, s.rebase.jumped = c.keep, c.jumped; c.tip > 0 {
+		if s.rebase.window = c.keep; c.tip > 0 {
 			s.moveTo(c.tip)
+		}
+		if c.jumped {
+			s.rebase.jumpedTo = c.tip
 		}
 		s.certify(100)
 		if s.step(0); s.rebase.keeping != c.holds {

@@ -66,6 +66,21 @@ func (m *Mender) Store(blocks []chain.Block) {
 	}
 }
 
+// Salvage writes the blobs of [Actions.Salvaged]. So two nodes that have different blobs of a block damaged mend each other.
+func (m *Mender) Salvage(s Salvage) {
+	whole, err := m.env.Store.RepairBlobs(s.Height, s.Blobs)
+	if !m.env.Check(err) || !whole {
+		return
+	}
+	if h, err := m.env.Store.Header(s.Height); m.env.Check(err) {
+		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: s.Height, Hash: h.Hash()})
+	}
+	m.syncer.repairs.remove(span{s.Height, s.Height})
+	m.syncer.clock.changed = true
+	m.inspect(s.Height, -1)
+	m.inspect(s.Height, +1)
+}
+
 // inspect reads the nearest block with blobs on one side of a height, and asks for its repair if it is damaged.
 func (m *Mender) inspect(height uint64, direction int64) {
 	m.env.Background(func() func() {

@@ -39,10 +39,13 @@ func (s *Syncer) Progress() Progress {
 }
 
 func (s *Syncer) obstacle() string {
-	next := s.tip + 1
+	next, awaited := s.tip+1, s.rebase.awaited(s.g, s.target.anchor())
 	switch {
 	case len(s.peers) == 0:
 		return "no peer is connected"
+	case awaited != nil && s.descent == nil:
+		return fmt.Sprintf("its contact %s may have older blocks that this node is to keep, and has not answered: "+
+			"start that node, or remove it from the contacts", awaited.Name)
 	case s.rebase.archive && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and an archive skips nothing: "+
 			"add another archive to its contacts, or stop running it as one", next)

@@ -32,6 +32,7 @@ func TestCrossesExpiredHeightsByHeaders(t *testing.T) {
 
 func TestPrefersAPeerThatKeptTheBlocks(t *testing.T) {
 	w := newWorld(t, old(), append(honest(3), &server{name: "archive", cost: 9, archive: true})...)
+	w.Syncer.rebase.window = time.Hour
 	w.startAt(11000)
 	w.reach(oldTip, 5*time.Second)
 	if len(w.rebases) > 0 {

@@ -41,7 +41,7 @@ func (s *Syncer) Repair(height uint64) {
 		s.repairs = slices.Delete(s.repairs, i, i+1)
 	} else {
 		s.repairs.makeRoom()
-		r.inRun = slices.ContainsFunc(s.repairs, func(q repair) bool { return q.has(height) })
+		r.inRun = s.repairs.has(height)
 	}
 	s.repairs, s.clock.changed = slices.Insert(s.repairs, 0, r), true
 }
@@ -103,10 +103,27 @@ func (r repair) portion(p *peer, limit uint64) span {
 	return span{first + skipped, min(r.last, first+skipped+limit-1)}
 }
 
+func (l repairs) has(height uint64) bool {
+	return slices.ContainsFunc(l, func(r repair) bool { return r.has(height) })
+}
+
+// needOthers reports whether a listed block has expired, or has often been asked for in vain.
+// One peer's proof is enough, so that no other can put off the search by its silence.
+func (l repairs) needOthers(peers []*peer) bool {
+	if len(l) == 0 {
+		return false
+	}
+	var expired uint64
+	for _, p := range peers {
+		expired = max(expired, p.pruned)
+	}
+	return slices.ContainsFunc(l, func(r repair) bool { return r.first <= expired || r.misses >= manyMisses })
+}
+
 // receive returns the blocks of a reply that were still listed, and takes them off the list.
 func (l *repairs) receive(reply Checked) (wanted []chain.Block) {
 	for _, b := range reply.blocks {
-		if slices.ContainsFunc(*l, func(r repair) bool { return r.has(b.Header().Height) }) {
+		if l.has(b.Header().Height) {
 			wanted = append(wanted, b)
 		}
 	}

@@ -53,9 +53,13 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 	}
 	s.pipeline.requests = append(s.pipeline.requests, r)
 	s.clock.wakeAt(began.Add(min(timeout, timing.SyncPrompt)))
+	var window time.Duration
+	if why == forBlocks && !s.rebase.archive {
+		window = max(s.rebase.window, s.g.Retention.Duration)
+	}
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
 		ID: r.id, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
-		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1),
+		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why == forRepair,
 	}})
 	return r
 }
@@ -103,12 +107,16 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	s.Hint(from, reply.height, now)
 	s.Chooser.judge(r, reply)
 
+	s.rebase.scout.note(r, reply, now)
 	switch {
 	case reply.pruned:
 		s.receivePruned(r, reply)
 	case r.purpose == forRepair:
 		s.out.Repairs = append(s.out.Repairs, s.repairs.receive(reply)...)
 		s.pipeline.noteSizes(reply)
+		if len(reply.intact) > 0 && s.repairs.has(r.first) {
+			s.out.Salvaged = append(s.out.Salvaged, Salvage{r.first, reply.intact})
+		}
 	default:
 		s.pipeline.rate(r, reply, now)
 		if (r.purpose == forHeaders) == (s.descent != nil) {

@@ -1,6 +1,9 @@
 package catchup
 
 import (
+	"sort"
+	"time"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -12,6 +15,42 @@ type Ledger interface {
 	Header(height uint64) (*chain.Header, error)
 	Proof(height uint64) (chain.Proof, error)
 	Blobs(height uint64) ([]chain.Blob, error)
+	Blob(height uint64, index int) (chain.Blob, error)
+}
+
+// within returns a ledger that has pruned what a request's asker would at once prune itself. So a node
+// that keeps more offers each asker the edge of that asker's own window, and nobody fetches a whole history.
+func within(g *chain.Genesis, ledger Ledger, req *wire.SyncRequest) Ledger {
+	bounds := ledger.Bounds()
+	isPast := func(window time.Duration, height uint64) bool {
+		next, err := ledger.Header(height + 1)
+		return err == nil && g.WindowLeft(window, next.Anchor(), bounds.Tip) < 0
+	}
+	if req.Window < g.Retention.Duration || req.From == 0 || req.From >= bounds.Tip.Height ||
+		req.Window > bounds.Tip.Elapsed || !isPast(req.Window+store.Grace(g, req.Window), req.From) {
+		return ledger
+	}
+	edge := req.From + uint64(sort.Search(int(bounds.Tip.Height-req.From), func(i int) bool { return !isPast(req.Window, req.From+uint64(i)) }))
+	return narrowed{ledger, edge}
+}
+
+// narrowed is a ledger without the blocks below an edge.
+type narrowed struct {
+	Ledger
+	edge uint64
+}
+
+func (l narrowed) Bounds() store.Bounds {
+	b := l.Ledger.Bounds()
+	b.Earliest, b.Kept = max(b.Earliest, l.edge), max(b.Kept, l.edge)
+	return b
+}
+
+func (l narrowed) Proof(height uint64) (chain.Proof, error) {
+	if height < l.edge {
+		return chain.Proof{}, store.ErrPruned
+	}
+	return l.Ledger.Proof(height)
 }
 
 // Serve answers a request. It stops short at whatever it cannot read, so the
@@ -28,6 +67,9 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	reply.Height = bounds.Tip.Height
 	if !req.HeadersOnly && len(reply.Blocks) == 0 && req.From > 0 && req.From < bounds.Kept {
 		reply.Pruned, reply.Blocks = true, readBlocks(ledger, bounds.Earliest, maxBlocks)
+	}
+	if req.Partial && !req.HeadersOnly && !reply.Pruned && len(reply.Blocks) == 0 {
+		reply.Intact = readIntact(ledger, req.From)
 	}
 	if req.WantTip || reply.Pruned {
 		if tip, err := ledger.Proof(reply.Height); err == nil {
@@ -66,4 +108,18 @@ func readBlock(ledger Ledger, height uint64) (wire.Block, error) {
 	}
 	blobs, err := ledger.Blobs(height)
 	return wire.Block{Proof: proof, Blobs: blobs}, err
+}
+
+// readIntact returns those blobs of a block that can be read.
+func readIntact(ledger Ledger, height uint64) (intact []chain.Blob) {
+	h, err := ledger.Header(height)
+	if err != nil {
+		return nil
+	}
+	for i := range h.Blobs {
+		if b, err := ledger.Blob(height, i); err == nil {
+			intact = append(intact, b)
+		}
+	}
+	return intact
 }

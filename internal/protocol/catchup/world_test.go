@@ -41,6 +41,7 @@ type server struct {
 	delay   time.Duration
 	tip     uint64
 	archive bool
+	first   uint64 // of an archive that began late
 	damaged uint64
 	claim   uint64                                // announced instead of the tip, if set
 	claims  func() uint64                         // or what this returns
@@ -59,9 +60,12 @@ func (s *server) announced() uint64 {
 }
 
 func (s *server) Bounds() store.Bounds {
-	b := store.Bounds{Tip: s.blocks[s.tip-1].Header().Anchor(), Earliest: 1, Kept: 1}
+	b := store.Bounds{Tip: s.blocks[s.tip-1].Header().Anchor(), Earliest: max(1, s.first), Kept: max(1, s.first)}
 	if window := uint64(s.Retention.Seconds()); !s.archive && s.tip > window+1 {
 		b.Earliest = s.tip - window - 1
+		for b.Earliest > 1 && !s.Expired(s.blocks[b.Earliest-1].Header().Anchor(), b.Tip) { // A long window has a margin.
+			b.Earliest--
+		}
 		b.Kept = max(b.Earliest, 6) - 5
 	}
 	return b
@@ -86,6 +90,14 @@ func (s *server) Blobs(height uint64) ([]chain.Blob, error) {
 		return nil, store.ErrDamaged
 	}
 	return s.blocks[height-1].Blobs(), nil
+}
+
+func (s *server) Blob(height uint64, index int) (chain.Blob, error) {
+	blobs, err := s.Blobs(height)
+	if err != nil {
+		return chain.Blob{}, err
+	}
+	return blobs[index], nil
 }
 
 type delivery struct {
@@ -231,7 +243,8 @@ func (w *world) serve(s *server, req *wire.SyncRequest) {
 		w.t.Fatalf("a senseless request: %+v", req)
 	}
 	s.asked++
-	reply := Serve(s, req)
+	reply := Serve(within(s.Genesis, s, req), req)
+	reply.Archive = s.archive
 	if s.tamper != nil {
 		reply = s.tamper(reply)
 	}

@@ -76,6 +76,15 @@ func (s *Seeker) Roam(now time.Time) {
 	}
 }
 
+// Visit keeps some contacts connected besides the standbys, until it is called without them.
+func (s *Seeker) Visit(keys []chain.PublicKey, now time.Time) {
+	for _, l := range s.links.known {
+		if l.visited = slices.Contains(keys, l.Key); l.visited {
+			s.links.dial(l, now)
+		}
+	}
+}
+
 func (s *linkSet) disfavourOldest(now time.Time) {
 	if links := s.answering(now); len(links) > 0 {
 		slices.MinFunc(links, func(a, b *link) int { return a.dialed.Compare(b.dialed) }).failed = now

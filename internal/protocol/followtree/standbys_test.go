@@ -217,3 +217,14 @@ func TestAStandbyThatTheChainDoesNotHearFallsOutOfFavour(t *testing.T) {
 	s.Disfavour(isSilent, s.now.Add(timing.RoamEvery+instant))
 	s.wantOutlets("bca")
 }
+
+func TestAVisitedContactIsDialedBesideTheStandbys(t *testing.T) {
+	s := fedScript(t, "abcdE", "")
+	s.Visit(lineageOf("aE"), s.now)
+	s.does(0, "dial E")
+	s.connect('E', "E")
+	s.does(time.Second, "")
+	s.wantOutlets("abc")
+	s.Visit(nil, s.now)
+	s.does(0, "hangup E")
+}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
+	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -115,4 +117,30 @@ func TestOneReadMendsAStretchThatHasEmptyBlocks(t *testing.T) {
 	s.Repair(16)
 	s.serve(time.Second, peer, peer, peer, peer)
 	s.mustHoldWhole(blocks)
+}
+
+func TestAPeerWhoseBlockIsDamagedTooGivesTheBlobsThatItHas(t *testing.T) {
+	g := chaintest.New(4)
+	ours, theirs := chaintest.Blob([]byte("damaged here")), chaintest.Blob([]byte("damaged there"))
+	blocks := []chain.Block{g.Block(g.Anchor(), "a", ours, theirs)}
+	without := func(lost chain.Blob) vfs.FS {
+		const segment = "store/blobs/0000000001.seg"
+		disk := vfs.NewMem()
+		must(t, storeOf(t, disk, g, blocks).Close())
+		data, err := durable.ReadFile(disk, segment)
+		must(t, err)
+		data[bytes.Index(data, lost.Bytes())] ^= 1
+		_, err = durable.Replace(disk, segment, data)
+		must(t, err)
+		return disk
+	}
+	peer := storeOf(t, without(theirs), g, nil)
+	s := newSceneOn(t, without(ours), g, asFollower, 1)
+	s.wait(0)
+	s.Repair(1)
+	s.serve(time.Second, peer, peer, peer, peer)
+	s.mustHoldWhole(blocks)
+	if left := s.Status().Sync.Repairs; left > 0 {
+		t.Errorf("it says that %d repairs are left", left)
+	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -267,7 +268,11 @@ func TestBackfillResumesAndRebases(t *testing.T) {
 	fails(t, s.Rebase(c.blocks[180]), nil)
 	c.commitTo(t, s, 200)
 	c.agrees(t, s)
-	fails(t, c.open(t, vfs.NewMem(), Options{Archive: true}).Rebase(c.blocks[1]), nil)
+
+	// An archive may begin late, but skips nothing once it has begun.
+	archive := c.open(t, vfs.NewMem(), Options{Archive: true})
+	ok(t, errors.Join(archive.Backfill(c.headers(1, 9)), archive.Rebase(c.blocks[10])))
+	fails(t, archive.Rebase(c.blocks[11]), nil)
 }
 
 func FuzzDecoders(f *testing.F) {

@@ -1,0 +1,145 @@
+package catchup
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// list makes followers this node's contacts, whether or not they are connected.
+func (w *world) list(servers ...*server) *Scout {
+	var contacts []wire.Contact
+	for _, s := range servers {
+		contacts = append(contacts, wire.Contact{Key: s.key(), Name: s.name})
+	}
+	return NewScout(w.Syncer, contacts)
+}
+
+func (w *world) wantRebases(heights ...uint64) {
+	w.t.Helper()
+	if !slices.Equal(w.rebases, heights) {
+		w.t.Fatalf("it rebased on %v, not %v: %+v", w.rebases, heights, w.Progress())
+	}
+}
+
+func TestANodeFetchesItsOwnWindowFromAnArchiveAndNoMore(t *testing.T) {
+	for keep, edge := range map[time.Duration]uint64{0: oldEdge, 10 * time.Minute: oldTip - 601} {
+		for _, others := range []int{0, 3} {
+			archive := &server{name: "archive", archive: true}
+			w := newWorld(t, old(), append(honest(others), archive)...)
+			w.Syncer.rebase.window = keep
+			w.list(archive)
+			for w.anchor.Height == 0 {
+				w.run(tick)
+			}
+			w.wantRebases(edge)
+			w.reach(oldTip, 5*time.Second)
+		}
+	}
+}
+
+func TestAnEmptyDiskWaitsForItsContactsAndBeginsWhereTheOldestDoes(t *testing.T) {
+	for name, set := range map[string]func(*rebase){
+		"an archive": func(r *rebase) { r.archive = true },
+		"a keeper":   func(r *rebase) { r.window = 24 * time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			twin, younger := &server{name: "twin", archive: true, first: 11000, cost: 9}, &server{name: "younger", archive: true, first: 11500}
+			empty, stranger := &server{name: "empty", tip: 1, archive: true}, &server{name: "stranger", archive: true, first: 500}
+			empty.tamper = func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID} }
+			w := newWorld(t, old(), append(honest(3), younger, empty, stranger)...)
+			set(&w.Syncer.rebase)
+			scout := w.list(twin, younger, empty)
+			w.run(time.Minute)
+			if w.wantRebases(); !strings.Contains(w.Progress().Reason, "contact twin") || !slices.Contains(scout.Visits(), twin.key()) {
+				t.Fatalf("it does not look for its twin: %+v", w.Progress())
+			}
+
+			twin.tamper = func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Rebuilding: true} }
+			w.connect(twin)
+			w.run(time.Minute)
+			w.wantRebases()
+
+			twin.tamper = nil
+			w.reach(oldTip, 2*time.Minute)
+			w.wantRebases(11000)
+			if w.run(2 * timing.Visit); len(scout.Visits()) > 0 {
+				t.Error("it goes on visiting")
+			}
+		})
+	}
+}
+
+func TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes(t *testing.T) {
+	peers := honest(2)
+	w := newWorld(t, old(), peers...)
+	w.Syncer.rebase.archive = true
+	w.list(peers...)
+	w.run(time.Minute)
+	w.wantRebases()
+}
+
+// The chain keeps 1,000 s, and this new node a day. It has fetched half the window when it is cut off for longer than that.
+func TestAKeeperDropsNothingInASecondJump(t *testing.T) {
+	w := newWorld(t, newHistory(4000, 1000*time.Second, 1, 50000))
+	w.Syncer.rebase.window = 24 * time.Hour
+	first := &server{name: "a", tip: 2000, delay: 50 * time.Millisecond}
+	w.connect(first)
+	w.reach(1500, time.Minute)
+	w.RemovePeer(first.key())
+	w.servers, w.mail = nil, nil
+	w.run(time.Second)
+	w.connect(&server{name: "a", tip: 4000, delay: 50 * time.Millisecond})
+	w.run(time.Minute)
+	w.wantRebases(first.Bounds().Earliest)
+}
+
+func TestEveryContactIsVisitedForABlockThatTheUsualPeersCannotRepair(t *testing.T) {
+	for name, damaged := range map[string]uint64{"they have pruned it": 5, "they have it damaged": oldTip} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, old(), &server{name: "a", damaged: oldTip}, &server{name: "silent", tamper: silent})
+			archive := &server{name: "archive", archive: true}
+			scout := w.list(archive)
+			for i := range 3 * visitsAtOnce {
+				scout.validators = append(scout.validators, &contact{Contact: wire.Contact{Key: (&server{name: fmt.Sprint(i)}).key()}})
+			}
+			w.startAt(oldTip)
+			if w.run(time.Second); len(scout.Visits()) > 0 {
+				t.Fatal("it visits for no reason")
+			}
+			w.Repair(damaged)
+			visited := map[chain.PublicKey]bool{}
+			for range 30 {
+				w.run(time.Second)
+				for _, key := range scout.Visits() {
+					visited[key] = true
+				}
+				if len(scout.Visits()) > 1+visitsAtOnce {
+					t.Fatalf("it visits %d at once", len(scout.Visits()))
+				}
+			}
+			if len(visited) != 1+len(scout.validators) {
+				t.Errorf("it has visited %d", len(visited))
+			}
+			w.connect(archive)
+			if w.run(3 * timing.Visit); len(w.repaired) != 1 || len(scout.Visits()) > 0 {
+				t.Errorf("it has repaired %v, and still visits %d", w.repaired, len(scout.Visits()))
+			}
+		})
+	}
+}
+
+func TestValidatorsThatNeverAnswerCostAKeeperOneTour(t *testing.T) {
+	w := newWorld(t, old(), honest(2)...)
+	w.Syncer.rebase.window = time.Hour
+	NewScout(w.Syncer, []wire.Contact{{Key: old().Validators[0].Key}})
+	w.run(timing.Visit - time.Second)
+	w.wantRebases()
+	w.reach(oldTip, timing.Visit)
+}
