@@ -200,7 +200,7 @@ func (c *catalog) checkTip(tip uint64) error {
 func (c *catalog) resume(synced uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.synced = synced
+	c.synced, c.written = synced, 0
 }
 
 // write puts an entry in its slot, without an fsync.

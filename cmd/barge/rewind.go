@@ -1,0 +1,97 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+func init() { register(rewindCommand) }
+
+func rewindCommand() *cobra.Command {
+	var dir home.Dir
+	var height uint64
+	cmd := &cobra.Command{
+		Use:     "rewind",
+		GroupID: groupRun,
+		Short:   "Take a stopped node off the abandoned branch of a fork",
+		Long: `Rewind gives up the blocks above a height that both branches share, and keeps
+all older ones. So an archive keeps its history. The blobs of the blocks that
+it gives up are saved in data/abandoned. Set fork.settled_through first.`,
+		Example: "  barge rewind --home devnet/f000 --to 1200",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			h, err := home.Load(dir)
+			if err != nil {
+				return err
+			}
+			unlock, err := dir.Lock()
+			if err != nil {
+				return err
+			}
+			defer unlock()
+			s, err := store.Open(vfs.Default, dir.Store(), h.Genesis, store.Options{Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive})
+			if err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, s.Close()) }()
+			held, saved := s.Bounds(), filepath.Join(dir.Data(), "abandoned")
+			switch _, rebuilding := s.Rebuilding(); {
+			case rebuilding:
+				return fmt.Errorf("%w: start the node with no peer in reach, and let it finish", store.ErrRebuilding)
+			case held.Tip.Height > h.Config.Fork.SettledThrough:
+				return fmt.Errorf("this node has block %d, and fork.settled_through is %d: only an abandoned branch may be given up", held.Tip.Height, h.Config.Fork.SettledThrough)
+			case height < held.Kept || height > held.Tip.Height:
+				return fmt.Errorf("this node holds the blocks from %d to %d: choose one of those, or move its store away", held.Kept, held.Tip.Height)
+			}
+			if err := saveBlobsAbove(s, height, saved); err != nil {
+				return err
+			}
+			if err := s.Rewind(height); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "The node is back at block %d. The blobs of the later ones are in %s.\n", height, saved)
+			return nil
+		},
+	}
+	addHomeFlag(cmd, &dir)
+	cmd.Flags().Uint64Var(&height, "to", 0, "the last block to keep")
+	requireFlags(cmd, "to")
+	return cmd
+}
+
+// saveBlobsAbove writes each blob that can be read to a file named HEIGHT-INDEX-NAMESPACE-COMMITMENT.
+func saveBlobsAbove(s *store.Store, height uint64, dir string) error {
+	if err := durable.MkdirAll(vfs.Default, dir); err != nil {
+		return err
+	}
+	for height++; height <= s.Bounds().Tip.Height; height++ {
+		h, err := s.Header(height)
+		if err != nil {
+			return err
+		}
+		for i, ref := range h.Blobs {
+			blob, err := s.Blob(height, i)
+			if errors.Is(err, store.ErrDamaged) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			file, err := durable.Replace(vfs.Default, filepath.Join(dir, fmt.Sprintf("%d-%d-%s-%s", height, i, ref.Namespace, ref.Commitment)), blob.Bytes())
+			if err != nil {
+				return err
+			}
+			if err := file.Close(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestARewoundArchiveKeepsItsHistoryAndTakesTheOtherBranch(t *testing.T) {
+	t.Parallel()
+	const common, abandoned = entriesPerFile - 5, entriesPerFile + 20
+	c, disk := newHistory(1), vfs.NewCrashableMem()
+	s := c.open(t, disk, smallArchive)
+	ok(t, errors.Join(s.Commit(c.span(1, abandoned)...), s.Prune()))
+	fails(t, s.Rewind(0), ErrNotFound)
+	fails(t, s.Rewind(abandoned+1), ErrNotFound)
+	ok(t, s.Rewind(common))
+
+	c.blocks = slices.Clone(c.blocks[:common+1])
+	c.add(time.Millisecond, c.blob(100))
+	for _, losesIndex := range []bool{false, true} {
+		fs := disk.CrashClone(vfs.CrashCloneCfg{})
+		if losesIndex {
+			ok(t, DiscardIndex(fs, testDir))
+		}
+		s, _ := c.rebuilt(t, fs, smallArchive)
+		if got := s.Bounds(); got != (Bounds{c.anchor(common), 1, 1}) {
+			t.Fatalf("the bounds are %+v", got)
+		}
+		ok(t, errors.Join(s.Commit(c.span(common+1, abandoned+5)...), s.Prune()))
+		c.agrees(t, s)
+		if copies, err := s.readHeaders(0); err != nil || copies[c.blocks[common+1].Hash()] == nil {
+			t.Errorf("the copies of the headers are the abandoned branch's: %v", err)
+		}
+		ok(t, s.Close())
+		if damaged, err := c.verify(fs); err != nil || len(damaged) > 0 {
+			t.Errorf("a check finds %v: %v", damaged, err)
+		}
+	}
+}
