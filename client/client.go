@@ -26,6 +26,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,7 @@ type Client struct {
 	nodes      []Node
 	hedgeAfter time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read
 	watch      watch
+	archives   sync.Map     // has the URL of each node that has given something whose window had passed
 	preferred  atomic.Int32 // the node that last gave a good answer
 }
 
@@ -247,6 +249,9 @@ func (c *Client) blob(ctx context.Context, receipt chain.Receipt) (Blob, error) 
 		if errors.Is(err, ErrNotFound) || err == nil && chain.Sum(data) != receipt.Commitment {
 			err = fmt.Errorf("the answer contradicts block %d", receipt.Height)
 		}
+		if err == nil {
+			c.noteServed(n, receipt.ExpiresAt)
+		}
 		return Blob{receipt, data}, err
 	})
 }
@@ -275,7 +280,18 @@ func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Ce
 	if err != nil {
 		return chain.Certified{}, err
 	}
-	return c.verify(block, height)
+	certified, err := c.verify(block, height)
+	if err == nil {
+		c.noteServed(n, certified.Header().Time.Add(c.genesis.Retention.Duration))
+	}
+	return certified, err
+}
+
+// noteServed learns which nodes keep more than the window. Any node may still give what has only just expired.
+func (c *Client) noteServed(n Node, expiresAt chain.Time) {
+	if time.Since(expiresAt.Std()) > c.readTimeout() {
+		c.archives.Store(n.URL, true)
+	}
 }
 
 func (c *Client) verify(block Block, height uint64) (chain.Certified, error) {

@@ -168,7 +168,21 @@ func (c *call) verdict(ctx context.Context) error {
 			failures[node] = errors.New("it does not answer")
 		}
 	}
-	return verdict(failures)
+	err := verdict(failures)
+	if errors.Is(err, ErrExpired) && c.awaitsArchive() {
+		return nil
+	}
+	return err
+}
+
+// awaitsArchive reports whether a node that is known to keep more than the window has not yet refused. No other node can speak for it.
+func (c *call) awaitsArchive() bool {
+	for i, n := range c.client.nodes {
+		if _, keeps := c.client.archives.Load(n.URL); keeps && !isFinal(c.failures[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // isFinal reports whether asking the same node again would get the same refusal.

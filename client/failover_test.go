@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -454,4 +456,38 @@ func TestASlowLinkIsNotFilledWithCopies(t *testing.T) {
 			t.Errorf("for %d bytes it sent %d and received %d: %v", len(data), up.bytes, down.bytes, err)
 		}
 	})
+}
+
+// readFromAPausedArchive reads an expired blob through an archive and two other nodes, while the archive is frozen for a while.
+func readFromAPausedArchive(t *testing.T, hasServed bool) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		archive := n.Add()
+		r, thaws := must(archive.Post(ctx, "a", []byte("x"))), time.Now()
+		block, data := must(json.Marshal(must(archive.Block(ctx, r.Height)))), "x"
+		c := connect(n, func(request *http.Request) (*http.Response, error) {
+			switch path := request.URL.Path; {
+			case time.Now().Before(thaws):
+				return frozen(request)
+			case strings.Contains(path, "/blobs/"):
+				return reply(request, http.StatusOK, data)
+			}
+			return reply(request, http.StatusOK, string(block))
+		}, archive, n.Add(), n.Add())
+		if time.Sleep(2 * n.Retention.Duration); hasServed {
+			must(c.GetAt(ctx, r.Height, r.Index))
+		}
+		thaws = time.Now().Add(5 * time.Second)
+		if _, err := c.GetAt(ctx, r.Height, r.Index); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAPausedArchiveThatHasServedIsWaitedFor(t *testing.T) { readFromAPausedArchive(t, true) }
+
+func TestAPausedArchiveIsWaitedForFromTheFirstRead(t *testing.T) {
+	if known.Open(t, 105) {
+		return
+	}
+	readFromAPausedArchive(t, false)
 }

@@ -11,4 +11,4 @@
 
 **Fix.** A node that gives no status, and moves none of the attempt's bytes, counts as failed. More than half must still agree.
 
-**Cost.** An archive that is frozen for over a second is not waited for, if most nodes say that the blob has expired.
+**Cost.** It made [bug 105](a-paused-archive-was-outvoted.md) show for a paused archive too, and not only for one that restarts.

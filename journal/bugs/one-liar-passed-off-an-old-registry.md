@@ -5,7 +5,7 @@
 - **Found by:** an independent review of the API
 - **Tests:** `TestNoNodeCanPassOffAnOldRegistryOrBlockAsTheLatest`, `TestOneNodeOfThreeIsEnoughForAFreshLatestBlock`
 
-**How it showed.** A node that replayed its old answers made `barge namespace apply` and `set` report changes that were not in force, and kept its own ticket from being revoked.
+**How it showed.** A node that replayed its old answers made `barge namespace apply` and `set` report changes that were not in force, and kept its own ticket from being revoked. A tester of the clients later showed the same with no liar, through a follower that had just been cut off.
 
 **Cause.** The client took any certified block as the latest. It then took an old commit of the same deterministic signature for its own change.
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -21,6 +22,24 @@ func TestSyncGetsWhatOtherMessagesLeave(t *testing.T) {
 		if got := 100 * synced / seconds / speed; got < want-1 || got > want+1 {
 			t.Errorf("with %d%% of the link taken, sync got %d%%; want %d%%", otherPercent, got, want)
 		}
+	}
+}
+
+// A validator sends about three times what the chain carries. If it does so, then a setting below that is false.
+func TestASettingThatIsTooLowLetsSyncOutrunTheChain(t *testing.T) {
+	if known.Open(t, 102) {
+		return
+	}
+	const setting, chainRate, seconds = 12_500_000, 80 * chain.MaxBlobSize, 60
+	link, began, synced := NewUplink(setting), time.Unix(1, 0), 0
+	for now := began; now.Sub(began) < seconds*time.Second; now = now.Add(time.Millisecond) {
+		link.Add(now, 3*chainRate/1000, false)
+		for ; link.FreeAt().Sub(now) <= pacingLead; synced += batchBytes {
+			link.Add(now, batchBytes, true)
+		}
+	}
+	if synced/seconds <= chainRate {
+		t.Errorf("sync got %d bytes a second, and the chain grows by %d", synced/seconds, chainRate)
 	}
 }
 
