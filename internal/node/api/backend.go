@@ -50,6 +50,9 @@ type Backend interface {
 	// Repair asks for a damaged block to be fetched again.
 	Repair(height uint64)
 
+	// CountOverload adds to the metrics a post that the API had no room for, and so never passed on.
+	CountOverload()
+
 	// Metrics serves the node's Prometheus metrics.
 	Metrics() http.Handler
 }

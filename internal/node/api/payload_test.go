@@ -381,3 +381,16 @@ func TestNitroReadersWhoWaitForATurnHoldNoBuffer(t *testing.T) {
 		}
 	})
 }
+
+func TestAPayloadsRetryIsNotRefusedForItsOwnPieces(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		tokens, option := withTokens(t)
+		node, data := n.Add(option), randomBytes(5*chain.MaxBlobSize)
+		node.Token = must(tokens.Add(grant("seq", "a", 2)))
+		time.AfterFunc(time.Second, func() { n.Halt(35 * time.Second) })
+		wantCode(t, "the first try", errOf(node.PostPayload(t.Context(), "a", data)), client.ErrPending)
+		if _, err := node.PostPayload(t.Context(), "a", data); err != nil {
+			t.Error(err)
+		}
+	}, longRetention)
+}

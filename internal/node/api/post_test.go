@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -228,5 +229,23 @@ func TestAPostThatTimesOutStaysInItsShare(t *testing.T) {
 		wantCode(t, "a blob soon after", errOf(node.Post(ctx, "a", full(7))), client.ErrOverloaded)
 		time.Sleep(20 * time.Second)
 		must(node.Post(ctx, "a", full(7)))
+	})
+}
+
+func TestEachRefusalForLackOfRoomIsCountedOnce(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		tokens, option := withTokens(t)
+		node := n.Add(option)
+		node.Token = must(tokens.Add(grant("seq", "a", 1)))
+		var first sync.WaitGroup
+		first.Go(func() { must(node.Post(t.Context(), "a", []byte("first"))) })
+		synctest.Wait()
+		wantCode(t, "beyond the share", errOf(node.Post(t.Context(), "a", []byte("second"))), client.ErrOverloaded)
+		first.Wait()
+		node.RefusePosts(client.ErrOverloaded)
+		wantCode(t, "by the backend, which counts it", errOf(node.Post(t.Context(), "a", []byte("third"))), client.ErrOverloaded)
+		if counted := node.Overloads.Load(); counted != 1 {
+			t.Errorf("the API has counted %d", counted)
+		}
 	})
 }

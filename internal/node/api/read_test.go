@@ -390,3 +390,14 @@ func TestASlowClockDoesNotLetALaggingNodeDenyAReceipt(t *testing.T) {
 		})
 	}
 }
+
+func TestAMalformedQueryIsRefusedAndNotDropped(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		for _, request := range []string{"HEAD /v1/events?from=1;x", "GET /v1/namespaces/a/blobs?to=%zz", "POST /nitro/a?fallback_after=5m;"} {
+			if a := ask(node, request, nil); a.StatusCode != http.StatusBadRequest {
+				t.Errorf("%s got %s", request, a.Status)
+			}
+		}
+	})
+}

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -107,7 +108,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 
 func newServer(stopping context.Context, address net.Addr, cfg Config) *server {
 	tcp, ok := address.(*net.TCPAddr)
-	s := &server{Config: cfg, stopping: stopping, loopback: ok && tcp.IP.IsLoopback(), limits: newLimits(cfg), shares: newShares(cfg.Store)}
+	s := &server{Config: cfg, stopping: stopping, loopback: ok && tcp.IP.IsLoopback(), limits: newLimits(cfg), shares: newShares(cfg.Genesis, cfg.Store)}
 	s.openAPI = sync.OnceValues(func() ([]byte, error) { return describe(s.routes()) })
 	return s
 }
@@ -175,6 +176,8 @@ func (s *server) adapt(serve handler) http.Handler {
 			problem := refuse(client.ErrInvalid, "This node follows %s, which is another chain than %s names. Check the genesis and the node's address.", s.Genesis.ChainID, client.HeaderGenesis)
 			problem.Genesis = s.Genesis.Hash()
 			writeProblem(w, problem)
+		} else if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // Or the handler would go on without the part that is malformed.
+			writeProblem(w, refuse(client.ErrInvalid, "The query is malformed. Separate its parameters with &, and escape any %% or ; in them."))
 		} else if err := serve(w, r); err != nil {
 			writeProblem(w, s.problemOf(err))
 		}

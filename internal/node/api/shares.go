@@ -32,7 +32,8 @@ func blocksLeftInQueue(ctx context.Context, err error) uint64 {
 // shares holds each token to its share, which bounds both the blobs in its open requests and its blobs in
 // the queue. In the queue a blob counts once, so a retry after a timeout is not refused on its own account.
 type shares struct {
-	store *store.Store
+	genesis *chain.Genesis
+	store   *store.Store
 
 	mu     sync.Mutex
 	tokens map[string]*tokenLoad
@@ -50,7 +51,9 @@ type queued struct {
 	staysUntil uint64 // though nobody waits for it
 }
 
-func newShares(s *store.Store) *shares { return &shares{store: s, tokens: map[string]*tokenLoad{}} }
+func newShares(g *chain.Genesis, s *store.Store) *shares {
+	return &shares{genesis: g, store: s, tokens: map[string]*tokenLoad{}}
+}
 
 // open counts a post whose body is still unread. A permit without a token has no share to keep to.
 func (s *shares) open(p permit) (release func(), err error) {
@@ -85,7 +88,7 @@ func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64
 	u, fresh := s.tokens[p.holder], 0
 	maps.DeleteFunc(u.blobs, s.hasLeft)
 	for _, blob := range blobs {
-		if _, ok := u.blobs[blob.Ref(p.namespace)]; !ok {
+		if _, ok := u.blobs[blob.Ref(p.namespace)]; !ok && !s.isRepeat(blob.Ref(p.namespace)) {
 			fresh++
 		}
 	}
@@ -114,6 +117,12 @@ func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64
 			u.blobs[blob.Ref(p.namespace)] = q
 		}
 	}, nil
+}
+
+// isRepeat reports whether a blob will get its old receipt, and so needs no room in the queue.
+func (s *shares) isRepeat(ref chain.BlobRef) bool {
+	place, found, err := s.store.NewestIn(ref.Namespace, ref.Commitment)
+	return err == nil && found && s.genesis.IsRepeat(s.store.Bounds().Tip.Elapsed, place.Elapsed)
 }
 
 // hasLeft reports whether a blob no longer counts.

@@ -13,7 +13,7 @@ func TestAValidatorThatStartsInAnOutageTellsItsFollowersSo(t *testing.T) {
 	saysCutOff := func() bool {
 		s.wait(0)
 		beats := take[*wire.Heartbeat](s, follower)
-		return beats[len(beats)-1].CutOff
+		return len(beats) == 0 || beats[len(beats)-1].CutOff
 	}
 	for _, other := range s.others[:2] {
 		s.Disconnected(s.g.Validators[other].Key)

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -122,6 +123,8 @@ type Node struct {
 	client.Node
 	Store *store.Store
 	FS    vfs.FS
+	// Overloads counts the posts that the API itself has had no room for.
+	Overloads atomic.Int64
 
 	network  *Network
 	listener *listener
@@ -362,6 +365,8 @@ func (b backend) Repair(height uint64) {
 	defer b.network.mu.Unlock()
 	b.repairs = append(b.repairs, height)
 }
+
+func (b backend) CountOverload() { b.Overloads.Add(1) }
 
 func (b backend) Metrics() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
