@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -19,6 +20,7 @@ type listener struct {
 }
 
 func (l *listener) Accept() (net.Conn, error) {
+	runtime.Gosched() // A crowd must wait in the kernel's queue. As goroutines it would stand before every step of the node's own work.
 	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
