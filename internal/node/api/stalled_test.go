@@ -58,3 +58,16 @@ func TestTheAgeOfADiskDoesNotMakeNitroFallBack(t *testing.T) {
 		}
 	})
 }
+
+func TestNoRequestWaitsForAQuorumOnceTheNodeKnowsThatItIsCutOff(t *testing.T) {
+	for _, request := range []string{"POST /v1/namespaces/a/blobs", "GET /v1/blobs/" + unknown.String(), "GET /v1/blocks/2"} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			node, began := n.Add(), time.Now()
+			node.CutOff(client.Live)
+			time.AfterFunc(2500*time.Millisecond, node.Stall)
+			if ask(node, request, []byte("x")).want(t, http.StatusServiceUnavailable); time.Since(began) >= 3*time.Second {
+				t.Errorf("%s took %v", request, time.Since(began))
+			}
+		}, ownedByWriter)
+	}
+}
