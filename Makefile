@@ -9,7 +9,7 @@ JOBS := $(shell echo $$(($(CORES) / 8 + 1)))
 # The tests with real clocks mostly wait. With 16 cores or more, the simulator meanwhile gets an eighth of them, at the lowest priority.
 BESIDE := $(shell [ $(CORES) -lt 16 ] || echo GOMAXPROCS=$$(($(CORES) / 8)) nice -n 19)
 
-.PHONY: build test lint timed unit modules long simulated exhaustive raced planted attacked checked mutants tools
+.PHONY: build test lint timed unit modules long simulated exhaustive raced planted attacked checked blackbox mutants tools
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -80,6 +80,12 @@ planted:
 checked:
 	go test -count=1 ./internal/lab/checker -size short
 	internal/lab/sim/planted.sh internal/lab/checker/testdata/planted/*.patch
+
+# A whole run of the black box, which wants six quiet cores. The step `modules` has its short run.
+SEED ?= 0
+blackbox: build
+	go -C test/blackbox build -o ../../bin/ .
+	bin/blackbox run -barge ./barge -seed $(SEED) -out out/blackbox-$(SEED)
 
 # Mutation testing, which is not part of `make test`. MUTANTS takes further flags, such as -sample 20.
 mutants:

@@ -1,0 +1,357 @@
+//go:build linux
+
+package main
+
+// These checks are about the truth of what clients were told.
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// lingering is how many seconds after the chain has expired a blob a node that lags may still serve it.
+const lingering = 10
+
+var problems = map[int]string{400: "invalid", 401: "unauthorized", 403: "forbidden", 404: "not_found", 409: "stale", 410: "expired", 413: "too_large", 429: "overloaded", 503: "unavailable", 504: "pending"}
+
+// refused reports whether an answer says that nothing was taken. So does a command that has failed with exit code 1.
+func (l *Line) refused() bool {
+	return slices.Contains([]int{400, 401, 403, 413, 429}, l.Code) || l.Command && l.Code == 500
+}
+
+// form checks what every answer has in common.
+func (v *verdict) form(l *Line) {
+	if l.Code != 0 && l.Code != 200 && !l.Command {
+		v.expect(l.Problem == problems[l.Code] && l.Problem != "" && l.Cache == "no-store", "W13", "an error has the wrong code, or may be cached", l)
+	}
+	if l.What == "nitro" && l.Code != 0 && l.Code != 200 {
+		v.answer(!strings.Contains(l.Detail, "certificate validation failed"), "L5", "Nitro was told to skip a batch", l)
+		last := v.claimed(l.Node, l.T0)
+		waited := l.Fallback > 0 && l.T1-v.date(min(last.height, v.top())) >= l.Fallback
+		v.answer(waited || !strings.Contains(l.Detail, "requests fallback"), "L6", "Nitro was told to fall back too soon (like bug 12, if the node was rebuilding)", l, last.line)
+	}
+}
+
+// inChain reports whether a receipt is borne out by a block that existed when it was given.
+func (v *verdict) inChain(receipt Receipt, l *Line) bool {
+	if receipt.Height > v.possible(l.T1) || !slices.Contains(v.heights(receipt.Namespace, receipt.Commitment), receipt.Height) {
+		return false
+	}
+	b := v.chain[receipt.Height]
+	return receipt.BlockHash == "" || receipt.Index < len(b.Blobs) && b.Blobs[receipt.Index] == Ref{receipt.Namespace, receipt.Commitment, receipt.Size} &&
+		v.at(receipt.ExpiresAt) > v.date(b.Height)+v.Retention-0.002
+}
+
+func (v *verdict) retryWindow() int64 { return int64(1000 * min(3600, v.Retention)) }
+
+func (v *verdict) posts() {
+	alone := map[string]map[string]bool{} // for each blob, the company in which it was posted
+	for _, l := range v.of["post"] {
+		for _, blob := range l.Blobs {
+			if alone[l.NS+blob] == nil {
+				alone[l.NS+blob] = map[string]bool{}
+			}
+			alone[l.NS+blob][strings.Join(l.Blobs, "")] = true
+		}
+	}
+	payloads := map[string]*Line{}
+	for _, l := range v.of["post"] {
+		v.form(l)
+		switch {
+		case l.Code == 0:
+		case l.Tag == "astray":
+			v.answer(l.Code != 200, "C1", "a command took a receipt from another chain than that of its genesis", l)
+		case l.Code == 401 && slices.ContainsFunc(v.of["tokens"], func(s *Line) bool { return s.What == l.Node && s.T0 <= l.T1 && l.T0 <= s.T1 }):
+		case l.Bad == "rival":
+			v.answer(l.Code != 200, "R3", "two registries with one number were accepted", l)
+		case l.Bad != "":
+			v.answer(l.Code != 200, "P5", "a post that must be refused was accepted", l)
+		case l.Code == 409:
+			at := newest(v.heights(l.NS, l.Blobs[0]), v.top())
+			v.answer(l.T1 > v.date(at)+v.Retention, "R3", "a committed registry got 409 before its receipt expired", l, v.served[at])
+		case l.Code != 200:
+			v.refusal(l)
+		case l.Sum != "":
+			oldest := v.oldestPiece(l)
+			whole := len(l.Receipts) == 1 && v.inChain(l.Receipts[0], l) && oldest > 0
+			v.answer(whole, "B2 L1 U3", "a payload's receipt is not borne out by the chain", l)
+			if first := payloads[l.NS+l.Sum]; whole && first != nil && v.chain[v.possible(l.T1)].Elapsed-v.chain[v.oldestPiece(first)].Elapsed < v.retryWindow() {
+				v.answer(first.Receipts[0].Commitment == l.Receipts[0].Commitment, "L1", "a payload got another receipt within its retry window", l, first)
+			} else if whole {
+				payloads[l.NS+l.Sum] = l
+			}
+		default:
+			v.receipts(l, func(blob string) bool { return len(alone[l.NS+blob]) == 1 })
+		}
+	}
+}
+
+// refusal judges the error that a valid post got.
+func (v *verdict) refusal(l *Line) {
+	final := l.refused() && l.Code != 429 && l.Code != 500 || l.Code == 404 || l.Code == 410
+	if l.Code == 400 { // A signature may have ended.
+		lifetime := min(60_000, v.retryWindow()/2)
+		final = l.SignedAt == nil || v.chain[v.possible(l.T1)].Elapsed-*l.SignedAt < lifetime
+	}
+	change := slices.IndexFunc(v.of["change"], func(c *Line) bool { return c.NS == l.NS && l.T0 < c.T1+2 })
+	if change >= 0 && v.during(l.Node, l.T0, l.T1) == nil {
+		return // A healthy node may be a moment behind the one that told the operator of the change.
+	}
+	why, state := fmt.Sprintf("a valid post got %d", l.Code), v.statusBefore(l)
+	if l.Code == 403 && state != nil && state.Status.State == "live" && v.behind(l) == nil {
+		why += " from a node that still called itself live (like bug 10)"
+	} else if l.Code == 403 {
+		why += " from a node that was not live (like bug 10)"
+	} else if l.Code == 400 && l.T1-l.T0 >= 20 {
+		why += " after its upload had stopped for 20 s (like bug 79)"
+	}
+	v.answer(!final, "P6", why, l, state)
+}
+
+func (v *verdict) statusBefore(l *Line) *Line {
+	all := v.of["status"]
+	i, _ := slices.BinarySearchFunc(all, l.T0, func(s *Line, t float64) int { return cmp.Compare(s.T1, t) })
+	for _, s := range slices.Backward(all[:i]) {
+		if s.Node == l.Node {
+			return s
+		}
+	}
+	return nil
+}
+
+// receipts judges the 200 of a blob or a batch. alone says whether a blob was never posted in other company.
+func (v *verdict) receipts(l *Line, alone func(blob string) bool) {
+	ids := "B2 U3" + map[string]string{"altda": " L4", "nitro": " L4", "registry": " R3"}[l.What]
+	borneOut := slices.EqualFunc(l.Receipts, l.Blobs, func(r Receipt, blob string) bool {
+		return r.Commitment == blob && r.Namespace == l.NS && v.inChain(r, l)
+	})
+	if v.answer(borneOut, ids, "a receipt is not borne out by the chain", l); !borneOut {
+		return
+	}
+	for _, receipt := range l.Receipts {
+		age := v.chain[v.known(l.T0-stale)].Elapsed - v.chain[receipt.Height].Elapsed
+		v.answer(age <= v.retryWindow() || l.What == "registry", "P2", "a post after the retry window got the old receipt", l)
+	}
+	if batch := filter(l.Receipts, func(r Receipt) bool { return alone(r.Commitment) }); len(batch) > 1 {
+		together := slices.IsSortedFunc(batch, func(a, b Receipt) int { return a.Index - b.Index }) && !slices.ContainsFunc(batch, func(r Receipt) bool { return r.Height != batch[0].Height })
+		v.answer(together, "P3", "a batch was split or reordered", l)
+	}
+}
+
+// slots wants for each blob in the chain a request that may have put it there.
+func (v *verdict) slots() {
+	tries := map[string][]*Line{}
+	for _, l := range v.of["post"] {
+		for _, blob := range l.Blobs {
+			tries[l.NS+blob] = append(tries[l.NS+blob], l)
+		}
+		if l.Sum != "" {
+			manifest := fmt.Sprint(l.NS, manifestSize(l.NS, len(l.Blobs)))
+			tries[manifest] = append(tries[manifest], l)
+		}
+	}
+	explained := func(key string, height uint64) bool {
+		return slices.ContainsFunc(tries[key], func(l *Line) bool {
+			return l.Bad == "" && !l.refused() && l.T0 <= v.seen[height] && (l.Code != 200 || height <= l.reports()) &&
+				(l.CommitsBy.IsZero() || !v.chain[height].Time.After(l.CommitsBy))
+		})
+	}
+	for _, l := range v.of["post"] {
+		var culprit *Line
+		for _, blob := range l.Blobs {
+			for _, height := range v.heights(l.NS, blob) {
+				if l.T0 <= v.seen[height] && !explained(l.NS+blob, height) && (l.What != "registry" || l.Bad != "") {
+					culprit = v.served[height]
+				}
+			}
+		}
+		switch {
+		case l.refused() && l.Command:
+			v.answer(culprit == nil, "C2", "a post is in the chain, although its command's exit code says that no node has it (like bug 80, if it was astray)", l, culprit)
+		case l.refused():
+			v.answer(culprit == nil, "P1", "a post that was refused is in the chain", l, culprit)
+		case !l.CommitsBy.IsZero():
+			v.answer(culprit == nil, "P4", "a post was committed after its commits_by", l, culprit)
+		case l.Code == 200:
+			v.answer(culprit == nil, "P2", "a post took another slot after its receipt", l, culprit)
+		}
+	}
+	for height, b := range v.chain {
+		for _, ref := range b.Blobs {
+			lawful := func(l *Line) bool { return l.Bad == "" }
+			posted := slices.ContainsFunc(tries[ref.Namespace+ref.Commitment], lawful) || slices.ContainsFunc(tries[fmt.Sprint(ref.Namespace, ref.Size)], lawful)
+			v.expect(posted || ref.Namespace == "_registry" && tries[ref.Namespace+ref.Commitment] == nil, "P5", "a block has a blob that no writer posted", v.served[height])
+			all := v.heights(ref.Namespace, ref.Commitment)
+			before := newest(all, b.Height-1)
+			once := len(slices.Compact(slices.Clone(all))) == len(all) && (before == 0 || b.Elapsed-v.chain[before].Elapsed >= v.retryWindow())
+			v.expect(once, "P2", "a blob took a second slot within the retry window", v.served[before], v.served[height])
+		}
+	}
+}
+
+// tokenShare is how many blobs a token may have waiting. The node may have signed so many when it is revoked.
+const tokenShare = 12
+
+func (v *verdict) revocations() {
+	for _, revoke := range v.of["revoke"] {
+		for _, l := range filter(v.of["post"], func(l *Line) bool { return l.Tag == "revoked" }) {
+			late := filter(l.Blobs, func(piece string) bool { return newest(v.heights(l.NS, piece), v.top()) > v.possible(revoke.T1) })
+			v.expect(len(late) <= tokenShare, "P9", "a node went on signing for a token that was revoked (like bug 86)", l, revoke)
+		}
+	}
+}
+
+func (v *verdict) reads() {
+	oldest, promised := map[string]uint64{}, map[uint64]float64{} // each payload's oldest piece; the latest expires_at of each height
+	for _, l := range v.of["post"] {
+		for _, receipt := range l.Receipts {
+			from := receipt.Height
+			if l.Sum != "" {
+				from = v.oldestPiece(l)
+				oldest[receipt.Commitment] = from
+			}
+			promised[from] = max(promised[from], v.at(receipt.ExpiresAt))
+		}
+	}
+	for _, l := range v.of["read"] {
+		if l.Command && l.What == "events" {
+			v.expect(l.Code == 200 && l.reports() >= v.known(l.T1-deadline), "C5", "barge watch ended, or fell a minute behind", l)
+		}
+		if v.form(l); l.Code == 0 || l.Code == 429 || v.possible(l.T1) == v.top() && l.Tag != "final" {
+			continue // Near the end, the record lacks the blocks by which to judge.
+		}
+		if !l.Command {
+			wellFormed := slices.Contains([]int{200, 404, 410, 503}, l.Code)
+			v.answer(wellFormed && l.What != "malformed" || l.Code == 400 && l.What == "malformed", "W13", "a read got a status that does not fit it", l)
+		}
+		if l.What != "malformed" && l.What != "latest" && l.What != "registry" {
+			t := v.target(l)
+			if l.Sum != "" {
+				t.oldest = oldest[l.Key]
+			}
+			v.lookup(l, t, promised)
+		}
+		v.freshness(l)
+		if l.Code == 200 {
+			v.sequence(l)
+		}
+	}
+}
+
+// target is what a read asks for.
+type target struct {
+	heights []uint64 // where the chain has it
+	oldest  uint64   // for a payload, the height of its oldest piece
+	sum     string   // of its bytes, if it has any
+	ids     string   // the promises of its route
+}
+
+func (v *verdict) target(l *Line) target {
+	t := target{sum: cmp.Or(l.Sum, l.Key)}
+	switch l.What {
+	case "hash", "payload":
+		t.heights = v.heights("", l.Key)
+	case "receipt":
+		t.heights, t.sum = v.heights("", l.Key), ""
+	case "altda", "nitro":
+		t.heights, t.ids = filter(v.heights(l.NS, l.Key), func(height uint64) bool { return height == l.Height }), " L4"
+	case "place":
+		if l.Height <= v.top() && l.Index < len(v.chain[l.Height].Blobs) {
+			t.heights, t.sum = []uint64{l.Height}, v.chain[l.Height].Blobs[l.Index].Commitment
+		}
+	default:
+		t.heights, t.sum = []uint64{l.Height}, ""
+	}
+	if l.Sum != "" {
+		t.ids += " L1"
+	}
+	return t
+}
+
+// lookup judges the status and the bytes that a read got.
+func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
+	saved, maybe, node := newest(t.heights, v.known(l.T0)), newest(t.heights, v.possible(l.T1)), v.claimed(l.Node, l.T0)
+	if l.Command {
+		node = claim{}
+	}
+	if v.damaged(l.Node, cmp.Or(t.oldest, maybe), l.T1) && l.Code == 200 {
+		t.ids += " D2"
+	}
+	switch {
+	case l.Code == 200 && t.sum != "", l.Code == 200 && l.What == "place":
+		v.answer(maybe > 0 && l.Got == t.sum, "B5"+t.ids, "a read gave bytes that are not those committed", l)
+		from := cmp.Or(t.oldest, maybe)
+		gone := maybe > 0 && (from < node.earliest || v.expired(from, v.known(l.T0-lingering)))
+		v.answer(!gone || l.Command, "B5", "a blob was served over 10 s after its window (like bug 19, if the node had restarted)", l, node.line)
+		if age := -1.0; l.What == "place" && maybe > 0 {
+			fmt.Sscanf(l.Cache, "public, max-age=%f", &age)
+			v.expect(age <= max(0, v.date(maybe)+v.Retention-l.T0+0.5), "W13", "a cache may keep a blob past its expires_at", l)
+		}
+	case l.Code == 404:
+		ids := "W1" + strings.Replace(t.ids, "L4", "L4 L5", 1)
+		v.answer(saved == 0, ids, "404 for what was saved before the read began", l, v.served[saved])
+		if l.What == "altda" || l.What == "nitro" {
+			v.answer(maybe == 0 && l.Height <= v.possible(l.T1), "L4 L5", "404 for a pointer whose block was still to come", l)
+		}
+	case l.Code == 410:
+		at := cmp.Or(saved, maybe)
+		from := cmp.Or(t.oldest, at)
+		over := at > 0 && (v.expired(from, v.possible(l.T1)) || v.possible(l.T1) == v.top()) && l.T1 >= max(v.date(from)+v.Retention, promised[from])
+		v.answer(over, "B5 W2"+t.ids, "410 for what has not expired", l, v.served[from])
+	}
+	// A node serves what it has reported, unless it is ending, rebuilding or repairing.
+	if held := newest(t.heights, node.height); held > 0 && (t.sum != "" || l.What == "block") {
+		from := cmp.Or(t.oldest, held)
+		excused := v.damaged(l.Node, from, l.T1) || v.during(l.Node, l.T0, l.T1, "kill", "stop") != nil || v.during(l.Node, node.line.T0, l.T1, "unindex") != nil
+		if !excused && l.T1 < v.date(from)+v.Retention {
+			v.answer(l.Code == 200, "B2 B3 B5", "a node does not serve a block or a blob that it has reported as committed", l, node.line)
+		}
+	}
+}
+
+// freshness judges the answers that are true only for now.
+func (v *verdict) freshness(l *Line) {
+	search := l.What == "hash" || l.What == "payload" || l.What == "receipt"
+	current := l.What == "latest" || l.What == "registry" || l.What == "receipt"
+	if cut := covering(v.cutOff(l.Node), l.T0-stale, l.T1); cut != nil && !l.Command && (search || current) {
+		v.answer(l.Code == 503 || l.Code == 200 && !current, "W5", "a node that has long been cut off answered what it cannot know", l, cut)
+	}
+	if l.Tag == "fresh" && covering(v.of["timely"], l.T0, l.T1) != nil && !strings.Contains(l.Detail, "syncing") && !strings.Contains(l.Detail, "stalled") {
+		v.timing(l.Code != 503, l.T0, l.T1, "W6", "a live node did not serve a fresh receipt", l)
+	}
+	switch {
+	case l.Code != 200:
+	case l.What == "latest":
+		v.answer(l.reports() >= v.known(l.T0-stale), "W5", "the latest block is over 6 s out of date", l)
+	case l.What == "registry":
+		v.answer(v.governs(l.Got, v.known(l.T0-stale), v.possible(l.T1)), "R1 W5", "a node gave a registry that was not in force", l)
+	case l.What == "receipt":
+		ok := len(l.Receipts) == 1 && l.Receipts[0].Commitment == l.Key && v.inChain(l.Receipts[0], l) && l.reports() >= newest(v.heights("", l.Key), v.known(l.T0))
+		v.answer(ok, "W7", "a receipt that was looked up is false, or not the newest", l)
+	}
+}
+
+// sequence judges lists and streams.
+func (v *verdict) sequence(l *Line) {
+	if l.What == "events" {
+		for i, b := range l.Blocks {
+			v.answer(b.Height == l.Height+uint64(i), map[bool]string{false: "W9", true: "C5"}[l.Command], "a stream of events has a gap or a repeat", l)
+		}
+	}
+	if l.What == "list" {
+		var want, got []string
+		for _, b := range v.chain[min(l.Height, v.top()) : min(l.To, v.top())+1] {
+			for i, ref := range b.Blobs {
+				if ref.Namespace == l.NS {
+					want = append(want, fmt.Sprint(b.Height, i, ref))
+				}
+			}
+		}
+		for _, r := range l.Receipts {
+			got = append(got, fmt.Sprint(r.Height, r.Index, Ref{r.Namespace, r.Commitment, r.Size}))
+		}
+		v.answer(l.Through == l.To && l.To <= v.possible(l.T1) && slices.Equal(got, want), "W8", "a list differs from the chain, or ends early", l)
+	}
+}

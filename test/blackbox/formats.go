@@ -1,0 +1,176 @@
+//go:build linux
+
+package main
+
+// This file has the formats of docs/protocol.md and docs/api.md, written anew.
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	validators, followers = 10, 5
+	quorum                = 2*validators/3 + 1
+	maxBlobs, maxBlobSize = 6, 128 << 10
+	precommit             = 5
+)
+
+// Block is a block's JSON.
+type Block struct {
+	Height   uint64    `json:"height"`
+	Hash     string    `json:"hash"`
+	Parent   string    `json:"parent_hash"`
+	Time     time.Time `json:"time"`
+	Slot     time.Time `json:"slot"`
+	Elapsed  int64     `json:"elapsed_ms"`
+	Uptime   int64     `json:"uptime_ms"`
+	Registry struct {
+		InForce string `json:"in_force"`
+		Next    string `json:"next,omitempty"`
+		Wait    uint8  `json:"wait,omitempty"`
+	} `json:"registry"`
+	ChainID     string `json:"chain_id"`
+	Validators  string `json:"validators_hash"`
+	Proposer    string `json:"proposer"`
+	Round       uint32 `json:"round"`
+	Heard       []int  `json:"heard"`
+	Missed      []int  `json:"missed"`
+	Blobs       []Ref  `json:"blobs"`
+	Certificate struct {
+		Round      uint32   `json:"round"`
+		Signers    []int    `json:"signers"`
+		Signatures []string `json:"signatures"`
+	} `json:"certificate"`
+}
+
+// Ref is one blob of a block.
+type Ref struct {
+	Namespace  string `json:"namespace"`
+	Commitment string `json:"commitment"`
+	Size       int    `json:"size"`
+}
+
+// Position is where a validator may sign one digest.
+type Position struct {
+	Height      uint64
+	Round       uint32
+	Step, Index uint8
+	Signer      int
+}
+
+// Statement is a validator's signature on a digest.
+type Statement struct {
+	Position
+	Digest, Signature string
+}
+
+// encode joins big-endian numbers, bytes, and strings as they are.
+func encode(parts ...any) (b []byte) {
+	for _, part := range parts {
+		if text, ok := part.(string); ok {
+			part = []byte(text)
+		}
+		var err error
+		b, err = binary.Append(b, binary.BigEndian, part)
+		must(err)
+	}
+	return b
+}
+
+func sum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+func unhex(text string) []byte {
+	b, _ := hex.DecodeString(text)
+	return b
+}
+
+func name(text string) []byte { return encode(uint8(len(text)), text) }
+
+func set(members []int) []byte {
+	var bitmap [32]byte
+	for _, m := range members {
+		bitmap[uint8(m)/8] |= 1 << (uint8(m) % 8)
+	}
+	return name(string(bytes.TrimRight(bitmap[:], "\x00")))
+}
+
+func (s *Setup) hash(b *Block) string {
+	header := encode("barge/1/header\x00", name(b.ChainID), unhex(b.Validators), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
+		b.Elapsed*1e6, b.Uptime*1e6, unhex(b.Registry.InForce), b.Registry.Wait, unhex(b.Registry.Next),
+		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), set(b.Heard), set(b.Missed), uint8(len(b.Blobs)))
+	for _, ref := range b.Blobs {
+		header = encode(header, name(ref.Namespace), unhex(ref.Commitment), uint32(ref.Size))
+	}
+	return sum(header)
+}
+
+func (b *Block) precommits() (all []Statement) {
+	c := b.Certificate
+	for i := range min(len(c.Signers), len(c.Signatures)) {
+		all = append(all, Statement{Position{b.Height, c.Round, precommit, 0, c.Signers[i]}, b.Hash, c.Signatures[i]})
+	}
+	return all
+}
+
+// verified remembers what signed has found. Only checks use it, one at a time.
+var verified = map[Statement]bool{}
+
+func (s *Setup) signed(st Statement) bool {
+	if _, known := verified[st]; !known && st.Signer >= 0 && st.Signer < validators {
+		claim := encode("barge/1/statement\x00", unhex(s.GenesisHash), st.Height, st.Round, st.Step, st.Index, unhex(st.Digest))
+		verified[st] = ed25519.Verify(unhex(s.Keys[st.Signer]), claim, unhex(st.Signature))
+	}
+	return verified[st]
+}
+
+func (s *Setup) certified(b *Block) bool {
+	signers := map[int]bool{}
+	for _, st := range b.precommits() {
+		if !s.signed(st) {
+			return false
+		}
+		signers[st.Signer] = true
+	}
+	return len(signers) >= quorum && s.hash(b) == b.Hash
+}
+
+// witnessed returns the other validators' statements in a signing log.
+func witnessed(log []byte) (all []Statement) {
+	const preamble, frameHead, entryHead, kind, size = 16, 12, 5, 5, 112
+	u32 := binary.BigEndian.Uint32
+	for log = log[min(preamble, len(log)):]; len(log) >= frameHead && len(log) >= frameHead+int(u32(log)); log = log[frameHead+u32(log):] {
+		for e := log[frameHead:][:u32(log)]; len(e) >= entryHead && len(e) >= entryHead+int(u32(e[1:])); e = e[entryHead+u32(e[1:]):] {
+			if b := e[entryHead:]; e[0] == kind && u32(e[1:]) == size {
+				at := Position{binary.BigEndian.Uint64(b), u32(b[8:]), b[12], b[13], int(binary.BigEndian.Uint16(b[46:]))}
+				all = append(all, Statement{at, hex.EncodeToString(b[14:46]), hex.EncodeToString(b[48:size])})
+			}
+		}
+	}
+	return all
+}
+
+func manifestSize(ns string, pieces int) int {
+	return len("barge/1/manifest\x00") + len(name(ns)) + 4 + 32 + 40*pieces
+}
+
+func pointer(height uint64, commitment string, payload bool) []byte {
+	if payload {
+		return encode("\x01\x62\x70", height, unhex(commitment))
+	}
+	return encode("\x01\x62", height, unhex(commitment))
+}
+
+func parsePointer(p []byte, ns string) []Receipt {
+	if len(p) < 42 {
+		return nil
+	}
+	p = p[len(p)-40:]
+	return []Receipt{{Height: binary.BigEndian.Uint64(p), Namespace: ns, Commitment: hex.EncodeToString(p[8:])}}
+}

@@ -1,0 +1,210 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// node is one process and its home. One goroutine at a time makes it fail.
+type node struct {
+	Name, Role, Region, Home, API, P2P string // as in network.json
+
+	process *exec.Cmd
+	exited  chan struct{}
+	ending  atomic.Bool // whether its exit is the harness's doing
+	log     *os.File    // the pipe that is its standard error
+	logHeld sync.Mutex  // while that pipe is not read
+
+	mute, deaf atomic.Bool // it cannot send to its peers; it cannot receive
+	apart      atomic.Bool // it reaches only the others that are apart
+	faulty     atomic.Bool // from a fault until it has caught up
+	lives      atomic.Int64
+	status     atomic.Pointer[Line]
+}
+
+func (n *node) data(parts ...string) string {
+	return filepath.Join(n.Home, "data", filepath.Join(parts...))
+}
+
+func (n *node) backup() string { return filepath.Join(n.Home, "backup") }
+
+// keepLog copies what a node logs to a file, and records the lines that tell of trouble.
+func (r *run) keepLog(n *node, path string) {
+	source, sink, err := os.Pipe()
+	must(err)
+	file, err := os.Create(path)
+	must(err)
+	n.log = sink
+	go func() {
+		for lines := bufio.NewScanner(source); lines.Scan(); {
+			n.logHeld.Lock()
+			if text := strings.TrimSpace(lines.Text()); text != "" {
+				fmt.Fprintln(file, text)
+				for phrase, what := range map[string]string{"banned a peer": "ban", "signed twice": "evidence"} {
+					if strings.Contains(text, phrase) {
+						r.add(&Line{Kind: "trouble", What: what, Node: n.Name, Detail: text})
+					}
+				}
+			}
+			n.logHeld.Unlock()
+		}
+	}()
+}
+
+func (r *run) startNode(n *node) {
+	process, exited := exec.Command(r.barge, "node", "--home", n.Home), make(chan struct{})
+	process.Stderr, process.SysProcAttr = n.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	must(process.Start())
+	n.process, n.exited = process, exited
+	n.ending.Store(false)
+	n.lives.Add(1)
+	go func() {
+		if err := process.Wait(); !n.ending.Load() {
+			r.add(&Line{Kind: "trouble", What: "exit", Node: n.Name, Detail: fmt.Sprint("it ended by itself: ", err)})
+		}
+		close(exited)
+	}()
+}
+
+func (r *run) endNode(n *node, signal syscall.Signal) {
+	n.ending.Store(true)
+	if n.process.Process.Signal(signal) != nil {
+		<-n.exited // That is on record already.
+		return
+	}
+	late := time.AfterFunc(time.Minute, func() { n.process.Process.Kill() })
+	defer late.Stop()
+	if <-n.exited; signal == syscall.SIGTERM && !n.process.ProcessState.Success() {
+		r.add(&Line{Kind: "trouble", What: "exit", Node: n.Name, Detail: fmt.Sprint("after SIGTERM: ", n.process.ProcessState)})
+	}
+}
+
+// fail begins a fault at a node, and returns the function that ends and records it.
+func (r *run) fail(what string, n *node) (heal func()) {
+	n.faulty.Store(true)
+	line, undo := &Line{Kind: "fault", What: what, Node: n.Name, T0: r.now()}, func() { r.startNode(n) }
+	switch what {
+	case "kill":
+		r.endNode(n, syscall.SIGKILL)
+	case "stop":
+		r.endNode(n, syscall.SIGTERM)
+	case "pause":
+		n.process.Process.Signal(syscall.SIGSTOP)
+		undo = func() { n.process.Process.Signal(syscall.SIGCONT) }
+	case "cut", "mute", "deaf":
+		n.mute.Store(what != "deaf")
+		n.deaf.Store(what != "mute")
+		undo = func() { n.mute.Store(false); n.deaf.Store(false) }
+	case "apart":
+		n.apart.Store(true)
+		undo = func() { n.apart.Store(false) }
+	case "hang": // Its next write to the log blocks, as a write to a hanging disk would.
+		n.logHeld.Lock()
+		go n.log.Write(bytes.Repeat([]byte(strings.Repeat(" ", 1023)+"\n"), 256))
+		undo = n.logHeld.Unlock
+	}
+	return func() { r.add(line); undo() }
+}
+
+// failAll is fail for several nodes at once.
+func (r *run) failAll(what string, nodes ...*node) (heal func()) {
+	var heals []func()
+	for _, n := range nodes {
+		heals = append(heals, r.fail(what, n))
+	}
+	return func() {
+		for _, heal := range heals {
+			heal()
+		}
+	}
+}
+
+// alter changes the disk of a node that is not running. A flip may also strike one that is.
+func (r *run) alter(what string, n *node) {
+	r.add(&Line{Kind: "disk", What: what, Node: n.Name})
+	switch what {
+	case "wipe":
+		must(os.RemoveAll(n.data()))
+	case "restore":
+		must(errors.Join(os.RemoveAll(n.data()), os.CopyFS(n.data(), os.DirFS(n.backup()))))
+	case "unindex":
+		must(os.RemoveAll(n.data("store", "index")))
+	case "flip":
+		segments, _ := filepath.Glob(n.data("store", "blobs", "*.seg"))
+		for _, path := range segments {
+			flip(path)
+		}
+	}
+}
+
+// flip changes one bit of a file, unless that is empty or has just been pruned.
+func flip(path string) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil && info.Size() > 0 {
+		at, b := rand.Int64N(info.Size()), []byte{0}
+		file.ReadAt(b, at)
+		file.WriteAt([]byte{b[0] ^ 1<<rand.IntN(8)}, at)
+	}
+}
+
+// snapshot copies the disk of a node that is down or paused.
+func (n *node) snapshot() {
+	must(errors.Join(os.RemoveAll(n.backup()), os.CopyFS(n.backup(), os.DirFS(n.data()))))
+}
+
+// settle waits until nodes are live, have committed a new block, and vote if they are validators.
+// If that takes over a minute the promise is broken, and no more faults are dealt.
+func (r *run) settle(nodes ...*node) {
+	since, height := r.now(), r.tip.Load().Height
+	end := time.Now().Add((deadline + 2) * time.Second)
+	for _, n := range nodes {
+		if until(time.Until(end), func() bool { l := n.status.Load(); return l != nil && l.T0 > since && recovered(l, height) }) {
+			n.faulty.Store(false)
+		} else {
+			r.gaveUp.Store(true)
+		}
+	}
+}
+
+// recovered reports whether a status shows a node at work above a height.
+func recovered(l *Line, height uint64) bool {
+	return l.Status.State == "live" && l.Status.Height > height && (l.Status.Voting || !strings.HasPrefix(l.Node, "v"))
+}
+
+// readSigningLogs records each statement that a validator has seen another sign.
+func (r *run) readSigningLogs() {
+	for _, n := range r.nodes {
+		log, _ := os.ReadFile(n.data("signing.log"))
+		for _, st := range witnessed(log) {
+			if _, known := r.statements.LoadOrStore(st, true); !known {
+				r.add(&Line{Kind: "statement", Node: n.Name, Statement: &st})
+			}
+		}
+	}
+}
+
+func filter[T any](all []T, keep func(T) bool) (kept []T) {
+	for _, v := range all {
+		if keep(v) {
+			kept = append(kept, v)
+		}
+	}
+	return kept
+}

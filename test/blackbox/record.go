@@ -1,0 +1,155 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+)
+
+// Line is one line of a record. Its times are seconds since the run began.
+//
+//	Kind       What
+//	run        the first line, with the Setup
+//	post       one try of a post: blob, batch, payload, altda, nitro or registry
+//	read       hash, place, receipt, payload, altda, nitro, block, latest, list, events, registry or malformed
+//	status     of a node
+//	change     a run of `barge namespace set`, or of apply
+//	tokens     a time in which a node wanted a token
+//	revoke     a run of `barge token revoke`
+//	fault      kill, stop, pause, cut, mute, deaf, apart or hang of a node; outage or slow of the network; each from T0 to T1
+//	disk       wipe, restore, unindex or flip
+//	timely     flood or backlog: a time with every node live and no fault
+//	minute     the outage of promise T3
+//	statement  a signed statement that some validator's signing log holds
+//	trouble    exit, ban or evidence: what no node should do or find
+//	starved    a time in which the machine was short of CPU
+//	end        the last line
+type Line struct {
+	N       int     `json:"-"` // its number in the record
+	Kind    string  `json:"kind"`
+	What    string  `json:"what,omitempty"`
+	Node    string  `json:"node,omitempty"`
+	T0      float64 `json:"t0"`
+	T1      float64 `json:"t1"`
+	Command bool    `json:"command,omitempty"` // made by `barge post` or `barge get`, with Node first of three; Code stands for the exit code
+	Tag     string  `json:"tag,omitempty"`     // marks a request that a certain check looks for
+
+	// The request.
+	NS       string   `json:"ns,omitempty"`
+	Blobs    []string `json:"blobs,omitempty"`    // the commitments of a post's blobs or pieces
+	Sum      string   `json:"sum,omitempty"`      // the SHA-256 of a post's whole body
+	Key      string   `json:"key,omitempty"`      // the commitment that a read names
+	Height   uint64   `json:"height,omitempty"`   // that a read names, or starts from
+	Index    int      `json:"index,omitempty"`    // in that block
+	To       uint64   `json:"to,omitempty"`       // of a list
+	Client   int      `json:"client,omitempty"`   // the same for all tries of a post, and for a command and its yardstick
+	Bad      string   `json:"bad,omitempty"`      // why a post must be refused
+	SignedAt *int64   `json:"signed,omitempty"`   // the elapsed_ms of a writer's signature
+	Fallback float64  `json:"fallback,omitempty"` // the fallback_after of a Nitro URL
+	Stall    float64  `json:"stall,omitempty"`    // the seconds for which the upload stopped halfway
+
+	// The answer.
+	Code      int        `json:"code,omitempty"` // 0 if there was none, or it was cut short
+	Problem   string     `json:"problem,omitempty"`
+	Detail    string     `json:"detail,omitempty"`
+	Cache     string     `json:"cache,omitempty"`
+	CommitsBy time.Time  `json:"commits_by,omitzero"`
+	Got       string     `json:"got,omitempty"` // the SHA-256 of the bytes, or the hash of a registry
+	Receipts  []Receipt  `json:"receipts,omitempty"`
+	Through   uint64     `json:"through,omitempty"`
+	Blocks    []*Block   `json:"blocks,omitempty"`
+	Status    *Status    `json:"status,omitempty"`
+	Statement *Statement `json:"statement,omitempty"`
+	Setup     *Setup     `json:"setup,omitempty"`
+}
+
+// Setup is what a check must know about a run.
+type Setup struct {
+	Seed        uint64
+	Pace, Flood string
+	Retention   float64
+	Start       time.Time
+	GenesisHash string
+	Nodes, Keys []string // the validators come first
+	Shares      map[string]float64
+}
+
+// Receipt is for a blob, a payload, which has no block hash, or a rollup's pointer, which has no date either.
+type Receipt struct {
+	Height     uint64    `json:"height"`
+	Index      int       `json:"index"`
+	Namespace  string    `json:"namespace"`
+	Commitment string    `json:"commitment"`
+	Size       int       `json:"size"`
+	BlockHash  string    `json:"block_hash,omitempty"`
+	ExpiresAt  time.Time `json:"expires_at,omitzero"`
+}
+
+// Status is the part of /v1/status that is judged.
+type Status struct {
+	State        string    `json:"state"`
+	Reason       string    `json:"reason,omitempty"`
+	CannotCommit string    `json:"cannot_commit,omitempty"`
+	Height       uint64    `json:"height"`
+	Earliest     uint64    `json:"earliest_height"`
+	Hash         string    `json:"hash"`
+	Proposer     string    `json:"proposer,omitempty"`
+	Voting       bool      `json:"voting,omitempty"`
+	Rebuild      *struct{} `json:"rebuild,omitempty"`
+}
+
+func (l *Line) String() string {
+	text, _ := json.Marshal(l)
+	return fmt.Sprintf("line %d: %.520s", l.N, text)
+}
+
+type recorder struct {
+	start time.Time
+	mu    sync.Mutex
+	out   *bufio.Writer // nil once the record has ended
+}
+
+func (r *recorder) now() float64 { return float64(time.Since(r.start).Microseconds()) / 1e6 }
+
+// add writes a line that ends now. If it has no beginning, it begins now too.
+func (r *recorder) add(l *Line) *Line {
+	if l.T1 = r.now(); l.T0 == 0 {
+		l.T0 = l.T1
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.out != nil {
+		must(json.NewEncoder(r.out).Encode(l))
+	}
+	if l.Kind == "end" {
+		must(r.out.Flush())
+		r.out = nil
+	}
+	return l
+}
+
+func readRecord(path string) ([]*Line, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var lines []*Line
+	for decoder := json.NewDecoder(file); decoder.More(); {
+		l := &Line{N: len(lines) + 1}
+		if err := decoder.Decode(l); err != nil {
+			return nil, fmt.Errorf("line %d: %w", l.N, err)
+		}
+		lines = append(lines, l)
+	}
+	if len(lines) < 2 || lines[0].Setup == nil || lines[len(lines)-1].Kind != "end" {
+		return nil, errors.New("the record is not whole")
+	}
+	return lines, nil
+}

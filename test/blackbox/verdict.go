@@ -1,0 +1,178 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// judged lists the promises of docs/promise-list.md that a record can show broken.
+var judged = []struct{ id, title string }{
+	{"B1", "one block at each height"},
+	{"B2", "saved only once committed, and committed only with every blob"},
+	{"B3", "contiguous heights, only forward"},
+	{"B4", "one signature for each position"},
+	{"B5", "the exact bytes in the window, and a refusal after it"},
+	{"U1", "a fault costs time, never a right answer"},
+	{"U2", "an old or empty disk catches up before it votes or answers"},
+	{"U3", "nothing that was confirmed is lost"},
+	{"S6", "the chain goes on with a quorum"},
+	{"S7", "every node catches up, and votes"},
+	{"S8", "no block outruns the schedule"},
+	{"S9", "no crash, no unclean stop, no ban"},
+	{"W1", "no 404 for what is saved"},
+	{"W2", "no 410 before the window has passed"},
+	{"W3", "earliest_height passes only expired blocks"},
+	{"W5", "no stale answer"},
+	{"W6", "a receipt is good at any live node at once"},
+	{"W7", "a receipt that is looked up is the newest"},
+	{"W8", "a list leaves nothing out"},
+	{"W9", "events have no gap"},
+	{"W10", "a block verifies against the genesis"},
+	{"W11", "a node that rebuilds states no range"},
+	{"W13", "errors have stable codes, and caches end in time"},
+	{"P1", "a refused post is never committed"},
+	{"P2", "a post takes one slot"},
+	{"P3", "a batch shares one block, in order"},
+	{"P4", "nothing is committed after commits_by"},
+	{"P5", "no blob without its writer"},
+	{"P6", "a valid post is not refused for good"},
+	{"P8", "a post is answered in 30 s"},
+	{"P9", "a token's revocation applies at once"},
+	{"Q1", "no 429 within a share"},
+	{"Q2", "at most three blocks pass over a post within its share"},
+	{"Q3", "a backlog keeps its share after an outage"},
+	{"T1", "503 within 4 s of a cut, and at once from then on"},
+	{"T2", "a slow or full chain sends no client away"},
+	{"T3", "no wait of 10 s more than a minute's outage"},
+	{"R1", "one registry at each height"},
+	{"R2", "a change is in force when its command returns"},
+	{"R3", "409 only for a number that is taken"},
+	{"L1", "a payload is whole or not at all"},
+	{"L4", "a pointer has one meaning"},
+	{"L5", "a rollup hears absent only for what never existed"},
+	{"L6", "Nitro falls back only after the stall that it names"},
+	{"C1", "the commands accept nothing false"},
+	{"C2", "no post is committed after an exit code other than 5"},
+	{"C3", "a failed node costs a command under 3 s"},
+	{"C5", "barge watch follows the chain with no gap"},
+	{"D2", "damage is never served, and is repaired"},
+}
+
+// verdict is what the checks have found in a record.
+type verdict struct {
+	*history
+	checks, excused map[string]int
+	breaches        map[string][]*breach
+}
+
+// breach is one way in which a promise was broken, with the lines that showed it first.
+type breach struct {
+	why   string
+	lines []*Line
+	count int
+}
+
+func check(lines []*Line) *verdict {
+	v := &verdict{newHistory(lines), map[string]int{}, map[string]int{}, map[string][]*breach{}}
+	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.reads, v.durability, v.progress, v.outages, v.shares, v.failover} {
+		check()
+	}
+	return v
+}
+
+// expect counts a check of some promises, and a breach of each unless it is ok.
+func (v *verdict) expect(ok bool, ids, why string, lines ...*Line) {
+	for id := range strings.FieldsSeq(ids) {
+		if v.checks[id]++; ok {
+			continue
+		}
+		i := slices.IndexFunc(v.breaches[id], func(b *breach) bool { return b.why == why })
+		if i < 0 {
+			i, v.breaches[id] = len(v.breaches[id]), append(v.breaches[id], &breach{why: why, lines: filter(lines, func(l *Line) bool { return l != nil })})
+		}
+		v.breaches[id][i].count++
+	}
+}
+
+// answer is expect for the truth of an answer, which is also the user's promise at a node that has lately failed, and package client's in a command.
+func (v *verdict) answer(ok bool, ids, why string, l *Line, more ...*Line) {
+	fault, disk := v.during(l.Node, l.T0-10, l.T1, "kill", "stop", "pause", "cut", "mute", "deaf", "apart"), v.behind(l)
+	if fault != nil {
+		ids += " U1"
+	}
+	if disk != nil {
+		ids += " U2"
+	}
+	if l.Command {
+		ids += " C1"
+	}
+	if !ok {
+		more = append(append([]*Line{l}, more...), fault, disk)
+	}
+	v.expect(ok, ids, why, more...)
+}
+
+// timing is expect for a promise of time, which is not judged if the machine was short of CPU for over 0.1 s and a twentieth of a period.
+func (v *verdict) timing(ok bool, from, to float64, ids, why string, lines ...*Line) {
+	if ok || v.starved(from, to) <= max(0.1, (to-from)/20) {
+		v.expect(ok, ids, why, lines...)
+		return
+	}
+	for id := range strings.FieldsSeq(ids) {
+		v.excused[id]++
+	}
+}
+
+func (v *verdict) count(id string) (breaches int) {
+	for _, b := range v.breaches[id] {
+		breaches += b.count
+	}
+	return breaches
+}
+
+// report prints a line for each promise, and then the evidence.
+func (v *verdict) report(out io.Writer) error {
+	fmt.Fprintf(out, "\nseed %d: %s pace, %.0f s of retention, %s flood\n%.0f s, %d heights, %d posts, %d reads, %d faults; short of CPU for %.1f s\n\n",
+		v.Seed, v.Pace, v.Retention, v.Flood, v.end.T1, v.top(), len(v.of["post"]), len(v.of["read"]), len(v.of["fault"])+len(v.of["disk"]), v.starved(0, v.end.T1))
+	var broken, unjudged []string
+	var evidence strings.Builder
+	shown := map[string]string{}
+	for _, p := range judged {
+		state, count := "HELD", v.count(p.id)
+		for _, b := range v.breaches[p.id] {
+			if fmt.Fprintf(&evidence, "\n%s, %d times: %s\n", p.id, b.count, b.why); shown[b.why] != "" {
+				fmt.Fprintf(&evidence, "  as under %s\n", shown[b.why])
+				continue
+			}
+			shown[b.why] = p.id
+			for _, l := range b.lines {
+				fmt.Fprintln(&evidence, " ", l)
+			}
+		}
+		note := fmt.Sprintf("%d checks", v.checks[p.id])
+		if count > 0 {
+			state, note, broken = "BROKEN", fmt.Sprintf("%d of %s", count, note), append(broken, p.id)
+		} else if v.excused[p.id] > 0 {
+			state, unjudged = "NOT JUDGED", append(unjudged, p.id)
+		} else if v.checks[p.id] == 0 {
+			state = "NOT EXERCISED"
+		}
+		if v.excused[p.id] > 0 {
+			note += fmt.Sprintf("; %d more were late while the machine was short of CPU", v.excused[p.id])
+		}
+		fmt.Fprintf(out, "%-4s %-13s %s (%s)\n", p.id, state, p.title, note)
+	}
+	fmt.Fprintf(out, "%s\nseed %d: broken: %v; not judged: %v\n", &evidence, v.Seed, broken, unjudged)
+	switch {
+	case len(broken) > 0:
+		return errBreach
+	case len(unjudged) > 0:
+		return errors.New("the machine was short of CPU, so run this seed again on cores of its own")
+	}
+	return nil
+}
