@@ -235,3 +235,35 @@ In the last 18 runs both used a reserved share, with the same limit.
 
 Not covered: power loss, validators that sign twice, a quorum with wrong clocks, damaged files, changes to the registry, a post's age after a 503, a long-lived `Client`, `max_blobs` above six, and more than ten validators.
 The nodes shared cores, so none of these times is a measurement.
+
+## The black box
+
+The earlier checks were thrown away after use. [This one](../docs/testing.md#the-black-box) is kept, with [the list](../docs/promise-list.md) that it judges by. Its authors wrote none of the node.
+
+**It can fail.** At `6dca25a` its self-test caught 58 of 58 lies in the record of seed 2, and an earlier version caught eight of eight bugs that were planted in the node.
+It was then given the phases `mishaps`, `tokens` and `squall`, and the promises P9 and C2. A 400 after a slow upload, which it had excused, is now a breach. Run alone on `6dca25a`, the first two showed bugs 79, 80, 83, 86 and 87.
+
+**Every run at `6dca25a` and `1f03117` broke U1, U2, P6, P8, Q3 and C3.** None had a fork, a lost blob or a wrong byte.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Also broken |
+|---|---|---|---|---|---|---|---|
+| `6dca25a` | 0 | steady, 18 d, single | 258 | 7093 | 87049 | 195 | B4, T1 |
+| `6dca25a` | 1 | eager, 18 d, single | 529 | 5965 | 101458 | 208 | B4 |
+| `6dca25a` | 2 | steady, 1 min, single | 269 | 6707 | 70598 | 200 | B4, B5, T3, L6 |
+| `6dca25a` | 3 | eager, 1 min, single | 322 | 7287 | 70082 | 183 | B4, B5, T3, L6 |
+| `6dca25a` | 4 | steady, 18 d, spread | 263 | 6244 | 89312 | 199 | B4 |
+| `6dca25a` | 5 | eager, 18 d, spread | 507 | 6406 | 106948 | 207 | B4 |
+| `6dca25a` | 6 | steady, 1 min, spread | 269 | 7069 | 74129 | 192 | B4, B5, W11, T1, L6 |
+| `6dca25a` | 7 | eager, 1 min, spread | 303 | 6796 | 69124 | 182 | B5, L6 |
+| `6dca25a` | 10 | steady, 1 min, single | 261 | 6531 | 68327 | 182 | B4, B5, L6 |
+| `6dca25a` | 11 | eager, 1 min, single | 292 | 5920 | 67563 | 181 | B4, B5, L6 |
+| `1f03117` | 12 | steady, 18 d, spread | 275 | 7248 | 98122 | 202 | B4, T1, T3 |
+
+The breaches are like bugs 5 (B4, U2), 10 (P6, U1, U2), 12 (L6), 19 (B5, U1, U2), 40 (P8), 44 and 45 (Q3), 48 (T3), 49 (T1), 51 and 52 (C3), and 60 (W11).
+Bugs 48, 49 and 60 show in few runs, and 46, 50 and 57 in none, so trust their own tests and not the box.
+
+**While those bugs were being mended,** with all phases:
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Broken, and like which bugs |
+|---|---|---|---|---|---|---|---|
+| `0e0a626` | 13 | eager, 18 d, spread | 565 | 5884 | 122691 | 214 | B4 and U2 (5), Q3 (44, 45), C1 and C2 (80), C3 (51, 52) |

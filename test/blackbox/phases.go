@@ -428,6 +428,7 @@ func (r *run) mishaps(dice *rand.Rand) {
 	l := &Line{Kind: "change", What: "apply"}
 	r.command(l, r.nodes[:3], nil, "namespace", "apply", r.file("in-force.json"), "--operator-key", r.file("operator.key"))
 	r.add(l)
+	sleep(1) // So a block that has the first change is dated after the second, by more than the clock bound.
 	heal()
 	all.Wait()
 	r.settle(r.nodes...)
