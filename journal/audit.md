@@ -267,3 +267,4 @@ Bugs 48, 49 and 60 show in few runs, and 46, 50 and 57 in none, so trust their o
 | Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Broken, and like which bugs |
 |---|---|---|---|---|---|---|---|
 | `0e0a626` | 13 | eager, 18 d, spread | 565 | 5884 | 122691 | 214 | B4 and U2 (5), Q3 (44, 45), C1 and C2 (80), C3 (51, 52) |
+| `0e0a626` | 14 | steady, 1 min, spread | 310 | 7344 | 82224 | 230 | B4 and U2 (5), Q3 (44, 45), R2 (83), C1 and C2 (80), C3 (51, 52), T1 |
