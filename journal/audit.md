@@ -262,18 +262,19 @@ It was then given the phases `mishaps`, `tokens` and `squall`, and the promises 
 The breaches are like bugs 5 (B4, U2), 10 (P6, U1, U2), 12 (L6), 19 (B5, U1, U2), 40 (P8), 44 and 45 (Q3), 48 (T3), 49 (T1), 51 and 52 (C3), and 60 (W11).
 Bugs 48, 49 and 60 show in few runs, and 46, 50 and 57 in none, so trust their own tests and not the box.
 
-**While those bugs were being mended,** with all phases:
+**While those bugs were being mended,** with the new phases:
 
 | Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Broken, and like which bugs |
 |---|---|---|---|---|---|---|---|
 | `0e0a626` | 13 | eager, 18 d, spread | 565 | 5884 | 122691 | 214 | B4 and U2 (5), Q3 (44, 45), C1 and C2 (80), C3 (51, 52) |
 | `0e0a626` | 14 | steady, 1 min, spread | 310 | 7344 | 82224 | 230 | B4 and U2 (5), Q3 (44, 45), R2 (83), C1 and C2 (80), C3 (51, 52), T1 |
 | `9b11aff` | 15 | eager, 1 min, spread | 379 | 7719 | 83599 | 224 | T3 (48), T1, B5. C3 was not judged: two commands were late while the machine was short of CPU |
+| `f0edd0a` | 18, with only `blackout`, `queue`, `failover`, `storm` and `squall` | steady, 1 min, single | 142 | 933 | 34508 | 141 | C3 (51, and the inquiry below), T1 |
 
 Other work shared the cores in seeds 11 to 15, which were short of CPU for 2 to 19 s. Three breaches were like no earlier bug:
 
-- **T1, in seeds 14 and 15.** A node that had just been cut off waited all 5 s of an inquiry before it answered a post that its registry refuses.
-- **C3, in seeds 13 and 14.** For the same reason such a node held a read of an absent blob for 5 s.
+- **T1, in seeds 14, 15 and 18.** A node that had just been cut off waited all 5 s of an inquiry before it answered a post that its registry refuses.
+- **C3, in seeds 13, 14 and 18.** For the same reason such a node held a read of an absent blob for 5 s.
 - **B5, in seed 15.** A live node served the right bytes of a blob that had expired by the list's rule W3. Since `ba90033` expiry needs the whole window of uptime, and not nine tenths, but the box still counts its 10 s from the old rule.
 
 On the records of seeds 14 and 13 the self-test caught 61 of 61 lies, at least one for each of the 49 promises. At `1e60f0d` the short run passed 20 times of 20, ten of them on one core.
