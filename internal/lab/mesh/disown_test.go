@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -98,4 +100,63 @@ func TestTheChainGoesOnOnceLostBlocksAreGivenUp(t *testing.T) {
 		w.stop(id)
 	}
 	w.recoverUntil(w.settled+4, 0, 1, 2, 3)
+}
+
+// givenUp returns four validators, all stopped and back at height 3, and the last commit of the 40 blocks that the operator has given up.
+func givenUp(t *testing.T) (*mesh, *wire.Quorum) {
+	w := running(t)
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
+	w.await("more blocks", func() bool { return w.tip(0) == 40 })
+	last, err := w.machines[0].store.Proof(40)
+	w.must(err)
+	for id, backup := range backups {
+		w.stop(id)
+		w.machines[id].disk = backup
+	}
+	w.settled = 40
+	return w, &wire.Quorum{Proof: last}
+}
+
+func TestACertificateOfTheAbandonedBranchDoesNotHaltTheChosenOne(t *testing.T) {
+	w, abandoned := givenUp(t)
+	w.recoverUntil(6, 0, 1, 2, 3)
+	w.stop(3)
+	w.tap = func(from, to int, m wire.Message) wire.Message {
+		if question, ok := m.(*wire.Recall); ok && to == 3 {
+			w.send(3, &wire.Recollection{Nonce: question.Nonce, Tip: &abandoned.Proof}, from)
+		}
+		return m
+	}
+	w.restore(0, w.backup(0))
+	w.connect(0, 1, 2, 3)
+	w.send(3, abandoned, 0, 1, 2)
+	w.await("the chain goes on", func() bool { return w.tip(0) > 12 })
+}
+
+func TestACertificateOfTheAbandonedBranchDelaysNoFirstBlock(t *testing.T) {
+	if known.Open(t, 35) {
+		return
+	}
+	w, abandoned := givenUp(t)
+	w.start(0, 1, 2)
+	w.connect(0, 1, 2, 3)
+	w.send(3, abandoned, 0, 1, 2)
+	w.await("the chain goes on", func() bool { return w.tip(0) > 6 })
+}
+
+func TestAnOldDiskIsNoticedBelowASettledHeight(t *testing.T) {
+	for _, since := range []string{"before the order", "after it"} {
+		w, _ := givenUp(t)
+		backup := w.backup(0)
+		if w.recoverUntil(6, 0, 1, 2, 3); since == "after it" {
+			backup = w.backup(0)
+		}
+		w.await("more blocks", func() bool { return w.tip(0) > 12 })
+		w.restore(0, backup)
+		w.connect(0, 1, 2, 3)
+		w.await("it votes", func() bool { return w.machines[0].Status().Voting })
+		if w.tip(0) < 15 {
+			t.Errorf("with a backup from %s it votes at height %d", since, w.tip(0)+1)
+		}
+	}
 }

@@ -130,9 +130,9 @@ func TestAnOldDiskSignsNothingAgainInALaterRound(t *testing.T) {
 func TestADiskThatIsEmptiedBeforeTheFirstBlockMakesNoSecondProposal(t *testing.T) {
 	w := newMesh(t, chaintest.New(4))
 	order := proposers.New(w.Genesis).Order(1)
-	w.start(order...)
+	w.start(order[:3]...) // The others cannot go on without it.
 	w.connect(order...)
-	w.tap = func(from, _ int, m wire.Message) wire.Message {
+	w.tap = func(_, _ int, m wire.Message) wire.Message {
 		if len(wire.Statements(m)) > 0 {
 			return nil
 		}

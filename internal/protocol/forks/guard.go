@@ -58,6 +58,9 @@ func (g *Guard) Settled() uint64 { return g.watch.settled }
 // Height returns that of [Guard.Highest], or zero.
 func (g *Guard) Height() uint64 { return g.watch.height() }
 
+// IsAbandoned reports whether a header is plainly of an abandoned branch, so that its certificate is not worth a check.
+func (g *Guard) IsAbandoned(h *chain.Header) bool { return g.watch.predatesTip(h) }
+
 // Disputes reports whether a header would show a fork if a quorum had committed it.
 // It spares verifying the many certificates that tell nothing new.
 func (g *Guard) Disputes(h *chain.Header) bool { return g.watch.disputes(h) }
@@ -66,7 +69,7 @@ func (g *Guard) Disputes(h *chain.Header) bool { return g.watch.disputes(h) }
 // replica may act on it. It may not if the commit may be of a branch that the operator has abandoned,
 // or if the replica has stopped, as it does with an [*Evidence] if the commit shows a fork.
 func (g *Guard) Accept(c chain.Certified) bool {
-	if g.env.Err() != nil {
+	if g.env.Err() != nil || g.watch.doubts(c) {
 		return false
 	}
 	if g.env.IsValidator() && c.Header().Height > g.ownAt && c.Certificate().Signers.Has(g.env.Index) {
@@ -74,7 +77,7 @@ func (g *Guard) Accept(c chain.Certified) bool {
 		i := slices.IndexFunc(votes, func(vote chain.Verified) bool { return vote.Statement().Signer == g.env.Index })
 		g.own, g.ownAt = new(votes[i]), c.Header().Height
 	}
-	return !g.watch.doubts(c) && g.check(g.watch.check(c))
+	return g.check(g.watch.check(c))
 }
 
 // TakeChosen returns a commit of the chosen branch, once, if this node has yet to fetch heights at which

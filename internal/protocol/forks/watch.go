@@ -58,7 +58,14 @@ func (w *watch) doubts(c chain.Certified) bool {
 		return err != nil || ancestor.Hash() != c.Hash()
 	}
 	rival, _ := w.rival(h, c.Hash())
-	return rival != nil
+	return rival != nil || w.predatesTip(h)
+}
+
+// predatesTip reports whether a header is at a settled height beyond the next, but older than the tip. That is
+// so for every block of the abandoned branch once the chosen one has gone on, however far ahead that branch was.
+func (w *watch) predatesTip(h *chain.Header) bool {
+	tip := w.ledger.Bounds().Tip
+	return w.chosen == nil && h.Height <= w.settled && h.Height > tip.Height+1 && h.Time < tip.Time
 }
 
 // check takes a verified commit that is not in doubt, wherever it was seen. An error is an [*Evidence],

@@ -67,7 +67,7 @@ func (hs *Heights) isSmall(seal *wire.Seal) bool {
 func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
 	number := proof.Header.Height
 	h := hs.at(number)
-	highest := number > hs.Target()
+	highest := number > hs.Target() && !hs.guard.IsAbandoned(proof.Header)
 	if !highest && (h == nil || h.decision != nil) && !hs.guard.Disputes(proof.Header) {
 		return nil
 	}

@@ -260,7 +260,7 @@ func (s *Signer) Disown(through, tip uint64) error {
 	return s.log.Rewrite(encodeFrame(s.summary()))
 }
 
-// Disowned reports whether a statement by our key is to be ignored, because it may be of an abandoned branch.
+// Disowned reports whether a statement by our key may be of an abandoned branch, so that by itself it shows no loss.
 func (s *Signer) Disowned(own chain.Statement) bool {
 	return s.settled > 0 && own.Height <= s.settled+1 && (own.Height <= s.floor || !s.Explains(own))
 }

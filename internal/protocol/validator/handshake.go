@@ -81,7 +81,11 @@ func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 }
 
 func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
-	tip, err := h.voter.Recollect(p.Index(), m)
+	answer := *m
+	if m.Tip != nil && h.guard.IsAbandoned(m.Tip.Header) {
+		answer.Tip, answer.Unsure = nil, true
+	}
+	tip, err := h.voter.Recollect(p.Index(), &answer)
 	if !tip.IsZero() && tip.Header().Height > h.heights.Target() {
 		h.heights.Learn(tip)
 	}

@@ -26,7 +26,7 @@ func (s *seat) emit(e Effect) { s.effects = append(s.effects, e) }
 // hasForgotten reports whether a statement by our key, if it is genuine, shows that the record is lost.
 // One of a height that a recovery has covered, and that is over, shows only the loss that was recovered from.
 func (s *seat) hasForgotten(own chain.Statement) bool {
-	return !s.signer.Explains(own) && !s.signer.Disowned(own) && (own.Height > s.signer.Loss().Recovered || own.Height >= s.current.Height())
+	return !s.signer.Explains(own) && (own.Height > s.signer.Loss().Recovered || own.Height >= s.current.Height())
 }
 
 // report returns the message that shows the current round's proposer our lock, or nil if it needs none.
