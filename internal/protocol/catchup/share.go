@@ -162,11 +162,14 @@ func (h *Sharer) swap(missing []uint64) (abroad []uint64) {
 	}
 	isReady := func(p *peer) bool { return !p.isFar() && s.mayHoldNext(p) && s.clock.due(p.restingUntil) }
 	near := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return !isReady(p) })
+	if h.isFollower && held < h.window() {
+		for _, height := range h.askForRare(missing, near, h.mostUnderWay()-asked) {
+			asked, missing = asked+1, slices.DeleteFunc(missing, func(other uint64) bool { return other == height })
+		}
+	}
 	for _, height := range missing {
 		room := height == s.tip+1 || height <= h.lookahead() && held < h.window() && asked < h.mostUnderWay()
-		isTrusted := func(p *peer) bool {
-			return p.has(height) && !p.benched(s.clock.now) && !s.clock.now.Before(p.doubtedUntil)
-		}
+		isTrusted := func(p *peer) bool { return h.trusts(p, height) }
 		relies := slices.ContainsFunc(near, isTrusted)
 		mayAsk := func(p *peer) bool {
 			return isReady(p) && p.has(height) && (isTrusted(p) || !relies || !h.swapped[height] && !p.benched(s.clock.now))
@@ -179,6 +182,33 @@ func (h *Sharer) swap(missing []uint64) (abroad []uint64) {
 		}
 	}
 	return abroad
+}
+
+func (h *Sharer) trusts(p *peer, height uint64) bool {
+	now := h.syncer.clock.now
+	return p.has(height) && !p.benched(now) && !now.Before(p.doubtedUntil)
+}
+
+// askForRare has a follower ask each free validator for a block, drawn by lot, that no follower nearby has. It returns their heights.
+// If all asked for the lowest, they would have nothing to swap, and the region would go at the pace of one validator's uplink.
+func (h *Sharer) askForRare(missing []uint64, near []*peer, most int) (asked []uint64) {
+	s := h.syncer
+	for _, v := range near {
+		if !v.isValidator || s.pipeline.load(v) > 0 || len(asked) >= most {
+			continue
+		}
+		rare := slices.DeleteFunc(slices.Clone(missing), func(height uint64) bool {
+			return height > h.lookahead() || h.swapped[height] || !h.trusts(v, height) ||
+				slices.ContainsFunc(near, func(p *peer) bool { return !p.isValidator && p.has(height) && !p.benched(s.clock.now) })
+		})
+		if len(rare) == 0 {
+			continue
+		}
+		if height := rare[s.Chooser.Rand.IntN(len(rare))]; h.askOne(height, func(p *peer) bool { return p == v }) {
+			asked, h.swapped[height] = append(asked, height), true
+		}
+	}
+	return asked
 }
 
 // cross asks other regions for those of some heights that are this validator's to fetch, and then for those that have not come in time.

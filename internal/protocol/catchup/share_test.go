@@ -2,6 +2,8 @@ package catchup
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -189,5 +191,20 @@ func TestBlocksThatWaitForAGapAreAnnouncedAndServed(t *testing.T) {
 	s.OnRequest(behind, &wire.SyncRequest{From: 6, Count: 5})
 	if reply := s.replies(behind)[0]; len(reply.Blocks) != 2 || reply.Height != 3 || Check(tiny.Genesis, reply).err != nil {
 		t.Errorf("it serves %+v", reply)
+	}
+}
+
+func TestFollowersAskTheirValidatorsForDifferentBlocksThatNoNeighbourHas(t *testing.T) {
+	asked := map[string]bool{}
+	for seed := range uint64(40) {
+		s := returning(t, true)
+		s.Chooser.Rand = rand.New(rand.NewPCG(seed, 0))
+		s.byKey[(&server{name: "a"}).key()].isValidator = true
+		s.holds("a", 1, 2, 3, 4, 5)
+		s.holds("b", 1, 2)
+		asked[s.step(0)] = true
+	}
+	if got := slices.Sorted(maps.Keys(asked)); !slices.Equal(got, []string{"a:3-3 b:1-1", "a:4-4 b:1-1", "a:5-5 b:1-1"}) {
+		t.Errorf("they asked for %q", got)
 	}
 }

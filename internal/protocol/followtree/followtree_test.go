@@ -281,3 +281,13 @@ func TestValidatorsThatMisleadKeepNoFollowerUnfed(t *testing.T) {
 		})
 	}
 }
+
+// A lookup takes 5 s for each name server that is down.
+func TestFollowersConnectAndAreFedThoughEveryLookupIsSlow(t *testing.T) {
+	for _, lookup := range []time.Duration{2 * time.Second, 5 * time.Second, 10 * time.Second} {
+		w := newWorld(t, 120, 400)
+		w.lookup = lookup
+		w.expect("all can post", lookup+2*time.Second, allCanPost)
+		w.expect("all are fed", 10*lookup, allFed)
+	}
+}

@@ -33,6 +33,7 @@ type world struct {
 	agenda                map[time.Duration][]func() // by the millisecond
 	byKey                 map[chain.PublicKey]*node
 	validators, followers []*node
+	lookup                time.Duration // what a call takes before its handshake
 	dials, misses         int
 }
 
@@ -44,6 +45,7 @@ type node struct {
 	sessions, wanted  []*node
 	down, withholding bool
 	colluding         bool
+	lookups           map[*node]int     // the latest dial of each
 	mislead           func(asker *node) // answers a request to be fed
 }
 
@@ -69,7 +71,7 @@ func newWorld(t *testing.T, validators, followers int) *world {
 }
 
 func (w *world) add(name string, i int) *node {
-	n := &node{w: w, Contact: wire.Contact{Key: chain.PublicKey(chain.Sum([]byte(name))), Name: name, Region: fmt.Sprint(i % regions)}}
+	n := &node{w: w, lookups: map[*node]int{}, Contact: wire.Contact{Key: chain.PublicKey(chain.Sum([]byte(name))), Name: name, Region: fmt.Sprint(i % regions)}}
 	w.byKey[n.Key] = n
 	return n
 }
@@ -192,8 +194,23 @@ func (n *node) Dial(c wire.Contact) {
 	if peer := n.w.byKey[c.Key]; !slices.Contains(n.wanted, peer) {
 		n.wanted = append(n.wanted, peer)
 		n.w.dials++
-		n.call(peer)
+		n.lookUp(peer)
 	}
+}
+
+// lookUp calls a peer once its name is known. A hangup ends the lookup.
+func (n *node) lookUp(peer *node) {
+	if n.w.lookup == 0 {
+		n.call(peer)
+		return
+	}
+	dial := n.w.dials
+	n.lookups[peer] = dial
+	n.w.after(n.w.lookup, func() {
+		if n.lookups[peer] == dial {
+			n.call(peer)
+		}
+	})
 }
 
 // call takes the three round trips of a handshake.
