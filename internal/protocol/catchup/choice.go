@@ -137,6 +137,17 @@ func (c *Chooser) byDeeds(height uint64, candidate func(*peer) bool) *peer {
 	return validators[c.Rand.IntN(len(validators))]
 }
 
+// forRepair returns the peers to ask for a repair. They take turns, the cheapest first.
+// Liars can fill the head of that line, so after two misses a validator is drawn as well.
+func (c *Chooser) forRepair(holders []*peer, r repair) []*peer {
+	next := holders[r.turn%len(holders)]
+	validators := slices.DeleteFunc(slices.Clone(holders), func(p *peer) bool { return !p.isValidator || p == next })
+	if r.misses < 2 || len(validators) == 0 {
+		return []*peer{next}
+	}
+	return []*peer{next, validators[c.Rand.IntN(len(validators))]}
+}
+
 // goesBefore puts first the follower that claims a height, and then the one that failed longest ago.
 func (p *peer) goesBefore(q *peer, height uint64) bool {
 	if p.claims(height) != q.claims(height) {

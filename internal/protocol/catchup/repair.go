@@ -85,8 +85,9 @@ func (s *Syncer) requestRepairs() {
 		}
 		r := s.repairs[i]
 		holders := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return p.pruned >= r.last })
-		p := holders[r.turn%len(holders)]
-		s.send(p, forRepair, r.portion(p, fitting(s.pipeline.blockBytes, maxBlocks)), timing.SyncTimeout)
+		for _, p := range s.Chooser.forRepair(holders, r) {
+			s.send(p, forRepair, r.portion(p, fitting(s.pipeline.blockBytes, maxBlocks)), timing.SyncTimeout)
+		}
 		r.turn, r.misses = r.turn+1, r.misses+1
 		r.retryAt = s.clock.now.Add(min(timing.SyncHedge*time.Duration(r.misses), timing.SyncTimeout))
 		s.repairs = append(slices.Delete(s.repairs, i, i+1), r)

@@ -85,3 +85,15 @@ func TestOldDamageThatNobodyCanMendDoesNotShutOutNewDamage(t *testing.T) {
 		})
 	}
 }
+
+func TestNoCrowdOfSilentPeersHoldsUpARepair(t *testing.T) {
+	for seed := range uint64(8) {
+		w := besieged(t, small(), smallTip, seed, true, tactics["silent"])
+		w.startAt(smallTip)
+		w.Repair(7)
+		w.run(30 * time.Second)
+		if len(w.repaired) == 0 {
+			t.Errorf("with seed %d the block is still damaged", seed)
+		}
+	}
+}
