@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -142,4 +143,21 @@ func TestValidatorsThatNeverAnswerCostAKeeperOneTour(t *testing.T) {
 	w.run(timing.Visit - time.Second)
 	w.wantRebases()
 	w.reach(oldTip, timing.Visit)
+}
+
+// The node cannot tell this liar from a twin that has died, whose blocks it may then be the last to hold.
+func TestAContactThatSendsOldBlocksAndStopsDoesNotStopAKeeper(t *testing.T) {
+	if known.Open(t, 63) {
+		return
+	}
+	liar := &server{name: "liar", archive: true, first: 10000, tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		if len(r.Blocks) > 0 && r.Blocks[0].Proof.Header.Height > 11000 {
+			return nil
+		}
+		return r
+	}}
+	w := newWorld(t, old(), append(honest(3), liar)...)
+	w.Syncer.rebase.window = 24 * time.Hour
+	w.list(liar)
+	w.reach(oldTip, 5*time.Minute)
 }
