@@ -200,6 +200,11 @@ func TestTheOperatorCanGiveUpBlocksThatARebuildingNodeWaitsFor(t *testing.T) {
 		n.Must(p.Restore(backup))
 	}
 	loseIndex(n, follower)
+	catalog := filesOf(n, follower, "store/blobs/*.cat")[0] // It has the other copy of those headers.
+	entries, err := os.ReadFile(catalog)
+	n.Must(err)
+	clear(entries[:len(entries)/3])
+	n.Must(os.WriteFile(catalog, entries, 0o600))
 	n.Must(follower.Start())
 	n.Start(n.Validators[:2]...)
 	lost := n.WaitStatus(n.Validators[0], "waits for the lost blocks", func(s client.Status) bool { return s.Sync != nil && s.Sync.Target > backedUp+20 }).Sync.Target

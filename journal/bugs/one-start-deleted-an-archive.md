@@ -11,4 +11,4 @@
 
 **Fix.** A file `label` in the store records the window. A start with a shorter one is refused before anything is written. `barge prune` confirms it, also on a full disk and without an index. If the label is lost, a start that would give up any block is refused.
 
-**Cost.** One more file, and one more command for an operator who lowers `storage.keep`. A store without the label is still opened.
+**Cost.** One more file, and one more command for an operator who lowers `storage.keep`.

@@ -37,7 +37,7 @@ type catalog struct {
 	fs       vfs.FS
 	dir      string
 	fuse     *fuse
-	seed     uint32 // of the checksums, so that another chain's entries fail them
+	seed     uint32 // of the checksums, so that another chain's entries fail them, and another format's
 	slotSize int
 
 	// Only the store's writer uses these.
@@ -70,7 +70,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func newCatalog(fs vfs.FS, dir string, fuse *fuse, g *chain.Genesis) *catalog {
 	genesis := g.Hash()
-	c := &catalog{fs: fs, dir: dir, fuse: fuse, seed: crc32.Checksum(genesis[:], castagnoli)}
+	c := &catalog{fs: fs, dir: dir, fuse: fuse, seed: crc32.Checksum(append(genesis[:], comparer.Name...), castagnoli)}
 	c.slotSize = len(c.encode(largestEntry(g)))
 	return c
 }

@@ -117,3 +117,19 @@ func TestAStoreWithoutABlockBelongsToNoChain(t *testing.T) {
 	c.agrees(t, c.open(t, fs, Options{}))
 	refuses(t, fs, otherGenesis(), smallArchive, ErrOtherChain)
 }
+
+// The releases before the label wrote entries that still decode, of headers that are no longer valid.
+func TestACatalogOfAnEarlierFormatIsNotRebuiltFrom(t *testing.T) {
+	c := newHistory(1)
+	fs, _ := c.filled(t, smallArchive, 10)
+	lose(t, fs, losses["both"])
+	own, earlier := newStore(fs, testDir, c.Genesis, Options{}).catalog, newStore(fs, testDir, c.Genesis, Options{}).catalog
+	genesis := c.Genesis.Hash()
+	earlier.seed = crc32.Checksum(genesis[:], castagnoli)
+	for height := uint64(1); height <= 10; height++ {
+		e, err := own.read(height)
+		ok(t, errors.Join(err, earlier.write(e)))
+	}
+	ok(t, earlier.close())
+	refuses(t, fs, c.Genesis, smallArchive, nil)
+}
