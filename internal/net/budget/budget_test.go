@@ -263,16 +263,17 @@ func TestOnlyAKeyThatHasLatelyWaitedIsThrottled(t *testing.T) {
 
 func TestAnswersAreFreeAndTheSameFramesUnaskedAreNot(t *testing.T) {
 	for request, answer := range map[wire.Message]frame{
-		&wire.Want{}:                   fullBlob,
-		&wire.Want{Form: wire.Relayed}: {wire.KindPiece, 11_500},
-		&wire.Want{Form: wire.Relayed}: {wire.KindPiece, 3 * 11_500},
-		&wire.Want{Form: wire.Striped}: fullBlob,
-		&wire.SyncRequest{}:            {wire.KindSyncReply, wire.MaxSyncBytes},
-		&wire.Follow{Feed: true}:       fullBlob,
-		&wire.Follow{Feed: true}:       {wire.KindFollowReply, 2000},
-		&wire.Progress{Height: 1}:      {wire.KindVotes, 2 * validators * 115},
-		&wire.Progress{Height: 2}:      {wire.KindQuorum, 8000},
-		&wire.Recall{}:                 {wire.KindRecollection, 16_000},
+		&wire.Want{}:                                fullBlob,
+		&wire.Want{Form: wire.Relayed}:              {wire.KindPiece, 11_500},
+		&wire.Want{Form: wire.Relayed}:              {wire.KindPiece, 3 * 11_500},
+		&wire.Want{Form: wire.Striped}:              fullBlob,
+		&wire.Want{Form: wire.Relayed, Stripes: 14}: {wire.KindPiece, 14 * 11_500},
+		&wire.SyncRequest{}:                         {wire.KindSyncReply, wire.MaxSyncBytes},
+		&wire.Follow{Feed: true}:                    fullBlob,
+		&wire.Follow{Feed: true}:                    {wire.KindFollowReply, 2000},
+		&wire.Progress{Height: 1}:                   {wire.KindVotes, 2 * validators * 115},
+		&wire.Progress{Height: 2}:                   {wire.KindQuorum, 8000},
+		&wire.Recall{}:                              {wire.KindRecollection, 16_000},
 	} {
 		s, asked, other := newScene(), network.Validators[1].Key, network.Validators[2].Key
 		for range 1000 {

@@ -18,7 +18,7 @@ const (
 	rememberedBlocks = 24
 	// pieceShare is what a validator holds of a blob for a neighbour, times the number of validators, if there are five regions.
 	pieceShare = 12
-	// furtherStripes is how many more a relay may pass on for one request, in a region of 14 or more. It cannot tell that they are a liar's junk.
+	// furtherStripes is how many more a relay may pass on for one request, unless that allows more. It cannot tell that they are a liar's junk.
 	furtherStripes = 2
 )
 
@@ -60,7 +60,7 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 		case wire.Whole, wire.Striped: // Stripes are part of the guarantee, but an origin that has sent too many answers with the whole blob.
 			expect(wire.KindBlob)
 		case wire.Relayed:
-			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, stripeBytes).times(furtherStripes))
+			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, stripeBytes).times(float64(max(furtherStripes, m.Stripes))))
 			fallthrough
 		default:
 			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, b.limits.Size(wire.KindPiece)*pieceShare/max(n, pieceShare/2)).times(a.fragments))

@@ -20,6 +20,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -393,4 +394,19 @@ func TestAPayloadsRetryIsNotRefusedForItsOwnPieces(t *testing.T) {
 			t.Error(err)
 		}
 	}, longRetention)
+}
+
+func TestANewPayloadLastsForTheRetentionWhateverItSharesWithAnOlderOne(t *testing.T) {
+	if known.Open(t, 95) {
+		return
+	}
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node := t.Context(), n.Add()
+		must(node.PostPayload(ctx, "a", slices.Concat(full(1), full(0))))
+		time.Sleep(retention * 3 / 4)
+		r := must(node.PostPayload(ctx, "a", slices.Concat(full(2), full(0))))
+		if left := time.Until(r.ExpiresAt.Std()); left < retention*3/4 {
+			t.Errorf("it has %v left of %v", left, retention)
+		}
+	})
 }

@@ -239,3 +239,18 @@ func TestAProposerOnAnOverloadedNetworkAsksAFarOriginForTheWholeBlob(t *testing.
 		t.Fail()
 	}
 }
+
+func TestTheNextRoundsProposerFetchesARollupsPostsOnceTheSealIsOverdue(t *testing.T) {
+	n := newNode(t, proposerOf(2, 1), oneRegion)
+	n.commit(time.Second, "a")
+	n.offered(bystander)
+	refs := pool.Refs("rollup", n.newBlobs(1))
+	n.fetcher.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: net.Post(0, refs...).Signed()}}})
+	n.fetcher.Prepare()
+	blobstest.ExpectSent[*wire.Want](n.Node)
+	n.Wait(net.LongestGap() + timing.Crossing)
+	n.fetcher.Prepare()
+	if want := blobstest.ExpectSent[*wire.Want](n.Node, bystander)[0]; want.Commitment != refs[0].Commitment {
+		t.Error("it has asked for a post of the commons")
+	}
+}

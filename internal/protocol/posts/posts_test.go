@@ -188,18 +188,26 @@ func TestOnlyASteadyStreamOfBlocksShowsThatTheClockIsAhead(t *testing.T) {
 		gap, live, now time.Duration
 		highest        uint64
 		believed       bool
+		blocks         int
 	}{
-		"blocks keep coming":     {pending.ByStream, stale, stale + ms, stale, 0, true},
-		"not for long enough":    {pending.ByStream, stale, stale, 0, 0, false},
-		"the last was fetched":   {pending.BySync, 0, time.Minute, 0, 0, false},
-		"it came after silence":  {pending.ByStream, stale + ms, time.Minute, 0, 0, false},
-		"they have stopped":      {pending.ByStream, 0, time.Minute, stale + ms, 0, false},
-		"it knows of later ones": {pending.ByStream, 0, time.Minute, 0, 5, false},
+		"blocks keep coming":                {pending.ByStream, stale, stale + ms, stale, 0, true, 5},
+		"a stall has ended with old blocks": {pending.ByStream, stale, stale + ms, stale, 0, false, 2},
+		"not for long enough":               {pending.ByStream, stale, stale, 0, 0, false, 5},
+		"the last was fetched":              {pending.BySync, 0, time.Minute, 0, 0, false, 5},
+		"it came after silence":             {pending.ByStream, stale + ms, time.Minute, 0, 0, false, 5},
+		"they have stopped":                 {pending.ByStream, 0, time.Minute, stale + ms, 0, false, 5},
+		"it knows of later ones":            {pending.ByStream, 0, time.Minute, 0, 10, false, 5},
 	} {
 		n := newNode(t, 0, oneRegion)
 		n.commit(time.Second, "a")
 		n.Wait(2 * time.Hour)
 		n.TipMoved(pending.BySync, 0)
+		now := n.Host.Time
+		for range c.blocks {
+			n.Host.Time = n.Heights.Tip().Time.Add(time.Second)
+			n.Committed(n.Commit("a"), nil)
+		}
+		n.Host.Time = now
 		n.Wait(c.live)
 		n.Heights.NoteCommit()
 		n.TipMoved(c.how, c.gap)

@@ -2,6 +2,7 @@ package queue_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/barge-chain/barge/chain"
@@ -47,4 +48,27 @@ func TestALargeBlockOfPostsWithManyOriginsIsNotFetchedSeveralTimes(t *testing.T)
 	if asks := len(f.Plan(f, queue.Turn{Height: 1, Room: net.MaxBlobs}).Asks); asks <= net.MaxBlobs || asks > net.MaxBlobs*5/4 {
 		t.Errorf("it asks for %d blobs to fill a block of %d", asks, net.MaxBlobs)
 	}
+}
+
+func TestABlockHasRoomForFewRepeatsAndGivesItToTheForemostPosts(t *testing.T) {
+	usual := net
+	net = chaintest.New(40, func(p *chain.Params) { p.MaxBlobs = 60 })
+	t.Cleanup(func() { net = usual })
+	f := newFixture(t)
+	old := f.newPost("a", net.MaxBlobs-1)
+	f.commit(nil, old...)
+	var committed chain.Set
+	for i := range old {
+		committed.Add(i)
+	}
+	var fresh []chain.BlobRef
+	for origin := 20; origin > 0; origin-- {
+		fresh = append(fresh, f.newPost("a", 1)...)
+		f.add(origin, wire.Offered{Signed: f.sign(origin, append(slices.Clone(old), fresh[len(fresh)-1])), Committed: committed})
+	}
+	plain := f.offer(0, "a", 1)
+	plan := f.fetch()
+	f.expect(picked(plan), fresh[:2], plain)
+	f.Name(plan.Picks)
+	f.expect(picked(f.fetch(picked(plan)...)))
 }

@@ -177,11 +177,25 @@ func TestOldestFirstAndBatchesWhole(t *testing.T) {
 	}
 }
 
-func TestAPostIsAsOldAsItsOldestOfferSays(t *testing.T) {
-	f := newFixture(t)
-	first, second := f.offer(0, "a", 1), f.offer(1, "b", 1)
-	f.add(2, wire.Offered{Signed: f.sign(1, second), Waited: time.Second})
-	f.expect(picked(f.fetch()), second, first)
+func TestAPostIsAsOldAsItsOldestOfferSaysIfItsAuthorOrItsSignatureBearsThatOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		origin   int
+		signedAt time.Duration
+		believed bool
+	}{"its author": {1, time.Second, true}, "an old signature": {2, 0, true}, "a copy": {2, time.Second, false}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Wait(time.Second)
+			first, second := f.offer(0, "a", 1), f.newPost("b", 1)
+			signed := net.SignPost(net.Keys[1], nil, second, c.signedAt+2*ms)
+			f.Wait(ms)
+			f.add(3, wire.Offered{Signed: signed})
+			if f.add(c.origin, wire.Offered{Signed: signed, Waited: time.Second}); c.believed {
+				first, second = second, first
+			}
+			f.expect(picked(f.fetch()), first, second)
+		})
+	}
 }
 
 func TestNoBlobIsPickedTwiceForABlock(t *testing.T) {

@@ -1,0 +1,66 @@
+package queue_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// A validator copies the offers of a rollup's newer posts, and says that they are an hour old. Every third block is empty, as a liar's may be.
+func TestFalseAgesOnCopiesHoldNoOlderPostBack(t *testing.T) {
+	const honest, other, liar = 0, 1, 2
+	for _, claimed := range []time.Duration{0, time.Hour} {
+		t.Run(fmt.Sprint("the copies claim ", claimed), func(t *testing.T) {
+			f := newFixture(t)
+			f.register("rollup", 9*chain.BlobPerSecond/2)
+			for range 10 {
+				f.block()
+			}
+			oldest := f.offer(honest, "rollup", 1)
+			newer := func(posts int) {
+				for range posts {
+					signed := f.sign(other, f.newPost("rollup", 1))
+					f.add(other, wire.Offered{Signed: signed})
+					f.add(liar, wire.Offered{Signed: signed, Waited: claimed})
+				}
+			}
+			f.commit(nil) // A second passes.
+			f.commit(nil)
+			newer(4)
+			passed, overtakers := 0, 0
+			for second := range 45 {
+				if newer(4); second%3 == 2 {
+					f.commit(nil)
+					continue
+				}
+				block := f.block()
+				if includes(block, oldest) {
+					break
+				}
+				passed, overtakers = passed+1, overtakers+len(block)
+			}
+			if passed > 3 {
+				t.Errorf("%d honest blocks passed over the oldest post, which is within its share, for %d newer ones", passed, overtakers)
+			}
+		})
+	}
+}
+
+// A standby has a follower's newer posts before the honest ones offer them, and can hand out their bytes.
+func TestTheOnlyOriginOfAPostCannotAgeIt(t *testing.T) {
+	if known.Open(t, 47) {
+		return
+	}
+	f := newFixture(t, "rollup")
+	oldest := f.offer(0, "rollup", 1)
+	for range net.MaxBlobs {
+		f.add(2, wire.Offered{Signed: f.sign(1, f.newPost("rollup", 1)), Waited: time.Hour})
+	}
+	if !includes(picked(f.fetch()), oldest) {
+		t.Error("newer posts have taken the oldest one's slot")
+	}
+}

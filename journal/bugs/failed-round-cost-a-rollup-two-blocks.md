@@ -1,0 +1,14 @@
+# A flooder's failed round cost a rollup's post two blocks
+
+- **Bug:** none
+- **State:** fixed
+- **Found by:** the simulator's test of a flood by a third, on other seeds
+- **Tests:** `TestTheNextRoundsProposerFetchesARollupsPostsOnceTheSealIsOverdue`
+
+**How it showed.** A registered post waited about 3 s, where that test allows 2.5.
+
+**Cause.** The next round's proposer began to fetch only when its round opened, and its block waits 250 ms at most. So it went without the post.
+
+**Fix.** It fetches the posts within registered shares once the present round is overdue, or its proposer is throttled.
+
+**Cost.** Those posts are fetched twice if a late round succeeds after all.
