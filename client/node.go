@@ -36,6 +36,9 @@ type Node struct {
 // HeaderGenesis names the chain that a post is meant for, by the hash of its genesis in hex.
 const HeaderGenesis = "Barge-Genesis"
 
+// HeaderWaited says how many milliseconds ago a post was first made, so that it keeps its place at another node.
+const HeaderWaited = "Barge-Waited"
+
 // Post sends a blob and waits until it is committed.
 func (n Node) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
 	return decode[chain.Receipt](n.do(ctx, http.MethodPost, namespacePath(ns, "blobs"), rawBytes(), bytes.Clone(data)))

@@ -12,3 +12,5 @@
 **Fix.** It fetches the posts within registered shares once the present round is overdue, or its proposer is throttled.
 
 **Cost.** Those posts are fetched twice if a late round succeeds after all.
+
+On one of six seeds the longest wait is still 2.7 s. There two flooders have their turns in a row before anybody has throttled them, and a liar may take 3 to 5 s over its own round.

@@ -37,7 +37,11 @@ type submission func(done func([]chain.Receipt, error)) (forget func())
 
 func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, error) {
 	began := monotonic.Now()
-	receipts, err := n.await(ctx, submit)
+	receipts, err := n.await(ctx, func(done func([]chain.Receipt, error)) func() {
+		forget := submit(done)
+		n.replica.Backdate(api.Waited(ctx))
+		return forget
+	})
 	switch {
 	case err == nil:
 		n.metrics.postWait.Observe(time.Since(began).Seconds())

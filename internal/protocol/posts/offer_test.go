@@ -321,3 +321,14 @@ func TestPostsThatAreSignedAgainAndAgainKeepNoOtherFromTheNextProposer(t *testin
 		}
 	}
 }
+
+func TestAPostThatHasWaitedAtAnotherNodeKeepsItsAge(t *testing.T) {
+	n := newNode(t, bystander, oneRegion)
+	n.post("rollup", n.newBlobs(1)...)
+	n.Wait(time.Second)
+	moved := n.post("rollup", n.newBlobs(1)...)
+	n.Backdate(5 * time.Second)
+	if first := n.expectOffers(coming...)[0].Posts[0]; !first.Signed.Refs[0].Matches(moved.blobs[0]) || first.Waited != 5*time.Second {
+		t.Errorf("the foremost post has waited %v", first.Waited)
+	}
+}

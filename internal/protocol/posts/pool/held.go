@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -69,6 +70,15 @@ func (a ages) nextBlock(now time.Time) {
 		}
 		if len(posts) == 0 {
 			delete(a, name)
+		}
+	}
+}
+
+// Backdate gives a client's post the time at which it was first made at another node, unless it is older already.
+func Backdate(p *Pool, client Client, since time.Time) {
+	for _, post := range p.posts {
+		if since.Before(post.since) && slices.ContainsFunc(post.waiters, func(w waiter) bool { return w.client == client }) {
+			post.since = since
 		}
 	}
 }

@@ -1,0 +1,34 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/barge-chain/barge/client"
+)
+
+// oldestClaim is the most that a client's word adds to a post's age. No request waits for longer at one node.
+const oldestClaim = 30 * time.Second
+
+type ageKey struct{}
+
+// withAge notes in a request's context how long its client says that the post has waited elsewhere.
+func withAge(r *http.Request) (*http.Request, error) {
+	text := r.Header.Get(client.HeaderWaited)
+	if text == "" {
+		return r, nil
+	}
+	millis, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return nil, refuse(client.ErrInvalid, "%s must be a number of milliseconds.", client.HeaderWaited)
+	}
+	return r.WithContext(context.WithValue(r.Context(), ageKey{}, min(time.Duration(millis)*time.Millisecond, oldestClaim))), nil
+}
+
+// Waited returns how long the post that a [Backend] is given with a context has waited before it came here.
+func Waited(ctx context.Context) time.Duration {
+	waited, _ := ctx.Value(ageKey{}).(time.Duration)
+	return waited
+}
