@@ -14,10 +14,10 @@ import (
 const honestDrawn = 6
 
 // draw asks origins by lot for some posts that the block lacks. Those within registered shares have a draw of their own.
-// There is none while blocks are full of such posts: the origins that are asked first do deliver then, and the others have a backlog.
+// While blocks are full of such posts, honest origins have a backlog and would all answer. The draw is then only for authors that are starved.
 func draw(p *planner, w *window, lacking []*order.Post) {
 	for _, reserved := range []bool{true, false} {
-		if !p.letDown || !p.world.Shares().HadRoom(reserved) {
+		if !p.letDown {
 			continue
 		}
 		origins, choices := choicesAmong(p, lacking, reserved)
@@ -45,9 +45,9 @@ type choice struct {
 
 // choicesAmong returns the origins that are not late and offer posts of one kind, and for each those posts in their order.
 func choicesAmong(p *planner, posts []*order.Post, reserved bool) (origins []int, choices map[int][]choice) {
-	choices = map[int][]choice{}
+	choices, shares := map[int][]choice{}, p.world.Shares()
 	for _, post := range posts {
-		if post.Reserved() != reserved || post.Account.IsRegistry() {
+		if post.Reserved() != reserved || post.Account.IsRegistry() || !shares.HadRoom(reserved) && !shares.IsStarved(post.Account) {
 			continue
 		}
 		for _, o := range p.offers[post.Index] {

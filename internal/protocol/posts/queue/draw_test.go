@@ -125,3 +125,21 @@ func TestOffersThatAreWithdrawnInAStallLeaveNothingBehind(t *testing.T) {
 		t.Errorf("it keeps %d offers of one origin", f.Len())
 	}
 }
+
+// Each proposer has the flood in its own pool, so blocks are full although no origin delivers.
+func TestAFloodThatFillsTheBlocksDoesNotLetLiarsStarveAnAuthor(t *testing.T) {
+	f := newLargeFixture(t)
+	for range 10 {
+		refs, authors := f.newPost("flood", net.MaxBlobs), map[chain.BlobRef]chain.PublicKey{}
+		for _, ref := range refs {
+			authors[ref] = net.Validators[100].Key
+		}
+		f.commit(authors, refs...)
+	}
+	for liar := range manyLiars {
+		f.promise(liar, "junk", net.MaxBlobs)
+	}
+	honest := f.offer(manyValidators-1, "polite", 1)
+	f.waitOut(1)
+	f.expect(picked(f.fetch()), honest)
+}
