@@ -9,6 +9,6 @@
 
 **Cause.** An archive never jumped, even on an empty disk.
 
-**Fix.** An empty archive jumps to where the oldest archive among its contacts begins, once every follower among them has answered. If the edge is a validator's, every contact must have answered. It never begins where an ordinary node does, and never jumps once it holds a block.
+**Fix.** An empty archive jumps to where the oldest archive among its contacts begins, once it has waited for them as a node with `storage.keep` does. It never begins where an ordinary node does, and never jumps once it holds a block.
 
 **Cost.** A reply says whether its sender is an archive.

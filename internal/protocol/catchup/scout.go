@@ -24,6 +24,7 @@ const (
 // the search lasts. The validators are many, and are visited on tours, a few at a time.
 type Scout struct {
 	followers, validators []*contact
+	mustVote              bool // this node is a validator
 
 	began  time.Time // of the tour under way, or of the next; zero while nothing is sought
 	rest   limit.Backoff
@@ -37,13 +38,16 @@ type contact struct {
 	gaveAt   time.Time // when it last sent a block during a visit
 }
 
-// NewScout gives a Syncer the node's contacts.
-func NewScout(s *Syncer, contacts []wire.Contact) *Scout {
+// NewScout gives a Syncer the node's contacts, among which a validator may find itself.
+func NewScout(s *Syncer, self chain.PublicKey, contacts []wire.Contact) *Scout {
 	scout := s.rebase.scout
+	scout.mustVote = s.g.IndexOf(self) >= 0
 	for _, c := range contacts {
-		if s.g.IndexOf(c.Key) >= 0 {
+		switch {
+		case c.Key == self:
+		case s.g.IndexOf(c.Key) >= 0:
 			scout.validators = append(scout.validators, &contact{Contact: c})
-		} else {
+		default:
 			scout.followers = append(scout.followers, &contact{Contact: c})
 		}
 	}
@@ -82,11 +86,14 @@ func (s *Scout) forgetAnswers() {
 }
 
 // awaited returns a contact that may have older blocks than any that has answered, or nil.
-// A third of the validators may never answer, so unless all are needed one tour is enough for them.
-func (s *Scout) awaited(all bool) *contact {
+// A third of the validators may never answer, so they get one tour. So do a validator's
+// followers, since the chain may need its vote and must depend on no follower.
+func (s *Scout) awaited() *contact {
 	contacts := s.followers
-	if all || !s.toured {
+	if !s.toured {
 		contacts = slices.Concat(contacts, s.validators)
+	} else if s.mustVote {
+		return nil
 	}
 	if i := slices.IndexFunc(contacts, func(c *contact) bool { return !c.answered }); i >= 0 {
 		return contacts[i]

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -19,7 +20,7 @@ func (w *world) list(servers ...*server) *Scout {
 	for _, s := range servers {
 		contacts = append(contacts, wire.Contact{Key: s.key(), Name: s.name})
 	}
-	return NewScout(w.Syncer, contacts)
+	return NewScout(w.Syncer, chain.PublicKey{}, contacts)
 }
 
 func (w *world) wantRebases(heights ...uint64) {
@@ -139,7 +140,7 @@ func TestEveryContactIsVisitedForABlockThatTheUsualPeersCannotRepair(t *testing.
 func TestValidatorsThatNeverAnswerCostAKeeperOneTour(t *testing.T) {
 	w := newWorld(t, old(), honest(2)...)
 	w.Syncer.rebase.window = time.Hour
-	NewScout(w.Syncer, []wire.Contact{{Key: old().Validators[0].Key}})
+	NewScout(w.Syncer, chain.PublicKey{}, []wire.Contact{{Key: old().Validators[0].Key}})
 	w.run(timing.Visit - time.Second)
 	w.wantRebases()
 	w.reach(oldTip, timing.Visit)
@@ -159,5 +160,50 @@ func TestAContactThatSendsOldBlocksAndStopsDoesNotStopAKeeper(t *testing.T) {
 	w := newWorld(t, old(), append(honest(3), liar)...)
 	w.Syncer.rebase.window = 24 * time.Hour
 	w.list(liar)
+	w.reach(oldTip, 5*time.Minute)
+}
+
+// amongValidators returns the world of validator 0 of four, with an empty disk. It lists all four, and any followers.
+// The others are archives that began at block 100, and the last few of them are down.
+func amongValidators(t *testing.T, down int, followers ...wire.Contact) *world {
+	h := &history{Network: chaintest.New(4, func(p *chain.Params) { p.Retention.Duration = time.Minute })}
+	for parent := h.Anchor(); len(h.blocks) < 300; parent = h.blocks[len(h.blocks)-1].Header().Anchor() {
+		h.blocks = append(h.blocks, h.Block(parent, "test"))
+	}
+	w, contacts := newWorld(t, h), followers
+	for i, v := range h.Validators {
+		if contacts = append(contacts, wire.Contact{Key: v.Key}); i > 0 && i < 4-down {
+			w.connect(&server{id: v.Key, archive: true, first: 100})
+		}
+	}
+	NewScout(w.Syncer, h.Validators[0].Key, contacts)
+	return w
+}
+
+func TestAValidatorDoesNotWaitForItself(t *testing.T) {
+	w := amongValidators(t, 0)
+	w.Syncer.rebase.archive = true
+	w.reach(300, timing.Visit/2)
+}
+
+func TestNoContactThatIsDownKeepsAValidatorFromCatchingUp(t *testing.T) {
+	archive := amongValidators(t, 1)
+	archive.Syncer.rebase.archive = true
+	keeper := amongValidators(t, 0, wire.Contact{Key: chain.PublicKey{1}})
+	keeper.Syncer.rebase.window = time.Hour
+	for _, w := range []*world{archive, keeper} {
+		w.reach(300, 2*timing.Visit)
+		w.wantRebases(100)
+	}
+}
+
+// That follower may be its twin, and a node that has jumped cannot take older blocks any more.
+func TestNoContactThatIsDownKeepsAFollowerFromCatchingUp(t *testing.T) {
+	if known.Open(t, 108) {
+		return
+	}
+	w := newWorld(t, old(), honest(3)...)
+	w.Syncer.rebase.window = time.Hour
+	w.list(&server{name: "down"})
 	w.reach(oldTip, 5*time.Minute)
 }

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -37,6 +38,7 @@ func newHistory(heights int, retention time.Duration, blobs, size int) *history 
 type server struct {
 	*history
 	name    string
+	id      chain.PublicKey // its key, if that is not made from its name
 	cost    int
 	delay   time.Duration
 	tip     uint64
@@ -50,7 +52,9 @@ type server struct {
 	banned  bool
 }
 
-func (s *server) key() chain.PublicKey { return chain.PublicKey(chain.Sum([]byte(s.name))) }
+func (s *server) key() chain.PublicKey {
+	return cmp.Or(s.id, chain.PublicKey(chain.Sum([]byte(s.name))))
+}
 
 func (s *server) announced() uint64 {
 	if s.claims != nil {
