@@ -32,6 +32,9 @@ type outcome[T any] struct {
 	err   error
 }
 
+// beganKey has the time of a post's first attempt, in the context of a later one.
+type beganKey struct{}
+
 // ask returns the first good answer to a read.
 func ask[T any](ctx context.Context, c *Client, timeout time.Duration, try attempt[T]) (T, error) {
 	return askAround(ctx, c, 0, timeout, try)
@@ -46,8 +49,13 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 		client: c, blobs: blobs, next: int(c.preferred.Load()),
 		candidates: make([]candidate, len(c.nodes)), failures: make([]error, len(c.nodes)),
 	}
+	began, attempts := time.Now(), 0
 	for tick := time.Tick(minPause); ; {
 		for _, node := range call.due(ctx) {
+			ctx := ctx
+			if attempts++; attempts > 1 && blobs > 0 {
+				ctx = context.WithValue(ctx, beganKey{}, began)
+			}
 			transfer := &call.candidates[node].wait.transfer
 			go func() {
 				bounded, cancel := context.WithTimeout(context.WithValue(ctx, transferKey{}, transfer), timeout)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -490,4 +491,22 @@ func TestAPausedArchiveIsWaitedForFromTheFirstRead(t *testing.T) {
 		return
 	}
 	readFromAPausedArchive(t, false)
+}
+
+func TestAPostThatFailsOverSaysHowLongItHasWaited(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		var ages []string
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost {
+				if ages = append(ages, r.Header.Get(client.HeaderWaited)); len(ages) == 1 {
+					time.Sleep(300 * time.Millisecond)
+					return nil, errors.New("the node has failed")
+				}
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, n.Add(), n.Add())
+		if must(c.Post(ctx, "a", []byte("moved"))); !slices.Equal(ages, []string{"", "300"}) {
+			t.Errorf("its tries said %q", ages)
+		}
+	})
 }

@@ -187,6 +187,9 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	if n.Chain != (chain.Hash{}) && method == http.MethodPost {
 		req.Header.Set(HeaderGenesis, n.Chain.String())
 	}
+	if began, ok := ctx.Value(beganKey{}).(time.Time); ok && method == http.MethodPost {
+		req.Header.Set(HeaderWaited, strconv.FormatInt(time.Since(began).Milliseconds(), 10))
+	}
 	t, _ := ctx.Value(transferKey{}).(*transfer)
 	if t != nil && len(body) > 0 {
 		req.Body = t.meter(req.Body)

@@ -147,11 +147,17 @@ func (f *floods) answer(to chain.PublicKey, name chain.Namespace) {
 
 // take adds a part of a proof. Its sender is asked again if it may have more of use.
 func (f *floods) take(c *claim, m *wire.FloodProof) error {
-	c.asked, f.queryAt = false, f.queryAt.Add(time.Duration(len(m.Posts))*timing.ProofPerPost)
+	if c.asked = false; f.queryAt.Before(f.Now()) {
+		f.queryAt = f.Now()
+	}
+	f.queryAt = f.queryAt.Add(time.Duration(len(m.Posts)) * timing.ProofPerPost)
 	added := 0
 	for _, post := range m.Posts {
 		if post.Refs[0].Namespace != c.floods[0].Namespace || !counts(f.world, post) || !f.unsaved.adds(f.world, post) {
 			continue
+		}
+		if !slices.ContainsFunc(post.Refs, func(ref chain.BlobRef) bool { _, repeats := Repeats(f.env, ref, post.Time); return !repeats }) {
+			continue // Anybody has any number of committed posts, so they must cost no check of a signature.
 		}
 		verified, err := f.env.Genesis.VerifyPost(post)
 		if err != nil {

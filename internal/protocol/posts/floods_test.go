@@ -96,6 +96,14 @@ func TestRefusedPostsProveAFloodAndEachPeerGetsTheProofOnceForAClaim(t *testing.
 	}
 }
 
+func TestCommittedPostsInAProofCostNoCheckOfASignature(t *testing.T) {
+	n := newOldNode(t, bystander)
+	posts, blobs := n.signMany(1)
+	n.commit(time.Second, "rollup", blobs...)
+	posts[0].Signature[0]++
+	n.Must(n.isShown(proposerOf(1, 0), posts))
+}
+
 func TestAProofThatWasNotAskedForIsIgnored(t *testing.T) {
 	n := newOldNode(t, bystander)
 	posts, _ := n.signMany(1)
