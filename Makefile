@@ -42,7 +42,7 @@ lint: bin/staticcheck
 
 # With the race detector, which the nodes that test/ starts then have too.
 unit:
-	go test -race -count=1 -timeout 30m $$(go list ./... | grep -vE '/internal/(lab/(sim|adversary|checker)|storage/store)$$')
+	go test -race -count=1 -timeout 30m $$(go list ./... | grep -vE '/internal/(lab/(sim|adversary|checker|hostile)|storage/store)$$')
 
 # The store's share of that is slow, but needs no real clock. A simulation has one goroutine, so it can race only with
 # Pebble's and with other simulations. The seeds try both under every kind of fault, and the scripted tests would add nothing.
@@ -50,9 +50,9 @@ raced:
 	go test -race -count=1 -timeout 60m ./internal/storage/store
 	go test -race -count=1 -timeout 60m ./internal/lab/sim -run '^TestSeeds'
 
-# The adversary's saved attacks and a short search, and then the attacks among 120 validators, with hashes for signatures.
+# The adversary's saved attacks and a short search, a few seeds of the hostile members, and then the attacks among 120 validators, with hashes for signatures.
 attacked:
-	go test -count=1 ./internal/lab/adversary
+	go test -count=1 ./internal/lab/adversary ./internal/lab/hostile
 	mkdir -p bin && internal/lab/adversary/lean.sh bin/adversary
 	cd internal/lab/adversary && ../../../bin/adversary -test.run Among120 -large -test.parallel 4
 
