@@ -1,6 +1,6 @@
 # A flooder's failed round cost a rollup's post two blocks
 
-- **Bug:** none
+- **Bug:** 115
 - **State:** fixed
 - **Found by:** the simulator's test of a flood by a third, on other seeds
 - **Tests:** `TestTheNextRoundsProposerFetchesARollupsPostsOnceTheSealIsOverdue`

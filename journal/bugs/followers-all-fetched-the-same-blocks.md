@@ -1,6 +1,6 @@
 # The followers of a returning region all fetched the same blocks
 
-- **Bug:** none; `TestARegionReturns` failed now and then
+- **Bug:** 116
 - **State:** fixed
 - **Found by:** the simulator
 - **Tests:** `TestFollowersAskTheirValidatorsForDifferentBlocksThatNoNeighbourHas`, `TestARegionReturns`

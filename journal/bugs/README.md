@@ -1,0 +1,114 @@
+# The numbered bugs
+
+Independent reviews of `6dca25a` found bugs 1 to 91, and testers found the rest while those were being fixed. Each file says how the bug showed, who found it, its cause, its fix, its tests and what the fix cost.
+Those that are not fixed are also in the [known issues](../../README.md#known-issues). [bugs.md](../bugs.md) has the earlier ones.
+
+| Bug | What went wrong | State |
+|---|---|---|
+| [1](a-wiped-validator-was-its-own-witness.md) | A wiped validator was its own witness, and the chain forked | fixed |
+| [2](liars-used-up-a-recoverys-wait.md) | Liars used up the wait of a recovery, and the chain forked | partly fixed |
+| [3](a-fresh-snapshot-skipped-the-listening.md) | A quorum on fresh snapshots did not listen, and forked beside a follower | partly fixed |
+| [4](a-forgotten-vote-in-a-polka-was-overlooked.md) | A validator overlooked its own forgotten vote in a polka | fixed |
+| [5](an-old-disk-made-two-proposals.md) | One old disk made two proposals for one round | partly fixed |
+| [6](a-restore-by-the-runbook-signed-twice.md) | A restore by the runbook signed twice | partly fixed |
+| [7](paused-node-denied-a-saved-blob.md) | A paused node said 404 for a saved blob | fixed |
+| [8](slow-clock-and-lag-denied-a-saved-blob.md) | A node with a slow clock that lagged by as much said 404 for a saved blob | fixed |
+| [9](one-liar-passed-off-an-old-registry.md) | One lying node of three passed off an old registry | fixed |
+| [10](stale-registry-refused-a-valid-post.md) | A node refused a valid post for good, by a registry that had been replaced | fixed |
+| [11](post-read-the-callers-slice-after-it-returned.md) | `Client.Post` read the caller's slice after it had returned | fixed |
+| [12](nitro-fell-back-from-a-healthy-chain.md) | Nitro was told to fall back from a healthy chain | fixed |
+| [13](clock-jump-deleted-blobs-early.md) | After a jump of the clocks, blobs were deleted before their expires_at | partly fixed |
+| [14](old-damage-shut-out-new-repairs.md) | An archive with old damage that nobody could mend stopped repairing | fixed |
+| [15](a-follower-never-dialed-its-archive.md) | A follower never dialed an archive among its contacts | fixed |
+| [16](a-keeper-dropped-its-blobs-in-a-second-jump.md) | A node with storage.keep dropped what it was to keep in a second jump | fixed |
+| [17](one-slow-node-cost-follow-its-blobs.md) | One slow node of three made `Follow` fall behind until its blobs expired | fixed |
+| [18](no-blob-was-served-once-every-index-was-lost.md) | No blob was served again once every node had lost its index | fixed |
+| [19](old-disk-served-expired-blobs.md) | A node on an old disk served expired blobs before it had caught up | fixed |
+| [20](verify-accepted-times-that-wrap-around.md) | `Block.Verify` accepted times that wrap around | fixed |
+| [21](a-replayed-seal-stopped-the-chain.md) | A replayed seal stopped the chain | fixed |
+| [22](silent-followers-kept-a-validator-behind.md) | Silent followers kept a validator from catching up | fixed |
+| [23](slow-readers-got-honest-sessions-shed.md) | Followers that read slowly got honest sessions closed | fixed |
+| [24](go-mod-allowed-a-go-whose-tls-deadlocks.md) | go.mod allowed a Go whose TLS lets a follower freeze a node | fixed |
+| [25](an-upstream-filled-its-followers-disks.md) | A faulty upstream filled the disks of its followers | fixed |
+| [26](withdrawn-offers-kept-posts-out.md) | Two liars that withdrew their offers kept nearly every post out of the blocks | fixed |
+| [27](silent-offers-kept-posts-out.md) | Twenty liars that offered and stayed silent kept nearly every post out of the blocks | fixed |
+| [28](ending-signatures-silenced-an-origin.md) | One sequencer silenced a validator's posts with signatures that were about to end | fixed |
+| [29](a-slow-neighbour-kept-a-region-behind.md) | One slow neighbour kept a returning region behind | fixed |
+| [30](a-dribble-of-expired-blocks-put-off-a-rebase.md) | A dribble of expired blocks put off a rebase for ever | fixed |
+| [31](header-fields-took-a-gigabyte.md) | A stranger took a node past 1 GB with request headers | fixed |
+| [32](nitro-reads-took-a-gigabyte.md) | Strangers took a node past 1 GB with Nitro reads | fixed |
+| [33](stripes-piled-up-in-a-stall.md) | One liar grew a proposer's memory without bound during a stall | fixed |
+| [34](a-liar-undid-a-recovery.md) | A liar undid a recovery two blocks later | fixed |
+| [35](the-shorter-branch-halted-the-chain.md) | Choosing the shorter branch of a fork halted the chain | partly fixed |
+| [36](a-given-up-node-left-its-certificate.md) | A node that was given up left a certificate that halted the chain | fixed |
+| [37](a-trace-during-a-rebase-wedged-sync.md) | A trace during a rebase wedged sync | fixed |
+| [38](repaired-segments-were-never-pruned.md) | Repaired segments were never pruned | fixed |
+| [40](stuck-loop-never-answered-a-post.md) | A node whose loop was stuck never answered a post | fixed |
+| [41](half-closed-connections-took-a-core.md) | Idle half-closed connections took a whole core | fixed |
+| [42](made-up-contacts-took-memory-for-good.md) | Made-up contacts took a follower's memory for good | fixed |
+| [43](a-hangup-dropped-what-was-queued.md) | A hangup right after Connected dropped what was queued | fixed |
+| [44](backlog-was-marked-as-a-flood.md) | A rollup's backlog was marked as a flood, and lost its share | fixed |
+| [45](backlog-lacked-tokens.md) | A rollup's backlog lacked tokens | fixed |
+| [46](post-passed-over-behind-batches.md) | A post within its share was passed over behind batches | fixed |
+| [47](false-ages-held-a-post-back.md) | A liar held back a rollup's oldest post with false ages on copied offers | partly fixed |
+| [48](idle-share-prolonged-an-outage.md) | Once any share was reserved, clients waited up to 87 s after an outage of 60 | fixed |
+| [49](restart-withdrew-the-prompt-503.md) | A restart during an outage withdrew the prompt 503 | fixed |
+| [50](slow-chain-sent-clients-away.md) | A slow chain sent clients away with 503 | fixed |
+| [51](post-lost-its-age-at-another-node.md) | A post that failed over lost its age | fixed |
+| [52](a-frozen-node-held-up-every-refusal.md) | A frozen node held up every refusal | fixed |
+| [53](a-withheld-post-waited-while-others-were-saved.md) | A node that withheld one post and saved the others held it for 47 s | fixed |
+| [54](strangers-delayed-posts-on-little-cpu.md) | Strangers delayed token holders' posts by 20 s when nodes had little CPU | partly fixed |
+| [55](liars-kept-followers-searching.md) | Liars kept followers searching for an upstream for days | fixed |
+| [56](a-long-lineage-got-an-honest-follower-banned.md) | A long lineage got an honest follower banned | fixed |
+| [57](a-restarted-node-banned-an-honest-peer.md) | A node that restarted while syncing banned an honest peer | fixed |
+| [58](junk-stripes-throttled-honest-relays.md) | Junk stripes got honest relays throttled in small regions | fixed |
+| [59](the-survey-missed-a-lost-catalog-file.md) | The survey missed a lost newest catalog file | fixed |
+| [60](status-had-a-rebuild-and-a-height.md) | For a moment a status had both a rebuild and a height | fixed |
+| [61](a-foreign-store-was-taken-over.md) | Another release's peers were banned, and a foreign store was taken over | fixed |
+| [62](one-start-deleted-an-archive.md) | One start without its setting deleted an archive | fixed |
+| [63](a-keeper-fetched-only-the-chains-window.md) | A node with storage.keep and a new disk did not fetch what it was to keep | partly fixed |
+| [64](a-second-rebuild-forgot-mended-blobs.md) | A second rebuild deleted a blob that the first had mended, or refused to open | fixed |
+| [65](an-abandoned-stream-ended-a-validator.md) | A stream of an abandoned branch ended a validator at every start | fixed |
+| [66](remembered-votes-halted-a-restore.md) | Remembered votes halted a restored chain for good | fixed |
+| [67](repeats-stalled-large-blocks.md) | With large blocks, one client stalled the chain with batches of repeats | fixed |
+| [68](an-empty-disk-replayed-an-archive.md) | An empty disk fetched the whole history from an archive | fixed |
+| [69](wide-clock-bound-never-gave-a-404.md) | With a wide clock bound no node ever gave a 404 or a receipt | fixed |
+| [70](liars-turns-sent-clients-away.md) | Five liars' turns in a row made every healthy node answer posts with 503 | fixed |
+| [71](greedy-followers-took-a-validators-core.md) | Greedy followers took a validator's core by syncing | fixed |
+| [72](honest-header-was-dated-too-early.md) | After a long outage an honest proposer sealed an invalid header | fixed |
+| [73](a-revocation-was-never-reported-through-its-own-node.md) | A revocation was never reported through the node that it revokes | fixed |
+| [74](nobody-was-paged-when-every-node-was-down.md) | Nobody was paged when every node was down | fixed |
+| [75](a-power-cut-and-a-lost-index-set-the-height-back.md) | A power cut that also took the index set the height back | fixed |
+| [76](repeat-got-an-ended-receipt-after-a-stall.md) | After a stall, a repeated post got a receipt that had run out | fixed |
+| [77](padded-seal-closed-relays-sessions.md) | A liar's padded seal made honest relays close their own sessions | fixed |
+| [78](a-node-that-catches-up-admits-a-revoked-follower.md) | A node that is catching up admits a revoked follower | open |
+| [79](late-upload-got-a-final-400.md) | A cut or a pause during an upload got a valid post a final 400 | fixed |
+| [80](a-post-for-another-chain-was-committed.md) | A post with the wrong genesis reported a failure, and was committed | fixed |
+| [81](one-bad-blob-withheld-its-block.md) | One damaged blob kept a peer from giving the rest of its block | fixed |
+| [82](a-late-archive-could-not-be-refilled.md) | An archive that began after block 1 could not be refilled from its twin | fixed |
+| [83](apply-settled-nothing.md) | `barge namespace apply` reported success, and an earlier change then undid it | fixed |
+| [84](committed-registry-got-409.md) | A committed registry got 409, and then came into force | fixed |
+| [85](followers-never-left-their-region.md) | The followers of a region stopped while its validators were behind | fixed |
+| [86](revoked-token-went-on-posting.md) | A node went on signing a payload's pieces after its token was revoked | fixed |
+| [87](payload-waited-for-room-in-an-outage.md) | In an outage, a payload that waited for room got its 503 late | fixed |
+| [88](a-small-share-could-never-post-a-payload.md) | A token with a small share could never post a payload | fixed |
+| [89](a-slow-link-was-filled-with-copies.md) | On a slow link, three nodes failed where one succeeded | fixed |
+| [90](a-wrong-genesis-claimed-an-empty-store.md) | One start with a wrong genesis made a new node refuse the right one | fixed |
+| [91](setup-could-not-be-run-again-after-a-full-disk.md) | `keygen`, `genesis` and `join` could not be run again after a full disk | fixed |
+| [92](tiny-batches-outlasted-their-round.md) | A block of many tiny batches outlasted its round | fixed |
+| [93](remove-denied-a-name-that-was-then-registered.md) | `barge namespace remove` denied a name that was then registered | fixed |
+| [94](post-exited-with-1-after-it-had-committed.md) | `barge post` exited with 1 after it had committed, and was deaf while it read | fixed |
+| [95](new-payload-expires-with-a-shared-piece.md) | A new payload expires with a piece that it shares with an older one | open |
+| [96](the-procedure-for-a-fork-ended-an-archive.md) | The procedure for a fork ended an archive for good | fixed |
+| [97](refusals-by-the-share-were-not-counted.md) | A token holder's 429s were missing from the metric of posts | fixed |
+| [98](slow-lookups-kept-a-follower-from-connecting.md) | Slow lookups kept a follower from connecting | fixed |
+| [99](malformed-query-was-dropped.md) | A malformed query was dropped in silence | fixed |
+| [100](a-refused-node-did-not-say-why-it-stalled.md) | A revoked follower's status did not say why it had stalled | fixed |
+| [101](a-revoked-key-of-zeros-spoiled-every-listing.md) | Revoking a key of zeros spoiled every listing of the registry | fixed |
+| [102](a-low-uplink-setting-keeps-a-node-behind.md) | An uplink setting that is too low keeps a node behind for good | open |
+| [103](cut-off-node-sat-out-an-inquiry.md) | A node that had just been cut off sat out the five seconds of an inquiry | fixed |
+| [105](a-paused-archive-was-outvoted.md) | A paused archive was outvoted by nodes that said "expired" | partly fixed |
+| [107](a-validator-waited-for-its-own-answer.md) | An archive validator with a new disk waited for an answer from itself | fixed |
+| [108](a-contact-that-was-down-held-up-a-new-disk.md) | A keeper or an archive with a new disk never caught up while one contact was down | partly fixed |
+| [115](failed-round-cost-a-rollup-two-blocks.md) | A flooder's failed round cost a rollup's post two blocks | fixed |
+| [116](followers-all-fetched-the-same-blocks.md) | The followers of a returning region all fetched the same blocks | fixed |
