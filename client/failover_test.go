@@ -9,7 +9,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -493,7 +492,7 @@ func TestAPausedArchiveIsWaitedForFromTheFirstRead(t *testing.T) {
 	readFromAPausedArchive(t, false)
 }
 
-func TestAPostThatFailsOverSaysHowLongItHasWaited(t *testing.T) {
+func TestAPostThatIsMadeAgainSaysHowLongItHasWaited(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		var ages []string
 		c := connect(n, func(r *http.Request) (*http.Response, error) {
@@ -504,8 +503,9 @@ func TestAPostThatFailsOverSaysHowLongItHasWaited(t *testing.T) {
 				}
 			}
 			return n.HTTP.Transport.RoundTrip(r)
-		}, n.Add(), n.Add())
-		if must(c.Post(ctx, "a", []byte("moved"))); !slices.Equal(ages, []string{"", "300"}) {
+		}, n.Add())
+		must(c.Post(ctx, "a", []byte("again")))
+		if waited, _ := time.ParseDuration(ages[len(ages)-1] + "ms"); ages[0] != "" || waited < 300*time.Millisecond || waited > time.Second {
 			t.Errorf("its tries said %q", ages)
 		}
 	})

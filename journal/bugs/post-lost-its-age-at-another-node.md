@@ -3,7 +3,7 @@
 - **Bug:** 51
 - **State:** fixed
 - **Found by:** an independent review of the API, and a check of the promises
-- **Tests:** `TestAPostThatHasWaitedAtAnotherNodeKeepsItsAge`, `TestAPostThatFailsOverSaysHowLongItHasWaited`
+- **Tests:** `TestAPostThatHasWaitedAtAnotherNodeKeepsItsAge`, `TestAPostThatIsMadeAgainSaysHowLongItHasWaited`
 
 **How it showed.** When blocks were full, a failed node cost a post up to 9 s, where 3 are promised.
 
