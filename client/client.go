@@ -26,7 +26,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +36,9 @@ import (
 type Config struct {
 	Genesis *chain.Genesis
 	Nodes   []string // URLs, nearest first
-	Token   string   // for posting, if the nodes ask for one
+	// Archives are URLs of further nodes, or of some in Nodes, that keep blobs past the window. [ErrExpired] waits until all of them have refused.
+	Archives []string
+	Token    string // for posting, if the nodes ask for one
 	// Key, if not nil, signs posts as a writer of their namespace. Any node then takes them, with no token.
 	Key  *chain.PrivateKey
 	HTTP *http.Client // nil means http.DefaultClient
@@ -51,7 +52,7 @@ type Client struct {
 	nodes      []Node
 	hedgeAfter time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read
 	watch      watch
-	archives   sync.Map     // has the URL of each node that has given something whose window had passed
+	archives   []int        // those of the nodes that keep more than the window
 	preferred  atomic.Int32 // the node that last gave a good answer
 }
 
@@ -61,7 +62,14 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("a client needs a genesis and at least one node")
 	}
 	c := &Client{genesis: cfg.Genesis, key: cfg.Key, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
-	for _, node := range cfg.Nodes {
+	urls := slices.Clone(cfg.Nodes)
+	for _, archive := range cfg.Archives {
+		if !slices.Contains(urls, archive) {
+			urls = append(urls, archive)
+		}
+		c.archives = append(c.archives, slices.Index(urls, archive))
+	}
+	for _, node := range urls {
 		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not the URL of a node, such as http://127.0.0.1:7001", node)
 		}
@@ -148,8 +156,17 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 	case errors.Is(err, ctx.Err()):
 		return nil, fmt.Errorf("%w: a node may have taken the post, so it may still be committed: %w", ErrPending, err)
 	}
-	return nil, fmt.Errorf("%w: one node may have taken the post, although most refuse it: %v", ErrPending, err)
+	return nil, &outvoted{err}
 }
+
+// outvoted is [ErrPending] for a post that most nodes refuse. It hides their refusal from [errors.Is], since that says that no node has the post.
+type outvoted struct{ refusal error }
+
+func (o *outvoted) Error() string {
+	return fmt.Sprintf("%v: one node may have taken the post, although most refuse it: %v", ErrPending, o.refusal)
+}
+
+func (o *outvoted) Unwrap() error { return ErrPending }
 
 // mayBeTaken reports whether a node may have a post after an attempt that ended so.
 // Only its own refusal, or a failure to reach it, rules that out.
@@ -249,9 +266,6 @@ func (c *Client) blob(ctx context.Context, receipt chain.Receipt) (Blob, error) 
 		if errors.Is(err, ErrNotFound) || err == nil && chain.Sum(data) != receipt.Commitment {
 			err = fmt.Errorf("the answer contradicts block %d", receipt.Height)
 		}
-		if err == nil {
-			c.noteServed(n, receipt.ExpiresAt)
-		}
 		return Blob{receipt, data}, err
 	})
 }
@@ -280,18 +294,7 @@ func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Ce
 	if err != nil {
 		return chain.Certified{}, err
 	}
-	certified, err := c.verify(block, height)
-	if err == nil {
-		c.noteServed(n, certified.Header().Time.Add(c.genesis.Retention.Duration))
-	}
-	return certified, err
-}
-
-// noteServed learns which nodes keep more than the window. Any node may still give what has only just expired.
-func (c *Client) noteServed(n Node, expiresAt chain.Time) {
-	if time.Since(expiresAt.Std()) > c.readTimeout() {
-		c.archives.Store(n.URL, true)
-	}
+	return c.verify(block, height)
 }
 
 func (c *Client) verify(block Block, height uint64) (chain.Certified, error) {

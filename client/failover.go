@@ -177,20 +177,11 @@ func (c *call) verdict(ctx context.Context) error {
 		}
 	}
 	err := verdict(failures)
-	if errors.Is(err, ErrExpired) && c.awaitsArchive() {
+	// That a blob has expired is each node's own matter, so no other can speak for an archive.
+	if errors.Is(err, ErrExpired) && slices.ContainsFunc(c.client.archives, func(node int) bool { return !isFinal(c.failures[node]) }) {
 		return nil
 	}
 	return err
-}
-
-// awaitsArchive reports whether a node that is known to keep more than the window has not yet refused. No other node can speak for it.
-func (c *call) awaitsArchive() bool {
-	for i, n := range c.client.nodes {
-		if _, keeps := c.client.archives.Load(n.URL); keeps && !isFinal(c.failures[i]) {
-			return true
-		}
-	}
-	return false
 }
 
 // isFinal reports whether asking the same node again would get the same refusal.

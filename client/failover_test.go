@@ -459,23 +459,28 @@ func TestASlowLinkIsNotFilledWithCopies(t *testing.T) {
 }
 
 // readFromAPausedArchive reads an expired blob through an archive and two other nodes, while the archive is frozen for a while.
-func readFromAPausedArchive(t *testing.T, hasServed bool) {
+func readFromAPausedArchive(t *testing.T, isNamed bool) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		archive := n.Add()
 		r, thaws := must(archive.Post(ctx, "a", []byte("x"))), time.Now()
 		block, data := must(json.Marshal(must(archive.Block(ctx, r.Height)))), "x"
-		c := connect(n, func(request *http.Request) (*http.Response, error) {
+		cfg := client.Config{Genesis: n.Genesis, Nodes: []string{archive.URL, n.Add().URL, n.Add().URL}}
+		cfg.HTTP = &http.Client{Transport: transport(func(request *http.Request) (*http.Response, error) {
 			switch path := request.URL.Path; {
+			case "http://"+request.URL.Host != archive.URL:
+				return n.HTTP.Transport.RoundTrip(request)
 			case time.Now().Before(thaws):
 				return frozen(request)
 			case strings.Contains(path, "/blobs/"):
 				return reply(request, http.StatusOK, data)
 			}
 			return reply(request, http.StatusOK, string(block))
-		}, archive, n.Add(), n.Add())
-		if time.Sleep(2 * n.Retention.Duration); hasServed {
-			must(c.GetAt(ctx, r.Height, r.Index))
+		})}
+		if isNamed {
+			cfg.Archives = []string{archive.URL}
 		}
+		c := must(client.New(cfg))
+		time.Sleep(2 * n.Retention.Duration)
 		thaws = time.Now().Add(5 * time.Second)
 		if _, err := c.GetAt(ctx, r.Height, r.Index); err != nil {
 			t.Error(err)
@@ -483,9 +488,9 @@ func readFromAPausedArchive(t *testing.T, hasServed bool) {
 	})
 }
 
-func TestAPausedArchiveThatHasServedIsWaitedFor(t *testing.T) { readFromAPausedArchive(t, true) }
+func TestAPausedArchiveIsWaitedFor(t *testing.T) { readFromAPausedArchive(t, true) }
 
-func TestAPausedArchiveIsWaitedForFromTheFirstRead(t *testing.T) {
+func TestAPausedArchiveThatNobodyHasNamedIsWaitedFor(t *testing.T) {
 	if known.Open(t, 105) {
 		return
 	}
@@ -507,6 +512,22 @@ func TestAPostThatIsMadeAgainSaysHowLongItHasWaited(t *testing.T) {
 		must(c.Post(ctx, "a", []byte("again")))
 		if waited, _ := time.ParseDuration(ages[len(ages)-1] + "ms"); ages[0] != "" || waited < 300*time.Millisecond || waited > time.Second {
 			t.Errorf("its tries said %q", ages)
+		}
+	})
+}
+
+func TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := newTrio(n)
+		r := must(c.Post(ctx, "a", []byte("x")))
+		n.Halt(2 * n.Retention.Duration) // Nothing expires in a stall.
+		time.Sleep(2 * n.Retention.Duration)
+		must(c.GetAt(ctx, r.Height, r.Index))
+		time.Sleep(2 * n.Retention.Duration)
+		c.replaceFirst(frozen)
+		began := time.Now()
+		if _, err := c.GetAt(ctx, r.Height, r.Index); !errors.Is(err, client.ErrExpired) || time.Since(began) >= 3*time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})
 }

@@ -117,7 +117,11 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob) ([]chain.
 // sendPieces sends a batch, in halves if it is too large. A client does not know its token's share, which bounds a batch.
 func (f *feeding) sendPieces(ctx, wanted context.Context, batch []chain.Blob) ([]chain.Receipt, error) {
 	receipts, err := f.send(ctx, wanted, batch)
-	if len(batch) == 1 || !errors.Is(err, ErrTooLarge) {
+	refusal := err
+	if most, ok := errors.AsType[*outvoted](err); ok {
+		refusal = most.refusal
+	}
+	if len(batch) == 1 || !errors.Is(refusal, ErrTooLarge) {
 		return receipts, err
 	}
 	first, err := f.sendPieces(ctx, wanted, batch[:len(batch)/2])

@@ -66,7 +66,12 @@ func (c *Client) stream(ctx context.Context, n Node, last *chain.Header) iter.Se
 				return
 			}
 			// A block earns back only the time that it covers, so a drip runs out.
-			left = min(left+block.Header().Elapsed-last.Elapsed, patience)
+			// An old one earns a quarter: an honest node sends a backlog at once, and the caller needs the rest of that time to gain on the chain.
+			earned := block.Header().Elapsed - last.Elapsed
+			if time.Since(block.Header().Time.Std()) > c.hedgeAfter {
+				earned /= 4
+			}
+			left = min(left+earned, patience)
 			last, since = block.Header(), time.Now()
 			silence.Reset(left)
 		}

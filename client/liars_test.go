@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -171,6 +172,59 @@ func TestOneNodeOfThreeIsEnoughForAFreshLatestBlock(t *testing.T) {
 		c.nodes[1].Stall()
 		if must(c.Latest(ctx)); time.Since(began) >= 3*time.Second {
 			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+// pacedEvents passes on a stream with so long between its events.
+type pacedEvents struct {
+	io.Closer
+	ctx   context.Context
+	lines *bufio.Reader
+	gap   time.Duration
+	due   time.Time
+	rest  []byte
+}
+
+func (p *pacedEvents) Read(into []byte) (n int, err error) {
+	if len(p.rest) == 0 {
+		if p.rest, err = p.lines.ReadBytes('\n'); bytes.HasPrefix(p.rest, []byte("data: ")) {
+			select {
+			case <-time.After(time.Until(p.due)):
+			case <-p.ctx.Done():
+				return 0, p.ctx.Err()
+			}
+			p.due = time.Now().Add(p.gap)
+		}
+	}
+	n = copy(into, p.rest)
+	p.rest = p.rest[n:]
+	return n, err
+}
+
+// Neither its events nor its blobs are late enough alone.
+func TestANodeThatIsALittleSlowInEverythingDoesNotCostFollowItsBlobs(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		liar, honest, other := n.Add(), n.Add(), n.Add()
+		ctx, cancel := context.WithCancel(ctx)
+		defer postSteadily(ctx, honest, "a", n.MaxBlobs)()
+		defer cancel()
+		count := 0
+		for _, err := range connect(n, func(r *http.Request) (*http.Response, error) {
+			if strings.Contains(r.URL.Path, "/blobs/") {
+				time.Sleep(60 * time.Millisecond)
+			}
+			resp, err := n.HTTP.Transport.RoundTrip(r)
+			if err == nil && r.URL.Path == "/v1/events" {
+				resp.Body = &pacedEvents{Closer: resp.Body, ctx: r.Context(), lines: bufio.NewReader(resp.Body), gap: 1340 * time.Millisecond}
+			}
+			return resp, err
+		}, liar, honest, other).Follow(ctx, "a", 1) {
+			if count++; err != nil {
+				t.Fatalf("after %d blobs: %v", count, err)
+			} else if count == 300*n.MaxBlobs {
+				return
+			}
 		}
 	})
 }

@@ -105,3 +105,22 @@ func TestAPayloadIsPostedWithATokenWhoseShareIsOneBlob(t *testing.T) {
 		}
 	})
 }
+
+func TestAPayloadIsPostedWithASmallShareWhileANodeIsFrozen(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := must(client.New(client.Config{
+			Genesis: n.Genesis, Nodes: []string{n.Add().URL, n.Add().URL, "http://frozen"},
+			HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+				if r.URL.Host == "frozen" {
+					return frozen(r)
+				} else if r.ContentLength > chain.MaxBlobSize+1024 {
+					return refusing(client.ErrTooLarge)(r)
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			})},
+		}))
+		if _, err := c.PostPayload(ctx, "a", randomBytes(200_000)); err != nil {
+			t.Error(err)
+		}
+	})
+}

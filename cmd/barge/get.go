@@ -66,6 +66,7 @@ bytes again: within the retry window that prints the same receipt.` + clientExit
 		},
 	}
 	f.add(cmd)
+	f.addArchives(cmd)
 	f.addTimeout(cmd, 30*time.Second)
 	cmd.Flags().StringVarP(&f.output, "output", "o", "", "write the bytes to this `file`")
 	cmd.Flags().BoolVar(&f.receiptOnly, "receipt", false, "print the newest receipt instead of the bytes")

@@ -94,7 +94,9 @@ func onRegistry(cmd *cobra.Command, parse func(args []string) (edit, error)) *co
 			if err = cmp.Or(err, refusal); err != nil {
 				return err
 			}
-			return tookEffect(flags.printLine(cmd, client.NewNamespaces(c.Genesis(), r), fmt.Sprintf("Registry %d is in force.", r.Sequence)))
+			return printEffect(func() error {
+				return flags.printLine(cmd, client.NewNamespaces(c.Genesis(), r), fmt.Sprintf("Registry %d is in force.", r.Sequence))
+			})
 		})
 	}
 	return cmd

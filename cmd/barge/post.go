@@ -47,11 +47,11 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 					if err != nil {
 						return err
 					}
-					return tookEffect(flags.printPayloadReceipt(cmd, receipt))
+					return printEffect(func() error { return flags.printPayloadReceipt(cmd, receipt) })
 				}
 				receipts, err := c.PostBatch(ctx, namespace, blobs...)
 				for i := 0; err == nil && i < len(receipts); i++ {
-					err = tookEffect(flags.printReceipt(cmd, receipts[i]))
+					err = printEffect(func() error { return flags.printReceipt(cmd, receipts[i]) })
 				}
 				return err
 			})

@@ -48,6 +48,7 @@ fails. With --json, a blob's line has its bytes in base64 as "data".` + clientEx
 		},
 	}
 	flags.add(cmd)
+	flags.addArchives(cmd)
 	flags.addTimeout(cmd, 0)
 	cmd.Flags().Uint64Var(&from, "from", 0, "the first `height` (default the latest)")
 	cmd.Flags().IntVar(&count, "count", 0, "stop after this many lines (default never)")

@@ -112,3 +112,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [108](a-contact-that-was-down-held-up-a-new-disk.md) | A keeper or an archive with a new disk never caught up while one contact was down | partly fixed |
 | [115](failed-round-cost-a-rollup-two-blocks.md) | A flooder's failed round cost a rollup's post two blocks | fixed |
 | [116](followers-all-fetched-the-same-blocks.md) | The followers of a returning region all fetched the same blocks | fixed |
+| [117](ordinary-nodes-were-taken-for-archives.md) | Ordinary nodes were taken for archives | fixed |

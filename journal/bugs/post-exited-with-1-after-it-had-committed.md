@@ -9,6 +9,6 @@
 
 **Cause.** The error from printing had no exit code, and the input was read before anything watched for signals.
 
-**Fix.** A post or a change whose result cannot be printed exits with 5, and says that it is committed. `test/testdata/client.txt` has the case. A signal ends the wait for input.
+**Fix.** A post or a change whose result cannot be printed exits with 5, and says that it is committed. A tester who attacked that fix found that a closed pipe ended the process first, so SIGPIPE is now ignored there. `test/testdata/client.txt` has the case. A signal ends the wait for input.
 
 **Cost.** None. `--timeout` still begins when the input has been read.
