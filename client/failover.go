@@ -166,13 +166,14 @@ func (c *call) fail(node int, err error) {
 }
 
 // verdict returns a refusal once it stands. A node that gives not even its status counts as failed, or a frozen one would hold up every refusal until the attempt timed out.
+// For a read so does one that lags, since one that has just been cut off waits for the chain.
 func (c *call) verdict(ctx context.Context) error {
 	if !slices.ContainsFunc(c.failures, isFinal) {
 		return nil
 	}
 	failures := slices.Clone(c.failures)
 	for node, candidate := range c.candidates {
-		if failures[node] == nil && candidate.wait != nil && c.client.isFrozen(ctx, candidate.wait) {
+		if failures[node] == nil && candidate.wait != nil && (c.blobs == 0 && candidate.wait.lagging || c.client.isFrozen(ctx, candidate.wait)) {
 			failures[node] = errors.New("it does not answer")
 		}
 	}

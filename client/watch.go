@@ -93,6 +93,7 @@ type wait struct {
 	preferred int32 // the client's node at that time
 	first     mark  // the first height that another node showed
 	ahead     mark  // one that another node had when this one did not
+	lagging   bool  // its node has been seen to lack that height for too long
 	transfer  transfer
 }
 
@@ -123,8 +124,7 @@ func (c *Client) betterNode(ctx context.Context, w *wait, blobs int) (better int
 	if !rival.answers() {
 		return 0, false
 	}
-	lags := own.answers() && w.lags(own, rival)
-	if own.silent() || lags {
+	if w.lagging = own.answers() && w.lags(own, rival); own.silent() || w.lagging {
 		return better, c.mayHedge(w, crawlMemory)
 	}
 	// The end of an upload waits unseen in the socket, and only then does the post begin to wait for a block.

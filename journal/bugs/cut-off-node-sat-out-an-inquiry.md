@@ -9,6 +9,6 @@
 
 **Cause.** A request that waits for an inquiry or a block looked at the node's state only once, before the wait.
 
-**Fix.** The wait ends as soon as the node says that it cannot commit.
+**Fix.** The wait ends as soon as the node says that it cannot commit. That takes up to 3.5 s, so the client also stops waiting for a node that lags, once most others have refused a read. That part has no test in the project.
 
 **Cost.** A waiting request reads the status four times a second. Not measured.

@@ -147,7 +147,7 @@ func TestRacingWallClocksDoNotSpeedTheChainUp(t *testing.T) {
 	}
 }
 
-// The window is shorter than the hour that one jump may take from it, so only the count of blocks protects it.
+// The window is shorter than the hour that one jump may take from it, so only the uptime and the count of blocks protect it.
 func TestTheCountOfBlocksKeepsAShortWindowThroughAJump(t *testing.T) {
 	s := plain(1, 4, 0)
 	s.history, s.retention = 100, 100*time.Second
@@ -157,8 +157,8 @@ func TestTheCountOfBlocksKeepsAShortWindowThroughAJump(t *testing.T) {
 			n.misdate(19 * day)
 		}
 		w.run(20 * time.Second)
-		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.tip()-n.process.store.Bounds().Earliest != 91 }) {
-			t.Errorf("the nodes should hold nine tenths of a window:\n%s", w.statuses())
+		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.tip()-n.process.store.Bounds().Earliest != 109 }) {
+			t.Errorf("the nodes should hold a whole window, and the eight blocks that spent the jump's credit:\n%s", w.statuses())
 		}
 	}, "block from the future")
 }

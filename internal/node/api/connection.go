@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,7 @@ type connection struct {
 	stranger caller      // who it is without a token
 
 	received atomic.Int64 // bytes of the current request
+	timedOut atomic.Bool  // whether the last read of the socket did
 	busy     atomic.Bool  // from a request's header to the end of its answer
 
 	lines int // that [lineLimit] has handed over since the last request ended
@@ -140,6 +142,7 @@ func (c *connection) Read(p []byte) (int, error) {
 	c.handshake.pause()
 	n, err := c.Conn.Read(p[:min(int64(len(p)), left)])
 	c.received.Add(int64(n))
+	c.timedOut.Store(errors.Is(err, os.ErrDeadlineExceeded))
 	if err == nil && c.handshake.costly {
 		if err := c.resumeHandshake(); err != nil {
 			return 0, err

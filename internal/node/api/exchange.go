@@ -47,7 +47,8 @@ func (r bodyReader) Read(p []byte) (int, error) {
 	r.conn.rest()
 	n, err := r.request.Body.Read(p)
 	r.request.Trailer = nil // Nothing uses it, and its fields take as much memory as a header's.
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	// The end of a chunked body hides the error of the socket.
+	if errors.Is(err, os.ErrDeadlineExceeded) || err != nil && err != io.EOF && r.conn.timedOut.Load() {
 		r.conn.late = true
 	}
 	return n, err

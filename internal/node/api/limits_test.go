@@ -145,6 +145,7 @@ func TestARequestThatIsHeldUpIsNotCalledMalformed(t *testing.T) {
 		head("POST /v1/namespaces/a/blobs", length) + "half",
 		head("POST /v1/namespaces/a/payloads", length) + "half",
 		head("POST /v1/namespaces/a/batches", length, "Content-Type: "+formType) + "--b\r\nContent-Dispo",
+		head("POST /v1/namespaces/a/blobs", "Transfer-Encoding: chunked") + "4\r\nhalf\r\n0\r\n",
 		head("POST /altda/a/put", length) + "half",
 		head("POST /v1/registry", length) + "half",
 	} {
@@ -187,6 +188,15 @@ func TestAHeaderHasABoundedNumberOfLines(t *testing.T) {
 		}
 		if status := statusOf(open(secure, bystander, ""), with(0)); status != http.StatusBadRequest {
 			t.Errorf("plain text to TLS got %d", status)
+		}
+	})
+}
+
+func TestTheHeaderOfABatchsPartIsBounded(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		for fields, status := range map[int]int{200: http.StatusOK, 1000: http.StatusBadRequest} {
+			part := "--b\r\n" + strings.Repeat("A:\r\n", fields) + "\r\n"
+			ask(n.Add(), "POST /v1/namespaces/a/batches", []byte(part+"one\r\n"+part+"two\r\n--b--\r\n"), "Content-Type", formType).want(t, status)
 		}
 	})
 }

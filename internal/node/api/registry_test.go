@@ -133,3 +133,12 @@ func TestAPostIsJudgedByTheRegistryThatArrivesWhileItWaits(t *testing.T) {
 		}, ownedByWriter)
 	}
 }
+
+func TestNoRegistryIsShownAsInForceThatMayHaveBeenReplaced(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		node.CutOff(client.Live)
+		wantCode(t, "the list", errOf(node.Namespaces(t.Context())), client.ErrUnavailable)
+		wantCode(t, "a registered name", errOf(node.Namespace(t.Context(), "a")), client.ErrUnavailable)
+	}, ownedByWriter)
+}
