@@ -181,10 +181,10 @@ func TestTheOperatorCanChooseTheShorterBranch(t *testing.T) {
 	n.Check([]chain.Receipt{saved}, n.All...)
 }
 
-// This follows "Giving up blocks". The follower alone has the blocks since the backups, but has lost its index, and their first headers with it.
-func TestTheOperatorCanGiveUpBlocksThatARebuildingNodeWaitsFor(t *testing.T) {
+// This follows "Giving up blocks". The follower alone has the blocks since the backups, but has lost a blob of one.
+func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, harness.Size(4, 1), withRetention(shortWindow))
+	n := harness.Start(t, harness.Size(4, 1))
 	n.ExpectEvidence()
 	follower, backups := n.Followers[0], map[*devnet.Process]string{}
 	n.Kill(n.Validators...)
@@ -192,22 +192,19 @@ func TestTheOperatorCanGiveUpBlocksThatARebuildingNodeWaitsFor(t *testing.T) {
 		backups[p] = t.TempDir()
 		n.Must(p.Snapshot(backups[p]))
 	}
-	backedUp := n.Status(follower).Height
 	n.Start(n.Validators...)
-	waitExpired(n, follower, backedUp+20)
+	n.WaitReady(n.All...)
+	damaged := n.Post(follower, "a", harness.RandomBytes(99_999))[0].Height
+	n.WaitBlocks(5, n.All...)
 	n.Kill(n.All...)
 	for p, backup := range backups {
 		n.Must(p.Restore(backup))
 	}
-	loseIndex(n, follower)
-	catalog := filesOf(n, follower, "store/blobs/*.cat")[0] // It has the other copy of those headers.
-	entries, err := os.ReadFile(catalog)
-	n.Must(err)
-	clear(entries[:len(entries)/3])
-	n.Must(os.WriteFile(catalog, entries, 0o600))
-	n.Must(follower.Start())
-	n.Start(n.Validators[:2]...)
-	lost := n.WaitStatus(n.Validators[0], "waits for the lost blocks", func(s client.Status) bool { return s.Sync != nil && s.Sync.Target > backedUp+20 }).Sync.Target
+	for _, path := range filesOf(n, follower, segments) {
+		n.Must(os.Truncate(path, 0))
+	}
+	n.Start(follower, n.Validators[0], n.Validators[1])
+	lost := n.WaitStatus(n.Validators[0], "waits for the lost blocks", func(s client.Status) bool { return s.Sync != nil && s.Sync.Target > damaged+2 }).Sync.Target
 	n.Start(n.Validators[2:]...)
 	if out, err := harness.Barge(t, "recover", "--home", string(n.Validators[0].Dir)); err == nil || !strings.Contains(out+err.Error(), "Giving up blocks") {
 		t.Errorf("a recovery that has no effect ends with %v:\n%s", err, out)

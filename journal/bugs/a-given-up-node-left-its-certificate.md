@@ -3,7 +3,7 @@
 - **Bug:** 36
 - **State:** fixed
 - **Found by:** a review of the project's history
-- **Tests:** `TestTheOperatorCanGiveUpBlocksThatARebuildingNodeWaitsFor`
+- **Tests:** `TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply`
 
 **How it showed.** After a restore, the operator stopped a node that waited for lost headers for good, as the runbook said. The validators went on waiting for the block whose certificate it had shown them, through `barge recover` and a rolling restart.
 

@@ -3,14 +3,14 @@
 - **Bug:** 35
 - **State:** partly fixed
 - **Found by:** a review of the project's history
-- **Tests:** `TestTheChainGoesOnIfTheShorterBranchIsChosen`, `TestTheOperatorCanChooseTheShorterBranch`, `TestACertificateOfTheAbandonedBranchDoesNotHaltTheChosenOne`, `TestAnOldDiskIsNoticedBelowASettledHeight`, `TestACertificateOfTheAbandonedBranchDelaysNoFirstBlock`
+- **Tests:** `TestTheChainGoesOnIfTheShorterBranchIsChosen`, `TestTheOperatorCanChooseTheShorterBranch`, `TestACertificateOfTheAbandonedBranchDoesNotHaltTheChosenOne`, `TestAnOldDiskIsNoticedBelowASettledHeight`, `TestAStartBeforeTheStoreIsMovedDoesNotUseTheOrderUp`, `TestACertificateOfTheAbandonedBranchDelaysNoFirstBlock`
 - **Known issue:** After the shorter branch of a fork is chosen, or blocks are given up, a node that has no block from since then still believes a higher certificate of the abandoned branch, and waits for it until it is restarted. Shown to the validators before their first new block, one halts the chain until all are stopped and started without its holder.
 
 **How it showed.** The operator followed the runbook and kept the original branch, which was the shorter. The validators of the other one signed nothing through its last height, and `barge recover` did nothing and exited with 0.
 
 **Cause.** Their signing logs were at the abandoned heights, and a record more than one height above the chain is beyond a recovery. `fork.settled_through` had no effect on the log.
 
-**Fix.** At its first start with that setting, a validator drops what it signed and remembers beyond its own chain, up to one above that height, and from then on ignores its own statements of those heights. `barge recover` waits for the outcome, and fails with the reason if there is none.
+**Fix.** With that setting, a starting validator drops what it signed and remembers beyond its own chain, up to one above that height, and from then on ignores its own statements of those heights. `barge recover` waits for the outcome, and fails with the reason if there is none.
 
 A tester of the operator's tools then broke that fix in two ways, both below the settled height. A follower with the abandoned blocks halted the running chain with its certificate: such a certificate is now ignored if it is older than the node's tip. And a validator that was put back again did not notice: its votes in the chain's own commits, and those that answers show at the chain's height, now always count. A node whose tip is older still cannot tell the two branches apart. What is left to try is an order that names a block of the chosen branch.
 

@@ -160,3 +160,13 @@ func TestAnOldDiskIsNoticedBelowASettledHeight(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartBeforeTheStoreIsMovedDoesNotUseTheOrderUp(t *testing.T) {
+	w := forked(t, 6, 12)
+	w.settled = 12
+	for id := range 3 {
+		w.start(id)
+		w.stop(id)
+	}
+	w.keepTheOriginal(12, 0, 1, 2)
+}

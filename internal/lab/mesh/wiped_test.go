@@ -65,3 +65,16 @@ func TestAWipedValidatorCatchesUpBeforeItVotesDespiteOneLiar(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderToRecoverThatIsWithdrawnIsNotCarriedOutLater(t *testing.T) {
+	w := running(t)
+	w.restore(0, vfs.NewCrashableMem())
+	w.connect(0, 1)
+	w.machines[0].do((*replica.Replica).Recover)
+	w.run(time.Second)
+	w.machines[0].do((*replica.Replica).WithdrawRecovery)
+	w.connect(0, 1, 2, 3)
+	if w.await("it votes", func() bool { return w.machines[0].Status().Voting }); w.machines[0].has(replica.Recovered) {
+		t.Error("it has given up its floor")
+	}
+}

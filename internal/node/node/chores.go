@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
@@ -33,7 +32,11 @@ func (n *node) tendStore(ctx context.Context) error {
 
 // awaitRecovery looks for the operator's order to recover. It runs by itself, because the store's chores can wait long for the disk.
 func (n *node) awaitRecovery(ctx context.Context) error {
-	return n.repeat(ctx, "look for an order to recover", func() error { return n.obeyRecovery(ctx) })
+	patience := home.RecoveryLifetime // No command waits for an order that was left before the start.
+	return n.repeat(ctx, "look for an order to recover", func() error {
+		defer func() { patience = home.RecoveryPatience }()
+		return n.obeyRecovery(ctx, patience)
+	})
 }
 
 // repeat does a chore every so often, and ends the node once the store has failed. Any
@@ -54,7 +57,7 @@ func (n *node) repeat(ctx context.Context, what string, chore func() error) erro
 	}
 }
 
-func (n *node) obeyRecovery(ctx context.Context) error {
+func (n *node) obeyRecovery(ctx context.Context, patience time.Duration) error {
 	ordered, err := n.home.Dir.TakeRecovery(time.Now().UTC())
 	if errors.Is(err, home.ErrStaleRecovery) {
 		n.log.Warn(err.Error())
@@ -62,25 +65,32 @@ func (n *node) obeyRecovery(ctx context.Context) error {
 	}
 	if ordered {
 		n.log.Warn("the operator has ordered this validator to recover")
-		err = n.home.Dir.ReportRecovery(n.recoverAndWait(ctx))
+		if failure := n.recoverAndWait(ctx, patience); !n.home.Dir.IsRecoveryWaiting() { // A later order gets its own report.
+			err = n.home.Dir.ReportRecovery(failure)
+		}
 	}
 	return diskerr.Explain(err)
 }
 
 // recoverAndWait returns why the order has had no effect, or "" once the validator votes again.
-func (n *node) recoverAndWait(ctx context.Context) (failure string) {
-	isSound := func(s client.Status) bool { return s.Voting && !strings.Contains(s.Reason, "barge recover") }
-	sound := isSound(n.Status())
+// An order that fails is withdrawn, since the operator goes on to the next validator.
+func (n *node) recoverAndWait(ctx context.Context, patience time.Duration) (failure string) {
+	isSound := func() bool { s := n.Status(); return s.Voting && !strings.Contains(s.Reason, "barge recover") }
+	sound := isSound()
 	if n.call(n.replica.Recover); sound {
 		return "it votes, and has nothing to recover from"
 	}
-	for began := monotonic.Now(); !isSound(n.Status()); {
-		if monotonic.Now().Sub(began) > home.RecoveryPatience || !sleep(ctx, 50*time.Millisecond) {
-			return "it still does not vote: " + n.Status().Reason + ". It needs the answers of a quorum, and every block that was committed. " +
-				"If no node has those any more, see \"Giving up blocks\" in the runbook"
+	for began := monotonic.Now(); !isSound(); {
+		if monotonic.Now().Sub(began) > patience || n.home.Dir.IsRecoveryWaiting() || !sleep(ctx, 50*time.Millisecond) {
+			break
 		}
 	}
-	return ""
+	reason := n.Status().Reason
+	if n.call(n.replica.WithdrawRecovery); isSound() || sleep(ctx, choreInterval/2) && isSound() {
+		return ""
+	}
+	return "it still does not vote, and the order is withdrawn: " + reason + ". It needs the answers of a quorum, and every block that was committed. " +
+		"If no node has those any more, see \"Giving up blocks\" in the runbook"
 }
 
 // scrub reads every block that is held, again and again, so that damage is

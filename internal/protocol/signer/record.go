@@ -38,6 +38,7 @@ type standing struct {
 	last   chain.Statement
 	round  []wire.Message // all that was signed in last's round
 	lock   *Lock
+	locked chain.Position // of the latest lock that it has held, even if that was released
 }
 
 // known returns the latest statement that says what was signed before it. A pass does not, since it is made for want of knowing.
@@ -91,10 +92,14 @@ func (r *record) apply(e entry) {
 		if s.round = append(s.round, e.message); signed.Compare(s.last.Position) > 0 { // What is adopted may come before a pass.
 			s.last = signed
 		}
-	case e.lock != nil && e.lock.Digest.IsZero():
-		r.edit(e.lock.At.Height).lock = nil
 	case e.lock != nil:
-		r.edit(e.lock.At.Height).lock = e.lock
+		s := r.edit(e.lock.At.Height)
+		if s.lock = e.lock; e.lock.Digest.IsZero() {
+			s.lock = nil
+		}
+		if e.lock.At.Compare(s.locked) > 0 {
+			s.locked = e.lock.At
+		}
 	case e.floor != nil:
 		r.floor = *e.floor
 	case e.loss != nil:
@@ -112,6 +117,9 @@ func (r *record) summary() []entry {
 	for _, s := range r.own {
 		for _, m := range s.round {
 			entries = append(entries, entry{message: m})
+		}
+		if s.locked.Step != 0 && (s.lock == nil || s.lock.At != s.locked) {
+			entries = append(entries, entry{lock: &Lock{At: s.locked}})
 		}
 		if s.lock != nil {
 			entries = append(entries, entry{lock: s.lock})

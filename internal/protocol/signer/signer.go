@@ -187,12 +187,17 @@ func (s *Signer) SaveWitnessed() error { return s.save() }
 // Explains reports whether the record accounts for a verified statement by its
 // own key. If not, the disk has forgotten something.
 func (s *Signer) Explains(own chain.Statement) bool {
-	last := s.at(own.Height).known()
-	if own.Step == chain.Pass {
-		last = s.at(own.Height).last
+	at := s.at(own.Height)
+	last := at.known()
+	switch {
+	case own.Height <= s.floor || own.Height+1 < s.highest():
+		return true
+	case isLock(own) && own.Compare(at.locked) > 0 && own.Position != last.Position: // A lock outlasts its round, so having gone further does not account for it.
+		return false
+	case own.Step == chain.Pass:
+		last = at.last
 	}
-	return own.Height <= s.floor || own.Height+1 < s.highest() ||
-		own.Compare(last.Position) < 0 || own.Position == last.Position && own.Digest == last.Digest
+	return own.Compare(last.Position) < 0 || own.Position == last.Position && own.Digest == last.Digest
 }
 
 // NoteLoss durably forbids all signing until [Signer.RaiseFloor] or [Signer.Adopt]. The floor will be at least some height.
@@ -219,8 +224,11 @@ func (s *Signer) Adopt(own *Memory, tip uint64) (changed bool, err error) {
 		}
 		// Sent again, the bare statement shows how far we have come. The rest of a stream is lost.
 		at := s.at(r.latest.Height)
+		if r.lock.Compare(at.locked) > 0 {
+			entries = append(entries, entry{lock: &Lock{At: r.lock.Position, Digest: r.lock.Digest}})
+		}
 		if r.lock.Compare(at.known().Position) > 0 {
-			entries = append(entries, entry{lock: &Lock{At: r.lock.Position, Digest: r.lock.Digest}}, bare(r.lock))
+			entries = append(entries, bare(r.lock))
 		}
 		if r.latest != r.lock && r.latest != at.last && r.latest.Compare(at.known().Position) > 0 {
 			entries = append(entries, bare(r.latest))
@@ -237,16 +245,17 @@ func (s *Signer) Adopt(own *Memory, tip uint64) (changed bool, err error) {
 
 func bare(s chain.Statement) entry { return entry{message: &wire.Votes{Votes: []chain.Statement{s}}} }
 
-// Disown carries out, once, the operator's order to abandon a branch that ends at some height. The node's own chain ends at tip.
+// Disown carries out the operator's order to abandon a branch that ends at some height. The node's own chain ends at tip.
 //
 // The branch had statements up to one height further. Our own go if they are beyond our chain, since we then signed them
 // on that branch, and so does what we remember of the others there. Whatever else turns up of those heights is [Signer.Disowned].
 func (s *Signer) Disown(through, tip uint64) error {
-	if through <= s.settled {
+	beyond := s.highest() > tip+1 && s.highest() <= through+1
+	if through == 0 || through <= s.settled && !beyond { // The store may be moved away only after a first start with the order.
 		return nil
 	}
-	s.settled = through
-	if s.highest() > tip+1 && s.highest() <= through+1 {
+	s.settled = max(s.settled, through)
+	if beyond {
 		s.own = [2]standing{}
 	}
 	for i := range s.witnessed {

@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"slices"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/signer"
@@ -16,12 +18,15 @@ type fence struct {
 	placed bool
 	// opening is the first height that was not known to be committed when voting began, until it is behind us.
 	opening uint64
+	// adopted is how far its own recovered statements reach, if too many have lost their records for the answers to say.
+	adopted []wire.Reach
 }
 
 // claim is how far one validator says that it has helped the rounds on.
 type claim struct {
 	from int
 	wire.Reach
+	andBelow bool // all the heights below are over
 }
 
 // reachOf returns the latest rounds that a validator's signatures may have helped to begin. A round begins only
@@ -40,13 +45,16 @@ func reachOf(record *signer.Signer) (reach []wire.Reach) {
 	return reach
 }
 
-func (f *fence) hear(from int, reach []wire.Reach) {
+func (f *fence) hear(from int, answer *wire.Recollection) {
 	if f.told.Has(from) {
 		return
 	}
 	f.told.Add(from)
-	for _, r := range reach {
-		f.claims = append(f.claims, claim{from, r})
+	for _, r := range answer.Reach {
+		f.claims = append(f.claims, claim{from, r, false})
+	}
+	if answer.Tip != nil {
+		f.claims = append(f.claims, claim{from, wire.Reach{Height: answer.Tip.Header.Height + 1}, true})
 	}
 }
 
@@ -66,6 +74,7 @@ func (f *fence) mustPass(s *seat) bool {
 	}
 	height, round := s.current.Height(), s.current.Round()
 	opens := height < f.opening || height == f.opening && round == 0
+	opens = opens || slices.ContainsFunc(f.adopted, func(r wire.Reach) bool { return r.Height == height && r.Round >= round })
 	if height >= f.opening {
 		f.opening = 0
 	}
@@ -78,7 +87,7 @@ func (f *fence) isClaimed(s *seat) bool {
 	height, round := s.current.Height(), s.current.Round()
 	var claimers chain.Set
 	for _, c := range f.claims {
-		if c.Height == height && c.Round >= round {
+		if c.Height == height && c.Round >= round || c.andBelow && c.Height > height {
 			claimers.Add(c.from)
 		}
 	}

@@ -56,5 +56,12 @@ func (v *Voter) Floor() uint64 { return v.signer.Floor() }
 // place, and reports whether there is anything to recover from.
 func (v *Voter) Recover(w World) bool { return v.handshake.beginRecovery(&v.seat, w) }
 
+// Withdraw takes back an order to recover that has not been carried out.
+func (v *Voter) Withdraw() {
+	if v.handshake.purpose == recovering {
+		v.handshake.begin(&v.seat, starting)
+	}
+}
+
 // StopAwaiting ends the time that [AwaitAnswers] began.
 func (v *Voter) StopAwaiting() { v.handshake.stopAwaiting() }
