@@ -107,9 +107,17 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [101](a-revoked-key-of-zeros-spoiled-every-listing.md) | Revoking a key of zeros spoiled every listing of the registry | fixed |
 | [102](a-low-uplink-setting-keeps-a-node-behind.md) | An uplink setting that is too low keeps a node behind for good | open |
 | [103](cut-off-node-sat-out-an-inquiry.md) | A node that had just been cut off sat out the five seconds of an inquiry | fixed |
+| [104](an-abandoned-certificate-halted-the-chosen-chain.md) | Below a settled height, an old certificate halted the chain, and an old disk went unnoticed | fixed |
 | [105](a-paused-archive-was-outvoted.md) | A paused archive was outvoted by nodes that said "expired" | partly fixed |
+| [106](a-failed-recovery-was-carried-out-later.md) | A recovery that had failed was carried out later | fixed |
 | [107](a-validator-waited-for-its-own-answer.md) | An archive validator with a new disk waited for an answer from itself | fixed |
 | [108](a-contact-that-was-down-held-up-a-new-disk.md) | A keeper or an archive with a new disk never caught up while one contact was down | partly fixed |
+| [109](a-wiped-validator-waits-for-answers.md) | One cut link or one liar keeps a wiped validator out | open |
+| [110](a-late-answer-lifted-the-fence.md) | A late answer let a validator sign twice | fixed |
+| [111](a-forgotten-lock-counted-as-explained.md) | A forgotten lock counted as explained in a later round | fixed |
+| [112](a-recovery-ignored-a-polka.md) | A recovery ignored the polka that an honest peer showed | open |
+| [113](restored-validators-vouched-for-each-other.md) | Restored validators vouched for each other, and signed twice | fixed |
+| [114](a-start-used-up-the-order-to-disown.md) | A start before the store was moved used up the order to disown | fixed |
 | [115](failed-round-cost-a-rollup-two-blocks.md) | A flooder's failed round cost a rollup's post two blocks | fixed |
 | [116](followers-all-fetched-the-same-blocks.md) | The followers of a returning region all fetched the same blocks | fixed |
 | [117](ordinary-nodes-were-taken-for-archives.md) | Ordinary nodes were taken for archives | fixed |

@@ -3,7 +3,7 @@
 - **Bug:** 5
 - **State:** partly fixed
 - **Found by:** an independent review of voting and recovery
-- **Tests:** `TestAnOldDiskMakesNoSecondProposal`, `TestAnOldDiskSignsNothingAgainInALaterRound`, `TestADiskThatIsEmptiedBeforeTheFirstBlockMakesNoSecondProposal`, `TestALiarCannotFenceOffRoundsThatNeverBegan`, `TestALateAnswerFromFurtherOnLiftsNoFence`, `TestAForgottenLockIsNoticedInALaterRound`, `TestAnOldDiskThatNobodyCanNoticeHelpsNoLiarToFork`
+- **Tests:** `TestAnOldDiskMakesNoSecondProposal`, `TestAnOldDiskSignsNothingAgainInALaterRound`, `TestADiskThatIsEmptiedBeforeTheFirstBlockMakesNoSecondProposal`, `TestALiarCannotFenceOffRoundsThatNeverBegan`, `TestAnOldDiskThatNobodyCanNoticeHelpsNoLiarToFork`
 - **Known issue:** A validator on an old disk whose loss no answering peer can show has forgotten its lock, and counts as faulty. Beside f liars it can sign twice and help a fork. No fix is possible: see `journal/recovery.md`.
 
 **How it showed.** A proposer sealed and prevoted, which reached one validator. That one went down, the proposer was put back to a snapshot, and it sealed and prevoted another block in the same round. Nobody lied.
@@ -11,7 +11,5 @@
 **Cause.** A validator trusted its record unless somebody showed it a statement beyond it. The documents excused the rest as undetectable.
 
 **Fix.** It cannot be detected, so it is avoided. No round now begins before a quorum has finished the one before, and each answer says how far its sender's own signatures reach. After every start a validator signs a pass, which has no digest, in place of the rest of each round that may have begun. [The protocol](../../docs/protocol.md#what-a-validator-may-sign-after-a-start) has the argument. The simulator no longer excuses a second signature while liars and lost disks hold under a third.
-
-An independent attack on that fix found two holes. A late answer from a validator that was heights ahead named no round of the old height, and so lifted the fence: its commit now counts as naming them all. And a forgotten precommit that was shown after the validator had opened a later round counted as explained, which let the chain fork: it is now explained only by a lock.
 
 **Cost.** A restart loses a round or two, of about a second each, if the quorum needs that validator or it had not yet sealed in its own turn. A failed round ends at a quorum of precommits and no longer at a third. Neither was measured on real machines. Statements have a sixth step, and `Recollection` one more field.

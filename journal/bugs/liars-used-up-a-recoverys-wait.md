@@ -3,8 +3,8 @@
 - **Bug:** 2
 - **State:** partly fixed
 - **Found by:** an independent review of voting and recovery
-- **Tests:** `TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer`, `TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork`, `TestARecoveryThatIsShownThePolkaHelpsNoLiarToFork`
-- **Known issue:** If the operator runs `barge recover` while every honest validator that holds the lock or the later blocks is silent, the recovered validator counts as faulty, and beside f liars the chain can fork. No fix is possible: see `journal/recovery.md`. The same follows if only liars had received its precommit, although an honest peer shows it the polka. That can be mended, and is not yet.
+- **Tests:** `TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer`, `TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork`
+- **Known issue:** If the operator runs `barge recover` while every honest validator that holds the lock or the later blocks is silent, the recovered validator counts as faulty, and beside f liars the chain can fork. No fix is possible: see `journal/recovery.md`.
 
 **How it showed.** After `barge recover` a validator released its lock, although seven honest validators had shown it the polka and had the blob. Another block was committed, and the liars then showed the commit of the first.
 

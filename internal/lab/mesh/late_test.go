@@ -150,7 +150,7 @@ func TestAForgottenLockIsNoticedInALaterRound(t *testing.T) {
 
 // Every honest validator answers the recovery, one of them with the polka. Control: that one had also got v's precommit.
 func TestARecoveryThatIsShownThePolkaHelpsNoLiarToFork(t *testing.T) {
-	if known.Open(t, 2) {
+	if known.Open(t, 112) {
 		return
 	}
 	withControl(t, func(t *testing.T, control bool) {
@@ -217,7 +217,7 @@ func TestARoundThatASurvivorSawBeginIsNotSignedAgain(t *testing.T) {
 
 // The liar votes, but calls itself unsure. Long after the wiped validator has caught up, it stops. Control: it answers truly.
 func TestAWipedValidatorRejoinsBesideALiarThatIsUnsure(t *testing.T) {
-	if known.Open(t, 1) {
+	if known.Open(t, 109) {
 		return
 	}
 	withControl(t, func(t *testing.T, control bool) {
