@@ -121,3 +121,10 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [115](failed-round-cost-a-rollup-two-blocks.md) | A flooder's failed round cost a rollup's post two blocks | fixed |
 | [116](followers-all-fetched-the-same-blocks.md) | The followers of a returning region all fetched the same blocks | fixed |
 | [117](ordinary-nodes-were-taken-for-archives.md) | Ordinary nodes were taken for archives | fixed |
+| [118](part-headers-took-600-mb.md) | The headers of a batch's parts took a node to 620 MB | fixed |
+| [119](cut-off-node-showed-a-replaced-registry.md) | A node that had just been cut off showed a replaced registry as the one in force | fixed |
+| [130](a-lying-upstream-put-off-the-503-again-and-again.md) | A lying upstream put off the 503 again and again | open |
+| [131](a-followers-503-came-a-second-late.md) | A follower's 503 came a second late | open |
+| [132](a-follower-that-missed-a-round-sent-clients-away.md) | A follower that missed a round sent its clients away | open |
+| [133](a-lost-registry-was-not-looked-for-in-its-block.md) | A lost registry was not looked for in its block | open |
+| [134](a-stalled-node-gave-a-payloads-receipt.md) | A stalled node gave a payload's receipt | open |

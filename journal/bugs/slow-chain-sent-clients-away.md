@@ -11,4 +11,4 @@
 
 **Fix.** A peer's word that it hears a quorum holds for 2.5 s, also if the session ends, unless another says that it is cut off. None of those eight seeds then sends a client away.
 
-**Cost.** If a follower's only sources end just before they would have said that they are cut off, its 503 can take up to 5 s and not 4.
+**Cost.** If a follower's only sources end just before they would have said that they are cut off, its 503 can take up to 5 s and not 4. That is [bug 131](a-followers-503-came-a-second-late.md).

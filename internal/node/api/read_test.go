@@ -17,6 +17,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -180,6 +181,18 @@ func TestAStalledNodeSaysOnlyWhatCannotBeStale(t *testing.T) {
 		wantCode(t, "by place, past expires_at", errOf(node.BlobAt(ctx, r.Height, 0)), client.ErrUnavailable)
 		must(node.Block(ctx, r.Height))
 		must(archive.Blob(ctx, r.Commitment))
+	})
+}
+
+func TestAStalledNodeGivesNoPayloadsReceipt(t *testing.T) {
+	if known.Open(t, 134) {
+		return
+	}
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		r := must(node.PostPayload(t.Context(), "a", []byte("x")))
+		node.CutOff(client.Stalled)
+		wantCode(t, "the receipt", errOf(node.PayloadReceipt(t.Context(), r.Commitment)), client.ErrUnavailable)
 	})
 }
 

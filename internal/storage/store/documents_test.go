@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 )
 
 func TestADocumentIsDurableWithItsBlockAndVerified(t *testing.T) {
@@ -33,4 +34,19 @@ func TestADocumentIsDurableWithItsBlockAndVerified(t *testing.T) {
 	ok(t, s.KeepDocument(document))
 	ok(t, s.Close())
 	ok(t, verify())
+}
+
+// If every node loses the file, no peer can supply it, and no validator votes.
+func TestALostDocumentIsFoundInItsBlock(t *testing.T) {
+	if known.Open(t, 133) {
+		return
+	}
+	c, fs := newHistory(1), vfs.NewMem()
+	s, document := c.open(t, fs, Options{}), c.blob(100)
+	ok(t, s.Commit(c.Block(c.Anchor(), chain.RegistryNamespace, document)))
+	ok(t, s.Close())
+	ok(t, fs.RemoveAll(fs.PathJoin(testDir, documentsDir)))
+	if _, found := c.open(t, fs, Options{}).Document(document.Commitment()); !found {
+		t.Error("the store holds the registry in a block, and does not find it")
+	}
 }

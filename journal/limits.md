@@ -1,0 +1,89 @@
+# The limits that were admitted, and the promises that were narrowed
+
+At `6dca25a` the documents admitted many limits, and had reworded some promises after a failing run. A weaker promise is not a fix, so this page says what became of each.
+Ids are those of [the list of promises](../docs/promise-list.md), and numbers those of [the bugs](bugs/README.md). Limits of speed alone are left out.
+
+**It comes from reading** the documents, the bugs' files and parts of the code. Only the tests of bugs 130 to 134 were run for it. "Mended" and "impossible" are the word of that bug's file.
+
+## Promises that now say less than the list
+
+Each is the recorded cost of a fix, or rests on a proof. Every other shortfall that was found is an open bug, and its promise has kept its words.
+
+| Id | The list says | Now | Why |
+|---|---|---|---|
+| T2 | If validators are heard and no block comes, the 503 takes 18 s and two intervals | That counts from the last failed round, until a third of the power has had its turn | 70. Any fixed limit lets liars' rounds cause the 503, which T2 also forbids |
+| D7 | Blobs stay about two hours past the window, and a disk grows by 19 GB a year | 7.4 hours and all outages, and 38 GB | 13: the margin against wrong clocks. 18: a second copy of each header |
+| B5 | After the window a blob is refused | That comes later by the margin and all outages | 13 |
+| C4 | A slow chain is sent each post once | A post that is passed over for 8 s in favour of later ones goes to a second node | 53. The client cannot tell that from withholding |
+| C3 | A failed node costs under 3 s | "Expired" waits for an archive that the caller has named. While the client's own link is slow, one request in 8 s moves | 105, 89 |
+| C1 | A refusal comes only when no node did better | It does not wait for a node that gives no status | 52, for C3. What that breaks is bug 105 |
+| W4, K2 | A node serves a blob that it holds until `expires_at` | One that starts with its clock past that date, and is cut off, says 503 | 19. It sees what an old disk would |
+| W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does. A keeper can drop the one reply that its last jump began with | 82, 16 |
+| A3 | A header may have 8 KiB | It may also have only 64 lines, and that of a batch's part 1 KiB | 31, 118 |
+| Q3 | A backlog keeps its share against any flood | A flood that is no larger than a backlog may draw as far ahead | The proof in 44 |
+| F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
+
+T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132 and 134. S7 is broken by 102, 108 and 109.
+
+## Mended
+
+| The limit | Id | Bugs |
+|---|---|---|
+| A backlog lost its share to a false mark, a spread flood or a short retention | N1, N10 | 44, 45 |
+| The prompt 503 came late or wrongly, and a failed node cost over 3 s | N10 | 49 to 52, 70, 87, 103. But see 130 to 132 |
+| Posts waited 65 to 75 s after an outage of a minute | T3 | 48 and 51 may be the causes. Those runs were not repeated |
+| A validator that knew of its lost disk counted as faulty | N3 | 1 |
+| A wrong 404 with a slow clock | N7 | 7, 8 |
+| An old disk served expired blobs | N6 | 19 |
+| A power cut with a lost index took heights back | N4 | 75 |
+| The chain stalled for good if every index was lost | N8 | 18 |
+| One start without its setting deleted an archive | | 62 |
+| Junk stripes throttled honest relays | Q6 | 58 |
+| Sync was not paced by processor time | E3 | 71 |
+| A node that withheld a post, or was just fast enough, stayed trusted | C4, C5 | 53, 17 |
+| A change to the registry that had timed out undid a later command | R2 | 83, 93 |
+| "A third cannot halt the chain" was taken out | N11 | 21 to 23, 26 to 30, 34. [SECURITY.md](../SECURITY.md#what-can-slow-the-chain) says what is left |
+
+## Shown impossible, or open
+
+| The limit | Id | Mended up to | What is left |
+|---|---|---|---|
+| A lost disk may sign twice | N2, N3 | 4, 5 | Beside f liars, if nobody can show the loss: [impossible](recovery.md#what-remains) |
+| A restored quorum may sign twice | N20 | 6 | In a later round: open |
+| A restored quorum may fork | F1 | 3 | If no holder reaches it: impossible |
+| A recovery may release a lock | N19 | 2 | If every honest holder is silent: impossible. See its file for what is open |
+| Wrong clocks cut the window | N7, N18 | 13 | If they are never corrected: impossible. See its file for what is open |
+| Strangers delay posts on little CPU | N13 | 54 | Open |
+| A node that is catching up admits a revoked follower | R4 | | Open: 78 |
+| Every node loses the registry's file | R1 | | Open: 133 |
+| A repeat can get a receipt that has run out | N22 | 76 | With a retention of an hour or less it still can, since P2 wants the same receipt. For a new payload that is open: 95 |
+
+## Still to be judged
+
+These stand as they were. The journal has no attempt to mend them since, and no proof that nobody can.
+
+| The limit | Id |
+|---|---|
+| A node that rebuilds its index reports the height 0. The third promise holds for each disk, and has one jump | N4 |
+| A node that lags or has damage says 503. A stalled one serves blobs past their `expires_at` | N5, N6 |
+| A quorum that needs a forgetful validator waits for the operator, and no time is promised for progress | N8, N9 |
+| A post goes to a second node if none is saved for 8 s | N12 |
+| An address keeps its part of a quarter of the API, and not of half. Readers can fill the uplink | N13 |
+| Some nodes run on after a fork | N14 |
+| A client keeps its place at another node only if it sends `Barge-Waited`, and for 30 s | N15 |
+| Whoever posts one of its blobs can split a batch | N16 |
+| A 429 is prompt only at a node that reaches the validators. Others say 503 | N17 |
+| Strangers can keep a member out in the ways that [the knock](../docs/wire.md#the-knock) lists | N21 |
+| A proposer's false dates shorten a window by seconds, where it has no margin. After a quorum's jump a repeat takes a second slot | N23, P2 |
+| False pieces delay a lock's blobs by 7 s or more, in which honest rounds can fail | Q6 |
+| A few dozen keys can close the commons, and liars can waste a third of the slots | Q4, Q6 |
+| A certificate that every node has lost is gone, and its block gets 503 for good | W10 |
+| A full disk that is pruned, stopped and given a longer window says 503 for 410 | B5 |
+| At twice the load that it carries a follower reached 1 GB, and no run shows where that ends | E2 |
+| Without BBR, loss and a returning region can slow the whole chain | S6 |
+
+## Tests that assert less than their promise
+
+- The checker's *no flood takes a namespace's share* judges no backlog. `TestNoPostOfABacklogIsPassedOver` and the black box do.
+- `TestWhatAFailingOriginCostsAPost` allows 2 s and 5 s for a standby that drops posts, where P11 says 0.4 s. No breach has been seen.
+- `TestARefusalIsPromptAndOutlastsTheUpload` judges no time, and `TestAFloodOfConnectionsStopsNeitherPostsNorBlocks` no memory.
