@@ -1,14 +1,15 @@
 # A slow chain sent clients away with 503
 
 - **Bug:** 50
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent review of the project's history
-- **Tests:** `TestAFollowerThatIsChangingItsStandbysSendsNoClientAway`, `TestNodesThatShareACoreSaveEveryPost`
+- **Tests:** `TestAFollowerThatIsChangingItsStandbysSendsNoClientAway`, `TestNodesThatShareACoreSaveEveryPost`, `TestAFollowerWhoseNewStandbysAreSlowToConnectSendsNoClientAway`
+- **Known issue:** On a badly overloaded chain, a follower that has left its standbys and its upstream answers posts with 503 if new sessions take over 2.5 s.
 
 **How it showed.** With 60 simulated nodes on one core and no fault, followers said that no peer heard a quorum. They did on four of eight other seeds of that test.
 
 **Cause.** A follower gives up standbys whose heartbeats are late. Until new ones answered it had no session with a validator and no upstream, and it judged by its open sessions alone.
 
-**Fix.** A peer's word that it hears a quorum holds for 2.5 s, also if the session ends, unless another says that it is cut off. None of those eight seeds then sends a client away.
+**Fix.** A peer's word that it hears a quorum holds for 2.5 s, also if the session ends, unless another says that it is cut off. None of those eight seeds then sent a client away. One later path did, in which a follower had no source for 3.2 s. Holding the word longer for peers whose heartbeats were late changed nothing there, and was taken out. Holding it longer for all would break the 4 s. Left to try: leave no source before its replacement answers.
 
 **Cost.** If a follower's only sources end just before they would have said that they are cut off, its 503 can take up to 5 s and not 4. That is [bug 131](a-followers-503-came-a-second-late.md).

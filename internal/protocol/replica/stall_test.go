@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -42,5 +43,22 @@ func TestAFollowerThatIsChangingItsStandbysSendsNoClientAway(t *testing.T) {
 		if s.wait(timing.CutOffAfter); s.Status().CannotCommit == "" {
 			t.Error("it goes on believing a peer that has gone")
 		}
+	}
+}
+
+// The chain is only slow, as a neighbour says. The follower has left its sources, and its new handshakes take over three seconds.
+func TestAFollowerWhoseNewStandbysAreSlowToConnectSendsNoClientAway(t *testing.T) {
+	if known.Open(t, 50) {
+		return
+	}
+	s, neighbour := newScene(t, asFollower), chaintest.Key("f001").Public()
+	s.Connected(wire.Contact{Key: neighbour})
+	s.Receive(neighbour, &wire.Heartbeat{Height: 1})
+	s.hear(0, &wire.Heartbeat{})
+	for _, v := range s.g.Validators {
+		s.Disconnected(v.Key)
+	}
+	if s.wait(timing.CutOffAfter + timing.HeartbeatEvery); s.Status().CannotCommit != "" {
+		t.Error(s.Status().CannotCommit)
 	}
 }
