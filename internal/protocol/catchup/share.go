@@ -36,6 +36,7 @@ type Sharer struct {
 	blockBytes int                  // the mean size of the last few blocks
 	until      uint64               // The node shares until its tip is here.
 	wanted     map[uint64]time.Time // since when each height has been awaited in the region
+	begun      map[uint64]time.Time // since when the validator before this one should have been fetching each
 	swapped    map[uint64]bool      // the heights that a peer of the region has been asked for
 
 	trial  stint  // the current one, of sharing or of fetching alone
@@ -82,7 +83,9 @@ func (h *Sharer) shares() bool {
 	if !h.pays() {
 		h.until = 0
 	}
-	maps.DeleteFunc(h.wanted, func(height uint64, _ time.Time) bool { return height <= s.tip || h.until <= s.tip })
+	isPast := func(height uint64, _ time.Time) bool { return height <= s.tip || h.until <= s.tip }
+	maps.DeleteFunc(h.wanted, isPast)
+	maps.DeleteFunc(h.begun, isPast)
 	maps.DeleteFunc(h.swapped, func(height uint64, _ bool) bool { return height <= s.tip })
 	return h.until > s.tip
 }
@@ -216,9 +219,11 @@ func (h *Sharer) cross(heights []uint64) {
 	s := h.syncer
 	wanted, depth := h.wanted, min(crossingDepth, h.mostUnderWay())
 	place, members := h.place()
-	isLate := func(height, turn uint64) bool {
-		return !wanted[height].IsZero() && s.clock.due(wanted[height].Add(time.Duration(turn)*max(timing.ShareWait, s.pipeline.patience())))
+	waited := func(since time.Time, turns uint64) bool {
+		return !since.IsZero() && s.clock.due(since.Add(time.Duration(turns)*max(timing.ShareWait, s.pipeline.patience())))
 	}
+	isLate := func(height, turn uint64) bool { return waited(wanted[height], turn) }
+	horizon := max(h.lookahead(), s.tip+uint64(depth)*members) // up to where each fetches its own heights
 	var own, late []uint64
 	for _, height := range heights {
 		if height <= min(h.lookahead(), s.target.height) && wanted[height].IsZero() {
@@ -228,9 +233,13 @@ func (h *Sharer) cross(heights []uint64) {
 		if h.isFollower && members > 1 {
 			turn = lastTurn
 		}
-		if turn == 0 && height <= max(h.lookahead(), s.tip+uint64(depth)*members) {
+		// A block that is stuck on a lossy link gets its second try before the window has come to wait for it.
+		if turn == 1 && height <= min(horizon, s.target.height) && h.begun[height].IsZero() {
+			h.begun[height] = s.clock.now
+		}
+		if turn == 0 && height <= horizon {
 			own = append(own, height)
-		} else if isLate(height, turn) {
+		} else if isLate(height, turn) || waited(h.begun[height], lastTurn) {
 			late = append(late, height)
 		}
 	}

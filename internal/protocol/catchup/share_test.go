@@ -208,3 +208,18 @@ func TestFollowersAskTheirValidatorsForDifferentBlocksThatNoNeighbourHas(t *test
 		t.Errorf("they asked for %q", got)
 	}
 }
+
+func TestABlockBeyondTheWindowThatNoPartnerBringsIsFetchedByTheNext(t *testing.T) {
+	s := returning(t, false)
+	s.certify(40)
+	s.Sharer.blockBytes = maxSharedBytes // The window ends at 14, and each fetches its own heights up to 24.
+	for height := uint64(2); height <= 40; height++ {
+		if height != 20 {
+			s.pipeline.chunks = append(s.pipeline.chunks, chunk{span: span{height, height}})
+		}
+	}
+	s.asks(0, "A:1-1")
+	s.arrive("A:1-1")
+	s.asks(lastTurn*timing.ShareWait-instant, "")
+	s.asks(instant, "A:20-20")
+}
