@@ -22,6 +22,9 @@ type Chooser struct {
 	// Rand draws the lots and the IDs of requests. A node replaces it with one that no peer can foresee, and that differs from run to run.
 	Rand *rand.Rand
 
+	// Fed says that the node has an upstream.
+	Fed bool
+
 	syncer *Syncer
 	fedAt  time.Time // see [Syncer.Fed]
 
@@ -166,6 +169,8 @@ func (c *Chooser) mayTry(p *peer, height uint64) bool {
 func (c *Chooser) liveHadItsChance(p *peer, height uint64) bool {
 	s := c.syncer
 	switch {
+	case c.Fed && c.LinkDelay() > 0 && s.target.height <= s.tip+timing.MaxLag/2 && !s.clock.due(c.fedAt.Add(timing.SyncGrace+c.LinkDelay())):
+		return false // The stream is late because the link is tight, and a second copy would make it later.
 	case max(p.claim, s.target.height) > s.tip+1:
 		return true
 	case p.claim == height:
