@@ -43,6 +43,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [36](a-given-up-node-left-its-certificate.md) | A node that was given up left a certificate that halted the chain | fixed |
 | [37](a-trace-during-a-rebase-wedged-sync.md) | A trace during a rebase wedged sync | fixed |
 | [38](repaired-segments-were-never-pruned.md) | Repaired segments were never pruned | fixed |
+| [39](a-follower-on-a-tight-link-never-caught-up.md) | A follower on a tight link never caught up after a pause | fixed |
 | [40](stuck-loop-never-answered-a-post.md) | A node whose loop was stuck never answered a post | fixed |
 | [41](half-closed-connections-took-a-core.md) | Idle half-closed connections took a whole core | fixed |
 | [42](made-up-contacts-took-memory-for-good.md) | Made-up contacts took a follower's memory for good | fixed |
@@ -53,7 +54,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [47](false-ages-held-a-post-back.md) | A liar held back a rollup's oldest post with false ages on copied offers | partly fixed |
 | [48](idle-share-prolonged-an-outage.md) | Once any share was reserved, clients waited up to 87 s after an outage of 60 | fixed |
 | [49](restart-withdrew-the-prompt-503.md) | A restart during an outage withdrew the prompt 503 | fixed |
-| [50](slow-chain-sent-clients-away.md) | A slow chain sent clients away with 503 | fixed |
+| [50](slow-chain-sent-clients-away.md) | A slow chain sent clients away with 503 | partly fixed |
 | [51](post-lost-its-age-at-another-node.md) | A post that failed over lost its age | fixed |
 | [52](a-frozen-node-held-up-every-refusal.md) | A frozen node held up every refusal | fixed |
 | [53](a-withheld-post-waited-while-others-were-saved.md) | A node that withheld one post and saved the others held it for 47 s | fixed |
