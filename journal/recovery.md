@@ -38,7 +38,7 @@ would have answered.
 ## What remains
 
 We once wrote here that a lost signature which no honest answerer holds cannot be detected, and left it at that. It cannot be detected, but it can be avoided:
-[the protocol](../docs/protocol.md#what-a-validator-may-sign-after-a-start) has the argument. Five cases are left, each with a test in `internal/lab/mesh` that is expected to fail.
+[the protocol](../docs/protocol.md#what-a-validator-may-sign-after-a-start) has the argument. Four cases are left, each with a test in `internal/lab/mesh` that is expected to fail.
 The first three take validators A, B, V and a fourth, L. In each, somebody must act alike in two worlds that it cannot tell apart.
 
 - **A restored quorum that no holder of the chain reaches.** It sees exactly what it would after a blackout at the time of the backup, and after a blackout it must go on by itself. No fix is possible.
@@ -48,7 +48,6 @@ The first three take validators A, B, V and a fourth, L. In each, somebody must 
 - **A third of the power loses its disks at once, in a round after the first.** Nobody is left who knows how far the rounds had come, and any round that they go on in may have been used. This one is not shown to be impossible.
   A clock could bound that round. But only a third of the power can take the others to a far round. A validator that jumps there and is not joined is lost to the quorum for hours, and liars can make it believe that it will be joined.
   If the others followed a single validator instead, liars could choose the rounds and so the proposers. What is left to try is an order of the operator's, on every validator, that names the round.
-- **A recovery in which only liars had received the precommit.** An honest peer shows the polka, but a recovery takes a lock only from the validator's own precommit. This can be mended: since a bare lock can be released, it could take one on the latest polka in any answer. The simulator and two planted bugs still hold it to the old rule.
 
 ## A recovery that could halt the chain
 
@@ -68,6 +67,8 @@ If D is only slow and B lies, then V, D and B may have decided the block, and gi
 | Send the polka with every precommit | 5 KB in each of 14,000 messages a height |
 | Never adopt a lock | A fork with one liar, even when every honest peer could have supplied the polka |
 | **Adopt the lock that one's own precommit proves, and release it if no answering peer has its polka and blobs** | Chosen. It is wrong only if every honest holder is silent, which is the risk that `recover` already states |
+
+We later had it take such a lock on the latest polka in any answer too: see [the bug](bugs/a-recovery-ignored-a-polka.md).
 
 Peers therefore remember each validator's latest precommit for a block as well as its latest statement.
 

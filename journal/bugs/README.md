@@ -116,7 +116,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [109](a-wiped-validator-waits-for-answers.md) | One cut link or one liar keeps a wiped validator out | open |
 | [110](a-late-answer-lifted-the-fence.md) | A late answer let a validator sign twice | fixed |
 | [111](a-forgotten-lock-counted-as-explained.md) | A forgotten lock counted as explained in a later round | fixed |
-| [112](a-recovery-ignored-a-polka.md) | A recovery ignored the polka that an honest peer showed | open |
+| [112](a-recovery-ignored-a-polka.md) | A recovery ignored the polka that an honest peer showed | fixed |
 | [113](restored-validators-vouched-for-each-other.md) | Restored validators vouched for each other, and signed twice | fixed |
 | [114](a-start-used-up-the-order-to-disown.md) | A start before the store was moved used up the order to disown | fixed |
 | [115](failed-round-cost-a-rollup-two-blocks.md) | A flooder's failed round cost a rollup's post two blocks | fixed |

@@ -4,7 +4,7 @@
 - **State:** partly fixed
 - **Found by:** a review of the project's history
 - **Tests:** `TestTheChainGoesOnIfTheShorterBranchIsChosen`, `TestTheOperatorCanChooseTheShorterBranch`, `TestACertificateOfTheAbandonedBranchDoesNotHaltTheChosenOne`, `TestAnOldDiskIsNoticedBelowASettledHeight`, `TestACertificateOfTheAbandonedBranchDelaysNoFirstBlock`
-- **Known issue:** After the shorter branch of a fork is chosen, or blocks are given up, a node that has no block from since then still believes a higher certificate of the abandoned branch, and waits for it until it is restarted. Shown to the validators before their first new block, one halts the chain until all are stopped and started without its holder.
+- **Known issue:** After the shorter branch of a fork is chosen, or blocks are given up, a node that has no block from since then still believes a higher certificate of the abandoned branch, and waits for it until it is restarted. Shown to the validators before their first new block, one halts the chain until all are stopped and started without its holder. By reading, a lying validator can also stall others below that height by replaying the abandoned branch's votes.
 
 **How it showed.** The operator followed the runbook and kept the original branch, which was the shorter. The validators of the other one signed nothing through its last height, and `barge recover` did nothing and exited with 0.
 

@@ -150,9 +150,6 @@ func TestAForgottenLockIsNoticedInALaterRound(t *testing.T) {
 
 // Every honest validator answers the recovery, one of them with the polka. Control: that one had also got v's precommit.
 func TestARecoveryThatIsShownThePolkaHelpsNoLiarToFork(t *testing.T) {
-	if known.Open(t, 112) {
-		return
-	}
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
 		order := proposers.New(w.Genesis).Order(4)

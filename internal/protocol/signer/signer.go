@@ -274,9 +274,9 @@ func (s *Signer) Disowned(own chain.Statement) bool {
 	return s.settled > 0 && own.Height <= s.settled+1 && (own.Height <= s.floor || !s.Explains(own))
 }
 
-// Strip makes the lock at a height bare, as if it had been adopted.
-func (s *Signer) Strip(height uint64) error {
-	lock := s.Lock(height)
+// Strip takes a bare lock on a polka's block and round, in place of the lock at its height.
+func (s *Signer) Strip(polka chain.Proof) error {
+	lock := lockOn(polka)
 	return s.save(entry{lock: &Lock{At: lock.At, Digest: lock.Digest}})
 }
 

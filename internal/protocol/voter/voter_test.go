@@ -301,6 +301,10 @@ func TestAnAnswerIsUnsureForAsLongAsALostDiskMayHaveHadLaterCommits(t *testing.T
 	if !unsure(newRig(t), 1) || unsure(newRig(t).confirm(), 1) || unsure(newRig(t).confirm().lock().run().restart(1), 1) {
 		t.Error("only an empty record should be unsure, and only until a quorum has answered")
 	}
+	ahead := (&rig{t: t}).restart(9).confirm().enter(1, 0, 1)
+	if !unsure(ahead, 7) || unsure(ahead, 8) {
+		t.Error("having signed at height 9, it should be sure only with the commit of height 8")
+	}
 	r := newRig(t).answers(wire.Recollection{Own: []chain.Statement{ownAt(1)}, Tip: commitAt(5)}, 0, 1).run()
 	if !unsure(r, 9) || !unsure(r.answers(wire.Recollection{}, 2).run(), 5) || unsure(r, 6) {
 		t.Error("with a floor at 7, it should be sure from the commit of height 6 on")
