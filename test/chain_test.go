@@ -105,7 +105,7 @@ func TestFollowersFeedFollowers(t *testing.T) {
 	for i, p := range n.Followers[1:] {
 		feeder, err := home.Load(n.Followers[i].Dir)
 		n.Must(err)
-		n.Configure(p, func(c *home.Config) { c.Contacts = []home.Contact{home.Contact(feeder.Self())} })
+		n.Configure(p, func(c *home.Config) { c.Contacts = []home.Contact{home.ContactOf(feeder.Self())} })
 	}
 	n.Start(n.Validators...)
 	for _, p := range n.Followers {

@@ -134,7 +134,7 @@ func TestAValidatorFetchesPrunedBlocksFromAnArchiveAmongItsContacts(t *testing.T
 	n.Kill(keeper)
 	h, err := home.Load(archive.Dir)
 	n.Must(err)
-	n.Configure(keeper, func(c *home.Config) { c.Contacts = append(c.Contacts, home.Contact(h.Self())) })
+	n.Configure(keeper, func(c *home.Config) { c.Contacts = append(c.Contacts, home.ContactOf(h.Self())) })
 	n.Start(keeper)
 	n.WaitReady(keeper)
 	expectServed(t, keeper, old, nil)

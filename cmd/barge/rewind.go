@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -18,6 +19,7 @@ func init() { register(rewindCommand) }
 func rewindCommand() *cobra.Command {
 	var dir home.Dir
 	var height uint64
+	var expired bool
 	cmd := &cobra.Command{
 		Use:     "rewind",
 		GroupID: groupRun,
@@ -51,6 +53,11 @@ it gives up are saved in data/abandoned. Set fork.settled_through first.`,
 			case height < held.Kept || height > held.Tip.Height:
 				return fmt.Errorf("this node holds the blocks from %d to %d: choose one of those, or move its store away", held.Kept, held.Tip.Height)
 			}
+			if !expired {
+				if err := refuseExpired(s, h.Genesis, height); err != nil {
+					return err
+				}
+			}
 			if err := saveBlobsAbove(s, height, saved); err != nil {
 				return err
 			}
@@ -63,8 +70,23 @@ it gives up are saved in data/abandoned. Set fork.settled_through first.`,
 	}
 	addHomeFlag(cmd, &dir)
 	cmd.Flags().Uint64Var(&height, "to", 0, "the last block to keep")
+	cmd.Flags().BoolVar(&expired, "expired", false, "give up blocks that have left the chain's window too")
 	requireFlags(cmd, "to")
 	return cmd
+}
+
+// refuseExpired fails if the block after a height has left the chain's window, since no other node need have it.
+func refuseExpired(s *store.Store, g *chain.Genesis, height uint64) error {
+	tip := s.Bounds().Tip
+	if height+1 >= tip.Height {
+		return nil
+	}
+	next, err := s.Header(height + 2) // A block expires by its child's time.
+	if err != nil || !g.Expired(next.Anchor(), tip) {
+		return err
+	}
+	return fmt.Errorf("block %d has left the chain's window, so this node could not fetch it again and would stand at %d: "+
+		"choose a later block or, if a contact on the chosen branch keeps all that follows it, add --expired", height+1, height)
 }
 
 // saveBlobsAbove writes each blob that can be read to a file named HEIGHT-INDEX-NAMESPACE-COMMITMENT.

@@ -12,4 +12,4 @@
 
 **Fix.** No node waits for a validator for longer than one tour, and a validator waits no longer for anybody. A follower still waits for the followers that its operator has listed: one may be its twin, a node cannot take older blocks after its jump, and no vote depends on it.
 
-**Cost.** A contact that is down for that whole tour is not fetched from, which is what is left of bug 63.
+**Cost.** A contact that is down for that whole tour is not fetched from, unless the operator has marked it as a twin (bugs 63 and 122).

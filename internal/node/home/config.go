@@ -88,6 +88,8 @@ type Contact struct {
 	Name    string          `toml:"name" json:"name"`
 	Region  string          `toml:"region" json:"region"`
 	Address string          `toml:"address" json:"address"`
+	// Twin says that it keeps the old blobs that this node is to keep. Only this node's operator can say so.
+	Twin bool `toml:"twin,omitempty" json:"-"`
 }
 
 // DefaultConfig holds the value of every setting that config.toml may leave out.

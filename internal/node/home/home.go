@@ -227,11 +227,26 @@ func (h *Home) Self() wire.Contact {
 	return wire.Contact{Key: h.Key.Public(), Name: h.Config.Name, Region: h.Config.Region, Address: h.Config.P2P.Advertise}
 }
 
+// ContactOf returns the entry by which a configuration names a node.
+func ContactOf(c wire.Contact) Contact {
+	return Contact{Key: c.Key, Name: c.Name, Region: c.Region, Address: c.Address}
+}
+
+// Twins lists the contacts that are marked as keeping what this node keeps.
+func (h *Home) Twins() (keys []chain.PublicKey) {
+	for _, c := range h.Config.Contacts {
+		if c.Twin {
+			keys = append(keys, c.Key)
+		}
+	}
+	return keys
+}
+
 // Contacts lists the nodes that the configuration names.
 func (h *Home) Contacts() []wire.Contact {
 	contacts := make([]wire.Contact, len(h.Config.Contacts))
 	for i, c := range h.Config.Contacts {
-		contacts[i] = wire.Contact(c)
+		contacts[i] = wire.Contact{Key: c.Key, Name: c.Name, Region: c.Region, Address: c.Address}
 	}
 	return contacts
 }

@@ -104,6 +104,7 @@ func (n *node) scrub(ctx context.Context) error {
 	}
 	passes, ctx := errgroup.WithContext(ctx)
 	passes.Go(func() error { return n.scrubNewest(ctx, math.MaxUint64) })
+	passes.Go(func() error { return n.scrubHeaders(ctx) })
 	if g, storage := n.home.Genesis, n.home.Config.Storage; storage.Archive || storage.Keep.Duration > g.Retention.Duration {
 		passes.Go(func() error { return n.scrubNewest(ctx, uint64(g.Retention.Duration/g.BlockInterval.Duration)) })
 	}
@@ -120,6 +121,31 @@ func (n *node) scrubNewest(ctx context.Context, blocks uint64) error {
 		for i := range count {
 			began := monotonic.Now()
 			if err := n.scrubBlock(held.Tip.Height + 1 - count + (start+i)%count); err != nil {
+				return err
+			}
+			if !sleep(ctx, min(scrubRest*time.Since(began), 5*time.Second)) {
+				return nil
+			}
+		}
+		if !sleep(ctx, scrubPause) {
+			return nil
+		}
+	}
+}
+
+// scrubHeaders makes pass after pass over the files of headers, which outlast their blocks.
+func (n *node) scrubHeaders(ctx context.Context) error {
+	for {
+		count := n.store.HeaderFiles()
+		start := rand.Uint64N(max(count, 1))
+		for i := range count {
+			began, file := monotonic.Now(), (start+i)%count
+			switch mended, err := n.store.MendHeaders(file); {
+			case mended:
+				n.log.Warn("the scrub has written a damaged file of headers again", "file", file)
+			case diskerr.Is(err) && n.store.Err() == nil:
+				n.log.Warn("the scrub skips a file of headers until its next pass", "file", file, "error", err)
+			case err != nil:
 				return err
 			}
 			if !sleep(ctx, min(scrubRest*time.Since(began), 5*time.Second)) {

@@ -39,10 +39,13 @@ func (s *Syncer) Progress() Progress {
 }
 
 func (s *Syncer) obstacle() string {
-	next, awaited := s.tip+1, s.rebase.awaited(s.g, s.target.anchor())
+	next, awaited := s.tip+1, s.rebase.awaited(s.g, s.target.anchor(), s.clock.now)
 	switch {
 	case len(s.peers) == 0:
 		return "no peer is connected"
+	case awaited != nil && s.descent == nil && awaited.twin:
+		return fmt.Sprintf("its twin %s has not said where its blocks begin: "+
+			"start that node, or take twin = true from its contact to go on without the older blobs", awaited.Name)
 	case awaited != nil && s.descent == nil:
 		return fmt.Sprintf("its contact %s may have older blocks that this node is to keep, and has not answered: "+
 			"start that node, or remove it from the contacts", awaited.Name)
@@ -51,7 +54,7 @@ func (s *Syncer) obstacle() string {
 			"add another archive to its contacts, or stop running it as one", next)
 	case s.rebase.keeping && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and skipping it would drop blobs that are within storage.keep: "+
-			"add a node that has the block to its contacts, or lower that setting", next)
+			"add a node that has the block to its contacts, or lower that setting and run barge prune, or move data/store away", next)
 	case s.clock.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
 	}

@@ -108,6 +108,9 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	s.Chooser.judge(r, reply)
 
 	s.rebase.scout.note(r, reply, now)
+	if r.purpose == forBlocks && !reply.pruned && len(reply.blocks) > 0 {
+		s.rebase.noteExpired(s.g, from, reply.blocks[0].Header().Anchor(), s.target.anchor(), now)
+	}
 	switch {
 	case reply.pruned:
 		s.receivePruned(r, reply)

@@ -36,6 +36,8 @@ type contact struct {
 	wire.Contact
 	answered bool      // It has said where its blocks begin, or that it has none of use.
 	gaveAt   time.Time // when it last sent a block during a visit
+	twin     bool      // The operator says that it keeps what this node is to keep.
+	dueUntil time.Time // It has sent expired blocks, and is waited for until then.
 }
 
 // NewScout gives a Syncer the node's contacts, among which a validator may find itself.
@@ -52,6 +54,13 @@ func NewScout(s *Syncer, self chain.PublicKey, contacts []wire.Contact) *Scout {
 		}
 	}
 	return scout
+}
+
+// Await names the contacts that keep what this node is to keep. They are waited for without end.
+func (s *Scout) Await(twins []chain.PublicKey) {
+	for _, c := range slices.Concat(s.followers, s.validators) {
+		c.twin = slices.Contains(twins, c.Key)
+	}
 }
 
 // Visits returns the contacts to be connected to, as of the last [Syncer.Step]. A validator is connected to all of them anyway.
@@ -79,7 +88,9 @@ func (s *Scout) note(r *request, reply Checked, now time.Time) {
 	}
 }
 
+// forgetAnswers begins a new search, for which the contacts have a whole tour again.
 func (s *Scout) forgetAnswers() {
+	s.began, s.toured = time.Time{}, false
 	for _, c := range slices.Concat(s.followers, s.validators) {
 		c.answered = false
 	}
@@ -88,18 +99,17 @@ func (s *Scout) forgetAnswers() {
 // awaited returns a contact that may have older blocks than any that has answered, or nil.
 // A third of the validators may never answer, so they get one tour. So do a validator's
 // followers, since the chain may need its vote and must depend on no follower.
-func (s *Scout) awaited() *contact {
-	contacts := s.followers
-	if !s.toured {
-		contacts = slices.Concat(contacts, s.validators)
-	} else if s.mustVote {
-		return nil
-	}
-	if i := slices.IndexFunc(contacts, func(c *contact) bool { return !c.answered }); i >= 0 {
-		return contacts[i]
+// A contact that is known to have such blocks is another matter, since a jump is final.
+func (s *Scout) awaited(now time.Time) *contact {
+	for i, c := range slices.Concat(s.followers, s.validators) {
+		if !c.answered && (!s.toured || c.hasOlder(now) || i < len(s.followers) && !s.mustVote) {
+			return c
+		}
 	}
 	return nil
 }
+
+func (c *contact) hasOlder(now time.Time) bool { return c.twin || now.Before(c.dueUntil) }
 
 // step chooses the visits. A contact that has sent blocks is kept for as long as it does.
 func (s *Scout) step(clock *alarm, seeking bool) {
@@ -114,7 +124,7 @@ func (s *Scout) step(clock *alarm, seeking bool) {
 		due = slices.Concat(s.followers, s.tour(clock))
 	}
 	for _, c := range slices.Concat(s.followers, s.validators) {
-		if !clock.due(c.gaveAt.Add(timing.Visit)) || slices.Contains(due, c) {
+		if !clock.due(c.gaveAt.Add(timing.Visit)) || slices.Contains(due, c) || seeking && c.hasOlder(clock.now) {
 			s.visits = append(s.visits, c.Key)
 			clock.wakeAt(clock.now.Add(timing.Visit)) // This very Step may bring the last block that is sought.
 		}

@@ -207,3 +207,87 @@ func TestNoContactThatIsDownKeepsAFollowerFromCatchingUp(t *testing.T) {
 	w.list(&server{name: "down"})
 	w.reach(oldTip, 5*time.Minute)
 }
+
+// The node's next block has just left its window, so its twin sends it and offers no edge. That takes longer than a tour.
+func TestAKeeperDoesNotJumpOverWhatAContactIsSendingIt(t *testing.T) {
+	h := newHistory(2000, time.Minute, 2, 100000)
+	twin := &server{id: h.Validators[0].Key, archive: true, delay: 4 * time.Second}
+	w := newWorld(t, h, append(honest(3), twin)...)
+	w.Syncer.rebase.window = 1500 * time.Second
+	w.list(twin)
+	w.startAt(360)
+	w.reach(520, 10*time.Minute)
+	w.wantRebases()
+}
+
+func TestAKeeperTakesNoEdgeOfAContactThatIsMoreThanAWindowBehind(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Second} {
+		stale := &server{name: "stale", tip: 5000, delay: delay}
+		peers := append(honest(3), stale)
+		w := newWorld(t, old(), peers...)
+		w.Syncer.rebase.window = 24 * time.Hour
+		w.list(peers...)
+		w.reach(oldTip, time.Minute)
+		w.wantRebases(oldEdge)
+	}
+}
+
+// awayTwin returns the world of a keeper with an empty disk, a minute after its start. Its twin, a validator, is not there yet.
+func awayTwin(t *testing.T, marked bool) (*world, *server) {
+	twin := &server{name: "v0", id: old().Validators[0].Key, archive: true, first: 11000}
+	w := newWorld(t, old(), honest(3)...)
+	w.Syncer.rebase.window = 24 * time.Hour
+	if scout := w.list(twin); marked {
+		scout.Await([]chain.PublicKey{twin.key()})
+	}
+	w.run(time.Minute)
+	return w, twin
+}
+
+func TestAKeeperWaitsForItsTwinThoughThatIsAValidator(t *testing.T) {
+	w, twin := awayTwin(t, true)
+	if !strings.Contains(w.Progress().Reason, "twin v0") || !slices.Contains(w.Syncer.rebase.scout.Visits(), twin.key()) {
+		t.Errorf("it does not look for its twin: %+v", w.Progress())
+	}
+	w.connect(twin)
+	w.reach(oldTip, time.Minute)
+	w.wantRebases(11000)
+}
+
+func TestAKeeperGetsOlderBlocksFromAnyValidatorThatWasAway(t *testing.T) {
+	if known.Open(t, 122) {
+		return
+	}
+	w, twin := awayTwin(t, false)
+	w.connect(twin)
+	w.reach(oldTip, time.Minute)
+	w.wantRebases(11000)
+}
+
+// It holds a few blocks that nobody else has any more, and a store has no room for a gap.
+func TestAKeeperThatIsCutOffJustAfterItsJumpCatchesUp(t *testing.T) {
+	if known.Open(t, 125) {
+		return
+	}
+	w := newWorld(t, newHistory(1400, 1000*time.Second, 2, 100000))
+	w.Syncer.rebase.window = 24 * time.Hour
+	first := &server{name: "a", tip: 1200, delay: 50 * time.Millisecond}
+	w.connect(first)
+	w.reach(230, time.Minute)
+	w.RemovePeer(first.key())
+	w.servers, w.mail = nil, nil
+	w.connect(&server{name: "a", delay: 50 * time.Millisecond})
+	w.reach(1400, 5*time.Minute)
+}
+
+// No other peer has been heard yet, so nothing says that these blocks end below every window.
+func TestAKeeperIsNotStoppedByAStaleContactThatStillHasTheFirstBlock(t *testing.T) {
+	if known.Open(t, 121) {
+		return
+	}
+	stale := &server{name: "stale", tip: 30}
+	w := newWorld(t, old(), append(honest(3), stale)...)
+	w.Syncer.rebase.window = 24 * time.Hour
+	w.list(stale)
+	w.reach(oldTip, 5*time.Minute)
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 
@@ -33,7 +34,7 @@ func (s *Store) headersPath() string { return s.fuse.fs.PathJoin(s.fuse.dir, hea
 
 // copyHeaders writes some of the missing files whose heights are all committed.
 func (s *Store) copyHeaders() (err error) {
-	files, whole := &s.headerFiles, (s.Bounds().Tip.Height+1)/entriesPerFile
+	files, whole := &s.headerFiles, s.HeaderFiles()
 	if files.next < whole && !files.scanned {
 		if files.found, err = listNumbered(s.fuse.fs, s.headersPath(), headersSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return s.fuse.readFailed(err)
@@ -87,6 +88,53 @@ func (s *Store) readHeaders(number uint64) (map[chain.Hash]*chain.Header, error)
 		data = data[end:]
 	}
 	return headers, nil
+}
+
+// checkHeaders checks the file that ends with a height, if there is one, by the hashes that lead down from
+// the index's header. A missing file is no damage: the pruner writes each some time after its last commit.
+func (s *Store) checkHeaders(height uint64) error {
+	if (height+1)%entriesPerFile != 0 {
+		return nil
+	}
+	number := height / entriesPerFile
+	path := numberedPath(s.fuse.fs, s.headersPath(), number, headersSuffix)
+	if _, err := s.fuse.fs.Stat(path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	last, err := s.index.header(height)
+	if err != nil {
+		return err
+	}
+	copies, err := s.readHeaders(number)
+	if err != nil {
+		return err
+	}
+	for hash := last.Hash(); height >= max(1, number*entriesPerFile); height-- {
+		h := copies[hash]
+		if h == nil {
+			return fmt.Errorf("the copy of header %d in %s: %w", height, path, ErrDamaged)
+		}
+		hash = h.Parent
+	}
+	return nil
+}
+
+// HeaderFiles returns how many files of headers the committed heights fill.
+func (s *Store) HeaderFiles() uint64 { return (s.Bounds().Tip.Height + 1) / entriesPerFile }
+
+// MendHeaders checks one of those files, and writes it again from the index if it is damaged or cannot be read.
+func (s *Store) MendHeaders(number uint64) (mended bool, err error) {
+	err = s.write(&s.pruning, func() error {
+		if s.rebuild.Load() != nil || number >= s.HeaderFiles() {
+			return nil
+		}
+		if err := s.checkHeaders((number+1)*entriesPerFile - 1); !Repairable(err) {
+			return err
+		}
+		mended = true
+		return s.writeHeaders(number)
+	})
+	return mended && err == nil, err
 }
 
 // ownHeaders returns the copies that lead down from a link, highest first, as far as they are intact and in one file.

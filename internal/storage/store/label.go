@@ -64,6 +64,14 @@ func (s *Store) readLabel() (*label, error) {
 	return l, nil
 }
 
+// checkLabel reports a label that the next start will have to write again.
+func (s *Store) checkLabel() error {
+	if l, err := s.readLabel(); err != nil || l != nil {
+		return err
+	}
+	return fmt.Errorf("the store's label: %w", ErrDamaged)
+}
+
 // writeLabel records the chain and the window of this start.
 func (s *Store) writeLabel() error {
 	if l, err := s.readLabel(); err != nil || l != nil && *l == s.ownLabel() {
@@ -87,7 +95,7 @@ func (s *Store) admit(fs vfs.FS, dir string) error {
 	switch {
 	case err != nil && !errors.Is(err, os.ErrNotExist):
 		return s.fuse.readFailed(err)
-	case len(names) == 0:
+	case len(names) == 0 && !s.mayBeUnmounted(fs, dir, l):
 		return nil
 	case l == nil:
 		return s.admitUnlabelled(fs, dir)
@@ -99,6 +107,20 @@ func (s *Store) admit(fs vfs.FS, dir string) error {
 		return shorter("storage.archive")
 	}
 	return shorter(fmt.Sprintf("storage.keep = %q", l.Window))
+}
+
+// mayBeUnmounted reports whether a store without files of blobs would get a shorter window
+// although its index does not show it to be empty. Its blobs may be on a disk that comes back.
+func (s *Store) mayBeUnmounted(fs vfs.FS, dir string, l *label) bool {
+	if l == nil || l.Genesis != s.genesis.Hash() || l.Window <= s.ownLabel().Window {
+		return false
+	}
+	probe := newStore(fs, dir, s.genesis, s.options)
+	if probe.load(fs, dir, true) != nil {
+		return true
+	}
+	defer probe.Close() // It has only read.
+	return probe.Bounds().Tip.Height > 0
 }
 
 // admitUnlabelled asks the catalog, or else the index, what the label would have said. Every commit gives

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 func fingerprint(t *testing.T, fs vfs.FS) map[string]chain.Hash {
@@ -132,4 +134,47 @@ func TestACatalogOfAnEarlierFormatIsNotRebuiltFrom(t *testing.T) {
 	}
 	ok(t, earlier.close())
 	refuses(t, fs, c.Genesis, smallArchive, nil)
+}
+
+func TestAShorterWindowIsRefusedWhileTheBlobsAreNotMounted(t *testing.T) {
+	c := newHistory(1)
+	fs, _ := c.filled(t, smallArchive, 100)
+	lose(t, fs, []string{"blobs"})
+	refuses(t, fs, c.Genesis, Options{}, ErrShorter)
+}
+
+func TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndMended(t *testing.T) {
+	c := newHistory(1)
+	fs, _ := c.filled(t, Options{}, entriesPerFile+200)
+	s := c.open(t, fs, Options{})
+	ok(t, errors.Join(s.Prune(), s.Close()))
+	damaged := func() (heights []uint64) {
+		ok(t, Verify(fs, testDir, c.Genesis, func(height uint64, _ Bounds, damage error) {
+			if damage != nil {
+				fails(t, damage, ErrDamaged)
+				heights = append(heights, height)
+			}
+		}))
+		return heights
+	}
+	for _, path := range []string{numberedPath(fs, s.headersPath(), 0, headersSuffix), testDir + "/" + labelFile} {
+		data := contents(t, fs, path)
+		data[len(data)/2]++
+		file, err := durable.Replace(fs, path, data)
+		ok(t, err)
+		ok(t, file.Close())
+	}
+	if got := damaged(); !slices.Equal(got, []uint64{entriesPerFile - 1, entriesPerFile + 200}) {
+		t.Fatalf("Verify finds damage at %v", got)
+	}
+	s = c.open(t, fs, Options{})
+	for _, want := range []bool{true, false} {
+		if mended, err := s.MendHeaders(0); mended != want || err != nil {
+			t.Errorf("mended is %v, with error %v", mended, err)
+		}
+	}
+	ok(t, s.Close())
+	if got := damaged(); got != nil {
+		t.Errorf("damage is left at %v", got)
+	}
 }

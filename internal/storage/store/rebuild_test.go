@@ -215,9 +215,9 @@ func TestTheCatalogIsMendedFromTheIndex(t *testing.T) {
 	s := c.open(t, fs, smallArchive)
 	c.commitTo(t, s, 10)
 	ok(t, s.SyncCatalog())
-	c.commitTo(t, s, 20)
+	ok(t, s.Commit(c.span(11, 20)...))
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
-	spoilEntries(t, c, fs, 5, 20) // The last is as after a power cut in its commit.
+	spoilEntries(t, c, fs, 5, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20) // The last ten are as after a power cut in their commit.
 
 	s = c.open(t, fs, smallArchive)
 	fails(t, s.Check(5), ErrDamaged)

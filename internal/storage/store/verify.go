@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -49,8 +50,11 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 			if !sound {
 				damage = s.Check(from)
 			}
+			if damage == nil {
+				damage = s.checkHeaders(from)
+			}
 			if damage == nil && from == bounds.Tip.Height {
-				damage = s.checkDocuments(bounds.Tip)
+				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkLabel())
 			}
 			if diskerr.Is(damage) && !errors.Is(damage, diskerr.ErrDevice) {
 				return endedEarly(damage)
