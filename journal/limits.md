@@ -70,7 +70,7 @@ These stand as they were. The journal has no attempt to mend them since, and no 
 | A post goes to a second node if none is saved for 8 s | N12 |
 | An address keeps its part of a quarter of the API, and not of half. Readers can fill the uplink | N13 |
 | Some nodes run on after a fork | N14 |
-| A client keeps its place at another node only if it sends `Barge-Waited`, and for 30 s | N15 |
+| A client keeps its place at another node only if it sends `Barge-Waited`, and for 4 s | N15 |
 | Whoever posts one of its blobs can split a batch | N16 |
 | A 429 is prompt only at a node that reaches the validators. Others say 503 | N17 |
 | Strangers can keep a member out in the ways that [the knock](../docs/wire.md#the-knock) lists | N21 |

@@ -130,8 +130,13 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [123](nothing-checked-the-files-of-headers.md) | Nothing checked the files of headers or the label | fixed |
 | [124](a-rewind-that-went-too-far-ended-an-archive.md) | A rewind that went too far ended an archive | fixed |
 | [125](a-keeper-that-was-cut-off-after-its-jump-stood-still.md) | A keeper that is cut off just after its jump stands still | open |
+| [126](padded-offers-kept-blocks-small.md) | Padded copies of offers held honest blocks to two posts | fixed |
+| [127](false-age-starved-plain-clients.md) | One client's false ages starved the others at its node | fixed |
+| [128](ledger-filled-a-node-with-bytes.md) | One writer took a node to 2 GB | partly fixed |
+| [129](two-outages-made-a-rollup-a-flood.md) | Two outages in a row got a lawful rollup proved a flood | partly fixed |
 | [130](a-lying-upstream-put-off-the-503-again-and-again.md) | A lying upstream put off the 503 again and again | open |
 | [131](a-followers-503-came-a-second-late.md) | A follower's 503 came a second late | open |
 | [132](a-follower-that-missed-a-round-sent-clients-away.md) | A follower that missed a round sent its clients away | open |
 | [133](a-lost-registry-was-not-looked-for-in-its-block.md) | A lost registry was not looked for in its block | open |
 | [134](a-stalled-node-gave-a-payloads-receipt.md) | A stalled node gave a payload's receipt | open |
+| [140](flood-dated-ahead-was-not-proved.md) | A flood that dated its signatures ahead was not proved one | fixed |

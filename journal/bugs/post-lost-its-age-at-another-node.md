@@ -9,6 +9,6 @@
 
 **Cause.** A post's age lived only in its entry node, so at the next one it began at the back of the queue.
 
-**Fix.** The client sends the time since the first try in the header `Barge-Waited`, and the node dates the post back by that, up to 30 s.
+**Fix.** The client sends the time since the first try in the header `Barge-Waited`, and the node dates the post back by that, up to 4 s. It was 30 s at first, which [starved other clients](false-age-starved-plain-clients.md).
 
-**Cost.** A client can claim a false age. That gains it what a lying origin gains: a place among its own namespace's posts, or four blocks in the commons.
+**Cost.** A client can claim a false age. That puts its post before those of the last 4 s.

@@ -9,6 +9,6 @@
 
 **Cause.** Nothing bounded the repeats that a block's posts had signed. Each cost every validator a lookup, and together they made a seal too large for an outbox.
 
-**Fix.** A seal's posts may have signed three blocks' worth of blobs and 30 more. A proposer gives that room to the foremost posts, and does not check the others.
+**Fix.** A seal's posts may have signed three blocks' worth of blobs and 30 more. A proposer gives that room to the foremost posts, and does not check the others. At first it [believed padded copies](padded-offers-kept-blocks-small.md).
 
 **Cost.** With more than seven blobs a block, batches that are mostly repeats wait for each other. Protocol: the bound is a rule of the wire.

@@ -9,8 +9,9 @@ import (
 	"github.com/barge-chain/barge/client"
 )
 
-// oldestClaim is the most that a client's word adds to a post's age. No request waits for longer at one node.
-const oldestClaim = 30 * time.Second
+// oldestClaim is the most that a client's word adds to a post's age. It covers a failover, and no more,
+// since a false claim goes before the posts of the node's other clients for as long.
+const oldestClaim = 4 * time.Second
 
 type ageKey struct{}
 

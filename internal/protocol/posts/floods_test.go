@@ -110,3 +110,51 @@ func TestAProofThatWasNotAskedForIsIgnored(t *testing.T) {
 	posts[0].Signature[0]++
 	n.Must(n.OnFlood(n.Validators.Get(proposerOf(1, 0)), &wire.FloodProof{Posts: posts}))
 }
+
+func TestAFloodThatIsDatedAheadIsProvedToo(t *testing.T) {
+	for _, ahead := range []time.Duration{0, 2 * time.Second} {
+		n := newOldNode(t, bystander)
+		for _, blob := range n.newBlobs(3 * largestBacklog) {
+			n.PostSigned(net.Post(n.Heights.Tip().Elapsed+ahead, blob.Ref("rollup")), []chain.Blob{blob}, func([]chain.Receipt, error) {})
+		}
+		held := n.Intake.Blobs()
+		for range 4 {
+			n.commit(time.Second, "a")
+		}
+		if t.Logf("ahead by %v: %d blobs in the pool, flood: %t", ahead, held, n.Shares().IsFlood("rollup")); !n.Shares().IsFlood("rollup") {
+			t.Fail()
+		}
+	}
+}
+
+// Clients sign their backlog anew, so all of it is recent, however many outages it is from.
+func TestOutagesAddUpUntilTheirBacklogIsGone(t *testing.T) {
+	for between, flood := range map[int]bool{8: false, 120: true} {
+		n := newOldNode(t, bystander)
+		for _, blocks := range []int{120, between} {
+			for range blocks {
+				n.commit(time.Second, "a")
+			}
+			n.commit(190*time.Second, "a")
+		}
+		posts, _ := n.signMany(380)
+		if n.Must(n.isShown(proposerOf(1, 0), posts)); n.Shares().IsFlood("rollup") != flood {
+			t.Errorf("with %d blocks between two outages, a backlog of both is a flood: %t", between, !flood)
+		}
+	}
+}
+
+func TestAProofFromTheLastOfSuchOutagesIsVoid(t *testing.T) {
+	n := newOldNode(t, bystander)
+	for range 120 {
+		n.commit(time.Second, "a")
+	}
+	n.commit(190*time.Second, "a")
+	n.Shares().NoteFlood("rollup")
+	if !n.Shares().HasAt("rollup", 100, n.Heights.Tip().Time.Add(190*time.Second)) {
+		t.Error("the backlog has no room during the second outage")
+	}
+	if n.commit(190*time.Second, "a"); n.Shares().IsFlood("rollup") {
+		t.Error("it is a flood after it")
+	}
+}

@@ -29,10 +29,11 @@ type exhibit struct {
 }
 
 // isRecent reports whether a post was signed so lately that it counts, and that a commit of it would still be known.
+// It may be dated as far ahead as a node accepts.
 func isRecent(w *world, post chain.SignedPost) bool {
 	g := w.env.Genesis
 	age := g.ElapsedAt(w.Tip(), w.Clock()) - post.Time
-	return age >= 0 && age <= min(timing.LongestBacklog, g.RetryWindow())
+	return age >= -g.PostLead() && age <= min(timing.LongestBacklog, g.RetryWindow())
 }
 
 // counts reports whether a post is recent, and by a writer of a namespace with a share.

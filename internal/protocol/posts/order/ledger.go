@@ -37,13 +37,14 @@ type arrears struct {
 
 	date    chain.Time    // of the last block
 	settled chain.Time    // All that were posted before this have been committed.
+	outages time.Duration // since that last moved; their backlogs add up
 	turn    time.Duration // of the foremost blob that a ledger last paid for, in seconds of its share
 
 	// The lull is the proposers since then that had a slot to spare. One of them is honest once they hold a third of the power.
 	lull      chain.Set
 	lullBegan chain.Time
 	// Until patientUntil the clients that an outage has sent away may return. Until
-	// blindUntil a backlog may be of any size, since its outage was longer than a ledger covers.
+	// blindUntil a backlog may be of any size, since its outages were longer than a ledger covers.
 	patientUntil, blindUntil chain.Time
 }
 
@@ -57,11 +58,16 @@ func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
 		*a = newArrears(h.Time)
 	}
 	gap := h.Time.Sub(a.date)
-	if isFirst || gap > g.BlockInterval.Duration+timing.CutOffAfter {
+	isOutage := gap > g.BlockInterval.Duration+timing.CutOffAfter
+	if isFirst || isOutage {
 		a.patientUntil = h.Time.Add(timing.RememberAgesFor)
 	}
-	if !isFirst && gap > timing.LongestBacklog+timing.LongestHeight(g.BlockInterval.Duration) {
-		a.blindUntil = h.Time.Add(2 * timing.LongestBacklog)
+	if !isFirst && isOutage {
+		if a.overflows(g, h.Time) {
+			a.blindUntil = h.Time.Add(2 * timing.LongestBacklog)
+			clear(a.floods) // A backlog may have been taken for one meanwhile.
+		}
+		a.outages += gap
 	}
 	a.date = h.Time
 	for name := range a.floods {
@@ -69,6 +75,12 @@ func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
 			delete(a.floods, name)
 		}
 	}
+}
+
+// overflows reports whether the outages are longer than a ledger covers, if no block comes until some date.
+func (a *arrears) overflows(g *chain.Genesis, at chain.Time) bool {
+	gap, interval := at.Sub(a.date), g.BlockInterval.Duration
+	return gap > interval+timing.CutOffAfter && a.outages+gap > timing.LongestBacklog+timing.LongestHeight(interval)
 }
 
 // end takes the rest of that block. drawn is the turns of its blobs that only a ledger has paid for.
@@ -84,6 +96,7 @@ func (a *arrears) end(g *chain.Genesis, h *chain.Header, hadSlack bool, drawn []
 		}
 		if a.lull.Add(h.Proposer); g.IncludesHonest(g.Power(a.lull)) {
 			a.settled, a.lull = max(a.settled, a.lullBegan.Add(-travelTime-travelBlocks*g.BlockInterval.Duration)), nil
+			a.outages = 0
 		}
 	}
 }
@@ -126,7 +139,7 @@ func (s *Shares) Has(name chain.Namespace, ahead int) bool {
 // HasAt is [Shares.Has] at a later date. That is so for every post within its share that has waited for less than [timing.LongestBacklog].
 func (s *Shares) HasAt(name chain.Namespace, ahead int, at chain.Time) bool {
 	_, inBucket := s.within(name, ahead, 0)
-	return inBucket || !s.IsFlood(name) && s.owes(name, ahead, max(at, s.arrears.date))
+	return inBucket || (!s.IsFlood(name) || s.arrears.overflows(s.genesis, at)) && s.owes(name, ahead, max(at, s.arrears.date))
 }
 
 // LargestBacklog returns how many blobs a registered namespace that keeps within its share may

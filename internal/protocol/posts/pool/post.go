@@ -36,6 +36,7 @@ type Post struct {
 	since   time.Time          // when it reached its entry node
 	backup  bool
 	adopted bool // a follower has handed it over
+	onTrust bool // it has room only because its namespace has a token for it
 	state   State
 	delivery
 	hold

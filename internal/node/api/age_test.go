@@ -1,0 +1,24 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/client"
+)
+
+func TestAClientsWordAgesAPostByOneFailoverAtMost(t *testing.T) {
+	for claim, want := range map[string]time.Duration{"": 0, "3000": 3 * time.Second, "30000": 4 * time.Second} {
+		r := httptest.NewRequest(http.MethodPost, "/", nil)
+		r.Header.Set(client.HeaderWaited, claim)
+		r, err := withAge(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := Waited(r.Context()); got != want {
+			t.Errorf("a claim of %q ms counts as %v", claim, got)
+		}
+	}
+}
