@@ -140,7 +140,7 @@ func TestJumpsOfTheClocksExpireNothingBeforeItsDate(t *testing.T) {
 }
 
 func TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate(t *testing.T) {
-	if known.Open(t, 13) {
+	if known.Open(t, 13, "a block expired after") {
 		return
 	}
 	if held := heldFor(10*time.Hour, 9*time.Second, 100); held < 10*time.Hour {
@@ -150,7 +150,7 @@ func TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate(t *testing.T) {
 
 // No design can pass this: a receipt's date is the word of the validators' clocks, and they do not know that they are wrong.
 func TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead(t *testing.T) {
-	if known.Open(t, 13) {
+	if known.Open(t, 13, "the receipt promises") {
 		return
 	}
 	const window = 100 * time.Second

@@ -491,7 +491,7 @@ func readFromAPausedArchive(t *testing.T, isNamed bool) {
 func TestAPausedArchiveIsWaitedFor(t *testing.T) { readFromAPausedArchive(t, true) }
 
 func TestAPausedArchiveThatNobodyHasNamedIsWaitedFor(t *testing.T) {
-	if known.Open(t, 105) {
+	if known.Open(t, 105, "has left the retention window") {
 		return
 	}
 	readFromAPausedArchive(t, false)

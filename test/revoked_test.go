@@ -12,7 +12,7 @@ import (
 
 func TestANodeThatIsCatchingUpAdmitsNoRevokedFollower(t *testing.T) {
 	t.Parallel()
-	if known.Sometimes(t, 78) {
+	if known.Sometimes(t, 78, "a session with the revoked follower") {
 		return
 	}
 	n := harness.Start(t, harness.Size(2, 1))

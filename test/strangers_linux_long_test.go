@@ -19,7 +19,7 @@ import (
 
 // Five validators share one core. It is not parallel, since its strangers would slow the other tests.
 func TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU(t *testing.T) {
-	if known.Sometimes(t, 54) {
+	if known.Sometimes(t, 54, "strangers delayed the posts") {
 		return
 	}
 	var allowed unix.CPUSet

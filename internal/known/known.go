@@ -4,7 +4,7 @@
 // A failure cannot be taken back, so the test runs once more in a process of its own, and this one judges how that ended:
 //
 //	func TestASlowChainSendsNoClientAway(t *testing.T) {
-//		if known.Open(t, 50) {
+//		if known.Open(t, 50, "sent away") {
 //			return
 //		}
 //
@@ -24,19 +24,19 @@ import (
 const showBugs = "BARGE_SHOW_BUGS"
 
 // Open runs a deterministic test apart, and fails unless that fails, so that a bug cannot stay on the list once it is fixed.
-// It reports whether it did so. The test must then return.
-func Open(t *testing.T, bug int) (judged bool) {
+// The failure must say symptom, so that the mark excuses no other. It reports whether it has run the test. The test must then return.
+func Open(t *testing.T, bug int, symptom string) (judged bool) {
 	t.Helper()
-	return judge(t, bug, t.Errorf)
+	return judge(t, bug, symptom, t.Errorf)
 }
 
 // Sometimes is Open for a test that depends on timing. It only reports whether the bug showed.
-func Sometimes(t *testing.T, bug int) (judged bool) {
+func Sometimes(t *testing.T, bug int, symptom string) (judged bool) {
 	t.Helper()
-	return judge(t, bug, t.Logf)
+	return judge(t, bug, symptom, t.Logf)
 }
 
-func judge(t *testing.T, bug int, passed func(format string, args ...any)) bool {
+func judge(t *testing.T, bug int, symptom string, passed func(format string, args ...any)) bool {
 	t.Helper()
 	if os.Getenv(showBugs) != "" {
 		return false
@@ -47,6 +47,8 @@ func judge(t *testing.T, bug int, passed func(format string, args ...any)) bool 
 	}; {
 	case strings.Contains(output, "\npanic: ") || strings.Contains(output, "WARNING: DATA RACE"):
 		t.Errorf("the test of bug %d broke down, which shows nothing:\n%s", bug, output)
+	case ended("FAIL") && !strings.Contains(output, symptom):
+		t.Errorf("the test of bug %d failed without saying %q:\n%s", bug, symptom, output)
 	case ended("FAIL"):
 		t.Logf("bug %d is open, as expected:\n%s", bug, quoted(output))
 	case ended("PASS"):

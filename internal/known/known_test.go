@@ -12,27 +12,30 @@ func TestMarked(t *testing.T) {
 	if os.Getenv("MARK") == "sometimes" {
 		mark = Sometimes
 	}
-	if mark(t, 1) {
+	if mark(t, 1, "the symptom") {
 		return
 	}
 	switch os.Getenv("ENDING") {
 	case "pass":
+	case "another failure":
+		t.Error("a broken setup")
 	case "exit":
 		os.Exit(1)
 	case "panic":
 		panic("no verdict")
 	default:
-		t.Error("the bug")
+		t.Error("the symptom")
 	}
 }
 
-func TestAMarkExcusesOnlyAFailure(t *testing.T) {
+func TestAMarkExcusesOnlyItsOwnFailure(t *testing.T) {
 	for _, c := range []struct {
 		mark, ending string
 		isExcused    bool
 	}{
 		{"open", "fail", true}, {"open", "pass", false}, {"open", "exit", false}, {"open", "panic", false},
 		{"sometimes", "fail", true}, {"sometimes", "pass", true}, {"sometimes", "panic", false},
+		{"open", "another failure", false}, {"sometimes", "another failure", false},
 	} {
 		cmd := exec.Command(os.Args[0], "-test.run", "^TestMarked$")
 		cmd.Env = append(os.Environ(), showBugs+"=", "MARK="+c.mark, "ENDING="+c.ending)

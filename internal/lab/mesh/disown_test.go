@@ -134,7 +134,7 @@ func TestACertificateOfTheAbandonedBranchDoesNotHaltTheChosenOne(t *testing.T) {
 }
 
 func TestACertificateOfTheAbandonedBranchDelaysNoFirstBlock(t *testing.T) {
-	if known.Open(t, 35) {
+	if known.Open(t, 35, "as far as: the chain goes on") {
 		return
 	}
 	w, abandoned := givenUp(t)

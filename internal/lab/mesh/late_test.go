@@ -214,7 +214,7 @@ func TestARoundThatASurvivorSawBeginIsNotSignedAgain(t *testing.T) {
 
 // The liar votes, but calls itself unsure. Long after the wiped validator has caught up, it stops. Control: it answers truly.
 func TestAWipedValidatorRejoinsBesideALiarThatIsUnsure(t *testing.T) {
-	if known.Open(t, 109) {
+	if known.Open(t, 109, "with three honest validators up and current") {
 		return
 	}
 	withControl(t, func(t *testing.T, control bool) {

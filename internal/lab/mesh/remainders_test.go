@@ -26,7 +26,7 @@ func (w *mesh) expectOneBlockAt(height uint64, a, b int) {
 }
 
 func TestARestoredQuorumThatNoHolderOfTheChainReachesDoesNotFork(t *testing.T) {
-	if known.Open(t, 3) {
+	if known.Open(t, 3, "have different blocks") {
 		return
 	}
 	w := running(t)
@@ -41,7 +41,7 @@ func TestARestoredQuorumThatNoHolderOfTheChainReachesDoesNotFork(t *testing.T) {
 
 // The liar is a validator that forgets what suits it. The one that is cut off has seen nothing since the snapshot.
 func TestAnOldDiskThatNobodyCanNoticeHelpsNoLiarToFork(t *testing.T) {
-	if known.Open(t, 5) {
+	if known.Open(t, 5, "have different blocks") {
 		return
 	}
 	const ahead, behind, restored, liar = 0, 1, 2, 3
@@ -56,7 +56,7 @@ func TestAnOldDiskThatNobodyCanNoticeHelpsNoLiarToFork(t *testing.T) {
 }
 
 func TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork(t *testing.T) {
-	if known.Open(t, 2) {
+	if known.Open(t, 2, "have different blocks") {
 		return
 	}
 	const ahead, behind, wiped, liar = 0, 1, 2, 3
@@ -74,7 +74,7 @@ func TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork(t *testing.T) 
 
 // Three validators have come to round 2 without the fourth, and all three lose that.
 func TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound(t *testing.T) {
-	if known.Open(t, 6) {
+	if known.Open(t, 6, "signed 4/1/") {
 		return
 	}
 	w := running(t)

@@ -27,7 +27,7 @@ func TestSyncGetsWhatOtherMessagesLeave(t *testing.T) {
 
 // A validator sends about three times what the chain carries. If it does so, then a setting below that is false.
 func TestASettingThatIsTooLowLetsSyncOutrunTheChain(t *testing.T) {
-	if known.Open(t, 102) {
+	if known.Open(t, 102, "sync got") {
 		return
 	}
 	const setting, chainRate, seconds = 12_500_000, 80 * chain.MaxBlobSize, 60

@@ -397,7 +397,7 @@ func TestAPayloadsRetryIsNotRefusedForItsOwnPieces(t *testing.T) {
 }
 
 func TestANewPayloadLastsForTheRetentionWhateverItSharesWithAnOlderOne(t *testing.T) {
-	if known.Open(t, 95) {
+	if known.Open(t, 95, "left of") {
 		return
 	}
 	run(t, func(t *testing.T, n *apitest.Network) {

@@ -185,7 +185,7 @@ func TestAStalledNodeSaysOnlyWhatCannotBeStale(t *testing.T) {
 }
 
 func TestAStalledNodeGivesNoPayloadsReceipt(t *testing.T) {
-	if known.Open(t, 134) {
+	if known.Open(t, 134, "want unavailable") {
 		return
 	}
 	run(t, func(t *testing.T, n *apitest.Network) {

@@ -148,7 +148,7 @@ func TestValidatorsThatNeverAnswerCostAKeeperOneTour(t *testing.T) {
 
 // The node cannot tell this liar from a twin that has died, whose blocks it may then be the last to hold.
 func TestAContactThatSendsOldBlocksAndStopsDoesNotStopAKeeper(t *testing.T) {
-	if known.Open(t, 63) {
+	if known.Open(t, 63, "no peer has delivered") {
 		return
 	}
 	liar := &server{name: "liar", archive: true, first: 10000, tamper: func(r *wire.SyncReply) *wire.SyncReply {
@@ -199,7 +199,7 @@ func TestNoContactThatIsDownKeepsAValidatorFromCatchingUp(t *testing.T) {
 
 // That follower may be its twin, and a node that has jumped cannot take older blocks any more.
 func TestNoContactThatIsDownKeepsAFollowerFromCatchingUp(t *testing.T) {
-	if known.Open(t, 108) {
+	if known.Open(t, 108, "may have older blocks") {
 		return
 	}
 	w := newWorld(t, old(), honest(3)...)
@@ -255,7 +255,7 @@ func TestAKeeperWaitsForItsTwinThoughThatIsAValidator(t *testing.T) {
 }
 
 func TestAKeeperGetsOlderBlocksFromAnyValidatorThatWasAway(t *testing.T) {
-	if known.Open(t, 122) {
+	if known.Open(t, 122, "it rebased on") {
 		return
 	}
 	w, twin := awayTwin(t, false)
@@ -266,7 +266,7 @@ func TestAKeeperGetsOlderBlocksFromAnyValidatorThatWasAway(t *testing.T) {
 
 // It holds a few blocks that nobody else has any more, and a store has no room for a gap.
 func TestAKeeperThatIsCutOffJustAfterItsJumpCatchesUp(t *testing.T) {
-	if known.Open(t, 125) {
+	if known.Open(t, 125, "every peer has pruned") {
 		return
 	}
 	w := newWorld(t, newHistory(1400, 1000*time.Second, 2, 100000))
@@ -282,7 +282,7 @@ func TestAKeeperThatIsCutOffJustAfterItsJumpCatchesUp(t *testing.T) {
 
 // No other peer has been heard yet, so nothing says that these blocks end below every window.
 func TestAKeeperIsNotStoppedByAStaleContactThatStillHasTheFirstBlock(t *testing.T) {
-	if known.Open(t, 121) {
+	if known.Open(t, 121, "no peer has delivered") {
 		return
 	}
 	stale := &server{name: "stale", tip: 30}

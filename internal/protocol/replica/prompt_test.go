@@ -51,7 +51,7 @@ func (s fedScene) open(round int) {
 
 // The quorum is lost. The upstream denies that, and its friends have the next two turns.
 func TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost(t *testing.T) {
-	if known.Open(t, 130) {
+	if known.Open(t, 130, "still takes posts") {
 		return
 	}
 	s := newFedScene(t)
@@ -66,7 +66,7 @@ func TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost(t *testing.T) {
 
 // The quorum is lost, and the follower's sources end just before they would have said so.
 func TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds(t *testing.T) {
-	if known.Open(t, 131) {
+	if known.Open(t, 131, "still takes posts") {
 		return
 	}
 	s, last := newFedScene(t), timing.CutOffAfter-100*time.Millisecond
@@ -79,7 +79,7 @@ func TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds(t *testing.T)
 
 // Three liars in a row drag out their rounds on a slow network. One of them shows the follower's upstream no open.
 func TestAFollowerThatMissesALiarsRoundSendsNoClientAway(t *testing.T) {
-	if known.Open(t, 132) {
+	if known.Open(t, 132, "no block has come") {
 		return
 	}
 	s := newFedScene(t)

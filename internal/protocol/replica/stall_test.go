@@ -48,7 +48,7 @@ func TestAFollowerThatIsChangingItsStandbysSendsNoClientAway(t *testing.T) {
 
 // The chain is only slow, as a neighbour says. The follower has left its sources, and its new handshakes take over three seconds.
 func TestAFollowerWhoseNewStandbysAreSlowToConnectSendsNoClientAway(t *testing.T) {
-	if known.Open(t, 50) {
+	if known.Open(t, 50, "no peer can be reached") {
 		return
 	}
 	s, neighbour := newScene(t, asFollower), chaintest.Key("f001").Public()

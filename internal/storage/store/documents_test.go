@@ -38,7 +38,7 @@ func TestADocumentIsDurableWithItsBlockAndVerified(t *testing.T) {
 
 // If every node loses the file, no peer can supply it, and no validator votes.
 func TestALostDocumentIsFoundInItsBlock(t *testing.T) {
-	if known.Open(t, 133) {
+	if known.Open(t, 133, "does not find it") {
 		return
 	}
 	c, fs := newHistory(1), vfs.NewMem()

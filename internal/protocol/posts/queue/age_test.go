@@ -52,7 +52,7 @@ func TestFalseAgesOnCopiesHoldNoOlderPostBack(t *testing.T) {
 
 // A standby has a follower's newer posts before the honest ones offer them, and can hand out their bytes.
 func TestTheOnlyOriginOfAPostCannotAgeIt(t *testing.T) {
-	if known.Open(t, 47) {
+	if known.Open(t, 47, "taken the oldest one's slot") {
 		return
 	}
 	f := newFixture(t, "rollup")
