@@ -74,5 +74,6 @@ func awaitRecovery(dir home.Dir) (string, error) {
 			return fmt.Sprintf("does not seem to run. It will recover if you start it within %.0f minutes", home.RecoveryLifetime.Minutes()), nil
 		}
 	}
-	return "", errors.New("it took the order, and has not said what came of it: see barge status")
+	// A node that finds the order as it starts keeps it standing, so silence is no failure.
+	return fmt.Sprintf("has taken the order, and has not said what came of it. If it has just started, the order stands for %.0f minutes: see barge status", home.RecoveryLifetime.Minutes()), nil
 }

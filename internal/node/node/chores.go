@@ -32,7 +32,7 @@ func (n *node) tendStore(ctx context.Context) error {
 
 // awaitRecovery looks for the operator's order to recover. It runs by itself, because the store's chores can wait long for the disk.
 func (n *node) awaitRecovery(ctx context.Context) error {
-	patience := home.RecoveryLifetime // No command waits for an order that was left before the start.
+	patience := home.RecoveryLifetime // An order that was left before the start stands, as the command says.
 	return n.repeat(ctx, "look for an order to recover", func() error {
 		defer func() { patience = home.RecoveryPatience }()
 		return n.obeyRecovery(ctx, patience)

@@ -54,6 +54,18 @@ func TestNothingAtOrBelowTheTipIsAdopted(t *testing.T) {
 	}
 }
 
+func TestARecoveryOnAnAbandonedBranchDoesNotPreventOneOnTheChosen(t *testing.T) {
+	log := &memoryLog{}
+	must(open(log).Adopt(memoryOf(signed(24, 0, chain.Precommit, 1)), 23))
+	if err := open(log).Disown(41, 12); err != nil {
+		t.Fatal(err)
+	}
+	must(open(log).Adopt(memoryOf(), 12))
+	if s := open(log); !s.Covers(13) || s.Loss().Recovered != 14 {
+		t.Errorf("the floor is at %d, and the recovery covers heights through %d", s.Floor(), s.Loss().Recovered)
+	}
+}
+
 func TestAMemoryWantsOnlyALaterStatementOrALaterLock(t *testing.T) {
 	lock, latest := signed(4, 1, chain.Precommit, 1), signed(4, 3, chain.Prevote, 1)
 	m := memoryOf(signed(3, 0, chain.Open, 0), lock, latest)

@@ -235,7 +235,7 @@ func (s *Signer) Adopt(own *Memory, tip uint64) (changed bool, err error) {
 		}
 	}
 	recovered := s.loss.Recovered
-	if recovered <= tip {
+	if recovered <= tip || s.floor > tip { // The last recovery is behind us, or was on an abandoned branch.
 		recovered = tip + 2
 	} else if len(entries) == 0 && !s.log.Damaged() {
 		return false, nil

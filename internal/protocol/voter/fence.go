@@ -18,7 +18,7 @@ type fence struct {
 	placed bool
 	// opening is the first height that was not known to be committed when voting began, until it is behind us.
 	opening uint64
-	// adopted is how far its own recovered statements reach, if too many have lost their records for the answers to say.
+	// adopted is how far its own recovered statements reach. The answers cannot say, since their senders may have lost their records too.
 	adopted []wire.Reach
 }
 
@@ -58,11 +58,19 @@ func (f *fence) hear(from int, answer *wire.Recollection) {
 	}
 }
 
+// adopt fences off the rounds that a recovered record reaches, and round 0 of the last height that it was recovered for.
+func (f *fence) adopt(record *signer.Signer, through uint64) {
+	f.adopted = append(reachOf(record), wire.Reach{Height: through})
+}
+
 // place is called whenever voting begins, with the highest commit that is known.
 // Only a validator that starts with the launch has nothing to fear.
 func (f *fence) place(s *seat, highest uint64) {
 	if !f.placed && (s.Launched || highest > 0 || s.signer.Height() > 0) {
 		f.opening = highest + 1
+	}
+	if through := s.signer.Loss().Recovered; f.adopted == nil && through > highest { // The recovery was before this start.
+		f.adopt(s.signer, through)
 	}
 	f.placed = true
 }
