@@ -12,4 +12,4 @@
 **Fix.** Every recovery passes as far as its adopted statements reach, and in round 0 of the next height. No liar can stretch that, since they are its own.
 A first fix did so only where the sure answers were no quorum, and only until a restart. The same tester broke it by recovering one validator at a time, since the first then answers as sure. The condition is gone, and a start takes the rounds from the record.
 
-**Cost.** A round or two more after every recovery, and after a restart within its two heights. Not measured.
+**Cost.** A round or two more after every recovery, and after a restart within its two heights. Not measured. Four tests of the recovered lock expected a prevote in the round after the adopted precommit. They now expect none there, and the same prevote a round later.

@@ -55,25 +55,36 @@ func (r *recovery) answerFor(d time.Duration, own []chain.Statement, polka *chai
 	}
 }
 
-// prevotesAFreshBlock recovers, has another block proposed in round 1, and reports whether that got the validator's prevote.
+// prevotesAFreshBlock recovers, has another block proposed in the first round in which the validator may vote, and reports whether that got its prevote.
+// That is round 1, unless it had precommitted in round 0. It may then have voted in round 1 as well, and must not do so again.
 func (r *recovery) prevotesAFreshBlock(own []chain.Statement, polka *chain.Proof) bool {
 	r.answerFor(time.Second, own, polka)
 	r.Recover()
 	r.answerFor(3*time.Second, own, polka)
 
+	round := 1
+	if own[0].Step == chain.Precommit {
+		round = 2
+	}
+	proposer := r.alive[round-1]
 	draft := *r.g.Header(r.g.Anchor(), "demo")
-	draft.Time, draft.Round, draft.Proposer = r.at, 1, r.alive[0]
-	draft.Missed.Add(r.dead)
+	draft.Time, draft.Round, draft.Proposer = r.at, round, proposer
+	for _, missed := range []int{r.dead, r.alive[0]}[:round] {
+		draft.Missed.Add(missed)
+	}
 	fresh := r.g.Extend(r.g.Anchor(), draft)
 	for _, other := range r.alive {
-		r.hear(other, &wire.Votes{Votes: []chain.Statement{r.sign(other, 1, chain.Prevote, fresh.Hash())}})
+		r.hear(other, &wire.Votes{Votes: []chain.Statement{r.sign(other, round, chain.Prevote, fresh.Hash())}})
 	}
-	r.hear(r.alive[0], &wire.Seal{Statement: r.sign(r.alive[0], 1, chain.Seal, fresh.Hash()), Header: fresh})
+	r.hear(proposer, &wire.Seal{Statement: r.sign(proposer, round, chain.Seal, fresh.Hash()), Header: fresh})
 	r.answerFor(5*time.Second, own, polka)
 	if !r.Status().Voting {
 		r.t.Fatalf("it did not recover: %+v", r.Status())
 	}
-	return r.hasSent(r.sign(r.self, 1, chain.Prevote, fresh.Hash()))
+	if round > 1 && r.hasSent(r.sign(r.self, 1, chain.Prevote, chain.Hash{})) {
+		r.t.Fatal("it voted in a round that its adopted statements reach")
+	}
+	return r.hasSent(r.sign(r.self, round, chain.Prevote, fresh.Hash()))
 }
 
 func (r *recovery) hasSent(s chain.Statement) bool {
@@ -108,7 +119,7 @@ func TestARecoveredLockHoldsIfAPeerHasItsPolkaAndBlobs(t *testing.T) {
 	r := newRecovery(t)
 	r.supplied = true
 	own := []chain.Statement{r.sign(r.self, 0, chain.Precommit, r.block.Hash()), r.sign(r.self, 1, chain.Open, chain.Hash{})}
-	if r.prevotesAFreshBlock(own, r.polka(0)) || !r.hasSent(r.sign(r.self, 1, chain.Prevote, chain.Hash{})) {
+	if r.prevotesAFreshBlock(own, r.polka(0)) || !r.hasSent(r.sign(r.self, 2, chain.Prevote, chain.Hash{})) {
 		t.Fatal("it did not refuse another block")
 	}
 }
