@@ -87,7 +87,7 @@ func TestARecoveredValidatorSignsNothingAgainInRoundZeroOfTheNextHeight(t *testi
 
 // Below a settled height a sound validator restarts, and a liar recalls its vote of the abandoned branch. Control: the liar recalls nothing.
 func TestARecalledVoteOfTheAbandonedBranchHaltsNothing(t *testing.T) {
-	if known.Open(t, 142) {
+	if known.Open(t, 142, "signing record was lost") {
 		return
 	}
 	withControl(t, func(t *testing.T, control bool) {
