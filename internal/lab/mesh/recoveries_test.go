@@ -119,3 +119,45 @@ func TestARecalledVoteOfTheAbandonedBranchHaltsNothing(t *testing.T) {
 		}
 	})
 }
+
+// The order is there at the start, so the answer with the polka comes while v is far behind. Control: it comes once v has caught up.
+func TestARecoveryOrderedBeforeCatchingUpTakesThePolka(t *testing.T) {
+	withControl(t, func(t *testing.T, control bool) {
+		w := running(t)
+		order := proposers.New(w.Genesis).Order(4)
+		a, liar, b, v := order[0], order[1], order[2], order[3]
+		w.isolate(b)
+		liarsPast := w.backup(liar)
+		first := w.hideCommit(a, v, liar, false)
+		w.restore(v, vfs.NewCrashableMem())
+		w.tap = func(from, to int, m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.Recollection:
+				if to == liar {
+					return &wire.Recollection{Nonce: m.Nonce}
+				}
+			case *wire.Quorum:
+				if m.Proof.Header.Height == 4 && m.Proof.Certificate.Digest == first { // Only answers carry the polka.
+					return nil
+				}
+			}
+			if to != v && to != a && carries(m, func(s chain.Statement) bool { return s.Height == 4 && s.Round == 0 && !s.Digest.IsZero() }) {
+				return nil // b misses round 0, and the liar ignores it.
+			}
+			return m
+		}
+		if !control {
+			w.machines[v].do((*replica.Replica).Recover)
+		}
+		w.connect(v, a)
+		w.connect(v, b)
+		w.run(5 * time.Second)
+		if control {
+			w.machines[v].do((*replica.Replica).Recover)
+		}
+		w.await("the recovery", func() bool { return w.machines[v].has(replica.Recovered) })
+		w.restore(liar, liarsPast)
+		w.connect(b, v, liar)
+		w.expectNoOtherBlock(b, first)
+	})
+}

@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"slices"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
@@ -35,8 +37,23 @@ func (v *Voter) Recollect(from int, answer *wire.Recollection) (tip chain.Certif
 		if err := v.Report(from, *answer.Polka); err != nil {
 			return tip, err
 		}
+		if err := keepIfEarly(v, from, answer); err != nil {
+			return tip, err
+		}
 	}
 	return v.handshake.hear(&v.seat, from, answer)
+}
+
+// keepIfEarly keeps the polka of an answer to a recovery, if its height is not open yet.
+func keepIfEarly(v *Voter, from int, answer *wire.Recollection) error {
+	if h := &v.handshake; h.purpose != recovering || !h.awaits(from, answer) || answer.Polka.Header.Height <= v.next.Height() {
+		return nil
+	}
+	polka, err := v.genesis.CertifyPolka(*answer.Polka)
+	if err == nil {
+		v.early = append(slices.DeleteFunc(v.early, func(e earlyPolka) bool { return e.from == from }), earlyPolka{from, polka})
+	}
+	return err
 }
 
 // NoteCommits takes the highest height for which any peer, a follower too, has shown a commit, and our own
