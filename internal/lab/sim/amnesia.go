@@ -17,7 +17,7 @@ type amnesia struct {
 	holders    map[claim][]*process   // that a precommit for a block has reached
 	handshakes map[*node]*questioning // the latest of each validator
 	released   map[*node]uint64       // the height of the last lock that it released
-	relocked   map[*node]uint64       // the height of the last bare lock for which it got the polka and the blobs
+	relocked   map[*process]ballot    // the last bare lock for which it got the polka and the blobs
 	charged    chain.Set
 }
 
@@ -32,7 +32,7 @@ type questioning struct {
 func newAmnesia(w *world) *amnesia {
 	return &amnesia{
 		world: w, signed: map[claim]bool{}, precommits: map[ballot]chain.Set{}, holders: map[claim][]*process{},
-		handshakes: map[*node]*questioning{}, released: map[*node]uint64{}, relocked: map[*node]uint64{},
+		handshakes: map[*node]*questioning{}, released: map[*node]uint64{}, relocked: map[*process]ballot{},
 	}
 }
 
@@ -54,7 +54,10 @@ func (a *amnesia) sent(p *process, m wire.Message) {
 			lock = &m.Proof
 		}
 	}
-	if lock != nil && p.blank && !a.precommits[ballot{height: lock.Header.Height, digest: lock.Certificate.Digest}].Has(p.id) && a.relocked[p.node] != lock.Header.Height {
+	if lock == nil || !p.blank {
+		return
+	}
+	if block := (ballot{height: lock.Header.Height, digest: lock.Certificate.Digest}); !a.precommits[block].Has(p.id) && a.relocked[p] != block {
 		a.world.fail("%s is locked on block %s, which it never precommitted", p.node, short(lock.Certificate.Digest))
 	}
 }
