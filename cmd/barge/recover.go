@@ -30,7 +30,8 @@ func recoverCommand() *cobra.Command {
 needs no help while the others hold a quorum. If they do not, the chain stalls
 and 'barge status' says so. Recover is the way out. It works on a running node,
 or on one that is started within ten minutes. If the node runs and the order has
-no effect, the command says why, and fails.
+no effect, the command says why, and exits with 1. Exit code 5 means that the
+node has not said, and that the order may still stand.
 
 ` + recoveryRisk,
 		Example: "  barge recover --home devnet/v003",
@@ -48,7 +49,9 @@ no effect, the command says why, and fails.
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", recoveryRisk)
 			result, err := awaitRecovery(dir)
-			if err != nil {
+			if errors.Is(err, errOrderStands) {
+				return exitError{exitTryAgain, fmt.Errorf("%s %w", h.Config.Name, err)}
+			} else if err != nil {
 				return fmt.Errorf("%s has not been recovered: %w", h.Config.Name, err)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", h.Config.Name, result)
@@ -74,6 +77,8 @@ func awaitRecovery(dir home.Dir) (string, error) {
 			return fmt.Sprintf("does not seem to run. It will recover if you start it within %.0f minutes", home.RecoveryLifetime.Minutes()), nil
 		}
 	}
-	// A node that finds the order as it starts keeps it standing, so silence is no failure.
-	return fmt.Sprintf("has taken the order, and has not said what came of it. If it has just started, the order stands for %.0f minutes: see barge status", home.RecoveryLifetime.Minutes()), nil
+	return "", errOrderStands
 }
+
+// errOrderStands is neither a success nor a failure: a node that finds the order as it starts keeps it, and says nothing meanwhile.
+var errOrderStands = fmt.Errorf("has taken the order, and has not said what came of it. If it has just started, the order stands for %.0f minutes: see barge status", home.RecoveryLifetime.Minutes())

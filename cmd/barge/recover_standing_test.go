@@ -1,7 +1,7 @@
 package main
 
 import (
-	"strings"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,7 +19,7 @@ func TestAnOrderToRecoverThatStillStandsIsNotReportedAsFailed(t *testing.T) {
 		if taken, err := dir.TakeRecovery(time.Now()); !taken {
 			t.Fatal("the order was not taken:", err)
 		}
-		if result, err := awaitRecovery(dir); err != nil || !strings.Contains(result, "the order stands") {
+		if result, err := awaitRecovery(dir); !errors.Is(err, errOrderStands) {
 			t.Errorf("got %q and the error %v", result, err)
 		}
 	})
