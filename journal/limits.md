@@ -20,16 +20,17 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | W4, K2 | A node serves a blob that it holds until `expires_at` | One that starts with its clock past that date, and is cut off, says 503 | 19. It sees what an old disk would |
 | W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does. A keeper can drop the one reply that its last jump began with | 82, 16 |
 | A3 | A header may have 8 KiB | It may also have only 64 lines, and that of a batch's part 1 KiB | 31, 118 |
+| S7 | A validator with a lost disk votes again by itself | One that keeps more than the window first waits for each contact that its operator has marked as a twin | 122. Its older blobs were lost otherwise |
 | Q3 | A backlog keeps its share against any flood | A flood that is no larger than a backlog may draw as far ahead | The proof in 44 |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
-T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132, 50 and 134. S7 is broken by 102, 108 and 109.
+T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132, 50 and 134. S7 is broken by 102, 108, 109, 121 and 125, and Q3 by 129.
 
 ## Mended
 
 | The limit | Id | Bugs |
 |---|---|---|
-| A backlog lost its share to a false mark, a spread flood or a short retention | N1, N10 | 44, 45 |
+| A backlog lost its share to a false mark, a spread flood or a short retention | N1, N10 | 44, 45, 140. But see 129 |
 | The prompt 503 came late or wrongly, and a failed node cost over 3 s | N10 | 49, 51, 52, 70, 87, 103. But see 50, and 130 to 132 |
 | Posts waited 65 to 75 s after an outage of a minute | T3 | 48 and 51 may be the causes. Those runs were not repeated |
 | A validator that knew of its lost disk counted as faulty | N3 | 1 |
@@ -51,7 +52,7 @@ T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132, 
 | A lost disk may sign twice | N2, N3 | 4, 5 | Beside f liars, if nobody can show the loss: [impossible](recovery.md#what-remains) |
 | A restored quorum may sign twice | N20 | 6 | In a later round: open |
 | A restored quorum may fork | F1 | 3 | If no holder reaches it: impossible |
-| A recovery may release a lock | N19 | 2 | If every honest holder is silent: impossible. See also 112 |
+| A recovery may release a lock | N19 | 2, 112 | If every honest holder is silent: impossible |
 | Wrong clocks cut the window | N7, N18 | 13 | If they are never corrected: impossible. Corrected ones, and many small jumps: open |
 | Strangers delay posts on little CPU | N13 | 54 | Open |
 | A node that is catching up admits a revoked follower | R4 | | Open: 78 |
