@@ -275,6 +275,25 @@ Other work shared the cores in seeds 11 to 15, which were short of CPU for 2 to 
 
 - **T1, in seeds 14, 15 and 18.** A node that had just been cut off waited all 5 s of an inquiry before it answered a post that its registry refuses.
 - **C3, in seeds 13, 14 and 18.** For the same reason such a node held a read of an absent blob for 5 s.
-- **B5, in seed 15.** A live node served the right bytes of a blob that had expired by the list's rule W3. Since `ba90033` expiry needs the whole window of uptime, and not nine tenths, but the box still counts its 10 s from the old rule.
+- **B5, in seed 15.** A live node served the right bytes of a blob that had expired by the list's rule W3. Since `ba90033` expiry needs the whole window of uptime, and not nine tenths, but the box still counted its 10 s from the old rule.
 
 On the records of seeds 14 and 13 the self-test caught 61 of 61 lies, at least one for each of the 49 promises. At `1e60f0d` the short run passed 20 times of 20, ten of them on one core.
+
+**After the fixes were merged,** on six new seeds, each run once. None was short of CPU, left a promise unjudged, or had a fork, a lost blob or a wrong byte.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Broken, as run | With the present check of B5 |
+|---|---|---|---|---|---|---|---|---|
+| `568a033` | 16 | steady, 18 d, single | 322 | 6445 | 106256 | 224 | T3 | T3 |
+| `568a033` | 19 | eager, 1 min, single | 383 | 6958 | 83276 | 219 | B5, U1 | None |
+| `38e9c86` | 17 | eager, 18 d, single | 619 | 6466 | 118334 | 224 | None | None |
+| `38e9c86` | 22 | steady, 1 min, spread | 305 | 7362 | 82536 | 206 | B5, U1, T1, T3 | T1, T3 |
+| `f54bccc` | 20 | steady, 18 d, spread | 338 | 6334 | 106731 | 228 | None | None |
+| `f54bccc` | 23 | eager, 1 min, spread | 364 | 6311 | 80854 | 214 | B5, U1 | None |
+
+The last column is from the same records. Those with 18 days have no expiry, and were not checked again. The causes below come from reading the records and the code.
+
+- **T3, in seeds 16 and 22.** One client waited 71.4 s, and four up to 79.1 s. Room in a pool takes no account of age: an old post got 429 for up to 34 s while younger ones were saved. In seed 16 the standbys seem to have turned it away first, so that it lost its room. This is not the cause of bug 48.
+- **T1, in seed 22.** A follower that was cut off said 503 after 4.65 s. It took a peer for heard at the time when it hangs up its silent links, probably because `Silence` is zero for a session that has just ended. The chain had its quorum, so this is not bug 131.
+- **B5 and U1, in seeds 19, 22 and 23: the check was wrong, and has been replaced** by a tester who wrote neither it nor the node. W3 says when a blob may be refused, and the box took it for when it must be. So it wanted a refusal of 17 reads whose blobs, by [promises.md](../docs/promises.md), had not yet been expired for 10 s.
+  B5 now counts the same 10 s from that document's rule, and sums the uptime itself. W2 and W3 are judged as before. On the record of seed 19 the self-test caught both lies about late blobs, of which one is new and only just late. The longer stay remains [a cost of bug 13](limits.md).
+  That rule omits one thing that the node does: with a retention under 90 intervals, a step of less than ten can count as one. The box does not allow for it, and no breach has come of it yet.

@@ -283,7 +283,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 	case l.Code == 200 && t.sum != "", l.Code == 200 && l.What == "place":
 		v.answer(maybe > 0 && l.Got == t.sum, "B5"+t.ids, "a read gave bytes that are not those committed", l)
 		from := cmp.Or(t.oldest, maybe)
-		gone := maybe > 0 && (from < node.earliest || v.expired(from, v.known(l.T0-lingering)))
+		gone := maybe > 0 && (from < node.earliest || v.overdue(from, v.known(l.T0-lingering)))
 		v.answer(!gone || l.Command, "B5", "a blob was served over 10 s after its window (like bug 19, if the node had restarted)", l, node.line)
 		if age := -1.0; l.What == "place" && maybe > 0 {
 			fmt.Sscanf(l.Cache, "public, max-age=%f", &age)

@@ -104,13 +104,33 @@ func (h *history) possible(t float64) uint64 {
 	return uint64(max(sort.Search(len(h.chain), func(i int) bool { return h.date(uint64(i)) > t+0.5 }), 1) - 1)
 }
 
-// expired applies promise W3 to a block, as of a later one.
+// expired applies promise W3 to a block, as of a later one. It says that a blob may be refused, and not that it must be.
 func (h *history) expired(height, tip uint64) bool {
 	if height+1 >= tip {
 		return false
 	}
 	next, last, window := h.chain[height+1], h.chain[tip], 1000*h.Retention
 	return float64(last.Elapsed-next.Elapsed) > window && float64(last.Uptime-next.Uptime) > 0.9*window && float64(tip-height-1) > 0.9*h.Retention
+}
+
+// overdue reports whether a block's blobs must be refused as of a later block, by the rule in docs/promises.md.
+// It counts the uptime itself, so that headers which understate it excuse nothing. The interval is a second.
+func (h *history) overdue(height, tip uint64) bool {
+	if height+1 >= tip {
+		return false
+	}
+	const interval, longestStep = 1000, 10_000
+	var uptime int64
+	for i := height + 1; i < tip; i++ {
+		step := h.chain[i+1].Elapsed - h.chain[i].Elapsed
+		if step > longestStep {
+			step = interval
+		}
+		uptime += step
+	}
+	window := int64(1000 * h.Retention)
+	margin := window / 80 / longestStep * longestStep
+	return uptime > window+margin && float64(tip-height-1) > 0.9*h.Retention // The elapsed time is never less than the uptime.
 }
 
 // claimed returns what a node had reported of its present disk before a time.
