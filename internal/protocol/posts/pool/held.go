@@ -28,8 +28,15 @@ const (
 // makes it again it keeps that age, so after an outage the oldest go first. The empty name has the posts that are without a share.
 type ages map[chain.Namespace]map[chain.Hash]age
 
+// firstTry is when a post was first made. Only what this node has itself seen of that is a reason to give it room.
+type firstTry struct {
+	since    time.Time // when it reached its entry node, perhaps by a client's or a follower's word
+	came     time.Time // when it reached this one
+	inOutage bool      // the post has waited here in a stall
+}
+
 type age struct {
-	since time.Time
+	firstTry
 	until time.Time // when it is forgotten; zero until the next block
 }
 
@@ -41,10 +48,10 @@ func roomOf(w World, post *Post) (chain.Namespace, int) {
 	return "", sharedAges
 }
 
-func (a ages) recall(w World, post *Post) (since time.Time, known bool) {
+func (a ages) recall(w World, post *Post) (firstTry, bool) {
 	name, _ := roomOf(w, post)
 	first, known := a[name][post.id]
-	return first.since, known
+	return first.firstTry, known
 }
 
 // remember leaves out a follower's post, which says its age each time that it is handed over.
@@ -56,14 +63,14 @@ func (a ages) remember(w World, post *Post) {
 	if a[name] == nil {
 		a[name] = map[chain.Hash]age{}
 	}
-	a[name][post.id] = age{since: post.since}
+	a[name][post.id] = age{firstTry: post.firstTry}
 }
 
 func (a ages) nextBlock(now time.Time) {
 	for name, posts := range a {
 		for id, post := range posts {
 			if post.until.IsZero() {
-				posts[id] = age{post.since, now.Add(timing.RememberAgesFor)}
+				posts[id] = age{post.firstTry, now.Add(timing.RememberAgesFor)}
 			} else if !now.Before(post.until) {
 				delete(posts, id)
 			}
@@ -88,6 +95,7 @@ func (p *Pool) Dismiss(w World) {
 	p.stalled = true
 	for _, post := range p.posts {
 		if len(post.waiters) > 0 {
+			post.inOutage = true
 			p.ages.remember(w, post)
 			post.hold = hold{held: !post.adopted} // A follower still relies on a post that it has handed over.
 			p.answer(post, ErrStalled, func(waiter) bool { return true })

@@ -33,13 +33,13 @@ type Post struct {
 	blobs   []chain.Blob
 	refs    []chain.BlobRef
 	signed  chain.VerifiedPost // it covers at least the blobs that are pending
-	since   time.Time          // when it reached its entry node
 	backup  bool
 	adopted bool // a follower has handed it over
 	onTrust bool // it has room only because its namespace has a token for it
 	state   State
 	delivery
 	hold
+	firstTry
 
 	request    // the latest, which needs the most
 	waiters    []waiter
