@@ -142,5 +142,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [140](flood-dated-ahead-was-not-proved.md) | A flood that dated its signatures ahead was not proved one | fixed |
 | [141](a-recovery-on-the-abandoned-branch-prevented-the-next.md) | A validator that was recovered on the abandoned branch could never vote on the shorter one | fixed |
 | [142](a-vote-of-the-abandoned-branch-looked-like-a-lost-disk.md) | Below a settled height, a liar makes a sound validator believe that it has lost its disk | open |
+| [143](greedy-followers-kept-an-honest-one-behind.md) | Greedy followers kept an honest follower behind | fixed |
+| [144](a-peer-that-was-just-prompt-held-sync-back.md) | A peer that was only just prompt held sync back | partly fixed |
 | [147](the-oldest-posts-were-turned-away-after-an-outage.md) | The oldest posts were turned away after an outage | fixed |
 | [148](a-peer-that-was-hung-up-passed-for-just-heard.md) | A peer that had been hung up passed for one that was just heard | fixed |

@@ -194,7 +194,23 @@ func (c *Chooser) watchPace() {
 		c.pace, c.crawls = stint{}, false
 	} else if risen, over := c.pace.ends(&s.clock, s.tip, timing.SyncTrial); over {
 		c.crawls = !outruns(s.g, risen, timing.SyncTrial)
+		waitedFor := slices.IndexFunc(s.pipeline.requests, func(r *request) bool {
+			return r.has(s.tip+1) && !r.shared && !r.overdue && r.purpose != forRepair
+		})
+		if c.crawls && risen > 0 && waitedFor >= 0 {
+			c.doubt(s.pipeline.requests[waitedFor].peer)
+		}
 	}
+}
+
+// doubt makes a node that crawls wary for the next trial, and has the peer that its window waits for prove itself anew.
+// A peer that is only just prompt never lets it down, and yet the window moves only once for each of its replies.
+func (c *Chooser) doubt(p *peer) {
+	now := c.syncer.clock.now
+	if until := now.Add(timing.SyncTrial); until.After(c.waryUntil) {
+		c.waryUntil = until
+	}
+	p.proven, p.failedAt = false, now
 }
 
 // LinkDelay returns how long the last replies say that a block takes over this node's link, or zero if that is too short to matter.

@@ -178,3 +178,57 @@ func TestGreedyFollowersGetAFifthOfAValidatorsTimeAndDelayNoValidator(t *testing
 		t.Error("a validator waits for the followers' time")
 	}
 }
+
+func TestACheapRequestDoesNotWaitForTheDearRepliesOfEveryGreedyPeer(t *testing.T) {
+	const dear, cheap = 20 * time.Millisecond, time.Millisecond
+	s := newServing(t, tiny.Validators[0].Key)
+	clock := &costlyClock{Host: s.host}
+	s.env.Host = clock
+	var greedy []*peers.Peer
+	for id := range byte(30) {
+		greedy = append(greedy, s.follower(10+id))
+	}
+	modest, began := s.follower(1), s.host.Time
+	var asked, answered chain.Time
+	var longest time.Duration
+	for ; s.host.Time.Sub(began) < 30*time.Second; s.host.Time = s.host.Time.Add(10 * time.Millisecond) {
+		for _, p := range greedy {
+			s.OnRequest(p, &wire.SyncRequest{From: 1, Count: 3, HeadersOnly: true})
+		}
+		if asked == 0 && s.host.Time.Sub(began) > 10*time.Second && s.host.Time.Sub(answered) > 250*time.Millisecond {
+			asked = s.host.Time
+			s.OnRequest(modest, &wire.SyncRequest{From: 1, Count: 1})
+		}
+		s.Answer(time.Time{})
+		modestsTurn := asked != 0 && !slices.ContainsFunc(s.waiting, func(r waitingRequest) bool { return r.from == modest })
+		for i, work := range s.host.Work {
+			if clock.cost = dear; modestsTurn && i == 0 {
+				clock.cost = cheap
+			}
+			then := work()
+			then()
+		}
+		s.host.Work = nil
+		if asked != 0 {
+			longest = max(longest, s.host.Time.Sub(asked))
+		}
+		if len(s.host.Take(modest.Key)) > 0 {
+			asked, answered = 0, s.host.Time
+		}
+	}
+	if longest == 0 || longest > 2*servingShare*dear {
+		t.Errorf("the modest peer waited for up to %s", longest)
+	}
+}
+
+// costlyClock is a host on which cost passes once, just after the next look at the clock.
+type costlyClock struct {
+	*hosttest.Host
+	cost time.Duration
+}
+
+func (h *costlyClock) Now() time.Time {
+	now := h.Host.Now()
+	h.Time, h.cost = h.Time.Add(h.cost), 0
+	return now
+}
