@@ -146,3 +146,6 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [144](a-peer-that-was-just-prompt-held-sync-back.md) | A peer that was only just prompt held sync back | partly fixed |
 | [147](the-oldest-posts-were-turned-away-after-an-outage.md) | The oldest posts were turned away after an outage | fixed |
 | [148](a-peer-that-was-hung-up-passed-for-just-heard.md) | A peer that had been hung up passed for one that was just heard | fixed |
+| [149](a-power-cut-in-a-recovery-lost-the-lock.md) | A power cut in a recovery lost the lock, and the chain forked | fixed |
+| [150](an-answer-from-a-new-store-lifted-the-fence.md) | A late answer from a validator with a new store let an old disk sign twice | fixed |
+| [151](a-late-adoption-was-not-fenced.md) | A statement that was adopted after a recovery did not fence its round | fixed |

@@ -49,18 +49,18 @@ func TestTheRecordOfAnotherChainIsRefused(t *testing.T) {
 
 func TestNothingAtOrBelowTheTipIsAdopted(t *testing.T) {
 	s := open(&memoryLog{})
-	if must(s.Adopt(memoryOf(signed(3, 0, chain.Precommit, 1), signed(4, 0, chain.Precommit, 1)), 4)) || s.Height() != 0 {
+	if must(s.Adopt(memoryOf(signed(3, 0, chain.Precommit, 1), signed(4, 0, chain.Precommit, 1)), chain.Polka{}, 4)) || s.Height() != 0 {
 		t.Errorf("the record reaches height %d", s.Height())
 	}
 }
 
 func TestARecoveryOnAnAbandonedBranchDoesNotPreventOneOnTheChosen(t *testing.T) {
 	log := &memoryLog{}
-	must(open(log).Adopt(memoryOf(signed(24, 0, chain.Precommit, 1)), 23))
+	must(open(log).Adopt(memoryOf(signed(24, 0, chain.Precommit, 1)), chain.Polka{}, 23))
 	if err := open(log).Disown(41, 12); err != nil {
 		t.Fatal(err)
 	}
-	must(open(log).Adopt(memoryOf(), 12))
+	must(open(log).Adopt(memoryOf(), chain.Polka{}, 12))
 	if s := open(log); !s.Covers(13) || s.Loss().Recovered != 14 {
 		t.Errorf("the floor is at %d, and the recovery covers heights through %d", s.Floor(), s.Loss().Recovered)
 	}

@@ -10,6 +10,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -213,10 +214,11 @@ func (s *Signer) RaiseFloor(height uint64) error {
 }
 
 // Adopt rebuilds the record of the two heights above a tip from what peers
-// remember of this validator, and lowers the floor to that tip. It takes a lock
-// only from our own precommit, so the lock is bare. It is as safe as their
-// memory is complete, and reports whether the record has changed.
-func (s *Signer) Adopt(own *Memory, tip uint64) (changed bool, err error) {
+// remember of this validator, and lowers the floor to that tip. It takes a bare lock
+// from our own precommit, or from a polka that was shown if that is later; the polka may be zero.
+// All of it is one write, so that no crash can leave the floor lowered and the lock not taken.
+// It is as safe as their memory is complete, and reports whether the record has changed.
+func (s *Signer) Adopt(own *Memory, shown chain.Polka, tip uint64) (changed bool, err error) {
 	var entries []entry
 	for _, r := range own.heights {
 		if r.latest.Height <= tip {
@@ -232,6 +234,15 @@ func (s *Signer) Adopt(own *Memory, tip uint64) (changed bool, err error) {
 		}
 		if r.latest != r.lock && r.latest != at.last && r.latest.Compare(at.known().Position) > 0 {
 			entries = append(entries, bare(r.latest))
+		}
+	}
+	if !shown.IsZero() {
+		at := lockOn(shown.Proof()).At
+		isAsLate := func(e entry) bool {
+			return e.lock != nil && e.lock.At.Height == at.Height && e.lock.At.Round >= at.Round
+		}
+		if !isAsLate(entry{lock: s.Lock(at.Height)}) && !slices.ContainsFunc(entries, isAsLate) {
+			entries = append(entries, entry{lock: &Lock{At: at, Digest: shown.Hash()}})
 		}
 	}
 	recovered := s.loss.Recovered

@@ -157,7 +157,7 @@ func TestAdoptingTakesABareLockFromOurOwnPrecommit(t *testing.T) {
 	lock, last, ahead := signed(2, 1, chain.Precommit, 7), signed(2, 3, chain.Prevote, 0), signed(3, 0, chain.Open, 0)
 	_ = open(log).RaiseFloor(9)
 	own := memoryOf(lock, last, ahead)
-	if !must(open(log).Adopt(own, 1)) || must(open(log).Adopt(own, 1)) {
+	if !must(open(log).Adopt(own, chain.Polka{}, 1)) || must(open(log).Adopt(own, chain.Polka{}, 1)) {
 		t.Fatal("only the first adoption changes the record")
 	}
 	s := open(log)

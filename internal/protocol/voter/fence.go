@@ -31,11 +31,12 @@ type claim struct {
 
 // reachOf returns the latest rounds that a validator's signatures may have helped to begin. A round begins only
 // after a quorum has finished the one before, and a height after a quorum has precommitted a block.
+// The first names the lowest height that the record still speaks of, even if nothing was signed there.
 func reachOf(record *signer.Signer) (reach []wire.Reach) {
-	for height := max(record.Height(), 1) - 1; height <= record.Height(); height++ {
+	for height := max(record.Height(), 2) - 1; height <= record.Height(); height++ {
 		if last := record.Last(height); last.Step >= chain.Precommit {
 			reach = append(reach, wire.Reach{Height: height, Round: min(last.Round+1, chain.MaxRound)})
-		} else if last.Step != 0 {
+		} else {
 			reach = append(reach, wire.Reach{Height: height, Round: last.Round})
 		}
 		if record.Lock(height) != nil {
@@ -50,8 +51,9 @@ func (f *fence) hear(from int, answer *wire.Recollection) {
 		return
 	}
 	f.told.Add(from)
-	for _, r := range answer.Reach {
-		f.claims = append(f.claims, claim{from, r, false})
+	for i, r := range answer.Reach {
+		// Its sender may have helped any round on below the first height. Its commit need not say so, since its store may be new.
+		f.claims = append(f.claims, claim{from, r, i == 0})
 	}
 	if answer.Tip != nil {
 		f.claims = append(f.claims, claim{from, wire.Reach{Height: answer.Tip.Header.Height + 1}, true})
