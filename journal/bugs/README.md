@@ -137,7 +137,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [130](a-lying-upstream-put-off-the-503-again-and-again.md) | A lying upstream put off the 503 again and again | open |
 | [131](a-followers-503-came-a-second-late.md) | A follower's 503 came a second late | open |
 | [132](a-follower-that-missed-a-round-sent-clients-away.md) | A follower that missed a round sent its clients away | open |
-| [133](a-lost-registry-was-not-looked-for-in-its-block.md) | A lost registry was not looked for in its block | open |
+| [133](a-lost-registry-was-not-looked-for-in-its-block.md) | A lost registry was not looked for in its block | fixed |
 | [134](a-stalled-node-gave-a-payloads-receipt.md) | A stalled node gave a payload's receipt | open |
 | [140](flood-dated-ahead-was-not-proved.md) | A flood that dated its signatures ahead was not proved one | fixed |
 | [141](a-recovery-on-the-abandoned-branch-prevented-the-next.md) | A validator that was recovered on the abandoned branch could never vote on the shorter one | fixed |
@@ -149,3 +149,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [149](a-power-cut-in-a-recovery-lost-the-lock.md) | A power cut in a recovery lost the lock, and the chain forked | fixed |
 | [150](an-answer-from-a-new-store-lifted-the-fence.md) | A late answer from a validator with a new store let an old disk sign twice | fixed |
 | [151](a-late-adoption-was-not-fenced.md) | A statement that was adopted after a recovery did not fence its round | fixed |
+| [169](verify-passed-a-lost-file-of-headers.md) | barge verify passed a store that had lost a file of headers | fixed |

@@ -77,6 +77,7 @@ func (s *Store) persist(blocks []chain.Block, next state) error {
 		changes.deleteHeights(tag, previous.Swept, previous.Kept)
 	}
 	next.Swept, next.Staging, next.Cataloged = previous.Kept, s.segments.end, s.catalog.syncedThrough()
+	next.Filed = max(next.Filed, s.headerFiles.filed.Load())
 	next.Sequence++
 	if err := s.index.commit(changes, &next); err != nil {
 		return err

@@ -15,11 +15,18 @@ import (
 // operator can add one, and none is ever removed.
 const documentsDir = "documents"
 
-// Document returns the document that has a hash. It reports false if the file is
-// missing, unreadable or damaged, since [Store.KeepDocument] is the cure for all three.
+// Document returns the document that has a hash. If its file is missing, unreadable or damaged, it is written
+// again from the block that carried it. If that is not held either, Document reports false, and [Store.KeepDocument] is the cure.
 func (s *Store) Document(hash chain.Hash) (chain.Blob, bool) {
-	blob, err := s.readDocument(hash)
-	return blob, err == nil
+	if blob, err := s.readDocument(hash); err == nil {
+		return blob, true
+	}
+	place, found, _ := s.NewestIn(chain.RegistryNamespace, hash) // The caller learns of a failed store from [Store.Err].
+	if !found {
+		return chain.Blob{}, false
+	}
+	blob, err := s.Blob(place.Height, place.Index)
+	return blob, err == nil && s.KeepDocument(blob) == nil
 }
 
 func (s *Store) readDocument(hash chain.Hash) (chain.Blob, error) {

@@ -6,13 +6,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 func TestADocumentIsDurableWithItsBlockAndVerified(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s, document := c.open(t, fs, Options{}), c.blob(100)
-	ok(t, s.Commit(c.Block(c.Anchor(), chain.RegistryNamespace, document)))
+	block := c.Block(c.Anchor(), chain.RegistryNamespace, document)
+	ok(t, s.Commit(block))
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	verify := func() (found error) {
 		ok(t, Verify(fs, testDir, c.Genesis, func(_ uint64, _ Bounds, damage error) { found = damage }))
@@ -27,26 +27,31 @@ func TestADocumentIsDurableWithItsBlockAndVerified(t *testing.T) {
 	ok(t, file.Close())
 	fails(t, verify(), ErrDamaged)
 
+	ok(t, fs.Remove(fs.PathJoin(testDir, "blobs", "0000000001.seg"))) // Otherwise it is found in its block.
 	s = c.open(t, fs, Options{})
 	if _, found := s.Document(document.Commitment()); found {
 		t.Fatal("a damaged document is returned")
 	}
 	ok(t, s.KeepDocument(document))
+	ok(t, s.Repair(block))
 	ok(t, s.Close())
 	ok(t, verify())
 }
 
 // If every node loses the file, no peer can supply it, and no validator votes.
 func TestALostDocumentIsFoundInItsBlock(t *testing.T) {
-	if known.Open(t, 133, "does not find it") {
-		return
-	}
 	c, fs := newHistory(1), vfs.NewMem()
 	s, document := c.open(t, fs, Options{}), c.blob(100)
 	ok(t, s.Commit(c.Block(c.Anchor(), chain.RegistryNamespace, document)))
 	ok(t, s.Close())
 	ok(t, fs.RemoveAll(fs.PathJoin(testDir, documentsDir)))
-	if _, found := c.open(t, fs, Options{}).Document(document.Commitment()); !found {
+	s = c.open(t, fs, Options{})
+	if _, found := s.Document(document.Commitment()); !found {
 		t.Error("the store holds the registry in a block, and does not find it")
+	}
+	c.blocks = append(c.blocks, c.Block(c.Anchor(), chain.RegistryNamespace, document))
+	c.commitTo(t, s, 100)
+	if _, found := s.Document(document.Commitment()); !found {
+		t.Error("the registry has expired with its block")
 	}
 }

@@ -133,6 +133,7 @@ type state struct {
 	Backfilled [maxSpans]Span // runs of headers above the tip, each the parent of the next; High is 0 if unused
 	Cataloged  uint64         // the catalog's entries through this height are durable
 	Rebuild    rebuildState
+	Filed      uint64 // the files of headers below this number have been written
 }
 
 func (st *state) encode() []byte {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
@@ -28,6 +29,7 @@ type headerFiles struct {
 	next    uint64   // all below this one exist
 	found   []uint64 // at the start
 	scanned bool
+	filed   atomic.Uint64 // a copy of next, which each commit records
 }
 
 func (s *Store) headersPath() string { return s.fuse.fs.PathJoin(s.fuse.dir, headersDir) }
@@ -50,6 +52,7 @@ func (s *Store) copyHeaders() (err error) {
 		}
 		written++
 	}
+	files.filed.Store(files.next)
 	return nil
 }
 
@@ -90,15 +93,15 @@ func (s *Store) readHeaders(number uint64) (map[chain.Hash]*chain.Header, error)
 	return headers, nil
 }
 
-// checkHeaders checks the file that ends with a height, if there is one, by the hashes that lead down from
-// the index's header. A missing file is no damage: the pruner writes each some time after its last commit.
+// checkHeaders checks the file that ends with a height, by the hashes that lead down from the index's header.
+// The pruner writes each some time after its last commit, so a missing file is damage only if it is known to have been written.
 func (s *Store) checkHeaders(height uint64) error {
 	if (height+1)%entriesPerFile != 0 {
 		return nil
 	}
 	number := height / entriesPerFile
 	path := numberedPath(s.fuse.fs, s.headersPath(), number, headersSuffix)
-	if _, err := s.fuse.fs.Stat(path); errors.Is(err, os.ErrNotExist) {
+	if _, err := s.fuse.fs.Stat(path); errors.Is(err, os.ErrNotExist) && number >= s.current.Load().Filed {
 		return nil
 	}
 	last, err := s.index.header(height)

@@ -178,3 +178,33 @@ func TestDamageToTheLabelAndToAFileOfHeadersIsFoundAndMended(t *testing.T) {
 		t.Errorf("damage is left at %v", got)
 	}
 }
+
+// Once its part of the catalog has been pruned, that file is the only copy outside the index.
+func TestAFileOfHeadersThatIsLostIsFoundAndMended(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	damaged := func() (heights []uint64) {
+		ok(t, s.Close())
+		ok(t, Verify(fs, testDir, c.Genesis, func(height uint64, _ Bounds, damage error) {
+			if damage != nil {
+				heights = append(heights, height)
+			}
+		}))
+		s = c.open(t, fs, Options{})
+		return heights
+	}
+	lose := func() { ok(t, fs.Remove(numberedPath(fs, s.headersPath(), 0, headersSuffix))) }
+	ok(t, errors.Join(s.Backfill(c.headers(1, 1100)), s.Rebase(c.span(1101, 1101)[0])))
+	if got := damaged(); got != nil {
+		t.Fatalf("a file that was not yet written is taken for damage at %v", got)
+	}
+	c.commitTo(t, s, 1102)
+	lose()
+	if got := damaged(); !slices.Equal(got, []uint64{entriesPerFile - 1}) {
+		t.Fatalf("Verify finds damage at %v", got)
+	}
+	lose()
+	if mended, err := s.MendHeaders(0); !mended || err != nil || damaged() != nil {
+		t.Errorf("mended is %v, with error %v", mended, err)
+	}
+}

@@ -40,6 +40,7 @@ func (s *Store) Rewind(height uint64) error {
 		changes.set(key(tagLayout, height), places.encode())
 		next.Tip, next.Earliest = top.Header.Anchor(), min(next.Earliest, height)
 		next.Cataloged, next.Backfilled = min(next.Cataloged, height-1), [maxSpans]Span{}
+		next.Filed = min(next.Filed, (height+1)/entriesPerFile)
 		if err := s.apply(changes, next); err != nil {
 			return err
 		}
