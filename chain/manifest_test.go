@@ -76,7 +76,7 @@ func TestCuttingStopsWhenItsReaderDoes(t *testing.T) {
 
 func TestAPayloadExpiresWithItsOldestPiece(t *testing.T) {
 	pieces := []chain.Receipt{{BlobRef: chain.BlobRef{Size: 5}, ExpiresAt: 10}, {BlobRef: chain.BlobRef{Size: 2}, ExpiresAt: 20}}
-	if got := chain.NewPayloadReceipt(chain.Receipt{Height: 3, ExpiresAt: 30}, pieces); got != (chain.PayloadReceipt{Height: 3, Size: 7, ExpiresAt: 10}) {
+	if got := chain.NewManifest(pieces).Receipt(chain.Receipt{Height: 3, ExpiresAt: 30}, pieces); got != (chain.PayloadReceipt{Height: 3, Size: 7, ExpiresAt: 10}) {
 		t.Errorf("got %+v", got)
 	}
 }

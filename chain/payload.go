@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,7 +26,7 @@ var (
 // ErrFalseManifest is wrapped by every error that says how a manifest contradicts the chain.
 var ErrFalseManifest = errors.New("the manifest is false")
 
-// CutPayload yields the pieces of the payload that r holds. All but the last are full blobs, so the
+// CutPayload yields the pieces of the payload that r holds, for [MaskPayload]. All but the last are full blobs, so the
 // same bytes always give the same pieces. It reads one piece at a time, and yields nothing after an error.
 func CutPayload(r io.Reader) iter.Seq2[Blob, error] {
 	return func(yield func(Blob, error) bool) {
@@ -45,6 +47,40 @@ func CutPayload(r io.Reader) iter.Seq2[Blob, error] {
 	}
 }
 
+// Payload is a payload's pieces as they are posted.
+type Payload struct {
+	Size   int  // of the payload
+	Mask   Hash // its SHA-256
+	Pieces []Blob
+}
+
+// MaskPayload replaces each of the pieces that [CutPayload] gave with the blob that is posted for it:
+// the piece, filled up with zeros if it has fewer than 32 bytes, with the payload's SHA-256 XORed into its first 32.
+//
+// So no piece repeats one of another payload. A repeat keeps the older blob's receipt, and the payload would expire with that.
+func MaskPayload(pieces []Blob) Payload {
+	p, sum := Payload{Pieces: pieces}, sha256.New()
+	for _, piece := range pieces {
+		sum.Write(piece.data)
+		p.Size += piece.Size()
+	}
+	p.Mask = Hash(sum.Sum(nil))
+	for i, piece := range pieces {
+		data := make([]byte, max(piece.Size(), len(p.Mask)))
+		copy(data, piece.data)
+		subtle.XORBytes(data, data, p.Mask[:])
+		pieces[i] = Blob{data, Sum(data)}
+	}
+	return p
+}
+
+// Manifest describes p, whose pieces have these receipts.
+func (p Payload) Manifest(pieces []Receipt) Manifest {
+	m := NewManifest(pieces)
+	m.Size, m.Mask = p.Size, p.Mask
+	return m
+}
+
 // Manifest says which committed blobs make up a payload. Its commitment is the payload's.
 //
 // It names each piece by height, so the headers alone decide whether it is true, and nothing that is
@@ -54,7 +90,29 @@ type Manifest struct {
 	Namespace Namespace
 	Size      int  // of the payload; it also gives the number of pieces and their sizes
 	LastBlock Hash // of the highest block that a piece names
-	Pieces    []Piece
+	// Mask is what [MaskPayload] has XORed into the pieces. Any value is true: a reader only removes it.
+	// It is zero in the first format, whose pieces are the payload's bytes as they are.
+	Mask   Hash
+	Pieces []Piece
+}
+
+// PieceSize returns how many of the payload's bytes piece i holds.
+func (m Manifest) PieceSize(i int) int { return min(MaxBlobSize, m.Size-i*MaxBlobSize) }
+
+// blobSize returns the size of piece i as it was posted.
+func (m Manifest) blobSize(i int) int {
+	if m.Mask == (Hash{}) {
+		return m.PieceSize(i)
+	}
+	return max(m.PieceSize(i), len(m.Mask))
+}
+
+// Unmask returns the payload's bytes that a blob holds, which [Genesis.LocatePieces] has given as piece i.
+// They come in two parts, so that the blob is neither changed nor copied.
+func (m Manifest) Unmask(i int, blob []byte) (head, rest []byte) {
+	blob, head = blob[:m.PieceSize(i)], m.Mask[:]
+	n := subtle.XORBytes(head, head, blob)
+	return head[:n], blob[n:]
 }
 
 // Piece is one blob of a payload. Pieces with the same bytes may name the same blob.
@@ -63,7 +121,7 @@ type Piece struct {
 	Commitment Hash
 }
 
-// NewManifest describes the payload whose pieces, as [CutPayload] gave them, have these receipts.
+// NewManifest describes the blobs that have these receipts, as a payload without a mask.
 func NewManifest(pieces []Receipt) Manifest {
 	m, last := Manifest{Namespace: pieces[0].Namespace}, uint64(0)
 	for _, r := range pieces {
@@ -75,14 +133,20 @@ func NewManifest(pieces []Receipt) Manifest {
 	return m
 }
 
-const manifestTag = "barge/1/manifest\x00"
+// Manifests of the first format are still read, since rollups have published pointers to them.
+const plainManifestTag, manifestTag = "barge/1/manifest\x00", "barge/2/manifest\x00"
 
-// Blob returns m as the blob that is posted:
+// Blob returns m as the blob that is posted, in the first format if it has no mask:
 //
-//	"barge/1/manifest" 0x00 | length u8 | namespace | size u32 | last block 32 | (height u64 | commitment 32)...
+//	"barge/2/manifest" 0x00 | length u8 | namespace | size u32 | last block 32 | mask 32 | (height u64 | commitment 32)...
+//	"barge/1/manifest" 0x00 | length u8 | namespace | size u32 | last block 32 |           (height u64 | commitment 32)...
 func (m Manifest) Blob() Blob {
-	b := appendName([]byte(manifestTag), string(m.Namespace))
-	b = append(binary.BigEndian.AppendUint32(b, uint32(m.Size)), m.LastBlock[:]...)
+	tag, mask := manifestTag, m.Mask[:]
+	if m.Mask == (Hash{}) {
+		tag, mask = plainManifestTag, nil
+	}
+	b := appendName([]byte(tag), string(m.Namespace))
+	b = slices.Concat(binary.BigEndian.AppendUint32(b, uint32(m.Size)), m.LastBlock[:], mask)
 	for _, p := range m.Pieces {
 		b = append(binary.BigEndian.AppendUint64(b, p.Height), p.Commitment[:]...)
 	}
@@ -92,8 +156,12 @@ func (m Manifest) Blob() Blob {
 // DecodeManifest is the inverse of [Manifest.Blob]. The result does not refer to data.
 func DecodeManifest(data []byte) (Manifest, error) {
 	return decode(data, "manifest", func(r *reader) Manifest {
-		r.require(string(r.bytes(len(manifestTag))) == manifestTag)
+		tag := string(r.bytes(len(manifestTag)))
 		m := Manifest{Namespace: Namespace(r.name()), Size: int(r.uint32()), LastBlock: r.hash()}
+		if tag != plainManifestTag {
+			m.Mask = r.hash()
+			r.require(tag == manifestTag && m.Mask != Hash{})
+		}
 		r.require(m.Size >= 1 && m.Size <= MaxPayloadSize)
 		m.Pieces = readList(r, (m.Size+MaxBlobSize-1)/MaxBlobSize, func(r *reader) Piece { return Piece{r.uint64(), r.hash()} })
 		return m
@@ -119,7 +187,7 @@ func (g *Genesis) LocatePieces(m Manifest, ns Namespace, height uint64, header f
 			}
 			headers[p.Height] = h
 		}
-		ref := BlobRef{ns, p.Commitment, min(MaxBlobSize, m.Size-i*MaxBlobSize)}
+		ref := BlobRef{ns, p.Commitment, m.blobSize(i)}
 		index := slices.Index(headers[p.Height].Blobs, ref)
 		if index < 0 {
 			return nil, fmt.Errorf("%w: block %d does not have piece %d, of %d bytes, in the namespace %s", ErrFalseManifest, p.Height, i, ref.Size, ns)
@@ -141,11 +209,11 @@ type PayloadReceipt struct {
 	ExpiresAt  Time      `json:"expires_at" doc:"That of the oldest piece"`
 }
 
-// NewPayloadReceipt combines the receipts of a manifest and of its pieces.
-func NewPayloadReceipt(manifest Receipt, pieces []Receipt) PayloadReceipt {
-	p := PayloadReceipt{Height: manifest.Height, Namespace: manifest.Namespace, Commitment: manifest.Commitment, ExpiresAt: manifest.ExpiresAt}
+// Receipt combines the receipts of m and of its pieces.
+func (m Manifest) Receipt(own Receipt, pieces []Receipt) PayloadReceipt {
+	p := PayloadReceipt{Height: own.Height, Namespace: own.Namespace, Commitment: own.Commitment, Size: m.Size, ExpiresAt: own.ExpiresAt}
 	for _, r := range pieces {
-		p.Size, p.ExpiresAt = p.Size+r.Size, min(p.ExpiresAt, r.ExpiresAt)
+		p.ExpiresAt = min(p.ExpiresAt, r.ExpiresAt)
 	}
 	return p
 }

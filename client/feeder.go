@@ -37,11 +37,11 @@ type Feeder struct {
 	Share int
 }
 
-// Post returns once the pieces that [chain.CutPayload] gave, and their manifest, are committed.
+// Post returns once a payload's pieces and their manifest are committed.
 // If it fails after any piece has left, the error is [ErrPending] or [ErrUnavailable] and no other [Code].
-func (f Feeder) Post(ctx context.Context, pieces []chain.Blob) (chain.PayloadReceipt, error) {
+func (f Feeder) Post(ctx context.Context, payload chain.Payload) (chain.PayloadReceipt, error) {
 	run := &feeding{Feeder: f}
-	receipt, err := run.post(ctx, pieces)
+	receipt, err := run.post(ctx, payload)
 	if err != nil && run.taken.Load() > 0 && !hasLeft(err) {
 		err = fmt.Errorf("%w: a part of the payload has been posted, and then: %v", ErrPending, err)
 	}
@@ -61,17 +61,18 @@ type feeding struct {
 // post never returns the receipt of a payload that had expired when its manifest was committed.
 // That can happen to a retry if the retention is no longer than the retry window: some pieces get their
 // old receipts, and expire while the others are posted anew. In the next pass they are posted anew too.
-func (f *feeding) post(ctx context.Context, pieces []chain.Blob) (chain.PayloadReceipt, error) {
+func (f *feeding) post(ctx context.Context, payload chain.Payload) (chain.PayloadReceipt, error) {
 	for range feedPasses {
-		receipts, err := f.postPieces(ctx, pieces)
+		receipts, err := f.postPieces(ctx, payload.Pieces)
 		if err != nil {
 			return chain.PayloadReceipt{}, err
 		}
-		manifest, err := f.send(ctx, ctx, []chain.Blob{chain.NewManifest(receipts).Blob()})
+		m := payload.Manifest(receipts)
+		manifest, err := f.send(ctx, ctx, []chain.Blob{m.Blob()})
 		if err != nil {
 			return chain.PayloadReceipt{}, err
 		}
-		receipt := chain.NewPayloadReceipt(manifest[0], receipts)
+		receipt := m.Receipt(manifest[0], receipts)
 		if manifest[0].ExpiresAt.Sub(receipt.ExpiresAt) < f.Genesis.Retention.Duration {
 			return receipt, nil
 		}

@@ -36,7 +36,7 @@ func (c *Client) PostPayload(ctx context.Context, ns chain.Namespace, data []byt
 		}
 		return c.PostBatch(ctx, ns, blobs...)
 	}
-	return Feeder{Genesis: c.genesis, Send: send}.Post(ctx, pieces)
+	return Feeder{Genesis: c.genesis, Send: send}.Post(ctx, chain.MaskPayload(pieces))
 }
 
 // Payload is committed bytes that span blobs, and where they are.
@@ -58,8 +58,13 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 	for i, piece := range located.pieces {
 		reads.Go(func() error {
 			blob, err := c.blob(ctx, piece)
-			copy(data[i*chain.MaxBlobSize:], blob.Data)
-			return err
+			if err != nil {
+				return err
+			}
+			head, rest := located.manifest.Unmask(i, blob.Data)
+			copy(data[i*chain.MaxBlobSize:], head)
+			copy(data[i*chain.MaxBlobSize+len(head):], rest)
+			return nil
 		})
 	}
 	if err := reads.Wait(); err != nil {
@@ -75,8 +80,9 @@ func (c *Client) PayloadReceipt(ctx context.Context, commitment chain.Hash) (cha
 }
 
 type locatedPayload struct {
-	receipt chain.PayloadReceipt
-	pieces  []chain.Receipt
+	receipt  chain.PayloadReceipt
+	manifest chain.Manifest
+	pieces   []chain.Receipt
 }
 
 func (c *Client) locatePayload(ctx context.Context, commitment chain.Hash) (locatedPayload, error) {
@@ -122,5 +128,5 @@ func (c *Client) confirmPayload(ctx context.Context, n Node, ref chain.BlobRef, 
 	if err != nil {
 		return locatedPayload{}, err
 	}
-	return locatedPayload{chain.NewPayloadReceipt(c.genesis.Receipt(h, index), pieces), pieces}, nil
+	return locatedPayload{manifest.Receipt(c.genesis.Receipt(h, index), pieces), manifest, pieces}, nil
 }

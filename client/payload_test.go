@@ -64,7 +64,7 @@ func TestNoNodeCanPassOffAPayload(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		liar, honest, data := n.Add(), n.Add(), bytes.Repeat([]byte("frame."), 50_000)
 		r := must(honest.PostPayload(ctx, "a", data))
-		for _, lie := range [][2]string{{"frame", "fraud"}, {"barge/1/manifest", "barge/1/manifesT"}, {`"height":2`, `"height":1`}, {`"size":300000`, `"size":3`}} {
+		for _, lie := range [][2]string{{"frame", "fraud"}, {"barge/2/manifest", "barge/2/manifesT"}, {`"height":2`, `"height":1`}, {`"size":300000`, `"size":3`}} {
 			got := must(connect(n, rewriting(n, lie[0], lie[1]), liar, honest).GetPayload(ctx, r.Commitment))
 			if got.PayloadReceipt != r || !bytes.Equal(got.Data, data) {
 				t.Errorf("%s was believed", lie[1])

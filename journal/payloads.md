@@ -41,6 +41,7 @@ On an idle chain all 60 payloads were saved 0.5 to 1.5 s after what their blocks
 ## Retries
 
 Pieces that are committed keep their receipts, so a retry writes the same manifest and takes no slot. Pieces that repeat are posted once: 8 MiB of zeros takes two slots.
+Pieces of different payloads never repeat, since [each is masked](bugs/new-payload-expires-with-a-shared-piece.md) with its payload's hash.
 
 A retry at the end of the retry window commits the older pieces anew and keeps the rest, and so makes a new manifest that is just as true. If the retention is no longer than that window,
 the kept pieces can expire before the manifest is committed. The feeder sees that in the receipts and goes round again, at most five times.

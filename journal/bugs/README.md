@@ -99,7 +99,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [92](tiny-batches-outlasted-their-round.md) | A block of many tiny batches outlasted its round | fixed |
 | [93](remove-denied-a-name-that-was-then-registered.md) | `barge namespace remove` denied a name that was then registered | fixed |
 | [94](post-exited-with-1-after-it-had-committed.md) | `barge post` exited with 1 after it had committed, and was deaf while it read | fixed |
-| [95](new-payload-expires-with-a-shared-piece.md) | A new payload expires with a piece that it shares with an older one | open |
+| [95](new-payload-expires-with-a-shared-piece.md) | A new payload expires with a piece that it shares with an older one | fixed |
 | [96](the-procedure-for-a-fork-ended-an-archive.md) | The procedure for a fork ended an archive for good | fixed |
 | [97](refusals-by-the-share-were-not-counted.md) | A token holder's 429s were missing from the metric of posts | fixed |
 | [98](slow-lookups-kept-a-follower-from-connecting.md) | Slow lookups kept a follower from connecting | fixed |

@@ -1,15 +1,16 @@
 # A new payload expires with a piece that it shares with an older one
 
 - **Bug:** 95
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester of the clients and connectors
-- **Tests:** `TestANewPayloadLastsForTheRetentionWhateverItSharesWithAnOlderOne`
-- **Known issue:** A payload that shares a 128 KiB piece with a blob from the last hour in its namespace expires with that blob, so it can lose up to an hour of its window. With a retention of about an hour or less that can be nearly all of it, and Alt-DA and Nitro do not show `expires_at`.
+- **Tests:** `TestANewPayloadLastsForTheRetentionWhateverItSharesWithAnOlderOne`, `TestPayloadsShareNoPieceHoweverShort`, `TestShortPayloadsAndThoseOfTheFirstFormatAreReadOnEveryRoute`
 
 **How it showed.** With a retention of 40 s, a frame that had the same 128 KiB of padding as one from 34 s before was confirmed through Alt-DA, and got 410 five seconds later.
 
 **Cause.** The shared piece is a repeat, and keeps its old receipt. A payload expires with its oldest piece.
 
-**Fix.** None yet. A feeder cannot tell a shared piece from one of its own earlier try, which must take no second slot. Waiting for the piece's window to end can hold a put for up to an hour, and a shorter retry window only bounds the loss and weakens another promise. The fix is to make every piece depend on its whole payload, for instance by masking it with a stream that the manifest names. That changes the format of payloads and all their readers.
+**Fix.** Every piece depends on its whole payload: the payload's SHA-256 is XORed into its first 32 bytes, and the manifest names that mask. A retry makes the same pieces, and another payload makes others. A piece of under 32 bytes is filled up first, since one byte would still repeat once in 256 times.
 
-**Cost.** None.
+Nothing less would do. A feeder cannot tell a shared piece from one of its own earlier try, which must take no second slot. A prefix instead of a mask would make 8 MiB take 65 pieces.
+
+**Cost.** A new format, `barge/2/manifest`, which is 32 bytes longer. Older manifests are still read, but an older client cannot read the new ones, and whoever joins pieces by hand must remove the mask. Somebody who still cuts payloads in the older format still shares pieces. A retry across the upgrade takes new slots, and so do pieces that two payloads have in common. Posting hashes each byte three times, and not once.

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -157,7 +158,19 @@ func witnessed(log []byte) (all []Statement) {
 }
 
 func manifestSize(ns string, pieces int) int {
-	return len("barge/1/manifest\x00") + len(name(ns)) + 4 + 32 + 40*pieces
+	return len("barge/2/manifest\x00") + len(name(ns)) + 4 + 32 + 32 + 40*pieces
+}
+
+// pieces returns the commitments of the blobs that a payload is posted as.
+func pieces(payload []byte) (commitments []string) {
+	mask := sha256.Sum256(payload)
+	for plain := range slices.Chunk(payload, maxBlobSize) {
+		piece := make([]byte, max(len(plain), len(mask)))
+		copy(piece, plain)
+		subtle.XORBytes(piece, piece, mask[:])
+		commitments = append(commitments, sum(piece))
+	}
+	return commitments
 }
 
 func pointer(height uint64, commitment string, payload bool) []byte {

@@ -108,12 +108,11 @@ func (r *run) callNitro(l *Line, n *node, path, method, params string, patience 
 func (p *post) line() *Line {
 	l := &Line{Kind: "post", What: p.route, NS: p.ns, Client: p.client, Bad: p.bad, Tag: p.tag, Fallback: p.fallback.Seconds(), Stall: p.stall.Seconds()}
 	for _, blob := range p.blobs {
-		for piece := range slices.Chunk(blob, maxBlobSize) {
-			l.Blobs = append(l.Blobs, sum(piece))
+		if len(blob) > maxBlobSize || p.route == "payload" {
+			l.Blobs, l.Sum = append(l.Blobs, pieces(blob)...), sum(p.blobs[0])
+		} else {
+			l.Blobs = append(l.Blobs, sum(blob))
 		}
-	}
-	if len(l.Blobs) > len(p.blobs) || p.route == "payload" {
-		l.Sum = sum(p.blobs[0])
 	}
 	return l
 }

@@ -149,6 +149,7 @@ type PayloadPost struct {
 	Began, Ended time.Time
 	Node         string
 	Pieces       []chain.BlobRef
+	Size         int        // of the whole payload
 	Sum          chain.Hash // of the whole payload
 	Answer       Answer
 	Receipt      chain.PayloadReceipt `json:",omitzero"`

@@ -90,7 +90,7 @@ func (j *judge) showsPieces(p PayloadPost, firstPosted map[chain.BlobRef]moment)
 // bearsOut reports whether the manifest is where a receipt says, and each piece is at or before it
 // and stays for as long as the receipt says. single says that no piece has a second copy in its namespace.
 func (j *judge) bearsOut(p timed[PayloadPost]) (payload savedPayload, single, ok bool) {
-	r, size, exact := p.what.Receipt, 0, false
+	r, exact := p.what.Receipt, false
 	payload, single = savedPayload{p.what.Sum, p.ended, math.MaxUint64, math.MaxUint64}, true
 	for _, piece := range p.what.Pieces {
 		var copies, lasting []uint64
@@ -107,13 +107,13 @@ func (j *judge) bearsOut(p timed[PayloadPost]) (payload savedPayload, single, ok
 			return payload, false, false
 		}
 		payload.oldestFrom, payload.oldestTo = min(payload.oldestFrom, lasting[0]), min(payload.oldestTo, lasting[len(lasting)-1])
-		size, single = size+piece.Size, single && len(copies) == 1
+		single = single && len(copies) == 1
 	}
 	for _, at := range j.ledger.places[r.Commitment] {
 		if at.height == r.Height && at.ref.Namespace == r.Namespace {
 			// After block time was set back, the manifest can have the earliest date.
 			exact = exact || j.genesis.Receipt(at.header, 0).ExpiresAt == r.ExpiresAt
-			ok = p.what.Answer == OK && exact && size == r.Size && r.Height <= j.ledger.highestBy(p.ended)
+			ok = p.what.Answer == OK && exact && p.what.Size == r.Size && r.Height <= j.ledger.highestBy(p.ended)
 		}
 	}
 	return payload, single, ok

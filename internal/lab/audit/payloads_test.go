@@ -16,7 +16,8 @@ func (s *story) payload(manifest int, heights ...int) PayloadPost {
 		r := s.Receipt(s.headers[height], 0)
 		pieces, p.Pieces = append(pieces, r), append(p.Pieces, r.BlobRef)
 	}
-	p.Receipt = chain.NewPayloadReceipt(s.Receipt(s.headers[manifest], 1), pieces)
+	m := chain.NewManifest(pieces)
+	p.Size, p.Receipt = m.Size, m.Receipt(s.Receipt(s.headers[manifest], 1), pieces)
 	return p
 }
 

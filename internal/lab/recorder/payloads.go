@@ -3,6 +3,7 @@ package recorder
 import (
 	"bytes"
 	"context"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -112,10 +113,14 @@ func (r *Recorder) reread(random *rand.Rand, o audit.PayloadRead) {
 func (r *Recorder) postPayload(ctx context.Context, n *node, ns chain.Namespace, data []byte, o audit.PayloadPost) audit.PayloadPost {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
-	for piece := range slices.Chunk(data, chain.MaxBlobSize) {
+	o.Size, o.Sum = len(data), chain.Sum(data)
+	for plain := range slices.Chunk(data, chain.MaxBlobSize) {
+		piece := make([]byte, max(len(plain), len(o.Sum)))
+		copy(piece, plain)
+		subtle.XORBytes(piece, piece, o.Sum[:])
 		o.Pieces = append(o.Pieces, chain.BlobRef{Namespace: ns, Commitment: chain.Sum(piece), Size: len(piece)})
 	}
-	o.Began, o.Node, o.Sum = time.Now(), n.name, chain.Sum(data)
+	o.Began, o.Node = time.Now(), n.name
 	receipt, err := n.api.PostPayload(ctx, ns, data)
 	if o.Ended, o.Answer, o.Receipt = time.Now(), answerOf(err), receipt; errors.Is(err, client.ErrOverloaded) {
 		o.Answer = audit.Refused

@@ -13,6 +13,7 @@ import (
 
 // The simulator has no HTTP, so its clients do what the API would: they post a
 // payload's pieces and then its manifest, and put it together from a node's store.
+// Their pieces are random, so they need no mask.
 
 const payloadNamespace = "payloads"
 
@@ -61,8 +62,8 @@ func (c *clients) postPayload() {
 			c.postThen(m.Blob(), func(entry *process, r chain.Receipt) {
 				if c.manifests = append(c.manifests, manifest{r, forged}); !forged {
 					w.witness.audit.Observe(audit.PayloadPost{
-						Began: began, Ended: w.clock(), Node: entry.String(), Pieces: pool.Refs(payloadNamespace, pieces), Sum: chain.Sum(data),
-						Answer: audit.OK, Receipt: chain.NewPayloadReceipt(r, receipts),
+						Began: began, Ended: w.clock(), Node: entry.String(), Pieces: pool.Refs(payloadNamespace, pieces), Size: len(data), Sum: chain.Sum(data),
+						Answer: audit.OK, Receipt: m.Receipt(r, receipts),
 					})
 				}
 			})
@@ -107,14 +108,15 @@ func assemble(s *store.Store, g *chain.Genesis, at chain.Receipt) (data []byte, 
 		return nil, err
 	}
 	pieces, err := g.LocatePieces(m, at.Namespace, at.Height, s.Header)
-	for _, piece := range pieces {
+	for i, piece := range pieces {
 		if piece.Height < s.Bounds().Earliest {
 			return nil, store.ErrPruned
 		}
 		if blob, err = s.Blob(piece.Height, piece.Index); err != nil {
 			break
 		}
-		data = append(data, blob.Bytes()...)
+		head, rest := m.Unmask(i, blob.Bytes())
+		data = slices.Concat(data, head, rest)
 	}
 	return data, err
 }

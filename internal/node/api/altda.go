@@ -79,7 +79,7 @@ func (s *server) followPointer(r *http.Request, encoded []byte) (located, error)
 	}
 	place := store.Placement{Height: p.height, Index: index, Time: header.Time}
 	if !p.payload {
-		return located{p.commitment, header.Blobs[index].Size, []store.Placement{place}}, nil
+		return located{p.commitment, chain.Manifest{Size: header.Blobs[index].Size}, []store.Placement{place}}, nil
 	}
 	var m chain.Manifest
 	if err := s.withBlob(r.Context(), place, decodeInto(&m)); err != nil {

@@ -20,7 +20,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -38,6 +37,15 @@ func slots(n *apitest.Network) string {
 		fmt.Fprint(&counts, len(block.Blobs()))
 	}
 	return strings.Trim(counts.String(), "0")
+}
+
+// masked returns the blobs that a payload is posted as.
+func masked(data []byte) []chain.Blob {
+	var pieces []chain.Blob
+	for piece, err := range chain.CutPayload(bytes.NewReader(data)) {
+		pieces = append(pieces, must(piece, err))
+	}
+	return chain.MaskPayload(pieces).Pieces
 }
 
 func payloadPointer(height uint64, commitment chain.Hash) string {
@@ -201,14 +209,16 @@ func TestARetryThatStraddlesTheWindowsEndGetsAWholePayload(t *testing.T) {
 func TestAPayloadExpiresWithItsOldestPiece(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node, archive := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Archive = true })
-		old, data := must(node.Post(ctx, "a", full(2))), slices.Concat(full(1), full(2), full(3))
+		data := slices.Concat(full(1), full(2), full(3))
+		piece := masked(data)[1].Bytes() // as an earlier try has left it
+		old := must(node.Post(ctx, "a", piece))
 		time.Sleep(retention/2 + time.Second/2)
 		r := must(node.PostPayload(ctx, "a", data))
 		if age := ask(node, "GET /v1/payloads/"+r.Commitment.String(), nil).Header.Get("Cache-Control"); r.ExpiresAt != old.ExpiresAt || !strings.Contains(age, "max-age=8,") {
 			t.Errorf("%+v and %q, though a piece expires at %s", r, age, old.ExpiresAt)
 		}
 		time.Sleep(retention/2 + time.Second/2)
-		must(node.Post(ctx, "a", full(2))) // A new copy does not bring it back.
+		must(node.Post(ctx, "a", piece)) // A new copy does not bring it back.
 		must(node.Blob(ctx, r.Commitment))
 		wantCode(t, "the payload", errOf(node.Payload(ctx, r.Commitment)), client.ErrExpired)
 		wantMeaning(t, node, "a", payloadPointer(r.Height, r.Commitment), nil, client.ErrExpired)
@@ -281,7 +291,7 @@ func TestOnlyTheRouteOrThePointerSaysWhatIsAPayload(t *testing.T) {
 		}
 		wantMeaning(t, node, "b", payloadPointer(must(node.Receipt(ctx, r.Commitment)).Height, r.Commitment), nil, client.ErrNotFound)
 		wantPayload(t, node, r, data)
-		wantCode(t, "a piece", errOf(node.Payload(ctx, chain.Sum(data[:chain.MaxBlobSize]))), client.ErrNotFound)
+		wantCode(t, "a piece", errOf(node.Payload(ctx, masked(data)[0].Commitment())), client.ErrNotFound)
 		ask(node, "GET /v1/payloads/"+r.Commitment.String(), nil, "If-None-Match", `"`+r.Commitment.String()+`"`).want(t, http.StatusNotModified)
 	})
 }
@@ -397,9 +407,6 @@ func TestAPayloadsRetryIsNotRefusedForItsOwnPieces(t *testing.T) {
 }
 
 func TestANewPayloadLastsForTheRetentionWhateverItSharesWithAnOlderOne(t *testing.T) {
-	if known.Open(t, 95, "left of") {
-		return
-	}
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node := t.Context(), n.Add()
 		must(node.PostPayload(ctx, "a", slices.Concat(full(1), full(0))))
@@ -409,4 +416,35 @@ func TestANewPayloadLastsForTheRetentionWhateverItSharesWithAnOlderOne(t *testin
 			t.Errorf("it has %v left of %v", left, retention)
 		}
 	})
+}
+
+// A byte has only 256 values, however it is masked.
+func TestPayloadsShareNoPieceHoweverShort(t *testing.T) {
+	seen := map[chain.Hash]bool{}
+	for i := range 300 {
+		for _, piece := range masked(fmt.Appendf(full(0)[4:], "%04d.", i)) {
+			if seen[piece.Commitment()] {
+				t.Fatalf("payload %d repeats a piece of %d bytes", i, piece.Size())
+			}
+			seen[piece.Commitment()] = true
+		}
+	}
+}
+
+func TestShortPayloadsAndThoseOfTheFirstFormatAreReadOnEveryRoute(t *testing.T) {
+	for _, size := range []int{1, 32, chain.MaxBlobSize, chain.MaxBlobSize + 1} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			ctx, node, data := t.Context(), n.Add(), randomBytes(size)
+			pieces := must(node.PostBatch(ctx, "a", slices.Collect(slices.Chunk(data, chain.MaxBlobSize))...))
+			plain := chain.NewManifest(pieces)
+			c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.URL}, HTTP: n.HTTP}))
+			for _, r := range []chain.PayloadReceipt{plain.Receipt(must(node.Post(ctx, "a", plain.Blob().Bytes())), pieces), must(node.PostPayload(ctx, "a", data))} {
+				wantPayload(t, node, r, data)
+				wantMeaning(t, node, "a", payloadPointer(r.Height, r.Commitment), data, "")
+				if got := must(c.GetPayload(ctx, r.Commitment)); got.PayloadReceipt != r || !bytes.Equal(got.Data, data) {
+					t.Errorf("the client read %d other bytes with %+v", len(got.Data), got.PayloadReceipt)
+				}
+			}
+		})
+	}
 }

@@ -5,7 +5,8 @@
 import {hex} from './format.js';
 import {get, getJSON} from './node.js';
 
-const TAG = 'barge/1/manifest\0';
+const TAG = 16 + 1; // bytes
+const MASKS = new Map([['barge/1/manifest\0', 0], ['barge/2/manifest\0', 32]]); // bytes, by a manifest's tag
 const PIECE = 8 + 32; // bytes in a manifest: a height and a commitment
 const MOST_PIECES = 64;
 const READ = 16; // at most so many blobs for one question, since anybody can post some of a manifest's size
@@ -14,12 +15,14 @@ const ASK_AGAIN = 5000; // milliseconds after a refusal
 
 const answers = new Map(); // promises of a payload or of null, by a blob's commitment
 
-// piecesOffset is where the list of pieces begins: after the tag, the namespace with its length, a size and a block's hash.
-const piecesOffset = namespace => TAG.length + 1 + namespace.length + 4 + 32;
+// piecesOffset is where the list of pieces begins: after the tag, the namespace with its length, a size, a block's hash and a mask.
+const piecesOffset = (namespace, mask) => TAG + 1 + namespace.length + 4 + 32 + mask;
 
 function hasManifestSize({namespace, size}) {
-  const pieces = (size - piecesOffset(namespace)) / PIECE;
-  return Number.isInteger(pieces) && pieces >= 1 && pieces <= MOST_PIECES;
+  return [...MASKS.values()].some(mask => {
+    const pieces = (size - piecesOffset(namespace, mask)) / PIECE;
+    return Number.isInteger(pieces) && pieces >= 1 && pieces <= MOST_PIECES;
+  });
 }
 
 // payloadsAmong returns the payloads whose manifests are among some receipts, each as its receipt with its pieces.
@@ -56,10 +59,11 @@ export function payloadAt(commitment) {
 // Anybody can post bytes that look like a manifest, so the node is left to say whether it is true.
 async function readPayload(commitment) {
   const bytes = new Uint8Array(await (await get(`v1/blobs/${commitment}`)).arrayBuffer());
-  if (new TextDecoder().decode(bytes.subarray(0, TAG.length)) !== TAG) return null;
+  const mask = MASKS.get(new TextDecoder().decode(bytes.subarray(0, TAG)));
+  if (mask === undefined) return null;
   const receipt = await getJSON(`v1/payloads/${commitment}/receipt`);
   const pieces = [];
-  for (let at = piecesOffset(receipt.namespace); at < bytes.length; at += PIECE) {
+  for (let at = piecesOffset(receipt.namespace, mask); at < bytes.length; at += PIECE) {
     pieces.push({height: Number(new DataView(bytes.buffer).getBigUint64(at)), commitment: hex(bytes.subarray(at + 8, at + PIECE)).join('')});
   }
   return {...receipt, pieces};
