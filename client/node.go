@@ -102,6 +102,11 @@ func (n Node) PayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.
 	return decode[chain.PayloadReceipt](n.get(ctx, "/v1/payloads/"+commitment.String()+"/receipt"))
 }
 
+// anyPayloadReceipt need not be the newest, so a node that is not live gives it too.
+func (n Node) anyPayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
+	return decode[chain.PayloadReceipt](n.get(ctx, "/v1/payloads/"+commitment.String()+"/receipt?copy=any"))
+}
+
 // Block returns the block at a height.
 func (n Node) Block(ctx context.Context, height uint64) (Block, error) {
 	return decode[Block](n.get(ctx, fmt.Sprintf("/v1/blocks/%d", height)))

@@ -47,8 +47,9 @@ type Payload struct {
 
 // GetPayload returns a whole payload or an error. Its manifest and each
 // of its pieces are borne out by a certified block, and may come from different nodes.
+// The receipt is that of the copy of the manifest that was read, which need not be the newest.
 func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload, error) {
-	located, err := c.locatePayload(ctx, commitment)
+	located, err := c.locatePayload(ctx, commitment, Node.anyPayloadReceipt)
 	if err != nil {
 		return Payload{}, err
 	}
@@ -73,9 +74,9 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 	return Payload{located.receipt, data}, nil
 }
 
-// PayloadReceipt returns where a payload was committed.
+// PayloadReceipt returns where a payload was last committed.
 func (c *Client) PayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
-	located, err := c.locatePayload(ctx, commitment)
+	located, err := c.locatePayload(ctx, commitment, Node.PayloadReceipt)
 	return located.receipt, err
 }
 
@@ -85,9 +86,9 @@ type locatedPayload struct {
 	pieces   []chain.Receipt
 }
 
-func (c *Client) locatePayload(ctx context.Context, commitment chain.Hash) (locatedPayload, error) {
+func (c *Client) locatePayload(ctx context.Context, commitment chain.Hash, receiptFrom func(Node, context.Context, chain.Hash) (chain.PayloadReceipt, error)) (locatedPayload, error) {
 	return ask(ctx, c, postTimeout, func(ctx context.Context, n Node) (locatedPayload, error) {
-		claimed, err := n.PayloadReceipt(ctx, commitment)
+		claimed, err := receiptFrom(n, ctx, commitment)
 		if err != nil {
 			return locatedPayload{}, err
 		}

@@ -124,3 +124,20 @@ func TestAPayloadIsPostedWithASmallShareWhileANodeIsFrozen(t *testing.T) {
 		}
 	})
 }
+
+func TestAPayloadIsReadInAnOutageButItsNewestReceiptIsNot(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node, data := n.Add(), randomBytes(300_000)
+		c := connect(n, nil, node)
+		r := must(c.PostPayload(ctx, "a", data))
+		node.CutOff(client.Stalled)
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		if got, err := c.GetPayload(ctx, r.Commitment); err != nil || !bytes.Equal(got.Data, data) {
+			t.Errorf("read %d other bytes, %v", len(got.Data), err)
+		}
+		if got, err := c.PayloadReceipt(ctx, r.Commitment); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	})
+}

@@ -138,7 +138,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [131](a-followers-503-came-a-second-late.md) | A follower's 503 came a second late | open |
 | [132](a-follower-that-missed-a-round-sent-clients-away.md) | A follower that missed a round sent its clients away | open |
 | [133](a-lost-registry-was-not-looked-for-in-its-block.md) | A lost registry was not looked for in its block | fixed |
-| [134](a-stalled-node-gave-a-payloads-receipt.md) | A stalled node gave a payload's receipt | open |
+| [134](a-stalled-node-gave-a-payloads-receipt.md) | A stalled node gave a payload's receipt | fixed |
 | [140](flood-dated-ahead-was-not-proved.md) | A flood that dated its signatures ahead was not proved one | fixed |
 | [141](a-recovery-on-the-abandoned-branch-prevented-the-next.md) | A validator that was recovered on the abandoned branch could never vote on the shorter one | fixed |
 | [142](a-vote-of-the-abandoned-branch-looked-like-a-lost-disk.md) | Below a settled height, a liar makes a sound validator believe that it has lost its disk | open |

@@ -1,15 +1,16 @@
 # A stalled node gave a payload's receipt
 
 - **Bug:** 134
-- **State:** open
+- **State:** fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestAStalledNodeGivesNoPayloadsReceipt`
-- **Known issue:** A node that is not live gives a payload's receipt, where 503 is promised. The receipt is true, but it is not the newest if that manifest has been committed again since.
+- **Tests:** `TestAStalledNodeGivesNoPayloadsReceipt`, `TestANodeThatIsBehindGivesNoStaleReceiptOfAPayload`, `TestAPayloadIsReadInAnOutageButItsNewestReceiptIsNot`
 
 **How it showed.** An independent review of the connectors saw it once. The documents were then narrowed to a blob's receipt, and have their old words again.
 
-**Cause.** The route shares its lookup with the read of a payload's bytes, for which any copy of the manifest will do.
+**Cause.** The route shared its lookup with the read of a payload's bytes, for which any copy of the manifest will do.
 
-**Fix.** None yet, and none has been tried. Package `client` finds a payload's pieces by that receipt, so with a 503 it could read no payload in an outage, which breaks the fifth promise. It needs another way to find them first.
+**Fix.** The route waits until the node is current, as that of a blob's receipt does. That also mends a live node that is a little behind.
 
-**Cost.** None.
+A client that verifies a payload finds the manifest by that receipt, and must be able to in an outage. It now asks with `?copy=any`, which claims only that a copy is there, and that stays true. The explorer does the same. An older node ignores the parameter, where a new route would have got its 404.
+
+**Cost.** One more parameter. A payload's receipt takes an inquiry. A client that leaves the parameter out cannot verify a payload at a node that is not live.

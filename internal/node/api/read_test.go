@@ -17,7 +17,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -185,14 +184,27 @@ func TestAStalledNodeSaysOnlyWhatCannotBeStale(t *testing.T) {
 }
 
 func TestAStalledNodeGivesNoPayloadsReceipt(t *testing.T) {
-	if known.Open(t, 134, "want unavailable") {
-		return
-	}
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()
 		r := must(node.PostPayload(t.Context(), "a", []byte("x")))
 		node.CutOff(client.Stalled)
 		wantCode(t, "the receipt", errOf(node.PayloadReceipt(t.Context(), r.Commitment)), client.ErrUnavailable)
+	})
+}
+
+func TestANodeThatIsBehindGivesNoStaleReceiptOfAPayload(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, behind := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Archive = true })
+		r := must(node.PostPayload(ctx, "a", []byte("x")))
+		manifest := must(node.Blob(ctx, r.Commitment))
+		time.Sleep(2 * retention)
+		behind.CutOff(client.Live)
+		again := must(node.Post(ctx, "a", manifest))
+		time.AfterFunc(time.Second, behind.Heal)
+		if got := must(behind.PayloadReceipt(ctx, r.Commitment)); got.Height != again.Height {
+			t.Errorf("the receipt names block %d, and the manifest is in %d too", got.Height, again.Height)
+		}
+		ask(behind, "GET /v1/payloads/"+r.Commitment.String()+"/receipt?copy=some", nil).want(t, http.StatusBadRequest)
 	})
 }
 

@@ -61,7 +61,7 @@ async function readPayload(commitment) {
   const bytes = new Uint8Array(await (await get(`v1/blobs/${commitment}`)).arrayBuffer());
   const mask = MASKS.get(new TextDecoder().decode(bytes.subarray(0, TAG)));
   if (mask === undefined) return null;
-  const receipt = await getJSON(`v1/payloads/${commitment}/receipt`);
+  const receipt = await getJSON(`v1/payloads/${commitment}/receipt?copy=any`);
   const pieces = [];
   for (let at = piecesOffset(receipt.namespace, mask); at < bytes.length; at += PIECE) {
     pieces.push({height: Number(new DataView(bytes.buffer).getBigUint64(at)), commitment: hex(bytes.subarray(at + 8, at + PIECE)).join('')});
