@@ -12,6 +12,7 @@
 // Two things cannot be proved, and are taken on the nodes' word: that an answer
 // is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
 // returned only when every node was asked, none did better, and more than half agree.
+// [ErrExpired] also waits for each node that may be an archive, as any may until it has answered once.
 // The latest block and the registry are as new as the newest among more than half of the nodes.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
@@ -36,7 +37,8 @@ import (
 type Config struct {
 	Genesis *chain.Genesis
 	Nodes   []string // URLs, nearest first
-	// Archives are URLs of further nodes, or of some in Nodes, that keep blobs past the window. [ErrExpired] waits until all of them have refused.
+	// Archives are URLs of further nodes, or of some in Nodes, that keep blobs past the window.
+	// [ErrExpired] waits until they have refused, whatever they have said of themselves.
 	Archives []string
 	Token    string // for posting, if the nodes ask for one
 	// Key, if not nil, signs posts as a writer of their namespace. Any node then takes them, with no token.
@@ -52,7 +54,7 @@ type Client struct {
 	nodes      []Node
 	hedgeAfter time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read
 	watch      watch
-	archives   []int        // those of the nodes that keep more than the window
+	archives   []int        // those of the nodes that the caller has named as such
 	preferred  atomic.Int32 // the node that last gave a good answer
 }
 
@@ -73,7 +75,7 @@ func New(cfg Config) (*Client, error) {
 		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not the URL of a node, such as http://127.0.0.1:7001", node)
 		}
-		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash()})
+		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), keepsOnlyWindow: new(atomic.Bool)})
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	return c, nil

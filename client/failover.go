@@ -178,11 +178,21 @@ func (c *call) verdict(ctx context.Context) error {
 		}
 	}
 	err := verdict(failures)
-	// That a blob has expired is each node's own matter, so no other can speak for an archive.
-	if errors.Is(err, ErrExpired) && slices.ContainsFunc(c.client.archives, func(node int) bool { return !isFinal(c.failures[node]) }) {
+	if errors.Is(err, ErrExpired) && c.awaitsArchive() {
 		return nil
 	}
 	return err
+}
+
+// awaitsArchive reports whether a node that may keep more than the window has yet to refuse.
+// That a blob has expired is each node's own matter, so no other can speak for it. Only its own word shows that it keeps no more.
+func (c *call) awaitsArchive() bool {
+	for node, n := range c.client.nodes {
+		if !isFinal(c.failures[node]) && (!n.keepsOnlyWindow.Load() || slices.Contains(c.client.archives, node)) {
+			return true
+		}
+	}
+	return false
 }
 
 // isFinal reports whether asking the same node again would get the same refusal.
@@ -225,6 +235,9 @@ func (c *Client) gaveUp(ctx context.Context, failures []error) error {
 			u.User = nil                      // It may hold a token.
 			fmt.Fprintf(&quotes, "\n  %s: %v", u, err)
 		}
+	}
+	if slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, ErrExpired) }) {
+		quotes.WriteString("\nA node that has not answered may be an archive. If it is none, leave it out.")
 	}
 	return fmt.Errorf("no node gave a good answer: %w%s", ctx.Err(), &quotes)
 }

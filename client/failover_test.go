@@ -19,6 +19,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -491,10 +492,62 @@ func readFromAPausedArchive(t *testing.T, isNamed bool) {
 func TestAPausedArchiveIsWaitedFor(t *testing.T) { readFromAPausedArchive(t, true) }
 
 func TestAPausedArchiveThatNobodyHasNamedIsWaitedFor(t *testing.T) {
-	if known.Open(t, 105, "has left the retention window") {
+	readFromAPausedArchive(t, false)
+}
+
+func TestANodeThatHasSaidThatItKeepsMoreIsWaitedForHoweverItFails(t *testing.T) {
+	killed := func(*http.Request) (*http.Response, error) { return nil, errors.New("connection refused") }
+	for _, keeps := range []func(*api.Config){func(c *api.Config) { c.Archive = true }, func(c *api.Config) { c.Keep = time.Hour }} {
+		for name, failure := range map[string]transport{"frozen": frozen, "killed": killed, "rebuilding": refusing(client.ErrUnavailable)} {
+			run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+				fails := time.Now().Add(2 * n.Retention.Duration)
+				c := connect(n, func(r *http.Request) (*http.Response, error) {
+					if down := time.Since(fails); down >= 0 && down < 5*time.Second {
+						return failure(r)
+					}
+					return n.HTTP.Transport.RoundTrip(r)
+				}, n.Add(keeps), n.Add(), n.Add())
+				r := must(c.Post(ctx, "a", []byte("x")))
+				time.Sleep(time.Until(fails))
+				if _, err := c.Get(ctx, r.Commitment); err != nil {
+					t.Errorf("%s: %v", name, err)
+				}
+			})
+		}
+	}
+}
+
+// The node is no archive, but the client has never heard it say so.
+func TestANodeThatWasNeverHeardCostsAnExpiredReadLessThanThreeSeconds(t *testing.T) {
+	if known.Open(t, 161, "may be an archive") {
 		return
 	}
-	readFromAPausedArchive(t, false)
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		nodes := []*apitest.Node{n.Add(), n.Add(), n.Add()}
+		r := must(nodes[1].Post(ctx, "a", []byte("x")))
+		time.Sleep(2 * n.Retention.Duration)
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		defer cancel()
+		if _, err := connect(n, frozen, nodes...).GetAt(ctx, r.Height, r.Index); !errors.Is(err, client.ErrExpired) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestANodeThatIsCutOffHoldsUpNoExpiredRead(t *testing.T) {
+	for _, state := range []client.State{client.Live, client.Stalled, client.Syncing} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			nodes := []*apitest.Node{n.Add(), n.Add(), n.Add()}
+			nodes[0].CutOff(state)
+			r := must(nodes[1].Post(ctx, "a", []byte("x")))
+			time.Sleep(2 * n.Retention.Duration)
+			ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+			defer cancel()
+			if _, err := connect(n, nil, nodes...).Get(ctx, r.Commitment); !errors.Is(err, client.ErrExpired) {
+				t.Errorf("%s: %v", state, err)
+			}
+		})
+	}
 }
 
 func TestAPostThatIsMadeAgainSaysHowLongItHasWaited(t *testing.T) {

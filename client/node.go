@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -31,7 +32,18 @@ type Node struct {
 	HTTP  *http.Client // nil means http.DefaultClient
 	// Chain, if not zero, is the hash of the genesis that posts are meant for. A node of another chain refuses them.
 	Chain chain.Hash
+
+	keepsOnlyWindow *atomic.Bool // if not nil, is set by each answer that has [HeaderKeeps]
 }
+
+// HeaderKeeps is in a node's answers, and says for how long it keeps blobs.
+const HeaderKeeps = "Barge-Keeps"
+
+// The values of [HeaderKeeps].
+const (
+	KeepsWindow = "window" // for the chain's retention
+	KeepsMore   = "more"   // for longer, as an archive does
+)
 
 // HeaderGenesis names the chain that a post is meant for, by the hash of its genesis in hex.
 const HeaderGenesis = "Barge-Genesis"
@@ -206,6 +218,9 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	resp, err := httpClient.Do(req)
 	if err != nil {
 		return nil, err
+	}
+	if keeps := resp.Header.Get(HeaderKeeps); keeps != "" && n.keepsOnlyWindow != nil {
+		n.keepsOnlyWindow.Store(keeps == KeepsWindow)
 	}
 	if t != nil {
 		resp.Body = t.meter(resp.Body)

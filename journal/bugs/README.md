@@ -109,7 +109,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [102](a-low-uplink-setting-keeps-a-node-behind.md) | An uplink setting that is too low keeps a node behind for good | open |
 | [103](cut-off-node-sat-out-an-inquiry.md) | A node that had just been cut off sat out the five seconds of an inquiry | fixed |
 | [104](an-abandoned-certificate-halted-the-chosen-chain.md) | Below a settled height, an old certificate halted the chain, and an old disk went unnoticed | fixed |
-| [105](a-paused-archive-was-outvoted.md) | A paused archive was outvoted by nodes that said "expired" | partly fixed |
+| [105](a-paused-archive-was-outvoted.md) | A paused archive was outvoted by nodes that said "expired" | fixed |
 | [106](a-failed-recovery-was-carried-out-later.md) | A recovery that had failed was carried out later | fixed |
 | [107](a-validator-waited-for-its-own-answer.md) | An archive validator with a new disk waited for an answer from itself | fixed |
 | [108](a-contact-that-was-down-held-up-a-new-disk.md) | A keeper or an archive with a new disk never caught up while one contact was down | partly fixed |
@@ -149,4 +149,5 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [149](a-power-cut-in-a-recovery-lost-the-lock.md) | A power cut in a recovery lost the lock, and the chain forked | fixed |
 | [150](an-answer-from-a-new-store-lifted-the-fence.md) | A late answer from a validator with a new store let an old disk sign twice | fixed |
 | [151](a-late-adoption-was-not-fenced.md) | A statement that was adopted after a recovery did not fence its round | fixed |
+| [161](a-node-that-was-never-heard-holds-up-expired.md) | A node that was never heard holds up "expired" | open |
 | [169](verify-passed-a-lost-file-of-headers.md) | barge verify passed a store that had lost a file of headers | fixed |

@@ -1,17 +1,18 @@
 # A paused archive was outvoted by nodes that said "expired"
 
 - **Bug:** 105
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of the clients and connectors, in an attack on the fix of bug 52
-- **Tests:** `TestAPausedArchiveIsWaitedFor`, `TestAPausedArchiveThatNobodyHasNamedIsWaitedFor`
-- **Known issue:** The client says "expired" for a blob past its window while an archive among its nodes is paused or restarts, unless `Config.Archives` or `--archive` names that node.
+- **Tests:** `TestAPausedArchiveIsWaitedFor`, `TestAPausedArchiveThatNobodyHasNamedIsWaitedFor`, `TestANodeThatHasSaidThatItKeepsMoreIsWaitedForHoweverItFails`, `TestANodeThatIsCutOffHoldsUpNoExpiredRead`
 
 **How it showed.** With an archive and two other nodes, `barge get` of a blob past its window exited with 4 while the archive restarted. Since the fix of bug 52 it did so while the archive was paused, too. A `Follow` through old blocks would end.
 
 **Cause.** A majority's refusal stood over a node that had merely failed. That is right for 404, which is about the chain, but 410 is each node's own.
 
-**Fix.** The caller names its archives, in `Config.Archives` or with `--archive`, and "expired" waits until those have refused too. A first fix guessed them from what they had served, and caused [bug 117](ordinary-nodes-were-taken-for-archives.md).
+**Fix.** "Expired" waits for every node that may be an archive. Any may be, until it has said otherwise itself: each answer of a node has the header `Barge-Keeps`, and the client remembers the last one.
 
-That leaves an archive which nobody has named. The client cannot tell it, when it is frozen, from any other frozen node, and that may cost a read only 3 s.
+A first fix guessed archives from what they had served, and caused [bug 117](ordinary-nodes-were-taken-for-archives.md). A second waited only for those that the caller names, in `Config.Archives` or with `--archive`. That setting remains, for an address whose last answer may be out of date, such as a balancer's.
 
-**Cost.** One more setting. While a named archive is down, a read of what has expired everywhere waits until its context ends.
+**Cost.** One more header and one more setting. A read of what has expired everywhere waits until its context ends while an archive is down, while a liar that claims to be one does not answer, or while a node is down that the client has never heard. The last is [bug 161](a-node-that-was-never-heard-holds-up-expired.md).
+
+A named archive counts among the nodes, so one that is down delays "not found" too: by a second or two if it is frozen, and until the context ends if the others are then not more than half, as with one node and one archive.

@@ -132,6 +132,10 @@ func (s *server) handler() http.Handler {
 
 // metered makes every request wait for its turn, even one that the mux or the handler will refuse.
 func (s *server) metered(mux http.Handler) http.Handler {
+	keeps := client.KeepsWindow
+	if s.Archive || s.Keep > s.Genesis.Retention.Duration {
+		keeps = client.KeepsMore
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The mux would redirect a path with a doubled slash, such as one with an empty namespace.
 		for strings.Contains(r.URL.Path, "//") {
@@ -139,6 +143,7 @@ func (s *server) metered(mux http.Handler) http.Handler {
 		}
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set(client.HeaderKeeps, keeps)
 		// Otherwise the first write of an answer would wait for a body that may never come.
 		_ = http.NewResponseController(w).EnableFullDuplex()
 		w, r, end := exchange(w, r)
