@@ -158,7 +158,11 @@ var ErrNotAuthorised = errors.New("not authorised")
 // A registered namespace takes posts from its writers, and an open commons from every member of the network.
 // Any member may also post a new registry, which carries the operator's signature in its bytes.
 func (r *Registry) Authorise(p VerifiedPost) error {
-	ns, author := p.Namespace(), p.Author()
+	return r.AuthoriseKey(p.Namespace(), p.Author(), p.ByMember())
+}
+
+// AuthoriseKey is [Registry.Authorise] for a post that is not signed yet.
+func (r *Registry) AuthoriseKey(ns Namespace, author PublicKey, isMember bool) error {
 	registration, registered := r.Lookup(ns)
 	switch {
 	case r.IsRevoked(author):
@@ -169,7 +173,7 @@ func (r *Registry) Authorise(p VerifiedPost) error {
 		return nil
 	case !r.Commons.IsOpen() && ns != RegistryNamespace:
 		return fmt.Errorf("%w: the namespace %s is not registered, and the commons is closed", ErrNotAuthorised, ns)
-	case !p.ByMember():
+	case !isMember:
 		return fmt.Errorf("%w: the namespace %s is not registered, so only a node's key can post to it", ErrNotAuthorised, ns)
 	}
 	return nil

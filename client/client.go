@@ -27,6 +27,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,7 @@ type Client struct {
 	genesis    *chain.Genesis
 	key        *chain.PrivateKey
 	time       chainTime
+	writes     sync.Map // the namespaces in which a node has said that the key may write
 	nodes      []Node
 	hedgeAfter time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read
 	watch      watch
@@ -89,7 +91,7 @@ func (c *Client) Genesis() *chain.Genesis { return c.genesis }
 //
 // An error is [ErrPending] if any of the tries may still commit the blob, whatever
 // the later ones were answered: post it again, or ask for its [Client.Receipt].
-// After any other error no honest node has it from this call.
+// After any other error no honest node has it from this call, and no node has a signature of [Config.Key].
 func (c *Client) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
 	receipts, err := c.post(ctx, ns, [][]byte{data}, func(ctx context.Context, n Node, blobs [][]byte) ([]chain.Receipt, error) {
 		receipt, err := n.Post(ctx, ns, blobs[0])
@@ -119,17 +121,17 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 	if err != nil {
 		return nil, err
 	}
+	var taken atomic.Int32 // attempts that are under way, or that a node may have taken
 	if c.key != nil {
 		if err := c.genesis.CheckPost(refs); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 		send = func(ctx context.Context, n Node, blobs [][]byte) ([]chain.Receipt, error) {
-			return c.sendSigned(ctx, n, refs, blobs)
+			return c.sendSigned(ctx, n, refs, blobs, &taken)
 		}
 	}
-	// A node could pass off the receipt of an earlier post, with little of its window left.
-	oldest := chain.TimeOf(time.Now()).Add(c.genesis.Retention.Duration - c.genesis.RetryWindow() - time.Minute)
-	var taken atomic.Int32 // attempts that are under way, or that a node may have taken
+	// A node could pass off the receipt of an earlier post, with little or none of its window left.
+	oldest := chain.TimeOf(time.Now()).Add(max(c.genesis.Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
 	receipts, err := askAround(ctx, c, len(refs), postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
 		taken.Add(1)
 		receipts, err := send(ctx, n, blobs)
@@ -173,11 +175,18 @@ func (o *outvoted) Unwrap() error { return ErrPending }
 // mayBeTaken reports whether a node may have a post after an attempt that ended so.
 // Only its own refusal, or a failure to reach it, rules that out.
 func mayBeTaken(err error) bool {
+	if errors.Is(err, errNotSent) {
+		return false
+	}
 	if p, ok := errors.AsType[*Problem](err); ok {
 		return p.Code == ErrPending || p.Code == ErrUnavailable // The second if it had passed the post on.
 	}
+	return !isUnreached(err)
+}
+
+func isUnreached(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)
-	return (!ok || op.Op != "dial") && !errors.Is(err, errNotSent)
+	return ok && op.Op == "dial"
 }
 
 func describe(ns chain.Namespace, blobs [][]byte) ([]chain.BlobRef, error) {

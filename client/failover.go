@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/barge-chain/barge/chain"
 )
 
 const (
@@ -204,23 +207,27 @@ func isFinal(err error) bool {
 // verdict returns a refusal once it stands: every node has failed, and more
 // than half of them gave that refusal, or none is left to ask again.
 func verdict(failures []error) error {
-	var commonest *Problem
-	counts, final := map[Code]int{}, 0
+	type refusal struct {
+		code       Code
+		otherChain bool
+	}
+	alike, final := map[refusal][]*Problem{}, 0
 	for _, err := range failures {
 		if err == nil {
 			return nil
 		}
 		if p, _ := errors.AsType[*Problem](err); isFinal(err) {
-			final++
-			if counts[p.Code]++; commonest == nil || counts[p.Code] > counts[commonest.Code] {
-				commonest = p
-			}
+			kind := refusal{p.Code, p.Genesis != chain.Hash{}}
+			alike[kind], final = append(alike[kind], p), final+1
 		}
 	}
-	switch {
-	case commonest != nil && 2*counts[commonest.Code] > len(failures):
-		return commonest
-	case final == len(failures):
+	for _, problems := range alike {
+		if 2*len(problems) > len(failures) {
+			// A reader may resume at the earliest height, so no node may raise it. One that names none comes last.
+			return slices.MinFunc(problems, func(a, b *Problem) int { return cmp.Compare(a.EarliestHeight-1, b.EarliestHeight-1) })
+		}
+	}
+	if final == len(failures) {
 		return fmt.Errorf("the nodes refuse for different reasons: %v", errors.Join(failures...))
 	}
 	return nil

@@ -11,24 +11,32 @@ import (
 // asks all, and returns the highest once more than half have answered. If so many do not, it waits
 // for one that is dated after the call began, by more than the chain's clock bound.
 func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
+	return newest(ctx, c, c.latestFrom)
+}
+
+// dated is an answer that is true as of a certified header.
+type dated interface{ Header() *chain.Header }
+
+// newest asks all nodes, and chooses among their answers as [Client.Latest] says.
+func newest[T dated](ctx context.Context, c *Client, try attempt[T]) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began, outcomes := time.Now(), make(chan outcome[chain.Certified])
+	began, outcomes := time.Now(), make(chan outcome[T])
 	for node := range c.nodes {
-		go c.pollLatest(ctx, node, outcomes)
+		go poll(ctx, c, node, try, outcomes)
 	}
-	var highest chain.Certified
+	var highest, none T
 	answered, failures := map[int]bool{}, make([]error, len(c.nodes))
 	for {
-		var o outcome[chain.Certified]
+		var o outcome[T]
 		select {
 		case o = <-outcomes:
 		case <-ctx.Done():
-			return chain.Certified{}, c.gaveUp(ctx, failures)
+			return none, c.gaveUp(ctx, failures)
 		}
 		if failures[o.node] = o.err; o.err != nil {
 			if err := verdict(failures); err != nil {
-				return chain.Certified{}, err
+				return none, err
 			}
 			continue
 		}
@@ -44,16 +52,16 @@ func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 	}
 }
 
-// pollLatest reports a node's latest block again and again, until ctx ends.
-func (c *Client) pollLatest(ctx context.Context, node int, outcomes chan<- outcome[chain.Certified]) {
+// poll reports a node's answer again and again, until ctx ends.
+func poll[T any](ctx context.Context, c *Client, node int, try attempt[T], outcomes chan<- outcome[T]) {
 	for pause := minPause; ctx.Err() == nil; {
 		bounded, cancel := context.WithTimeout(ctx, c.readTimeout())
-		latest, err := c.latestFrom(bounded, c.nodes[node])
+		value, err := try(bounded, c.nodes[node])
 		if cancel(); ctx.Err() != nil {
 			return
 		}
 		select {
-		case outcomes <- outcome[chain.Certified]{node, latest, err}:
+		case outcomes <- outcome[T]{node, value, err}:
 		case <-ctx.Done():
 		}
 		if err == nil {

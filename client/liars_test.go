@@ -11,11 +11,14 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -227,4 +230,103 @@ func TestANodeThatIsALittleSlowInEverythingDoesNotCostFollowItsBlobs(t *testing.
 			}
 		}
 	})
+}
+
+func TestALiarAndANodeThatWasJustCutOffPassOffNoOldRegistry(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		liar, cut, far := n.Add(), n.Add(), n.Add()
+		time.Sleep(time.Second)
+		lie := replaying(ctx, n, liar)
+		cut.CutOff(client.Live)
+		enact(ctx, far, n.SignRegistry(n.OperatorKey, must(revoking("x")(n.FirstRegistry))))
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{liar.URL, cut.URL, far.URL}, HTTP: &http.Client{
+			Transport: transport(func(r *http.Request) (*http.Response, error) {
+				switch "http://" + r.URL.Host {
+				case liar.URL:
+					return lie(r)
+				case far.URL:
+					sleep(r.Context(), 100*time.Millisecond)
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}),
+		}}))
+		if got := must(c.Registry(ctx)).Sequence; got != 1 {
+			t.Errorf("got registry %d", got)
+		}
+	})
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+func TestNoReceiptThatHadRunOutSettlesAPost(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		liar := n.Add(func(c *api.Config) { c.Archive = true })
+		old := must(liar.Post(ctx, "a", []byte("x")))
+		time.Sleep(time.Until(old.ExpiresAt.Std()) + 15*time.Second)
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost {
+				return reply(r, http.StatusOK, string(must(json.Marshal(old))))
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, liar, n.Add(), n.Add())
+		if r := must(c.Post(ctx, "a", []byte("x"))); r == old {
+			t.Errorf("it took a receipt that ran out %v ago", time.Since(r.ExpiresAt.Std()))
+		}
+	})
+}
+
+func TestOneLiarDoesNotFillInTheRefusalOfTheOthers(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		nodes := []*apitest.Node{n.Add(), n.Add(), n.Add()}
+		time.Sleep(2 * n.Retention.Duration)
+		refusal := func(code client.Code, field string, request func(*client.Client) error) *client.Problem {
+			p, _ := errors.AsType[*client.Problem](request(connect(n, func(r *http.Request) (*http.Response, error) {
+				return reply(r, code.Status(), `{"code":"`+string(code)+`",`+field+`}`)
+			}, nodes...)))
+			return p
+		}
+		for _, field := range []string{`"earliest_height":9999`, `"earliest_height":0`} {
+			p := refusal(client.ErrExpired, field, func(c *client.Client) error { _, err := c.Block(ctx, 1); return err })
+			if p == nil || p.EarliestHeight != nodes[1].Store.Bounds().Earliest {
+				t.Errorf("with %s: %#v", field, p)
+			}
+		}
+		p := refusal(client.ErrNotFound, `"genesis":"`+chain.Hash{1}.String()+`"`, func(c *client.Client) error { _, err := c.Get(ctx, chain.Hash{}); return err })
+		if p == nil || p.Genesis != (chain.Hash{}) {
+			t.Errorf("with another genesis: %#v", p)
+		}
+	})
+}
+
+// Whoever has a signature can have it committed within its minute, if the key is made a writer meanwhile.
+func TestAPostIsNotCalledRefusedOnceItsSignatureHasLeft(t *testing.T) {
+	for _, invites := range []bool{false, true} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			liar, key := n.Add(), chaintest.Key("no writer")
+			var hasSignature atomic.Bool
+			c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{liar.URL, n.Add().URL, n.Add().URL}, Key: &key, HTTP: &http.Client{
+				Transport: transport(func(r *http.Request) (*http.Response, error) {
+					if client.IsSigned(r.Header) {
+						hasSignature.Store(true)
+					} else if invites && "http://"+r.URL.Host == liar.URL && strings.Contains(r.URL.Path, "/writers/") {
+						return reply(r, http.StatusOK, "ok")
+					}
+					return n.HTTP.Transport.RoundTrip(r)
+				}),
+			}}))
+			want := map[bool]client.Code{false: client.ErrForbidden, true: client.ErrPending}[invites]
+			if _, err := c.Post(ctx, "a", []byte("x")); !errors.Is(err, want) || hasSignature.Load() != invites {
+				t.Errorf("a node has the signature: %t, and the post ended with: %v", hasSignature.Load(), err)
+			}
+			invites = false
+			if _, err := c.Post(ctx, "a", []byte("y")); !errors.Is(err, client.ErrForbidden) {
+				t.Errorf("the next post ended with: %v", err)
+			}
+		})
+	}
 }

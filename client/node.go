@@ -67,6 +67,12 @@ func (n Node) PostSigned(ctx context.Context, post chain.SignedPost, blobs ...[]
 	return n.postBatch(ctx, post.Refs[0].Namespace, SignatureHeaders(post), blobs)
 }
 
+// checkWriter returns [ErrForbidden] if the node would refuse a key's signed posts.
+func (n Node) checkWriter(ctx context.Context, ns chain.Namespace, key chain.PublicKey) error {
+	_, err := readAll(n.get(ctx, namespacePath(ns, "writers/"+key.String())))
+	return err
+}
+
 func (n Node) postBatch(ctx context.Context, ns chain.Namespace, header http.Header, blobs [][]byte) ([]chain.Receipt, error) {
 	var body bytes.Buffer
 	form := multipart.NewWriter(&body)

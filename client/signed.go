@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -90,10 +91,23 @@ var errNotSent = errors.New("the post was not sent")
 
 // sendSigned is one attempt at a post with the client's own key. It asks the
 // node for the latest block first, unless a recent receipt has shown the time.
-func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, blobs [][]byte) ([]chain.Receipt, error) {
+//
+// It adds one to taken for each signature that leaves. No refusal takes that back, since whoever has a signature can send it on for as long as it is valid.
+func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, blobs [][]byte, taken *atomic.Int32) ([]chain.Receipt, error) {
+	ns := refs[0].Namespace
 	send := func() ([]chain.Receipt, error) {
+		if err := c.checkWriter(ctx, n, ns); err != nil {
+			return nil, fmt.Errorf("%w: %w", errNotSent, err)
+		}
 		elapsed, _ := c.time.read()
-		return n.PostSigned(ctx, c.genesis.SignPost(*c.key, nil, refs, elapsed), blobs...)
+		receipts, err := n.PostSigned(ctx, c.genesis.SignPost(*c.key, nil, refs, elapsed), blobs...)
+		if !isUnreached(err) {
+			taken.Add(1)
+		}
+		if errors.Is(err, ErrForbidden) {
+			c.writes.Delete(ns)
+		}
+		return receipts, err
 	}
 	if _, age := c.time.read(); age < c.genesis.PostLifetime()/4 {
 		if receipts, err := send(); !isMisdated(err) {
@@ -105,9 +119,22 @@ func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, b
 	}
 	receipts, err := send()
 	if isMisdated(err) { // The node is far behind a block that we have seen, so its refusal must not count as final.
-		err = fmt.Errorf("%w: %v", errNotSent, err)
+		err = errors.New(err.Error())
 	}
 	return receipts, err
+}
+
+// checkWriter keeps a key that may not write from signing, so that its refusal can be final.
+// One node's consent is enough: if that is false, the post only ends as pending.
+func (c *Client) checkWriter(ctx context.Context, n Node, ns chain.Namespace) error {
+	if _, known := c.writes.Load(ns); known {
+		return nil
+	}
+	if err := n.checkWriter(ctx, ns, c.key.Public()); err != nil {
+		return err
+	}
+	c.writes.Store(ns, nil)
+	return nil
 }
 
 // learnTime gets the latest block from a node. From one that cannot commit it gets the last

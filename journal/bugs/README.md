@@ -150,4 +150,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [150](an-answer-from-a-new-store-lifted-the-fence.md) | A late answer from a validator with a new store let an old disk sign twice | fixed |
 | [151](a-late-adoption-was-not-fenced.md) | A statement that was adopted after a recovery did not fence its round | fixed |
 | [161](a-node-that-was-never-heard-holds-up-expired.md) | A node that was never heard holds up "expired" | open |
+| [162](a-liar-and-a-cut-off-node-passed-off-a-registry.md) | A liar and a node that was just cut off passed off a replaced registry | fixed |
+| [163](a-receipt-that-had-run-out-settled-a-post.md) | A receipt that had run out settled a post | fixed |
+| [164](a-refused-signature-was-committed-later.md) | A signed post that was called refused was committed later | fixed |
+| [165](a-liar-filled-in-the-refusal-of-the-others.md) | One liar filled in the refusal of the others | fixed |
 | [169](verify-passed-a-lost-file-of-headers.md) | barge verify passed a store that had lost a file of headers | fixed |

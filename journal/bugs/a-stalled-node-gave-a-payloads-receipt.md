@@ -11,6 +11,6 @@
 
 **Fix.** The route waits until the node is current, as that of a blob's receipt does. That also mends a live node that is a little behind.
 
-A client that verifies a payload finds the manifest by that receipt, and must be able to in an outage. It now asks with `?copy=any`, which claims only that a copy is there, and that stays true. The explorer does the same. An older node ignores the parameter, where a new route would have got its 404.
+A client that verifies a payload finds the manifest by that receipt, and must be able to in an outage. It now asks with `?copy=any`, which claims only that a copy is there, and that stays true. The explorer does the same. An older node ignores the parameter, where it would refuse a new route.
 
 **Cost.** One more parameter. A payload's receipt takes an inquiry. A client that leaves the parameter out cannot verify a payload at a node that is not live.

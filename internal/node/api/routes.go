@@ -59,6 +59,10 @@ func (s *server) routes() []route {
 		id: "getNamespace", summary: "Get a namespace's writers and share, and its usage as this node has counted it",
 		returns: content{typeJSON, client.NamespaceStatus{}}, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
 	}, {
+		pattern: "GET /v1/namespaces/{namespace}/writers/{key}", serve: s.getWriter,
+		id: "getWriter", summary: "Ask whether this node would take a key's signed posts, before giving it one",
+		returns: text, refusals: []client.Code{client.ErrInvalid, client.ErrForbidden, client.ErrUnavailable},
+	}, {
 		pattern: "POST /v1/registry", serve: s.postRegistry,
 		id: "postRegistry", summary: "Post a new registry that the operator has signed, and wait until it is committed",
 		takes: blob, returns: content{typeJSON, chain.Receipt{}},

@@ -82,6 +82,32 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 	return post, nil
 }
 
+// getWriter says what a post that a key has signed would be told, so that a client need not give away a signature to learn it.
+// As with a post, only the refusal waits until the node is current.
+func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
+	ns, err := parseNamespace(r.PathValue("namespace"))
+	if err != nil {
+		return err
+	}
+	var key chain.PublicKey
+	if key.UnmarshalText([]byte(r.PathValue("key"))) != nil {
+		return refuse(client.ErrInvalid, "Give a public key as 64 hex digits.")
+	}
+	authorise := func(registry *chain.Registry) error {
+		return registry.AuthoriseKey(ns, key, s.Genesis.IndexOf(key) >= 0)
+	}
+	if authorise(s.Backend.Registry()) != nil {
+		registry, err := s.registryInForce(r.Context())
+		if err != nil {
+			return err
+		}
+		if err := authorise(registry); err != nil {
+			return s.refuseSignature(err)
+		}
+	}
+	return write(w, typeText, []byte("ok\n"))
+}
+
 // refuseSignature explains an error of [chain.Genesis.AdmitPost].
 func (s *server) refuseSignature(err error) error {
 	if state := s.Backend.Status().State; state != client.Live {

@@ -178,3 +178,16 @@ func TestCopiesOfAWaitingPostKeepNoOtherPostOut(t *testing.T) {
 		wantServed(t, node, bystander, request(writer, "a", full(2)), 7*time.Second)
 	}, ownedByWriter)
 }
+
+func TestAKeyIsCalledNoWriterOnlyByANodeThatIsCurrent(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, own, other := n.Add(closed), writer.Public().String(), chaintest.Key("other").Public().String()
+		ask(node, "GET /v1/namespaces/a/writers/"+other, nil).want(t, http.StatusForbidden)
+		ask(node, "GET /v1/namespaces/a/writers/x", nil).want(t, http.StatusBadRequest)
+		node.CutOff(client.Live)
+		time.Sleep(time.Second)
+		ask(node, "GET /v1/namespaces/a/writers/"+other, nil).want(t, http.StatusServiceUnavailable)
+		node.Stall() // A post must still reach the node, to have a place after the outage.
+		ask(node, "GET /v1/namespaces/a/writers/"+own, nil).want(t, http.StatusOK)
+	}, ownedByWriter)
+}
