@@ -154,4 +154,6 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [163](a-receipt-that-had-run-out-settled-a-post.md) | A receipt that had run out settled a post | fixed |
 | [164](a-refused-signature-was-committed-later.md) | A signed post that was called refused was committed later | fixed |
 | [165](a-liar-filled-in-the-refusal-of-the-others.md) | One liar filled in the refusal of the others | fixed |
+| [166](checking-headers-looked-like-a-stall.md) | A node that checked headers told Nitro to fall back | fixed |
 | [169](verify-passed-a-lost-file-of-headers.md) | barge verify passed a store that had lost a file of headers | fixed |
+| [187](a-block-that-had-waited-hid-a-pause.md) | A block that had waited in a socket hid a pause | fixed |

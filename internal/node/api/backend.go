@@ -44,7 +44,7 @@ type Backend interface {
 	// committed anywhere by now. That rests on what a quorum signs after the call, and on no clock. It may never be closed.
 	Confirm() <-chan struct{}
 
-	// StalledFor returns for how long the node has been watching the chain without a commit. Time in which it did not run, or rebuilt its index, does not count.
+	// StalledFor returns for how long the node has been watching the chain without learning of a new block. Time in which it did not run, or rebuilt its index, does not count.
 	StalledFor() time.Duration
 
 	// Repair asks for a damaged block to be fetched again.

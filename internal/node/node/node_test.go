@@ -15,6 +15,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -86,6 +87,19 @@ func TestOnlyAStallThatTheLoopHasWatchedCounts(t *testing.T) {
 			time.Sleep(step.after)
 			if v.set(step.status, time.Now()); v.stall() != step.want {
 				t.Errorf("after %+v the stall is %v", step, v.stall())
+			}
+		}
+	})
+}
+
+func TestAChainThatIsSeenToGrowIsNotInAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var v view
+		for second := range uint64(60) { // For 50 s it checks headers, and commits nothing.
+			time.Sleep(time.Second)
+			v.set(replica.Status{Sync: catchup.Progress{Target: 1000 + min(second, 50)}}, time.Now())
+			if want := time.Duration(max(second, 50)-50) * time.Second; v.stall() != want {
+				t.Fatalf("after %d s the stall is %v, not %v", second, v.stall(), want)
 			}
 		}
 	})

@@ -32,7 +32,7 @@ func (v *view) set(status replica.Status, wake time.Time) (previous replica.Stat
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := monotonic.Now()
-	if gap := now.Sub(v.setAt); status.Height != v.latest.Height || status.Rebuilding {
+	if gap := now.Sub(v.setAt); status.Height != v.latest.Height || status.Sync.Target > v.latest.Sync.Target || status.Rebuilding {
 		v.stalledFor = 0
 	} else if gap <= overdue { // A loop that has not been running has seen nothing of the chain.
 		v.stalledFor += gap
@@ -41,7 +41,7 @@ func (v *view) set(status replica.Status, wake time.Time) (previous replica.Stat
 	return previous
 }
 
-// stall returns for how long the loop has run without a commit.
+// stall returns for how long the loop has run without a commit, or a certificate that shows the chain to have grown.
 func (v *view) stall() time.Duration {
 	v.mu.Lock()
 	defer v.mu.Unlock()

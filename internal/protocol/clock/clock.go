@@ -29,9 +29,10 @@ type Clock struct {
 	stepped   time.Time  // when the wall clock took a step that has not been followed; zero if none
 	steppedTo chain.Time // the origin that the step implies
 
-	committed time.Time // when the last block was, or started
-	agreed    time.Time // when the last block was whose date agreed with the node's time
-	hasAgreed bool      // whether any has, also before a step
+	committed time.Time  // the latest moment at which the last block can have been made, or started
+	lastDate  chain.Time // of that block
+	agreed    time.Time  // when the last block was whose date agreed with the node's time
+	hasAgreed bool       // whether any has, also before a step
 }
 
 // New returns a Clock that believes the wall clock's first reading.
@@ -89,9 +90,13 @@ func (c *Clock) step(now time.Time, implied chain.Time) {
 
 // Committed reports that the node has just committed a block with that date.
 // The block agrees with the node's time if a validator that kept that time would vote for it.
+//
+// Any other may have waited, as in a socket while the node was frozen. It shortens
+// [Reading.SinceCommit] only by the time since its parent, which takes no clock of this node's to know.
 func (c *Clock) Committed(now time.Time, date chain.Time) {
-	c.committed = now
+	covers := max(date.Sub(c.lastDate), c.genesis.BlockInterval.Duration)
+	c.committed, c.lastDate = c.committed.Add(min(covers, now.Sub(c.committed))), date
 	if age, bound := c.time(now).Sub(date), c.genesis.ClockBound.Duration; -bound <= age && age <= bound+timing.MaxLateness(0) {
-		c.agreed, c.hasAgreed = now, true
+		c.committed, c.agreed, c.hasAgreed = now, now, true
 	}
 }

@@ -147,3 +147,19 @@ func TestABlockAgreesWithTheNodeIfAValidatorWouldVoteForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockThatHasWaitedThroughAPauseDoesNotHideIt(t *testing.T) {
+	for _, skew := range []time.Duration{0, time.Hour, -time.Hour} { // of the chain's dates
+		m := boot()
+		m.date = func() chain.Time { return m.real().Add(skew) }
+		m.run(time.Minute)
+		waited := m.date()
+		m.uptime += time.Minute
+		if m.clock.Committed(m.now(), waited); m.read().SinceCommit != time.Minute {
+			t.Errorf("with a skew of %v, a block that is a minute old leaves %v", skew, m.read().SinceCommit)
+		}
+		if m.clock.Committed(m.now(), m.date()); m.read().SinceCommit != 0 {
+			t.Errorf("with a skew of %v, a new block leaves %v", skew, m.read().SinceCommit)
+		}
+	}
+}

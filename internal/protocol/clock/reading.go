@@ -16,7 +16,7 @@ type Reading struct {
 	Step time.Duration
 	// Drift is how far the wall clock is ahead of Time otherwise, while the node follows it gradually.
 	Drift time.Duration
-	// SinceCommit is how long the node has run since it last committed a block, or since it started.
+	// SinceCommit is how long ago the last block that the node has committed was made, at least, or how long ago the node started.
 	SinceCommit time.Duration
 	// Adrift says that no block which the node has committed since it started was new by its time. Its disk may then be of any age.
 	Adrift bool
