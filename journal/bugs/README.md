@@ -135,7 +135,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [128](ledger-filled-a-node-with-bytes.md) | One writer took a node to 2 GB | partly fixed |
 | [129](two-outages-made-a-rollup-a-flood.md) | Two outages in a row got a lawful rollup proved a flood | partly fixed |
 | [130](a-lying-upstream-put-off-the-503-again-and-again.md) | A lying upstream put off the 503 again and again | open |
-| [131](a-followers-503-came-a-second-late.md) | A follower's 503 came a second late | open |
+| [131](a-followers-503-came-a-second-late.md) | A follower's 503 came a second late | partly fixed |
 | [132](a-follower-that-missed-a-round-sent-clients-away.md) | A follower that missed a round sent its clients away | open |
 | [133](a-lost-registry-was-not-looked-for-in-its-block.md) | A lost registry was not looked for in its block | fixed |
 | [134](a-stalled-node-gave-a-payloads-receipt.md) | A stalled node gave a payload's receipt | fixed |

@@ -12,4 +12,6 @@
 
 **Fix.** None yet, and none has been tried. To go back to a fixed limit would bring back the older bug, which sent away the clients of every node. What is left to try: a follower that has waited 15 s begins an [inquiry](../../docs/protocol.md#inquiries), and waits on only while a quorum signs those.
 
+Today's inquiry will not do as it is. It is passed on only once a quorum's heads are committed, so silent liars and one honest precommit in a failed round would bring the older bug back. And a quorum also signs while wrong clocks stop the chain, so a liar could then put off the 503 for good. A head must also say how long its signer has waited, and be passed on unsettled.
+
 **Cost.** None.

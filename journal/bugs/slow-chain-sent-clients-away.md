@@ -12,4 +12,4 @@
 
 **Fix.** A peer's word that it hears a quorum holds for 2.5 s, also if the session ends, unless another says that it is cut off. None of those eight seeds then sent a client away. One later path did, in which a follower had no source for 3.2 s. Holding the word longer for peers whose heartbeats were late changed nothing there, and was taken out. Holding it longer for all would break the 4 s. Left to try: leave no source before its replacement answers.
 
-**Cost.** If a follower's only sources end just before they would have said that they are cut off, its 503 can take up to 5 s and not 4. That is [bug 131](a-followers-503-came-a-second-late.md).
+**Cost.** If a follower's only sources ended just before they would have said that they are cut off, its 503 took up to 5 s and not 4. That is [bug 131](a-followers-503-came-a-second-late.md).

@@ -66,14 +66,41 @@ func TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost(t *testing.T) {
 
 // The quorum is lost, and the follower's sources end just before they would have said so.
 func TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds(t *testing.T) {
-	if known.Open(t, 131, "still takes posts") {
-		return
-	}
 	s, last := newFedScene(t), timing.CutOffAfter-100*time.Millisecond
 	s.wait(last)
 	s.Disconnected(s.g.Validators[s.upstream].Key)
 	if s.wait(4*time.Second - last); s.Status().CannotCommit == "" {
 		t.Error("after 4 s without a quorum the follower still takes posts")
+	}
+}
+
+func TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds(t *testing.T) {
+	if known.Open(t, 131, "still takes posts") {
+		return
+	}
+	s, last := newFedScene(t), timing.CutOffAfter-100*time.Millisecond
+	s.wait(last)
+	s.froze = s.Now()
+	if s.wait(4*time.Second - last); s.Status().CannotCommit == "" {
+		t.Error("after 4 s without a quorum the follower still takes posts")
+	}
+}
+
+// The chain is so slow that heartbeats are late, and the follower hangs up.
+func TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort(t *testing.T) {
+	g := chaintest.New(10)
+	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
+		for _, v := range g.Validators {
+			c.Contacts = append(c.Contacts, wire.Contact{Key: v.Key, Name: v.Name})
+		}
+	})
+	s.wait(0)
+	source := s.dialed[0].Key
+	s.hear(g.IndexOf(source), &wire.Heartbeat{})
+	s.wait(timing.LinkSilence + 2*timing.IdleTick)
+	s.Disconnected(source)
+	if s.wait(timing.CutOffAfter - 2*timing.IdleTick); s.Status().CannotCommit != "" {
+		t.Error(s.Status().CannotCommit)
 	}
 }
 

@@ -40,6 +40,7 @@ type scene struct {
 	events []replica.Event
 	dialed []wire.Contact
 	store  *store.Store
+	froze  time.Time // when all its peers did, if they have
 }
 
 // asFollower is the index that makes a scene's node a follower.
@@ -107,6 +108,13 @@ func (s *scene) Ban(key chain.PublicKey, reason error) {
 		s.t.Errorf("it banned an honest validator: %v", reason)
 	}
 	s.forger, s.banned = chain.PublicKey{}, reason
+}
+
+func (s *scene) Silence(chain.PublicKey) time.Duration {
+	if s.froze.IsZero() {
+		return 0
+	}
+	return s.Now().Sub(s.froze)
 }
 
 func (s *scene) Notify(e replica.Event) { s.events = append(s.events, e) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -70,15 +71,12 @@ func later(a, b time.Time) time.Time {
 }
 
 // listen notes what a follower's peers say. Their word outlasts their sessions, since on a slow chain a follower gives up its standbys before it has others.
-//
-// Of the other followers only the upstream counts. The trees have no cycles, so two followers cannot take each other's word for it.
 func (w *stallWatch) listen() {
 	r := w.r
-	upstream, _ := r.follower.seeker.Upstream()
 	var heardAt time.Time
 	for _, p := range r.peers.All() {
 		switch {
-		case !p.IsValidator() && p.Key != upstream.Key:
+		case !w.isSource(p):
 		case p.HearsQuorum():
 			heardAt = later(heardAt, r.env.Now().Add(-r.env.Silence(p.Key)))
 		case p.IsCutOff():
@@ -88,12 +86,28 @@ func (w *stallWatch) listen() {
 	w.heardAt = later(w.heardAt, heardAt)
 }
 
+// isSource reports whether a follower takes a peer's word.
+// Of the other followers only the upstream counts. The trees have no cycles, so two followers cannot take each other's word for it.
+func (w *stallWatch) isSource(p *peers.Peer) bool {
+	return p.IsValidator() || w.r.follower.isUpstream(p)
+}
+
+// disconnected shortens the word of a source that the follower has not left by choice. It may have been about to say that it is cut off.
+func (w *stallWatch) disconnected(p *peers.Peer) {
+	if !w.isSource(p) || w.r.follower.seeker.HasHungUp(p.Key) {
+		return
+	}
+	if latest := w.r.env.Now().Add(timing.LastWordLasts - timing.CutOffAfter); w.heardAt.After(latest) {
+		w.heardAt = latest
+	}
+}
+
 // missingQuorum returns "" if this node hears a quorum of validators, or as a follower has lately heard a peer that does.
 func (w *stallWatch) missingQuorum() string {
 	if w.r.validator != nil {
 		return w.r.validator.MissingQuorum()
 	}
-	if w.r.env.Now().Sub(w.heardAt) < timing.CutOffAfter {
+	if !w.r.env.DueOrWake(w.heardAt.Add(timing.CutOffAfter)) {
 		return ""
 	}
 	return "no peer can be reached that hears a quorum of validators"
