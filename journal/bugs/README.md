@@ -133,7 +133,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [126](padded-offers-kept-blocks-small.md) | Padded copies of offers held honest blocks to two posts | fixed |
 | [127](false-age-starved-plain-clients.md) | One client's false ages starved the others at its node | fixed |
 | [128](ledger-filled-a-node-with-bytes.md) | One writer took a node to 2 GB | partly fixed |
-| [129](two-outages-made-a-rollup-a-flood.md) | Two outages in a row got a lawful rollup proved a flood | partly fixed |
+| [129](two-outages-made-a-rollup-a-flood.md) | Two outages in a row got a lawful rollup proved a flood | fixed |
 | [130](a-lying-upstream-put-off-the-503-again-and-again.md) | A lying upstream put off the 503 again and again | open |
 | [131](a-followers-503-came-a-second-late.md) | A follower's 503 came a second late | partly fixed |
 | [132](a-follower-that-missed-a-round-sent-clients-away.md) | A follower that missed a round sent its clients away | open |
@@ -156,4 +156,5 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [165](a-liar-filled-in-the-refusal-of-the-others.md) | One liar filled in the refusal of the others | fixed |
 | [166](checking-headers-looked-like-a-stall.md) | A node that checked headers told Nitro to fall back | fixed |
 | [169](verify-passed-a-lost-file-of-headers.md) | barge verify passed a store that had lost a file of headers | fixed |
+| [175](slow-heights-added-up-to-an-outage.md) | Slow heights added up to an outage, and no flood could be proved | fixed |
 | [187](a-block-that-had-waited-hid-a-pause.md) | A block that had waited in a socket hid a pause | fixed |

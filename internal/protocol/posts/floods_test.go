@@ -158,3 +158,20 @@ func TestAProofFromTheLastOfSuchOutagesIsVoid(t *testing.T) {
 		t.Error("it is a flood after it")
 	}
 }
+
+// The blocks are nearly empty, so nobody has a backlog.
+func TestSlowHeightsDoNotAddUpToAnOutage(t *testing.T) {
+	for _, every := range []int{10, 50} {
+		n := newOldNode(t, bystander)
+		for range 10000 / every {
+			n.commit(4*time.Second, "a")
+			for range every {
+				n.commit(time.Second, "a")
+			}
+		}
+		posts, _ := n.signMany(380)
+		if n.Must(n.isShown(proposerOf(1, 0), posts)); !n.Shares().IsFlood("rollup") {
+			t.Errorf("with a slow height in every %d, a proved flood is not one", every)
+		}
+	}
+}

@@ -28,6 +28,8 @@ type ledger struct {
 	paidTo chain.Time    // what the share has earned by then is spent, but for
 	rest   time.Duration // so much more, which is less than a date can tell
 	turn   time.Duration // of its next blob, on the scale of [arrears.turn]
+	// older is the tokens from before [timing.LongestBacklog] that it keeps, since outages have added up to more than that.
+	older time.Duration
 }
 
 // arrears is what the committed blocks say about how long posts within their shares may have been waiting.
@@ -37,8 +39,12 @@ type arrears struct {
 
 	date    chain.Time    // of the last block
 	settled chain.Time    // All that were posted before this have been committed.
-	outages time.Duration // since that last moved; their backlogs add up
 	turn    time.Duration // of the foremost blob that a ledger last paid for, in seconds of its share
+
+	// outages is the time that the chain has lost and not yet made up, since the backlogs of outages add up. From
+	// drainsFrom on each block with a slot to spare makes up an interval, so that slow heights never add up to a long outage.
+	outages    time.Duration
+	drainsFrom chain.Time
 
 	// The lull is the proposers since then that had a slot to spare. One of them is honest once they hold a third of the power.
 	lull      chain.Set
@@ -58,16 +64,16 @@ func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
 		*a = newArrears(h.Time)
 	}
 	gap := h.Time.Sub(a.date)
-	isOutage := gap > g.BlockInterval.Duration+timing.CutOffAfter
-	if isFirst || isOutage {
+	if isFirst || isOutage(g, gap) {
 		a.patientUntil = h.Time.Add(timing.RememberAgesFor)
 	}
-	if !isFirst && isOutage {
+	if !isFirst && isOutage(g, gap) {
 		if a.overflows(g, h.Time) {
 			a.blindUntil = h.Time.Add(2 * timing.LongestBacklog)
 			clear(a.floods) // A backlog may have been taken for one meanwhile.
 		}
-		a.outages += gap
+		// A client stays away for no longer than it was turned away.
+		a.outages, a.drainsFrom = a.outagesAt(g, h.Time), max(a.drainsFrom, h.Time.Add(min(gap, timing.RememberAgesFor)))
 	}
 	a.date = h.Time
 	for name := range a.floods {
@@ -77,14 +83,29 @@ func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
 	}
 }
 
-// overflows reports whether the outages are longer than a ledger covers, if no block comes until some date.
+func isOutage(g *chain.Genesis, gap time.Duration) bool {
+	return gap > g.BlockInterval.Duration+timing.CutOffAfter
+}
+
+// outagesAt returns [arrears.outages] if no block comes until some date. No one outage counts for more than a share covers.
+func (a *arrears) outagesAt(g *chain.Genesis, at chain.Time) time.Duration {
+	if gap := at.Sub(a.date); isOutage(g, gap) {
+		return a.outages + min(gap, timing.LongestBacklog)
+	}
+	return a.outages
+}
+
+// overflows reports whether the outages may have left more than [Shares.LargestBacklog], if no block comes until some date.
 func (a *arrears) overflows(g *chain.Genesis, at chain.Time) bool {
-	gap, interval := at.Sub(a.date), g.BlockInterval.Duration
-	return gap > interval+timing.CutOffAfter && a.outages+gap > timing.LongestBacklog+timing.LongestHeight(interval)
+	gap := at.Sub(a.date)
+	return isOutage(g, gap) && a.outages+gap > timing.LongestBacklog+timing.LongestHeight(g.BlockInterval.Duration)
 }
 
 // end takes the rest of that block. drawn is the turns of its blobs that only a ledger has paid for.
 func (a *arrears) end(g *chain.Genesis, h *chain.Header, hadSlack bool, drawn []time.Duration) {
+	if hadSlack && len(drawn) == 0 && h.Time >= a.drainsFrom {
+		a.outages = max(0, a.outages-g.BlockInterval.Duration)
+	}
 	switch {
 	case len(drawn) > 0:
 		a.turn, a.lull = slices.Min(drawn), nil
@@ -97,14 +118,19 @@ func (a *arrears) end(g *chain.Genesis, h *chain.Header, hadSlack bool, drawn []
 		if a.lull.Add(h.Proposer); g.IncludesHonest(g.Power(a.lull)) {
 			a.settled, a.lull = max(a.settled, a.lullBegan.Add(-travelTime-travelBlocks*g.BlockInterval.Duration)), nil
 			a.outages = 0
+			for name, l := range a.ledgers {
+				l.older = 0
+				a.ledgers[name] = l
+			}
 		}
 	}
 }
 
 // ledger returns a share's as of some date, without the tokens that it has forgotten.
-func (a *arrears) ledger(name chain.Namespace, at chain.Time) ledger {
+func (a *arrears) ledger(g *chain.Genesis, name chain.Namespace, at chain.Time) ledger {
 	l := a.ledgers[name]
 	if earliest := max(a.settled, at.Add(-timing.LongestBacklog)); l.paidTo < earliest {
+		l.older = max(l.older, min(l.older+earliest.Sub(max(l.paidTo, a.settled)), a.outagesAt(g, at)-timing.LongestBacklog))
 		l.paidTo, l.rest = earliest, 0
 	}
 	l.turn = max(l.turn, a.turn)
@@ -112,9 +138,13 @@ func (a *arrears) ledger(name chain.Namespace, at chain.Time) ledger {
 }
 
 // pay charges a ledger for one blob. If the bucket has not paid too, that takes a turn, which it returns.
-func (a *arrears) pay(name chain.Namespace, period time.Duration, alone bool) (turn time.Duration) {
-	l := a.ledger(name, a.date)
-	l.paidTo, l.rest = l.paidTo.Add((l.rest + period).Truncate(time.Millisecond)), (l.rest+period)%time.Millisecond
+func (a *arrears) pay(g *chain.Genesis, name chain.Namespace, period time.Duration, alone bool) (turn time.Duration) {
+	l, cost := a.ledger(g, name, a.date), period
+	if lacking := l.lacks(g, period, 0, a.date); lacking > 0 {
+		old := min(lacking, l.older, cost)
+		l.older, cost = l.older-old, cost-old
+	}
+	l.paidTo, l.rest = l.paidTo.Add((l.rest + cost).Truncate(time.Millisecond)), (l.rest+cost)%time.Millisecond
 	if turn = l.turn; alone {
 		l.turn += period
 	}
@@ -122,13 +152,18 @@ func (a *arrears) pay(name chain.Namespace, period time.Duration, alone bool) (t
 	return turn
 }
 
+// lacks returns how much a ledger is short of a token after so many blobs, at some date, without its older tokens.
+func (l ledger) lacks(g *chain.Genesis, period time.Duration, ahead int, at chain.Time) time.Duration {
+	return time.Duration(ahead+1-burstBlocks*g.MaxBlobs)*period - (at.Sub(l.paidTo) - l.rest)
+}
+
 // owes reports whether a registered namespace's ledger has a token left after so many blobs, at some date.
 func (s *Shares) owes(name chain.Namespace, ahead int, at chain.Time) bool {
 	if name == "" || s.rate(name) == 0 {
 		return false
 	}
-	l, period := s.arrears.ledger(name, at), s.rate(name).Period()
-	return time.Duration(ahead+1-burstBlocks*s.genesis.MaxBlobs)*period <= at.Sub(l.paidTo)-l.rest
+	l := s.arrears.ledger(s.genesis, name, at)
+	return l.lacks(s.genesis, s.rate(name).Period(), ahead, at) <= l.older
 }
 
 // Has reports whether a namespace has a token left after so many blobs, as of the last block.
@@ -136,7 +171,7 @@ func (s *Shares) Has(name chain.Namespace, ahead int) bool {
 	return s.HasAt(name, ahead, s.arrears.date)
 }
 
-// HasAt is [Shares.Has] at a later date. That is so for every post within its share that has waited for less than [timing.LongestBacklog].
+// HasAt is [Shares.Has] at a later date. That is so for every post within its share that has waited through no outage of over [timing.LongestBacklog].
 func (s *Shares) HasAt(name chain.Namespace, ahead int, at chain.Time) bool {
 	_, inBucket := s.within(name, ahead, 0)
 	return inBucket || (!s.IsFlood(name) || s.arrears.overflows(s.genesis, at)) && s.owes(name, ahead, max(at, s.arrears.date))
@@ -151,9 +186,10 @@ func (s *Shares) LargestBacklog(name chain.Namespace, at chain.Time) int {
 }
 
 // NoteFlood takes the proof that a registered namespace has more waiting than that. For [floodBlocks] it then has only its bucket.
+// The proof is void while the namespace's own backlog may be from outages that add up to more.
 func (s *Shares) NoteFlood(name chain.Namespace) {
-	if s.arrears.date >= s.arrears.blindUntil {
-		s.arrears.floods[name] = floodBlocks
+	if a := &s.arrears; a.date >= a.blindUntil && a.ledger(s.genesis, name, a.date).older == 0 {
+		a.floods[name] = floodBlocks
 	}
 }
 

@@ -73,3 +73,48 @@ func TestAHeavyAuthorThatIsAloneInTheCommonsGoesOldestFirst(t *testing.T) {
 		t.Errorf("the order is %s", got)
 	}
 }
+
+// afterTwoOutages returns a world in which "a" and "b" have each left 380 s of their share unused, in two outages.
+func afterTwoOutages() world {
+	w := newWorld("a", "b")
+	for _, gap := range []time.Duration{time.Second, 190 * time.Second, 190 * time.Second} {
+		w.commit(gap)
+	}
+	return w
+}
+
+// The commons is flooded, and for a long time every third block is a liar's and empty, so that the backlog does not shrink.
+func TestAShareCoversTheWholeBacklogOfOutagesInARow(t *testing.T) {
+	w := afterTwoOutages()
+	for waiting, height := 380, 0; waiting > 0; height++ {
+		if waiting > w.Shares().LargestBacklog("a", w.Clock()) {
+			w.Shares().NoteFlood("a")
+		}
+		if waiting++; !w.Shares().Has("a", waiting-1) {
+			t.Fatalf("after %d blocks it has %d tokens for %d blobs", height, w.tokens("a"), waiting)
+		}
+		var block []*order.Post
+		if height%3 != 0 || height > 1500 {
+			block = w.Shares().Arrange(slices.Concat(w.singles(min(12, waiting), 1, "a", time.Minute), w.singles(12, 2, "flood", time.Hour)))[:net.MaxBlobs]
+		}
+		waiting -= strings.Count(spell(block), "a")
+		w.commit(time.Second, block...)
+	}
+	for i := range 100 {
+		w.Wait(time.Second)
+		h := w.Header()
+		h.Proposer = i % len(net.Validators)
+		w.Shares().Commit(w.Append(h), nil)
+	}
+	if w.commit(10 * time.Second); w.tokens("b") > 3*2*net.MaxBlobs {
+		t.Errorf("long afterwards a ledger still has %d tokens", w.tokens("b"))
+	}
+}
+
+func TestTokensFromBeforeTheLastFiveMinutesGoAfterAllOthers(t *testing.T) {
+	w := afterTwoOutages()
+	w.commit(0, w.post(1, "a", 2*net.MaxBlobs+300, 0))
+	w.commit(0, w.post(1, "b", 3*net.MaxBlobs, 0), w.post(1, "commons", 4*net.MaxBlobs, 0))
+	w.commit(0, w.post(1, "b", 100, 0)) // Its turn is now later than that of "a".
+	w.expect(t, "baC", w.post(1, "commons", 1, time.Hour), w.post(1, "a", 1, time.Minute), w.post(1, "b", 1, 0))
+}
