@@ -132,7 +132,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [125](a-keeper-that-was-cut-off-after-its-jump-stood-still.md) | A keeper that is cut off just after its jump stands still | open |
 | [126](padded-offers-kept-blocks-small.md) | Padded copies of offers held honest blocks to two posts | fixed |
 | [127](false-age-starved-plain-clients.md) | One client's false ages starved the others at its node | fixed |
-| [128](ledger-filled-a-node-with-bytes.md) | One writer took a node to 2 GB | partly fixed |
+| [128](ledger-filled-a-node-with-bytes.md) | One writer took a node to 2 GB | fixed |
 | [129](two-outages-made-a-rollup-a-flood.md) | Two outages in a row got a lawful rollup proved a flood | fixed |
 | [130](a-lying-upstream-put-off-the-503-again-and-again.md) | A lying upstream put off the 503 again and again | open |
 | [131](a-followers-503-came-a-second-late.md) | A follower's 503 came a second late | partly fixed |
@@ -157,4 +157,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [166](checking-headers-looked-like-a-stall.md) | A node that checked headers told Nitro to fall back | fixed |
 | [169](verify-passed-a-lost-file-of-headers.md) | barge verify passed a store that had lost a file of headers | fixed |
 | [175](slow-heights-added-up-to-an-outage.md) | Slow heights added up to an outage, and no flood could be proved | fixed |
+| [176](a-follower-dropped-anothers-post-in-silence.md) | A follower dropped another's post in silence | fixed |
+| [177](the-next-proposer-dropped-what-it-had-fetched.md) | The next round's proposer dropped what it had fetched | fixed |
+| [178](a-backlog-can-outlast-twenty-seconds.md) | A minute's backlog can outlast twenty seconds | open |
+| [179](flooders-turns-in-a-row-delay-a-rollup.md) | Flooders' turns in a row delay a rollup | open |
 | [187](a-block-that-had-waited-hid-a-pause.md) | A block that had waited in a socket hid a pause | fixed |

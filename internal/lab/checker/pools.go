@@ -246,14 +246,14 @@ func (p *pools) run(e poolEvent) *outcome {
 		next.pool.Renew(w)
 	case isRefused:
 		m := p.messages[e.index]
-		next.pool.Refused(order.ID(m.signed.Author(), pool.Refs(namespace, blobsOf(m.blobs))), p.standbys[e.standby], p.standbys)
+		next.pool.Refused(w, order.ID(m.signed.Author(), pool.Refs(namespace, blobsOf(m.blobs))), p.standbys[e.standby], p.standbys)
 	case disconnects:
 		next.pool.Disconnected(p.standbys[e.standby])
 	case doubts:
 		o.buried = next.pool.Buried()
 	case adopts:
 		m := p.messages[e.index]
-		next.pool.Adopt(w, m.signed, &wire.Post{Signed: m.signed.Signed(), Blobs: blobsOf(m.blobs), Waited: m.waited, Backup: m.backup})
+		next.pool.Adopt(w, p.net.Validators[0].Key, m.signed, &wire.Post{Signed: m.signed.Signed(), Blobs: blobsOf(m.blobs), Waited: m.waited, Backup: m.backup})
 	case offers:
 		for _, r := range next.pool.Foremost(w, wire.OfferedBlocks) {
 			o.offered += p.name(&wire.Post{Signed: r.Pooled.Signed(), Blobs: r.Pooled.PendingBlobs()})

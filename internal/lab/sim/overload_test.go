@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/wan"
 )
 
@@ -47,8 +48,22 @@ func (w *world) judgeOverload(t *testing.T, posts []*post) (copies float64) {
 // The liars keep the rules of consensus, and flood as package flooder does.
 func TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost(t *testing.T) {
 	t.Parallel()
+	floodByAThird(t, 1)
+}
+
+// With this seed six liars have their turns in a row, before any has lost its place.
+func TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost(t *testing.T) {
+	t.Parallel()
+	if known.Sometimes(t, 179, "that was saved: want") {
+		return
+	}
+	floodByAThird(t, 25)
+}
+
+func floodByAThird(t *testing.T, seed uint64) {
 	const seconds = 20
 	s := onLimitedMachines(*floodedValidators, 0)
+	s.seed = seed
 	s.retention = 40 * time.Second // A signature then lasts for 20 s.
 	// A validator among 120 has more flooders and voters to bear, so one among fewer gets that much less of a core and a link.
 	part := float64(len(s.powers)) / 120

@@ -9,6 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/traffic"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -66,6 +67,7 @@ type squat struct {
 	lasts    time.Duration // each signature, from when it is offered
 	withheld bool          // the bytes
 	replaced bool          // by other blobs at each offer, so that none gets a later signature
+	single   bool          // it has one blob, and so fits in whatever room a block has
 	floods   bool          // some do get into blocks
 }
 
@@ -75,6 +77,7 @@ const squatsLifetime = 10 * time.Second
 var squats = map[string]squat{
 	"no bytes":              {lasts: squatsLifetime - time.Second, withheld: true},
 	"no bytes, replaced":    {lasts: squatsLifetime - time.Second, withheld: true, replaced: true},
+	"no bytes, single":      {lasts: squatsLifetime - time.Second, withheld: true, replaced: true, single: true},
 	"dated ahead":           {lasts: squatsLifetime + 2*time.Second},
 	"ending":                {lasts: time.Second},
 	"ending soon, replaced": {lasts: 300 * time.Millisecond, replaced: true},
@@ -90,8 +93,11 @@ func (l *liar) squat(how squat, squatters ...squatter) {
 		for i := range squatters {
 			s := &squatters[i]
 			if s.blobs == nil || how.replaced || len(w.slots(s.blobs[0].Ref(s.namespace))) > 0 {
-				s.blobs = nil
-				for range w.maxBlobs - i%2 {
+				size := w.maxBlobs - i%2
+				if s.blobs = nil; how.single {
+					size = 1
+				}
+				for range size {
 					blob := chaintest.Blob(w.fate.bytes(16))
 					if s.blobs = append(s.blobs, blob); !how.withheld {
 						l.held[blob.Commitment()] = blob
@@ -276,9 +282,22 @@ func TestAPostThatIsTakenOnAmidAFloodIsSavedBeforeItsClientGivesUp(t *testing.T)
 // Blobs and links are both an eighth of their usual size, to spare memory.
 func TestTheBacklogOfAnOutageIsSoonGone(t *testing.T) {
 	t.Parallel()
+	drainAfterAnOutage(t, 1)
+}
+
+// With this seed the four stop in the middle of a height, so they must pass in three rounds when they return.
+func TestTheBacklogIsAsSoonGoneIfTheOutageBeganAmidAVote(t *testing.T) {
+	t.Parallel()
+	if known.Sometimes(t, 178, "the longest wait: want") {
+		return
+	}
+	drainAfterAnOutage(t, 15)
+}
+
+func drainAfterAnOutage(t *testing.T, seed uint64) {
 	const outage, drained, watched = time.Minute, 20 * time.Second, 15 * time.Second
 	s := onLimitedMachines(16, 9)
-	s.retention, s.blobSize, s.bandwidth = time.Hour, s.blobSize/8, s.bandwidth/8
+	s.seed, s.retention, s.blobSize, s.bandwidth = seed, time.Hour, s.blobSize/8, s.bandwidth/8
 	stage(t, s, func(w *world) {
 		w.clients.quiet = true
 		for _, n := range w.nodes {

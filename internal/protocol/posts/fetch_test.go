@@ -254,3 +254,19 @@ func TestTheNextRoundsProposerFetchesARollupsPostsOnceTheSealIsOverdue(t *testin
 		t.Error("it has asked for a post of the commons")
 	}
 }
+
+// A throttled proposer is so only now and then. Stripes are sent once in a turn, so those that were dropped would cost the post its block.
+func TestTheNextRoundsProposerKeepsWhatItHasAskedForUntilTheRoundEnds(t *testing.T) {
+	n := newNode(t, proposerOf(2, 1), oneRegion)
+	n.commit(time.Second, "a")
+	blob := n.newBlobs(1)[0]
+	n.fetcher.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: net.Post(0, blob.Ref("rollup")).Signed()}}})
+	n.Host.Throttled = map[chain.PublicKey]bool{net.Validators[proposerOf(2, 0)].Key: true}
+	n.fetcher.Prepare()
+	blobstest.ExpectSent[*wire.Want](n.Node, bystander)
+	n.Host.Throttled = nil
+	n.fetcher.Prepare()
+	if n.fetcher.OnBlob(bystander, blob); n.fetcher.Bytes() == 0 {
+		t.Error("it has dropped the blob")
+	}
+}

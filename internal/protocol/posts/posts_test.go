@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
@@ -309,11 +310,28 @@ func TestAFollowerDoubtsItsStandbysIfBlocksPassAPostByOrAllRefuseIt(t *testing.T
 	}
 }
 
+func TestAFollowerThatGivesUpAnothersPostRefusesItInTurn(t *testing.T) {
+	n, f, _, forward := newFollower(t)
+	sender, blobs := n.Validators.Get(4), n.newBlobs(1)
+	signed := net.Post(n.Heights.Tip().Elapsed, pool.Refs("a", blobs)...).Signed()
+	n.Must(n.OnPost(sender, &wire.Post{Signed: signed, Blobs: blobs}))
+	forward(0, 1)
+	forward(time.Second, 2, 3)
+	refusal := &wire.Refusal{ID: order.ID(signed.Author, signed.Refs)}
+	for standby := 1; standby <= 3; standby++ {
+		blobstest.ExpectSent[*wire.Refusal](n.Node)
+		f.OnRefusal(n.Validators.Get(standby), refusal)
+	}
+	if sent := blobstest.ExpectSent[*wire.Refusal](n.Node, 4); *sent[0] != *refusal {
+		t.Error("it has refused another post")
+	}
+}
+
 func TestAStandbyTakesTheRestOfABatch(t *testing.T) {
 	n := newNode(t, 0, oneRegion)
 	batch := n.newBlobs(2)
 	n.commit(time.Second, "a", batch[0])
-	if n.Must(n.OnPost(nil, &wire.Post{Signed: net.Post(0, pool.Refs("a", batch)...).Signed(), Blobs: batch[1:]})); n.Blobs() != 1 {
+	if n.Must(n.OnPost(&peers.Peer{}, &wire.Post{Signed: net.Post(0, pool.Refs("a", batch)...).Signed(), Blobs: batch[1:]})); n.Blobs() != 1 {
 		t.Fail()
 	}
 }

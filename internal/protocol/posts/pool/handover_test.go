@@ -9,6 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/posts/poststest"
@@ -55,7 +56,7 @@ func TestEveryStandbyIsSentAPostOnceWhateverTheyAnswer(t *testing.T) {
 		}
 		for _, key := range standbys {
 			if refuses {
-				n.Refused(order.ID(n.Key.Public(), refs), key, standbys)
+				n.refused(order.ID(n.Key.Public(), refs), key, standbys)
 			}
 		}
 		n.Wait(timing.BackupAfter - ms)
@@ -143,12 +144,12 @@ func TestStandbysGetARetrysSignatureOnceTheirsIsEnding(t *testing.T) {
 func TestAPostIsGivenUpOnlyWhenAllStandbysRefuseIt(t *testing.T) {
 	n, client := handed(t)
 	id := order.ID(n.Key.Public(), refs)
-	if n.Refused(id, standbys[0], standbys) || n.Refused(id, standbys[1], standbys) ||
-		n.Refused(id, chain.PublicKey{9}, standbys) || n.Refused(order.ID(n.Key.Public(), refs[:1]), standbys[2], standbys) {
+	if n.refused(id, standbys[0], standbys) || n.refused(id, standbys[1], standbys) ||
+		n.refused(id, chain.PublicKey{9}, standbys) || n.refused(order.ID(n.Key.Public(), refs[:1]), standbys[2], standbys) {
 		t.Fatal("two refusals were enough, with a stranger's or one of another post")
 	}
 	n.expect(client)
-	if !n.Refused(id, standbys[2], standbys) {
+	if !n.refused(id, standbys[2], standbys) {
 		t.Fatal("three were not")
 	}
 	n.expectError(client, pool.ErrTurnedAway)
@@ -249,5 +250,38 @@ func TestABlockThatIsAsLargeAsTheNetworkCarriesHadNoRoomForAPost(t *testing.T) {
 		if n.blockAfter(2*time.Second, pool.Refs("b", full[6*i:6*i+6])...); n.Buried() != (i == 3) {
 			t.Errorf("wrong after %d of them", i+1)
 		}
+	}
+}
+
+// refused reports whether all the standbys have refused a post, now that one more has.
+func (n *node) refused(id chain.Hash, from chain.PublicKey, standbys []chain.PublicKey) bool {
+	byAll, _ := n.Refused(n, id, from, standbys)
+	return byAll
+}
+
+// Other followers have filled the standby with the same backlog.
+func TestAPostWithinItsShareOutlastsAStandbyThatIsFullOfItsNamespace(t *testing.T) {
+	n, standby, standbys := newRichNode(t), newRichNode(t), []chain.PublicKey{net.Keys[1].Public()}
+	var others []chain.BlobRef
+	for _, blob := range standby.NewBlobs(200) {
+		others = append(others, blob.Ref("rollup"))
+		standby.adopt(n.Signed(writer, n.Tip().Elapsed, others[len(others)-1:]), wire.Post{Blobs: []chain.Blob{blob}})
+	}
+	client := n.postSigned(writer, n.Tip().Elapsed, "rollup", blobs[0])
+	handOver := func() *wire.Refusal {
+		handed, _ := n.HandOver(n, standbys, 1)
+		if len(handed) != 1 {
+			t.Fatalf("%d posts are handed over", len(handed))
+		}
+		signed, _ := net.VerifyPost(handed[0].Message.Signed)
+		return standby.adopt(signed, *handed[0].Message)
+	}
+	if refusal := handOver(); refusal == nil || !n.refused(refusal.ID, standbys[0], standbys) {
+		t.Fatal("the standby had room")
+	}
+	n.block(others[:net.MaxBlobs]...)
+	standby.block(others[:net.MaxBlobs]...)
+	if n.expect(client); handOver() != nil {
+		t.Error("the block has made no room")
 	}
 }

@@ -110,7 +110,7 @@ func TestAnOvertakenPostFromAnOutageIsHandedOverAgainWhenItsStandbysWereFull(t *
 	n.HandOver(n, standbys, 1)
 	oldest := n.post("a", backlog[0])
 	n.HandOver(n, standbys, 1)
-	n.Refused(order.ID(n.Key.Public(), pool.Refs("a", backlog[:1])), standbys[0], standbys)
+	n.refused(order.ID(n.Key.Public(), pool.Refs("a", backlog[:1])), standbys[0], standbys)
 	n.expect(oldest)
 	if handed, _ := n.HandOver(n, standbys, 1); len(handed) > 0 {
 		t.Error("it is handed over again before a block has made room")

@@ -377,7 +377,7 @@ func TestTheVersionGrowsWheneverThereMayBeMoreToSend(t *testing.T) {
 // adopt hands the node some of the blobs that a follower has signed.
 func (n *node) adopt(signed chain.VerifiedPost, m wire.Post) *wire.Refusal {
 	m.Signed = signed.Signed()
-	return n.Adopt(n, signed, &m)
+	return n.Adopt(n, signed.Author(), signed, &m)
 }
 
 func TestAStandbyTakesAPostOnlyIfBothAgreeOnWhatIsLeftOfIt(t *testing.T) {

@@ -34,8 +34,9 @@ type Post struct {
 	refs    []chain.BlobRef
 	signed  chain.VerifiedPost // it covers at least the blobs that are pending
 	backup  bool
-	adopted bool // a follower has handed it over
-	onTrust bool // it has room only because its namespace has a token for it
+	adopted bool              // a follower has handed it over
+	senders []chain.PublicKey // those followers, which rely on this node until it refuses
+	onTrust bool              // it has room only because its namespace has a token for it
 	state   State
 	delivery
 	hold

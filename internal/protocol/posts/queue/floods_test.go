@@ -32,7 +32,7 @@ func (f *fixture) post(origin int, ns chain.Namespace, count int) []chain.BlobRe
 // forward puts a post in an origin's pool as a follower does, for which there is more room than for a client.
 func (f *fixture) forward(origin int, ns chain.Namespace) chain.BlobRef {
 	refs := f.newPost(ns, 1)
-	f.pools[origin].Adopt(f, f.Signed(net.Keys[origin], f.Tip().Elapsed, refs), &wire.Post{Blobs: []chain.Blob{f.bytes[refs[0]]}})
+	f.pools[origin].Adopt(f, chain.PublicKey{}, f.Signed(net.Keys[origin], f.Tip().Elapsed, refs), &wire.Post{Blobs: []chain.Blob{f.bytes[refs[0]]}})
 	return refs[0]
 }
 
