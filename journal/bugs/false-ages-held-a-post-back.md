@@ -3,13 +3,19 @@
 - **Bug:** 47
 - **State:** partly fixed
 - **Found by:** a long run of the simulator on other seeds, and a tester who attacked the fixes of the way of a post
-- **Tests:** `TestFalseAgesOnCopiesHoldNoOlderPostBack`, `TestAForgedTimeOnACopyHoldsNoOlderPostBack`, `TestAPostIsAsOldAsItsOldestOfferSaysIfItsAuthorOrItsSignatureBearsThatOut`, `TestTheOnlyOriginOfAPostCannotAgeIt`
-- **Known issue:** A lying validator that is the only one to offer some of a rollup's posts can give them a false age. During a backlog they then go before that rollup's older posts.
+- **Tests:** `TestFalseAgesOnCopiesHoldNoOlderPostBack`, `TestAForgedTimeOnACopyHoldsNoOlderPostBack`, `TestAPostIsAsOldAsItsOldestOfferSaysIfItsAuthorOrItsSignatureBearsThatOut`, `TestTheOnlyOriginOfAPostCannotAgeIt`, `TestPostsThatWereSignedAnewAfterAnOutageKeepTheAgeThatTheirOnlyOriginGives`
+- **Known issue:** A lying validator that is the only one to offer some of a rollup's posts can give them a false age. During a backlog they then go before that rollup's older posts. No fix is possible while a client signs only the time of its latest try.
 
 **How it showed.** A validator copied the offers of a rollup's newer posts and said that they were an hour old. The oldest post then waited for as long as the backlog lasted.
 
 **Cause.** A proposer took the largest age that any origin claimed.
 
-**Fix.** A claim that a post is older than its signature counts only if its author makes it, or as far as every origin does. A liar got round that by forging an older time in its copy, which nobody checked, so a signature that makes a post older than the others do is now checked first. A post's only origin is still believed, since the backlog of an outage is signed anew and must stay oldest first. To end that, the author would have to sign the post's age.
+**Fix.** A claim that a post is older than its signature counts only if its author makes it, or as far as every origin does. A liar got round that by forging an older time in its copy, which nobody checked, so a signature that makes a post older than the others do is now checked first. A post's only origin is still believed, since the backlog of an outage is signed anew and must stay oldest first.
+
+**Why the rest cannot be fixed at the proposer.** Take a post that is signed after an outage, and that one validator offers as a minute old. In one world that is true: the validator sent its client away, and the client has signed it anew.
+It must then go before younger posts, as [promised](../../docs/promises.md). In the other the post is new, and the validator lies. The chain, the signatures, the offers and their times are the same in both, so every rule gives both the same order.
+The last two tests are those worlds, though the liar's needs no outage. Nobody else can bear the age out, since no other node need have seen the post. Only an author that signed the time of its first try could, which would change the signed post and every client.
+
+**What was tried.** With no age believed beyond the signature unless the author claims it, the longest wait in `TestTheBacklogOfAnOutageIsSoonGone` rose from 65 to 77 s, where 70 are promised, with no liar at all.
 
 **Cost.** A liar's copy can make a post that was signed again look as young as its signature. Some signatures are checked sooner; not measured.

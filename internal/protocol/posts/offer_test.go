@@ -10,6 +10,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -92,7 +93,7 @@ func TestAFloodLeavesRoomInAnOfferForAPostWithinItsShare(t *testing.T) {
 		for range 22 {
 			blobs := n.newBlobs(1)
 			// Each is older than the last, and so is the foremost.
-			n.Must(n.OnPost(nil, &wire.Post{Signed: net.Post(0, pool.Refs(c.ns, blobs)...).Signed(), Blobs: blobs, Waited: time.Duration(n.serial) * ms}))
+			n.Must(n.OnPost(&peers.Peer{}, &wire.Post{Signed: net.Post(0, pool.Refs(c.ns, blobs)...).Signed(), Blobs: blobs, Waited: time.Duration(n.serial) * ms}))
 			n.offerer.Offer()
 		}
 		if offers, _ := blobstest.Take[*wire.Offer](n.Node); len(offers) != c.want*len(coming) {
@@ -159,7 +160,7 @@ func TestABackupAndAPostBehindABacklogAreNotPushed(t *testing.T) {
 		n := newNode(t, bystander, ownRegions)
 		for i := range c.backlog + 1 {
 			blobs := n.newBlobs(1)
-			n.Must(n.OnPost(nil, &wire.Post{Signed: net.Post(0, pool.Refs("a", blobs)...).Signed(), Blobs: blobs, Backup: i < c.backlog || c.backup}))
+			n.Must(n.OnPost(&peers.Peer{}, &wire.Post{Signed: net.Post(0, pool.Refs("a", blobs)...).Signed(), Blobs: blobs, Backup: i < c.backlog || c.backup}))
 		}
 		pushes := n.pushes()
 		if offers, _ := blobstest.Take[*wire.Offer](n.Node); len(pushes) != c.want || offers[0].Posts[c.backlog].Pushes == c.backup {
@@ -209,7 +210,7 @@ func TestTheBlocksThatANodeHasSeenDecideWhoseTurnItIs(t *testing.T) {
 		n := newNode(t, bystander, oneRegion)
 		hand := func(author int, waited time.Duration) []chain.Blob {
 			blobs := n.newBlobs(1)
-			n.Must(n.OnPost(nil, &wire.Post{Signed: net.SignPost(net.Keys[author], nil, pool.Refs("a", blobs), 0), Blobs: blobs, Waited: waited}))
+			n.Must(n.OnPost(&peers.Peer{}, &wire.Post{Signed: net.SignPost(net.Keys[author], nil, pool.Refs("a", blobs), 0), Blobs: blobs, Waited: waited}))
 			return blobs
 		}
 		// It knows the author of a committed blob from the seal, or from having had the post.
@@ -314,7 +315,7 @@ func TestPostsThatAreSignedAgainAndAgainKeepNoOtherFromTheNextProposer(t *testin
 		if left > 2*net.LongestGap() { // Such batches are committed, and rightly go before a younger post.
 			post.Waited = time.Minute
 		}
-		n.Must(n.OnPost(nil, post))
+		n.Must(n.OnPost(&peers.Peer{}, post))
 		n.offerer.Offer()
 		if _, to := blobstest.Take[*wire.Offer](n.Node); !slices.Contains(to, proposerOf(3, 0)) {
 			t.Errorf("behind signatures with %v left, a post was offered only to %v", left, to)

@@ -64,3 +64,19 @@ func TestTheOnlyOriginOfAPostCannotAgeIt(t *testing.T) {
 		t.Error("newer posts have taken the oldest one's slot")
 	}
 }
+
+// This is the twin of the test above, and shows why that cannot pass in general. Here the origin is honest: the posts have waited at it
+// through an outage, and their client has signed them anew. A liar can send the same offers for posts that are new, at the same times.
+func TestPostsThatWereSignedAnewAfterAnOutageKeepTheAgeThatTheirOnlyOriginGives(t *testing.T) {
+	f := newFixture(t, "rollup")
+	f.Wait(time.Minute)
+	f.commit(nil)
+	younger := f.offer(0, "rollup", 1)
+	f.commit(nil)
+	for range net.MaxBlobs {
+		f.add(2, wire.Offered{Signed: f.sign(1, f.newPost("rollup", 1)), Waited: time.Minute})
+	}
+	if picks := picked(f.fetch()); len(picks) != net.MaxBlobs || includes(picks, younger) {
+		t.Error("a post from after the outage has taken the slot of one from before it")
+	}
+}
