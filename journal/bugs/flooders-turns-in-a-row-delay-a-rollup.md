@@ -6,7 +6,7 @@
 - **Tests:** `TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost`
 - **Known issue:** In the first seconds of a flood by a third of the validators, a rollup's post can wait over 3 s instead of 2.5 at most, if several of them have their turns in a row.
 
-**How it showed.** `TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost` failed on 5 of the seeds 1 to 48, with waits of 2.6 to 3.4 s where it allows 2.5.
+**How it showed.** `TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost` failed on 5 of the seeds 1 to 48, with waits of 2.6 to 3.4 s where it allows 2.5. After the fix below it fails on 3 of the seeds 1 to 24, and on 3 of the 4 later ones that had failed.
 
 **Cause.** A flooder loses its turns only once it has missed one. The first such round takes 1.3 s, since the validators do not all throttle it at once, and each further one 0.26 s. On seed 25 six follow each other, and no honest validator may propose for 2.7 s.
 On seed 13 an honest proposer also lost its round. It had proposed two heights before, and its shards waited behind the whole blobs of that block which others had asked for.
