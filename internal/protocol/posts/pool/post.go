@@ -33,11 +33,9 @@ type Post struct {
 	blobs   []chain.Blob
 	refs    []chain.BlobRef
 	signed  chain.VerifiedPost // it covers at least the blobs that are pending
-	backup  bool
-	adopted bool              // a follower has handed it over
-	senders []chain.PublicKey // those followers, which rely on this node until it refuses
-	onTrust bool              // it has room only because its namespace has a token for it
+	onTrust bool               // it has room only because its namespace has a token for it
 	state   State
+	adoption
 	delivery
 	hold
 	firstTry
@@ -45,6 +43,13 @@ type Post struct {
 	request    // the latest, which needs the most
 	waiters    []waiter
 	fullBlocks int // that have gone by without it
+}
+
+// adoption is how followers have handed a post to this node.
+type adoption struct {
+	adopted bool              // one has
+	backup  bool              // another standby is the one to push its bytes
+	senders []chain.PublicKey // They rely on this node until it refuses.
 }
 
 // request is one time that a post was made. Each has its own retry window, so
