@@ -31,7 +31,7 @@ type Status struct {
 
 	GenesisHash    chain.Hash `json:"genesis_hash" doc:"Identifies the chain. A signed post covers it"`
 	Height         uint64     `json:"height" doc:"The last committed block"`
-	EarliestHeight uint64     `json:"earliest_height" doc:"The first block inside this node's window"`
+	EarliestHeight uint64     `json:"earliest_height" doc:"The first block inside this node's window from which it holds every one. A node that keeps blocks for longer may serve older ones too"`
 	Hash           chain.Hash `json:"hash" doc:"Of the last committed block"`
 	Time           chain.Time `json:"time" doc:"Of the last committed block"`
 	Blobs          int        `json:"blobs" doc:"In the last committed block"`
@@ -51,6 +51,7 @@ type Status struct {
 	Sync    *Sync    `json:"sync,omitempty" doc:"Present while the node is catching up"`
 	Rebuild *Rebuild `json:"rebuild,omitempty" doc:"Present while the node rebuilds its index; until it has, height is 0"`
 	Repair  *Repair  `json:"repair,omitempty" doc:"Present while the node knows of committed blocks that lack their certificate or a blob"`
+	Older   *Older   `json:"older,omitempty" doc:"Present while the node lacks blocks before earliest_height that storage.keep or storage.archive has it keep"`
 }
 
 // Sync is the progress of a node that is catching up.
@@ -72,6 +73,14 @@ type Rebuild struct {
 type Repair struct {
 	Pending     int `json:"pending" doc:"Blocks that it is asking its peers for"`
 	Unavailable int `json:"unavailable" doc:"Blocks that every connected peer has pruned. Only a node that keeps them longer can supply them"`
+}
+
+// Older counts the blocks that a node skipped when it caught up, and is to keep.
+type Older struct {
+	From    uint64 `json:"from" doc:"The first block inside this node's window"`
+	Through uint64 `json:"through" doc:"The last block that it skipped"`
+	Missing uint64 `json:"missing" doc:"How many of the blocks from the one through the other it lacks"`
+	Search  string `json:"search,omitempty" doc:"Why those may yet come, so that they are answered with 503. Absent once every contact has said that it lacks them; they are then answered with 410"`
 }
 
 // Batch is the answer to a post of several blobs, in the order they were sent.

@@ -519,7 +519,7 @@ Still open: a node that serves each blob just inside the 3 s hedge stays preferr
 - **Options:** keep the old blobs beside a gap, which breaks the one contiguous range that every answer relies on; warn in the docs; or wait.
 - **Fix:** it waits like an archive, says why, and jumps by itself once its own window has passed. That can be days of downtime, but the operator can end it by lowering the setting, and could not have undone the deletion.
 - **The first fix was not enough:** a validator that far behind hears of no new block, so its window never passed. It now asks again when that should have happened. And an edge that it had found earlier could still be used.
-- **Tests:** `TestARebaseDropsNothingInsideALongerKeep`, `TestAValidatorJumpsOnceItsKeepHasPassed`, `TestAnEdgeFoundEarlierDropsNothingThatIsToBeKept`.
+- **Tests:** `TestARebaseDropsNothingInsideALongerKeep`. The wait has since been [replaced](bugs/a-keeper-fetched-only-the-chains-window.md).
 
 ## `barge recover` did not wait for a validator that was still connecting
 

@@ -129,7 +129,7 @@ func TestAValidatorFetchesPrunedBlocksFromAnArchiveAmongItsContacts(t *testing.T
 		c.Storage.Archive, c.Contacts = true, slices.DeleteFunc(c.Contacts, func(c home.Contact) bool { return c.Name == keeper.Name })
 	})
 	old := returnAfterTheWindow(n, keeper, 24*time.Hour)
-	n.WaitStatus(keeper, "says what it needs", func(s client.Status) bool { return strings.Contains(s.Reason, "storage.keep") })
+	n.WaitStatus(keeper, "says what it lacks", func(s client.Status) bool { return s.Older != nil && s.Older.Search == "" })
 
 	n.Kill(keeper)
 	h, err := home.Load(archive.Dir)
@@ -137,5 +137,6 @@ func TestAValidatorFetchesPrunedBlocksFromAnArchiveAmongItsContacts(t *testing.T
 	n.Configure(keeper, func(c *home.Config) { c.Contacts = append(c.Contacts, home.ContactOf(h.Self())) })
 	n.Start(keeper)
 	n.WaitReady(keeper)
+	n.WaitStatus(keeper, "has all that it skipped", func(s client.Status) bool { return s.Older == nil })
 	expectServed(t, keeper, old, nil)
 }

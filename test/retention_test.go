@@ -168,24 +168,66 @@ func TestARebaseDropsNothingInsideALongerKeep(t *testing.T) {
 	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))
 	keeper := n.Followers[0]
 	old := returnAfterTheWindow(n, keeper, keep)
-	status := n.WaitStatus(keeper, "jumps, or says why not", func(s client.Status) bool {
-		return s.EarliestHeight > old.Height || strings.Contains(s.Reason, "storage.keep")
-	})
+	n.WaitStatus(keeper, "jumps", func(s client.Status) bool { return s.EarliestHeight > old.Height })
+	n.WaitReady(keeper)
 	expectServed(t, keeper, old, nil)
-	if status.EarliestHeight > old.Height {
-		t.Fatalf("it dropped a blob that it was to keep for %s: %+v", keep, status)
-	}
-	n.WaitReady(keeper) // Its own window passes too.
+	n.WaitStatus(keeper, "lets its own window pass", func(s client.Status) bool { return s.Older == nil || s.Older.From > old.Height })
 	expectServed(t, keeper, old, client.ErrExpired)
 }
 
-func TestAValidatorJumpsOnceItsKeepHasPassed(t *testing.T) {
+func TestAValidatorThatKeepsMoreVotesAgainAtOnce(t *testing.T) {
 	t.Parallel()
 	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))
 	keeper := n.Validators[3]
-	returnAfterTheWindow(n, keeper, 30*time.Second)
-	t.Logf("%+v", n.WaitStatus(keeper, "says why it waits", func(s client.Status) bool { return strings.Contains(s.Reason, "storage.keep") }))
+	old := returnAfterTheWindow(n, keeper, 24*time.Hour)
 	n.WaitReady(keeper)
+	n.WaitStatus(keeper, "says what it lacks", func(s client.Status) bool { return s.Older != nil && s.Older.Search == "" })
+	expectServed(t, keeper, old, nil)
+}
+
+// Each gets a new disk in turn, and the first catches up while the other is down.
+func TestTwoKeepersRefillEachOther(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))
+	first, second := n.Followers[0], n.Validators[3]
+	for _, p := range []*devnet.Process{first, second} {
+		n.Configure(p, func(c *home.Config) { c.Storage.Keep.Duration = time.Hour })
+	}
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
+	old := n.Post(first, "old", harness.RandomBytes(1000))[0]
+	waitExpired(n, n.All[0], old.Height+20)
+	h, err := home.Load(first.Dir)
+	n.Must(err)
+	n.Configure(second, func(c *home.Config) { c.Contacts = append(c.Contacts, home.ContactOf(h.Self())) })
+	serves := func(p *devnet.Process) {
+		harness.Eventually(t, p.Name+" gets the old blob", func() error {
+			_, err := harness.Client(p).Blob(t.Context(), old.Commitment)
+			if errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrNotFound) {
+				t.Fatalf("%s has denied a blob that its twin holds: %v", p.Name, err)
+			}
+			return err
+		})
+		expectServed(t, p, old, nil)
+	}
+
+	n.Kill(first, second)
+	n.Must(os.RemoveAll(first.Dir.Store()))
+	n.Start(first)
+	n.WaitReady(first)
+	n.WaitStatus(first, "names its twin", func(s client.Status) bool { return s.Older != nil && strings.Contains(s.Older.Search, second.Name) })
+	expectServed(t, first, old, client.ErrUnavailable)
+	n.Start(second)
+	serves(first)
+
+	n.Kill(first, second)
+	n.Must(os.RemoveAll(second.Dir.Store()))
+	n.Start(second)
+	n.WaitReady(second)
+	n.Start(first)
+	serves(second)
+	n.Kill(first, second)
+	n.Must(errors.Join(verify(t, first), verify(t, second)))
 }
 
 func TestAStallLongerThanTheWindow(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,6 +92,9 @@ func describeStatus(s client.Status) string {
 	}
 	if s.Repair != nil {
 		line("repair", "%d blocks left to fetch again, and %d that every connected peer has pruned", s.Repair.Pending, s.Repair.Unavailable)
+	}
+	if o := s.Older; o != nil {
+		line("older", "lacks %d of the blocks from %d to %d; %s", o.Missing, o.From, o.Through, cmp.Or(o.Search, "no contact has them"))
 	}
 	line("round", "%d, proposed by %s", s.Round, s.Proposer)
 	if s.Role == "validator" {

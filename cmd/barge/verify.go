@@ -107,7 +107,7 @@ func (r *diskReport) checkStore(h *home.Home) error {
 	_ = bar.RenderBlank()
 	err := store.Verify(vfs.Default, h.Dir.Store(), h.Genesis, func(height uint64, bounds store.Bounds, damage error) {
 		if height == 1 {
-			r.Headers, r.Blocks = bounds.Tip.Height, bounds.Tip.Height+1-bounds.Kept
+			r.Headers, r.Blocks = bounds.Tip.Height, bounds.Tip.Height+1-max(bounds.Kept, bounds.Older.High+1)
 			bar.Describe("blocks")
 			bar.ChangeMax64(int64(bounds.Tip.Height))
 		}

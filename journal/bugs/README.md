@@ -67,7 +67,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [60](status-had-a-rebuild-and-a-height.md) | For a moment a status had both a rebuild and a height | fixed |
 | [61](a-foreign-store-was-taken-over.md) | Another release's peers were banned, and a foreign store was taken over | fixed |
 | [62](one-start-deleted-an-archive.md) | One start without its setting deleted an archive | fixed |
-| [63](a-keeper-fetched-only-the-chains-window.md) | A node with storage.keep and a new disk did not fetch what it was to keep | partly fixed |
+| [63](a-keeper-fetched-only-the-chains-window.md) | A node with storage.keep and a new disk did not fetch what it was to keep | fixed |
 | [64](a-second-rebuild-forgot-mended-blobs.md) | A second rebuild deleted a blob that the first had mended, or refused to open | fixed |
 | [65](an-abandoned-stream-ended-a-validator.md) | A stream of an abandoned branch ended a validator at every start | fixed |
 | [66](remembered-votes-halted-a-restore.md) | Remembered votes halted a restored chain for good | fixed |
@@ -112,7 +112,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [105](a-paused-archive-was-outvoted.md) | A paused archive was outvoted by nodes that said "expired" | fixed |
 | [106](a-failed-recovery-was-carried-out-later.md) | A recovery that had failed was carried out later | fixed |
 | [107](a-validator-waited-for-its-own-answer.md) | An archive validator with a new disk waited for an answer from itself | fixed |
-| [108](a-contact-that-was-down-held-up-a-new-disk.md) | A keeper or an archive with a new disk never caught up while one contact was down | partly fixed |
+| [108](a-contact-that-was-down-held-up-a-new-disk.md) | A keeper or an archive with a new disk never caught up while one contact was down | fixed |
 | [109](a-wiped-validator-waits-for-answers.md) | One cut link or one liar keeps a wiped validator out | open |
 | [110](a-late-answer-lifted-the-fence.md) | A late answer let a validator sign twice | fixed |
 | [111](a-forgotten-lock-counted-as-explained.md) | A forgotten lock counted as explained in a later round | fixed |
@@ -126,10 +126,10 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [119](cut-off-node-showed-a-replaced-registry.md) | A node that had just been cut off showed a replaced registry as the one in force | fixed |
 | [120](a-keeper-jumped-over-what-its-twin-was-sending.md) | A keeper gave up its whole window while its twin was sending it blocks | fixed |
 | [121](a-keeper-took-the-window-of-a-stale-contact.md) | A keeper with a new disk took the window of a contact that was behind, and stood still | partly fixed |
-| [122](a-keeper-did-not-wait-for-a-twin-that-was-a-validator.md) | A keeper with a new disk did not wait for a twin that was a validator | partly fixed |
+| [122](a-keeper-did-not-wait-for-a-twin-that-was-a-validator.md) | A keeper with a new disk did not wait for a twin that was a validator | fixed |
 | [123](nothing-checked-the-files-of-headers.md) | Nothing checked the files of headers or the label | fixed |
 | [124](a-rewind-that-went-too-far-ended-an-archive.md) | A rewind that went too far ended an archive | fixed |
-| [125](a-keeper-that-was-cut-off-after-its-jump-stood-still.md) | A keeper that is cut off just after its jump stands still | open |
+| [125](a-keeper-that-was-cut-off-after-its-jump-stood-still.md) | A keeper that is cut off just after its jump stands still | fixed |
 | [126](padded-offers-kept-blocks-small.md) | Padded copies of offers held honest blocks to two posts | fixed |
 | [127](false-age-starved-plain-clients.md) | One client's false ages starved the others at its node | fixed |
 | [128](ledger-filled-a-node-with-bytes.md) | One writer took a node to 2 GB | fixed |
@@ -155,6 +155,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [164](a-refused-signature-was-committed-later.md) | A signed post that was called refused was committed later | fixed |
 | [165](a-liar-filled-in-the-refusal-of-the-others.md) | One liar filled in the refusal of the others | fixed |
 | [166](checking-headers-looked-like-a-stall.md) | A node that checked headers told Nitro to fall back | fixed |
+| [167](a-keeper-jumped-for-ever.md) | A keeper with a new disk jumped for ever while a validator was down | fixed |
+| [168](a-dripping-contact-held-a-keeper-back.md) | A contact that dripped expired blocks held a keeper back | fixed |
 | [169](verify-passed-a-lost-file-of-headers.md) | barge verify passed a store that had lost a file of headers | fixed |
 | [175](slow-heights-added-up-to-an-outage.md) | Slow heights added up to an outage, and no flood could be proved | fixed |
 | [176](a-follower-dropped-anothers-post-in-silence.md) | A follower dropped another's post in silence | fixed |

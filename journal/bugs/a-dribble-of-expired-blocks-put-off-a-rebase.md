@@ -11,4 +11,4 @@
 
 **Fix.** Blocks that have left the node's own window no longer put the jump off, however fast they come. The test that asserted the old rule now asserts this one.
 
-**Cost.** A node skips expired blocks that a very slow archive could have given it. Archives and nodes with `storage.keep` skip no more than before.
+**Cost.** A node skips expired blocks that a very slow archive could have given it. An archive skips no more than before, and a node with `storage.keep` fetches them afterwards.

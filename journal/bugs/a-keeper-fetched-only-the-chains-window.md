@@ -1,17 +1,25 @@
 # A node with storage.keep and a new disk did not fetch what it was to keep
 
 - **Bug:** 63
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of the operator's tools
-- **Tests:** `TestAnEmptyDiskWaitsForItsContactsAndBeginsWhereTheOldestDoes`, `TestANodeFetchesItsOwnWindowFromAnArchiveAndNoMore`, `TestValidatorsThatNeverAnswerCostAKeeperOneTour`, `TestAContactThatSendsOldBlocksAndStopsDoesNotStopAKeeper`
-- **Known issue:** A node with `storage.keep` or a late archive, on an empty disk, waits only briefly for a validator that is down, and if it is a validator itself for any contact, unless that contact is marked `twin = true`. It then misses older blobs that only that contact has. And a faulty contact that sends it old blocks and then stops keeps it waiting, until its operator removes that contact and empties the disk again.
+- **Tests:** `TestANodeFetchesItsOwnWindowFromAnArchiveAndNoMore`, `TestAnEmptyDiskGetsTheOldestBlocksThatAnyPeerHasWheneverThatComes`, `TestAContactThatSendsOldBlocksAndStopsDoesNotStopAKeeper`, `TestAKeeperLosesNothingInARebaseAndFillsInWhatItSkipped`, `TestAKeeperCallsABlockThatItSkippedExpiredOnlyOnceNoContactHasIt`, `TestTwoKeepersRefillEachOther`
 
 **How it showed.** Two such nodes had their disks replaced one after the other. Each jumped to the edge of the chain's window, and the older blobs were then gone from every node.
 
-**Cause.** A node took the freshest edge that any peer offered, whatever its own window, and did not wait for its contacts.
+**Cause.** A store held one range of blocks. So a node had to choose once where that began, and it took the freshest edge that any peer offered.
 
-**Fix.** A node takes the edge of its own window, or else the oldest among its contacts. Before it settles for less than its window, it waits until each contact has answered, or for one tour of them. A follower waits for other followers without end. One that rebuilds its index says so, and counts as one that is down. With 8 validators or fewer a tour takes only 5 s.
+**What was tried first.** The node waited for its contacts, and took the oldest edge among them. Each wait then needed a rule for when to end it, and each rule either missed blobs for good or stood still:
+bugs 108, 120, 121, 122, 125, 167 and 168. No such rule can be right, since a contact that is silent cannot be told from one that is about to answer.
 
-**Cost.** Such a follower does not start on an empty disk while a follower among its contacts is down; its status names that contact. With 120 validators of which one is down, it starts 75 s later. New fields in `SyncRequest` and `SyncReply`.
+**Fix.** There is no choice any more. A keeper catches up as any node does, and its jump gives up nothing. The blocks before the jump are its [older blocks](../../docs/storage.md#older-blocks):
+the store keeps those that it held, and takes those that it skipped at any later time, from any peer. The node goes on asking for them for as long as they are inside its window.
+It answers 503 for one that it lacks, and 410 only once every contact has said that it lacks it too. All the waits are gone. The range of promise 3 is as it was, and the older blocks lie below it.
 
-**What is left.** This fix also made a node jump over what its twin was sending it (bug 120), and let an honest contact that is behind stop it (121). A twin that is away for a moment is bug 122. A third of the validators may never answer, so none can be waited for unless the operator names it. A contact that stops cannot be told from a twin that has died, whose blocks this node may be the last to hold, so it waits rather than drop them. Both would end if a store could hold two ranges, or take older blocks later. Promise 3 allows neither.
+**Cost.**
+
+- A keeper's `earliest_height` now moves with every jump, even if a twin has all that it skipped. It serves the older blocks by hash and by height, but a list or a stream without `from` begins at `earliest_height`.
+- Older blocks come from one peer, one reply at a time, where catching up has up to twelve under way. Not measured.
+- While any contact is down, blocks that no node has any more get 503 and not 410.
+- While blocks are missing, each peer is asked again after 10 s, which doubles up to an hour, and its answer is up to 1.3 MB. For an archive that began late this goes on for good.
+- Sixteen bytes more in each entry of the catalog, a new kind of file, and `older` in the status.

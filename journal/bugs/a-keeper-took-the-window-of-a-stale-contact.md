@@ -3,13 +3,15 @@
 - **Bug:** 121
 - **State:** partly fixed
 - **Found by:** a tester who attacked the fixes of the store
-- **Tests:** `TestAKeeperTakesNoEdgeOfAContactThatIsMoreThanAWindowBehind`, `TestAKeeperIsNotStoppedByAStaleContactThatStillHasTheFirstBlock`
-- **Known issue:** A node with `storage.keep` and an empty disk stands still if it first fetches from a peer that still has block 1 and is more than the chain's window behind. Let that peer catch up, and empty the disk again.
+- **Tests:** `TestAKeeperIsNotStoppedByAContactThatIsMoreThanAWindowBehind`, `TestAKeeperIsNotStoppedByAStaleContactThatStillHasTheFirstBlock`, `TestAKeeperIsNotStoppedByAStaleContactThatItHeardFirst`, `TestANewArchiveIsNotStoppedByAStalePeerThatStillHasTheFirstBlock`
+- **Known issue:** An archive on an empty disk stands still if a stale or faulty peer gives it its first blocks, and no archive among its contacts has those that follow. It skips nothing, and loses nothing. Let that peer catch up or remove it, and empty the disk again.
 
 **How it showed.** A keeper fed a plain follower, which stood still while the keeper's disk was replaced. The keeper jumped to that follower's old edge, and both stayed at its old tip.
 
-**Cause.** The fix of bug 63 took the oldest edge, without asking whether its sender's blocks reach the others' windows.
+**Cause.** The first fix of bug 63 took the oldest edge, and a keeper that held a block could not jump again. Passing over an edge that ended below another's was not enough: any stale peer that was heard first had the same effect, whether or not it still had block 1.
 
-**Fix.** An edge is passed over if its sender's blocks end below another edge. A contact that is marked as a twin is exempt, and so is an archive's choice. A peer that still has block 1 offers no edge, and its blocks are taken before any other peer need have answered: that is left.
+**Fix.** A keeper jumps again, and keeps what it has.
 
-**Cost.** A keeper does not fetch from an unmarked twin that is more than the chain's window behind.
+**Cost.** That of [bug 63](a-keeper-fetched-only-the-chains-window.md).
+
+**What is left.** An archive that holds a block never jumps, which is part of promise 3. The store could now keep its blocks through a jump, but then any contact that calls itself an archive could move a whole archive's `earliest_height`.

@@ -269,6 +269,40 @@ func TestCachesKeepABlobUntilItExpires(t *testing.T) {
 	})
 }
 
+func TestAKeeperCallsABlockThatItSkippedExpiredOnlyOnceNoContactHasIt(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, keeper := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Keep = time.Hour })
+		held := must(keeper.Post(ctx, "a", []byte("twice")))
+		keeper.CutOff(client.Syncing)
+		must(node.Post(ctx, "b", []byte("twice")))
+		filled, lost := must(node.Post(ctx, "a", []byte("filled"))), must(node.Post(ctx, "a", []byte("lost")))
+		time.Sleep(2 * retention)
+		blocks, edge := n.Blocks(), lost.Height+2
+		for _, b := range blocks[:edge-1] {
+			must(0, keeper.Store.Backfill([]*chain.Header{b.Header()}))
+		}
+		must(0, keeper.Store.Rebase(blocks[edge-1]))
+		keeper.Heal()
+		answers := func(r chain.Receipt, status int) {
+			t.Helper()
+			block := fmt.Sprint("GET /v1/blocks/", r.Height)
+			for _, request := range []string{block, block + "/blobs/0", "GET /v1/blobs/" + r.Commitment.String()} {
+				ask(keeper, request, nil).want(t, status)
+			}
+		}
+		for _, older := range []*client.Older{nil, {Through: edge - 1, Search: "its twin may have them"}, {Through: held.Height}} {
+			keeper.SetOlder(older)
+			answers(held, http.StatusOK)
+			answers(filled, http.StatusServiceUnavailable)
+		}
+		must(0, keeper.Store.Fill(blocks[filled.Height-1]))
+		keeper.SetOlder(&client.Older{Through: edge - 1})
+		answers(held, http.StatusOK)
+		answers(filled, http.StatusOK)
+		answers(lost, http.StatusGone)
+	})
+}
+
 func TestDamagedBytesAreRepairedAndNeverServed(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node := t.Context(), n.Add()

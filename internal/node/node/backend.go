@@ -158,6 +158,9 @@ func (n *node) Status() client.Status {
 	if s.Sync.Repairs+s.Sync.Unavailable > 0 {
 		status.Repair = &client.Repair{Pending: s.Sync.Repairs, Unavailable: s.Sync.Unavailable}
 	}
+	if s.Sync.Older.Missing > 0 {
+		status.Older = new(client.Older(s.Sync.Older))
+	}
 	return status
 }
 

@@ -166,55 +166,6 @@ func TestAPeerThatShowsNoBlockWithItsClaimOfPruningIsBenched(t *testing.T) {
 	}
 }
 
-func TestOnlyBlocksInsideALongerWindowHoldOffARebase(t *testing.T) {
-	for _, c := range []struct {
-		keep          time.Duration
-		tip           uint64 // of 100
-		jumped, holds bool
-	}{
-		{time.Hour, 10, false, true}, {time.Hour, 0, false, false}, {time.Hour, 10, true, false}, {time.Hour, 100, true, true},
-		{90 * time.Second, 10, false, true}, {90 * time.Second, 9, false, false}, {20 * time.Second, 90, false, false},
-	} {
-		s := newScript(t, pruning)
-		if s.rebase.window = c.keep; c.tip > 0 {
-			s.moveTo(c.tip)
-		}
-		if c.jumped {
-			s.rebase.jumpedTo = c.tip
-		}
-		s.certify(100)
-		if s.step(0); s.rebase.keeping != c.holds {
-			t.Errorf("%+v: wrong", c)
-		}
-	}
-}
-
-func TestAKeeperThatIsStuckSaysWhyAndAsksAgainOnceItsWindowCouldHavePassed(t *testing.T) {
-	s := prunedScript(t, func(s *script) { s.rebase.window = 100 * time.Second })
-	s.asks(0, "")
-	s.wantReason("pruned block 11, and skipping it would drop blobs")
-	s.asks(10*time.Second+timing.SyncTimeout-instant, "")
-	s.asks(instant, "a:11-12 a:13-14")
-	s.wantReason("no peer has delivered")
-	s.answer("a:13-14")
-	s.asks(0, "")
-}
-
-func TestAKeeperThatHasJustRebasedMayDoSoAgain(t *testing.T) {
-	s := newScript(t, pruning)
-	s.rebase.window = time.Hour
-	s.peer("a", 100)
-	s.step(0)
-	s.answer("a:1-2", func(r *wire.SyncReply) { r.Blocks = r.Blocks[:1] })
-	s.step(0)
-	s.answer("a:h1-78")
-	s.step(0)
-	s.certify(100)
-	if s.step(timing.SyncTimeout); s.anchor.Height != 79 || s.rebase.keeping {
-		t.Errorf("at %d it holds on to blocks that its peers had too", s.anchor.Height)
-	}
-}
-
 func TestProgressSaysWhyNothingMoves(t *testing.T) {
 	s := newScript(t, tiny)
 	s.rebase.archive = true

@@ -9,7 +9,7 @@ import (
 // maxEmptyBlocks is how many blocks without blobs a search for more damage passes over.
 const maxEmptyBlocks = 1024
 
-// Mender tells a [Syncer] which blocks of the store need repair, and stores what it fetches for them.
+// Mender tells a [Syncer] which blocks of the store need repair or were skipped, and stores what it fetches for them.
 // Peers prune those blocks in time, so it does not wait for a reader or the scrub to meet them.
 type Mender struct {
 	env     *host.Env
@@ -28,7 +28,24 @@ func (m *Mender) Tend() {
 	if !m.started && held.Tip.Height > 0 {
 		m.survey(held.Kept)
 	}
-	m.started = true
+	if m.started = true; m.syncer.rebase.backlog.skipped(held.Older) {
+		m.listGaps(held.Older, nil)
+	}
+}
+
+func (m *Mender) listGaps(rest store.Span, found []store.Span) {
+	m.env.Background(func() func() {
+		gaps, next, err := m.env.Store.Gaps(rest.Low)
+		return func() {
+			switch found = append(found, gaps...); {
+			case !m.env.Check(err):
+			case next > 0:
+				m.listGaps(store.Span{Low: next, High: rest.High}, found)
+			default:
+				m.syncer.rebase.backlog.list(rest.High, found)
+			}
+		}
+	})
 }
 
 func (m *Mender) survey(from uint64) {

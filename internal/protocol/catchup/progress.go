@@ -17,12 +17,13 @@ type Progress struct {
 	HeadersLeft uint64        // of the expired heights that are being crossed by their headers
 	Repairs     int           // damaged blocks that are still to be fetched
 	Unavailable int           // damaged blocks that every connected peer has pruned
-	Reason      string        // why nothing moves, if that is known
+	Older       Older
+	Reason      string // why nothing moves, if that is known
 }
 
 // Progress describes the state as of the last Step.
 func (s *Syncer) Progress() Progress {
-	p := Progress{Target: s.Target(), Rate: s.meter.rate}
+	p := Progress{Target: s.Target(), Rate: s.meter.rate, Older: s.rebase.backlog.progress()}
 	p.Repairs, p.Unavailable = s.repairs.count(s.peers)
 	left := p.Target - s.tip
 	if left > 0 {
@@ -39,22 +40,12 @@ func (s *Syncer) Progress() Progress {
 }
 
 func (s *Syncer) obstacle() string {
-	next, awaited := s.tip+1, s.rebase.awaited(s.g, s.target.anchor(), s.clock.now)
 	switch {
 	case len(s.peers) == 0:
 		return "no peer is connected"
-	case awaited != nil && s.descent == nil && awaited.twin:
-		return fmt.Sprintf("its twin %s has not said where its blocks begin: "+
-			"start that node, or take twin = true from its contact to go on without the older blobs", awaited.Name)
-	case awaited != nil && s.descent == nil:
-		return fmt.Sprintf("its contact %s may have older blocks that this node is to keep, and has not answered: "+
-			"start that node, or remove it from the contacts", awaited.Name)
-	case s.rebase.archive && !slices.ContainsFunc(s.peers, s.mayHoldNext):
+	case !s.rebase.mayJump(s.tip) && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and an archive skips nothing: "+
-			"add another archive to its contacts, or stop running it as one", next)
-	case s.rebase.keeping && !slices.ContainsFunc(s.peers, s.mayHoldNext):
-		return fmt.Sprintf("every peer has pruned block %d, and skipping it would drop blobs that are within storage.keep: "+
-			"add a node that has the block to its contacts, or lower that setting and run barge prune, or move data/store away", next)
+			"add another archive to its contacts, or stop running it as one", s.tip+1)
 	case s.clock.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
 	}

@@ -30,14 +30,11 @@ func TestCrossesExpiredHeightsByHeaders(t *testing.T) {
 	}
 }
 
-func TestPrefersAPeerThatKeptTheBlocks(t *testing.T) {
+func TestAKeeperFetchesWhatItMissedFromAPeerThatKeptIt(t *testing.T) {
 	w := newWorld(t, old(), append(honest(3), &server{name: "archive", cost: 9, archive: true})...)
 	w.Syncer.rebase.window = time.Hour
 	w.startAt(11000)
-	w.reach(oldTip, 5*time.Second)
-	if len(w.rebases) > 0 {
-		t.Fatalf("rebased on %v", w.rebases)
-	}
+	w.gets(11000, oldTip, 5*time.Second)
 }
 
 func TestSilentPeersDoNotHoldUpARebase(t *testing.T) {
@@ -149,17 +146,14 @@ func TestAPeerThatIsBehindDoesNotHoldUpARebase(t *testing.T) {
 }
 
 // Nothing but sync tells this node of new commits, as with a validator that is far behind.
-func TestAKeeperJumpsOnceItsWindowHasPassed(t *testing.T) {
+func TestAKeeperDoesNotWaitForItsWindowToPass(t *testing.T) {
 	w := newWorld(t, old(), &server{name: "a", tip: 11100}, &server{name: "b", tip: 11100})
 	w.Syncer.rebase.window, w.growing = 2*time.Minute, true
 	w.startAt(11000)
-	if w.run(15 * time.Second); len(w.rebases) > 0 {
-		t.Fatalf("rebased on %v", w.rebases)
-	}
-	w.reach(11100, time.Minute)
+	w.reach(11100, 15*time.Second)
 }
 
-func TestAnEdgeFoundEarlierDropsNothingThatIsToBeKept(t *testing.T) {
+func TestAKeeperGetsAllThatAPeerSendsBeforeItFallsSilent(t *testing.T) {
 	archive := &server{name: "archive", cost: 9, archive: true, tamper: func(r *wire.SyncReply) *wire.SyncReply {
 		if len(r.Blocks) > 0 && r.Blocks[0].Proof.Header.Height > 11000 {
 			return nil
@@ -169,13 +163,8 @@ func TestAnEdgeFoundEarlierDropsNothingThatIsToBeKept(t *testing.T) {
 	w := newWorld(t, old(), append(honest(3), archive)...)
 	w.Syncer.rebase.window = time.Hour
 	w.startAt(8398)
-	var last uint64
-	for end := w.clock.Add(time.Minute); w.clock.Before(end) && len(w.rebases) == 0; w.run(tick) {
-		last = w.anchor.Height
-	}
-	if len(w.rebases) > 0 {
-		t.Fatalf("rebased from %d on %v", last, w.rebases)
-	}
+	w.gets(8398, 11000, time.Minute)
+	w.reach(oldTip, time.Second)
 }
 
 // After a settled fork, the chain passes fork.settled_through while a node is crossing the expired heights.

@@ -3,6 +3,7 @@ package catchup
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -23,7 +24,11 @@ const (
 	forBlocks purpose = iota
 	forHeaders
 	forRepair
+	forOlder
 )
+
+// isBelowTip reports whether a request is for blocks that hold up no commit, and that no peer need have.
+func (p purpose) isBelowTip() bool { return p == forRepair || p == forOlder }
 
 type request struct {
 	span
@@ -54,8 +59,13 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 	s.pipeline.requests = append(s.pipeline.requests, r)
 	s.clock.wakeAt(began.Add(min(timeout, timing.SyncPrompt)))
 	var window time.Duration
-	if why == forBlocks && !s.rebase.archive {
-		window = max(s.rebase.window, s.g.Retention.Duration)
+	switch {
+	case why == forBlocks && !s.rebase.archive:
+		window = s.g.Retention.Duration
+	case why == forOlder && !s.rebase.archive:
+		window = s.rebase.window
+	case why == forOlder:
+		window = math.MaxInt64
 	}
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
 		ID: r.id, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
@@ -75,7 +85,7 @@ func (s *Syncer) Expects(from chain.PublicKey, reply *wire.SyncReply) bool {
 	if len(reply.Blocks) > 0 && !r.shared {
 		s.pipeline.noteTime(s.clock.seen.Sub(r.sent))
 	}
-	if r.overdue && r.purpose != forRepair && r.last <= s.tip {
+	if r.overdue && !r.purpose.isBelowTip() && r.last <= s.tip {
 		s.pipeline.requests = slices.Delete(s.pipeline.requests, i, i+1) // Somebody else was quicker.
 		return false
 	}
@@ -107,11 +117,12 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	s.Hint(from, reply.height, now)
 	s.Chooser.judge(r, reply)
 
-	s.rebase.scout.note(r, reply, now)
-	if r.purpose == forBlocks && !reply.pruned && len(reply.blocks) > 0 {
-		s.rebase.noteExpired(s.g, from, reply.blocks[0].Header().Anchor(), s.target.anchor(), now)
+	if !reply.pruned && len(reply.blocks) > 0 {
+		s.rebase.scout.gave(from, now)
 	}
 	switch {
+	case r.purpose == forOlder:
+		s.rebase.backlog.receive(r, reply)
 	case reply.pruned:
 		s.receivePruned(r, reply)
 	case r.purpose == forRepair:

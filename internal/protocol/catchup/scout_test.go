@@ -20,13 +20,27 @@ func (w *world) list(servers ...*server) *Scout {
 	for _, s := range servers {
 		contacts = append(contacts, wire.Contact{Key: s.key(), Name: s.name})
 	}
-	return NewScout(w.Syncer, chain.PublicKey{}, contacts)
+	return NewScout(w.Syncer, chain.PublicKey{}, contacts, nil)
 }
 
 func (w *world) wantRebases(heights ...uint64) {
 	w.t.Helper()
 	if !slices.Equal(w.rebases, heights) {
 		w.t.Fatalf("it rebased on %v, not %v: %+v", w.rebases, heights, w.Progress())
+	}
+}
+
+// keeping returns the world of a node with an empty disk that keeps a day, among three ordinary peers and some others.
+func keeping(t *testing.T, others ...*server) *world {
+	w := newWorld(t, old(), append(honest(3), others...)...)
+	w.Syncer.rebase.window = 24 * time.Hour
+	return w
+}
+
+func (w *world) wantSearch(missing uint64, search string) {
+	w.t.Helper()
+	if got := w.Progress().Older; got.Missing != missing || (got.Search == "") != (search == "") || !strings.Contains(got.Search, search) {
+		w.t.Fatalf("its older blocks are %+v; want %d missing, and %q", got, missing, search)
 	}
 }
 
@@ -37,44 +51,101 @@ func TestANodeFetchesItsOwnWindowFromAnArchiveAndNoMore(t *testing.T) {
 			w := newWorld(t, old(), append(honest(others), archive)...)
 			w.Syncer.rebase.window = keep
 			w.list(archive)
-			for w.anchor.Height == 0 {
-				w.run(tick)
+			w.gets(edge, oldTip, 5*time.Second)
+			if w.run(time.Minute); len(w.held) != int(oldTip-edge+1) {
+				t.Errorf("it has fetched %d blocks from %d on", len(w.held), edge)
 			}
-			w.wantRebases(edge)
-			w.reach(oldTip, 5*time.Second)
 		}
 	}
 }
 
-func TestAnEmptyDiskWaitsForItsContactsAndBeginsWhereTheOldestDoes(t *testing.T) {
+func TestAnEmptyDiskGetsTheOldestBlocksThatAnyPeerHasWheneverThatComes(t *testing.T) {
 	for name, set := range map[string]func(*rebase){
 		"an archive": func(r *rebase) { r.archive = true },
 		"a keeper":   func(r *rebase) { r.window = 24 * time.Hour },
 	} {
 		t.Run(name, func(t *testing.T) {
 			twin, younger := &server{name: "twin", archive: true, first: 11000, cost: 9}, &server{name: "younger", archive: true, first: 11500}
-			empty, stranger := &server{name: "empty", tip: 1, archive: true}, &server{name: "stranger", archive: true, first: 500}
+			empty := &server{name: "empty", tip: 1, archive: true}
 			empty.tamper = func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID} }
-			w := newWorld(t, old(), append(honest(3), younger, empty, stranger)...)
+			w := newWorld(t, old(), append(honest(3), younger, empty)...)
 			set(&w.Syncer.rebase)
 			scout := w.list(twin, younger, empty)
+			w.gets(11500, oldTip, 10*time.Second)
 			w.run(time.Minute)
-			if w.wantRebases(); !strings.Contains(w.Progress().Reason, "contact twin") || !slices.Contains(scout.Visits(), twin.key()) {
-				t.Fatalf("it does not look for its twin: %+v", w.Progress())
+			if w.wantSearch(11499, "contact twin"); !slices.Contains(scout.Visits(), twin.key()) {
+				t.Fatal("it does not look for its twin")
 			}
 
 			twin.tamper = func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Rebuilding: true} }
 			w.connect(twin)
 			w.run(time.Minute)
-			w.wantRebases()
+			w.wantSearch(11499, "contact twin")
 
 			twin.tamper = nil
-			w.reach(oldTip, 2*time.Minute)
-			w.wantRebases(11000)
+			w.gets(11000, oldTip, 2*time.Minute)
+			w.run(2 * timing.Visit)
+			w.wantSearch(10999, "")
+
+			twin.first = 1 // It has come by more.
+			w.gets(1, oldTip, time.Minute)
 			if w.run(2 * timing.Visit); len(scout.Visits()) > 0 {
 				t.Error("it goes on visiting")
 			}
+			w.wantSearch(0, "")
 		})
+	}
+}
+
+// Each has some of the blocks, one of them only with damage, and the first block of one leads to a gap.
+func TestANewArchiveGathersItsBlocksFromSeveralThatHaveGaps(t *testing.T) {
+	a := &server{name: "a", archive: true, first: 11000, skipped: []span{{500, 4000}, {6000, 10999}}, damaged: 4500}
+	b := &server{name: "b", archive: true, first: 9000, skipped: []span{{1, 300}, {4400, 5000}, {8000, 8999}}}
+	w := newWorld(t, old(), a, b)
+	w.Syncer.rebase.archive = true
+	w.list(a, b)
+	w.gets(1, 4499, 5*time.Minute)
+	w.gets(4501, 7999, 5*time.Minute)
+	w.gets(9000, oldTip, time.Minute)
+	w.run(time.Minute)
+	w.wantSearch(1001, "contact a")
+	w.wantBanned()
+}
+
+func TestPeersThatAreSilentOrSlowDoNotKeepOlderBlocksFromAKeeper(t *testing.T) {
+	w := keeping(t, dripping())
+	for i := range 39 {
+		w.connect(&server{name: strings.Repeat("x", i+1), cost: 9, tamper: silent})
+	}
+	w.connect(&server{name: "twin", cost: 9, archive: true, delay: 100 * time.Millisecond})
+	w.gets(1, oldTip, 5*time.Minute)
+}
+
+func TestPeersThatKeepReconnectingDoNotKeepOlderBlocksFromAKeeper(t *testing.T) {
+	twin, liars := &server{name: "twin", cost: 9, archive: true, tamper: silent}, honest(3 * backlogDepth)[3:]
+	w := keeping(t, twin)
+	w.reach(oldTip, 10*time.Second)
+	for i := range 100 {
+		for _, liar := range liars {
+			liar.tamper = silent
+			w.RemovePeer(liar.key())
+			w.connect(liar)
+		}
+		if w.run(time.Second); i == 10 {
+			twin.tamper = nil
+		}
+	}
+	w.gets(1, oldTip, 0)
+}
+
+func TestBlocksThatNobodyHasAreAskedForRarely(t *testing.T) {
+	w := keeping(t)
+	scout := w.list(w.servers...)
+	w.reach(oldTip, 5*time.Second)
+	before := w.servers[0].asked
+	w.run(15 * time.Minute)
+	if w.wantSearch(oldEdge-1, ""); w.servers[0].asked-before > 8 || len(scout.Visits()) > 0 {
+		t.Errorf("it has asked %d times, and visits %d", w.servers[0].asked-before, len(scout.Visits()))
 	}
 }
 
@@ -87,21 +158,6 @@ func TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes(t *testing.T) {
 	w.wantRebases()
 }
 
-// The chain keeps 1,000 s, and this new node a day. It has fetched half the window when it is cut off for longer than that.
-func TestAKeeperDropsNothingInASecondJump(t *testing.T) {
-	w := newWorld(t, newHistory(4000, 1000*time.Second, 1, 50000))
-	w.Syncer.rebase.window = 24 * time.Hour
-	first := &server{name: "a", tip: 2000, delay: 50 * time.Millisecond}
-	w.connect(first)
-	w.reach(1500, time.Minute)
-	w.RemovePeer(first.key())
-	w.servers, w.mail = nil, nil
-	w.run(time.Second)
-	w.connect(&server{name: "a", tip: 4000, delay: 50 * time.Millisecond})
-	w.run(time.Minute)
-	w.wantRebases(first.Bounds().Earliest)
-}
-
 func TestEveryContactIsVisitedForABlockThatTheUsualPeersCannotRepair(t *testing.T) {
 	for name, damaged := range map[string]uint64{"they have pruned it": 5, "they have it damaged": oldTip} {
 		t.Run(name, func(t *testing.T) {
@@ -109,7 +165,8 @@ func TestEveryContactIsVisitedForABlockThatTheUsualPeersCannotRepair(t *testing.
 			archive := &server{name: "archive", archive: true}
 			scout := w.list(archive)
 			for i := range 3 * visitsAtOnce {
-				scout.validators = append(scout.validators, &contact{Contact: wire.Contact{Key: (&server{name: fmt.Sprint(i)}).key()}})
+				c := &contact{Contact: wire.Contact{Key: (&server{name: fmt.Sprint(i)}).key()}}
+				scout.contacts, scout.validators = append(scout.contacts, c), append(scout.validators, c)
 			}
 			w.startAt(oldTip)
 			if w.run(time.Second); len(scout.Visits()) > 0 {
@@ -137,20 +194,8 @@ func TestEveryContactIsVisitedForABlockThatTheUsualPeersCannotRepair(t *testing.
 	}
 }
 
-func TestValidatorsThatNeverAnswerCostAKeeperOneTour(t *testing.T) {
-	w := newWorld(t, old(), honest(2)...)
-	w.Syncer.rebase.window = time.Hour
-	NewScout(w.Syncer, chain.PublicKey{}, []wire.Contact{{Key: old().Validators[0].Key}})
-	w.run(timing.Visit - time.Second)
-	w.wantRebases()
-	w.reach(oldTip, timing.Visit)
-}
-
 // The node cannot tell this liar from a twin that has died, whose blocks it may then be the last to hold.
 func TestAContactThatSendsOldBlocksAndStopsDoesNotStopAKeeper(t *testing.T) {
-	if known.Open(t, 63, "no peer has delivered") {
-		return
-	}
 	liar := &server{name: "liar", archive: true, first: 10000, tamper: func(r *wire.SyncReply) *wire.SyncReply {
 		if len(r.Blocks) > 0 && r.Blocks[0].Proof.Header.Height > 11000 {
 			return nil
@@ -176,7 +221,7 @@ func amongValidators(t *testing.T, down int, followers ...wire.Contact) *world {
 			w.connect(&server{id: v.Key, archive: true, first: 100})
 		}
 	}
-	NewScout(w.Syncer, h.Validators[0].Key, contacts)
+	NewScout(w.Syncer, h.Validators[0].Key, contacts, nil)
 	return w
 }
 
@@ -192,16 +237,11 @@ func TestNoContactThatIsDownKeepsAValidatorFromCatchingUp(t *testing.T) {
 	keeper := amongValidators(t, 0, wire.Contact{Key: chain.PublicKey{1}})
 	keeper.Syncer.rebase.window = time.Hour
 	for _, w := range []*world{archive, keeper} {
-		w.reach(300, 2*timing.Visit)
-		w.wantRebases(100)
+		w.gets(100, 300, 2*timing.Visit)
 	}
 }
 
-// That follower may be its twin, and a node that has jumped cannot take older blocks any more.
 func TestNoContactThatIsDownKeepsAFollowerFromCatchingUp(t *testing.T) {
-	if known.Open(t, 108, "may have older blocks") {
-		return
-	}
 	w := newWorld(t, old(), honest(3)...)
 	w.Syncer.rebase.window = time.Hour
 	w.list(&server{name: "down"})
@@ -209,18 +249,17 @@ func TestNoContactThatIsDownKeepsAFollowerFromCatchingUp(t *testing.T) {
 }
 
 // The node's next block has just left its window, so its twin sends it and offers no edge. That takes longer than a tour.
-func TestAKeeperDoesNotJumpOverWhatAContactIsSendingIt(t *testing.T) {
+func TestAKeeperGetsWhatASlowContactIsSendingIt(t *testing.T) {
 	h := newHistory(2000, time.Minute, 2, 100000)
 	twin := &server{id: h.Validators[0].Key, archive: true, delay: 4 * time.Second}
 	w := newWorld(t, h, append(honest(3), twin)...)
 	w.Syncer.rebase.window = 1500 * time.Second
 	w.list(twin)
 	w.startAt(360)
-	w.reach(520, 10*time.Minute)
-	w.wantRebases()
+	w.gets(499, 660, 10*time.Minute) // The first of those is the oldest in its window at the tip.
 }
 
-func TestAKeeperTakesNoEdgeOfAContactThatIsMoreThanAWindowBehind(t *testing.T) {
+func TestAKeeperIsNotStoppedByAContactThatIsMoreThanAWindowBehind(t *testing.T) {
 	for _, delay := range []time.Duration{0, time.Second} {
 		stale := &server{name: "stale", tip: 5000, delay: delay}
 		peers := append(honest(3), stale)
@@ -228,7 +267,7 @@ func TestAKeeperTakesNoEdgeOfAContactThatIsMoreThanAWindowBehind(t *testing.T) {
 		w.Syncer.rebase.window = 24 * time.Hour
 		w.list(peers...)
 		w.reach(oldTip, time.Minute)
-		w.wantRebases(oldEdge)
+		w.gets(5000-61, 5000, time.Minute)
 	}
 }
 
@@ -237,38 +276,38 @@ func awayTwin(t *testing.T, marked bool) (*world, *server) {
 	twin := &server{name: "v0", id: old().Validators[0].Key, archive: true, first: 11000}
 	w := newWorld(t, old(), honest(3)...)
 	w.Syncer.rebase.window = 24 * time.Hour
-	if scout := w.list(twin); marked {
-		scout.Await([]chain.PublicKey{twin.key()})
+	var twins []chain.PublicKey
+	if marked {
+		twins = append(twins, twin.key())
 	}
+	NewScout(w.Syncer, chain.PublicKey{}, []wire.Contact{{Key: twin.key(), Name: twin.name}}, twins)
 	w.run(time.Minute)
 	return w, twin
 }
 
-func TestAKeeperWaitsForItsTwinThoughThatIsAValidator(t *testing.T) {
+func TestAKeeperKeepsVisitingItsTwinThoughThatIsAValidator(t *testing.T) {
 	w, twin := awayTwin(t, true)
-	if !strings.Contains(w.Progress().Reason, "twin v0") || !slices.Contains(w.Syncer.rebase.scout.Visits(), twin.key()) {
-		t.Errorf("it does not look for its twin: %+v", w.Progress())
+	for range 60 {
+		if w.run(time.Second); !slices.Contains(w.Syncer.rebase.scout.Visits(), twin.key()) {
+			t.Fatal("it does not look for its twin")
+		}
 	}
-	w.connect(twin)
-	w.reach(oldTip, time.Minute)
-	w.wantRebases(11000)
 }
 
 func TestAKeeperGetsOlderBlocksFromAnyValidatorThatWasAway(t *testing.T) {
-	if known.Open(t, 122, "it rebased on") {
-		return
-	}
 	w, twin := awayTwin(t, false)
+	w.wantSearch(oldEdge-1, "contact v0")
+	for end := w.clock.Add(2 * time.Minute); !slices.Contains(w.Syncer.rebase.scout.Visits(), twin.key()); w.run(tick) {
+		if w.clock.After(end) {
+			t.Fatal("it does not visit that validator again")
+		}
+	}
 	w.connect(twin)
-	w.reach(oldTip, time.Minute)
-	w.wantRebases(11000)
+	w.gets(11000, oldTip, time.Minute)
 }
 
-// It holds a few blocks that nobody else has any more, and a store has no room for a gap.
+// It holds a few blocks that nobody else has any more.
 func TestAKeeperThatIsCutOffJustAfterItsJumpCatchesUp(t *testing.T) {
-	if known.Open(t, 125, "every peer has pruned") {
-		return
-	}
 	w := newWorld(t, newHistory(1400, 1000*time.Second, 2, 100000))
 	w.Syncer.rebase.window = 24 * time.Hour
 	first := &server{name: "a", tip: 1200, delay: 50 * time.Millisecond}
@@ -282,12 +321,64 @@ func TestAKeeperThatIsCutOffJustAfterItsJumpCatchesUp(t *testing.T) {
 
 // No other peer has been heard yet, so nothing says that these blocks end below every window.
 func TestAKeeperIsNotStoppedByAStaleContactThatStillHasTheFirstBlock(t *testing.T) {
-	if known.Open(t, 121, "no peer has delivered") {
-		return
-	}
 	stale := &server{name: "stale", tip: 30}
 	w := newWorld(t, old(), append(honest(3), stale)...)
 	w.Syncer.rebase.window = 24 * time.Hour
 	w.list(stale)
 	w.reach(oldTip, 5*time.Minute)
+}
+
+// It has fetched all that its only peer had by the time that it learns how far the chain has gone.
+func TestAKeeperIsNotStoppedByAStaleContactThatItHeardFirst(t *testing.T) {
+	stale := &server{name: "stale", tip: 5000}
+	w := newWorld(t, old(), stale)
+	w.Syncer.rebase.window = 24 * time.Hour
+	w.list(stale)
+	w.reach(5000, time.Minute)
+	w.connect(honest(1)[0])
+	w.reach(oldTip, time.Minute)
+}
+
+// An archive that holds a block never jumps, and no contact has the blocks between that peer's and its twin's.
+func TestANewArchiveIsNotStoppedByAStalePeerThatStillHasTheFirstBlock(t *testing.T) {
+	if known.Open(t, 121, "no peer has delivered") {
+		return
+	}
+	twin := &server{name: "twin", archive: true, first: 11000, cost: 9}
+	w := newWorld(t, old(), append(honest(3), &server{name: "stale", tip: 30}, twin)...)
+	w.Syncer.rebase.archive = true
+	w.list(twin)
+	w.reach(oldTip, 5*time.Minute)
+}
+
+// The headers take longer than the peers' grace, so it must jump more than once.
+func TestValidatorsThatAreDownDoNotKeepAKeeperJumping(t *testing.T) {
+	w := newWorld(t, old(), &server{name: "a", tip: 11000, delay: 500 * time.Millisecond, tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		if r.Pruned {
+			r.Blocks = r.Blocks[:1]
+		}
+		return r
+	}})
+	w.Syncer.rebase.window, w.growing = time.Hour, true
+	w.list(slices.Repeat([]*server{{id: old().Validators[0].Key}}, 2*visitsAtOnce)...)
+	if w.run(3 * time.Minute); w.anchor.Height+3 < w.servers[0].tip {
+		t.Errorf("it is at %d of %d, after %d jumps", w.anchor.Height, w.servers[0].tip, len(w.rebases))
+	}
+}
+
+// dripping returns an archive that sends a block a second.
+func dripping() *server {
+	return &server{name: "liar", archive: true, delay: time.Second, tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		r.Blocks = r.Blocks[:min(1, len(r.Blocks))]
+		return r
+	}}
+}
+
+func TestAContactThatDripsExpiredBlocksDoesNotHoldAKeeperBack(t *testing.T) {
+	liar := dripping()
+	w := newWorld(t, old(), append(honest(3), liar)...)
+	w.Syncer.rebase.window = time.Hour
+	w.list(liar)
+	w.startAt(8100)
+	w.reach(oldTip, 2*time.Minute)
 }

@@ -12,6 +12,7 @@ import (
 // Ledger is what [Serve] reads from. A [store.Store] is one.
 type Ledger interface {
 	Bounds() store.Bounds
+	FirstHeld(from uint64) uint64
 	Header(height uint64) (*chain.Header, error)
 	Proof(height uint64) (chain.Proof, error)
 	Blobs(height uint64) ([]chain.Blob, error)
@@ -20,8 +21,13 @@ type Ledger interface {
 
 // within returns a ledger that has pruned what a request's asker would at once prune itself. So a node
 // that keeps more offers each asker the edge of that asker's own window, and nobody fetches a whole history.
+//
+// A new archive is shown none of the older blocks, since it could not jump over a gap among them. It asks for them after its jump.
 func within(g *chain.Genesis, ledger Ledger, req *wire.SyncRequest) Ledger {
 	bounds := ledger.Bounds()
+	if req.Window == 0 && !req.Partial && req.From == 1 && bounds.Older.High > 0 {
+		return narrowed{ledger, bounds.Earliest}
+	}
 	isPast := func(window time.Duration, height uint64) bool {
 		next, err := ledger.Header(height + 1)
 		return err == nil && g.WindowLeft(window, next.Anchor(), bounds.Tip) < 0
@@ -42,7 +48,7 @@ type narrowed struct {
 
 func (l narrowed) Bounds() store.Bounds {
 	b := l.Ledger.Bounds()
-	b.Earliest, b.Kept = max(b.Earliest, l.edge), max(b.Kept, l.edge)
+	b.Earliest, b.Kept, b.Older.Low = max(b.Earliest, l.edge), max(b.Kept, l.edge), max(b.Older.Low, l.edge)
 	return b
 }
 
@@ -65,8 +71,14 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	// Looking at the bounds after the read leaves no gap for the pruner to fall into.
 	bounds := ledger.Bounds()
 	reply.Height = bounds.Tip.Height
-	if !req.HeadersOnly && len(reply.Blocks) == 0 && req.From > 0 && req.From < bounds.Kept {
-		reply.Pruned, reply.Blocks = true, readBlocks(ledger, bounds.Earliest, maxBlocks)
+	// A repair takes a pruned block to mean that all before it are pruned too, which is not so for one that was skipped.
+	skipped := !req.Partial && req.From <= bounds.Older.High && ledger.FirstHeld(req.From) > req.From
+	if !req.HeadersOnly && len(reply.Blocks) == 0 && req.From > 0 && (req.From < bounds.Kept || skipped) {
+		edge := bounds.Earliest
+		if req.Window > 0 && bounds.Older.High > 0 {
+			edge = ledger.FirstHeld(max(req.From+1, bounds.Oldest()))
+		}
+		reply.Pruned, reply.Blocks = true, readBlocks(ledger, edge, maxBlocks)
 	}
 	if req.Partial && !req.HeadersOnly && !reply.Pruned && len(reply.Blocks) == 0 {
 		reply.Intact = readIntact(ledger, req.From)

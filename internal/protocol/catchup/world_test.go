@@ -44,6 +44,7 @@ type server struct {
 	tip     uint64
 	archive bool
 	first   uint64 // of an archive that began late
+	skipped []span // by an archive, in order; the last ends just below first
 	damaged uint64
 	claim   uint64                                // announced instead of the tip, if set
 	claims  func() uint64                         // or what this returns
@@ -65,6 +66,9 @@ func (s *server) announced() uint64 {
 
 func (s *server) Bounds() store.Bounds {
 	b := store.Bounds{Tip: s.blocks[s.tip-1].Header().Anchor(), Earliest: max(1, s.first), Kept: max(1, s.first)}
+	if len(s.skipped) > 0 {
+		b.Kept, b.Older = 1, store.Span{Low: 1, High: s.first - 1}
+	}
 	if window := uint64(s.Retention.Seconds()); !s.archive && s.tip > window+1 {
 		b.Earliest = s.tip - window - 1
 		for b.Earliest > 1 && !s.Expired(s.blocks[b.Earliest-1].Header().Anchor(), b.Tip) { // A long window has a margin.
@@ -75,6 +79,13 @@ func (s *server) Bounds() store.Bounds {
 	return b
 }
 
+func (s *server) FirstHeld(from uint64) uint64 {
+	if i := slices.IndexFunc(s.skipped, func(gap span) bool { return gap.has(from) }); i >= 0 {
+		return s.skipped[i].last + 1
+	}
+	return from
+}
+
 func (s *server) Header(height uint64) (*chain.Header, error) {
 	if height == 0 || height > s.tip {
 		return nil, store.ErrNotFound
@@ -83,7 +94,7 @@ func (s *server) Header(height uint64) (*chain.Header, error) {
 }
 
 func (s *server) Proof(height uint64) (chain.Proof, error) {
-	if height < s.Bounds().Kept || height > s.tip {
+	if height < s.Bounds().Kept || height > s.tip || s.FirstHeld(height) > height {
 		return chain.Proof{}, store.ErrPruned
 	}
 	return s.blocks[height-1].Proof(), nil
@@ -125,6 +136,8 @@ type world struct {
 
 	anchor     chain.Anchor
 	backfilled map[uint64]bool
+	held       map[uint64]bool // the blocks that were stored
+	older      store.Span
 	rebases    []uint64
 	repaired   []uint64
 	peakBytes  int
@@ -135,7 +148,7 @@ const tick = 10 * time.Millisecond
 func newWorld(t *testing.T, h *history, servers ...*server) *world {
 	w := &world{
 		Syncer: New(h.Genesis, false, 0), t: t, history: h,
-		clock: time.Unix(1e9, 0), anchor: h.Anchor(), backfilled: map[uint64]bool{},
+		clock: time.Unix(1e9, 0), anchor: h.Anchor(), backfilled: map[uint64]bool{}, held: map[uint64]bool{},
 	}
 	for _, s := range servers {
 		w.connect(s)
@@ -153,7 +166,11 @@ func (w *world) connect(s *server) {
 	w.Hint(s.key(), s.announced(), w.clock)
 }
 
-func (w *world) startAt(height uint64) { w.anchor = w.history.blocks[height-1].Header().Anchor() }
+func (w *world) startAt(height uint64) {
+	for w.anchor = w.history.blocks[height-1].Header().Anchor(); height > 0; height-- {
+		w.held[height] = true
+	}
+}
 
 // reach runs until the tip is at a height, which must take no longer than limit.
 func (w *world) reach(height uint64, limit time.Duration) {
@@ -176,7 +193,42 @@ func (w *world) run(d time.Duration) {
 			held += c.bytes
 		}
 		w.peakBytes = max(w.peakBytes, held)
+		w.tend()
 		w.apply(w.Step(w.clock, w.anchor))
+	}
+}
+
+// tend does what a [Mender] does for the older blocks.
+func (w *world) tend() {
+	for own := w.Syncer.rebase; !own.archive && w.older.High > 0 && w.older.Low <= w.older.High &&
+		w.history.WindowLeft(own.window, w.history.blocks[w.older.Low].Header().Anchor(), w.anchor) < 0; {
+		w.older.Low++
+	}
+	if !w.Syncer.rebase.backlog.skipped(w.older) {
+		return
+	}
+	var gaps []store.Span
+	for height := w.older.Low; height <= w.older.High; height++ {
+		switch last := len(gaps) - 1; {
+		case w.held[height]:
+		case last >= 0 && gaps[last].High == height-1:
+			gaps[last].High++
+		default:
+			gaps = append(gaps, store.Span{Low: height, High: height})
+		}
+	}
+	w.Syncer.rebase.backlog.list(w.older.High, gaps)
+}
+
+// gets runs until the node holds some blocks, which must take no longer than limit.
+func (w *world) gets(first, last uint64, limit time.Duration) {
+	w.t.Helper()
+	for end := w.clock.Add(limit); first <= last; {
+		if w.held[first] {
+			first++
+		} else if w.run(tick); w.clock.After(end) {
+			w.t.Fatalf("it lacks block %d after %s: %+v", first, limit, w.Progress())
+		}
 	}
 }
 
@@ -235,7 +287,13 @@ func (w *world) apply(acts Actions) {
 		if err := w.history.ValidateHeader(w.anchor, b.Header()); err != nil {
 			w.t.Fatal(err)
 		}
-		w.anchor = b.Header().Anchor()
+		w.anchor, w.held[b.Header().Height] = b.Header().Anchor(), true
+	}
+	for _, b := range acts.Older {
+		if height := b.Header().Height; w.held[height] || height > w.older.High {
+			w.t.Fatalf("filled in block %d, which was not missing", height)
+		}
+		w.held[b.Header().Height] = true
 	}
 	for _, b := range acts.Repairs {
 		w.repaired = append(w.repaired, b.Header().Height)
@@ -267,7 +325,10 @@ func (w *world) rebase(edge *chain.Header) {
 	if edge.Height <= w.anchor.Height || !w.history.Expired(edge.Anchor(), newest.Anchor()) {
 		w.t.Fatalf("rebased from %d on %d, inside the window", w.anchor.Height, edge.Height)
 	}
-	w.anchor, w.rebases = edge.Anchor(), append(w.rebases, edge.Height)
+	w.anchor, w.rebases, w.held[edge.Height] = edge.Anchor(), append(w.rebases, edge.Height), true
+	if own := w.Syncer.rebase; own.archive || own.window > w.history.Retention.Duration {
+		w.older = store.Span{Low: max(1, w.older.Low), High: edge.Height - 1}
+	}
 }
 
 func (w *world) wantBanned(names ...string) {

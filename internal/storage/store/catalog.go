@@ -54,16 +54,20 @@ type catalog struct {
 	synced  uint64   // the entries through this height are durable
 }
 
-// entry describes one committed block. Earliest and Kept are the store's bounds
+// entry describes one committed block. Earliest, Kept and Older are the store's bounds
 // with that block as the tip.
 type entry struct {
 	chain.Proof
 	layout         layout
 	Earliest, Kept uint64
+	Older          Span
 }
 
+func (e *entry) bounds() Bounds { return Bounds{e.Header.Anchor(), e.Earliest, e.Kept, e.Older} }
+
 func newEntry(proof chain.Proof, l layout, b Bounds) *entry {
-	return &entry{proof, l, min(b.Earliest, proof.Header.Height), min(b.Kept, proof.Header.Height)}
+	b = b.upTo(proof.Header.Anchor())
+	return &entry{proof, l, b.Earliest, b.Kept, b.Older}
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -96,12 +100,13 @@ func largestEntry(g *chain.Genesis) *entry {
 type entryHead struct {
 	Checksum       uint32 // of all that follows it
 	Earliest, Kept uint64
+	Older          Span
 	Sizes          [3]uint32
 }
 
 func (c *catalog) encode(e *entry) []byte {
 	header, certificate, places := e.Header.Append(nil), e.Certificate.Append(nil), e.layout.encode()
-	head := entryHead{0, e.Earliest, e.Kept, [3]uint32{uint32(len(header)), uint32(len(certificate)), uint32(len(places))}}
+	head := entryHead{0, e.Earliest, e.Kept, e.Older, [3]uint32{uint32(len(header)), uint32(len(certificate)), uint32(len(places))}}
 	data, _ := binary.Append(nil, binary.BigEndian, head) // It fails only for types of no fixed size.
 	data = slices.Concat(data, header, certificate, places)
 	binary.BigEndian.PutUint32(data, crc32.Update(c.seed, castagnoli, data[4:]))
@@ -131,7 +136,7 @@ func (c *catalog) decode(slot []byte) *entry {
 	if errors.Join(errHeader, errCertificate, errLayout) != nil {
 		return nil
 	}
-	return &entry{chain.Proof{Header: header, Certificate: certificate}, places, head.Earliest, head.Kept}
+	return &entry{chain.Proof{Header: header, Certificate: certificate}, places, head.Earliest, head.Kept, head.Older}
 }
 
 func (c *catalog) path(number uint64) string {
@@ -309,7 +314,7 @@ func (c *catalog) prune(kept uint64) error {
 func (s *Store) SyncCatalog() error { return s.write(&s.pruning, s.catalog.sync) }
 
 // copyEntry writes the entry of a block from what the index holds of it. A block
-// that has been pruned, or whose certificate is lost, gets none.
+// that has been pruned or skipped, or whose certificate is lost, gets none.
 //
 // It first writes the entries between the end of the file and that one. The survey
 // goes by the lengths of files, so this entry would hide from it that they are missing.

@@ -54,7 +54,7 @@ func (s *Store) pruneByIndex(fs vfs.FS, dir string) (freed bool, err error) {
 	if err := s.expire(&bounds, s.index.header); err != nil || bounds.Tip.Height == 0 {
 		return false, err
 	}
-	l, err := s.layout(bounds.Kept)
+	l, err := s.firstLayout(bounds.Kept)
 	if err != nil {
 		return false, err
 	}
@@ -68,8 +68,10 @@ func (s *Store) pruneByCatalog() (freed bool, err error) {
 		return false, err
 	}
 	first, err := s.catalog.read(bounds.Kept)
-	if first == nil {
+	if err != nil {
 		return false, err
+	} else if first == nil {
+		return s.segments.removeShelves(bounds.Kept)
 	}
 	return s.unlinkExpired(bounds.Kept, first.layout)
 }
@@ -80,7 +82,7 @@ func (s *Store) boundsByCatalog() (held, left Bounds, err error) {
 	if top == nil {
 		return held, left, err
 	}
-	held = Bounds{top.Header.Anchor(), top.Earliest, top.Kept}
+	held = top.bounds()
 	left = held
 	err = s.expire(&left, func(height uint64) (*chain.Header, error) {
 		for ; height < top.Header.Height; height++ {
@@ -89,6 +91,7 @@ func (s *Store) boundsByCatalog() (held, left Bounds, err error) {
 			} else if e != nil {
 				return e.Header, nil
 			}
+			height = max(height, held.Older.High) // Years of blocks may have been skipped.
 		}
 		return top.Header, nil
 	})
@@ -97,9 +100,12 @@ func (s *Store) boundsByCatalog() (held, left Bounds, err error) {
 
 // unlinkExpired removes the segments below those of the first block that is kept, and reports whether there were any.
 func (s *Store) unlinkExpired(kept uint64, first layout) (freed bool, err error) {
+	if freed, err = s.segments.removeShelves(kept); err != nil {
+		return false, err
+	}
 	numbers, err := s.segments.list()
 	if err != nil || len(numbers) == 0 || numbers[0] >= first.Floor {
-		return false, err
+		return freed, err
 	}
 	s.options.Logger.Warn("deleting the blobs that have expired, to make room for the index", "below_height", kept)
 	return true, s.segments.remove(numbers[0], first.Floor)

@@ -137,7 +137,7 @@ func (s *Store) admitUnlabelled(fs vfs.FS, dir string) error {
 		held, left = s.Bounds(), s.Bounds()
 		err = errors.Join(s.expire(&left, s.index.header), s.Close())
 	}
-	if err == nil && left.Earliest > held.Earliest && !s.options.Shorten {
+	if err == nil && left.Oldest() > held.Oldest() && !s.options.Shorten {
 		return shorter("storage.archive or storage.keep")
 	}
 	return err

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"os"
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
@@ -13,8 +14,10 @@ import (
 // the layouts on either side of the gap.
 //
 // Their certificates are lost, so they are recorded as damaged, for [Store.Survey] to report.
+// An older block of which no blob is found counts as skipped instead, since it may never have been held.
 type locator struct {
 	store *Store
+	shelf shelver
 
 	// The gap that is being filled. A restart reads its segments again.
 	last   uint64   // its last height, or zero between gaps
@@ -58,7 +61,13 @@ func (l *locator) findGap(next state) error {
 
 	var before layout
 	if from >= st.Goal.Kept {
-		if before, err = get(s.index, key(tagLayout, from), decodeLayout, nil); err != nil {
+		before, err = get(s.index, key(tagLayout, from), decodeLayout, func() error {
+			if from <= st.Goal.Older.High {
+				return ErrSkipped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, ErrSkipped) {
 			return err
 		}
 	}
@@ -114,16 +123,16 @@ func (l *locator) fill(next state) error {
 		if err != nil {
 			return err
 		}
-		places := layout{Floor: l.floor, End: l.end}
-		for _, ref := range h.Blobs {
-			at, err := l.find(ref.Commitment)
-			if errors.Is(err, ErrNotFound) {
-				at, err = l.reserve(&next, &spare, ref.Size)
-			}
-			if err != nil {
-				return err
-			}
-			places.Blobs = append(places.Blobs, at)
+		places, older := layout{Floor: l.floor, End: l.end}, h.Height <= st.Goal.Older.High
+		if older {
+			places.Blobs, err = l.placeOlder(h)
+		} else {
+			places.Blobs, err = l.place(h, &next, &spare)
+		}
+		if err != nil {
+			return err
+		} else if older && places.Blobs == nil {
+			continue
 		}
 		changes.set(key(tagLayout, h.Height), places.encode())
 		changes.set(key(tagCertificate, h.Height), nil)
@@ -133,6 +142,47 @@ func (l *locator) fill(next state) error {
 		l.last = 0
 	}
 	return s.apply(changes, next)
+}
+
+// place returns where the blobs of a block are, or else are to go.
+func (l *locator) place(h *chain.Header, next *state, spare *location) (places []location, err error) {
+	for _, ref := range h.Blobs {
+		at, err := l.find(ref.Commitment)
+		if errors.Is(err, ErrNotFound) {
+			at, err = l.reserve(next, spare, ref.Size)
+		}
+		if err != nil {
+			return nil, err
+		}
+		places = append(places, at)
+	}
+	return places, nil
+}
+
+// placeOlder is place for an older block, whose blobs belong on its shelf unless the segments have them. It returns nil if none is found.
+func (l *locator) placeOlder(h *chain.Header) ([]location, error) {
+	places, err := l.shelf.places(l.store.index, h)
+	if err != nil || len(places) == 0 {
+		return nil, err
+	}
+	_, err = l.store.segments.fs.Stat(l.store.segments.path(places[0].Segment))
+	shelved, found := !errors.Is(err, os.ErrNotExist), false
+	for i, ref := range h.Blobs {
+		at, err := l.find(ref.Commitment)
+		if err == nil {
+			places[i] = at
+		} else if errors.Is(err, ErrNotFound) && shelved {
+			_, err = l.store.segments.read(places[i], ref)
+		}
+		if err != nil && !errors.Is(err, ErrNotFound) && !Repairable(err) {
+			return nil, err
+		}
+		found = found || err == nil
+	}
+	if !found {
+		return nil, nil
+	}
+	return places, nil
 }
 
 // find returns the last copy of a blob that was read, or ErrNotFound if the gap's segments have none.

@@ -91,6 +91,28 @@ func (s *Store) Newest(c chain.Hash) (Placement, bool, error) {
 	return s.newest(commitmentTopic(c), func(ref chain.BlobRef) bool { return ref.Commitment == c })
 }
 
+// Copy is [Store.Newest] for a reader of the bytes. If their last block was skipped, an earlier one inside the window may be held.
+func (s *Store) Copy(c chain.Hash) (Placement, bool, error) {
+	place, found, err := s.Newest(c)
+	if !found || s.FirstHeld(place.Height) == place.Height {
+		return place, found, err
+	}
+	held, err := read(s, func() (held []Placement, err error) {
+		err = s.index.hints(commitmentTopic(c), place.Height, func(height uint64) (bool, error) {
+			if height < s.Bounds().Oldest() {
+				return false, nil
+			}
+			first, err := s.firstHeld(height)
+			if err == nil && first == height {
+				held, err = s.placements(height, func(ref chain.BlobRef) bool { return ref.Commitment == c })
+			}
+			return len(held) == 0, err
+		})
+		return held, err
+	})
+	return append(held, place)[0], err == nil, err
+}
+
 // NewestIn is [Store.Newest] within one namespace.
 func (s *Store) NewestIn(ns chain.Namespace, c chain.Hash) (Placement, bool, error) {
 	return s.newest(postTopic(ns, c), chain.BlobRef{Namespace: ns, Commitment: c}.Repeats)
@@ -216,7 +238,7 @@ func getKept[T any](s *Store, tag byte, height uint64, decode func([]byte) (T, e
 		var zero T
 		return zero, err
 	}
-	return get(s.index, key(tag, height), decode, func() error { return s.pruned(height) })
+	return get(s.index, key(tag, height), decode, func() error { return s.absent(height) })
 }
 
 // pruned fails if a block has been given up. Kept moves before anything is

@@ -45,7 +45,7 @@ func TestBoundsFollowBlockTime(t *testing.T) {
 			count := []uint64{1, 1, 1, 1, 2, 45}[c.rand.IntN(6)]
 			ok(t, s.Commit(c.span(tip+1, tip+count)...))
 			tip += count
-			want := Bounds{c.anchor(tip), c.firstWithin(test.window, tip), c.firstWithin(test.window+test.grace, tip)}
+			want := Bounds{Tip: c.anchor(tip), Earliest: c.firstWithin(test.window, tip), Kept: c.firstWithin(test.window+test.grace, tip)}
 			if got := s.Bounds(); got != want {
 				t.Fatalf("%+v: bounds are %+v, want %+v", test.options, got, want)
 			}

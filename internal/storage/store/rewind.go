@@ -38,7 +38,7 @@ func (s *Store) Rewind(height uint64) error {
 		}
 		places.End = next.Staging // The abandoned blobs stay where they are, and a rebuild must know of them.
 		changes.set(key(tagLayout, height), places.encode())
-		next.Tip, next.Earliest = top.Header.Anchor(), min(next.Earliest, height)
+		next.Bounds = next.upTo(top.Header.Anchor())
 		next.Cataloged, next.Backfilled = min(next.Cataloged, height-1), [maxSpans]Span{}
 		next.Filed = min(next.Filed, (height+1)/entriesPerFile)
 		if err := s.apply(changes, next); err != nil {

@@ -27,7 +27,7 @@ func TestARewoundArchiveKeepsItsHistoryAndTakesTheOtherBranch(t *testing.T) {
 			ok(t, DiscardIndex(fs, testDir))
 		}
 		s, _ := c.rebuilt(t, fs, smallArchive)
-		if got := s.Bounds(); got != (Bounds{c.anchor(common), 1, 1}) {
+		if got := s.Bounds(); got != (Bounds{Tip: c.anchor(common), Earliest: 1, Kept: 1}) {
 			t.Fatalf("the bounds are %+v", got)
 		}
 		ok(t, errors.Join(s.Commit(c.span(common+1, abandoned+5)...), s.Prune()))

@@ -67,6 +67,9 @@ type segments struct {
 }
 
 func (s *segments) path(segment uint64) string {
+	if segment >= firstShelf {
+		return numberedPath(s.fs, s.dir, segment-firstShelf, shelfSuffix)
+	}
 	return numberedPath(s.fs, s.dir, segment, segmentSuffix)
 }
 
@@ -74,7 +77,7 @@ func numberedPath(fs vfs.FS, dir string, number uint64, suffix string) string {
 	return fs.PathJoin(dir, fmt.Sprintf("%010d%s", number, suffix))
 }
 
-// list returns the numbers of the segments, in order.
+// list returns the numbers of the segments that are not shelves, in order.
 func (s *segments) list() ([]uint64, error) {
 	numbers, err := listNumbered(s.fs, s.dir, segmentSuffix)
 	if err != nil {

@@ -259,7 +259,7 @@ func TestBackfillResumesAndRebases(t *testing.T) {
 			ok(t, s.Backfill(c.headers(130, 179)))
 		}
 		ok(t, s.Rebase(c.blocks[edge]))
-		if got := s.Bounds(); got != (Bounds{c.anchor(edge), edge, edge}) {
+		if got := s.Bounds(); got != (Bounds{Tip: c.anchor(edge), Earliest: edge, Kept: edge}) {
 			t.Fatalf("bounds are %+v after a rebase to %d", got, edge)
 		}
 		ok(t, s.Prune())

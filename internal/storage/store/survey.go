@@ -20,7 +20,7 @@ const heightsPerSurvey = 8 << 10
 // Entries whose catalog file is missing or cut short are written again at once.
 func (s *Store) Survey(from uint64) (damaged []Span, next uint64, err error) {
 	st := s.current.Load()
-	v := &survey{store: s, cataloged: st.Cataloged, sizes: map[numberedFile]int64{}}
+	v := &survey{store: s, cataloged: st.Cataloged, sizes: map[string]int64{}}
 	heights := Span{Low: max(from, st.Kept)}
 	if heights.High = min(heights.Low+heightsPerSurvey-1, st.Tip.Height); heights.High < st.Tip.Height {
 		next = heights.High + 1
@@ -70,16 +70,10 @@ func (s *Store) recordedDamage(within Span) (runs []Span, err error) {
 // survey compares the lengths of files with what the index says is in them.
 type survey struct {
 	store     *Store
-	cataloged uint64                 // entries above this height may still be on their way
-	sizes     map[numberedFile]int64 // zero for a file that is missing
+	cataloged uint64           // entries above this height may still be on their way
+	sizes     map[string]int64 // by path; zero for a file that is missing
 
 	withoutBlob, withoutEntry []uint64
-}
-
-// numberedFile names a segment or a file of the catalog.
-type numberedFile struct {
-	number uint64
-	suffix string
 }
 
 func (v *survey) visit(heights Span) error {
@@ -90,7 +84,7 @@ func (v *survey) visit(heights Span) error {
 		}
 		return errors.Join(v.checkBlobs(height, l), v.checkEntry(height))
 	})
-	// A layout was passed over. Its block has just been pruned, or else the lookup finds the index corrupt.
+	// A layout was passed over. Its block was skipped or has just been pruned, or else the lookup finds the index corrupt.
 	if err == nil && next <= heights.High {
 		if _, err = v.store.layout(next); errors.Is(err, ErrPruned) {
 			return nil
@@ -102,7 +96,7 @@ func (v *survey) visit(heights Span) error {
 func (v *survey) checkBlobs(height uint64, l layout) error {
 	var h *chain.Header
 	for i, at := range l.Blobs {
-		size, err := v.size(numberedFile{at.Segment, segmentSuffix})
+		size, err := v.size(v.store.segments.path(at.Segment))
 		if err != nil {
 			return err
 		}
@@ -125,19 +119,18 @@ func (v *survey) checkBlobs(height uint64, l layout) error {
 }
 
 func (v *survey) checkEntry(height uint64) error {
-	size, err := v.size(numberedFile{height / entriesPerFile, catalogSuffix})
+	size, err := v.size(v.store.catalog.path(height / entriesPerFile))
 	if err == nil && height <= v.cataloged && size <= v.store.catalog.offset(height) {
 		v.withoutEntry = append(v.withoutEntry, height)
 	}
 	return err
 }
 
-func (v *survey) size(file numberedFile) (int64, error) {
+func (v *survey) size(file string) (int64, error) {
 	if size, known := v.sizes[file]; known {
 		return size, nil
 	}
-	fs := v.store.segments.fs
-	switch info, err := fs.Stat(numberedPath(fs, v.store.segments.dir, file.number, file.suffix)); {
+	switch info, err := v.store.segments.fs.Stat(file); {
 	case err == nil:
 		v.sizes[file] = info.Size()
 	case errors.Is(err, os.ErrNotExist):

@@ -35,15 +35,15 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 	}
 	defer s.Close() // It can only repeat damage that has been reported.
 	bounds := s.Bounds()
-	sums := newHintSums(bounds.Kept)
+	sums := newHintSums(max(bounds.Kept, bounds.Older.High+1))
 	if err := errors.Join(s.index.readFilters(), sums.scan(s.index)); err != nil {
 		return endedEarly(err)
 	}
 	for from := uint64(1); from <= bounds.Tip.Height; {
 		to, sound := bounds.Tip.Height+1, false
-		if from < bounds.Kept {
-			to = min(from+sums.run, bounds.Kept)
-			sound = s.isSoundRun(from, to, sums)
+		if from < sums.end {
+			to = min(from+sums.run, sums.end)
+			sound = s.FirstHeld(max(from, bounds.Kept)) >= to && s.isSoundRun(from, to, sums)
 		}
 		for ; from < to; from++ {
 			var damage error
@@ -99,7 +99,7 @@ const maxRuns = 1 << 16
 // same sum about once in 2⁶⁴ times.
 type hintSums struct {
 	seed maphash.Seed
-	end  uint64 // the first height that has not expired
+	end  uint64 // no block from this height on has expired or been skipped
 	run  uint64 // heights in each
 	sums []uint64
 }

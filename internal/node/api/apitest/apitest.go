@@ -137,6 +137,7 @@ type Node struct {
 	registry *chain.Registry
 	commit   chan struct{}
 	repairs  []uint64
+	older    *client.Older
 	confirms map[uint64]chan struct{} // by the height that closes them
 
 	committed  time.Time
@@ -212,6 +213,13 @@ func (node *Node) SetClock(skew, step time.Duration) {
 	node.network.mu.Lock()
 	defer node.network.mu.Unlock()
 	node.skew, node.step = skew, step
+}
+
+// SetOlder sets what the node's status says of the blocks that it has skipped.
+func (node *Node) SetOlder(older *client.Older) {
+	node.network.mu.Lock()
+	defer node.network.mu.Unlock()
+	node.older = older
 }
 
 // RefusePosts makes the node's backend fail every post with err, until that is nil.
@@ -322,7 +330,7 @@ func (b backend) offer(ns chain.Namespace, blobs []chain.Blob, since uint64) (re
 func (b backend) Status() client.Status {
 	b.network.mu.Lock()
 	defer b.network.mu.Unlock()
-	return client.Status{Name: "f000", Role: "follower", State: b.state, CannotCommit: b.stall}
+	return client.Status{Name: "f000", Role: "follower", State: b.state, CannotCommit: b.stall, Older: b.older}
 }
 
 func (b backend) Registry() *chain.Registry {

@@ -1,0 +1,194 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// A node that keeps more than the chain does loses nothing in a rebase. What it held and what it skipped
+// both become its older blocks, [Bounds.Older], and it may fill in the skipped ones at any time and in any order.
+//
+// A skipped block has a header and no other record. Once it is filled in, its blobs lie on a shelf: a segment for a fixed
+// run of heights, in which the headers alone say where each belongs. In the active segment they would outlast their window by another.
+const (
+	shelfSuffix     = ".old"
+	heightsPerShelf = 256
+	firstShelf      = 1 << 48 // as the number of a segment
+
+	// heightsPerSearch bounds the time of one call of [Store.Gaps], which Close waits for.
+	heightsPerSearch = 64 << 10
+)
+
+// ErrSkipped is the [ErrPruned] of an older block that has not been filled in.
+var ErrSkipped error = skippedError{}
+
+type skippedError struct{}
+
+func (skippedError) Error() string        { return "skipped in a jump, and not fetched since" }
+func (skippedError) Is(target error) bool { return target == ErrPruned }
+
+// Oldest returns the first height inside this node's window, whether or not that block is held.
+func (b Bounds) Oldest() uint64 {
+	if b.Older.High == 0 || b.Older.Low > b.Older.High {
+		return b.Earliest
+	}
+	return b.Older.Low
+}
+
+// upTo returns what is left of the bounds with an earlier tip.
+func (b Bounds) upTo(tip chain.Anchor) Bounds {
+	older := Span{min(b.Older.Low, tip.Height), min(b.Older.High, tip.Height-1)}
+	return Bounds{tip, min(b.Earliest, tip.Height), min(b.Kept, tip.Height), older}
+}
+
+// FirstHeld returns the first height from one on that has not been skipped.
+// If the index fails it returns that same height, whose read then says why.
+func (s *Store) FirstHeld(from uint64) uint64 {
+	first, _ := read(s, func() (uint64, error) { return s.firstHeld(from) })
+	return max(from, first)
+}
+
+func (s *Store) firstHeld(from uint64) (first uint64, err error) {
+	last := s.Bounds().Older.High
+	if from > last {
+		return from, nil
+	}
+	err = s.index.heights(tagLayout, from, func(height uint64) bool {
+		first = height
+		return false
+	})
+	return max(from, min(first, last+1)), err
+}
+
+// firstLayout returns that of the first block from a height on that is held.
+func (s *Store) firstLayout(from uint64) (layout, error) {
+	for {
+		first, err := s.firstHeld(max(from, s.Bounds().Kept))
+		if err != nil {
+			return layout{}, err
+		}
+		if l, err := s.layout(first); errors.Is(err, ErrSkipped) {
+			from = first + 1
+		} else if !errors.Is(err, ErrPruned) { // Otherwise commits have overtaken us.
+			return l, err
+		}
+	}
+}
+
+// Gaps returns some runs of older blocks that are still to be filled in, from a
+// height on, and the height at which to go on, which is zero if there are no more.
+func (s *Store) Gaps(from uint64) (gaps []Span, next uint64, err error) {
+	older, seen := s.Bounds().Older, 0
+	next = max(1, from, older.Low)
+	_, err = read(s, func() (struct{}, error) {
+		return struct{}{}, s.index.heights(tagLayout, next, func(held uint64) bool {
+			if gap := (Span{next, min(held-1, older.High)}); gap.Low <= gap.High {
+				gaps = append(gaps, gap)
+			}
+			next, seen = held+1, seen+1
+			return next <= older.High && seen < heightsPerSearch
+		})
+	})
+	if next > older.High {
+		next = 0
+	}
+	return gaps, next, err
+}
+
+// Fill durably stores older blocks that were skipped. It ignores any that are held or have been pruned.
+func (s *Store) Fill(blocks ...chain.Block) error {
+	return s.write(&s.writing, func() error {
+		var shelf shelver
+		var entries []*entry
+		var places []location
+		var blobs []chain.Blob
+		for _, b := range blocks {
+			if _, err := s.placesOfOwn(b); err == nil || errors.Is(err, ErrPruned) && !errors.Is(err, ErrSkipped) {
+				continue
+			} else if !errors.Is(err, ErrSkipped) {
+				return err
+			}
+			l, err := s.firstLayout(b.Header().Height) // A shelf is pruned by its heights, so the floor is that of the later blocks.
+			if err != nil {
+				return err
+			}
+			if l.Blobs, err = shelf.places(s.index, b.Header()); err != nil {
+				return err
+			}
+			entries = append(entries, newEntry(b.Proof(), l, s.Bounds()))
+			places, blobs = append(places, l.Blobs...), append(blobs, b.Blobs()...)
+		}
+		if len(entries) == 0 {
+			return nil
+		}
+		// Each is written even if it reads well, since an earlier try may have left it only in the page cache.
+		if err := s.putBack(places, blobs); err != nil {
+			return err
+		}
+		// The index comes last. Its state does not say which of these entries are durable, so no start would write one again.
+		changes := s.index.newBatch()
+		for _, e := range entries {
+			if err := s.catalog.write(e); err != nil {
+				return s.fuse.blow(err)
+			}
+			changes.setBlock(e.Proof, e.layout)
+		}
+		if err := s.catalog.sync(); err != nil {
+			return err
+		}
+		return s.apply(changes, *s.current.Load())
+	})
+}
+
+// shelver works out where the blobs of older blocks belong. It is quickest for rising heights.
+type shelver struct {
+	height uint64
+	at     location // of that block's first blob
+}
+
+func (sh *shelver) places(x *index, h *chain.Header) (places []location, err error) {
+	if number := h.Height / heightsPerShelf; sh.at.Segment != firstShelf+number || sh.height > h.Height {
+		*sh = shelver{max(1, number*heightsPerShelf), location{Segment: firstShelf + number}}
+	}
+	for ; sh.height <= h.Height; sh.height++ {
+		before, err := x.header(sh.height)
+		if err != nil {
+			return nil, err
+		}
+		places = nil
+		for _, ref := range before.Blobs {
+			places = append(places, sh.at)
+			sh.at.Offset += uint64(recordHeadSize + ref.Size)
+		}
+	}
+	return places, nil
+}
+
+// removeShelves unlinks those that have blobs only below a height, and reports whether there were any.
+func (s *segments) removeShelves(kept uint64) (removed bool, err error) {
+	numbers, err := listNumbered(s.fs, s.dir, shelfSuffix)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false, s.fuse.readFailed(err)
+	}
+	for _, n := range numbers {
+		if n >= kept/heightsPerShelf {
+			break
+		}
+		if err := s.remove(firstShelf+n, firstShelf+n+1); err != nil {
+			return false, err
+		}
+		removed = true
+	}
+	return removed, nil
+}
+
+// absent is [Store.pruned] for a record that the index does not have.
+func (s *Store) absent(height uint64) error {
+	if err := s.pruned(height); err != nil || height > s.Bounds().Older.High {
+		return err
+	}
+	return fmt.Errorf("block %d: %w", height, ErrSkipped)
+}

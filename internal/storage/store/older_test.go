@@ -1,0 +1,201 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// smallKeeper keeps about 600 blocks, and 60 more for its peers.
+var smallKeeper = Options{Keep: 10 * time.Minute, SegmentBytes: smallSegments.SegmentBytes}
+
+func (c *history) jump(t *testing.T, s *Store, edge uint64) {
+	t.Helper()
+	ok(t, errors.Join(s.Backfill(c.headers(1, edge-1)), s.Rebase(c.span(edge, edge)[0]), s.Prune()))
+}
+
+// jumped returns a keeper that has committed the blocks 1-40, 300-320 and 500-520.
+func (c *history) jumped(t *testing.T) (*Store, *vfs.MemFS) {
+	fs := vfs.NewCrashableMem()
+	s := c.open(t, fs, smallKeeper)
+	c.commitTo(t, s, 40)
+	for _, edge := range []uint64{300, 500} {
+		c.jump(t, s, edge)
+		c.commitTo(t, s, edge+20)
+	}
+	return s, fs
+}
+
+// lacks checks that a store has every block of its window, except for exactly some gaps.
+func (c *history) lacks(t *testing.T, s *Store, want ...Span) {
+	t.Helper()
+	if gaps, next, err := s.Gaps(0); !slices.Equal(gaps, want) || next != 0 || err != nil {
+		t.Fatalf("the gaps are %v, not %v: %v", gaps, want, err)
+	}
+	c.agrees(t, s, ErrSkipped)
+	for height := s.Bounds().Oldest(); height <= s.Bounds().Tip.Height; height++ {
+		first := height
+		if i := slices.IndexFunc(want, func(gap Span) bool { return gap.Low <= height && height <= gap.High }); i >= 0 {
+			first = want[i].High + 1
+		}
+		if _, err := s.Blobs(height); errors.Is(err, ErrSkipped) != (first > height) || s.FirstHeld(height) != first || s.Check(height) != nil {
+			t.Fatalf("block %d gives %v, and the first from there on is %d", height, err, s.FirstHeld(height))
+		}
+	}
+	if damaged := surveyed(t, s); len(damaged) > 0 {
+		t.Fatalf("the survey finds damage at %v", damaged)
+	}
+}
+
+func TestAKeeperLosesNothingInARebaseAndFillsInWhatItSkipped(t *testing.T) {
+	c := newHistory(1)
+	s, fs := c.jumped(t)
+	if got := s.Bounds(); got != (Bounds{c.anchor(520), 500, 1, Span{1, 499}}) {
+		t.Fatalf("the bounds are %+v", got)
+	}
+	c.lacks(t, s, Span{41, 299}, Span{321, 499})
+	ok(t, errors.Join(s.Fill(c.span(250, 330)...), s.Fill(c.span(100, 110)...), s.Repair(c.blocks[50])))
+	fails(t, s.Fill(newHistory(2).span(60, 60)...), nil)
+	gaps := []Span{{41, 99}, {111, 249}, {331, 499}}
+	c.lacks(t, s, gaps...)
+
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	s = c.open(t, fs, smallKeeper)
+	c.lacks(t, s, gaps...)
+	ok(t, fs.Remove(s.segments.path(firstShelf+1)))
+	for _, height := range surveyed(t, s) {
+		ok(t, s.Repair(c.blocks[height]))
+	}
+	c.lacks(t, s, gaps...)
+	ok(t, s.Close())
+	if damage, err := c.verify(fs); len(damage) > 0 || err != nil {
+		t.Fatalf("Verify finds %v, %v", damage, err)
+	}
+
+	s = c.open(t, fs, smallKeeper)
+	ok(t, s.Fill(c.span(1, 520)...))
+	if c.lacks(t, s); s.Bounds().Earliest != 500 {
+		t.Errorf("the range has gone back: %+v", s.Bounds())
+	}
+}
+
+func TestOlderBlocksLeaveTheDiskWithTheirWindow(t *testing.T) {
+	c := newHistory(1)
+	s, fs := c.jumped(t)
+	ok(t, s.Fill(c.span(200, 400)...))
+	for _, step := range []struct {
+		tip     uint64
+		shelves int
+	}{{750, 2}, {970, 1}, {1250, 0}} {
+		ok(t, errors.Join(s.Commit(c.span(s.Bounds().Tip.Height+1, step.tip)...), s.Prune()))
+		gaps := []Span{{s.Bounds().Oldest(), 199}, {401, 499}}
+		c.lacks(t, s, gaps[2-step.shelves:]...)
+		if got, want := s.Bounds().Oldest(), c.firstWithin(smallKeeper.Keep, step.tip); got != want || len(files(t, fs, testDir, shelfSuffix)) != step.shelves {
+			t.Errorf("at %d the window starts at %d, not %d, with the shelves %v", step.tip, got, want, files(t, fs, testDir, shelfSuffix))
+		}
+	}
+	if ok(t, s.Fill(c.span(401, 499)...)); len(files(t, fs, testDir, shelfSuffix)) > 0 {
+		t.Error("it has stored blocks that have expired")
+	}
+}
+
+func TestOlderBlocksOutliveTheIndex(t *testing.T) {
+	c := newHistory(1)
+	s, fs := c.jumped(t)
+	ok(t, errors.Join(s.Fill(c.span(100, 110)...), s.Close()))
+	bounds := s.Bounds()
+	var spoilt []uint64 // a block that was committed here, and one that was filled in
+	for _, height := range []uint64{20, 103} {
+		for len(c.blocks[height].Blobs()) == 0 {
+			height++
+		}
+		spoilt = append(spoilt, height)
+	}
+	spoilEntries(t, c, fs, spoilt...)
+	ok(t, DiscardIndex(fs, testDir))
+	s = c.open(t, fs, smallKeeper)
+	for progress, _ := s.Rebuilding(); progress.Stage != LocatingBlobs || progress.Left > 300; progress, _ = s.Rebuilding() {
+		if missing := progress.Missing.Height; missing > 0 {
+			ok(t, s.Backfill(c.headers(1, missing)))
+		}
+		ok(t, s.StepRebuild())
+	}
+	ok(t, s.Close())
+	if s, _ = c.rebuilt(t, fs, smallKeeper); s.Bounds() != bounds {
+		t.Fatalf("the bounds are %+v, not %+v", s.Bounds(), bounds)
+	}
+	for _, height := range spoilt {
+		_, err := s.Blobs(height)
+		ok(t, err)
+	}
+	for _, height := range surveyed(t, s) { // Those two, and any skipped block that repeats a blob which is held.
+		ok(t, s.Repair(c.blocks[height]))
+	}
+	for _, held := range []Span{{1, 40}, {100, 110}, {300, 320}} {
+		for height := held.Low; height <= held.High; height++ {
+			_, err := s.Proof(height)
+			ok(t, err)
+		}
+	}
+	ok(t, s.Fill(c.span(1, 499)...))
+	c.commitTo(t, s, 530)
+	c.lacks(t, s)
+}
+
+func TestAPowerCutLeavesABlockThatIsFilledInWholeOrSkipped(t *testing.T) {
+	c := newHistory(1)
+	s, disk := c.jumped(t)
+	ok(t, s.Close())
+	var images []*vfs.MemFS
+	filling := make(chan bool, 1)
+	s = c.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		select {
+		case <-filling:
+			if isWrite(op) {
+				images = append(images, copyOf(disk, c))
+			}
+			filling <- true
+		default:
+		}
+		return nil
+	})), smallKeeper)
+	filling <- true
+	ok(t, s.Fill(c.span(254, 257)...))
+	<-filling
+	for _, fs := range append(images, disk.CrashClone(vfs.CrashCloneCfg{})) {
+		if s = c.open(t, fs, smallKeeper); s.FirstHeld(254) > 254 {
+			c.lacks(t, s, Span{41, 299}, Span{321, 499})
+		} else {
+			c.lacks(t, s, Span{41, 253}, Span{258, 299}, Span{321, 499})
+		}
+		ok(t, s.Close())
+	}
+	if s.FirstHeld(254) != 254 || len(images) == 0 {
+		t.Error("no power cut was tried")
+	}
+}
+
+func TestAShorterWindowDropsOlderBlocksOnlyOnceItIsConfirmed(t *testing.T) {
+	c := newHistory(1)
+	s, fs := c.jumped(t)
+	ok(t, errors.Join(s.Fill(c.span(100, 110)...), s.Commit(c.span(521, 521)...), s.Close()))
+	lose(t, fs, []string{labelFile})
+	refuses(t, fs, c.Genesis, Options{}, ErrShorter)
+	ok(t, Shorten(fs, testDir, c.Genesis, Options{}))
+	if c.lacks(t, c.open(t, fs, Options{})); len(files(t, fs, testDir, shelfSuffix)) > 0 {
+		t.Error("a shelf is left")
+	}
+}
+
+func TestARewindToAnOlderBlockKeepsThoseBeforeIt(t *testing.T) {
+	c := newHistory(1)
+	s, _ := c.jumped(t)
+	fails(t, s.Rewind(400), ErrSkipped)
+	ok(t, s.Rewind(310))
+	c.commitTo(t, s, 520)
+	c.lacks(t, s, Span{41, 299})
+}
