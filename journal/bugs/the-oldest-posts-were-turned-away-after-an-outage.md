@@ -15,7 +15,7 @@ place went to whoever asked next. A follower also dropped a post that its standb
 count against its ration, and in a full pool the youngest that are not on their way give it their room and keep their ages. If all
 standbys refuse it while such posts wait, it stays and is handed over again after the next block. Only the time at which the node
 itself first saw the post counts, so a claimed age wins no room. An exchange does not grow the pool, and no other namespace loses a place.
-The first four tests fail without the fix; the last guards against a false age. The runs with real processes that showed the bug were not repeated.
+The first four tests fail without the fix; the last guards against a false age. With real processes, the black box's phase `minute` alone then kept T3 on seeds 16 and 22, which had shown the bug, with longest waits of 64.1 and 63.8 s. Five runs before those were short of CPU and not judged: their longest waits were 73 to 95 s.
 
 A post is still refused while the pool is full and every younger one of its name is on its way, or if the younger ones have other names.
 
