@@ -97,6 +97,7 @@ func TestInvalidHeaders(t *testing.T) {
 		"early":     func(h *chain.Header) { h.Time-- },
 		"slot":      func(h *chain.Header) { h.Slot-- },
 		"uptime":    func(h *chain.Header) { h.Uptime += time.Second },
+		"pause":     func(h *chain.Header) { h.Pause = time.Second },
 		"elapsed":   func(h *chain.Header) { h.Elapsed += time.Second },
 		"height":    func(h *chain.Header) { h.Height++ },
 		"parent":    func(h *chain.Header) { h.Parent[0]++ },

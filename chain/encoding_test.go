@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"slices"
 	"strings"
@@ -40,6 +41,19 @@ func TestAHeaderIsDecodedUpToEachLimit(t *testing.T) {
 		if _, err := chain.DecodeHeader(h.Append(nil)); (err == nil) != c.valid {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestAPauseHasOneEncoding(t *testing.T) {
+	n := chaintest.New(1)
+	h := n.Header(n.Anchor(), "demo")
+	h.Pause = 0x0102030405060708
+	data := h.Append(nil)
+	if got, err := chain.DecodeHeader(data); err != nil || got.Anchor() != h.Anchor() {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if _, err := chain.DecodeHeader(bytes.Replace(data, []byte{1, 2, 3, 4, 5, 6, 7, 8}, make([]byte, 8), 1)); err == nil {
+		t.Error("a pause of nothing was decoded")
 	}
 }
 

@@ -20,6 +20,7 @@ type Header struct {
 	Slot       Time          // where the schedule stands; see [Pace]
 	Elapsed    time.Duration // since the genesis; see [Genesis.ElapsedAt]
 	Uptime     time.Duration // the part of that in which blocks were being made; see [Genesis.Expired]
+	Pause      time.Duration // for how much longer the uptime stands still, because block time was set back
 	Registry   Succession    // the one that governs this block, and any that is pending
 	Round      int           // in which it was built; it may commit in a later one
 	Proposer   int
@@ -35,6 +36,7 @@ type Anchor struct {
 	Time, Slot Time
 	Elapsed    time.Duration
 	Uptime     time.Duration
+	Pause      time.Duration
 	Registry   Succession
 }
 
@@ -45,7 +47,7 @@ func (g *Genesis) Anchor() Anchor {
 
 // Anchor returns what the block after h builds on.
 func (h *Header) Anchor() Anchor {
-	return Anchor{h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Uptime, h.Registry}
+	return Anchor{h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Uptime, h.Pause, h.Registry}
 }
 
 // Hash is the digest that votes sign.
@@ -60,7 +62,7 @@ func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
 	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
 	draft.Elapsed = g.ElapsedAt(parent, draft.Time)
-	draft.Uptime = g.uptimeAt(parent, draft.Time)
+	draft.Uptime, draft.Pause = g.uptimeAt(parent, draft.Time)
 	draft.Registry = registryAfter(parent, &draft)
 	return &draft
 }
@@ -91,15 +93,16 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 // Append adds h's encoding to b:
 //
 //	length u8 | chain id | validators 32 | height u64 | parent 32 | time i64 | slot i64 | elapsed i64 |
-//	uptime i64 | registry | round u32 | proposer u16 | length u8 | heard | length u8 | missed | count u8 | blob references
+//	uptime | registry | round u32 | proposer u16 | length u8 | heard | length u8 | missed | count u8 | blob references
+//
+// uptime is an i64. If there is a pause, its top bit is set, and the pause follows as another i64.
 func (h *Header) Append(b []byte) []byte {
 	b = append(appendName(b, h.ChainID), h.Validators[:]...)
 	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Slot))
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Elapsed))
-	b = binary.BigEndian.AppendUint64(b, uint64(h.Uptime))
-	b = h.Registry.append(b)
+	b = h.Registry.append(h.appendUptime(b))
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
 	b = binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
 	b = h.Missed.append(h.Heard.append(b))
@@ -110,14 +113,36 @@ func (h *Header) Append(b []byte) []byte {
 	return b
 }
 
+// paused is the bit of an encoded uptime that announces a pause. Headers are kept for good, and hardly any has one.
+const paused = 1 << 63
+
+func (h *Header) appendUptime(b []byte) []byte {
+	if h.Pause == 0 {
+		return binary.BigEndian.AppendUint64(b, uint64(h.Uptime))
+	}
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Uptime)|paused)
+	return binary.BigEndian.AppendUint64(b, uint64(h.Pause))
+}
+
+func (r *reader) uptime() (uptime, pause time.Duration) {
+	field := r.uint64()
+	if field&paused != 0 {
+		pause = time.Duration(r.uint64())
+		r.require(pause > 0)
+	}
+	return time.Duration(field &^ paused), pause
+}
+
 // DecodeHeader is the inverse of [Header.Append]. The result does not refer to data.
 func DecodeHeader(data []byte) (*Header, error) {
 	return decode(data, "header", func(r *reader) *Header {
-		return &Header{
+		h := &Header{
 			ChainID: r.name(), Validators: r.hash(), Height: r.uint64(), Parent: r.hash(),
-			Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: time.Duration(r.uint64()), Uptime: time.Duration(r.uint64()),
-			Registry: r.succession(), Round: r.round(), Proposer: r.validator(),
-			Heard: r.set(), Missed: r.set(), Blobs: readList(r, int(r.uint8()), readBlobRef),
+			Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: time.Duration(r.uint64()),
 		}
+		h.Uptime, h.Pause = r.uptime()
+		h.Registry, h.Round, h.Proposer = r.succession(), r.round(), r.validator()
+		h.Heard, h.Missed, h.Blobs = r.set(), r.set(), readList(r, int(r.uint8()), readBlobRef)
+		return h
 	})
 }

@@ -25,21 +25,26 @@ func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
 	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), max(g.RetryWindow(), 2*g.PostLifetime()))
 }
 
-// uptimeAt returns [Header.Uptime] for a child of parent that is dated at.
+// uptimeAt returns [Header.Uptime] and [Header.Pause] for a child of parent that is dated at.
 //
-// Uptime advances like elapsed time, but a block that comes more than ten intervals after its parent adds only
-// one, so that it leaves out outages. No header can tell an outage from a jump of the clocks, and so it
-// leaves those out too. With a short retention the limit is one interval and a tenth of the retention.
-func (g *Genesis) uptimeAt(parent Anchor, at Time) time.Duration {
-	interval, step := g.BlockInterval.Duration, max(0, at.Sub(parent.Time))
-	if step > min(slackIntervals*interval, interval+g.Retention.Duration/10) {
+// Uptime advances like elapsed time, but a block adds two intervals at most, since no header can tell a slow round
+// from a jump of the clocks. One that comes more than ten intervals after its parent, as after an outage or
+// a large jump, adds only one. With a short retention that limit is one interval and a tenth of the retention.
+//
+// When block time is set back, uptime stands still for as long, because the blocks before carry dates that are that
+// far ahead, and so do their receipts. Blocks expire in order, so all wait. The pause is therefore at most a tenth
+// of the retention: one block from the next century would otherwise fill every disk.
+func (g *Genesis) uptimeAt(parent Anchor, at Time) (uptime, pause time.Duration) {
+	interval, step, tenth := g.BlockInterval.Duration, at.Sub(parent.Time), (g.Retention.Duration / 10).Truncate(time.Millisecond)
+	if step > min(slackIntervals*interval, interval+tenth) {
 		step = interval
 	}
-	return parent.Uptime + step
+	gain := min(max(step, -tenth), 2*interval) - parent.Pause
+	return parent.Uptime + max(0, gain), min(max(0, -gain), tenth)
 }
 
 // margin is by how much the uptime must exceed a window. It is for the time that wrong clocks can pass off as uptime: the 1% by
-// which a node's time can run fast, and jumps too small to be seen. It is an eightieth, in whole such jumps, so a short window has none.
+// which a node's time can run fast, and an interval or two of each small jump. It is an eightieth, in whole tens of intervals, so a short window has none.
 func (g *Genesis) margin(window time.Duration) time.Duration {
 	return (window / 80).Truncate(slackIntervals * g.BlockInterval.Duration)
 }
@@ -56,7 +61,7 @@ func (g *Genesis) Expired(next, tip Anchor) bool {
 }
 
 // WindowLeft is the rule of [Genesis.Expired] for a window of any length. It
-// returns how long a healthy chain must run on from tip before the window that
+// returns how long, at least, a healthy chain must run on from tip before the window that
 // starts at next is over, which is negative once it is.
 func (g *Genesis) WindowLeft(window time.Duration, next, tip Anchor) time.Duration {
 	return max(

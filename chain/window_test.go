@@ -28,10 +28,10 @@ func TestHowManyBlocksAWindowLasts(t *testing.T) {
 	}{
 		"right clocks":                     {nil, 1011},
 		"one jump takes nothing":           {[]time.Duration{year}, 1011},
-		"nor does setting it back":         {[]time.Duration{year, -year}, 1011 + 1},
+		"setting it back adds a tenth":     {[]time.Duration{year, -year}, 1011 + 1 + 100},
 		"nor do many jumps":                {[]time.Duration{year, year, year, year}, 1011},
-		"a small one takes the margin":     {[]time.Duration{10 * time.Minute}, 1002},
-		"a block from the future goes too": {[]time.Duration{-year}, 1011 + 1},
+		"a small one takes an interval":    {[]time.Duration{10 * time.Minute}, 1010},
+		"a block from the future goes too": {[]time.Duration{-year}, 1011 + 1 + 100},
 	} {
 		next := child(t, net, net.Anchor(), 2*year)
 		blocks := 0
@@ -95,6 +95,27 @@ func TestAJumpForEveryHundredIntervalsLeavesEightTenthsOfTheWindow(t *testing.T)
 	}
 }
 
+// Outages that add up to less than a tenth of the window do not prolong it, although the blocks that make up for them take no time.
+func TestAChainThatMakesUpForOutagesEndsTheWindowOnTime(t *testing.T) {
+	if known.Open(t, 157, "a block expired after") {
+		return
+	}
+	const window = 10 * time.Hour
+	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
+		s := newSchedule(pace, func(p *chain.Params) { p.Retention.Duration = window })
+		next := s.tip
+		for range 11 {
+			s.rush(s.tip.Time.Add(5*time.Minute), time.Minute, s.MaxBlobs)
+		}
+		for !s.Expired(next, s.tip) {
+			s.seal(s.Due(s.tip, s.MaxBlobs), s.MaxBlobs)
+		}
+		if age, blocks := s.tip.Time.Sub(next.Time), s.tip.Height-next.Height; age != window+time.Second || blocks != uint64(age/time.Second) {
+			t.Errorf("%s: a block expired after %s and %d blocks", pace, age, blocks)
+		}
+	}
+}
+
 // No header can tell an outage from a jump of the clocks, so outages prolong the window. They do so by no more than their own length.
 func TestOutagesProlongTheWindowByTheirLength(t *testing.T) {
 	const window, margin, outages = 10 * time.Hour, 450 * time.Second, 11 * (5*time.Minute - time.Second)
@@ -140,11 +161,45 @@ func TestJumpsOfTheClocksExpireNothingBeforeItsDate(t *testing.T) {
 }
 
 func TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate(t *testing.T) {
+	if held := heldFor(10*time.Hour, 9*time.Second, 100); held < 10*time.Hour {
+		t.Errorf("a block expired after %v", held)
+	}
+}
+
+// A running node follows too few jumps for this. It takes a restart of the validators for each.
+func TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate(t *testing.T) {
 	if known.Open(t, 13, "a block expired after") {
 		return
 	}
-	if held := heldFor(10*time.Hour, 9*time.Second, 100); held < 10*time.Hour {
+	if held := heldFor(10*time.Hour, time.Second, 1000); held < 10*time.Hour {
 		t.Errorf("a block expired after %v", held)
+	}
+}
+
+// A quorum's clocks are ahead for a minute, and then right for ten, three times over. No block's date is then earlier than the real time.
+func TestBlocksFromTheFutureOutlastTheirDatesOnceTheClocksAreRight(t *testing.T) {
+	const window = time.Hour
+	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
+		for _, ahead := range []time.Duration{15 * time.Second, time.Minute, window / 10} {
+			s := newSchedule(pace, func(p *chain.Params) { p.Retention.Duration = window })
+			start, held := s.tip.Time, []chain.Anchor{s.tip}
+			for age := time.Second; age < 3*window; age += time.Second {
+				now := start.Add(age)
+				date := now
+				if age < 33*time.Minute && age%(11*time.Minute) < time.Minute {
+					date = now.Add(ahead)
+				}
+				s.tip = child(t, s.Network, s.tip, date.Sub(s.tip.Time))
+				for held = append(held, s.tip); s.Expired(held[1], s.tip); held = held[1:] {
+					if early := held[0].Time.Add(window).Sub(now); early >= 0 {
+						t.Fatalf("%s, %s ahead: block %d expired %s before its date", pace, ahead, held[0].Height, early)
+					}
+				}
+			}
+			if age := s.tip.Time.Sub(held[0].Time); age > window+time.Minute {
+				t.Errorf("%s, %s ahead: long after the last correction a block is still held at %s", pace, ahead, age)
+			}
+		}
 	}
 }
 

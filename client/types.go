@@ -105,6 +105,7 @@ type Block struct {
 	Slot           chain.Time       `json:"slot" doc:"Where the chain's schedule stands"`
 	Elapsed        int64            `json:"elapsed_ms" doc:"The block time since the genesis that counts toward a blob's window"`
 	Uptime         int64            `json:"uptime_ms" doc:"The same, less the chain's outages"`
+	Pause          int64            `json:"pause_ms,omitempty" doc:"For how much longer the uptime stands still, after block time was set back"`
 	Registry       chain.Succession `json:"registry" doc:"The hashes of the registry that governs this block, and of one that is pending"`
 	ChainID        string           `json:"chain_id"`
 	ValidatorsHash chain.Hash       `json:"validators_hash"`
@@ -134,7 +135,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 	h, c := p.Header, p.Certificate
 	b := Block{
 		Height: h.Height, Hash: c.Digest, ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
-		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(),
+		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(), Pause: h.Pause.Milliseconds(),
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Registry: h.Registry,
 		Proposer: g.Validators[h.Proposer].Name, Round: h.Round,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
@@ -163,11 +164,11 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 		ChainID: b.ChainID, Validators: b.ValidatorsHash, Height: b.Height, Parent: b.ParentHash,
 		Time: b.Time, Slot: b.Slot,
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
-		Registry: b.Registry, Round: b.Round, Heard: heard, Missed: missed,
+		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Heard: heard, Missed: missed,
 		Proposer: slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == b.Proposer }),
 	}
-	if h.Elapsed.Milliseconds() != b.Elapsed || h.Uptime.Milliseconds() != b.Uptime {
-		return chain.Proof{}, errors.New("its elapsed_ms or uptime_ms is out of range")
+	if h.Elapsed.Milliseconds() != b.Elapsed || h.Uptime.Milliseconds() != b.Uptime || h.Pause.Milliseconds() != b.Pause || b.Uptime < 0 {
+		return chain.Proof{}, errors.New("its elapsed_ms, uptime_ms or pause_ms is out of range")
 	}
 	for i, entry := range b.Blobs {
 		if entry.Index != i {

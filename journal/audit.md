@@ -284,16 +284,15 @@ On the records of seeds 14 and 13 the self-test caught 61 of 61 lies, at least o
 | Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Broken, as run | With the present check of B5 |
 |---|---|---|---|---|---|---|---|---|
 | `568a033` | 16 | steady, 18 d, single | 322 | 6445 | 106256 | 224 | T3 | T3 |
-| `568a033` | 19 | eager, 1 min, single | 383 | 6958 | 83276 | 219 | B5, U1 | None |
+| `568a033` | 19 | eager, 1 min, single | 383 | 6958 | 83276 | 219 | B5, U1 | B5 falls short (157) |
 | `38e9c86` | 17 | eager, 18 d, single | 619 | 6466 | 118334 | 224 | None | None |
-| `38e9c86` | 22 | steady, 1 min, spread | 305 | 7362 | 82536 | 206 | B5, U1, T1, T3 | T1, T3 |
+| `38e9c86` | 22 | steady, 1 min, spread | 305 | 7362 | 82536 | 206 | B5, U1, T1, T3 | T1, T3, and B5 falls short (157) |
 | `f54bccc` | 20 | steady, 18 d, spread | 338 | 6334 | 106731 | 228 | None | None |
-| `f54bccc` | 23 | eager, 1 min, spread | 364 | 6311 | 80854 | 214 | B5, U1 | None |
+| `f54bccc` | 23 | eager, 1 min, spread | 364 | 6311 | 80854 | 214 | B5, U1 | B5 falls short (157) |
 
-The last column is from the same records. Those with 18 days have no expiry, and were not checked again. The causes below come from reading the records and the code.
+The last column is from the same records, and its shortfalls are the breaches of B5 as run. Those with 18 days have no expiry, and were not checked again. The causes below come from reading the records and the code.
 
 - **T3, in seeds 16 and 22.** One client waited 71.4 s, and four up to 79.1 s. Room in a pool takes no account of age: an old post got 429 for up to 34 s while younger ones were saved. In seed 16 the standbys seem to have turned it away first, so that it lost its room. This is not the cause of bug 48.
 - **T1, in seed 22.** A follower that was cut off said 503 after 4.65 s. It took a peer for heard at the time when it hangs up its silent links, probably because `Silence` is zero for a session that has just ended. The chain had its quorum, so this is not bug 131.
-- **B5 and U1, in seeds 19, 22 and 23: the check was wrong, and has been replaced** by a tester who wrote neither it nor the node. W3 says when a blob may be refused, and the box took it for when it must be. So it wanted a refusal of 17 reads whose blobs, by [promises.md](../docs/promises.md), had not yet been expired for 10 s.
-  B5 now counts the same 10 s from that document's rule, and sums the uptime itself. W2 and W3 are judged as before. On the record of seed 19 the self-test caught both lies about late blobs, of which one is new and only just late. The longer stay remains [a cost of bug 13](limits.md).
-  That rule omits one thing that the node does: with a retention under 90 intervals, a step of less than ten can count as one. The box does not allow for it, and no breach has come of it yet.
+- **B5 and U1, in seeds 19, 22 and 23: [bug 157](bugs/blobs-outlive-their-window.md).** 17 reads got blobs that had been expired for 10 s by W3, but not yet by [promises.md](../docs/promises.md).
+  The check was first taken for wrong, and made to count from that document's rule alone. An independent review ruled that weaker, so the box now has both: late by the document is BROKEN, and late by W3 FALLS SHORT.

@@ -42,6 +42,8 @@ The same test now leaves eight of the ten hours, also with the eager pace, for w
 The price is eight bytes a header, and disk on a chain that is down for more than that and makes it all up: it holds those blocks as well.
 A node that is not live still goes by heights when it decides that a blob may have expired elsewhere. Its answer is then 503, and it deletes nothing.
 
+The rule has since been made stricter, which keeps blobs for longer: see [bug 13](bugs/clock-jump-deleted-blobs-early.md) and [bug 157](bugs/blobs-outlive-their-window.md).
+
 ### A node does not follow a step at once
 
 Package `clock` takes the date from the wall clock at the start and then counts with the monotonic clock. The hard part is that a fault and its correction look the same:

@@ -12,8 +12,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | Id | The list says | Now | Why |
 |---|---|---|---|
 | T2 | If validators are heard and no block comes, the 503 takes 18 s and two intervals | That counts from the last failed round, until a third of the power has had its turn | 70. Any fixed limit lets liars' rounds cause the 503, which T2 also forbids |
-| D7 | Blobs stay about two hours past the window, and a disk grows by 19 GB a year | 7.4 hours and all outages, and 38 GB | 13: the margin against wrong clocks. 18: a second copy of each header |
-| B5 | After the window a blob is refused | That comes later by the margin and all outages | 13 |
+| D7 | A disk grows by 19 GB a year | 38 GB | 18: a second copy of each header |
 | C4 | A slow chain is sent each post once | A post that is passed over for 8 s in favour of later ones goes to a second node | 53. The client cannot tell that from withholding |
 | C3 | A failed node costs under 3 s | "Expired" waits for an archive that the caller has named. While the client's own link is slow, one request in 8 s moves | 105, 89 |
 | C1 | A refusal comes only when no node did better | It does not wait for a node that gives no status | 52, for C3. What that breaks is bug 105 |
@@ -24,7 +23,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | Q3 | A backlog keeps its share against any flood | A flood that is no larger than a backlog may draw as far ahead | The proof in 44 |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
-T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132, 50 and 134. S7 is broken by 102, 108, 109, 121 and 125, and Q3 by 129.
+T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132, 50 and 134. S7 is broken by 102, 108, 109, 121 and 125, Q3 by 129, and B5's refusal and D7's two hours by 157.
 
 ## Mended
 
@@ -53,7 +52,7 @@ T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132, 
 | A restored quorum may sign twice | N20 | 6 | In a later round: open |
 | A restored quorum may fork | F1 | 3 | If no holder reaches it: impossible |
 | A recovery may release a lock | N19 | 2, 112 | If every honest holder is silent: impossible |
-| Wrong clocks cut the window | N7, N18 | 13 | If they are never corrected: impossible. Corrected ones, and many small jumps: open |
+| Wrong clocks cut the window | N7, N18 | 13 | If they are never corrected, or were over a tenth of the window ahead: impossible. Thousands of small jumps at restarts: open |
 | Strangers delay posts on little CPU | N13 | 54 | Open |
 | A node that is catching up admits a revoked follower | R4 | | Open: 78 |
 | Every node loses the registry's file | R1 | | Open: 133 |

@@ -149,6 +149,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [149](a-power-cut-in-a-recovery-lost-the-lock.md) | A power cut in a recovery lost the lock, and the chain forked | fixed |
 | [150](an-answer-from-a-new-store-lifted-the-fence.md) | A late answer from a validator with a new store let an old disk sign twice | fixed |
 | [151](a-late-adoption-was-not-fenced.md) | A statement that was adopted after a recovery did not fence its round | fixed |
+| [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | open |
 | [161](a-node-that-was-never-heard-holds-up-expired.md) | A node that was never heard holds up "expired" | open |
 | [162](a-liar-and-a-cut-off-node-passed-off-a-registry.md) | A liar and a node that was just cut off passed off a replaced registry | fixed |
 | [163](a-receipt-that-had-run-out-settled-a-post.md) | A receipt that had run out settled a post | fixed |

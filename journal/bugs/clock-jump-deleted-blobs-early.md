@@ -3,15 +3,23 @@
 - **Bug:** 13
 - **State:** partly fixed
 - **Found by:** an independent review of the API
-- **Tests:** `TestJumpsOfTheClocksExpireNothingBeforeItsDate`, `TestHowManyBlocksAWindowLasts`, `TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate`, `TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead`
-- **Known issue:** A blob can expire before its `expires_at` if it was saved while a quorum's clocks were ahead, or if they later jump ahead in steps of at most ten intervals that add up to more than the margin (5.4 hours of 18 days; nothing for a window under 800 intervals).
+- **Tests:** `TestJumpsOfTheClocksExpireNothingBeforeItsDate`, `TestHowManyBlocksAWindowLasts`, `TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate`, `TestBlocksFromTheFutureOutlastTheirDatesOnceTheClocksAreRight`, `TestABlobSavedWhileTheClocksWereAheadOutlastsItsReceipt`, `TestNoWallClockTakesMoreThanTheMarginFromARunningChain`, `TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate`, `TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead`
+- **Known issue:** A blob can expire before its `expires_at` if it was saved while a quorum's clocks were ahead, and they stay so or were ahead by over a tenth of the window. It can too if the validators restart thousands of times in one window, each time with clocks a little further ahead. In a window under 800 intervals each such jump can take two intervals.
 
 **How it showed.** With 100 s of retention, the validators restarted an hour ahead. A blob from before got 410 17 s before its `expires_at`, and one from after 3,599 s before.
 
-**Cause.** A jump counted as elapsed time, up to an hour. Uptime, which leaves most of a jump out, had to reach only nine tenths of the window, and took ten intervals from each jump.
+**Cause.** A jump counted as elapsed time, up to an hour. Uptime, which leaves most of a jump out, had to reach only nine tenths of the window, and took ten intervals from each jump. A step back counted as nothing, although it shows that the dates before it were ahead.
 
-**Fix.** Uptime must exceed the whole window and a margin of an eightieth. A step of over ten intervals now adds one interval to it, which is about the real time of any step.
+**Fix.** Uptime counts no more than the headers vouch for, and must exceed the whole window and a margin of an eightieth.
 
-Two things remain. A receipt that is issued while a quorum's clocks are ahead has their date. While they stay ahead no design can mend that: a run in which the clocks are an hour ahead is, to every validator, the same as a run an hour later, so a chain that ever deletes anything deletes that blob as soon, and an hour before the date. Once they are corrected the headers show it, so that case has a fix left to try: also wait, up to some cap, until the tip's own date has passed the block's. It was not built, because later blocks would then expire before earlier ones, which the store's search and the checker do not allow for. And a jump of at most ten intervals is, in the headers, the same as a slow round. Such jumps come out of the margin, and beyond it they shorten the window. A lower limit or a wider margin would move that bound, at the price of disk. That too is left to try: counting at most two intervals for a step would cut what a jump of ten gains from nine to one. Counting blocks alone does not remove it, since a jump earns the credit for as many quick blocks.
+- A step of over ten intervals adds one, which is about the real time of any step. A shorter one adds two at most, so a jump of ten gains one interval where it gained nine.
+- When block time is set back, uptime stands still for as long. The header's `pause` says for how much longer. So all blocks wait, and still expire in order. Waiting for each block's own date would have let later blocks go first, which the store's search and sync's proof of pruning do not allow for.
 
-**Cost.** Disk: with 18 days a blob is held for 5.4 hours more, which is 1.25%, and an outage now prolongs the window by its length. So blobs are on disk for up to 7.4 hours past the window, where the documents promised two. Format: the rule for a header's `uptime` has changed.
+Three things remain.
+
+- **Clocks that stay ahead. No fix is possible.** A run in which they are an hour ahead is, to every validator, the same as a run an hour later. So a chain that ever deletes anything deletes that blob as soon, and an hour before the date.
+- **Clocks that were further ahead than the longest pause,** a tenth of the window. Some limit there must be. A node's range has no hole (B3), so keeping one block from the next century until its date keeps all later ones too, and storage never levels off (D7). The tenth is a choice: it covers any time zone and a wrong day, and fits the disk that the runbook asks for.
+- **More small jumps than the margin covers.** A jump of one interval is, in the headers, the same as a block that is a little late, so no rule on headers can remove this. On a running chain a node soon follows only one step an hour, which the margin covers, so it takes restarts: over 9,700 in 18 days, or 1,900 beside a drift of 1%.
+  Counting every step of over two intervals as one was built too. It left that bound where it is, and nearly doubled what liars add to the disk ([bug 157](blobs-outlive-their-window.md)). Not built: validators that vouch for each step by their monotonic clocks, which would make a prevote depend on when each saw the parent.
+
+**Cost.** Disk, and a later refusal: that is [bug 157](blobs-outlive-their-window.md). Format: the rule for a header's `uptime` has changed. A header in a pause has eight bytes more, and its JSON has `pause_ms`. The store's state and the catalog's slots have room for it.

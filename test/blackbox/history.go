@@ -114,22 +114,23 @@ func (h *history) expired(height, tip uint64) bool {
 }
 
 // overdue reports whether a block's blobs must be refused as of a later block, by the rule in docs/promises.md.
-// It counts the uptime itself, so that headers which understate it excuse nothing. The interval is a second.
+// It counts the uptime itself, so that headers which understate it excuse nothing. The interval is a second, and no clock is set back.
 func (h *history) overdue(height, tip uint64) bool {
 	if height+1 >= tip {
 		return false
 	}
-	const interval, longestStep = 1000, 10_000
+	const interval, tenIntervals = 1000, 10_000
+	window := int64(1000 * h.Retention)
+	longestStep := min(tenIntervals, interval+window/10)
 	var uptime int64
 	for i := height + 1; i < tip; i++ {
 		step := h.chain[i+1].Elapsed - h.chain[i].Elapsed
 		if step > longestStep {
 			step = interval
 		}
-		uptime += step
+		uptime += min(step, 2*interval)
 	}
-	window := int64(1000 * h.Retention)
-	margin := window / 80 / longestStep * longestStep
+	margin := window / 80 / tenIntervals * tenIntervals
 	return uptime > window+margin && float64(tip-height-1) > 0.9*h.Retention // The elapsed time is never less than the uptime.
 }
 

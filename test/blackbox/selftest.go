@@ -89,6 +89,9 @@ var plants = []plant{
 	{"B5", "a blob is served long after its window", func(v *verdict, l *Line) bool {
 		return l.is("read", "hash", 410) && len(v.copies[l.Key]) == 1 && v.overdue(l.Height, v.known(l.T0-20)) && to(&l.Code, 200) && to(&l.Got, l.Key)
 	}},
+	{lateExpiry, "a blob is served long after it has expired by W3", func(v *verdict, l *Line) bool {
+		return l.is("read", "hash", 410) && len(v.copies[l.Key]) == 1 && v.expired(l.Height, v.known(l.T0-20)) && to(&l.Code, 200) && to(&l.Got, l.Key)
+	}},
 	{"B5", "a node that does not know it serves a blob just over 10 s after its window", func(v *verdict, l *Line) bool {
 		return l.is("read", "hash", 503) && len(v.copies[l.Key]) == 1 && l.Height >= v.claimed(l.Node, l.T0).earliest && v.possible(l.T1) < v.top() &&
 			v.overdue(l.Height, v.known(l.T0-lingering)) && !v.overdue(l.Height, v.known(l.T0-lingering-3)) && to(&l.Code, 200) && to(&l.Got, l.Key)
@@ -241,7 +244,8 @@ func selftest(paths []string) error {
 			}
 			outcome, v := "caught", check(planted)
 			for id := range strings.FieldsSeq(p.ids) {
-				if proven[id] = true; v.count(id) <= honest.count(id) {
+				promise, _, _ := strings.Cut(id, "/")
+				if proven[promise] = true; v.count(id) <= honest.count(id) {
 					outcome, missed = "MISSED", missed+1
 				}
 			}

@@ -63,6 +63,13 @@ var judged = []struct{ id, title string }{
 	{"D2", "damage is never served, and is repaired"},
 }
 
+// lateExpiry is B5 as the list has it, where blobs go once they have expired by W3. The node keeps them for longer, which is an open bug.
+const lateExpiry = "B5/bug-157"
+
+// shortfalls names, by promise, the part of it that an open bug breaks in ordinary runs.
+// That part is counted apart and fails no run, so that it hides no other breach. But the promise has then not held.
+var shortfalls = map[string]string{"B5": lateExpiry}
+
 // verdict is what the checks have found in a record.
 type verdict struct {
 	*history
@@ -139,12 +146,13 @@ func (v *verdict) count(id string) (breaches int) {
 func (v *verdict) report(out io.Writer) error {
 	fmt.Fprintf(out, "\nseed %d: %s pace, %.0f s of retention, %s flood\n%.0f s, %d heights, %d posts, %d reads, %d faults; short of CPU for %.1f s\n\n",
 		v.Seed, v.Pace, v.Retention, v.Flood, v.end.T1, v.top(), len(v.of["post"]), len(v.of["read"]), len(v.of["fault"])+len(v.of["disk"]), v.starved(0, v.end.T1))
-	var broken, unjudged []string
+	var broken, unjudged, open []string
 	var evidence strings.Builder
 	shown := map[string]string{}
 	for _, p := range judged {
 		state, count := "HELD", v.count(p.id)
-		for _, b := range v.breaches[p.id] {
+		short := shortfalls[p.id]
+		for _, b := range slices.Concat(v.breaches[p.id], v.breaches[short]) {
 			if fmt.Fprintf(&evidence, "\n%s, %d times: %s\n", p.id, b.count, b.why); shown[b.why] != "" {
 				fmt.Fprintf(&evidence, "  as under %s\n", shown[b.why])
 				continue
@@ -159,15 +167,20 @@ func (v *verdict) report(out io.Writer) error {
 			state, note, broken = "BROKEN", fmt.Sprintf("%d of %s", count, note), append(broken, p.id)
 		} else if v.excused[p.id] > 0 {
 			state, unjudged = "NOT JUDGED", append(unjudged, p.id)
+		} else if v.count(short) > 0 {
+			state = "FALLS SHORT"
 		} else if v.checks[p.id] == 0 {
 			state = "NOT EXERCISED"
+		}
+		if v.count(short) > 0 {
+			note, open = note+fmt.Sprintf("; %d of %d fell short, as %s", v.count(short), v.checks[short], short), append(open, short)
 		}
 		if v.excused[p.id] > 0 {
 			note += fmt.Sprintf("; %d more were late while the machine was short of CPU", v.excused[p.id])
 		}
 		fmt.Fprintf(out, "%-4s %-13s %s (%s)\n", p.id, state, p.title, note)
 	}
-	fmt.Fprintf(out, "%s\nseed %d: broken: %v; not judged: %v\n", &evidence, v.Seed, broken, unjudged)
+	fmt.Fprintf(out, "%s\nseed %d: broken: %v; not judged: %v; falls short: %v\n", &evidence, v.Seed, broken, unjudged, open)
 	switch {
 	case len(broken) > 0:
 		return errBreach

@@ -163,3 +163,23 @@ func TestABlockThatHasWaitedThroughAPauseDoesNotHideIt(t *testing.T) {
 		}
 	}
 }
+
+// The wall clocks of all validators are always ahead of their time, by an amount that a header would show as a slow round.
+func TestNoWallClockTakesMoreThanTheMarginFromARunningChain(t *testing.T) {
+	const window = 12 * time.Hour
+	net := chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = window })
+	for _, ahead := range []time.Duration{400 * time.Millisecond, time.Second, 9 * time.Second} {
+		start := time.Unix(1, 0)
+		c, next := clock.New(net.Genesis, start, net.Time), net.Anchor()
+		var passed time.Duration
+		for tip := next; !net.Expired(next, tip); {
+			passed += time.Second
+			date := c.Read(start.Add(passed), tip.Time.Add(time.Second+ahead)).Time
+			c.Committed(start.Add(passed), date)
+			tip = net.Extend(tip, chain.Header{Time: date}).Anchor()
+		}
+		if t.Logf("%s ahead: %s", ahead, passed); passed < window {
+			t.Errorf("with clocks that are %s ahead, a block expired after %s", ahead, passed)
+		}
+	}
+}
