@@ -166,7 +166,7 @@ func TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate(t *testing.T) {
 	}
 }
 
-// A running node follows too few jumps for this. It takes a restart of the validators for each.
+// A running node follows too few jumps for this. It takes many restarts of the validators.
 func TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate(t *testing.T) {
 	if known.Open(t, 13, "a block expired after") {
 		return

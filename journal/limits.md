@@ -3,7 +3,7 @@
 At `6dca25a` the documents admitted many limits, and had reworded some promises after a failing run. A weaker promise is not a fix, so this page says what became of each.
 Ids are those of [the list of promises](../docs/promise-list.md), and numbers those of [the bugs](bugs/README.md). Limits of speed alone are left out.
 
-**It comes from reading** the documents, the bugs' files and parts of the code. Only the tests of bugs 130 to 134 were run for it. "Mended" and "impossible" are the word of that bug's file.
+**It comes from reading** the documents, the bugs' files and parts of the code. Only the tests of bugs 130 to 134 and 157 to 160 were run for it. "Mended" and "impossible" are the word of that bug's file.
 
 ## Promises that now say less than the list
 
@@ -58,29 +58,47 @@ T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132, 
 | Every node loses the registry's file | R1 | | Open: 133 |
 | A repeat can get a receipt that has run out | N22 | 76 | With a retention of an hour or less it still can, since P2 wants the same receipt. For a new payload that is open: 95 |
 
-## Still to be judged
+## The other limits
 
-These stand as they were. The journal has no attempt to mend them since, and no proof that nobody can.
+These stand as they were, and each has been judged. The arguments are one reader's, and nobody has checked them yet.
 
-| The limit | Id |
-|---|---|
-| A node that rebuilds its index reports the height 0. The third promise holds for each disk, and has one jump | N4 |
-| A node that lags or has damage says 503. A stalled one serves blobs past their `expires_at` | N5, N6 |
-| A quorum that needs a forgetful validator waits for the operator, and no time is promised for progress | N8, N9 |
-| A post goes to a second node if none is saved for 8 s | N12 |
-| An address keeps its part of a quarter of the API, and not of half. Readers can fill the uplink | N13 |
-| Some nodes run on after a fork | N14 |
-| A client keeps its place at another node only if it sends `Barge-Waited`, and for 4 s | N15 |
-| Whoever posts one of its blobs can split a batch | N16 |
-| A 429 is prompt only at a node that reaches the validators. Others say 503 | N17 |
-| Strangers can keep a member out in the ways that [the knock](../docs/wire.md#the-knock) lists | N21 |
-| A proposer's false dates shorten a window by seconds, where it has no margin. After a quorum's jump a repeat takes a second slot | N23, P2 |
-| False pieces delay a lock's blobs by 7 s or more, in which honest rounds can fail | Q6 |
-| A few dozen keys can close the commons, and liars can waste a third of the slots | Q4, Q6 |
-| A certificate that every node has lost is gone, and its block gets 503 for good | W10 |
-| A full disk that is pruned, stopped and given a longer window says 503 for 410 | B5 |
-| At twice the load that it carries a follower reached 1 GB, and no run shows where that ends | E2 |
-| Without BBR, loss and a returning region can slow the whole chain | S6 |
+**Open bugs**
+
+| The limit | Id | Bug |
+|---|---|---|
+| A faulty validator can split a batch in a registered namespace | N16 | 159 |
+| False pieces delay a lock's blobs by 7 s or more, in which honest rounds can fail | Q6 | 160 |
+| A full disk that is pruned, stopped and given a longer window says 503 for 410 | B5 | 158 |
+| A proposer's false dates shorten a window by seconds, where it has no margin | N23 | 13 |
+| A stalled node serves blobs past their `expires_at`, until its blocks and its wait add up to nine tenths of the window | N6 | 157. It refuses sooner than a live node does |
+
+**No fix is possible**
+
+| The limit | Id | Why |
+|---|---|---|
+| The third promise holds for each disk | N4 | An empty disk has no blobs, and B2 forbids calling a block committed without them |
+| It has one jump | N4 | A node that was away for longer than the window can get those blobs nowhere. So it cannot commit those heights (B2), and must catch up (S7) |
+| A node that lags or has damage says 503 | N5 | It does not have the bytes, and any other refusal would be false. U1 allows that cost in time |
+| A quorum that needs a forgetful validator waits for the operator | N8 | Its earlier vote may be held only by nodes that it cannot reach, so whatever it signs may break B4. Where it could know more, that is bug 109 |
+| No time is promised for progress | N9 | No protocol can while delays have no bound. The brief names none, and the tests keep their minute |
+| Some nodes run on after a fork | N14 | One that is cut off sees only its own branch, as if there were no fork. F2 excepts it, and B1 ends at f |
+| A separate post of one of its blobs splits a batch | N16 | That blob then has its receipt, and may take no second slot (P2) |
+| A certificate that every node has lost is gone, and its block gets 503 for good | W10 | Nobody has those signatures, or knows their round, so signing again could break B4. Its blobs and receipts are still served |
+
+**About time alone, or no narrower than the brief and the list**
+
+| The limit | Id | Why |
+|---|---|---|
+| A node that rebuilds its index reports the height 0 | N4 | Its status says `rebuild`, so it states no range (W11), and it then has the old one again |
+| After a quorum's jump a repeat takes a second slot | P2 | P2's hour is of block time, and has then passed. Both receipts are true |
+| A post goes to a second node if none is saved for 8 s | N12 | It costs an upload, and takes one slot. The client cannot tell that node from one that withholds |
+| An address keeps its part of a quarter of the API, and not of half. Readers can fill the uplink | N13 | It costs strangers time, and changes no answer. The other quarter went to sequencers' addresses, whose posts waited behind strangers otherwise. What it costs token holders is bug 54 |
+| A client keeps its place at another node only if it sends `Barge-Waited`, and for 4 s | N15 | T3 is for a client that returns to its node. Believing 30 s starved the others (127) |
+| A 429 is prompt only at a node that reaches the validators. Others say 503 | N17 | That 503 is true, and prompt too (T1) |
+| Strangers can keep a member out in the ways that [the knock](../docs/wire.md#the-knock) lists | N21 | They cut a link, for as long as they flood it, which the brief lets cost progress. None gets a session |
+| A few dozen keys can close the commons, and liars can waste a third of the slots | Q4, Q6 | Q4 promises each key an equal part, and Q6 allows that third. A refusal is clear |
+| At twice the load that it carries a follower reached 1 GB, and no run shows where that ends | E2 | By reading, its pool ends at 24 blocks and its API at 8, which is about 1 GB with the largest blocks. That is a bound, though no long run has shown it. What can exceed it is bug 128 |
+| Without BBR, loss and a returning region can slow the whole chain | S6 | The chain went on, at a block in 3 s. [One run](transport.md#cubic-or-bbr) missed the minute, with seven validators to a core and two power cuts, and was not repeated |
 
 ## Tests that assert less than their promise
 

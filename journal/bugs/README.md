@@ -150,6 +150,9 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [150](an-answer-from-a-new-store-lifted-the-fence.md) | A late answer from a validator with a new store let an old disk sign twice | fixed |
 | [151](a-late-adoption-was-not-fenced.md) | A statement that was adopted after a recovery did not fence its round | fixed |
 | [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | open |
+| [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | open |
+| [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer can split a writer's batch, or change its order | open |
+| [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | open |
 | [161](a-node-that-was-never-heard-holds-up-expired.md) | A node that was never heard holds up "expired" | open |
 | [162](a-liar-and-a-cut-off-node-passed-off-a-registry.md) | A liar and a node that was just cut off passed off a replaced registry | fixed |
 | [163](a-receipt-that-had-run-out-settled-a-post.md) | A receipt that had run out settled a post | fixed |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -64,8 +65,28 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 		if (err == nil) != c.valid {
 			t.Errorf("%s: %v", name, err)
 		}
-		if _, known := authors[c.blobs[0]]; known != (c.valid && c.posts != nil) || known && authors[c.blobs[0]] != c.posts[0].Author {
+		if _, named := authors[c.blobs[0]]; named != (c.valid && c.posts != nil) || named && authors[c.blobs[0]] != c.posts[0].Author {
 			t.Errorf("%s: the authors are %v", name, authors)
+		}
+	}
+}
+
+func TestNoProposerCanSplitAWritersBatch(t *testing.T) {
+	if known.Open(t, 159, "of a batch was accepted") {
+		return
+	}
+	n, writer := chaintest.New(4), chaintest.Key("writer")
+	registry := n.FirstRegistry.With(chain.Registration{Name: "a", Writers: []chain.PublicKey{writer.Public()}})
+	s, err := store.Open(vfs.NewMem(), "store", n.Genesis, store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	first, second := chaintest.Blob([]byte("first")).Ref("a"), chaintest.Blob([]byte("second")).Ref("a")
+	batch := []chain.SignedPost{n.SignPost(writer, nil, []chain.BlobRef{first, second}, 0)}
+	for name, blobs := range map[string][]chain.BlobRef{"a part": {second}, "another order": {second, first}} {
+		if _, err := posts.CheckAuthors(&host.Env{Genesis: n.Genesis, Store: s}, &registry, &chain.Header{Blobs: blobs}, batch); err == nil {
+			t.Errorf("a header with %s of a batch was accepted", name)
 		}
 	}
 }

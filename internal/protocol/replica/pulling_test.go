@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/host"
@@ -151,6 +152,23 @@ func TestAProposerRepairsAReportedLockInItsRoundAndSpreadsItAgain(t *testing.T) 
 			}
 			s.mustHaveSpread(1, "as it proposed the block again", s.blobs)
 		})
+	}
+}
+
+// The lock's polka has 39 liars, and only one of its honest signers still has the blobs.
+func TestFalsePiecesCostNoProposerItsRoundWhileOneHolderIsLeft(t *testing.T) {
+	if known.Open(t, 160, "it gave up on the lock") {
+		return
+	}
+	s := newAmongHolders(t, 1)
+	liars, holder := s.others[:39], s.others[39:40]
+	polka := s.proofBy(s.others[:81], s.block, chain.Prevote)
+	s.everybody(1, chain.Open)
+	for _, reporter := range slices.Concat(liars, holder) {
+		s.hear(reporter, polka)
+	}
+	if took := s.serveUntil(host.Reproposed, holder, liars); took > timing.ReportsTimeout(1)+timing.FetchTimeout(1) {
+		t.Errorf("it gave up on the lock, and had not proposed it again after %s", took)
 	}
 }
 

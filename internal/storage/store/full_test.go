@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
@@ -61,6 +63,25 @@ func TestAStartPrunesEvenAFullDisk(t *testing.T) {
 			c.agrees(t, c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), test.before))
 			ok(t, s.Commit(c.add(0, c.blob(100))))
 		})
+	}
+}
+
+// The node is stopped just after it has made room, before the index has recorded that.
+func TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow(t *testing.T) {
+	if known.Open(t, 158, "was deleted as expired") {
+		return
+	}
+	c, fs, keep := newHistory(1), vfs.NewMem(), Options{Keep: time.Hour, SegmentBytes: 1}
+	s := c.open(t, fs, keep)
+	for range 100 {
+		ok(t, s.Commit(c.add(0, c.blob(100))))
+	}
+	ok(t, s.Close())
+	if freed, err := makeRoom(fullDisk(fs), testDir, c.Genesis, Options{Shorten: true}); !freed || err != nil {
+		t.Fatalf("no room was made: %v", err)
+	}
+	if _, err := c.open(t, fs, keep).Blob(1, 0); !errors.Is(err, ErrPruned) {
+		t.Errorf("a blob that was deleted as expired gives %v", err)
 	}
 }
 
