@@ -72,9 +72,9 @@ exhaustive:
 	go test -tags long -count=1 -timeout 60m \
 		$$(git grep -l '^//go:build.*long' -- 'internal/*_test.go' ':!internal/lab/sim' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
 
-# Each planted bug must be caught by the simulator, or by the adversary.
+# Each planted bug must be caught by the simulator, the adversary or the mesh.
 planted:
-	internal/lab/sim/planted.sh internal/lab/sim/testdata/planted/*.patch internal/lab/adversary/testdata/planted/*.patch
+	internal/lab/sim/planted.sh internal/lab/sim/testdata/planted/*.patch internal/lab/adversary/testdata/planted/*.patch internal/lab/mesh/testdata/planted/*.patch
 
 # The model checker's short run, and the bugs that it must find.
 checked:

@@ -5,6 +5,9 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
 // amnesia decides from the record what promise 4 excuses in a validator that has lost
@@ -127,9 +130,19 @@ func (a *amnesia) excusesLostLock(n *node, lock chain.Statement) bool {
 
 // excusesFloor reports whether a floor may be below a height that the validator had signed in. That takes
 // liars and lost disks beyond f, and answers in which no honest peer showed how far the chain had come.
+// Even so it must be one that the validator does not yet rely on, unless the operator has recovered somebody.
 func (a *amnesia) excusesFloor(n *node, signed uint64) bool {
 	w := a.world
-	return w.outage.isPlanned() && w.plot.members().Len() > 0 && a.isBeyondF() && a.handshakes[n].tip+2 < signed
+	return w.outage.isPlanned() && w.plot.members().Len() > 0 && a.isBeyondF() && a.handshakes[n].tip+2 < signed &&
+		(w.coverage[replica.Recovered.String()] > 0 || a.awaitsItsFloor(n))
+}
+
+// awaitsItsFloor reports whether a validator's disk says that it signs nothing, at any height, until more have answered.
+func (a *amnesia) awaitsItsFloor(n *node) bool {
+	log, frames, err := wal.Open(synced(n.disk), logPath)
+	check(err)
+	defer log.Close()
+	return must(signer.Open(a.world.chain.Genesis, n.key, log, frames)).Loss().Unbounded
 }
 
 // isBeyondF reports whether the liars and the validators that have lost a disk hold a third of the power.

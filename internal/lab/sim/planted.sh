@@ -2,7 +2,7 @@
 # Shows that the simulator can fail. Each patch in testdata/planted is a bug: it
 # is applied to a scratch copy of the code, where the seeds must then find it.
 # A patch with a line "Test: NAME" must be found by that test instead. The patches
-# in the model checker's testdata are tried likewise, each with one search of its short run, and so are the adversary's.
+# in the model checker's testdata are tried likewise, each with one search of its short run, and so are the adversary's and the mesh's.
 # A line "Seed: N" names a seed that has caught the bug, which is tried before the search. It is tried with
 # many timings of the network, since any change to the node's own timing gives a seed another path.
 #
@@ -28,6 +28,7 @@ try() {
 	local test seed hint package=./internal/lab/sim flags=(-seeds 20000 -failures 1)
 	[[ $(realpath "$1") != */lab/checker/testdata/* ]] || package=./internal/lab/checker flags=(-size short)
 	[[ $(realpath "$1") != */lab/adversary/testdata/* ]] || package=./internal/lab/adversary flags=(-seeds 1)
+	[[ $(realpath "$1") != */lab/mesh/testdata/* ]] || package=./internal/lab/mesh flags=()
 	test=$(sed -n 's/^Test: //p' "$1")
 	mkdir "$scratch/code"
 	cp -R "$root"/{go.mod,go.sum,chain,internal} "$scratch/code"
@@ -55,6 +56,11 @@ try() {
 	if [ "$package" = ./internal/lab/adversary ]; then
 		# Its own tests show that this one passes without the patch.
 		grep -m 1 -o '[0-9]* honest rounds.*' "$scratch/log" || { cat "$scratch/log" >&2; echo "NOT TRIED: the run failed without saying what it found"; return 1; }
+		return
+	fi
+	if [ "$package" = ./internal/lab/mesh ]; then
+		# Likewise. A test that says what it found ends with that.
+		grep -o '_test.go:[0-9]*: .*' "$scratch/log" | tail -n 1 | cut -d ' ' -f 2- | cut -c 1-160
 		return
 	fi
 	go -C "$root" test -c -trimpath -vet=off -o "$scratch/sound.test" "$package"

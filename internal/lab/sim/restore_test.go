@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 // Three validators of four, the fewest that are a quorum, are restored. A follower has the chain, and the operator recovers them.
@@ -49,4 +50,26 @@ func TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice(t *testing.T) {
 	if twice > 0 {
 		t.Errorf("a validator signed two different things for one position in %d of %d runs", twice, seeds)
 	}
+}
+
+// The wiped validator reaches only a liar that shows nothing, and a validator that has been cut off for ten blocks.
+func TestAWipedValidatorReliesOnNoFloorFromALiarAndALaggard(t *testing.T) {
+	s := plain(1, 4, 0)
+	s.liars[3] = []string{"bad memory", "silence", "withheld blobs"}
+	stage(t, s, func(w *world) {
+		ahead, behind, wiped := w.nodes[0], w.nodes[1], w.nodes[2]
+		w.clients.quiet = true
+		w.plot.camps = []bool{false, true, false, false}
+		w.run(3 * time.Second)
+		cutOff := behind
+		w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool { return from == cutOff || to == cutOff }}}
+		w.until("ten more blocks", func() bool { return wiped.tip() > behind.tip()+10 })
+		cutOff, w.plot.camps[wiped.id] = ahead, true
+		w.outage.victims.Add(wiped.id)
+		w.loseDisk(wiped.process, audit.EmptyDisk)
+		w.until("it has a floor", func() bool { return w.coverage[replica.FloorRaised.String()] > 0 })
+		if floor := wiped.process.replica.Status().Floor; floor >= ahead.tip() {
+			t.Errorf("the scenario did not hide the chain: the floor is at %d", floor)
+		}
+	})
 }
