@@ -38,16 +38,31 @@ would have answered.
 ## What remains
 
 We once wrote here that a lost signature which no honest answerer holds cannot be detected, and left it at that. It cannot be detected, but it can be avoided:
-[the protocol](../docs/protocol.md#what-a-validator-may-sign-after-a-start) has the argument. Four cases are left, each with a test in `internal/lab/mesh` that is expected to fail.
+[the protocol](../docs/protocol.md#what-a-validator-may-sign-after-a-start) has the argument. Four cases are left, each with tests in `internal/lab/mesh` that are expected to fail.
 The first three take validators A, B, V and a fourth, L. In each, somebody must act alike in two worlds that it cannot tell apart.
 
 - **A restored quorum that no holder of the chain reaches.** It sees exactly what it would after a blackout at the time of the backup, and after a blackout it must go on by itself. No fix is possible.
 - **An old disk that nobody can notice, beside f liars.** B is cut off, and V's snapshot is from that moment. A, V and the liar L go on. Then V is put back, and reaches B and L, who acts as if nothing had happened.
   V and B see exactly what they would if A had died at that moment, L were honest, and V had only restarted. They are then a quorum with L, and must go on. So V forgets its lock, or whole heights, and counts among the faulty. No fix is possible without a counter that a restore cannot put back.
 - **A recovery in which every honest holder is silent.** The same, but V knows of its loss and the operator orders it on. If A is dead and L honest, the order must start the chain. If A is only silent, that forks it. [Below](#a-recovery-that-could-halt-the-chain) is the same for a lock. No fix is possible.
-- **A third of the power loses its disks at once, in a round after the first.** Nobody is left who knows how far the rounds had come, and any round that they go on in may have been used. This one is not shown to be impossible.
-  A clock could bound that round. But only a third of the power can take the others to a far round. A validator that jumps there and is not joined is lost to the quorum for hours, and liars can make it believe that it will be joined.
-  If the others followed a single validator instead, liars could choose the rounds and so the proposers. What is left to try is an order of the operator's, on every validator, that names the round.
+- **A third of the power loses its disks at once, in a round after the first,** and either some do not learn of it, or the height had gone beyond the usual rounds. This one is not shown to be impossible: see below.
+
+## A third of the power at once
+
+2027-01-06. Nobody may be left who knows how far the rounds had come. Take any rule without a clock, and let r be the first round in which the recovered validators vote if nothing had happened at that height.
+They see the same if they had come to r before the loss, so they then sign twice. A rule can only choose r, or use a clock.
+
+| Option | Verdict |
+|---|---|
+| Jump to a round that the clock shows to be unused | Only a third of the power can take the others there. A validator that jumps and is not joined is lost to the quorum for hours, and liars can make it believe that it will be joined |
+| Sign a pass in that round, and go there only once a third has | It is then joined, since those passes move everybody. But f liars and one such pass are a third, so the liars could end every round below it, and with that choose the proposers |
+| Go there round by round, and let no validator enter round r before a time that grows with r² | Sound while clocks are right. A quorum whose clocks are far ahead goes on to a round that, once they are corrected, may not be used for months. And the next height, whose parent is new, has no such bound |
+| An order of the operator's that names the round | The operator cannot know it either, and a validator that misses the order or gets another number is lost as after a jump |
+| **Go round by round through a fixed number, the usual rounds** | Chosen. It needs no clock, and binds nobody: one more answer from a validator that kept its record can end it |
+
+The usual rounds are a turn for each validator and 64 more. Rounds fail only while a quorum runs, and on a timely network the second honest turn decides. So it takes a quorum that fails for many minutes to get beyond them, or an earlier recovery of this kind in the same height.
+
+Validators whose loss nothing shows see what they would after a blackout. They could pass in the usual rounds too, but then so must every network after every blackout and every restart of a quorum, and they would still have forgotten their locks. We did not choose that.
 
 ## A recovery that could halt the chain
 

@@ -149,6 +149,9 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [149](a-power-cut-in-a-recovery-lost-the-lock.md) | A power cut in a recovery lost the lock, and the chain forked | fixed |
 | [150](an-answer-from-a-new-store-lifted-the-fence.md) | A late answer from a validator with a new store let an old disk sign twice | fixed |
 | [151](a-late-adoption-was-not-fenced.md) | A statement that was adopted after a recovery did not fence its round | fixed |
+| [152](the-runbooks-restore-could-fork.md) | The runbook's restore of many validators could fork the chain | fixed |
+| [153](no-status-named-the-blocks-to-give-up.md) | No status named the height to give up if the signing logs were kept | fixed |
+| [154](a-floor-outlived-its-branch.md) | A floor of the abandoned branch kept validators out of the chosen one | fixed |
 | [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | open |
 | [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | open |
 | [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer can split a writer's batch, or change its order | open |

@@ -3,13 +3,18 @@
 - **Bug:** 6
 - **State:** partly fixed
 - **Found by:** an independent review of voting and recovery
-- **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`
-- **Known issue:** If validators with a third of the power lose their disks at once, they can sign twice in a round after the first in which no surviving validator remembers a statement of theirs.
+- **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`
+- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if nothing shows some of them their loss, or if the height had lasted 64 rounds more than there are validators, as it has after an earlier such recovery.
 
 **How it showed.** Three validators of four were restored and recovered as the runbook says. In 12 runs of 12 one of them signed a second time at the height that had been open.
 
 **Cause.** A recovery began that height again at round 0, and nobody remembered what had been signed there.
 
-**Fix.** Every validator that starts, recovered or not, passes in the first round of the open height, and in each later one that any quorum of answers cannot rule out. See [the old disk](an-old-disk-made-two-proposals.md). We also worked through a jump to a round that a clock shows to be unused, and did not build it, since liars could halt a recovery with it: see [what remains](../recovery.md#what-remains).
+**Fix.** Every validator that starts, recovered or not, passes in the first round of the open height, and in each later one that any quorum of answers cannot rule out. See [the old disk](an-old-disk-made-two-proposals.md).
 
-**Cost.** One round more after a restore.
+That left the later rounds, if those who could have named them had lost their disks too. An answer now says whether its sender has. Unless a third of the power has kept its records and rules a round out, a recovered validator
+passes in all the [usual rounds](../../docs/protocol.md#what-a-validator-may-sign-after-a-start) of its two heights. A round in which a third has passed ends at once.
+[The journal](../recovery.md#a-third-of-the-power-at-once) has the designs that failed, and why this one has a remainder.
+
+**Cost.** One round more after a restore. If under a third of the power has kept its records and answers, each of the first two blocks takes 64 rounds more than there are validators, at one message's delay each.
+In the simulator that was 3 s a block for 4 validators 20 ms apart, and 15 s for 31 that are 120 ms apart. It was not measured on real machines. `Recollection` has one more field.

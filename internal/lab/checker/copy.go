@@ -17,7 +17,7 @@ import (
 // received lists the fields that only hold what a validator has been sent, or which of its
 // timers run. They are cleared after every move, and the next move's batch fills them again.
 var received = map[string][]string{
-	"consensus.tally":      {"ballots", "latest", "reachedBy", "honestRound"},
+	"consensus.tally":      {"ballots", "latest", "reachedBy", "passed", "honestRound"},
 	"consensus.Machine":    {"reports", "nilRounds", "decision"},
 	"consensus.roundState": {"proposal", "verdict", "polka", "waiting", "expired"},
 	"signer.record":        {"witnessed"},

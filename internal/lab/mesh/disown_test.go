@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,4 +171,53 @@ func TestAStartBeforeTheStoreIsMovedDoesNotUseTheOrderUp(t *testing.T) {
 		w.stop(id)
 	}
 	w.keepTheOriginal(12, 0, 1, 2)
+}
+
+// Every store is put back, and every signing.log is left. The operator knows only what the statuses say.
+func TestAValidatorWhoseStoreIsOlderThanItsRecordNamesTheHeightToGiveUp(t *testing.T) {
+	w := running(t)
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
+	w.await("more blocks", func() bool { return w.tip(0) == 12 })
+	for id, backup := range backups {
+		w.stop(id)
+		w.must(vfs.CopyAcrossFS(w.machines[id].disk, "signing.log", backup, "signing.log"))
+		w.restore(id, backup)
+	}
+	w.connect(0, 1, 2, 3)
+	w.run(10 * time.Second)
+	for id, n := range w.machines {
+		var height uint64
+		_, named, _ := strings.Cut(n.Status().Reason, "has signed at height ")
+		if _, err := fmt.Sscanf(named, "%d", &height); err != nil {
+			t.Fatalf("validator %d says: %s", id, n.Status().Reason)
+		}
+		w.settled = max(w.settled, height)
+	}
+	for id := range 4 {
+		w.stop(id)
+	}
+	w.recoverUntil(w.settled+4, 0, 1, 2, 3)
+}
+
+// Their votes for a lost block have set the floors. Only as many validators are recovered as the chain needs.
+func TestAFloorOfTheAbandonedBranchKeepsNoValidatorOut(t *testing.T) {
+	w, abandoned := givenUp(t)
+	w.settled = 0
+	w.start(0, 1, 2, 3)
+	w.connect(0, 1, 2, 3)
+	for id := range 4 {
+		w.send((id+1)%4, &wire.Votes{Votes: []chain.Statement{w.sign(id, 40, 0, chain.Precommit, abandoned.Proof.Certificate.Digest)}}, id)
+	}
+	w.await("the floors", func() bool { return w.machines[3].Status().Floor >= 40 })
+	w.run(time.Second)
+	for id := range 4 {
+		w.stop(id)
+	}
+	w.settled = 40
+	w.start(3)
+	w.recoverUntil(6, 0, 1, 2)
+	w.connect(0, 1, 2, 3)
+	if w.await("it votes", func() bool { return w.machines[3].Status().Voting }); w.tip(3) > 15 {
+		t.Errorf("it votes only from height %d", w.tip(3)+1)
+	}
 }

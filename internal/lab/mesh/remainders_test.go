@@ -7,7 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -72,20 +75,51 @@ func TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork(t *testing.T) 
 	w.expectOneBlockAt(5, ahead, behind)
 }
 
-// Three validators have come to round 2 without the fourth, and all three lose that.
-func TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound(t *testing.T) {
+// Three validators are recovered together, and pass in the usual rounds. They lose their disks again in the next one.
+func TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain(t *testing.T) {
+	if known.Open(t, 6, "signed 4/68/") {
+		return
+	}
+	w := running(t)
+	round := consensus.UsualRounds(w.Genesis)
+	down := proposers.New(w.Genesis).Order(4)[1]
+	lost := slices.DeleteFunc([]int{0, 1, 2, 3}, func(id int) bool { return id == down })
+	w.wipe(lost...)
+	w.start(lost...)
+	w.connect(0, 1, 2, 3)
+	w.run(5 * time.Second)
+	w.stop(down)
+	w.tap = func(_, _ int, m wire.Message) wire.Message {
+		if carries(m, func(s chain.Statement) bool { return s.Round >= round && s.Step > chain.Open }) {
+			return nil
+		}
+		return m
+	}
+	for _, id := range lost {
+		w.machines[id].do((*replica.Replica).Recover)
+	}
+	w.run(30 * time.Second)
+	w.tap = passAll
+	w.wipe(lost...)
+	w.recoverUntil(5, append(lost, down)...)
+	w.expectNoSecondSignature()
+}
+
+// The snapshots are from the open height, so all three see what they would after a blackout.
+func TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain(t *testing.T) {
 	if known.Open(t, 6, "signed 4/1/") {
 		return
 	}
 	w := running(t)
-	down := proposers.New(w.Genesis).Order(4)[0]
-	lost := slices.DeleteFunc([]int{0, 1, 2, 3}, func(id int) bool { return id == down })
-	w.stop(down)
+	order := proposers.New(w.Genesis).Order(4)
+	w.stop(order[0])
+	snapshots := []*vfs.MemFS{w.backup(order[1]), w.backup(order[2]), w.backup(order[3])}
 	w.failRounds(2)
-	for _, id := range lost {
-		w.stop(id)
-		w.machines[id].disk = vfs.NewCrashableMem()
+	for i, snapshot := range snapshots {
+		w.restore(order[i+1], snapshot)
 	}
-	w.recoverUntil(5, append(lost, down)...)
+	w.start(order[0])
+	w.connect(order...)
+	w.await("the chain goes on", func() bool { return w.tip(order[0]) >= 5 })
 	w.expectNoSecondSignature()
 }

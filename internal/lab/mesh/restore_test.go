@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 // Three validators of four are put back to a snapshot that is one block old. The fourth has that block, and dials again within a second.
@@ -31,6 +32,33 @@ func TestAQuorumThatIsPutBackAtOnceStillListens(t *testing.T) {
 	for id, n := range w.machines {
 		if n.err != nil {
 			t.Errorf("validator %d has stopped: %v", id, n.err)
+		}
+	}
+}
+
+// All seven are restored. The first group has caught up, as the runbook demands, and is cut off while the rest start.
+func TestARestoreInTwoGroupsForksOnlyIfTheFirstHoldsUnderAThird(t *testing.T) {
+	all := []int{0, 1, 2, 3, 4, 5, 6}
+	for first, forks := range map[int]bool{2: true, 3: false} {
+		w := newMesh(t, chaintest.New(len(all)))
+		w.start(all...)
+		w.connect(all...)
+		w.await("three blocks", func() bool { return w.tip(0) == 3 })
+		backups := map[int]*vfs.MemFS{}
+		for _, id := range all[first:] {
+			backups[id] = w.backup(id)
+		}
+		w.await("more blocks", func() bool { return w.tip(0) == 8 })
+		for _, id := range all[first:] {
+			w.restore(id, backups[id])
+		}
+		w.connect(all[first:]...)
+		w.run(5 * time.Second)
+		for _, id := range all[first:] {
+			w.machines[id].do((*replica.Replica).Recover)
+		}
+		if forked := w.until(30*time.Second, func() bool { return w.tip(6) >= 6 }); forked != forks {
+			t.Errorf("with %d in the first group, the rest are at height %d", first, w.tip(6))
 		}
 	}
 }

@@ -22,6 +22,8 @@ type tally struct {
 	latest  []chain.Verified // by signer
 	// reachedBy is, by step, the power of those whose latest statement is at that step of the current round or past it.
 	reachedBy [chain.Precommit + 1]uint64
+	// passed is the power of those whose latest statement is a pass in the current round or a later one.
+	passed uint64
 	// honestRound is the latest round that an honest validator has surely entered.
 	honestRound int
 }
@@ -48,6 +50,7 @@ func (t *tally) counts(at chain.Position) bool {
 func (t *tally) moveTo(round int) {
 	t.round = round
 	clear(t.reachedBy[:])
+	t.passed = 0
 	maps.DeleteFunc(t.ballots, func(at chain.Position, _ *ballot) bool { return !t.counts(at) })
 	for _, v := range t.latest {
 		t.noteReached(chain.Statement{}, v.Statement())
@@ -158,6 +161,12 @@ func (t *tally) noteReached(from, to chain.Statement) {
 			t.reachedBy[step] += t.genesis.Validators[to.Signer].Power
 		}
 	}
+	if from.Step == chain.Pass && from.Round >= t.round {
+		t.passed -= t.genesis.Validators[to.Signer].Power
+	}
+	if to.Step == chain.Pass && to.Round >= t.round {
+		t.passed += t.genesis.Validators[to.Signer].Power
+	}
 }
 
 // quorumReached reports whether a quorum has signed at a step of the current round or past it, not counting one validator.
@@ -228,7 +237,17 @@ func (t *tally) quorum(at chain.Position) (votes []chain.Verified) {
 // all the votes that are still to come. That takes a third of the power, so liars cannot do it alone.
 func (t *tally) failed(at chain.Position) bool {
 	b := t.ballots[at]
-	return b != nil && t.genesis.IncludesHonest(b.cast-b.bestPower())
+	return b != nil && t.genesis.IncludesHonest(b.cast-b.bestPower()) || t.isPassed()
+}
+
+// UsualRounds is how many rounds a height is taken never to need: a turn for every validator, and many minutes of timeouts more.
+// Validators that have lost their records together pass in all of them.
+func UsualRounds(g *chain.Genesis) int { return len(g.Validators) + 64 }
+
+// isPassed reports whether a third of the power has passed in the current round, or in a later one.
+// It counts in the usual rounds only, so that passes cannot drive the rounds on at the network's speed for ever.
+func (t *tally) isPassed() bool {
+	return t.genesis.IncludesHonest(t.passed) && t.round < UsualRounds(t.genesis)
 }
 
 func (t *tally) nilQuorum(at chain.Position) bool {

@@ -260,14 +260,19 @@ func bare(s chain.Statement) entry { return entry{message: &wire.Votes{Votes: []
 //
 // The branch had statements up to one height further. Our own go if they are beyond our chain, since we then signed them
 // on that branch, and so does what we remember of the others there. Whatever else turns up of those heights is [Signer.Disowned].
+// A floor that the branch may have set must be found again, or we would sit out all its heights on the chosen one.
 func (s *Signer) Disown(through, tip uint64) error {
 	beyond := s.highest() > tip+1 && s.highest() <= through+1
-	if through == 0 || through <= s.settled && !beyond { // The store may be moved away only after a first start with the order.
+	floorBeyond := s.floor > tip+2 && s.floor <= through+2 && s.highest() <= through+1
+	if through == 0 || through <= s.settled && !beyond && !floorBeyond { // The store may be moved away only after a first start with the order.
 		return nil
 	}
 	s.settled = max(s.settled, through)
 	if beyond {
 		s.own = [2]standing{}
+	}
+	if floorBeyond {
+		s.floor, s.loss = tip+2, Loss{Unbounded: true}
 	}
 	for i := range s.witnessed {
 		if height := s.witnessed[i].Latest().Height; height > tip+2 && height <= through+1 {

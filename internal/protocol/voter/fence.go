@@ -5,6 +5,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
@@ -14,6 +15,8 @@ import (
 type fence struct {
 	told   chain.Set // who has answered since the start; the validator itself has
 	claims []claim   // from the first answer of each
+	// forgetful is those whose latest answer says that they have lost their records, so that their claims may fall short.
+	forgetful []int
 
 	placed bool
 	// opening is the first height that was not known to be committed when voting began, until it is behind us.
@@ -47,6 +50,9 @@ func reachOf(record *signer.Signer) (reach []wire.Reach) {
 }
 
 func (f *fence) hear(from int, answer *wire.Recollection) {
+	if f.forgetful = slices.DeleteFunc(f.forgetful, func(v int) bool { return v == from }); answer.Forgetful {
+		f.forgetful = append(f.forgetful, from)
+	}
 	if f.told.Has(from) {
 		return
 	}
@@ -88,12 +94,12 @@ func (f *fence) mustPass(s *seat) bool {
 	if height >= f.opening {
 		f.opening = 0
 	}
-	return (opens || f.isClaimed(s)) && s.signer.Allows(chain.Position{Height: height, Round: round, Step: chain.Precommit})
+	return (opens || f.mayHaveBegun(s)) && s.signer.Allows(chain.Position{Height: height, Round: round, Step: chain.Precommit})
 }
 
-// isClaimed reports whether the current round may have begun before we started: no quorum has told us that it
+// mayHaveBegun reports whether the current round may have begun before we started: no quorum has told us that it
 // had no part in that. Any quorum will do, so a liar that claims too much is no worse than one that is silent.
-func (f *fence) isClaimed(s *seat) bool {
+func (f *fence) mayHaveBegun(s *seat) bool {
 	height, round := s.current.Height(), s.current.Round()
 	var claimers chain.Set
 	for _, c := range f.claims {
@@ -101,5 +107,22 @@ func (f *fence) isClaimed(s *seat) bool {
 			claimers.Add(c.from)
 		}
 	}
-	return claimers != nil && (height > 1 || round > 0) && !s.genesis.IsQuorum(s.genesis.Power(f.told)-s.genesis.Power(claimers))
+	claimed := claimers != nil && (height > 1 || round > 0) && !s.genesis.IsQuorum(s.genesis.Power(f.told)-s.genesis.Power(claimers))
+	return claimed || f.isForgottenByAll(s, claimers)
+}
+
+// isForgottenByAll reports whether a quorum may have come to the current round, and left nobody who can tell us. That takes
+// a third of the power that has lost its records with us. It is ruled out once another third has kept them and does not claim the round.
+// Until then we take every round that a height can be expected to reach for used.
+func (f *fence) isForgottenByAll(s *seat, claimers chain.Set) bool {
+	if s.signer.Loss().Recovered < s.current.Height() || s.current.Round() >= consensus.UsualRounds(s.genesis) {
+		return false
+	}
+	var lost chain.Set
+	lost.Add(s.signer.Self())
+	for _, validator := range f.forgetful {
+		lost.Add(validator)
+	}
+	claimers.Join(lost)
+	return s.genesis.IncludesHonest(s.genesis.Power(lost)) && !s.genesis.IncludesHonest(s.genesis.Power(f.told)-s.genesis.Power(claimers))
 }

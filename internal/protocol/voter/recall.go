@@ -11,7 +11,7 @@ import (
 
 // Asking reports whether answers are still needed.
 func (v *Voter) Asking() bool {
-	return v.handshake.purpose != settled || v.signer.Loss().Unbounded || v.handshake.fence.isClaimed(&v.seat)
+	return v.handshake.purpose != settled || v.signer.Loss().Unbounded || v.handshake.fence.mayHaveBegun(&v.seat)
 }
 
 // Question returns what to ask a validator, or nil if it has answered.
@@ -26,7 +26,7 @@ func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *
 	}
 	return &wire.Recollection{
 		Nonce: question.Nonce, Own: v.signer.Witnessed(validator).Statements(), Tip: tip, Polka: v.LockProof(),
-		Unsure: v.handshake.isUnsure(&v.seat, highest), Reach: reachOf(v.signer),
+		Unsure: v.handshake.isUnsure(&v.seat, highest), Reach: reachOf(v.signer), Forgetful: v.handshake.isForgetful(&v.seat),
 	}
 }
 

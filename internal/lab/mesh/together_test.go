@@ -1,0 +1,107 @@
+package mesh
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// wipe stops some validators and empties their disks.
+func (w *mesh) wipe(ids ...int) {
+	for _, id := range ids {
+		w.stop(id)
+		w.machines[id].disk = vfs.NewCrashableMem()
+	}
+}
+
+// Three validators have come to round 2 without the fourth, and all three lose that.
+func TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound(t *testing.T) {
+	w := running(t)
+	down := proposers.New(w.Genesis).Order(4)[0]
+	lost := slices.DeleteFunc([]int{0, 1, 2, 3}, func(id int) bool { return id == down })
+	w.stop(down)
+	w.failRounds(2)
+	for _, id := range lost {
+		w.stop(id)
+		w.machines[id].disk = vfs.NewCrashableMem()
+	}
+	w.recoverUntil(5, append(lost, down)...)
+	w.expectNoSecondSignature()
+}
+
+// The survivor that saw round 2 stays down. The other kept its disk, but saw nothing of this height.
+func TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain(t *testing.T) {
+	for _, mode := range []string{"at once", "one at a time", "with a restart"} {
+		t.Run(mode, func(t *testing.T) {
+			w := running(t)
+			order := proposers.New(w.Genesis).Order(4)
+			behind, down, lost := order[0], order[1], order[2:]
+			w.isolate(behind)
+			w.failRounds(2)
+			w.stop(down)
+			w.wipe(lost...)
+			w.start(lost...)
+			w.connect(order...)
+			w.run(10 * time.Second)
+			w.machines[lost[0]].do((*replica.Replica).Recover)
+			if mode != "at once" {
+				w.run(10 * time.Second)
+			}
+			if mode == "with a restart" {
+				w.restore(lost[0], w.backup(lost[0]))
+				w.connect(order...)
+			}
+			w.machines[lost[1]].do((*replica.Replica).Recover)
+			w.await("the chain goes on", func() bool { return w.tip(behind) >= 7 })
+			w.expectNoSecondSignature()
+		})
+	}
+}
+
+// Three have committed 4 and come to round 2 of 5. The survivor is only locked at 4, so that block is committed again.
+func TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight(t *testing.T) {
+	w := running(t)
+	order := proposers.New(w.Genesis).Order(5)
+	survivor, lost := order[0], order[1:]
+	w.tap = func(from, to int, m wire.Message) wire.Message {
+		if to == survivor && (w.tip(from) >= 4 || carries(m, func(s chain.Statement) bool { return s.Height == 4 && s.Step == chain.Precommit })) {
+			return nil
+		}
+		return m
+	}
+	w.await("their commit", func() bool { return min(w.tip(lost[0]), w.tip(lost[1]), w.tip(lost[2])) == 4 })
+	w.stop(survivor)
+	if w.failRounds(2); !w.hasSigned(lost[1], 5, 2, chain.Seal) {
+		t.Fatal("the scenario did not get as far as round 2")
+	}
+	w.wipe(lost...)
+	w.recoverUntil(7, order...)
+	w.expectNoSecondSignature()
+}
+
+// The liar and the recovered validator are half of the power, but the other half has kept its records.
+func TestALiarThatCallsItselfForgetfulDelaysNoRecovery(t *testing.T) {
+	const wiped, liar = 2, 3
+	w := running(t)
+	w.stop(liar)
+	w.tap = func(from, to int, m wire.Message) wire.Message {
+		if question, ok := m.(*wire.Recall); ok && to == liar {
+			w.send(liar, &wire.Recollection{Nonce: question.Nonce, Unsure: true, Forgetful: true}, from)
+		}
+		return m
+	}
+	w.restore(wiped, vfs.NewCrashableMem())
+	w.connect(0, 1, 2, 3)
+	w.run(5 * time.Second)
+	w.machines[wiped].do((*replica.Replica).Recover)
+	if !w.until(15*time.Second, func() bool { return w.tip(wiped) >= 6 }) {
+		t.Errorf("it is in round %d of height %d", w.machines[wiped].Status().Round, w.tip(wiped)+1)
+	}
+}
