@@ -11,4 +11,4 @@
 
 **Fix.** Such a floor is dropped too. The validator still knows of its loss, so it signs nothing until a quorum of the others has answered, and then sets a floor on the chosen branch.
 
-**Cost.** None.
+**Cost.** A node whose store was moved away cannot tell of which branch its floor is. So a validator that had once lost a disk, long before the fork, also waits for those answers or for `barge recover`.

@@ -11,6 +11,7 @@
 **Cause.** The fix of [bug 104](an-abandoned-certificate-halted-the-chosen-chain.md) counts a recalled statement near the chain's height, so that an old disk is noticed. A statement does not say of which branch it is.
 
 **Fix.** None yet, and none was built. To count it only if over a third recall one would let an old disk forget a lock that a single honest validator has seen, which risks a fork to avoid a halt. So would undoing the fix of 104.
+No rule can mend it from what is signed today. A sound validator to which a liar shows an abandoned precommit, and then falls silent, sees the same as one on a snapshot whose real precommit reached one honest peer, which then died. The first must vote, and the second must not.
 The sound way is to make the settled height part of what is signed, which changes every certificate and how clients verify it.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 **Fix.** With that setting, a starting validator drops what it signed and remembers beyond its own chain, up to one above that height, and from then on ignores its own statements of those heights. `barge recover` waits for the outcome, and fails with the reason if there is none.
 
-A tester of the operator's tools then broke that fix in two ways, both below the settled height. A follower with the abandoned blocks halted the running chain with its certificate: such a certificate is now ignored if it is older than the node's tip. And a validator that was put back again did not notice: its votes in the chain's own commits, and those that answers show at the chain's height, now always count. A node whose tip is older still cannot tell the two branches apart. What is left to try is an order that names a block of the chosen branch.
+A tester of the operator's tools then broke that fix in two ways, both below the settled height. A follower with the abandoned blocks halted the running chain with its certificate: such a certificate is now ignored if it is older than the node's tip. And a validator that was put back again did not notice: its votes in the chain's own commits, and those that answers show at the chain's height, now always count. A node whose tip is older still cannot tell the two branches apart. What is left to try is an order that names the chosen branch's last block, and the time of the order: the block alone does not tell a new certificate above it from an abandoned one. To stop waiting for a certificate after some time would let a restored quorum fork while the chosen branch's holder is slow.
 
 **Cost.** Until the chain has passed that height, a liar that kept a validator's abandoned statements can make it sit out two heights at each start. The signing log has one more kind of entry.
