@@ -12,7 +12,7 @@
 // Two things cannot be proved, and are taken on the nodes' word: that an answer
 // is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
 // returned only when every node was asked, none did better, and more than half agree.
-// [ErrExpired] also waits for each node that may be an archive, as any may until it has answered once.
+// [ErrExpired] also waits for each node that may be an archive, as any may that does not answer at all.
 // The latest block and the registry are as new as the newest among more than half of the nodes.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
@@ -41,7 +41,9 @@ type Config struct {
 	// Archives are URLs of further nodes, or of some in Nodes, that keep blobs past the window.
 	// [ErrExpired] waits until they have refused, whatever they have said of themselves.
 	Archives []string
-	Token    string // for posting, if the nodes ask for one
+	// AwaitsArchive, if not nil, is called once in a request that would end with [ErrExpired] but for a node that may be an archive.
+	AwaitsArchive func(url string)
+	Token         string // for posting, if the nodes ask for one
 	// Key, if not nil, signs posts as a writer of their namespace. Any node then takes them, with no token.
 	Key  *chain.PrivateKey
 	HTTP *http.Client // nil means http.DefaultClient
@@ -49,15 +51,16 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	genesis    *chain.Genesis
-	key        *chain.PrivateKey
-	time       chainTime
-	writes     sync.Map // the namespaces in which a node has said that the key may write
-	nodes      []Node
-	hedgeAfter time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read
-	watch      watch
-	archives   []int        // those of the nodes that the caller has named as such
-	preferred  atomic.Int32 // the node that last gave a good answer
+	genesis       *chain.Genesis
+	key           *chain.PrivateKey
+	time          chainTime
+	writes        sync.Map // the namespaces in which a node has said that the key may write
+	nodes         []Node
+	hedgeAfter    time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read
+	watch         watch
+	archives      []int // those of the nodes that the caller has named as such
+	awaitsArchive func(url string)
+	preferred     atomic.Int32 // the node that last gave a good answer
 }
 
 // New checks cfg. It makes no request.
@@ -65,7 +68,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Genesis == nil || len(cfg.Nodes) == 0 {
 		return nil, errors.New("a client needs a genesis and at least one node")
 	}
-	c := &Client{genesis: cfg.Genesis, key: cfg.Key, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
+	c := &Client{genesis: cfg.Genesis, key: cfg.Key, awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
 	urls := slices.Clone(cfg.Nodes)
 	for _, archive := range cfg.Archives {
 		if !slices.Contains(urls, archive) {
@@ -77,7 +80,7 @@ func New(cfg Config) (*Client, error) {
 		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not the URL of a node, such as http://127.0.0.1:7001", node)
 		}
-		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), keepsOnlyWindow: new(atomic.Bool)})
+		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), saidWindow: new(atomic.Pointer[time.Time])})
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	return c, nil

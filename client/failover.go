@@ -49,15 +49,15 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 	defer cancel()
 	outcomes := make(chan outcome[T])
 	call := &call{
-		client: c, blobs: blobs, next: int(c.preferred.Load()),
+		client: c, blobs: blobs, began: time.Now(), next: int(c.preferred.Load()),
 		candidates: make([]candidate, len(c.nodes)), failures: make([]error, len(c.nodes)),
 	}
-	began, attempts := time.Now(), 0
+	attempts := 0
 	for tick := time.Tick(minPause); ; {
 		for _, node := range call.due(ctx) {
 			ctx := ctx
 			if attempts++; attempts > 1 && blobs > 0 {
-				ctx = context.WithValue(ctx, beganKey{}, began)
+				ctx = context.WithValue(ctx, beganKey{}, call.began)
 			}
 			transfer := &call.candidates[node].wait.transfer
 			go func() {
@@ -98,12 +98,14 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 type call struct {
 	client *Client
 	blobs  int
+	began  time.Time
 
 	candidates []candidate // by node
 	failures   []error     // the latest, by node
 	next       int         // whose turn it is
 	retryAt    time.Time   // until when no node is asked again, since one has asked for a pause
 	refused    bool        // a node has just given a final refusal, which needs the word of all the others
+	hasTold    bool        // that it awaits an archive
 }
 
 // candidate is one node's part in a call.
@@ -181,21 +183,27 @@ func (c *call) verdict(ctx context.Context) error {
 		}
 	}
 	err := verdict(failures)
-	if errors.Is(err, ErrExpired) && c.awaitsArchive() {
+	if node := c.awaitedArchive(); node >= 0 && errors.Is(err, ErrExpired) {
+		if tell := c.client.awaitsArchive; tell != nil && !c.hasTold {
+			c.hasTold = true
+			tell(c.client.publicURL(node))
+		}
 		return nil
 	}
 	return err
 }
 
-// awaitsArchive reports whether a node that may keep more than the window has yet to refuse.
-// That a blob has expired is each node's own matter, so no other can speak for it. Only its own word shows that it keeps no more.
-func (c *call) awaitsArchive() bool {
+// awaitedArchive returns a node that may keep more than the window and has yet to refuse, or -1.
+// That a blob has expired is each node's own matter, so no other can speak for it. Only its own
+// word during this call shows that it keeps no more, since it may have been made an archive after any earlier one.
+func (c *call) awaitedArchive() int {
 	for node, n := range c.client.nodes {
-		if !isFinal(c.failures[node]) && (!n.keepsOnlyWindow.Load() || slices.Contains(c.client.archives, node)) {
-			return true
+		said := n.saidWindow.Load()
+		if !isFinal(c.failures[node]) && (said == nil || said.Before(c.began) || slices.Contains(c.client.archives, node)) {
+			return node
 		}
 	}
-	return false
+	return -1
 }
 
 // isFinal reports whether asking the same node again would get the same refusal.
@@ -238,13 +246,17 @@ func (c *Client) gaveUp(ctx context.Context, failures []error) error {
 	var quotes strings.Builder
 	for i, err := range failures {
 		if err != nil {
-			u, _ := url.Parse(c.nodes[i].URL) // New has checked it.
-			u.User = nil                      // It may hold a token.
-			fmt.Fprintf(&quotes, "\n  %s: %v", u, err)
+			fmt.Fprintf(&quotes, "\n  %s: %v", c.publicURL(i), err)
 		}
 	}
 	if slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, ErrExpired) }) {
-		quotes.WriteString("\nA node that has not answered may be an archive. If it is none, leave it out.")
+		quotes.WriteString("\nA node that has not answered may be an archive.")
 	}
 	return fmt.Errorf("no node gave a good answer: %w%s", ctx.Err(), &quotes)
+}
+
+func (c *Client) publicURL(node int) string {
+	u, _ := url.Parse(c.nodes[node].URL) // New has checked it.
+	u.User = nil                         // It may hold a token.
+	return u.String()
 }

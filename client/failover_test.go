@@ -517,19 +517,39 @@ func TestANodeThatHasSaidThatItKeepsMoreIsWaitedForHoweverItFails(t *testing.T) 
 	}
 }
 
-// The node is no archive, but the client has never heard it say so.
-func TestANodeThatWasNeverHeardCostsAnExpiredReadLessThanThreeSeconds(t *testing.T) {
-	if known.Open(t, 161, "may be an archive") {
-		return
-	}
+func TestANodeThatHasBecomeAnArchiveUnseenIsWaitedFor(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		nodes := []*apitest.Node{n.Add(), n.Add(), n.Add()}
-		r := must(nodes[1].Post(ctx, "a", []byte("x")))
-		time.Sleep(2 * n.Retention.Duration)
-		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-		defer cancel()
-		if _, err := connect(n, frozen, nodes...).GetAt(ctx, r.Height, r.Index); !errors.Is(err, client.ErrExpired) {
+		before, after := n.Add(), n.Add(func(c *api.Config) { c.Archive = true })
+		pauses := time.Now().Add(2 * n.Retention.Duration)
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if paused := time.Since(pauses); paused >= 5*time.Second {
+				r = r.Clone(r.Context())
+				r.URL.Host = strings.TrimPrefix(after.URL, "http://")
+			} else if paused >= 0 {
+				return frozen(r)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, before, n.Add(), n.Add())
+		r := must(c.Post(ctx, "a", []byte("x")))
+		time.Sleep(time.Until(pauses))
+		if _, err := c.Get(ctx, r.Commitment); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestAFollowThatWaitsForAPossibleArchiveSaysSoOnce(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		var awaited []string
+		c := newTrio(n, func(cfg *client.Config) { cfg.AwaitsArchive = func(url string) { awaited = append(awaited, url) } })
+		time.Sleep(2 * n.Retention.Duration)
+		c.replaceFirst(frozen)
+		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		for _, err := range c.Follow(ctx, "a", 1) {
+			if !errors.Is(err, context.DeadlineExceeded) || len(awaited) != 1 || awaited[0] != c.nodes[0].URL {
+				t.Errorf("it waited for %q, and ended with: %v", awaited, err)
+			}
 		}
 	})
 }
@@ -570,6 +590,9 @@ func TestAPostThatIsMadeAgainSaysHowLongItHasWaited(t *testing.T) {
 }
 
 func TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal(t *testing.T) {
+	if known.Open(t, 161, "may be an archive") {
+		return
+	}
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		c := newTrio(n)
 		r := must(c.Post(ctx, "a", []byte("x")))
@@ -578,6 +601,22 @@ func TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal(t *testing.T) {
 		must(c.GetAt(ctx, r.Height, r.Index))
 		time.Sleep(2 * n.Retention.Duration)
 		c.replaceFirst(frozen)
+		began := time.Now()
+		if _, err := c.GetAt(ctx, r.Height, r.Index); !errors.Is(err, client.ErrExpired) || time.Since(began) >= 3*time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestANodeThatOnceServedWhatHadExpiredIsNotTakenForAnArchive(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := newTrio(n)
+		r := must(c.Post(ctx, "a", []byte("x")))
+		n.Halt(2 * n.Retention.Duration)
+		time.Sleep(2 * n.Retention.Duration)
+		must(c.GetAt(ctx, r.Height, r.Index))
+		c.nodes[0].Stall()
+		time.Sleep(2 * n.Retention.Duration)
 		began := time.Now()
 		if _, err := c.GetAt(ctx, r.Height, r.Index); !errors.Is(err, client.ErrExpired) || time.Since(began) >= 3*time.Second {
 			t.Errorf("after %v: %v", time.Since(began), err)

@@ -33,7 +33,7 @@ type Node struct {
 	// Chain, if not zero, is the hash of the genesis that posts are meant for. A node of another chain refuses them.
 	Chain chain.Hash
 
-	keepsOnlyWindow *atomic.Bool // if not nil, is set by each answer that has [HeaderKeeps]
+	saidWindow *atomic.Pointer[time.Time] // if not nil, is set to when an answer last had [KeepsWindow]
 }
 
 // HeaderKeeps is in a node's answers, and says for how long it keeps blobs.
@@ -225,8 +225,8 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	if err != nil {
 		return nil, err
 	}
-	if keeps := resp.Header.Get(HeaderKeeps); keeps != "" && n.keepsOnlyWindow != nil {
-		n.keepsOnlyWindow.Store(keeps == KeepsWindow)
+	if resp.Header.Get(HeaderKeeps) == KeepsWindow && n.saidWindow != nil {
+		n.saidWindow.Store(new(time.Now()))
 	}
 	if t != nil {
 		resp.Body = t.meter(resp.Body)

@@ -156,7 +156,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | open |
 | [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer can split a writer's batch, or change its order | open |
 | [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | open |
-| [161](a-node-that-was-never-heard-holds-up-expired.md) | A node that was never heard holds up "expired" | open |
+| [161](a-silent-node-holds-up-expired.md) | A silent node holds up "expired" | open |
 | [162](a-liar-and-a-cut-off-node-passed-off-a-registry.md) | A liar and a node that was just cut off passed off a replaced registry | fixed |
 | [163](a-receipt-that-had-run-out-settled-a-post.md) | A receipt that had run out settled a post | fixed |
 | [164](a-refused-signature-was-committed-later.md) | A signed post that was called refused was committed later | fixed |

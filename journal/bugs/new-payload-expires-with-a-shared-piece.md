@@ -13,4 +13,4 @@
 
 Nothing less would do. A feeder cannot tell a shared piece from one of its own earlier try, which must take no second slot. A prefix instead of a mask would make 8 MiB take 65 pieces.
 
-**Cost.** A new format, `barge/2/manifest`, which is 32 bytes longer. Older manifests are still read, but an older client cannot read the new ones, and whoever joins pieces by hand must remove the mask. Somebody who still cuts payloads in the older format still shares pieces. A retry across the upgrade takes new slots, and so do pieces that two payloads have in common. Posting hashes each byte three times, and not once.
+**Cost.** A new format, `barge/2/manifest`, which is 32 bytes longer. Older manifests are still read, but older programs do not know the new ones, and do not say so: an older node answers 404, that there never will be such a payload, and an older `barge get` without `--payload` prints the manifest as a blob. So upgrade all nodes and readers before any client that posts. Whoever joins pieces by hand must remove the mask. Somebody who still cuts payloads in the older format still shares pieces. A retry across the upgrade takes new slots, and so do pieces that two payloads have in common. Posting hashes each byte three times, and not once.

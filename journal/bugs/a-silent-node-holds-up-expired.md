@@ -1,0 +1,18 @@
+# A silent node holds up "expired"
+
+- **Bug:** 161
+- **State:** open
+- **Found by:** the fix of bug 105, whose price it is
+- **Tests:** `TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal`, `TestAFollowThatWaitsForAPossibleArchiveSaysSoOnce`
+- **Known issue:** While one of a client's nodes is frozen or down, a read of what has expired waits for it, since it may be an archive. `barge get` then exits with 5 after its timeout, and not with 4 within 3 s, and `barge watch`, `Follow` and `Blocks` wait without end. The commands name that node: leave it out. No fix is possible that does not bring back a wrong answer.
+
+**How it showed.** With one of three ordinary nodes frozen, a read of an expired blob ended with its context. At first `barge watch` waited in silence. Now it says for whom, through `Config.AwaitsArchive`.
+
+**Cause.** Since the fix of [bug 105](a-paused-archive-was-outvoted.md), "expired" waits for a node unless that says, during the call, that it keeps only the window.
+
+**Fix.** None is possible. Take two runs in which two nodes say 410, and the third is silent for 5 s. In one run the third is an ordinary node. In the other it is an archive that has the blob, and has been one from the start or since the client last heard it.
+The client sees the same in both. The other nodes cannot tell it more, since no node knows which URL leads to which node. So if it says "expired" within 3 s in the first run, it does in the second, where that is wrong. A wrong answer is worse than a late one, and it ends a `Follow` for good.
+
+Remembering each node's last word was tried. That spared a client which had heard the node before, and gave the wrong answer once the node had been restarted as an archive. Asking in the background would make that rare, and not impossible.
+
+**Cost.** None.
