@@ -80,6 +80,7 @@ type Older struct {
 	From    uint64 `json:"from" doc:"The first block inside this node's window"`
 	Through uint64 `json:"through" doc:"The last block that it skipped"`
 	Missing uint64 `json:"missing" doc:"How many of the blocks from the one through the other it lacks"`
+	Newest  uint64 `json:"newest" doc:"The last block that it lacks. A list without from begins after it"`
 	Search  string `json:"search,omitempty" doc:"Why those may yet come, so that they are answered with 503. Absent once every contact has said that it lacks them; they are then answered with 410"`
 }
 

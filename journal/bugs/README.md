@@ -165,6 +165,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [167](a-keeper-jumped-for-ever.md) | A keeper with a new disk jumped for ever while a validator was down | fixed |
 | [168](a-dripping-contact-held-a-keeper-back.md) | A contact that dripped expired blocks held a keeper back | fixed |
 | [169](verify-passed-a-lost-file-of-headers.md) | barge verify passed a store that had lost a file of headers | fixed |
+| [170](a-registry-lost-at-run-time-was-not-written-again.md) | A registry's file that was lost while the node ran was not written again | fixed |
+| [171](one-rotten-blob-at-its-twin-stopped-a-new-disk.md) | One rotten blob at its twin stopped an archive or a keeper with a new disk | partly fixed |
 | [175](slow-heights-added-up-to-an-outage.md) | Slow heights added up to an outage, and no flood could be proved | fixed |
 | [176](a-follower-dropped-anothers-post-in-silence.md) | A follower dropped another's post in silence | fixed |
 | [177](the-next-proposer-dropped-what-it-had-fetched.md) | The next round's proposer dropped what it had fetched | fixed |

@@ -18,8 +18,9 @@ It answers 503 for one that it lacks, and 410 only once every contact has said t
 
 **Cost.**
 
-- A keeper's `earliest_height` now moves with every jump, even if a twin has all that it skipped. It serves the older blocks by hash and by height, but a list or a stream without `from` begins at `earliest_height`.
+- A keeper's `earliest_height` now moves with every jump, even if a twin has all that it skipped. It serves the older blocks all the same, and its status counts those that it lacks.
 - Older blocks come from one peer, one reply at a time, where catching up has up to twelve under way. Not measured.
 - While any contact is down, blocks that no node has any more get 503 and not 410.
 - While blocks are missing, each peer is asked again after 10 s, which doubles up to an hour, and its answer is up to 1.3 MB. For an archive that began late this goes on for good.
+- A rebuild of the index passes over the skipped heights twice more. Not measured.
 - Sixteen bytes more in each entry of the catalog, a new kind of file, and `older` in the status.

@@ -4,7 +4,7 @@
 - **State:** partly fixed
 - **Found by:** a tester who attacked the fixes of the store
 - **Tests:** `TestAKeeperIsNotStoppedByAContactThatIsMoreThanAWindowBehind`, `TestAKeeperIsNotStoppedByAStaleContactThatStillHasTheFirstBlock`, `TestAKeeperIsNotStoppedByAStaleContactThatItHeardFirst`, `TestANewArchiveIsNotStoppedByAStalePeerThatStillHasTheFirstBlock`
-- **Known issue:** An archive on an empty disk stands still if a stale or faulty peer gives it its first blocks, and no archive among its contacts has those that follow. It skips nothing, and loses nothing. Let that peer catch up or remove it, and empty the disk again.
+- **Known issue:** An archive on an empty disk stands still if a stale or faulty peer gives it its first blocks, and no archive among its contacts has those that follow. Its status points to the runbook, whose way out loses nothing.
 
 **How it showed.** A keeper fed a plain follower, which stood still while the keeper's disk was replaced. The keeper jumped to that follower's old edge, and both stayed at its old tip.
 

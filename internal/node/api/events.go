@@ -53,7 +53,7 @@ func (s *server) firstEvent(r *http.Request) (uint64, error) {
 	case from > 0:
 		return from, s.requireWindow(from)
 	case fromText != "":
-		return s.Store.Bounds().Earliest, nil // Zero means the start, as in a list.
+		return s.start(), nil // Zero means the start, as in a list.
 	}
 	return s.Store.Bounds().Tip.Height + 1, s.requireLive()
 }

@@ -296,10 +296,21 @@ func TestAKeeperCallsABlockThatItSkippedExpiredOnlyOnceNoContactHasIt(t *testing
 			answers(filled, http.StatusServiceUnavailable)
 		}
 		must(0, keeper.Store.Fill(blocks[filled.Height-1]))
-		keeper.SetOlder(&client.Older{Through: edge - 1})
+		keeper.SetOlder(&client.Older{Through: edge - 1, Newest: edge - 1})
 		answers(held, http.StatusOK)
 		answers(filled, http.StatusOK)
 		answers(lost, http.StatusGone)
+
+		lists := func(want int) {
+			t.Helper()
+			if page := must(keeper.List(ctx, "a", 0, 0)); len(page.Receipts) != want {
+				t.Errorf("it lists %d blobs, not %d", len(page.Receipts), want)
+			}
+		}
+		lists(0)
+		must(0, keeper.Store.Fill(blocks[:edge]...))
+		keeper.SetOlder(nil)
+		lists(3)
 	})
 }
 

@@ -45,6 +45,7 @@ type sweep struct {
 type Older struct {
 	From, Through uint64 // the part of its window before its last jump
 	Missing       uint64 // of those blocks
+	Newest        uint64 // of the missing ones
 	Search        string // why the missing ones may yet come; empty once every contact has said that it lacks them
 }
 
@@ -177,7 +178,7 @@ func (b *backlog) progress() Older {
 	if len(b.gaps) == 0 {
 		return Older{}
 	}
-	o := Older{From: b.older.first, Through: b.older.last}
+	o := Older{From: b.older.first, Through: b.older.last, Newest: b.gaps[len(b.gaps)-1].last}
 	for _, gap := range b.gaps {
 		o.Missing += uint64(gap.len())
 	}

@@ -40,13 +40,15 @@ func (s *Syncer) Progress() Progress {
 }
 
 func (s *Syncer) obstacle() string {
-	switch {
+	switch stuck := s.clock.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout; {
 	case len(s.peers) == 0:
 		return "no peer is connected"
 	case !s.rebase.mayJump(s.tip) && !slices.ContainsFunc(s.peers, s.mayHoldNext):
 		return fmt.Sprintf("every peer has pruned block %d, and an archive skips nothing: "+
-			"add another archive to its contacts, or stop running it as one", s.tip+1)
-	case s.clock.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout:
+			"add another archive to its contacts, or see \"An archive that stands still\" in the runbook", s.tip+1)
+	case stuck && !s.rebase.mayJump(s.tip):
+		return fmt.Sprintf("no peer has delivered what follows block %d: if that lasts, see \"An archive that stands still\" in the runbook", s.tip)
+	case stuck:
 		return fmt.Sprintf("no peer has delivered what follows block %d", s.tip)
 	}
 	return ""

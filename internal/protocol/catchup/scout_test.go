@@ -351,6 +351,24 @@ func TestANewArchiveIsNotStoppedByAStalePeerThatStillHasTheFirstBlock(t *testing
 	w.reach(oldTip, 5*time.Minute)
 }
 
+func TestABlockThatIsDamagedAtItsTwinDoesNotStopAKeeper(t *testing.T) {
+	twin := &server{name: "twin", archive: true, damaged: 3}
+	w := keeping(t, twin)
+	w.list(twin)
+	w.gets(4, oldTip, time.Minute)
+}
+
+func TestABlockThatIsDamagedAtItsTwinDoesNotStopAnArchive(t *testing.T) {
+	if known.Open(t, 171, "An archive that stands still") {
+		return
+	}
+	twin := &server{name: "twin", archive: true, damaged: 3}
+	w := newWorld(t, old(), append(honest(3), twin)...)
+	w.Syncer.rebase.archive = true
+	w.list(twin)
+	w.gets(4, oldTip, time.Minute)
+}
+
 // The headers take longer than the peers' grace, so it must jump more than once.
 func TestValidatorsThatAreDownDoNotKeepAKeeperJumping(t *testing.T) {
 	w := newWorld(t, old(), &server{name: "a", tip: 11000, delay: 500 * time.Millisecond, tamper: func(r *wire.SyncReply) *wire.SyncReply {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
@@ -27,6 +28,37 @@ func (s *Store) Document(hash chain.Hash) (chain.Blob, bool) {
 	}
 	blob, err := s.Blob(place.Height, place.Index)
 	return blob, err == nil && s.KeepDocument(blob) == nil
+}
+
+// documentCopies are the documents that [Store.MendDocuments] found when it last looked.
+type documentCopies struct {
+	mu    sync.Mutex
+	blobs map[chain.Hash]chain.Blob
+}
+
+// MendDocuments writes again any document that the tip needs and whose file has been lost or damaged.
+// A running node never reads those files, so otherwise it would miss one only at its next start, when no node may have the bytes.
+func (s *Store) MendDocuments() error {
+	s.documents.mu.Lock()
+	defer s.documents.mu.Unlock()
+	copies := map[chain.Hash]chain.Blob{}
+	for _, hash := range s.Bounds().Tip.Registry.Following().Hashes() {
+		if hash == s.genesis.FirstRegistry.Hash() {
+			continue
+		}
+		blob, found := s.Document(hash)
+		if !found {
+			if blob, found = s.documents.blobs[hash]; !found {
+				continue // The node is asking its peers for it.
+			}
+			if err := s.KeepDocument(blob); err != nil {
+				return err
+			}
+		}
+		copies[hash] = blob
+	}
+	s.documents.blobs = copies
+	return nil
 }
 
 func (s *Store) readDocument(hash chain.Hash) (chain.Blob, error) {

@@ -55,3 +55,19 @@ func TestALostDocumentIsFoundInItsBlock(t *testing.T) {
 		t.Error("the registry has expired with its block")
 	}
 }
+
+func TestADocumentThatIsLostWhileTheStoreIsOpenIsWrittenAgain(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s, document := c.open(t, fs, Options{}), c.blob(100)
+	c.blocks = append(c.blocks, c.Block(c.Anchor(), chain.RegistryNamespace, document))
+	c.commitTo(t, s, 100) // Its block has expired.
+	for range 3 {
+		ok(t, s.MendDocuments())
+		ok(t, fs.RemoveAll(fs.PathJoin(testDir, documentsDir)))
+	}
+	ok(t, s.MendDocuments())
+	ok(t, s.Close())
+	if _, found := c.open(t, fs, Options{}).Document(document.Commitment()); !found {
+		t.Error("the registry is gone")
+	}
+}

@@ -167,11 +167,17 @@ func TestAPowerCutLeavesABlockThatIsFilledInWholeOrSkipped(t *testing.T) {
 	ok(t, s.Fill(c.span(254, 257)...))
 	<-filling
 	for _, fs := range append(images, disk.CrashClone(vfs.CrashCloneCfg{})) {
-		if s = c.open(t, fs, smallKeeper); s.FirstHeld(254) > 254 {
-			c.lacks(t, s, Span{41, 299}, Span{321, 499})
-		} else {
-			c.lacks(t, s, Span{41, 253}, Span{258, 299}, Span{321, 499})
+		s = c.open(t, fs, smallKeeper)
+		var want error
+		if s.FirstHeld(254) > 254 {
+			want = ErrSkipped
 		}
+		for height := uint64(254); height <= 257; height++ {
+			if _, err := s.Blobs(height); !errors.Is(err, want) || s.Check(height) != nil {
+				t.Fatalf("block %d gives %v, not %v, and its check %v", height, err, want, s.Check(height))
+			}
+		}
+		ok(t, errors.Join(s.Fill(c.span(255, 255)...), s.Check(255)))
 		ok(t, s.Close())
 	}
 	if s.FirstHeld(254) != 254 || len(images) == 0 {
