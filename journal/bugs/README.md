@@ -154,7 +154,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [154](a-floor-outlived-its-branch.md) | A floor of the abandoned branch kept validators out of the chosen one | fixed |
 | [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | open |
 | [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | open |
-| [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer can split a writer's batch, or change its order | open |
+| [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer could split a writer's batch, or change its order | fixed |
 | [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | open |
 | [161](a-silent-node-holds-up-expired.md) | A silent node holds up "expired" | open |
 | [162](a-liar-and-a-cut-off-node-passed-off-a-registry.md) | A liar and a node that was just cut off passed off a replaced registry | fixed |

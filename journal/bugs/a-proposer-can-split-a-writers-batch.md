@@ -1,16 +1,19 @@
-# A lying proposer can split a writer's batch, or change its order
+# A lying proposer could split a writer's batch, or change its order
 
 - **Bug:** 159
-- **State:** open
+- **State:** fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestNoProposerCanSplitAWritersBatch`
-- **Known issue:** A lying proposer can commit a part of a batch, or its blobs in another order, even in a registered namespace. Each blob's receipt is true, so a client sees it there.
+- **Tests:** `TestNoProposerCanSplitAWritersBatch`, `TestASealHasOnlyPostsThatItsHeaderHasWhole`
 
-**How it showed.** By reading. P3 says that only a separate post can split a batch, and in a registered namespace no validator can make one. The test shows that the check of a seal's signed posts accepts both headers.
+**How it showed.** By reading. P3 says that only a separate post can split a batch, and in a registered namespace no validator can make one. The check of a seal's signed posts accepted both headers.
 
-**Cause.** Validators check that each blob has a signature, and not that each signature has all of its blobs.
+**Cause.** Validators checked that each blob had a signature, and not that each signature had all of its blobs.
 
-**Fix.** None yet, and none has been tried. They could refuse a header that lacks a new blob of a writer's post in its seal. An honest proposer must then first be shown never to seal one, also after a restart and where posts share a blob, or it loses its round.
-In the commons no fix is possible: a validator may post any blob there as its own, and the batch then gets that receipt (P2).
+**Fix.** A validator prevotes nil unless the header has, in order, every blob of each writer's post in the seal that is no repeat. Every node keeps every header, so all agree on which those are.
 
-**Cost.** None.
+An honest proposer could have broken that rule. It looked for a signature blob by blob, and took the first that listed the blob, which could be another batch from an earlier round or, after a restart, from any offer.
+It now goes post by post: it attaches a signature only if that post's uncommitted blobs are just the next ones of its stream, and leaves out a blob that has none such.
+
+In the commons a validator may post any blob as its own, and the batch then gets that receipt (P2). That is a separate post, which P3 allows.
+
+**Cost.** Fewer headers are valid, in protocol `/barge/2`. No format changes.

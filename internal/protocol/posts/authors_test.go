@@ -8,7 +8,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -33,6 +32,7 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 		signed = []chain.SignedPost
 	)
 	used, fresh, common := committed.Ref("a"), chaintest.Blob([]byte("fresh")).Ref("a"), committed.Ref("b")
+	last := chaintest.Blob([]byte("last")).Ref("a")
 	sign := func(at time.Duration, refs ...chain.BlobRef) signed { return signed{n.SignPost(writer, nil, refs, at)} }
 	forged := signed{n.SignPost(n.Keys[0], nil, refs{fresh}, 0)}
 	forged[0].Author = writer.Public()
@@ -46,6 +46,7 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 	}{
 		"a writer's post at its end":         {open, end, refs{fresh}, sign(0, fresh), true},
 		"the rest of a batch":                {open, end, refs{fresh}, sign(0, used, fresh), true},
+		"a batch around another post":        {open, end, refs{fresh, common, last}, sign(0, fresh, used, last), true},
 		"old bytes, signed after the window": {open, end, refs{used}, sign(end, used), true},
 		"a blob in the open commons":         {open, end, refs{common}, nil, true},
 		"a signed blob in the open commons":  {open, end, refs{common}, signed{member}, true},
@@ -72,9 +73,6 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 }
 
 func TestNoProposerCanSplitAWritersBatch(t *testing.T) {
-	if known.Open(t, 159, "of a batch was accepted") {
-		return
-	}
 	n, writer := chaintest.New(4), chaintest.Key("writer")
 	registry := n.FirstRegistry.With(chain.Registration{Name: "a", Writers: []chain.PublicKey{writer.Public()}})
 	s, err := store.Open(vfs.NewMem(), "store", n.Genesis, store.Options{})
@@ -84,7 +82,7 @@ func TestNoProposerCanSplitAWritersBatch(t *testing.T) {
 	defer s.Close()
 	first, second := chaintest.Blob([]byte("first")).Ref("a"), chaintest.Blob([]byte("second")).Ref("a")
 	batch := []chain.SignedPost{n.SignPost(writer, nil, []chain.BlobRef{first, second}, 0)}
-	for name, blobs := range map[string][]chain.BlobRef{"a part": {second}, "another order": {second, first}} {
+	for name, blobs := range map[string][]chain.BlobRef{"the start": {first}, "a part": {second}, "another order": {second, first}} {
 		if _, err := posts.CheckAuthors(&host.Env{Genesis: n.Genesis, Store: s}, &registry, &chain.Header{Blobs: blobs}, batch); err == nil {
 			t.Errorf("a header with %s of a batch was accepted", name)
 		}

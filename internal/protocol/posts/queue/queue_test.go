@@ -385,6 +385,48 @@ func TestASealHasEachSignatureOnceAndNoBlobThatHasLostIt(t *testing.T) {
 	check(3*time.Second, first)
 }
 
+// Validators refuse a seal with a post of which the header has only a part, so an honest one must have none.
+func TestASealHasOnlyPostsThatItsHeaderHasWhole(t *testing.T) {
+	type posts = [][]int
+	for name, c := range map[string]struct {
+		earlier, named, offered posts // by an earlier round's stream, by this one, and by origins after a restart
+		stream                  []int
+		want                    posts
+	}{
+		"an earlier round named a batch with the blob": {posts{{0, 1}}, posts{{0}}, nil, []int{0}, posts{{0}}},
+		"an earlier round named another order":         {posts{{1, 0}}, posts{{0, 1}}, nil, []int{0, 1}, posts{{0, 1}}},
+		"an earlier round cut the blobs otherwise":     {posts{{0, 1}}, posts{{0}, {1, 2}}, nil, []int{0, 1, 2}, posts{{0}, {1, 2}}},
+		"a restart left the start of a batch":          {nil, nil, posts{{0}, {1, 2}}, []int{0, 1}, posts{{0}}},
+		"a restart, and a part is offered too":         {nil, nil, posts{{0}, {0, 1}, {0}}, []int{0, 1}, posts{{0, 1}}},
+		"a restart, and only another order is offered": {nil, nil, posts{{1, 0}}, []int{0, 1}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "rollup")
+			blobs := f.newPost("rollup", 3)
+			refsOf := func(indices []int) (refs []chain.BlobRef) {
+				for _, i := range indices {
+					refs = append(refs, blobs[i])
+				}
+				return refs
+			}
+			for _, post := range slices.Concat(c.earlier, c.named) {
+				f.add(0, wire.Offered{Signed: f.sign(0, refsOf(post))})
+				f.Name(f.fetch().Picks)
+				f.Forget(0)
+				f.EndTurn()
+			}
+			for origin, post := range c.offered {
+				f.add(origin, wire.Offered{Signed: f.sign(0, refsOf(post))})
+			}
+			refs, signed := f.Signatures(f, refsOf(c.stream), time.Second)
+			f.expect(refs, refsOf(slices.Concat(c.want...)))
+			if !slices.EqualFunc(signed, c.want, func(s chain.SignedPost, post []int) bool { return slices.Equal(s.Refs, refsOf(post)) }) {
+				t.Errorf("the seal has %v", signed)
+			}
+		})
+	}
+}
+
 // The batch lists the blob too, but was signed while that was still a repeat, so it is no signature for it.
 func TestASealHasASignatureForEachBlobThatIsNotSpentOnIt(t *testing.T) {
 	f := newFixture(t, "rollup")
