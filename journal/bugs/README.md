@@ -153,7 +153,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [153](no-status-named-the-blocks-to-give-up.md) | No status named the height to give up if the signing logs were kept | fixed |
 | [154](a-floor-outlived-its-branch.md) | A floor of the abandoned branch kept validators out of the chosen one | fixed |
 | [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | open |
-| [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | open |
+| [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | fixed |
 | [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer could split a writer's batch, or change its order | fixed |
 | [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | open |
 | [161](a-silent-node-holds-up-expired.md) | A silent node holds up "expired" | open |

@@ -1,15 +1,17 @@
 # A full disk forgot what it had pruned
 
 - **Bug:** 158
-- **State:** open
+- **State:** fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow`
-- **Known issue:** If a node with a full disk is given a shorter window, is stopped just as it has deleted what that lets it, and is then given the longer one again, it says 503 for those blobs and not 410. That lasts until a peer supplies them or they leave the longer window.
+- **Tests:** `TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow`, `TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes`
 
-**How it showed.** [storage.md](../../docs/storage.md#retention) admitted it. In the test the store calls such a blob damaged.
+**How it showed.** [storage.md](../../docs/storage.md#retention) admitted it. In the test the store called such a blob damaged.
 
-**Cause.** A full disk has no room to record a new `earliest`, so the blobs go first. Afterwards they look like segments that were lost, which must be repaired.
+**Cause.** A full disk has no room to record a new `earliest`, so the blobs went first. Afterwards they looked like segments that were lost, which must be repaired.
 
-**Fix.** None yet, and none has been tried. It needs a place for the new bound that is allocated beforehand, and written before the first segment goes.
+**Fix.** The label has a place for a *cut*: a tip and a shorter window. It is overwritten in place, and synced, before the first segment goes. A store at that tip applies that window too, whatever its options say.
+The cut is cleared once the index has recorded the new bounds. It names the tip by its hash, so a label from elsewhere deletes nothing.
 
-**Cost.** None.
+A file system that copies on write may refuse even that write. No record is then possible until something is deleted, so the cut follows the deletion. A crash between the two still gives 503 for 410, and never wrong bytes.
+
+**Cost.** The label grows by 40 bytes, in store format 5. A `barge prune` that fails after it has written the cut still takes effect at the next start.

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
 // pruneAtStart gives up what has expired under the options of this start,
@@ -34,9 +35,7 @@ func (s *Store) pruneAtStart() error {
 // for writing. It reports whether there were any. It goes by the index if that is
 // whole, and otherwise by the catalog.
 //
-// Only here and in a rebuild are blobs removed before the index says so. The store
-// records it as soon as it can. If the window is raised again before that, those blobs
-// are found missing: they are refused and fetched again, and never wrong.
+// Only here and in a rebuild are blobs removed before the index says so, and the label says it meanwhile: see [cut].
 func makeRoom(fs vfs.FS, dir string, g *chain.Genesis, options Options) (freed bool, err error) {
 	freed, err = newStore(fs, dir, g, options).pruneByIndex(fs, dir)
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRebuilding) {
@@ -58,7 +57,7 @@ func (s *Store) pruneByIndex(fs vfs.FS, dir string) (freed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return s.unlinkExpired(bounds.Kept, l)
+	return s.unlinkExpired(bounds, l)
 }
 
 // pruneByCatalog needs no index. It leaves the catalog's own files alone, because they may have the last copies of their headers.
@@ -71,9 +70,9 @@ func (s *Store) pruneByCatalog() (freed bool, err error) {
 	if err != nil {
 		return false, err
 	} else if first == nil {
-		return s.segments.removeShelves(bounds.Kept)
+		return s.unlinkExpired(bounds, layout{}) // Only shelves can go.
 	}
-	return s.unlinkExpired(bounds.Kept, first.layout)
+	return s.unlinkExpired(bounds, first.layout)
 }
 
 // boundsByCatalog returns the bounds of the catalog's last entry, and what these options leave of them. Both are zero if it has none.
@@ -99,14 +98,20 @@ func (s *Store) boundsByCatalog() (held, left Bounds, err error) {
 }
 
 // unlinkExpired removes the segments below those of the first block that is kept, and reports whether there were any.
-func (s *Store) unlinkExpired(kept uint64, first layout) (freed bool, err error) {
-	if freed, err = s.segments.removeShelves(kept); err != nil {
+func (s *Store) unlinkExpired(bounds Bounds, first layout) (freed bool, err error) {
+	// A file system that copies on write needs room even to overwrite the label. The node could never start if that kept it from making room.
+	if refusal := s.noteCut(bounds.Tip.Hash); errors.Is(refusal, diskerr.ErrFull) {
+		defer func() { err = errors.Join(err, s.noteCut(bounds.Tip.Hash)) }()
+	} else if refusal != nil {
+		return false, refusal
+	}
+	if freed, err = s.segments.removeShelves(bounds.Kept); err != nil {
 		return false, err
 	}
 	numbers, err := s.segments.list()
 	if err != nil || len(numbers) == 0 || numbers[0] >= first.Floor {
 		return freed, err
 	}
-	s.options.Logger.Warn("deleting the blobs that have expired, to make room for the index", "below_height", kept)
+	s.options.Logger.Warn("deleting the blobs that have expired, to make room for the index", "below_height", bounds.Kept)
 	return true, s.segments.remove(numbers[0], first.Floor)
 }

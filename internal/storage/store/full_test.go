@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
@@ -68,9 +67,6 @@ func TestAStartPrunesEvenAFullDisk(t *testing.T) {
 
 // The node is stopped just after it has made room, before the index has recorded that.
 func TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow(t *testing.T) {
-	if known.Open(t, 158, "was deleted as expired") {
-		return
-	}
 	c, fs, keep := newHistory(1), vfs.NewMem(), Options{Keep: time.Hour, SegmentBytes: 1}
 	s := c.open(t, fs, keep)
 	for range 100 {
@@ -82,6 +78,44 @@ func TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow(t *testing.T) {
 	}
 	if _, err := c.open(t, fs, keep).Blob(1, 0); !errors.Is(err, ErrPruned) {
 		t.Errorf("a blob that was deleted as expired gives %v", err)
+	}
+}
+
+// The disk lets a file be overwritten, and the power fails after the first segment has gone.
+func TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes(t *testing.T) {
+	for _, losesIndex := range []bool{false, true} {
+		c, fs, archive := newHistory(1), vfs.NewCrashableMem(), Options{Archive: true, SegmentBytes: 1}
+		s := c.open(t, fs, archive)
+		for range 100 {
+			ok(t, s.Commit(c.add(0, c.blob(100))))
+		}
+		ok(t, s.Close())
+		if losesIndex {
+			ok(t, DiscardIndex(fs, testDir))
+		}
+		var crashed *vfs.MemFS
+		disk := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segmentSuffix) && crashed == nil {
+				crashed = fs.CrashClone(vfs.CrashCloneCfg{})
+				ok(t, crashed.RemoveAll(op.Path))
+			}
+			return nil
+		}))
+		_, err := makeRoom(disk, testDir, c.Genesis, Options{Shorten: true})
+		ok(t, err)
+
+		ok(t, c.open(t, crashed, archive).Close())
+		s, _ = c.rebuilt(t, crashed, archive)
+		if _, err := s.Blob(1, 0); !errors.Is(err, ErrPruned) {
+			t.Errorf("a blob that was deleted as expired gives %v", err)
+		}
+		before := s.Bounds()
+		for range 100 {
+			ok(t, s.Commit(c.add(0, c.blob(100))))
+		}
+		if after := s.Bounds(); after.Earliest != before.Earliest || after.Kept != before.Kept {
+			t.Errorf("the archive went on from %+v to %+v", before, after)
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 // The label says whose a store is, and for how long it keeps blobs. It lies outside
 // the index and is read first, so a start that is a mistake changes no byte.
 //
-//	format's name | genesis hash 32 | window i64 | CRC-32C of all that u32
+//	format's name | genesis hash 32 | window i64 | cut: block hash 32, window i64 | CRC-32C of all that u32
 const labelFile = "label"
 
 // forGood is the window of an archive.
@@ -32,13 +32,21 @@ var ErrShorter = errors.New("this node was set to keep blobs for longer than it 
 type label struct {
 	Genesis chain.Hash
 	Window  time.Duration
+	Cut     cut
+}
+
+// cut says that blobs were deleted by a shorter window, as of some tip, before the index could record it.
+// They stay expired under any window. The label has a place for it, since a full disk has no room for more.
+type cut struct {
+	Tip    chain.Hash
+	Window time.Duration
 }
 
 func (s *Store) ownLabel() label {
 	if s.options.Archive {
-		return label{s.genesis.Hash(), forGood}
+		return label{Genesis: s.genesis.Hash(), Window: forGood}
 	}
-	return label{s.genesis.Hash(), s.window()}
+	return label{Genesis: s.genesis.Hash(), Window: s.window()}
 }
 
 func (l label) encode() []byte {
@@ -72,16 +80,49 @@ func (s *Store) checkLabel() error {
 	return fmt.Errorf("the store's label: %w", ErrDamaged)
 }
 
-// writeLabel records the chain and the window of this start.
+// writeLabel records the chain and the window of this start. It keeps a cut while the index is being rebuilt, and so has not recorded it.
 func (s *Store) writeLabel() error {
-	if l, err := s.readLabel(); err != nil || l != nil && *l == s.ownLabel() {
+	own := s.ownLabel()
+	if s.rebuild.Load() != nil {
+		own.Cut = s.cut
+	}
+	if l, err := s.readLabel(); err != nil || l != nil && *l == own {
 		return err
 	}
-	file, err := durable.Replace(s.fuse.fs, s.fuse.fs.PathJoin(s.fuse.dir, labelFile), s.ownLabel().encode())
+	file, err := durable.Replace(s.fuse.fs, s.fuse.fs.PathJoin(s.fuse.dir, labelFile), own.encode())
 	if err == nil {
 		err = file.Close()
 	}
 	return s.fuse.writeFailed(err)
+}
+
+// noteCut overwrites the label with the cut that this start's window makes at a tip, if that window is a shorter one.
+func (s *Store) noteCut(tip chain.Hash) error {
+	l, err := s.readLabel()
+	own := s.ownLabel()
+	switch {
+	case err != nil || s.options.Archive:
+		return err
+	case l == nil:
+		l = &own
+	case l.Window <= own.Window:
+		return nil
+	}
+	if l.Cut.Tip != tip || l.Cut.Window > own.Window {
+		l.Cut = cut{tip, own.Window}
+	}
+	s.cut = l.Cut
+	file, err := s.fuse.fs.OpenReadWrite(s.fuse.fs.PathJoin(s.fuse.dir, labelFile), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		if _, err = file.WriteAt(l.encode(), 0); err == nil {
+			err = file.Sync()
+		}
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil { // The fuse stays whole, since room may still be made.
+		return fmt.Errorf("%w in %s: %w", ErrWrite, s.fuse.dir, diskerr.Explain(err))
+	}
+	return nil
 }
 
 // admit refuses a store that is another chain's or another release's, or that these options would
