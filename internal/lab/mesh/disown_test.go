@@ -221,3 +221,51 @@ func TestAFloorOfTheAbandonedBranchKeepsNoValidatorOut(t *testing.T) {
 		t.Errorf("it votes only from height %d", w.tip(3)+1)
 	}
 }
+
+// The stores are put back a second time, below the settled height, and every signing.log is left.
+func TestAnOrderToDisownIsSpentWithTheFirstLock(t *testing.T) {
+	w, _ := givenUp(t)
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
+	w.recoverUntil(12, 0, 1, 2, 3)
+	for id, backup := range backups {
+		w.stop(id)
+		w.must(vfs.CopyAcrossFS(w.machines[id].disk, "signing.log", backup, "signing.log"))
+		w.restore(id, backup)
+	}
+	w.connect(0, 1, 2, 3)
+	if w.run(20 * time.Second); w.tip(0) > 3 {
+		t.Fatalf("they have committed again, up to height %d", w.tip(0))
+	}
+	for id := range 4 {
+		w.stop(id)
+	}
+	w.settled++
+	w.recoverUntil(6, 0, 1, 2, 3)
+}
+
+// leftBehind has the fourth validator keep blocks 4 to 6 of a branch that is abandoned through 1,000, while the others go on.
+func leftBehind(t *testing.T) *mesh {
+	w := forked(t, 6, 12)
+	w.settled = 1000
+	w.start(0, 1, 2, 3)
+	w.connect(0, 1, 2, 3)
+	w.run(15 * time.Second)
+	return w
+}
+
+func TestANodeThatIsLeftOnTheAbandonedBranchSaysSo(t *testing.T) {
+	for id, n := range leftBehind(t).machines {
+		if reason := n.Status().Reason; strings.Contains(reason, "does not follow this node's block") != (id == 3) {
+			t.Errorf("validator %d says: %s", id, reason)
+		}
+	}
+}
+
+func TestANodeThatIsLeftOnTheAbandonedBranchStopsAtOnce(t *testing.T) {
+	if known.Open(t, 156, "runs on") {
+		return
+	}
+	if w := leftBehind(t); w.machines[3].err == nil {
+		t.Errorf("it runs on at height %d, and the chain is at %d", w.tip(3), w.tip(0))
+	}
+}

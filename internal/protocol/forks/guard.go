@@ -25,6 +25,8 @@ type Guard struct {
 	showAt time.Time
 	traced bool // TakeChosen has returned its commit
 	shown  int  // counts the peers that were shown the highest commit in turn
+
+	contradicted chain.Hash // the last tip that a commit of the next height did not follow
 }
 
 // NewGuard returns the Guard of a replica that starts now. The operator has settled the
@@ -69,7 +71,13 @@ func (g *Guard) Disputes(h *chain.Header) bool { return g.watch.disputes(h) }
 // replica may act on it. It may not if the commit may be of a branch that the operator has abandoned,
 // or if the replica has stopped, as it does with an [*Evidence] if the commit shows a fork.
 func (g *Guard) Accept(c chain.Certified) bool {
-	if g.env.Err() != nil || g.watch.doubts(c) {
+	if g.env.Err() != nil {
+		return false
+	}
+	if g.watch.doubts(c) {
+		if h, tip := c.Header(), g.env.Store.Bounds().Tip; h.Height == tip.Height+1 && h.Parent != tip.Hash {
+			g.contradicted = tip.Hash
+		}
 		return false
 	}
 	if g.env.IsValidator() && c.Header().Height > g.ownAt && c.Certificate().Signers.Has(g.env.Index) {
@@ -78,6 +86,12 @@ func (g *Guard) Accept(c chain.Certified) bool {
 		g.own, g.ownAt = new(votes[i]), c.Header().Height
 	}
 	return g.check(g.watch.check(c))
+}
+
+// IsContradicted reports whether a commit of the next height, which is a settled one, had another parent than the tip.
+// One of the two is of the abandoned branch, and only the operator can tell which.
+func (g *Guard) IsContradicted() bool {
+	return !g.contradicted.IsZero() && g.contradicted == g.env.Store.Bounds().Tip.Hash
 }
 
 // TakeChosen returns a commit of the chosen branch, once, if this node has yet to fetch heights at which

@@ -64,6 +64,10 @@ func (r *Replica) Status() Status {
 	if !r.heights.Registries().IsCurrent() {
 		s.addReasons(LacksRegistry)
 	}
+	if r.guard.IsContradicted() {
+		s.addReasons(fmt.Sprintf("a peer has shown a commit that does not follow this node's block %d: "+
+			"unless the chosen branch has that block, rewind further or move data/store away", s.Height))
+	}
 	if r.validator == nil {
 		r.follower.describe(&s)
 		return s

@@ -23,6 +23,7 @@ type record struct {
 	floor     uint64
 	loss      Loss
 	settled   uint64   // the height of the operator's last order to disown; see [Signer.Disown]
+	spent     uint64   // the same, once we have locked a block under that order
 	witnessed []Memory // by signer
 }
 
@@ -78,6 +79,7 @@ type entry struct {
 	floor     *uint64
 	loss      *Loss
 	settled   *uint64
+	spent     *uint64
 	witnessed *chain.Statement
 }
 
@@ -106,6 +108,8 @@ func (r *record) apply(e entry) {
 		r.loss = *e.loss
 	case e.settled != nil:
 		r.settled = *e.settled
+	case e.spent != nil:
+		r.spent = *e.spent
 	case e.witnessed.Signer < len(r.witnessed):
 		r.witnessed[e.witnessed.Signer].add(*e.witnessed)
 	}
@@ -113,7 +117,7 @@ func (r *record) apply(e entry) {
 
 // summary returns entries that add up to the whole record.
 func (r *record) summary() []entry {
-	entries := []entry{{floor: &r.floor}, {loss: &r.loss}, {settled: &r.settled}}
+	entries := []entry{{floor: &r.floor}, {loss: &r.loss}, {settled: &r.settled}, {spent: &r.spent}}
 	for _, s := range r.own {
 		for _, m := range s.round {
 			entries = append(entries, entry{message: m})
@@ -151,6 +155,7 @@ const (
 	kindWitnessed            // a statement
 	kindLoss                 // recovered u64 | unbounded u8
 	kindSettled              // u64
+	kindSpent                // u64
 )
 
 var errEntry = errors.New("an entry of a kind or shape that this version does not know")
@@ -175,6 +180,8 @@ func (e entry) encode() (kind byte, body []byte) {
 		return kindFloor, binary.BigEndian.AppendUint64(nil, *e.floor)
 	case e.settled != nil:
 		return kindSettled, binary.BigEndian.AppendUint64(nil, *e.settled)
+	case e.spent != nil:
+		return kindSpent, binary.BigEndian.AppendUint64(nil, *e.spent)
 	case e.loss != nil:
 		body = append(binary.BigEndian.AppendUint64(nil, e.loss.Recovered), 0)
 		if e.loss.Unbounded {
@@ -219,6 +226,10 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 	case kindSettled:
 		if len(body) == 8 {
 			return entry{settled: new(binary.BigEndian.Uint64(body))}, nil
+		}
+	case kindSpent:
+		if len(body) == 8 {
+			return entry{spent: new(binary.BigEndian.Uint64(body))}, nil
 		}
 	case kindLoss:
 		if len(body) == 9 && body[8] <= 1 {

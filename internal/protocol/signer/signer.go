@@ -141,7 +141,11 @@ func (s *Signer) Vote(at chain.Position, digest chain.Hash) (*wire.Votes, error)
 // the same write. The header's blobs must be durable.
 func (s *Signer) Precommit(polka chain.Polka) (*wire.Votes, error) {
 	lock := lockOn(polka.Proof())
-	return s.vote(lock.At, lock.Digest, entry{lock: lock})
+	with := []entry{{lock: lock}}
+	if s.spent < s.settled {
+		with = append(with, entry{spent: new(s.settled)})
+	}
+	return s.vote(lock.At, lock.Digest, with...)
 }
 
 func (s *Signer) vote(at chain.Position, digest chain.Hash, with ...entry) (*wire.Votes, error) {
@@ -261,10 +265,13 @@ func bare(s chain.Statement) entry { return entry{message: &wire.Votes{Votes: []
 // The branch had statements up to one height further. Our own go if they are beyond our chain, since we then signed them
 // on that branch, and so does what we remember of the others there. Whatever else turns up of those heights is [Signer.Disowned].
 // A floor that the branch may have set must be found again, or we would sit out all its heights on the chosen one.
+//
+// The store may be moved away only after a first start with the order, so the order holds at later starts too. It is spent
+// with our first lock under it. The record is then of the chosen branch, and a store that is lost must not take it along.
 func (s *Signer) Disown(through, tip uint64) error {
 	beyond := s.highest() > tip+1 && s.highest() <= through+1
 	floorBeyond := s.floor > tip+2 && s.floor <= through+2 && s.highest() <= through+1
-	if through == 0 || through <= s.settled && !beyond && !floorBeyond { // The store may be moved away only after a first start with the order.
+	if through <= s.spent || through <= s.settled && !beyond && !floorBeyond {
 		return nil
 	}
 	s.settled = max(s.settled, through)
