@@ -101,7 +101,7 @@ func saveBlobsAbove(s *store.Store, height uint64, dir string) error {
 		}
 		for i, ref := range h.Blobs {
 			blob, err := s.Blob(height, i)
-			if errors.Is(err, store.ErrDamaged) {
+			if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrSkipped) {
 				continue
 			} else if err != nil {
 				return err
