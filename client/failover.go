@@ -231,14 +231,27 @@ func verdict(failures []error) error {
 	}
 	for _, problems := range alike {
 		if 2*len(problems) > len(failures) {
-			// A reader may resume at the earliest height, so no node may raise it. One that names none comes last.
-			return slices.MinFunc(problems, func(a, b *Problem) int { return cmp.Compare(a.EarliestHeight-1, b.EarliestHeight-1) })
+			return merge(problems)
 		}
 	}
 	if final == len(failures) {
 		return fmt.Errorf("the nodes refuse for different reasons: %v", errors.Join(failures...))
 	}
 	return nil
+}
+
+// merge makes one refusal of several of a kind. A reader may resume at the
+// earliest height, so no node may raise it, neither in the field nor in the sentence.
+func merge(alike []*Problem) *Problem {
+	if alike[0].Code != ErrExpired {
+		return alike[0]
+	}
+	// One that names no height comes last.
+	p := *slices.MinFunc(alike, func(a, b *Problem) int { return cmp.Compare(a.EarliestHeight-1, b.EarliestHeight-1) })
+	if p.EarliestHeight > 0 && slices.ContainsFunc(alike, func(other *Problem) bool { return other.Detail != p.Detail }) {
+		p.Detail = fmt.Sprintf("It has left the retention window, which starts at height %d or later. Only an archive node may still have it.", p.EarliestHeight)
+	}
+	return &p
 }
 
 // gaveUp quotes the nodes without wrapping their errors, since none of those stood.

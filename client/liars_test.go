@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -296,6 +297,12 @@ func TestOneLiarDoesNotFillInTheRefusalOfTheOthers(t *testing.T) {
 				t.Errorf("with %s: %#v", field, p)
 			}
 		}
+		if p := refusal(client.ErrExpired, `"earliest_height":1,"detail":"It starts at height 9999."`, func(c *client.Client) error {
+			_, err := c.Block(ctx, 1)
+			return err
+		}); p == nil || strings.Contains(p.Error(), "9999") {
+			t.Errorf("with a false sentence: %#v", p)
+		}
 		p := refusal(client.ErrNotFound, `"genesis":"`+chain.Hash{1}.String()+`"`, func(c *client.Client) error { _, err := c.Get(ctx, chain.Hash{}); return err })
 		if p == nil || p.Genesis != (chain.Hash{}) {
 			t.Errorf("with another genesis: %#v", p)
@@ -328,5 +335,27 @@ func TestAPostIsNotCalledRefusedOnceItsSignatureHasLeft(t *testing.T) {
 				t.Errorf("the next post ended with: %v", err)
 			}
 		})
+	}
+}
+
+// The node has the post by then, although the request ends with a failure to connect.
+func TestAPostThatIsRedirectedToAClosedPortIsPending(t *testing.T) {
+	closed := httptest.NewServer(nil)
+	closed.Close()
+	var posts atomic.Int32
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.Redirect(w, r, closed.URL, http.StatusTemporaryRedirect)
+	}))
+	defer liar.Close()
+	c := must(client.New(client.Config{Genesis: chaintest.New(4).Genesis, Nodes: []string{liar.URL}, HTTP: &http.Client{
+		Transport: transport(func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost && "http://"+r.URL.Host == liar.URL && posts.Add(1) > 1 {
+				return reply(r, http.StatusForbidden, `{"code":"forbidden"}`)
+			}
+			return liar.Client().Transport.RoundTrip(r)
+		}),
+	}}))
+	if _, err := c.Post(t.Context(), "a", []byte("x")); !errors.Is(err, client.ErrPending) {
+		t.Errorf("the post ended with: %v", err)
 	}
 }

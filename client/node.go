@@ -11,6 +11,7 @@ import (
 	"maps"
 	"mime/multipart"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
@@ -199,6 +200,8 @@ func (n Node) get(ctx context.Context, path string) (*http.Response, error) {
 
 // do returns a response only if its status is 200. The body may still be read after that, so it must not be the caller's memory.
 func (n Node) do(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
+	var sent atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(true) }})
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -222,7 +225,9 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 		httpClient = http.DefaultClient
 	}
 	resp, err := httpClient.Do(req)
-	if err != nil {
+	if isUnreached(err) && sent.Load() { // A failure to connect must mean that nothing has left, and a node can cause one with a redirect.
+		return nil, fmt.Errorf("after the request had been sent: %v", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if resp.Header.Get(HeaderKeeps) == KeepsWindow && n.saidWindow != nil {

@@ -9,6 +9,6 @@
 
 **Cause.** The client counted the codes, and returned the first node's whole refusal.
 
-**Fix.** Refusals agree only if they also agree on whether the chain is another. Of those that do, the one with the lowest earliest height stands. Its sentence is still one node's.
+**Fix.** Refusals agree only if they also agree on whether the chain is another. Of those that do, the one with the lowest earliest height stands. A tester who attacked that fix named the lowest height and put a false one in the sentence, which `barge watch` printed. So where the sentences of a 410 differ, the client writes its own. Those of other refusals are one node's.
 
 **Cost.** A liar can name too low a height. A reader that resumes there is refused again, and skips nothing.
