@@ -187,9 +187,13 @@ func mayBeTaken(err error) bool {
 	return !isUnreached(err)
 }
 
+// errSent marks a failure to connect that followed a request, which a node can cause with a redirect.
+var errSent = errors.New("the request was sent")
+
+// isUnreached reports whether an attempt failed before any of it had left.
 func isUnreached(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)
-	return ok && op.Op == "dial"
+	return ok && op.Op == "dial" && !errors.Is(err, errSent)
 }
 
 func describe(ns chain.Namespace, blobs [][]byte) ([]chain.BlobRef, error) {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -347,6 +348,9 @@ func TestAPostThatIsRedirectedToAClosedPortIsPending(t *testing.T) {
 		http.Redirect(w, r, closed.URL, http.StatusTemporaryRedirect)
 	}))
 	defer liar.Close()
+	if _, err := (client.Node{URL: liar.URL}).Status(t.Context()); !errors.As(err, new(*url.Error)) {
+		t.Errorf("a failure to connect is no longer known as one: %v", err)
+	}
 	c := must(client.New(client.Config{Genesis: chaintest.New(4).Genesis, Nodes: []string{liar.URL}, HTTP: &http.Client{
 		Transport: transport(func(r *http.Request) (*http.Response, error) {
 			if r.Method == http.MethodPost && "http://"+r.URL.Host == liar.URL && posts.Add(1) > 1 {

@@ -225,8 +225,8 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 		httpClient = http.DefaultClient
 	}
 	resp, err := httpClient.Do(req)
-	if isUnreached(err) && sent.Load() { // A failure to connect must mean that nothing has left, and a node can cause one with a redirect.
-		return nil, fmt.Errorf("after the request had been sent: %v", err)
+	if isUnreached(err) && sent.Load() {
+		return nil, fmt.Errorf("%w, and then: %w", errSent, err)
 	} else if err != nil {
 		return nil, err
 	}
