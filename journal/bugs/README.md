@@ -175,3 +175,6 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [178](a-backlog-can-outlast-twenty-seconds.md) | A minute's backlog can outlast twenty seconds | open |
 | [179](flooders-turns-in-a-row-delay-a-rollup.md) | Flooders' turns in a row delay a rollup | open |
 | [187](a-block-that-had-waited-hid-a-pause.md) | A block that had waited in a socket hid a pause | fixed |
+| [193](a-follower-adopted-its-way-past-the-bound.md) | A follower filled a standby with posts that were there already | fixed |
+| [194](empty-blocks-made-up-an-outage.md) | Liars' empty blocks made up an outage whose backlog was still there | fixed |
+| [195](older-tokens-never-lapsed.md) | Older tokens never lapsed, so a flood was never proved | fixed |

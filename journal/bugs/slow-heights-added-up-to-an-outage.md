@@ -11,4 +11,4 @@
 
 **Fix.** Each block with a slot to spare, which no ledger has paid into, takes an interval off the sum. That begins once as much time has passed as the last outage took, or a minute. So the sum is the time that the chain has not made up.
 
-**Cost.** Liars' empty blocks take their part off too, so outages with a long backlog between them can count for less than they should. A chain that loses more time than it makes up still proves no flood.
+**Cost.** Liars' empty blocks took their part off too, which was [bug 194](empty-blocks-made-up-an-outage.md). A chain that loses more time than it makes up still proves no flood.

@@ -21,6 +21,8 @@ const (
 	travelTime, travelBlocks = 2 * time.Second, 3
 	// floodBlocks is for how many blocks a proved flood counts as one.
 	floodBlocks = 60
+	// mostDoubted bounds [arrears.doubted]. It is more blocks than a third of 120 validators propose in a row.
+	mostDoubted = 60
 )
 
 // ledger is one share's. It goes by the blocks' dates, since a short retention cuts the elapsed time of an outage short.
@@ -45,6 +47,8 @@ type arrears struct {
 	// drainsFrom on each block with a slot to spare makes up an interval, so that slow heights never add up to a long outage.
 	outages    time.Duration
 	drainsFrom chain.Time
+	// doubted is how many such blocks make up nothing yet: one for each that had none. Liars leave slots empty amid any backlog.
+	doubted int
 
 	// The lull is the proposers since then that had a slot to spare. One of them is honest once they hold a third of the power.
 	lull      chain.Set
@@ -103,8 +107,14 @@ func (a *arrears) overflows(g *chain.Genesis, at chain.Time) bool {
 
 // end takes the rest of that block. drawn is the turns of its blobs that only a ledger has paid for.
 func (a *arrears) end(g *chain.Genesis, h *chain.Header, hadSlack bool, drawn []time.Duration) {
-	if hadSlack && len(drawn) == 0 && h.Time >= a.drainsFrom {
-		a.outages = max(0, a.outages-g.BlockInterval.Duration)
+	switch {
+	case !hadSlack || len(drawn) > 0:
+		a.doubted = min(a.doubted+1, mostDoubted)
+	case h.Time < a.drainsFrom:
+	case a.doubted > 0:
+		a.doubted--
+	default:
+		a.makeUp(g.BlockInterval.Duration)
 	}
 	switch {
 	case len(drawn) > 0:
@@ -117,11 +127,17 @@ func (a *arrears) end(g *chain.Genesis, h *chain.Header, hadSlack bool, drawn []
 		}
 		if a.lull.Add(h.Proposer); g.IncludesHonest(g.Power(a.lull)) {
 			a.settled, a.lull = max(a.settled, a.lullBegan.Add(-travelTime-travelBlocks*g.BlockInterval.Duration)), nil
-			a.outages = 0
-			for name, l := range a.ledgers {
-				l.older = 0
-				a.ledgers[name] = l
-			}
+			a.makeUp(a.outages)
+		}
+	}
+}
+
+// makeUp takes some time off the outages. Once none is left, nobody is owed older tokens.
+func (a *arrears) makeUp(d time.Duration) {
+	if a.outages = max(0, a.outages-d); a.outages == 0 {
+		for name, l := range a.ledgers {
+			l.older = 0
+			a.ledgers[name] = l
 		}
 	}
 }

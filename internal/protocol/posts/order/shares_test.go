@@ -118,3 +118,45 @@ func TestTokensFromBeforeTheLastFiveMinutesGoAfterAllOthers(t *testing.T) {
 	w.commit(0, w.post(1, "b", 100, 0)) // Its turn is now later than that of "a".
 	w.expect(t, "baC", w.post(1, "commons", 1, time.Hour), w.post(1, "a", 1, time.Minute), w.post(1, "b", 1, 0))
 }
+
+// Between two outages every third block is a liar's and empty, so the backlog of a share of 4 does not shrink.
+func TestEmptyBlocksAmidABacklogMakeUpNoOutage(t *testing.T) {
+	for _, between := range []int{8, 200, 400, 660} {
+		w := newWorld()
+		w.register("a", 4*newWorld("a").InForce.Reserved())
+		w.commit(time.Second)
+		w.commit(190 * time.Second)
+		waiting := 4 * 190
+		for i := range between {
+			var block []*order.Post
+			if waiting += 4; i%3 != 0 {
+				block = w.singles(6, 1, "a", time.Minute)
+			}
+			waiting -= len(block)
+			w.commit(time.Second, block...)
+		}
+		w.commit(190 * time.Second)
+		if waiting += 4 * 190; waiting > w.Shares().LargestBacklog("a", w.Clock()) {
+			w.Shares().NoteFlood("a")
+		}
+		if tokens := w.tokens("a"); tokens < waiting {
+			t.Errorf("with %d blocks between the outages it has %d tokens for %d blobs", between, tokens, waiting)
+		}
+	}
+}
+
+func TestOlderTokensLapseOnceTheOutagesAreMadeUp(t *testing.T) {
+	w := afterTwoOutages()
+	w.commit(time.Second, w.post(1, "a", 1, 0))
+	for i := range 2000 {
+		if w.Wait(time.Second); i%50 == 0 {
+			w.Wait(3 * time.Second)
+		}
+		h := w.Header()
+		h.Proposer = i % len(net.Validators)
+		w.Shares().Commit(w.Append(h), nil)
+	}
+	if w.Shares().NoteFlood("a"); !w.Shares().IsFlood("a") {
+		t.Errorf("a proved flood keeps %d tokens", w.tokens("a"))
+	}
+}
