@@ -178,3 +178,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [193](a-follower-adopted-its-way-past-the-bound.md) | A follower filled a standby with posts that were there already | fixed |
 | [194](empty-blocks-made-up-an-outage.md) | Liars' empty blocks made up an outage whose backlog was still there | fixed |
 | [195](older-tokens-never-lapsed.md) | Older tokens never lapsed, so a flood was never proved | fixed |
+| [196](a-restart-forgot-the-outages.md) | A restart forgot the outages, and a lawful backlog got 429 | fixed |

@@ -7,6 +7,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
+	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -140,6 +141,27 @@ func TestOutagesAddUpUntilTheirBacklogIsGone(t *testing.T) {
 		posts, _ := n.signMany(380)
 		if n.Must(n.isShown(proposerOf(1, 0), posts)); n.Shares().IsFlood("rollup") != flood {
 			t.Errorf("with %d blocks between two outages, a backlog of both is a flood: %t", between, !flood)
+		}
+	}
+}
+
+func TestOutagesAddUpAcrossARestart(t *testing.T) {
+	for restart := range 3 { // before the first has ended, before the second has, and afterwards
+		n := newOldNode(t, bystander)
+		for i, step := range []struct {
+			blocks int
+			gap    time.Duration
+		}{{120, 190 * time.Second}, {8, 190 * time.Second}, {0, time.Second}} {
+			for range step.blocks {
+				n.commit(time.Second, "a")
+			}
+			if i == restart {
+				n.Intake = posts.NewIntake(n.Env, n.Heights, net.Keys[bystander], nil)
+			}
+			n.commit(step.gap, "a")
+		}
+		if n.Shares().NoteFlood("rollup"); !n.Shares().Has("rollup", 380) {
+			t.Errorf("after restart %d, the backlog of two outages has no room", restart)
 		}
 	}
 }

@@ -40,6 +40,7 @@ type arrears struct {
 	floods  map[chain.Namespace]int // for how many more blocks each counts as one
 
 	date    chain.Time    // of the last block
+	dated   bool          // that is so: otherwise it is the genesis's
 	settled chain.Time    // All that were posted before this have been committed.
 	turn    time.Duration // of the foremost blob that a ledger last paid for, in seconds of its share
 
@@ -62,7 +63,7 @@ func newArrears(date chain.Time) arrears {
 	return arrears{ledgers: map[chain.Namespace]ledger{}, floods: map[chain.Namespace]int{}, date: date, settled: date}
 }
 
-// begin takes the date of the next block. A node that has just started knows of no gap before it, and so assumes one.
+// begin takes the date of the next block. A node that has just started may have sent clients away, as a gap does.
 func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
 	if h.Time < a.date { // The clocks were set back.
 		*a = newArrears(h.Time)
@@ -71,7 +72,7 @@ func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
 	if isFirst || isOutage(g, gap) {
 		a.patientUntil = h.Time.Add(timing.RememberAgesFor)
 	}
-	if !isFirst && isOutage(g, gap) {
+	if a.dated && isOutage(g, gap) {
 		if a.overflows(g, h.Time) {
 			a.blindUntil = h.Time.Add(2 * timing.LongestBacklog)
 			clear(a.floods) // A backlog may have been taken for one meanwhile.
@@ -79,12 +80,29 @@ func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
 		// A client stays away for no longer than it was turned away.
 		a.outages, a.drainsFrom = a.outagesAt(g, h.Time), max(a.drainsFrom, h.Time.Add(min(gap, timing.RememberAgesFor)))
 	}
-	a.date = h.Time
+	a.date, a.dated = h.Time, true
 	for name := range a.floods {
 		if a.floods[name]--; a.floods[name] == 0 {
 			delete(a.floods, name)
 		}
 	}
+}
+
+// RecalledBlocks is how many of its last headers a node goes through when it starts. That is long enough to make up any outage that a share covers, several times over.
+const RecalledBlocks = 2000
+
+// Recall finds the outages that a node's last headers show, oldest first, since their backlog outlasts a restart. It charges no share.
+func (s *Shares) Recall(headers []*chain.Header) {
+	if len(headers) == 0 {
+		return
+	}
+	past := NewShares(s.genesis, s.registry)
+	for _, h := range headers {
+		past.Commit(h, nil)
+	}
+	a, was := &s.arrears, &past.arrears
+	a.date, a.dated = was.date, true
+	a.outages, a.drainsFrom, a.doubted, a.blindUntil = was.outages, was.drainsFrom, was.doubted, was.blindUntil
 }
 
 func isOutage(g *chain.Genesis, gap time.Duration) bool {
