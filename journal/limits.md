@@ -66,9 +66,9 @@ These stand as they were, and each has been judged. The arguments are one reader
 
 | The limit | Id | Bug |
 |---|---|---|
-| A faulty validator can split a batch in a registered namespace | N16 | 159 |
+| A faulty validator can split a batch in a registered namespace | N16 | 159, since fixed |
 | False pieces delay a lock's blobs by 7 s or more, in which honest rounds can fail | Q6 | 160 |
-| A full disk that is pruned, stopped and given a longer window says 503 for 410 | B5 | 158 |
+| A full disk that is pruned, stopped and given a longer window says 503 for 410 | B5 | 158, since fixed |
 | A proposer's false dates shorten a window by seconds, where it has no margin | N23 | 13 |
 | A stalled node serves blobs past their `expires_at`, until its blocks and its wait add up to nine tenths of the window | N6 | 157. It refuses sooner than a live node does |
 

@@ -106,7 +106,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [99](malformed-query-was-dropped.md) | A malformed query was dropped in silence | fixed |
 | [100](a-refused-node-did-not-say-why-it-stalled.md) | A revoked follower's status did not say why it had stalled | fixed |
 | [101](a-revoked-key-of-zeros-spoiled-every-listing.md) | Revoking a key of zeros spoiled every listing of the registry | fixed |
-| [102](a-low-uplink-setting-keeps-a-node-behind.md) | An uplink setting that is too low keeps a node behind for good | open |
+| [102](a-low-uplink-setting-keeps-a-node-behind.md) | An uplink setting that is too low keeps a node behind for good | partly fixed |
 | [103](cut-off-node-sat-out-an-inquiry.md) | A node that had just been cut off sat out the five seconds of an inquiry | fixed |
 | [104](an-abandoned-certificate-halted-the-chosen-chain.md) | Below a settled height, an old certificate halted the chain, and an old disk went unnoticed | fixed |
 | [105](a-paused-archive-was-outvoted.md) | A paused archive was outvoted by nodes that said "expired" | fixed |

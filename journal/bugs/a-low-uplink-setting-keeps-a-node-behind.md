@@ -1,15 +1,17 @@
 # An uplink setting that is too low keeps a node behind for good
 
 - **Bug:** 102
-- **State:** open
+- **State:** partly fixed
 - **Found by:** a tester of the operator's tools
-- **Tests:** `TestASettingThatIsTooLowLetsSyncOutrunTheChain`
-- **Known issue:** If the peers' `p2p.uplink_mbit` is under about five times the chain's rate, a node that is behind may never catch up, though the links are idle. The default suits six blobs a block, and not 80.
+- **Tests:** `TestASettingThatIsTooLowLetsSyncOutrunTheChain`, `TestSyncGetsMoreOnlyWhileTheSettingIsShownToBeFalse`, `TestASettingThatIsOnlyJustTooLowLetsSyncOutrunTheChain`
+- **Known issue:** A validator whose `p2p.uplink_mbit` is four to five times the chain's rate serves sync a little slower than the chain grows, even on an idle link. A node that can sync from no other peer may never catch up.
 
 **How it showed.** With 80 full blobs a block and the default `p2p.uplink_mbit` of 100, a validator that had been stopped for 8 s fell further behind, on an idle link. With six blobs it took a setting of 10.
 
-**Cause.** Once a node's other traffic exceeds its setting, sync gets 21% of the setting, whatever the chain's rate. Nothing compares the setting with the genesis.
+**Cause.** Once a node's other traffic exceeded its setting, sync got 21% of the setting, whatever the chain's rate. Nothing compared the setting with the genesis.
 
-**Fix.** None yet, and none has been tried. A node that has sent more than its setting for some seconds knows that the setting is false, and could raise it. `barge join` could write one that suits the genesis.
+**Fix.** A node that has sent more than its setting for 10 s knows that the setting is false. For the next 10 s sync gets half as much as its other messages, which on a validator is one and a half times the chain's rate.
 
-**Cost.** None.
+What is left is a setting that the node's traffic nearly fills and does not exceed. Its sender cannot tell that from a true one without sending more, which would delay votes where it is true. The third test shows it, and is expected to fail.
+
+**Cost.** On a link that is full, and faster than its setting, sync can take a third of it and not a fifth of the setting.

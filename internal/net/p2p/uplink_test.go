@@ -27,10 +27,19 @@ func TestSyncGetsWhatOtherMessagesLeave(t *testing.T) {
 
 // A validator sends about three times what the chain carries. If it does so, then a setting below that is false.
 func TestASettingThatIsTooLowLetsSyncOutrunTheChain(t *testing.T) {
+	expectToOutrun(t, 80*chain.MaxBlobSize)
+}
+
+// The node sends less than its setting allows, so nothing shows that to be false.
+func TestASettingThatIsOnlyJustTooLowLetsSyncOutrunTheChain(t *testing.T) {
 	if known.Open(t, 102, "sync got") {
 		return
 	}
-	const setting, chainRate, seconds = 12_500_000, 80 * chain.MaxBlobSize, 60
+	expectToOutrun(t, 23*chain.MaxBlobSize)
+}
+
+func expectToOutrun(t *testing.T, chainRate int) {
+	const setting, seconds = 12_500_000, 60
 	link, began, synced := NewUplink(setting), time.Unix(1, 0), 0
 	for now := began; now.Sub(began) < seconds*time.Second; now = now.Add(time.Millisecond) {
 		link.Add(now, 3*chainRate/1000, false)
@@ -40,6 +49,26 @@ func TestASettingThatIsTooLowLetsSyncOutrunTheChain(t *testing.T) {
 	}
 	if synced/seconds <= chainRate {
 		t.Errorf("sync got %d bytes a second, and the chain grows by %d", synced/seconds, chainRate)
+	}
+}
+
+func TestSyncGetsMoreOnlyWhileTheSettingIsShownToBeFalse(t *testing.T) {
+	const speed, seconds = 12_500_000, 30
+	link, now := NewUplink(speed), time.Unix(1, 0)
+	for _, phase := range []struct{ otherPercent, want int }{{75, 21}, {300, 150}, {60, 25}} {
+		synced := 0
+		for ms := range 2 * seconds * 1000 {
+			if now = now.Add(time.Millisecond); ms == seconds*1000 {
+				synced = 0
+			}
+			link.Add(now, speed/1000*phase.otherPercent/100, false)
+			for ; link.FreeAt().Sub(now) <= pacingLead; synced += batchBytes {
+				link.Add(now, batchBytes, true)
+			}
+		}
+		if got := 100 * synced / seconds / speed; got < phase.want-1 || got > phase.want+1 {
+			t.Errorf("with %d%% of the link taken, sync got %d%%; want %d%%", phase.otherPercent, got, phase.want)
+		}
 	}
 }
 
