@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -49,11 +50,15 @@ func (s *server) firstEvent(r *http.Request) (uint64, error) {
 	case err != nil:
 		return 0, err
 	case lastText != "":
-		return last + 1, s.requireWindow(last + 1)
+		return last + 1, s.requireHeld(last + 1)
 	case from > 0:
-		return from, s.requireWindow(from)
+		return from, s.requireHeld(from)
 	case fromText != "":
-		return s.start(), nil // Zero means the start, as in a list.
+		from = s.start() // Zero means the start, as in a list.
+		if err := s.requireHeld(from); !errors.Is(err, client.ErrExpired) {
+			return from, err
+		}
+		return s.start(), nil // The window has moved meanwhile.
 	}
 	return s.Store.Bounds().Tip.Height + 1, s.requireLive()
 }

@@ -314,6 +314,58 @@ func TestAKeeperCallsABlockThatItSkippedExpiredOnlyOnceNoContactHasIt(t *testing
 	})
 }
 
+// jump has a keeper that was cut off skip all blocks before an edge.
+func jump(n *apitest.Network, keeper *apitest.Node, edge uint64) {
+	time.Sleep(2 * retention)
+	blocks := n.Blocks()
+	for _, b := range blocks[:edge-1] {
+		must(0, keeper.Store.Backfill([]*chain.Header{b.Header()}))
+	}
+	must(0, keeper.Store.Rebase(blocks[edge-1]))
+	keeper.Heal()
+}
+
+func TestAKeeperServesAPayloadWhoseManifestWasPostedAgainInABlockThatItSkipped(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, keeper := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Keep = time.Hour })
+		payload := must(keeper.PostPayload(ctx, "a", slices.Concat(full(1), full(2))))
+		manifest := must(node.Blob(ctx, payload.Commitment))
+		keeper.CutOff(client.Syncing)
+		time.Sleep(2 * retention)
+		again := must(node.Post(ctx, "a", manifest))
+		if again.Height <= keeper.Store.Bounds().Tip.Height {
+			t.Fatal("the manifest was not committed again")
+		}
+		jump(n, keeper, again.Height+2)
+		keeper.SetOlder(&client.Older{Through: again.Height + 1, Newest: again.Height + 1})
+		for _, rest := range []string{"", "/receipt?copy=any"} {
+			ask(keeper, "GET /v1/payloads/"+payload.Commitment.String()+rest, nil).want(t, http.StatusOK)
+		}
+	})
+}
+
+func TestAKeeperLeavesOutNoBlockThatItHoldsOrStillLooksFor(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, keeper := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Keep = time.Hour })
+		keeper.CutOff(client.Syncing)
+		lost, filled := must(node.Post(ctx, "a", []byte("lost"))), must(node.Post(ctx, "a", []byte("filled")))
+		edge := filled.Height + 2
+		jump(n, keeper, edge)
+
+		keeper.SetOlder(&client.Older{Through: edge - 1, Newest: edge - 1, Search: "its twin may have them"})
+		if page := must(keeper.List(ctx, "a", 0, 0)); len(page.Receipts) != 2 {
+			t.Errorf("it lists %d blobs of 2", len(page.Receipts))
+		}
+		ask(keeper, fmt.Sprint("GET /v1/events?from=", lost.Height), nil).want(t, http.StatusServiceUnavailable)
+
+		must(0, keeper.Store.Fill(n.Blocks()[lost.Height:edge]...))
+		keeper.SetOlder(&client.Older{Through: edge - 1, Newest: lost.Height})
+		if p, ok := errors.AsType[*client.Problem](errOf(keeper.Blob(ctx, lost.Commitment))); !ok || p.EarliestHeight != lost.Height+1 {
+			t.Errorf("it serves from %d on, and says %+v", lost.Height+1, p)
+		}
+	})
+}
+
 func TestDamagedBytesAreRepairedAndNeverServed(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node := t.Context(), n.Add()

@@ -84,6 +84,21 @@ func (b *backlog) sweepOf(key chain.PublicKey) *sweep {
 	return b.sweeps[key]
 }
 
+// connected ends a contact's rest between sweeps, since it may be back with another disk.
+func (b *backlog) connected(key chain.PublicKey) {
+	if w := b.sweeps[key]; w != nil {
+		w.beginsAt = time.Time{}
+	}
+}
+
+// filled returns the height at which the older blocks end if none of them is lacking, and otherwise zero.
+func (b *backlog) filled() uint64 {
+	if len(b.gaps) > 0 {
+		return 0
+	}
+	return b.older.last
+}
+
 // lowest returns the first height from one on that is lacking.
 func (b *backlog) lowest(from uint64) (height uint64, found bool) {
 	i := slices.IndexFunc(b.gaps, func(gap span) bool { return gap.last >= from })
@@ -152,6 +167,7 @@ func (b *backlog) receive(r *request, reply Checked) {
 	w := b.sweepOf(r.peer.key)
 	switch {
 	case reply.rebuilding: // It shows no block, and may hold them all.
+		w.emptied = false
 		return
 	case len(reply.blocks) == 0 && reply.height >= r.first:
 		// Its copy is damaged, and so may be those after it. A step by lot lets later sweeps find what this one passes over.

@@ -400,3 +400,39 @@ func TestAContactThatDripsExpiredBlocksDoesNotHoldAKeeperBack(t *testing.T) {
 	w.startAt(8100)
 	w.reach(oldTip, 2*time.Minute)
 }
+
+func TestAContactThatLackedTheOlderBlocksIsAskedAgainWhenItConnects(t *testing.T) {
+	twin := &server{name: "twin"}
+	w := keeping(t, twin)
+	w.list(twin)
+	w.run(12 * time.Minute)
+	w.wantSearch(oldEdge-1, "")
+
+	w.RemovePeer(twin.key())
+	twin.tamper = func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Rebuilding: true} }
+	w.connect(twin)
+	w.run(time.Second)
+	w.wantSearch(oldEdge-1, "contact twin")
+	twin.archive, twin.tamper = true, nil
+	w.gets(1, oldTip, time.Minute)
+}
+
+func TestANewArchiveStartsFromAKeeperThatHasFilledInAllThatItSkipped(t *testing.T) {
+	keeper := &server{name: "keeper", filled: 5000}
+	w := newWorld(t, old(), append(honest(3), keeper)...)
+	w.Syncer.rebase.archive = true
+	w.list(keeper)
+	w.gets(1, oldTip, time.Minute)
+	w.wantRebases()
+}
+
+func TestAKeeperCountsAsFilledOnlyWithoutAGap(t *testing.T) {
+	w := keeping(t)
+	if w.run(time.Minute); w.Syncer.rebase.backlog.filled() != 0 {
+		t.Error("it counts as filled, though it lacks every older block")
+	}
+	w.connect(&server{name: "twin", archive: true})
+	if w.gets(1, oldTip, time.Minute); w.Syncer.rebase.backlog.filled() != w.older.High {
+		t.Error("it does not count as filled")
+	}
+}

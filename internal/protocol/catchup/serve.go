@@ -22,10 +22,11 @@ type Ledger interface {
 // within returns a ledger that has pruned what a request's asker would at once prune itself. So a node
 // that keeps more offers each asker the edge of that asker's own window, and nobody fetches a whole history.
 //
-// A new archive is shown none of the older blocks, since it could not jump over a gap among them. It asks for them after its jump.
-func within(g *chain.Genesis, ledger Ledger, req *wire.SyncRequest) Ledger {
+// A new archive could not jump over a gap among the older blocks, so it is shown them only if all have
+// been filled in; see [backlog.filled]. Otherwise it asks for them after its jump.
+func within(g *chain.Genesis, ledger Ledger, filled uint64, req *wire.SyncRequest) Ledger {
 	bounds := ledger.Bounds()
-	if req.Window == 0 && !req.Partial && req.From == 1 && bounds.Older.High > 0 {
+	if req.Window == 0 && !req.Partial && req.From == 1 && bounds.Older.High > filled {
 		return narrowed{ledger, bounds.Earliest}
 	}
 	isPast := func(window time.Duration, height uint64) bool {

@@ -45,6 +45,7 @@ type server struct {
 	archive bool
 	first   uint64 // of an archive that began late
 	skipped []span // by an archive, in order; the last ends just below first
+	filled  uint64 // the last of its older blocks, if it has jumped and fetched them all since
 	damaged uint64
 	claim   uint64                                // announced instead of the tip, if set
 	claims  func() uint64                         // or what this returns
@@ -68,6 +69,9 @@ func (s *server) Bounds() store.Bounds {
 	b := store.Bounds{Tip: s.blocks[s.tip-1].Header().Anchor(), Earliest: max(1, s.first), Kept: max(1, s.first)}
 	if len(s.skipped) > 0 {
 		b.Kept, b.Older = 1, store.Span{Low: 1, High: s.first - 1}
+	}
+	if s.filled > 0 {
+		return store.Bounds{Tip: b.Tip, Earliest: s.filled + 1, Kept: 1, Older: store.Span{Low: 1, High: s.filled}}
 	}
 	if window := uint64(s.Retention.Seconds()); !s.archive && s.tip > window+1 {
 		b.Earliest = s.tip - window - 1
@@ -305,7 +309,7 @@ func (w *world) serve(s *server, req *wire.SyncRequest) {
 		w.t.Fatalf("a senseless request: %+v", req)
 	}
 	s.asked++
-	reply := Serve(within(s.Genesis, s, req), req)
+	reply := Serve(within(s.Genesis, s, s.filled, req), req)
 	reply.Archive = s.archive
 	if s.tamper != nil {
 		reply = s.tamper(reply)

@@ -93,18 +93,27 @@ func (s *Store) Newest(c chain.Hash) (Placement, bool, error) {
 
 // Copy is [Store.Newest] for a reader of the bytes. If their last block was skipped, an earlier one inside the window may be held.
 func (s *Store) Copy(c chain.Hash) (Placement, bool, error) {
-	place, found, err := s.Newest(c)
+	return s.heldCopy(commitmentTopic(c), func(ref chain.BlobRef) bool { return ref.Commitment == c })
+}
+
+// CopyIn is [Store.Copy] within one namespace.
+func (s *Store) CopyIn(ns chain.Namespace, c chain.Hash) (Placement, bool, error) {
+	return s.heldCopy(postTopic(ns, c), chain.BlobRef{Namespace: ns, Commitment: c}.Repeats)
+}
+
+func (s *Store) heldCopy(t topic, matches func(chain.BlobRef) bool) (Placement, bool, error) {
+	place, found, err := s.newest(t, matches)
 	if !found || s.FirstHeld(place.Height) == place.Height {
 		return place, found, err
 	}
 	held, err := read(s, func() (held []Placement, err error) {
-		err = s.index.hints(commitmentTopic(c), place.Height, func(height uint64) (bool, error) {
+		err = s.index.hints(t, place.Height, func(height uint64) (bool, error) {
 			if height < s.Bounds().Oldest() {
 				return false, nil
 			}
 			first, err := s.firstHeld(height)
 			if err == nil && first == height {
-				held, err = s.placements(height, func(ref chain.BlobRef) bool { return ref.Commitment == c })
+				held, err = s.placements(height, matches)
 			}
 			return len(held) == 0, err
 		})
