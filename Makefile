@@ -78,7 +78,7 @@ planted:
 
 # The model checker's short run, and the bugs that it must find.
 checked:
-	go test -count=1 ./internal/lab/checker -size short
+	go test -count=1 -timeout 30m ./internal/lab/checker -size short
 	internal/lab/sim/planted.sh internal/lab/checker/testdata/planted/*.patch
 
 # A whole run of the black box, which wants six quiet cores. The step `modules` has its short run.

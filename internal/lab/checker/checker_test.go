@@ -39,7 +39,7 @@ func searches(t *testing.T) []Config {
 		return []Config{withRestarts(1, 3)}
 	case "short":
 		return []Config{
-			withRecovery(2, 2, 1, Nobody), withLiar(3, 1, inTurn), withLiar(3, 2, inTurn), withRestarts(2, 0), withRestarts(2, 1),
+			withRecovery(2, 0, 2, Nobody), withRecovery(2, 2, 1, Nobody), withLiar(3, 1, inTurn), withLiar(3, 2, inTurn), withRestarts(2, 0), withRestarts(2, 1),
 			withRecovery(1, 2, 0, Nobody), withRecovery(1, 2, Nobody, 0),
 		}
 	case "long":
