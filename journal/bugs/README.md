@@ -82,7 +82,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [75](a-power-cut-and-a-lost-index-set-the-height-back.md) | A power cut that also took the index set the height back | fixed |
 | [76](repeat-got-an-ended-receipt-after-a-stall.md) | After a stall, a repeated post got a receipt that had run out | fixed |
 | [77](padded-seal-closed-relays-sessions.md) | A liar's padded seal made honest relays close their own sessions | fixed |
-| [78](a-node-that-catches-up-admits-a-revoked-follower.md) | A node that is catching up admits a revoked follower | open |
+| [78](a-node-that-catches-up-admits-a-revoked-follower.md) | A node that is catching up admits a revoked follower | partly fixed |
 | [79](late-upload-got-a-final-400.md) | A cut or a pause during an upload got a valid post a final 400 | fixed |
 | [80](a-post-for-another-chain-was-committed.md) | A post with the wrong genesis reported a failure, and was committed | fixed |
 | [81](one-bad-blob-withheld-its-block.md) | One damaged blob kept a peer from giving the rest of its block | fixed |

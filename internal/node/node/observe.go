@@ -60,8 +60,10 @@ const recent = time.Second
 
 // publish shows the replica's status to other goroutines, and logs a change of state.
 func (n *node) publish(status replica.Status, wake time.Time) {
-	if status.Registry != n.Registry() { // First, so that whoever sees the new registry finds it enforced.
-		n.network.SetRegistry(status.Registry)
+	if status.Admitting != n.view.status().Admitting { // First, so that whoever sees the new registry finds it enforced.
+		n.network.SetRegistry(status.Admitting)
+	}
+	if status.Registry != n.Registry() {
 		n.log.Info("a new registry is in force", "sequence", status.Registry.Sequence, "hash", status.Registry.Hash())
 	}
 	n.network.Reached(max(status.Height, status.Sync.Target), status.Round)

@@ -45,6 +45,10 @@ type Keeper struct {
 	passed  chain.Hash       // the last blob that passed Check at this succession
 	askAt   time.Time
 
+	ahead    chain.Hash      // of the registry in force beyond the highest known commit; zero unless the node is behind
+	foreseen version         // the last of those that has come
+	taken    *chain.Registry // by TakeLatest
+
 	toFollowers limit.Bucket // of registries, for all of them together
 }
 
@@ -102,6 +106,34 @@ func (k *Keeper) missing() []chain.Hash {
 // InForce returns the registry of the current height, or unless [Keeper.IsCurrent] an earlier one.
 func (k *Keeper) InForce() *chain.Registry { return k.inForce }
 
+// Foresee has the registry fetched that governs the height above a commit which this node has not reached, or none if goal is zero.
+// A node may need hours to get there, and should not admit a revoked follower meanwhile.
+func (k *Keeper) Foresee(goal chain.Succession) {
+	k.ahead = goal.Following().InForce
+	if v := k.find(k.ahead); v.Registry != nil {
+		k.foreseen = v
+	}
+}
+
+// Latest returns the newest registry that is known to have come into force. It says who is admitted, and nothing about blocks.
+func (k *Keeper) Latest() *chain.Registry {
+	if k.foreseen.Registry != nil && k.foreseen.Sequence > k.inForce.Sequence {
+		return k.foreseen.Registry
+	}
+	return k.inForce
+}
+
+// TakeLatest reports whether [Keeper.Latest] has changed since the last call.
+func (k *Keeper) TakeLatest() (changed bool) {
+	changed, k.taken = k.taken != k.Latest(), k.Latest()
+	return changed
+}
+
+// lacksAhead reports whether the registry of [Keeper.Foresee] is to be fetched for its own sake.
+func (k *Keeper) lacksAhead() bool {
+	return k.ahead != chain.Hash{} && k.ahead != k.foreseen.blob.Commitment() && !slices.Contains(k.named.Hashes(), k.ahead)
+}
+
 // IsCurrent reports whether the registry of the current height is here. Until it
 // is, the node takes no post and casts no vote, but it goes on committing blocks.
 func (k *Keeper) IsCurrent() bool { return k.find(k.named.InForce).Registry != nil }
@@ -146,7 +178,7 @@ func (k *Keeper) Check(blob chain.Blob) error {
 // Fetch asks for the registries that are named and not here. Each time it draws one of all
 // peers, and one of the validators among them, so that no number of followers can starve it.
 func (k *Keeper) Fetch(all []*peers.Peer) {
-	if len(k.held) == len(k.named.Hashes()) || len(all) == 0 || !k.env.DueOrWake(k.askAt) {
+	if len(k.held) == len(k.named.Hashes()) && !k.lacksAhead() || len(all) == 0 || !k.env.DueOrWake(k.askAt) {
 		return
 	}
 	k.askAt = k.env.Now().Add(timing.DocumentRetry)
@@ -157,6 +189,9 @@ func (k *Keeper) Fetch(all []*peers.Peer) {
 	}
 	for _, hash := range k.missing() {
 		k.env.Send(&wire.Want{Commitment: hash}, asked...)
+	}
+	if k.lacksAhead() {
+		k.env.Send(&wire.Want{Commitment: k.ahead}, asked...)
 	}
 }
 
@@ -181,5 +216,8 @@ func (k *Keeper) OnBlob(blob chain.Blob) {
 	if slices.Contains(k.missing(), blob.Commitment()) && k.env.Check(k.env.Store.KeepDocument(blob)) {
 		k.hold(blob)
 		k.enforce()
+	} else if k.lacksAhead() && blob.Commitment() == k.ahead {
+		r, _ := chain.DecodeRegistry(blob.Bytes()) // If it is none, [Keeper.hold] stops the node once it gets there.
+		k.foreseen = version{r, blob}
 	}
 }

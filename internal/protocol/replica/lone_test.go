@@ -233,6 +233,35 @@ func TestANodeFetchesARegistryThatItHasLostAndThenDropsThoseWhomItRevokes(t *tes
 	}
 }
 
+func TestANodeThatIsBehindDropsThoseWhomTheRegistryOfAKnownCommitRevokes(t *testing.T) {
+	l, revoked := newLone(t), wire.Contact{Key: chain.PublicKey{1}}
+	revoking := func(key chain.PublicKey) chain.Blob {
+		return chaintest.Blob(soloNetwork.SignRegistry(soloNetwork.OperatorKey, soloNetwork.FirstRegistry.Revoking(key)).Append(nil))
+	}
+	document := revoking(revoked.Key)
+	l.must(l.peer.Commit(soloNetwork.Block(soloNetwork.Anchor(), chain.RegistryNamespace, document)))
+	l.Connected(revoked)
+	l.hear(l.grow(15))
+	l.wait(time.Second)
+	asks := func() bool {
+		return slices.ContainsFunc(l.host.Take(l.upstream.Key), func(m wire.Message) bool { _, ok := m.(*wire.Want); return ok })
+	}
+	if !asks() {
+		t.Fatal("it has not asked for the registry")
+	}
+	if l.hear(&wire.Blob{Blob: revoking(l.upstream.Key)}); l.Status().Admitting.Sequence != soloNetwork.FirstRegistry.Sequence {
+		t.Fatal("it has taken a registry that no commit names")
+	}
+	l.hear(&wire.Blob{Blob: document})
+	if s := l.Status(); s.Height > 0 || s.Peers != 1 || !s.Admitting.IsRevoked(revoked.Key) || s.Registry.IsRevoked(revoked.Key) {
+		t.Errorf("it should have dropped the follower, and still judge blocks by the first registry: %+v", s)
+	}
+	l.Connected(revoked)
+	if l.wait(time.Second); l.Status().Peers != 1 || asks() {
+		t.Errorf("it has %d peers, or goes on asking", l.Status().Peers)
+	}
+}
+
 func TestAFollowerReportsItsUpstreamOnceAndLosesItWithTheSession(t *testing.T) {
 	l := newLone(t)
 	l.join()

@@ -9,11 +9,18 @@ import (
 // tendRegistry fetches the registries that are missing, and drops the followers that a new one revokes.
 func (r *Replica) tendRegistry() {
 	keeper := r.heights.Registries()
+	var goal chain.Succession
+	if r.heights.Behind() {
+		goal = r.syncer.Goal().Header.Registry
+	}
+	keeper.Foresee(goal)
 	keeper.Fetch(r.peers.All())
-	if !keeper.TakeChange() {
+	if keeper.TakeChange() {
+		r.heights.Notify(RegistryChanged, keeper.InForce().Hash())
+	}
+	if !keeper.TakeLatest() {
 		return
 	}
-	r.heights.Notify(RegistryChanged, keeper.InForce().Hash())
 	for _, p := range slices.Clone(r.peers.All()) {
 		r.dropIfRevoked(p.Key)
 	}
@@ -21,7 +28,7 @@ func (r *Replica) tendRegistry() {
 
 // dropIfRevoked ends the session with a follower whose ticket is void, and reports whether it is.
 func (r *Replica) dropIfRevoked(key chain.PublicKey) bool {
-	if !r.heights.Registry().IsRevoked(key) {
+	if !r.heights.Registries().Latest().IsRevoked(key) {
 		return false
 	}
 	r.Disconnected(key)

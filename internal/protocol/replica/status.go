@@ -37,11 +37,12 @@ type Status struct {
 	Round, Proposer int
 	Peers           int
 	Memory
-	Voting   bool
-	Floor    uint64 // if it is still ahead: the height through which nothing is signed
-	Upstream string
-	Sync     catchup.Progress
-	Registry *chain.Registry // in force at the height being decided
+	Voting    bool
+	Floor     uint64 // if it is still ahead: the height through which nothing is signed
+	Upstream  string
+	Sync      catchup.Progress
+	Registry  *chain.Registry // in force at the height being decided
+	Admitting *chain.Registry // says whose tickets are void: that one, or a later one while the node is behind
 }
 
 // Memory counts what a replica keeps of blocks that are not yet committed.
@@ -60,6 +61,7 @@ func (r *Replica) Status() Status {
 		Memory: Memory{Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(), PendingBlobs: r.intake.Blobs()},
 		Sync:   r.syncProgress(), Registry: r.heights.Registry(), CannotCommit: r.stall.reason, Rebuilding: r.heights.Rebuilding(),
 	}
+	s.Admitting = r.heights.Registries().Latest()
 	s.State, s.Reason = r.state(s.Sync)
 	if !r.heights.Registries().IsCurrent() {
 		s.addReasons(LacksRegistry)
