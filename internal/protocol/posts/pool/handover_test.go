@@ -285,3 +285,12 @@ func TestAPostWithinItsShareOutlastsAStandbyThatIsFullOfItsNamespace(t *testing.
 		t.Error("the block has made no room")
 	}
 }
+
+func TestAStandbyThatIsCatchingUpRefusesAPost(t *testing.T) {
+	n := newNode(t)
+	n.CatchingUp = true
+	refusal := n.Adopt(n, standbys[0], n.Signed(n.Key, 0, refs), &wire.Post{Blobs: blobs})
+	if refusal == nil || refusal.ID != order.ID(n.Key.Public(), refs) {
+		t.Errorf("it has not taken the post, and answers %v", refusal)
+	}
+}
