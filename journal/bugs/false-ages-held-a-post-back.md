@@ -17,5 +17,6 @@ It must then go before younger posts, as [promised](../../docs/promises.md). In 
 The last two tests are those worlds, though the liar's needs no outage. Nobody else can bear the age out, since no other node need have seen the post. Only an author that signed the time of its first try could, which would change the signed post and every client.
 
 **What was tried.** With no age believed beyond the signature unless the author claims it, the longest wait in `TestTheBacklogOfAnOutageIsSoonGone` rose from 65 to 77 s, where 70 are promised, with no liar at all.
+A second try believed no age from before the time by which the chain has shown that nobody was waiting. Every honest post is younger than that too, so a liar's still went first: on a calm chain it could claim 22 s. The marked test then passed, but only because its chain has just begun.
 
 **Cost.** A liar's copy can make a post that was signed again look as young as its signature. Some signatures are checked sooner; not measured.

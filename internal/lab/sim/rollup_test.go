@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
@@ -17,6 +18,7 @@ type rollup struct {
 	*crowd
 	key     chain.PrivateKey
 	name    chain.Namespace
+	size    int // of its blobs, if they are not to be tiny
 	posts   []*rollupPost
 	waiting int
 }
@@ -55,6 +57,10 @@ func (r *rollup) postSteadily(gap time.Duration, entry func(post int) *node) {
 func (r *rollup) post(entry func(post int) *node) {
 	w, number := r.world, len(r.posts)
 	signed, _ := r.sign(r.key, r.name)
+	if r.size > 0 {
+		signed.blobs = []chain.Blob{must(chain.NewBlob(w.fate.bytes(r.size)))}
+		signed.Refs = pool.Refs(r.name, signed.blobs)
+	}
 	p := &rollupPost{signedPost: signed, first: w.now}
 	r.posts, r.waiting = append(r.posts, p), r.waiting+1
 	p.try = func() {
