@@ -169,7 +169,7 @@ func (v *verdict) slots() {
 		}
 		switch {
 		case l.refused() && l.Command:
-			v.answer(culprit == nil, "C2", "a post is in the chain, although its command's exit code says that no node has it (like bug 80, if it was astray)", l, culprit)
+			v.answer(culprit == nil, "C2", "a post is in the chain, although its command's exit code says that no node has it (like bug 80 if it was astray, or 94 if unprinted)", l, culprit)
 		case l.refused():
 			v.answer(culprit == nil, "P1", "a post that was refused is in the chain", l, culprit)
 		case !l.CommitsBy.IsZero():
@@ -318,7 +318,8 @@ func (v *verdict) freshness(l *Line) {
 	search := l.What == "hash" || l.What == "payload" || l.What == "receipt"
 	current := l.What == "latest" || l.What == "registry" || l.What == "receipt"
 	if cut := covering(v.cutOff(l.Node), l.T0-stale, l.T1); cut != nil && !l.Command && (search || current) {
-		v.answer(l.Code == 503 || l.Code == 200 && !current, "W5", "a node that has long been cut off answered what it cannot know", l, cut)
+		hint := map[bool]string{true: " of a payload's receipt (like bug 134)"}[l.What == "receipt" && l.Sum != ""]
+		v.answer(l.Code == 503 || l.Code == 200 && !current, "W5", "a node that has long been cut off answered what it cannot know"+hint, l, cut)
 	}
 	if l.Tag == "fresh" && covering(v.of["timely"], l.T0, l.T1) != nil && !strings.Contains(l.Detail, "syncing") && !strings.Contains(l.Detail, "stalled") {
 		v.timing(l.Code != 503, l.T0, l.T1, "W6", "a live node did not serve a fresh receipt", l)
@@ -328,7 +329,7 @@ func (v *verdict) freshness(l *Line) {
 	case l.What == "latest":
 		v.answer(l.reports() >= v.known(l.T0-stale), "W5", "the latest block is over 6 s out of date", l)
 	case l.What == "registry":
-		v.answer(v.governs(l.Got, v.known(l.T0-stale), v.possible(l.T1)), "R1 W5", "a node gave a registry that was not in force", l)
+		v.answer(v.governs(l.Got, v.known(l.T0), v.possible(l.T1)), "R1 W5", "a node gave a registry that was not in force (like bug 119, if it had just been cut off)", l)
 	case l.What == "receipt":
 		ok := len(l.Receipts) == 1 && l.Receipts[0].Commitment == l.Key && v.inChain(l.Receipts[0], l) && l.reports() >= newest(v.heights("", l.Key), v.known(l.T0))
 		v.answer(ok, "W7", "a receipt that was looked up is false, or not the newest", l)

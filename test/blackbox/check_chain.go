@@ -116,7 +116,10 @@ func (v *verdict) registry() {
 		v.expect(v.chain[height].Registry == want, "R1", "a header names the wrong registry", v.served[height-1:height+1]...)
 	}
 	for _, l := range v.of["change"] {
-		if l.Code != 504 {
+		if l.What == "remove" && l.Code == 404 { // The name is not registered.
+			overturned := v.overturned(l)
+			v.expect(overturned == nil, "R2", "a command denied a name, and an earlier change then registered it (like bug 93)", l, overturned)
+		} else if l.Code != 504 {
 			inForce := l.What == "apply" || v.governs(l.Got, 1, v.possible(l.T1)) // apply prints no hash.
 			v.answer(l.Code == 200 && inForce, "R2", "a valid change was refused, or its command returned before it was in force", l)
 		}

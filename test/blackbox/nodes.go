@@ -142,6 +142,10 @@ func (r *run) alter(what string, n *node) {
 		must(errors.Join(os.RemoveAll(n.data()), os.CopyFS(n.data(), os.DirFS(n.backup()))))
 	case "unindex":
 		must(os.RemoveAll(n.data("store", "index")))
+	case "unlabel":
+		flip(n.data("store", "label"))
+	case "unregister":
+		must(os.RemoveAll(n.data("store", "documents")))
 	case "flip":
 		segments, _ := filepath.Glob(n.data("store", "blobs", "*.seg"))
 		for _, path := range segments {

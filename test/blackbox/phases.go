@@ -4,7 +4,13 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"log"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,6 +39,8 @@ var phases = []struct {
 	{"mishaps", (*run).mishaps},
 	{"tokens", (*run).tokens},
 	{"squall", (*run).squall},
+	{"slips", (*run).slips},
+	{"wreck", (*run).wreck},
 }
 
 func phaseNames() (names []string) {
@@ -205,6 +213,7 @@ func (r *run) returnCutOff(what string, n *node, seconds float64) {
 
 // missChange cuts a node off two blocks before the one from which the nodes are writers of the namespace late.
 func (r *run) missChange(n *node) {
+	defer r.every(5, func() { r.read(n, &Line{What: "registry"}) })()
 	cut := make(chan func())
 	go func() {
 		until(20*time.Second, func() bool {
@@ -422,9 +431,7 @@ func (r *run) mishaps(dice *rand.Rand) {
 
 	inForce := r.command(new(Line), r.nodes[:3], nil, "namespace", "list", "--json")
 	must(os.WriteFile(r.file("in-force.json"), inForce, 0o644))
-	n := r.follower(dice.IntN(followers))
-	heal := r.fail("cut", n)
-	r.register("regretted", []*node{n}, "--timeout", "8s")
+	heal := r.strand("regretted", r.follower(dice.IntN(followers)))
 	l := &Line{Kind: "change", What: "apply"}
 	r.command(l, r.nodes[:3], nil, "namespace", "apply", r.file("in-force.json"), "--operator-key", r.file("operator.key"))
 	r.add(l)
@@ -432,6 +439,23 @@ func (r *run) mishaps(dice *rand.Rand) {
 	heal()
 	all.Wait()
 	r.settle(r.nodes...)
+}
+
+// strand leaves a change to the registry at a node that is cut off, until its command gives up.
+// The cut comes with the post, since a node that is cut off earlier shows the command no registry to change.
+func (r *run) strand(ns string, n *node) (heal func()) {
+	cut := sync.OnceValue(func() func() { return r.fail("cut", n) })
+	api := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(n.API, "http://")})
+	api.ErrorLog = log.New(io.Discard, "", 0)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			cut()
+		}
+		api.ServeHTTP(w, request)
+	}))
+	defer front.Close()
+	r.register(ns, []*node{{Name: n.Name, API: front.URL}}, "--timeout", "8s")
+	return cut()
 }
 
 // tokens has a batcher keep more large frames in flight than its token's share holds. The chain loses its quorum, and later the token is revoked.
@@ -491,5 +515,50 @@ func (r *run) squall(dice *rand.Rand) {
 	lane(r.nodes[validators:], "kill", "pause", "cut", "wipe", "flip", "stop")
 	r.change("third", r.pickThree())
 	all.Wait()
+	r.settle(r.nodes...)
+}
+
+// slips has commands that cannot print, queries that do not parse, and an operator who removes a name after its registration has timed out.
+// Meanwhile a payload's receipt is looked up, also at the node that is cut off.
+func (r *run) slips(dice *rand.Rand) {
+	for _, n := range r.nodes {
+		r.read(n, &Line{What: "malformed", Tag: "query"})
+	}
+	for _, p := range []*post{r.newPost("blob", "cargo", 1), r.signedPost("cargo", 1)} {
+		p.tag = "unprinted"
+		r.busy.Go(func() { r.commandPost(p, r.pickThree()) })
+	}
+	n := r.follower(dice.IntN(followers))
+	payload := r.try(&post{route: "payload", ns: "cargo", blobs: [][]byte{fresh(maxBlobSize + 1)}, client: int(r.clients.Add(1))}, n, 37*time.Second)
+	for _, receipt := range payload.Receipts {
+		defer r.every(4, func() { r.read(r.pick(), &Line{What: "receipt", Key: receipt.Commitment, Sum: payload.Sum}) })()
+	}
+
+	heal := r.strand("denied", n)
+	l := &Line{Kind: "change", What: "remove"}
+	r.command(l, r.nodes[:3], nil, "namespace", "remove", "denied", "--operator-key", r.file("operator.key"))
+	r.add(l)
+	sleep(1) // As in mishaps.
+	heal()
+	r.settle(r.nodes...)
+}
+
+// wreck parts a whole region from the others. Then all nodes die and lose their indexes, and some their label or their registries too.
+func (r *run) wreck(dice *rand.Rand) {
+	defer r.mix()()
+	region := r.nodes[1+dice.IntN(2)].Region // The first has too many validators to be spared.
+	heal := r.failAll("apart", filter(r.nodes, func(n *node) bool { return n.Region == region })...)
+	sleep(7)
+	heal()
+	r.settle(r.nodes...)
+
+	restart, over := r.failAll("kill", shuffled(dice, r.nodes)...), r.span("fault", "outage")
+	for i, n := range shuffled(dice, r.nodes) {
+		if r.alter("unindex", n); i < 8 {
+			r.alter([]string{"unlabel", "unregister"}[i%2], n)
+		}
+	}
+	over()
+	restart()
 	r.settle(r.nodes...)
 }

@@ -19,11 +19,11 @@ import (
 //	post       one try of a post: blob, batch, payload, altda, nitro or registry
 //	read       hash, place, receipt, payload, altda, nitro, block, latest, list, events, registry or malformed
 //	status     of a node
-//	change     a run of `barge namespace set`, or of apply
+//	change     a run of `barge namespace set`, or of apply or remove
 //	tokens     a time in which a node wanted a token
 //	revoke     a run of `barge token revoke`
 //	fault      kill, stop, pause, cut, mute, deaf, apart or hang of a node; outage or slow of the network; each from T0 to T1
-//	disk       wipe, restore, unindex or flip
+//	disk       wipe, restore, unindex, unlabel, unregister or flip
 //	timely     flood or backlog: a time with every node live and no fault
 //	minute     the outage of promise T3
 //	statement  a signed statement that some validator's signing log holds

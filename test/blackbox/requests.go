@@ -14,6 +14,7 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -197,7 +198,7 @@ func (r *run) read(n *node, l *Line) *Line {
 		r.callNitro(l, n, "/nitro/"+l.NS, "recoverPayload", fmt.Sprintf(`"0x1","0x%064d","0x%080d%x"`, 0, 0, pointer(l.Height, l.Key, l.Sum != "")), patience, &result)
 		data = result.Payload
 	case "receipt":
-		l.noteReceipt(get("/v1/blobs/%s/receipt", l.Key))
+		l.noteReceipt(get("/v1/%s/%s/receipt", map[bool]string{false: "blobs", true: "payloads"}[l.Sum != ""], l.Key))
 	case "block":
 		l.noteBlock(get("/v1/blocks/%d", l.Height))
 	case "latest":
@@ -210,7 +211,11 @@ func (r *run) read(n *node, l *Line) *Line {
 	case "registry":
 		json.Unmarshal(get("/v1/namespaces"), &struct{ Hash *string }{&l.Got})
 	case "malformed":
-		get("/v1/blobs/%s", l.Key[1:])
+		if l.Tag == "query" {
+			get("/v1/namespaces/cargo/blobs?%s", oneOf("from=1&to=%zz", "from=1;to=2"))
+		} else {
+			get("/v1/blobs/%s", l.Key[1:])
+		}
 	}
 	if data != nil {
 		l.Got = sum(data)
@@ -256,11 +261,17 @@ func (r *run) command(l *Line, nodes []*node, input []byte, args ...string) []by
 			args = append(args, flag, value)
 		}
 	}
-	var complaint bytes.Buffer
+	var output, complaint bytes.Buffer
 	command := exec.Command(r.barge, args...)
-	command.Stdin, command.Stderr = bytes.NewReader(input), &complaint
+	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(input), &output, &complaint
+	if l.Tag == "unprinted" {
+		full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+		must(err)
+		defer full.Close()
+		command.Stdout = full
+	}
 	l.Command, l.Node, l.T0 = true, nodes[0].Name, r.now()
-	output, err := command.Output()
+	err := command.Run()
 	if command.ProcessState == nil {
 		must(err)
 	}
@@ -269,7 +280,7 @@ func (r *run) command(l *Line, nodes []*node, input []byte, args ...string) []by
 		l.Detail = fmt.Sprintf("%.130s", &complaint)
 		return nil
 	}
-	return output
+	return output.Bytes()
 }
 
 func (r *run) commandPost(p *post, nodes []*node, flags ...string) *Line {

@@ -195,9 +195,16 @@ var plants = []plant{
 		return v.forge(l, func(b *Block) bool { return b.Registry.Wait == 2 && to(&b.Registry.InForce, b.Registry.Next) })
 	}},
 	{"R1", "a node gives another registry", func(v *verdict, l *Line) bool { return l.is("read", "registry", 200) && to(&l.Got, wrong) }},
+	{"R1", "a node gives a registry that has just been replaced", func(v *verdict, l *Line) bool {
+		old := v.chain[v.known(l.T0-2)].Registry.InForce
+		return l.is("read", "registry", 200) && old != v.chain[v.known(l.T0)].Registry.InForce && to(&l.Got, old)
+	}},
 	{"R2", "a change returns too soon", func(v *verdict, l *Line) bool { return l.Kind == "change" && l.Code == 200 && to(&l.T1, l.T0) }},
 	{"R2", "an earlier change replaces a later one", func(v *verdict, l *Line) bool {
 		return l.Kind == "change" && l.NS == "late" && l.Code == 200 && to(&l.What, "apply") && to(&l.T1, l.T0-2) && to(&l.T0, l.T1)
+	}},
+	{"R2", "an earlier change registers a name that was denied", func(v *verdict, l *Line) bool {
+		return l.Kind == "change" && l.NS == "late" && l.Code == 200 && to(&l.What, "remove") && to(&l.Code, 404) && to(&l.T1, l.T0-2) && to(&l.T0, l.T1)
 	}},
 	{"R3", "a committed registry gets 409 too soon", func(v *verdict, l *Line) bool {
 		return l.is("post", "registry", 200) && l.T1 < v.date(l.reports())+50 && l.fails(409)
