@@ -296,3 +296,36 @@ The last column is from the same records, and its shortfalls are the breaches of
 - **T1, in seed 22.** A follower that was cut off said 503 after 4.65 s. It took a peer for heard at the time when it hangs up its silent links, probably because `Silence` is zero for a session that has just ended. The chain had its quorum, so this is not bug 131.
 - **B5 and U1, in seeds 19, 22 and 23: [bug 157](bugs/blobs-outlive-their-window.md).** 17 reads got blobs that had been expired for 10 s by W3, but not yet by [promises.md](../docs/promises.md).
   The check was first taken for wrong, and made to count from that document's rule alone. An independent review ruled that weaker, so the box now has both: late by the document is BROKEN, and late by W3 FALLS SHORT.
+
+**While the last open bugs were being mended,** on new seeds, each run once. None left a promise unjudged, or had a fork, a lost blob or a wrong byte. None was short of CPU for more than 1.6 s.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Broken, as run | With the present check of B5 |
+|---|---|---|---|---|---|---|---|---|
+| `18f64a2` | 26 | steady, 1 min, single | 305 | 6360 | 77231 | 213 | None | B5 falls short (157) |
+| `f7a0d2c` | 21 | eager, 18 d, spread | 637 | 5988 | 126879 | 251 | W5, U1 (134) | No expiry |
+| `5c970e9` | 24 | steady, 18 d, single | 349 | 6675 | 108123 | 264 | None | No expiry |
+| `f76e0ba` | 27 | eager, 1 min, single | 397 | 7073 | 78806 | 264 | None | B5 falls short (157) |
+| `cb39f76` | 30 | steady, 1 min, spread | 315 | 7222 | 78812 | 250 | None, but B5 falls short (157) | As run |
+| `7999907` | 32 | steady, 18 d, single | 350 | 6302 | 106148 | 265 | None | No expiry |
+| `7999907` | 16, with only `minute` | steady, 18 d, single | 53 | 3220 | 18282 | 29 | None | No expiry |
+| `7999907` | 22, with only `minute` | steady, 1 min, spread | 53 | 4373 | 16268 | 29 | None | As run |
+
+- **W5 and U1, in seed 21: [bug 134](bugs/a-stalled-node-gave-a-payloads-receipt.md).** A follower that was cut off gave a payload's receipt 12 times. The four whole runs after its fix made the same reads, and both promises held.
+- **B5, in seeds 26, 27 and 30: [bug 157](bugs/blobs-outlive-their-window.md),** in one, one and three reads.
+- **Seeds 16 and 22 are not new.** They first showed [bug 147](bugs/the-oldest-posts-were-turned-away-after-an-outage.md). The longest wait is now 63.9 s, and was 79.1 s. The phase ran without those before it, so the case is not quite the same.
+- A record from before `92dec07` has the older manifests, which the present box takes for blobs that nobody posted. Checked again, seed 26 so breaks P5 with its 20 manifests.
+
+**The box was extended after seed 26,** by a tester who wrote none of the node. It has the phases `slips` and `wreck`, and a registry that a node shows may no longer be 6 s out of date (bug 119).
+The case of bug 83 in `mishaps` had gone idle: since the fix of bug 119 a node that is cut off shows no registry, so the change was never sent. The cut now comes with the post.
+With seed 102, `mishaps` and `slips` showed bugs 80, 83, 93, 94, 99 and 134 on `0e0a626`. With `wreck` they showed only 134 on `18f64a2`. No old build has been shown to fail `wreck` or the new check of the registry.
+On the record of seed 27 the self-test caught 64 of 64 lies. The short run has the same phases as before.
+
+**The box as it was first written,** for `6dca25a`, can no longer judge payloads, since [their pieces are masked](bugs/new-payload-expires-with-a-shared-piece.md).
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Broken |
+|---|---|---|---|---|---|---|---|
+| `5ada0f4` | 34 | steady, 1 min, single | 238 | 6456 | 63916 | 181 | B2, U1, U3, P5, L1 |
+| `7999907` | 35, with the new format, and only the first three phases and `storm` | eager, 1 min, single | 179 | 577 | 27532 | 159 | None |
+
+In seed 34 it did not recognize 25 masked pieces and 6 longer manifests (P5), and so missed the pieces of all four payloads that got a receipt (the others). All 94 reads of a payload that got 200 had the right bytes.
+Its check of B5, which counts from W3, held in that run. For seed 35 it was given the change of format in `92dec07`, and nothing else.
