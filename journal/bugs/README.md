@@ -185,3 +185,5 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [201](a-skipped-copy-of-a-manifest-hid-a-payload.md) | A skipped copy of its manifest hid a payload | fixed |
 | [202](a-keeper-did-not-ask-a-twin-that-was-back.md) | A keeper did not ask a twin that was back with the blocks | fixed |
 | [203](a-new-archive-did-not-start-from-a-keeper-that-had-jumped.md) | A new archive did not start from a keeper that had jumped | fixed |
+| [204](a-store-with-only-shelves-started-as-empty.md) | A store that had its blobs on shelves started as empty | fixed |
+| [205](a-filled-block-hid-lost-entries.md) | A filled block hid lost entries of the catalog | fixed |

@@ -32,6 +32,7 @@ type Block struct {
 	Slot     time.Time `json:"slot"`
 	Elapsed  int64     `json:"elapsed_ms"`
 	Uptime   int64     `json:"uptime_ms"`
+	Pause    int64     `json:"pause_ms,omitempty"`
 	Registry struct {
 		InForce string `json:"in_force"`
 		Next    string `json:"next,omitempty"`
@@ -103,8 +104,12 @@ func set(members []int) []byte {
 }
 
 func (s *Setup) hash(b *Block) string {
+	uptime := encode(b.Uptime * 1e6)
+	if b.Pause > 0 {
+		uptime = encode(uint64(b.Uptime*1e6)|1<<63, b.Pause*1e6)
+	}
 	header := encode("barge/1/header\x00", name(b.ChainID), unhex(b.Validators), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
-		b.Elapsed*1e6, b.Uptime*1e6, unhex(b.Registry.InForce), b.Registry.Wait, unhex(b.Registry.Next),
+		b.Elapsed*1e6, uptime, unhex(b.Registry.InForce), b.Registry.Wait, unhex(b.Registry.Next),
 		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), set(b.Heard), set(b.Missed), uint8(len(b.Blobs)))
 	for _, ref := range b.Blobs {
 		header = encode(header, name(ref.Namespace), unhex(ref.Commitment), uint32(ref.Size))

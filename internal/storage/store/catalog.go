@@ -315,14 +315,18 @@ func (s *Store) SyncCatalog() error { return s.write(&s.pruning, s.catalog.sync)
 
 // copyEntry writes the entry of a block from what the index holds of it. A block
 // that has been pruned or skipped, or whose certificate is lost, gets none.
-//
-// It first writes the entries between the end of the file and that one. The survey
-// goes by the lengths of files, so this entry would hide from it that they are missing.
 func (s *Store) copyEntry(height uint64) error {
 	e, err := s.entryOf(height)
 	if e == nil {
 		return err
 	}
+	return s.insertEntry(e)
+}
+
+// insertEntry writes an entry below the tip. It first writes those between the end of the file and that one.
+// The survey goes by the lengths of files, so this entry would hide from it that they are missing.
+func (s *Store) insertEntry(e *entry) error {
+	height := e.Header.Height
 	end, err := s.catalog.end(height / entriesPerFile)
 	if err != nil {
 		return err

@@ -131,7 +131,7 @@ func (s *Store) Fill(blocks ...chain.Block) error {
 		// The index comes last. Its state does not say which of these entries are durable, so no start would write one again.
 		changes := s.index.newBatch()
 		for _, e := range entries {
-			if err := s.catalog.write(e); err != nil {
+			if err := s.insertEntry(e); err != nil {
 				return s.fuse.blow(err)
 			}
 			changes.setBlock(e.Proof, e.layout)
@@ -183,6 +183,25 @@ func (s *segments) removeShelves(kept uint64) (removed bool, err error) {
 		removed = true
 	}
 	return removed, nil
+}
+
+// shelvedAbove returns how many bytes the shelves have that begin above a height.
+func (s *segments) shelvedAbove(height uint64) (bytes int64, err error) {
+	numbers, err := listNumbered(s.fs, s.dir, shelfSuffix)
+	if err != nil {
+		return 0, s.fuse.readFailed(err)
+	}
+	for _, n := range numbers {
+		if max(1, n*heightsPerShelf) <= height {
+			continue
+		}
+		info, err := s.fs.Stat(s.path(firstShelf + n))
+		if err != nil {
+			return 0, s.fuse.readFailed(err)
+		}
+		bytes += info.Size()
+	}
+	return bytes, nil
 }
 
 // absent is [Store.pruned] for a record that the index does not have.

@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -204,4 +206,32 @@ func TestARewindToAnOlderBlockKeepsThoseBeforeIt(t *testing.T) {
 	ok(t, s.Rewind(310))
 	c.commitTo(t, s, 520)
 	c.lacks(t, s, Span{41, 299})
+}
+
+func TestShelvesThatNoCatalogDescribesAreLeftAlone(t *testing.T) {
+	c, dir := newHistory(1), t.TempDir()
+	s, err := Open(vfs.Default, dir, c.Genesis, smallKeeper)
+	ok(t, err)
+	c.jump(t, s, 30)
+	ok(t, errors.Join(s.Fill(c.span(1, 29)...), s.Close(), DiscardIndex(vfs.Default, dir)))
+	ok(t, errors.Join(os.Remove(s.catalog.path(0)), os.Truncate(s.segments.path(firstShelf), maxUndescribed+1)))
+	if s, err = Open(vfs.Default, dir, c.Genesis, smallKeeper); err == nil {
+		defer s.Close()
+	}
+	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), shelfSuffix) {
+		t.Fatalf("Open says %v", err)
+	}
+}
+
+func TestAFilledBlockHidesNoLostEntryFromTheSurvey(t *testing.T) {
+	c := newHistory(1)
+	s, fs := c.jumped(t)
+	ok(t, errors.Join(s.catalog.closeFile(), fs.Remove(s.catalog.path(0))))
+	ok(t, s.Fill(c.span(400, 400)...))
+	surveyed(t, s)
+	for _, height := range []uint64{1, 40, 300, 320, 400} {
+		if e, err := s.catalog.read(height); e == nil {
+			t.Errorf("block %d has no entry: %v", height, err)
+		}
+	}
 }
