@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -64,11 +65,28 @@ func TestNoNodeCanPassOffAPayload(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		liar, honest, data := n.Add(), n.Add(), bytes.Repeat([]byte("frame."), 50_000)
 		r := must(honest.PostPayload(ctx, "a", data))
-		for _, lie := range [][2]string{{"frame", "fraud"}, {"barge/2/manifest", "barge/2/manifesT"}, {`"height":2`, `"height":1`}, {`"size":300000`, `"size":3`}} {
+		for _, lie := range [][2]string{{"barge/2/manifest", "barge/2/manifesT"}, {`"height":2`, `"height":1`}, {`"size":300000`, `"size":3`}} {
 			got := must(connect(n, rewriting(n, lie[0], lie[1]), liar, honest).GetPayload(ctx, r.Commitment))
 			if got.PayloadReceipt != r || !bytes.Equal(got.Data, data) {
 				t.Errorf("%s was believed", lie[1])
 			}
+		}
+
+		// The pieces are masked, so no pattern finds the payload's bytes in them.
+		var lied atomic.Bool
+		flipping := func(r *http.Request) (*http.Response, error) {
+			resp, err := n.HTTP.Transport.RoundTrip(r)
+			if err != nil || resp.ContentLength != chain.MaxBlobSize {
+				return resp, err
+			}
+			defer resp.Body.Close()
+			piece := must(io.ReadAll(resp.Body))
+			piece[0]++
+			lied.Store(true)
+			return reply(r, http.StatusOK, string(piece))
+		}
+		if got := must(connect(n, flipping, liar, honest).GetPayload(ctx, r.Commitment)); !lied.Load() || !bytes.Equal(got.Data, data) {
+			t.Errorf("a false piece was believed, or none was sent (sent: %t)", lied.Load())
 		}
 
 		// The chain has these manifests, and a node vouches for them.

@@ -158,6 +158,15 @@ func TestAnArchiveDoesNotBeginWhereAnOrdinaryContactDoes(t *testing.T) {
 	w.wantRebases()
 }
 
+func TestAnArchiveDoesNotBeginWhereAStrangerDoes(t *testing.T) {
+	peers := honest(2)
+	w := newWorld(t, old(), append(peers, &server{name: "stranger", archive: true, first: 500})...)
+	w.Syncer.rebase.archive = true
+	w.list(peers...)
+	w.run(time.Minute)
+	w.wantRebases()
+}
+
 func TestEveryContactIsVisitedForABlockThatTheUsualPeersCannotRepair(t *testing.T) {
 	for name, damaged := range map[string]uint64{"they have pruned it": 5, "they have it damaged": oldTip} {
 		t.Run(name, func(t *testing.T) {
