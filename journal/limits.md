@@ -14,22 +14,21 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | T2 | If validators are heard and no block comes, the 503 takes 18 s and two intervals | That counts from the last failed round, until a third of the power has had its turn | 70. Any fixed limit lets liars' rounds cause the 503, which T2 also forbids |
 | D7 | A disk grows by 19 GB a year | 38 GB | 18: a second copy of each header |
 | C4 | A slow chain is sent each post once | A post that is passed over for 8 s in favour of later ones goes to a second node | 53. The client cannot tell that from withholding |
-| C3 | A failed node costs under 3 s | "Expired" waits for an archive that the caller has named. While the client's own link is slow, one request in 8 s moves | 105, 89 |
-| C1 | A refusal comes only when no node did better | It does not wait for a node that gives no status | 52, for C3. What that breaks is bug 105 |
+| C3 | A failed node costs under 3 s | "Not found" waits for an archive that the caller has named, if the others are no majority. While the client's own link is slow, one request in 8 s moves | 105, 89. That "expired" waits for any silent node is open bug 161 |
+| C1 | A refusal comes only when no node did better | Except for "expired", it does not wait for a node that gives no status | 52, for C3, and 105 |
 | W4, K2 | A node serves a blob that it holds until `expires_at` | One that starts with its clock past that date, and is cut off, says 503 | 19. It sees what an old disk would |
-| W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does. A keeper can drop the one reply that its last jump began with | 82, 16 |
+| W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does, and fetches what it skipped later. So does a keeper, whose jump drops nothing | 82, 63 |
 | A3 | A header may have 8 KiB | It may also have only 64 lines, and that of a batch's part 1 KiB | 31, 118 |
-| S7 | A validator with a lost disk votes again by itself | One that keeps more than the window first waits for each contact that its operator has marked as a twin | 122. Its older blobs were lost otherwise |
 | Q3 | A backlog keeps its share against any flood | A flood that is no larger than a backlog may draw as far ahead | The proof in 44 |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
-T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132, 50 and 134. S7 is broken by 102, 108, 109, 121 and 125, Q3 by 129, and B5's refusal and D7's two hours by 157.
+T1's 4 s and 20 s and T2's slow rounds are open bugs 130 to 132 and 50. S7 is broken by 102, 109, 121 and 171, C3 by 161, T3 by 178, and B5's refusal and D7's two hours by 157.
 
 ## Mended
 
 | The limit | Id | Bugs |
 |---|---|---|
-| A backlog lost its share to a false mark, a spread flood or a short retention | N1, N10 | 44, 45, 140. But see 129 |
+| A backlog lost its share to a false mark, a spread flood or a short retention | N1, N10 | 44, 45, 129, 140 |
 | The prompt 503 came late or wrongly, and a failed node cost over 3 s | N10 | 49, 51, 52, 70, 87, 103. But see 50, and 130 to 132 |
 | Posts waited 65 to 75 s after an outage of a minute | T3 | 48 and 51 may be the causes. Those runs were not repeated |
 | A validator that knew of its lost disk counted as faulty | N3 | 1 |
@@ -38,6 +37,8 @@ T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132, 
 | A power cut with a lost index took heights back | N4 | 75 |
 | The chain stalled for good if every index was lost | N8 | 18 |
 | One start without its setting deleted an archive | | 62 |
+| Every node lost the registry's file | R1 | 133, 170 |
+| A faulty validator could split a batch in a registered namespace | N16 | 159 |
 | Junk stripes throttled honest relays | Q6 | 58 |
 | Sync was not paced by processor time | E3 | 71 |
 | A node that withheld a post, or was just fast enough, stayed trusted | C4, C5 | 53, 17 |
@@ -49,26 +50,24 @@ T1's 4 s and 20 s, T2's slow rounds and W5's receipts are open bugs 130 to 132, 
 | The limit | Id | Mended up to | What is left |
 |---|---|---|---|
 | A lost disk may sign twice | N2, N3 | 4, 5 | Beside f liars, if nobody can show the loss: [impossible](recovery.md#what-remains) |
-| A restored quorum may sign twice | N20 | 6 | In a later round: open |
+| A restored quorum may sign twice | N20 | 6 | If nothing shows them their loss, or beyond the usual rounds: open |
 | A restored quorum may fork | F1 | 3 | If no holder reaches it: impossible |
 | A recovery may release a lock | N19 | 2, 112 | If every honest holder is silent: impossible |
 | Wrong clocks cut the window | N7, N18 | 13 | If they are never corrected, or were over a tenth of the window ahead: impossible. Thousands of small jumps at restarts: open |
 | Strangers delay posts on little CPU | N13 | 54 | Open |
 | A node that is catching up admits a revoked follower | R4 | | Open: 78 |
-| Every node loses the registry's file | R1 | | Open: 133 |
-| A repeat can get a receipt that has run out | N22 | 76 | With a retention of an hour or less it still can, since P2 wants the same receipt. For a new payload that is open: 95 |
+| A repeat can get a receipt that has run out | N22 | 76 | With a retention of an hour or less it still can, since P2 wants the same receipt. A new payload no longer does (95), and package `client` takes none (163) |
 
 ## The other limits
 
-These stand as they were, and each has been judged. The arguments are one reader's, and nobody has checked them yet.
+These stand as they were, and each has been judged. A second reader has checked the arguments, and those that did not hold are listed last.
 
 **Open bugs**
 
 | The limit | Id | Bug |
 |---|---|---|
-| A faulty validator can split a batch in a registered namespace | N16 | 159, since fixed |
 | False pieces delay a lock's blobs by 7 s or more, in which honest rounds can fail | Q6 | 160 |
-| A full disk that is pruned, stopped and given a longer window says 503 for 410 | B5 | 158, since fixed |
+| A full disk that is pruned, stopped and given a longer window says 503 for 410 | B5 | 158, now only after a crash on a file system that copies on write |
 | A proposer's false dates shorten a window by seconds, where it has no margin | N23 | 13 |
 | A stalled node serves blobs past their `expires_at`, until its blocks and its wait add up to nine tenths of the window | N6 | 157. It refuses sooner than a live node does |
 
@@ -77,13 +76,10 @@ These stand as they were, and each has been judged. The arguments are one reader
 | The limit | Id | Why |
 |---|---|---|
 | The third promise holds for each disk | N4 | An empty disk has no blobs, and B2 forbids calling a block committed without them |
-| It has one jump | N4 | A node that was away for longer than the window can get those blobs nowhere. So it cannot commit those heights (B2), and must catch up (S7) |
+| It has one jump | N4 | A node that was away for longer than the window may get those blobs nowhere, since no node need be an archive. So it cannot commit those heights (B2), and must catch up (S7) |
 | A node that lags or has damage says 503 | N5 | It does not have the bytes, and any other refusal would be false. U1 allows that cost in time |
 | A quorum that needs a forgetful validator waits for the operator | N8 | Its earlier vote may be held only by nodes that it cannot reach, so whatever it signs may break B4. Where it could know more, that is bug 109 |
-| No time is promised for progress | N9 | No protocol can while delays have no bound. The brief names none, and the tests keep their minute |
-| Some nodes run on after a fork | N14 | One that is cut off sees only its own branch, as if there were no fork. F2 excepts it, and B1 ends at f |
 | A separate post of one of its blobs splits a batch | N16 | That blob then has its receipt, and may take no second slot (P2) |
-| A certificate that every node has lost is gone, and its block gets 503 for good | W10 | Nobody has those signatures, or knows their round, so signing again could break B4. Its blobs and receipts are still served |
 
 **About time alone, or no narrower than the brief and the list**
 
@@ -97,8 +93,16 @@ These stand as they were, and each has been judged. The arguments are one reader
 | A 429 is prompt only at a node that reaches the validators. Others say 503 | N17 | That 503 is true, and prompt too (T1) |
 | Strangers can keep a member out in the ways that [the knock](../docs/wire.md#the-knock) lists | N21 | They cut a link, for as long as they flood it, which the brief lets cost progress. None gets a session |
 | A few dozen keys can close the commons, and liars can waste a third of the slots | Q4, Q6 | Q4 promises each key an equal part, and Q6 allows that third. A refusal is clear |
-| At twice the load that it carries a follower reached 1 GB, and no run shows where that ends | E2 | By reading, its pool ends at 24 blocks and its API at 8, which is about 1 GB with the largest blocks. That is a bound, though no long run has shown it. What can exceed it is bug 128 |
-| Without BBR, loss and a returning region can slow the whole chain | S6 | The chain went on, at a block in 3 s. [One run](transport.md#cubic-or-bbr) missed the minute, with seven validators to a core and two power cuts, and was not repeated |
+
+**Neither mended nor shown impossible.** None of these has a test that shows a broken promise.
+
+| The limit | Id | What the argument lacks |
+|---|---|---|
+| No time is promised for progress | N9 | No protocol can promise one while delays have no bound, but S6 is about bounded delays. So its minute stands, and a run that misses it shows a bug |
+| Some nodes run on after a fork | N14 | One that is cut off cannot know. But a node that runs on may only have missed the 2 s in which its peers showed the proof, and they could go on showing it. F2 promises no more than those 2 s |
+| A certificate that every node has lost is gone, and its block gets 503 for good | W10 | Nobody can sign it again. But the headers up to the next certified block prove it too, and could be served in its place. That needs another format, and has not been tried. Meanwhile `GetAt`, `Receipt` and `Follow` fail there |
+| At twice the load that it carries a follower reached 1 GB, and no run shows where that ends | E2 | By reading, its pool ends at 24 blocks and its API at 8, which is about 1 GB with the largest blocks. But bugs 128 and 193 each found a way past such a bound, and no long run has shown it |
+| Without BBR, loss and a returning region can slow the whole chain | S6, S7 | [One run](transport.md#cubic-or-bbr) missed the minute, and its region took 157 s to catch up. It had seven validators to a core, but nothing shows that this was the cause, and it was not repeated |
 
 ## Tests that assert less than their promise
 

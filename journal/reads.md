@@ -35,7 +35,7 @@ The same rule guards 410 by hash, since the bytes may have been posted again, an
 That makes every receipt take one to two seconds. Answering at once from inside the retry window would be right only for one namespace, and the route
 has none. Lists avoid the wait by saying through which height they are complete. An unknown route is 400, because op-node would take a mistyped URL's 404 for lost data.
 
-`TestALaggingNodeNeverDeniesAReceipt` and `TestNotFoundWaitsForABlockPastTheHorizon` hold the rule on a fake clock.
+`TestALaggingNodeNeverDeniesAReceipt` and `TestNotFoundWaitsUntilTheNodeHasAllThatWasCommittedBeforeTheRead` now hold its replacement on a fake clock.
 
 ## Speed
 

@@ -9,6 +9,6 @@
 
 **Cause.** Tokens for a backlog came from the chain's new credit, which is capped, which only an outage earns, and which never ended.
 
-**Fix.** Each share has a ledger that comes from the committed blocks alone (`order/ledger.go`). It keeps a token for five minutes, or until the chain has shown that nobody was waiting. Ledgers take turns in proportion to their shares, and room follows them. Outages in a row that add up to over five minutes [still get 429](two-outages-made-a-rollup-a-flood.md).
+**Fix.** Each share has a ledger that comes from the committed blocks alone (`order/ledger.go`). It keeps a token for five minutes, or until the chain has shown that nobody was waiting. Ledgers take turns in proportion to their shares, and room follows them. Outages in a row that added up to over five minutes still got 429, which was [bug 129](two-outages-made-a-rollup-a-flood.md).
 
-**Cost.** A registered writer could have up to five minutes of its share in a node's pool at once, which is [a bug of its own](ledger-filled-a-node-with-bytes.md). Its burst goes before slots that the commons would have had beyond its share.
+**Cost.** A registered writer could have up to five minutes of its share in a node's pool at once, which was [bug 128](ledger-filled-a-node-with-bytes.md). Its burst goes before slots that the commons would have had beyond its share.

@@ -13,4 +13,4 @@
 
 **Cost.** Those posts are fetched twice if a late round succeeds after all.
 
-On one of six seeds the longest wait is still 2.7 s. There two flooders have their turns in a row before anybody has throttled them, and a liar may take 3 to 5 s over its own round.
+On one of six seeds the longest wait is still 2.7 s. There two flooders have their turns in a row before anybody has throttled them, and a liar may take 3 to 5 s over its own round. That is [bug 179](flooders-turns-in-a-row-delay-a-rollup.md), which is open.
