@@ -127,7 +127,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [120](a-keeper-jumped-over-what-its-twin-was-sending.md) | A keeper gave up its whole window while its twin was sending it blocks | fixed |
 | [121](a-keeper-took-the-window-of-a-stale-contact.md) | A keeper with a new disk took the window of a contact that was behind, and stood still | partly fixed |
 | [122](a-keeper-did-not-wait-for-a-twin-that-was-a-validator.md) | A keeper with a new disk did not wait for a twin that was a validator | fixed |
-| [123](nothing-checked-the-files-of-headers.md) | Nothing checked the files of headers or the label | fixed |
+| [123](nothing-checked-the-files-of-headers.md) | Nothing checked the files of headers or the label | partly fixed |
 | [124](a-rewind-that-went-too-far-ended-an-archive.md) | A rewind that went too far ended an archive | fixed |
 | [125](a-keeper-that-was-cut-off-after-its-jump-stood-still.md) | A keeper that is cut off just after its jump stands still | fixed |
 | [126](padded-offers-kept-blocks-small.md) | Padded copies of offers held honest blocks to two posts | fixed |
@@ -155,7 +155,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [155](an-order-to-disown-was-carried-out-again.md) | An order to disown dropped sound signing records, and the chain forked | fixed |
 | [156](a-node-on-the-abandoned-branch-said-nothing.md) | A node that was left on the abandoned branch served it, and did not say so | partly fixed |
 | [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | open |
-| [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | fixed |
+| [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | partly fixed |
 | [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer could split a writer's batch, or change its order | fixed |
 | [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | open |
 | [161](a-silent-node-holds-up-expired.md) | A silent node holds up "expired" | open |

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
@@ -116,6 +117,32 @@ func TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes(t *testing.T) {
 		if after := s.Bounds(); after.Earliest != before.Earliest || after.Kept != before.Kept {
 			t.Errorf("the archive went on from %+v to %+v", before, after)
 		}
+	}
+}
+
+// The disk copies on write, so it refuses the cut, and the power fails after the first segment has gone.
+func TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut(t *testing.T) {
+	if known.Open(t, 158, "deleted as expired gives") {
+		return
+	}
+	c, fs, keep := newHistory(1), vfs.NewCrashableMem(), Options{Keep: time.Hour, SegmentBytes: 1}
+	s := c.open(t, fs, keep)
+	for range 100 {
+		ok(t, s.Commit(c.add(0, c.blob(100))))
+	}
+	ok(t, s.Close())
+	var crashed *vfs.MemFS
+	disk := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segmentSuffix) && crashed == nil {
+			crashed = fs.CrashClone(vfs.CrashCloneCfg{})
+			ok(t, crashed.RemoveAll(op.Path))
+		}
+		return nil
+	}))
+	_, err := makeRoom(fullDisk(disk), testDir, c.Genesis, Options{Shorten: true})
+	ok(t, err)
+	if _, err := c.open(t, crashed, keep).Blob(1, 0); !errors.Is(err, ErrPruned) {
+		t.Errorf("a blob that was deleted as expired gives %v", err)
 	}
 }
 

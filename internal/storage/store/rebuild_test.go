@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 )
 
 var smallArchive = Options{Archive: true, SegmentBytes: smallSegments.SegmentBytes}
@@ -483,5 +484,42 @@ func TestARebuildNeedsNoPeerForTheHeadersOfPrunedOrSkippedBlocks(t *testing.T) {
 	s, fetched = c.rebuilt(t, disk, Options{})
 	if c.agrees(t, s); fetched == 0 || fetched > 10 {
 		t.Errorf("%d headers were fetched", fetched)
+	}
+}
+
+// Both nodes have lost their index. Each has one damaged header, of which the other has an intact copy.
+func TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack(t *testing.T) {
+	if known.Open(t, 123, "still waits for header") {
+		return
+	}
+	const tip = 3*entriesPerFile + 100
+	c := newHistory(1)
+	for range tip {
+		c.add(0)
+	}
+	var stores [2]*Store
+	for i := range stores {
+		disk := vfs.NewMem()
+		s := c.open(t, disk, Options{})
+		ok(t, errors.Join(s.Commit(c.span(1, tip)...), s.Prune(), s.Close(), DiscardIndex(disk, testDir)))
+		path := numberedPath(disk, s.headersPath(), uint64(i+1), headersSuffix)
+		data := contents(t, disk, path)
+		data[len(data)-20] ^= 1
+		rewrite(t, disk, path, data)
+		stores[i] = c.open(t, disk, Options{})
+	}
+	for range 100 {
+		for i, s := range stores {
+			progress, _ := s.Rebuilding()
+			if header, err := stores[1-i].Header(progress.Missing.Height); err == nil {
+				ok(t, s.Backfill([]*chain.Header{header}))
+			}
+			ok(t, s.StepRebuild())
+		}
+	}
+	for i, s := range stores {
+		if progress, rebuilding := s.Rebuilding(); rebuilding {
+			t.Errorf("store %d still waits for header %d", i, progress.Missing.Height)
+		}
 	}
 }
