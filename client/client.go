@@ -83,6 +83,7 @@ func New(cfg Config) (*Client, error) {
 		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), saidWindow: new(atomic.Pointer[time.Time])})
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
+	c.watch.crawlers = make([]int, len(c.nodes))
 	return c, nil
 }
 

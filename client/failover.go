@@ -64,6 +64,7 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 				bounded, cancel := context.WithTimeout(context.WithValue(ctx, transferKey{}, transfer), timeout)
 				defer cancel()
 				value, err := try(bounded, c.nodes[node])
+				transfer.end()
 				select {
 				case outcomes <- outcome[T]{node, value, err}:
 				case <-ctx.Done():
@@ -75,8 +76,9 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 		case <-tick:
 		case o := <-outcomes:
 			if o.err == nil {
-				if c.preferred.Store(int32(o.node)); blobs > 0 {
-					c.noteSaved(call.candidates[o.node].wait)
+				winner := call.candidates[o.node].wait
+				if c.prefer(winner); blobs > 0 {
+					c.noteSaved(winner)
 				}
 				return o.value, nil
 			}

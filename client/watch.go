@@ -23,6 +23,9 @@ const (
 	unservedAfter = 5 * time.Second
 	// A transfer that still moves after crawlsAfter shows a slow link, or a node that drips. That counts for crawlMemory.
 	crawlsAfter, crawlMemory = 500 * time.Millisecond, 1500 * time.Millisecond
+	// ownLinkEvery is how often an attempt is repeated while transfers to several nodes crawl, which points to the client's own link.
+	// It is the time that a node allows for a body, so that no body has to share the link with a second copy.
+	ownLinkEvery = 20 * time.Second
 	// rivals is how many answering nodes a slow one is compared with.
 	rivals = 2
 )
@@ -35,8 +38,11 @@ type watch struct {
 	mu        sync.Mutex
 	sightings []sighting // by node
 	saved     [][]saving // by node, the latest few seconds' worth
+	crawlers  []int      // by node, how many attempts have crawled and are not over
 	crawledAt time.Time  // when a transfer last moved that had been going on for crawlsAfter
 	triedAt   time.Time  // when an attempt was last repeated while transfers crawled
+
+	winnerTook time.Duration // how long the attempt took that last got a good answer
 }
 
 // saving is a post that a node has given receipts for.
@@ -98,7 +104,7 @@ type wait struct {
 }
 
 func (c *Client) newWait(node int) *wait {
-	return &wait{node: node, preferred: c.preferred.Load(), began: time.Now(), transfer: transfer{watch: &c.watch}}
+	return &wait{node: node, preferred: c.preferred.Load(), began: time.Now(), transfer: transfer{watch: &c.watch, node: node}}
 }
 
 type mark struct {

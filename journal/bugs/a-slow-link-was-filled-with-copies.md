@@ -3,12 +3,14 @@
 - **Bug:** 89
 - **State:** fixed
 - **Found by:** a tester of the rollups' routes
-- **Tests:** `TestASlowLinkIsNotFilledWithCopies`
+- **Tests:** `TestASlowLinkIsNotFilledWithCopies`, `TestBodiesThatDrainUnseenAreNotAllSentAgain`, `TestANodeThatCrawlsAndThenHoldsEveryPostIsSoonLeft`
 
 **How it showed.** Over 1 Mbit/s a payload of 2 MiB was sent twice or more, and the command often timed out.
 
 **Cause.** The client took the time of its own transfers for the node's delay, and repeated every request at other nodes over the same link.
 
-**Fix.** It watches its bodies move. While any takes over half a second, it repeats only one request in 8 s. If that copy wins, the client moves and the others follow, so a node that drips is still left. The case now takes 22 s and 2.6 MiB.
+**Fix.** It watches its bodies move. Once one has taken over half a second, it repeats only one request in 8 s, until that one and those that waited with it are answered. While transfers to two nodes are slow it repeats one in 20 s. If a copy wins, the client moves, and the others follow once they have waited twice as long as the copy took, so a node that drips is still left. In 24 runs of 24 the case took 21 to 24 s and 2.4 to 2.7 MiB.
 
-**Cost.** Against a node that drips, requests that were under way together wait until the first has been answered elsewhere.
+**What failed first.** The first fix kept the limit for a fixed time after a body was last read. But a body vanishes into its socket and drains unseen for up to 17 s, so the limit ran out while the link was full, and a tester saw the case fail in 7 runs of 11. Keeping the limit for each request that had waited during a slow transfer still failed in 4 runs of 16: later batches were repeated freely, and a copy every 8 s pushed the first ones past the 20 s that a node allows for a body.
+
+**Cost.** Against a node that drips, requests that were under way together wait until the first has been answered elsewhere, and for twice as long as that copy took. If two nodes drip, a request may wait 20 s instead of 8 s before it goes to the third. One copy is still sent, so a link that needs nearly all of the 20 s for the bodies that are under way can still have some refused and sent again.

@@ -1,0 +1,103 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+// postThroughSockets posts eight blobs, the last of them late. Each body vanishes into its socket within a second, and then takes as long as drain says.
+// It returns how many were sent, and how long it all took.
+func postThroughSockets(ctx context.Context, t *testing.T, n *apitest.Network, status, late time.Duration, drain func(isFirstNode bool) time.Duration) (sent int, took time.Duration) {
+	var mu sync.Mutex
+	first, began := n.Add(), time.Now()
+	link := transport(func(r *http.Request) (*http.Response, error) {
+		isFirstNode, delay := "http://"+r.URL.Host == first.URL, time.Duration(0)
+		if r.Method == http.MethodPost {
+			head := must(io.ReadAll(io.LimitReader(r.Body, 1)))
+			if !isFirstNode || time.Since(began) < time.Second { // Later its sockets are warm, and take a body at once.
+				time.Sleep(600 * time.Millisecond)
+			}
+			rest, err := io.ReadAll(r.Body)
+			if err != nil {
+				return nil, err
+			}
+			r = r.Clone(r.Context())
+			r.Body = io.NopCloser(bytes.NewReader(append(head, rest...)))
+			mu.Lock()
+			sent, delay = sent+1, drain(isFirstNode)
+			mu.Unlock()
+		} else if isFirstNode {
+			delay = status
+		}
+		select {
+		case <-time.After(delay):
+			return n.HTTP.Transport.RoundTrip(r)
+		case <-r.Context().Done():
+			return nil, r.Context().Err()
+		}
+	})
+	c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{first.URL, n.Add().URL, n.Add().URL}, HTTP: &http.Client{Transport: link}}))
+	var posts sync.WaitGroup
+	for i := range 8 {
+		posts.Go(func() {
+			if i == 7 {
+				time.Sleep(late)
+			}
+			if _, err := c.Post(ctx, "a", bytes.Repeat([]byte{byte(i)}, 1000)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	posts.Wait()
+	took = time.Since(began)
+	time.Sleep(time.Minute) // What was abandoned ends.
+	mu.Lock()
+	defer mu.Unlock()
+	return sent, took
+}
+
+func TestBodiesThatDrainUnseenAreNotAllSentAgain(t *testing.T) {
+	for name, link := range map[string]struct{ status, first, others time.Duration }{
+		"statuses pass":         {0, 14 * time.Second, 14 * time.Second},
+		"statuses queue":        {time.Second, 14 * time.Second, 14 * time.Second},
+		"a copy wins by chance": {time.Second, 8500 * time.Millisecond, 6 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+				sent, _ := postThroughSockets(ctx, t, n, link.status, 3*time.Second, func(isFirstNode bool) time.Duration {
+					if isFirstNode {
+						return link.first
+					}
+					return link.others
+				})
+				if sent > 10 { // One copy, and another for the late post once that has ended.
+					t.Errorf("8 posts were sent %d times", sent)
+				}
+			})
+		})
+	}
+}
+
+func TestANodeThatCrawlsAndThenHoldsEveryPostIsSoonLeft(t *testing.T) {
+	for status, most := range map[time.Duration]time.Duration{time.Hour: 6 * time.Second, 0: 10 * time.Second} { // Less than a second copy would take.
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			_, took := postThroughSockets(ctx, t, n, status, 0, func(isFirstNode bool) time.Duration {
+				if isFirstNode {
+					return time.Hour
+				}
+				return 0
+			})
+			if took > most {
+				t.Errorf("with statuses that take %v, the posts took %v", status, took)
+			}
+		})
+	}
+}
