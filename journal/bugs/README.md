@@ -174,6 +174,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [177](the-next-proposer-dropped-what-it-had-fetched.md) | The next round's proposer dropped what it had fetched | fixed |
 | [178](a-backlog-can-outlast-twenty-seconds.md) | A minute's backlog can outlast twenty seconds | open |
 | [179](flooders-turns-in-a-row-delay-a-rollup.md) | Flooders' turns in a row delay a rollup | open |
+| [181](recovering-validators-disagreed-on-passing.md) | Validators that recovered together disagreed on passing, and the first block took minutes | partly fixed |
+| [182](a-second-restore-ignored-remembered-votes.md) | A quorum that was put back again below a settled height ignored its remembered votes, and forked | partly fixed |
 | [187](a-block-that-had-waited-hid-a-pause.md) | A block that had waited in a socket hid a pause | fixed |
 | [193](a-follower-adopted-its-way-past-the-bound.md) | A follower filled a standby with posts that were there already | fixed |
 | [194](empty-blocks-made-up-an-outage.md) | Liars' empty blocks made up an outage whose backlog was still there | fixed |

@@ -269,3 +269,44 @@ func TestANodeThatIsLeftOnTheAbandonedBranchStopsAtOnce(t *testing.T) {
 		t.Errorf("it runs on at height %d, and the chain is at %d", w.tip(3), w.tip(0))
 	}
 }
+
+// putBackAgain restores all four a second time, below the settled height, from backups that were made before the order or after it.
+// The fourth keeps its signing.log, and remembers what the others have signed since.
+func putBackAgain(t *testing.T, afterTheOrder bool) {
+	w, _ := givenUp(t)
+	if afterTheOrder {
+		w.recoverUntil(6, 0, 1, 2, 3)
+	}
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
+	if !afterTheOrder {
+		w.recoverUntil(6, 0, 1, 2, 3)
+	}
+	height := w.tip(0) + 10
+	w.await("more blocks", func() bool { return w.tip(0) > height })
+	for id := range 4 {
+		w.stop(id)
+	}
+	w.must(vfs.CopyAcrossFS(w.machines[3].disk, "signing.log", backups[3], "signing.log"))
+	for id, backup := range backups {
+		w.restore(id, backup)
+	}
+	tip := max(w.tip(0), w.tip(1), w.tip(2), w.tip(3))
+	w.connect(0, 1, 2, 3)
+	if w.run(20 * time.Second); w.tip(0) > tip {
+		t.Fatalf("they have committed again, up to height %d", w.tip(0))
+	}
+	for id := range 4 {
+		w.stop(id)
+	}
+	w.settled++
+	w.recoverUntil(tip+3, 0, 1, 2, 3)
+}
+
+func TestARememberedVoteStopsAQuorumThatIsPutBackBeforeTheOrder(t *testing.T) { putBackAgain(t, false) }
+
+func TestARememberedVoteStopsAQuorumThatIsPutBackAfterTheOrder(t *testing.T) {
+	if known.Open(t, 182, "they have committed again") {
+		return
+	}
+	putBackAgain(t, true)
+}

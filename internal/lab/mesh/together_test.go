@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -103,5 +104,58 @@ func TestALiarThatCallsItselfForgetfulDelaysNoRecovery(t *testing.T) {
 	w.machines[wiped].do((*replica.Replica).Recover)
 	if !w.until(15*time.Second, func() bool { return w.tip(wiped) >= 6 }) {
 		t.Errorf("it is in round %d of height %d", w.machines[wiped].Status().Round, w.tip(wiped)+1)
+	}
+}
+
+func (w *mesh) expectAQuickRecovery(t *testing.T, ids ...int) {
+	w.run(5 * time.Second)
+	for _, id := range ids {
+		w.machines[id].do((*replica.Replica).Recover)
+		w.run(3 * time.Second)
+	}
+	seconds := 0
+	for ; seconds < 3600 && w.tip(0) < 6; seconds++ {
+		w.run(time.Second)
+	}
+	if t.Logf("three blocks took %d s", seconds); seconds > 30 {
+		t.Errorf("the recovery took %d s", seconds)
+	}
+	w.expectNoSecondSignature()
+}
+
+// Only the first of the two has had an answer from the validator that dies.
+func TestADeathBetweenTheStartsOfTwoWipedValidatorsDelaysNoRecovery(t *testing.T) {
+	w := running(t)
+	w.wipe(2, 3)
+	w.start(2)
+	w.connect(0, 1, 2)
+	w.run(5 * time.Second)
+	w.stop(1)
+	w.start(3)
+	w.connect(0, 2, 3)
+	w.expectAQuickRecovery(t, 2, 3)
+}
+
+// The liar answers, and does nothing else.
+func TestALiarThatIsForgetfulToOnlyOneDelaysNoRecovery(t *testing.T) {
+	for _, mode := range []string{"silent", "two-faced"} {
+		t.Run(mode, func(t *testing.T) {
+			if mode == "two-faced" && known.Open(t, 181, "the recovery took") {
+				return
+			}
+			const liar = 1
+			w := running(t)
+			w.stop(liar)
+			w.tap = func(from, to int, m wire.Message) wire.Message {
+				if question, ok := m.(*wire.Recall); ok && to == liar && mode != "silent" {
+					w.send(liar, &wire.Recollection{Nonce: question.Nonce, Unsure: true, Forgetful: from == 2}, from)
+				}
+				return m
+			}
+			w.wipe(2, 3)
+			w.start(2, 3)
+			w.connect(0, 1, 2, 3)
+			w.expectAQuickRecovery(t, 2, 3)
+		})
 	}
 }

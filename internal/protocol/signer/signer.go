@@ -142,7 +142,7 @@ func (s *Signer) Vote(at chain.Position, digest chain.Hash) (*wire.Votes, error)
 func (s *Signer) Precommit(polka chain.Polka) (*wire.Votes, error) {
 	lock := lockOn(polka.Proof())
 	with := []entry{{lock: lock}}
-	if s.spent < s.settled {
+	if s.HasUnspentOrder() {
 		with = append(with, entry{spent: new(s.settled)})
 	}
 	return s.vote(lock.At, lock.Digest, with...)
@@ -291,6 +291,9 @@ func (s *Signer) Disown(through, tip uint64) error {
 	}
 	return s.log.Rewrite(encodeFrame(s.summary()))
 }
+
+// HasUnspentOrder reports whether the record has been told to [Signer.Disown] a branch, and has taken no lock since.
+func (s *Signer) HasUnspentOrder() bool { return s.spent < s.settled }
 
 // Disowned reports whether a statement by our key may be of an abandoned branch, so that by itself it shows no loss.
 func (s *Signer) Disowned(own chain.Statement) bool {

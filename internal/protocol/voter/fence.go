@@ -71,6 +71,16 @@ func (f *fence) adopt(record *signer.Signer, through uint64) {
 	f.adopted = append(reachOf(record), wire.Reach{Height: through})
 }
 
+// doubtAllBut counts nobody as having kept its record until it answers again. Validators that recover together
+// must agree on that, whenever each of them started: the rounds are slow if only some of them pass.
+func (f *fence) doubtAllBut(answered chain.Set) {
+	for validator := range f.told.All() {
+		if !answered.Has(validator) && !slices.Contains(f.forgetful, validator) {
+			f.forgetful = append(f.forgetful, validator)
+		}
+	}
+}
+
 // place is called whenever voting begins, with the highest commit that is known.
 // Only a validator that starts with the launch has nothing to fear.
 func (f *fence) place(s *seat, highest uint64) {
