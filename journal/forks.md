@@ -44,6 +44,7 @@ Stopping has a cost that we saw only while writing the runbook: the losing certi
 `fork.settled_through` makes a node ignore rivals of its own blocks up to a height. At first it did not help a node that had yet to fetch those heights.
 Such a node now follows the hash chain down from the first commit that it sees above that height, since only the chosen branch has one. A hash in the configuration would also protect a node that
 meets only the abandoned branch, but the operator would have to find and copy it, and it does not exist yet if the chosen branch is the shorter. Neither was needed for the repair of a block, whose header the node has.
+We later added `fork.chosen_block` after all, for [a node that is left on the abandoned branch](bugs/a-node-on-the-abandoned-branch-said-nothing.md). It is a commit from the evidence, since headers can be traced down from that.
 An abandoned branch that is *longer* still makes validators think that they are behind, so the runbook says to keep the longer branch.
 
 ## Siblings, and why the long runs missed it

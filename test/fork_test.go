@@ -3,6 +3,7 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -115,6 +116,37 @@ func TestAForkStopsEveryNodeUntilTheOperatorChoosesABranch(t *testing.T) {
 	n.Start(n.Validators[3])
 	n.WaitReady(n.All...)
 	n.Check(saved, n.All...)
+}
+
+// The order names a block of the new branch. The follower keeps its store at first, and has no peer to learn from.
+func TestANodeWithAnotherBlockThanTheNamedOneDoesNotStart(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1))
+	n.ExpectEvidence()
+	follower := n.Followers[0]
+	restored, _ := restoreAQuorum(t, n)
+	abandoned := n.Status(follower).Height
+	n.Kill(follower)
+	n.Start(restored...)
+	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > abandoned+2 })
+	block, err := harness.Client(restored[0]).Block(t.Context(), abandoned)
+	n.Must(err)
+	saved := n.Post(restored[0], "a", harness.RandomBytes(999))
+	n.Kill(restored...)
+	text, err := json.Marshal(block)
+	n.Must(err)
+	for _, p := range n.All {
+		n.Must(os.WriteFile(p.Dir.Path("chosen.json"), text, 0o600))
+		n.Configure(p, func(c *home.Config) { c.Fork = home.Fork{SettledThrough: 1000, ChosenBlock: "chosen.json"} })
+	}
+	n.Must(follower.Start())
+	expectExitForAFork(t, follower)
+
+	n.Must(os.RemoveAll(follower.Dir.Store()))
+	running := harness.Without(n.All, n.Validators[3])
+	n.Start(running...)
+	n.WaitReady(running...)
+	n.Check(saved, running...)
 }
 
 // The second follower starts only when the others have just found the fork.

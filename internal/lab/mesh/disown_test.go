@@ -262,11 +262,40 @@ func TestANodeThatIsLeftOnTheAbandonedBranchSaysSo(t *testing.T) {
 }
 
 func TestANodeThatIsLeftOnTheAbandonedBranchStopsAtOnce(t *testing.T) {
+	w := toldOfTheChosen(t)
+	w.connect(0, 1, 2, 3)
+	if w.run(15 * time.Second); w.machines[3].err == nil {
+		t.Errorf("it runs on at height %d, and the chain is at %d", w.tip(3), w.tip(0))
+	}
+	w.stop(3)
+	w.must(w.machines[3].disk.RemoveAll("store"))
+	w.start(3)
+	w.connect(0, 1, 2, 3)
+	w.await("it votes on the chosen branch", func() bool { return w.tip(3) > 20 && w.machines[3].Status().Voting })
+}
+
+// toldOfTheChosen starts the validators of [leftBehind], with no sessions, under an order that names block 10 of the chosen branch.
+func toldOfTheChosen(t *testing.T) *mesh {
+	w := forked(t, 6, 12)
+	w.start(0)
+	proof, err := w.machines[0].store.Proof(10)
+	w.must(err)
+	w.stop(0)
+	w.settled = 1000
+	w.chosen, err = w.CertifyCommit(proof)
+	w.must(err)
+	w.start(0, 1, 2, 3)
+	return w
+}
+
+func TestANodeOnTheAbandonedBranchThatReachesNoPeerServesNoneOfIt(t *testing.T) {
 	if known.Open(t, 156, "runs on") {
 		return
 	}
-	if w := leftBehind(t); w.machines[3].err == nil {
-		t.Errorf("it runs on at height %d, and the chain is at %d", w.tip(3), w.tip(0))
+	w := toldOfTheChosen(t)
+	w.run(15 * time.Second)
+	if _, err := w.machines[3].store.Proof(6); err == nil && w.machines[3].err == nil {
+		t.Error("it runs on, and has the abandoned block 6 to serve")
 	}
 }
 

@@ -26,7 +26,8 @@ type mesh struct {
 	mail     map[chain.Time][]func()
 	sessions map[[2]int]int // by pair, the number of its open session
 	starts   int
-	settled  uint64 // fork.settled_through, for the validators that start from now on
+	settled  uint64          // fork.settled_through, for the validators that start from now on
+	chosen   chain.Certified // fork.chosen_block, likewise
 
 	// tap returns what is delivered in place of a replica's message, or nil. It also sees those for validators that are not started.
 	tap func(from, to int, m wire.Message) wire.Message
@@ -79,7 +80,7 @@ func (w *mesh) start(ids ...int) {
 		w.starts++
 		n.Replica, err = replica.New(replica.Config{
 			Genesis: w.Genesis, Key: w.Keys[id], Self: wire.Contact{Key: w.Validators[id].Key}, Store: n.store, Log: n.log, Frames: frames,
-			ForksSettled: w.settled, Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
+			ForksSettled: w.settled, Chosen: w.chosen, Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
 		})
 		w.must(err)
 		n.wake, n.work, n.err = w.now, nil, nil

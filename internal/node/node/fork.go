@@ -49,6 +49,26 @@ func ReadFork(path string) (fork Fork, err error) {
 	return fork, nil
 }
 
+// readChosen returns the verified commit of fork.chosen_block, or zero if there is no such setting.
+func readChosen(h *home.Home) (chosen chain.Certified, err error) {
+	if h.Config.Fork.ChosenBlock == "" {
+		return chosen, nil
+	}
+	path := h.Dir.Path(h.Config.Fork.ChosenBlock)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return chosen, fmt.Errorf("fork.chosen_block: %w", err)
+	}
+	var block client.Block
+	if err = json.Unmarshal(text, &block); err == nil {
+		chosen, err = block.Verify(h.Genesis)
+	}
+	if err != nil {
+		return chosen, fmt.Errorf("fork.chosen_block: %s is not a committed block of this chain: %w", path, err)
+	}
+	return chosen, nil
+}
+
 // keepIfFork makes the evidence durable if the replica has stopped for a fork. It returns any other error as it is.
 func (n *node) keepIfFork(stopped error) error {
 	e, ok := errors.AsType[*forks.Evidence](stopped)

@@ -23,8 +23,9 @@ type Guard struct {
 	own    *chain.Verified // this validator's vote in the highest commit that has one, until it is taken
 	ownAt  uint64          // the height of that commit
 	showAt time.Time
-	traced bool // TakeChosen has returned its commit
-	shown  int  // counts the peers that were shown the highest commit in turn
+	named  *chain.Proof // the commit of [Guard.Choose], until it has been compared with the store
+	traced *chain.Proof // the last that TakeChosen has returned
+	shown  int          // counts the peers that were shown the highest commit in turn
 
 	contradicted chain.Hash // the last tip that a commit of the next height did not follow
 }
@@ -43,6 +44,27 @@ func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
 		g.watch.keep(*last)
 	}
 	return g
+}
+
+// Choose takes the commit by which the operator has named the chosen branch, and reports whether the replica may go on.
+// A node whose own blocks do not lead to that commit, or from it, stops with an [*Evidence]. If
+// its tip is further below than the parent, that shows only in the headers that [Guard.TakeChosen] has it fetch.
+func (g *Guard) Choose(named chain.Certified) bool {
+	g.named = new(named.Proof())
+	return g.compareNamed()
+}
+
+// compareNamed waits for the end of a rebuild, during which the store does not know its blocks.
+func (g *Guard) compareNamed() bool {
+	if g.named == nil {
+		return true
+	}
+	if _, rebuilding := g.env.Store.Rebuilding(); rebuilding {
+		return true
+	}
+	named := *g.named
+	g.named = nil
+	return g.check(g.watch.choose(named))
 }
 
 // Highest returns the highest commit that is known, or nil. Whatever tells a peer how far the chain
@@ -94,14 +116,17 @@ func (g *Guard) IsContradicted() bool {
 	return !g.contradicted.IsZero() && g.contradicted == g.env.Store.Bounds().Tip.Hash
 }
 
-// TakeChosen returns a commit of the chosen branch, once, if this node has yet to fetch heights at which
+// TakeChosen returns each commit of the chosen branch once, if this node has yet to fetch heights below it at which
 // an abandoned branch has blocks. [Guard.Accept] refuses those heights until the store has all headers below that commit.
 func (g *Guard) TakeChosen() *chain.Proof {
-	if g.traced || g.watch.chosen == nil || g.env.Store.Bounds().Tip.Height >= g.watch.settled {
+	if !g.compareNamed() || g.watch.chosen == g.traced {
 		return nil
 	}
-	g.traced = true
-	return g.watch.chosen
+	if g.env.Store.Bounds().Tip.Height >= min(g.watch.settled, g.watch.chosen.Header.Height-1) {
+		return nil
+	}
+	g.traced = g.watch.chosen
+	return g.traced
 }
 
 // CheckRebase is [host.Env.Check] for the store's steps toward a later commit, such

@@ -30,8 +30,8 @@ type ledger interface {
 type watch struct {
 	ledger  ledger
 	settled uint64 // the highest height of a branch that the operator has abandoned
-	// chosen is the first commit seen above that height. Only the chosen branch has
-	// any there, so its ancestors say which of the commits up to that height to believe.
+	// chosen is a commit of the chosen branch, whose ancestors say which of the commits up to that height to believe.
+	// It is the first seen above that height, where only that branch has any. Until then it is the one that the operator has named.
 	chosen *chain.Proof
 
 	highest chain.Proof
@@ -53,7 +53,10 @@ func (w *watch) doubts(c chain.Certified) bool {
 	if h.Height > w.settled {
 		return false
 	}
-	if w.chosen != nil && h.Height > w.ledger.Bounds().Tip.Height {
+	if w.chosen != nil && h.Height > w.ledger.Bounds().Tip.Height && h.Height <= w.chosen.Header.Height {
+		if h.Height == w.chosen.Header.Height {
+			return c.Hash() != w.chosen.Certificate.Digest
+		}
 		ancestor, err := w.ledger.Ancestor(w.chosen.Header, h.Height)
 		return err != nil || ancestor.Hash() != c.Hash()
 	}
@@ -65,7 +68,24 @@ func (w *watch) doubts(c chain.Certified) bool {
 // so for every block of the abandoned branch once the chosen one has gone on, however far ahead that branch was.
 func (w *watch) predatesTip(h *chain.Header) bool {
 	tip := w.ledger.Bounds().Tip
-	return w.chosen == nil && h.Height <= w.settled && h.Height > tip.Height+1 && h.Time < tip.Time
+	return !w.isPastSettled() && h.Height <= w.settled && h.Height > tip.Height+1 && h.Time < tip.Time
+}
+
+// isPastSettled reports whether a commit above the settled height has been seen.
+func (w *watch) isPastSettled() bool { return w.chosen != nil && w.chosen.Header.Height > w.settled }
+
+// choose takes the commit by which the operator has named the chosen branch. It fails as [watch.check] does, at a settled height too.
+func (w *watch) choose(named chain.Proof) error {
+	switch rival, commit := w.rival(named.Header, named.Certificate.Digest); {
+	case commit != nil:
+		return &Evidence{Branch{rival, *commit}, Branch{named.Header, named}}
+	case rival != nil:
+		return w.evidence(rival, Branch{named.Header, named})
+	}
+	if w.keep(named); w.chosen == nil {
+		w.chosen = &named
+	}
+	return nil
 }
 
 // check takes a verified commit that is not in doubt, wherever it was seen. An error is an [*Evidence],
@@ -89,7 +109,7 @@ func (w *watch) keep(commit chain.Proof) {
 	if h.Height > w.height() {
 		w.highest = commit
 	}
-	if h.Height > w.settled && w.chosen == nil {
+	if h.Height > w.settled && !w.isPastSettled() {
 		w.chosen = &commit
 	}
 	if h.Height <= tip {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/forks"
@@ -90,6 +91,38 @@ func TestANodeThatWasLeftOnTheAbandonedBranchStops(t *testing.T) {
 		}
 		if e, ok := errors.AsType[*forks.Evidence](err); !ok || e.Height() != uint64(held) {
 			t.Errorf("with %d blocks it says %v", held, err)
+		}
+	}
+}
+
+// startNamed returns a follower under an order that names block 20 of the chosen branch.
+func (f *settledFork) startNamed(t *testing.T, held []chain.Block, settled uint64) *scene {
+	disk := vfs.NewMem()
+	must(t, storeOf(t, disk, f.Network, held).Close())
+	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.ForksSettled, c.Chosen = settled, f.chosen[19].Certified })
+}
+
+// Validator 0 has kept the abandoned branch. The chain has passed the settled height, or has not.
+func TestANodeFollowsTheBranchOfTheNamedBlock(t *testing.T) {
+	for _, retention := range []time.Duration{time.Hour, 20 * time.Second} {
+		f := newSettledFork(t, func(p *chain.Params) { p.Retention.Duration = retention })
+		for _, settled := range []uint64{30, 1000} {
+			for _, held := range []int{0, 9, 15, 18, 19, 20, 29} {
+				t.Run(fmt.Sprint(retention, " through ", settled, " from ", held), func(t *testing.T) {
+					if retention == time.Hour && settled == 1000 && held == 20 && known.Open(t, 35, "block 21") {
+						return
+					}
+					s := f.startNamed(t, f.chosen[:held], settled)
+					s.forger = f.Validators[0].Key
+					for _, b := range f.abandoned[9:20] {
+						s.hear(0, &wire.Quorum{Proof: b.Proof()})
+					}
+					s.hear(0, &wire.Heartbeat{Height: 60})
+					s.hear(1, &wire.Quorum{Proof: f.chosen[59].Proof()})
+					s.serve(10*time.Second, f.keeper, f.honest, f.honest, f.honest)
+					s.mustHoldWhole(f.chosen)
+				})
+			}
 		}
 	}
 }
