@@ -3,7 +3,7 @@
 - **Bug:** 151
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of recovery
-- **Tests:** `TestAStatementThatIsAdoptedAfterARecoveryFencesItsRound`
+- **Tests:** `TestAStatementThatIsAdoptedAfterARecoveryFencesItsRound`, `TestAStatementThatTurnsUpAfterARecoveryIsFollowedByAPass`
 
 **How it showed.** Two validators of four were wiped and recovered. A survivor that remembered a statement of round 2 returned just afterwards. One of the two adopted it, went on from there, and prevoted a second time in that round. Nobody lied.
 

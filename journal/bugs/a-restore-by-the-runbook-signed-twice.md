@@ -4,7 +4,7 @@
 - **State:** partly fixed
 - **Found by:** an independent review of voting and recovery
 - **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`
-- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if nothing shows some of them their loss, or if the height had lasted 64 rounds more than there are validators, as it has after an earlier such recovery.
+- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if nothing shows some of them their loss, beside liars that deny the round, or if the height had lasted 64 rounds more than there are validators, as it has after an earlier such recovery.
 
 **How it showed.** Three validators of four were restored and recovered as the runbook says. In 12 runs of 12 one of them signed a second time at the height that had been open.
 

@@ -6,7 +6,7 @@
 - **Tests:** `TestARememberedVoteStopsAQuorumThatIsPutBackBeforeTheOrder`, `TestARememberedVoteStopsAQuorumThatIsPutBackAfterTheOrder`
 - **Known issue:** While the chain is below `fork.settled_through`, a quorum that is put back from backups made after that order, and that no holder of the newer blocks reaches, commits those heights again even if a validator remembers its votes. Confirmed blobs are then lost.
 
-**How it showed.** Blocks were given up. Below the settled height, three validators were put back from the same backups again, while the only holder of the new blocks was down. The fourth remembered their votes, but they committed other blocks, and a confirmed blob got 404.
+**How it showed.** Blocks were given up. Below the settled height, three validators were put back from the same backups again, while the only holder of the new blocks was down. The fourth remembered their votes, but they committed other blocks, and a confirmed blob got 404. The fourth later exited, with an error about a stream and not with `fork:`. That exit was not looked into.
 
 **Cause.** A recalled statement more than two heights above the chain was taken for one of the abandoned branch.
 

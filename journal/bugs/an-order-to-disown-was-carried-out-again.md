@@ -3,7 +3,7 @@
 - **Bug:** 155
 - **State:** fixed
 - **Found by:** a tester who followed the runbook
-- **Tests:** `TestAnOrderToDisownIsSpentWithTheFirstLock`
+- **Tests:** `TestAnOrderToDisownIsSpentWithTheFirstLock`, `TestAnOrderStaysSpentWhenTheLogIsRewritten`
 
 **How it showed.** Blocks through 40 were given up, and the new chain was at 12. The stores were then put back once more, and the signing logs were left. The validators dropped their records without a word, and signed and committed those heights again.
 

@@ -10,6 +10,6 @@
 
 **Cause.** The first still counted the dead validator's answer, so it saw a third that had kept its records, and voted. The second passed in all the usual rounds. Passes of less than a third end no step early, so each round ran to its timeouts.
 
-**Fix.** A validator that does not answer the recovery counts as having lost its record until it answers again. The same case takes 5 s. A liar that gives the two different answers still divides them. No fix was built for that.
+**Fix.** A validator that does not answer the recovery counts as having lost its record until it answers again. The same case takes 5 s. A liar that gives the two different answers still divides them, and so, by reading, may a death between two recoveries in a larger network. No fix was built for those.
 
 **Cost.** A recovery may pass in rounds in which it could have voted.

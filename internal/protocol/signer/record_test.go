@@ -134,3 +134,15 @@ func TestAStatementOfAValidatorThatTheGenesisLacksIsSkipped(t *testing.T) {
 		t.Error("it was given to another")
 	}
 }
+
+func TestAnOrderStaysSpentWhenTheLogIsRewritten(t *testing.T) {
+	log := &memoryLog{}
+	if err := open(log).Disown(40, 0); err != nil || !open(log).HasUnspentOrder() {
+		t.Fatalf("the order was not kept: %v", err)
+	}
+	must(open(log).Precommit(polka(0)))
+	log.damaged = true // The next write is a summary.
+	if err := open(log).RaiseFloor(3); err != nil || len(log.frames) != 1 || open(log).HasUnspentOrder() {
+		t.Errorf("the order counts again, in a log of %d frames: %v", len(log.frames), err)
+	}
+}

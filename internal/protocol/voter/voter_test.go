@@ -591,3 +591,12 @@ func TestAnOpenThatTheRecordLacksIsNotBuiltOn(t *testing.T) {
 		t.Error("it builds")
 	}
 }
+
+// All the others have kept their records and name no round, so only the statement itself can fence its round.
+func TestAStatementThatTurnsUpAfterARecoveryIsFollowedByAPass(t *testing.T) {
+	r := newRig(t).recoverFrom(ownAt(1)).run()
+	r.add(sign(self, 1, 2, chain.Open, chain.Hash{})).run().enter(2, 0, 1)
+	if last := r.record.Last(1); last.Round != 2 || last.Step != chain.Pass {
+		t.Errorf("its last signature is at %s", last)
+	}
+}
