@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
@@ -80,7 +81,7 @@ func (w *mesh) start(ids ...int) {
 		w.starts++
 		n.Replica, err = replica.New(replica.Config{
 			Genesis: w.Genesis, Key: w.Keys[id], Self: wire.Contact{Key: w.Validators[id].Key}, Store: n.store, Log: n.log, Frames: frames,
-			ForksSettled: w.settled, Chosen: w.chosen, Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
+			Fork: forks.Order{Settled: w.settled, Chosen: w.chosen}, Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
 		})
 		w.must(err)
 		n.wake, n.work, n.err = w.now, nil, nil

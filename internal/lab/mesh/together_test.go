@@ -140,8 +140,10 @@ func TestADeathBetweenTheStartsOfTwoWipedValidatorsDelaysNoRecovery(t *testing.T
 func TestALiarThatIsForgetfulToOnlyOneDelaysNoRecovery(t *testing.T) {
 	for _, mode := range []string{"silent", "two-faced"} {
 		t.Run(mode, func(t *testing.T) {
-			if mode == "two-faced" && known.Open(t, 181, "the recovery took") {
-				return
+			if mode == "two-faced" {
+				if known.Open(t, 181, "the recovery took") {
+					return
+				}
 			}
 			const liar = 1
 			w := running(t)

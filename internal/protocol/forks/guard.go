@@ -13,6 +13,12 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
+// Order is the operator's decision after a fork. It is zero if there has been none.
+type Order struct {
+	Settled uint64          // the highest height of the abandoned branch
+	Chosen  chain.Certified // a commit that only the other branch has, or zero
+}
+
 // Guard stops a replica that sees a fork, and shows peers the commits by which they can see one.
 type Guard struct {
 	env   *host.Env

@@ -36,7 +36,7 @@ func newSettledFork(t *testing.T, adjust ...func(*chain.Params)) *settledFork {
 // start returns a follower that holds some blocks, and has been told of the fork.
 func (f *settledFork) start(t *testing.T, disk vfs.FS, held []chain.Block) *scene {
 	must(t, storeOf(t, disk, f.Network, held).Close())
-	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.ForksSettled = uint64(len(f.abandoned)) })
+	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork.Settled = uint64(len(f.abandoned)) })
 }
 
 func TestARepairThatIsAnsweredWithAnAbandonedBlockAsksAnotherPeer(t *testing.T) {
@@ -99,7 +99,7 @@ func TestANodeThatWasLeftOnTheAbandonedBranchStops(t *testing.T) {
 func (f *settledFork) startNamed(t *testing.T, held []chain.Block, settled uint64) *scene {
 	disk := vfs.NewMem()
 	must(t, storeOf(t, disk, f.Network, held).Close())
-	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.ForksSettled, c.Chosen = settled, f.chosen[19].Certified })
+	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork.Settled, c.Fork.Chosen = settled, f.chosen[19].Certified })
 }
 
 // Validator 0 has kept the abandoned branch. The chain has passed the settled height, or has not.
@@ -109,8 +109,10 @@ func TestANodeFollowsTheBranchOfTheNamedBlock(t *testing.T) {
 		for _, settled := range []uint64{30, 1000} {
 			for _, held := range []int{0, 9, 15, 18, 19, 20, 29} {
 				t.Run(fmt.Sprint(retention, " through ", settled, " from ", held), func(t *testing.T) {
-					if retention == time.Hour && settled == 1000 && held == 20 && known.Open(t, 35, "block 21") {
-						return
+					if retention == time.Hour && settled == 1000 && held == 20 {
+						if known.Open(t, 35, "block 21") {
+							return
+						}
 					}
 					s := f.startNamed(t, f.chosen[:held], settled)
 					s.forger = f.Validators[0].Key

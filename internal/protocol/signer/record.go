@@ -70,7 +70,8 @@ func (r *record) edit(height uint64) *standing {
 	return &r.own[height%2]
 }
 
-func (r *record) highest() uint64 { return max(r.own[0].height, r.own[1].height) }
+// Height returns the highest height at which anything was signed.
+func (r *record) Height() uint64 { return max(r.own[0].height, r.own[1].height) }
 
 // entry is one change to the record. Exactly one field is set.
 type entry struct {
@@ -251,3 +252,6 @@ func lockOn(polka chain.Proof) *Lock {
 	at.Step = chain.Precommit
 	return &Lock{at, polka.Certificate.Digest, &polka}
 }
+
+// HasUnspentOrder reports whether the record has been told to [Signer.Disown] a branch, and has taken no lock since.
+func (r *record) HasUnspentOrder() bool { return r.spent < r.settled }

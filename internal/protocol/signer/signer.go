@@ -53,7 +53,7 @@ func Open(g *chain.Genesis, key chain.PrivateKey, log Log, frames [][]byte) (*Si
 			s.apply(e)
 		}
 	}
-	if last := s.at(s.highest()).last; last.Step != 0 && (last.Signer != s.self || g.VerifyStatement(last) != nil) {
+	if last := s.at(s.Height()).last; last.Step != 0 && (last.Signer != s.self || g.VerifyStatement(last) != nil) {
 		return nil, errors.New("the signing record belongs to another key or chain: put back this node's own signing.log, or move that one file away and keep the store")
 	}
 	return s, nil
@@ -61,9 +61,6 @@ func Open(g *chain.Genesis, key chain.PrivateKey, log Log, frames [][]byte) (*Si
 
 // Self returns the validator's index.
 func (s *Signer) Self() int { return s.self }
-
-// Height returns the highest height at which anything was signed.
-func (s *Signer) Height() uint64 { return s.highest() }
 
 // Last returns the position of the latest signature at a height. It is zero if there is none.
 func (s *Signer) Last(height uint64) chain.Position { return s.at(height).last.Position }
@@ -80,7 +77,7 @@ func (s *Signer) Damaged() bool { return s.log.Damaged() }
 
 // Covers reports whether the record knows all that was signed at a height, so that signing can go on there.
 func (s *Signer) Covers(height uint64) bool {
-	return !s.log.Damaged() && !s.loss.Unbounded && height > s.floor && height+1 >= s.highest()
+	return !s.log.Damaged() && !s.loss.Unbounded && height > s.floor && height+1 >= s.Height()
 }
 
 // Allows reports whether a position may still be signed.
@@ -160,7 +157,7 @@ func (s *Signer) vote(at chain.Position, digest chain.Hash, with ...entry) (*wir
 // sign is the guard.
 func (s *Signer) sign(at chain.Position, digest chain.Hash) (chain.Statement, error) {
 	if !s.Allows(at) {
-		return chain.Statement{}, fmt.Errorf("refusing to sign %s after %s, with a floor at height %d", at, s.Last(s.highest()), s.floor)
+		return chain.Statement{}, fmt.Errorf("refusing to sign %s after %s, with a floor at height %d", at, s.Last(s.Height()), s.floor)
 	}
 	return s.genesis.SignStatement(s.key, at, digest), nil
 }
@@ -195,7 +192,7 @@ func (s *Signer) Explains(own chain.Statement) bool {
 	at := s.at(own.Height)
 	last := at.known()
 	switch {
-	case own.Height <= s.floor || own.Height+1 < s.highest():
+	case own.Height <= s.floor || own.Height+1 < s.Height():
 		return true
 	case isLock(own) && own.Compare(at.locked) > 0 && own.Position != last.Position: // A lock outlasts its round, so having gone further does not account for it.
 		return false
@@ -269,8 +266,8 @@ func bare(s chain.Statement) entry { return entry{message: &wire.Votes{Votes: []
 // The store may be moved away only after a first start with the order, so the order holds at later starts too. It is spent
 // with our first lock under it. The record is then of the chosen branch, and a store that is lost must not take it along.
 func (s *Signer) Disown(through, tip uint64) error {
-	beyond := s.highest() > tip+1 && s.highest() <= through+1
-	floorBeyond := s.floor > tip+2 && s.floor <= through+2 && s.highest() <= through+1
+	beyond := s.Height() > tip+1 && s.Height() <= through+1
+	floorBeyond := s.floor > tip+2 && s.floor <= through+2 && s.Height() <= through+1
 	if through <= s.spent || through <= s.settled && !beyond && !floorBeyond {
 		return nil
 	}
@@ -291,9 +288,6 @@ func (s *Signer) Disown(through, tip uint64) error {
 	}
 	return s.log.Rewrite(encodeFrame(s.summary()))
 }
-
-// HasUnspentOrder reports whether the record has been told to [Signer.Disown] a branch, and has taken no lock since.
-func (s *Signer) HasUnspentOrder() bool { return s.spent < s.settled }
 
 // Disowned reports whether a statement by our key may be of an abandoned branch, so that by itself it shows no loss.
 func (s *Signer) Disowned(own chain.Statement) bool {
@@ -323,7 +317,7 @@ func (s *Signer) save(entries ...entry) error {
 		memory := &s.witnessed[validator]
 		for _, statement := range memory.Statements() {
 			// Below the height at which we sign, we can show the commit instead.
-			if statement.Height >= s.highest() || statement == memory.Latest() {
+			if statement.Height >= s.Height() || statement == memory.Latest() {
 				entries = append(entries, entry{witnessed: &statement})
 			}
 		}
