@@ -850,6 +850,13 @@ and the proposer's shards waited behind them in the same lane. Thirteen validato
 - **Fix:** a validator is sent shards again once in a round. After that it pulls what it lacks. The bound is unchanged, and the seed passes with 400 timings.
 - **Test:** `TestAValidatorThatKeepsConnectingIsSentARoundsShardsAgainOnlyOnce`.
 
+## The bound on work had no term for what a restart forgets
+
+- **Symptom:** seed 1743 exceeded the bound on work by 0.5%, once a change to recovery had given it another path. A validator lost its power three times before its turn came.
+- **Cause:** the check. A proposer fetches posts before its turn and holds them in memory, so each life fetched the same ones again. The bound allowed for that once, however often the validator started.
+- **Fix:** each restart adds what the ended life had really fetched, up to one turn's worth. For a validator that never restarts the bound is unchanged, and so is the node.
+- **Test:** that seed, which is among those of `make test`.
+
 ## A peer that announced blocks could stop another's sync for good
 
 - **Symptom:** in seeds 1308 and 1436 a follower behind the pruning edge asked a neighbour for the same headers every 12 ms, and never anybody else. The neighbour held those blocks above its tip, and so had no headers to serve.

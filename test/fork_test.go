@@ -250,3 +250,47 @@ func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 	n.Start(n.All...)
 	recoverUntil(t, n, lost+3)
 }
+
+// This follows "Giving up blocks" with backups that are older than the window. Two validators have jumped to
+// blocks that the follower had. Without the blocks that are given up, nothing shows the others that they may jump too.
+func TestBlocksCanBeGivenUpAfterSomeValidatorsHaveJumped(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1), withRetention(8*time.Second))
+	n.ExpectEvidence()
+	follower, jumped, left := n.Followers[0], n.Validators[:2], n.Validators[2:]
+	backups := map[*devnet.Process]string{}
+	n.Kill(n.Validators...)
+	for _, p := range n.Validators {
+		backups[p] = t.TempDir()
+		n.Must(p.Snapshot(backups[p]))
+	}
+	n.Start(n.Validators...)
+	backedUp := n.Status(follower).Height
+	n.WaitStatus(follower, "has left the backups behind", func(s client.Status) bool { return s.EarliestHeight > backedUp+30 })
+	damaged := n.Post(follower, "a", harness.RandomBytes(99_999))[0].Height
+	n.WaitStatus(follower, "goes on", func(s client.Status) bool { return s.Height > damaged+2 })
+	lost := n.Status(follower).Height + 20 // It goes on until it is killed.
+	n.Kill(n.All...)
+	for p, backup := range backups {
+		n.Must(p.Restore(backup))
+	}
+	for _, path := range filesOf(n, follower, segments) {
+		n.Must(os.Truncate(path, 0))
+	}
+	n.Start(follower, jumped[0], jumped[1])
+	for _, p := range jumped {
+		n.WaitStatus(p, "has jumped", func(s client.Status) bool { return s.Height == damaged-1 })
+	}
+
+	n.Kill(follower, jumped[0], jumped[1])
+	n.Must(os.RemoveAll(follower.Dir.Store()))
+	for _, p := range n.All {
+		n.Configure(p, func(c *home.Config) { c.Fork.SettledThrough = lost })
+	}
+	for _, p := range left {
+		n.Must(os.RemoveAll(p.Dir.Store()))
+		n.Must(os.CopyFS(p.Dir.Store(), os.DirFS(jumped[0].Dir.Store())))
+	}
+	n.Start(n.All...)
+	recoverUntil(t, n, damaged+3)
+}

@@ -189,3 +189,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [203](a-new-archive-did-not-start-from-a-keeper-that-had-jumped.md) | A new archive did not start from a keeper that had jumped | fixed |
 | [204](a-store-with-only-shelves-started-as-empty.md) | A store that had its blobs on shelves started as empty | fixed |
 | [205](a-filled-block-hid-lost-entries.md) | A filled block hid lost entries of the catalog | fixed |
+| [213](giving-up-blocks-stranded-half-of-the-validators.md) | Giving up blocks stranded half of the validators | fixed |

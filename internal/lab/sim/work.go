@@ -36,13 +36,14 @@ type demand struct {
 	block      int // bytes of a full block of the run's largest blobs
 	posted     int // bytes of its followers' posts, each once for each session
 	greetings  int // bytes of one commit for each session, and of one recollection from each peer for each of its starts
+	forgotten  int // bytes that it had fetched before a restart, up to what it may fetch ahead, for each restart
 }
 
 // workBound returns how many bytes an honest validator may have received from honest peers, sync apart.
 // No term grows with how late anything is, except the fixed amounts for each round and each second.
 func workBound(d demand) int {
 	fixed := d.validators * (d.rounds*roundBytes + int(1+d.elapsed/time.Second)*secondBytes)
-	return namedCopies*d.named + fixed + d.posted + d.greetings + (d.turns+turnsAhead)*turnBlocks*d.block
+	return namedCopies*d.named + fixed + d.posted + d.greetings + d.forgotten + (d.turns+turnsAhead)*turnBlocks*d.block
 }
 
 // meter holds the honest validators on limited machines to [workBound], at every frame that they receive.
@@ -67,6 +68,9 @@ type account struct {
 	byKind        map[wire.Kind]int
 	turns, posted int
 	greetings     int
+	life          *process // that received the last frame
+	fetched       int      // bytes of blobs and stripes, in that life
+	forgotten     int
 	posts         map[handover]bool
 	greeted       map[greeting]bool
 }
@@ -177,6 +181,13 @@ func (m *meter) received(s *socket, f *frame) {
 		a.greeted[occasion] = true
 		a.greetings += min(f.size, m.greetingCap[f.kind])
 	}
+	block := w.maxBlobs * (m.largestBlob + blobOverhead)
+	if a.life != s.owner { // Posts that were fetched for a turn are only in memory, so the next life must fetch them again.
+		a.life, a.fetched, a.forgotten = s.owner, 0, a.forgotten+min(a.fetched, turnsAhead*turnBlocks*block)
+	}
+	if f.kind == wire.KindBlob || f.kind == wire.KindStripe {
+		a.fetched += f.size
+	}
 	a.received += f.size
 	a.byKind[f.kind] += f.size
 	if !from.validates() && f.kind.IsBulk() && len(f.signatures) > 0 {
@@ -187,7 +198,7 @@ func (m *meter) received(s *socket, f *frame) {
 	}
 	d := demand{
 		validators: len(w.powers), elapsed: w.now, rounds: len(m.rounds), turns: a.turns,
-		named: m.named, block: w.maxBlobs * (m.largestBlob + blobOverhead), posted: a.posted, greetings: a.greetings,
+		named: m.named, block: block, posted: a.posted, greetings: a.greetings, forgotten: a.forgotten,
 	}
 	bound := workBound(d)
 	if m.peak = max(m.peak, float64(a.received)/float64(bound)); a.received > bound && w.boundsWork && !w.isOver() {
