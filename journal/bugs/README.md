@@ -127,7 +127,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [120](a-keeper-jumped-over-what-its-twin-was-sending.md) | A keeper gave up its whole window while its twin was sending it blocks | fixed |
 | [121](a-keeper-took-the-window-of-a-stale-contact.md) | A keeper with a new disk took the window of a contact that was behind, and stood still | partly fixed |
 | [122](a-keeper-did-not-wait-for-a-twin-that-was-a-validator.md) | A keeper with a new disk did not wait for a twin that was a validator | fixed |
-| [123](nothing-checked-the-files-of-headers.md) | Nothing checked the files of headers or the label | partly fixed |
+| [123](nothing-checked-the-files-of-headers.md) | Nothing checked the files of headers or the label | fixed |
 | [124](a-rewind-that-went-too-far-ended-an-archive.md) | A rewind that went too far ended an archive | fixed |
 | [125](a-keeper-that-was-cut-off-after-its-jump-stood-still.md) | A keeper that is cut off just after its jump stands still | fixed |
 | [126](padded-offers-kept-blocks-small.md) | Padded copies of offers held honest blocks to two posts | fixed |

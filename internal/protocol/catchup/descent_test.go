@@ -248,3 +248,16 @@ func TestARebuildFetchesTheHeadersThatTheStoreLacksAndSaysWhatHoldsItUp(t *testi
 		t.Errorf("it stored %d headers", len(s.last.Backfill))
 	}
 }
+
+func TestARebuildAsksPeersThatClaimNothingOnlyForTheHeadersThatItNeedsNext(t *testing.T) {
+	s := newScript(t, tiny)
+	r := NewRebuilder(s.Syncer)
+	r.Stepped(store.Rebuild{Stage: store.FetchingHeaders, Missing: store.Link{Height: 30, Hash: tiny.blocks[29].Hash()}})
+	s.peer("a", 0)
+	s.peer("b", 0)
+	s.certify(30)
+	s.pipeline.headerBytes = replyBytes / 10
+	if s.apply(r.Step(s.now)); len(s.last.Requests) != 1 {
+		t.Errorf("it sent %d requests", len(s.last.Requests))
+	}
+}

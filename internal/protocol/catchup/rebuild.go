@@ -36,7 +36,7 @@ func (r *Rebuilder) Step(now time.Time) Actions {
 		s.linkHeaders()
 	}
 	if r.needsHeaders() {
-		s.requestHeaders()
+		s.requestHeaders(r.mayAsk)
 	} else if !r.stepping {
 		r.stepping, s.out.StepRebuild = true, true
 	}
@@ -45,6 +45,12 @@ func (r *Rebuilder) Step(now time.Time) Actions {
 	acts := s.out
 	s.out, acts.Wake = Actions{}, s.clock.wake
 	return acts
+}
+
+// mayAsk keeps a peer that claims nothing for the header that is needed next. It may be rebuilding too, and have
+// that one and none below. Were it asked for lower ones, it could be resting whenever its turn for that one came.
+func (r *Rebuilder) mayAsk(p *peer, last uint64) bool {
+	return p.claims(last) || last == r.syncer.descent.next
 }
 
 func (r *Rebuilder) needsHeaders() bool { return r.syncer.descent != nil && r.syncer.descent.next > 0 }

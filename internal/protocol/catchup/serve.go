@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"errors"
 	"sort"
 	"time"
 
@@ -92,10 +93,13 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	return reply
 }
 
+// readHeaders begins at the first of those heights that is held. A store that rebuilds its index has only the higher ones.
 func readHeaders(ledger Ledger, from uint64, count int) (headers []*chain.Header) {
-	for bytes := 0; len(headers) < min(count, maxHeaders) && bytes < replyBytes; from++ {
-		h, err := ledger.Header(from)
-		if err != nil {
+	for i, bytes := 0, 0; i < min(count, maxHeaders) && bytes < replyBytes; i++ {
+		h, err := ledger.Header(from + uint64(i))
+		if len(headers) == 0 && errors.Is(err, store.ErrNotFound) {
+			continue
+		} else if err != nil {
 			break
 		}
 		headers, bytes = append(headers, h), bytes+headerSize(len(h.Blobs))

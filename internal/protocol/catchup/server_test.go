@@ -1,9 +1,12 @@
 package catchup
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -104,6 +107,33 @@ func TestAValidatorThatWasFarBehindLeavesOldBlocksToTheTree(t *testing.T) {
 		if got := s.replies(asker); len(got) != 1 || got[0].Height != 3 || (len(got[0].Blocks) == 1) != c.served {
 			t.Errorf("%s: got %+v", name, got)
 		}
+	}
+}
+
+func TestAValidatorThatRebuildsGivesItsHeadersToAnyFollower(t *testing.T) {
+	disk := vfs.NewMem()
+	old, err := store.Open(disk, "store", tiny.Genesis, store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(old.Commit(tiny.blocks[:3]...), old.Close(), store.DiscardIndex(disk, "store")); err != nil {
+		t.Fatal(err)
+	}
+	s := newServing(t, tiny.Validators[0].Key)
+	if s.env.Store, err = store.Open(disk, "store", tiny.Genesis, store.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	defer s.env.Store.Close()
+	if err := errors.Join(s.env.Store.StepRebuild(), s.env.Store.StepRebuild()); err != nil {
+		t.Fatal(err)
+	}
+	s.heights.Restore()
+	s.syncer.Certified(tiny.blocks[2].Certified)
+	s.farBehindAt = s.host.Now()
+	asker := s.follower(2)
+	s.OnRequest(asker, &wire.SyncRequest{From: 1, Count: 3, HeadersOnly: true})
+	if got := s.replies(asker); len(got) != 1 || !got[0].Rebuilding || len(got[0].Headers) != 3 {
+		t.Errorf("got %+v", got)
 	}
 }
 

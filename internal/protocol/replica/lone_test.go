@@ -18,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -208,6 +209,39 @@ func TestANodeThatRebuildsItsIndexSaysWhatItWaitsFor(t *testing.T) {
 	l.wantStatus(replica.Syncing, "rebuilding its index; no peer has shown that it has header 78")
 	l.hear(l.grow(1))
 	if l.must(l.catchUp()); l.count(replica.Rebuilt) != 1 || l.Status().Height < 100 {
+		t.Errorf("it has not finished: %+v", l.Status())
+	}
+}
+
+// The peer has only the header whose copy is damaged, as it may if it is rebuilding too.
+func TestARebuildGoesBackToItsOwnCopiesAfterAPeerHasBridgedAGap(t *testing.T) {
+	const damaged, tip = 3*1024 - 1, 3*1024 + 100 // The first ends the third file of headers.
+	l := newLone(t)
+	var blocks []chain.Block
+	for at := soloNetwork.Anchor(); at.Height < tip; at = blocks[at.Height].Header().Anchor() {
+		blocks = append(blocks, soloNetwork.Block(at, ""))
+	}
+	l.must(errors.Join(l.own.Commit(blocks...), l.own.Prune(), l.own.Close(), store.DiscardIndex(l.disk, "store")))
+	names, err := l.disk.List("store/headers")
+	l.must(err)
+	path, header := "store/headers/"+slices.Max(names), blocks[damaged-1].Header()
+	data, err := durable.ReadFile(l.disk, path)
+	l.must(err)
+	data[len(data)-20] ^= 1
+	file, err := durable.Replace(l.disk, path, data)
+	l.must(err)
+	l.must(file.Close())
+
+	l.start()
+	l.host.Time = blocks[tip-1].Header().Time
+	l.hear(&wire.Quorum{Proof: blocks[tip-1].Proof()})
+	l.wantStatus(replica.Syncing, "rebuilding its index.*")
+	for _, m := range l.host.Take(l.upstream.Key) {
+		if request, ok := m.(*wire.SyncRequest); ok {
+			l.hear(&wire.SyncReply{ID: request.ID, Headers: []*chain.Header{header}, Rebuilding: true})
+		}
+	}
+	if l.wait(0); l.count(replica.Rebuilt) != 1 || l.Status().Height != tip {
 		t.Errorf("it has not finished: %+v", l.Status())
 	}
 }

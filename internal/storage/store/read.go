@@ -17,8 +17,14 @@ type Placement struct {
 }
 
 // Header returns any header from 1 to the tip. Headers are kept for good.
+// During a rebuild it returns those that are linked to the last commit so far, since a peer's rebuild may wait for one.
 func (s *Store) Header(height uint64) (*chain.Header, error) {
-	return read(s, func() (*chain.Header, error) { return s.header(height) })
+	return read(s, func() (*chain.Header, error) {
+		if r := s.rebuild.Load(); r != nil && r.hasLinked(height) {
+			return s.index.header(height)
+		}
+		return s.header(height)
+	})
 }
 
 // Proof returns a header with its certificate, or [ErrPruned] below [Bounds.Kept].

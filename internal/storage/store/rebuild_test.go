@@ -16,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 var smallArchive = Options{Archive: true, SegmentBytes: smallSegments.SegmentBytes}
@@ -489,9 +488,6 @@ func TestARebuildNeedsNoPeerForTheHeadersOfPrunedOrSkippedBlocks(t *testing.T) {
 
 // Both nodes have lost their index. Each has one damaged header, of which the other has an intact copy.
 func TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack(t *testing.T) {
-	if known.Open(t, 123, "still waits for header") {
-		return
-	}
 	const tip = 3*entriesPerFile + 100
 	c := newHistory(1)
 	for range tip {
@@ -520,6 +516,24 @@ func TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack(t *testing.T) {
 	for i, s := range stores {
 		if progress, rebuilding := s.Rebuilding(); rebuilding {
 			t.Errorf("store %d still waits for header %d", i, progress.Missing.Height)
+		}
+	}
+}
+
+func TestARebuildShowsOnlyTheHeadersThatAreLinkedToItsLastCommit(t *testing.T) {
+	const gap, tip = 20, 30
+	c := newHistory(1)
+	fs, _ := c.filled(t, smallArchive, tip)
+	ok(t, DiscardIndex(fs, testDir))
+	spoilEntries(t, c, fs, gap)
+	s := c.open(t, fs, smallArchive)
+	for range 10 {
+		ok(t, s.StepRebuild())
+	}
+	for height := range uint64(tip + 2) {
+		h, err := s.Header(height)
+		if linked := gap < height && height <= tip; linked && (err != nil || h.Hash() != c.blocks[height].Hash()) || !linked && !errors.Is(err, ErrNotFound) {
+			t.Errorf("header %d: %v", height, err)
 		}
 	}
 }
