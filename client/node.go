@@ -201,7 +201,7 @@ func (n Node) get(ctx context.Context, path string) (*http.Response, error) {
 // do returns a response only if its status is 200. The body may still be read after that, so it must not be the caller's memory.
 func (n Node) do(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
 	var sent atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(true) }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(true) }})
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

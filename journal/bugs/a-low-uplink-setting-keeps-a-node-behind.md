@@ -10,8 +10,8 @@
 
 **Cause.** Once a node's other traffic exceeded its setting, sync got 21% of the setting, whatever the chain's rate. Nothing compared the setting with the genesis.
 
-**Fix.** A node that has sent more than its setting for 10 s knows that the setting is false. For the next 10 s sync gets half as much as its other messages, which on a validator is one and a half times the chain's rate.
+**Fix.** A node that has sent more than its setting for 10 s knows that the setting is false. For the next 10 s sync gets as much as its other messages. A tester who attacked the first fix, which gave it half as much, found that a follower then came within a few blocks and no nearer.
 
 What is left is a setting that the node's traffic nearly fills and does not exceed. Its sender cannot tell that from a true one without sending more, which would delay votes where it is true. The third test shows it, and is expected to fail.
 
-**Cost.** On a link that is full, and faster than its setting, sync can take a third of it and not a fifth of the setting.
+**Cost.** On a link that is full, and faster than its setting, sync can take half of it and not a fifth of the setting.

@@ -55,7 +55,7 @@ func expectToOutrun(t *testing.T, chainRate int) {
 func TestSyncGetsMoreOnlyWhileTheSettingIsShownToBeFalse(t *testing.T) {
 	const speed, seconds = 12_500_000, 30
 	link, now := NewUplink(speed), time.Unix(1, 0)
-	for _, phase := range []struct{ otherPercent, want int }{{75, 21}, {300, 150}, {60, 25}} {
+	for _, phase := range []struct{ otherPercent, want int }{{75, 21}, {300, 300}, {60, 25}} {
 		synced := 0
 		for ms := range 2 * seconds * 1000 {
 			if now = now.Add(time.Millisecond); ms == seconds*1000 {
