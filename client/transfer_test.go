@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 // postThroughSockets posts eight blobs, the last of them late. Each body vanishes into its socket within a second, and then takes as long as drain says.
 // It returns how many were sent, and how long it all took.
-func postThroughSockets(ctx context.Context, t *testing.T, n *apitest.Network, status, late time.Duration, drain func(isFirstNode bool) time.Duration) (sent int, took time.Duration) {
+func postThroughSockets(ctx context.Context, t *testing.T, n *apitest.Network, status, late time.Duration, drain func(isFirstNode bool) time.Duration, meanwhile ...func(context.Context, *client.Client)) (sent int, took time.Duration) {
 	var mu sync.Mutex
 	first, began := n.Add(), time.Now()
 	link := transport(func(r *http.Request) (*http.Response, error) {
@@ -45,6 +46,13 @@ func postThroughSockets(ctx context.Context, t *testing.T, n *apitest.Network, s
 		}
 	})
 	c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{first.URL, n.Add().URL, n.Add().URL}, HTTP: &http.Client{Transport: link}}))
+	var others sync.WaitGroup
+	defer others.Wait()
+	posting, stop := context.WithCancel(ctx)
+	defer stop()
+	for _, work := range meanwhile {
+		others.Go(func() { work(posting, c) })
+	}
 	var posts sync.WaitGroup
 	for i := range 8 {
 		posts.Go(func() {
@@ -84,6 +92,27 @@ func TestBodiesThatDrainUnseenAreNotAllSentAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadsDoNotMakeAClientSendDrainingBodiesAgain(t *testing.T) {
+	if known.Sometimes(t, 89, "were sent") {
+		return
+	}
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		sent, _ := postThroughSockets(ctx, t, n, time.Second, 3*time.Second, func(isFirstNode bool) time.Duration {
+			if isFirstNode {
+				return 8500 * time.Millisecond
+			}
+			return 6 * time.Second
+		}, func(ctx context.Context, c *client.Client) {
+			for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+				_, _ = c.Block(ctx, 1)
+			}
+		})
+		if sent > 10 {
+			t.Errorf("8 posts were sent %d times", sent)
+		}
+	})
 }
 
 func TestANodeThatCrawlsAndThenHoldsEveryPostIsSoonLeft(t *testing.T) {

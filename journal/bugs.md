@@ -852,9 +852,9 @@ and the proposer's shards waited behind them in the same lane. Thirteen validato
 
 ## The bound on work had no term for what a restart forgets
 
-- **Symptom:** seed 1743 exceeded the bound on work by 0.5%, once a change to recovery had given it another path. A validator lost its power three times before its turn came.
+- **Symptom:** seed 1743 exceeded the bound on work by up to 19%, once a change to recovery had given it another path. A validator lost its power three times before its turn came.
 - **Cause:** the check. A proposer fetches posts before its turn and holds them in memory, so each life fetched the same ones again. The bound allowed for that once, however often the validator started.
-- **Fix:** each restart adds what the ended life had really fetched, up to one turn's worth. For a validator that never restarts the bound is unchanged, and so is the node.
+- **Fix:** each restart adds what the ended life had really fetched, up to one turn's worth, as far as a later life fetches those blobs again. For a validator that never restarts the bound is unchanged, and so is the node. An independent review found the old check wrong, and made the new one this narrow.
 - **Test:** that seed, which is among those of `make test`.
 
 ## A peer that announced blocks could stop another's sync for good

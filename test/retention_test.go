@@ -14,6 +14,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -228,6 +229,35 @@ func TestTwoKeepersRefillEachOther(t *testing.T) {
 	serves(second)
 	n.Kill(first, second)
 	n.Must(errors.Join(verify(t, first), verify(t, second)))
+}
+
+// Only the holder has the block, and only the twin lists the holder.
+func TestAKeeperDeniesNothingThatItsTwinStillSeeks(t *testing.T) {
+	t.Parallel()
+	if known.Sometimes(t, 215, "has denied a blob") {
+		return
+	}
+	n := harness.New(t, harness.Size(4, 2), withRetention(shortWindow))
+	twin, keeper, holder := n.Validators[3], n.Followers[0], n.Followers[1]
+	for _, p := range []*devnet.Process{twin, keeper, holder} {
+		n.Configure(p, func(c *home.Config) { c.Storage.Keep.Duration = time.Hour })
+	}
+	h, err := home.Load(holder.Dir)
+	n.Must(err)
+	n.Configure(twin, func(c *home.Config) { c.Contacts = append(c.Contacts, home.ContactOf(h.Self())) })
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
+	n.Kill(twin, keeper)
+	old := n.Post(holder, "old", harness.RandomBytes(1000))[0]
+	waitExpired(n, n.All[0], old.Height+25)
+	n.Kill(holder)
+	n.Start(twin, keeper)
+	n.WaitReady(twin, keeper)
+	for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(100 * time.Millisecond) {
+		if _, err := harness.Client(keeper).Blob(t.Context(), old.Commitment); !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("%s has denied a blob that its twin still seeks: %v", keeper.Name, err)
+		}
+	}
 }
 
 func TestAStallLongerThanTheWindow(t *testing.T) {

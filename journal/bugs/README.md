@@ -93,7 +93,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [86](revoked-token-went-on-posting.md) | A node went on signing a payload's pieces after its token was revoked | fixed |
 | [87](payload-waited-for-room-in-an-outage.md) | In an outage, a payload that waited for room got its 503 late | fixed |
 | [88](a-small-share-could-never-post-a-payload.md) | A token with a small share could never post a payload | fixed |
-| [89](a-slow-link-was-filled-with-copies.md) | On a slow link, three nodes failed where one succeeded | fixed |
+| [89](a-slow-link-was-filled-with-copies.md) | On a slow link, three nodes failed where one succeeded | partly fixed |
 | [90](a-wrong-genesis-claimed-an-empty-store.md) | One start with a wrong genesis made a new node refuse the right one | fixed |
 | [91](setup-could-not-be-run-again-after-a-full-disk.md) | `keygen`, `genesis` and `join` could not be run again after a full disk | fixed |
 | [92](tiny-batches-outlasted-their-round.md) | A block of many tiny batches outlasted its round | fixed |
@@ -190,3 +190,5 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [204](a-store-with-only-shelves-started-as-empty.md) | A store that had its blobs on shelves started as empty | fixed |
 | [205](a-filled-block-hid-lost-entries.md) | A filled block hid lost entries of the catalog | fixed |
 | [213](giving-up-blocks-stranded-half-of-the-validators.md) | Giving up blocks stranded half of the validators | fixed |
+| [214](a-named-block-kept-the-abandoned-record.md) | Naming a block of the chosen branch kept a validator's record of the abandoned one | fixed |
+| [215](a-keeper-gave-up-before-its-twin.md) | A keeper said 410 while its twin was still searching | open |

@@ -9,6 +9,6 @@
 
 **Cause.** A node jumps only to a block whose parent a certified tip shows to have expired. The tip that had shown it was among the blocks that were given up, and the blocks below were on no disk.
 
-**Fix.** The procedure has one more step: such a node gets a copy of the store that has the most blocks. The test follows it, and halts without it. The node is unchanged: if it jumped without that proof, a liar could make it skip blocks that have not expired.
+**Fix.** The procedure now has such a node get a copy of the store that has the most blocks. A tester who followed that step found that it picked the damaged follower's, so the store of a node that cannot supply its blocks is moved away first. The test follows both steps, and halts without the copy. The node is unchanged: if it jumped without that proof, a liar could make it skip blocks that have not expired.
 
 **Cost.** The operator copies a store, of up to a window's blobs, to each such node.

@@ -61,6 +61,24 @@ func TestTheChainGoesOnIfTheShorterBranchIsChosen(t *testing.T) {
 	forked(t, 6, 12).keepTheOriginal(12, 0, 1, 2)
 }
 
+// The named block is as high as the abandoned branch, or nearly, but no block of the validators that signed there.
+func TestANamedBlockKeepsNoRecordOfTheAbandonedBranch(t *testing.T) {
+	for original := uint64(6); original < 10; original++ {
+		for other := original; other < original+3; other++ {
+			t.Run(fmt.Sprint(original, " against ", other), func(t *testing.T) {
+				w := forked(t, original, other)
+				w.start(3)
+				proof, err := w.machines[3].store.Proof(original)
+				w.must(err)
+				w.stop(3)
+				w.chosen, err = w.CertifyCommit(proof)
+				w.must(err)
+				w.keepTheOriginal(other, 0, 1, 2)
+			})
+		}
+	}
+}
+
 // The fourth validator is silent on the abandoned branch alone, so a turn that is its own on the original is another's there.
 func TestAStreamOfTheAbandonedBranchIsNotSentAgain(t *testing.T) {
 	turns, end := proposers.New(running(t).Genesis), uint64(30)

@@ -36,7 +36,7 @@ type demand struct {
 	block      int // bytes of a full block of the run's largest blobs
 	posted     int // bytes of its followers' posts, each once for each session
 	greetings  int // bytes of one commit for each session, and of one recollection from each peer for each of its starts
-	forgotten  int // bytes that it had fetched before a restart, up to what it may fetch ahead, for each restart
+	forgotten  int // bytes that it had fetched before a restart, up to what it may fetch ahead, for each restart, as far as it has fetched them again
 }
 
 // workBound returns how many bytes an honest validator may have received from honest peers, sync apart.
@@ -71,8 +71,21 @@ type account struct {
 	life          *process // that received the last frame
 	fetched       int      // bytes of blobs and stripes, in that life
 	forgotten     int
+	refetched     int                     // bytes of blobs that an earlier life had fetched, and of their stripes
+	firstLife     map[chain.Hash]*process // to fetch each blob
 	posts         map[handover]bool
 	greeted       map[greeting]bool
+}
+
+// fetchedIn returns the blob that a frame carries, whole or as a stripe.
+func fetchedIn(f *frame) (blob chain.Hash, ok bool) {
+	switch m := f.message.(type) {
+	case *wire.Blob:
+		return m.Blob.Commitment(), true
+	case *wire.Stripe:
+		return m.Commitment, true
+	}
+	return blob, false
 }
 
 // greeting is an occasion for which the bound allows one frame with whole certificates, whether or not
@@ -130,7 +143,7 @@ type handover struct {
 func newMeter(w *world) *meter {
 	m := &meter{world: w, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Genesis)}
 	for range w.powers {
-		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handover]bool{}, greeted: map[greeting]bool{}})
+		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handover]bool{}, greeted: map[greeting]bool{}, firstLife: map[chain.Hash]*process{}})
 	}
 	return m
 }
@@ -185,8 +198,12 @@ func (m *meter) received(s *socket, f *frame) {
 	if a.life != s.owner { // Posts that were fetched for a turn are only in memory, so the next life must fetch them again.
 		a.life, a.fetched, a.forgotten = s.owner, 0, a.forgotten+min(a.fetched, turnsAhead*turnBlocks*block)
 	}
-	if f.kind == wire.KindBlob || f.kind == wire.KindStripe {
-		a.fetched += f.size
+	if blob, ok := fetchedIn(f); ok {
+		if a.fetched += f.size; a.firstLife[blob] == nil {
+			a.firstLife[blob] = a.life
+		} else if a.firstLife[blob] != a.life {
+			a.refetched += f.size
+		}
 	}
 	a.received += f.size
 	a.byKind[f.kind] += f.size
@@ -198,7 +215,7 @@ func (m *meter) received(s *socket, f *frame) {
 	}
 	d := demand{
 		validators: len(w.powers), elapsed: w.now, rounds: len(m.rounds), turns: a.turns,
-		named: m.named, block: block, posted: a.posted, greetings: a.greetings, forgotten: a.forgotten,
+		named: m.named, block: block, posted: a.posted, greetings: a.greetings, forgotten: min(a.forgotten, a.refetched),
 	}
 	bound := workBound(d)
 	if m.peak = max(m.peak, float64(a.received)/float64(bound)); a.received > bound && w.boundsWork && !w.isOver() {

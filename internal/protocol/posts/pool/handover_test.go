@@ -294,3 +294,13 @@ func TestAStandbyThatIsCatchingUpRefusesAPost(t *testing.T) {
 		t.Errorf("it has not taken the post, and answers %v", refusal)
 	}
 }
+
+func TestAStandbyThatIsHoursBehindRefusesAPostToo(t *testing.T) {
+	n := newNode(t)
+	n.CatchingUp = true
+	n.Time = n.Time.Add(3 * time.Hour)
+	refusal := n.Adopt(n, standbys[0], n.Signed(n.Key, 3*time.Hour, refs), &wire.Post{Blobs: blobs})
+	if refusal == nil || refusal.ID != order.ID(n.Key.Public(), refs) {
+		t.Errorf("it has not taken the post, and answers %v", refusal)
+	}
+}
