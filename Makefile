@@ -6,10 +6,10 @@ MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
 CORES := $(shell nproc)
 # How many of the steps that need no real clock run at once. Each can use every core, but none does throughout.
 JOBS := $(shell echo $$(($(CORES) / 8 + 1)))
-# The tests with real clocks mostly wait. With 16 cores or more, the simulator meanwhile gets an eighth of them, at the lowest priority.
-BESIDE := $(shell [ $(CORES) -lt 16 ] || echo GOMAXPROCS=$$(($(CORES) / 8)) nice -n 19)
+# The tests with real clocks mostly wait. With 16 cores or more, the simulator meanwhile gets a quarter of them, at the lowest priority.
+BESIDE := $(shell [ $(CORES) -lt 16 ] || echo GOMAXPROCS=$$(($(CORES) / 4)) nice -n 19)
 
-.PHONY: build test lint timed unit modules long simulated exhaustive raced planted attacked checked blackbox mutants tools
+.PHONY: build test lint timed unit modules long simulated untagged exhaustive raced planted attacked checked blackbox mutants tools
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -18,7 +18,7 @@ build:
 test:
 	$(MAKE) -j1 tools lint
 	$(MAKE) -j$(if $(BESIDE),2,1) -O timed simulated SIMULATOR='$(BESIDE)'
-	$(MAKE) -j$(JOBS) -O exhaustive planted raced checked attacked
+	$(MAKE) -j$(JOBS) -O raced checked untagged exhaustive planted attacked
 
 # The steps with real processes and clocks, one at a time.
 timed:
@@ -63,10 +63,12 @@ modules:
 long:
 	go test -tags long -count=1 -timeout 60m ./test
 
-# The tag changes the sizes of the simulator's tests, so they run without it too.
 simulated:
 	$(SIMULATOR) go test -tags long -count=1 -timeout 60m ./internal/lab/sim
-	$(SIMULATOR) go test -count=1 -timeout 60m ./internal/lab/sim
+
+# The tag changes the sizes of the simulator's tests, so they run without it too.
+untagged:
+	go test -count=1 -timeout 60m ./internal/lab/sim
 
 exhaustive:
 	go test -tags long -count=1 -timeout 60m \
