@@ -329,3 +329,21 @@ On the record of seed 27 the self-test caught 64 of 64 lies. The short run has t
 
 In seed 34 it did not recognize 25 masked pieces and 6 longer manifests (P5), and so missed the pieces of all four payloads that got a receipt (the others). All 94 reads of a payload that got 200 had the right bytes.
 Its check of B5, which counts from W3, held in that run. For seed 35 it was given the change of format in `92dec07`, and nothing else.
+
+**With those fixes merged,** on eight new seeds that cover all settings. Each ran once, four at a time on six cores each. None broke a promise, left one unjudged, or had a fork, a lost blob or a wrong byte.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken |
+|---|---|---|---|---|---|---|---|---|
+| `1b1227a` | 40 | steady, 18 d, single | 351 | 6280 | 108906 | 274 | 2.1 s | None |
+| `1b1227a` | 41 | eager, 18 d, single | 630 | 6374 | 124167 | 259 | 2.1 s | None |
+| `1b1227a` | 42 | steady, 1 min, single | 319 | 7012 | 77428 | 259 | 0.5 s | None, but B5 falls short (157) |
+| `1b1227a` | 43 | eager, 1 min, single | 380 | 6636 | 80093 | 245 | 1.6 s | None, but B5 falls short (157) |
+| `1b1227a` | 44 | steady, 18 d, spread | 355 | 6352 | 109309 | 280 | 15.0 s | None |
+| `1b1227a` | 45 | eager, 18 d, spread | 653 | 5920 | 125067 | 262 | 19.4 s | None |
+| `1b1227a` | 46 | steady, 1 min, spread | 322 | 7056 | 77984 | 262 | 4.8 s | None, but B5 falls short (157) |
+| `1b1227a` | 47 | eager, 1 min, spread | 407 | 6862 | 83738 | 264 | 7.0 s | None, but B5 falls short (157) |
+
+- **B5, in seeds 42, 43, 46 and 47: [bug 157](bugs/blobs-outlive-their-window.md),** in four, five, six and one reads. So every run with expiry showed it.
+- The runs with 18 days did not exercise W2 and W3. The others exercised all 49 promises.
+- Why seeds 44 to 47 were shorter of CPU is not known. No lateness was excused by it.
+- On the record of seed 42 the self-test caught 65 of 65 lies.
