@@ -236,6 +236,19 @@ In the last 18 runs both used a reserved share, with the same limit.
 Not covered: power loss, validators that sign twice, a quorum with wrong clocks, damaged files, changes to the registry, a post's age after a 503, a long-lived `Client`, `max_blobs` above six, and more than ten validators.
 The nodes shared cores, so none of these times is a measurement.
 
+## The reviews' cases, run again
+
+Testers who had written none of the fixes ran the cases that first showed bugs 1 to 91 again: those of bugs 26 to 28, 44 to 48 and 51 on `6f8e48d`, and the other 96 on `b5293ce`. Bugs 75 to 78 have none.
+
+- **Still open:** 54 in six runs of six, and one of the two cases of 47. Both are in the known issues.
+- **Called fixed, and not:** 89 failed in some runs, and the case of 36 no longer reached its fault, which hid [bug 213](bugs/giving-up-blocks-stranded-half-of-the-validators.md). Both were mended afterwards, 89 only in part.
+- **Ported, and then passed:** cases of 9, 16, 26, 29, 44, 45, 65, 66 and 70. That of 16 took any second jump for a loss, and was written anew with real processes. That of 66 gained the runbook's "Giving up blocks". The others had stopped building or running.
+- All others passed as they stood.
+
+At `1b1227a` the simulator passed 5,000 seeds from 31,000,001. The long runs have not been repeated on the fixes: 50,000 seeds, half an hour of chaos, and 120 validators as processes.
+
+`TestChaos` is close to its limit. Its storm takes 77 to 87 s, at `6dca25a` as after the fixes, and any command in a test gets 90. On a busy machine it was once killed for that. The limit is unchanged.
+
 ## The black box
 
 The earlier checks were thrown away after use. [This one](../docs/testing.md#the-black-box) is kept, with [the list](../docs/promise-list.md) that it judges by. Its authors wrote none of the node.
