@@ -6,8 +6,8 @@ MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
 CORES := $(shell nproc)
 # How many of the steps that need no real clock run at once. Each can use every core, but none does throughout.
 JOBS := $(shell echo $$(($(CORES) / 8 + 1)))
-# The tests with real clocks mostly wait. With 16 cores or more, the simulator meanwhile gets a quarter of them, at the lowest priority.
-BESIDE := $(shell [ $(CORES) -lt 16 ] || echo GOMAXPROCS=$$(($(CORES) / 4)) nice -n 19)
+# The tests with real clocks mostly wait. With 16 cores or more, the simulator meanwhile gets an eighth of them, at the lowest priority.
+BESIDE := $(shell [ $(CORES) -lt 16 ] || echo GOMAXPROCS=$$(($(CORES) / 8)) nice -n 19)
 
 .PHONY: build test lint timed unit modules long simulated untagged exhaustive raced planted attacked checked blackbox mutants tools
 
