@@ -46,10 +46,7 @@ func TestOneSlowNodeOfThreeDoesNotCostFollowItsBlobs(t *testing.T) {
 			defer cancel()
 			dawdling := func(r *http.Request) (*http.Response, error) {
 				if strings.Contains(r.URL.Path, "/blobs/") {
-					select {
-					case <-time.After(delay):
-					case <-r.Context().Done():
-					}
+					sleep(r.Context(), delay)
 				}
 				return n.HTTP.Transport.RoundTrip(r)
 			}
@@ -194,10 +191,8 @@ type pacedEvents struct {
 func (p *pacedEvents) Read(into []byte) (n int, err error) {
 	if len(p.rest) == 0 {
 		if p.rest, err = p.lines.ReadBytes('\n'); bytes.HasPrefix(p.rest, []byte("data: ")) {
-			select {
-			case <-time.After(time.Until(p.due)):
-			case <-p.ctx.Done():
-				return 0, p.ctx.Err()
+			if err := sleep(p.ctx, time.Until(p.due)); err != nil {
+				return 0, err
 			}
 			p.due = time.Now().Add(p.gap)
 		}
@@ -258,11 +253,13 @@ func TestALiarAndANodeThatWasJustCutOffPassOffNoOldRegistry(t *testing.T) {
 	})
 }
 
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
+// sleep waits for d, or until ctx ends. It must not use a timer's channel: a goroutine runs such a timer itself
+// if it is already due, and Go's race detector crashes when two goroutines of one bubble do that at once.
+func sleep(ctx context.Context, d time.Duration) error {
+	slept, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	<-slept.Done()
+	return ctx.Err()
 }
 
 func TestNoReceiptThatHadRunOutSettlesAPost(t *testing.T) {

@@ -38,12 +38,10 @@ func postThroughSockets(ctx context.Context, t *testing.T, n *apitest.Network, s
 		} else if isFirstNode {
 			delay = status
 		}
-		select {
-		case <-time.After(delay):
-			return n.HTTP.Transport.RoundTrip(r)
-		case <-r.Context().Done():
-			return nil, r.Context().Err()
+		if err := sleep(r.Context(), delay); err != nil {
+			return nil, err
 		}
+		return n.HTTP.Transport.RoundTrip(r)
 	})
 	c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{first.URL, n.Add().URL, n.Add().URL}, HTTP: &http.Client{Transport: link}}))
 	var others sync.WaitGroup

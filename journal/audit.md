@@ -252,6 +252,9 @@ At `1b1227a` the simulator passed 5,000 seeds from 31,000,001. The long runs hav
 One run of `make test` gave the simulator a quarter of the cores beside the tests with real clocks, and not an eighth. Eleven of those tests failed, and most packages took two or three times as long as usual; a load generator sent its posts 25 s late.
 The machine's host was also taking processor time away, so the cause is not certain. The share is an eighth again, with which the same code had passed. The second slots that the benchmark's tests then reported were on their stand-in for a chain, and not on a node.
 
+In the next run Go's race detector crashed in `TestBodiesThatDrainUnseenAreNotAllSentAgain`, as it then did in about two thirds of the batches of that test and its two neighbours. Their link waited on timers' channels that were already due, which several goroutines of one bubble then ran at once.
+The client's tests now wait for the same times through a context, and 39 batches of 39 passed. No limit or assertion changed. Nobody else has reviewed that change.
+
 ## The black box
 
 The earlier checks were thrown away after use. [This one](../docs/testing.md#the-black-box) is kept, with [the list](../docs/promise-list.md) that it judges by. Its authors wrote none of the node.
