@@ -9,6 +9,7 @@ import (
 // polka, lets validators lock the header. One of precommits commits it.
 type Certificate struct {
 	Position
+	Era        Era
 	Digest     Hash
 	Signers    Set
 	Signatures []Signature // in the order of Signers
@@ -18,16 +19,23 @@ type Certificate struct {
 func (c *Certificate) Votes() []Statement {
 	votes := make([]Statement, 0, len(c.Signatures))
 	for signer := range c.Signers.All() {
-		votes = append(votes, Statement{c.Position, c.Digest, signer, c.Signatures[len(votes)]})
+		votes = append(votes, Statement{c.Position, c.Era, c.Digest, signer, c.Signatures[len(votes)]})
 	}
 	return votes
 }
 
+// Overrules reports whether c was made under an order that came after another certificate, and covers its height.
+func (c *Certificate) Overrules(other *Certificate) bool {
+	return other != nil && c.Era.Overrules(other.Era, other.Height)
+}
+
 // Append adds c's encoding to b:
 //
-//	height u64 | round u32 | step u8 | 0 u8 | digest 32 | length u8 | signers | signatures, 64 each
+//	height u64 | round u32 | step u8 | 0 u8 | era | digest 32 | length u8 | signers | signatures, 64 each
+//
+// The era is as in [Statement.Append].
 func (c *Certificate) Append(b []byte) []byte {
-	b = c.Signers.append(appendClaim(b, c.Position, c.Digest))
+	b = c.Signers.append(appendClaim(b, c.Position, c.Era, c.Digest))
 	for _, sig := range c.Signatures {
 		b = append(b, sig[:]...)
 	}
@@ -37,7 +45,8 @@ func (c *Certificate) Append(b []byte) []byte {
 // DecodeCertificate is the inverse of [Certificate.Append]. The result does not refer to data.
 func DecodeCertificate(data []byte) (*Certificate, error) {
 	return decode(data, "certificate", func(r *reader) *Certificate {
-		c := &Certificate{Position: r.position(), Digest: r.hash(), Signers: r.set()}
+		at, era := r.position()
+		c := &Certificate{Position: at, Era: era, Digest: r.hash(), Signers: r.set()}
 		c.Signatures = readList(r, c.Signers.Len(), (*reader).signature)
 		return c
 	})

@@ -60,19 +60,25 @@ func (p Position) String() string {
 // guard, one test for equivocation and one kind of evidence.
 type Statement struct {
 	Position
+	Era       Era
 	Digest    Hash
 	Signer    int
 	Signature Signature
 }
 
-// SignStatement signs without any guard. A node signs through its signer.
+// SignStatement is [Genesis.SignInEra] for a chain that has had no order.
 func (g *Genesis) SignStatement(key PrivateKey, at Position, digest Hash) Statement {
-	return Statement{at, digest, g.IndexOf(key.Public()), g.Sign(key, "statement", appendClaim(nil, at, digest))}
+	return g.SignInEra(key, at, 0, digest)
+}
+
+// SignInEra signs without any guard. A node signs through its signer.
+func (g *Genesis) SignInEra(key PrivateKey, at Position, era Era, digest Hash) Statement {
+	return Statement{at, era, digest, g.IndexOf(key.Public()), g.Sign(key, "statement", appendClaim(nil, at, era, digest))}
 }
 
 // VerifyStatement checks that s was signed by the validator that it names.
 func (g *Genesis) VerifyStatement(s Statement) error {
-	if err := g.Verify(s.Signer, "statement", appendClaim(nil, s.Position, s.Digest), s.Signature); err != nil {
+	if err := g.Verify(s.Signer, "statement", appendClaim(nil, s.Position, s.Era, s.Digest), s.Signature); err != nil {
 		return fmt.Errorf("%w on %s", err, s.Position)
 	}
 	return nil
@@ -87,42 +93,57 @@ func (g *Genesis) verifyTogether(statements []Statement) bool {
 		if s.Signer < 0 || s.Signer >= len(g.keys) {
 			return false
 		}
-		if i == 0 || s.Position != statements[i-1].Position || s.Digest != statements[i-1].Digest {
-			signed = g.signedBytes("statement", appendClaim(nil, s.Position, s.Digest))
+		if i == 0 || s.Position != statements[i-1].Position || s.Era != statements[i-1].Era || s.Digest != statements[i-1].Digest {
+			signed = g.signedBytes("statement", appendClaim(nil, s.Position, s.Era, s.Digest))
 		}
 		batch.AddExpandedWithOptions(g.keys[s.Signer], signed, statements[i].Signature[:], zip215)
 	}
 	return batch.VerifyBatchOnly(nil)
 }
 
-// Conflicts reports whether s and other, if both verify, prove their signer faulty.
+// Conflicts reports whether s and other, if both verify, prove their signer faulty. An order lets it sign a position again.
 func (s Statement) Conflicts(other Statement) bool {
-	return s.Signer == other.Signer && s.Position == other.Position && s.Digest != other.Digest
+	return s.Signer == other.Signer && s.Position == other.Position && s.Era == other.Era && s.Digest != other.Digest
 }
 
 // Append adds s's encoding to b. The signature covers the fields before the signer.
 //
-//	height u64 | round u32 | step u8 | index u8 | digest 32 | signer u16 | signature 64
+//	height u64 | round u32 | step u8 | index u8 | era | digest 32 | signer u16 | signature 64
+//
+// Era 0 takes no bytes. Any other is a u64, and the top bit of the step is then set.
 func (s Statement) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint16(appendClaim(b, s.Position, s.Digest), uint16(s.Signer))
+	b = binary.BigEndian.AppendUint16(appendClaim(b, s.Position, s.Era, s.Digest), uint16(s.Signer))
 	return append(b, s.Signature[:]...)
 }
 
 // DecodeStatement is the inverse of [Statement.Append].
 func DecodeStatement(data []byte) (Statement, error) {
 	return decode(data, "statement", func(r *reader) Statement {
-		return Statement{r.position(), r.hash(), r.validator(), r.signature()}
+		at, era := r.position()
+		return Statement{at, era, r.hash(), r.validator(), r.signature()}
 	})
 }
 
-func appendClaim(b []byte, at Position, digest Hash) []byte {
+// hasEra is the bit of an encoded step that announces an era.
+const hasEra = 1 << 7
+
+func appendClaim(b []byte, at Position, era Era, digest Hash) []byte {
 	b = binary.BigEndian.AppendUint64(b, at.Height)
 	b = binary.BigEndian.AppendUint32(b, uint32(at.Round))
-	return append(append(b, byte(at.Step), byte(at.Index)), digest[:]...)
+	if era == 0 {
+		b = append(b, byte(at.Step), byte(at.Index))
+	} else {
+		b = binary.BigEndian.AppendUint64(append(b, byte(at.Step)|hasEra, byte(at.Index)), uint64(era))
+	}
+	return append(b, digest[:]...)
 }
 
-func (r *reader) position() Position {
-	p := Position{r.uint64(), r.round(), Step(r.uint8()), int(r.uint8())}
+func (r *reader) position() (p Position, era Era) {
+	p = Position{r.uint64(), r.round(), Step(r.uint8()), int(r.uint8())}
+	if p.Step&hasEra != 0 {
+		p.Step, era = p.Step&^hasEra, Era(r.uint64())
+		r.require(era > 0)
+	}
 	r.require(p.Step >= Open && p.Step <= Pass && (p.Index == 0 || p.Step == Part))
-	return p
+	return p, era
 }

@@ -55,10 +55,10 @@ func (g *Genesis) Assemble(h *Header, votes []Verified) (Certified, error) {
 	if len(votes) == 0 {
 		return Certified{}, errors.New("a certificate needs votes")
 	}
-	c := &Certificate{Position: votes[0].statement.Position, Digest: votes[0].statement.Digest}
+	c := &Certificate{Position: votes[0].statement.Position, Era: votes[0].statement.Era, Digest: votes[0].statement.Digest}
 	for i, v := range votes {
 		vote := v.statement
-		if vote.Position != c.Position || vote.Digest != c.Digest || i > 0 && vote.Signer <= votes[i-1].statement.Signer {
+		if vote.Position != c.Position || vote.Era != c.Era || vote.Digest != c.Digest || i > 0 && vote.Signer <= votes[i-1].statement.Signer {
 			return Certified{}, fmt.Errorf("the votes for %s are not alike, or not in order", c.Position)
 		}
 		c.Signers.Add(vote.Signer)
@@ -164,6 +164,8 @@ func (g *Genesis) VerifyProposal(proposer int, seal Statement, h *Header, attach
 		return Proposal{}, errors.New("a header from another round or proposer is proposed without a polka")
 	case again && attached.Round >= seal.Round:
 		return Proposal{}, errors.New("a header is proposed again with a polka that is not from an earlier round")
+	case again && attached.Era != seal.Era:
+		return Proposal{}, errors.New("a header is proposed again with a polka of another era")
 	case !again && attached != nil && (attached.Step != Precommit || attached.Height+1 != h.Height || attached.Digest != h.Parent):
 		return Proposal{}, errors.New("a fresh header comes with a certificate that is not its parent's commit")
 	}

@@ -127,6 +127,7 @@ type Entry struct {
 // Certificate is a quorum of precommits for a block.
 type Certificate struct {
 	Round      int               `json:"round" doc:"In which the block was committed"`
+	Era        chain.Era         `json:"era,omitempty" doc:"Present if the block was committed under an order that settled a fork. The signatures cover it"`
 	Signers    []int             `json:"signers" doc:"In increasing order"`
 	Signatures []chain.Signature `json:"signatures" doc:"In the order of signers"`
 }
@@ -140,7 +141,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Registry: h.Registry,
 		Proposer: g.Validators[h.Proposer].Name, Round: h.Round,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
-		Certificate: Certificate{c.Round, members(c.Signers), c.Signatures},
+		Certificate: Certificate{c.Round, c.Era, members(c.Signers), c.Signatures},
 	}
 	for i, ref := range h.Blobs {
 		b.Blobs[i] = Entry{i, ref}
@@ -179,7 +180,7 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 	}
 	c := &chain.Certificate{
 		Position: chain.Position{Height: b.Height, Round: b.Certificate.Round, Step: chain.Precommit},
-		Digest:   b.Hash, Signers: signers, Signatures: b.Certificate.Signatures,
+		Era:      b.Certificate.Era, Digest: b.Hash, Signers: signers, Signatures: b.Certificate.Signatures,
 	}
 	return chain.Proof{Header: h, Certificate: c}, errors.Join(errHeard, errMissed, errSigners, encodable(h, c))
 }

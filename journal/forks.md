@@ -45,10 +45,25 @@ Stopping has a cost that we saw only while writing the runbook: the losing certi
 Such a node now follows the hash chain down from the first commit that it sees above that height, since only the chosen branch has one. A hash in the configuration would also protect a node that
 meets only the abandoned branch, but the operator would have to find and copy it, and it does not exist yet if the chosen branch is the shorter. Neither was needed for the repair of a block, whose header the node has.
 We later added `fork.chosen_block` after all, for [a node that is left on the abandoned branch](bugs/a-node-on-the-abandoned-branch-said-nothing.md). It is a commit from the evidence, since headers can be traced down from that.
-An abandoned branch that is *longer* still makes validators think that they are behind, so the runbook says to keep the longer branch.
+An abandoned branch that was *longer* still made validators think that they were behind, until there were [eras](#eras).
 
 ## Siblings, and why the long runs missed it
 
 The store's errors for a wrong parent in a commit and in a rebase were the same fork under other names; both now say "fork". An empty disk is a restore to height 0, and waits like one.
 The simulator and `barge chaos` keep lost disks under a third of the power, by design, so neither could get there. The scripts in `forks_test.go` now go beyond it, and
 every seed still fails if a node stops, which shows that liars within f cannot cause that.
+
+## Eras
+
+Bugs 35, 104, 142, 156 and 182 had one cause. Nothing that was signed said whether it came before or after the operator's order, so the code guessed by heights and times, and each guess had a hole.
+The order's height is now [part of what is signed](../docs/protocol.md#eras).
+
+| Choice | Why |
+|---|---|
+| The era is in the claim, and not in the header | Votes for nil and opens have no header, and they were replayed too |
+| It is carried, and not implied | A client or a new follower verifies every block with the genesis alone |
+| Era 0 signs the old bytes | A chain that never forks pays nothing, and its verifiers need no change |
+| It ends one height above the abandoned branch | Nothing above needs telling apart. If the longer branch is kept nothing changes, and a node that joins later can vote without the order |
+| No node learns an era from a peer | Only the operator gives up signatures. A commit of a later era is believed, as a quorum signed it, and the status names the missing order |
+| Locks do not cross an order | A lock would need its polka of the old era, which is what a liar replays. The operator stops every node and names the last block instead |
+| The order names the last block that is kept | Kept and abandoned blocks are both of the old era |

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -249,6 +250,56 @@ func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 	}
 	n.Start(n.All...)
 	recoverUntil(t, n, lost+3)
+}
+
+// This follows "Giving up blocks" to the letter. The first follower turns up later with the lost blocks, and the second never gets the order.
+func TestNoBlockThatWasGivenUpIsServedOrWaitedFor(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 2))
+	n.ExpectEvidence()
+	holder, stranger, backups := n.Followers[0], n.Followers[1], map[*devnet.Process]string{}
+	kept := n.Post(holder, "a", harness.RandomBytes(999))
+	n.WaitBlocks(2, n.All...)
+	n.Kill(n.All...)
+	for _, p := range n.Validators {
+		backups[p] = t.TempDir()
+		n.Must(p.Snapshot(backups[p]))
+	}
+	n.Start(harness.Without(n.All, stranger)...)
+	n.WaitReady(holder)
+	n.WaitBlocks(5, holder)
+	lost := n.Post(holder, "a", harness.RandomBytes(999))[0]
+	n.Kill(harness.Without(n.All, stranger)...)
+	var last client.Block
+	for p, backup := range backups {
+		n.Must(p.Restore(backup))
+		out, err := harness.Barge(t, "last-block", "--home", string(p.Dir))
+		var block client.Block
+		if n.Must(errors.Join(err, json.Unmarshal([]byte(out), &block))); block.Height > last.Height {
+			last = block
+		}
+	}
+	text, err := json.Marshal(last)
+	n.Must(err)
+	for _, p := range harness.Without(n.All, stranger) {
+		n.Must(os.WriteFile(p.Dir.Path("chosen.json"), text, 0o600))
+		n.Configure(p, func(c *home.Config) { c.Fork = home.Fork{SettledThrough: 100_000, ChosenBlock: "chosen.json"} })
+	}
+
+	n.Start(holder)
+	for _, path := range []string{"/v1/blobs/" + lost.Commitment.String(), fmt.Sprint("/v1/blocks/", lost.Height)} {
+		answer, err := http.Get(holder.API + path)
+		n.Must(err)
+		if answer.Body.Close(); answer.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("%s gets %s", path, answer.Status)
+		}
+	}
+	n.Start(n.Validators...)
+	expectExitForAFork(t, holder)
+	n.Must(errors.Join(os.RemoveAll(holder.Dir.Store()), os.RemoveAll(stranger.Dir.Store())))
+	n.Start(n.Followers...)
+	n.WaitReady(n.All...)
+	n.Check(append(kept, n.Post(stranger, "a", harness.RandomBytes(999))...), n.All...)
 }
 
 // This follows "Giving up blocks" with backups that are older than the window. Two validators have jumped to

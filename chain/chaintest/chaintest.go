@@ -13,6 +13,7 @@ type Network struct {
 	*chain.Genesis
 	Keys        []chain.PrivateKey // of the validators
 	OperatorKey chain.PrivateKey
+	Era         chain.Era // of the order under which certificates are made
 }
 
 // Key derives a key from a name. Anyone can do the same, so it is for tests only.
@@ -75,11 +76,11 @@ func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain
 
 // Certificate has just enough validators, from the first on, vote for h.
 func (n *Network) Certificate(h *chain.Header, round int, step chain.Step) *chain.Certificate {
-	c := &chain.Certificate{Position: chain.Position{Height: h.Height, Round: round, Step: step}, Digest: h.Hash()}
+	c := &chain.Certificate{Position: chain.Position{Height: h.Height, Round: round, Step: step}, Era: n.Era.At(h.Height), Digest: h.Hash()}
 	for i, power := 0, uint64(0); !n.IsQuorum(power); i++ {
 		power += n.Validators[i].Power
 		c.Signers.Add(i)
-		c.Signatures = append(c.Signatures, n.SignStatement(n.Keys[i], c.Position, c.Digest).Signature)
+		c.Signatures = append(c.Signatures, n.SignInEra(n.Keys[i], c.Position, c.Era, c.Digest).Signature)
 	}
 	return c
 }

@@ -82,6 +82,10 @@ func checkFork(out io.Writer, g *chain.Genesis, fork node.Fork) error {
 	if !forks.Conflict(known.Proof(), other.Proof()) {
 		return fmt.Errorf("these two alone prove nothing: the node found that they have different ancestors at height %d, by headers in its store", fork.Height)
 	}
+	if a, b := known.Certificate(), other.Certificate(); a.Overrules(b) || b.Overrules(a) {
+		fmt.Fprintln(out, "Proven: they cannot be in one chain. An order to settle a fork came between them, so nobody has signed twice.")
+		return nil
+	}
 	var both []string
 	for i := range known.Certificate().Signers.All() {
 		if other.Certificate().Signers.Has(i) {

@@ -39,7 +39,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [32](nitro-reads-took-a-gigabyte.md) | Strangers took a node past 1 GB with Nitro reads | fixed |
 | [33](stripes-piled-up-in-a-stall.md) | One liar grew a proposer's memory without bound during a stall | fixed |
 | [34](a-liar-undid-a-recovery.md) | A liar undid a recovery two blocks later | fixed |
-| [35](the-shorter-branch-halted-the-chain.md) | Choosing the shorter branch of a fork halted the chain | partly fixed |
+| [35](the-shorter-branch-halted-the-chain.md) | Choosing the shorter branch of a fork halted the chain | fixed |
 | [36](a-given-up-node-left-its-certificate.md) | A node that was given up left a certificate that halted the chain | fixed |
 | [37](a-trace-during-a-rebase-wedged-sync.md) | A trace during a rebase wedged sync | fixed |
 | [38](repaired-segments-were-never-pruned.md) | Repaired segments were never pruned | fixed |
@@ -141,7 +141,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [134](a-stalled-node-gave-a-payloads-receipt.md) | A stalled node gave a payload's receipt | fixed |
 | [140](flood-dated-ahead-was-not-proved.md) | A flood that dated its signatures ahead was not proved one | fixed |
 | [141](a-recovery-on-the-abandoned-branch-prevented-the-next.md) | A validator that was recovered on the abandoned branch could never vote on the shorter one | fixed |
-| [142](a-vote-of-the-abandoned-branch-looked-like-a-lost-disk.md) | Below a settled height, a liar makes a sound validator believe that it has lost its disk | open |
+| [142](a-vote-of-the-abandoned-branch-looked-like-a-lost-disk.md) | Below a settled height, a liar makes a sound validator believe that it has lost its disk | fixed |
 | [143](greedy-followers-kept-an-honest-one-behind.md) | Greedy followers kept an honest follower behind | fixed |
 | [144](a-peer-that-was-just-prompt-held-sync-back.md) | A peer that was only just prompt held sync back | partly fixed |
 | [147](the-oldest-posts-were-turned-away-after-an-outage.md) | The oldest posts were turned away after an outage | fixed |
@@ -153,7 +153,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [153](no-status-named-the-blocks-to-give-up.md) | No status named the height to give up if the signing logs were kept | fixed |
 | [154](a-floor-outlived-its-branch.md) | A floor of the abandoned branch kept validators out of the chosen one | fixed |
 | [155](an-order-to-disown-was-carried-out-again.md) | An order to disown dropped sound signing records, and the chain forked | fixed |
-| [156](a-node-on-the-abandoned-branch-said-nothing.md) | A node that was left on the abandoned branch served it, and did not say so | partly fixed |
+| [156](a-node-on-the-abandoned-branch-said-nothing.md) | A node that was left on the abandoned branch served it, and did not say so | fixed |
 | [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | open |
 | [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | partly fixed |
 | [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer could split a writer's batch, or change its order | fixed |
@@ -175,7 +175,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [178](a-backlog-can-outlast-twenty-seconds.md) | A minute's backlog can outlast twenty seconds | open |
 | [179](flooders-turns-in-a-row-delay-a-rollup.md) | Flooders' turns in a row delay a rollup | open |
 | [181](recovering-validators-disagreed-on-passing.md) | Validators that recovered together disagreed on passing, and the first block took minutes | partly fixed |
-| [182](a-second-restore-ignored-remembered-votes.md) | A quorum that was put back again below a settled height ignored its remembered votes, and forked | partly fixed |
+| [182](a-second-restore-ignored-remembered-votes.md) | A quorum that was put back again below a settled height ignored its remembered votes, and forked | fixed |
 | [187](a-block-that-had-waited-hid-a-pause.md) | A block that had waited in a socket hid a pause | fixed |
 | [193](a-follower-adopted-its-way-past-the-bound.md) | A follower filled a standby with posts that were there already | fixed |
 | [194](empty-blocks-made-up-an-outage.md) | Liars' empty blocks made up an outage whose backlog was still there | fixed |

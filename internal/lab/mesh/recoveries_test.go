@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -87,9 +86,6 @@ func TestARecoveredValidatorSignsNothingAgainInRoundZeroOfTheNextHeight(t *testi
 
 // Below a settled height a sound validator restarts, and a liar recalls its vote of the abandoned branch. Control: the liar recalls nothing.
 func TestARecalledVoteOfTheAbandonedBranchHaltsNothing(t *testing.T) {
-	if known.Open(t, 142, "signing record was lost") {
-		return
-	}
 	withControl(t, func(t *testing.T, control bool) {
 		w, _ := givenUp(t)
 		old := map[uint64]chain.Statement{}

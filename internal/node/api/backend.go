@@ -31,6 +31,9 @@ type Backend interface {
 	// Hash, Time and Blobs from the store.
 	Status() client.Status
 
+	// IsOnChosenBranch is false while the store may hold blocks that the operator has given up. Once true, it stays so.
+	IsOnChosenBranch() bool
+
 	// Registry returns the registry that is in force at the height being decided. It is never nil.
 	Registry() *chain.Registry
 

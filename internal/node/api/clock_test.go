@@ -78,3 +78,5 @@ func TestAFastClockAloneDoesNotMakeANodeRefuseABlob(t *testing.T) {
 		wantCode(t, "after the window", errOf(node.Blob(t.Context(), receipt.Commitment)), client.ErrUnavailable)
 	})
 }
+
+func (onlyAClock) IsOnChosenBranch() bool { return true }

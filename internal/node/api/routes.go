@@ -119,7 +119,7 @@ func (s *server) routes() []route {
 		pattern: "POST /nitro/{namespace}", serve: s.nitro,
 		id: "nitro", summary: "Arbitrum Nitro: the daprovider_* JSON-RPC methods for posting and syncing",
 		query: []string{"fallback_after"}, takes: content{typeJSON, rpcCall{}}, returns: content{typeJSON, rpcReply{}},
-		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden},
+		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden, client.ErrUnavailable},
 	}, {
 		pattern: "GET /livez", serve: s.getLive,
 		id: "getLive", summary: "Succeeds while the node is up", returns: text,

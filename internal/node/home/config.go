@@ -74,9 +74,9 @@ type Fork struct {
 	// SettledThrough lets a node run on after a fork; there is no gain to measure. It is off because it makes the node ignore
 	// proof of one. Set it only as the runbook's procedure for a fork says. See journal/forks.md.
 	SettledThrough uint64 `toml:"settled_through" comment:"The highest height of an abandoned branch. Its certificates are ignored."`
-	// ChosenBlock lets a node tell which branch is the abandoned one; there is no gain to measure. It is off because
+	// ChosenBlock lets a node tell which blocks from before the order are kept; there is no gain to measure. It is off because
 	// only a fork gives it a value. Set it with SettledThrough, as the runbook says. See journal/forks.md.
-	ChosenBlock string `toml:"chosen_block,omitempty" comment:"A file with a block that only the chosen branch has, relative to the home."`
+	ChosenBlock string `toml:"chosen_block,omitempty" comment:"A file with the last block that is kept, relative to the home."`
 }
 
 // Log configures what goes to standard error.

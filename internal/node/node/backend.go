@@ -164,6 +164,10 @@ func (n *node) Status() client.Status {
 	return status
 }
 
+func (n *node) IsOnChosenBranch() bool {
+	return n.home.Config.Fork.SettledThrough == 0 || n.view.status().OnChosenBranch
+}
+
 func (n *node) Registry() *chain.Registry {
 	return cmp.Or(n.view.status().Registry, &n.home.Genesis.FirstRegistry)
 }

@@ -24,13 +24,14 @@ type evidence struct {
 	Round      int                `json:"round"`
 	Step       string             `json:"step"`
 	Index      int                `json:"index"`
+	Era        chain.Era          `json:"era,omitempty"`
 	Digests    [2]chain.Hash      `json:"digests"`
 	Signatures [2]chain.Signature `json:"signatures"`
 }
 
 func newEvidence(g *chain.Genesis, a, b chain.Statement) evidence {
 	return evidence{
-		g.Validators[a.Signer].Name, a.Height, a.Round, a.Step.String(), a.Index,
+		g.Validators[a.Signer].Name, a.Height, a.Round, a.Step.String(), a.Index, a.Era,
 		[2]chain.Hash{a.Digest, b.Digest}, [2]chain.Signature{a.Signature, b.Signature},
 	}
 }
@@ -50,7 +51,7 @@ func ReadEvidence(g *chain.Genesis, path string) (statements []chain.Statement, 
 			at.Step++
 		}
 		for i, digest := range e.Digests {
-			statements = append(statements, chain.Statement{Position: at, Digest: digest, Signer: signer, Signature: e.Signatures[i]})
+			statements = append(statements, chain.Statement{Position: at, Era: e.Era, Digest: digest, Signer: signer, Signature: e.Signatures[i]})
 		}
 	}
 	return statements, err

@@ -104,13 +104,20 @@ func (n *node) spread(evidence *forks.Evidence) {
 }
 
 // refuseIfForked keeps a node down for as long as it has evidence of a fork that is not settled.
-// It goes by the names of the files, so that one which is damaged counts too.
+// Above the settled height it goes by the names of the files, so that one which is damaged counts too.
 func refuseIfForked(h *home.Home) error {
 	heights, err := h.Dir.Forks()
 	for _, height := range heights {
-		if height > h.Config.Fork.SettledThrough {
+		if settled := h.Config.Fork.SettledThrough; height > settled || isSinceOrder(h.Dir.Fork(height), chain.Era(settled)) {
 			return fmt.Errorf("fork: quorums have committed two blocks at height %d; the evidence is in %s; %w", height, h.Dir.Fork(height), ErrFork)
 		}
 	}
 	return err
+}
+
+// isSinceOrder reports whether a file of evidence has two branches that were both made after an order, which so has not settled them.
+func isSinceOrder(path string, era chain.Era) bool {
+	fork, err := ReadFork(path)
+	isOverruled := func(b ForkBranch) bool { return era.Overrules(b.Commit.Certificate.Era, b.Commit.Height) }
+	return err == nil && !isOverruled(fork.Known) && !isOverruled(fork.Other)
 }

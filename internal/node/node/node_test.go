@@ -77,7 +77,7 @@ func TestOnlyAStallThatTheLoopHasWatchedCounts(t *testing.T) {
 			want   time.Duration
 		}{
 			{0, replica.Status{}, 0},
-			{time.Second, replica.Status{Rebuilding: true}, 0},
+			{time.Second, replica.Status{Blocks: replica.Blocks{Rebuilding: true}}, 0},
 			{time.Second, replica.Status{Height: 7}, 0},
 			{time.Second, replica.Status{Height: 7}, time.Second},
 			{time.Hour, replica.Status{Height: 7}, time.Second}, // It was frozen.

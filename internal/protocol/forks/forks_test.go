@@ -68,14 +68,14 @@ func TestWhichCommitsShowAFork(t *testing.T) {
 		"a chosen block after its own abandoned tip": {settled: 5, parts: 3, height: 6, want: 5, provenByCommits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := &watch{ledger: stored(main[1:6]), settled: c.settled}
+			w := &watch{ledger: stored(main[1:6]), era: chain.Era(c.settled)}
 			for _, height := range c.shown {
 				if err := w.check(main[height].Certified); err != nil {
 					t.Fatal(err)
 				}
 			}
 			block := branch(n, c.parts)[c.height]
-			disputes := w.disputes(block.Header())
+			disputes := w.disputes(block.Proof())
 			e, found := errors.AsType[*Evidence](w.check(block.Certified))
 			if found != (c.want > 0) || disputes != found {
 				t.Fatalf("it disputes: %t, and finds %v", disputes, e)

@@ -15,8 +15,8 @@ import (
 
 // Order is the operator's decision after a fork. It is zero if there has been none.
 type Order struct {
-	Settled uint64          // the highest height of the abandoned branch
-	Chosen  chain.Certified // a commit that only the other branch has, or zero
+	Settled uint64          // the highest height of the abandoned branch, which names the order's [chain.Era]
+	Chosen  chain.Certified // the last commit that is kept, or zero
 }
 
 // Guard stops a replica that sees a fork, and shows peers the commits by which they can see one.
@@ -33,6 +33,7 @@ type Guard struct {
 	traced *chain.Proof // the last that TakeChosen has returned
 	shown  int          // counts the peers that were shown the highest commit in turn
 
+	onChosen     bool       // see [Guard.IsOnChosenBranch]
 	contradicted chain.Hash // the last tip that a commit of the next height did not follow
 }
 
@@ -40,7 +41,7 @@ type Guard struct {
 // forks through some height, so that other blocks for those heights are no news.
 func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
 	g := &Guard{
-		env: env, peers: table, watch: &watch{ledger: env.Store, settled: settled},
+		env: env, peers: table, watch: &watch{ledger: env.Store, era: chain.Era(settled)},
 		showAt: env.Now().Add(timing.ShowCommitEvery),
 	}
 	if !env.IsAtLaunch() { // There is then no block to hear of.
@@ -52,11 +53,12 @@ func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
 	return g
 }
 
-// Choose takes the commit by which the operator has named the chosen branch, and reports whether the replica may go on.
+// Choose takes the commit that the operator has named as the last to be kept, and reports whether the replica may go on.
 // A node whose own blocks do not lead to that commit, or from it, stops with an [*Evidence]. If
 // its tip is further below than the parent, that shows only in the headers that [Guard.TakeChosen] has it fetch.
 func (g *Guard) Choose(named chain.Certified) bool {
 	g.named = new(named.Proof())
+	g.watch.name(g.named)
 	return g.compareNamed()
 }
 
@@ -70,7 +72,7 @@ func (g *Guard) compareNamed() bool {
 	}
 	named := *g.named
 	g.named = nil
-	return g.check(g.watch.choose(named))
+	return g.check(g.watch.compare(named))
 }
 
 // Highest returns the highest commit that is known, or nil. Whatever tells a peer how far the chain
@@ -82,18 +84,45 @@ func (g *Guard) Highest() *chain.Proof {
 	return new(g.watch.highest)
 }
 
-// Settled returns the highest height of a branch that the operator has abandoned, or zero.
-func (g *Guard) Settled() uint64 { return g.watch.settled }
+// Era returns that of the operator's last order.
+func (g *Guard) Era() chain.Era { return g.watch.era }
+
+// Counts reports whether a statement or a polka of an era and a height is of any concern. A validator heeds only the era
+// in which it signs, so that no quorum is of two. A follower acts on commits alone, and so can follow a stream whose order it lacks.
+func (g *Guard) Counts(era chain.Era, height uint64) bool {
+	own := g.watch.era.At(height)
+	return era == own || era > own && !g.env.IsValidator()
+}
+
+// LacksOrder returns the era of the highest commit, if that is of an order which this node has not been given.
+func (g *Guard) LacksOrder() (era chain.Era, lacks bool) {
+	if c := g.watch.highest.Certificate; c != nil && c.Era > g.watch.era {
+		return c.Era, true
+	}
+	return 0, false
+}
+
+// IsOnChosenBranch reports whether the order is known to keep all of this node's blocks. Once true, it
+// stays so, since [Guard.Accept] then lets no other block in. Until then the node must show its clients none.
+func (g *Guard) IsOnChosenBranch() bool {
+	if !g.onChosen {
+		_, rebuilding := g.env.Store.Rebuilding()
+		g.onChosen = g.watch.era == 0 || !rebuilding && g.watch.vouchesForTip()
+	}
+	return g.onChosen
+}
 
 // Height returns that of [Guard.Highest], or zero.
 func (g *Guard) Height() uint64 { return g.watch.height() }
 
-// IsAbandoned reports whether a header is plainly of an abandoned branch, so that its certificate is not worth a check.
-func (g *Guard) IsAbandoned(h *chain.Header) bool { return g.watch.predatesTip(h) }
+// Doubts reports whether a commit may be of an abandoned branch, so that [Guard.Accept] would refuse it if it is genuine.
+func (g *Guard) Doubts(commit chain.Proof) bool { return g.watch.doubts(commit) }
 
-// Disputes reports whether a header would show a fork if a quorum had committed it.
+// IsNews reports whether a commit, if it is genuine, would show a fork, or which branch was chosen.
 // It spares verifying the many certificates that tell nothing new.
-func (g *Guard) Disputes(h *chain.Header) bool { return g.watch.disputes(h) }
+func (g *Guard) IsNews(commit chain.Proof) bool {
+	return g.watch.disputes(commit) || g.watch.settles(commit)
+}
 
 // Accept must see every verified commit, by whichever path it came, and reports whether the
 // replica may act on it. It may not if the commit may be of a branch that the operator has abandoned,
@@ -102,13 +131,13 @@ func (g *Guard) Accept(c chain.Certified) bool {
 	if g.env.Err() != nil {
 		return false
 	}
-	if g.watch.doubts(c) {
+	if g.watch.doubts(c.Proof()) {
 		if h, tip := c.Header(), g.env.Store.Bounds().Tip; h.Height == tip.Height+1 && h.Parent != tip.Hash {
 			g.contradicted = tip.Hash
 		}
 		return false
 	}
-	if g.env.IsValidator() && c.Header().Height > g.ownAt && c.Certificate().Signers.Has(g.env.Index) {
+	if cert := c.Certificate(); g.env.IsValidator() && cert.Height > g.ownAt && cert.Signers.Has(g.env.Index) && g.Counts(cert.Era, cert.Height) {
 		votes := c.Votes()
 		i := slices.IndexFunc(votes, func(vote chain.Verified) bool { return vote.Statement().Signer == g.env.Index })
 		g.own, g.ownAt = new(votes[i]), c.Header().Height
@@ -117,9 +146,9 @@ func (g *Guard) Accept(c chain.Certified) bool {
 }
 
 // IsContradicted reports whether a commit of the next height, which is a settled one, had another parent than the tip.
-// One of the two is of the abandoned branch, and only the operator can tell which.
+// One of the two is of the abandoned branch, and until a commit of the era is seen only the operator can tell which.
 func (g *Guard) IsContradicted() bool {
-	return !g.contradicted.IsZero() && g.contradicted == g.env.Store.Bounds().Tip.Hash
+	return !g.contradicted.IsZero() && g.contradicted == g.env.Store.Bounds().Tip.Hash && !g.IsOnChosenBranch()
 }
 
 // TakeChosen returns each commit of the chosen branch once, if this node has yet to fetch heights below it at which
@@ -128,7 +157,7 @@ func (g *Guard) TakeChosen() *chain.Proof {
 	if !g.compareNamed() || g.watch.chosen == g.traced {
 		return nil
 	}
-	if g.env.Store.Bounds().Tip.Height >= min(g.watch.settled, g.watch.chosen.Header.Height-1) {
+	if g.env.Store.Bounds().Tip.Height >= min(g.watch.era.Through(), g.watch.chosen.Header.Height-1) {
 		return nil
 	}
 	g.traced = g.watch.chosen
@@ -179,7 +208,7 @@ func (g *Guard) ShowValidators() {
 	}
 }
 
-// TakeOwnVote returns this validator's latest vote in any commit, or nil if there has been no later one since the last call.
+// TakeOwnVote returns this validator's latest vote in any commit of its era, or nil if there has been no later one since the last call.
 func (g *Guard) TakeOwnVote() (vote *chain.Verified) {
 	vote, g.own = g.own, nil
 	return vote

@@ -47,7 +47,7 @@ func (g *guarded) mustHaveShown(t *testing.T, p *peers.Peer, want ...chain.Block
 func TestAForkStopsTheNodeAndIsShownToEveryPeer(t *testing.T) {
 	g := newGuarded(t, 0)
 	other := branch(g.n, 5)[5]
-	if g.Disputes(g.main[5].Header()) || !g.Accept(g.main[5].Certified) || !g.Disputes(other.Header()) || g.Accept(other.Certified) {
+	if g.IsNews(g.main[5].Proof()) || !g.Accept(g.main[5].Certified) || !g.IsNews(other.Proof()) || g.Accept(other.Certified) {
 		t.Fatal("it does not tell its own block from the other")
 	}
 	if _, ok := errors.AsType[*Evidence](g.env.Err()); !ok || g.Accept(g.main[6].Certified) || g.Accept(other.Certified) {

@@ -28,10 +28,10 @@ type ledger interface {
 // watch compares commits with the ledger and with each other. It finds a fork
 // only in verified commits, so less than a third of the power cannot make it find one.
 type watch struct {
-	ledger  ledger
-	settled uint64 // the highest height of a branch that the operator has abandoned
-	// chosen is a commit of the chosen branch, whose ancestors say which of the commits up to that height to believe.
-	// It is the first seen above that height, where only that branch has any. Until then it is the one that the operator has named.
+	ledger ledger
+	era    chain.Era // of the operator's last order
+	// chosen is a commit of the chosen branch. Of the commits that the order has overruled, only its ancestors are believed.
+	// It is the first one seen that is not overruled. Until then it is the one that the operator has named.
 	chosen *chain.Proof
 
 	highest chain.Proof
@@ -40,76 +40,115 @@ type watch struct {
 	above []chain.Proof
 }
 
-// disputes reports whether a header would show a fork if a quorum had committed it.
-func (w *watch) disputes(h *chain.Header) bool {
-	rival, _ := w.rival(h, h.Hash())
-	return rival != nil && h.Height > w.settled
+// isOverruled reports whether a commit is from before the order, at a height that it covers. It may then be of either branch.
+func (w *watch) isOverruled(commit chain.Proof) bool {
+	return w.era.Overrules(commit.Certificate.Era, commit.Header.Height)
+}
+
+// isSure reports whether a commit shows by itself that it is not of the abandoned branch. For want of
+// a better one, that goes for the height above the branch's last, at which it had votes but no known block.
+func (w *watch) isSure(commit chain.Proof) bool {
+	return !w.isOverruled(commit) || w.chosen == nil && commit.Header.Height == w.era.Through()
+}
+
+// settles reports whether a commit says more of the chosen branch than is known.
+func (w *watch) settles(commit chain.Proof) bool {
+	return w.era > 0 && w.isSure(commit) && (w.chosen == nil || w.isOverruled(*w.chosen) && commit.Header.Height >= w.chosen.Header.Height)
+}
+
+// disputes reports whether a commit would show a fork.
+func (w *watch) disputes(commit chain.Proof) bool {
+	rival, _ := w.rival(commit.Header, commit.Header.Hash())
+	return rival != nil && w.isSure(commit)
 }
 
 // doubts reports whether a commit may be of the abandoned branch. Its certificate
 // is valid for ever, so it must neither be believed nor count as evidence.
-func (w *watch) doubts(c chain.Certified) bool {
-	h := c.Header()
-	if h.Height > w.settled {
+func (w *watch) doubts(commit chain.Proof) bool {
+	h, hash := commit.Header, commit.Certificate.Digest
+	switch {
+	case w.isSure(commit):
+		return false
+	case w.chosen == nil || h.Height <= w.ledger.Bounds().Tip.Height:
+		rival, _ := w.rival(h, hash)
+		return rival != nil
+	case h.Height >= w.chosen.Header.Height:
+		return hash != w.chosen.Certificate.Digest
+	}
+	ancestor, err := w.ledger.Ancestor(w.chosen.Header, h.Height)
+	return err != nil || ancestor.Hash() != hash
+}
+
+// vouchesForTip reports whether the ledger's blocks are all known to be of the chosen branch.
+func (w *watch) vouchesForTip() bool {
+	if w.chosen == nil {
 		return false
 	}
-	if w.chosen != nil && h.Height > w.ledger.Bounds().Tip.Height && h.Height <= w.chosen.Header.Height {
-		if h.Height == w.chosen.Header.Height {
-			return c.Hash() != w.chosen.Certificate.Digest
-		}
-		ancestor, err := w.ledger.Ancestor(w.chosen.Header, h.Height)
-		return err != nil || ancestor.Hash() != c.Hash()
+	h, tip := w.chosen.Header, w.ledger.Bounds().Tip
+	switch {
+	case tip.Height == 0:
+		return true
+	case h.Height > tip.Height+1:
+		_, err := w.ledger.Ancestor(h, tip.Height+1)
+		return err == nil
+	case h.Height == tip.Height+1:
+		return h.Parent == tip.Hash
+	case h.Height < tip.Height && w.isOverruled(*w.chosen): // Blocks that were given up follow from the last that was kept.
+		return false
 	}
-	rival, _ := w.rival(h, c.Hash())
-	return rival != nil || w.predatesTip(h)
+	own, err := w.ledger.Header(h.Height)
+	return err == nil && own.Hash() == w.chosen.Certificate.Digest
 }
 
-// predatesTip reports whether a header is at a settled height beyond the next, but older than the tip. That is
-// so for every block of the abandoned branch once the chosen one has gone on, however far ahead that branch was.
-func (w *watch) predatesTip(h *chain.Header) bool {
-	tip := w.ledger.Bounds().Tip
-	return !w.isPastSettled() && h.Height <= w.settled && h.Height > tip.Height+1 && h.Time < tip.Time
+// name takes the commit that the operator has named as the last to be kept.
+func (w *watch) name(named *chain.Proof) {
+	if w.chosen == nil || w.isOverruled(*w.chosen) {
+		w.chosen = named
+	}
 }
 
-// isPastSettled reports whether a commit above the settled height has been seen.
-func (w *watch) isPastSettled() bool { return w.chosen != nil && w.chosen.Header.Height > w.settled }
-
-// choose takes the commit by which the operator has named the chosen branch. It fails as [watch.check] does, at a settled height too.
-func (w *watch) choose(named chain.Proof) error {
-	switch rival, commit := w.rival(named.Header, named.Certificate.Digest); {
-	case commit != nil:
-		return &Evidence{Branch{rival, *commit}, Branch{named.Header, named}}
-	case rival != nil:
-		return w.evidence(rival, Branch{named.Header, named})
+// compare is [watch.check] for the named commit, which is evidence though it is from before the order.
+func (w *watch) compare(named chain.Proof) error {
+	if err := w.forkBy(named); err != nil {
+		return err
 	}
-	if w.keep(named); w.chosen == nil {
-		w.chosen = &named
-	}
+	w.keep(named)
 	return nil
 }
 
 // check takes a verified commit that is not in doubt, wherever it was seen. An error is an [*Evidence],
 // unless the ledger could not be read.
 func (w *watch) check(c chain.Certified) error {
-	h := c.Header()
-	switch rival, commit := w.rival(h, c.Hash()); {
-	case h.Height <= w.settled:
-	case commit != nil:
-		return &Evidence{Branch{rival, *commit}, Branch{h, c.Proof()}}
-	case rival != nil:
-		return w.evidence(rival, Branch{h, c.Proof()})
+	commit := c.Proof()
+	if w.chosen == nil && w.settles(commit) {
+		w.above = nil // They were believed only for want of this one.
 	}
-	w.keep(c.Proof())
+	if w.isSure(commit) {
+		return w.compare(commit)
+	}
+	w.keep(commit)
+	return nil
+}
+
+// forkBy returns the evidence if a commit has a rival.
+func (w *watch) forkBy(commit chain.Proof) error {
+	other := Branch{commit.Header, commit}
+	switch rival, its := w.rival(commit.Header, commit.Certificate.Digest); {
+	case its != nil:
+		return &Evidence{Branch{rival, *its}, other}
+	case rival != nil:
+		return w.evidence(rival, other)
+	}
 	return nil
 }
 
 // keep remembers a commit that has no rival, for as long as the ledger cannot speak for it.
 func (w *watch) keep(commit chain.Proof) {
 	h, tip := commit.Header, w.ledger.Bounds().Tip.Height
-	if h.Height > w.height() {
+	if h.Height > w.height() || h.Height > tip && commit.Certificate.Overrules(w.highest.Certificate) {
 		w.highest = commit
 	}
-	if h.Height > w.settled && !w.isPastSettled() {
+	if w.settles(commit) {
 		w.chosen = &commit
 	}
 	if h.Height <= tip {
@@ -146,7 +185,7 @@ func (w *watch) rival(h *chain.Header, hash chain.Hash) (*chain.Header, *chain.P
 		return own, nil
 	}
 	for _, p := range w.above {
-		if (h.Height <= w.settled || p.Header.Height > w.settled) && conflict(p.Header, p.Certificate.Digest, h, hash) {
+		if conflict(p.Header, p.Certificate.Digest, h, hash) {
 			return p.Header, &p
 		}
 	}

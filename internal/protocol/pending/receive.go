@@ -19,6 +19,9 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message, leads bool) (*Heig
 	if err != nil {
 		return nil, stream.Verified{}, err
 	}
+	if !hs.guard.Counts(s.Era, s.Height) {
+		return nil, stream.Verified{}, nil
+	}
 	hs.HintBy(p, s)
 	h := hs.at(s.Height)
 	if h == nil {
@@ -67,8 +70,8 @@ func (hs *Heights) isSmall(seal *wire.Seal) bool {
 func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
 	number := proof.Header.Height
 	h := hs.at(number)
-	highest := number > hs.Target() && !hs.guard.IsAbandoned(proof.Header)
-	if !highest && (h == nil || h.decision != nil) && !hs.guard.Disputes(proof.Header) {
+	highest := number > hs.Target() && !hs.guard.Doubts(proof)
+	if !highest && (h == nil || h.decision != nil) && !hs.guard.IsNews(proof) {
 		return nil
 	}
 	c, err := hs.env.Genesis.CertifyCommit(proof)

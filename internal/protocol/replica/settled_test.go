@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/forks"
@@ -95,6 +95,13 @@ func TestANodeThatWasLeftOnTheAbandonedBranchStops(t *testing.T) {
 	}
 }
 
+// goOnFrom20 has the chosen branch make its blocks above 20 under an order.
+func (f *settledFork) goOnFrom20(t *testing.T, settled uint64) {
+	f.Era = chain.Era(settled)
+	f.chosen = extend(f.Network, f.chosen[:20], 60, "chosen")
+	f.honest = storeOf(t, vfs.NewMem(), f.Network, f.chosen)
+}
+
 // startNamed returns a follower under an order that names block 20 of the chosen branch.
 func (f *settledFork) startNamed(t *testing.T, held []chain.Block, settled uint64) *scene {
 	disk := vfs.NewMem()
@@ -105,15 +112,11 @@ func (f *settledFork) startNamed(t *testing.T, held []chain.Block, settled uint6
 // Validator 0 has kept the abandoned branch. The chain has passed the settled height, or has not.
 func TestANodeFollowsTheBranchOfTheNamedBlock(t *testing.T) {
 	for _, retention := range []time.Duration{time.Hour, 20 * time.Second} {
-		f := newSettledFork(t, func(p *chain.Params) { p.Retention.Duration = retention })
 		for _, settled := range []uint64{30, 1000} {
+			f := newSettledFork(t, func(p *chain.Params) { p.Retention.Duration = retention })
+			f.goOnFrom20(t, settled)
 			for _, held := range []int{0, 9, 15, 18, 19, 20, 29} {
 				t.Run(fmt.Sprint(retention, " through ", settled, " from ", held), func(t *testing.T) {
-					if retention == time.Hour && settled == 1000 && held == 20 {
-						if known.Open(t, 35, "block 21") {
-							return
-						}
-					}
 					s := f.startNamed(t, f.chosen[:held], settled)
 					s.forger = f.Validators[0].Key
 					for _, b := range f.abandoned[9:20] {
@@ -126,5 +129,55 @@ func TestANodeFollowsTheBranchOfTheNamedBlock(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// The blocks above the named one were given up, so they follow from it. Validator 0 has kept them, and is the first to be asked.
+func TestNoBlockThatWasGivenUpIsFetched(t *testing.T) {
+	f := newSettledFork(t)
+	lost := extend(f.Network, f.chosen[:20], 40, "lost")
+	keeper := storeOf(t, vfs.NewMem(), f.Network, lost)
+	f.goOnFrom20(t, 1000)
+	s := f.startNamed(t, f.chosen[:20], 1000)
+	s.hear(0, &wire.Quorum{Proof: lost[39].Proof()})
+	s.hear(0, &wire.Heartbeat{Height: 40})
+	s.serve(5*time.Second, keeper, keeper, keeper, keeper)
+	if status := s.Status(); status.Height != 20 || status.Sync.Target > 20 || !status.OnChosenBranch {
+		t.Fatalf("it is at height %d on its way to %d: %s", status.Height, status.Sync.Target, status.Reason)
+	}
+}
+
+func TestANodeStandsByItsBlocksOnlyOnceTheyAreKnownToBeChosen(t *testing.T) {
+	f := newSettledFork(t)
+	lost := extend(f.Network, f.chosen[:20], 25, "lost")
+	f.goOnFrom20(t, 1000)
+	for name, c := range map[string]struct {
+		held []chain.Block
+		want bool
+	}{
+		"no block": {nil, true}, "the named block's parent": {f.chosen[:19], true}, "the named block": {f.chosen[:20], true},
+		"a block of the era": {f.chosen[:21], true}, "chosen blocks further below": {f.chosen[:15], false},
+		"abandoned blocks further below": {f.abandoned[:15], false}, "blocks that were given up": {lost, false},
+	} {
+		if s := f.startNamed(t, c.held, 1000); s.Status().OnChosenBranch != c.want {
+			t.Errorf("with %s it says: %s", name, s.Status().Reason)
+		}
+	}
+	s := f.startNamed(t, f.chosen[:15], 1000)
+	s.hear(1, &wire.Heartbeat{Height: 60})
+	if s.serve(10*time.Second, f.honest, f.honest, f.honest, f.honest); !s.Status().OnChosenBranch {
+		t.Errorf("with the headers between it says: %s", s.Status().Reason)
+	}
+}
+
+func TestANodeThatLacksTheOrderFollowsTheChainAndSaysSo(t *testing.T) {
+	f := newSettledFork(t)
+	f.goOnFrom20(t, 1000)
+	s := newSceneOn(t, vfs.NewMem(), f.Network, asFollower, 1, func(*replica.Config) {})
+	s.hear(1, &wire.Quorum{Proof: f.chosen[59].Proof()})
+	s.hear(1, &wire.Heartbeat{Height: 60})
+	s.serve(10*time.Second, f.honest, f.honest, f.honest, f.honest)
+	if s.mustHoldWhole(f.chosen); !strings.Contains(s.Status().Reason, "settled_through = 1000") {
+		t.Errorf("it says: %s", s.Status().Reason)
 	}
 }

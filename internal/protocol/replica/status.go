@@ -32,7 +32,7 @@ type Status struct {
 	Reason       string // why it is not live, or not voting
 	CannotCommit string // why posts are answered with [ErrStalled], if they are
 	Height       uint64
-	Rebuilding   bool // its index, so that it commits nothing whatever the chain does
+	Blocks
 	// Round and Proposer are those of the height being decided.
 	Round, Proposer int
 	Peers           int
@@ -43,6 +43,13 @@ type Status struct {
 	Sync      catchup.Progress
 	Registry  *chain.Registry // in force at the height being decided
 	Admitting *chain.Registry // says whose tickets are void: that one, or a later one while the node is behind
+}
+
+// Blocks says what keeps a replica from standing by the blocks that it holds.
+type Blocks struct {
+	Rebuilding bool // its index, so that it commits nothing whatever the chain does
+	// OnChosenBranch is false while it may hold blocks that the operator has given up. It must then show its clients none.
+	OnChosenBranch bool
 }
 
 // Memory counts what a replica keeps of blocks that are not yet committed.
@@ -59,12 +66,19 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
 		Memory: Memory{Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(), PendingBlobs: r.intake.Blobs()},
-		Sync:   r.syncProgress(), Registry: r.heights.Registry(), CannotCommit: r.stall.reason, Rebuilding: r.heights.Rebuilding(),
+		Sync:   r.syncProgress(), Registry: r.heights.Registry(), CannotCommit: r.stall.reason,
+		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch()},
 	}
 	s.Admitting = r.heights.Registries().Latest()
 	s.State, s.Reason = r.state(s.Sync)
 	if !r.heights.Registries().IsCurrent() {
 		s.addReasons(LacksRegistry)
+	}
+	if !s.OnChosenBranch {
+		s.addReasons("it serves no block until it knows that its own are on the chosen branch")
+	}
+	if era, lacks := r.guard.LacksOrder(); lacks {
+		s.addReasons(fmt.Sprintf("the chain runs under the order fork.settled_through = %d, which this node lacks", era))
 	}
 	if r.guard.IsContradicted() {
 		s.addReasons(fmt.Sprintf("a peer has shown a commit that does not follow this node's block %d: "+

@@ -22,9 +22,8 @@ type record struct {
 	own       [2]standing
 	floor     uint64
 	loss      Loss
-	settled   uint64   // the height of the operator's last order to disown; see [Signer.Disown]
-	spent     uint64   // the same, once we have locked a block under that order
-	witnessed []Memory // by signer
+	era       chain.Era // of the operator's last order; see [Signer.Enter]
+	witnessed []Memory  // by signer
 }
 
 // Loss is what is known of the last time that the record was found to have forgotten something.
@@ -79,8 +78,7 @@ type entry struct {
 	lock      *Lock
 	floor     *uint64
 	loss      *Loss
-	settled   *uint64
-	spent     *uint64
+	era       *chain.Era
 	witnessed *chain.Statement
 }
 
@@ -107,10 +105,8 @@ func (r *record) apply(e entry) {
 		r.floor = *e.floor
 	case e.loss != nil:
 		r.loss = *e.loss
-	case e.settled != nil:
-		r.settled = *e.settled
-	case e.spent != nil:
-		r.spent = *e.spent
+	case e.era != nil:
+		r.era = *e.era
 	case e.witnessed.Signer < len(r.witnessed):
 		r.witnessed[e.witnessed.Signer].add(*e.witnessed)
 	}
@@ -118,7 +114,7 @@ func (r *record) apply(e entry) {
 
 // summary returns entries that add up to the whole record.
 func (r *record) summary() []entry {
-	entries := []entry{{floor: &r.floor}, {loss: &r.loss}, {settled: &r.settled}, {spent: &r.spent}}
+	entries := []entry{{floor: &r.floor}, {loss: &r.loss}, {era: &r.era}}
 	for _, s := range r.own {
 		for _, m := range s.round {
 			entries = append(entries, entry{message: m})
@@ -155,8 +151,8 @@ const (
 	kindFloor                // u64
 	kindWitnessed            // a statement
 	kindLoss                 // recovered u64 | unbounded u8
-	kindSettled              // u64
-	kindSpent                // u64
+	kindEra                  // u64
+	_                        // Logs from before there were eras have this kind wherever they have an order, and so are refused.
 )
 
 var errEntry = errors.New("an entry of a kind or shape that this version does not know")
@@ -179,10 +175,8 @@ func (e entry) encode() (kind byte, body []byte) {
 		return kindBareLock, chain.Statement{Position: e.lock.At, Digest: e.lock.Digest}.Append(nil)
 	case e.floor != nil:
 		return kindFloor, binary.BigEndian.AppendUint64(nil, *e.floor)
-	case e.settled != nil:
-		return kindSettled, binary.BigEndian.AppendUint64(nil, *e.settled)
-	case e.spent != nil:
-		return kindSpent, binary.BigEndian.AppendUint64(nil, *e.spent)
+	case e.era != nil:
+		return kindEra, binary.BigEndian.AppendUint64(nil, uint64(*e.era))
 	case e.loss != nil:
 		body = append(binary.BigEndian.AppendUint64(nil, e.loss.Recovered), 0)
 		if e.loss.Unbounded {
@@ -224,13 +218,9 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 		if len(body) == 8 {
 			return entry{floor: new(binary.BigEndian.Uint64(body))}, nil
 		}
-	case kindSettled:
+	case kindEra:
 		if len(body) == 8 {
-			return entry{settled: new(binary.BigEndian.Uint64(body))}, nil
-		}
-	case kindSpent:
-		if len(body) == 8 {
-			return entry{spent: new(binary.BigEndian.Uint64(body))}, nil
+			return entry{era: new(chain.Era(binary.BigEndian.Uint64(body)))}, nil
 		}
 	case kindLoss:
 		if len(body) == 9 && body[8] <= 1 {
@@ -252,6 +242,3 @@ func lockOn(polka chain.Proof) *Lock {
 	at.Step = chain.Precommit
 	return &Lock{at, polka.Certificate.Digest, &polka}
 }
-
-// HasUnspentOrder reports whether the record has been told to [Signer.Disown] a branch, and has taken no lock since.
-func (r *record) HasUnspentOrder() bool { return r.spent < r.settled }

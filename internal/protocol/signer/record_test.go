@@ -57,7 +57,7 @@ func TestNothingAtOrBelowTheTipIsAdopted(t *testing.T) {
 func TestARecoveryOnAnAbandonedBranchDoesNotPreventOneOnTheChosen(t *testing.T) {
 	log := &memoryLog{}
 	must(open(log).Adopt(memoryOf(signed(24, 0, chain.Precommit, 1)), chain.Polka{}, 23))
-	if err := open(log).Disown(41, 12); err != nil {
+	if err := open(log).Enter(41, 12); err != nil {
 		t.Fatal(err)
 	}
 	must(open(log).Adopt(memoryOf(), chain.Polka{}, 12))
@@ -135,14 +135,33 @@ func TestAStatementOfAValidatorThatTheGenesisLacksIsSkipped(t *testing.T) {
 	}
 }
 
-func TestAnOrderStaysSpentWhenTheLogIsRewritten(t *testing.T) {
+func TestAnOrderDropsWhatCameBeforeItAndNothingSince(t *testing.T) {
 	log := &memoryLog{}
-	if err := open(log).Disown(40, 0); err != nil || !open(log).HasUnspentOrder() {
-		t.Fatalf("the order was not kept: %v", err)
+	s := open(log)
+	s.Witness(must(net.Authenticate(net.SignStatement(net.Keys[1], at(41, 0, chain.Open), chain.Hash{}))))
+	s.Witness(must(net.Authenticate(net.SignStatement(net.Keys[2], at(42, 0, chain.Open), chain.Hash{}))))
+	must(s.Vote(at(41, 0, chain.Prevote), chain.Hash{1}))
+	if err := open(log).Enter(40, 3); err != nil {
+		t.Fatal(err)
 	}
-	must(open(log).Precommit(polka(0)))
+	if s = open(log); s.Height() != 0 || s.Witnessed(1).Latest().Step != 0 || s.Witnessed(2).Latest().Height != 42 {
+		t.Fatalf("it has signed at height %d, and remembers %v and %v", s.Height(), s.Witnessed(1).Latest(), s.Witnessed(2).Latest())
+	}
+	if vote := must(s.Vote(at(9, 0, chain.Prevote), chain.Hash{1})).Votes[0]; vote.Era != 40 {
+		t.Errorf("it signs in era %d", vote.Era)
+	}
 	log.damaged = true // The next write is a summary.
-	if err := open(log).RaiseFloor(3); err != nil || len(log.frames) != 1 || open(log).HasUnspentOrder() {
-		t.Errorf("the order counts again, in a log of %d frames: %v", len(log.frames), err)
+	if err := errors.Join(open(log).RaiseFloor(3), open(log).Enter(40, 0)); err != nil || open(log).Height() != 9 {
+		t.Errorf("the order counts again: %v", err)
+	}
+}
+
+func TestAnOrderCannotBeRemovedUntilItsHeightsAreOver(t *testing.T) {
+	log := &memoryLog{}
+	if err := open(log).Enter(40, 3); err != nil || open(log).Enter(0, 40) == nil || open(log).Enter(39, 40) == nil || open(log).Enter(0, 41) != nil {
+		t.Errorf("it goes back to an earlier era, or never lets the order go: %v", err)
+	}
+	if vote := must(open(log).Vote(at(42, 0, chain.Prevote), chain.Hash{})).Votes[0]; vote.Era != 0 {
+		t.Errorf("above the order's heights it signs in era %d", vote.Era)
 	}
 }

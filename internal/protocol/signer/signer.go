@@ -138,11 +138,7 @@ func (s *Signer) Vote(at chain.Position, digest chain.Hash) (*wire.Votes, error)
 // the same write. The header's blobs must be durable.
 func (s *Signer) Precommit(polka chain.Polka) (*wire.Votes, error) {
 	lock := lockOn(polka.Proof())
-	with := []entry{{lock: lock}}
-	if s.HasUnspentOrder() {
-		with = append(with, entry{spent: new(s.settled)})
-	}
-	return s.vote(lock.At, lock.Digest, with...)
+	return s.vote(lock.At, lock.Digest, entry{lock: lock})
 }
 
 func (s *Signer) vote(at chain.Position, digest chain.Hash, with ...entry) (*wire.Votes, error) {
@@ -159,7 +155,7 @@ func (s *Signer) sign(at chain.Position, digest chain.Hash) (chain.Statement, er
 	if !s.Allows(at) {
 		return chain.Statement{}, fmt.Errorf("refusing to sign %s after %s, with a floor at height %d", at, s.Last(s.Height()), s.floor)
 	}
-	return s.genesis.SignStatement(s.key, at, digest), nil
+	return s.genesis.SignInEra(s.key, at, s.era.At(at.Height), digest), nil
 }
 
 // Witness remembers another validator's statement. If it conflicts with that
@@ -247,7 +243,7 @@ func (s *Signer) Adopt(own *Memory, shown chain.Polka, tip uint64) (changed bool
 		}
 	}
 	recovered := s.loss.Recovered
-	if recovered <= tip || s.floor > tip { // The last recovery is behind us, or was on an abandoned branch.
+	if recovered <= tip || s.floor > tip { // The last recovery is behind us, or was of a store that has been lost since.
 		recovered = tip + 2
 	} else if len(entries) == 0 && !s.log.Damaged() {
 		return false, nil
@@ -257,31 +253,31 @@ func (s *Signer) Adopt(own *Memory, shown chain.Polka, tip uint64) (changed bool
 
 func bare(s chain.Statement) entry { return entry{message: &wire.Votes{Votes: []chain.Statement{s}}} }
 
-// Disown carries out the operator's order to abandon a branch that ends at some height. The node's own chain ends at tip.
+// Enter has the record go on in the era of the operator's last order. The node's own chain ends at tip.
 //
-// The branch had statements up to one height further. Our own go if they are beyond our chain, since we then signed them
-// on that branch, and so does what we remember of the others there. Whatever else turns up of those heights is [Signer.Disowned].
-// A floor that the branch may have set must be found again, or we would sit out all its heights on the chosen one.
-//
-// The store may be moved away only after a first start with the order, so the order holds at later starts too. It is spent
-// with our first lock under it. The record is then of the chosen branch, and a store that is lost must not take it along.
-func (s *Signer) Disown(through, tip uint64) error {
-	beyond := s.Height() > tip+1 && s.Height() <= through+1
-	floorBeyond := s.floor > tip+2 && s.floor <= through+2 && s.Height() <= through+1
-	if through <= s.spent || through <= s.settled && !beyond && !floorBeyond {
+// What was signed before the order at the heights that it covers, by us or by others, binds nobody, so it is dropped, and so
+// is a floor that guards only those heights. That happens once: all that the record holds of them afterwards is of the era.
+// There is no way back to an earlier era, whose record is gone, until those heights are behind us.
+func (s *Signer) Enter(era chain.Era, tip uint64) error {
+	if era < s.era && tip < s.era.Through() && s.Height() <= s.era.Through()+1 {
+		return LacksOrder(s.era)
+	}
+	if era <= s.era {
 		return nil
 	}
-	s.settled = max(s.settled, through)
-	if beyond {
-		s.own = [2]standing{}
+	s.era = era
+	through := era.Through()
+	if guarded := max(s.floor, s.loss.Recovered); s.Height() <= through && guarded <= through+1 {
+		// The branch's last commit sets a floor just above those heights. Whether that one is needed is found out again.
+		s.floor, s.loss = 0, Loss{Unbounded: s.loss.Unbounded || guarded > through}
 	}
-	if floorBeyond {
-		s.floor, s.loss = tip+2, Loss{Unbounded: true}
+	for i, own := range s.own {
+		if own.height <= through {
+			s.own[i] = standing{}
+		}
 	}
 	for i := range s.witnessed {
-		if height := s.witnessed[i].Latest().Height; height > tip+2 && height <= through+1 {
-			s.witnessed[i] = Memory{}
-		}
+		s.witnessed[i].dropThrough(through)
 	}
 	if s.log.Damaged() { // The new log must not hide that.
 		s.loss = Loss{Unbounded: true}
@@ -289,9 +285,10 @@ func (s *Signer) Disown(through, tip uint64) error {
 	return s.log.Rewrite(encodeFrame(s.summary()))
 }
 
-// Disowned reports whether a statement by our key may be of an abandoned branch, so that by itself it shows no loss.
-func (s *Signer) Disowned(own chain.Statement) bool {
-	return s.settled > 0 && own.Height <= s.settled+1 && (own.Height <= s.floor || !s.Explains(own))
+// LacksOrder returns the error of a validator that has signed in an era, and has been started without its order.
+func LacksOrder(era chain.Era) error {
+	return fmt.Errorf("this validator has run under the order fork.settled_through = %d, and now lacks it: "+
+		"put the [fork] settings back; only if no other node was given that order, move signing.log away instead", era)
 }
 
 // Strip takes a bare lock on a polka's block and round, in place of the lock at its height.

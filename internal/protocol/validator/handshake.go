@@ -1,8 +1,10 @@
 package validator
 
 import (
+	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/forks"
@@ -82,14 +84,35 @@ func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 
 func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
 	answer := *m
-	if m.Tip != nil && h.guard.IsAbandoned(m.Tip.Header) {
+	if m.Tip != nil && h.guard.Doubts(*m.Tip) {
 		answer.Tip, answer.Unsure = nil, true
+	}
+	if m.Polka != nil && !h.guard.Counts(m.Polka.Certificate.Era, m.Polka.Certificate.Height) {
+		answer.Polka = nil
+	}
+	answer.Own = slices.DeleteFunc(slices.Clone(m.Own), func(s chain.Statement) bool { return !h.guard.Counts(s.Era, s.Height) })
+	if err := h.stopIfOrderIsLost(m.Own); err != nil || h.env.Err() != nil {
+		return err
 	}
 	tip, err := h.voter.Recollect(p.Index(), &answer)
 	if !tip.IsZero() && tip.Header().Height > h.heights.Target() {
 		h.heights.Learn(tip)
 	}
 	return err
+}
+
+// stopIfOrderIsLost stops a validator that is recalled to have signed, above its chain, under an order that it lacks.
+// Its settings were put back with its disk, and it would go on with the abandoned branch. An error means that the statement is forged.
+func (h *handshake) stopIfOrderIsLost(recalled []chain.Statement) error {
+	for _, s := range recalled {
+		if s.Signer == h.env.Index && s.Era > h.guard.Era() && s.Height > h.heights.Target() {
+			if err := h.env.Genesis.VerifyStatement(s); err != nil {
+				return err
+			}
+			h.env.Check(signer.LacksOrder(s.Era))
+		}
+	}
+	return nil
 }
 
 // saveRemembered makes the others' statements durable, if no signature of ours has done so in time.

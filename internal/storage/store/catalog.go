@@ -90,7 +90,7 @@ func largestEntry(g *chain.Genesis) *entry {
 				ChainID: g.ChainID, Pause: 1, Registry: chain.Succession{Wait: chain.RegistryDelay},
 				Heard: everyone, Missed: everyone, Blobs: slices.Repeat([]chain.BlobRef{ref}, g.MaxBlobs),
 			},
-			Certificate: &chain.Certificate{Signers: everyone, Signatures: make([]chain.Signature, len(g.Validators))},
+			Certificate: &chain.Certificate{Era: 1, Signers: everyone, Signatures: make([]chain.Signature, len(g.Validators))},
 		},
 		layout: layout{Floor: widest, End: far, Blobs: slices.Repeat([]location{far}, g.MaxBlobs)},
 	}

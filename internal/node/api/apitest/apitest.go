@@ -333,6 +333,8 @@ func (b backend) Status() client.Status {
 	return client.Status{Name: "f000", Role: "follower", State: b.state, CannotCommit: b.stall, Older: b.older}
 }
 
+func (backend) IsOnChosenBranch() bool { return true }
+
 func (b backend) Registry() *chain.Registry {
 	b.network.mu.Lock()
 	defer b.network.mu.Unlock()

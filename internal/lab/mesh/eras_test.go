@@ -1,0 +1,160 @@
+package mesh
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// A liar sends every statement of the abandoned branch again, just before each height is decided anew.
+func TestReplayedStatementsOfTheAbandonedBranchStallAndAccuseNobody(t *testing.T) {
+	w, _ := givenUp(t)
+	var old []chain.Statement
+	for _, s := range w.signed {
+		old = append(old, s)
+	}
+	slices.SortFunc(old, func(a, b chain.Statement) int { return cmp.Or(a.Compare(b.Position), a.Signer-b.Signer) })
+	w.nameTheLastBlockOf(0)
+	w.start(0, 1, 2)
+	w.connect(0, 1, 2, 3)
+	for tip := w.tip(0); tip < 10; tip = w.tip(0) {
+		for _, s := range old {
+			if s.Height > tip && s.Height <= tip+2 {
+				w.send(3, &wire.Votes{Votes: []chain.Statement{s}}, 0, 1, 2)
+			}
+		}
+		w.await("the next block", func() bool { return w.tip(0) > tip })
+	}
+	for id, n := range w.machines[:3] {
+		if n.has(replica.Equivocation) || n.err != nil {
+			t.Errorf("validator %d accuses another, or has stopped: %v", id, n.err)
+		}
+	}
+}
+
+func TestValidatorsOfTwoErasAreNoQuorum(t *testing.T) {
+	w, _ := givenUp(t)
+	w.start(0, 1)
+	w.settled = 41
+	w.start(2, 3)
+	w.connect(0, 1, 2, 3)
+	tip := max(w.tip(0), w.tip(1), w.tip(2), w.tip(3))
+	if w.run(20 * time.Second); w.tip(0) > tip || w.tip(2) > tip {
+		t.Fatalf("they have come to heights %d and %d", w.tip(0), w.tip(2))
+	}
+	w.stop(0)
+	w.start(0)
+	w.connect(0, 1, 2, 3)
+	w.await("the one with the older order follows", func() bool { return w.tip(1) > tip+3 })
+	if reason := w.machines[1].Status().Reason; !strings.Contains(reason, "settled_through = 41") {
+		t.Errorf("it says: %s", reason)
+	}
+}
+
+// The backups are from before the order, and so are the settings in them. The fourth validator remembers what was signed since.
+func TestAQuorumThatIsPutBackWithoutTheOrderStops(t *testing.T) {
+	w, _ := givenUp(t)
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
+	w.recoverUntil(12, 0, 1, 2, 3)
+	w.stop(3)
+	w.must(vfs.CopyAcrossFS(w.machines[3].disk, "signing.log", backups[3], "signing.log"))
+	w.restore(3, backups[3])
+	w.settled = 0
+	for id := range 3 {
+		w.restore(id, backups[id])
+	}
+	w.connect(0, 1, 2, 3)
+	w.run(10 * time.Second)
+	for id, n := range w.machines[:3] {
+		if n.err == nil || !strings.Contains(n.err.Error(), "settled_through = 40") {
+			t.Errorf("validator %d is at height %d: %v", id, w.tip(id), n.err)
+		}
+	}
+}
+
+// Three validators are put back while the fourth is down, and all of that is below the settled height.
+func TestAForkSinceTheOrderIsNoticed(t *testing.T) {
+	w, _ := givenUp(t)
+	w.recoverUntil(6, 0, 1, 2, 3)
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
+	w.await("more blocks", func() bool { return w.tip(3) == 12 })
+	w.stop(3)
+	for id, backup := range backups {
+		w.restore(id, backup)
+	}
+	w.connect(0, 1, 2)
+	w.await("the other branch", func() bool { return w.tip(0) == 15 })
+	w.start(3)
+	w.connect(0, 1, 2, 3)
+	w.run(time.Second)
+	for id, n := range w.machines {
+		if !errors.As(n.err, new(*forks.Evidence)) {
+			t.Errorf("validator %d is at height %d: %v", id, w.tip(id), n.err)
+		}
+	}
+}
+
+// The three of the abandoned branch are a quorum, and the only holder of the chosen one is slow to come.
+func TestNoBlockIsMadeBelowTheNamedOne(t *testing.T) {
+	w := forked(t, 6, 12)
+	w.settled = 12
+	w.nameTheLastBlockOf(3)
+	for id := range 3 {
+		w.must(w.machines[id].disk.RemoveAll("store"))
+	}
+	w.start(0, 1, 2)
+	w.connect(0, 1, 2)
+	if w.run(20 * time.Second); w.tip(0) > 0 {
+		t.Fatalf("they have come to height %d", w.tip(0))
+	}
+	w.start(3)
+	w.connect(0, 1, 2, 3)
+	w.await("the chain goes on", func() bool { return min(w.tip(0), w.tip(3)) > 15 })
+}
+
+// The order names no block, so the certificate is believed at first.
+func TestANodeStopsWaitingForAnAbandonedCertificateAtTheFirstBlockOfTheEra(t *testing.T) {
+	w, abandoned := givenUp(t)
+	w.start(0, 1, 2, 3)
+	w.connect(0, 3)
+	w.send(0, abandoned, 3)
+	w.run(50 * time.Millisecond)
+	w.isolate(3)
+	for id := range 3 {
+		w.stop(id)
+	}
+	w.recoverUntil(8, 0, 1, 2)
+	w.connect(0, 1, 2, 3)
+	if w.await("it votes", func() bool { return w.machines[3].Status().Voting }); w.tip(3) > 15 {
+		t.Errorf("it votes only from height %d", w.tip(3)+1)
+	}
+}
+
+// The fourth validator has lost its index, so it cannot compare its blocks with the named one at its start.
+func TestANodeThatRebuildsItsIndexStandsByChosenBlocksOnly(t *testing.T) {
+	for _, chosen := range []int{0, 3} {
+		w := forked(t, 6, 12)
+		w.settled = 12
+		w.nameTheLastBlockOf(chosen)
+		w.must(store.DiscardIndex(w.machines[3].disk, "store"))
+		w.start(3)
+		n := w.machines[3]
+		if !n.Status().Rebuilding {
+			t.Fatal("it is not rebuilding")
+		}
+		if stands := w.until(5*time.Second, func() bool { return n.Status().OnChosenBranch }); stands != (chosen == 3) || w.tip(3) != 6 {
+			t.Errorf("if the branch of validator %d is chosen, it says at height %d: %s", chosen, w.tip(3), n.Status().Reason)
+		}
+	}
+}
