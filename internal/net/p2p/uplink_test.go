@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -30,25 +29,55 @@ func TestASettingThatIsTooLowLetsSyncOutrunTheChain(t *testing.T) {
 	expectToOutrun(t, 80*chain.MaxBlobSize)
 }
 
-// The node sends less than its setting allows, so nothing shows that to be false.
+// The node sends less than its setting allows, so only sending more shows that to be false.
 func TestASettingThatIsOnlyJustTooLowLetsSyncOutrunTheChain(t *testing.T) {
-	if known.Open(t, 102, "sync got") {
-		return
-	}
 	expectToOutrun(t, 23*chain.MaxBlobSize)
 }
 
 func expectToOutrun(t *testing.T, chainRate int) {
-	const setting, seconds = 12_500_000, 60
-	link, began, synced := NewUplink(setting), time.Unix(1, 0), 0
-	for now := began; now.Sub(began) < seconds*time.Second; now = now.Add(time.Millisecond) {
-		link.Add(now, 3*chainRate/1000, false)
+	if got := syncRate(chainRate, 3*chainRate, 60); got <= chainRate {
+		t.Errorf("sync got %d bytes a second, and the chain grows by %d", got, chainRate)
+	}
+}
+
+const setting = 12_500_000
+
+// syncRate returns how many bytes a second sync gets of an idle link, at a node that commits and sends so many.
+func syncRate(committed, other, seconds int) int {
+	link, now, synced := NewUplink(setting), time.Unix(1, 0), 0
+	for ms := range seconds * 1000 {
+		if now = now.Add(time.Millisecond); ms%1000 == 500 {
+			link.Committed([]chain.BlobRef{{Size: committed}})
+		}
+		link.Add(now, other/1000, false)
 		for ; link.FreeAt().Sub(now) <= pacingLead; synced += batchBytes {
 			link.Add(now, batchBytes, true)
 		}
 	}
-	if synced/seconds <= chainRate {
-		t.Errorf("sync got %d bytes a second, and the chain grows by %d", synced/seconds, chainRate)
+	return synced / seconds
+}
+
+// A follower sends a copy of the chain to each child, so it may send fewer than a validator.
+func TestNoSettingKeepsSyncBelowTheChainsRate(t *testing.T) {
+	for copies := 1; copies <= 3; copies++ {
+		for _, percent := range []int{24, 32, 46, 90} {
+			if rate := setting / 100 * percent; syncRate(rate, copies*rate, 150) <= rate {
+				t.Errorf("sync is slower than a chain of %d%% of the setting, at a node that sends %d copies", percent, copies)
+			}
+		}
+	}
+}
+
+// The first 20 s are a trial, and the one that its result governs.
+func TestSyncHardlyExceedsASettingThatMayBeTrue(t *testing.T) {
+	for name, c := range map[string]struct{ committed, other, most int }{
+		"a relay with a full link":       {60, 60, (usablePercent + probePercent) / 2},
+		"a node that is catching up":     {500, 20, usablePercent},
+		"a validator with room to spare": {15, 45, usablePercent},
+	} {
+		if got := c.other + syncRate(setting/100*c.committed, setting/100*c.other, 20)*100/setting; got > c.most+1 {
+			t.Errorf("%s sends %d%% of its setting", name, got)
+		}
 	}
 }
 
