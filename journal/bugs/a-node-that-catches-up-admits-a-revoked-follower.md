@@ -15,4 +15,8 @@ So the time is that of a request to an honest peer, and no longer that of catchi
 
 What is left is a node that has heard nothing since the revocation. It cannot tell this follower from any other, so to refuse it, it would have to refuse them all until it has caught up. But followers are how a restored quorum learns that the chain has gone further, and that guards against a fork. The second test shows that case, and is expected to fail.
 
+**No fix is possible for that case.** Take two networks that differ only in whether the operator has revoked the follower. In both, the validators are restored from backups that are older than that, and the follower alone has the chain.
+A validator has the same disk in both, and the follower can send it the same bytes, so it acts alike. Where there was no revocation it must listen, or it signs a second block for a height. So it listens in both. Nothing on an empty disk could say otherwise.
+The refusal was tried all the same: validators hung up on all followers until they voted. `TestAQuorumRestoredFromBackupsBelievesAFollower` then failed in 6 seeds of 12, with a 404 for a saved blob, which is worse than this bug.
+
 **Cost.** A node that is behind a change fetches that registry once more. If only a revoked follower has the blocks that it lacks, it no longer gets them.
