@@ -13,7 +13,7 @@
 // is the newest, and that there is no answer. A refusal such as [ErrNotFound] is
 // returned only when every node was asked, none did better, and more than half agree.
 // [ErrExpired] also waits for each node that may be an archive, as any may that does not answer at all.
-// The latest block and the registry are as new as the newest among more than half of the nodes.
+// The latest block, the registry and a receipt from before the retry window are as new as the newest among more than half of the nodes.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
 package client
@@ -134,8 +134,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 			return c.sendSigned(ctx, n, refs, blobs, &taken)
 		}
 	}
-	// A node could pass off the receipt of an earlier post, with little or none of its window left.
-	oldest := chain.TimeOf(time.Now()).Add(max(c.genesis.Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
+	oldest := c.oldestExpiry()
 	receipts, err := askAround(ctx, c, len(refs), postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
 		taken.Add(1)
 		receipts, err := send(ctx, n, blobs)
@@ -165,6 +164,12 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 		return nil, fmt.Errorf("%w: a node may have taken the post, so it may still be committed: %w", ErrPending, err)
 	}
 	return nil, &outvoted{err}
+}
+
+// oldestExpiry returns when a receipt expires at the earliest that answers a post made now.
+// A node could pass off that of an earlier post, with little or none of its window left.
+func (c *Client) oldestExpiry() chain.Time {
+	return chain.TimeOf(time.Now()).Add(max(c.genesis.Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
 }
 
 // outvoted is [ErrPending] for a post that most nodes refuse. It hides their refusal from [errors.Is], since that says that no node has the post.
@@ -234,18 +239,15 @@ func (c *Client) confirm(ctx context.Context, n Node, receipts ...chain.Receipt)
 	return nil
 }
 
-// Receipt returns where a commitment was last committed.
-func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
-	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Receipt, error) {
-		receipt, err := n.Receipt(ctx, commitment)
-		if err != nil {
-			return receipt, err
-		}
-		if receipt.Commitment != commitment {
-			return receipt, errors.New("the receipt is for another blob")
-		}
-		return receipt, c.confirm(ctx, n, receipt)
-	})
+func (c *Client) receiptFrom(ctx context.Context, n Node, commitment chain.Hash) (chain.Receipt, error) {
+	receipt, err := n.Receipt(ctx, commitment)
+	if err != nil {
+		return receipt, err
+	}
+	if receipt.Commitment != commitment {
+		return receipt, errors.New("the receipt is for another blob")
+	}
+	return receipt, c.confirm(ctx, n, receipt)
 }
 
 // Get returns the bytes that have a commitment. That they are on the chain is

@@ -185,6 +185,9 @@ func (c *call) verdict(ctx context.Context) error {
 		}
 	}
 	err := verdict(failures)
+	if c.blobs > 0 && c.client.key == nil && (errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrForbidden)) {
+		return c.unlessAnotherMayTake(err)
+	}
 	if node := c.awaitedArchive(); node >= 0 && errors.Is(err, ErrExpired) {
 		if tell := c.client.awaitsArchive; tell != nil && !c.hasTold {
 			c.hasTold = true
@@ -193,6 +196,22 @@ func (c *call) verdict(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// unlessAnotherMayTake lets a refusal of a post that the nodes would sign stand only if all have refused. Each has its own tokens and key,
+// so none speaks for another. One that answers, or has saved an earlier post, is waited for. Any other may be gone for good, so the call ends.
+func (c *call) unlessAnotherMayTake(refusal error) error {
+	verdict := refusal
+	for node, failure := range c.failures {
+		if isFinal(failure) {
+			continue
+		}
+		if _, answers := errors.AsType[*Problem](failure); answers || c.client.hasSaved(node) {
+			return nil
+		}
+		verdict = fmt.Errorf("%w: %s does not answer, and may take the post although the others say: %v", ErrUnavailable, c.client.publicURL(node), refusal)
+	}
+	return verdict
 }
 
 // awaitedArchive returns a node that may keep more than the window and has yet to refuse, or -1.

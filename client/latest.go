@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -9,24 +10,58 @@ import (
 
 // Latest returns the last header that a live node has committed. Any node could replay an old one, so it
 // asks all, and returns the highest once more than half have answered. If so many do not, it waits
-// for one that is dated after the call began, by more than the chain's clock bound.
+// for one that is dated after the call began, by more than the chain's clock bound and by this machine's clock.
 func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
-	return newest(ctx, c, c.latestFrom)
+	began := time.Now()
+	return survey[chain.Certified]{
+		try:    c.latestFrom,
+		height: func(b chain.Certified) uint64 { return b.Header().Height },
+		suffices: func(b chain.Certified) bool { // The others get a moment first, in case this machine's clock is behind.
+			return time.Since(began) >= lookAfter && b.Header().Time.Std().Sub(began) > c.genesis.ClockBound.Duration
+		},
+	}.run(ctx, c)
 }
 
-// dated is an answer that is true as of a certified header.
-type dated interface{ Header() *chain.Header }
+// Receipt returns where a commitment was last committed. Any node could give the receipt of an earlier copy, with little or none
+// of its window left. So one from before the retry window stands only once more than half of the nodes know of no later one.
+func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
+	oldest := c.oldestExpiry()
+	isRecent := func(r chain.Receipt) bool { return r.ExpiresAt >= oldest }
+	first, err := ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Receipt, error) {
+		return c.receiptFrom(ctx, n, commitment)
+	})
+	if err != nil || isRecent(first) {
+		return first, err
+	}
+	return survey[chain.Receipt]{
+		try: func(ctx context.Context, n Node) (chain.Receipt, error) {
+			receipt, err := c.receiptFrom(ctx, n, commitment)
+			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrExpired) {
+				return first, nil // It knows of no later one.
+			}
+			return receipt, err
+		},
+		height: func(r chain.Receipt) uint64 { return r.Height }, suffices: isRecent, known: &first,
+	}.run(ctx, c)
+}
 
-// newest asks all nodes, and chooses among their answers as [Client.Latest] says.
-func newest[T dated](ctx context.Context, c *Client, try attempt[T]) (T, error) {
+// survey is a question to all nodes, whose answers are each true as of some height.
+type survey[T any] struct {
+	try      attempt[T]
+	height   func(T) uint64
+	suffices func(T) bool // if not nil, reports whether an answer needs no other node's
+	known    *T           // if not nil, an answer that is at hand
+}
+
+// run returns the highest answer, once more than half of the nodes have given one or it suffices.
+func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began, outcomes := time.Now(), make(chan outcome[T])
+	outcomes := make(chan outcome[T])
 	for node := range c.nodes {
-		go poll(ctx, c, node, try, outcomes)
+		go s.poll(ctx, c, node, outcomes)
 	}
-	var highest, none T
-	answered, failures := map[int]bool{}, make([]error, len(c.nodes))
+	highest, answered, failures := s.known, map[int]bool{}, make([]error, len(c.nodes))
 	for {
 		var o outcome[T]
 		select {
@@ -40,23 +75,21 @@ func newest[T dated](ctx context.Context, c *Client, try attempt[T]) (T, error) 
 			}
 			continue
 		}
-		if len(answered) == 0 || o.value.Header().Height > highest.Header().Height {
-			highest = o.value
+		if highest == nil || s.height(o.value) > s.height(*highest) {
+			highest = &o.value
 		}
 		answered[o.node] = true
-		// The others get a moment first, in case this machine's clock is behind.
-		isFresh := time.Since(began) >= lookAfter && highest.Header().Time.Std().Sub(began) > c.genesis.ClockBound.Duration
-		if 2*len(answered) > len(c.nodes) || isFresh {
-			return highest, nil
+		if 2*len(answered) > len(c.nodes) || s.suffices != nil && s.suffices(*highest) {
+			return *highest, nil
 		}
 	}
 }
 
 // poll reports a node's answer again and again, until ctx ends.
-func poll[T any](ctx context.Context, c *Client, node int, try attempt[T], outcomes chan<- outcome[T]) {
+func (s survey[T]) poll(ctx context.Context, c *Client, node int, outcomes chan<- outcome[T]) {
 	for pause := minPause; ctx.Err() == nil; {
 		bounded, cancel := context.WithTimeout(ctx, c.readTimeout())
-		value, err := try(bounded, c.nodes[node])
+		value, err := s.try(bounded, c.nodes[node])
 		if cancel(); ctx.Err() != nil {
 			return
 		}

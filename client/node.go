@@ -218,7 +218,7 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	}
 	t, _ := ctx.Value(transferKey{}).(*transfer)
 	if t != nil && len(body) > 0 {
-		req.Body = t.meter(req.Body)
+		req.Body = t.send(req.Body, len(body))
 	}
 	httpClient := n.HTTP
 	if httpClient == nil {

@@ -11,12 +11,47 @@ type transfer struct {
 	node      int
 	crawledAt time.Time // under the watch's lock
 	ended     bool      // likewise
+	load      load      // likewise
+}
+
+// load is what an attempt puts on the client's uplink. That one of a lighter load gets through says nothing of a heavier.
+type load int
+
+const (
+	noBody load = iota
+	smallBody
+	largeBody // of more than smallBytes
+	loads
+
+	smallBytes = 16 << 10
+)
+
+// copies is how the attempts of one load have fared at further nodes.
+type copies struct {
+	triedAt time.Time // when one was last repeated while transfers crawled
+	winner  winner
+}
+
+// winner is the attempt that last got a good answer.
+type winner struct {
+	node         int
+	began, ended time.Time
 }
 
 type transferKey struct{}
 
 func (t *transfer) meter(body io.ReadCloser) io.ReadCloser {
 	return &meteredBody{ReadCloser: body, transfer: t}
+}
+
+// send is meter for a request's body of so many bytes.
+func (t *transfer) send(body io.ReadCloser, size int) io.ReadCloser {
+	t.watch.mu.Lock()
+	defer t.watch.mu.Unlock()
+	if t.load = smallBody; size > smallBytes {
+		t.load = largeBody
+	}
+	return t.meter(body)
 }
 
 func (t *transfer) isCrawling() bool {
@@ -61,7 +96,7 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 // only slow each other. So only one is tried now and then, if a transfer has crawled since memory before the attempt began,
 // or if one that crawled is still unanswered: a body that has been read may drain from its socket unseen for a long time.
 //
-// If the copy wins, the client moves, and the others follow once they have waited twice as long as the winner took.
+// If the copy wins, the client moves, and the others of its load follow once they have waited twice as long as it took.
 // On a full link any transfer may be the first by chance, but not by so much.
 func (c *Client) mayHedge(w *wait, memory time.Duration) bool {
 	c.watch.mu.Lock()
@@ -73,15 +108,16 @@ func (c *Client) mayHedge(w *wait, memory time.Duration) bool {
 	if slowNodes > 1 {
 		every = max(every, ownLinkEvery)
 	}
-	switch {
+	alike := &c.watch.copies[w.transfer.load]
+	switch won := alike.winner; {
 	case slowNodes == 0 && w.began.Sub(c.watch.crawledAt) >= memory:
 		return true
-	case w.preferred != c.preferred.Load() && time.Since(w.began) >= 2*c.watch.winnerTook:
+	case won.ended.After(w.began) && won.node != w.preferred && time.Since(w.began) >= 2*won.ended.Sub(won.began):
 		return true
-	case time.Since(c.watch.triedAt) < every:
+	case time.Since(alike.triedAt) < every:
 		return false
 	}
-	c.watch.triedAt = time.Now()
+	alike.triedAt = time.Now()
 	return true
 }
 
@@ -89,6 +125,6 @@ func (c *Client) mayHedge(w *wait, memory time.Duration) bool {
 func (c *Client) prefer(w *wait) {
 	c.watch.mu.Lock()
 	defer c.watch.mu.Unlock()
-	c.watch.winnerTook = time.Since(w.began)
+	c.watch.copies[w.transfer.load].winner = winner{w.node, w.began, time.Now()}
 	c.preferred.Store(int32(w.node))
 }

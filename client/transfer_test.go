@@ -6,11 +6,12 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -93,9 +94,6 @@ func TestBodiesThatDrainUnseenAreNotAllSentAgain(t *testing.T) {
 }
 
 func TestReadsDoNotMakeAClientSendDrainingBodiesAgain(t *testing.T) {
-	if known.Sometimes(t, 89, "were sent") {
-		return
-	}
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		sent, _ := postThroughSockets(ctx, t, n, time.Second, 3*time.Second, func(isFirstNode bool) time.Duration {
 			if isFirstNode {
@@ -109,6 +107,71 @@ func TestReadsDoNotMakeAClientSendDrainingBodiesAgain(t *testing.T) {
 		})
 		if sent > 10 {
 			t.Errorf("8 posts were sent %d times", sent)
+		}
+	})
+}
+
+// A small post passes a full link as easily as a read does.
+func TestSmallPostsDoNotMakeAClientSendDrainingBodiesAgain(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		first, began := n.Add(), time.Now()
+		var sent atomic.Int32
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{first.URL, n.Add().URL, n.Add().URL}, HTTP: &http.Client{
+			Transport: transport(func(r *http.Request) (*http.Response, error) {
+				var delay time.Duration
+				if r.ContentLength == chain.MaxBlobSize {
+					sent.Add(1)
+					r, delay = crawl(r), 14*time.Second
+				} else if isFirstNode := "http://"+r.URL.Host == first.URL; isFirstNode && r.Method == http.MethodPost {
+					return refusing(client.ErrOverloaded)(r)
+				} else if isFirstNode {
+					delay = time.Second
+				}
+				if err := sleep(r.Context(), delay); err != nil {
+					return nil, err
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}),
+		}}))
+		var posts sync.WaitGroup
+		for i := range 8 {
+			posts.Go(func() { must(c.Post(ctx, "a", bytes.Repeat([]byte{byte(i)}, chain.MaxBlobSize))) })
+		}
+		for i := 0; time.Since(began) < 14*time.Second; i++ {
+			must(c.Post(ctx, "a", []byte{byte(i)}))
+		}
+		if posts.Wait(); sent.Load() > 10 {
+			t.Errorf("8 posts were sent %d times", sent.Load())
+		}
+		time.Sleep(time.Minute) // What was abandoned ends.
+	})
+}
+
+// crawl takes over half a second to read a request's body, and returns a request that has it again.
+func crawl(r *http.Request) *http.Request {
+	head, _ := io.ReadAll(io.LimitReader(r.Body, 1))
+	time.Sleep(600 * time.Millisecond)
+	rest, _ := io.ReadAll(r.Body)
+	r = r.Clone(r.Context())
+	r.Body = io.NopCloser(bytes.NewReader(append(head, rest...)))
+	return r
+}
+
+func TestATransferThatHasEndedHoldsBackNoLaterCopy(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := newTrio(n)
+		c.replaceFirst(func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost {
+				r = crawl(r)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		})
+		must(c.Post(ctx, "a", []byte("slow")))
+		time.Sleep(time.Minute)
+		c.replaceFirst(frozen)
+		began := time.Now()
+		if c.postMany(ctx, 4); time.Since(began) >= 3*time.Second {
+			t.Errorf("a minute after one slow upload, a frozen node cost %v", time.Since(began))
 		}
 	})
 }

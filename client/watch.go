@@ -37,12 +37,10 @@ const (
 type watch struct {
 	mu        sync.Mutex
 	sightings []sighting // by node
-	saved     [][]saving // by node, the latest few seconds' worth
+	saved     [][]saving // by node, the last one and those of the few seconds before it
 	crawlers  []int      // by node, how many attempts have crawled and are not over
 	crawledAt time.Time  // when a transfer last moved that had been going on for crawlsAfter
-	triedAt   time.Time  // when an attempt was last repeated while transfers crawled
-
-	winnerTook time.Duration // how long the attempt took that last got a good answer
+	copies    [loads]copies
 }
 
 // saving is a post that a node has given receipts for.
@@ -96,15 +94,15 @@ func (c *Client) look(ctx context.Context, node int, every time.Duration) sighti
 type wait struct {
 	node      int
 	began     time.Time
-	preferred int32 // the client's node at that time
-	first     mark  // the first height that another node showed
-	ahead     mark  // one that another node had when this one did not
-	lagging   bool  // its node has been seen to lack that height for too long
+	preferred int  // the client's node at that time
+	first     mark // the first height that another node showed
+	ahead     mark // one that another node had when this one did not
+	lagging   bool // its node has been seen to lack that height for too long
 	transfer  transfer
 }
 
 func (c *Client) newWait(node int) *wait {
-	return &wait{node: node, preferred: c.preferred.Load(), began: time.Now(), transfer: transfer{watch: &c.watch, node: node}}
+	return &wait{node: node, preferred: int(c.preferred.Load()), began: time.Now(), transfer: transfer{watch: &c.watch, node: node}}
 }
 
 type mark struct {
@@ -148,6 +146,13 @@ func (c *Client) noteSaved(w *wait) {
 	defer c.watch.mu.Unlock()
 	recent := slices.DeleteFunc(c.watch.saved[w.node], func(s saving) bool { return time.Since(s.ended) >= c.hedgeAfter+unservedAfter })
 	c.watch.saved[w.node] = append(recent, saving{w.began, time.Now()})
+}
+
+// hasSaved reports whether a node has ever given this client receipts.
+func (c *Client) hasSaved(node int) bool {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	return len(c.watch.saved[node]) > 0
 }
 
 // savesNothing reports whether the node has long saved neither this post nor any that was ahead of it. That

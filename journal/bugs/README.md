@@ -93,7 +93,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [86](revoked-token-went-on-posting.md) | A node went on signing a payload's pieces after its token was revoked | fixed |
 | [87](payload-waited-for-room-in-an-outage.md) | In an outage, a payload that waited for room got its 503 late | fixed |
 | [88](a-small-share-could-never-post-a-payload.md) | A token with a small share could never post a payload | fixed |
-| [89](a-slow-link-was-filled-with-copies.md) | On a slow link, three nodes failed where one succeeded | partly fixed |
+| [89](a-slow-link-was-filled-with-copies.md) | On a slow link, three nodes failed where one succeeded | fixed |
 | [90](a-wrong-genesis-claimed-an-empty-store.md) | One start with a wrong genesis made a new node refuse the right one | fixed |
 | [91](setup-could-not-be-run-again-after-a-full-disk.md) | `keygen`, `genesis` and `join` could not be run again after a full disk | fixed |
 | [92](tiny-batches-outlasted-their-round.md) | A block of many tiny batches outlasted its round | fixed |
@@ -106,7 +106,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [99](malformed-query-was-dropped.md) | A malformed query was dropped in silence | fixed |
 | [100](a-refused-node-did-not-say-why-it-stalled.md) | A revoked follower's status did not say why it had stalled | fixed |
 | [101](a-revoked-key-of-zeros-spoiled-every-listing.md) | Revoking a key of zeros spoiled every listing of the registry | fixed |
-| [102](a-low-uplink-setting-keeps-a-node-behind.md) | An uplink setting that is too low keeps a node behind for good | partly fixed |
+| [102](a-low-uplink-setting-keeps-a-node-behind.md) | An uplink setting that is too low keeps a node behind for good | fixed |
 | [103](cut-off-node-sat-out-an-inquiry.md) | A node that had just been cut off sat out the five seconds of an inquiry | fixed |
 | [104](an-abandoned-certificate-halted-the-chosen-chain.md) | Below a settled height, an old certificate halted the chain, and an old disk went unnoticed | fixed |
 | [105](a-paused-archive-was-outvoted.md) | A paused archive was outvoted by nodes that said "expired" | fixed |
@@ -192,3 +192,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [213](giving-up-blocks-stranded-half-of-the-validators.md) | Giving up blocks stranded half of the validators | fixed |
 | [214](a-named-block-kept-the-abandoned-record.md) | Naming a block of the chosen branch kept a validator's record of the abandoned one | fixed |
 | [215](a-keeper-gave-up-before-its-twin.md) | A keeper said 410 while its twin was still searching | open |
+| [240](a-liar-passed-off-an-expired-receipt-as-the-newest.md) | A liar passed off an expired receipt as the newest | fixed |
+| [241](other-nodes-refused-a-token-for-one-that-restarted.md) | Other nodes refused a token in the name of one that was restarting | fixed |
+| [242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) | A client's slow clock let a liar pass off an old registry | partly fixed |
+| [243](a-node-that-was-fed-old-blocks-gave-an-expired-receipt.md) | A node that was fed old blocks gave a receipt that had run out | fixed |

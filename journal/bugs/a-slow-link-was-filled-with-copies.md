@@ -1,10 +1,9 @@
 # On a slow link, three nodes failed where one succeeded
 
 - **Bug:** 89
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of the rollups' routes
-- **Tests:** `TestASlowLinkIsNotFilledWithCopies`, `TestBodiesThatDrainUnseenAreNotAllSentAgain`, `TestANodeThatCrawlsAndThenHoldsEveryPostIsSoonLeft`, `TestReadsDoNotMakeAClientSendDrainingBodiesAgain`
-- **Known issue:** On a slow link, a client that reads while it posts can send more copies of its posts than one that only posts: mostly one more among eight posts, and at worst twice as many in all.
+- **Tests:** `TestASlowLinkIsNotFilledWithCopies`, `TestBodiesThatDrainUnseenAreNotAllSentAgain`, `TestANodeThatCrawlsAndThenHoldsEveryPostIsSoonLeft`, `TestReadsDoNotMakeAClientSendDrainingBodiesAgain`, `TestSmallPostsDoNotMakeAClientSendDrainingBodiesAgain`, `TestATransferThatHasEndedHoldsBackNoLaterCopy`
 
 **How it showed.** Over 1 Mbit/s a payload of 2 MiB was sent twice or more, and the command often timed out.
 
@@ -14,6 +13,7 @@
 
 **What failed first.** The first fix kept the limit for a fixed time after a body was last read. But a body vanishes into its socket and drains unseen for up to 17 s, so the limit ran out while the link was full, and a tester saw the case fail in 7 runs of 11. Keeping the limit for each request that had waited during a slow transfer still failed in 4 runs of 16: later batches were repeated freely, and a copy every 8 s pushed the first ones past the 20 s that a node allows for a body.
 
-**What remains.** A tester who attacked the second fix added a read every 200 ms to its test. Eight posts were then sent over ten times in 32 runs of 40, and at worst 17 times. To keep reads from overwriting the time that a copy took did not help, and the cause is not known.
+**Reads.** A tester who attacked the second fix added a read every 200 ms to its test. Eight posts were then sent over ten times in 32 runs of 40, and at worst 17 times. A read passes a full link easily. When it won at another node the client moved, and every waiting post took that for a copy that had won, and followed. A small post did the same.
+Reads, posts of up to 16 KiB and larger ones now each follow only a winner of their own kind, and each kind has its own copy in 8 s. The tests then passed in 100 runs of 100.
 
 **Cost.** Against a node that drips, requests that were under way together wait until the first has been answered elsewhere, and for twice as long as that copy took. If two nodes drip, a request may wait 20 s instead of 8 s before it goes to the third. One copy is still sent, so a link that needs nearly all of the 20 s for the bodies that are under way can still have some refused and sent again.

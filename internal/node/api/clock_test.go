@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,46 @@ import (
 type onlyAClock struct{ api.Backend }
 
 func (onlyAClock) Clock() clock.Reading { return clock.Reading{Time: chain.TimeOf(time.Now())} }
+
+// dripFed is a follower whose upstream feeds it old blocks at the chain's pace. It then takes its
+// own clock to be ahead, and answers a post with the receipt that those blocks have for the same bytes.
+type dripFed struct {
+	api.Backend
+	old *atomic.Pointer[chain.Receipt]
+}
+
+func (d dripFed) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+	if old := d.old.Load(); old != nil {
+		return []chain.Receipt{*old}, nil
+	}
+	return d.Backend.Post(ctx, ns, blobs)
+}
+
+func TestANodeThatIsFedOldBlocksGivesNoReceiptThatHasRunOut(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		var old atomic.Pointer[chain.Receipt]
+		fed := n.Add(func(c *api.Config) { c.Backend = dripFed{c.Backend, &old} })
+		old.Store(new(must(fed.Post(t.Context(), "a", []byte("x")))))
+		fed.CutOff(client.Live)
+		time.Sleep(2 * retention)
+		wantCode(t, "while it is behind", errOf(fed.Post(t.Context(), "a", []byte("x"))), client.ErrUnavailable)
+
+		time.AfterFunc(time.Second, func() { old.Store(nil); fed.Heal() })
+		if r := must(fed.Post(t.Context(), "a", []byte("x"))); time.Until(r.ExpiresAt.Std()) <= 0 {
+			t.Errorf("having caught up, it gave a receipt that ran out %v ago", time.Since(r.ExpiresAt.Std()))
+		}
+	})
+}
+
+func TestANodeWhoseClockIsFarAheadStillGivesReceipts(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		node.SetClock(24*time.Hour, 0)
+		if r := must(node.Post(t.Context(), "a", []byte("x"))); r != must(n.Add().Receipt(t.Context(), r.Commitment)) {
+			t.Error("the post took a second slot")
+		}
+	})
+}
 
 // The node believes that it is live, but gets each block three seconds late.
 // Its wall clock is off from its time by step when the read arrives, and by later after that.

@@ -50,7 +50,7 @@ type post struct {
 // New starts a chain of four validators, with no nodes yet.
 func New(adjust ...func(*chain.Params)) *Network {
 	startNow := func(p *chain.Params) { p.Time = chain.TimeOf(time.Now()) }
-	n := &Network{Network: chaintest.New(4, append(adjust, startNow)...), receipts: map[chain.BlobRef]chain.Receipt{}}
+	n := &Network{Network: chaintest.New(4, append([]func(*chain.Params){startNow}, adjust...)...), receipts: map[chain.BlobRef]chain.Receipt{}}
 	n.HTTP = &http.Client{Transport: &http.Transport{DialContext: n.dial}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.running.Go(func() {

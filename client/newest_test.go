@@ -1,0 +1,123 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+func TestNoNodeCanPassOffAReceiptThatHasRunOutAsTheNewest(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		liar, honest, other := n.Add(func(c *api.Config) { c.Archive = true }), n.Add(), n.Add()
+		once, old := must(liar.Post(ctx, "a", []byte("once"))), must(liar.Post(ctx, "a", []byte("x")))
+		time.Sleep(2 * n.Retention.Duration)
+		newest := must(honest.Post(ctx, "a", []byte("x")))
+		if got := must(connect(n, func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/receipt") {
+				return reply(r, http.StatusOK, string(must(json.Marshal(old))))
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, liar, honest, other).Receipt(ctx, old.Commitment)); got != newest {
+			t.Errorf("the blob was last committed at height %d, and the client says %d", newest.Height, got.Height)
+		}
+		// An archive's receipt stands if the others have no later one, and a frozen node does not hold it up.
+		began := time.Now()
+		if got := must(connect(n, frozen, other, liar, honest).Receipt(ctx, once.Commitment)); got != once || time.Since(began) >= 3*time.Second {
+			t.Errorf("got %+v after %v", got, time.Since(began))
+		}
+	})
+}
+
+// withSlowClock returns a client whose clock is a minute behind the chain's, and the registry in force. Its first
+// node replays the answers of 30 s ago, from before that registry, and the others take a second to answer.
+func withSlowClock(ctx context.Context, t *testing.T) (c *client.Client, inForce *chain.Registry, height uint64) {
+	n := apitest.New(func(p *chain.Params) { p.Time = p.Time.Add(time.Minute) })
+	t.Cleanup(n.Close)
+	liar, honest, other := n.Add(), n.Add(), n.Add()
+	time.Sleep(1500 * time.Millisecond)
+	lie, inForce := replaying(ctx, n, liar), n.SignRegistry(n.OperatorKey, must(revoking("x")(n.FirstRegistry)))
+	enact(ctx, honest, inForce)
+	other.Enforce(inForce)
+	time.Sleep(30 * time.Second)
+	return must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{liar.URL, honest.URL, other.URL}, HTTP: &http.Client{
+		Transport: transport(func(r *http.Request) (*http.Response, error) {
+			if "http://"+r.URL.Host == liar.URL {
+				return lie(r)
+			}
+			sleep(r.Context(), time.Second)
+			return n.HTTP.Transport.RoundTrip(r)
+		}),
+	}})), inForce, must(honest.Latest(ctx)).Height
+}
+
+func TestASlowClockLetsNoLiarPassOffAnOldRegistry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, want, _ := withSlowClock(t.Context(), t)
+		if got := must(c.Registry(t.Context())).Sequence; got != want.Sequence {
+			t.Errorf("got registry %d", got)
+		}
+	})
+}
+
+func TestASlowClockLetsNoLiarPassOffAnOldBlockAsTheLatest(t *testing.T) {
+	if known.Open(t, 242, "the client says") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c, _, height := withSlowClock(t.Context(), t)
+		if got := must(c.Latest(t.Context())).Header().Height; got < height {
+			t.Errorf("the chain has reached block %d, and the client says %d", height, got)
+		}
+	})
+}
+
+// Each node has its own tokens, and is a writer or not, so the others' refusal says nothing of the first.
+func TestNoNodesRefusalOfATokenSpeaksForAnother(t *testing.T) {
+	killed := func(*http.Request) (*http.Response, error) {
+		return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
+	}
+	for name, c := range map[string]struct {
+		away      transport
+		hasServed bool
+		want      error
+	}{
+		"killed":                   {killed, false, client.ErrUnavailable},
+		"killed after it served":   {killed, true, nil},
+		"starting":                 {refusing(client.ErrUnavailable), false, nil},
+		"busy":                     {refusing(client.ErrOverloaded), false, nil},
+		"refusing like the others": {refusing(client.ErrUnauthorized), false, client.ErrUnauthorized},
+	} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			private := func(c *api.Config) { c.OpenPosts = false }
+			var awayUntil atomic.Int64
+			sequencer := connect(n, func(r *http.Request) (*http.Response, error) {
+				if time.Now().UnixNano() < awayUntil.Load() {
+					return c.away(r)
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}, n.Add(), n.Add(private), n.Add(private))
+			if c.hasServed {
+				must(sequencer.Post(ctx, "a", []byte("first")))
+			}
+			began := time.Now()
+			awayUntil.Store(began.Add(10 * time.Second).UnixNano())
+			_, err := sequencer.Post(ctx, "a", []byte("x"))
+			if !errors.Is(err, c.want) || errors.Is(err, client.ErrUnauthorized) != (c.want == client.ErrUnauthorized) || err != nil && time.Since(began) >= 3*time.Second {
+				t.Errorf("with the one node that takes posts %s, the post ended after %v with: %v", name, time.Since(began), err)
+			}
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# A liar passed off an expired receipt as the newest
+
+- **Bug:** 240
+- **State:** fixed
+- **Found by:** an independent review of package `client`
+- **Tests:** `TestNoNodeCanPassOffAReceiptThatHasRunOutAsTheNewest`
+
+**How it showed.** Bytes were committed at height 2, and again at 125 when that copy had expired. One lying node of three made `Client.Receipt` say 2.
+
+**Cause.** The client took the first receipt that a certified block bore out. A post's receipt had to be recent, but one that was looked up did not.
+
+**Fix.** A receipt from before the retry window stands only once more than half of the nodes have given theirs, or have said that they have none. The highest counts.
+A liar can still choose among copies of the last hour, which are in different namespaces. A payload needs no such rule: its manifest names its pieces, so every copy expires with the same piece.
+
+**Cost.** To look up a receipt that is over an hour old takes a second inquiry, at every node of the client, and waits until more than half of them answer.
