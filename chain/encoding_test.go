@@ -57,6 +57,19 @@ func TestAPauseHasOneEncoding(t *testing.T) {
 	}
 }
 
+func TestAnEchoHasOneEncoding(t *testing.T) {
+	n := chaintest.New(1)
+	h := n.Header(n.Anchor(), "demo")
+	h.Echo = 0x0102030405060708
+	data := h.Append(nil)
+	if got, err := chain.DecodeHeader(data); err != nil || got.Echo != h.Echo || got.Hash() != h.Hash() {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if _, err := chain.DecodeHeader(bytes.Replace(data, []byte{1, 2, 3, 4, 5, 6, 7, 8}, make([]byte, 8), 1)); err == nil {
+		t.Error("an echo of nothing was decoded")
+	}
+}
+
 func TestAHashIsExactly64HexDigits(t *testing.T) {
 	hash := chain.Sum(nil)
 	digits := hex.EncodeToString(hash[:])

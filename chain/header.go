@@ -24,8 +24,9 @@ type Header struct {
 	Registry   Succession    // the one that governs this block, and any that is pending
 	Round      int           // in which it was built; it may commit in a later one
 	Proposer   int
-	Heard      Set // validators that the proposer had lately heard from
-	Missed     Set // proposers of this height's earlier rounds, and the parent's if its round failed
+	Echo       uint64 // the nonce of a validator that has lost its record, or zero; it shows that one that the block is newer than its start
+	Heard      Set    // validators that the proposer had lately heard from
+	Missed     Set    // proposers of this height's earlier rounds, and the parent's if its round failed
 	Blobs      []BlobRef
 }
 
@@ -56,7 +57,7 @@ func (h *Header) Hash() Hash {
 }
 
 // Extend completes a draft, which holds the proposer's own choices (Time, Round,
-// Proposer, Heard, Missed and Blobs), with the fields that follow from its parent.
+// Proposer, Echo, Heard, Missed and Blobs), with the fields that follow from its parent.
 func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 	draft.ChainID, draft.Validators = g.ChainID, g.validatorsHash
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
@@ -93,9 +94,10 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 // Append adds h's encoding to b:
 //
 //	length u8 | chain id | validators 32 | height u64 | parent 32 | time i64 | slot i64 | elapsed i64 |
-//	uptime | registry | round u32 | proposer u16 | length u8 | heard | length u8 | missed | count u8 | blob references
+//	uptime | registry | round u32 | proposer | length u8 | heard | length u8 | missed | count u8 | blob references
 //
 // uptime is an i64. If there is a pause, its top bit is set, and the pause follows as another i64.
+// proposer is a u16. If there is an echo, its top bit is set, and the echo follows as a u64.
 func (h *Header) Append(b []byte) []byte {
 	b = append(appendName(b, h.ChainID), h.Validators[:]...)
 	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
@@ -104,7 +106,7 @@ func (h *Header) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Elapsed))
 	b = h.Registry.append(h.appendUptime(b))
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
-	b = binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
+	b = h.appendProposer(b)
 	b = h.Missed.append(h.Heard.append(b))
 	b = append(b, byte(len(h.Blobs)))
 	for _, ref := range h.Blobs {
@@ -133,6 +135,26 @@ func (r *reader) uptime() (uptime, pause time.Duration) {
 	return time.Duration(field &^ paused), pause
 }
 
+// echoed is the bit of an encoded proposer that announces an echo, which is as rare.
+const echoed = 1 << 15
+
+func (h *Header) appendProposer(b []byte) []byte {
+	if h.Echo == 0 {
+		return binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(b, uint16(h.Proposer)|echoed), h.Echo)
+}
+
+func (r *reader) proposer() (proposer int, echo uint64) {
+	field := r.uint16()
+	if field&echoed != 0 {
+		echo = r.uint64()
+		r.require(echo != 0)
+	}
+	r.require(field&^echoed < MaxValidators)
+	return int(field &^ echoed), echo
+}
+
 // DecodeHeader is the inverse of [Header.Append]. The result does not refer to data.
 func DecodeHeader(data []byte) (*Header, error) {
 	return decode(data, "header", func(r *reader) *Header {
@@ -141,7 +163,8 @@ func DecodeHeader(data []byte) (*Header, error) {
 			Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: time.Duration(r.uint64()),
 		}
 		h.Uptime, h.Pause = r.uptime()
-		h.Registry, h.Round, h.Proposer = r.succession(), r.round(), r.validator()
+		h.Registry, h.Round = r.succession(), r.round()
+		h.Proposer, h.Echo = r.proposer()
 		h.Heard, h.Missed, h.Blobs = r.set(), r.set(), readList(r, int(r.uint8()), readBlobRef)
 		return h
 	})

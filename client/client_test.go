@@ -269,6 +269,7 @@ func TestVerifyRefusesEveryAlteredField(t *testing.T) {
 		func(b *client.Block) { b.Slot++ },
 		func(b *client.Block) { b.Elapsed++ },
 		func(b *client.Block) { b.Uptime++ },
+		func(b *client.Block) { b.Echo++ },
 		func(b *client.Block) { b.Pause++ },
 		func(b *client.Block) { b.Pause += 1 << 58 },
 		func(b *client.Block) { b.ChainID = "other" },

@@ -112,6 +112,7 @@ type Block struct {
 	ValidatorsHash chain.Hash       `json:"validators_hash"`
 	Proposer       string           `json:"proposer"`
 	Round          int              `json:"round" doc:"In which the block was built"`
+	Echo           uint64           `json:"echo,omitempty,string" doc:"In decimal, the nonce of a validator that had lost its disk"`
 	Heard          []int            `json:"heard" doc:"Validators that the proposer had lately heard from"`
 	Missed         []int            `json:"missed" doc:"Proposers of this height's earlier rounds, and the parent's if its own round failed"`
 	Blobs          []Entry          `json:"blobs"`
@@ -139,7 +140,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 		Height: h.Height, Hash: c.Digest, ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
 		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(), Pause: h.Pause.Milliseconds(),
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Registry: h.Registry,
-		Proposer: g.Validators[h.Proposer].Name, Round: h.Round,
+		Proposer: g.Validators[h.Proposer].Name, Round: h.Round, Echo: h.Echo,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
 		Certificate: Certificate{c.Round, c.Era, members(c.Signers), c.Signatures},
 	}
@@ -166,7 +167,7 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 		ChainID: b.ChainID, Validators: b.ValidatorsHash, Height: b.Height, Parent: b.ParentHash,
 		Time: b.Time, Slot: b.Slot,
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
-		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Heard: heard, Missed: missed,
+		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed,
 		Proposer: slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == b.Proposer }),
 	}
 	if h.Elapsed.Milliseconds() != b.Elapsed || h.Uptime.Milliseconds() != b.Uptime || h.Pause.Milliseconds() != b.Pause || b.Uptime < 0 {

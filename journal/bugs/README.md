@@ -113,7 +113,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [106](a-failed-recovery-was-carried-out-later.md) | A recovery that had failed was carried out later | fixed |
 | [107](a-validator-waited-for-its-own-answer.md) | An archive validator with a new disk waited for an answer from itself | fixed |
 | [108](a-contact-that-was-down-held-up-a-new-disk.md) | A keeper or an archive with a new disk never caught up while one contact was down | fixed |
-| [109](a-wiped-validator-waits-for-answers.md) | One cut link or one liar keeps a wiped validator out | open |
+| [109](a-wiped-validator-waits-for-answers.md) | One cut link or one liar keeps a wiped validator out | fixed |
 | [110](a-late-answer-lifted-the-fence.md) | A late answer let a validator sign twice | fixed |
 | [111](a-forgotten-lock-counted-as-explained.md) | A forgotten lock counted as explained in a later round | fixed |
 | [112](a-recovery-ignored-a-polka.md) | A recovery ignored the polka that an honest peer showed | fixed |
@@ -174,7 +174,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [177](the-next-proposer-dropped-what-it-had-fetched.md) | The next round's proposer dropped what it had fetched | fixed |
 | [178](a-backlog-can-outlast-twenty-seconds.md) | A minute's backlog can outlast twenty seconds | open |
 | [179](flooders-turns-in-a-row-delay-a-rollup.md) | Flooders' turns in a row delay a rollup | open |
-| [181](recovering-validators-disagreed-on-passing.md) | Validators that recovered together disagreed on passing, and the first block took minutes | partly fixed |
+| [181](recovering-validators-disagreed-on-passing.md) | Validators that recovered together disagreed on passing, and the first block took minutes | fixed |
 | [182](a-second-restore-ignored-remembered-votes.md) | A quorum that was put back again below a settled height ignored its remembered votes, and forked | fixed |
 | [187](a-block-that-had-waited-hid-a-pause.md) | A block that had waited in a socket hid a pause | fixed |
 | [193](a-follower-adopted-its-way-past-the-bound.md) | A follower filled a standby with posts that were there already | fixed |

@@ -42,6 +42,7 @@ type Block struct {
 	Validators  string `json:"validators_hash"`
 	Proposer    string `json:"proposer"`
 	Round       uint32 `json:"round"`
+	Echo        uint64 `json:"echo,omitempty,string"`
 	Heard       []int  `json:"heard"`
 	Missed      []int  `json:"missed"`
 	Blobs       []Ref  `json:"blobs"`
@@ -108,9 +109,13 @@ func (s *Setup) hash(b *Block) string {
 	if b.Pause > 0 {
 		uptime = encode(uint64(b.Uptime*1e6)|1<<63, b.Pause*1e6)
 	}
+	proposer := encode(uint16(slices.Index(s.Nodes, b.Proposer)))
+	if b.Echo != 0 {
+		proposer = encode(uint16(slices.Index(s.Nodes, b.Proposer))|1<<15, b.Echo)
+	}
 	header := encode("barge/1/header\x00", name(b.ChainID), unhex(b.Validators), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
 		b.Elapsed*1e6, uptime, unhex(b.Registry.InForce), b.Registry.Wait, unhex(b.Registry.Next),
-		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), set(b.Heard), set(b.Missed), uint8(len(b.Blobs)))
+		b.Round, proposer, set(b.Heard), set(b.Missed), uint8(len(b.Blobs)))
 	for _, ref := range b.Blobs {
 		header = encode(header, name(ref.Namespace), unhex(ref.Commitment), uint32(ref.Size))
 	}

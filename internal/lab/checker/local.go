@@ -166,7 +166,7 @@ func (r *runner) intern(t *turn) localID {
 	key := sha256.Sum256(forgetAndDescribe([]byte{byte(l.self), byte(l.keeps), byte(l.asked)}, reflect.ValueOf(&parts).Elem()))
 	if r.ids[key] == 0 {
 		// A validator counts its own statements as it signs them, so these alone are never forgotten.
-		for _, m := range l.voter.Resend(t, int(l.self)) {
+		for _, m := range t.resend(l.voter, int(l.self)) {
 			l.voter.Current().Add(must(r.forge.Authenticate(wire.Statements(m)[0])))
 		}
 		r.ids[key], r.locals = localID(len(r.locals)), append(r.locals, &l)
@@ -358,4 +358,9 @@ func (t *turn) name(sent wire.Message, to int) message {
 		return named
 	}
 	return f.name(wire.Statements(sent)[0])
+}
+
+// resend returns what a Voter sends on a new session, except for lapses. Only one validator loses its disk, which is less than a third.
+func (t *turn) resend(v *voter.Voter, to int) []wire.Message {
+	return slices.DeleteFunc(v.Resend(t, to), func(m wire.Message) bool { _, lapses := m.(*wire.Lapses); return lapses })
 }

@@ -38,7 +38,7 @@ func (s *search) resent(id localID) []message {
 	if _, ok := s.resends[id]; !ok {
 		t := s.begin(id)
 		for peer := range validators {
-			for _, m := range t.voter.Resend(t, peer) {
+			for _, m := range t.resend(t.voter, peer) {
 				s.resends[id] = append(s.resends[id], t.name(m, peer))
 			}
 		}

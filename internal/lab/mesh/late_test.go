@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -214,9 +213,6 @@ func TestARoundThatASurvivorSawBeginIsNotSignedAgain(t *testing.T) {
 
 // The liar votes, but calls itself unsure. Long after the wiped validator has caught up, it stops. Control: it answers truly.
 func TestAWipedValidatorRejoinsBesideALiarThatIsUnsure(t *testing.T) {
-	if known.Open(t, 109, "with three honest validators up and current") {
-		return
-	}
 	withControl(t, func(t *testing.T, control bool) {
 		const wiped, liar = 2, 3
 		w := running(t)

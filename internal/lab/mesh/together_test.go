@@ -1,15 +1,18 @@
 package mesh
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -140,11 +143,6 @@ func TestADeathBetweenTheStartsOfTwoWipedValidatorsDelaysNoRecovery(t *testing.T
 func TestALiarThatIsForgetfulToOnlyOneDelaysNoRecovery(t *testing.T) {
 	for _, mode := range []string{"silent", "two-faced"} {
 		t.Run(mode, func(t *testing.T) {
-			if mode == "two-faced" {
-				if known.Open(t, 181, "the recovery took") {
-					return
-				}
-			}
 			const liar = 1
 			w := running(t)
 			w.stop(liar)
@@ -159,5 +157,88 @@ func TestALiarThatIsForgetfulToOnlyOneDelaysNoRecovery(t *testing.T) {
 			w.connect(0, 1, 2, 3)
 			w.expectAQuickRecovery(t, 2, 3)
 		})
+	}
+}
+
+// Two validators and the liar have come to round 2. The two lose their disks, and the liar denies that round, as the fourth truly does.
+func TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain(t *testing.T) {
+	for name, recovered := range map[string]int{"both are recovered": 2, "one is enough for a quorum": 1} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t)
+			order := proposers.New(w.Genesis).Order(4)
+			behind, liar, lost := order[0], order[1], order[2:]
+			w.isolate(behind)
+			liarsPast := w.backup(liar)
+			if w.failRounds(2); !w.hasSigned(lost[0], 4, 2, chain.Seal) {
+				t.Fatal("the scenario did not get as far as round 2")
+			}
+			w.wipe(lost...)
+			w.restore(liar, liarsPast)
+			w.start(lost...)
+			w.connect(order...)
+			w.run(10 * time.Second)
+			for _, id := range lost[:recovered] {
+				w.machines[id].do((*replica.Replica).Recover)
+			}
+			w.await("the chain goes on", func() bool { return w.tip(behind) >= 7 })
+			w.twice = slices.DeleteFunc(w.twice, func(s string) bool { return strings.HasPrefix(s, fmt.Sprint("validator ", liar)) })
+			w.expectNoSecondSignature()
+		})
+	}
+}
+
+// lapse has a liar tell one validator that it has lost its record of a height.
+func (w *mesh) lapse(liar int, height uint64, to int) {
+	signature := w.Sign(w.Keys[liar], "lapse", binary.BigEndian.AppendUint64(nil, height))
+	w.send(liar, &wire.Lapses{Lapses: []wire.Lapse{{Signer: liar, Height: height, Signature: signature}}}, to)
+}
+
+// The liar does nothing else. Its lapse and the wiped validator's are a third, which only one validator has at first.
+func TestALapseThatALiarShowsToOnlyOneDelaysNoRecovery(t *testing.T) {
+	const liar, wiped = 1, 2
+	for name, told := range map[string]int{"the wiped one": wiped, "another": 3} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t)
+			w.stop(liar)
+			w.restore(wiped, vfs.NewCrashableMem())
+			w.connect(0, 1, 2, 3)
+			w.lapse(liar, 4, told)
+			if w.expectAQuickRecovery(t, wiped); !w.hasSigned(0, 4, consensus.SkipRound(w.Genesis), chain.Pass) {
+				t.Error("the third was not shown to the others")
+			}
+		})
+	}
+}
+
+func TestTheLapsesOfLiarsAloneHaveNobodySkip(t *testing.T) {
+	const liar = 1
+	w := running(t)
+	w.stop(liar)
+	w.connect(0, 1, 2, 3)
+	for height := range uint64(12) {
+		for to := range 4 {
+			w.lapse(liar, height, to)
+		}
+	}
+	w.await("more blocks", func() bool { return w.tip(0) >= 12 })
+	for _, s := range w.signed {
+		if s.Step == chain.Pass {
+			t.Fatalf("validator %d signed %s", s.Signer, s.Position)
+		}
+	}
+}
+
+// One validator has skipped, and its lapses have yet to arrive. With the liar it is a third, but no quorum has finished round 4.
+func TestAValidatorThatHasSkippedHelpsNoLiarToBeginAnEarlierRound(t *testing.T) {
+	const honest, skipped, liar = 0, 2, 3
+	w := running(t)
+	w.stop(1)
+	w.stop(skipped)
+	w.stop(liar)
+	w.connect(honest, liar)
+	pass := w.sign(skipped, 4, consensus.SkipRound(w.Genesis), chain.Pass, chain.Hash{})
+	w.send(liar, &wire.Votes{Votes: []chain.Statement{pass, w.sign(liar, 4, 5, chain.Open, chain.Hash{})}}, honest)
+	if w.run(20 * time.Millisecond); w.machines[honest].Status().Round > 1 {
+		t.Errorf("it is in round %d", w.machines[honest].Status().Round)
 	}
 }

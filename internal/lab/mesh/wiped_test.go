@@ -78,3 +78,53 @@ func TestAnOrderToRecoverThatIsWithdrawnIsNotCarriedOutLater(t *testing.T) {
 		t.Error("it has given up its floor")
 	}
 }
+
+// The other end of the cut link then fails, so the quorum needs the wiped validator.
+func TestAWipedValidatorRejoinsDespiteACutLink(t *testing.T) {
+	const wiped, far = 2, 3
+	w := running(t)
+	w.restore(wiped, vfs.NewCrashableMem())
+	w.connect(0, 1, wiped)
+	w.await("it votes", func() bool { return w.machines[wiped].Status().Voting })
+	w.stop(far)
+	tip := w.tip(0)
+	w.await("the chain goes on", func() bool { return w.tip(0) > tip+5 })
+	w.expectNoSecondSignature()
+}
+
+// The liar votes, but answers nothing, and asks for another echo all the time.
+func TestALiarThatAsksForEchoesCrowdsOutNobody(t *testing.T) {
+	const wiped, liar = 2, 3
+	w := running(t)
+	w.tap = func(from, to int, m wire.Message) wire.Message {
+		if _, answer := m.(*wire.Recollection); from == liar && answer {
+			return nil
+		} else if _, votes := m.(*wire.Votes); from == liar && votes {
+			w.send(liar, &wire.Recall{Nonce: uint64(w.now), Echo: true}, to)
+		}
+		return m
+	}
+	w.run(3 * time.Second)
+	w.restore(wiped, vfs.NewCrashableMem())
+	w.connect(0, 1, 2, 3)
+	w.await("it votes", func() bool { return w.machines[wiped].Status().Voting })
+}
+
+// The chain has a block for the validator's first loss. After the second, no proposer hears what it asks for.
+func TestTheEchoOfAnEarlierStartSetsNoFloor(t *testing.T) {
+	const wiped = 2
+	w := running(t)
+	for _, heard := range []bool{true, false} {
+		w.tap = func(_, _ int, m wire.Message) wire.Message {
+			if question, ok := m.(*wire.Recall); ok && !heard {
+				return &wire.Recall{Nonce: question.Nonce}
+			}
+			return m
+		}
+		w.restore(wiped, vfs.NewCrashableMem())
+		w.connect(0, 1, wiped)
+		if w.run(20 * time.Second); w.machines[wiped].Status().Voting != heard {
+			t.Fatalf("its request was heard: %t; it votes: %t", heard, !heard)
+		}
+	}
+}

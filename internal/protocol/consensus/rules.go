@@ -46,10 +46,17 @@ func (m *Machine) observe() {
 
 // roundIsOver is lines 55 (an honest validator is in a later round) and 65 (the
 // wait for precommits ran out). There is no need to wait once no block can get a quorum.
-// No honest validator is ever in a round before a quorum has finished the one before, which is how one that starts learns where it may have signed.
+// No honest validator ever votes in a round before a quorum has finished the one before, which is how one that starts learns where it may have signed.
 func roundIsOver(m *Machine) bool {
 	return m.votes.honestRound > m.round || m.current.expired[Precommits] ||
 		m.votes.failed(m.at(chain.Precommit)) && m.votes.quorumReached(chain.Precommit, nobody)
+}
+
+// Skip is the one way to leave a round that is not over. It leaves out the usual rounds, up to the [SkipRound].
+func Skip(m *Machine) {
+	if round := SkipRound(m.genesis); m.round < round && m.decision == nil {
+		m.enter(round)
+	}
 }
 
 // polkaOfRound returns the current round's polka, if there is one and its header is known.

@@ -116,6 +116,7 @@ func (t *tally) advance(v chain.Verified) {
 }
 
 // findHonestRound returns the latest round that a third of the power has reached.
+// One who is in the [SkipRound] does not count for an earlier one, which no quorum may have come to.
 func (t *tally) findHonestRound() int {
 	var ahead []chain.Statement
 	for _, v := range t.latest {
@@ -124,9 +125,14 @@ func (t *tally) findHonestRound() int {
 		}
 	}
 	slices.SortFunc(ahead, func(a, b chain.Statement) int { return b.Round - a.Round })
-	var power uint64
+	var power, skipping uint64
 	for _, s := range ahead {
-		if power += t.genesis.Validators[s.Signer].Power; t.genesis.IncludesHonest(power) {
+		if s.Round == SkipRound(t.genesis) {
+			skipping += t.genesis.Validators[s.Signer].Power
+		} else {
+			power, skipping = power+t.genesis.Validators[s.Signer].Power, 0
+		}
+		if t.genesis.IncludesHonest(power + skipping) {
 			return s.Round
 		}
 	}
@@ -243,6 +249,9 @@ func (t *tally) failed(at chain.Position) bool {
 // UsualRounds is how many rounds a height is taken never to need: a turn for every validator, and many minutes of timeouts more.
 // Validators that have lost their records together pass in all of them.
 func UsualRounds(g *chain.Genesis) int { return len(g.Validators) + 64 }
+
+// SkipRound is the last of the usual rounds. Everybody passes in it, so it alone may be entered before a quorum has finished the one before.
+func SkipRound(g *chain.Genesis) int { return UsualRounds(g) - 1 }
 
 // isPassed reports whether a third of the power has passed in the current round, or in a later one.
 // It counts in the usual rounds only, so that passes cannot drive the rounds on at the network's speed for ever.

@@ -26,6 +26,7 @@ type handshake struct {
 	signer     *signer.Signer
 	voter      *voter.Voter
 	puller     *blobs.Puller
+	echoes     echoes
 
 	retryAt    time.Time
 	answersDue time.Time // when a recovery stops waiting for more than a quorum; zero if none waits
@@ -77,6 +78,9 @@ func (h *handshake) ask(p *peers.Peer) {
 }
 
 func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
+	if m.Echo {
+		h.echoes.ask(p.Index(), m.Nonce)
+	}
 	if p.TakeAnswer(h.env.Now()) {
 		h.env.Send(h.voter.Answer(p.Index(), m, h.guard.Highest()), p.Key)
 	}

@@ -17,6 +17,7 @@ type fence struct {
 	claims []claim   // from the first answer of each
 	// forgetful is those whose latest answer says that they have lost their records, so that their claims may fall short.
 	forgetful []int
+	lapses    lapses
 
 	placed bool
 	// opening is the first height that was not known to be committed when voting began, until it is behind us.
@@ -71,16 +72,6 @@ func (f *fence) adopt(record *signer.Signer, through uint64) {
 	f.adopted = append(reachOf(record), wire.Reach{Height: through})
 }
 
-// doubtAllBut counts nobody as having kept its record until it answers again. Validators that recover together
-// must agree on that, whenever each of them started: the rounds are slow if only some of them pass.
-func (f *fence) doubtAllBut(answered chain.Set) {
-	for validator := range f.told.All() {
-		if !answered.Has(validator) && !slices.Contains(f.forgetful, validator) {
-			f.forgetful = append(f.forgetful, validator)
-		}
-	}
-}
-
 // place is called whenever voting begins, with the highest commit that is known.
 // Only a validator that starts with the launch has nothing to fear.
 func (f *fence) place(s *seat, highest uint64) {
@@ -104,6 +95,7 @@ func (f *fence) mustPass(s *seat) bool {
 	if height >= f.opening {
 		f.opening = 0
 	}
+	opens = opens || round == consensus.SkipRound(s.genesis)
 	return (opens || f.mayHaveBegun(s)) && s.signer.Allows(chain.Position{Height: height, Round: round, Step: chain.Precommit})
 }
 
@@ -123,7 +115,7 @@ func (f *fence) mayHaveBegun(s *seat) bool {
 
 // isForgottenByAll reports whether a quorum may have come to the current round, and left nobody who can tell us. That takes
 // a third of the power that has lost its records with us. It is ruled out once another third has kept them and does not claim the round.
-// Until then we take every round that a height can be expected to reach for used.
+// Until then we take every round that a height can be expected to reach for used. This covers those whose [lapses] we lack, as when they are still catching up.
 func (f *fence) isForgottenByAll(s *seat, claimers chain.Set) bool {
 	if s.signer.Loss().Recovered < s.current.Height() || s.current.Round() >= consensus.UsualRounds(s.genesis) {
 		return false

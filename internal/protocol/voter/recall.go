@@ -56,17 +56,27 @@ func keepIfEarly(v *Voter, from int, answer *wire.Recollection) error {
 	return err
 }
 
+// NoteLapses takes validators' word that they have lost their records. An error means that one is forged.
+func (v *Voter) NoteLapses(m *wire.Lapses) error {
+	for _, lapse := range m.Lapses {
+		if err := v.handshake.fence.lapses.add(&v.seat, lapse); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // NoteCommits takes the highest height for which any peer, a follower too, has shown a commit, and our own
 // vote in such a commit, or nil. If a quorum was restored from backups, only these show that our record is old.
 func (v *Voter) NoteCommits(highest uint64, own *chain.Verified) {
 	v.handshake.noteCommits(&v.seat, highest, own)
 }
 
+// NoteBlock sees each block that is committed.
+func (v *Voter) NoteBlock(c chain.Certified) { v.handshake.noteBlock(c.Header()) }
+
 // Confirmed reports whether a quorum has answered since the start, or since the order to recover.
 func (v *Voter) Confirmed() bool { return v.handshake.confirmed(&v.seat) }
-
-// Floor returns the height through which nothing is signed.
-func (v *Voter) Floor() uint64 { return v.signer.Floor() }
 
 // Recover is the operator's way out when the quorum needs a validator that has
 // lost its record, or the blobs of its lock. It trusts the peers' memory in their

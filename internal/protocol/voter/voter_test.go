@@ -288,7 +288,7 @@ func TestAKnownLossEndsOnlyWithAQuorumOfOthersWhoAreSure(t *testing.T) {
 	if r.answers(wire.Recollection{Unsure: true}, 2).run(); !r.record.Loss().Unbounded || r.Question(2) != nil {
 		t.Fatal("it counted one who was unsure, or asks it again at once")
 	}
-	if r.MoveTo(10); r.Question(0) != nil || r.answers(wire.Recollection{Tip: commitAt(20)}, 2).run().Floor() != 22 || r.Asking() {
+	if r.MoveTo(10); !r.Question(0).Echo || r.answers(wire.Recollection{Tip: commitAt(20)}, 2).run().Floor() != 22 || r.Asking() {
 		t.Fatalf("the floor is %d, and it asks: %t", r.Floor(), r.Asking())
 	}
 	if r.MoveTo(23); !r.run().Current().Voting() {
@@ -600,3 +600,5 @@ func TestAStatementThatTurnsUpAfterARecoveryIsFollowedByAPass(t *testing.T) {
 		t.Errorf("its last signature is at %s", last)
 	}
 }
+
+func (r *rig) Floor() uint64 { return r.record.Floor() }
