@@ -14,6 +14,7 @@ type pieces struct {
 	ref    chain.BlobRef
 	code   shard.Code
 	owed   map[int]int // by validator, how many more pieces it may send
+	fitted chain.Set   // those who have sent a piece that fits the root which they named
 	byRoot map[chain.Hash]*shard.Assembly
 }
 
@@ -36,7 +37,10 @@ func (p *pieces) add(from int, m *wire.Piece) (chain.Blob, bool) {
 	if p.owed[from]--; p.byRoot[m.Root] == nil {
 		p.byRoot[m.Root] = p.code.Assemble(m.Root, p.ref.Size)
 	}
-	rebuild, _ := p.byRoot[m.Root].Add(m.Fragment)
+	rebuild, err := p.byRoot[m.Root].Add(m.Fragment)
+	if err == nil {
+		p.fitted.Add(from)
+	}
 	if rebuild == nil {
 		return chain.Blob{}, false
 	}

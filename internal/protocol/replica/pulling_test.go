@@ -51,6 +51,8 @@ type amongHolders struct {
 	block  *chain.Header
 	stream []wire.Message
 	blobs  []chain.Blob
+
+	truePieces bool // the liars withhold only the whole blobs
 }
 
 func newAmongHolders(t *testing.T, seat int) *amongHolders {
@@ -85,7 +87,7 @@ func (s *amongHolders) serveUntil(event host.EventKind, honest, liars []int) tim
 		for _, holder := range slices.Concat(liars, honest) {
 			for _, want := range take[*wire.Want](s.scene, s.g.Validators[holder].Key) {
 				piece, lies := pieces[want.Commitment][holder], slices.Contains(liars, holder)
-				if lies {
+				if lies && !s.truePieces {
 					piece.Data = make([]byte, len(piece.Data))
 				}
 				if want.Form == wire.Coded {
@@ -157,10 +159,20 @@ func TestAProposerRepairsAReportedLockInItsRoundAndSpreadsItAgain(t *testing.T) 
 
 // The lock's polka has 39 liars, and only one of its honest signers still has the blobs.
 func TestFalsePiecesCostNoProposerItsRoundWhileOneHolderIsLeft(t *testing.T) {
+	newAmongHolders(t, 1).expectTheLockFromOneHolder()
+}
+
+// The liars have the blobs, and send their true pieces. With the holder's those are one too few.
+func TestTruePiecesOfLiarsCostNoProposerItsRoundWhileOneHolderIsLeft(t *testing.T) {
 	if known.Open(t, 160, "it gave up on the lock") {
 		return
 	}
 	s := newAmongHolders(t, 1)
+	s.truePieces = true
+	s.expectTheLockFromOneHolder()
+}
+
+func (s *amongHolders) expectTheLockFromOneHolder() {
 	liars, holder := s.others[:39], s.others[39:40]
 	polka := s.proofBy(s.others[:81], s.block, chain.Prevote)
 	s.everybody(1, chain.Open)
@@ -168,7 +180,7 @@ func TestFalsePiecesCostNoProposerItsRoundWhileOneHolderIsLeft(t *testing.T) {
 		s.hear(reporter, polka)
 	}
 	if took := s.serveUntil(host.Reproposed, holder, liars); took > timing.ReportsTimeout(1)+timing.FetchTimeout(1) {
-		t.Errorf("it gave up on the lock, and had not proposed it again after %s", took)
+		s.t.Errorf("it gave up on the lock, and had not proposed it again after %s", took)
 	}
 }
 
