@@ -3,8 +3,8 @@
 - **Bug:** 6
 - **State:** partly fixed
 - **Found by:** an independent review of voting and recovery
-- **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`
-- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if some of them do not learn of their loss or do not reach the others, or if the height had lasted 64 rounds more than there are validators, as it has after an earlier such recovery.
+- **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain`
+- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if some of them do not learn of their loss or do not reach the others, or if it happens twice in one height and their clocks show less than 20 s between.
 
 **How it showed.** Three validators of four were restored and recovered as the runbook says. In 12 runs of 12 one of them signed a second time at the height that had been open.
 
@@ -15,6 +15,7 @@
 That left the later rounds, if those who could have named them had lost their disks too. An answer now says whether its sender has. Unless a third of the power has kept its records and rules a round out, a recovered validator
 passes in all the [usual rounds](../../docs/protocol.md#what-a-validator-may-sign-after-a-start) of its two heights. A round in which a third has passed ends at once.
 A liar could still deny a round, and so complete the third that ruled it out. Now those who have lost their records sign that, and once a third has, [everybody skips](recovering-validators-disagreed-on-passing.md) the usual rounds, whatever anybody denies.
+They skip them once more for each 10 s since the last block, so a second loss in that height lands beyond the rounds that followed the first.
 [The journal](../recovery.md#a-third-of-the-power-at-once) has the designs that failed, and why this one has a remainder.
 
-**Cost.** One round more after a restore. If a third of the power has lost its records, each of the first two blocks is decided in a late round, whose waits are longer. `Recollection` has one more field, and `Lapses` is a new message.
+**Cost.** One round more after a restore. If a third of the power has lost its records, each of the first two blocks is decided in a late round, whose waits are longer: the proposer waits 1.3 s for reports, and 2.7 s after an outage of a day. `Recollection` has one more field, and `Lapses` is a new message.

@@ -3,7 +3,7 @@
 - **Bug:** 181
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of voting
-- **Tests:** `TestADeathBetweenTheStartsOfTwoWipedValidatorsDelaysNoRecovery`, `TestALiarThatIsForgetfulToOnlyOneDelaysNoRecovery`, `TestALapseThatALiarShowsToOnlyOneDelaysNoRecovery`, `TestTheLapsesOfLiarsAloneHaveNobodySkip`, `TestAValidatorThatHasSkippedHelpsNoLiarToBeginAnEarlierRound`
+- **Tests:** `TestADeathBetweenTheStartsOfTwoWipedValidatorsDelaysNoRecovery`, `TestALiarThatIsForgetfulToOnlyOneDelaysNoRecovery`, `TestALapseThatALiarShowsToOnlyOneDelaysNoRecovery`, `TestTheLapsesOfLiarsAloneHaveNobodySkip`, `TestAValidatorThatHasSkippedHelpsNoLiarToBeginAnEarlierRound`, `TestALiarThatWidensItsLapseStepByStepDelaysNoRecovery`, `TestNobodyIsBlamedForRoundsThatWereSkipped`
 
 **How it showed.** Two of four validators lost their disks, and a third died between their starts. After `barge recover` the next three blocks took 444 s.
 
@@ -13,4 +13,4 @@
 Now a validator signs that it has lost its record. Whoever has such **lapses** of a third passes them on, and every validator then skips the usual rounds, whether it has lost anything or not. [The protocol](../../docs/protocol.md#what-a-validator-may-sign-after-a-start) has the rule.
 
 **Cost.** A new message, `Lapses`. The two heights are decided in a late round, whose waits are longer, even where those who kept their records could have ruled the earlier ones out. Liars can bring that about beside one honest validator that is sitting out.
-A height that comes to the last usual round by itself loses that round.
+A height that comes to a skip round by itself loses that round, and a header's `missed` goes back no further.

@@ -187,6 +187,8 @@ func (t *turn) Proposer(round int) int { return t.runner.proposer(round) }
 
 func (t *turn) IsCurrent() bool { return true }
 
+func (t *turn) Spans(uint64) int { return 1 }
+
 func (t *turn) Holds(h *chain.Header) bool { return t.held&(1<<t.runner.forge.block(h.Hash())) != 0 }
 
 func (t *turn) MakeDurable(h *chain.Header) error {
@@ -304,6 +306,8 @@ func (t *turn) carryOut(effect voter.Effect) {
 	case consensus.Wait:
 		t.armed[e.Timer] = true
 		return
+	case voter.Announce:
+		return
 	case voter.Publish:
 		t.publish(e)
 	case voter.Tell:
@@ -360,7 +364,7 @@ func (t *turn) name(sent wire.Message, to int) message {
 	return f.name(wire.Statements(sent)[0])
 }
 
-// resend returns what a Voter sends on a new session, except for lapses. Only one validator loses its disk, which is less than a third.
+// resend returns what a Voter sends on a new session, except for lapses. The search delivers none, so no round is skipped in it.
 func (t *turn) resend(v *voter.Voter, to int) []wire.Message {
 	return slices.DeleteFunc(v.Resend(t, to), func(m wire.Message) bool { _, lapses := m.(*wire.Lapses); return lapses })
 }

@@ -23,6 +23,7 @@ type mesh struct {
 	*chaintest.Network
 	t        *testing.T
 	now      chain.Time
+	lag      time.Duration // of all clocks
 	machines []*machine
 	mail     map[chain.Time][]func()
 	sessions map[[2]int]int // by pair, the number of its open session
@@ -240,7 +241,7 @@ func (n *machine) Ban(key chain.PublicKey, err error) {
 }
 
 func (n *machine) Now() time.Time                      { return n.mesh.now.Std() }
-func (n *machine) Clock() chain.Time                   { return n.mesh.now }
+func (n *machine) Clock() chain.Time                   { return n.mesh.now.Add(-n.mesh.lag) }
 func (n *machine) Background(work func() func())       { n.work = append(n.work, work) }
 func (n *machine) Notify(e replica.Event)              { n.events = append(n.events, e) }
 func (*machine) SyncRoomAt() (at time.Time)            { return at }

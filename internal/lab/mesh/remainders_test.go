@@ -75,12 +75,21 @@ func TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork(t *testing.T) 
 	w.expectOneBlockAt(5, ahead, behind)
 }
 
-// Three validators are recovered together, and pass in the usual rounds. They lose their disks again in the next one.
+// Three validators are recovered together, and skip the usual rounds. They lose their disks again in the next one.
 func TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain(t *testing.T) {
+	running(t).loseDisksTwice(false)
+}
+
+// The second time they see just what they saw the first.
+func TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain(t *testing.T) {
 	if known.Open(t, 6, "signed 4/68/") {
 		return
 	}
-	w := running(t)
+	running(t).loseDisksTwice(true)
+}
+
+func (w *mesh) loseDisksTwice(clocksGoBack bool) {
+	began := w.now
 	round := consensus.UsualRounds(w.Genesis)
 	down := proposers.New(w.Genesis).Order(4)[1]
 	lost := slices.DeleteFunc([]int{0, 1, 2, 3}, func(id int) bool { return id == down })
@@ -101,6 +110,9 @@ func TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain(t 
 	w.run(30 * time.Second)
 	w.tap = passAll
 	w.wipe(lost...)
+	if clocksGoBack {
+		w.lag = w.now.Sub(began) - time.Second
+	}
 	w.recoverUntil(5, append(lost, down)...)
 	w.expectNoSecondSignature()
 }

@@ -188,9 +188,9 @@ func TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain(t *testing.
 }
 
 // lapse has a liar tell one validator that it has lost its record of a height.
-func (w *mesh) lapse(liar int, height uint64, to int) {
-	signature := w.Sign(w.Keys[liar], "lapse", binary.BigEndian.AppendUint64(nil, height))
-	w.send(liar, &wire.Lapses{Lapses: []wire.Lapse{{Signer: liar, Height: height, Signature: signature}}}, to)
+func (w *mesh) lapse(liar int, height uint64, spans, to int) {
+	signature := w.Sign(w.Keys[liar], "lapse", binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, height), uint32(spans)))
+	w.send(liar, &wire.Lapses{Lapses: []wire.Lapse{{Signer: liar, Height: height, Spans: spans, Signature: signature}}}, to)
 }
 
 // The liar does nothing else. Its lapse and the wiped validator's are a third, which only one validator has at first.
@@ -202,8 +202,8 @@ func TestALapseThatALiarShowsToOnlyOneDelaysNoRecovery(t *testing.T) {
 			w.stop(liar)
 			w.restore(wiped, vfs.NewCrashableMem())
 			w.connect(0, 1, 2, 3)
-			w.lapse(liar, 4, told)
-			if w.expectAQuickRecovery(t, wiped); !w.hasSigned(0, 4, consensus.SkipRound(w.Genesis), chain.Pass) {
+			w.lapse(liar, 4, wire.MaxSpans, told)
+			if w.expectAQuickRecovery(t, wiped); !w.hasSigned(0, 4, consensus.UsualRounds(w.Genesis)-1, chain.Pass) {
 				t.Error("the third was not shown to the others")
 			}
 		})
@@ -217,7 +217,7 @@ func TestTheLapsesOfLiarsAloneHaveNobodySkip(t *testing.T) {
 	w.connect(0, 1, 2, 3)
 	for height := range uint64(12) {
 		for to := range 4 {
-			w.lapse(liar, height, to)
+			w.lapse(liar, height, 1, to)
 		}
 	}
 	w.await("more blocks", func() bool { return w.tip(0) >= 12 })
@@ -236,9 +236,48 @@ func TestAValidatorThatHasSkippedHelpsNoLiarToBeginAnEarlierRound(t *testing.T) 
 	w.stop(skipped)
 	w.stop(liar)
 	w.connect(honest, liar)
-	pass := w.sign(skipped, 4, consensus.SkipRound(w.Genesis), chain.Pass, chain.Hash{})
+	pass := w.sign(skipped, 4, consensus.UsualRounds(w.Genesis)-1, chain.Pass, chain.Hash{})
 	w.send(liar, &wire.Votes{Votes: []chain.Statement{pass, w.sign(liar, 4, 5, chain.Open, chain.Hash{})}}, honest)
 	if w.run(20 * time.Millisecond); w.machines[honest].Status().Round > 1 {
 		t.Errorf("it is in round %d", w.machines[honest].Status().Round)
+	}
+}
+
+// The chain has stood for ten minutes. The liar's lapses name ever more of that time, each early enough to end a round.
+func TestALiarThatWidensItsLapseStepByStepDelaysNoRecovery(t *testing.T) {
+	const liar, wiped = 1, 2
+	for name, from := range map[string]uint64{"at that height": 3, "at the next": 4} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t)
+			w.stop(liar)
+			w.wipe(wiped)
+			w.run(10 * time.Minute)
+			w.start(wiped)
+			w.connect(0, 1, 2, 3)
+			spans, last := 0, w.now
+			w.tap = func(_, _ int, m wire.Message) wire.Message {
+				if w.tip(0) >= from && w.now.Sub(last) >= 400*time.Millisecond && len(wire.Statements(m)) > 0 {
+					spans, last = spans+1, w.now
+					w.lapse(liar, 4, spans, 0)
+				}
+				return m
+			}
+			w.expectAQuickRecovery(t, wiped)
+			if spans > 30 {
+				t.Errorf("the liar got to %d spans", spans)
+			}
+		})
+	}
+}
+
+// Whoever is blamed goes last for hundreds of heights, and would take a liar's place there.
+func TestNobodyIsBlamedForRoundsThatWereSkipped(t *testing.T) {
+	w := running(t)
+	w.wipe(2, 3)
+	w.stop(0)
+	w.stop(1)
+	w.recoverUntil(6, 2, 3, 0, 1)
+	if h, _ := w.machines[0].store.Header(5); h.Round < consensus.UsualRounds(w.Genesis) || h.Missed.Len() > 1 {
+		t.Errorf("block 5 is of round %d, and blames %d", h.Round, h.Missed.Len())
 	}
 }

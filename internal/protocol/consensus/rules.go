@@ -52,9 +52,9 @@ func roundIsOver(m *Machine) bool {
 		m.votes.failed(m.at(chain.Precommit)) && m.votes.quorumReached(chain.Precommit, nobody)
 }
 
-// Skip is the one way to leave a round that is not over. It leaves out the usual rounds, up to the [SkipRound].
-func Skip(m *Machine) {
-	if round := SkipRound(m.genesis); m.round < round && m.decision == nil {
+// Skip is the one way to leave a round that is not over. It leaves out the usual rounds so many times, up to a skip round.
+func Skip(m *Machine, spans int) {
+	if round := spans*UsualRounds(m.genesis) - 1; m.round < round && m.decision == nil {
 		m.enter(round)
 	}
 }

@@ -116,7 +116,7 @@ func (t *tally) advance(v chain.Verified) {
 }
 
 // findHonestRound returns the latest round that a third of the power has reached.
-// One who is in the [SkipRound] does not count for an earlier one, which no quorum may have come to.
+// One who is in a skip round counts for no earlier round of another kind, which no quorum may have come to.
 func (t *tally) findHonestRound() int {
 	var ahead []chain.Statement
 	for _, v := range t.latest {
@@ -125,14 +125,13 @@ func (t *tally) findHonestRound() int {
 		}
 	}
 	slices.SortFunc(ahead, func(a, b chain.Statement) int { return b.Round - a.Round })
-	var power, skipping uint64
+	var all, walking uint64
 	for _, s := range ahead {
-		if s.Round == SkipRound(t.genesis) {
-			skipping += t.genesis.Validators[s.Signer].Power
-		} else {
-			power, skipping = power+t.genesis.Validators[s.Signer].Power, 0
+		skips := IsSkipRound(t.genesis, s.Round)
+		if all += t.genesis.Validators[s.Signer].Power; !skips {
+			walking += t.genesis.Validators[s.Signer].Power
 		}
-		if t.genesis.IncludesHonest(power + skipping) {
+		if t.genesis.IncludesHonest(walking) || skips && t.genesis.IncludesHonest(all) {
 			return s.Round
 		}
 	}
@@ -250,13 +249,14 @@ func (t *tally) failed(at chain.Position) bool {
 // Validators that have lost their records together pass in all of them.
 func UsualRounds(g *chain.Genesis) int { return len(g.Validators) + 64 }
 
-// SkipRound is the last of the usual rounds. Everybody passes in it, so it alone may be entered before a quorum has finished the one before.
-func SkipRound(g *chain.Genesis) int { return UsualRounds(g) - 1 }
+// IsSkipRound reports whether a round is the last of the usual ones, or of a multiple of them.
+// Everybody passes in such a round, so it alone may be entered before a quorum has finished the one before.
+func IsSkipRound(g *chain.Genesis, round int) bool { return (round+1)%UsualRounds(g) == 0 }
 
 // isPassed reports whether a third of the power has passed in the current round, or in a later one.
-// It counts in the usual rounds only, so that passes cannot drive the rounds on at the network's speed for ever.
+// It counts in the usual rounds and in skip rounds only, so that passes cannot drive the rounds on at the network's speed for ever.
 func (t *tally) isPassed() bool {
-	return t.genesis.IncludesHonest(t.passed) && t.round < UsualRounds(t.genesis)
+	return t.genesis.IncludesHonest(t.passed) && (t.round < UsualRounds(t.genesis) || IsSkipRound(t.genesis, t.round))
 }
 
 func (t *tally) nilQuorum(at chain.Position) bool {

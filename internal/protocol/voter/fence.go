@@ -95,7 +95,7 @@ func (f *fence) mustPass(s *seat) bool {
 	if height >= f.opening {
 		f.opening = 0
 	}
-	opens = opens || round == consensus.SkipRound(s.genesis)
+	opens = opens || consensus.IsSkipRound(s.genesis, round)
 	return (opens || f.mayHaveBegun(s)) && s.signer.Allows(chain.Position{Height: height, Round: round, Step: chain.Precommit})
 }
 

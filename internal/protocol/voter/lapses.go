@@ -1,92 +1,123 @@
 package voter
 
 import (
+	"cmp"
 	"slices"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 )
 
-// lapses is who has signed that it lost its record of a height and the next. Once a third of the power has,
-// every validator skips the usual rounds of both, since nobody honest may be left who knows how far they had come.
+// lapses is who has signed that the rounds of a height and the next may have come further than it can tell. Once a third
+// of the power has, nobody honest may be left who knows. Every validator then skips as many rounds as there has been time for.
 //
 // One that skips alone is lost to the quorum, so all must agree. That is why a lapse is signed, and why whoever has
-// a third of them shows them to the others. One of a third is honest, so liars alone have nobody skip.
+// a third of them shows them to the others. One of a third is honest, so liars alone have nobody skip, nor anybody skip further.
 type lapses struct {
-	held  []wire.Lapse // from the height below the current one on; beyond the next, only the highest of each validator
-	shown uint64       // the last height of which we have shown a third
+	// held has the widest of each validator and height, from the height below the current one on. Beyond the next it has only the highest.
+	held     []wire.Lapse
+	admitted uint64     // the last height at which we have lapsed ourselves
+	joined   [2]uint64  // the last heights at which we have joined a third, by their parity
+	shown    wire.Lapse // the narrowest of the last third that we have shown
 }
 
 func (l *lapses) moveTo(height uint64) {
 	l.held = slices.DeleteFunc(l.held, func(held wire.Lapse) bool { return held.Height+1 < height })
 }
 
-// add takes a lapse that has not been verified. An error means that it is forged.
-func (l *lapses) add(s *seat, lapse wire.Lapse) error {
-	height := s.current.Height()
-	isFar := func(other wire.Lapse) bool { return other.Signer == lapse.Signer && other.Height > height+1 }
-	supersedes := func(other wire.Lapse) bool { return isFar(lapse) && isFar(other) && other.Height > lapse.Height }
-	if lapse.Height < height-1 || l.has(lapse.Signer, lapse.Height) || slices.ContainsFunc(l.held, supersedes) {
-		return nil
-	}
-	if err := signer.VerifyLapse(s.genesis, lapse); err != nil {
-		return err
-	}
-	if isFar(lapse) {
-		l.held = slices.DeleteFunc(l.held, isFar)
+func compareLapses(a, b wire.Lapse) int {
+	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Spans, b.Spans))
+}
+
+// rival returns the place of the held lapse that another would replace, or -1.
+func (l *lapses) rival(s *seat, lapse wire.Lapse) int {
+	return slices.IndexFunc(l.held, func(held wire.Lapse) bool {
+		return held.Signer == lapse.Signer && (held.Height == lapse.Height || min(held.Height, lapse.Height) > s.current.Height()+1)
+	})
+}
+
+func (l *lapses) wants(s *seat, lapse wire.Lapse) bool {
+	i := l.rival(s, lapse)
+	return lapse.Height >= s.current.Height()-1 && (i < 0 || compareLapses(lapse, l.held[i]) > 0)
+}
+
+func (l *lapses) keep(s *seat, lapse wire.Lapse) {
+	if i := l.rival(s, lapse); i >= 0 {
+		l.held = slices.Delete(l.held, i, i+1)
 	}
 	l.held = append(l.held, lapse)
-	return nil
+	slices.SortStableFunc(l.held, func(a, b wire.Lapse) int { return b.Spans - a.Spans })
 }
 
-func (l *lapses) has(validator int, height uint64) bool {
-	return slices.ContainsFunc(l.held, func(held wire.Lapse) bool { return held.Signer == validator && held.Height == height })
+// add takes a lapse that has not been verified. An error means that it is forged.
+func (l *lapses) add(s *seat, lapse wire.Lapse) error {
+	if !l.wants(s, lapse) {
+		return nil
+	}
+	err := signer.VerifyLapse(s.genesis, lapse)
+	if err == nil {
+		l.keep(s, lapse)
+	}
+	return err
 }
 
-// admit signs our own lapse at the current height, once.
-func (l *lapses) admit(s *seat) {
-	if height := s.current.Height(); !l.has(s.signer.Self(), height) {
-		own := signer.SignLapse(s.signer, height)
-		l.held = append(l.held, own)
+// admit signs our own lapse at the current height, once. One from before this start does not count, since more rounds may have passed.
+func (l *lapses) admit(s *seat, w World) {
+	if l.admitted < s.current.Height() {
+		l.admitted = s.current.Height()
+		l.sign(s, w, s.current.Height())
+	}
+}
+
+func (l *lapses) sign(s *seat, w World, height uint64) {
+	if own := signer.SignLapse(s.signer, height, w.Spans(height)); l.wants(s, own) {
+		l.keep(s, own)
 		s.emit(Announce{&wire.Lapses{Lapses: []wire.Lapse{own}}})
 	}
 }
 
-// third returns lapses of a third of the power that cover the current height, or nil.
-func (l *lapses) third(s *seat) []wire.Lapse {
+// third returns the widest lapses of a third of the power that cover the current height, the narrowest last, or nil.
+func (l *lapses) third(s *seat) (best []wire.Lapse) {
 	for _, height := range [...]uint64{s.current.Height(), s.current.Height() - 1} {
 		var found []wire.Lapse
-		var signers chain.Set
+		var power uint64
 		for _, held := range l.held {
-			if held.Height == height {
-				found = append(found, held)
-				if signers.Add(held.Signer); s.genesis.IncludesHonest(s.genesis.Power(signers)) {
-					return found
-				}
+			if held.Height != height || best != nil && held.Spans <= best[len(best)-1].Spans {
+				continue
+			}
+			if found, power = append(found, held), power+s.genesis.Validators[held.Signer].Power; s.genesis.IncludesHonest(power) {
+				best = found
+				break
 			}
 		}
 	}
-	return nil
+	return best
 }
 
-// skip leaves out the usual rounds if a third has lapsed, and shows the others why.
-func (l *lapses) skip(s *seat) {
+// skip leaves out the rounds that a third has named, and shows the others why.
+//
+// Everybody joins the first third of a height. The honest ones then agree on the
+// number at once, so liars cannot raise it step by step and end one round after another.
+func (l *lapses) skip(s *seat, w World) {
 	third := l.third(s)
 	if third == nil {
 		return
 	}
-	if consensus.Skip(s.current); third[0].Height > l.shown {
-		l.shown = third[0].Height
-		s.emit(Announce{&wire.Lapses{Lapses: third}})
+	narrowest := third[len(third)-1]
+	if consensus.Skip(s.current, narrowest.Spans); narrowest.Height == l.shown.Height && narrowest.Spans == l.shown.Spans {
+		return
 	}
+	s.emit(Announce{&wire.Lapses{Lapses: third}})
+	if joined := &l.joined[narrowest.Height%2]; *joined < narrowest.Height {
+		*joined = narrowest.Height
+		l.sign(s, w, narrowest.Height)
+	}
+	l.shown = narrowest
 }
 
 // announced returns what we have sent the others that still matters.
 func (l *lapses) announced(s *seat) []wire.Lapse {
-	if third := l.third(s); third != nil {
-		return third
-	}
-	return slices.DeleteFunc(slices.Clone(l.held), func(held wire.Lapse) bool { return held.Signer != s.signer.Self() })
+	third := l.third(s)
+	return slices.DeleteFunc(slices.Clone(l.held), func(held wire.Lapse) bool { return held.Signer != s.signer.Self() && !slices.Contains(third, held) })
 }
