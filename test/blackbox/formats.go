@@ -48,6 +48,7 @@ type Block struct {
 	Blobs       []Ref  `json:"blobs"`
 	Certificate struct {
 		Round      uint32   `json:"round"`
+		Era        uint64   `json:"era,omitempty"`
 		Signers    []int    `json:"signers"`
 		Signatures []string `json:"signatures"`
 	} `json:"certificate"`
@@ -66,6 +67,7 @@ type Position struct {
 	Round       uint32
 	Step, Index uint8
 	Signer      int
+	Era         uint64 `json:",omitempty"`
 }
 
 // Statement is a validator's signature on a digest.
@@ -125,7 +127,7 @@ func (s *Setup) hash(b *Block) string {
 func (b *Block) precommits() (all []Statement) {
 	c := b.Certificate
 	for i := range min(len(c.Signers), len(c.Signatures)) {
-		all = append(all, Statement{Position{b.Height, c.Round, precommit, 0, c.Signers[i]}, b.Hash, c.Signatures[i]})
+		all = append(all, Statement{Position{b.Height, c.Round, precommit, 0, c.Signers[i], c.Era}, b.Hash, c.Signatures[i]})
 	}
 	return all
 }
@@ -135,7 +137,11 @@ var verified = map[Statement]bool{}
 
 func (s *Setup) signed(st Statement) bool {
 	if _, known := verified[st]; !known && st.Signer >= 0 && st.Signer < validators {
-		claim := encode("barge/1/statement\x00", unhex(s.GenesisHash), st.Height, st.Round, st.Step, st.Index, unhex(st.Digest))
+		step := encode(st.Step, st.Index)
+		if st.Era > 0 {
+			step = encode(st.Step|1<<7, st.Index, st.Era)
+		}
+		claim := encode("barge/1/statement\x00", unhex(s.GenesisHash), st.Height, st.Round, step, unhex(st.Digest))
 		verified[st] = ed25519.Verify(unhex(s.Keys[st.Signer]), claim, unhex(st.Signature))
 	}
 	return verified[st]
@@ -159,7 +165,7 @@ func witnessed(log []byte) (all []Statement) {
 	for log = log[min(preamble, len(log)):]; len(log) >= frameHead && len(log) >= frameHead+int(u32(log)); log = log[frameHead+u32(log):] {
 		for e := log[frameHead:][:u32(log)]; len(e) >= entryHead && len(e) >= entryHead+int(u32(e[1:])); e = e[entryHead+u32(e[1:]):] {
 			if b := e[entryHead:]; e[0] == kind && u32(e[1:]) == size {
-				at := Position{binary.BigEndian.Uint64(b), u32(b[8:]), b[12], b[13], int(binary.BigEndian.Uint16(b[46:]))}
+				at := Position{binary.BigEndian.Uint64(b), u32(b[8:]), b[12], b[13], int(binary.BigEndian.Uint16(b[46:])), 0}
 				all = append(all, Statement{at, hex.EncodeToString(b[14:46]), hex.EncodeToString(b[48:size])})
 			}
 		}
