@@ -17,7 +17,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | C3 | A failed node costs under 3 s | "Not found" waits for an archive that the caller has named, if the others are no majority. While the client's own link is slow, one request in 8 s moves | 105, 89. That "expired" waits for any silent node is open bug 161 |
 | C1 | A refusal comes only when no node did better | Except for "expired", it does not wait for a node that gives no status | 52, for C3, and 105 |
 | W4, K2 | A node serves a blob that it holds until `expires_at` | One that starts with its clock past that date, and is cut off, says 503 | 19. It sees what an old disk would |
-| W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does, and fetches what it skipped later. So does a keeper, whose jump drops nothing | 82, 63 |
+| W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does, and fetches what it skipped later. So does a keeper, whose jump drops nothing, and as a last resort an archive whose next block no contact has | 82, 63, 121, 171 |
 | A3 | A header may have 8 KiB | It may also have only 64 lines, and that of a batch's part 1 KiB | 31, 118 |
 | Q3 | A backlog keeps its share against any flood | A flood that is no larger than a backlog may draw as far ahead | The proof in 44 |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |

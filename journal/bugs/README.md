@@ -125,7 +125,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [118](part-headers-took-600-mb.md) | The headers of a batch's parts took a node to 620 MB | fixed |
 | [119](cut-off-node-showed-a-replaced-registry.md) | A node that had just been cut off showed a replaced registry as the one in force | fixed |
 | [120](a-keeper-jumped-over-what-its-twin-was-sending.md) | A keeper gave up its whole window while its twin was sending it blocks | fixed |
-| [121](a-keeper-took-the-window-of-a-stale-contact.md) | A keeper with a new disk took the window of a contact that was behind, and stood still | partly fixed |
+| [121](a-keeper-took-the-window-of-a-stale-contact.md) | A keeper with a new disk took the window of a contact that was behind, and stood still | fixed |
 | [122](a-keeper-did-not-wait-for-a-twin-that-was-a-validator.md) | A keeper with a new disk did not wait for a twin that was a validator | fixed |
 | [123](nothing-checked-the-files-of-headers.md) | Nothing checked the files of headers or the label | fixed |
 | [124](a-rewind-that-went-too-far-ended-an-archive.md) | A rewind that went too far ended an archive | fixed |
@@ -168,7 +168,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [168](a-dripping-contact-held-a-keeper-back.md) | A contact that dripped expired blocks held a keeper back | fixed |
 | [169](verify-passed-a-lost-file-of-headers.md) | barge verify passed a store that had lost a file of headers | fixed |
 | [170](a-registry-lost-at-run-time-was-not-written-again.md) | A registry's file that was lost while the node ran was not written again | fixed |
-| [171](one-rotten-blob-at-its-twin-stopped-a-new-disk.md) | One rotten blob at its twin stopped an archive or a keeper with a new disk | partly fixed |
+| [171](one-rotten-blob-at-its-twin-stopped-a-new-disk.md) | One rotten blob at its twin stopped an archive or a keeper with a new disk | fixed |
 | [175](slow-heights-added-up-to-an-outage.md) | Slow heights added up to an outage, and no flood could be proved | fixed |
 | [176](a-follower-dropped-anothers-post-in-silence.md) | A follower dropped another's post in silence | fixed |
 | [177](the-next-proposer-dropped-what-it-had-fetched.md) | The next round's proposer dropped what it had fetched | fixed |

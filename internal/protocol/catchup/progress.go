@@ -44,7 +44,7 @@ func (s *Syncer) obstacle() string {
 	case len(s.peers) == 0:
 		return "no peer is connected"
 	case !s.rebase.mayJump(s.tip) && !slices.ContainsFunc(s.peers, s.mayHoldNext):
-		return fmt.Sprintf("every peer has pruned block %d, and an archive skips nothing: "+
+		return fmt.Sprintf("every peer has pruned block %d, and an archive waits for it: "+
 			"add another archive to its contacts, or see \"An archive that stands still\" in the runbook", s.tip+1)
 	case stuck && !s.rebase.mayJump(s.tip):
 		return fmt.Sprintf("no peer has delivered what follows block %d: if that lasts, see \"An archive that stands still\" in the runbook", s.tip)

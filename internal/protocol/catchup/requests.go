@@ -120,6 +120,9 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	if !reply.pruned && len(reply.blocks) > 0 {
 		s.rebase.scout.gave(from, now)
 	}
+	if r.purpose == forBlocks {
+		s.noteLack(r, reply)
+	}
 	switch {
 	case r.purpose == forOlder:
 		s.rebase.backlog.receive(r, reply)

@@ -35,6 +35,8 @@ type contact struct {
 	wire.Contact
 	gaveAt time.Time // when it last sent a block during a visit
 	always bool      // It is a follower or a twin.
+	lacks  uint64    // the block above this node's tip that it last could not give
+	passed bool      // It is past that block, and should have kept it.
 }
 
 // NewScout gives a Syncer the node's contacts, among which a validator may find itself. Twins are those that keep what it is to keep.
@@ -88,6 +90,11 @@ func (s *Scout) step(clock *alarm, seeking bool) {
 			clock.wakeAt(clock.now.Add(timing.Visit)) // This very Step may bring the last block that is sought.
 		}
 	}
+}
+
+// tourTime is how long it takes to visit every validator.
+func (s *Scout) tourTime() time.Duration {
+	return time.Duration((len(s.validators)+visitsAtOnce-1)/visitsAtOnce) * timing.Visit
 }
 
 // tour returns the validators whose turn it is. Blocks may be lost for good, so tours become rare.

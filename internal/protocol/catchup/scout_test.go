@@ -9,7 +9,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -348,11 +347,8 @@ func TestAKeeperIsNotStoppedByAStaleContactThatItHeardFirst(t *testing.T) {
 	w.reach(oldTip, time.Minute)
 }
 
-// An archive that holds a block never jumps, and no contact has the blocks between that peer's and its twin's.
+// No contact has the blocks between that peer's and its twin's.
 func TestANewArchiveIsNotStoppedByAStalePeerThatStillHasTheFirstBlock(t *testing.T) {
-	if known.Open(t, 121, "no peer has delivered") {
-		return
-	}
 	twin := &server{name: "twin", archive: true, first: 11000, cost: 9}
 	w := newWorld(t, old(), append(honest(3), &server{name: "stale", tip: 30}, twin)...)
 	w.Syncer.rebase.archive = true
@@ -368,14 +364,75 @@ func TestABlockThatIsDamagedAtItsTwinDoesNotStopAKeeper(t *testing.T) {
 }
 
 func TestABlockThatIsDamagedAtItsTwinDoesNotStopAnArchive(t *testing.T) {
-	if known.Open(t, 171, "An archive that stands still") {
-		return
-	}
 	twin := &server{name: "twin", archive: true, damaged: 3}
 	w := newWorld(t, old(), append(honest(3), twin)...)
 	w.Syncer.rebase.archive = true
 	w.list(twin)
 	w.gets(4, oldTip, time.Minute)
+}
+
+func TestABlockThatIsDamagedAtAKeeperDoesNotStopAnArchive(t *testing.T) {
+	keeper := &server{name: "keeper", archive: true, damaged: 3, tamper: func(r *wire.SyncReply) *wire.SyncReply {
+		r.Archive = false
+		return r
+	}}
+	w := newWorld(t, old(), append(honest(3), keeper)...)
+	w.Syncer.rebase.archive = true
+	w.list(keeper)
+	w.gets(4, oldTip, time.Minute)
+
+	keeper.damaged = 0
+	w.gets(1, oldTip, 2*time.Minute)
+}
+
+// The keeper holds blocks, its next one is the rotten one, and its twin is its only contact.
+func TestAKeeperThatMeetsARottenBlockCatchesUpAndLacksOnlyThat(t *testing.T) {
+	twin := &server{name: "twin", archive: true, damaged: 3}
+	w := keeping(t, twin)
+	w.list(twin)
+	w.startAt(2)
+	w.reach(oldTip, 10*time.Second)
+	w.gets(4, oldTip, time.Minute)
+	w.run(2 * timing.Visit)
+	w.wantSearch(1, "contact twin")
+}
+
+func TestNoContactMakesAnArchiveJumpWhileItsTwinMayHaveTheBlock(t *testing.T) {
+	for name, excuse := range map[string]func(*wire.SyncReply) *wire.SyncReply{
+		"silent":     silent,
+		"rebuilding": func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Rebuilding: true} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			liar, twin := &server{name: "liar", archive: true, first: 11000}, &server{name: "twin", archive: true, cost: 9, tamper: excuse}
+			w := newWorld(t, old(), append(honest(3), liar, twin)...)
+			w.Syncer.rebase.archive = true
+			w.list(liar, twin)
+			w.startAt(30)
+			w.run(3 * time.Minute)
+			twin.tamper = nil
+			w.gets(1, oldTip, 2*time.Minute)
+			w.wantRebases()
+		})
+	}
+}
+
+// Only the last validator of the tour has the blocks, and nothing marks it as a twin.
+func TestAnArchiveAsksEveryValidatorBeforeItJumps(t *testing.T) {
+	liar, last := &server{name: "liar", archive: true, first: 11000}, &server{name: "last", archive: true, cost: 9}
+	w := newWorld(t, old(), append(honest(3), liar)...)
+	w.Syncer.rebase.archive = true
+	scout := w.list(liar)
+	for _, s := range append(slices.Repeat(honest(1), 119), last) {
+		c := &contact{Contact: wire.Contact{Key: s.key()}}
+		scout.contacts, scout.validators = append(scout.contacts, c), append(scout.validators, c)
+	}
+	w.startAt(30)
+	for end := w.clock.Add(2 * time.Minute); !slices.Contains(scout.Visits(), last.key()) && w.clock.Before(end); {
+		w.run(time.Second)
+	}
+	w.connect(last)
+	w.gets(1, oldTip, time.Minute)
+	w.wantRebases()
 }
 
 // The headers take longer than the peers' grace, so it must jump more than once.

@@ -269,10 +269,11 @@ func TestBackfillResumesAndRebases(t *testing.T) {
 	c.commitTo(t, s, 200)
 	c.agrees(t, s)
 
-	// An archive may begin late, but skips nothing once it has begun.
+	// An archive may begin late, and gives up nothing in a later jump.
 	archive := c.open(t, vfs.NewMem(), Options{Archive: true})
 	ok(t, errors.Join(archive.Backfill(c.headers(1, 9)), archive.Rebase(c.blocks[10])))
-	fails(t, archive.Rebase(c.blocks[11]), nil)
+	c.jump(t, archive, 200)
+	c.lacks(t, archive, Span{1, 9}, Span{11, 199})
 }
 
 func FuzzDecoders(f *testing.F) {
