@@ -14,7 +14,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -234,9 +233,6 @@ func TestTwoKeepersRefillEachOther(t *testing.T) {
 // Only the holder has the block, and only the twin lists the holder.
 func TestAKeeperDeniesNothingThatItsTwinStillSeeks(t *testing.T) {
 	t.Parallel()
-	if known.Sometimes(t, 215, "has denied a blob") {
-		return
-	}
 	n := harness.New(t, harness.Size(4, 2), withRetention(shortWindow))
 	twin, keeper, holder := n.Validators[3], n.Followers[0], n.Followers[1]
 	for _, p := range []*devnet.Process{twin, keeper, holder} {

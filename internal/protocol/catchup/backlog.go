@@ -11,8 +11,12 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// backlogDepth is how many peers are asked together while none of them delivers.
-const backlogDepth = 4
+const (
+	// backlogDepth is how many peers are asked together while none of them delivers.
+	backlogDepth = 4
+	// maxHops is how far word of a search is passed on. In a ring of twins it comes back with a hop more each time, and so dies out.
+	maxHops = 8
+)
 
 // backlog is the blocks that a node has skipped in its jumps although it is to keep them. The
 // store takes them at any time, so a jump waits for nobody, and a contact may bring them whenever it comes.
@@ -24,6 +28,7 @@ type backlog struct {
 	older  span   // the store's; see [store.Bounds]
 	gaps   []span // in order; until they are listed, all of older
 	listed bool
+	stale  bool // The node has jumped, and the store has not been asked since.
 
 	sweeps   map[chain.PublicKey]*sweep // of the contacts, and of other peers while they are connected
 	giver    *peer                      // the last to bring a block that was lacking
@@ -36,6 +41,8 @@ type sweep struct {
 	misses  int    // replies in a row that brought nothing, and did not say that it lacks the block
 	passed  bool   // This sweep has passed over blocks for that reason.
 	emptied bool   // A sweep has shown that it has none of the gaps' blocks.
+	search  uint32 // its last word that it is looking for some of them itself; see [backlog.search]
+	seeks   bool   // It has said so in this sweep.
 
 	askedAt, retryAt, beginsAt time.Time
 	retry, rest                limit.Backoff
@@ -46,7 +53,7 @@ type Older struct {
 	From, Through uint64 // the part of its window before its last jump
 	Missing       uint64 // of those blocks
 	Newest        uint64 // of the missing ones
-	Search        string // why the missing ones may yet come; empty once every contact has said that it lacks them
+	Search        string // why the missing ones may yet come; empty once every contact has said that it lacks them, and has ended its own search
 }
 
 // skipped takes the store's older blocks. It returns true if they include new ones, whose gaps must then be passed to [backlog.list].
@@ -59,7 +66,7 @@ func (b *backlog) skipped(older store.Span) bool {
 	if fresh || older.Low != b.older.first {
 		b.remove(span{0, older.Low - 1})
 	}
-	b.older = span{older.Low, older.High}
+	b.older, b.stale = span{older.Low, older.High}, false
 	return fresh
 }
 
@@ -139,7 +146,10 @@ func (b *backlog) request() {
 		w := b.sweepOf(p.key)
 		from, found := b.lowest(w.next)
 		if !found { // It may come by more blocks later, as this node hopes to.
-			w.next, w.misses, w.passed, w.emptied = 0, 0, false, w.emptied || !w.passed
+			if !w.seeks && !w.passed {
+				w.search = 0
+			}
+			w.next, w.misses, w.passed, w.seeks, w.emptied = 0, 0, false, false, w.emptied || !w.passed
 			w.beginsAt = s.clock.now.Add(w.rest.Next(2*timing.Visit, timing.LongestTourRest))
 		}
 		if !s.clock.due(w.beginsAt) || !s.clock.due(w.retryAt) || p != b.giver && !b.mayProbe() {
@@ -165,8 +175,14 @@ func (b *backlog) receive(r *request, reply Checked) {
 		return
 	}
 	w := b.sweepOf(r.peer.key)
+	if reply.search > 0 && (reply.pruned || len(reply.blocks) == 0) {
+		if reply.search != w.search {
+			w.rest = limit.Backoff{} // Word that goes round a ring must not take hours to die out.
+		}
+		w.search, w.seeks = reply.search, true
+	}
 	switch {
-	case reply.rebuilding: // It shows no block, and may hold them all.
+	case reply.withholds: // It shows no block, and may hold them all.
 		w.emptied = false
 		return
 	case len(reply.blocks) == 0 && reply.height >= r.first:
@@ -189,6 +205,34 @@ func (b *backlog) receive(r *request, reply Checked) {
 	w.misses, w.retry, w.retryAt = 0, limit.Backoff{}, time.Time{}
 }
 
+// search returns what an asker is told of this node's own search for the blocks from a height on: see SyncReply in package wire.
+// What the node waits for from the asker, or through it, does not count, or two twins would keep each other waiting.
+func (b *backlog) search(asker chain.PublicKey, from uint64) (hops uint32) {
+	s := b.syncer
+	if !s.rebase.archive && s.rebase.window <= s.g.Retention.Duration {
+		return 0
+	}
+	others := slices.DeleteFunc(slices.Clone(s.rebase.scout.contacts), func(c *contact) bool { return c.Key == asker })
+	if from > s.tip && slices.ContainsFunc(others, func(c *contact) bool { return s.rebase.mayJump(s.tip) || c.lacks <= s.tip }) {
+		return 1 // It has yet to fetch those blocks, or to jump and begin its search.
+	}
+	if b.stale || s.clock.seen.Sub(b.gaveAt) < timing.Visit {
+		return 1 // The gaps may not be those of the store.
+	}
+	if _, lacks := b.lowest(from); !lacks {
+		return 0
+	}
+	for _, c := range others {
+		switch w := b.sweeps[c.Key]; {
+		case w == nil || !w.emptied:
+			return 1
+		case w.search > 0 && w.search < maxHops && (hops == 0 || w.search < hops):
+			hops = w.search + 1
+		}
+	}
+	return hops
+}
+
 func (b *backlog) progress() Older {
 	contacts, now := b.syncer.rebase.scout.contacts, b.syncer.clock.now
 	if len(b.gaps) == 0 {
@@ -199,6 +243,7 @@ func (b *backlog) progress() Older {
 		o.Missing += uint64(gap.len())
 	}
 	i := slices.IndexFunc(contacts, func(c *contact) bool { return b.sweeps[c.Key] == nil || !b.sweeps[c.Key].emptied })
+	seeker := slices.IndexFunc(contacts, func(c *contact) bool { return b.sweeps[c.Key] != nil && b.sweeps[c.Key].search > 0 })
 	switch {
 	case !b.listed:
 		o.Search = "it is still counting those that it holds"
@@ -206,6 +251,8 @@ func (b *backlog) progress() Older {
 		o.Search = "a peer is sending them"
 	case i >= 0:
 		o.Search = "its contact " + contacts[i].Name + " may have them"
+	case seeker >= 0:
+		o.Search = "its contact " + contacts[seeker].Name + " is still looking for them"
 	}
 	return o
 }

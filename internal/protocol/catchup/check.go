@@ -17,8 +17,9 @@ type Checked struct {
 	tip    chain.Certified
 	pruned bool
 
-	archive, rebuilding bool         // the sender's word
-	intact              []chain.Blob // of a block that it cannot send whole; only the store can tell whether they are
+	archive, withholds bool         // the sender's word
+	search             uint32       // and so is this
+	intact             []chain.Blob // of a block that it cannot send whole; only the store can tell whether they are
 
 	first   uint64 // the height of the first block or header
 	blocks  []chain.Block
@@ -46,7 +47,7 @@ func (c *Checked) chunk(from *peer) chunk {
 // Check verifies all that a reply can prove by itself. This is where the time
 // goes, so it shares nothing with a [Syncer] and may run on any goroutine.
 func Check(g *chain.Genesis, reply *wire.SyncReply) Checked {
-	c := Checked{id: reply.ID, height: reply.Height, pruned: reply.Pruned, archive: reply.Archive, rebuilding: reply.Rebuilding, intact: reply.Intact}
+	c := Checked{id: reply.ID, height: reply.Height, pruned: reply.Pruned, archive: reply.Archive, withholds: reply.Withholds, search: reply.Search, intact: reply.Intact}
 	if len(reply.Blocks) > maxBlocks || len(reply.Headers) > maxHeaders {
 		c.err = errors.New("too many heights")
 	} else {

@@ -155,7 +155,7 @@ func (r *request) mismatch(reply Checked) error {
 		return nil
 	case reply.pruned && reply.first <= r.first:
 		return fmt.Errorf("height %d is called pruned, but the window starts at %d", r.first, reply.first)
-	case r.purpose == forHeaders && reply.rebuilding && r.has(reply.first) && r.has(reply.first+uint64(reply.count())-1):
+	case r.purpose == forHeaders && reply.withholds && r.has(reply.first) && r.has(reply.first+uint64(reply.count())-1):
 		return nil // A peer that rebuilds its index may lack the lower ones.
 	case !reply.pruned && reply.first != r.first:
 		return fmt.Errorf("starts at height %d, not %d", reply.first, r.first)

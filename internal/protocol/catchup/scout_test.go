@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -76,7 +77,7 @@ func TestAnEmptyDiskGetsTheOldestBlocksThatAnyPeerHasWheneverThatComes(t *testin
 				t.Fatal("it does not look for its twin")
 			}
 
-			twin.tamper = func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Rebuilding: true} }
+			twin.tamper = func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Withholds: true} }
 			w.connect(twin)
 			w.run(time.Minute)
 			w.wantSearch(11499, "contact twin")
@@ -400,7 +401,7 @@ func TestAKeeperThatMeetsARottenBlockCatchesUpAndLacksOnlyThat(t *testing.T) {
 func TestNoContactMakesAnArchiveJumpWhileItsTwinMayHaveTheBlock(t *testing.T) {
 	for name, excuse := range map[string]func(*wire.SyncReply) *wire.SyncReply{
 		"silent":     silent,
-		"rebuilding": func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Rebuilding: true} },
+		"rebuilding": func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Withholds: true} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			liar, twin := &server{name: "liar", archive: true, first: 11000}, &server{name: "twin", archive: true, cost: 9, tamper: excuse}
@@ -475,7 +476,7 @@ func TestAContactThatLackedTheOlderBlocksIsAskedAgainWhenItConnects(t *testing.T
 	w.wantSearch(oldEdge-1, "")
 
 	w.RemovePeer(twin.key())
-	twin.tamper = func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Rebuilding: true} }
+	twin.tamper = func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Withholds: true} }
 	w.connect(twin)
 	w.run(time.Second)
 	w.wantSearch(oldEdge-1, "contact twin")
@@ -500,5 +501,107 @@ func TestAKeeperCountsAsFilledOnlyWithoutAGap(t *testing.T) {
 	w.connect(&server{name: "twin", archive: true})
 	if w.gets(1, oldTip, time.Minute); w.Syncer.rebase.backlog.filled() != w.older.High {
 		t.Error("it does not count as filled")
+	}
+}
+
+// keepers returns a world for each of some keepers with empty disks. Each lists those that its entry names, and is
+// connected to them. A name that has no entry is that of a holder of all blocks, which is down.
+func keepers(t *testing.T, contacts map[string]string) (worlds map[string]*world, run func(time.Duration)) {
+	worlds = map[string]*world{}
+	for name, listed := range contacts {
+		w := keeping(t)
+		var twins []*server
+		for _, other := range strings.Fields(listed) {
+			twin := &server{name: other}
+			if twins = append(twins, twin); contacts[other] != "" {
+				twin.search = func(from uint64) uint32 {
+					return worlds[other].Syncer.rebase.backlog.search((&server{name: name}).key(), from)
+				}
+				w.connect(twin)
+			}
+		}
+		w.list(twins...)
+		worlds[name] = w
+	}
+	return worlds, func(d time.Duration) {
+		for names := slices.Sorted(maps.Keys(worlds)); d > 0; d -= tick {
+			for _, name := range names {
+				worlds[name].run(tick)
+			}
+		}
+	}
+}
+
+func TestASearchLastsAsLongAsThatOfAnyTwinAndNoLonger(t *testing.T) {
+	for name, contacts := range map[string]map[string]string{
+		"a pair": {"a": "b", "b": "a holder"},
+		"a line": {"a": "c", "c": "a d", "d": "c b", "b": "d holder"},
+		"a ring": {"a": "c", "c": "b", "b": "a holder"},
+		"a mesh": {"a": "b c d", "c": "a b d", "d": "a b c", "b": "a c d holder"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			worlds, run := keepers(t, contacts)
+			for range 300 {
+				run(100 * time.Millisecond)
+				for name, w := range worlds {
+					if older := w.Progress().Older; older.Missing > 0 && older.Search == "" {
+						t.Fatalf("%s has ended its search", name)
+					}
+				}
+			}
+			worlds["b"].connect(&server{name: "holder"}) // It has lost them too.
+			run(4 * time.Minute)
+			for _, w := range worlds {
+				w.wantSearch(oldEdge-1, "")
+			}
+		})
+	}
+}
+
+func TestAKeeperThatHasNotJumpedYetCountsAsSearching(t *testing.T) {
+	w, asker := newWorld(t, old()), chain.PublicKey{1}
+	w.list(&server{name: "holder"})
+	if w.run(time.Second); w.Syncer.rebase.backlog.search(asker, 5) != 0 {
+		t.Error("a node that keeps nothing more searches")
+	}
+	if w.Syncer.rebase.window = time.Hour; w.Syncer.rebase.backlog.search(asker, 5) != 1 {
+		t.Error("it does not search")
+	}
+}
+
+func TestNoLiarKeepsOlderBlocksFromAKeeperOrEndsItsSearch(t *testing.T) {
+	newest := old().blocks[oldTip-1]
+	for name, lie := range map[string]func(*wire.SyncReply){
+		"it has nothing":  func(r *wire.SyncReply) { *r = wire.SyncReply{ID: r.ID} },
+		"all is damaged":  func(r *wire.SyncReply) { r.Blocks, r.Pruned = nil, false },
+		"all is pruned":   func(r *wire.SyncReply) { r.Blocks, r.Pruned = nil, true },
+		"it is searching": func(r *wire.SyncReply) { *r = wire.SyncReply{ID: r.ID, Search: uint32(r.ID)} },
+		"it has the tip alone": func(r *wire.SyncReply) {
+			r.Pruned, r.Blocks = true, []wire.Block{{Proof: newest.Proof(), Blobs: newest.Blobs()}}
+		},
+		"it has the last of each run": func(r *wire.SyncReply) {
+			r.Pruned, r.Blocks = true, r.Blocks[max(0, len(r.Blocks)-1):]
+		},
+		"a blob is false": func(r *wire.SyncReply) {
+			for i := range r.Blocks {
+				r.Blocks[i].Blobs = []chain.Blob{chaintest.Blob([]byte("false"))}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			liar, twin := &server{name: "liar", archive: true, delay: 200 * time.Millisecond}, &server{name: "twin", archive: true, cost: 9}
+			liar.tamper = func(r *wire.SyncReply) *wire.SyncReply {
+				lie(r)
+				return r
+			}
+			w := keeping(t, liar)
+			w.list(liar, twin)
+			w.reach(oldTip, 10*time.Second)
+			if w.run(20 * time.Second); w.Progress().Older.Search == "" {
+				t.Fatal("it has ended its search")
+			}
+			w.connect(twin)
+			w.gets(1, oldTip, time.Minute)
+		})
 	}
 }

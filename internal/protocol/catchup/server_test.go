@@ -104,7 +104,7 @@ func TestAValidatorThatWasFarBehindLeavesOldBlocksToTheTree(t *testing.T) {
 		s.host.Time = s.host.Time.Add(c.after)
 		asker := s.follower(c.asker)
 		s.OnRequest(asker, &wire.SyncRequest{From: c.from, Count: 1})
-		if got := s.replies(asker); len(got) != 1 || got[0].Height != 3 || (len(got[0].Blocks) == 1) != c.served {
+		if got := s.replies(asker); len(got) != 1 || got[0].Height != 3 || (len(got[0].Blocks) == 1) != c.served || got[0].Withholds == c.served {
 			t.Errorf("%s: got %+v", name, got)
 		}
 	}
@@ -132,7 +132,7 @@ func TestAValidatorThatRebuildsGivesItsHeadersToAnyFollower(t *testing.T) {
 	s.farBehindAt = s.host.Now()
 	asker := s.follower(2)
 	s.OnRequest(asker, &wire.SyncRequest{From: 1, Count: 3, HeadersOnly: true})
-	if got := s.replies(asker); len(got) != 1 || !got[0].Rebuilding || len(got[0].Headers) != 3 {
+	if got := s.replies(asker); len(got) != 1 || !got[0].Withholds || len(got[0].Headers) != 3 {
 		t.Errorf("got %+v", got)
 	}
 }

@@ -50,6 +50,7 @@ type server struct {
 	claim   uint64                                // announced instead of the tip, if set
 	claims  func() uint64                         // or what this returns
 	tamper  func(*wire.SyncReply) *wire.SyncReply // returns nil to stay silent
+	search  func(from uint64) uint32              // if it is a keeper with gaps
 	asked   int
 	banned  bool
 }
@@ -310,7 +311,9 @@ func (w *world) serve(s *server, req *wire.SyncRequest) {
 	}
 	s.asked++
 	reply := Serve(within(s.Genesis, s, s.filled, req), req)
-	reply.Archive = s.archive
+	if reply.Archive = s.archive; s.search != nil {
+		reply.Search = s.search(req.From)
+	}
 	if s.tamper != nil {
 		reply = s.tamper(reply)
 	}
