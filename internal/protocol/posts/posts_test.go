@@ -327,6 +327,17 @@ func TestAFollowerThatGivesUpAnothersPostRefusesItInTurn(t *testing.T) {
 	}
 }
 
+func TestANodeThatJumpsRefusesThePostsThatItHadTakenOn(t *testing.T) {
+	n := newNode(t, 0, oneRegion)
+	blobs := n.newBlobs(1)
+	signed := net.Post(n.Heights.Tip().Elapsed, pool.Refs("a", blobs)...).Signed()
+	n.Must(n.OnPost(n.Validators.Get(4), &wire.Post{Signed: signed, Blobs: blobs}))
+	n.TipMoved(pending.ByRebase, time.Hour)
+	if sent := blobstest.ExpectSent[*wire.Refusal](n.Node, 4); sent[0].ID != order.ID(signed.Author, signed.Refs) {
+		t.Error("it has refused another post")
+	}
+}
+
 func TestAStandbyTakesTheRestOfABatch(t *testing.T) {
 	n := newNode(t, 0, oneRegion)
 	batch := n.newBlobs(2)

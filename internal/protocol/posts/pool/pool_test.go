@@ -365,7 +365,7 @@ func TestTheVersionGrowsWheneverThereMayBeMoreToSend(t *testing.T) {
 		func() { n.Commit(n, n.Append(n.Header(refs[0]))) },
 		func() { n.Renew(n) },
 		func() { n.Disconnected(standbys[0]) },
-		n.Rebase,
+		func() { n.Rebase() },
 	} {
 		before := n.Version()
 		if event(); n.Version() <= before {
