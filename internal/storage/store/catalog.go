@@ -167,6 +167,22 @@ func (c *catalog) read(height uint64) (*entry, error) {
 	return nil, nil
 }
 
+// first returns the lowest intact entry from a height on, or nil if there is none. It goes by the files, since years of blocks may have been skipped.
+func (c *catalog) first(from uint64) (*entry, error) {
+	numbers, err := listNumbered(c.fs, c.dir, catalogSuffix)
+	if err != nil {
+		return nil, c.fuse.readFailed(err)
+	}
+	for _, n := range numbers {
+		for height := max(from, n*entriesPerFile); height < (n+1)*entriesPerFile; height++ {
+			if e, err := c.read(height); e != nil || err != nil {
+				return e, err
+			}
+		}
+	}
+	return nil, nil
+}
+
 // last returns the highest intact entry above a height, or nil if there is none.
 func (c *catalog) last(above uint64) (*entry, error) {
 	numbers, err := listNumbered(c.fs, c.dir, catalogSuffix)

@@ -1,13 +1,51 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
+
+// The spare file holds nothing but room. A file system that copies on write needs some even to overwrite the label with a [cut].
+const spareFile, spareBytes = "spare", 1 << 20
+
+// keepSpare makes that file, if this store's window could be shortened. A disk that has no room for it does without.
+func (s *Store) keepSpare() error {
+	if s.ownLabel().Window == s.genesis.Retention.Duration {
+		return nil
+	}
+	fs := s.fuse.fs
+	path := fs.PathJoin(s.fuse.dir, spareFile)
+	if info, err := fs.Stat(path); diskerr.Is(err) {
+		return s.fuse.readFailed(err)
+	} else if err == nil && info.Size() == spareBytes {
+		return nil
+	}
+	noise := make([]byte, spareBytes) // Zeros would take no room on a disk that compresses.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		if _, err = file.Write(noise); err == nil {
+			err = file.Sync()
+		}
+		err = errors.Join(err, file.Close(), durable.SyncDir(fs, s.fuse.dir))
+	}
+	if err != nil && errors.Is(diskerr.Explain(err), diskerr.ErrFull) {
+		err = removeIfExists(fs, path)
+	}
+	return s.fuse.writeFailed(err)
+}
+
+// spendSpare reports whether it has freed that file's room, which takes a sync.
+func (s *Store) spendSpare() bool {
+	return s.fuse.fs.Remove(s.fuse.fs.PathJoin(s.fuse.dir, spareFile)) == nil && durable.SyncDir(s.fuse.fs, s.fuse.dir) == nil
+}
 
 // pruneAtStart gives up what has expired under the options of this start,
 // without waiting for a commit, for which a full disk would have no room.
@@ -84,23 +122,19 @@ func (s *Store) boundsByCatalog() (held, left Bounds, err error) {
 	held = top.bounds()
 	left = held
 	err = s.expire(&left, func(height uint64) (*chain.Header, error) {
-		for ; height < top.Header.Height; height++ {
-			if e, err := s.catalog.read(height); err != nil {
-				return nil, err
-			} else if e != nil {
-				return e.Header, nil
-			}
-			height = max(height, held.Older.High) // Years of blocks may have been skipped.
-		}
-		return top.Header, nil
+		e, err := s.catalog.first(height)
+		return cmp.Or(e, top).Header, err
 	})
 	return held, left, err
 }
 
 // unlinkExpired removes the segments below those of the first block that is kept, and reports whether there were any.
 func (s *Store) unlinkExpired(bounds Bounds, first layout) (freed bool, err error) {
-	// A file system that copies on write needs room even to overwrite the label. The node could never start if that kept it from making room.
-	if refusal := s.noteCut(bounds.Tip.Hash); errors.Is(refusal, diskerr.ErrFull) {
+	refusal := s.noteCut(bounds.Tip.Hash)
+	if errors.Is(refusal, diskerr.ErrFull) && s.spendSpare() {
+		refusal = s.noteCut(bounds.Tip.Hash)
+	}
+	if errors.Is(refusal, diskerr.ErrFull) { // The node could never start if that kept it from making room.
 		defer func() { err = errors.Join(err, s.noteCut(bounds.Tip.Hash)) }()
 	} else if refusal != nil {
 		return false, refusal

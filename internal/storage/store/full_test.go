@@ -120,7 +120,43 @@ func TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes(t *testing.T) {
 	}
 }
 
-// The disk copies on write, so it refuses the cut, and the power fails after the first segment has gone.
+// The disk copies on write, and has room for a write only once a file of some size has gone. The power fails at each removal.
+func TestAFullDiskThatCopiesOnWriteGivesUpItsSpareFileToRecordTheCut(t *testing.T) {
+	for _, long := range []Options{{Keep: time.Hour, SegmentBytes: 1}, {Archive: true, SegmentBytes: 1}} {
+		c, fs := newHistory(1), vfs.NewCrashableMem()
+		s := c.open(t, fs, long)
+		for range 40 {
+			ok(t, s.Commit(c.add(0, c.blob(100))))
+		}
+		ok(t, s.Close())
+		var images []*vfs.MemFS
+		disk := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			switch op.Kind {
+			case errorfs.OpRemove:
+				if info, err := fs.Stat(op.Path); err == nil && info.Size() > 0 {
+					images = append(images, fs.CrashClone(vfs.CrashCloneCfg{}))
+					ok(t, images[len(images)-1].RemoveAll(op.Path))
+				}
+			case errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+				if images == nil {
+					return &os.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
+				}
+			}
+			return nil
+		}))
+		if freed, err := makeRoom(disk, testDir, c.Genesis, Options{Shorten: true}); !freed || err != nil {
+			t.Fatalf("no room was made: %v", err)
+		}
+		for _, crashed := range images {
+			c.agrees(t, c.open(t, crashed, long))
+			if bytesIn(t, crashed, testDir, "spare") == 0 {
+				t.Error("the next start has not made a new spare file")
+			}
+		}
+	}
+}
+
+// The disk refuses the cut even without the spare file, and the power fails after the first segment has gone.
 func TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut(t *testing.T) {
 	if known.Open(t, 158, "deleted as expired gives") {
 		return
@@ -210,6 +246,30 @@ func TestAFullDiskLosesNothingThatIsToBeKept(t *testing.T) {
 		_, err = Open(fullDisk(fs), testDir, c.Genesis, options)
 		if fails(t, err, diskerr.ErrFull); !maps.Equal(before, files(t, fs, testDir+"/blobs", "")) {
 			t.Errorf("%+v: without the index, the blobs have changed", options)
+		}
+	}
+}
+
+// Two jumps have left gaps among the blocks that are to go. Each window ends at one that is held, since the catalog dates no other.
+func TestAFullDiskWithGapsFreesAsMuchWithoutItsIndexAsWithIt(t *testing.T) {
+	for _, window := range []time.Duration{100 * time.Second, 190 * time.Second} {
+		var left [2]int64
+		for i := range left {
+			c := newHistory(1)
+			s, fs := c.jumped(t)
+			ok(t, errors.Join(s.Fill(c.span(100, 110)...), s.Fill(c.span(400, 410)...), s.Close()))
+			if i == 1 {
+				ok(t, DiscardIndex(fs, testDir))
+			}
+			options := Options{Keep: window, Shorten: true}
+			_, err := makeRoom(fullDisk(fs), testDir, c.Genesis, options)
+			ok(t, err)
+			left[i] = bytesIn(t, fs, testDir, segmentSuffix) + bytesIn(t, fs, testDir, shelfSuffix)
+			s, _ = c.rebuilt(t, fs, options)
+			c.agrees(t, s, ErrSkipped)
+		}
+		if left[0] != left[1] {
+			t.Errorf("with a window of %s, %d bytes of blobs are left by the index, and %d by the catalog", window, left[0], left[1])
 		}
 	}
 }

@@ -208,3 +208,14 @@ func TestAFileOfHeadersThatIsLostIsFoundAndMended(t *testing.T) {
 		t.Errorf("mended is %v, with error %v", mended, err)
 	}
 }
+
+// The window begins in a gap, and the shorter one would end before the jump.
+func TestALostLabelLetsNoShorterWindowDeleteOlderBlocks(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, smallKeeper)
+	c.jump(t, s, 500)
+	ok(t, errors.Join(s.Fill(c.span(100, 110)...), s.Close()))
+	lose(t, fs, losses["the label"])
+	refuses(t, fs, c.Genesis, Options{Keep: time.Minute}, ErrShorter)
+	c.lacks(t, c.open(t, fs, smallKeeper), Span{1, 99}, Span{111, 499})
+}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -233,5 +234,43 @@ func TestAFilledBlockHidesNoLostEntryFromTheSurvey(t *testing.T) {
 		if e, err := s.catalog.read(height); e == nil {
 			t.Errorf("block %d has no entry: %v", height, err)
 		}
+	}
+}
+
+// The power fails at any write of a keeper that jumps again, fills in and prunes, and may take the index with it.
+func TestAPowerCutCostsAKeeperWithGapsNoBlockThatItHeld(t *testing.T) {
+	c := newHistory(1)
+	c.grow(800)
+	s, disk := c.jumped(t)
+	ok(t, errors.Join(s.Fill(c.span(250, 260)...), s.Close()))
+	var mu sync.Mutex
+	var images []*vfs.MemFS
+	s = c.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if mu.Lock(); isWrite(op) && !strings.Contains(op.Path, "/index") {
+			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}), copyOf(disk, c))
+		}
+		mu.Unlock()
+		return nil
+	})), smallKeeper)
+	c.jump(t, s, 760)
+	ok(t, errors.Join(s.Fill(c.span(511, 514)...), s.Fill(c.span(600, 601)...), s.Commit(c.span(761, 762)...), s.Prune(), s.Close()))
+	for i, fs := range images {
+		if i%3 == 1 {
+			ok(t, DiscardIndex(fs, testDir))
+		}
+		s, _ := c.rebuilt(t, fs, smallKeeper)
+		for _, held := range []Span{{250, 260}, {300, 320}, {500, 520}} {
+			for height := held.Low; height <= held.High; height++ {
+				_, errProof := s.Proof(height)
+				_, errBlobs := s.Blobs(height)
+				ok(t, errors.Join(errProof, errBlobs))
+			}
+		}
+		for height := s.Bounds().Oldest(); height <= s.Bounds().Tip.Height; height++ {
+			if _, err := s.Blobs(height); err != nil && !errors.Is(err, ErrSkipped) && !slices.Contains(surveyed(t, s), height) {
+				t.Fatalf("after write %d, block %d gives %v, and nothing would mend it", i, height, err)
+			}
+		}
+		ok(t, s.Close())
 	}
 }

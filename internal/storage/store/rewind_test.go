@@ -41,3 +41,34 @@ func TestARewoundArchiveKeepsItsHistoryAndTakesTheOtherBranch(t *testing.T) {
 		}
 	}
 }
+
+// The abandoned tip has moved the window past blocks that the chosen branch has not expired yet.
+func TestARewoundStoreKeepsAllThatTheAbandonedTipHadLeft(t *testing.T) {
+	for _, common := range []uint64{69, 75, 79, 95} {
+		for _, losesIndex := range []bool{false, true} {
+			c, fs := newHistory(1), vfs.NewCrashableMem()
+			s := c.open(t, fs, smallSegments)
+			c.commitTo(t, s, 100)
+			before := s.Bounds()
+			ok(t, errors.Join(s.Prune(), s.Rewind(common), s.Prune()))
+			c.blocks = slices.Clone(c.blocks[:common+1])
+			c.add(time.Millisecond, c.blob(100))
+			if fs = fs.CrashClone(vfs.CrashCloneCfg{}); losesIndex {
+				ok(t, DiscardIndex(fs, testDir))
+			}
+			s, _ = c.rebuilt(t, fs, smallSegments)
+			if got := s.Bounds(); got != (Bounds{Tip: c.anchor(common), Earliest: min(common, before.Earliest), Kept: before.Kept}) {
+				t.Fatalf("the bounds went from %+v to %+v", before, got)
+			}
+			for _, tip := range []uint64{common + 1, 140} {
+				c.commitTo(t, s, tip)
+				ok(t, s.Prune())
+				c.agrees(t, s)
+			}
+			ok(t, s.Close())
+			if damaged, err := c.verify(fs); err != nil || len(damaged) > 0 {
+				t.Errorf("a check finds %v: %v", damaged, err)
+			}
+		}
+	}
+}
