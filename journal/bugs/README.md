@@ -192,6 +192,9 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [213](giving-up-blocks-stranded-half-of-the-validators.md) | Giving up blocks stranded half of the validators | fixed |
 | [214](a-named-block-kept-the-abandoned-record.md) | Naming a block of the chosen branch kept a validator's record of the abandoned one | fixed |
 | [215](a-keeper-gave-up-before-its-twin.md) | A keeper said 410 while its twin was still searching | fixed |
+| [230](the-catalog-overlooked-older-blocks.md) | Without its index or its label, a store overlooked its older blocks | fixed |
+| [231](a-jump-dropped-anothers-post-in-silence.md) | A node that jumped dropped another's post in silence | fixed |
+| [232](a-certificate-that-all-have-lost.md) | A block whose certificate every node has lost gets 503, and stops nodes that are behind it | open |
 | [240](a-liar-passed-off-an-expired-receipt-as-the-newest.md) | A liar passed off an expired receipt as the newest | fixed |
 | [241](other-nodes-refused-a-token-for-one-that-restarted.md) | Other nodes refused a token in the name of one that was restarting | fixed |
 | [242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) | A client's slow clock let a liar pass off an old registry | partly fixed |

@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/storage/durable"
@@ -142,5 +143,34 @@ func TestAPeerWhoseBlockIsDamagedTooGivesTheBlobsThatItHas(t *testing.T) {
 	s.mustHoldWhole(blocks)
 	if left := s.Status().Sync.Repairs; left > 0 {
 		t.Errorf("it says that %d repairs are left", left)
+	}
+}
+
+// uncertified is a store that has lost the certificate of one block, as a rebuild leaves it if that block's entry is damaged too.
+type uncertified struct {
+	*store.Store
+	height uint64
+}
+
+func (u uncertified) Proof(height uint64) (chain.Proof, error) {
+	if height == u.height {
+		return chain.Proof{}, store.ErrDamaged
+	}
+	return u.Store.Proof(height)
+}
+
+// Every peer has the block's header and blobs, and the next block proves them.
+func TestABlockWhoseCertificateIsLostEverywhereStopsNoNode(t *testing.T) {
+	if known.Open(t, 232, "stands at block 4") {
+		return
+	}
+	g := chaintest.New(4)
+	blocks := extend(g, nil, 10, "main")
+	peer := uncertified{storeOf(t, vfs.NewMem(), g, blocks), 5}
+	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 1)
+	s.hear(0, &wire.Quorum{Proof: blocks[9].Proof()})
+	s.serve(time.Minute, peer, peer, peer, peer)
+	if tip := s.store.Bounds().Tip.Height; tip < 10 {
+		t.Errorf("it stands at block %d", tip)
 	}
 }
