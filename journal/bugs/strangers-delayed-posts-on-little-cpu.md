@@ -12,7 +12,22 @@
 
 **Fix.** Before each accept, both ports let all else run that is ready. A crowd then waits in the kernel's queue. The test covers the API's port; the peer port has the same line, and no test of its own.
 
-In five runs on a busy machine the 99th percentile was 2.5, 3.8, 2.9, 6.4 and 5.3 s, and every post was saved. Only two of those are within 2 s of the ideal, which is the limit, so the bug is not gone. In the last run the API's queue in the kernel was full at times, and the slowest posts took up to 2.3 s to get in. The rest was spent in the nodes, whose core was still saturated. What is left to try: a queue of their own for token holders and members, and fewer turns for unknown addresses while the loop wakes late.
+In five runs on a busy machine the 99th percentile was 2.5, 3.8, 2.9, 6.4 and 5.3 s, and every post was saved. Only two of those are within 2 s of the ideal, which is the limit, so the bug is not gone. In the last run the API's queue in the kernel was full at times, and the slowest posts took up to 2.3 s to get in. The rest was spent in the nodes, whose core was still saturated.
 In six later runs, by a tester, none was within the limit. The longest wait was 10.5 s on cores of their own, and 14.6 s on shared ones.
+
+**What was tried since, and failed.** In a profile the node's own work is about a tenth of what it does. The peer port and the API take about a third each, much of it to accept and close sockets, which no queue inside the process can avoid.
+These are the 99th percentiles of the test's workload, on a machine that was heavily overloaded. The limit is about 3.5 s, and without strangers it was 1.4 s.
+
+| Attempt | Seconds, for each run |
+|---|---|
+| None | 22.0, 31.4 |
+| A: both ports sleep for 1 ms after every four accepts | 10.7 |
+| B: while timers fire 10 ms late, the API reads only 50 new connections a second from unknown addresses, and known ones pass | 12.9, 9.6 |
+| A and B | 8.6, 12.8 |
+| A, and B's limit at all times, with no goroutine for a connection that waits | 5.3, 8.9 |
+| That, and the peer port accepts only 100 a second | 4.0, 4.5 |
+
+None is within the limit, and none was kept, since each turns a delay into something worse. Under B a probe, or a token holder at a new address, competes with thousands of addresses for 50 places a second, and gives up after 10 s.
+In the last, a validator that returns would wait longer in the kernel's queue than a handshake may take. What is left to try is a second queue in the kernel at both ports, chosen by the address, as `SO_REUSEPORT` with a filter allows on Linux.
 
 **Cost.** A new connection waits in the kernel behind the strangers', at both ports. What that costs a validator that returns amid an attack was not measured.
