@@ -43,10 +43,17 @@ func (g *Genesis) uptimeAt(parent Anchor, at Time) (uptime, pause time.Duration)
 	return parent.Uptime + max(0, gain), min(max(0, -gain), tenth)
 }
 
-// margin is by how much the uptime must exceed a window. It is for the time that wrong clocks can pass off as uptime: the 1% by
-// which a node's time can run fast, and an interval or two of each small jump. It is an eightieth, in whole tens of intervals, so a short window has none.
+// UptimeLead is the most time that a validator keeps in hand when it checks uptime against its monotonic
+// clock. It allows one block that adds all that a block can, between two proposers whose clocks differ.
+func (g *Genesis) UptimeLead() time.Duration {
+	return 2*g.BlockInterval.Duration + 2*g.ClockBound.Duration
+}
+
+// margin is by how much the uptime must exceed a window. It is for all that validators let pass for uptime: the hundredth
+// by which a node's time can run fast, and the lead. Besides, a block may have been made a clock bound before its date.
+// It is at most a twenty-fifth of the window, in whole tens of intervals, so the window of a few blocks that a test network has gets none.
 func (g *Genesis) margin(window time.Duration) time.Duration {
-	return (window / 80).Truncate(slackIntervals * g.BlockInterval.Duration)
+	return min(window/99+g.UptimeLead()+g.ClockBound.Duration, (window / 25).Truncate(slackIntervals*g.BlockInterval.Duration))
 }
 
 // Expired reports whether a block has left the retention window: the window has

@@ -26,12 +26,12 @@ func TestHowManyBlocksAWindowLasts(t *testing.T) {
 		jumps  []time.Duration // of the first blocks; the rest are an interval apart
 		blocks int
 	}{
-		"right clocks":                     {nil, 1011},
-		"one jump takes nothing":           {[]time.Duration{year}, 1011},
-		"setting it back adds a tenth":     {[]time.Duration{year, -year}, 1011 + 1 + 100},
-		"nor do many jumps":                {[]time.Duration{year, year, year, year}, 1011},
-		"a small one takes an interval":    {[]time.Duration{10 * time.Minute}, 1010},
-		"a block from the future goes too": {[]time.Duration{-year}, 1011 + 1 + 100},
+		"right clocks":                     {nil, 1013},
+		"one jump takes nothing":           {[]time.Duration{year}, 1013},
+		"setting it back adds a tenth":     {[]time.Duration{year, -year}, 1013 + 1 + 100},
+		"nor do many jumps":                {[]time.Duration{year, year, year, year}, 1013},
+		"a small one takes an interval":    {[]time.Duration{10 * time.Minute}, 1012},
+		"a block from the future goes too": {[]time.Duration{-year}, 1013 + 1 + 100},
 	} {
 		next := child(t, net, net.Anchor(), 2*year)
 		blocks := 0
@@ -118,7 +118,7 @@ func TestAChainThatMakesUpForOutagesEndsTheWindowOnTime(t *testing.T) {
 
 // No header can tell an outage from a jump of the clocks, so outages prolong the window. They do so by no more than their own length.
 func TestOutagesProlongTheWindowByTheirLength(t *testing.T) {
-	const window, margin, outages = 10 * time.Hour, 450 * time.Second, 11 * (5*time.Minute - time.Second)
+	const window, margin, outages = 10 * time.Hour, 367 * time.Second, 11 * (5*time.Minute - time.Second)
 	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
 		s := newSchedule(pace, func(p *chain.Params) { p.Retention.Duration = window })
 		next := s.tip
@@ -162,16 +162,6 @@ func TestJumpsOfTheClocksExpireNothingBeforeItsDate(t *testing.T) {
 
 func TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate(t *testing.T) {
 	if held := heldFor(10*time.Hour, 9*time.Second, 100); held < 10*time.Hour {
-		t.Errorf("a block expired after %v", held)
-	}
-}
-
-// A running node follows too few jumps for this. It takes many restarts of the validators.
-func TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate(t *testing.T) {
-	if known.Open(t, 13, "a block expired after") {
-		return
-	}
-	if held := heldFor(10*time.Hour, time.Second, 1000); held < 10*time.Hour {
 		t.Errorf("a block expired after %v", held)
 	}
 }

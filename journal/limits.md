@@ -53,7 +53,7 @@ T1's 4 s and 20 s and T2's slow rounds are open bugs 130 to 132 and 50. S7 is br
 | A restored quorum may sign twice | N20 | 6 | If nothing shows them their loss, or beyond the usual rounds: open |
 | A restored quorum may fork | F1 | 3 | If no holder reaches it: impossible |
 | A recovery may release a lock | N19 | 2, 112 | If every honest holder is silent: impossible |
-| Wrong clocks cut the window | N7, N18 | 13 | If they are never corrected, or were over a tenth of the window ahead: impossible. Thousands of small jumps at restarts: open |
+| Wrong clocks cut the window | N7, N18 | 13 | If they are never corrected, or were over a tenth of the window ahead: impossible. A window that has no margin: open |
 | Strangers delay posts on little CPU | N13 | 54 | Open |
 | A node that is catching up admits a revoked follower | R4 | | Open: 78 |
 | A repeat can get a receipt that has run out | N22 | 76 | With a retention of an hour or less it still can, since P2 wants the same receipt. A new payload no longer does (95), and package `client` takes none (163) |

@@ -4,7 +4,7 @@
 - **State:** open
 - **Found by:** an independent check of the promises, and an independent review of the tests that were changed
 - **Tests:** `TestAChainThatMakesUpForOutagesEndsTheWindowOnTime`, and B5 of the black box, which FALLS SHORT
-- **Known issue:** Blobs are refused, and leave the disk, later than promised: by 5.4 hours of 18 days, by all outages, by what a slow round takes beyond two intervals, and by up to a tenth of the window after block time was set back. The bytes are right. Liars who drag out their rounds can so take 10 to 15% more disk, and perhaps more. With both, a chain of full blocks can fill 1.5 TB.
+- **Known issue:** Blobs are refused, and leave the disk, later than promised: by 4.4 hours of 18 days, by all outages, by what a slow round takes beyond two intervals, and by up to a tenth of the window after block time was set back. The bytes are right. Liars who drag out their rounds can so take 10 to 15% more disk, and perhaps more. With both, a chain of full blocks can fill 1.5 TB.
 
 **How it showed.** With a minute of retention and faults, nodes served blobs over 10 s after they had expired by W3, in seeds 15, 19, 22 and 23 of the black box. The test of eleven outages in ten hours sees a block go an hour late.
 
@@ -12,7 +12,8 @@
 
 **Fix.** None. For outages, and for the pause, none is possible that deletes nothing early. Take two runs in which all validators' machines restart eleven times. In one they are off for five minutes each time. In the other they are back at once, with clocks that are five minutes further ahead. Every validator sees the same in both, so a block expires at the same date. If that is its `expires_at` in the first, it is 55 minutes before it in the second, which breaks W2. The pause is just the time by which the receipts before it are dated ahead, and blocks can only go in order.
 
-The rest could be narrowed. An outage or a slow round that a quorum runs through could be measured by monotonic clocks, if a header had their word for it. The margin is mostly for the drift of 1% that a node follows, and would shrink with that. Neither has been tried.
+The margin has shrunk from 5.4 hours to 4.4, now that validators time the uptime. What is left of it is for the drift of 1% that a node follows (K1), and goes only with that.
+An outage or a slow round that a quorum runs through could be counted in full, if a header had the word of their monotonic clocks for it. That has not been tried.
 
 This is by how much the liars of `wasted-turns` prolong a window, worked out from the headers' dates in one game of about 280 heights for each size. No attack was sought that aims at it. The larger game is shorter than the 480 heights for which a liar is put last, so it overstates.
 

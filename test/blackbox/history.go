@@ -119,7 +119,7 @@ func (h *history) overdue(height, tip uint64) bool {
 	if height+1 >= tip {
 		return false
 	}
-	const interval, tenIntervals = 1000, 10_000
+	const interval, tenIntervals, clockBound = 1000, 10_000, 500
 	window := int64(1000 * h.Retention)
 	longestStep := min(tenIntervals, interval+window/10)
 	var uptime int64
@@ -130,7 +130,7 @@ func (h *history) overdue(height, tip uint64) bool {
 		}
 		uptime += min(step, 2*interval)
 	}
-	margin := window / 80 / tenIntervals * tenIntervals
+	margin := min(window/99+2*interval+3*clockBound, window/25/tenIntervals*tenIntervals)
 	return uptime > window+margin && float64(tip-height-1) > 0.9*h.Retention // The elapsed time is never less than the uptime.
 }
 

@@ -213,3 +213,25 @@ func TestANodeWithASlowClockDeniesNoBlobWhileItCatchesUp(t *testing.T) {
 		})
 	})
 }
+
+// Each jump is too small to tell from a block that is a little late, and a node takes its wall clock's word when it starts.
+func TestRestartsWithClocksThatCreepAheadExpireNothingBeforeItsDate(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 0)
+	s.retention, s.load = 250*time.Second, 0.05
+	stage(t, s, func(w *world) {
+		w.run(3 * time.Second)
+		saved := w.save(w.nodes[0], chaintest.Blob([]byte("dated right")))[0]
+		for i := 0; saved.ExpiresAt.Std().Sub(w.clock()) > 2*time.Second; i++ {
+			n := w.nodes[i%len(w.nodes)]
+			n.stepClock(s.clockBound)
+			n.process.kill(10 * time.Millisecond)
+			w.run(2 * time.Second)
+		}
+		for _, n := range w.nodes {
+			if b := n.process.store.Bounds(); b.Earliest > saved.Height {
+				t.Errorf("before its expires_at, %s has given up block %d: it starts at %d", n, saved.Height, b.Earliest)
+			}
+		}
+	})
+}

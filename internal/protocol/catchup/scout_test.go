@@ -45,7 +45,7 @@ func (w *world) wantSearch(missing uint64, search string) {
 }
 
 func TestANodeFetchesItsOwnWindowFromAnArchiveAndNoMore(t *testing.T) {
-	for keep, edge := range map[time.Duration]uint64{0: oldEdge, 10 * time.Minute: oldTip - 601} {
+	for keep, edge := range map[time.Duration]uint64{0: oldEdge, 10 * time.Minute: oldTip - 610} { // 600 blocks, the margin's nine, and one
 		for _, others := range []int{0, 3} {
 			archive := &server{name: "archive", archive: true}
 			w := newWorld(t, old(), append(honest(others), archive)...)

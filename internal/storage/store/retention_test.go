@@ -13,11 +13,11 @@ import (
 )
 
 // firstWithin is the rule itself: the first block since whose successor the window has not
-// elapsed, or the chain has no more than the window in uptime, or than nine tenths of it in blocks. A window this short has no margin.
+// elapsed, or the chain has no more than the window and its margin in uptime, or than nine tenths of it in blocks.
 func (c *history) firstWithin(window time.Duration, tip uint64) uint64 {
-	height := uint64(1)
+	height, margin := uint64(1), min(window/99+3500*time.Millisecond, (window/25).Truncate(10*time.Second))
 	for height < tip && c.anchor(tip).Elapsed-c.anchor(height+1).Elapsed > window && 10*time.Duration(tip-height-1)*time.Second > 9*window &&
-		c.anchor(tip).Uptime-c.anchor(height+1).Uptime > window {
+		c.anchor(tip).Uptime-c.anchor(height+1).Uptime > window+margin {
 		height++
 	}
 	return height
