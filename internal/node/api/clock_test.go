@@ -122,3 +122,5 @@ func TestAFastClockAloneDoesNotMakeANodeRefuseABlob(t *testing.T) {
 }
 
 func (onlyAClock) IsOnChosenBranch() bool { return true }
+
+func (onlyAClock) Status() client.Status { return client.Status{} }

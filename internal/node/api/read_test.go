@@ -115,6 +115,22 @@ func TestAStatusWithARebuildHasNoRange(t *testing.T) {
 	})
 }
 
+func TestANodeThatRebuildsItsIndexAnswersNoRead(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		r := must(n.Add().Post(t.Context(), "a", []byte("x")))
+		node := n.Add(func(c *api.Config) { c.Backend = endingRebuild{c.Backend} })
+		time.Sleep(2 * time.Second)
+		for _, request := range []string{
+			"HEAD /v1/events?from=1", "HEAD /v1/events?from=100", "GET /v1/blocks/1", "GET /v1/namespaces/a/blobs?from=1&to=1",
+			fmt.Sprint("GET /v1/blobs/", r.Commitment), fmt.Sprintf("GET /v1/blocks/%d/blobs/0", r.Height),
+		} {
+			if got := ask(node, request, nil); got.StatusCode != http.StatusServiceUnavailable {
+				t.Errorf("%s got %d", request, got.StatusCode)
+			}
+		}
+	})
+}
+
 func TestALaggingNodeNeverDeniesAReceipt(t *testing.T) {
 	for _, belief := range []client.State{client.Live, client.Syncing, client.Stalled} {
 		run(t, func(t *testing.T, n *apitest.Network) {

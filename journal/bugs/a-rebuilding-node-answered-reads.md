@@ -1,0 +1,14 @@
+# A node that was rebuilding its index answered some reads with 200
+
+- **Bug:** 216
+- **State:** fixed
+- **Found by:** an independent check of the promises
+- **Tests:** `TestANodeThatRebuildsItsIndexAnswersNoRead`, and W11 of the black box
+
+**How it showed.** In seeds 48 and 50 of the black box. Throughout a rebuild, `GET /v1/events?from=N` got 200 and a silent stream, so a plain listener stayed at that node. In the last 20 ms of one, blocks and blobs were served while the status still had no range. No byte was wrong.
+
+**Cause.** Each route was left to notice the rebuild by itself, mostly from the store's empty range. A stream takes that for a height that is still to come, and the store has its range again a moment before the rebuild ends.
+
+**Fix.** Every route that speaks of the chain passes one gate, which answers 503 during a rebuild.
+
+**Cost.** Each such request reads the node's status once more. Nitro's calls get HTTP 503 there, and not a JSON-RPC error.
