@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -56,7 +58,8 @@ func TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer(t *testing.T) 
 		case question != nil:
 			w.after(20*time.Millisecond, func() { w.send(to, &wire.Recollection{Nonce: question.Nonce}, from) })
 		case want != nil && want.Form == wire.Coded: // A false piece, a little later than the true ones.
-			piece := &wire.Piece{Commitment: want.Commitment, Form: wire.Coded, Fragment: wire.Fragment{Index: to, Data: []byte{1}}}
+			root, fragments := shard.ForRepair(w.Genesis).Split(chaintest.Blob(bytes.Repeat([]byte{1}, 1000))) // It fits a root of their own.
+			piece := &wire.Piece{Commitment: want.Commitment, Form: wire.Coded, Root: root, Fragment: fragments[to]}
 			w.after(10*time.Millisecond, func() { w.send(to, piece, from) })
 		}
 		return m
