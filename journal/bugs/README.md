@@ -54,7 +54,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [47](false-ages-held-a-post-back.md) | A liar held back a rollup's oldest post with false ages on copied offers | partly fixed |
 | [48](idle-share-prolonged-an-outage.md) | Once any share was reserved, clients waited up to 87 s after an outage of 60 | fixed |
 | [49](restart-withdrew-the-prompt-503.md) | A restart during an outage withdrew the prompt 503 | fixed |
-| [50](slow-chain-sent-clients-away.md) | A slow chain sent clients away with 503 | partly fixed |
+| [50](slow-chain-sent-clients-away.md) | A slow chain sent clients away with 503 | fixed |
 | [51](post-lost-its-age-at-another-node.md) | A post that failed over lost its age | fixed |
 | [52](a-frozen-node-held-up-every-refusal.md) | A frozen node held up every refusal | fixed |
 | [53](a-withheld-post-waited-while-others-were-saved.md) | A node that withheld one post and saved the others held it for 47 s | fixed |
@@ -134,9 +134,9 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [127](false-age-starved-plain-clients.md) | One client's false ages starved the others at its node | fixed |
 | [128](ledger-filled-a-node-with-bytes.md) | One writer took a node to 2 GB | fixed |
 | [129](two-outages-made-a-rollup-a-flood.md) | Two outages in a row got a lawful rollup proved a flood | fixed |
-| [130](a-lying-upstream-put-off-the-503-again-and-again.md) | A lying upstream put off the 503 again and again | open |
+| [130](a-lying-upstream-put-off-the-503-again-and-again.md) | A lying upstream put off the 503 again and again | fixed |
 | [131](a-followers-503-came-a-second-late.md) | A follower's 503 came a second late | partly fixed |
-| [132](a-follower-that-missed-a-round-sent-clients-away.md) | A follower that missed a round sent its clients away | open |
+| [132](a-follower-that-missed-a-round-sent-clients-away.md) | A follower that missed a round sent its clients away | fixed |
 | [133](a-lost-registry-was-not-looked-for-in-its-block.md) | A lost registry was not looked for in its block | fixed |
 | [134](a-stalled-node-gave-a-payloads-receipt.md) | A stalled node gave a payload's receipt | fixed |
 | [140](flood-dated-ahead-was-not-proved.md) | A flood that dated its signatures ahead was not proved one | fixed |

@@ -3,15 +3,17 @@
 - **Bug:** 131
 - **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds`, `TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort`, `TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds`
-- **Known issue:** If the quorum is lost, and all of a follower's standbys and its upstream then freeze or are silently cut off from it just before they would have told it, its 503 takes up to 5 s and not 4.
+- **Tests:** `TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds`, `TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort`, `TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds`, `TestAWarningOfAnOutageIsPassedDownAtOnce`, `TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds`
+- **Known issue:** If the quorum is lost, and a follower's upstream is another follower whose own sources freeze, and a second or two later that upstream and the follower's standbys freeze too, its 503 takes up to 5.5 s and not 4. Each further node of the line that freezes in its turn adds up to 1.5 s.
 
 **How it showed.** In a scripted test the follower's only source ended 2.4 s into an outage. At 4 s the follower still took posts.
 
 **Cause.** Since the fix for [a slow chain](slow-chain-sent-clients-away.md), a peer's word that it hears a quorum outlasts its session by 2.5 s. That word can itself be 2.5 s old.
 
-**Fix.** The word lasts only 1.5 s after a session that the follower has not ended itself. That mends sources that are killed or stopped.
+**Fix.** A node that has heard no quorum for 1.5 s *wavers*, and says so in a heartbeat at once. Its word then lasts 1.5 s from its last sign of life, and otherwise 2.5 s, whether it freezes, is killed or is left. A follower wavers as soon as all its sources do.
+That replaces a shorter word for sessions that end. The tests' source is now a real validator, since a script sends no warning, and it is lost at every tenth of a second.
 
-A source that freezes ends no session, and its silence means nothing until a keepalive is a second late. Left to try: a heartbeat that warns when its sender has heard no quorum for 1.5 s, after which a shorter silence counts.
+**What remains.** A node cannot waver before a keepalive is due, or it would in every slow height. So each node of a line can hide 1.5 s if it freezes just before it would have warned.
+Heartbeats that carried the age of the word would end that only if a follower gave up when they are late, which is [bug 50](slow-chain-sent-clients-away.md). That was not built.
 
-**Cost.** If all of a follower's sources are killed on a healthy chain, it has 1.5 s to find another, or 2.5 s from its last block, before it answers 503.
+**Cost.** One more field in a heartbeat, in protocol `/barge/3`. A follower says 503 if all its sources waver and are then silent for 1.5 s.

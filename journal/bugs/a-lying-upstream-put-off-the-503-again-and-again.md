@@ -1,17 +1,16 @@
 # A lying upstream put off the 503 again and again
 
 - **Bug:** 130
-- **State:** open
+- **State:** fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost`
-- **Known issue:** In an outage, a follower's lying upstream can put off its 503 by 20 s for each liar that has the next turn to propose, where 20 s in all are promised. Posts there get 504 meanwhile.
+- **Tests:** `TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost`, `TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait`, `TestAValidatorSignsHowLongItWillWait`, `TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted`
 
 **How it showed.** In a scripted test with ten validators, the upstream said that it heard a quorum, and passed on the next round's open every 19 s. After 57 s the follower still took posts.
 
 **Cause.** Since the fix for [liars' turns](liars-turns-sent-clients-away.md), the wait begins anew with each round. A follower sees no votes, so the proposer's own open is all its evidence that a round has begun.
 
-**Fix.** None yet, and none has been tried. To go back to a fixed limit would bring back the older bug, which sent away the clients of every node. What is left to try: a follower that has waited 15 s begins an [inquiry](../../docs/protocol.md#inquiries), and waits on only while a quorum signs those.
+**Fix.** A follower no longer goes by rounds. From 8 s before it would give up it makes [inquiries](../../docs/protocol.md#inquiries), and each validator signs, beside its head, its tip and how much longer it will wait itself.
+The follower waits as long as a third of the power at its own tip says, among a quorum's answers, counted from when it asked. So no peer can add time, and without a quorum there is no answer. Heads that are not committed within a second are passed on all the same.
 
-Today's inquiry will not do as it is. It is passed on only once a quorum's heads are committed, so silent liars and one honest precommit in a failed round would bring the older bug back. And a quorum also signs while wrong clocks stop the chain, so a liar could then put off the 503 for good. A head must also say how long its signer has waited, and be passed on unsettled.
-
-**Cost.** None.
+**Cost.** Protocol `/barge/3`: a head is 12 bytes longer, and a follower can get two answers to an inquiry. In a height of over 12 s every follower makes one inquiry a second, for as long as a quorum is heard.
+A follower learns of a new round a second or two late, so it can say 503 for as long if one round lasts over 18 s. If the liars say that they have no patience and an honest validator is cut off or behind too, a follower may give up after 20 s.

@@ -9,6 +9,6 @@
 
 **Cause.** A node that heard a quorum gave up 20 s after its last block. Any fixed limit can be passed by enough such turns.
 
-**Fix.** The 20 s begin anew with each round, for as long as the proposers of the failed ones can all be liars. A follower sees no votes, so it believes only the round that comes next.
+**Fix.** The 20 s begin anew with each round, for as long as the proposers of the failed ones can all be liars. A follower sees no votes, so it believed only the round that came next.
 
-**Cost.** If rounds go on failing for another reason, as with wrong clocks at half the validators, the 503 comes only after the turns of a third of the power, and posts get 504 until then. An upstream that lies, and whose friends have the next turns, can delay its follower's 503 by 20 s for each, which is [bug 130](a-lying-upstream-put-off-the-503-again-and-again.md). A follower that misses rounds can still say 503 too soon, which is [bug 132](a-follower-that-missed-a-round-sent-clients-away.md).
+**Cost.** If rounds go on failing for another reason, as with wrong clocks at half the validators, the 503 comes only after the turns of a third of the power, and posts get 504 until then. The follower's rule caused [bug 130](a-lying-upstream-put-off-the-503-again-and-again.md) and [bug 132](a-follower-that-missed-a-round-sent-clients-away.md), and has been replaced.

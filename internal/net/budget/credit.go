@@ -70,7 +70,7 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 	case *wire.Recall:
 		expect(wire.KindRecollection)
 	case *wire.Inquiry:
-		expect(wire.KindTestimony)
+		expect(wire.KindTestimony, wire.KindTestimony) // before and after the heads are committed
 	case *wire.Post:
 		expect(wire.KindRefusal)
 	case *wire.Floods:

@@ -8,12 +8,16 @@
 //
 // A follower has no sessions with a quorum, so it asks a few peers to inquire for it. Each hashes the digests
 // that it is sent into its own, and returns the signatures with the path that leads to it. So it can withhold, but not lie.
+//
+// A head also says how much longer its signer will wait for the next block. A follower sees no votes, so
+// that alone tells it whether liars' rounds explain a long height: see [Inquirer.AskPatience].
+//
 // However many clients and peers ask, a node begins one inquiry in each [timing.InquireEvery] at most.
 package inquiry
 
 import (
 	"bytes"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -32,6 +36,8 @@ type Node interface {
 	Reached() uint64
 	// Head returns a validator's head. It is unknown on a follower, and for as long as a validator may have forgotten a precommit.
 	Head() (height uint64, known bool)
+	// Patience returns the node's tip, and how much longer it will let its clients wait for the next block.
+	Patience() (tip uint64, left time.Duration)
 	// Sources returns whom to ask. overdue says that the usual ones have not settled an inquiry in time.
 	Sources(overdue bool) []chain.PublicKey
 }
@@ -47,6 +53,9 @@ type Inquirer struct {
 	relayed []question // followers', for the next inquiry
 	asked   []question // validators', for this one's head
 	signing []limit.Bucket
+
+	asksPatience bool
+	patientUntil time.Time
 
 	open   []*inquiry
 	begun  uint64 // how many have been
@@ -72,7 +81,11 @@ type inquiry struct {
 	began   time.Time
 	digest  chain.Hash
 	covers  []question
-	awaited []chain.PublicKey // Each is heard once, so no peer can have signatures checked unasked.
+	awaited []chain.PublicKey // once for each answer that it may give, so no peer can have signatures checked unasked
+
+	asksPatience bool
+	tip          uint64 // as of its beginning
+	passedOn     bool   // before it was settled
 
 	path  []chain.Hash // from the digest to what the heads are signed with
 	heads []wire.Head
@@ -88,6 +101,27 @@ func New(env *host.Env, key chain.PrivateKey, node Node) *Inquirer {
 func (in *Inquirer) Confirm(nonce chain.Hash, done func()) {
 	in.secret = join(in.secret, nonce)
 	in.clients = append(in.clients, client{in.env.Now(), in.begun, done})
+}
+
+// AskPatience has a follower's inquiries go on, or not, whether or not a client waits. While they do, they move [Inquirer.PatientUntil].
+func (in *Inquirer) AskPatience(ask bool) { in.asksPatience = ask }
+
+// PatientUntil returns until when an honest validator has said that it will wait for the block that this follower was waiting for.
+func (in *Inquirer) PatientUntil() time.Time { return in.patientUntil }
+
+// patienceOf returns that time by some heads of an inquiry. They were signed after it began, so no peer gains by holding them back.
+// Any quorum has a third of the power that is honest, so liars can make it neither sooner nor later than all of those say.
+func (in *Inquirer) patienceOf(q *inquiry, heads []wire.Head) time.Time {
+	var signers chain.Set
+	for _, h := range slices.SortedFunc(slices.Values(heads), func(a, b wire.Head) int { return cmp.Compare(b.Patience, a.Patience) }) {
+		if h.Tip != q.tip {
+			continue
+		}
+		if signers.Add(h.Signer); in.env.Genesis.IncludesHonest(in.env.Genesis.Power(signers)) {
+			return q.began.Add(h.Patience)
+		}
+	}
+	return time.Time{}
 }
 
 // OnInquiry notes a peer's question. It replaces the peer's last one, since a later answer serves for that too.
@@ -108,7 +142,8 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 		return nil
 	}
 	q, g := in.open[i], in.env.Genesis
-	q.awaited = slices.DeleteFunc(q.awaited, func(key chain.PublicKey) bool { return key == p.Key })
+	answer := slices.Index(q.awaited, p.Key)
+	q.awaited = slices.Delete(q.awaited, answer, answer+1)
 	if in.env.IsValidator() {
 		if len(m.Path) > 0 || len(m.Heads) != 1 || m.Heads[0].Signer != p.Index() {
 			return errors.New("a validator's testimony has more than its own head")
@@ -119,17 +154,24 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 		}
 		return err
 	}
-	if q.heads != nil && highest(m.Heads) >= highest(q.heads) {
-		return nil
-	}
 	if !isQuorum(g, m.Heads) {
 		return errors.New("a testimony lacks a quorum")
 	}
-	err := verify(g, m)
-	if err == nil {
+	until := in.patienceOf(q, m.Heads)
+	isLower, isLonger := q.heads == nil || highest(m.Heads) < highest(q.heads), q.asksPatience && until.After(in.patientUntil)
+	if !isLower && !isLonger {
+		return nil
+	}
+	if err := verify(g, m); err != nil {
+		return err
+	}
+	if isLower {
 		q.path, q.heads = m.Path, m.Heads
 	}
-	return err
+	if isLonger {
+		in.patientUntil = until
+	}
+	return nil
 }
 
 // Tend begins the inquiry that is due, ends those that the tip has settled, and answers the validators.
@@ -137,7 +179,7 @@ func (in *Inquirer) Tend() {
 	now, patience := in.env.Now(), timing.ReadPatience(in.env.Genesis.BlockInterval.Duration)
 	in.clients = slices.DeleteFunc(in.clients, func(c client) bool { return now.Sub(c.came) > patience })
 	in.open = slices.DeleteFunc(in.open, func(q *inquiry) bool { return in.settle(q) || now.Sub(q.began) > patience })
-	if len(in.clients)+len(in.relayed) > 0 && in.env.DueOrWake(in.nextAt) {
+	if (in.asksPatience || len(in.clients)+len(in.relayed) > 0) && in.env.DueOrWake(in.nextAt) {
 		in.begin()
 	}
 	in.asked = slices.DeleteFunc(in.asked, in.testify)
@@ -154,7 +196,11 @@ func (in *Inquirer) begin() {
 	in.begun, in.nextAt, in.secret = in.begun+1, now.Add(timing.InquireEvery), chain.Sum(in.secret[:])
 	leaves := append(in.relayed, question{digest: in.secret})
 	q := &inquiry{number: in.begun, began: now, digest: gather(leaves), covers: leaves[:len(leaves)-1], awaited: slices.Clone(sources)}
-	in.relayed = nil
+	if !in.env.IsValidator() {
+		q.awaited = append(q.awaited, sources...) // They may answer before the heads are committed, and again after.
+	}
+	q.tip, _ = in.node.Patience()
+	q.asksPatience, in.relayed = in.asksPatience, nil
 	if in.env.Send(&wire.Inquiry{Digest: q.digest}, sources...); !in.settle(q) {
 		in.open = append(in.open, q)
 		in.env.WakeAt(in.nextAt)
@@ -173,19 +219,29 @@ func (in *Inquirer) settle(q *inquiry) bool {
 	tip := in.node.Reached()
 	reached := slices.DeleteFunc(slices.Clone(q.heads), func(h wire.Head) bool { return h.Height > tip })
 	if !isQuorum(in.env.Genesis, reached) {
+		// In a long height they may not be reached in time, and the followers need the patience in them all the same.
+		if last, _ := in.node.Patience(); last == q.tip && !q.passedOn && len(q.covers) > 0 && in.env.DueOrWake(q.began.Add(timing.InquireEvery)) {
+			q.passedOn = true
+			in.passOn(q, slices.Clone(q.heads))
+		}
 		return false
 	}
-	for _, covered := range q.covers {
-		if path := slices.Concat(covered.path, q.path); len(path) <= wire.MaxInquiryPath {
-			in.env.Send(&wire.Testimony{Digest: covered.digest, Path: path, Heads: reached}, covered.from)
-		}
-	}
+	in.passOn(q, reached)
 	for len(in.clients) > 0 && in.clients[0].after < q.number {
 		done := in.clients[0].done
 		in.clients = in.clients[1:]
 		done()
 	}
 	return true
+}
+
+// passOn sends some heads to the followers that an inquiry was for.
+func (in *Inquirer) passOn(q *inquiry, heads []wire.Head) {
+	for _, covered := range q.covers {
+		if path := slices.Concat(covered.path, q.path); len(path) <= wire.MaxInquiryPath {
+			in.env.Send(&wire.Testimony{Digest: covered.digest, Path: path, Heads: heads}, covered.from)
+		}
+	}
 }
 
 // testify answers a validator, unless that must wait. None gets more signatures than an honest one asks for.
@@ -203,12 +259,11 @@ func (in *Inquirer) testify(q question) (answered bool) {
 
 const purpose = "head"
 
-func claim(digest chain.Hash, height uint64) []byte {
-	return binary.BigEndian.AppendUint64(digest[:], height)
-}
-
 func (in *Inquirer) sign(digest chain.Hash, height uint64) wire.Head {
-	return wire.Head{Signer: in.env.Index, Height: height, Signature: in.env.Genesis.Sign(in.key, purpose, claim(digest, height))}
+	tip, left := in.node.Patience()
+	h := wire.Head{Signer: in.env.Index, Height: height, Tip: tip, Patience: left.Truncate(time.Millisecond)}
+	h.Signature = in.env.Genesis.Sign(in.key, purpose, h.AppendClaim(digest[:]))
+	return h
 }
 
 func verify(g *chain.Genesis, m *wire.Testimony) error {
@@ -217,7 +272,7 @@ func verify(g *chain.Genesis, m *wire.Testimony) error {
 		root = join(root, sibling)
 	}
 	for _, h := range m.Heads {
-		if err := g.Verify(h.Signer, purpose, claim(root, h.Height), h.Signature); err != nil {
+		if err := g.Verify(h.Signer, purpose, h.AppendClaim(root[:]), h.Signature); err != nil {
 			return err
 		}
 	}

@@ -22,6 +22,7 @@ type node struct {
 	table     *peers.Table
 	tip, head uint64
 	votes     bool
+	patience  time.Duration
 	sources   []chain.PublicKey
 	overdue   bool
 	sent      []wire.Message
@@ -29,6 +30,8 @@ type node struct {
 
 func (n *node) Reached() uint64      { return n.tip }
 func (n *node) Head() (uint64, bool) { return n.head, n.votes }
+
+func (n *node) Patience() (uint64, time.Duration) { return n.tip, n.patience }
 
 func (n *node) Sources(overdue bool) []chain.PublicKey {
 	n.overdue = overdue
@@ -181,5 +184,22 @@ func TestNoNumberOfQuestionsCostsTheValidatorsMore(t *testing.T) {
 	}
 	if m.run(t, 3*timing.InquireEvery); slices.ContainsFunc(served, func(done *bool) bool { return !*done }) {
 		t.Error("a request was not served")
+	}
+}
+
+// The validators have precommitted in a round that failed, so no inquiry can be settled. One of them says that it waits for an hour.
+func TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted(t *testing.T) {
+	for _, asker := range []int{4, 6} {
+		m := newMesh(t)
+		for _, n := range m[:4] {
+			n.head, n.patience = 10, 15*time.Second
+		}
+		m[1].patience = time.Hour
+		m[asker].AskPatience(true)
+		began, done := m[asker].Now(), m[asker].confirm()
+		m.run(t, 1500*time.Millisecond)
+		if waits := m[asker].PatientUntil().Sub(began).Round(time.Second); waits != 15*time.Second || *done {
+			t.Errorf("node %d waits for %v, and takes itself for current: %t", asker, waits, *done)
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -24,6 +26,10 @@ func (n inquiring) Head() (uint64, bool) {
 		return 0, false
 	}
 	return n.r.validator.Head()
+}
+
+func (n inquiring) Patience() (uint64, time.Duration) {
+	return n.r.heights.Tip().Height, n.r.stall.patience()
 }
 
 // Sources returns the validators that the node has sessions with. A follower's may all be liars, so if they fail

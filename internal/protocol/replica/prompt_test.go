@@ -51,9 +51,6 @@ func (s fedScene) open(round int) {
 
 // The quorum is lost. The upstream denies that, and its friends have the next two turns.
 func TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost(t *testing.T) {
-	if known.Open(t, 130, "still takes posts") {
-		return
-	}
 	s := newFedScene(t)
 	for round := 1; round <= 2; round++ {
 		s.beat(19)
@@ -64,55 +61,192 @@ func TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost(t *testing.T) {
 	}
 }
 
-// The quorum is lost, and the follower's sources end just before they would have said so.
-func TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds(t *testing.T) {
-	s, last := newFedScene(t), timing.CutOffAfter-100*time.Millisecond
-	s.wait(last)
-	s.Disconnected(s.g.Validators[s.upstream].Key)
-	if s.wait(4*time.Second - last); s.Status().CannotCommit == "" {
-		t.Error("after 4 s without a quorum the follower still takes posts")
+// pass lets time go by in some nodes of which each feeds the next, and carries their heartbeats down. The first is a validator.
+func pass(d time.Duration, line ...*scene) {
+	const step = 50 * time.Millisecond
+	for range d / step {
+		for i, s := range line {
+			if s.wait(step); i+1 < len(line) && line[i+1].froze.IsZero() {
+				for _, m := range take[*wire.Heartbeat](s, line[i+1].self) {
+					line[i+1].Receive(s.self, m)
+				}
+			}
+		}
 	}
+}
+
+// newOutage returns a validator that has just heard its last block and the last of its peers, and a follower that it feeds.
+func newOutage(t *testing.T) (validator, follower *scene) {
+	s := newFedScene(t)
+	validator = newSceneOf(t, s.g, s.upstream, 2)
+	validator.Connected(wire.Contact{Key: s.self})
+	h, _ := validator.firstBlock()
+	commit := validator.proofBy(validator.others, h, chain.Precommit)
+	validator.hear(validator.others[0], commit)
+	if s.hear(s.upstream, commit); validator.Status().Height != 1 || s.Status().Height != 1 {
+		panic("the first block is not committed") // A failure would pass for the bug.
+	}
+	validator.froze = validator.Now()
+	return validator, s.scene
+}
+
+// The quorum is lost, and the follower's sources end before they would have said so.
+func TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds(t *testing.T) {
+	loseSourceInAnOutage(t, func(follower *scene, source chain.PublicKey) { follower.Disconnected(source) })
 }
 
 func TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds(t *testing.T) {
-	if known.Open(t, 131, "still takes posts") {
-		return
+	loseSourceInAnOutage(t, func(follower *scene, _ chain.PublicKey) { follower.froze = follower.Now() })
+}
+
+func loseSourceInAnOutage(t *testing.T, lose func(follower *scene, source chain.PublicKey)) {
+	for last := time.Duration(0); last < timing.CutOffAfter; last += 100 * time.Millisecond {
+		validator, s := newOutage(t)
+		if pass(last, validator, s); s.Status().CannotCommit != "" {
+			t.Errorf("after only %v the follower says: %s", last, s.Status().CannotCommit)
+		}
+		lose(s, validator.self)
+		if s.wait(4*time.Second - last); s.Status().CannotCommit == "" {
+			t.Errorf("its source was lost after %v, and after 4 s without a quorum the follower still takes posts", last)
+		}
 	}
-	s, last := newFedScene(t), timing.CutOffAfter-100*time.Millisecond
-	s.wait(last)
-	s.froze = s.Now()
-	if s.wait(4*time.Second - last); s.Status().CannotCommit == "" {
+}
+
+// newDeepOutage is [newOutage] with a second follower, whose only source is the first.
+func newDeepOutage(t *testing.T) (validator, upper, lower *scene) {
+	validator, upper = newOutage(t)
+	contact := wire.Contact{Key: upper.self, Name: "f000"}
+	lower = newSceneOn(t, vfs.NewMem(), upper.g, asFollower, 2, func(c *replica.Config) {
+		c.Key, c.Contacts = chaintest.Key("f001"), []wire.Contact{contact}
+		c.Self.Key = c.Key.Public()
+	})
+	lower.wait(0)
+	lower.Connected(contact)
+	upper.Connected(wire.Contact{Key: lower.self})
+	lower.Receive(upper.self, take[*wire.Heartbeat](upper, lower.self)[0])
+	lower.wait(0)
+	lower.Receive(upper.self, &wire.FollowReply{Accepted: true})
+	if lower.wait(0); lower.Status().Upstream == "" {
+		panic("the follower has no upstream") // A failure would pass for the bug.
+	}
+	return validator, upper, lower
+}
+
+func TestAWarningOfAnOutageIsPassedDownAtOnce(t *testing.T) {
+	validator, upper, lower := newDeepOutage(t)
+	last := timing.CutOffAfter - 100*time.Millisecond
+	pass(last, validator, upper, lower)
+	lower.froze = lower.Now()
+	if lower.wait(4*time.Second - last); lower.Status().CannotCommit == "" {
 		t.Error("after 4 s without a quorum the follower still takes posts")
 	}
 }
 
-// The chain is so slow that heartbeats are late, and the follower hangs up.
-func TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort(t *testing.T) {
+// The quorum is lost. The validator freezes just before it would warn the first follower, and that one just before it would warn the second.
+func TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds(t *testing.T) {
+	if known.Open(t, 131, "still takes posts") {
+		return
+	}
+	validator, upper, lower := newDeepOutage(t)
+	last := timing.WaverAfter - 100*time.Millisecond
+	pass(last, validator, upper, lower)
+	upper.froze = upper.Now()
+	pass(last, upper, lower)
+	lower.froze = lower.Now()
+	if lower.wait(4*time.Second - 2*last); lower.Status().CannotCommit == "" {
+		t.Error("after 4 s without a quorum the follower still takes posts")
+	}
+}
+
+// newSceneWithLateStandby returns a follower on a chain so slow that it has just given up the only standby that has answered.
+func newSceneWithLateStandby(t *testing.T) (s *scene, source chain.PublicKey) {
 	g := chaintest.New(10)
-	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
+	s = newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
 		for _, v := range g.Validators {
 			c.Contacts = append(c.Contacts, wire.Contact{Key: v.Key, Name: v.Name})
 		}
 	})
 	s.wait(0)
-	source := s.dialed[0].Key
+	source = s.dialed[0].Key
 	s.hear(g.IndexOf(source), &wire.Heartbeat{})
 	s.wait(timing.LinkSilence + 2*timing.IdleTick)
+	return s, source
+}
+
+func TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort(t *testing.T) {
+	s, source := newSceneWithLateStandby(t)
 	s.Disconnected(source)
 	if s.wait(timing.CutOffAfter - 2*timing.IdleTick); s.Status().CannotCommit != "" {
 		t.Error(s.Status().CannotCommit)
 	}
 }
 
-// Three liars in a row drag out their rounds on a slow network. One of them shows the follower's upstream no open.
-func TestAFollowerThatMissesALiarsRoundSendsNoClientAway(t *testing.T) {
-	if known.Open(t, 132, "no block has come") {
-		return
+// relay is [fedScene.beat] with an upstream that also brings seven validators' answers to the follower's inquiries.
+func (s fedScene) relay(seconds int, head func(signer int) wire.Head) {
+	for range seconds {
+		s.beat(1)
+		for _, m := range take[*wire.Inquiry](s.scene, s.g.Validators[s.upstream].Key) {
+			testimony := &wire.Testimony{Digest: m.Digest}
+			for signer := range 7 {
+				h := head(signer)
+				h.Signer, h.Signature = signer, s.g.Sign(s.g.Keys[signer], "head", h.AppendClaim(m.Digest[:]))
+				testimony.Heads = append(testimony.Heads, h)
+			}
+			s.hear(s.upstream, testimony)
+		}
 	}
+}
+
+// Three liars in a row drag out their rounds on a slow network. One of them shows the follower's upstream no open.
+// All three say that they have no patience, and every honest validator has precommitted in a round that failed.
+func TestAFollowerThatMissesALiarsRoundSendsNoClientAway(t *testing.T) {
 	s := newFedScene(t)
-	s.beat(14)
+	roundBegan := s.Now()
+	head := func(signer int) wire.Head {
+		if signer < 3 {
+			return wire.Head{Height: 1000}
+		}
+		return wire.Head{Height: 1, Patience: max(0, roundBegan.Add(20*time.Second).Sub(s.Now())).Truncate(time.Millisecond)}
+	}
+	s.relay(14, head)
+	roundBegan = s.Now()
 	s.open(2)
-	if s.beat(7); s.Status().CannotCommit != "" {
+	if s.relay(7, head); s.Status().CannotCommit != "" {
 		t.Errorf("7 s into a round the follower says: %s", s.Status().CannotCommit)
+	}
+	if s.relay(13, head); s.Status().CannotCommit == "" {
+		t.Error("the follower waits on when the validators no longer do")
+	}
+}
+
+func TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait(t *testing.T) {
+	for name, head := range map[string]func(int) wire.Head{
+		"three liars have patience":   func(signer int) wire.Head { return wire.Head{Patience: time.Duration(max(0, 3-signer)) * time.Hour} },
+		"a block is withheld from it": func(int) wire.Head { return wire.Head{Height: 1, Tip: 1, Patience: 20 * time.Second} },
+	} {
+		s := newFedScene(t)
+		if s.relay(20, head); s.Status().CannotCommit == "" {
+			t.Errorf("%s, and after 20 s the follower still takes posts", name)
+		}
+	}
+}
+
+func TestAValidatorSignsHowLongItWillWait(t *testing.T) {
+	s := newScene(t, 0)
+	s.confirm(s.others...)
+	patience := func() time.Duration {
+		s.hear(1, &wire.Inquiry{})
+		return take[*wire.Testimony](s, s.g.Validators[1].Key)[0].Heads[0].Patience
+	}
+	if s.wait(5 * time.Second); patience() != 15*time.Second {
+		t.Error("5 s into a height it does not have 15 s left")
+	}
+	s.everybody(0, chain.Precommit)
+	if s.wait(2 * time.Second); s.Status().Round != 1 || patience() < 18*time.Second {
+		t.Error("a round that may have been a liar's has not renewed its patience")
+	}
+	s.froze = s.Now()
+	if s.wait(timing.CutOffAfter + timing.IdleTick); patience() != 0 {
+		t.Error("it has patience while it is cut off")
 	}
 }

@@ -30,6 +30,7 @@ type scene struct {
 	*replica.Replica
 	t      *testing.T
 	g      *chaintest.Network
+	self   chain.PublicKey
 	wake   time.Time
 	others []int
 	wanted map[chain.Hash]bool // every blob that it has asked for
@@ -39,6 +40,7 @@ type scene struct {
 	banned error           // why it was
 	events []replica.Event
 	dialed []wire.Contact
+	hungUp []chain.PublicKey
 	store  *store.Store
 	froze  time.Time // when all its peers did, if they have
 }
@@ -75,6 +77,7 @@ func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed
 	for _, change := range adjust {
 		change(&config)
 	}
+	s.self = config.Self.Key
 	if s.Replica, err = replica.New(config); err != nil {
 		t.Fatal(err)
 	}
@@ -120,6 +123,8 @@ func (s *scene) Silence(chain.PublicKey) time.Duration {
 func (s *scene) Notify(e replica.Event) { s.events = append(s.events, e) }
 
 func (s *scene) Dial(c wire.Contact) { s.dialed = append(s.dialed, c) }
+
+func (s *scene) Hangup(key chain.PublicKey) { s.hungUp = append(s.hungUp, key) }
 
 // mustBan has a validator send what no honest one would.
 func (s *scene) mustBan(from int, m wire.Message) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/protocol/peers"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -15,8 +14,7 @@ type stallWatch struct {
 	startedAt time.Time
 	reason    string // why it cannot, or ""
 
-	heardAt   time.Time      // when a follower last heard a peer that hears a quorum; zero if one has said otherwise since
-	round     chain.Position // the height and round that it last saw
+	round     chain.Position // the height and round that a validator last saw
 	excusedAt time.Time      // when a round last failed that may have been a liar's
 }
 
@@ -27,27 +25,44 @@ type stallWatch struct {
 func (w *stallWatch) tend() {
 	r, committedAt := w.r, w.r.heights.CommittedAt()
 	progressed := later(w.startedAt, committedAt)
-	w.reason = ""
-	if r.follower != nil {
-		w.listen()
+	if r.validator != nil {
+		w.watchRounds()
+	} else {
+		r.follower.sources.listen()
 	}
+	w.reason = ""
 	if r.env.DueOrWake(progressed.Add(timing.CutOffAfter)) {
 		w.reason = w.missingQuorum()
 	}
 	// A node that has just started gives its own clients time, but tells no follower that it hears what it does not.
-	r.feeder.SetCutOff(w.reason != "" || committedAt.IsZero() && w.missingQuorum() != "")
-	w.watchRounds()
-	if limit := timing.LongestHeight(r.env.Genesis.BlockInterval.Duration); w.reason == "" && r.env.DueOrWake(later(progressed, w.excusedAt).Add(limit)) {
-		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", limit)
+	cutOff := w.reason != "" || committedAt.IsZero() && w.missingQuorum() != ""
+	r.feeder.SetCutOff(cutOff, !cutOff && r.env.DueOrWake(committedAt.Add(timing.WaverAfter)) && r.env.DueOrWake(w.sureAt().Add(timing.WaverAfter)))
+	r.inquirer.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-timing.AskPatienceAhead)))
+	if w.reason == "" && r.env.DueOrWake(w.givesUpAt()) {
+		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", timing.LongestHeight(r.env.Genesis.BlockInterval.Duration))
 	}
 	if w.reason != "" {
 		r.intake.Dismiss()
 	}
 }
 
-// watchRounds excuses the time of failed rounds for as long as all their proposers together can be liars, since any number of those may come in a row.
-//
-// A follower sees no votes, and a liar can open its own round at any time. So it believes only the round that comes next.
+// givesUpAt returns until when a node that hears a quorum waits for a block.
+// A follower sees no votes, and a liar can open its own round at any time. So it waits on only as long as the validators sign that they do.
+func (w *stallWatch) givesUpAt() time.Time {
+	r := w.r
+	began := later(later(w.startedAt, r.heights.CommittedAt()), w.excusedAt)
+	return later(began.Add(timing.LongestHeight(r.env.Genesis.BlockInterval.Duration)), r.inquirer.PatientUntil())
+}
+
+// patience returns how much longer this node will let its clients wait.
+func (w *stallWatch) patience() time.Duration {
+	if w.reason != "" {
+		return 0
+	}
+	return max(0, w.givesUpAt().Sub(w.r.env.Now()))
+}
+
+// watchRounds excuses the time of a validator's failed rounds for as long as all their proposers together can be liars, since any number of those may come in a row.
 func (w *stallWatch) watchRounds() {
 	h, g := w.r.heights.Current(), w.r.env.Genesis
 	if h.Number() != w.round.Height {
@@ -56,9 +71,8 @@ func (w *stallWatch) watchRounds() {
 	if h.Round() <= w.round.Round {
 		return
 	}
-	isBelieved := w.r.validator != nil || h.Round() == w.round.Round+1
 	w.round.Round = h.Round()
-	if isBelieved && !g.IncludesHonest(g.Power(h.Order().Before(h.Round()))) {
+	if !g.IncludesHonest(g.Power(h.Order().Before(h.Round()))) {
 		w.excusedAt = w.r.env.Now()
 	}
 }
@@ -70,36 +84,12 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
-// listen notes what a follower's peers say. Their word outlasts their sessions, since on a slow chain a follower gives up its standbys before it has others.
-func (w *stallWatch) listen() {
-	r := w.r
-	var heardAt time.Time
-	for _, p := range r.peers.All() {
-		switch {
-		case !w.isSource(p):
-		case p.HearsQuorum():
-			heardAt = later(heardAt, r.env.Now().Add(-r.env.Silence(p.Key)))
-		case p.IsCutOff():
-			w.heardAt = time.Time{}
-		}
+// sureAt returns when this node last heard a quorum, or as a follower a peer that does and has no doubt of it.
+func (w *stallWatch) sureAt() time.Time {
+	if w.r.validator != nil {
+		return w.r.validator.QuorumHeardAt()
 	}
-	w.heardAt = later(w.heardAt, heardAt)
-}
-
-// isSource reports whether a follower takes a peer's word.
-// Of the other followers only the upstream counts. The trees have no cycles, so two followers cannot take each other's word for it.
-func (w *stallWatch) isSource(p *peers.Peer) bool {
-	return p.IsValidator() || w.r.follower.isUpstream(p)
-}
-
-// disconnected shortens the word of a source that the follower has not left by choice. It may have been about to say that it is cut off.
-func (w *stallWatch) disconnected(p *peers.Peer) {
-	if !w.isSource(p) || w.r.follower.seeker.HasHungUp(p.Key) {
-		return
-	}
-	if latest := w.r.env.Now().Add(timing.LastWordLasts - timing.CutOffAfter); w.heardAt.After(latest) {
-		w.heardAt = latest
-	}
+	return w.r.follower.sources.sureAt
 }
 
 // missingQuorum returns "" if this node hears a quorum of validators, or as a follower has lately heard a peer that does.
@@ -107,7 +97,7 @@ func (w *stallWatch) missingQuorum() string {
 	if w.r.validator != nil {
 		return w.r.validator.MissingQuorum()
 	}
-	if !w.r.env.DueOrWake(w.heardAt.Add(timing.CutOffAfter)) {
+	if !w.r.env.DueOrWake(w.r.follower.sources.believedUntil) {
 		return ""
 	}
 	return "no peer can be reached that hears a quorum of validators"

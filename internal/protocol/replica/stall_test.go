@@ -1,11 +1,15 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -46,19 +50,47 @@ func TestAFollowerThatIsChangingItsStandbysSendsNoClientAway(t *testing.T) {
 	}
 }
 
-// The chain is only slow, as a neighbour says. The follower has left its sources, and its new handshakes take over three seconds.
+// The chain is so slow that no heartbeat comes in time, and no handshake. Keepalives still do.
 func TestAFollowerWhoseNewStandbysAreSlowToConnectSendsNoClientAway(t *testing.T) {
-	if known.Open(t, 50, "no peer can be reached") {
-		return
+	g := chaintest.New(10)
+	for name, source := range map[string]wire.Contact{"a validator": {Key: g.Validators[0].Key}, "an upstream": {Key: chaintest.Key("f001").Public()}} {
+		s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
+			c.Contacts = []wire.Contact{source}
+			for _, v := range g.Validators[1:] {
+				c.Contacts = append(c.Contacts, wire.Contact{Key: v.Key})
+			}
+		})
+		for _, v := range g.Validators {
+			s.Disconnected(v.Key)
+		}
+		for !slices.ContainsFunc(s.dialed, func(c wire.Contact) bool { return c.Key == source.Key }) {
+			s.wait(timing.IdleTick)
+		}
+		source.Name, s.hungUp = name, nil
+		s.Connected(source)
+		s.Receive(source.Key, &wire.Heartbeat{Lineage: []chain.PublicKey{source.Key}})
+		s.wait(0)
+		s.Receive(source.Key, &wire.FollowReply{Accepted: true})
+		if s.wait(0); s.Status().Upstream != name {
+			t.Fatalf("%s has not become its upstream", name)
+		}
+		for range 2 * (timing.LinkSilence + timing.CutOffAfter) / timing.IdleTick {
+			if s.wait(timing.IdleTick); slices.Contains(s.hungUp, source.Key) {
+				s.Disconnected(source.Key)
+			}
+		}
+		if s.Status().CannotCommit != "" {
+			t.Errorf("it has left %s, and says: %s", name, s.Status().CannotCommit)
+		}
 	}
-	s, neighbour := newScene(t, asFollower), chaintest.Key("f001").Public()
-	s.Connected(wire.Contact{Key: neighbour})
-	s.Receive(neighbour, &wire.Heartbeat{Height: 1})
-	s.hear(0, &wire.Heartbeat{})
-	for _, v := range s.g.Validators {
-		s.Disconnected(v.Key)
+}
+
+func TestAFollowerHangsUpASourceThatItHasLeftOnceAnotherAnswers(t *testing.T) {
+	s, source := newSceneWithLateStandby(t)
+	if slices.Contains(s.hungUp, source) {
+		t.Error("it has hung up its only source")
 	}
-	if s.wait(timing.CutOffAfter + timing.HeartbeatEvery); s.Status().CannotCommit != "" {
-		t.Error(s.Status().CannotCommit)
+	if s.hear(s.g.IndexOf(s.dialed[len(s.dialed)-1].Key), &wire.Heartbeat{}); !slices.Contains(s.hungUp, source) {
+		t.Error("it keeps a session that it has no use for")
 	}
 }

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// sources are the peers whose word a follower takes that a quorum can be heard: the validators, and its latest upstream.
+// Only a node that is fed accepts a child, so two followers cannot take each other's word for it.
+//
+// The seeker dials and hangs up through it, so that no source is left before another has answered. On a slow chain
+// the seeker gives up every link whose heartbeats are late, and new sessions are slow too. The old ones still carry keepalives.
+type sources struct {
+	env      *host.Env
+	peers    *peers.Table
+	upstream chain.PublicKey
+	left     []leftSource
+
+	believedUntil time.Time // when the last word ends; zero if a source has since said that it is cut off
+	sureAt        time.Time // the last sign of life of a connected source that does not waver
+}
+
+// leftSource is one that the seeker has no more use for, and whose session has not ended yet.
+type leftSource struct {
+	key    chain.PublicKey
+	hungUp bool
+}
+
+func (s *sources) Send(m wire.Message, to ...chain.PublicKey) { s.env.Host.Send(m, to...) }
+
+func (s *sources) Dial(c wire.Contact) {
+	s.left = slices.DeleteFunc(s.left, func(l leftSource) bool { return l.key == c.Key })
+	s.env.Host.Dial(c)
+}
+
+func (s *sources) Hangup(key chain.PublicKey) {
+	if s.vouches(s.peers.Get(key)) {
+		s.left = append(s.left, leftSource{key: key})
+	} else {
+		s.env.Host.Hangup(key)
+	}
+}
+
+// release hangs up the sources that were left, once another vouches or they no longer do.
+func (s *sources) release() {
+	if len(s.left) == 0 {
+		return
+	}
+	replaced := slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool {
+		return s.vouches(p) && !slices.ContainsFunc(s.left, func(l leftSource) bool { return l.key == p.Key })
+	})
+	for i, l := range s.left {
+		if !l.hungUp && (replaced || !s.vouches(s.peers.Get(l.key))) {
+			s.left[i].hungUp = true
+			s.env.Host.Hangup(l.key)
+		}
+	}
+	s.left = slices.DeleteFunc(s.left, func(l leftSource) bool { return s.peers.Get(l.key) == nil })
+}
+
+func (s *sources) has(p *peers.Peer) bool { return p.IsValidator() || p.Key == s.upstream }
+
+// vouches reports whether a peer, which may be nil, is a source that is alive and hears a quorum.
+func (s *sources) vouches(p *peers.Peer) bool {
+	return p != nil && s.has(p) && p.HearsQuorum() && s.env.Silence(p.Key) < timing.CutOffAfter
+}
+
+// onHeartbeat forgets an upstream that turns out to be fed through this node, as when two have joined each other at once.
+func (s *sources) onHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
+	if p.Key == s.upstream && slices.Contains(m.Lineage, s.env.Self.Key) {
+		s.upstream = chain.PublicKey{}
+	}
+}
+
+// listen notes what the sources say. A word counts from its source's last sign of life, however the session then ends or falls silent.
+func (s *sources) listen() {
+	var until time.Time
+	s.sureAt = time.Time{}
+	for _, p := range s.peers.All() {
+		if !s.has(p) {
+			continue
+		}
+		switch heard := s.env.Now().Add(-s.env.Silence(p.Key)); {
+		case p.IsCutOff():
+			s.believedUntil = time.Time{}
+		case p.Wavers():
+			until = later(until, heard.Add(timing.WaverAfter))
+		case p.HearsQuorum():
+			until, s.sureAt = later(until, heard.Add(timing.CutOffAfter)), later(s.sureAt, heard)
+		}
+	}
+	s.believedUntil = later(s.believedUntil, until)
+}
