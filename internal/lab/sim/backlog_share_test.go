@@ -98,6 +98,15 @@ func TestNoPostOfABacklogIsPassedOver(t *testing.T) {
 			}
 			b.outage(60 * time.Second)
 		}},
+		"a flood is larger than outages that add up to over five minutes": {func(s *scenario) { s.retention = time.Hour }, func(b *backlogStage, w *world) {
+			for _, n := range w.nodes[:3] {
+				n.process.pause(280 * time.Second)
+			}
+			w.run(283 * time.Second)
+			b.postSteadily(rollupGap, atNode(w.nodes[7]))
+			b.flood(w.nodes[9], 120*time.Millisecond)
+			b.outage(60 * time.Second)
+		}},
 		"other rollups burst, with no outage": {script: func(b *backlogStage, w *world) {
 			registry := w.chain.FirstRegistry.Without(greedyNamespace)
 			for i := range 20 {

@@ -160,8 +160,26 @@ func TestOutagesAddUpAcrossARestart(t *testing.T) {
 			}
 			n.commit(step.gap, "a")
 		}
-		if n.Shares().NoteFlood("rollup"); !n.Shares().Has("rollup", 380) {
+		backlog, _ := n.signMany(380)
+		if n.Must(n.isShown(proposerOf(1, 0), backlog)); !n.Shares().Has("rollup", 380) {
 			t.Errorf("after restart %d, the backlog of two outages has no room", restart)
+		}
+	}
+}
+
+func TestAFloodIsProvedAfterOutagesInARowIfItIsLargerThanTheirBacklog(t *testing.T) {
+	for _, c := range []struct {
+		outages, blobs int
+		flood          bool
+	}{{2, 440, false}, {2, 500, true}, {3, 630, false}, {3, 700, true}, {7, 1400, false}} {
+		n := newOldNode(t, bystander)
+		n.commit(time.Second, "a")
+		for range c.outages {
+			n.commit(190*time.Second, "a")
+		}
+		posts, _ := n.signMany(c.blobs)
+		if n.Must(n.isShown(proposerOf(1, 0), posts)); n.Shares().IsFlood("rollup") != c.flood {
+			t.Errorf("after %d outages of 190 s, %d blobs at a share of one a second are a flood: %t", c.outages, c.blobs, !c.flood)
 		}
 	}
 }

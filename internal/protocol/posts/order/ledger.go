@@ -23,6 +23,8 @@ const (
 	floodBlocks = 60
 	// mostDoubted bounds [arrears.doubted]. It is more blocks than a third of 120 validators propose in a row.
 	mostDoubted = 60
+	// longestProved bounds a proof, which is kept in memory. After outages that add up to more, no flood can be proved.
+	longestProved = 4 * timing.LongestBacklog
 )
 
 // ledger is one share's. It goes by the blocks' dates, since a short retention cuts the elapsed time of an outage short.
@@ -55,8 +57,9 @@ type arrears struct {
 	lull      chain.Set
 	lullBegan chain.Time
 	// Until patientUntil the clients that an outage has sent away may return. Until
-	// blindUntil a backlog may be of any size, since its outages were longer than a ledger covers.
-	patientUntil, blindUntil chain.Time
+	// wideUntil a backlog may be from all of wide, which is outages that add up to more than a ledger covers.
+	patientUntil, wideUntil chain.Time
+	wide                    time.Duration
 }
 
 func newArrears(date chain.Time) arrears {
@@ -74,7 +77,7 @@ func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
 	}
 	if a.dated && isOutage(g, gap) {
 		if a.overflows(g, h.Time) {
-			a.blindUntil = h.Time.Add(2 * timing.LongestBacklog)
+			a.wide, a.wideUntil = a.lost()+gap, h.Time.Add(2*timing.LongestBacklog)
 			clear(a.floods) // A backlog may have been taken for one meanwhile.
 		}
 		// A client stays away for no longer than it was turned away.
@@ -102,7 +105,7 @@ func (s *Shares) Recall(headers []*chain.Header) {
 	}
 	a, was := &s.arrears, &past.arrears
 	a.date, a.dated = was.date, true
-	a.outages, a.drainsFrom, a.doubted, a.blindUntil = was.outages, was.drainsFrom, was.doubted, was.blindUntil
+	a.outages, a.drainsFrom, a.doubted, a.wide, a.wideUntil = was.outages, was.drainsFrom, was.doubted, was.wide, was.wideUntil
 }
 
 func isOutage(g *chain.Genesis, gap time.Duration) bool {
@@ -117,10 +120,32 @@ func (a *arrears) outagesAt(g *chain.Genesis, at chain.Time) time.Duration {
 	return a.outages
 }
 
-// overflows reports whether the outages may have left more than [Shares.LargestBacklog], if no block comes until some date.
+// overflows reports whether the outages may have left a backlog of over [timing.LongestBacklog], if no block comes until some date.
 func (a *arrears) overflows(g *chain.Genesis, at chain.Time) bool {
 	gap := at.Sub(a.date)
 	return isOutage(g, gap) && a.outages+gap > timing.LongestBacklog+timing.LongestHeight(g.BlockInterval.Duration)
+}
+
+// lost returns how much time the outages have taken whose backlog may still be there.
+func (a *arrears) lost() time.Duration {
+	if a.date < a.wideUntil {
+		return max(a.wide, a.outages)
+	}
+	return a.outages
+}
+
+// longestWait returns from how long a time a namespace that keeps within its share may have posts waiting, if no block comes until some date.
+// After outages that add up to more than a ledger covers, that is their sum and the time that clients have to return.
+func (a *arrears) longestWait(g *chain.Genesis, name chain.Namespace, at chain.Time) time.Duration {
+	switch {
+	case a.dated && a.overflows(g, at):
+		return a.lost() + at.Sub(a.date) + timing.RememberAgesFor
+	case a.date < a.wideUntil:
+		return a.lost() + timing.RememberAgesFor
+	case a.ledger(g, name, a.date).older > 0:
+		return max(a.wide, a.outages, timing.LongestBacklog) + timing.RememberAgesFor
+	}
+	return timing.LongestBacklog
 }
 
 // end takes the rest of that block. drawn is the turns of its blobs that only a ledger has paid for.
@@ -212,17 +237,17 @@ func (s *Shares) HasAt(name chain.Namespace, ahead int, at chain.Time) bool {
 }
 
 // LargestBacklog returns how many blobs a registered namespace that keeps within its share may
-// have waiting at some date. It does not go by the ledger, on which a node that has restarted would differ.
+// have waiting at some date. It does not go by the tokens, on which a node that has restarted would differ.
 func (s *Shares) LargestBacklog(name chain.Namespace, at chain.Time) int {
-	g := s.genesis
-	age := min(max(0, max(at, s.arrears.date).Sub(g.Time)), timing.LongestBacklog) + 2*g.ClockBound.Duration
+	g, at := s.genesis, max(at, s.arrears.date)
+	age := min(max(0, at.Sub(g.Time)), s.arrears.longestWait(g, name, at), longestProved) + 2*g.ClockBound.Duration
 	return burstBlocks*g.MaxBlobs + int(age/s.rate(name).Period())
 }
 
 // NoteFlood takes the proof that a registered namespace has more waiting than that. For [floodBlocks] it then has only its bucket.
-// The proof is void while the namespace's own backlog may be from outages that add up to more.
+// The proof is void while the namespace's own backlog may be from outages that add up to more than [longestProved].
 func (s *Shares) NoteFlood(name chain.Namespace) {
-	if a := &s.arrears; a.date >= a.blindUntil && a.ledger(s.genesis, name, a.date).older == 0 {
+	if a := &s.arrears; a.longestWait(s.genesis, name, a.date) <= longestProved {
 		a.floods[name] = floodBlocks
 	}
 }
