@@ -67,7 +67,7 @@ func TestAPostHasOneEncoding(t *testing.T) {
 	data := net.Post(0, refsOf("a", "1")...).Signed().Append(nil)
 	const count, blob = 8 + 2, 32 + 4 // where the count of blobs is, and the size of each
 	empty := append(append(data[:count:count], 0), data[count+1+blob:]...)
-	data[len(data)-1] = 2
+	data[len(data)-1] = 4
 	for name, encoding := range map[string][]byte{"no blobs": empty, "a ticket that is neither there nor absent": data} {
 		if _, err := chain.DecodeSignedPost(encoding); err == nil {
 			t.Errorf("%s: decoded", name)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,24 @@ type SignedPost struct {
 	Signature Signature
 	// Ticket shows that an author which is not a validator is a member of the network. It may be nil.
 	Ticket *Ticket
+	// FirstTry is optional. Without it, the nodes that pass a post on are believed about its age.
+	FirstTry FirstTry
+}
+
+// FirstTry is an author's word of how long a post had waited when it was signed.
+type FirstTry struct {
+	Stated bool
+	Millis uint32 // zero unless it is stated
+}
+
+// TriedAgo returns the statement that a post was first made so long ago.
+func TriedAgo(waited time.Duration) FirstTry {
+	return FirstTry{true, uint32(min(max(0, waited.Milliseconds()), math.MaxUint32))}
+}
+
+// SignedAge returns the greatest age that p's signature bears out at a time on the scale of [Header.Elapsed].
+func (p SignedPost) SignedAge(elapsed time.Duration) time.Duration {
+	return elapsed - p.Time + time.Duration(p.FirstTry.Millis)*time.Millisecond
 }
 
 // PostLifetime is for how long after its time a post may be committed: a minute, or half the retry window
@@ -41,8 +60,13 @@ func (g *Genesis) CommitsBy(tip Anchor, signed time.Duration) Time {
 // SignPost signs blobs as of a time, which is best the [Header.Elapsed] of the latest block.
 // The ticket is the key's own, or nil.
 func (g *Genesis) SignPost(key PrivateKey, ticket *Ticket, refs []BlobRef, at time.Duration) SignedPost {
-	p := SignedPost{Refs: refs, Time: at.Truncate(time.Millisecond), Author: key.Public(), Ticket: ticket}
-	p.Signature = g.Sign(key, "post", p.appendClaim(nil))
+	return g.SignTry(key, ticket, refs, at, FirstTry{})
+}
+
+// SignTry is [Genesis.SignPost] for an author that knows when it first made the post.
+func (g *Genesis) SignTry(key PrivateKey, ticket *Ticket, refs []BlobRef, at time.Duration, first FirstTry) SignedPost {
+	p := SignedPost{Refs: refs, Time: at.Truncate(time.Millisecond), Author: key.Public(), Ticket: ticket, FirstTry: first}
+	p.Signature = g.Sign(key, "post", p.claim())
 	return p
 }
 
@@ -79,7 +103,7 @@ const latestPostTime = 200 * 365 * 24 * time.Hour
 // VerifyPost checks that p was signed by the author that it names.
 func (g *Genesis) VerifyPost(p SignedPost) (VerifiedPost, error) {
 	verified, err := g.acceptPost(p, map[Ticket]bool{})
-	if err == nil && !ed25519.VerifyWithOptions(p.Author[:], g.signedBytes("post", p.appendClaim(nil)), p.Signature[:], zip215) {
+	if err == nil && !ed25519.VerifyWithOptions(p.Author[:], g.signedBytes("post", p.claim()), p.Signature[:], zip215) {
 		return VerifiedPost{}, errPostSignature
 	}
 	return verified, err
@@ -95,7 +119,7 @@ func (g *Genesis) VerifyPosts(posts []SignedPost) ([]VerifiedPost, error) {
 		if verified[i], err = g.acceptPost(p, tickets); err != nil {
 			return nil, err
 		}
-		batch.AddWithOptions(p.Author[:], g.signedBytes("post", p.appendClaim(nil)), posts[i].Signature[:], zip215)
+		batch.AddWithOptions(p.Author[:], g.signedBytes("post", p.claim()), posts[i].Signature[:], zip215)
 	}
 	if len(posts) > 0 && !batch.VerifyBatchOnly(nil) {
 		return nil, errPostSignature
@@ -110,7 +134,7 @@ func (g *Genesis) acceptPost(p SignedPost, genuine map[Ticket]bool) (VerifiedPos
 	if err := g.CheckPost(p.Refs); err != nil {
 		return VerifiedPost{}, err
 	}
-	if p.Time < 0 || p.Time > latestPostTime || p.Time%time.Millisecond != 0 {
+	if p.Time < 0 || p.Time > latestPostTime || p.Time%time.Millisecond != 0 || !p.FirstTry.Stated && p.FirstTry.Millis != 0 {
 		return VerifiedPost{}, errPostSignature
 	}
 	if t := p.Ticket; t != nil {
@@ -194,19 +218,39 @@ func (g *Genesis) AdmitPost(tip Anchor, r *Registry, p VerifiedPost) error {
 	return nil
 }
 
-// Append adds p's encoding to b. The signature covers the fields before the author.
+// The flags of a post's encoding.
+const hasTicket, hasFirstTry = 1, 2
+
+// Append adds p's encoding to b. The signature covers the fields before the author, and then the first try.
 //
 //	time in milliseconds u64 | length u8 | namespace | count u8 | for each blob: commitment 32, size u32 |
-//	author 32 | signature 64 | has a ticket u8 | if so: length u8, name, signature 64
+//	author 32 | signature 64 | flags u8 | with flag 2: milliseconds since the first try u32 | with flag 1, a ticket: length u8, name, signature 64
 func (p SignedPost) Append(b []byte) []byte {
-	b = append(append(p.appendClaim(b), p.Author[:]...), p.Signature[:]...)
-	if p.Ticket == nil {
-		return append(b, 0)
+	var flags byte
+	if p.Ticket != nil {
+		flags |= hasTicket
 	}
-	return append(appendName(append(b, 1), p.Ticket.Name), p.Ticket.Signature[:]...)
+	if p.FirstTry.Stated {
+		flags |= hasFirstTry
+	}
+	b = append(append(p.appendBlobs(b), p.Author[:]...), p.Signature[:]...)
+	if b = p.FirstTry.append(append(b, flags)); p.Ticket == nil {
+		return b
+	}
+	return append(appendName(b, p.Ticket.Name), p.Ticket.Signature[:]...)
 }
 
-func (p SignedPost) appendClaim(b []byte) []byte {
+// claim returns what the author signs. The count says where the blobs end, so no post can pass for one with or without a first try.
+func (p SignedPost) claim() []byte { return p.FirstTry.append(p.appendBlobs(nil)) }
+
+func (f FirstTry) append(b []byte) []byte {
+	if !f.Stated {
+		return b
+	}
+	return binary.BigEndian.AppendUint32(b, f.Millis)
+}
+
+func (p SignedPost) appendBlobs(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(p.Time.Milliseconds()))
 	b = append(appendName(b, string(p.Refs[0].Namespace)), byte(len(p.Refs)))
 	for _, ref := range p.Refs {
@@ -223,8 +267,11 @@ func DecodeSignedPost(data []byte) (SignedPost, error) {
 		p := SignedPost{Time: time.Duration(millis) * time.Millisecond}
 		p.Refs = readList(r, int(r.uint8()), func(r *reader) BlobRef { return readBlobIn(r, ns) })
 		p.Author, p.Signature = PublicKey(r.hash()), r.signature()
-		hasTicket := r.uint8()
-		if r.require(len(p.Refs) > 0 && hasTicket <= 1); hasTicket == 1 {
+		flags := r.uint8()
+		if r.require(len(p.Refs) > 0 && flags <= hasTicket|hasFirstTry); flags&hasFirstTry != 0 {
+			p.FirstTry = FirstTry{true, r.uint32()}
+		}
+		if flags&hasTicket != 0 {
 			p.Ticket = &Ticket{Name: r.name(), Key: p.Author, Signature: r.signature()}
 		}
 		return p

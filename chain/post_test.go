@@ -22,7 +22,7 @@ func refsOf(ns chain.Namespace, texts ...string) (refs []chain.BlobRef) {
 func TestASignatureCoversAllOfAPost(t *testing.T) {
 	n, other := chaintest.New(4), chaintest.New(5)
 	sign := func() chain.SignedPost {
-		return n.SignPost(chaintest.Key("f000"), n.Ticket("f000"), refsOf("a", "one", "two"), time.Minute)
+		return n.SignTry(chaintest.Key("f000"), n.Ticket("f000"), refsOf("a", "one", "two"), time.Minute, chain.TriedAgo(0))
 	}
 	decoded, err := chain.DecodeSignedPost(sign().Append(nil))
 	if _, invalid := n.VerifyPost(decoded); err != nil || invalid != nil || !reflect.DeepEqual(decoded, sign()) {
@@ -32,16 +32,18 @@ func TestASignatureCoversAllOfAPost(t *testing.T) {
 		t.Error("a post verifies on another chain")
 	}
 	for name, change := range map[string]func(*chain.SignedPost){
-		"namespace":         func(p *chain.SignedPost) { p.Refs = refsOf("b", "one", "two") },
-		"second namespace":  func(p *chain.SignedPost) { p.Refs[1].Namespace = "b" },
-		"order":             func(p *chain.SignedPost) { p.Refs = refsOf("a", "two", "one") },
-		"number of blobs":   func(p *chain.SignedPost) { p.Refs = p.Refs[:1] },
-		"size":              func(p *chain.SignedPost) { p.Refs[0].Size++ },
-		"time":              func(p *chain.SignedPost) { p.Time += time.Millisecond },
-		"part of the time":  func(p *chain.SignedPost) { p.Time++ },
-		"author":            func(p *chain.SignedPost) { p.Author, p.Ticket = n.Keys[0].Public(), nil },
-		"ticket":            func(p *chain.SignedPost) { p.Ticket = n.Ticket("f001") },
-		"ticket's operator": func(p *chain.SignedPost) { p.Ticket = new(n.IssueTicket(n.Keys[0], "f000", p.Author)) },
+		"namespace":                func(p *chain.SignedPost) { p.Refs = refsOf("b", "one", "two") },
+		"second namespace":         func(p *chain.SignedPost) { p.Refs[1].Namespace = "b" },
+		"order":                    func(p *chain.SignedPost) { p.Refs = refsOf("a", "two", "one") },
+		"number of blobs":          func(p *chain.SignedPost) { p.Refs = p.Refs[:1] },
+		"size":                     func(p *chain.SignedPost) { p.Refs[0].Size++ },
+		"time":                     func(p *chain.SignedPost) { p.Time += time.Millisecond },
+		"part of the time":         func(p *chain.SignedPost) { p.Time++ },
+		"first try":                func(p *chain.SignedPost) { p.FirstTry.Millis++ },
+		"statement of a first try": func(p *chain.SignedPost) { p.FirstTry.Stated = false },
+		"author":                   func(p *chain.SignedPost) { p.Author, p.Ticket = n.Keys[0].Public(), nil },
+		"ticket":                   func(p *chain.SignedPost) { p.Ticket = n.Ticket("f001") },
+		"ticket's operator":        func(p *chain.SignedPost) { p.Ticket = new(n.IssueTicket(n.Keys[0], "f000", p.Author)) },
 	} {
 		p := sign()
 		change(&p)

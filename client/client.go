@@ -54,6 +54,7 @@ type Client struct {
 	genesis       *chain.Genesis
 	key           *chain.PrivateKey
 	time          chainTime
+	tries         tries
 	writes        sync.Map // the namespaces in which a node has said that the key may write
 	nodes         []Node
 	hedgeAfter    time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read
@@ -157,6 +158,9 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 		}
 		return receipts, c.confirm(ctx, n, receipts...)
 	})
+	if err == nil && c.key != nil {
+		c.tries.saved(refs)
+	}
 	switch {
 	case err == nil || taken.Load() == 0:
 		return receipts, err

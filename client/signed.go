@@ -20,6 +20,7 @@ const (
 	HeaderTime      = "Barge-Time"      // the elapsed_ms of a recent block
 	HeaderBlobs     = "Barge-Blobs"     // commitment:size of each blob, in order, with commas between
 	HeaderSignature = "Barge-Signature" // in hex
+	HeaderFirstTry  = "Barge-First-Try" // optional: how many milliseconds before it was signed the post was first made
 )
 
 // SignatureHeaders returns the headers that carry a signed post. The namespace is in the request's path.
@@ -28,15 +29,19 @@ func SignatureHeaders(p chain.SignedPost) http.Header {
 	for _, ref := range p.Refs {
 		blobs = append(blobs, fmt.Sprintf("%s:%d", ref.Commitment, ref.Size))
 	}
-	return http.Header{
+	h := http.Header{
 		HeaderAuthor: {p.Author.String()}, HeaderTime: {strconv.FormatInt(p.Time.Milliseconds(), 10)},
 		HeaderBlobs: {strings.Join(blobs, ",")}, HeaderSignature: {fmt.Sprintf("%x", p.Signature[:])},
 	}
+	if p.FirstTry.Stated {
+		h.Set(HeaderFirstTry, fmt.Sprint(p.FirstTry.Millis))
+	}
+	return h
 }
 
 // IsSigned reports whether a request has any of those headers.
 func IsSigned(h http.Header) bool {
-	return h.Get(HeaderAuthor)+h.Get(HeaderTime)+h.Get(HeaderBlobs)+h.Get(HeaderSignature) != ""
+	return h.Get(HeaderAuthor)+h.Get(HeaderTime)+h.Get(HeaderBlobs)+h.Get(HeaderSignature)+h.Get(HeaderFirstTry) != ""
 }
 
 // ParseSignature is the inverse of [SignatureHeaders]. It verifies nothing.
@@ -52,6 +57,12 @@ func ParseSignature(h http.Header, ns chain.Namespace) (p chain.SignedPost, err 
 		return p, fmt.Errorf("%s must be the elapsed_ms of a recent block", HeaderTime)
 	}
 	p.Time = time.Duration(millis) * time.Millisecond
+	if text := h.Get(HeaderFirstTry); text != "" {
+		if millis, err = strconv.ParseUint(text, 10, 32); err != nil {
+			return p, fmt.Errorf("%s must be a number of milliseconds", HeaderFirstTry)
+		}
+		p.FirstTry = chain.FirstTry{Stated: true, Millis: uint32(millis)}
+	}
 	for blob := range strings.SplitSeq(h.Get(HeaderBlobs), ",") {
 		hash, digits, _ := strings.Cut(strings.TrimSpace(blob), ":")
 		commitment, hashErr := chain.ParseHash(hash)
@@ -100,7 +111,7 @@ func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, b
 			return nil, fmt.Errorf("%w: %w", errNotSent, err)
 		}
 		elapsed, _ := c.time.read()
-		receipts, err := n.PostSigned(ctx, c.genesis.SignPost(*c.key, nil, refs, elapsed), blobs...)
+		receipts, err := n.PostSigned(ctx, c.genesis.SignTry(*c.key, nil, refs, elapsed, c.tries.first(refs)), blobs...)
 		if !isUnreached(err) {
 			taken.Add(1)
 		}

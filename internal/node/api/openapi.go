@@ -36,6 +36,7 @@ var (
 		client.HeaderAuthor:    {Schema: textSchema, Description: "Of a signed post, which needs no token: the writer's Ed25519 public key, in hex"},
 		client.HeaderTime:      {Schema: numberSchema, Description: "Of a signed post: the elapsed_ms of a recent block"},
 		client.HeaderBlobs:     {Schema: textSchema, Description: "Of a signed post: commitment:size of each blob, in order, with commas between"},
+		client.HeaderFirstTry:  {Schema: numberSchema, Description: "Of a signed post, optional: how many milliseconds before it was signed it was first made"},
 		client.HeaderSignature: {Schema: textSchema, Description: "Of a signed post: the signature, in hex"},
 	}
 	wildcard = regexp.MustCompile(`{(\w+)}`)
@@ -87,7 +88,7 @@ func (r route) operation(schemas huma.Registry) *huma.Operation {
 		op.Parameters = append(op.Parameters, parameter(name, "query"))
 	}
 	if r.signable {
-		for _, name := range []string{client.HeaderAuthor, client.HeaderTime, client.HeaderBlobs, client.HeaderSignature} {
+		for _, name := range []string{client.HeaderAuthor, client.HeaderTime, client.HeaderBlobs, client.HeaderFirstTry, client.HeaderSignature} {
 			op.Parameters = append(op.Parameters, parameter(name, "header"))
 		}
 	}

@@ -333,3 +333,25 @@ func TestAPostThatHasWaitedAtAnotherNodeKeepsItsAge(t *testing.T) {
 		t.Errorf("the foremost post has waited %v", first.Waited)
 	}
 }
+
+func TestANodeSignsTheFirstTryOfItsClientsPosts(t *testing.T) {
+	for want, try := range map[time.Duration]func(*node, []chain.Blob){
+		0:               func(*node, []chain.Blob) {},
+		3 * time.Second: func(n *node, _ []chain.Blob) { n.Backdate(3 * time.Second) },
+		10 * time.Second: func(n *node, blobs []chain.Blob) {
+			n.Dismiss()
+			n.Wait(10 * time.Second)
+			n.post("rollup", blobs...)
+		},
+		70 * time.Second: func(n *node, _ []chain.Blob) { n.commit(70*time.Second, "a") }, // Its signature ends.
+	} {
+		n := newNode(t, bystander, oneRegion)
+		blobs := n.newBlobs(1)
+		n.post("rollup", blobs...)
+		try(n, blobs)
+		n.offerer.Offer()
+		if offers, _ := blobstest.Take[*wire.Offer](n.Node); offers[0].Posts[0].Signed.FirstTry != chain.TriedAgo(want) {
+			t.Errorf("a post of %v ago is signed with %+v", want, offers[0].Posts[0].Signed.FirstTry)
+		}
+	}
+}

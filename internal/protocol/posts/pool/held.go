@@ -82,11 +82,33 @@ func (a ages) nextBlock(now time.Time) {
 }
 
 // Backdate gives a client's post the time at which it was first made at another node, unless it is older already.
-func Backdate(p *Pool, client Client, since time.Time) {
-	for _, post := range p.posts {
-		if since.Before(post.since) && slices.ContainsFunc(post.waiters, func(w waiter) bool { return w.client == client }) {
-			post.since = since
+func Backdate(p *Pool, w World, client Client, since time.Time) {
+	if post := postOf(p, client); post != nil && since.Before(post.since) {
+		post.since = since
+		stateAge(w, post)
+	}
+}
+
+// postOf returns the post that a client waits for, or nil.
+func postOf(p *Pool, client Client) *Post {
+	for _, post := range slices.Backward(p.posts) {
+		if slices.ContainsFunc(post.waiters, func(w waiter) bool { return w.client == client }) {
+			return post
 		}
+	}
+	return nil
+}
+
+// stateAge replaces a signature that this node has just made, if the post has turned out to be noticeably older than that says.
+// A proposer believes no more of any other origin.
+func stateAge(w World, post *Post) {
+	waited := w.Now().Sub(post.since)
+	isOwn := slices.ContainsFunc(post.waiters, func(w waiter) bool { return w.end == renewable })
+	if !isOwn || waited < timing.IdleTick || post.signed.Time() != w.Tip().Elapsed {
+		return
+	}
+	if signed, err := w.Sign(post.signed.Refs(), waited); err == nil {
+		post.signed = signed
 	}
 }
 

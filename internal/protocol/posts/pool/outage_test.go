@@ -93,7 +93,7 @@ func TestAnAgeThatAClientClaimsWinsNoRoom(t *testing.T) {
 	}
 	n.Rebase()
 	n.Wait(time.Second)
-	pool.Backdate(n.Pool, n.post("a", blobs[0]), n.Now().Add(-time.Minute))
+	pool.Backdate(n.Pool, n, n.post("a", blobs[0]), n.Now().Add(-time.Minute))
 	n.Dismiss(n)
 	n.Rebase()
 	n.block()

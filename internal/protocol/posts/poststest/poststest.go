@@ -114,7 +114,7 @@ func (w *World) CheckChange(change chain.Blob, _ chain.Receipt) error {
 }
 
 // Sign signs with Key, as of the tip.
-func (w *World) Sign(refs []chain.BlobRef) (chain.VerifiedPost, error) {
+func (w *World) Sign(refs []chain.BlobRef, _ time.Duration) (chain.VerifiedPost, error) {
 	if err := w.Net.CheckPost(refs); err != nil {
 		return chain.VerifiedPost{}, err
 	}

@@ -51,6 +51,36 @@ func TestFalseAgesOnCopiesHoldNoOlderPostBack(t *testing.T) {
 }
 
 // A standby has a follower's newer posts before the honest ones offer them, and can hand out their bytes.
+func TestTheOnlyOriginOfAPostCannotAgeItBeyondItsSignedFirstTry(t *testing.T) {
+	for waited, overtakes := range map[time.Duration]bool{0: false, time.Minute: true} {
+		f := newFixture(t, "rollup")
+		other := f.offer(0, "rollup", 1)
+		f.commit(nil)
+		for range net.MaxBlobs {
+			signed := net.SignTry(net.Keys[1], nil, f.newPost("rollup", 1), f.Tip().Elapsed, chain.TriedAgo(waited))
+			f.add(2, wire.Offered{Signed: signed, Waited: time.Hour})
+		}
+		if includes(picked(f.fetch()), other) == overtakes {
+			t.Errorf("posts that were first made %v ago have gone before one of a second ago: %t", waited, !overtakes)
+		}
+	}
+}
+
+func TestACopyCannotMakeAPostYoungerThanItsSignedFirstTry(t *testing.T) {
+	f := newFixture(t, "rollup")
+	for range net.MaxBlobs {
+		f.offer(0, "rollup", 1)
+	}
+	f.commit(nil)
+	oldest := f.newPost("rollup", 1)
+	signed := net.SignTry(net.Keys[1], nil, oldest, f.Tip().Elapsed, chain.TriedAgo(time.Minute))
+	f.add(3, wire.Offered{Signed: signed, Waited: time.Minute})
+	if f.add(2, wire.Offered{Signed: signed}); !includes(picked(f.fetch()), oldest) {
+		t.Error("newer posts have taken the oldest one's slot")
+	}
+}
+
+// This author signs no first try.
 func TestTheOnlyOriginOfAPostCannotAgeIt(t *testing.T) {
 	if known.Open(t, 47, "taken the oldest one's slot") {
 		return

@@ -1,0 +1,46 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+func TestAClientSignsTheFirstTryOnceNoEarlierProcessCanHaveMadeIt(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		stated, drops := make(chan string, 100), false
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.URL}, Key: &n.Keys[0], HTTP: &http.Client{
+			Transport: transport(func(r *http.Request) (*http.Response, error) {
+				if client.IsSigned(r.Header) {
+					lost := drops
+					if stated <- r.Header.Get(client.HeaderFirstTry); lost {
+						<-r.Context().Done()
+						return nil, r.Context().Err()
+					}
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}),
+		}}))
+		post := func(data string, lost bool) string {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+			defer cancel()
+			drops = lost
+			if _, err := c.Post(ctx, "a", []byte(data)); (err != nil) != lost {
+				t.Fatal(err)
+			}
+			return <-stated
+		}
+		got := []string{post("first", false), post("second", false)}
+		time.Sleep(time.Minute)
+		got = append(got, post("third", true), post("third", false), post("fourth", false))
+		if want := []string{"", "", "0", "5000", "0"}; !slices.Equal(got, want) {
+			t.Errorf("it has signed %q, want %q", got, want)
+		}
+	})
+}
