@@ -196,6 +196,9 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [230](the-catalog-overlooked-older-blocks.md) | Without its index or its label, a store overlooked its older blocks | fixed |
 | [231](a-jump-dropped-anothers-post-in-silence.md) | A node that jumped dropped another's post in silence | fixed |
 | [232](a-certificate-that-all-have-lost.md) | A block whose certificate every node has lost gets 503, and stops nodes that are behind it | open |
+| [235](no-flood-was-proved-after-outages-in-a-row.md) | No flood was proved after outages in a row | fixed |
+| [236](an-old-claim-of-a-flood-hid-a-later-one.md) | An old claim of a flood hid a later one | fixed |
+| [237](no-flood-is-proved-after-very-long-outages.md) | No flood is proved after very long outages | open |
 | [240](a-liar-passed-off-an-expired-receipt-as-the-newest.md) | A liar passed off an expired receipt as the newest | fixed |
 | [241](other-nodes-refused-a-token-for-one-that-restarted.md) | Other nodes refused a token in the name of one that was restarting | fixed |
 | [242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) | A client's slow clock let a liar pass off an old registry | partly fixed |

@@ -14,4 +14,4 @@ Those give room like any other, and no proof counts against a namespace that has
 
 The part of a backlog beyond five minutes takes turns with a registered flood's, by their shares. No order can do better, since [the two can be twins](backlog-was-marked-as-a-flood.md).
 
-**Cost.** After such outages no flood is held to its bucket for ten minutes, nor until it has spent its older tokens, which go before slots that no share pays for. A node that restarted between the outages counted only the later ones, which was [bug 196](a-restart-forgot-the-outages.md).
+**Cost.** After such outages no flood was held to its bucket for ten minutes, nor until it had spent its older tokens, which was [bug 235](no-flood-was-proved-after-outages-in-a-row.md). A node that restarted between the outages counted only the later ones, which was [bug 196](a-restart-forgot-the-outages.md).

@@ -108,6 +108,8 @@ func (f *floods) receive(from chain.PublicKey, m wire.Message) error {
 		if c := f.claims[from]; c == nil || f.Now().Sub(c.at) >= timing.ClaimFloodsEvery/2 && !slices.Contains(f.line, c) {
 			f.claims[from] = &claim{from: from, at: f.Now(), floods: slices.Clone(m.Floods)}
 			f.line = append(f.line, f.claims[from])
+		} else {
+			c.update(m.Floods)
 		}
 	case *wire.FloodQuery:
 		f.answer(from, m.Namespace)
@@ -117,6 +119,15 @@ func (f *floods) receive(from chain.PublicKey, m wire.Message) error {
 		}
 	}
 	return nil
+}
+
+// update takes the sizes of a later claim, which gets no turn of its own. A node that was frozen reads several at once, and the first may be too small to prove anything by now.
+func (c *claim) update(later []wire.Flood) {
+	for i, flood := range c.floods {
+		if j := slices.IndexFunc(later, func(l wire.Flood) bool { return l.Namespace == flood.Namespace }); j >= 0 {
+			c.floods[i] = later[j]
+		}
+	}
 }
 
 // answer sends the next part of a proof.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/posts"
@@ -33,7 +34,7 @@ func (n *node) signMany(count int) (posts []chain.SignedPost, blobs []chain.Blob
 // isShown has a peer claim a flood, and answer each request with some posts. It returns the first error.
 func (n *node) isShown(from int, posts []chain.SignedPost) error {
 	peer := n.Validators.Get(from)
-	n.Must(n.OnFlood(peer, &wire.Floods{Floods: []wire.Flood{{Namespace: "rollup", Blobs: 1000}}}))
+	n.Must(n.OnFlood(peer, &wire.Floods{Floods: []wire.Flood{{Namespace: "rollup", Blobs: max(1000, len(posts))}}}))
 	for {
 		n.Wait(time.Second)
 		n.offerer.Offer()
@@ -94,6 +95,16 @@ func TestRefusedPostsProveAFloodAndEachPeerGetsTheProofOnceForAClaim(t *testing.
 	other := newOldNode(t, peer)
 	if other.Must(other.isShown(bystander, append(parts[0].Posts, parts[1].Posts...))); !other.Shares().IsFlood("rollup") {
 		t.Error("the proof has convinced nobody")
+	}
+}
+
+// The node was frozen, and reads at once all that a peer has claimed meanwhile.
+func TestAnOldClaimHidesNoLaterOne(t *testing.T) {
+	n, peer := newOldNode(t, bystander), proposerOf(1, 0)
+	n.Must(n.OnFlood(n.Validators.Get(peer), &wire.Floods{Floods: []wire.Flood{{Namespace: "rollup", Blobs: wire.MaxProofBlobs}}}))
+	posts, _ := n.signMany(largestBacklog + 1)
+	if n.Must(n.isShown(peer, posts)); !n.Shares().IsFlood("rollup") {
+		t.Error("it has not fetched the whole proof")
 	}
 }
 
@@ -181,6 +192,20 @@ func TestAFloodIsProvedAfterOutagesInARowIfItIsLargerThanTheirBacklog(t *testing
 		if n.Must(n.isShown(proposerOf(1, 0), posts)); n.Shares().IsFlood("rollup") != c.flood {
 			t.Errorf("after %d outages of 190 s, %d blobs at a share of one a second are a flood: %t", c.outages, c.blobs, !c.flood)
 		}
+	}
+}
+
+func TestAFloodIsProvedAfterOutagesOfAnyLength(t *testing.T) {
+	if known.Open(t, 237, "is not one") {
+		return
+	}
+	n := newOldNode(t, bystander)
+	for range 7 {
+		n.commit(190*time.Second, "a")
+	}
+	posts, _ := n.signMany(2000)
+	if n.Must(n.isShown(proposerOf(1, 0), posts)); !n.Shares().IsFlood("rollup") {
+		t.Error("a flood that is larger than any backlog is not one")
 	}
 }
 
