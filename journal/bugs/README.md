@@ -182,7 +182,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [195](older-tokens-never-lapsed.md) | Older tokens never lapsed, so a flood was never proved | fixed |
 | [196](a-restart-forgot-the-outages.md) | A restart forgot the outages, and a lawful backlog got 429 | fixed |
 | [197](a-standby-that-was-behind-lost-a-post.md) | A standby that was catching up lost a post in silence | fixed |
-| [198](a-late-follower-holds-a-backlog-back.md) | A follower whose blocks come late holds a backlog back | open |
+| [198](a-late-follower-holds-a-backlog-back.md) | A follower whose blocks come late holds a backlog back | fixed |
 | [200](a-keeper-left-out-its-older-blocks.md) | A keeper left its older blocks out of its answers | fixed |
 | [201](a-skipped-copy-of-a-manifest-hid-a-payload.md) | A skipped copy of its manifest hid a payload | fixed |
 | [202](a-keeper-did-not-ask-a-twin-that-was-back.md) | A keeper did not ask a twin that was back with the blocks | fixed |

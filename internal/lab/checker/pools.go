@@ -260,7 +260,7 @@ func (p *pools) run(e poolEvent) *outcome {
 		}
 	}
 	if next.node == 0 {
-		handovers, _ := next.pool.HandOver(w, p.standbys, 1)
+		handovers, _ := next.pool.HandOver(w, p.standbys, 1, 0)
 		for _, h := range handovers {
 			o.handed[slices.Index(p.standbys, h.To)] += p.name(h.Message)
 		}

@@ -3,16 +3,11 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // A lawful rollup posts full blobs through twelve followers, most of which have other followers for standbys. Each client returns to its own.
 func TestNoPostOfABacklogAtManyFollowersIsPassedOver(t *testing.T) {
 	t.Parallel()
-	if known.Sometimes(t, 198, "passed over by more than three honest blocks") {
-		return
-	}
 	const outage = time.Minute
 	s := onLimitedMachines(4, 12)
 	s.seed, s.retention, s.shares, s.blobSize, s.bandwidth = 8, time.Hour, true, s.blobSize/8, s.bandwidth/8

@@ -43,6 +43,15 @@ func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey, near int) {
 	return keys, near
 }
 
+// Lag returns how many blocks the furthest standby says that it has beyond a tip, up to [timing.MaxLag].
+func (s *Seeker) Lag(now time.Time, tip uint64) int {
+	furthest := tip
+	for _, l := range s.links.answering(now) {
+		furthest = max(furthest, l.height)
+	}
+	return int(min(furthest-tip, timing.MaxLag))
+}
+
 // Doubt is for a follower that gets too few blocks, or whose posts come to nothing. It has the oldest standby replaced. If all are near,
 // the new one is from another region and stays for a while, since all the validators of one region may be behind, cut off or liars.
 func (s *Seeker) Doubt(now time.Time) {

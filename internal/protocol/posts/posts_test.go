@@ -241,10 +241,12 @@ func TestAStandbyRefusesWhatItHasNoRoomForAndTakesNoForgery(t *testing.T) {
 
 // standbys is a follower's choice of standbys.
 type standbys struct {
+	lag    int
 	keys   []chain.PublicKey
 	doubts int
 }
 
+func (s *standbys) Lag(time.Time, uint64) int                  { return s.lag }
 func (s *standbys) Outlets(time.Time) ([]chain.PublicKey, int) { return s.keys, 1 }
 func (s *standbys) Doubt(time.Time)                            { s.doubts++ }
 
@@ -284,6 +286,22 @@ func TestAFollowerHandsAPostToEachStandbyAsSoonAsItIsDue(t *testing.T) {
 	n.PostSigned(net.Post(time.Second, pool.Refs("a", ahead)...), ahead, func([]chain.Receipt, error) {})
 	forward(0)
 	forward(time.Second, 1)
+}
+
+func TestALateFollowerHandsOverABlocksWorthMoreForEachThatItLacks(t *testing.T) {
+	n, f, s, _ := newFollower(t)
+	s.choose(1)
+	for range 8 * net.MaxBlobs {
+		n.post("rollup", n.newBlobs(1)...)
+	}
+	for _, c := range []struct{ lag, blocks int }{{0, 4}, {2, 2}, {1, 0}} {
+		s.lag = c.lag
+		n.Wait(timing.IdleTick)
+		f.Forward()
+		if handed, _ := blobstest.Take[*wire.Post](n.Node); len(handed) != c.blocks*net.MaxBlobs {
+			t.Errorf("%d blocks behind, it has handed over %d posts more", c.lag, len(handed))
+		}
+	}
 }
 
 func TestAFollowerDoubtsItsStandbysIfBlocksPassAPostByOrAllRefuseIt(t *testing.T) {

@@ -21,7 +21,7 @@ var standbys = []chain.PublicKey{{0}, {1}, {2}}
 // expectHandovers checks who is handed posts now, when two standbys are near. A backup is in brackets.
 func (n *node) expectHandovers(want string) (again time.Time) {
 	n.t.Helper()
-	handovers, again := n.HandOver(n, standbys, 2)
+	handovers, again := n.HandOver(n, standbys, 2, 0)
 	var got []string
 	for _, h := range handovers {
 		format := "%d"
@@ -87,9 +87,9 @@ func TestABurstIsDealtOutAmongTheNearStandbys(t *testing.T) {
 func TestAPostWaitsForAStandbyAndTakesAFarOneIfNeedBe(t *testing.T) {
 	n := newNode(t)
 	n.post("a", blobs...)
-	n.HandOver(n, nil, 0)
+	n.HandOver(n, nil, 0, 0)
 	n.Wait(time.Second)
-	if h, _ := n.HandOver(n, standbys[2:], 0); len(h) != 1 || h[0].Message.Backup || h[0].Message.Waited != time.Second {
+	if h, _ := n.HandOver(n, standbys[2:], 0, 0); len(h) != 1 || h[0].Message.Backup || h[0].Message.Waited != time.Second {
 		t.Fatalf("it handed over %+v", h)
 	}
 }
@@ -100,11 +100,11 @@ func TestOnlyTheForemostPostsAreHandedOver(t *testing.T) {
 	for _, blob := range all {
 		n.post("a", blob)
 	}
-	if handovers, _ := n.HandOver(n, standbys[:1], 1); len(handovers) != 4*net.MaxBlobs {
+	if handovers, _ := n.HandOver(n, standbys[:1], 1, 0); len(handovers) != 4*net.MaxBlobs {
 		t.Fatalf("it handed over %d posts", len(handovers))
 	}
 	n.block(pool.Refs("a", all[:2])...)
-	if handovers, _ := n.HandOver(n, standbys[:1], 1); len(handovers) != 2 {
+	if handovers, _ := n.HandOver(n, standbys[:1], 1, 0); len(handovers) != 2 {
 		t.Fatalf("a commit of two posts made room for %d", len(handovers))
 	}
 }
@@ -180,14 +180,14 @@ func TestNoStandbyIsDoubtedForAPostThatWaitsItsTurn(t *testing.T) {
 		own = append(own, blob.Ref("a"))
 	}
 	for _, ref := range own {
-		n.HandOver(n, standbys, 1)
+		n.HandOver(n, standbys, 1, 0)
 		if n.block(slices.Concat([]chain.BlobRef{ref}, pool.Refs("b", n.NewBlobs(net.MaxBlobs-1)))...); n.Buried() {
 			t.Fatal("full blocks that served older posts raised a doubt")
 		}
 	}
 	n.postSigned(writer, n.Tip().Elapsed+10*time.Second, "rollup", blobs...)
 	for range 5 {
-		n.HandOver(n, standbys, 1)
+		n.HandOver(n, standbys, 1, 0)
 		if n.block(); n.Buried() {
 			t.Fatal("a post that has not left raised a doubt")
 		}
@@ -243,7 +243,7 @@ func TestABlocksWorthOfPostsIsWhatTheNetworkCarriesInAnInterval(t *testing.T) {
 func TestABlockThatIsAsLargeAsTheNetworkCarriesHadNoRoomForAPost(t *testing.T) {
 	n, full := newLargeNode(t)
 	n.post("a", blobs[0])
-	n.HandOver(n, standbys, 1)
+	n.HandOver(n, standbys, 1, 0)
 	n.block()
 	n.Wait(time.Second)
 	for i := range 4 {
@@ -269,7 +269,7 @@ func TestAPostWithinItsShareOutlastsAStandbyThatIsFullOfItsNamespace(t *testing.
 	}
 	client := n.postSigned(writer, n.Tip().Elapsed, "rollup", blobs[0])
 	handOver := func() *wire.Refusal {
-		handed, _ := n.HandOver(n, standbys, 1)
+		handed, _ := n.HandOver(n, standbys, 1, 0)
 		if len(handed) != 1 {
 			t.Fatalf("%d posts are handed over", len(handed))
 		}

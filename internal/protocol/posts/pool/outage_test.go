@@ -107,16 +107,16 @@ func TestAnOvertakenPostFromAnOutageIsHandedOverAgainWhenItsStandbysWereFull(t *
 	n := newNode(t)
 	backlog, standbys := n.sendAway("a", 2), []chain.PublicKey{net.Keys[1].Public()}
 	n.post("a", backlog[1])
-	n.HandOver(n, standbys, 1)
+	n.HandOver(n, standbys, 1, 0)
 	oldest := n.post("a", backlog[0])
-	n.HandOver(n, standbys, 1)
+	n.HandOver(n, standbys, 1, 0)
 	n.refused(order.ID(n.Key.Public(), pool.Refs("a", backlog[:1])), standbys[0], standbys)
 	n.expect(oldest)
-	if handed, _ := n.HandOver(n, standbys, 1); len(handed) > 0 {
+	if handed, _ := n.HandOver(n, standbys, 1, 0); len(handed) > 0 {
 		t.Error("it is handed over again before a block has made room")
 	}
 	n.block(backlog[1].Ref("a"))
-	if handed, _ := n.HandOver(n, standbys, 1); len(handed) != 1 {
+	if handed, _ := n.HandOver(n, standbys, 1, 0); len(handed) != 1 {
 		t.Errorf("%d posts are handed over after the block", len(handed))
 	}
 }
