@@ -285,13 +285,14 @@ func TestTheBacklogOfAnOutageIsSoonGone(t *testing.T) {
 	drainAfterAnOutage(t, 1)
 }
 
-// With this seed the four stop in the middle of a height, so they must pass in three rounds when they return.
+// With these seeds the four stop in the middle of a height, so they must pass in three rounds when they return.
 func TestTheBacklogIsAsSoonGoneIfTheOutageBeganAmidAVote(t *testing.T) {
 	t.Parallel()
 	if known.Sometimes(t, 178, "the longest wait: want") {
 		return
 	}
 	drainAfterAnOutage(t, 15)
+	drainAfterAnOutage(t, 13)
 }
 
 func drainAfterAnOutage(t *testing.T, seed uint64) {

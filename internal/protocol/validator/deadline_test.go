@@ -267,3 +267,35 @@ func TestFetchingALocksBlobsDoesNotChangeTheWaitForVotes(t *testing.T) {
 		t.Errorf("it ends after %v", r.endOf(consensus.Prevotes, true))
 	}
 }
+
+// Of seven validators four prevote for a block. The three others decide how long the wait for a polka lasts.
+func TestTheWaitForPrevotesIsShortIfOnlyTheGoneCouldCompleteAPolka(t *testing.T) {
+	pass := func(r *rig, validator int) { r.vote(0, chain.Pass, chain.Hash{}, validator) }
+	for name, c := range map[string]struct {
+		play func(r *rig, last int)
+		want time.Duration
+	}{
+		"two pass, and one is gone": {(*rig).disconnect, timing.LostTimeout(0)},
+		"that one is connected":     {func(*rig, int) {}, timing.VoteTimeout(0)},
+		"only our link to it is cut": {func(r *rig, last int) {
+			r.vote(0, chain.Open, chain.Hash{}, last)
+			r.disconnect(last)
+		}, timing.VoteTimeout(0)},
+	} {
+		r := newRig(t, bystander())
+		r.commit(r.header())
+		r.commit(r.header())
+		h, others := r.header(), r.except(proposerOf(3, 0))
+		r.wait(time.Second)
+		r.seal(h, nil)
+		c.play(r, others[4])
+		pass(r, others[2])
+		pass(r, others[3])
+		r.vote(0, chain.Prevote, h.Hash(), proposerOf(3, 0), others[0], others[1])
+		r.wait(timing.VerifyWithin)
+		started := r.deadline.round.started[consensus.Prevotes]
+		if got := r.endOf(consensus.Prevotes, false) - started.Sub(network.Time.Std()); started.IsZero() || got != c.want {
+			t.Errorf("%s: it waits %v, want %v", name, got, c.want)
+		}
+	}
+}
