@@ -143,6 +143,34 @@ func TestFollowersCannotLockValidatorsOut(t *testing.T) {
 	v.expect(Connected, late)
 }
 
+func TestNoFollowerKeepsItsPlaceAgainstAllLaterOnes(t *testing.T) {
+	t.Parallel()
+	v := start(t, validator(0))
+	var old [2]*node // the two that have had their tenure
+	for i := range maxFollowers {
+		f := start(t, follower(1+i))
+		connect(f, v)
+		old[i%2] = f
+	}
+	fed, idle := old[0], old[1]
+	v.mu.Lock()
+	for _, f := range old {
+		v.sessions[f.key].began = time.Now().Add(-followerTenure)
+	}
+	v.sessions[fed.key].sent.Add(1 << 20)
+	v.mu.Unlock()
+	idle.mu.Lock()
+	idle.bans[v.key] = time.Now().Add(time.Hour) // Or it would come back for the other's place.
+	idle.mu.Unlock()
+
+	late := start(t, follower(0))
+	late.Dial(v.Self())
+	eventually(t, "the late follower is admitted", func() bool { return v.session(late.key) != nil })
+	if v.session(idle.key) != nil || v.session(fed.key) == nil {
+		t.Error("the follower that was sent the least has not given way")
+	}
+}
+
 func TestIdleSocketsCannotLockValidatorsOut(t *testing.T) {
 	t.Parallel()
 	a, b := start(t, validator(0)), start(t, validator(1))
