@@ -33,6 +33,9 @@ func (s *Syncer) requestBlocks() {
 	for {
 		covered, room := s.pipeline.covered(forBlocks, s.tip)
 		want := lowestGap(covered, span{s.tip + 1, s.tip + 1<<32})
+		if !room {
+			s.pipeline.noteLagging(&s.clock, s.tip)
+		}
 		// The next height is always worth a request: it unblocks all that is held,
 		// and tests a claim. The others must be known to exist.
 		if want.first > s.tip+1 && (!room || want.first > s.target.height) {

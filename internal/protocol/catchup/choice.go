@@ -66,7 +66,7 @@ func (c *Chooser) giveUp(r *request) {
 func (c *Chooser) judge(r *request, reply Checked) {
 	switch short := reply.count() < r.wanted && reply.bytes < replyBytes; {
 	case r.shared || r.purpose.isBelowTip() || r.overdue:
-	case short || r.slow || reply.pruned:
+	case short || r.slow || r.lagging || reply.pruned:
 		c.letDown(r.peer, r.sent)
 	case r.wary && r.sent.After(r.peer.failedAt): // At other times its word got it asked, so every liar could earn this.
 		r.peer.proven = true

@@ -98,6 +98,27 @@ func (l *pipeline) covered(why purpose, tip uint64) (spans []span, room bool) {
 	return spans, pending < l.depth && bytes < max(windowBytes, peerDepth*each)
 }
 
+// noteLagging marks the request for the next height if other peers have filled half the window meanwhile, and
+// nothing else is awaited from them. Our own link would have slowed them too, so its peer alone holds the node back.
+func (l *pipeline) noteLagging(clock *alarm, tip uint64) {
+	isAwaited := func(r *request) bool {
+		return r.purpose == forBlocks && !r.shared && !r.answered && !r.overdue && r.last > tip
+	}
+	i := slices.IndexFunc(l.requests, func(r *request) bool { return isAwaited(r) && r.has(tip+1) })
+	if i < 0 {
+		return
+	}
+	next, others := l.requests[i], 0
+	for _, c := range l.chunks {
+		if c.peer != next.peer {
+			others += c.bytes
+		}
+	}
+	if others >= windowBytes/2 && !slices.ContainsFunc(l.requests, func(r *request) bool { return isAwaited(r) && r.peer != next.peer }) {
+		next.lagging = next.lagging || clock.due(next.sent.Add(timing.SyncHedge))
+	}
+}
+
 // load counts the replies that are expected from p in time.
 func (l *pipeline) load(p *peer) int {
 	n := 0

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -39,8 +38,5 @@ func TestAPeerThatIsOnlyJustPromptCannotKeepANodeBehind(t *testing.T) {
 }
 
 func TestAPeerThatIsOnlyJustPromptCostsANodeOnlySeconds(t *testing.T) {
-	if known.Open(t, 144, "still behind") {
-		return
-	}
 	withLaggard(t, 8, 400).expectToCatchUp(t, 20)
 }

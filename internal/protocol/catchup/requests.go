@@ -43,6 +43,7 @@ type request struct {
 	slowAt   time.Time
 	deadline time.Time
 	slow     bool // it was unanswered for longer than is prompt; checking the reply does not count
+	lagging  bool // the window was full of later blocks from others, and waited for it
 	overdue  bool // its heights may be asked of others, but a reply is still welcome
 	answered bool // the reply is being checked
 }
