@@ -18,7 +18,6 @@ type lapses struct {
 	// held has the widest of each validator and height, from the height below the current one on. Beyond the next it has only the highest.
 	held     []wire.Lapse
 	admitted uint64     // the last height at which we have lapsed ourselves
-	joined   [2]uint64  // the last heights at which we have joined a third, by their parity
 	shown    wire.Lapse // the narrowest of the last third that we have shown
 }
 
@@ -97,7 +96,7 @@ func (l *lapses) third(s *seat) (best []wire.Lapse) {
 
 // skip leaves out the rounds that a third has named, and shows the others why.
 //
-// Everybody joins the first third of a height. The honest ones then agree on the
+// Everybody adds a lapse of its own to each new third. The honest ones then agree on the
 // number at once, so liars cannot raise it step by step and end one round after another.
 func (l *lapses) skip(s *seat, w World) {
 	third := l.third(s)
@@ -109,10 +108,7 @@ func (l *lapses) skip(s *seat, w World) {
 		return
 	}
 	s.emit(Announce{&wire.Lapses{Lapses: third}})
-	if joined := &l.joined[narrowest.Height%2]; *joined < narrowest.Height {
-		*joined = narrowest.Height
-		l.sign(s, w, narrowest.Height)
-	}
+	l.sign(s, w, narrowest.Height)
 	l.shown = narrowest
 }
 
