@@ -45,12 +45,13 @@ The first three take validators A, B, V and a fourth, L. In each, somebody must 
 - **An old disk that nobody can notice, beside f liars.** B is cut off, and V's snapshot is from that moment. A, V and the liar L go on. Then V is put back, and reaches B and L, who acts as if nothing had happened.
   V and B see exactly what they would if A had died at that moment, L were honest, and V had only restarted. They are then a quorum with L, and must go on. So V forgets its lock, or whole heights, and counts among the faulty. No fix is possible without a counter that a restore cannot put back.
 - **A recovery in which every honest holder is silent.** The same, but V knows of its loss and the operator orders it on. If A is dead and L honest, the order must start the chain. If A is only silent, that forks it. [Below](#a-recovery-that-could-halt-the-chain) is the same for a lock. No fix is possible.
-- **A third of the power loses its disks at once, in a round after the first,** and either some do not learn of it, or the height had gone beyond the usual rounds. This one is not shown to be impossible: see below.
+- **A third of the power loses its disks twice in one height, and its clocks do not show the time between.** No fix is possible: see below. If those who have lost their disks do not reach each other, each is in one of the two cases before this.
 
 ## A third of the power at once
 
-2027-01-06. Nobody may be left who knows how far the rounds had come. Take any rule without a clock, and let r be the first round in which the recovered validators vote if nothing had happened at that height.
-They see the same if they had come to r before the loss, so they then sign twice. A rule can only choose r, or use a clock.
+2027-01-06. Nobody may be left who knows how far the rounds had come. Take any rule, and start those validators on the same disks with the same readings of their clocks, twice.
+They see the same both times. The first time they must go on, so a proposer seals a block in some round. The second time it is in that round again, with other posts. So a rule can use only what a restore does not put back, which is the clock.
+Choosing the round by lot would not do: rounds are few enough to collide, and all would have to agree on the lot.
 
 | Option | Verdict |
 |---|---|
@@ -58,11 +59,16 @@ They see the same if they had come to r before the loss, so they then sign twice
 | Sign a pass in that round, and go there only once a third has | It is then joined, since those passes move everybody. But f liars and one such pass are a third, so the liars could end every round below it, and with that choose the proposers |
 | Go there round by round, and let no validator enter round r before a time that grows with r² | Sound while clocks are right. A quorum whose clocks are far ahead goes on to a round that, once they are corrected, may not be used for months. And the next height, whose parent is new, has no such bound |
 | An order of the operator's that names the round | The operator cannot know it either, and a validator that misses the order or gets another number is lost as after a jump |
-| **Go round by round through a fixed number, the usual rounds** | Chosen. It needs no clock, and binds nobody: one more answer from a validator that kept its record can end it |
+| Go round by round through a fixed number, the usual rounds, unless a third that has kept its records rules them out | Our first rule. A liar could be in that third, or [divide those who recover](bugs/recovering-validators-disagreed-on-passing.md), and a second loss came to the same round as the first. It remains for answers of validators that are still catching up |
+| Have everybody pass round by round, once a third has signed that it lost its record | Built. But a height then took 68 rounds of honest proposers where those with records could have decided it in one, and the simulator's bound on rounds failed |
+| **Jump once a third has signed for it, and show that third to everybody** | Chosen. It has none of the faults of the first two: the jump is certain to be joined, and it goes to rounds in which nobody votes, which count for no other |
 
-The usual rounds are a turn for each validator and 64 more. Rounds fail only while a quorum runs, and on a timely network the second honest turn decides. So it takes a quorum that fails for many minutes to get beyond them, or an earlier recovery of this kind in the same height.
+A span of usual rounds is a turn for each validator and 64 more, and one is skipped for each 10 s. A round that fails by its waits takes longer than a 68th of that. Clocks only choose how far to jump, so wrong ones cannot stop the chain.
 
-Validators whose loss nothing shows see what they would after a blackout. They could pass in the usual rounds too, but then so must every network after every blackout and every restart of a quorum, and they would still have forgotten their locks. We did not choose that.
+Validators whose loss nothing shows see what they would after a blackout. So a start of a third counts as a loss here, and every blackout is followed by a jump. Passing round by round was too slow for that, and failed the simulator's tests of a returning region.
+One case could be mended and is not: a third whose disks are emptied before the first block, which sees what a new network sees. With a jump there too, nearly every new network began with two slow blocks.
+In that build two tests with real processes failed on a crowded machine. We did not find out whether the jump was the cause, and left it out.
+The jump does not give them back their locks, or heights beyond the next. Those are the first two cases above.
 
 ## A recovery that could halt the chain
 

@@ -24,12 +24,19 @@ func forked(t *testing.T, original, other uint64) *mesh {
 	for id, backup := range backups {
 		w.restore(id, backup)
 	}
+	w.tap = func(_, _ int, m wire.Message) wire.Message { // The branch makes up lost time in a burst, which must end where it is meant to.
+		if carries(m, func(s chain.Statement) bool { return s.Height > other && s.Step == chain.Seal }) {
+			return nil
+		}
+		return m
+	}
 	w.connect(0, 1, 2)
 	w.await("the other branch", func() bool { return min(w.tip(0), w.tip(1), w.tip(2)) == other })
 	w.run(50 * time.Millisecond) // The next proposer opens its stream.
 	for id := range 3 {
 		w.stop(id)
 	}
+	w.tap = passAll
 	return w
 }
 

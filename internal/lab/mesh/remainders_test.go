@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
@@ -119,9 +120,6 @@ func (w *mesh) loseDisksTwice(clocksGoBack bool) {
 
 // The snapshots are from the open height, so all three see what they would after a blackout.
 func TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain(t *testing.T) {
-	if known.Open(t, 6, "signed 4/1/") {
-		return
-	}
 	w := running(t)
 	order := proposers.New(w.Genesis).Order(4)
 	w.stop(order[0])
@@ -133,5 +131,22 @@ func TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain(t *testing.T
 	w.start(order[0])
 	w.connect(order...)
 	w.await("the chain goes on", func() bool { return w.tip(order[0]) >= 5 })
+	w.expectNoSecondSignature()
+}
+
+// All three see what a new network sees.
+func TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain(t *testing.T) {
+	if known.Open(t, 6, "signed 1/1/") {
+		return
+	}
+	w := newMesh(t, chaintest.New(4))
+	lost := proposers.New(w.Genesis).Order(1)[1:]
+	w.start(lost...)
+	w.connect(lost...)
+	w.failRounds(2)
+	w.wipe(lost...)
+	w.start(lost...)
+	w.connect(lost...)
+	w.await("the first block", func() bool { return w.tip(lost[0]) > 0 })
 	w.expectNoSecondSignature()
 }
