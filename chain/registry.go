@@ -105,6 +105,16 @@ func (g *Genesis) SignRegistry(operator PrivateKey, edited Registry) *Registry {
 	return &edited
 }
 
+// SignRegistryWithSalt is [Genesis.SignRegistry] with a signature that only the same random salt gives.
+// So of two callers who have made the same edit, only one finds its own registry in force.
+func (g *Genesis) SignRegistryWithSalt(operator PrivateKey, edited Registry, salt [32]byte) *Registry {
+	edited.Sequence++
+	// It can fail only for bad options.
+	signature, _ := operator.key.Sign(bytes.NewReader(salt[:]), g.signedBytes("registry", edited.appendContent(nil)), &ed25519.Options{AddedRandomness: true})
+	edited.Signature = Signature(signature)
+	return &edited
+}
+
 // VerifyRegistry checks that the operator signed r, and that its content is valid
 // on this chain. Whether it is the next in sequence is for the caller to say.
 func (g *Genesis) VerifyRegistry(r *Registry) error {

@@ -40,6 +40,7 @@ type Config struct {
 	Nodes   []string // URLs, nearest first
 	// Archives are URLs of further nodes, or of some in Nodes, that keep blobs past the window.
 	// [ErrExpired] waits until they have refused, whatever they have said of themselves.
+	// One that is not in Nodes is only read from: it gets no post, and no token.
 	Archives []string
 	// AwaitsArchive, if not nil, is called once in a request that would end with [ErrExpired] but for a node that may be an archive.
 	AwaitsArchive func(url string)
@@ -55,8 +56,9 @@ type Client struct {
 	key           *chain.PrivateKey
 	time          chainTime
 	tries         tries
-	writes        sync.Map // the namespaces in which a node has said that the key may write
-	nodes         []Node
+	writes        sync.Map      // the namespaces in which a node has said that the key may write
+	nodes         []Node        // those of Config.Nodes, and then the other archives
+	entries       int           // how many of them are sent posts
 	hedgeAfter    time.Duration // how long a healthy chain and node take at most, to commit a post or answer a read
 	watch         watch
 	archives      []int // those of the nodes that the caller has named as such
@@ -69,7 +71,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Genesis == nil || len(cfg.Nodes) == 0 {
 		return nil, errors.New("a client needs a genesis and at least one node")
 	}
-	c := &Client{genesis: cfg.Genesis, key: cfg.Key, awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
+	c := &Client{genesis: cfg.Genesis, key: cfg.Key, entries: len(cfg.Nodes), awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
 	urls := slices.Clone(cfg.Nodes)
 	for _, archive := range cfg.Archives {
 		if !slices.Contains(urls, archive) {
@@ -77,15 +79,26 @@ func New(cfg Config) (*Client, error) {
 		}
 		c.archives = append(c.archives, slices.Index(urls, archive))
 	}
-	for _, node := range urls {
+	for i, node := range urls {
 		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not the URL of a node, such as http://127.0.0.1:7001", node)
 		}
-		c.nodes = append(c.nodes, Node{URL: node, Token: cfg.Token, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), saidWindow: new(atomic.Pointer[time.Time])})
+		c.nodes = append(c.nodes, Node{URL: node, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), saidWindow: new(atomic.Pointer[time.Time])})
+		if i < c.entries {
+			c.nodes[i].Token = cfg.Token
+		}
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	c.watch.crawlers = make([]int, len(c.nodes))
 	return c, nil
+}
+
+// nodesFor returns how many of the nodes, from the first, may be sent a request that posts so many blobs.
+func (c *Client) nodesFor(blobs int) int {
+	if blobs > 0 {
+		return c.entries
+	}
+	return len(c.nodes)
 }
 
 // Genesis returns what c checks every answer against.

@@ -50,7 +50,10 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 	outcomes := make(chan outcome[T])
 	call := &call{
 		client: c, blobs: blobs, began: time.Now(), next: int(c.preferred.Load()),
-		candidates: make([]candidate, len(c.nodes)), failures: make([]error, len(c.nodes)),
+		candidates: make([]candidate, c.nodesFor(blobs)), failures: make([]error, c.nodesFor(blobs)),
+	}
+	if call.next >= len(call.candidates) {
+		call.next = 0
 	}
 	attempts := 0
 	for tick := time.Tick(minPause); ; {
@@ -218,9 +221,9 @@ func (c *call) unlessAnotherMayTake(refusal error) error {
 // That a blob has expired is each node's own matter, so no other can speak for it. Only its own
 // word during this call shows that it keeps no more, since it may have been made an archive after any earlier one.
 func (c *call) awaitedArchive() int {
-	for node, n := range c.client.nodes {
-		said := n.saidWindow.Load()
-		if !isFinal(c.failures[node]) && (said == nil || said.Before(c.began) || slices.Contains(c.client.archives, node)) {
+	for node, failure := range c.failures {
+		said := c.client.nodes[node].saidWindow.Load()
+		if !isFinal(failure) && (said == nil || said.Before(c.began) || slices.Contains(c.client.archives, node)) {
 			return node
 		}
 	}

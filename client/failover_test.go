@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -620,6 +621,32 @@ func TestANodeThatOnceServedWhatHadExpiredIsNotTakenForAnArchive(t *testing.T) {
 		began := time.Now()
 		if _, err := c.GetAt(ctx, r.Height, r.Index); !errors.Is(err, client.ErrExpired) || time.Since(began) >= 3*time.Second {
 			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+// The archives would refuse the post, and are a majority. The client's own node is away for a while.
+func TestAnArchiveGetsNeitherAPostNorTheToken(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		own, back := n.Add(), time.Now().Add(20*time.Second)
+		c := must(client.New(client.Config{
+			Genesis: n.Genesis, Nodes: []string{own.URL}, Archives: []string{n.Add().URL, n.Add().URL}, Token: "secret",
+			HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+				switch isOwn := "http://"+r.URL.Host == own.URL; {
+				case isOwn && time.Now().Before(back):
+					return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
+				case !isOwn && (r.Method == http.MethodPost || r.Header.Get("Authorization") != ""):
+					t.Errorf("an archive was sent %s %s with %q", r.Method, r.URL.Path, r.Header.Get("Authorization"))
+					return reply(r, http.StatusForbidden, `{"status":403,"code":"`+string(client.ErrForbidden)+`"}`)
+				}
+				r = r.Clone(r.Context())
+				r.Header.Del("Authorization")
+				return n.HTTP.Transport.RoundTrip(r)
+			})},
+		}))
+		must(c.Latest(ctx)) // An archive answers, and so becomes the node that is asked first.
+		if _, err := c.Post(ctx, "a", []byte("x")); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
@@ -76,8 +77,9 @@ func TestAChangeThatIsOvertakenIsMadeAgain(t *testing.T) {
 		node, rival := n.Add(), n.SignRegistry(n.OperatorKey, must(revoking("rival")(n.FirstRegistry)))
 		c := connect(n, answering409(n, func(*chain.Registry) { enact(ctx, node, rival) }), node)
 		want := n.SignRegistry(n.OperatorKey, must(revoking("ours")(*rival)))
-		if r, err := c.ChangeRegistry(ctx, n.OperatorKey, revoking("ours")); err != nil || !bytes.Equal(r.Append(nil), want.Append(nil)) {
-			t.Errorf("got %+v, %v", r, err)
+		r := must(c.ChangeRegistry(ctx, n.OperatorKey, revoking("ours")))
+		if want.Signature = r.Signature; n.VerifyRegistry(r) != nil || !bytes.Equal(r.Append(nil), want.Append(nil)) {
+			t.Errorf("got %+v", r)
 		}
 	})
 }
@@ -90,6 +92,17 @@ func TestAChangeIsReportedThroughTheNodeThatItRevokes(t *testing.T) {
 		time.AfterFunc(chain.RegistryDelay*time.Second, func() { node.CutOff(client.Live) })
 		if _, err := connect(n, nil, node).ChangeRegistry(ctx, n.OperatorKey, revoking("node")); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestTwoChangesThatAreAlikeAreBothMade(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		revokingOneMore := func(r chain.Registry) (chain.Registry, error) { return revoking(fmt.Sprint(len(r.Revoked)))(r) }
+		node, rival := n.Add(), n.SignRegistry(n.OperatorKey, must(revokingOneMore(n.FirstRegistry)))
+		c := connect(n, answering409(n, func(*chain.Registry) { enact(ctx, node, rival) }), node)
+		if r, err := c.ChangeRegistry(ctx, n.OperatorKey, revokingOneMore); err != nil || len(r.Revoked) != 2 {
+			t.Errorf("got %+v, %v", r, err)
 		}
 	})
 }

@@ -116,7 +116,7 @@ type mark struct {
 // then every post waits, and sending each to more nodes would multiply the load just when it can least be carried.
 func (c *Client) betterNode(ctx context.Context, w *wait, blobs int) (better int, ok bool) {
 	waited := time.Since(w.began)
-	if waited < lookAfter || len(c.nodes) == 1 {
+	if waited < lookAfter || c.nodesFor(blobs) == 1 {
 		return 0, false
 	}
 	if blobs == 0 && waited >= c.hedgeAfter {
@@ -124,7 +124,7 @@ func (c *Client) betterNode(ctx context.Context, w *wait, blobs int) (better int
 	}
 	every := min(max(waited/4, firstLookEvery), lastLookEvery)
 	own := c.look(ctx, w.node, every)
-	better, rival := c.bestRival(ctx, w.node, every)
+	better, rival := c.bestRival(ctx, w.node, c.nodesFor(blobs), every)
 	if !rival.answers() {
 		return 0, false
 	}
@@ -167,10 +167,10 @@ func (c *Client) savesNothing(w *wait) bool {
 	})
 }
 
-// bestRival returns the one with the highest chain among the next few nodes that are not silent.
-func (c *Client) bestRival(ctx context.Context, node int, every time.Duration) (best int, seen sighting) {
-	for i, left := 1, rivals; i < len(c.nodes) && left > 0; i++ {
-		other := (node + i) % len(c.nodes)
+// bestRival returns the one with the highest chain among the next few nodes that are not silent, of so many.
+func (c *Client) bestRival(ctx context.Context, node, nodes int, every time.Duration) (best int, seen sighting) {
+	for i, left := 1, rivals; i < nodes && left > 0; i++ {
+		other := (node + i) % nodes
 		s := c.look(ctx, other, every)
 		if !s.silent() {
 			left--

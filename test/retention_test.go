@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -147,6 +148,39 @@ func TestAnArchiveSkipsNothing(t *testing.T) {
 	expectServed(t, archive, old, nil)
 	expectServed(t, n.All[0], old, client.ErrExpired)
 	compareDisks(t, n, load, archive, source)
+}
+
+// An archive on a new disk fetches from the first block on, so it has no line "older" even while it holds nothing.
+func TestTheRunbookFreesATwinsDiskOnlyOnceTheNewOneHasItsBlobs(t *testing.T) {
+	t.Parallel()
+	runbook, err := os.ReadFile(filepath.Join(harness.Root(), "docs/runbook.md"))
+	sign := regexp.MustCompile(`\*\*Leave that other node's disk alone until (.*)\*\*`).FindSubmatch(runbook)
+	if err != nil || sign == nil {
+		t.Fatalf("the runbook names no sign: %v", err)
+	}
+	n := harness.New(t, harness.Size(4, 1), withRetention(shortWindow))
+	twin, replaced := n.Validators[3], n.Followers[0]
+	showsSign := func() bool {
+		status, _ := harness.Barge(t, "status", "--node", replaced.API) // It fails for a node that is not live.
+		return strings.HasPrefix(status, replaced.Name) && !regexp.MustCompile(`(?m)^\s*(older|repair) `).MatchString(status) &&
+			(strings.Contains(status, "is live") || !strings.Contains(string(sign[1]), "says `live`"))
+	}
+	for _, p := range []*devnet.Process{twin, replaced} {
+		n.Configure(p, func(c *home.Config) { c.Storage.Archive = true })
+	}
+	n.Start(n.Validators...)
+	old := n.Post(twin, "old", harness.RandomBytes(1000))[0]
+	waitExpired(n, n.All[0], old.Height+20)
+	n.Kill(twin)
+	n.Start(replaced)
+	n.WaitStatus(replaced, "is catching up", func(s client.Status) bool { return s.State == client.Syncing })
+	if showsSign() {
+		t.Error("the runbook frees the twin's disk while the new one is empty")
+	}
+	n.Start(twin)
+	n.WaitStatus(replaced, "shows the runbook's sign", func(client.Status) bool { return showsSign() })
+	n.Kill(twin)
+	expectServed(t, replaced, old, nil)
 }
 
 // returnAfterTheWindow has a node with a longer keep save a blob, and stay away until its peers have pruned what it lacks.

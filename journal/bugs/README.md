@@ -204,3 +204,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [241](other-nodes-refused-a-token-for-one-that-restarted.md) | Other nodes refused a token in the name of one that was restarting | fixed |
 | [242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) | A client's slow clock let a liar pass off an old registry | partly fixed |
 | [243](a-node-that-was-fed-old-blocks-gave-an-expired-receipt.md) | A node that was fed old blocks gave a receipt that had run out | fixed |
+| [245](the-runbook-freed-a-twins-disk-too-soon.md) | Replacing two archives' disks by the runbook lost their old blobs | fixed |
+| [246](a-client-posted-to-its-archives.md) | A client posted to its archives, and sent them its token | fixed |
+| [247](two-like-registry-changes-became-one.md) | Two like changes to the registry both succeeded, and one was lost | fixed |
+| [248](a-stalled-nodes-refusals-were-not-counted.md) | In an outage a token holder's 503s were missing from the metric of posts | fixed |

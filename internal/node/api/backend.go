@@ -53,8 +53,8 @@ type Backend interface {
 	// Repair asks for a damaged block to be fetched again.
 	Repair(height uint64)
 
-	// CountOverload adds to the metrics a post that the API had no room for, and so never passed on.
-	CountOverload()
+	// CountNoRoom adds to the metrics a post that the API had no room for, and so never passed on, by its answer.
+	CountNoRoom(client.Code)
 
 	// Metrics serves the node's Prometheus metrics.
 	Metrics() http.Handler

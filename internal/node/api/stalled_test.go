@@ -4,10 +4,13 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -70,4 +73,27 @@ func TestNoRequestWaitsForAQuorumOnceTheNodeKnowsThatItIsCutOff(t *testing.T) {
 			}
 		}, ownedByWriter)
 	}
+}
+
+// stalledBackend says that it cannot commit, while its posts still wait.
+type stalledBackend struct{ api.Backend }
+
+func (stalledBackend) Status() client.Status { return client.Status{CannotCommit: "it hears nobody"} }
+
+func TestA503ForLackOfRoomIsCountedOnce(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		tokens, option := withTokens(t)
+		node := n.Add(option, func(c *api.Config) { c.Backend = stalledBackend{c.Backend} })
+		node.Token = must(tokens.Add(grant("seq", "a", 1)))
+		var first sync.WaitGroup
+		first.Go(func() { _, _ = node.Post(t.Context(), "a", []byte("first")) })
+		synctest.Wait()
+		wantCode(t, "beyond the share", errOf(node.Post(t.Context(), "a", []byte("second"))), client.ErrUnavailable)
+		first.Wait()
+		node.RefusePosts(client.ErrOverloaded)
+		wantCode(t, "by the backend, which counts it", errOf(node.Post(t.Context(), "a", []byte("third"))), client.ErrUnavailable)
+		if counted := node.Overloads.Load(); counted != 1 {
+			t.Errorf("the API has counted %d", counted)
+		}
+	})
 }

@@ -198,6 +198,6 @@ func (n *node) Repair(height uint64) {
 	}
 }
 
-func (n *node) CountOverload() { n.metrics.posts.WithLabelValues("overloaded").Inc() }
+func (n *node) CountNoRoom(answer client.Code) { n.metrics.posts.WithLabelValues(string(answer)).Inc() }
 
 func (n *node) Metrics() http.Handler { return n.metrics.handler }

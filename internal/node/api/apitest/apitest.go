@@ -376,7 +376,7 @@ func (b backend) Repair(height uint64) {
 	b.repairs = append(b.repairs, height)
 }
 
-func (b backend) CountOverload() { b.Overloads.Add(1) }
+func (b backend) CountNoRoom(client.Code) { b.Overloads.Add(1) }
 
 func (b backend) Metrics() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
