@@ -193,6 +193,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [214](a-named-block-kept-the-abandoned-record.md) | Naming a block of the chosen branch kept a validator's record of the abandoned one | fixed |
 | [215](a-keeper-gave-up-before-its-twin.md) | A keeper said 410 while its twin was still searching | fixed |
 | [216](a-rebuilding-node-answered-reads.md) | A node that was rebuilding its index answered some reads with 200 | fixed |
+| [217](a-rebuild-made-up-a-damaged-block.md) | A keeper's rebuild made up a damaged block, which hid a blob that it held | fixed |
 | [218](early-followers-kept-all-later-ones-out.md) | With few validators, the early followers kept all later ones out | fixed |
 | [230](the-catalog-overlooked-older-blocks.md) | Without its index or its label, a store overlooked its older blocks | fixed |
 | [231](a-jump-dropped-anothers-post-in-silence.md) | A node that jumped dropped another's post in silence | fixed |

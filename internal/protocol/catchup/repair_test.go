@@ -97,3 +97,23 @@ func TestNoCrowdOfSilentPeersHoldsUpARepair(t *testing.T) {
 		}
 	}
 }
+
+// An archive calls a block pruned if the asker's window has left it. Such a reply may come after the jump.
+func TestAReplyAboutTheWindowKeepsNoRepairFromAnArchive(t *testing.T) {
+	archive := &server{name: "archive", archive: true}
+	w := newWorld(t, old(), archive)
+	w.Syncer.rebase.window = time.Hour
+	w.startAt(11000)
+	for w.descent == nil {
+		w.run(tick)
+	}
+	archive.delay = time.Second
+	w.send(w.peers[0], forBlocks, span{oldTip - 200, oldTip}, time.Minute)
+	w.apply(w.out)
+	w.out, archive.delay = Actions{}, 0
+	w.run(5 * time.Second)
+	w.Repair(10990)
+	if w.run(time.Second); len(w.repaired) != 1 {
+		t.Fatalf("repaired %v: %+v", w.repaired, w.Progress())
+	}
+}

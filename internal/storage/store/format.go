@@ -17,7 +17,7 @@ const (
 	tagLayout      = 'l' // | height                                  → layout
 	tagNamespace   = 'n' // | SHA-256(namespace)[:8] | height
 	tagPost        = 'p' // | SHA-256(commitment, namespace)[:8] | ^height
-	tagRecord      = 'r' // | commitment                              → a layout with its place; only during a rebuild
+	tagRecord      = 'r' // | commitment | taken u8                   → note; only during a rebuild
 	tagState       = 's' // | sequence                                → state
 	tagCommitment  = 'x' // | commitment[:8] | ^height
 
@@ -28,7 +28,28 @@ func key(tag byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, prefixSize+8), tag), n)
 }
 
-func recordKey(c chain.Hash) []byte { return append([]byte{tagRecord}, c[:]...) }
+func recordKey(c chain.Hash, taken bool) []byte {
+	b, _ := binary.Append(append([]byte{tagRecord}, c[:]...), binary.BigEndian, taken) // It fails only for types of no fixed size.
+	return b
+}
+
+// note says where a rebuild has seen a record, and the last height of the gap that it was filling.
+type note struct {
+	Gap uint64
+	At  location
+}
+
+func (n note) encode() []byte {
+	b, _ := binary.Append(nil, binary.BigEndian, n) // It fails only for types of no fixed size.
+	return b
+}
+
+func decodeNote(data []byte) (n note, err error) {
+	if size, err := binary.Decode(data, binary.BigEndian, &n); err != nil || size != len(data) {
+		return note{}, fmt.Errorf("%w note", chain.ErrMalformed)
+	}
+	return n, nil
+}
 
 // A topic is something that blocks are looked up by. For each block that has
 // it, the index holds a hint. A hint is never believed without the header, so a

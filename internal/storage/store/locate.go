@@ -14,7 +14,8 @@ import (
 // the layouts on either side of the gap.
 //
 // Their certificates are lost, so they are recorded as damaged, for [Store.Survey] to report.
-// An older block of which no blob is found counts as skipped instead, since it may never have been held.
+// An older block counts as skipped instead, unless a record is found that no other block's layout
+// accounts for. It may never have been held, and may repeat the bytes of one that is.
 type locator struct {
 	store *Store
 	shelf shelver
@@ -96,7 +97,11 @@ func (l *locator) readSegment(next state) error {
 	changes, notes := s.index.newBatch(), 0
 	err := s.segments.scan(location{Segment: l.unread[0]}, func(at location, b chain.Blob) error {
 		if at.before(l.end) {
-			changes.set(recordKey(b.Commitment()), layout{Blobs: []location{at}}.encode())
+			taken, err := l.isTaken(next.Rebuild, at, b.Commitment())
+			if err != nil {
+				return err
+			}
+			changes.set(recordKey(b.Commitment(), taken), note{l.last, at}.encode())
 		}
 		if notes++; notes%notesPerBatch != 0 {
 			return nil
@@ -111,6 +116,23 @@ func (l *locator) readSegment(next state) error {
 	l.unread = l.unread[1:]
 	next.Sequence = s.current.Load().Sequence
 	return s.apply(changes, next)
+}
+
+// isTaken reports whether a record is in the layout of some block. It does not look unless the gap has older blocks.
+func (l *locator) isTaken(st rebuildState, at location, c chain.Hash) (taken bool, err error) {
+	if st.Located >= st.Goal.Older.High {
+		return false, nil
+	}
+	x := l.store.index
+	err = x.hints(commitmentTopic(c), st.Goal.Tip.Height, func(height uint64) (bool, error) {
+		places, err := get(x, key(tagLayout, height), decodeLayout, func() error { return ErrNotFound })
+		if errors.Is(err, ErrNotFound) {
+			return height > st.Goal.Kept, nil
+		}
+		taken = slices.Contains(places.Blobs, at)
+		return !taken && at.before(places.End), err
+	})
+	return taken, err
 }
 
 // fill writes the layouts of the gap's next blocks.
@@ -147,7 +169,7 @@ func (l *locator) fill(next state) error {
 // place returns where the blobs of a block are, or else are to go.
 func (l *locator) place(h *chain.Header, next *state, spare *location) (places []location, err error) {
 	for _, ref := range h.Blobs {
-		at, err := l.find(ref.Commitment)
+		at, _, err := l.find(ref.Commitment)
 		if errors.Is(err, ErrNotFound) {
 			at, err = l.reserve(next, spare, ref.Size)
 		}
@@ -159,7 +181,8 @@ func (l *locator) place(h *chain.Header, next *state, spare *location) (places [
 	return places, nil
 }
 
-// placeOlder is place for an older block, whose blobs belong on its shelf unless the segments have them. It returns nil if none is found.
+// placeOlder is place for an older block, whose blobs belong on its shelf unless the segments have them.
+// It returns nil if nothing shows that the block was held.
 func (l *locator) placeOlder(h *chain.Header) ([]location, error) {
 	places, err := l.shelf.places(l.store.index, h)
 	if err != nil || len(places) == 0 {
@@ -168,16 +191,19 @@ func (l *locator) placeOlder(h *chain.Header) ([]location, error) {
 	_, err = l.store.segments.fs.Stat(l.store.segments.path(places[0].Segment))
 	shelved, found := !errors.Is(err, os.ErrNotExist), false
 	for i, ref := range h.Blobs {
-		at, err := l.find(ref.Commitment)
-		if err == nil {
-			places[i] = at
-		} else if errors.Is(err, ErrNotFound) && shelved {
-			_, err = l.store.segments.read(places[i], ref)
+		if shelved {
+			if _, err := l.store.segments.read(places[i], ref); err == nil {
+				found = true
+				continue
+			} else if !Repairable(err) {
+				return nil, err
+			}
 		}
-		if err != nil && !errors.Is(err, ErrNotFound) && !Repairable(err) {
+		if at, taken, err := l.find(ref.Commitment); err == nil {
+			places[i], found = at, found || !taken
+		} else if !errors.Is(err, ErrNotFound) {
 			return nil, err
 		}
-		found = found || err == nil
 	}
 	if !found {
 		return nil, nil
@@ -185,16 +211,18 @@ func (l *locator) placeOlder(h *chain.Header) ([]location, error) {
 	return places, nil
 }
 
-// find returns the last copy of a blob that was read, or ErrNotFound if the gap's segments have none.
-func (l *locator) find(c chain.Hash) (location, error) {
-	note, err := get(l.store.index, recordKey(c), decodeLayout, func() error { return ErrNotFound })
-	if err != nil {
-		return location{}, err
+// find returns a copy of a blob, if possible one that no layout has taken, or ErrNotFound if the gap's segments have none.
+func (l *locator) find(c chain.Hash) (at location, taken bool, err error) {
+	for _, taken := range []bool{false, true} {
+		n, err := get(l.store.index, recordKey(c, taken), decodeNote, func() error { return ErrNotFound })
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return location{}, false, err
+		}
+		if n.Gap == l.last { // A record that was noted only for an earlier gap will be pruned with that.
+			return n.At, taken, nil
+		}
 	}
-	if note.Blobs[0].Segment < l.floor { // It was noted for an earlier gap, and will be pruned with that.
-		return location{}, ErrNotFound
-	}
-	return note.Blobs[0], nil
+	return location{}, false, ErrNotFound
 }
 
 // reserve returns a place for a blob that is not on the disk, in a segment that does

@@ -135,7 +135,7 @@ func TestOlderBlocksOutliveTheIndex(t *testing.T) {
 		_, err := s.Blobs(height)
 		ok(t, err)
 	}
-	for _, height := range surveyed(t, s) { // Those two, and any skipped block that repeats a blob which is held.
+	for _, height := range surveyed(t, s) {
 		ok(t, s.Repair(c.blocks[height]))
 	}
 	for _, held := range []Span{{1, 40}, {100, 110}, {300, 320}} {
@@ -272,5 +272,41 @@ func TestAPowerCutCostsAKeeperWithGapsNoBlockThatItHeld(t *testing.T) {
 			}
 		}
 		ok(t, s.Close())
+	}
+}
+
+// A skipped block repeats the blobs x and y. The segments beside the gap have x, and only earlier ones have y.
+func TestARebuildTakesNoSkippedBlockForHeldAndHidesNoBlob(t *testing.T) {
+	for _, spoilt := range [][]uint64{nil, {31}, {31, 32}} {
+		c := newHistory(1)
+		x, y := c.blob(100), c.blob(100)
+		c.add(0, y)
+		for range 29 {
+			c.add(0, c.blob(3000), c.blob(3000))
+		}
+		c.add(0, x)
+		c.add(0, c.blob(100))
+		c.add(time.Minute, x, y)
+		c.add(0)
+		c.add(time.Minute, x)
+		fs := vfs.NewCrashableMem()
+		s := c.open(t, fs, smallKeeper)
+		c.commitTo(t, s, 32)
+		c.jump(t, s, 35)
+		ok(t, s.Close())
+		spoilEntries(t, c, fs, spoilt...)
+		ok(t, DiscardIndex(fs, testDir))
+		s, _ = c.rebuilt(t, fs, smallKeeper)
+
+		// With the entries from 31 on lost, nothing says which of the blocks 31 and 33 the record of x belongs to.
+		if damaged := surveyed(t, s); len(spoilt) < 2 && !slices.Equal(damaged, spoilt) {
+			t.Errorf("without the entries %v, the survey finds damage at %v", spoilt, damaged)
+		}
+		_, err := s.Blobs(31)
+		ok(t, err)
+		place, _, err := s.Copy(y.Commitment())
+		if _, errBlob := s.Blob(place.Height, place.Index); err != nil || errBlob != nil {
+			t.Errorf("without the entries %v, it looks for y in block %d: %v, %v", spoilt, place.Height, err, errBlob)
+		}
 	}
 }

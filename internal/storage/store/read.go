@@ -97,7 +97,7 @@ func (s *Store) Newest(c chain.Hash) (Placement, bool, error) {
 	return s.newest(commitmentTopic(c), func(ref chain.BlobRef) bool { return ref.Commitment == c })
 }
 
-// Copy is [Store.Newest] for a reader of the bytes. If their last block was skipped, an earlier one inside the window may be held.
+// Copy is [Store.Newest] for a reader of the bytes. If their last block is an older one that is not whole, an earlier one inside the window may be held.
 func (s *Store) Copy(c chain.Hash) (Placement, bool, error) {
 	return s.heldCopy(commitmentTopic(c), func(ref chain.BlobRef) bool { return ref.Commitment == c })
 }
@@ -109,7 +109,7 @@ func (s *Store) CopyIn(ns chain.Namespace, c chain.Hash) (Placement, bool, error
 
 func (s *Store) heldCopy(t topic, matches func(chain.BlobRef) bool) (Placement, bool, error) {
 	place, found, err := s.newest(t, matches)
-	if !found || s.FirstHeld(place.Height) == place.Height {
+	if !found || place.Height > s.Bounds().Older.High {
 		return place, found, err
 	}
 	held, err := read(s, func() (held []Placement, err error) {
@@ -117,15 +117,39 @@ func (s *Store) heldCopy(t topic, matches func(chain.BlobRef) bool) (Placement, 
 			if height < s.Bounds().Oldest() {
 				return false, nil
 			}
-			first, err := s.firstHeld(height)
-			if err == nil && first == height {
-				held, err = s.placements(height, matches)
+			if first, err := s.firstHeld(height); err != nil || first > height {
+				return err == nil, err
 			}
-			return len(held) == 0, err
+			copies, err := s.placements(height, matches)
+			if err != nil || len(copies) == 0 {
+				return err == nil, err
+			}
+			last := copies[len(copies)-1]
+			missing, err := s.awaitsRepair(last)
+			if !missing || len(held) == 0 {
+				held = []Placement{last}
+			}
+			return missing, err
 		})
 		return held, err
 	})
 	return append(held, place)[0], err == nil, err
+}
+
+// awaitsRepair reports whether a blob's block is on record as damaged, and the blob itself cannot be read.
+func (s *Store) awaitsRepair(p Placement) (bool, error) {
+	damage, err := s.recordedDamage(Span{p.Height, p.Height})
+	if len(damage) == 0 {
+		return false, err
+	}
+	h, at, err := s.locate(p.Height, p.Index)
+	if err == nil {
+		_, err = s.blob(h, p.Index, at)
+	}
+	if Repairable(err) || errors.Is(err, ErrPruned) {
+		return true, nil
+	}
+	return false, err
 }
 
 // NewestIn is [Store.Newest] within one namespace.
