@@ -65,7 +65,7 @@ func (s *Syncer) requestBlocks() {
 	}
 }
 
-func (s *Syncer) mayHoldNext(p *peer) bool { return p.pruned <= s.tip }
+func (s *Syncer) mayHoldNext(p *peer) bool { return p.pruned.forBlocks <= s.tip }
 
 // lowestGap returns the first run of heights within bounds that no span covers.
 func lowestGap(spans []span, bounds span) span {

@@ -107,7 +107,7 @@ func TestARebaseWaitsAWhileForAPeerThatMayHaveKeptTheBlocks(t *testing.T) {
 		"one that has just denied it":    {peer{claim: 10, struckAt: time.Unix(1e9, 0).Add(-timing.FirstBench)}, false},
 		"one that denied it a while ago": {peer{struckAt: time.Unix(1e9, 0).Add(-timing.FirstBench - instant)}, true},
 		"one that is benched":            {peer{claim: 100, benchedUntil: time.Unix(2e9, 0)}, false},
-		"one that has pruned it":         {peer{claim: 100, pruned: 11}, false},
+		"one that has pruned it":         {peer{claim: 100, pruned: expiry{forBlocks: 11}}, false},
 	} {
 		s := prunedScript(t)
 		b := s.peer("b", 0)

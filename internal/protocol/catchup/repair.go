@@ -84,7 +84,7 @@ func (s *Syncer) requestRepairs() {
 			return
 		}
 		r := s.repairs[i]
-		holders := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return p.pruned >= r.last })
+		holders := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return p.pruned.forRepair >= r.last })
 		for _, p := range s.Chooser.forRepair(holders, r) {
 			s.send(p, forRepair, r.portion(p, fitting(s.pipeline.blockBytes, maxBlocks)), timing.SyncTimeout)
 		}
@@ -99,7 +99,7 @@ func (s *Syncer) requestRepairs() {
 // After a miss it starts a half, a quarter, three quarters and so on of the way through the
 // run, so that blocks which nobody has do not hide the ones behind them.
 func (r repair) portion(p *peer, limit uint64) span {
-	first := max(r.first, p.pruned+1)
+	first := max(r.first, p.pruned.forRepair+1)
 	skipped, _ := bits.Mul64(r.last-first+1, bits.Reverse64(uint64(r.misses)))
 	return span{first + skipped, min(r.last, first+skipped+limit-1)}
 }
@@ -116,7 +116,7 @@ func (l repairs) needOthers(peers []*peer) bool {
 	}
 	var expired uint64
 	for _, p := range peers {
-		expired = max(expired, p.pruned)
+		expired = max(expired, p.pruned.forRepair)
 	}
 	return slices.ContainsFunc(l, func(r repair) bool { return r.first <= expired || r.misses >= manyMisses })
 }
@@ -180,5 +180,5 @@ func prunedEverywhere(peers []*peer) uint64 {
 	if len(peers) == 0 {
 		return 0
 	}
-	return slices.MinFunc(peers, func(a, b *peer) int { return cmp.Compare(a.pruned, b.pruned) }).pruned
+	return slices.MinFunc(peers, func(a, b *peer) int { return cmp.Compare(a.pruned.forRepair, b.pruned.forRepair) }).pruned.forRepair
 }
