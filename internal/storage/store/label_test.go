@@ -116,7 +116,9 @@ func TestAStoreWithoutABlockBelongsToNoChain(t *testing.T) {
 	s = c.open(t, fs, Options{})
 	c.commitTo(t, s, 5)
 	ok(t, s.Close())
-	c.agrees(t, c.open(t, fs, Options{}))
+	s = c.open(t, fs, Options{})
+	c.agrees(t, s)
+	ok(t, s.Close()) // An open index deletes files in the background.
 	refuses(t, fs, otherGenesis(), smallArchive, ErrOtherChain)
 }
 
