@@ -306,33 +306,8 @@ func TestNoBlockThatWasGivenUpIsServedOrWaitedFor(t *testing.T) {
 // blocks that the follower had. Without the blocks that are given up, nothing shows the others that they may jump too.
 func TestBlocksCanBeGivenUpAfterSomeValidatorsHaveJumped(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, harness.Size(4, 1), withRetention(8*time.Second))
-	n.ExpectEvidence()
+	n, damaged, lost := jumpBeforeALostBlock(t)
 	follower, jumped, left := n.Followers[0], n.Validators[:2], n.Validators[2:]
-	backups := map[*devnet.Process]string{}
-	n.Kill(n.Validators...)
-	for _, p := range n.Validators {
-		backups[p] = t.TempDir()
-		n.Must(p.Snapshot(backups[p]))
-	}
-	n.Start(n.Validators...)
-	backedUp := n.Status(follower).Height
-	n.WaitStatus(follower, "has left the backups behind", func(s client.Status) bool { return s.EarliestHeight > backedUp+30 })
-	damaged := n.Post(follower, "a", harness.RandomBytes(99_999))[0].Height
-	n.WaitStatus(follower, "goes on", func(s client.Status) bool { return s.Height > damaged+2 })
-	lost := n.Status(follower).Height + 20 // It goes on until it is killed.
-	n.Kill(n.All...)
-	for p, backup := range backups {
-		n.Must(p.Restore(backup))
-	}
-	for _, path := range filesOf(n, follower, segments) {
-		n.Must(os.Truncate(path, 0))
-	}
-	n.Start(follower, jumped[0], jumped[1])
-	for _, p := range jumped {
-		n.WaitStatus(p, "has jumped", func(s client.Status) bool { return s.Height == damaged-1 })
-	}
-
 	n.Kill(follower, jumped[0], jumped[1])
 	n.Must(os.RemoveAll(follower.Dir.Store()))
 	for _, p := range n.All {
@@ -344,4 +319,56 @@ func TestBlocksCanBeGivenUpAfterSomeValidatorsHaveJumped(t *testing.T) {
 	}
 	n.Start(n.All...)
 	recoverUntil(t, n, damaged+3)
+}
+
+// No store is copied, so two validators and the follower jump by the operator's word alone.
+func TestANodeWithAnEmptyDiskJoinsAfterBlocksWereGivenUp(t *testing.T) {
+	t.Parallel()
+	n, damaged, lost := jumpBeforeALostBlock(t)
+	follower, jumped := n.Followers[0], n.Validators[:2]
+	earliest := n.Status(jumped[0]).EarliestHeight
+	n.Kill(follower, jumped[0], jumped[1])
+	n.Must(os.RemoveAll(follower.Dir.Store()))
+	last, err := harness.Barge(t, "last-block", "--home", string(jumped[0].Dir))
+	n.Must(err)
+	for _, p := range n.All {
+		n.Must(os.WriteFile(p.Dir.Path("chosen.json"), []byte(last), 0o600))
+		n.Configure(p, func(c *home.Config) {
+			c.Fork = home.Fork{SettledThrough: lost, ChosenBlock: "chosen.json", EarliestHeight: earliest}
+		})
+	}
+	n.Start(n.All...)
+	recoverUntil(t, n, damaged+3)
+}
+
+// jumpBeforeALostBlock restores the validators from backups that are older than the window. The first two
+// then run, and have fetched the follower's blocks up to one that is damaged. No node has a block above lost.
+func jumpBeforeALostBlock(t *testing.T) (n *harness.Network, damaged, lost uint64) {
+	n = harness.Start(t, harness.Size(4, 1), withRetention(8*time.Second))
+	n.ExpectEvidence()
+	follower, jumped := n.Followers[0], n.Validators[:2]
+	backups := map[*devnet.Process]string{}
+	n.Kill(n.Validators...)
+	for _, p := range n.Validators {
+		backups[p] = t.TempDir()
+		n.Must(p.Snapshot(backups[p]))
+	}
+	n.Start(n.Validators...)
+	backedUp := n.Status(follower).Height
+	n.WaitStatus(follower, "has left the backups behind", func(s client.Status) bool { return s.EarliestHeight > backedUp+30 })
+	damaged = n.Post(follower, "a", harness.RandomBytes(99_999))[0].Height
+	n.WaitStatus(follower, "goes on", func(s client.Status) bool { return s.Height > damaged+2 })
+	lost = n.Status(follower).Height + 20 // It goes on until it is killed.
+	n.Kill(n.All...)
+	for p, backup := range backups {
+		n.Must(p.Restore(backup))
+	}
+	for _, path := range filesOf(n, follower, segments) {
+		n.Must(os.Truncate(path, 0))
+	}
+	n.Start(follower, jumped[0], jumped[1])
+	for _, p := range jumped {
+		n.WaitStatus(p, "has jumped", func(s client.Status) bool { return s.Height == damaged-1 })
+	}
+	return n, damaged, lost
 }

@@ -209,4 +209,5 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [246](a-client-posted-to-its-archives.md) | A client posted to its archives, and sent them its token | fixed |
 | [247](two-like-registry-changes-became-one.md) | Two like changes to the registry both succeeded, and one was lost | fixed |
 | [248](a-stalled-nodes-refusals-were-not-counted.md) | In an outage a token holder's 503s were missing from the metric of posts | fixed |
+| [249](no-new-node-could-join-after-blocks-were-given-up.md) | After blocks were given up, no node with an empty disk could join | fixed |
 | [255](a-keeper-asked-its-archive-for-no-repair.md) | After a jump, a keeper asked its archive for no repair | fixed |

@@ -11,4 +11,4 @@
 
 **Fix.** The procedure now has such a node get a copy of the store that has the most blocks. A tester who followed that step found that it picked the damaged follower's, so the store of a node that cannot supply its blocks is moved away first. The test follows both steps, and halts without the copy. The node is unchanged: if it jumped without that proof, a liar could make it skip blocks that have not expired.
 
-**Cost.** The operator copies a store, of up to a window's blobs, to each such node.
+**Cost.** The operator copies a store, of up to a window's blobs, to each such node. Since [bug 249](no-new-node-could-join-after-blocks-were-given-up.md) a setting replaces that copy.

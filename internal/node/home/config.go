@@ -77,6 +77,9 @@ type Fork struct {
 	// ChosenBlock lets a node tell which blocks from before the order are kept; there is no gain to measure. It is off because
 	// only a fork gives it a value. Set it with SettledThrough, as the runbook says. See journal/forks.md.
 	ChosenBlock string `toml:"chosen_block,omitempty" comment:"A file with the last block that is kept, relative to the home."`
+	// EarliestHeight lets a node join a chain that has given up the blocks which proved the older ones expired; there is no gain to measure.
+	// It is off because it makes the node skip blocks without that proof. Set it only as the runbook says. See journal/forks.md.
+	EarliestHeight uint64 `toml:"earliest_height,omitempty" comment:"After blocks were given up: the first block that the node with the chosen block had."`
 }
 
 // Log configures what goes to standard error.
@@ -168,6 +171,9 @@ func (c Config) Validate() error {
 	}
 	if c.API.ReadsPerSecond < 0 {
 		problems = append(problems, errors.New("api.reads_per_second is negative: use 0 for no limit"))
+	}
+	if c.Fork.EarliestHeight > 0 && c.Fork.ChosenBlock == "" {
+		problems = append(problems, errors.New("fork.earliest_height needs fork.chosen_block: set both, as the runbook says"))
 	}
 	if c.Storage.Keep.Duration < 0 {
 		problems = append(problems, errors.New("storage.keep is negative: use a duration such as \"720h\""))

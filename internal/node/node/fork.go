@@ -66,6 +66,9 @@ func readChosen(h *home.Home) (chosen chain.Certified, err error) {
 	if err != nil {
 		return chosen, fmt.Errorf("fork.chosen_block: %s is not a committed block of this chain: %w", path, err)
 	}
+	if earliest, last := h.Config.Fork.EarliestHeight, chosen.Header().Height; earliest > last {
+		return chosen, fmt.Errorf("fork.earliest_height is %d, above the chosen block %d: use the earliest_height of the node that has that block", earliest, last)
+	}
 	return chosen, nil
 }
 

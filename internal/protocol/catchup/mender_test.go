@@ -42,7 +42,7 @@ func newMending(t *testing.T, picture string) (*Mender, *hosttest.Host, []chain.
 		}
 	}
 	env.Store = s
-	return NewMender(env, New(tiny.Genesis, false, 0)), host, blocks
+	return NewMender(env, New(tiny.Genesis, false, 0, 0)), host, blocks
 }
 
 func wantListed(t *testing.T, s *Syncer, want ...span) {
@@ -97,7 +97,7 @@ func TestAServerThatCannotReadABlockRepairsIt(t *testing.T) {
 }
 
 func TestEachDamagedBlockIsCountedOnceAndReadersCanListOnlySoMany(t *testing.T) {
-	s := New(tiny.Genesis, false, 0)
+	s := New(tiny.Genesis, false, 0, 0)
 	s.Repair(0)
 	s.RepairRun(3, 6)
 	s.Repair(4)

@@ -176,3 +176,15 @@ func TestARebaseGoesOnAfterACommitIsTraced(t *testing.T) {
 	w.Trace(new(old().blocks[oldTip-1].Proof()))
 	w.reach(oldTip, 5*time.Second)
 }
+
+// The peer has only the blocks from 50 on, and no tip proves that any has expired.
+func TestTheOperatorsWordLetsANodeSkipNoLaterBlock(t *testing.T) {
+	h := newHistory(60, time.Hour, 1, 100)
+	for earliest, want := range map[uint64]uint64{0: 0, 49: 0, 50: 60, 55: 60} {
+		w := newWorld(t, h, &server{name: "peer", archive: true, first: 50})
+		w.Syncer.rebase.earliest = earliest
+		if w.run(20 * time.Second); w.anchor.Height != want {
+			t.Errorf("told that %d is the earliest, it is at %d", earliest, w.anchor.Height)
+		}
+	}
+}

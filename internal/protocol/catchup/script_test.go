@@ -28,7 +28,7 @@ var tiny = newHistory(100, time.Hour, 1, 10)
 
 func newScript(t *testing.T, h *history) *script {
 	return &script{
-		Syncer: New(h.Genesis, false, 0), t: t, history: h, now: time.Unix(1e9, 0), anchor: h.Anchor(),
+		Syncer: New(h.Genesis, false, 0, 0), t: t, history: h, now: time.Unix(1e9, 0), anchor: h.Anchor(),
 		servers: map[chain.PublicKey]*server{}, open: map[string]Request{},
 	}
 }

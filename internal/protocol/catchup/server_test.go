@@ -48,7 +48,7 @@ type serving struct {
 
 func newServing(t *testing.T, self chain.PublicKey) serving {
 	env, host := hosttest.New(t, tiny.Network, self, tiny.blocks[:3]...)
-	table, syncer := peers.NewTable(env), New(tiny.Genesis, false, 0)
+	table, syncer := peers.NewTable(env), New(tiny.Genesis, false, 0, 0)
 	heights := pending.New(env, syncer, forks.NewGuard(env, table, 0))
 	heights.Restore()
 	return serving{NewServer(env, heights, table, syncer, func(key chain.PublicKey) bool { return key == chain.PublicKey{1} }), host, table}
@@ -153,7 +153,7 @@ func TestABlockThatIsHeldAndCannotBeServedIsRepaired(t *testing.T) {
 		{wire.SyncRequest{From: 5, Count: 1, HeadersOnly: true}, wire.SyncReply{}, 0},
 		{wire.SyncRequest{From: 5, Count: 1}, wire.SyncReply{Blocks: make([]wire.Block, 1)}, 0},
 	} {
-		s := Server{syncer: New(tiny.Genesis, false, 0)}
+		s := Server{syncer: New(tiny.Genesis, false, 0, 0)}
 		if s.repairUnserved(held, &c.request, &c.reply); s.syncer.Progress().Repairs != c.repairs {
 			t.Errorf("%+v: wrong", c)
 		}

@@ -152,7 +152,7 @@ const tick = 10 * time.Millisecond
 
 func newWorld(t *testing.T, h *history, servers ...*server) *world {
 	w := &world{
-		Syncer: New(h.Genesis, false, 0), t: t, history: h,
+		Syncer: New(h.Genesis, false, 0, 0), t: t, history: h,
 		clock: time.Unix(1e9, 0), anchor: h.Anchor(), backfilled: map[uint64]bool{}, held: map[uint64]bool{},
 	}
 	for _, s := range servers {
@@ -329,7 +329,7 @@ func (w *world) rebase(edge *chain.Header) {
 		}
 	}
 	newest := w.history.blocks[len(w.history.blocks)-1].Header()
-	if edge.Height <= w.anchor.Height || !w.history.Expired(edge.Anchor(), newest.Anchor()) {
+	if edge.Height <= w.anchor.Height || edge.Height > w.Syncer.rebase.earliest && !w.history.Expired(edge.Anchor(), newest.Anchor()) {
 		w.t.Fatalf("rebased from %d on %d, inside the window", w.anchor.Height, edge.Height)
 	}
 	w.anchor, w.rebases, w.held[edge.Height] = edge.Anchor(), append(w.rebases, edge.Height), true

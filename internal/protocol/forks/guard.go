@@ -17,6 +17,8 @@ import (
 type Order struct {
 	Settled uint64          // the highest height of the abandoned branch, which names the order's [chain.Era]
 	Chosen  chain.Certified // the last commit that is kept, or zero
+	// Earliest is the first block of the store that has Chosen, if the tip that proved the others expired is given up.
+	Earliest uint64
 }
 
 // Guard stops a replica that sees a fork, and shows peers the commits by which they can see one.
