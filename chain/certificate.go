@@ -24,9 +24,9 @@ func (c *Certificate) Votes() []Statement {
 	return votes
 }
 
-// Overrules reports whether c was made under an order that came after another certificate, and covers its height.
+// Overrules reports whether c was made under an order that came after another certificate.
 func (c *Certificate) Overrules(other *Certificate) bool {
-	return other != nil && c.Era.Overrules(other.Era, other.Height)
+	return other != nil && c.Era > other.Era
 }
 
 // Append adds c's encoding to b:

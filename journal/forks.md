@@ -63,7 +63,7 @@ The order's height is now [part of what is signed](../docs/protocol.md#eras).
 | The era is in the claim, and not in the header | Votes for nil and opens have no header, and they were replayed too |
 | It is carried, and not implied | A client or a new follower verifies every block with the genesis alone |
 | Era 0 signs the old bytes | A chain that never forks pays nothing, and its verifiers need no change |
-| It ends one height above the abandoned branch | Nothing above needs telling apart. If the longer branch is kept nothing changes, and a node that joins later can vote without the order |
+| It lasts until the next order | It first ended one above the abandoned branch, so that a validator that joined later needed no order. But that height was [the operator's guess](bugs/blocks-above-the-settled-height-came-back.md) |
 | No node learns an era from a peer | Only the operator gives up signatures. A commit of a later era is believed, as a quorum signed it, and the status names the missing order |
 | Locks do not cross an order | A lock would need its polka of the old era, which is what a liar replays. The operator stops every node and names the last block instead |
-| The order names the last block that is kept | Kept and abandoned blocks are both of the old era |
+| The order names the last block that is kept | Kept and abandoned blocks are both of the old era. An order without one is refused |

@@ -64,6 +64,24 @@ func TestARestoredQuorumCatchesUpFromAFollowerAndDoesNotFork(t *testing.T) {
 	n.Check([]chain.Receipt{saved}, n.All...)
 }
 
+// giveOrder has some nodes keep the highest last block of the holders, which are stopped.
+func giveOrder(t *testing.T, n *harness.Network, settled uint64, holders, to devnet.Fleet) {
+	var last client.Block
+	for _, p := range holders {
+		out, err := harness.Barge(t, "last-block", "--home", string(p.Dir))
+		var block client.Block
+		if n.Must(errors.Join(err, json.Unmarshal([]byte(out), &block))); block.Height > last.Height {
+			last = block
+		}
+	}
+	text, err := json.Marshal(last)
+	n.Must(err)
+	for _, p := range to {
+		n.Must(os.WriteFile(p.Dir.Path("chosen.json"), text, 0o600))
+		n.Configure(p, func(c *home.Config) { c.Fork = home.Fork{SettledThrough: settled, ChosenBlock: "chosen.json"} })
+	}
+}
+
 func expectExitForAFork(t *testing.T, p *devnet.Process) {
 	t.Helper()
 	select {
@@ -106,9 +124,7 @@ func TestAForkStopsEveryNodeUntilTheOperatorChoosesABranch(t *testing.T) {
 
 	// The new branch is kept. v003 is overlooked at first, and must not stop the others again.
 	n.Must(os.RemoveAll(follower.Dir.Store()))
-	for _, p := range n.All {
-		n.Configure(p, func(c *home.Config) { c.Fork.SettledThrough = abandoned })
-	}
+	giveOrder(t, n, abandoned, restored, n.All)
 	n.Start(harness.Without(n.All, n.Validators[3])...)
 	n.WaitReady(harness.Without(n.All, n.Validators[3])...)
 	n.Must(n.Validators[3].Start())
@@ -130,16 +146,9 @@ func TestANodeWithAnotherBlockThanTheNamedOneDoesNotStart(t *testing.T) {
 	n.Kill(follower)
 	n.Start(restored...)
 	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > abandoned+2 })
-	block, err := harness.Client(restored[0]).Block(t.Context(), abandoned)
-	n.Must(err)
 	saved := n.Post(restored[0], "a", harness.RandomBytes(999))
 	n.Kill(restored...)
-	text, err := json.Marshal(block)
-	n.Must(err)
-	for _, p := range n.All {
-		n.Must(os.WriteFile(p.Dir.Path("chosen.json"), text, 0o600))
-		n.Configure(p, func(c *home.Config) { c.Fork = home.Fork{SettledThrough: 1000, ChosenBlock: "chosen.json"} })
-	}
+	giveOrder(t, n, 1000, restored, n.All)
 	n.Must(follower.Start())
 	expectExitForAFork(t, follower)
 
@@ -201,9 +210,7 @@ func TestTheOperatorCanChooseTheShorterBranch(t *testing.T) {
 	abandoned := n.Status(restored[0]).Height + 2 // The others may have had more.
 	n.Kill(restored[0])
 
-	for _, p := range n.All {
-		n.Configure(p, func(c *home.Config) { c.Fork.SettledThrough = abandoned })
-	}
+	giveOrder(t, n, abandoned, devnet.Fleet{n.Validators[3], n.Followers[0]}, n.All)
 	for _, p := range restored {
 		n.Must(os.RemoveAll(p.Dir.Store()))
 	}
@@ -245,9 +252,7 @@ func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 
 	n.Kill(n.All...)
 	n.Must(os.RemoveAll(follower.Dir.Store()))
-	for _, p := range n.All {
-		n.Configure(p, func(c *home.Config) { c.Fork.SettledThrough = lost })
-	}
+	giveOrder(t, n, lost, n.Validators, n.All)
 	n.Start(n.All...)
 	recoverUntil(t, n, lost+3)
 }
@@ -270,21 +275,10 @@ func TestNoBlockThatWasGivenUpIsServedOrWaitedFor(t *testing.T) {
 	n.WaitBlocks(5, holder)
 	lost := n.Post(holder, "a", harness.RandomBytes(999))[0]
 	n.Kill(harness.Without(n.All, stranger)...)
-	var last client.Block
 	for p, backup := range backups {
 		n.Must(p.Restore(backup))
-		out, err := harness.Barge(t, "last-block", "--home", string(p.Dir))
-		var block client.Block
-		if n.Must(errors.Join(err, json.Unmarshal([]byte(out), &block))); block.Height > last.Height {
-			last = block
-		}
 	}
-	text, err := json.Marshal(last)
-	n.Must(err)
-	for _, p := range harness.Without(n.All, stranger) {
-		n.Must(os.WriteFile(p.Dir.Path("chosen.json"), text, 0o600))
-		n.Configure(p, func(c *home.Config) { c.Fork = home.Fork{SettledThrough: 100_000, ChosenBlock: "chosen.json"} })
-	}
+	giveOrder(t, n, kept[0].Height+2, n.Validators, harness.Without(n.All, stranger)) // The operator knows of no lost block.
 
 	n.Start(holder)
 	for _, path := range []string{"/v1/blobs/" + lost.Commitment.String(), fmt.Sprint("/v1/blocks/", lost.Height)} {
@@ -310,9 +304,7 @@ func TestBlocksCanBeGivenUpAfterSomeValidatorsHaveJumped(t *testing.T) {
 	follower, jumped, left := n.Followers[0], n.Validators[:2], n.Validators[2:]
 	n.Kill(follower, jumped[0], jumped[1])
 	n.Must(os.RemoveAll(follower.Dir.Store()))
-	for _, p := range n.All {
-		n.Configure(p, func(c *home.Config) { c.Fork.SettledThrough = lost })
-	}
+	giveOrder(t, n, lost, jumped, n.All)
 	for _, p := range left {
 		n.Must(os.RemoveAll(p.Dir.Store()))
 		n.Must(os.CopyFS(p.Dir.Store(), os.DirFS(jumped[0].Dir.Store())))

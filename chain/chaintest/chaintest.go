@@ -76,7 +76,7 @@ func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain
 
 // Certificate has just enough validators, from the first on, vote for h.
 func (n *Network) Certificate(h *chain.Header, round int, step chain.Step) *chain.Certificate {
-	c := &chain.Certificate{Position: chain.Position{Height: h.Height, Round: round, Step: step}, Era: n.Era.At(h.Height), Digest: h.Hash()}
+	c := &chain.Certificate{Position: chain.Position{Height: h.Height, Round: round, Step: step}, Era: n.Era, Digest: h.Hash()}
 	for i, power := 0, uint64(0); !n.IsQuorum(power); i++ {
 		power += n.Validators[i].Power
 		c.Signers.Add(i)

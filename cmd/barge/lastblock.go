@@ -42,7 +42,7 @@ certificate. An order that settles a fork names the last block to keep that way.
 			defer func() { err = errors.Join(err, s.Close()) }()
 			last, err := s.LastCommit()
 			if last == nil {
-				return cmp.Or(err, errors.New("this node has no block"))
+				return cmp.Or(err, errors.New(`this node has no block: if no node has one, set fork.chosen_block = "genesis.json"`))
 			}
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(client.NewBlock(h.Genesis, *last))
 		},

@@ -44,12 +44,16 @@ it gives up are saved in data/abandoned. Set fork.settled_through first.`,
 				return err
 			}
 			defer func() { err = errors.Join(err, s.Close()) }()
+			last, err := s.LastCommit()
+			if err != nil {
+				return err
+			}
 			held, saved := s.Bounds(), filepath.Join(dir.Data(), "abandoned")
 			switch _, rebuilding := s.Rebuilding(); {
 			case rebuilding:
 				return fmt.Errorf("%w: start the node with no peer in reach, and let it finish", store.ErrRebuilding)
-			case held.Tip.Height > h.Config.Fork.SettledThrough:
-				return fmt.Errorf("this node has block %d, and fork.settled_through is %d: only an abandoned branch may be given up", held.Tip.Height, h.Config.Fork.SettledThrough)
+			case last == nil || last.Certificate.Era >= chain.Era(h.Config.Fork.SettledThrough):
+				return fmt.Errorf("block %d of this node is not from before the order fork.settled_through = %d: only an abandoned branch may be given up", held.Tip.Height, h.Config.Fork.SettledThrough)
 			case height < held.Kept || height > held.Tip.Height:
 				return fmt.Errorf("this node holds the blocks from %d to %d: choose one of those, or move its store away", held.Kept, held.Tip.Height)
 			}

@@ -15,4 +15,4 @@ If their settings were put back too, they stop and name the order. If nobody who
 A first fix counted every recalled statement until the validator's first lock under the order. It missed a backup from after that lock, and let a liar keep a validator out before it.
 
 **Cost.** The protocol is `/barge/3` and the store's format 6, and older ones are refused. So is an older signing log that was ever rewritten. A statement or certificate under an order is 8 bytes longer, and a verifier in another language must know `era` to check such a block.
-Validators must agree on the order's height to vote together, and an order drops the locks of the heights that it covers, so all nodes must be stopped for it.
+Validators must agree on the order's height to vote together, and an order drops their locks, so all nodes must be stopped for it.

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -43,6 +45,7 @@ func forked(t *testing.T, original, other uint64) *mesh {
 // keepTheOriginal follows the runbook, with some of the validators of the abandoned branch.
 func (w *mesh) keepTheOriginal(abandoned uint64, ids ...int) {
 	w.settled = abandoned
+	w.nameTheLastBlockOf(3)
 	for _, id := range ids {
 		w.must(w.machines[id].disk.RemoveAll("store"))
 	}
@@ -74,12 +77,6 @@ func TestANamedBlockKeepsNoRecordOfTheAbandonedBranch(t *testing.T) {
 		for other := original; other < original+3; other++ {
 			t.Run(fmt.Sprint(original, " against ", other), func(t *testing.T) {
 				w := forked(t, original, other)
-				w.start(3)
-				proof, err := w.machines[3].store.Proof(original)
-				w.must(err)
-				w.stop(3)
-				w.chosen, err = w.CertifyCommit(proof)
-				w.must(err)
 				w.keepTheOriginal(other, 0, 1, 2)
 			})
 		}
@@ -126,6 +123,7 @@ func TestTheChainGoesOnOnceLostBlocksAreGivenUp(t *testing.T) {
 		w.settled = max(w.settled, w.machines[id].Status().Floor)
 		w.stop(id)
 	}
+	w.nameTheLastBlockOf(0, 1, 2, 3)
 	w.recoverUntil(w.settled+4, 0, 1, 2, 3)
 }
 
@@ -141,6 +139,7 @@ func givenUp(t *testing.T) (*mesh, *wire.Quorum) {
 		w.machines[id].disk = backup
 	}
 	w.settled = 40
+	w.nameTheLastBlockOf(0, 1, 2, 3)
 	return w, &wire.Quorum{Proof: last}
 }
 
@@ -160,15 +159,18 @@ func TestACertificateOfTheAbandonedBranchDoesNotHaltTheChosenOne(t *testing.T) {
 	w.await("the chain goes on", func() bool { return w.tip(0) > 12 })
 }
 
-// nameTheLastBlockOf sets fork.chosen_block from the store of a stopped validator.
-func (w *mesh) nameTheLastBlockOf(id int) {
-	s, err := store.Open(w.machines[id].disk, "store", w.Genesis, store.Options{})
-	w.must(err)
-	defer s.Close()
-	last, err := s.LastCommit()
-	w.must(err)
-	w.chosen, err = w.CertifyCommit(*last)
-	w.must(err)
+// nameTheLastBlockOf sets fork.chosen_block to the highest block of some stopped validators, or to the genesis.
+func (w *mesh) nameTheLastBlockOf(ids ...int) {
+	w.chosen = chain.Certified{}
+	for _, id := range ids {
+		s, err := store.Open(w.machines[id].disk, "store", w.Genesis, store.Options{})
+		w.must(err)
+		last, err := s.LastCommit()
+		if w.must(errors.Join(err, s.Close())); last != nil && (w.chosen.IsZero() || last.Header.Height > w.chosen.Header().Height) {
+			w.chosen, err = w.CertifyCommit(*last)
+			w.must(err)
+		}
+	}
 }
 
 func TestACertificateOfTheAbandonedBranchDelaysNoFirstBlock(t *testing.T) {
@@ -200,8 +202,10 @@ func TestAnOldDiskIsNoticedBelowASettledHeight(t *testing.T) {
 func TestAStartBeforeTheStoreIsMovedDoesNotUseTheOrderUp(t *testing.T) {
 	w := forked(t, 6, 12)
 	w.settled = 12
+	w.start(0, 1, 2) // The order names the genesis as yet, or they would stop at once.
+	w.connect(0, 1, 2)
+	w.run(5 * time.Second)
 	for id := range 3 {
-		w.start(id)
 		w.stop(id)
 	}
 	w.keepTheOriginal(12, 0, 1, 2)
@@ -230,13 +234,14 @@ func TestAValidatorWhoseStoreIsOlderThanItsRecordNamesTheHeightToGiveUp(t *testi
 	for id := range 4 {
 		w.stop(id)
 	}
+	w.nameTheLastBlockOf(0, 1, 2, 3)
 	w.recoverUntil(w.settled+4, 0, 1, 2, 3)
 }
 
 // Their votes for a lost block have set the floors. Only as many validators are recovered as the chain needs.
 func TestAFloorOfTheAbandonedBranchKeepsNoValidatorOut(t *testing.T) {
 	w, abandoned := givenUp(t)
-	w.settled = 0
+	w.settled, w.chosen = 0, chain.Certified{}
 	w.start(0, 1, 2, 3)
 	w.connect(0, 1, 2, 3)
 	for id := range 4 {
@@ -248,6 +253,7 @@ func TestAFloorOfTheAbandonedBranchKeepsNoValidatorOut(t *testing.T) {
 		w.stop(id)
 	}
 	w.settled = 40
+	w.nameTheLastBlockOf(0, 1, 2, 3)
 	w.start(3)
 	w.recoverUntil(6, 0, 1, 2)
 	w.connect(0, 1, 2, 3)
@@ -274,23 +280,17 @@ func TestAnOrderToDisownIsSpentWithTheFirstLock(t *testing.T) {
 		w.stop(id)
 	}
 	w.settled++
+	w.nameTheLastBlockOf(0, 1, 2, 3)
 	w.recoverUntil(6, 0, 1, 2, 3)
 }
 
-// leftBehind has the fourth validator keep blocks 4 to 6 of a branch that is abandoned through 1,000, while the others go on.
-func leftBehind(t *testing.T) *mesh {
-	w := forked(t, 6, 12)
-	w.settled = 1000
-	w.start(0, 1, 2, 3)
+func TestANodeThatIsLeftOnTheAbandonedBranchSaysSo(t *testing.T) {
+	w := toldOfTheChosen(t)
 	w.connect(0, 1, 2, 3)
 	w.run(15 * time.Second)
-	return w
-}
-
-func TestANodeThatIsLeftOnTheAbandonedBranchSaysSo(t *testing.T) {
-	for id, n := range leftBehind(t).machines {
-		if reason := n.Status().Reason; strings.Contains(reason, "does not follow this node's block") != (id == 3) {
-			t.Errorf("validator %d says: %s", id, reason)
+	for id, n := range w.machines {
+		if errors.As(n.err, new(*forks.Evidence)) != (id == 3) {
+			t.Errorf("validator %d says: %v", id, n.err)
 		}
 	}
 }
@@ -308,16 +308,11 @@ func TestANodeThatIsLeftOnTheAbandonedBranchStopsAtOnce(t *testing.T) {
 	w.await("it votes on the chosen branch", func() bool { return w.tip(3) > 20 && w.machines[3].Status().Voting })
 }
 
-// toldOfTheChosen starts the validators of [leftBehind], with no sessions, under an order that names block 10 of the chosen branch.
+// toldOfTheChosen starts all four, with no sessions, under an order that keeps block 12 of the others. The fourth has blocks 4 to 6 of the abandoned branch.
 func toldOfTheChosen(t *testing.T) *mesh {
 	w := forked(t, 6, 12)
-	w.start(0)
-	proof, err := w.machines[0].store.Proof(10)
-	w.must(err)
-	w.stop(0)
 	w.settled = 1000
-	w.chosen, err = w.CertifyCommit(proof)
-	w.must(err)
+	w.nameTheLastBlockOf(0)
 	w.start(0, 1, 2, 3)
 	return w
 }
@@ -359,6 +354,7 @@ func putBackAgain(t *testing.T, afterTheOrder bool) {
 		w.stop(id)
 	}
 	w.settled++
+	w.nameTheLastBlockOf(0, 1, 2, 3)
 	w.recoverUntil(tip+3, 0, 1, 2, 3)
 }
 

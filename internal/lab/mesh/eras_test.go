@@ -70,7 +70,7 @@ func TestAQuorumThatIsPutBackWithoutTheOrderStops(t *testing.T) {
 	w.stop(3)
 	w.must(vfs.CopyAcrossFS(w.machines[3].disk, "signing.log", backups[3], "signing.log"))
 	w.restore(3, backups[3])
-	w.settled = 0
+	w.settled, w.chosen = 0, chain.Certified{}
 	for id := range 3 {
 		w.restore(id, backups[id])
 	}
@@ -123,7 +123,6 @@ func TestNoBlockIsMadeBelowTheNamedOne(t *testing.T) {
 	w.await("the chain goes on", func() bool { return min(w.tip(0), w.tip(3)) > 15 })
 }
 
-// The order names no block, so the certificate is believed at first.
 func TestANodeStopsWaitingForAnAbandonedCertificateAtTheFirstBlockOfTheEra(t *testing.T) {
 	w, abandoned := givenUp(t)
 	w.start(0, 1, 2, 3)
@@ -157,4 +156,105 @@ func TestANodeThatRebuildsItsIndexStandsByChosenBlocksOnly(t *testing.T) {
 			t.Errorf("if the branch of validator %d is chosen, it says at height %d: %s", chosen, w.tip(3), n.Status().Reason)
 		}
 	}
+}
+
+// A liar sends the abandoned branch's streams again, before each height is decided anew.
+func TestReplayedStreamsOfTheAbandonedBranchCostNoRound(t *testing.T) {
+	rounds := func(replay bool) (sum int) {
+		w := running(t)
+		backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
+		old := map[uint64][]wire.Message{}
+		w.tap = func(from, to int, m wire.Message) wire.Message {
+			switch m.(type) {
+			case *wire.Open, *wire.Part, *wire.Seal:
+				if h := wire.Statements(m)[0].Height; to == (from+1)%4 {
+					old[h] = append(old[h], m)
+				}
+			}
+			return m
+		}
+		w.await("more blocks", func() bool { return w.tip(0) == 40 })
+		for id, backup := range backups {
+			w.stop(id)
+			w.machines[id].disk = backup
+		}
+		w.tap, w.settled = passAll, 40
+		w.nameTheLastBlockOf(0)
+		w.start(0, 1, 2)
+		w.connect(0, 1, 2, 3)
+		for tip := w.tip(0); tip < 25; tip = w.tip(0) {
+			for _, m := range append(old[tip+1], old[tip+2]...) {
+				if replay {
+					w.send(3, m, 0, 1, 2)
+				}
+			}
+			w.await("the next block", func() bool { return w.tip(0) > tip })
+			p, err := w.machines[0].store.Proof(tip + 1)
+			w.must(err)
+			sum += p.Certificate.Round
+		}
+		for id, n := range w.machines[:3] {
+			if n.has(replica.Equivocation) || n.err != nil {
+				t.Errorf("validator %d accuses another, or has stopped: %v", id, n.err)
+			}
+		}
+		return sum
+	}
+	if with, without := rounds(true), rounds(false); with > without {
+		t.Errorf("%d rounds were lost, and %d without the replay", with, without)
+	}
+}
+
+// The abandoned branch went on to 40, which the operator did not know.
+func TestAnOldCommitAboveTheSettledHeightHaltsNothing(t *testing.T) {
+	for _, settled := range []uint64{39, 10} {
+		w, abandoned := givenUp(t)
+		w.settled = settled
+		w.nameTheLastBlockOf(0)
+		w.start(0, 1, 2)
+		w.connect(0, 1, 2, 3)
+		w.send(3, abandoned, 0, 1, 2)
+		w.await("the chain goes on", func() bool { return w.tip(0) > 45 })
+		w.send(3, abandoned, 0, 1, 2)
+		w.await("the chain goes on again", func() bool { return w.tip(0) > 50 })
+	}
+}
+
+// The fourth validator has kept the blocks that were given up, and starts with two others, which need it for a quorum.
+func TestAValidatorWithBlocksThatWereGivenUpVotesOnceItsStoreIsMoved(t *testing.T) {
+	w := running(t)
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
+	w.await("more blocks", func() bool { return w.tip(3) == 40 })
+	w.stop(3)
+	for id, backup := range backups {
+		w.stop(id)
+		w.machines[id].disk = backup
+	}
+	w.settled = 41
+	w.nameTheLastBlockOf(0)
+	w.start(0, 1, 3)
+	w.connect(0, 1, 3)
+	if w.run(20 * time.Second); !strings.Contains(w.machines[3].Status().Reason, "gives up this node's blocks above") {
+		t.Errorf("with those blocks it says: %s", w.machines[3].Status().Reason)
+	}
+	w.stop(3)
+	w.must(w.machines[3].disk.RemoveAll("store"))
+	w.start(3)
+	w.connect(0, 1, 3)
+	if !w.until(time.Minute, func() bool { return w.tip(0) > 8 }) {
+		t.Errorf("it says: %s", w.machines[3].Status().Reason)
+	}
+}
+
+// No block has survived, but a liar has a certificate.
+func TestAnOrderThatNamesTheGenesisWaitsForNoBlock(t *testing.T) {
+	w, abandoned := givenUp(t)
+	for _, n := range w.machines {
+		w.must(n.disk.RemoveAll("store"))
+	}
+	w.nameTheLastBlockOf(0, 1, 2, 3)
+	w.start(0, 1, 2)
+	w.connect(0, 1, 2, 3)
+	w.send(3, abandoned, 0, 1, 2)
+	w.await("the chain goes on", func() bool { return w.tip(0) > 6 })
 }

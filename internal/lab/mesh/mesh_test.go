@@ -34,7 +34,7 @@ type mesh struct {
 	// tap returns what is delivered in place of a replica's message, or nil. It also sees those for validators that are not started.
 	tap func(from, to int, m wire.Message) wire.Message
 
-	signed map[[2]any]chain.Statement // by signer and position, the first statement that its own replica sent
+	signed map[[2]any]chain.Statement // by signer and position, the first statement that its own replica sent in its latest era
 	twice  []string
 }
 
@@ -221,7 +221,7 @@ func (n *machine) has(kind replica.EventKind) bool {
 func (n *machine) Send(m wire.Message, to ...chain.PublicKey) {
 	w := n.mesh
 	for _, s := range wire.Statements(m) {
-		if first, known := w.signed[[2]any{s.Signer, s.Position}]; s.Signer == n.id && !known {
+		if first, known := w.signed[[2]any{s.Signer, s.Position}]; s.Signer == n.id && (!known || s.Era > first.Era) {
 			w.signed[[2]any{s.Signer, s.Position}] = s
 		} else if s.Signer == n.id && first.Conflicts(s) {
 			w.twice = append(w.twice, fmt.Sprintf("validator %d signed %s for %.8s and for %.8s", n.id, s.Position, first.Digest, s.Digest))

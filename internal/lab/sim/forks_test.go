@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
@@ -173,8 +175,16 @@ func TestARebaseOntoAnotherBranchIsAFork(t *testing.T) {
 		restoreQuorum(w, 3, 5*time.Second, 3*time.Second)
 		w.block(time.Hour, func(from, to *node) bool { return from == follower || to == follower })
 		w.runOn(3500 * time.Millisecond)
+		last, err := slices.MaxFunc(w.nodes[:3], func(a, b *node) int { return cmp.Compare(a.tip(), b.tip()) }).process.store.LastCommit()
+		if err != nil {
+			t.Fatal(err)
+		}
+		named, err := w.chain.CertifyCommit(*last)
+		if err != nil {
+			t.Fatal(err)
+		}
 		for _, n := range w.nodes[:3] {
-			n.forksSettled = follower.tip()
+			n.order = forks.Order{Settled: follower.tip(), Chosen: named}
 			n.process.kill(time.Millisecond)
 		}
 		w.runOn(time.Minute)

@@ -73,10 +73,10 @@ type Storage struct {
 type Fork struct {
 	// SettledThrough lets a node run on after a fork; there is no gain to measure. It is off because it makes the node ignore
 	// proof of one. Set it only as the runbook's procedure for a fork says. See journal/forks.md.
-	SettledThrough uint64 `toml:"settled_through" comment:"The highest height of an abandoned branch. Its certificates are ignored."`
+	SettledThrough uint64 `toml:"settled_through" comment:"Numbers the order that settles a fork: the highest known height of the abandoned branch."`
 	// ChosenBlock lets a node tell which blocks from before the order are kept; there is no gain to measure. It is off because
 	// only a fork gives it a value. Set it with SettledThrough, as the runbook says. See journal/forks.md.
-	ChosenBlock string `toml:"chosen_block,omitempty" comment:"A file with the last block that is kept, relative to the home."`
+	ChosenBlock string `toml:"chosen_block,omitempty" comment:"A file with the last block that is kept, relative to the home, or genesis.json."`
 	// EarliestHeight lets a node join a chain that has given up the blocks which proved the older ones expired; there is no gain to measure.
 	// It is off because it makes the node skip blocks without that proof. Set it only as the runbook says. See journal/forks.md.
 	EarliestHeight uint64 `toml:"earliest_height,omitempty" comment:"After blocks were given up: the first block that the node with the chosen block had."`
@@ -177,6 +177,9 @@ func (c Config) Validate() error {
 	}
 	if c.Storage.Keep.Duration < 0 {
 		problems = append(problems, errors.New("storage.keep is negative: use a duration such as \"720h\""))
+	}
+	if (c.Fork.SettledThrough == 0) != (c.Fork.ChosenBlock == "") {
+		problems = append(problems, errors.New(`fork.settled_through and fork.chosen_block go together: set both or neither; if no block is kept, name "genesis.json"`))
 	}
 	if c.Log.Format != "text" && c.Log.Format != "json" {
 		problems = append(problems, fmt.Errorf("log.format is %q: use \"text\" or \"json\"", c.Log.Format))

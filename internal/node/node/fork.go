@@ -49,9 +49,9 @@ func ReadFork(path string) (fork Fork, err error) {
 	return fork, nil
 }
 
-// readChosen returns the verified commit of fork.chosen_block, or zero if there is no such setting.
+// readChosen returns the verified commit of fork.chosen_block, or zero if there is no order or it names the genesis.
 func readChosen(h *home.Home) (chosen chain.Certified, err error) {
-	if h.Config.Fork.ChosenBlock == "" {
+	if name := h.Config.Fork.ChosenBlock; name == "" || name == home.GenesisFile {
 		return chosen, nil
 	}
 	path := h.Dir.Path(h.Config.Fork.ChosenBlock)
@@ -107,20 +107,18 @@ func (n *node) spread(evidence *forks.Evidence) {
 }
 
 // refuseIfForked keeps a node down for as long as it has evidence of a fork that is not settled.
-// Above the settled height it goes by the names of the files, so that one which is damaged counts too.
 func refuseIfForked(h *home.Home) error {
 	heights, err := h.Dir.Forks()
 	for _, height := range heights {
-		if settled := h.Config.Fork.SettledThrough; height > settled || isSinceOrder(h.Dir.Fork(height), chain.Era(settled)) {
+		if !isSettled(h.Dir.Fork(height), chain.Era(h.Config.Fork.SettledThrough)) {
 			return fmt.Errorf("fork: quorums have committed two blocks at height %d; the evidence is in %s; %w", height, h.Dir.Fork(height), ErrFork)
 		}
 	}
 	return err
 }
 
-// isSinceOrder reports whether a file of evidence has two branches that were both made after an order, which so has not settled them.
-func isSinceOrder(path string, era chain.Era) bool {
+// isSettled reports whether a file of evidence has a branch from before an order. One that is damaged shows no such thing.
+func isSettled(path string, era chain.Era) bool {
 	fork, err := ReadFork(path)
-	isOverruled := func(b ForkBranch) bool { return era.Overrules(b.Commit.Certificate.Era, b.Commit.Height) }
-	return err == nil && !isOverruled(fork.Known) && !isOverruled(fork.Other)
+	return err == nil && min(fork.Known.Commit.Certificate.Era, fork.Other.Commit.Certificate.Era) < era
 }

@@ -167,7 +167,7 @@ func TestAKeeperGetsAllThatAPeerSendsBeforeItFallsSilent(t *testing.T) {
 	w.reach(oldTip, time.Second)
 }
 
-// After a settled fork, the chain passes fork.settled_through while a node is crossing the expired heights.
+// After a settled fork, the first commit of the era is seen while a node is crossing the expired heights.
 func TestARebaseGoesOnAfterACommitIsTraced(t *testing.T) {
 	w := newWorld(t, old(), &server{name: "peer", delay: tick})
 	for w.descent == nil {

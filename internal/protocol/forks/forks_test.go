@@ -48,32 +48,34 @@ func TestWhichCommitsShowAFork(t *testing.T) {
 	main := branch(n, 0)
 	for name, c := range map[string]struct {
 		shown           []int
-		settled         uint64
-		parts, height   int    // of the other branch, and of the commit that is checked
-		want            uint64 // the height of the fork that is found, or zero
+		settled, era    chain.Era // of the order, and of the other branch
+		parts, height   int       // of the other branch, and of the commit that is checked
+		want            uint64    // the height of the fork that is found, or zero
 		provenByCommits bool
 	}{
-		"an old block of its own":                    {height: 3},
-		"the next block":                             {shown: []int{6, 7, 12}, height: 6},
-		"another tip":                                {parts: 5, height: 5, want: 5, provenByCommits: true},
-		"another block that has expired":             {parts: 1, height: 2, want: 2},
-		"a next block with another parent":           {parts: 4, height: 6, want: 5, provenByCommits: true},
-		"another decision":                           {shown: []int{6, 9, 10, 11}, parts: 6, height: 6, want: 6, provenByCommits: true},
-		"another highest":                            {shown: []int{12, 9}, parts: 8, height: 12, want: 12, provenByCommits: true},
-		"another parent of the highest":              {shown: []int{12}, parts: 8, height: 11, want: 11, provenByCommits: true},
-		"a run of blocks that changes sides":         {shown: []int{12, 6, 7, 8, 9}, parts: 8, height: 10, want: 9, provenByCommits: true},
-		"a fork that is settled":                     {settled: 4, parts: 3, height: 4},
-		"a fork above what is settled":               {settled: 4, parts: 3, height: 5, want: 5, provenByCommits: true},
-		"an abandoned next block":                    {settled: 9, parts: 3, height: 6},
-		"a chosen block after its own abandoned tip": {settled: 5, parts: 3, height: 6, want: 5, provenByCommits: true},
+		"an old block of its own":                     {height: 3},
+		"the next block":                              {shown: []int{6, 7, 12}, height: 6},
+		"another tip":                                 {parts: 5, height: 5, want: 5, provenByCommits: true},
+		"another block that has expired":              {parts: 1, height: 2, want: 2},
+		"a next block with another parent":            {parts: 4, height: 6, want: 5, provenByCommits: true},
+		"another decision":                            {shown: []int{6, 9, 10, 11}, parts: 6, height: 6, want: 6, provenByCommits: true},
+		"another highest":                             {shown: []int{12, 9}, parts: 8, height: 12, want: 12, provenByCommits: true},
+		"another parent of the highest":               {shown: []int{12}, parts: 8, height: 11, want: 11, provenByCommits: true},
+		"a run of blocks that changes sides":          {shown: []int{12, 6, 7, 8, 9}, parts: 8, height: 10, want: 9, provenByCommits: true},
+		"a fork that is settled":                      {settled: 4, parts: 3, height: 4},
+		"an abandoned block above the order's number": {settled: 3, parts: 3, height: 5},
+		"a fork since the order":                      {settled: 4, era: 4, parts: 3, height: 5, want: 5, provenByCommits: true},
+		"an abandoned next block":                     {settled: 9, parts: 3, height: 6},
+		"a chosen block after its own abandoned tip":  {settled: 5, era: 5, parts: 3, height: 6, want: 5, provenByCommits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := &watch{ledger: stored(main[1:6]), era: chain.Era(c.settled)}
+			w := &watch{ledger: stored(main[1:6]), era: c.settled}
 			for _, height := range c.shown {
 				if err := w.check(main[height].Certified); err != nil {
 					t.Fatal(err)
 				}
 			}
+			n.Era = c.era
 			block := branch(n, c.parts)[c.height]
 			disputes := w.disputes(block.Proof())
 			e, found := errors.AsType[*Evidence](w.check(block.Certified))

@@ -15,8 +15,8 @@ import (
 
 // Order is the operator's decision after a fork. It is zero if there has been none.
 type Order struct {
-	Settled uint64          // the highest height of the abandoned branch, which names the order's [chain.Era]
-	Chosen  chain.Certified // the last commit that is kept, or zero
+	Settled uint64          // the order's number, which names its [chain.Era]
+	Chosen  chain.Certified // the last commit that is kept, or zero if only the genesis is
 	// Earliest is the first block of the store that has Chosen, if the tip that proved the others expired is given up.
 	Earliest uint64
 }
@@ -35,12 +35,10 @@ type Guard struct {
 	traced *chain.Proof // the last that TakeChosen has returned
 	shown  int          // counts the peers that were shown the highest commit in turn
 
-	onChosen     bool       // see [Guard.IsOnChosenBranch]
-	contradicted chain.Hash // the last tip that a commit of the next height did not follow
+	onChosen bool // see [Guard.IsOnChosenBranch]
 }
 
-// NewGuard returns the Guard of a replica that starts now. The operator has settled the
-// forks through some height, so that other blocks for those heights are no news.
+// NewGuard returns the Guard of a replica that starts now. Unless [Guard.Choose] follows, an order keeps only the genesis.
 func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
 	g := &Guard{
 		env: env, peers: table, watch: &watch{ledger: env.Store, era: chain.Era(settled)},
@@ -89,11 +87,13 @@ func (g *Guard) Highest() *chain.Proof {
 // Era returns that of the operator's last order.
 func (g *Guard) Era() chain.Era { return g.watch.era }
 
-// Counts reports whether a statement or a polka of an era and a height is of any concern. A validator heeds only the era
-// in which it signs, so that no quorum is of two. A follower acts on commits alone, and so can follow a stream whose order it lacks.
-func (g *Guard) Counts(era chain.Era, height uint64) bool {
-	own := g.watch.era.At(height)
-	return era == own || era > own && !g.env.IsValidator()
+// Counts reports whether a statement or a polka of an era is of any concern. Only one era is, so that no quorum is of two and no liar
+// can sign twice by making one up. A validator heeds that in which it signs. A follower that lacks the order goes by the highest commit.
+func (g *Guard) Counts(era chain.Era) bool {
+	if later, lacks := g.LacksOrder(); lacks && !g.env.IsValidator() {
+		return era == later
+	}
+	return era == g.watch.era
 }
 
 // LacksOrder returns the era of the highest commit, if that is of an order which this node has not been given.
@@ -130,16 +130,10 @@ func (g *Guard) IsNews(commit chain.Proof) bool {
 // replica may act on it. It may not if the commit may be of a branch that the operator has abandoned,
 // or if the replica has stopped, as it does with an [*Evidence] if the commit shows a fork.
 func (g *Guard) Accept(c chain.Certified) bool {
-	if g.env.Err() != nil {
+	if g.env.Err() != nil || g.watch.doubts(c.Proof()) {
 		return false
 	}
-	if g.watch.doubts(c.Proof()) {
-		if h, tip := c.Header(), g.env.Store.Bounds().Tip; h.Height == tip.Height+1 && h.Parent != tip.Hash {
-			g.contradicted = tip.Hash
-		}
-		return false
-	}
-	if cert := c.Certificate(); g.env.IsValidator() && cert.Height > g.ownAt && cert.Signers.Has(g.env.Index) && g.Counts(cert.Era, cert.Height) {
+	if cert := c.Certificate(); g.env.IsValidator() && cert.Height > g.ownAt && cert.Signers.Has(g.env.Index) && g.Counts(cert.Era) {
 		votes := c.Votes()
 		i := slices.IndexFunc(votes, func(vote chain.Verified) bool { return vote.Statement().Signer == g.env.Index })
 		g.own, g.ownAt = new(votes[i]), c.Header().Height
@@ -147,11 +141,8 @@ func (g *Guard) Accept(c chain.Certified) bool {
 	return g.check(g.watch.check(c))
 }
 
-// IsContradicted reports whether a commit of the next height, which is a settled one, had another parent than the tip.
-// One of the two is of the abandoned branch, and until a commit of the era is seen only the operator can tell which.
-func (g *Guard) IsContradicted() bool {
-	return !g.contradicted.IsZero() && g.contradicted == g.env.Store.Bounds().Tip.Hash && !g.IsOnChosenBranch()
-}
+// HoldsGivenUp returns the height of the named block, if this node has blocks above it that the order gives up.
+func (g *Guard) HoldsGivenUp() (named uint64, holds bool) { return g.watch.isAboveNamed() }
 
 // TakeChosen returns each commit of the chosen branch once, if this node has yet to fetch heights below it at which
 // an abandoned branch has blocks. [Guard.Accept] refuses those heights until the store has all headers below that commit.
@@ -159,7 +150,7 @@ func (g *Guard) TakeChosen() *chain.Proof {
 	if !g.compareNamed() || g.watch.chosen == g.traced {
 		return nil
 	}
-	if g.env.Store.Bounds().Tip.Height >= min(g.watch.era.Through(), g.watch.chosen.Header.Height-1) {
+	if g.env.Store.Bounds().Tip.Height >= g.watch.chosen.Header.Height-1 {
 		return nil
 	}
 	g.traced = g.watch.chosen
@@ -217,10 +208,11 @@ func (g *Guard) TakeOwnVote() (vote *chain.Verified) {
 }
 
 // MaySign reports whether a validator that has started may begin to sign. Once true, it stays so.
+// It must not sign on blocks that were given up: its record would then keep it from the lower heights of the chosen branch.
 func (g *Guard) MaySign() bool {
 	passed, wake := g.gate.pass(g.env.Now(), g.env.Store.Bounds().Tip.Height, g.watch.height())
 	if !wake.IsZero() {
 		g.env.WakeAt(wake)
 	}
-	return passed
+	return passed && g.IsOnChosenBranch()
 }

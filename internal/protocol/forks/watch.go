@@ -31,7 +31,7 @@ type watch struct {
 	ledger ledger
 	era    chain.Era // of the operator's last order
 	// chosen is a commit of the chosen branch. Of the commits that the order has overruled, only its ancestors are believed.
-	// It is the first one seen that is not overruled. Until then it is the one that the operator has named.
+	// It is the first one seen that is not overruled. Until then it is the one that the operator has named, or nil for the genesis.
 	chosen *chain.Proof
 
 	highest chain.Proof
@@ -40,26 +40,18 @@ type watch struct {
 	above []chain.Proof
 }
 
-// isOverruled reports whether a commit is from before the order, at a height that it covers. It may then be of either branch.
-func (w *watch) isOverruled(commit chain.Proof) bool {
-	return w.era.Overrules(commit.Certificate.Era, commit.Header.Height)
-}
-
-// isSure reports whether a commit shows by itself that it is not of the abandoned branch. For want of
-// a better one, that goes for the height above the branch's last, at which it had votes but no known block.
-func (w *watch) isSure(commit chain.Proof) bool {
-	return !w.isOverruled(commit) || w.chosen == nil && commit.Header.Height == w.era.Through()
-}
+// isOverruled reports whether a commit is from before the order. It may then be of either branch, and any other is of the chosen one.
+func (w *watch) isOverruled(commit chain.Proof) bool { return commit.Certificate.Era < w.era }
 
 // settles reports whether a commit says more of the chosen branch than is known.
 func (w *watch) settles(commit chain.Proof) bool {
-	return w.era > 0 && w.isSure(commit) && (w.chosen == nil || w.isOverruled(*w.chosen) && commit.Header.Height >= w.chosen.Header.Height)
+	return w.era > 0 && !w.isOverruled(commit) && (w.chosen == nil || w.isOverruled(*w.chosen) && commit.Header.Height >= w.chosen.Header.Height)
 }
 
 // disputes reports whether a commit would show a fork.
 func (w *watch) disputes(commit chain.Proof) bool {
 	rival, _ := w.rival(commit.Header, commit.Header.Hash())
-	return rival != nil && w.isSure(commit)
+	return rival != nil && !w.isOverruled(commit)
 }
 
 // doubts reports whether a commit may be of the abandoned branch. Its certificate
@@ -67,9 +59,11 @@ func (w *watch) disputes(commit chain.Proof) bool {
 func (w *watch) doubts(commit chain.Proof) bool {
 	h, hash := commit.Header, commit.Certificate.Digest
 	switch {
-	case w.isSure(commit):
+	case !w.isOverruled(commit):
 		return false
-	case w.chosen == nil || h.Height <= w.ledger.Bounds().Tip.Height:
+	case w.chosen == nil:
+		return true
+	case h.Height <= w.ledger.Bounds().Tip.Height:
 		rival, _ := w.rival(h, hash)
 		return rival != nil
 	case h.Height >= w.chosen.Header.Height:
@@ -81,23 +75,28 @@ func (w *watch) doubts(commit chain.Proof) bool {
 
 // vouchesForTip reports whether the ledger's blocks are all known to be of the chosen branch.
 func (w *watch) vouchesForTip() bool {
-	if w.chosen == nil {
-		return false
+	tip := w.ledger.Bounds().Tip
+	if _, above := w.isAboveNamed(); above || tip.Height == 0 {
+		return !above
 	}
-	h, tip := w.chosen.Header, w.ledger.Bounds().Tip
+	h := w.chosen.Header
 	switch {
-	case tip.Height == 0:
-		return true
 	case h.Height > tip.Height+1:
 		_, err := w.ledger.Ancestor(h, tip.Height+1)
 		return err == nil
 	case h.Height == tip.Height+1:
 		return h.Parent == tip.Hash
-	case h.Height < tip.Height && w.isOverruled(*w.chosen): // Blocks that were given up follow from the last that was kept.
-		return false
 	}
 	own, err := w.ledger.Header(h.Height)
 	return err == nil && own.Hash() == w.chosen.Certificate.Digest
+}
+
+// isAboveNamed returns the height of the named block, if the ledger has blocks above it that no commit of the era has kept.
+func (w *watch) isAboveNamed() (named uint64, above bool) {
+	if w.chosen != nil {
+		named = w.chosen.Header.Height
+	}
+	return named, w.era > 0 && w.ledger.Bounds().Tip.Height > named && (w.chosen == nil || w.isOverruled(*w.chosen))
 }
 
 // name takes the commit that the operator has named as the last to be kept.
@@ -120,10 +119,7 @@ func (w *watch) compare(named chain.Proof) error {
 // unless the ledger could not be read.
 func (w *watch) check(c chain.Certified) error {
 	commit := c.Proof()
-	if w.chosen == nil && w.settles(commit) {
-		w.above = nil // They were believed only for want of this one.
-	}
-	if w.isSure(commit) {
+	if !w.isOverruled(commit) {
 		return w.compare(commit)
 	}
 	w.keep(commit)

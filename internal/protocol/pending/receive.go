@@ -19,7 +19,7 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message, leads bool) (*Heig
 	if err != nil {
 		return nil, stream.Verified{}, err
 	}
-	if !hs.guard.Counts(s.Era, s.Height) {
+	if !hs.guard.Counts(s.Era) {
 		return nil, stream.Verified{}, nil
 	}
 	hs.HintBy(p, s)

@@ -18,7 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// settledFork is two branches that share nine blocks. The operator has abandoned the one that ends at height 30.
+// settledFork is two branches that share nine blocks. The operator has abandoned the one that ends at height 30, and kept 30 blocks of the other.
 type settledFork struct {
 	*chaintest.Network
 	chosen, abandoned []chain.Block
@@ -27,8 +27,11 @@ type settledFork struct {
 
 func newSettledFork(t *testing.T, adjust ...func(*chain.Params)) *settledFork {
 	f := &settledFork{Network: chaintest.New(4, adjust...)}
-	f.chosen = extend(f.Network, nil, 60, "chosen")
+	f.chosen = extend(f.Network, nil, 30, "chosen")
 	f.abandoned = extend(f.Network, f.chosen[:9], 30, "abandoned")
+	f.Era = 30
+	f.chosen = extend(f.Network, f.chosen, 60, "chosen")
+	f.Era = 0
 	f.honest, f.keeper = storeOf(t, vfs.NewMem(), f.Network, f.chosen), storeOf(t, vfs.NewMem(), f.Network, f.abandoned)
 	return f
 }
@@ -36,7 +39,7 @@ func newSettledFork(t *testing.T, adjust ...func(*chain.Params)) *settledFork {
 // start returns a follower that holds some blocks, and has been told of the fork.
 func (f *settledFork) start(t *testing.T, disk vfs.FS, held []chain.Block) *scene {
 	must(t, storeOf(t, disk, f.Network, held).Close())
-	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork.Settled = uint64(len(f.abandoned)) })
+	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork.Settled, c.Fork.Chosen = 30, f.chosen[29].Certified })
 }
 
 func TestARepairThatIsAnsweredWithAnAbandonedBlockAsksAnotherPeer(t *testing.T) {
@@ -77,7 +80,10 @@ func TestANodeThatJoinsAfterAForkIsSettledFollowsTheChosenBranch(t *testing.T) {
 func TestANodeThatWasLeftOnTheAbandonedBranchStops(t *testing.T) {
 	f := newSettledFork(t)
 	for _, held := range []int{10, 29, 30} {
-		s := f.start(t, vfs.NewMem(), f.abandoned[:held])
+		disk := vfs.NewMem()
+		must(t, storeOf(t, disk, f.Network, f.abandoned[:held]).Close())
+		// The named block is one that both branches share, so only the peer can show the fork.
+		s := newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork.Settled, c.Fork.Chosen = 30, f.chosen[8].Certified })
 		key := f.Validators[0].Key
 		s.Receive(key, &wire.Heartbeat{Height: 60})
 		s.Receive(key, &wire.Quorum{Proof: f.chosen[59].Proof()})

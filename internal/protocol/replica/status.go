@@ -80,9 +80,8 @@ func (r *Replica) Status() Status {
 	if era, lacks := r.guard.LacksOrder(); lacks {
 		s.addReasons(fmt.Sprintf("the chain runs under the order fork.settled_through = %d, which this node lacks", era))
 	}
-	if r.guard.IsContradicted() {
-		s.addReasons(fmt.Sprintf("a peer has shown a commit that does not follow this node's block %d: "+
-			"unless the chosen branch has that block, rewind further or move data/store away", s.Height))
+	if named, holds := r.guard.HoldsGivenUp(); holds {
+		s.addReasons(fmt.Sprintf("the order gives up this node's blocks above %d: move data/store away or rewind it, or name a later block on every node", named))
 	}
 	if r.validator == nil {
 		r.follower.describe(&s)

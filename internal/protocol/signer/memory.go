@@ -39,14 +39,6 @@ func (m *Memory) add(s chain.Statement) {
 	}
 }
 
-func (m *Memory) dropThrough(height uint64) {
-	for i, r := range m.heights {
-		if r.latest.Height <= height {
-			m.heights[i] = remembered{}
-		}
-	}
-}
-
 // Latest returns the latest statement of all. Its Step is zero if there is none.
 func (m *Memory) Latest() chain.Statement {
 	if m.heights[0].latest.Height > m.heights[1].latest.Height {

@@ -57,7 +57,7 @@ func TestNothingAtOrBelowTheTipIsAdopted(t *testing.T) {
 func TestARecoveryOnAnAbandonedBranchDoesNotPreventOneOnTheChosen(t *testing.T) {
 	log := &memoryLog{}
 	must(open(log).Adopt(memoryOf(signed(24, 0, chain.Precommit, 1)), chain.Polka{}, 23))
-	if err := open(log).Enter(41, 12); err != nil {
+	if err := open(log).Enter(41); err != nil {
 		t.Fatal(err)
 	}
 	must(open(log).Adopt(memoryOf(), chain.Polka{}, 12))
@@ -141,27 +141,27 @@ func TestAnOrderDropsWhatCameBeforeItAndNothingSince(t *testing.T) {
 	s.Witness(must(net.Authenticate(net.SignStatement(net.Keys[1], at(41, 0, chain.Open), chain.Hash{}))))
 	s.Witness(must(net.Authenticate(net.SignStatement(net.Keys[2], at(42, 0, chain.Open), chain.Hash{}))))
 	must(s.Vote(at(41, 0, chain.Prevote), chain.Hash{1}))
-	if err := open(log).Enter(40, 3); err != nil {
+	if err := open(log).Enter(40); err != nil {
 		t.Fatal(err)
 	}
-	if s = open(log); s.Height() != 0 || s.Witnessed(1).Latest().Step != 0 || s.Witnessed(2).Latest().Height != 42 {
+	if s = open(log); s.Height() != 0 || s.Witnessed(1).Latest().Step != 0 || s.Witnessed(2).Latest().Step != 0 {
 		t.Fatalf("it has signed at height %d, and remembers %v and %v", s.Height(), s.Witnessed(1).Latest(), s.Witnessed(2).Latest())
 	}
 	if vote := must(s.Vote(at(9, 0, chain.Prevote), chain.Hash{1})).Votes[0]; vote.Era != 40 {
 		t.Errorf("it signs in era %d", vote.Era)
 	}
 	log.damaged = true // The next write is a summary.
-	if err := errors.Join(open(log).RaiseFloor(3), open(log).Enter(40, 0)); err != nil || open(log).Height() != 9 {
+	if err := errors.Join(open(log).RaiseFloor(3), open(log).Enter(40)); err != nil || open(log).Height() != 9 {
 		t.Errorf("the order counts again: %v", err)
 	}
 }
 
-func TestAnOrderCannotBeRemovedUntilItsHeightsAreOver(t *testing.T) {
+func TestAnOrderCannotBeRemoved(t *testing.T) {
 	log := &memoryLog{}
-	if err := open(log).Enter(40, 3); err != nil || open(log).Enter(0, 40) == nil || open(log).Enter(39, 40) == nil || open(log).Enter(0, 41) != nil {
-		t.Errorf("it goes back to an earlier era, or never lets the order go: %v", err)
+	if err := open(log).Enter(40); err != nil || open(log).Enter(0) == nil || open(log).Enter(39) == nil {
+		t.Errorf("it goes back to an earlier era: %v", err)
 	}
-	if vote := must(open(log).Vote(at(42, 0, chain.Prevote), chain.Hash{})).Votes[0]; vote.Era != 0 {
-		t.Errorf("above the order's heights it signs in era %d", vote.Era)
+	if vote := must(open(log).Vote(at(42, 0, chain.Prevote), chain.Hash{})).Votes[0]; vote.Era != 40 {
+		t.Errorf("above the order's number it signs in era %d", vote.Era)
 	}
 }

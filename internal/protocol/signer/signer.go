@@ -155,7 +155,7 @@ func (s *Signer) sign(at chain.Position, digest chain.Hash) (chain.Statement, er
 	if !s.Allows(at) {
 		return chain.Statement{}, fmt.Errorf("refusing to sign %s after %s, with a floor at height %d", at, s.Last(s.Height()), s.floor)
 	}
-	return s.genesis.SignInEra(s.key, at, s.era.At(at.Height), digest), nil
+	return s.genesis.SignInEra(s.key, at, s.era, digest), nil
 }
 
 // Witness remembers another validator's statement. If it conflicts with that
@@ -253,35 +253,19 @@ func (s *Signer) Adopt(own *Memory, shown chain.Polka, tip uint64) (changed bool
 
 func bare(s chain.Statement) entry { return entry{message: &wire.Votes{Votes: []chain.Statement{s}}} }
 
-// Enter has the record go on in the era of the operator's last order. The node's own chain ends at tip.
+// Enter has the record go on in the era of the operator's last order.
 //
-// What was signed before the order at the heights that it covers, by us or by others, binds nobody, so it is dropped, and so
-// is a floor that guards only those heights. That happens once: all that the record holds of them afterwards is of the era.
-// There is no way back to an earlier era, whose record is gone, until those heights are behind us.
-func (s *Signer) Enter(era chain.Era, tip uint64) error {
-	if era < s.era && tip < s.era.Through() && s.Height() <= s.era.Through()+1 {
+// What was signed before the order, by us or by others, binds nobody, so it is dropped, and so is the floor that guarded it.
+// That happens once: all that the record holds afterwards is of the era. There is no way back to an earlier era, whose record is gone.
+func (s *Signer) Enter(era chain.Era) error {
+	if era < s.era {
 		return LacksOrder(s.era)
 	}
-	if era <= s.era {
+	if era == s.era {
 		return nil
 	}
-	s.era = era
-	through := era.Through()
-	if guarded := max(s.floor, s.loss.Recovered); s.Height() <= through && guarded <= through+1 {
-		// The branch's last commit sets a floor just above those heights. Whether that one is needed is found out again.
-		s.floor, s.loss = 0, Loss{Unbounded: s.loss.Unbounded || guarded > through}
-	}
-	for i, own := range s.own {
-		if own.height <= through {
-			s.own[i] = standing{}
-		}
-	}
-	for i := range s.witnessed {
-		s.witnessed[i].dropThrough(through)
-	}
-	if s.log.Damaged() { // The new log must not hide that.
-		s.loss = Loss{Unbounded: true}
-	}
+	loss := Loss{Unbounded: s.loss.Unbounded || s.log.Damaged()} // The new log must not hide damage.
+	s.record = record{era: era, loss: loss, witnessed: make([]Memory, len(s.witnessed))}
 	return s.log.Rewrite(encodeFrame(s.summary()))
 }
 

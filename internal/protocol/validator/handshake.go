@@ -91,10 +91,10 @@ func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
 	if m.Tip != nil && h.guard.Doubts(*m.Tip) {
 		answer.Tip, answer.Unsure = nil, true
 	}
-	if m.Polka != nil && !h.guard.Counts(m.Polka.Certificate.Era, m.Polka.Certificate.Height) {
+	if m.Polka != nil && !h.guard.Counts(m.Polka.Certificate.Era) {
 		answer.Polka = nil
 	}
-	answer.Own = slices.DeleteFunc(slices.Clone(m.Own), func(s chain.Statement) bool { return !h.guard.Counts(s.Era, s.Height) })
+	answer.Own = slices.DeleteFunc(slices.Clone(m.Own), func(s chain.Statement) bool { return !h.guard.Counts(s.Era) })
 	if err := h.stopIfOrderIsLost(m.Own); err != nil || h.env.Err() != nil {
 		return err
 	}
