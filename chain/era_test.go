@@ -36,3 +36,15 @@ func TestASignatureHoldsInOneEraOnly(t *testing.T) {
 		t.Error("to sign again under an order counts as signing twice")
 	}
 }
+
+func TestAHeaderIsProposedAgainOnlyWithAPolkaOfTheSameEra(t *testing.T) {
+	n := chaintest.New(4)
+	h := n.Header(n.Anchor(), "a")
+	for _, n.Era = range []chain.Era{0, 40, 41} {
+		polka := n.Certificate(h, 0, chain.Prevote)
+		seal := n.SignInEra(n.Keys[1], chain.Position{Height: 1, Round: 1, Step: chain.Seal}, 40, chain.SealDigest(h, polka))
+		if _, err := n.VerifyProposal(1, seal, h, polka); (err == nil) != (n.Era == 40) {
+			t.Errorf("with a polka of era %d: %v", n.Era, err)
+		}
+	}
+}

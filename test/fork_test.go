@@ -69,6 +69,9 @@ func giveOrder(t *testing.T, n *harness.Network, settled uint64, holders, to dev
 	var last client.Block
 	for _, p := range holders {
 		out, err := harness.Barge(t, "last-block", "--home", string(p.Dir))
+		if err != nil && strings.Contains(out+err.Error(), "has no block") {
+			continue
+		}
 		var block client.Block
 		if n.Must(errors.Join(err, json.Unmarshal([]byte(out), &block))); block.Height > last.Height {
 			last = block
@@ -146,12 +149,17 @@ func TestANodeWithAnotherBlockThanTheNamedOneDoesNotStart(t *testing.T) {
 	n.Kill(follower)
 	n.Start(restored...)
 	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > abandoned+2 })
+	block, err := harness.Client(restored[0]).Block(t.Context(), abandoned)
+	n.Must(err)
 	saved := n.Post(restored[0], "a", harness.RandomBytes(999))
 	n.Kill(restored...)
-	giveOrder(t, n, 1000, restored, n.All)
+	text, err := json.Marshal(block)
+	n.Must(errors.Join(err, os.WriteFile(follower.Dir.Path("chosen.json"), text, 0o600)))
+	n.Configure(follower, func(c *home.Config) { c.Fork = home.Fork{SettledThrough: 1000, ChosenBlock: "chosen.json"} })
 	n.Must(follower.Start())
 	expectExitForAFork(t, follower)
 
+	giveOrder(t, n, 1000, restored, n.All)
 	n.Must(os.RemoveAll(follower.Dir.Store()))
 	running := harness.Without(n.All, n.Validators[3])
 	n.Start(running...)

@@ -82,10 +82,6 @@ func checkFork(out io.Writer, g *chain.Genesis, fork node.Fork) error {
 	if !forks.Conflict(known.Proof(), other.Proof()) {
 		return fmt.Errorf("these two alone prove nothing: the node found that they have different ancestors at height %d, by headers in its store", fork.Height)
 	}
-	if a, b := known.Certificate(), other.Certificate(); a.Overrules(b) || b.Overrules(a) {
-		fmt.Fprintln(out, "Proven: they cannot be in one chain. An order to settle a fork came between them, so nobody has signed twice.")
-		return nil
-	}
 	var both []string
 	for i := range known.Certificate().Signers.All() {
 		if other.Certificate().Signers.Has(i) {
@@ -93,5 +89,9 @@ func checkFork(out io.Writer, g *chain.Genesis, fork node.Fork) error {
 		}
 	}
 	fmt.Fprintf(out, "Proven: they cannot be in one chain. Both were signed by %s.\n", strings.Join(both, ", "))
+	// The operator does not sign an order, so a quorum can make one up.
+	if a, b := known.Certificate().Era, other.Certificate().Era; a != b {
+		fmt.Fprintf(out, "One claims the order fork.settled_through = %d. Unless you gave that order, they have signed twice.\n", max(a, b))
+	}
 	return nil
 }

@@ -197,6 +197,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [218](early-followers-kept-all-later-ones-out.md) | With few validators, the early followers kept all later ones out | fixed |
 | [220](blocks-above-the-settled-height-came-back.md) | Given-up blocks above the settled height were served, and stopped the chain | fixed |
 | [221](a-validator-signed-on-given-up-blocks.md) | A validator that started with given-up blocks signed on them, and locked itself out | fixed |
+| [222](a-made-up-era-cleared-a-quorum.md) | An era that the signers had made up cleared them of signing twice | fixed |
+| [223](a-refused-signing-log-was-rewritten.md) | A signing log of an older release was rewritten before it was refused | fixed |
 | [230](the-catalog-overlooked-older-blocks.md) | Without its index or its label, a store overlooked its older blocks | fixed |
 | [231](a-jump-dropped-anothers-post-in-silence.md) | A node that jumped dropped another's post in silence | fixed |
 | [232](a-certificate-that-all-have-lost.md) | A block whose certificate every node has lost gets 503, and stops nodes that are behind it | open |

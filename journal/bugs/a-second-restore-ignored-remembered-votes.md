@@ -3,7 +3,7 @@
 - **Bug:** 182
 - **State:** fixed
 - **Found by:** a tester who attacked the fixes of voting
-- **Tests:** `TestARememberedVoteStopsAQuorumThatIsPutBackBeforeTheOrder`, `TestARememberedVoteStopsAQuorumThatIsPutBackAfterTheOrder`, `TestAQuorumThatIsPutBackWithoutTheOrderStops`, `TestAForkSinceTheOrderIsNoticed`, `TestAnOrderSettlesNoForkThatCameAfterIt`, `TestValidatorsOfTwoErasAreNoQuorum`, `TestASignatureHoldsInOneEraOnly`
+- **Tests:** `TestARememberedVoteStopsAQuorumThatIsPutBackBeforeTheOrder`, `TestARememberedVoteStopsAQuorumThatIsPutBackAfterTheOrder`, `TestAQuorumThatIsPutBackWithoutTheOrderStops`, `TestAForkSinceTheOrderIsNoticed`, `TestAnOrderSettlesNoForkThatCameAfterIt`, `TestValidatorsOfTwoErasAreNoQuorum`, `TestASignatureHoldsInOneEraOnly`, `TestAPolkaOfAnotherEraIsDroppedUnread`, `TestAHeaderIsProposedAgainOnlyWithAPolkaOfTheSameEra`
 
 **How it showed.** Blocks were given up. Below the settled height, three validators were put back from the same backups again, while the only holder of the new blocks was down. The fourth remembered their votes, but they committed other blocks, and a confirmed blob got 404. The fourth later exited, with an error about a stream and not with `fork:`. By reading, it sent the stream in its record again, which was of the other branch, where the turn was another's.
 

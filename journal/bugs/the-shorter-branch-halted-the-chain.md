@@ -3,7 +3,7 @@
 - **Bug:** 35
 - **State:** fixed
 - **Found by:** a review of the project's history
-- **Tests:** `TestTheChainGoesOnIfTheShorterBranchIsChosen`, `TestTheOperatorCanChooseTheShorterBranch`, `TestACertificateOfTheAbandonedBranchDoesNotHaltTheChosenOne`, `TestAnOldDiskIsNoticedBelowASettledHeight`, `TestACertificateOfTheAbandonedBranchDelaysNoFirstBlock`, `TestANodeFollowsTheBranchOfTheNamedBlock`, `TestNoBlockThatWasGivenUpIsFetched`, `TestNoBlockIsMadeBelowTheNamedOne`, `TestReplayedStatementsOfTheAbandonedBranchStallAndAccuseNobody`, `TestANodeStopsWaitingForAnAbandonedCertificateAtTheFirstBlockOfTheEra`, `TestAnOrderThatNamesTheGenesisWaitsForNoBlock`, `TestAnOrderMustNameABlock`, `TestReplayedStreamsOfTheAbandonedBranchCostNoRound`
+- **Tests:** `TestTheChainGoesOnIfTheShorterBranchIsChosen`, `TestTheOperatorCanChooseTheShorterBranch`, `TestACertificateOfTheAbandonedBranchDoesNotHaltTheChosenOne`, `TestAnOldDiskIsNoticedBelowASettledHeight`, `TestACertificateOfTheAbandonedBranchDelaysNoFirstBlock`, `TestANodeFollowsTheBranchOfTheNamedBlock`, `TestNoBlockThatWasGivenUpIsFetched`, `TestNoBlockIsMadeBelowTheNamedOne`, `TestReplayedStatementsOfTheAbandonedBranchStallAndAccuseNobody`, `TestANodeStopsWaitingForAnAbandonedCertificateAtTheFirstBlockOfTheEra`, `TestAnOrderThatNamesTheGenesisWaitsForNoBlock`, `TestAnOrderMustNameABlock`, `TestANodeSetsOutForTheNamedBlockUnprompted`, `TestReplayedStreamsOfTheAbandonedBranchCostNoRound`
 
 **How it showed.** The operator followed the runbook and kept the original branch, which was the shorter. The validators of the other one signed nothing through its last height, and `barge recover` did nothing and exited with 0.
 

@@ -164,8 +164,12 @@ func witnessed(log []byte) (all []Statement) {
 	u32 := binary.BigEndian.Uint32
 	for log = log[min(preamble, len(log)):]; len(log) >= frameHead && len(log) >= frameHead+int(u32(log)); log = log[frameHead+u32(log):] {
 		for e := log[frameHead:][:u32(log)]; len(e) >= entryHead && len(e) >= entryHead+int(u32(e[1:])); e = e[entryHead+u32(e[1:]):] {
-			if b := e[entryHead:]; e[0] == kind && u32(e[1:]) == size {
-				at := Position{binary.BigEndian.Uint64(b), u32(b[8:]), b[12], b[13], int(binary.BigEndian.Uint16(b[46:])), 0}
+			b, era := e[entryHead:][:u32(e[1:])], uint64(0)
+			if e[0] == kind && len(b) == size+8 {
+				b, era = slices.Concat(b[:14], b[22:]), binary.BigEndian.Uint64(b[14:])
+			}
+			if e[0] == kind && len(b) == size {
+				at := Position{binary.BigEndian.Uint64(b), u32(b[8:]), b[12] &^ (1 << 7), b[13], int(binary.BigEndian.Uint16(b[46:])), era}
 				all = append(all, Statement{at, hex.EncodeToString(b[14:46]), hex.EncodeToString(b[48:size])})
 			}
 		}

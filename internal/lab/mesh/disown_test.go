@@ -286,6 +286,11 @@ func TestAnOrderToDisownIsSpentWithTheFirstLock(t *testing.T) {
 
 func TestANodeThatIsLeftOnTheAbandonedBranchSaysSo(t *testing.T) {
 	w := toldOfTheChosen(t)
+	for id, n := range w.machines {
+		if reason := n.Status().Reason; strings.Contains(reason, "it serves no block") != (id == 3) {
+			t.Errorf("validator %d says: %s", id, reason)
+		}
+	}
 	w.connect(0, 1, 2, 3)
 	w.run(15 * time.Second)
 	for id, n := range w.machines {

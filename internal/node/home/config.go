@@ -82,6 +82,9 @@ type Fork struct {
 	EarliestHeight uint64 `toml:"earliest_height,omitempty" comment:"After blocks were given up: the first block that the node with the chosen block had."`
 }
 
+// NamesBlock reports whether there is an order, and it keeps more than the genesis.
+func (f Fork) NamesBlock() bool { return f.ChosenBlock != "" && f.ChosenBlock != GenesisFile }
+
 // Log configures what goes to standard error.
 type Log struct {
 	Level  slog.Level `toml:"level" comment:"debug, info, warn or error"`
@@ -172,8 +175,8 @@ func (c Config) Validate() error {
 	if c.API.ReadsPerSecond < 0 {
 		problems = append(problems, errors.New("api.reads_per_second is negative: use 0 for no limit"))
 	}
-	if c.Fork.EarliestHeight > 0 && c.Fork.ChosenBlock == "" {
-		problems = append(problems, errors.New("fork.earliest_height needs fork.chosen_block: set both, as the runbook says"))
+	if c.Fork.EarliestHeight > 0 && !c.Fork.NamesBlock() {
+		problems = append(problems, errors.New("fork.earliest_height needs a block in fork.chosen_block: set both, as the runbook says"))
 	}
 	if c.Storage.Keep.Duration < 0 {
 		problems = append(problems, errors.New("storage.keep is negative: use a duration such as \"720h\""))

@@ -51,7 +51,7 @@ func ReadFork(path string) (fork Fork, err error) {
 
 // readChosen returns the verified commit of fork.chosen_block, or zero if there is no order or it names the genesis.
 func readChosen(h *home.Home) (chosen chain.Certified, err error) {
-	if name := h.Config.Fork.ChosenBlock; name == "" || name == home.GenesisFile {
+	if !h.Config.Fork.NamesBlock() {
 		return chosen, nil
 	}
 	path := h.Dir.Path(h.Config.Fork.ChosenBlock)

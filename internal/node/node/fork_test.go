@@ -1,13 +1,20 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"os"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
 func TestAnOrderSettlesNoForkThatCameAfterIt(t *testing.T) {
@@ -24,5 +31,26 @@ func TestAnOrderSettlesNoForkThatCameAfterIt(t *testing.T) {
 		if err := refuseIfForked(h); errors.Is(err, ErrFork) != refused {
 			t.Errorf("with branches of the eras %v: %v", eras, err)
 		}
+	}
+}
+
+// The store has been moved away, so nothing else refuses the home first.
+func TestASigningLogFromBeforeTheErasIsRefusedUnchanged(t *testing.T) {
+	n := chaintest.New(1)
+	h := &home.Home{Dir: home.Dir(t.TempDir()), Config: home.DefaultConfig(), Genesis: n.Genesis, Key: n.Keys[0]}
+	h.Config.P2P.Listen, h.Config.API.Listen = "127.0.0.1:0", "127.0.0.1:0"
+	log, _, err := wal.Open(vfs.Default, h.Dir.SigningLog())
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = errors.Join(log.Append([]byte{8, 0, 0, 0, 1, 1}), log.Close())
+	before, errRead := os.ReadFile(h.Dir.SigningLog())
+	if err = errors.Join(err, errRead); err != nil {
+		t.Fatal(err)
+	}
+	err = runOnce(t.Context(), h, slog.New(slog.DiscardHandler), newSharedClock(n.Genesis))
+	after, _ := os.ReadFile(h.Dir.SigningLog())
+	if files, _ := os.ReadDir(h.Dir.Data()); !errors.Is(err, diskerr.ErrFormat) || !bytes.Equal(before, after) || len(files) != 1 {
+		t.Errorf("it ends with %v, and leaves %v and the log %x, which was %x", err, files, after, before)
 	}
 }

@@ -129,7 +129,8 @@ func TestEvidenceIsReadBackAsTheStatementsThatWereSigned(t *testing.T) {
 	file := evidenceFile{filepath.Join(t.TempDir(), "evidence"), map[string]int{}}
 	var want []chain.Statement
 	for signer, at := range []chain.Position{{Height: 7, Round: 2, Step: chain.Part, Index: 3}, {Height: 8, Step: chain.Precommit}} {
-		a, b := n.SignStatement(n.Keys[signer], at, chain.Hash{1}), n.SignStatement(n.Keys[signer], at, chain.Hash{2})
+		era := chain.Era(40 * signer)
+		a, b := n.SignInEra(n.Keys[signer], at, era, chain.Hash{1}), n.SignInEra(n.Keys[signer], at, era, chain.Hash{2})
 		if _, err := file.add(newEvidence(n.Genesis, a, b)); err != nil {
 			t.Fatal(err)
 		}

@@ -110,3 +110,17 @@ func TestAValidatorIsWokenWhenItMaySignAndIsNotStoppedAgain(t *testing.T) {
 		t.Error("it may not sign, or still asks to be woken")
 	}
 }
+
+// Streams of two eras do not conflict, so a proposer could otherwise send a follower both and leave no evidence.
+func TestAFollowerHeedsOnlyAnEraInWhichAQuorumHasCommitted(t *testing.T) {
+	n := chaintest.New(4)
+	env, _ := hosttest.New(t, n, chain.PublicKey{1})
+	g := NewGuard(env, peers.NewTable(env), 0)
+	if !g.Counts(0) || g.Counts(40) {
+		t.Error("it heeds an era that it has only been told of")
+	}
+	n.Era = 40
+	if !g.Accept(n.Block(n.Anchor(), "a").Certified) || g.Counts(0) || !g.Counts(40) || g.Counts(41) {
+		t.Error("it does not go by the commit's era")
+	}
+}

@@ -187,3 +187,10 @@ func TestANodeThatLacksTheOrderFollowsTheChainAndSaysSo(t *testing.T) {
 		t.Errorf("it says: %s", s.Status().Reason)
 	}
 }
+
+func TestANodeSetsOutForTheNamedBlockUnprompted(t *testing.T) {
+	s := newSettledFork(t).startNamed(t, nil, 1000)
+	if s.wait(0); s.Status().Sync.Target != 20 {
+		t.Errorf("it is on its way to %d", s.Status().Sync.Target)
+	}
+}

@@ -3,9 +3,11 @@ package signer
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
 // Lock is the latest precommit for a block.
@@ -185,6 +187,18 @@ func (e entry) encode() (kind byte, body []byte) {
 		return kindLoss, body
 	}
 	return kindWitnessed, e.witnessed.Append(nil)
+}
+
+func decodeFrames(frames [][]byte) (all []entry, err error) {
+	for _, frame := range frames {
+		entries, err := decodeFrame(frame)
+		if err != nil {
+			// The log has checked the frame, so these are the bytes that were written.
+			return nil, diskerr.Explain(fmt.Errorf("%w of the signing record: %w", diskerr.ErrFormat, err))
+		}
+		all = append(all, entries...)
+	}
+	return all, nil
 }
 
 func decodeFrame(frame []byte) (entries []entry, err error) {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
 // Log is where a Signer keeps its record. *wal.Log is one.
@@ -43,20 +42,23 @@ type Signer struct {
 func Open(g *chain.Genesis, key chain.PrivateKey, log Log, frames [][]byte) (*Signer, error) {
 	s := &Signer{genesis: g, key: key, self: g.IndexOf(key.Public()), log: log}
 	s.witnessed = make([]Memory, len(g.Validators))
-	for _, frame := range frames {
-		entries, err := decodeFrame(frame)
-		if err != nil {
-			// The log has checked the frame, so these are the bytes that were written.
-			return nil, diskerr.Explain(fmt.Errorf("%w of the signing record: %w", diskerr.ErrFormat, err))
-		}
-		for _, e := range entries {
-			s.apply(e)
-		}
+	entries, err := decodeFrames(frames)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		s.apply(e)
 	}
 	if last := s.at(s.Height()).last; last.Step != 0 && (last.Signer != s.self || g.VerifyStatement(last) != nil) {
 		return nil, errors.New("the signing record belongs to another key or chain: put back this node's own signing.log, or move that one file away and keep the store")
 	}
 	return s, nil
+}
+
+// CheckFormat returns the error with which [Open] would refuse the frames of another release.
+func CheckFormat(frames [][]byte) error {
+	_, err := decodeFrames(frames)
+	return err
 }
 
 // Self returns the validator's index.

@@ -72,6 +72,16 @@ func Verify(fs vfs.FS, path string) error {
 	return nil
 }
 
+// Read returns the frames that [Open] would, and changes nothing.
+func Read(fs vfs.FS, path string) ([][]byte, error) {
+	data, err := readLog(fs, path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	frames, _ := decodeLog(data)
+	return frames, err
+}
+
 // readLog returns a log's bytes. One that cannot be read, or is in another
 // release's format, is not damaged: it must not be rewritten.
 func readLog(fs vfs.FS, path string) ([]byte, error) {
