@@ -14,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -257,4 +258,40 @@ func TestAnOrderThatNamesTheGenesisWaitsForNoBlock(t *testing.T) {
 	w.connect(0, 1, 2, 3)
 	w.send(3, abandoned, 0, 1, 2)
 	w.await("the chain goes on", func() bool { return w.tip(0) > 6 })
+}
+
+// The fourth validator's record is damaged too, and the others confirm it before any block of the era is made.
+func TestBlocksThatWereGivenUpSetNoFloor(t *testing.T) {
+	w := running(t)
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
+	w.await("more blocks", func() bool { return w.tip(3) == 40 })
+	w.stop(3)
+	for id, backup := range backups {
+		w.stop(id)
+		w.machines[id].disk = backup
+	}
+	log, err := durable.Replace(w.machines[3].disk, "signing.log", make([]byte, 100))
+	w.must(err)
+	w.must(log.Close())
+	w.settled = 41
+	w.nameTheLastBlockOf(0, 1, 2)
+	w.tap = func(_, _ int, m wire.Message) wire.Message {
+		if _, sealed := m.(*wire.Seal); sealed {
+			return nil
+		}
+		return m
+	}
+	w.start(0, 1, 2, 3)
+	w.connect(0, 1, 2)
+	w.run(2 * time.Second)
+	w.connect(0, 1, 2, 3)
+	w.run(time.Second)
+	w.tap = passAll
+	w.stop(3)
+	w.must(w.machines[3].disk.RemoveAll("store"))
+	w.start(3)
+	w.connect(0, 1, 2, 3)
+	if w.await("it votes", func() bool { return w.machines[3].Status().Voting }); w.tip(3) > 15 {
+		t.Errorf("it votes only from height %d", w.tip(3)+1)
+	}
 }

@@ -208,11 +208,10 @@ func (g *Guard) TakeOwnVote() (vote *chain.Verified) {
 }
 
 // MaySign reports whether a validator that has started may begin to sign. Once true, it stays so.
-// It must not sign on blocks that were given up: its record would then keep it from the lower heights of the chosen branch.
 func (g *Guard) MaySign() bool {
 	passed, wake := g.gate.pass(g.env.Now(), g.env.Store.Bounds().Tip.Height, g.watch.height())
 	if !wake.IsZero() {
 		g.env.WakeAt(wake)
 	}
-	return passed && g.IsOnChosenBranch()
+	return passed
 }
