@@ -37,6 +37,13 @@ type contact struct {
 	always bool      // It is a follower or a twin.
 	lacks  uint64    // the block above this node's tip that it last could not give
 	passed bool      // It is past that block, and should have kept it.
+	leftAt time.Time // when a follower's or twin's session ended after it had said that, if one has
+}
+
+// lacksNext reports whether a contact has said that it lacks the block after a tip. The word of a follower or twin
+// outlasts its session only by the time to dial it again, since it may come by the block while it is out of reach.
+func (c *contact) lacksNext(tip uint64, now time.Time) bool {
+	return c.lacks > tip && (c.leftAt.IsZero() || now.Sub(c.leftAt) < timing.Visit)
 }
 
 // NewScout gives a Syncer the node's contacts, among which a validator may find itself. Twins are those that keep what it is to keep.

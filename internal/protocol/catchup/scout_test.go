@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -604,4 +605,67 @@ func TestNoLiarKeepsOlderBlocksFromAKeeperOrEndsItsSearch(t *testing.T) {
 			w.gets(1, oldTip, time.Minute)
 		})
 	}
+}
+
+func TestAnArchiveWhoseNextBlockIsNowhereCatchesUp(t *testing.T) {
+	for name, others := range map[string][]*server{
+		"it is the only one":        nil,
+		"its twin was away with it": {{name: "twin", archive: true, tip: 30}},
+		"a keeper has jumped": {{name: "keeper", archive: true, first: 11000, tamper: func(r *wire.SyncReply) *wire.SyncReply {
+			r.Archive = false
+			return r
+		}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			contacts := append(honest(3), others...)
+			w := newWorld(t, old(), contacts...)
+			w.Syncer.rebase.archive = true
+			w.list(contacts...)
+			w.startAt(30)
+			w.reach(oldTip, time.Minute)
+		})
+	}
+}
+
+// The twin may have fetched the block since it said that it lacks it.
+func TestATwinsWordThatItLacksABlockEndsWithItsSession(t *testing.T) {
+	twin := &server{name: "twin", archive: true, tip: 30}
+	contacts := append(honest(3), twin)
+	w := newWorld(t, old(), contacts...)
+	w.Syncer.rebase.archive = true
+	w.list(contacts...)
+	w.startAt(30)
+	w.run(timing.Visit)
+	w.RemovePeer(twin.key())
+	w.run(time.Minute)
+	w.wantRebases()
+}
+
+// Two followers that list each other share a session, which either may end.
+func TestATwinThatKeepsHangingUpDoesNotKeepAnArchiveWaiting(t *testing.T) {
+	twin := &server{name: "twin"}
+	contacts := append(honest(3), twin)
+	w := newWorld(t, old(), contacts...)
+	w.Syncer.rebase.archive = true
+	w.list(contacts...)
+	w.startAt(30)
+	for range 6 {
+		w.run(200 * time.Millisecond)
+		w.RemovePeer(twin.key())
+		w.run(3800 * time.Millisecond)
+		w.connect(twin)
+	}
+	w.reach(oldTip, time.Second)
+}
+
+func TestAnArchiveCatchesUpWhileItsTwinIsDown(t *testing.T) {
+	if known.Open(t, 121, "at 30 of") {
+		return
+	}
+	contacts := honest(3)
+	w := newWorld(t, old(), contacts...)
+	w.Syncer.rebase.archive = true
+	w.list(append(contacts, &server{name: "twin"})...)
+	w.startAt(30)
+	w.reach(oldTip, 5*time.Minute)
 }

@@ -262,3 +262,16 @@ func (h *costlyClock) Now() time.Time {
 	h.Time, h.cost = h.Time.Add(h.cost), 0
 	return now
 }
+
+func TestAValidatorThatWaitsForAnExpiredBlockServesThoseThatItHas(t *testing.T) {
+	s := newServing(t, tiny.Validators[0].Key)
+	s.syncer.Certified(old().blocks[oldTip-1].Certified)
+	s.syncer.rebase.wait.began, s.syncer.meter.movedAt = s.host.Now(), s.host.Now()
+	asker := s.follower(2)
+	s.host.Time = s.host.Time.Add(time.Minute)
+	s.Answer(time.Time{})
+	s.OnRequest(asker, &wire.SyncRequest{From: 1, Count: 1})
+	if got := s.replies(asker); len(got) != 1 || len(got[0].Blocks) != 1 {
+		t.Errorf("got %+v", got)
+	}
+}
