@@ -57,7 +57,7 @@ func (c *Chooser) letDown(p *peer, asked time.Time) {
 
 // giveUp holds a request that was not answered in time against its peer.
 func (c *Chooser) giveUp(r *request) {
-	if r.strike(c.syncer.clock.now); !r.shared && !r.purpose.isBelowTip() {
+	if r.strike(c.syncer.clock.now); !r.shared && !r.purpose.isAside() {
 		c.letDown(r.peer, r.sent)
 	}
 }
@@ -65,7 +65,7 @@ func (c *Chooser) giveUp(r *request) {
 // judge notes how a reply to a request for a run of heights has served this node.
 func (c *Chooser) judge(r *request, reply Checked) {
 	switch short := reply.count() < r.wanted && reply.bytes < replyBytes; {
-	case r.shared || r.purpose.isBelowTip() || r.overdue:
+	case r.shared || r.purpose.isAside() || r.overdue:
 	case short || r.slow || r.lagging || reply.pruned:
 		c.letDown(r.peer, r.sent)
 	case r.wary && r.sent.After(r.peer.failedAt): // At other times its word got it asked, so every liar could earn this.
@@ -195,7 +195,7 @@ func (c *Chooser) watchPace() {
 	} else if risen, over := c.pace.ends(&s.clock, s.tip, timing.SyncTrial); over {
 		c.crawls = !outruns(s.g, risen, timing.SyncTrial)
 		waitedFor := slices.IndexFunc(s.pipeline.requests, func(r *request) bool {
-			return r.has(s.tip+1) && !r.shared && !r.overdue && !r.purpose.isBelowTip()
+			return r.has(s.tip+1) && !r.shared && !r.overdue && !r.purpose.isAside()
 		})
 		if c.crawls && risen > 0 && waitedFor >= 0 {
 			c.doubt(s.pipeline.requests[waitedFor].peer)

@@ -38,7 +38,7 @@ func (l *pipeline) expire(clock *alarm, giveUp func(*request)) {
 		}
 		r.slow = clock.due(r.slowAt)
 		if !r.overdue && clock.due(r.deadline) && clock.due(r.sent.Add(l.patienceFor(r))) {
-			if r.overdue = true; !r.purpose.isBelowTip() {
+			if r.overdue = true; !r.purpose.isAside() {
 				giveUp(r)
 			}
 		}
@@ -75,7 +75,7 @@ func (l *pipeline) patienceFor(r *request) time.Duration {
 func (l *pipeline) underWay(why purpose, tip uint64) []span {
 	var spans []span
 	for _, r := range l.requests {
-		if r.purpose == why && (r.answered || !r.overdue) && (why.isBelowTip() || r.last > tip) {
+		if r.purpose == why && (r.answered || !r.overdue) && (why.isAside() || r.last > tip) {
 			spans = append(spans, r.span)
 		}
 	}

@@ -25,10 +25,14 @@ const (
 	forHeaders
 	forRepair
 	forOlder
+	forBridge
+	forBridgeHeaders
 )
 
-// isBelowTip reports whether a request is for blocks that hold up no commit, and that no peer need have.
-func (p purpose) isBelowTip() bool { return p == forRepair || p == forOlder }
+// isAside reports whether a request is outside the usual run of those above the tip, and for what no peer need have.
+func (p purpose) isAside() bool { return p != forBlocks && p != forHeaders }
+
+func (p purpose) isForHeaders() bool { return p == forHeaders || p == forBridgeHeaders }
 
 type request struct {
 	span
@@ -50,7 +54,7 @@ type request struct {
 
 func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration) *request {
 	began := s.clock.now
-	if why != forHeaders {
+	if !why.isForHeaders() {
 		began = began.Add(transit(max(s.pipeline.blockBytes, s.target.bytes)))
 	}
 	r := &request{
@@ -69,8 +73,8 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 		window = math.MaxInt64
 	}
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
-		ID: r.id, From: heights.first, Count: heights.len(), HeadersOnly: why == forHeaders,
-		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why == forRepair,
+		ID: r.id, From: heights.first, Count: heights.len(), HeadersOnly: why.isForHeaders(),
+		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why == forRepair || why == forBridge,
 	}})
 	return r
 }
@@ -86,7 +90,7 @@ func (s *Syncer) Expects(from chain.PublicKey, reply *wire.SyncReply) bool {
 	if len(reply.Blocks) > 0 && !r.shared {
 		s.pipeline.noteTime(s.clock.seen.Sub(r.sent))
 	}
-	if r.overdue && !r.purpose.isBelowTip() && r.last <= s.tip {
+	if r.overdue && !r.purpose.isAside() && r.last <= s.tip {
 		s.pipeline.requests = slices.Delete(s.pipeline.requests, i, i+1) // Somebody else was quicker.
 		return false
 	}
@@ -123,10 +127,13 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	}
 	if r.purpose == forBlocks {
 		s.noteLack(r, reply)
+		s.rebase.bridge.noteRefusal(r, reply)
 	}
 	switch {
 	case r.purpose == forOlder:
 		s.rebase.backlog.receive(r, reply)
+	case r.purpose == forBridge || r.purpose == forBridgeHeaders:
+		s.rebase.bridge.receive(r, reply)
 	case reply.pruned:
 		s.receivePruned(r, reply)
 	case r.purpose == forRepair:
@@ -149,14 +156,14 @@ func (r *request) mismatch(reply Checked) error {
 	switch {
 	case reply.count() > r.len() && !reply.pruned:
 		return fmt.Errorf("%d heights, when %d were asked for", reply.count(), r.len())
-	case r.purpose == forHeaders && (reply.pruned || len(reply.blocks) > 0),
-		r.purpose != forHeaders && len(reply.headers) > 0:
+	case r.purpose.isForHeaders() && (reply.pruned || len(reply.blocks) > 0),
+		!r.purpose.isForHeaders() && len(reply.headers) > 0:
 		return errors.New("not the kind that was asked for")
 	case reply.count() == 0:
 		return nil
 	case reply.pruned && reply.first <= r.first:
 		return fmt.Errorf("height %d is called pruned, but the window starts at %d", r.first, reply.first)
-	case r.purpose == forHeaders && reply.withholds && r.has(reply.first) && r.has(reply.first+uint64(reply.count())-1):
+	case r.purpose.isForHeaders() && reply.withholds && r.has(reply.first) && r.has(reply.first+uint64(reply.count())-1):
 		return nil // A peer that rebuilds its index may lack the lower ones.
 	case !reply.pruned && reply.first != r.first:
 		return fmt.Errorf("starts at height %d, not %d", reply.first, r.first)

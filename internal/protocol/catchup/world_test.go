@@ -47,6 +47,7 @@ type server struct {
 	skipped []span // by an archive, in order; the last ends just below first
 	filled  uint64 // the last of its older blocks, if it has jumped and fetched them all since
 	damaged uint64
+	lost    span                                  // the blocks whose certificates it has lost
 	claim   uint64                                // announced instead of the tip, if set
 	claims  func() uint64                         // or what this returns
 	tamper  func(*wire.SyncReply) *wire.SyncReply // returns nil to stay silent
@@ -101,6 +102,9 @@ func (s *server) Header(height uint64) (*chain.Header, error) {
 func (s *server) Proof(height uint64) (chain.Proof, error) {
 	if height < s.Bounds().Kept || height > s.tip || s.FirstHeld(height) > height {
 		return chain.Proof{}, store.ErrPruned
+	}
+	if s.lost.has(height) {
+		return chain.Proof{}, store.ErrDamaged
 	}
 	return s.blocks[height-1].Proof(), nil
 }
@@ -287,6 +291,14 @@ func (w *world) apply(acts Actions) {
 	}
 	if acts.Rebase != nil {
 		w.rebase(acts.Rebase.Header())
+	}
+	if run := acts.Bridged; run != nil {
+		for _, b := range append(run.Blocks, store.Uncertified{Header: run.End.Header(), Blobs: run.End.Blobs()}) {
+			if err := w.history.ValidateHeader(w.anchor, b.Header); err != nil || !slices.EqualFunc(b.Header.Blobs, b.Blobs, chain.BlobRef.Matches) {
+				w.t.Fatalf("bridged a false block %d: %v", b.Header.Height, err)
+			}
+			w.anchor, w.held[b.Header.Height] = b.Header.Anchor(), true
+		}
 	}
 	for _, b := range acts.Commit {
 		if err := w.history.ValidateHeader(w.anchor, b.Header()); err != nil {

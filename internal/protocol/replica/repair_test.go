@@ -161,9 +161,6 @@ func (u uncertified) Proof(height uint64) (chain.Proof, error) {
 
 // Every peer has the block's header and blobs, and the next block proves them.
 func TestABlockWhoseCertificateIsLostEverywhereStopsNoNode(t *testing.T) {
-	if known.Open(t, 232, "stands at block 4") {
-		return
-	}
 	g := chaintest.New(4)
 	blocks := extend(g, nil, 10, "main")
 	peer := uncertified{storeOf(t, vfs.NewMem(), g, blocks), 5}
@@ -172,5 +169,20 @@ func TestABlockWhoseCertificateIsLostEverywhereStopsNoNode(t *testing.T) {
 	s.serve(time.Minute, peer, peer, peer, peer)
 	if tip := s.store.Bounds().Tip.Height; tip < 10 {
 		t.Errorf("it stands at block %d", tip)
+	}
+}
+
+func TestABlockWhoseCertificateIsLostEverywhereCanBeProvedToAClient(t *testing.T) {
+	if known.Open(t, 232, "the certificate of block 5") {
+		return
+	}
+	g := chaintest.New(4)
+	blocks := extend(g, nil, 10, "main")
+	peer := uncertified{storeOf(t, vfs.NewMem(), g, blocks), 5}
+	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 1)
+	s.hear(0, &wire.Quorum{Proof: blocks[9].Proof()})
+	s.serve(time.Minute, peer, peer, peer, peer)
+	if _, err := s.store.Proof(5); err != nil {
+		t.Error(err)
 	}
 }

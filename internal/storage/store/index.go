@@ -272,6 +272,13 @@ func (b *batch) setBlock(proof chain.Proof, l layout) {
 	b.set(key(tagLayout, proof.Header.Height), l.encode())
 }
 
+// setUncertified records a block that is held without its certificate, and so awaits a repair.
+func (b *batch) setUncertified(height uint64, l layout) {
+	b.set(key(tagLayout, height), l.encode())
+	b.set(key(tagCertificate, height), nil)
+	b.set(key(tagDamaged, height), nil)
+}
+
 // deleteTag removes all of a tag's records.
 func (b *batch) deleteTag(tag byte) { _ = b.changes.DeleteRange(key(tag, 0), key(tag+1, 0), nil) }
 

@@ -156,9 +156,7 @@ func (l *locator) fill(next state) error {
 		} else if older && places.Blobs == nil {
 			continue
 		}
-		changes.set(key(tagLayout, h.Height), places.encode())
-		changes.set(key(tagCertificate, h.Height), nil)
-		changes.set(key(tagDamaged, h.Height), nil)
+		changes.setUncertified(h.Height, places)
 	}
 	if st.Located == l.last {
 		l.last = 0

@@ -537,3 +537,39 @@ func TestARebuildShowsOnlyTheHeadersThatAreLinkedToItsLastCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksWithoutCertificatesAreCommittedOnlyWithTheOneThatProvesThem(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewCrashableMem()
+	s := c.open(t, fs, smallArchive)
+	c.commitTo(t, s, 4)
+	between := func(c *history) (run []Uncertified) {
+		for _, b := range c.span(5, 8) {
+			run = append(run, Uncertified{b.Header(), b.Blobs()})
+		}
+		return run
+	}
+	end, forged := c.span(9, 9)[0], between(c)
+	forged[1].Blobs = append(forged[1].Blobs, c.blob(9))
+	for _, run := range [][]Uncertified{forged, between(c)[1:], between(c)[:3], between(newHistory(2))} {
+		if s := c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), smallArchive); s.Bridge(run, end) == nil {
+			t.Fatal("it has committed blocks that nothing proves")
+		}
+	}
+	ok(t, s.Bridge(between(c), end))
+	for _, loseIndex := range []bool{false, true} {
+		disk := fs.CrashClone(vfs.CrashCloneCfg{})
+		if loseIndex {
+			ok(t, DiscardIndex(disk, testDir))
+		}
+		s, _ := c.rebuilt(t, disk, smallArchive)
+		for height := uint64(5); height <= 9; height++ {
+			_, err := s.Blobs(height)
+			ok(t, err)
+		}
+		if damaged := surveyed(t, s); len(damaged) != 4 {
+			t.Fatalf("the survey finds damage at %v", damaged)
+		}
+		ok(t, s.Repair(c.span(5, 8)...))
+		c.agrees(t, s)
+	}
+}

@@ -1,0 +1,73 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+func TestARunWithoutCertificatesIsCrossedAndNoLiarChangesIt(t *testing.T) {
+	h, other := newHistory(400, time.Hour, 2, 100), newHistory(400, time.Hour, 2, 99)
+	for name, lie := range map[string]func(*wire.SyncReply) *wire.SyncReply{
+		"silence": silent,
+		"false blobs": func(r *wire.SyncReply) *wire.SyncReply {
+			if len(r.Intact) > 0 {
+				r.Intact[1] = chaintest.Blob([]byte("false"))
+			}
+			return r
+		},
+		"false headers with their blobs": func(r *wire.SyncReply) *wire.SyncReply {
+			for i, header := range r.Headers {
+				forged := *header
+				if forged.Blobs = other.blocks[0].Header().Blobs; i > 0 {
+					forged.Parent = r.Headers[i-1].Hash()
+				}
+				r.Headers[i] = &forged
+			}
+			if len(r.Intact) > 0 {
+				r.Intact = other.blocks[0].Blobs()
+			}
+			return r
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, liar := span{5, 300}, &server{name: "liar", lost: span{5, 300}, tamper: lie}
+			w := newWorld(t, h, liar)
+			w.startAt(4)
+			if w.run(time.Minute); w.anchor.Height != 4 {
+				t.Fatalf("the liar has taken it to %d", w.anchor.Height)
+			}
+			peer := &server{name: "honest", lost: lost}
+			w.connect(peer)
+			w.reach(400, 10*time.Minute)
+			peer.lost = span{}
+			if w.run(time.Minute); len(w.repaired) != lost.len() {
+				t.Errorf("it has fetched %d certificates once a peer had them", len(w.repaired))
+			}
+		})
+	}
+}
+
+func TestNoBlockIsCrossedWithoutItsBlobsOrWhileAPeerHasItsCertificate(t *testing.T) {
+	h := newHistory(20, time.Hour, 1, 100)
+	w := newWorld(t, h, &server{name: "damaged", damaged: 5})
+	if w.run(time.Minute); w.anchor.Height != 4 {
+		t.Errorf("it is at %d", w.anchor.Height)
+	}
+	w = newWorld(t, h, append(honest(1), &server{name: "liar", lost: span{5, 10}})...)
+	if w.run(time.Minute); w.anchor.Height != 20 || len(w.repaired) > 0 {
+		t.Errorf("it is at %d, and has had to repair %v", w.anchor.Height, w.repaired)
+	}
+}
+
+func TestARunOfAnotherBranchIsNotCrossed(t *testing.T) {
+	w := newWorld(t, newHistory(20, time.Hour, 1, 100), &server{name: "peer", lost: span{5, 10}})
+	w.startAt(4)
+	w.anchor.Hash = chain.Hash{1}
+	if w.run(time.Minute); w.anchor.Height != 4 {
+		t.Errorf("it is at %d", w.anchor.Height)
+	}
+}
