@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
@@ -194,4 +195,40 @@ func TestAFloodGainsLittleFromAShortStall(t *testing.T) {
 		w.run(outage/2 + 2*time.Second)
 		within(t, "the light user's longest wait", slices.Max(w.postEvery(3*time.Second, 3, entry)), 0, outage+healthyWait)
 	})
+}
+
+// They list a follower among their contacts, as they would an archive, and so go on getting the blocks. But no post of theirs reaches a proposer.
+// Nor does one of the follower that has only them.
+func TestValidatorsThatAreFedOnlyByAFollowerSayThatTheyCannotCommit(t *testing.T) {
+	for cut := 1; cut <= 2; cut++ {
+		stage(t, plain(uint64(cut), 7, 2), func(w *world) {
+			side, follower, child := slices.Clone(w.nodes[:cut]), w.nodes[7], w.nodes[8]
+			w.clients.quiet, child.contacts = true, []wire.Contact{side[0].contact}
+			w.run(time.Second)
+			child.process.kill(time.Second)
+			w.run(5 * time.Second)
+			for _, n := range side {
+				n.process.do(func() { n.process.Dial(follower.contact) })
+			}
+			side = append(side, child)
+			w.barriers = append(w.barriers, &barrier{until: w.now + 21*time.Second, holds: true, blocks: func(from, to *node) bool {
+				return (from != follower && to != follower || from == child || to == child) && slices.Contains(side, from) != slices.Contains(side, to)
+			}})
+			w.run(4 * time.Second)
+			for range 15 {
+				for _, n := range side {
+					var answer error
+					w.postOnce(n, func(err error) { answer = err })
+					if w.run(50 * time.Millisecond); !errors.Is(answer, replica.ErrStalled) {
+						t.Fatalf("%d cut off: %s at height %d answers %v", cut, n, n.tip(), answer)
+					}
+				}
+				w.run(900 * time.Millisecond)
+			}
+			if side[0].tip()+3 < w.witness.height {
+				t.Errorf("%d cut off: %s was not fed, which tests nothing", cut, side[0])
+			}
+			w.calm()
+		})
+	}
 }

@@ -71,6 +71,11 @@ func (s *sources) vouches(p *peers.Peer) bool {
 	return p != nil && s.has(p) && p.HearsQuorum() && s.env.Silence(p.Key) < timing.CutOffAfter
 }
 
+// areCutOff reports whether a source says that it is cut off, and no other's word holds.
+func (s *sources) areCutOff() bool {
+	return s.believedUntil.IsZero() && slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return s.has(p) && p.IsCutOff() })
+}
+
 // onHeartbeat forgets an upstream that turns out to be fed through this node, as when two have joined each other at once.
 func (s *sources) onHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
 	if p.Key == s.upstream && slices.Contains(m.Lineage, s.env.Self.Key) {

@@ -16,6 +16,7 @@ type stallWatch struct {
 
 	round     chain.Position // the height and round that a validator last saw
 	excusedAt time.Time      // when a round last failed that may have been a liar's
+	linkedAt  time.Time      // when it last heard a third of the power
 }
 
 // tend judges whether this node can get a post committed. If not, it tells the waiting clients, and if it is cut off, its followers.
@@ -24,19 +25,20 @@ type stallWatch struct {
 // a client should wait. So a node goes by whom it still hears, and by the time alone only once no round can explain the wait.
 func (w *stallWatch) tend() {
 	r, committedAt := w.r, w.r.heights.CommittedAt()
-	progressed := later(w.startedAt, committedAt)
+	servedAt := committedAt
 	if r.validator != nil {
 		w.watchRounds()
-	} else {
-		r.follower.sources.listen()
+		servedAt = w.whileLinked(committedAt)
+	} else if r.follower.sources.listen(); r.follower.sources.areCutOff() {
+		servedAt = time.Time{} // A source that says that it is cut off may still pass blocks on.
 	}
 	w.reason = ""
-	if r.env.DueOrWake(progressed.Add(timing.CutOffAfter)) {
+	if r.env.DueOrWake(later(w.startedAt, servedAt).Add(timing.CutOffAfter)) {
 		w.reason = w.missingQuorum()
 	}
 	// A node that has just started gives its own clients time, but tells no follower that it hears what it does not.
 	cutOff := w.reason != "" || committedAt.IsZero() && w.missingQuorum() != ""
-	r.feeder.SetCutOff(cutOff, !cutOff && r.env.DueOrWake(committedAt.Add(timing.WaverAfter)) && r.env.DueOrWake(w.sureAt().Add(timing.WaverAfter)))
+	r.feeder.SetCutOff(cutOff, !cutOff && r.env.DueOrWake(servedAt.Add(timing.WaverAfter)) && r.env.DueOrWake(w.sureAt().Add(timing.WaverAfter)))
 	r.inquirer.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-timing.AskPatienceAhead)))
 	if w.reason == "" && r.env.DueOrWake(w.givesUpAt()) {
 		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", timing.LongestHeight(r.env.Genesis.BlockInterval.Duration))
@@ -44,6 +46,18 @@ func (w *stallWatch) tend() {
 	if w.reason != "" {
 		r.intake.Dismiss()
 	}
+}
+
+// whileLinked returns the time of a validator's last commit, or when it last heard a third of the power if that is earlier. Only then is
+// one of those whom it hears sure to be in the quorum that makes the blocks. A follower can bring it those blocks, but takes none of its posts.
+func (w *stallWatch) whileLinked(committedAt time.Time) time.Time {
+	if w.linkedAt.Before(committedAt) {
+		w.linkedAt = later(w.linkedAt, w.r.validator.HeardAt(w.r.env.Genesis.IncludesHonest))
+	}
+	if w.linkedAt.Before(committedAt) {
+		return w.linkedAt
+	}
+	return committedAt
 }
 
 // givesUpAt returns until when a node that hears a quorum waits for a block.
@@ -87,7 +101,7 @@ func later(a, b time.Time) time.Time {
 // sureAt returns when this node last heard a quorum, or as a follower a peer that does and has no doubt of it.
 func (w *stallWatch) sureAt() time.Time {
 	if w.r.validator != nil {
-		return w.r.validator.QuorumHeardAt()
+		return w.r.validator.HeardAt(w.r.env.Genesis.IsQuorum)
 	}
 	return w.r.follower.sources.sureAt
 }
