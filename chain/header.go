@@ -63,7 +63,7 @@ func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
 	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
 	draft.Elapsed = g.ElapsedAt(parent, draft.Time)
-	draft.Uptime, draft.Pause = g.uptimeAt(parent, draft.Time)
+	draft.Uptime, draft.Pause = g.uptimeAt(parent, draft.Time, draft.Round)
 	draft.Registry = registryAfter(parent, &draft)
 	return &draft
 }

@@ -25,19 +25,25 @@ func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
 	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), max(g.RetryWindow(), 2*g.PostLifetime()))
 }
 
-// uptimeAt returns [Header.Uptime] and [Header.Pause] for a child of parent that is dated at.
+// uptimeAt returns [Header.Uptime] and [Header.Pause] for a child of parent that is dated at, and built in a round.
 //
 // Uptime advances like elapsed time, but a block adds two intervals at most, since no header can tell a slow round
 // from a jump of the clocks. One that comes more than ten intervals after its parent, as after an outage or
 // a large jump, adds only one. With a short retention that limit is one interval and a tenth of the retention.
 //
+// From its third round on a block adds a second at most. Validators vouch only for the uptime that they have
+// seen pass, so those that have just started would otherwise hold the chain up for two intervals, however long.
+//
 // When block time is set back, uptime stands still for as long, because the blocks before carry dates that are that
 // far ahead, and so do their receipts. Blocks expire in order, so all wait. The pause is therefore at most a tenth
 // of the retention: one block from the next century would otherwise fill every disk.
-func (g *Genesis) uptimeAt(parent Anchor, at Time) (uptime, pause time.Duration) {
+func (g *Genesis) uptimeAt(parent Anchor, at Time, round int) (uptime, pause time.Duration) {
 	interval, step, tenth := g.BlockInterval.Duration, at.Sub(parent.Time), (g.Retention.Duration / 10).Truncate(time.Millisecond)
 	if step > min(slackIntervals*interval, interval+tenth) {
 		step = interval
+	}
+	if round >= 2 {
+		step = min(step, time.Second)
 	}
 	gain := min(max(step, -tenth), 2*interval) - parent.Pause
 	return parent.Uptime + max(0, gain), min(max(0, -gain), tenth)

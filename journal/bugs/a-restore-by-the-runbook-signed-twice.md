@@ -19,4 +19,4 @@ They skip them once more for each 10 s since the last block, so a second loss in
 A third that is put back unnoticed sees what it would after a blackout, so a validator also signs such a lapse when a third starts with it.
 [The journal](../recovery.md#a-third-of-the-power-at-once) has the designs that failed, and why this one has a remainder.
 
-**Cost.** One round more after a restore. If a third of the power starts in one height, even on its own disks, each of the first two blocks is decided in a late round, whose waits are longer: the proposer waits 1.3 s for reports, and 2.7 s after an outage of a day. `Recollection` has one more field, and `Lapses` is a new message.
+**Cost.** One round more after a restore. If a third of the power starts in one height, even on its own disks, each of the first two blocks is decided in a late round, whose waits are longer: the proposer waits 1.3 s for reports, and 2.7 s after an outage of a day. Validators that all keep restarting must stay up for that long: four that each ran for 3.2 s at a time made 2 blocks in 100 s, where they had made 49. `Recollection` has one more field, and `Lapses` is a new message.

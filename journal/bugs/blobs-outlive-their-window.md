@@ -4,7 +4,7 @@
 - **State:** open
 - **Found by:** an independent check of the promises, and an independent review of the tests that were changed
 - **Tests:** `TestAChainThatMakesUpForOutagesEndsTheWindowOnTime`, and B5 of the black box, which FALLS SHORT
-- **Known issue:** Blobs are refused, and leave the disk, later than promised: by 4.4 hours of 18 days, by all outages, by what a slow round takes beyond two intervals, and by up to a tenth of the window after block time was set back. The bytes are right. Liars who drag out their rounds can so take 10 to 15% more disk, and perhaps more. With both, a chain of full blocks can fill 1.5 TB.
+- **Known issue:** Blobs are refused, and leave the disk, later than promised: by 4.4 hours of 18 days, by all outages, by what a slow round takes beyond two intervals and a height of three rounds beyond a second, and by up to a tenth of the window after block time was set back. The bytes are right. Liars who drag out their rounds can so take 10 to 15% more disk, and perhaps more. With both, a chain of full blocks can fill 1.5 TB.
 
 **How it showed.** With a minute of retention and faults, nodes served blobs over 10 s after they had expired by W3, in seeds 15, 19, 22 and 23 of the black box. The test of eleven outages in ten hours sees a block go an hour late.
 
@@ -15,7 +15,7 @@
 The margin has shrunk from 5.4 hours to 4.4, now that validators time the uptime. What is left of it is for the drift of 1% that a node follows (K1), and goes only with that.
 An outage or a slow round that a quorum runs through could be counted in full, if a header had the word of their monotonic clocks for it. That has not been tried.
 
-This is by how much the liars of `wasted-turns` prolong a window, worked out from the headers' dates in one game of about 280 heights for each size. No attack was sought that aims at it. The larger game is shorter than the 480 heights for which a liar is put last, so it overstates.
+This is by how much the liars of `wasted-turns` prolong a window, worked out from the headers' dates in one game of about 280 heights for each size. No attack was sought that aims at it, and it was before a third round counted as a second. The larger game is shorter than the 480 heights for which a liar is put last, so it overstates.
 
 | A step of two to ten intervals counts | 10 liars of 31 | 39 of 120 |
 |---|---|---|

@@ -26,4 +26,4 @@ Three things remain.
 - **A window of under 250 intervals, or of only a hundred or two clock bounds.** Giving it the whole margin was built, and mends it. But 3.5 s more make a window of three blocks twice as long. Three of the simulator's scripted faults then no longer reached
   their rebase or the pruning edge, and its random ones would reach them less often. That was undone: the tests' reach guards every real window, and this guards none.
 
-**Cost.** Disk, and a later refusal: that is [bug 157](blobs-outlive-their-window.md). A validator that has just started or caught up prevotes late for a minute or two, by about the time that a block takes to commit, and at worst two intervals after it got the parent. That slows the chain only while the quorum needs it. Format: the rule for a header's `uptime` has changed. A header in a pause has eight bytes more, and its JSON has `pause_ms`. The store's state and the catalog's slots have room for it.
+**Cost.** Disk, and a later refusal: that is [bug 157](blobs-outlive-their-window.md). A validator that has just started or caught up prevotes late for a minute or two, by about the time that a block takes to commit, which slows the chain while the quorum needs it, and can cost a height its first two rounds ([bug 224](the-stopwatch-held-up-long-intervals.md)). Format: the rule for a header's `uptime` has changed. A header in a pause has eight bytes more, and its JSON has `pause_ms`. The store's state and the catalog's slots have room for it.

@@ -128,6 +128,9 @@ func (h *history) overdue(height, tip uint64) bool {
 		if step > longestStep {
 			step = interval
 		}
+		if h.chain[i+1].Round >= 2 {
+			step = min(step, 1000)
+		}
 		uptime += min(step, 2*interval)
 	}
 	margin := min(window/99+2*interval+3*clockBound, window/25/tenIntervals*tenIntervals)

@@ -235,3 +235,37 @@ func TestRestartsWithClocksThatCreepAheadExpireNothingBeforeItsDate(t *testing.T
 		}
 	})
 }
+
+// A validator cannot vouch for the uptime before its start, and with long intervals that can be more than it will ever have run.
+func TestValidatorsThatHaveJustStartedHoldUpNoLongInterval(t *testing.T) {
+	t.Parallel()
+	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
+		s := plain(1, 4, 0)
+		s.pace, s.interval = pace, 10*time.Second
+		stage(t, s, func(w *world) {
+			w.clients.quiet = true
+			w.run(25 * time.Second)
+			from := w.witness.height
+			for i := range 25 {
+				w.nodes[i%4].process.kill(10 * time.Millisecond)
+				w.run(4 * time.Second)
+			}
+			if blocks := w.witness.height - from; blocks < 7 {
+				t.Errorf("%s: %d blocks in ten intervals", pace, blocks)
+			}
+		})
+		s.interval = time.Minute
+		stage(t, s, func(w *world) {
+			w.clients.quiet = true
+			w.run(150 * time.Second)
+			for _, n := range w.nodes {
+				n.process.kill(2 * time.Minute)
+			}
+			w.run(2 * time.Minute)
+			from := w.witness.height
+			if w.run(10 * time.Second); w.witness.height == from {
+				t.Errorf("%s: no block within ten seconds of a blackout", pace)
+			}
+		})
+	}
+}
