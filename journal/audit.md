@@ -366,3 +366,26 @@ Its check of B5, which counts from W3, held in that run. For seed 35 it was give
 - The runs with 18 days did not exercise W2 and W3. The others exercised all 49 promises.
 - Why seeds 44 to 47 were shorter of CPU is not known. No lateness was excused by it.
 - On the record of seed 42 the self-test caught 65 of 65 lies.
+
+**The box was extended again at `ab500d8`,** by a tester who wrote none of the node. It had never asked for `/readyz`, an open-ended list or a namespace's blobs through `barge watch`. It did not judge the 503 of W11, nor whether a command whose first node failed got its answer at all.
+It now does, and has the phases from `twice` to `keepers`, and the promises F3, W12 and D4. Only a node that is set to keep blobs may serve them past the window, and S6 excuses the time of a restore, which F3 limits instead. The short run makes the same requests as before.
+
+Each seed ran once, with up to four runs sharing seven cores. None left a promise unjudged, or had a fork, a lost blob or a wrong byte. Seeds 48 to 51 were recorded before the extension, and broke nothing as run.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken, by the present checks | Falls short |
+|---|---|---|---|---|---|---|---|---|---|
+| `ab500d8` | 48 | steady, 18 d, single | 353 | 5884 | 107749 | 272 | 0 s | W11 | |
+| `ab500d8` | 49 | eager, 18 d, single | 595 | 5775 | 116626 | 264 | 9.9 s | W11 | |
+| `ab500d8` | 50 | steady, 1 min, single | 320 | 6809 | 81873 | 273 | 0.5 s | W11 | B5 (157) |
+| `ab500d8` | 51 | eager, 1 min, single | 408 | 6311 | 81180 | 250 | 14.4 s | W11 | B5 (157) |
+| `ab500d8` | 54 | steady, 1 min, spread | 608 | 9805 | 148515 | 406 | 24.5 s | W11 | B5 (157) |
+| `ab500d8` | 55 | eager, 1 min, spread | 880 | 10065 | 157401 | 405 | 17.4 s | W11, Q3 | B5 (157) |
+| `ab500d8` | 58 | steady, 1 min, single | 610 | 9439 | 151625 | 407 | 5.0 s | W11 | B5 (157), C3 (161) |
+
+- **W11, in every whole run.** A node that rebuilds its index answers a request for events from a named height with 200 and a silent stream. And at the end of a rebuild it serves blocks and blobs for some milliseconds while its status still has `rebuild`. The bytes are right. One node with a lost index showed both in ten rebuilds of ten.
+- **Q3, in `twice` of seed 55.** More than three blocks passed over two posts. The one that was traced had been signed at the end of an outage, with a time that was then 16 s old of 30. Its signature ended while it waited, and it missed five blocks before its client had signed it again.
+  The outages were longer than a tenth of the retention. It did not recur in six runs of that phase alone, nor in seven that were aimed at it.
+- **Only some of the new phases,** on seeds 102, 106, 107, 110, 111, 114, 115, 118, 128 and 129, broke nothing but W11, in seed 110. B5 fell short in 106 and 107.
+- **A false alarm.** As run, seeds 106 and 107 broke W5 and U1. The first version of `full` recorded an outage from when the disk was made small, but in seed 106 the chain went on for 8 s more. Without that line both records pass, and the phase now records none.
+- In seeds 54 and 55 `expired` did not show bug 161: one blob had been posted again, and the other's node thawed too soon. It now reads a blob that is posted once, and freezes the node for 8 s and not 5.
+- **It can fail.** With seed 114, `keepers` showed [bug 200](bugs/a-keeper-left-out-its-older-blocks.md) on `e955c3b`, and nothing on `ab500d8`. No old build has been tried with the other new phases. On the records of seeds 114, 110 and 50 the self-test caught 79 of 79 lies.

@@ -283,9 +283,10 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 	case l.Code == 200 && t.sum != "", l.Code == 200 && l.What == "place":
 		v.answer(maybe > 0 && l.Got == t.sum, "B5"+t.ids, "a read gave bytes that are not those committed", l)
 		from := cmp.Or(t.oldest, maybe)
-		gone := maybe > 0 && (from < node.earliest || v.overdue(from, v.known(l.T0-lingering)))
+		ordinary := maybe > 0 && !v.keeps(l.Node, l.T1)
+		gone := ordinary && (from < node.earliest || v.overdue(from, v.known(l.T0-lingering)))
 		v.answer(!gone || l.Command, "B5", "a blob was served over 10 s after its window (like bug 19, if the node had restarted)", l, node.line)
-		late := maybe > 0 && v.expired(from, v.known(l.T0-lingering))
+		late := ordinary && v.expired(from, v.known(l.T0-lingering))
 		v.expect(!late || l.Command, lateExpiry, "a blob was served over 10 s after it had expired by W3 (open bug 157)", l, node.line)
 		if age := -1.0; l.What == "place" && maybe > 0 {
 			fmt.Sscanf(l.Cache, "public, max-age=%f", &age)
@@ -344,17 +345,6 @@ func (v *verdict) sequence(l *Line) {
 		}
 	}
 	if l.What == "list" {
-		var want, got []string
-		for _, b := range v.chain[min(l.Height, v.top()) : min(l.To, v.top())+1] {
-			for i, ref := range b.Blobs {
-				if ref.Namespace == l.NS {
-					want = append(want, fmt.Sprint(b.Height, i, ref))
-				}
-			}
-		}
-		for _, r := range l.Receipts {
-			got = append(got, fmt.Sprint(r.Height, r.Index, Ref{r.Namespace, r.Commitment, r.Size}))
-		}
-		v.answer(l.Through == l.To && l.To <= v.possible(l.T1) && slices.Equal(got, want), "W8", "a list differs from the chain, or ends early", l)
+		v.answer(l.Through == l.To && l.To <= v.possible(l.T1) && v.lists(l.Receipts, l.NS, min(l.Height, v.top()), l.To), "W8", "a list differs from the chain, or ends early", l)
 	}
 }

@@ -21,7 +21,7 @@ func (v *verdict) progress() {
 		if height+1 < len(v.seen) {
 			to = v.seen[height+1]
 		}
-		outage := v.during("", from, to, "outage")
+		outage := v.during("", from, to, "outage", "recovery")
 		if outage != nil {
 			from = outage.T1
 		}
@@ -98,7 +98,7 @@ func (v *verdict) outages() {
 func (v *verdict) failover() {
 	commands := filter(slices.Concat(v.of["post"], v.of["read"]), func(l *Line) bool { return l.Command && l.Client != 0 && l.Tag != "" })
 	for _, group := range byClient(commands) {
-		i := slices.IndexFunc(group, func(l *Line) bool { return l.Tag == "yardstick" && (l.Code == 200 || l.Code == 404) })
+		i := slices.IndexFunc(group, func(l *Line) bool { return l.Tag == "yardstick" && (l.Code == 200 || l.Code == 404 || l.Code == 410) })
 		for _, l := range group {
 			fault := v.during(l.Node, l.T0, l.T1)
 			if i < 0 || l == group[i] || fault == nil {
@@ -112,8 +112,13 @@ func (v *verdict) failover() {
 			} else if l.Kind == "post" {
 				why += " while blocks were full (like bug 51)"
 			}
+			v.timing(l.Code == group[i].Code, l.T0, l.T1, "C3", fmt.Sprintf("a %s cost a %s its answer", fault.What, l.Kind), l, group[i], fault)
 			cost := (l.T1 - l.T0) - (group[i].T1 - group[i].T0)
-			v.timing(cost < 3+startupNoise, l.T0, l.T1, "C3", why, l, group[i], fault)
+			ids := "C3"
+			if l.Tag == "expired" && group[i].Code == 410 {
+				ids, why = silentExpiry, why+" of an expired blob (open bug 161)"
+			}
+			v.timing(cost < 3+startupNoise, l.T0, l.T1, ids, why, l, group[i], fault)
 		}
 	}
 }

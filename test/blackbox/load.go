@@ -37,6 +37,12 @@ func (p *pile[T]) has(such func(T) bool) bool {
 	return slices.ContainsFunc(p.all, such)
 }
 
+func (p *pile[T]) drawSuch(such func(T) bool) (v T, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return (&pile[T]{all: filter(p.all, such)}).draw()
+}
+
 // draw favours the newest and the oldest.
 func (p *pile[T]) draw() (v T, ok bool) {
 	p.mu.Lock()

@@ -73,7 +73,7 @@ func runCommand(args []string) error {
 	homes := filepath.Join(*out, "homes") // in memory, so that a busy disk spoils no timing
 	must(errors.Join(os.MkdirAll(homes, 0o755), syscall.Mount("homes", homes, "tmpfs", 0, "")))
 	loopbackUp()
-	record(binary, *seed, strings.Split(*only, ","), homes, 7000, path)
+	record(binary, *seed, strings.Split(*only, ","), true, homes, 7000, path)
 	return checkCommand(path)
 }
 

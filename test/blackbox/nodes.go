@@ -53,7 +53,7 @@ func (r *run) keepLog(n *node, path string) {
 			n.logHeld.Lock()
 			if text := strings.TrimSpace(lines.Text()); text != "" {
 				fmt.Fprintln(file, text)
-				for phrase, what := range map[string]string{"banned a peer": "ban", "signed twice": "evidence"} {
+				for phrase, what := range map[string]string{"banned a peer": "ban", "signed twice": "evidence", "panic: ": "exit"} {
 					if strings.Contains(text, phrase) {
 						r.add(&Line{Kind: "trouble", What: what, Node: n.Name, Detail: text})
 					}
@@ -64,12 +64,15 @@ func (r *run) keepLog(n *node, path string) {
 	}()
 }
 
-func (r *run) startNode(n *node) {
+func (r *run) startNode(n *node) { r.startMortal(n, false) }
+
+// startMortal starts a node, and says whether that may end by itself.
+func (r *run) startMortal(n *node, mayEnd bool) {
 	process, exited := exec.Command(r.barge, "node", "--home", n.Home), make(chan struct{})
 	process.Stderr, process.SysProcAttr = n.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(process.Start())
 	n.process, n.exited = process, exited
-	n.ending.Store(false)
+	n.ending.Store(mayEnd)
 	n.lives.Add(1)
 	go func() {
 		if err := process.Wait(); !n.ending.Load() {

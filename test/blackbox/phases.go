@@ -41,6 +41,13 @@ var phases = []struct {
 	{"squall", (*run).squall},
 	{"slips", (*run).slips},
 	{"wreck", (*run).wreck},
+	{"twice", (*run).twice},
+	{"roll", (*run).roll},
+	{"rot", (*run).rot},
+	{"full", (*run).full},
+	{"restore", (*run).restoreMany},
+	{"expired", (*run).expiredRead},
+	{"keepers", (*run).keepers},
 }
 
 func phaseNames() (names []string) {

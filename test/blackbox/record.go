@@ -18,12 +18,17 @@ import (
 //	run        the first line, with the Setup
 //	post       one try of a post: blob, batch, payload, altda, nitro or registry
 //	read       hash, place, receipt, payload, altda, nitro, block, latest, list, events, registry or malformed
+//	probe      ready, rest, all, name, writer, receipt, registry or follow
 //	status     of a node
+//	operator   a run of `barge verify` or `barge recover`, with its exit code; or the whole of a restore by the runbook
+//	keeps      a node is set to keep blobs for longer
+//	kept       the height from which all such nodes are to have every blob
+//	refill     a wait for one of them to serve all those, with the first height that it did not
 //	change     a run of `barge namespace set`, or of apply or remove
 //	tokens     a time in which a node wanted a token
 //	revoke     a run of `barge token revoke`
-//	fault      kill, stop, pause, cut, mute, deaf, apart or hang of a node; outage or slow of the network; each from T0 to T1
-//	disk       wipe, restore, unindex, unlabel, unregister or flip
+//	fault      kill, stop, pause, cut, mute, deaf, apart or hang of a node; outage, recovery or slow of the network; each from T0 to T1
+//	disk       wipe, restore, unindex, unlabel, unregister, unsign, uncatalog or flip
 //	timely     flood or backlog: a time with every node live and no fault
 //	minute     the outage of promise T3
 //	statement  a signed statement that some validator's signing log holds

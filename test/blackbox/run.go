@@ -43,7 +43,7 @@ type run struct {
 func (r *run) file(name string) string { return filepath.Join(r.dir, name) }
 
 // record runs a network through some phases, with its homes in a folder and its ports from a base on.
-func record(barge string, seed uint64, only []string, homes string, basePort int, path string) {
+func record(barge string, seed uint64, only []string, probing bool, homes string, basePort int, path string) {
 	file, err := os.Create(path)
 	must(err)
 	defer file.Close()
@@ -58,15 +58,19 @@ func record(barge string, seed uint64, only []string, homes string, basePort int
 	}
 	r.launch(basePort, filepath.Dir(path))
 	stopReading := r.every(readsPerSecond, func() { r.readSomething(r.pick()) })
-	stopFollowing := r.follow()
+	stops := []func(){stopReading, r.follow()}
+	if probing {
+		stops = append(stops, r.every(probesPerSecond, func() { r.probeSomething(r.pick()) }), r.followName())
+	}
 	for i, phase := range phases {
 		if slices.Contains(only, phase.name) && !r.gaveUp.Load() {
 			fmt.Printf("%4.0f s  %s\n", r.now(), phase.name)
 			phase.run(r, rand.New(rand.NewPCG(seed, uint64(i))))
 		}
 	}
-	stopReading()
-	stopFollowing()
+	for _, stop := range stops {
+		stop()
+	}
 	r.finish()
 	for _, n := range r.nodes {
 		r.endNode(n, syscall.SIGKILL)

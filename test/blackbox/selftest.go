@@ -229,6 +229,42 @@ var plants = []plant{
 		return l.Tag == "failover" && l.T1-l.T0 < 2 && v.during(l.Node, l.T0, l.T1) != nil && to(&l.T1, l.T1+8)
 	}},
 	{"C5", "barge watch skips a block", func(v *verdict, l *Line) bool { return l.Command && len(l.Blocks) > 1 && to(&l.Blocks, l.Blocks[1:]) }},
+	{"C3", "a command gives up when its first node fails", func(v *verdict, l *Line) bool {
+		return l.Tag == "failover" && l.Kind == "read" && v.during(l.Node, l.T0, l.T1) != nil && l.fails(504)
+	}},
+	{"C5", "barge watch skips a blob", func(v *verdict, l *Line) bool {
+		return l.What == "follow" && len(l.Receipts) > 1 && to(&l.Receipts, l.Receipts[1:])
+	}},
+	{"T1", "a node that is cut off is ready", func(v *verdict, l *Line) bool {
+		return l.is("probe", "ready", 503) && v.longCutOff(l) && to(&l.Code, 200)
+	}},
+	{"W5", "a node that is cut off gives an open-ended list", func(v *verdict, l *Line) bool {
+		return l.is("probe", "rest", 503) && v.longCutOff(l) && to(&l.Code, 200)
+	}},
+	{"W8", "an open-ended list leaves a blob out", func(v *verdict, l *Line) bool {
+		return l.is("probe", "rest", 200) && len(l.Receipts) > 1 && to(&l.Receipts, l.Receipts[1:])
+	}},
+	{"R2", "a node denies a registered name", func(v *verdict, l *Line) bool {
+		return l.is("probe", "name", 200) && l.NS == "cargo" && to(&l.Got, "false")
+	}},
+	{"R1 C1", "barge namespace list prints another registry", func(v *verdict, l *Line) bool {
+		return l.Kind == "probe" && l.What == "registry" && l.Code == 200 && to(&l.Got, wrong)
+	}},
+	{"W11", "a node that rebuilds its index answers", func(v *verdict, l *Line) bool {
+		return l.is("read", "hash", 503) && v.during(l.Node, l.T0-30, l.T0, "unindex") != nil && covering(v.rebuilding()[l.Node], l.T0, l.T1) != nil && l.fails(404)
+	}},
+	{"W12", "a keeper refuses what it is to keep", func(v *verdict, l *Line) bool {
+		from, since := v.keptFrom()
+		return l.is("read", "place", 200) && l.T0 > since && v.keeps(l.Node, l.T0) && l.Height >= from && v.overdue(l.Height, v.known(l.T0)) && l.fails(410)
+	}},
+	{"W8 W12", "a keeper's list leaves a blob out", func(v *verdict, l *Line) bool {
+		from, _ := v.keptFrom()
+		return l.is("probe", "all", 200) && l.reports() > from && to(&l.Receipts, nil)
+	}},
+	{"W12", "a keeper is never refilled", func(v *verdict, l *Line) bool { return l.Kind == "refill" && l.Height == 0 && to(&l.Height, 1) }},
+	{"F3", "a restored chain does not move", func(v *verdict, l *Line) bool { return l.is("operator", "restore", 0) && to(&l.Detail, "no") }},
+	{"D4", "barge verify passes damage", func(v *verdict, l *Line) bool { return l.Tag == "damaged" && l.Code == 1 && to(&l.Code, 0) }},
+	{"D4", "barge verify writes", func(v *verdict, l *Line) bool { return l.What == "verify" && l.Got == l.Sum && to(&l.Got, wrong) }},
 	{"D2", "damaged bytes are served", func(v *verdict, l *Line) bool {
 		return l.is("read", "place", 200) && v.damaged(l.Node, l.Height, l.T1) && to(&l.Got, wrong)
 	}},

@@ -21,7 +21,7 @@ func TestNoAnswerIsFalseWhileNodesFail(t *testing.T) {
 	if out, err := exec.Command("go", "-C", "../..", "build", "-buildvcs=false", "-o", barge, "./cmd/barge").CombinedOutput(); err != nil {
 		t.Fatalf("build barge: %v\n%s", err, out)
 	}
-	record(barge, 0, []string{"blackout", "squall"}, t.TempDir(), reservePorts(t), path)
+	record(barge, 0, []string{"blackout", "squall"}, false, t.TempDir(), reservePorts(t), path)
 	lines, err := readRecord(path)
 	if err != nil {
 		t.Fatal(err)

@@ -24,6 +24,7 @@ var judged = []struct{ id, title string }{
 	{"S7", "every node catches up, and votes"},
 	{"S8", "no block outruns the schedule"},
 	{"S9", "no crash, no unclean stop, no ban"},
+	{"F3", "the runbook's restore brings the chain back"},
 	{"W1", "no 404 for what is saved"},
 	{"W2", "no 410 before the window has passed"},
 	{"W3", "earliest_height passes only expired blocks"},
@@ -34,6 +35,7 @@ var judged = []struct{ id, title string }{
 	{"W9", "events have no gap"},
 	{"W10", "a block verifies against the genesis"},
 	{"W11", "a node that rebuilds states no range"},
+	{"W12", "a keeper gives up nothing that it is to keep"},
 	{"W13", "errors have stable codes, and caches end in time"},
 	{"P1", "a refused post is never committed"},
 	{"P2", "a post takes one slot"},
@@ -61,14 +63,18 @@ var judged = []struct{ id, title string }{
 	{"C3", "a failed node costs a command under 3 s"},
 	{"C5", "barge watch follows the chain with no gap"},
 	{"D2", "damage is never served, and is repaired"},
+	{"D4", "barge verify finds damage, and changes nothing"},
 }
 
 // lateExpiry is B5 as the list has it, where blobs go once they have expired by W3. The node keeps them for longer, which is an open bug.
 const lateExpiry = "B5/bug-157"
 
+// silentExpiry is C3 for a read of what has expired. That waits for a silent node, which is an open bug.
+const silentExpiry = "C3/bug-161"
+
 // shortfalls names, by promise, the part of it that an open bug breaks in ordinary runs.
 // That part is counted apart and fails no run, so that it hides no other breach. But the promise has then not held.
-var shortfalls = map[string]string{"B5": lateExpiry}
+var shortfalls = map[string]string{"B5": lateExpiry, "C3": silentExpiry}
 
 // verdict is what the checks have found in a record.
 type verdict struct {
@@ -86,7 +92,7 @@ type breach struct {
 
 func check(lines []*Line) *verdict {
 	v := &verdict{newHistory(lines), map[string]int{}, map[string]int{}, map[string][]*breach{}}
-	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.reads, v.durability, v.progress, v.outages, v.shares, v.failover} {
+	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.reads, v.durability, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators} {
 		check()
 	}
 	return v

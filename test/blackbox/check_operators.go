@@ -1,0 +1,160 @@
+//go:build linux
+
+package main
+
+// These checks are about probes, keepers and the operator's commands.
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// lists reports whether some receipts are all that the chain has in a namespace between two heights, in order.
+func (v *verdict) lists(receipts []Receipt, ns string, from, to uint64) bool {
+	var want, got []string
+	for height := from; height <= min(to, v.top()); height++ {
+		for i, ref := range v.chain[height].Blobs {
+			if ref.Namespace == ns {
+				want = append(want, fmt.Sprint(height, i, ref))
+			}
+		}
+	}
+	for _, r := range receipts {
+		got = append(got, fmt.Sprint(r.Height, r.Index, Ref{r.Namespace, r.Commitment, r.Size}))
+	}
+	return slices.Equal(got, want)
+}
+
+func (v *verdict) probes() {
+	for _, l := range v.of["probe"] {
+		if l.What == "follow" {
+			through := max(l.reports(), v.known(l.T1-deadline))
+			v.expect(l.Code == 200 && v.lists(l.Receipts, l.NS, 1, through), "C5", "barge watch of a namespace ended, fell a minute behind, or differs from the chain", l)
+			continue
+		}
+		if l.Code == 0 || l.Code == 429 || v.possible(l.T1) == v.top() {
+			continue
+		}
+		v.form(l)
+		cut := covering(v.cutOff(l.Node), l.T0-stale, l.T1)
+		if cut != nil && !l.Command && l.What != "writer" && l.What != "ready" {
+			v.answer(l.Code == 503, "W5", "a node that has long been cut off gave an open-ended list, or a name's entry", l, cut)
+		}
+		switch {
+		case l.What == "ready":
+			if cut := covering(v.cutOff(l.Node), l.T0-4, l.T1); cut != nil && v.during(l.Node, l.T0-4, l.T1, "kill", "stop", "pause", "hang") == nil {
+				v.timing(l.Code == 503, l.T0-4, l.T1, "T1", "/readyz does not fail at a node that cannot commit", l, cut)
+			}
+		case l.What == "writer":
+			v.answer(l.Code == 200 || l.Code == 503, "P6", "a node says that it would refuse a writer", l)
+		case l.What == "receipt" && l.Code == 404:
+			v.answer(newest(v.heights("", l.Key), v.known(l.T0)) == 0, "W1", "barge get --receipt denies what was saved before it began", l)
+		case l.Code != 200:
+			v.answer(l.Command || l.Code == 503 || l.Code == 410 && l.What == "rest", "W13", "a read got a status that does not fit it", l)
+		case l.What == "rest":
+			v.answer(l.Through <= v.possible(l.T1) && v.lists(l.Receipts, l.NS, l.Height, l.Through), "W8", "an open-ended list differs from the chain", l)
+			v.answer(l.Through >= v.known(l.T0-stale), "W5", "an open-ended list is over 6 s out of date", l)
+		case l.What == "all":
+			from, _ := v.keptFrom()
+			kept := filter(l.Receipts, func(r Receipt) bool { return r.Height >= from })
+			v.answer(v.lists(kept, l.NS, from, l.Through), "W8 W12", "a keeper's list leaves out what it is to keep (like bug 200)", l)
+		case l.What == "name":
+			// No command removes these names, or applies an older registry than the one in force.
+			i := slices.IndexFunc(v.of["change"], func(c *Line) bool { return c.NS == l.NS && c.Code == 200 && c.T1 < l.T0 })
+			if i >= 0 || l.NS == "cargo" {
+				v.answer(l.Got == "true", "R2", "a node denies a name whose registration had returned", l)
+			}
+		case l.What == "receipt":
+			v.answer(len(l.Receipts) == 1 && l.Receipts[0].Commitment == l.Key && v.inChain(l.Receipts[0], l), "B2", "barge get --receipt printed a false receipt", l)
+		case l.What == "registry":
+			v.answer(v.governs(l.Got, v.known(l.T0), v.possible(l.T1)), "R1", "barge namespace list printed a registry that was not in force (like bug 162)", l)
+		}
+	}
+}
+
+// rebuilding returns, by node, the times between statuses that all have rebuild.
+func (v *verdict) rebuilding() map[string][]*Line {
+	spans, last := map[string][]*Line{}, map[string]*Line{}
+	for _, l := range v.of["status"] {
+		if before := last[l.Node]; before != nil && before.Status.Rebuild != nil && l.Status.Rebuild != nil && v.during(l.Node, before.T0, l.T1, "kill", "stop") == nil {
+			if all := spans[l.Node]; len(all) > 0 && all[len(all)-1].T1 == before.T0 {
+				all[len(all)-1].T1 = l.T0
+			} else {
+				spans[l.Node] = append(all, &Line{N: before.N, T0: before.T1, T1: l.T0})
+			}
+		}
+		last[l.Node] = l
+	}
+	return spans
+}
+
+func (v *verdict) rebuilds() {
+	spans := v.rebuilding()
+	for _, l := range slices.Concat(v.of["read"], v.of["post"], v.of["probe"]) {
+		if l.Code != 0 && !l.Command && l.Bad == "" && l.What != "malformed" && covering(spans[l.Node], l.T0, l.T1) != nil {
+			why := "a node whose status had rebuild gave another answer than 503"
+			if l.What == "events" {
+				why += " to a request for events"
+			}
+			v.expect(l.Code == 503, "W11", why, l)
+		}
+	}
+}
+
+// keeps reports whether a node had been set to keep blobs for longer by some time.
+func (h *history) keeps(node string, t float64) bool {
+	return slices.ContainsFunc(h.of["keeps"], func(l *Line) bool { return l.Node == node && l.T0 <= t })
+}
+
+// keptFrom returns the height from which all keepers are to have every blob, and the time since when.
+func (h *history) keptFrom() (height uint64, since float64) {
+	for _, l := range h.of["kept"] {
+		return l.Height, l.T1
+	}
+	return 0, h.end.T1
+}
+
+func (v *verdict) keepers() {
+	from, since := v.keptFrom()
+	for _, l := range v.of["read"] {
+		if l.T0 < since || l.Code == 0 || !(l.Tag == "kept" || !l.Command && v.keeps(l.Node, l.T0)) || !slices.Contains([]string{"hash", "place", "payload", "altda", "nitro", "block"}, l.What) {
+			continue
+		}
+		at := newest(v.target(l).heights, v.known(l.T0))
+		if l.Sum != "" {
+			at = cmp.Or(v.oldestOf(l.Key), at)
+		}
+		if at >= from {
+			v.answer(l.Code != 410, "W12", "410 for what a node is to keep, and it or a contact has (like bug 105 in a command, and otherwise 120 to 122)", l)
+		}
+	}
+	for _, l := range v.of["refill"] {
+		v.timing(l.Height == 0, l.T0, l.T1, "W12", "a minute after it caught up, a keeper does not serve a block that it is to keep", l)
+	}
+}
+
+// oldestOf returns the height of a payload's oldest piece.
+func (v *verdict) oldestOf(commitment string) uint64 {
+	for _, l := range v.of["post"] {
+		if l.Sum != "" && len(l.Receipts) == 1 && l.Receipts[0].Commitment == commitment {
+			return v.oldestPiece(l)
+		}
+	}
+	return 0
+}
+
+func (v *verdict) operators() {
+	for _, l := range v.of["operator"] {
+		switch l.What {
+		case "verify":
+			v.expect(l.Got == l.Sum, "D4", "barge verify changed a disk", l)
+			v.expect(l.Tag != "damaged" || l.Code == 1, "D4", "barge verify passed a damaged disk (like bug 169)", l)
+			if l.Tag == "sound" && v.during(l.Node, 0, l.T1, "flip") == nil {
+				v.expect(l.Code == 0, "D4", "barge verify found fault with a sound disk", l)
+			}
+		case "restore":
+			v.timing(l.Detail == "", l.T0, l.T1, "F3", "the runbook's restore of many validators did not bring the chain back", l)
+		}
+	}
+}
