@@ -15,4 +15,4 @@ The blocks between are on record as damaged, as after a rebuild. Nothing proves 
 
 The answer to clients has not been tried. They would need a second form of proof, the headers up to the next certified block, and a block's JSON would no longer always have the signatures that it is promised to have.
 
-**Cost.** The node first stands still for 10 s. A liar that is its only source for that long can make it commit true blocks without their certificates, for which it says 503 until another peer repairs them. No message or file has changed.
+**Cost.** The node first stands still for 10 s at each such run: five runs took real nodes 56 s. A liar that is its only source for that long can make it commit true blocks without their certificates, for which it says 503 until another peer repairs them. No message or file has changed.
