@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"path/filepath"
 	"time"
 
@@ -29,8 +31,7 @@ func (f *fault) changeRegistry() {
 
 // editRegistry returns once a change is in force. If it fails while the run goes on, that is an incident.
 func (f *fault) editRegistry(edit func(chain.Registry) chain.Registry) error {
-	g := f.Network.Genesis
-	config := client.Config{Genesis: g}
+	config := client.Config{Genesis: f.Network.Genesis, HTTP: &http.Client{Transport: registryTap{f.run}}}
 	for _, i := range f.random.Perm(len(f.members)) {
 		config.Nodes = append(config.Nodes, f.members[i].API)
 	}
@@ -43,15 +44,30 @@ func (f *fault) editRegistry(edit func(chain.Registry) chain.Registry) error {
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
 	defer context.AfterFunc(f.raging, func() { time.AfterFunc(rejoinTimeout, cancel) })()
-	_, err := c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
-		r = edit(r)
-		f.Load.Observe(audit.Registry{Registry: *g.SignRegistry(operator, r)}) // Signing is deterministic.
-		return r, nil
-	})
+	_, err := c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) { return edit(r), nil })
 	if err != nil && f.ctx.Err() == nil {
 		f.incident(fmt.Errorf("a change to the registry failed: %w", err))
 	}
 	return err
+}
+
+// registryTap records each registry that a client sends, since only the client knows its signature.
+type registryTap struct{ run *run }
+
+func (t registryTap) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPost {
+		body, err := r.GetBody()
+		if err != nil {
+			return nil, err
+		}
+		data, errRead := io.ReadAll(body)
+		registry, errDecode := chain.DecodeRegistry(data)
+		if err := errors.Join(errRead, errDecode); err != nil {
+			return nil, err
+		}
+		t.run.Load.Observe(audit.Registry{Registry: *registry})
+	}
+	return http.DefaultTransport.RoundTrip(r)
 }
 
 // checkRegistries records which registry each node goes by, and checks that no change was lost.
