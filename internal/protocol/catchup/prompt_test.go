@@ -2,19 +2,23 @@ package catchup
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// withLaggard returns a node whose cheapest peer sends every reply just before it would count as slow.
-func withLaggard(t *testing.T, blobs int, behind uint64) *world {
+// withLaggards returns a node whose cheapest peers send every reply just before it would count as slow.
+func withLaggards(t *testing.T, laggards, blobs int, behind uint64) *world {
 	w := newWorld(t, newHistory(int(behind)+60, time.Hour, blobs, chain.MaxBlobSize))
 	w.growing = true
 	w.Chooser.Rand = rand.New(rand.NewPCG(1, 0))
-	w.connect(&server{name: "laggard", tip: behind, delay: timing.SyncPrompt - 20*time.Millisecond + transit(blobs*chain.MaxBlobSize)})
+	for i := range laggards {
+		w.connect(&server{name: "laggard" + strings.Repeat("'", i), tip: behind, delay: timing.SyncPrompt - 20*time.Millisecond + transit(blobs*chain.MaxBlobSize)})
+	}
 	for _, s := range honest(3) {
 		s.tip = behind
 		w.connect(s)
@@ -34,9 +38,16 @@ func (w *world) expectToCatchUp(t *testing.T, seconds int) {
 }
 
 func TestAPeerThatIsOnlyJustPromptCannotKeepANodeBehind(t *testing.T) {
-	withLaggard(t, 80, 40).expectToCatchUp(t, 20)
+	withLaggards(t, 1, 80, 40).expectToCatchUp(t, 20)
 }
 
 func TestAPeerThatIsOnlyJustPromptCostsANodeOnlySeconds(t *testing.T) {
-	withLaggard(t, 8, 400).expectToCatchUp(t, 20)
+	withLaggards(t, 1, 8, 400).expectToCatchUp(t, 20)
+}
+
+func TestTwoPeersThatAreOnlyJustPromptCostANodeOnlySeconds(t *testing.T) {
+	if known.Open(t, 144, "the node is still behind") {
+		return
+	}
+	withLaggards(t, 2, 8, 400).expectToCatchUp(t, 20)
 }
