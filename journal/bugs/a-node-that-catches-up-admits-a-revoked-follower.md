@@ -3,20 +3,21 @@
 - **Bug:** 78
 - **State:** partly fixed
 - **Found by:** an independent review of the project's history, in what the journal admits
-- **Tests:** `TestANodeThatIsBehindDropsThoseWhomTheRegistryOfAKnownCommitRevokes`, `TestANodeThatIsCatchingUpAdmitsNoRevokedFollower`
-- **Known issue:** A node that is behind a revocation, as after an empty disk, admits that follower until an honest peer has shown it a later commit and sent it the registry. The follower can meanwhile do what any lying follower can.
+- **Tests:** `TestANodeThatIsBehindDropsThoseWhomTheRegistryOfAKnownCommitRevokes`, `TestANodeThatIsCatchingUpAdmitsNoRevokedFollower`, `TestANodeThatHasOnlyItsKeyAdmitsNoRevokedFollower`
+- **Known issue:** A node that has never seen a revocation, or has lost its whole home and not just `data/`, admits that follower until an honest peer has shown it a later commit and sent it the registry. The follower can meanwhile do what any lying follower can.
 
 **How it showed.** A validator on an empty disk took a session from a follower that had been revoked.
 
 **Cause.** A node knows only the revocations of the registry that it has reached.
 
 **Fix.** A node that is behind fetches the registry that its highest known commit names, and admits peers by that one. Blocks and posts are still judged by the registry of their height.
-So the time is that of a request to an honest peer, and no longer that of catching up. The registry is held in memory, and fetched again after a restart.
+So the time is that of a request to an honest peer, and no longer that of catching up.
+A node also keeps the last registry that changed the revoked keys in `revoked.bin`, beside its key, and admits by that until it has one as new. So an empty or restored `data/` no longer makes it forget, which is the case that first showed the bug.
 
-What is left is a node that has heard nothing since the revocation. It cannot tell this follower from any other, so to refuse it, it would have to refuse them all until it has caught up. But followers are how a restored quorum learns that the chain has gone further, and that guards against a fork. The second test shows that case, and is expected to fail.
+What is left is a node that has heard nothing since the revocation, or that has lost that file too. It cannot tell this follower from any other, so to refuse it, it would have to refuse them all until it has caught up. But followers are how a restored quorum learns that the chain has gone further, and that guards against a fork. The last test shows that case, and is expected to fail.
 
-**No fix is possible for that case.** Take two networks that differ only in whether the operator has revoked the follower. In both, the validators are restored from backups that are older than that, and the follower alone has the chain.
+**No fix is possible for that case.** Take two networks that differ only in whether the operator has revoked the follower. In both, the validators are restored, with their whole homes, from backups that are older than that, and the follower alone has the chain.
 A validator has the same disk in both, and the follower can send it the same bytes, so it acts alike. Where there was no revocation it must listen, or it signs a second block for a height. So it listens in both. Nothing on an empty disk could say otherwise.
 The refusal was tried all the same: validators hung up on all followers until they voted. `TestAQuorumRestoredFromBackupsBelievesAFollower` then failed in 6 seeds of 12, with a 404 for a saved blob, which is worse than this bug.
 
-**Cost.** A node that is behind a change fetches that registry once more. If only a revoked follower has the blocks that it lacks, it no longer gets them.
+**Cost.** A node that is behind a change fetches that registry once more. Each revocation writes one file outside `data/`. One that was made on a branch that a fork has abandoned holds until the chain reaches its sequence number, or the file is deleted. If only a revoked follower has the blocks that it lacks, it no longer gets them.

@@ -4,8 +4,9 @@
 //	genesis.json   its chain
 //	node.key       its private key
 //	ticket.json    a follower's permission to join
+//	revoked.bin    the last registry that it has seen change whose tickets are void
 //	tokens/        who may post, if not everybody
-//	data/          everything that it writes while running
+//	data/          all else that it writes while running
 //
 // A home names nothing outside itself, so it can be copied to another machine.
 package home
@@ -33,6 +34,7 @@ const (
 	GenesisFile = "genesis.json"
 	KeyFile     = "node.key"
 	TicketFile  = "ticket.json"
+	RevokedFile = "revoked.bin"
 )
 
 // Role says whether a node votes.
@@ -64,7 +66,7 @@ func (d Dir) Path(file string) string {
 	return filepath.Join(string(d), file)
 }
 
-// Data returns the folder of everything that a running node writes.
+// Data returns the folder of everything that a running node writes, except [RevokedFile].
 func (d Dir) Data() string { return d.Path("data") }
 
 // Tokens returns the folder of the sequencers' tokens.

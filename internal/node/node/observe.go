@@ -61,7 +61,7 @@ const recent = time.Second
 // publish shows the replica's status to other goroutines, and logs a change of state.
 func (n *node) publish(status replica.Status, wake time.Time) {
 	if status.Admitting != n.view.status().Admitting { // First, so that whoever sees the new registry finds it enforced.
-		n.network.SetRegistry(status.Admitting)
+		n.admitBy(status.Admitting)
 	}
 	if status.Registry != n.Registry() {
 		n.log.Info("a new registry is in force", "sequence", status.Registry.Sequence, "hash", status.Registry.Hash())
