@@ -38,6 +38,9 @@ type outcome[T any] struct {
 // beganKey has the time of a post's first attempt, in the context of a later one.
 type beganKey struct{}
 
+// splitsKey is in the context of a batch whose sender splits it if it is too large, and so need wait for no node with a larger share.
+type splitsKey struct{}
+
 // ask returns the first good answer to a read.
 func ask[T any](ctx context.Context, c *Client, timeout time.Duration, try attempt[T]) (T, error) {
 	return askAround(ctx, c, 0, timeout, try)
@@ -188,7 +191,7 @@ func (c *call) verdict(ctx context.Context) error {
 		}
 	}
 	err := verdict(failures)
-	if c.blobs > 0 && c.client.key == nil && (errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrForbidden)) {
+	if c.isAboutToken(ctx, err) {
 		return c.unlessAnotherMayTake(err)
 	}
 	if node := c.awaitedArchive(); node >= 0 && errors.Is(err, ErrExpired) {
@@ -199,6 +202,12 @@ func (c *call) verdict(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// isAboutToken reports whether a refusal may rest on a node's own tokens or key. A batch that fits a block is too large only for a token's share.
+func (c *call) isAboutToken(ctx context.Context, refusal error) bool {
+	overShare := errors.Is(refusal, ErrTooLarge) && c.blobs > 1 && c.blobs <= c.client.genesis.MaxBlobs && ctx.Value(splitsKey{}) == nil
+	return c.blobs > 0 && c.client.key == nil && (overShare || errors.Is(refusal, ErrUnauthorized) || errors.Is(refusal, ErrForbidden))
 }
 
 // unlessAnotherMayTake lets a refusal of a post that the nodes would sign stand only if all have refused. Each has its own tokens and key,
@@ -218,16 +227,21 @@ func (c *call) unlessAnotherMayTake(refusal error) error {
 }
 
 // awaitedArchive returns a node that may keep more than the window and has yet to refuse, or -1.
-// That a blob has expired is each node's own matter, so no other can speak for it. Only its own
-// word during this call shows that it keeps no more, since it may have been made an archive after any earlier one.
+// That a blob has expired is each node's own matter, so no other can speak for it.
 func (c *call) awaitedArchive() int {
 	for node, failure := range c.failures {
-		said := c.client.nodes[node].saidWindow.Load()
-		if !isFinal(failure) && (said == nil || said.Before(c.began) || slices.Contains(c.client.archives, node)) {
+		if !isFinal(failure) && c.client.mayBeArchive(node, c.began) {
 			return node
 		}
 	}
 	return -1
+}
+
+// mayBeArchive reports whether a node may keep more than the window. Only its own word since a call
+// began shows that it keeps no more, since it may have been made an archive after any earlier one.
+func (c *Client) mayBeArchive(node int, began time.Time) bool {
+	said := c.nodes[node].saidWindow.Load()
+	return said == nil || said.Before(began) || slices.Contains(c.archives, node)
 }
 
 // isFinal reports whether asking the same node again would get the same refusal.

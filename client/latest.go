@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -24,8 +26,10 @@ func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 
 // Receipt returns where a commitment was last committed. Any node could give the receipt of an earlier copy, with little or none
 // of its window left. So one from before the retry window stands only once more than half of the nodes know of no later one.
+// A node that has none speaks only for its window, so the call then also waits for each of [Config.Archives],
+// and for any other node that may be an archive and gives its status.
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
-	oldest := c.oldestExpiry()
+	oldest, began := c.oldestExpiry(), time.Now()
 	isRecent := func(r chain.Receipt) bool { return r.ExpiresAt >= oldest }
 	first, err := ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Receipt, error) {
 		return c.receiptFrom(ctx, n, commitment)
@@ -33,15 +37,20 @@ func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Rece
 	if err != nil || isRecent(first) {
 		return first, err
 	}
+	var lacked atomic.Bool
 	return survey[chain.Receipt]{
 		try: func(ctx context.Context, n Node) (chain.Receipt, error) {
 			receipt, err := c.receiptFrom(ctx, n, commitment)
 			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrExpired) {
+				lacked.Store(true)
 				return first, nil // It knows of no later one.
 			}
 			return receipt, err
 		},
 		height: func(r chain.Receipt) uint64 { return r.Height }, suffices: isRecent, known: &first,
+		needs: func(ctx context.Context, node int) bool {
+			return lacked.Load() && c.mayBeArchive(node, began) && (slices.Contains(c.archives, node) || !c.look(ctx, node, firstLookEvery).silent())
+		},
 	}.run(ctx, c)
 }
 
@@ -51,9 +60,11 @@ type survey[T any] struct {
 	height   func(T) uint64
 	suffices func(T) bool // if not nil, reports whether an answer needs no other node's
 	known    *T           // if not nil, an answer that is at hand
+	// needs, if not nil, reports whether no majority can speak for a node.
+	needs func(ctx context.Context, node int) bool
 }
 
-// run returns the highest answer, once more than half of the nodes have given one or it suffices.
+// run returns the highest answer, once more than half of the nodes and all that it needs have given one, or once it suffices.
 func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -79,7 +90,11 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 			highest = &o.value
 		}
 		answered[o.node] = true
-		if 2*len(answered) > len(c.nodes) || s.suffices != nil && s.suffices(*highest) {
+		complete := 2*len(answered) > len(c.nodes)
+		for node := range c.nodes {
+			complete = complete && (answered[node] || isFinal(failures[node]) || s.needs == nil || !s.needs(ctx, node))
+		}
+		if complete || s.suffices != nil && s.suffices(*highest) {
 			return *highest, nil
 		}
 	}

@@ -121,3 +121,56 @@ func TestNoNodesRefusalOfATokenSpeaksForAnother(t *testing.T) {
 		})
 	}
 }
+
+// The newest copy has expired too. The archive, which is a little slower, has it, and the liar gives the first.
+func TestALiarAndA410DoNotOutvoteAnArchive(t *testing.T) {
+	outvoteArchive(t, true)
+	outvoteArchive(t, false)
+}
+
+func outvoteArchive(t *testing.T, named bool) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		keep := func(c *api.Config) { c.Archive = true }
+		liar, window, archive := n.Add(keep), n.Add(), n.Add(keep)
+		old := must(liar.Post(ctx, "a", []byte("x")))
+		time.Sleep(2 * n.Retention.Duration)
+		newest := must(archive.Post(ctx, "a", []byte("x")))
+		time.Sleep(2 * n.Retention.Duration)
+		nodes, archives := []string{liar.URL, window.URL, archive.URL}, []string(nil)
+		if named {
+			nodes, archives = nodes[:2], nodes[2:]
+		}
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: nodes, Archives: archives, HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+			switch "http://" + r.URL.Host {
+			case liar.URL:
+				if strings.HasSuffix(r.URL.Path, "/receipt") {
+					return reply(r, http.StatusOK, string(must(json.Marshal(old))))
+				}
+			case archive.URL:
+				sleep(r.Context(), 200*time.Millisecond)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		})}}))
+		if got, err := c.Receipt(ctx, old.Commitment); got != newest {
+			t.Errorf("last committed at %d; the client says %d, %v", newest.Height, got.Height, err)
+		}
+	})
+}
+
+func TestNoNodesShareForATokenSpeaksForAnother(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		own, back := n.Add(), time.Now().Add(5*time.Second)
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{own.URL, n.Add().URL, n.Add().URL}, HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+			switch isOwn := "http://"+r.URL.Host == own.URL; {
+			case isOwn && time.Now().Before(back):
+				return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
+			case !isOwn && r.Method == http.MethodPost:
+				return refusing(client.ErrTooLarge)(r)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		})}}))
+		if _, err := c.PostBatch(ctx, "a", []byte("x"), []byte("y")); errors.Is(err, client.ErrTooLarge) {
+			t.Error(err)
+		}
+	})
+}

@@ -34,7 +34,7 @@ func (c *Client) PostPayload(ctx context.Context, ns chain.Namespace, data []byt
 		for i, blob := range batch {
 			blobs[i] = blob.Bytes()
 		}
-		return c.PostBatch(ctx, ns, blobs...)
+		return c.PostBatch(context.WithValue(ctx, splitsKey{}, true), ns, blobs...)
 	}
 	return Feeder{Genesis: c.genesis, Send: send}.Post(ctx, chain.MaskPayload(pieces))
 }

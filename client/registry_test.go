@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -103,6 +104,39 @@ func TestTwoChangesThatAreAlikeAreBothMade(t *testing.T) {
 		c := connect(n, answering409(n, func(*chain.Registry) { enact(ctx, node, rival) }), node)
 		if r, err := c.ChangeRegistry(ctx, n.OperatorKey, revokingOneMore); err != nil || len(r.Revoked) != 2 {
 			t.Errorf("got %+v, %v", r, err)
+		}
+	})
+}
+
+func TestAnArchiveGetsNoChangeOfTheRegistry(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		own, back := n.Add(), time.Now().Add(20*time.Second)
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{own.URL}, Archives: []string{n.Add().URL, n.Add().URL}, HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+			switch isOwn := "http://"+r.URL.Host == own.URL; {
+			case isOwn && time.Now().Before(back):
+				return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
+			case !isOwn && r.Method == http.MethodPost:
+				t.Errorf("an archive was sent POST %s", r.URL.Path)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		})}}))
+		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		_, _ = c.ChangeRegistry(ctx, n.OperatorKey, revoking("x")) // Only where it went matters.
+	})
+}
+
+func TestNoTwoChangesAreSentAsTheSameBytes(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node, sent := n.Add(), make(chan *chain.Registry, 2)
+		for range 2 {
+			ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+			_, _ = connect(n, answering409(n, func(r *chain.Registry) { sent <- r }), node).ChangeRegistry(ctx, n.OperatorKey, revoking("x"))
+			cancel()
+		}
+		close(sent)
+		if first, second := <-sent, <-sent; second == nil || first.Hash() == second.Hash() {
+			t.Error("two like changes cannot be told apart")
 		}
 	})
 }

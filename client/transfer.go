@@ -2,6 +2,7 @@ package client
 
 import (
 	"io"
+	"math/bits"
 	"time"
 )
 
@@ -15,14 +16,11 @@ type transfer struct {
 }
 
 // load is what an attempt puts on the client's uplink. That one of a lighter load gets through says nothing of a heavier.
+// It is 0 without a body, 1 for one of up to smallBytes, and one more for each doubling of that.
 type load int
 
 const (
-	noBody load = iota
-	smallBody
-	largeBody // of more than smallBytes
-	loads
-
+	loads      = bits.UintSize
 	smallBytes = 16 << 10
 )
 
@@ -48,9 +46,7 @@ func (t *transfer) meter(body io.ReadCloser) io.ReadCloser {
 func (t *transfer) send(body io.ReadCloser, size int) io.ReadCloser {
 	t.watch.mu.Lock()
 	defer t.watch.mu.Unlock()
-	if t.load = smallBody; size > smallBytes {
-		t.load = largeBody
-	}
+	t.load = load(1 + bits.Len(uint((size-1)/smallBytes)))
 	return t.meter(body)
 }
 

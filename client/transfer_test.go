@@ -113,6 +113,12 @@ func TestReadsDoNotMakeAClientSendDrainingBodiesAgain(t *testing.T) {
 
 // A small post passes a full link as easily as a read does.
 func TestSmallPostsDoNotMakeAClientSendDrainingBodiesAgain(t *testing.T) {
+	for _, size := range []int{1, 17 << 10, 64 << 10} {
+		postAmidSmallPosts(t, size)
+	}
+}
+
+func postAmidSmallPosts(t *testing.T, size int) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		first, began := n.Add(), time.Now()
 		var sent atomic.Int32
@@ -138,10 +144,10 @@ func TestSmallPostsDoNotMakeAClientSendDrainingBodiesAgain(t *testing.T) {
 			posts.Go(func() { must(c.Post(ctx, "a", bytes.Repeat([]byte{byte(i)}, chain.MaxBlobSize))) })
 		}
 		for i := 0; time.Since(began) < 14*time.Second; i++ {
-			must(c.Post(ctx, "a", []byte{byte(i)}))
+			must(c.Post(ctx, "a", bytes.Repeat([]byte{byte(i)}, size)))
 		}
 		if posts.Wait(); sent.Load() > 10 {
-			t.Errorf("8 posts were sent %d times", sent.Load())
+			t.Errorf("amid posts of %d bytes, 8 posts were sent %d times", size, sent.Load())
 		}
 		time.Sleep(time.Minute) // What was abandoned ends.
 	})

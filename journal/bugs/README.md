@@ -143,7 +143,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [141](a-recovery-on-the-abandoned-branch-prevented-the-next.md) | A validator that was recovered on the abandoned branch could never vote on the shorter one | fixed |
 | [142](a-vote-of-the-abandoned-branch-looked-like-a-lost-disk.md) | Below a settled height, a liar makes a sound validator believe that it has lost its disk | fixed |
 | [143](greedy-followers-kept-an-honest-one-behind.md) | Greedy followers kept an honest follower behind | fixed |
-| [144](a-peer-that-was-just-prompt-held-sync-back.md) | A peer that was only just prompt held sync back | fixed |
+| [144](a-peer-that-was-just-prompt-held-sync-back.md) | A peer that was only just prompt held sync back | partly fixed |
 | [147](the-oldest-posts-were-turned-away-after-an-outage.md) | The oldest posts were turned away after an outage | fixed |
 | [148](a-peer-that-was-hung-up-passed-for-just-heard.md) | A peer that had been hung up passed for one that was just heard | fixed |
 | [149](a-power-cut-in-a-recovery-lost-the-lock.md) | A power cut in a recovery lost the lock, and the chain forked | fixed |
@@ -194,7 +194,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [215](a-keeper-gave-up-before-its-twin.md) | A keeper said 410 while its twin was still searching | fixed |
 | [216](a-rebuilding-node-answered-reads.md) | A node that was rebuilding its index answered some reads with 200 | fixed |
 | [217](a-rebuild-made-up-a-damaged-block.md) | A keeper's rebuild made up a damaged block, which hid a blob that it held | fixed |
-| [218](early-followers-kept-all-later-ones-out.md) | With few validators, the early followers kept all later ones out | fixed |
+| [218](early-followers-kept-all-later-ones-out.md) | With few validators, the early followers kept all later ones out | open |
 | [219](a-validator-fed-by-a-follower-swallowed-posts.md) | A validator that was cut off from the others, but fed by a follower, stayed ready and saved no post | fixed |
 | [220](blocks-above-the-settled-height-came-back.md) | Given-up blocks above the settled height were served, and stopped the chain | fixed |
 | [221](a-validator-signed-on-given-up-blocks.md) | A validator that started with given-up blocks signed on them, and locked itself out | fixed |

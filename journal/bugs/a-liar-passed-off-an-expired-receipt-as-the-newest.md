@@ -3,7 +3,7 @@
 - **Bug:** 240
 - **State:** fixed
 - **Found by:** an independent review of package `client`
-- **Tests:** `TestNoNodeCanPassOffAReceiptThatHasRunOutAsTheNewest`
+- **Tests:** `TestNoNodeCanPassOffAReceiptThatHasRunOutAsTheNewest`, `TestALiarAndA410DoNotOutvoteAnArchive`
 
 **How it showed.** Bytes were committed at height 2, and again at 125 when that copy had expired. One lying node of three made `Client.Receipt` say 2.
 
@@ -12,4 +12,7 @@
 **Fix.** A receipt from before the retry window stands only once more than half of the nodes have given theirs, or have said that they have none. The highest counts.
 A liar can still choose among copies of the last hour, which are in different namespaces. A payload needs no such rule: its manifest names its pieces, so every copy expires with the same piece.
 
-**Cost.** To look up a receipt that is over an hour old takes a second inquiry, at every node of the client, and waits until more than half of them answer.
+**Archives.** A tester who attacked that fix let the newer copy expire too. The liar and a node that said 410 were then a majority, and outvoted an archive that was 200 ms slower.
+A node that has no receipt speaks only for its window. So after such an answer the client also waits for each archive that it was given, and for any other node that may be one and gives its status. A liar can still choose among expired copies while an archive that was not named as one is silent.
+
+**Cost.** To look up a receipt that is over an hour old takes a second inquiry, at every node of the client, and waits until more than half of them answer. An archive counts among them, so one that is down holds up such a receipt, since it may know of a later one.

@@ -15,5 +15,6 @@
 
 **Reads.** A tester who attacked the second fix added a read every 200 ms to its test. Eight posts were then sent over ten times in 32 runs of 40, and at worst 17 times. A read passes a full link easily. When it won at another node the client moved, and every waiting post took that for a copy that had won, and followed. A small post did the same.
 Reads, posts of up to 16 KiB and larger ones now each follow only a winner of their own kind, and each kind has its own copy in 8 s. The tests then passed in 100 runs of 100.
+Posts of 17 KiB still led those of 128 KiB, so each doubling of size is now a kind of its own. A post follows only one that is at least half as large.
 
-**Cost.** Against a node that drips, requests that were under way together wait until the first has been answered elsewhere, and for twice as long as that copy took. If two nodes drip, a request may wait 20 s instead of 8 s before it goes to the third. One copy is still sent, so a link that needs nearly all of the 20 s for the bodies that are under way can still have some refused and sent again.
+**Cost.** Against a node that drips, requests that were under way together wait until the first has been answered elsewhere, and for twice as long as that copy took. If two nodes drip, a request may wait 20 s instead of 8 s before it goes to the third. One copy is still sent, so a link that needs nearly all of the 20 s for the bodies that are under way can still have some refused and sent again. Posts of several sizes may have one copy for each doubling, which together are under three times the largest.

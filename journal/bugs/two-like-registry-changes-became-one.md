@@ -3,7 +3,7 @@
 - **Bug:** 247
 - **State:** fixed
 - **Found by:** a tester of the clients
-- **Tests:** `TestTwoChangesThatAreAlikeAreBothMade`
+- **Tests:** `TestTwoChangesThatAreAlikeAreBothMade`, `TestNoTwoChangesAreSentAsTheSameBytes`
 
 **How it showed.** Two programs each added 0.1 to a share at once, with `ChangeRegistry`. Both were told that it was in force, and the share had risen by 0.1.
 

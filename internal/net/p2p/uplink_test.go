@@ -129,3 +129,15 @@ func TestSyncRepliesShareTheUplinkAndOtherMessagesPassThem(t *testing.T) {
 		}
 	}
 }
+
+func TestThePacerIsToldOfEachCommit(t *testing.T) {
+	cfg := validator(0)
+	cfg.UplinkMbit = 100
+	n := start(t, cfg)
+	n.Committed(&chain.Header{Blobs: []chain.BlobRef{{Size: chain.MaxBlobSize}}})
+	n.pacer.mu.Lock()
+	defer n.pacer.mu.Unlock()
+	if n.pacer.queued.trial.chain == 0 || n.pacer.written.trial.chain == 0 {
+		t.Error("the pacer does not know how fast the chain grows")
+	}
+}

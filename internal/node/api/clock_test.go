@@ -124,3 +124,27 @@ func TestAFastClockAloneDoesNotMakeANodeRefuseABlob(t *testing.T) {
 func (onlyAClock) IsOnChosenBranch() bool { return true }
 
 func (onlyAClock) Status() client.Status { return client.Status{} }
+
+// counting counts posts as a node does for its metrics.
+type counting struct {
+	api.Backend
+	posts *atomic.Int32
+}
+
+func (c counting) Post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+	if !api.IsRepeat(ctx) {
+		c.posts.Add(1)
+	}
+	return c.Backend.Post(ctx, ns, blobs)
+}
+
+func TestAPostThatIsHandedInAgainIsCountedOnce(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		var posts atomic.Int32
+		node := n.Add(func(c *api.Config) { c.Backend = counting{c.Backend, &posts} })
+		node.SetClock(24*time.Hour, 0)
+		if must(node.Post(t.Context(), "a", []byte("x"))); posts.Load() != 1 {
+			t.Errorf("it was counted %d times", posts.Load())
+		}
+	})
+}

@@ -42,26 +42,32 @@ func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, er
 		n.replica.Backdate(api.Waited(ctx))
 		return forget
 	})
+	var outcome string
 	switch {
 	case err == nil:
-		n.metrics.postWait.Observe(time.Since(began).Seconds())
-		n.metrics.posts.WithLabelValues("saved").Inc()
+		outcome = "saved"
 	case errors.Is(err, replica.ErrTurnedAway): // It has left this node, so the refusal is not final.
-		n.metrics.posts.WithLabelValues("overloaded").Inc()
+		outcome = "overloaded"
 		err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 	case errors.Is(err, replica.ErrStalled):
-		n.metrics.posts.WithLabelValues("unavailable").Inc()
+		outcome = "unavailable"
 		err = api.ErrStalled
 	case errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated):
-		n.metrics.posts.WithLabelValues("refused").Inc()
+		outcome = "refused"
 	case errors.Is(err, replica.ErrOverloaded):
-		n.metrics.posts.WithLabelValues("overloaded").Inc()
+		outcome = "overloaded"
 		err = fmt.Errorf("%w: %w", client.ErrOverloaded, err)
 	case errors.Is(err, ctx.Err()):
-		n.metrics.posts.WithLabelValues("pending").Inc()
+		outcome = "pending"
 	default:
-		n.metrics.posts.WithLabelValues("unavailable").Inc()
+		outcome = "unavailable"
 		err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
+	}
+	if !api.IsRepeat(ctx) {
+		n.metrics.posts.WithLabelValues(outcome).Inc()
+		if err == nil {
+			n.metrics.postWait.Observe(time.Since(began).Seconds())
+		}
 	}
 	return receipts, err
 }
