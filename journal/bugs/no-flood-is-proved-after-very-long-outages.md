@@ -4,7 +4,7 @@
 - **State:** open
 - **Found by:** the fix of [bug 235](no-flood-was-proved-after-outages-in-a-row.md)
 - **Tests:** `TestAFloodIsProvedAfterOutagesOfAnyLength`
-- **Known issue:** For ten minutes or more after outages that add up to over 19, a registered flood of any size can spend what its share has left unused. A lawful rollup's backlog then takes turns with it, and can be passed over by more than three honest blocks.
+- **Known issue:** For ten minutes or more after outages that add up to over 19, with up to two minutes after each, a registered flood of any size can spend what its share has left unused. A lawful rollup's backlog then takes turns with it, and can be passed over by more than three honest blocks.
 
 **How it showed.** After seven outages of 190 s, 2,000 unsaved posts at a share of one a second proved no flood.
 

@@ -1,6 +1,7 @@
 package posts_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -22,6 +23,12 @@ func newOldNode(t *testing.T, self int) *node {
 	return n
 }
 
+// restart has a bystander forget all but its blocks.
+func (n *node) restart() {
+	n.Intake = posts.NewIntake(n.Env, n.Heights, net.Keys[bystander], nil)
+	n.offerer = posts.NewOfferer(n.Intake, n.Validators, n.striper, n.fetcher)
+}
+
 // signMany returns so many posts of the rollup.
 func (n *node) signMany(count int) (posts []chain.SignedPost, blobs []chain.Blob) {
 	blobs = n.newBlobs(count)
@@ -31,14 +38,17 @@ func (n *node) signMany(count int) (posts []chain.SignedPost, blobs []chain.Blob
 	return posts, blobs
 }
 
-// isShown has a peer claim a flood, and answer each request with some posts. It returns the first error.
+// isShown has a peer claim a flood, and answer each request with some posts. It returns the first error, and one if no request comes.
 func (n *node) isShown(from int, posts []chain.SignedPost) error {
 	peer := n.Validators.Get(from)
 	n.Must(n.OnFlood(peer, &wire.Floods{Floods: []wire.Flood{{Namespace: "rollup", Blobs: max(1000, len(posts))}}}))
-	for {
+	for asked := false; ; asked = true {
 		n.Wait(time.Second)
 		n.offerer.Offer()
 		if queries, _ := blobstest.Take[*wire.FloodQuery](n.Node); len(queries) == 0 {
+			if !asked {
+				return errors.New("the node has not asked for the proof")
+			}
 			return nil
 		}
 		part := min(len(posts), wire.MaxProofBlobs)
@@ -167,7 +177,7 @@ func TestOutagesAddUpAcrossARestart(t *testing.T) {
 				n.commit(time.Second, "a")
 			}
 			if i == restart {
-				n.Intake = posts.NewIntake(n.Env, n.Heights, net.Keys[bystander], nil)
+				n.restart()
 			}
 			n.commit(step.gap, "a")
 		}
@@ -192,6 +202,51 @@ func TestAFloodIsProvedAfterOutagesInARowIfItIsLargerThanTheirBacklog(t *testing
 		if n.Must(n.isShown(proposerOf(1, 0), posts)); n.Shares().IsFlood("rollup") != c.flood {
 			t.Errorf("after %d outages of 190 s, %d blobs at a share of one a second are a flood: %t", c.outages, c.blobs, !c.flood)
 		}
+	}
+}
+
+// A rollup makes one blob a second, which is its share. None is saved between the outages or just after them:
+// the blocks there are liars', or its client has not returned yet.
+func TestABacklogThatAlsoGrewBetweenOutagesIsNoFlood(t *testing.T) {
+	for _, c := range []struct{ outages, length, between, after int }{{5, 100, 23, 0}, {2, 190, 30, 50}, {8, 60, 12, 0}, {4, 70, 23, 0}, {1, 290, 0, 50}} {
+		for _, restarts := range []bool{false, true} {
+			n := newOldNode(t, bystander)
+			n.commit(time.Second, "a")
+			began := n.Heights.Tip().Time
+			for i := range c.outages {
+				for j := 0; i > 0 && j < c.between; j++ {
+					n.commit(time.Second, "a")
+				}
+				n.commit(time.Duration(c.length)*time.Second, "a")
+			}
+			for range c.after {
+				n.commit(time.Second, "a")
+			}
+			if restarts {
+				n.restart()
+			}
+			made := int(n.Heights.Tip().Time.Sub(began) / time.Second)
+			backlog, _ := n.signMany(made)
+			if n.Must(n.isShown(proposerOf(1, 0), backlog)); n.Shares().IsFlood("rollup") {
+				t.Errorf("%+v (restarted: %t): %d blobs of as many seconds are a flood", c, restarts, made)
+			}
+			more, _ := n.signMany(made + 100)
+			if n.Must(n.isShown(proposerOf(1, 1), more)); !n.Shares().IsFlood("rollup") {
+				t.Errorf("%+v (restarted: %t): twice as many are no flood", c, restarts)
+			}
+		}
+	}
+}
+
+// An outage counts for five minutes at most in a ledger, but its backlog is from all of it.
+func TestTheWholeOfALongOutageCountsAfterARestart(t *testing.T) {
+	n := newOldNode(t, bystander)
+	n.commit(time.Second, "a")
+	n.commit(600*time.Second, "a")
+	n.restart()
+	backlog, _ := n.signMany(600)
+	if n.Must(n.isShown(proposerOf(1, 0), backlog)); n.Shares().IsFlood("rollup") {
+		t.Error("its backlog is a flood")
 	}
 }
 

@@ -52,6 +52,7 @@ type arrears struct {
 	drainsFrom chain.Time
 	// doubted is how many such blocks make up nothing yet: one for each that had none. Liars leave slots empty amid any backlog.
 	doubted int
+	resumed resumption
 
 	// The lull is the proposers since then that had a slot to spare. One of them is honest once they hold a third of the power.
 	lull      chain.Set
@@ -60,6 +61,12 @@ type arrears struct {
 	// wideUntil a backlog may be from all of wide, which is outages that add up to more than a ledger covers.
 	patientUntil, wideUntil chain.Time
 	wide                    time.Duration
+}
+
+// resumption is the end of the last outage.
+type resumption struct {
+	at    chain.Time
+	since time.Duration // [arrears.sinceOutages] as of then
 }
 
 func newArrears(date chain.Time) arrears {
@@ -76,6 +83,7 @@ func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
 		a.patientUntil = h.Time.Add(timing.RememberAgesFor)
 	}
 	if a.dated && isOutage(g, gap) {
+		a.resumed = resumption{h.Time, a.sinceOutages(g)}
 		if a.overflows(g, h.Time) {
 			a.wide, a.wideUntil = a.lost()+gap, h.Time.Add(2*timing.LongestBacklog)
 			clear(a.floods) // A backlog may have been taken for one meanwhile.
@@ -104,7 +112,7 @@ func (s *Shares) Recall(headers []*chain.Header) {
 		past.Commit(h, nil)
 	}
 	a, was := &s.arrears, &past.arrears
-	a.date, a.dated = was.date, true
+	a.date, a.dated, a.resumed = was.date, true, was.resumed
 	a.outages, a.drainsFrom, a.doubted, a.wide, a.wideUntil = was.outages, was.drainsFrom, was.doubted, was.wide, was.wideUntil
 }
 
@@ -134,18 +142,27 @@ func (a *arrears) lost() time.Duration {
 	return a.outages
 }
 
+// sinceOutages returns for how long a backlog may have gone on growing after each of those outages, in all: until its client returned, and through liars' blocks.
+// That is no more than the outages took, since a client stays away for no longer than it was turned away, and honest blocks make up for liars'.
+func (a *arrears) sinceOutages(g *chain.Genesis) time.Duration {
+	return min(a.resumed.since+min(a.date.Sub(a.resumed.at), timing.RememberAgesFor+mostDoubted*g.BlockInterval.Duration), a.lost())
+}
+
 // longestWait returns from how long a time a namespace that keeps within its share may have posts waiting, if no block comes until some date.
-// After outages that add up to more than a ledger covers, that is their sum and the time that clients have to return.
+// That is the outages and the time after each. If they add up to more than a ledger covers, the time that clients have to return counts in advance.
 func (a *arrears) longestWait(g *chain.Genesis, name chain.Namespace, at chain.Time) time.Duration {
+	since := a.sinceOutages(g)
 	switch {
-	case a.dated && a.overflows(g, at):
-		return a.lost() + at.Sub(a.date) + timing.RememberAgesFor
+	case !a.dated:
+		return timing.LongestBacklog
+	case a.overflows(g, at):
+		return a.lost() + since + at.Sub(a.date) + timing.RememberAgesFor
 	case a.date < a.wideUntil:
-		return a.lost() + timing.RememberAgesFor
+		return a.lost() + since + timing.RememberAgesFor
 	case a.ledger(g, name, a.date).older > 0:
-		return max(a.wide, a.outages, timing.LongestBacklog) + timing.RememberAgesFor
+		return max(a.wide, a.outages, timing.LongestBacklog) + since + timing.RememberAgesFor
 	}
-	return timing.LongestBacklog
+	return max(timing.LongestBacklog, a.outagesAt(g, at)+since)
 }
 
 // end takes the rest of that block. drawn is the turns of its blobs that only a ledger has paid for.
