@@ -12,7 +12,7 @@ import (
 )
 
 // sources are the peers whose word a follower takes that a quorum can be heard: the validators, and its latest upstream.
-// Only a node that is fed accepts a child, so two followers cannot take each other's word for it.
+// Followers that join each other at once would take each other's word for ever, so each says on whose word its own rests.
 //
 // The seeker dials and hangs up through it, so that no source is left before another has answered. On a slow chain
 // the seeker gives up every link whose heartbeats are late, and new sessions are slow too. The old ones still carry keepalives.
@@ -20,6 +20,7 @@ type sources struct {
 	env      *host.Env
 	peers    *peers.Table
 	upstream chain.PublicKey
+	behind   []chain.PublicKey // the upstream's [wire.Heartbeat.Hearsay]
 	left     []leftSource
 
 	believedUntil time.Time // when the last word ends; zero if a source has since said that it is cut off
@@ -76,11 +77,25 @@ func (s *sources) areCutOff() bool {
 	return s.believedUntil.IsZero() && slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return s.has(p) && p.IsCutOff() })
 }
 
-// onHeartbeat forgets an upstream that turns out to be fed through this node, as when two have joined each other at once.
+func (s *sources) setUpstream(key chain.PublicKey) { s.upstream, s.behind = key, nil }
+
+// onHeartbeat forgets an upstream, and what it has said, if its word rests on this node's, or on too many to tell.
 func (s *sources) onHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
-	if p.Key == s.upstream && slices.Contains(m.Lineage, s.env.Self.Key) {
-		s.upstream = chain.PublicKey{}
+	if p.Key != s.upstream {
+		return
 	}
+	if s.behind = m.Hearsay; slices.Contains(m.Hearsay, s.env.Self.Key) || len(m.Hearsay) == wire.MaxHearsay {
+		s.setUpstream(chain.PublicKey{})
+		s.believedUntil = time.Time{}
+	}
+}
+
+// hearsay returns this node's [wire.Heartbeat.Hearsay].
+func (s *sources) hearsay() []chain.PublicKey {
+	if !s.vouches(s.peers.Get(s.upstream)) || slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return p.IsValidator() && s.vouches(p) }) {
+		return nil
+	}
+	return append([]chain.PublicKey{s.upstream}, s.behind...)
 }
 
 // listen notes what the sources say. A word counts from its source's last sign of life, however the session then ends or falls silent.

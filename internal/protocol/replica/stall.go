@@ -29,8 +29,11 @@ func (w *stallWatch) tend() {
 	if r.validator != nil {
 		w.watchRounds()
 		servedAt = w.whileLinked(committedAt)
-	} else if r.follower.sources.listen(); r.follower.sources.areCutOff() {
-		servedAt = time.Time{} // A source that says that it is cut off may still pass blocks on.
+	} else {
+		r.feeder.SetHearsay(r.follower.sources.hearsay())
+		if r.follower.sources.listen(); r.follower.sources.areCutOff() {
+			servedAt = time.Time{} // A source that says that it is cut off may still pass blocks on.
+		}
 	}
 	w.reason = ""
 	if r.env.DueOrWake(later(w.startedAt, servedAt).Add(timing.CutOffAfter)) {

@@ -1,0 +1,129 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// ring is some followers of one region. Each has a session with a far validator, and with the followers on either side.
+type ring struct {
+	g     *chaintest.Network
+	nodes []*scene
+	tip   chain.Anchor
+}
+
+func (r *ring) far(i int) wire.Contact {
+	return wire.Contact{Key: r.g.Validators[i].Key, Name: r.g.Validators[i].Name, Region: "far"}
+}
+
+func (r *ring) near(i int) wire.Contact {
+	name := fmt.Sprint("f00", i%len(r.nodes))
+	return wire.Contact{Key: chaintest.Key(name).Public(), Name: name}
+}
+
+// run lets time go by. The followers' messages to each other cross on the way.
+func (r *ring) run(d time.Duration) {
+	const step = 50 * time.Millisecond
+	for range d / step {
+		var deliveries []func()
+		for _, from := range r.nodes {
+			from.wait(step)
+			for _, to := range r.nodes {
+				for _, m := range from.sent[to.self] {
+					deliveries = append(deliveries, func() { to.Receive(from.self, m) })
+				}
+				delete(from.sent, to.self)
+			}
+		}
+		for _, deliver := range deliveries {
+			deliver()
+		}
+		for _, s := range r.nodes {
+			s.wait(0)
+		}
+	}
+}
+
+// announce has the validators say that they are at some height.
+func (r *ring) announce(height uint64) {
+	for i, s := range r.nodes {
+		s.hear(i, &wire.Heartbeat{Height: height, Lineage: []chain.PublicKey{r.far(i).Key}})
+	}
+}
+
+func (r *ring) nextBlock() chain.Proof {
+	h := r.g.Header(r.tip, "demo")
+	r.tip = h.Anchor()
+	return chain.Proof{Header: h, Certificate: r.g.Certificate(h, 0, chain.Precommit)}
+}
+
+// newRing returns followers that were fed from afar, and have each climbed to the next at the same time.
+// They have then fetched a block before a heartbeat was due, so none has stated its new lineage.
+func newRing(t *testing.T, size int) *ring {
+	g := chaintest.New(4)
+	r := &ring{g: g, nodes: make([]*scene, size), tip: g.Anchor()}
+	for i := range r.nodes {
+		s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
+			c.Key, c.Self, c.Contacts = chaintest.Key(r.near(i).Name), r.near(i), []wire.Contact{r.far(i), r.near(i + 1)}
+		})
+		for _, v := range g.Validators {
+			s.Disconnected(v.Key)
+		}
+		s.wait(0)
+		s.Connected(r.far(i))
+		s.hear(i, &wire.Heartbeat{Lineage: []chain.PublicKey{r.far(i).Key}})
+		s.hear(i, &wire.FollowReply{Accepted: true})
+		if s.Connected(r.near(i + 1)); size > 2 {
+			s.Connected(r.near(i + size - 1))
+		}
+		r.nodes[i] = s
+	}
+	for r.nodes[0].Status().Upstream != r.near(1).Name && r.tip.Height < 10 {
+		r.run(850 * time.Millisecond)
+		r.announce(0)
+		commit := &wire.Quorum{Proof: r.nextBlock()}
+		for i, s := range r.nodes {
+			s.hear(i, commit)
+		}
+		r.run(150 * time.Millisecond)
+	}
+	for i, s := range r.nodes {
+		if upstream := s.Status().Upstream; upstream != r.near(i+1).Name {
+			t.Fatalf("follower %d of %d is fed by %q", i, size, upstream)
+		}
+	}
+	block := r.nextBlock()
+	r.announce(r.tip.Height)
+	for range 14 {
+		r.run(50 * time.Millisecond)
+		for i, s := range r.nodes {
+			for _, m := range take[*wire.SyncRequest](s, r.far(i).Key) {
+				s.hear(i, &wire.SyncReply{ID: m.ID, Height: r.tip.Height, Blocks: []wire.Block{{Proof: block}}})
+			}
+		}
+	}
+	return r
+}
+
+func TestFollowersThatHaveJoinedEachOtherDoNotVouchForEachOther(t *testing.T) {
+	for size := 2; size <= 4; size++ {
+		r := newRing(t, size)
+		for i, s := range r.nodes {
+			s.Disconnected(r.far(i).Key)
+		}
+		r.run(4 * time.Second)
+		for i, s := range r.nodes {
+			if s.Status().CannotCommit == "" {
+				t.Errorf("after 4 s without a validator, follower %d of %d still takes posts", i, size)
+			}
+		}
+	}
+}
