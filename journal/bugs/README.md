@@ -134,7 +134,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [127](false-age-starved-plain-clients.md) | One client's false ages starved the others at its node | fixed |
 | [128](ledger-filled-a-node-with-bytes.md) | One writer took a node to 2 GB | fixed |
 | [129](two-outages-made-a-rollup-a-flood.md) | Two outages in a row got a lawful rollup proved a flood | fixed |
-| [130](a-lying-upstream-put-off-the-503-again-and-again.md) | A lying upstream put off the 503 again and again | fixed |
+| [130](a-lying-upstream-put-off-the-503-again-and-again.md) | A lying upstream put off the 503 again and again | partly fixed |
 | [131](a-followers-503-came-a-second-late.md) | A follower's 503 came a second late | partly fixed |
 | [132](a-follower-that-missed-a-round-sent-clients-away.md) | A follower that missed a round sent its clients away | fixed |
 | [133](a-lost-registry-was-not-looked-for-in-its-block.md) | A lost registry was not looked for in its block | fixed |

@@ -3,7 +3,7 @@
 - **Bug:** 178
 - **State:** partly fixed
 - **Found by:** the simulator's tests, run on other seeds
-- **Tests:** `TestTheBacklogIsAsSoonGoneIfTheOutageBeganAmidAVote`, `TestTheWaitForPrevotesIsShortIfOnlyTheGoneCouldCompleteAPolka`
+- **Tests:** `TestTheBacklogIsAsSoonGoneIfTheOutageBeganAmidAVote`, `TestTheWaitForPrevotesIsShortIfOnlyTheGoneCouldCompleteAPolka`, `TestTheWaitForPrevotesIsTheUsualOneOnceAQuorumHasPrevoted`
 - **Known issue:** If a minute's outage begins amid a vote and no validator can be spared afterwards, its backlog takes about 22 s instead of 20, and a new post meanwhile can wait just over 2.5 s.
 
 **How it showed.** `TestTheBacklogOfAnOutageIsSoonGone` fails on 5 of the seeds 1 to 20. On four, a post made 20 s after the outage waited 2.6 to 3.3 s, where the test allows 2.5. On seed 5 a receipt took 71.6 s, where it allows 70.

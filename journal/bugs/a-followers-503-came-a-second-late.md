@@ -3,8 +3,8 @@
 - **Bug:** 131
 - **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds`, `TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort`, `TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds`, `TestAWarningOfAnOutageIsPassedDownAtOnce`, `TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds`
-- **Known issue:** If the quorum is lost, and a follower's upstream is another follower whose own sources freeze, and a second or two later that upstream and the follower's standbys freeze too, its 503 takes up to 5.5 s and not 4. Each further node of the line that freezes in its turn adds up to 1.5 s.
+- **Tests:** `TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds`, `TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort`, `TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds`, `TestAWarningOfAnOutageIsPassedDownAtOnce`, `TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds`, `TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds`
+- **Known issue:** If the quorum is lost, and a follower's upstream is another follower whose own sources freeze or are killed, and a second or two later that upstream and the follower's standbys are lost too, its 503 takes up to 5.5 s and not 4. Each further node of the line that is lost in its turn adds up to 1.5 s.
 
 **How it showed.** In a scripted test the follower's only source ended 2.4 s into an outage. At 4 s the follower still took posts.
 
@@ -14,6 +14,7 @@
 That replaces a shorter word for sessions that end. The tests' source is now a real validator, since a script sends no warning, and it is lost at every tenth of a second.
 
 **What remains.** A node cannot waver before a keepalive is due, or it would in every slow height. So each node of a line can hide 1.5 s if it freezes just before it would have warned.
+Kills do the same, 5.25 s in a test, since a word outlasts its session by as long as it does a silence.
 Heartbeats that carried the age of the word would end that only if a follower gave up when they are late, which is [bug 50](slow-chain-sent-clients-away.md). That was not built.
 
 **Cost.** One more field in a heartbeat, in protocol `/barge/3`. A follower says 503 if all its sources waver and are then silent for 1.5 s.

@@ -1,9 +1,10 @@
 # A lying upstream put off the 503 again and again
 
 - **Bug:** 130
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost`, `TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait`, `TestAValidatorSignsHowLongItWillWait`, `TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted`
+- **Tests:** `TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost`, `TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait`, `TestAValidatorSignsHowLongItWillWait`, `TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted`, `TestASecondTestimonyLengthensThePatienceOnlyIfItIsSigned`, `TestLiarsAndOneLateValidatorDelayThe503ToTwentySecondsAtMost`
+- **Known issue:** If no block comes though a quorum answers, liars with just under a third of the power can make a follower wait as long as the most patient honest validator. If that one has restarted or reached the tip late, the follower's 503 takes up to 20 s from then: 39 s in a test, where 20 are promised.
 
 **How it showed.** In a scripted test with ten validators, the upstream said that it heard a quorum, and passed on the next round's open every 19 s. After 57 s the follower still took posts.
 
@@ -11,6 +12,10 @@
 
 **Fix.** A follower no longer goes by rounds. From 8 s before it would give up it makes [inquiries](../../docs/protocol.md#inquiries), and each validator signs, beside its head, its tip and how much longer it will wait itself.
 The follower waits as long as a third of the power at its own tip says, among a quorum's answers, counted from when it asked. So no peer can add time, and without a quorum there is no answer. Heads that are not committed within a second are passed on all the same.
+
+**What remains.** Liars fill up the third, so one honest validator decides, and it waits 20 s from its own start or commit. They can give it the quorum that it must hear.
+The follower cannot tell those heads from the ones of a chain that is in a liar's round, where the patient are honest and those without patience lie: `TestAFollowerThatMissesALiarsRoundSendsNoClientAway` has four of seven that wait, as here. So a higher threshold would send clients away there.
+A validator could sign only the patience that failed rounds have given it, and none for its late start. That was not built.
 
 **Cost.** Protocol `/barge/3`: a head is 12 bytes longer, and a follower can get two answers to an inquiry. In a height of over 12 s every follower makes one inquiry a second, for as long as a quorum is heard.
 A follower learns of a new round a second or two late, so it can say 503 for as long if one round lasts over 18 s. If the liars say that they have no patience and an honest validator is cut off or behind too, a follower may give up after 20 s.

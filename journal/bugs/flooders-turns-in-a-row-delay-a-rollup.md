@@ -16,5 +16,6 @@ No promise is broken: a post within its share waits through liars' blocks, and a
 **What was tried.** [One cause](the-next-proposer-dropped-what-it-had-fetched.md) is mended. Skipping a flooder without a round of votes would need the validators to agree that it is one, which is what its round does.
 With no wait at all for a throttled proposer, seed 25 fell from 3.2 to 2.6 s and seed 13 rose from 2.4 to 2.8 s, so that was not kept. Putting a validator last after one header omits it, and not three, changed neither by a millisecond.
 
-**Why no bound holds for every seed.** The order of a height follows from blocks that are committed before the flood begins, in which the flooders are like any other. So any number of them up to f can come first.
-No honest validator may enter a round before a quorum has finished the one before, which [keeps it from signing twice](../../docs/protocol.md#what-a-validator-may-sign-after-a-start). Each such turn therefore takes a crossing of the network at least, and a row of them can outlast 2.5 s in a large network whatever the waits are.
+**Why no bound holds in a large network.** The order of a height follows from blocks that are committed before the flood begins, in which the flooders are like any other. So any number of them up to f can come first.
+No honest validator may enter a round before a quorum has finished the one before, which [keeps it from signing twice](../../docs/protocol.md#what-a-validator-may-sign-after-a-start). Each such turn therefore takes a crossing of the network at least, and a row of about 15 or more can outlast 2.5 s whatever the waits are.
+That shows nothing for fewer flooders, such as the six in a row of this test. There the waits make the difference, and a fix may be possible.

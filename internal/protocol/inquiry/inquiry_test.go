@@ -203,3 +203,32 @@ func TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted(t *test
 		}
 	}
 }
+
+// A source may answer twice. The second answer names the same heads, so it can only make the follower wait longer.
+func TestASecondTestimonyLengthensThePatienceOnlyIfItIsSigned(t *testing.T) {
+	for _, forged := range []bool{false, true} {
+		m := newMesh(t)
+		follower := m[4]
+		follower.AskPatience(true)
+		follower.Tend()
+		testimony := func(patience time.Duration) *wire.Testimony {
+			answer := &wire.Testimony{Digest: follower.open[0].digest}
+			for _, n := range m[:3] {
+				n.patience = patience
+				answer.Heads = append(answer.Heads, n.sign(answer.Digest, 10))
+			}
+			return answer
+		}
+		if err := follower.receive(m[0], testimony(time.Second)); err != nil {
+			t.Fatal(err)
+		}
+		second, want := testimony(15*time.Second), 15*time.Second
+		if forged {
+			second.Heads[1].Patience, want = time.Hour, time.Second
+		}
+		err := follower.receive(m[0], second)
+		if waits := follower.PatientUntil().Sub(follower.Now()); (err != nil) != forged || waits != want {
+			t.Errorf("after a second testimony (forged: %t) it waits for %v, and the error is %v", forged, waits, err)
+		}
+	}
+}

@@ -355,3 +355,14 @@ func TestANodeSignsTheFirstTryOfItsClientsPosts(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeDoesNotReplaceAnAuthorsSignatureToStateAnAge(t *testing.T) {
+	n := newNode(t, bystander, oneRegion)
+	blobs := n.newBlobs(1)
+	post := net.Post(n.Heights.Tip().Elapsed, blobs[0].Ref("rollup"))
+	n.PostSigned(post, blobs, func([]chain.Receipt, error) {})
+	n.Backdate(3 * time.Second)
+	if offered := n.expectOffers(coming...)[0].Posts[0]; offered.Signed.Signature != post.Signed().Signature || offered.Waited != 3*time.Second {
+		t.Errorf("it offers %+v", offered)
+	}
+}

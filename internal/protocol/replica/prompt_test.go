@@ -158,6 +158,26 @@ func TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds(t *testing.T
 	}
 }
 
+// The same with nodes that are killed. The first follower believes a validator that has not warned it for as long as one that is silent.
+func TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds(t *testing.T) {
+	if known.Open(t, 131, "the 503 took") {
+		return
+	}
+	validator, upper, lower := newDeepOutage(t)
+	first, second := timing.WaverAfter-100*time.Millisecond, timing.CutOffAfter-100*time.Millisecond
+	pass(first, validator, upper, lower)
+	upper.Disconnected(validator.self)
+	pass(second, upper, lower)
+	lower.Disconnected(upper.self)
+	took := first + second
+	for ; lower.Status().CannotCommit == ""; took += 50 * time.Millisecond {
+		lower.wait(50 * time.Millisecond)
+	}
+	if took > 4*time.Second {
+		t.Errorf("the 503 took %v", took)
+	}
+}
+
 // newSceneWithLateStandby returns a follower on a chain so slow that it has just given up the only standby that has answered.
 func newSceneWithLateStandby(t *testing.T) (s *scene, source chain.PublicKey) {
 	g := chaintest.New(10)
@@ -228,6 +248,30 @@ func TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait(t *testing.T) {
 		if s.relay(20, head); s.Status().CannotCommit == "" {
 			t.Errorf("%s, and after 20 s the follower still takes posts", name)
 		}
+	}
+}
+
+// Three liars sign an hour at the follower's tip. One honest validator has restarted, or reached that tip, 19 s after the follower.
+func TestLiarsAndOneLateValidatorDelayThe503ToTwentySecondsAtMost(t *testing.T) {
+	if known.Open(t, 130, "the 503 took") {
+		return
+	}
+	s := newFedScene(t)
+	began := s.Now()
+	head := func(signer int) wire.Head {
+		switch {
+		case signer < 3:
+			return wire.Head{Patience: time.Hour}
+		case signer == 3 && s.Now().Sub(began) >= 19*time.Second:
+			return wire.Head{Patience: max(0, began.Add(39*time.Second).Sub(s.Now())).Truncate(time.Millisecond)}
+		}
+		return wire.Head{}
+	}
+	for s.Status().CannotCommit == "" {
+		s.relay(1, head)
+	}
+	if took := s.Now().Sub(began); took > 21*time.Second {
+		t.Errorf("the 503 took %v", took)
 	}
 }
 

@@ -299,3 +299,21 @@ func TestTheWaitForPrevotesIsShortIfOnlyTheGoneCouldCompleteAPolka(t *testing.T)
 		}
 	}
 }
+
+func TestTheWaitForPrevotesIsTheUsualOneOnceAQuorumHasPrevoted(t *testing.T) {
+	r := newRig(t, bystander())
+	r.commit(r.header())
+	r.commit(r.header())
+	h, others := r.header(), r.except(proposerOf(3, 0))
+	r.wait(time.Second)
+	r.seal(h, nil)
+	r.disconnect(others[4])
+	r.vote(0, chain.Pass, chain.Hash{}, others[3])
+	r.vote(0, chain.Prevote, chain.Hash{}, others[2])
+	r.vote(0, chain.Prevote, h.Hash(), proposerOf(3, 0), others[0], others[1])
+	r.wait(timing.VerifyWithin)
+	started := r.deadline.round.started[consensus.Prevotes]
+	if got := r.endOf(consensus.Prevotes, false) - started.Sub(network.Time.Std()); started.IsZero() || got != timing.VoteTimeout(0) {
+		t.Errorf("it waits %v", got)
+	}
+}
