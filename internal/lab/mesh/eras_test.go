@@ -295,3 +295,47 @@ func TestBlocksThatWereGivenUpSetNoFloor(t *testing.T) {
 		t.Errorf("it votes only from height %d", w.tip(3)+1)
 	}
 }
+
+// One still has the chain, whose certificates name the order. Nobody recalls a signature under it.
+func TestAQuorumThatSeesAnOrderWhichItLacksCommitsNothing(t *testing.T) {
+	w, _ := givenUp(t)
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
+	w.recoverUntil(12, 0, 1, 2, 3)
+	tip := w.tip(3)
+	for id := range 4 {
+		w.stop(id)
+	}
+	holder := w.backup(3)
+	w.must(vfs.CopyAcrossFS(backups[3], "signing.log", holder, "signing.log"))
+	backups[3], w.settled, w.chosen = holder, 0, chain.Certified{}
+	for id := range 4 {
+		w.restore(id, backups[id])
+	}
+	w.connect(0, 1, 2, 3)
+	w.run(30 * time.Second)
+	for id, n := range w.machines[:4] {
+		if s := n.Status(); s.Height != tip || s.Voting || !strings.Contains(s.Reason, "settled_through = 40") {
+			t.Errorf("the chain was at %d, and validator %d is at %d, voting: %t; %s", tip, id, s.Height, s.Voting, s.Reason)
+		}
+	}
+}
+
+// With the order it would not have believed that certificate in the first place.
+func TestANodeThatLacksTheOrderDropsAnAbandonedCertificateAtTheFirstBlockOfTheEra(t *testing.T) {
+	w, abandoned := givenUp(t)
+	settled, chosen := w.settled, w.chosen
+	w.settled, w.chosen = 0, chain.Certified{}
+	w.start(0, 3)
+	w.connect(0, 3)
+	w.send(0, abandoned, 3)
+	w.run(50 * time.Millisecond)
+	w.isolate(3)
+	w.stop(0)
+	w.settled, w.chosen = settled, chosen
+	w.recoverUntil(8, 0, 1, 2)
+	w.connect(0, 1, 2, 3)
+	w.await("it knows of the order", func() bool { return strings.Contains(w.machines[3].Status().Reason, "settled_through = 40") })
+	if w.tip(0) > 15 {
+		t.Errorf("it does only from height %d", w.tip(0))
+	}
+}

@@ -165,3 +165,14 @@ func TestAnOrderCannotBeRemoved(t *testing.T) {
 		t.Errorf("above the order's number it signs in era %d", vote.Era)
 	}
 }
+
+func TestAnOrderHidesNoDamageOfTheLog(t *testing.T) {
+	log := &memoryLog{}
+	must(open(log).Vote(at(5, 0, chain.Prevote), chain.Hash{1}))
+	log.damaged = true
+	for _, era := range []chain.Era{40, 50} {
+		if err := open(log).Enter(era); err != nil || !open(log).Loss().Unbounded {
+			t.Errorf("in era %d the loss is %+v: %v", era, open(log).Loss(), err)
+		}
+	}
+}
