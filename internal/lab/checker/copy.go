@@ -23,7 +23,7 @@ var received = map[string][]string{
 	"signer.record":        {"witnessed"},
 	"signer.Signer":        {"unsaved"},
 	"voter.handshake":      {"nonce", "own"},
-	"voter.fence":          {"told", "lapses", "askers", "first"},
+	"voter.fence":          {"told", "lapses"},
 }
 
 // byValidator lists those of them that have a place for each validator, and so keep their length.

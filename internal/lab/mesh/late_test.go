@@ -10,7 +10,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -134,16 +133,15 @@ func TestAForgottenLockIsNoticedInALaterRound(t *testing.T) {
 			return m
 		}
 		w.connect(b, v, liar)
-		later := consensus.UsualRounds(w.Genesis) // Two of four have started, so this is the first that they vote in.
 		w.await("its pass", func() bool { return w.hasSigned(v, 4, 0, chain.Pass) })
 		if !control {
-			w.await("its open", func() bool { return w.hasSigned(v, 4, later, chain.Open) })
+			w.await("its open", func() bool { return w.hasSigned(v, 4, 1, chain.Open) })
 		}
 		w.cut(v, b)
 		w.cut(v, liar)
 		w.connect(v, a)
 		w.run(50 * time.Millisecond)
-		t.Log("shown its precommit:", shown, "has prevoted in that round:", w.hasSigned(v, 4, later, chain.Prevote), "noticed:", w.machines[v].has(replica.FloorRaised))
+		t.Log("shown its precommit:", shown, "has prevoted in round 1:", w.hasSigned(v, 4, 1, chain.Prevote), "noticed:", w.machines[v].has(replica.FloorRaised))
 		w.connect(b, v, liar)
 		w.expectNoOtherBlock(b, first)
 	})

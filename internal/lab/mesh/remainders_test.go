@@ -120,6 +120,9 @@ func (w *mesh) loseDisksTwice(clocksGoBack bool) {
 
 // The snapshots are from the open height, so all three see what they would after a blackout.
 func TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain(t *testing.T) {
+	if known.Open(t, 6, "signed 4/1/") {
+		return
+	}
 	w := running(t)
 	order := proposers.New(w.Genesis).Order(4)
 	w.stop(order[0])

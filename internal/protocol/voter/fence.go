@@ -19,10 +19,6 @@ type fence struct {
 	forgetful []int
 	lapses    lapses
 
-	// askers is ourselves and those who have asked us since the start, as a validator does that has just started too.
-	askers chain.Set
-	first  uint64 // the height at which voting began, unless the chain and the record were empty, as in a new network
-
 	placed bool
 	// opening is the first height that was not known to be committed when voting began, until it is behind us.
 	opening uint64
@@ -80,18 +76,12 @@ func (f *fence) adopt(record *signer.Signer, through uint64) {
 // Only a validator that starts with the launch has nothing to fear.
 func (f *fence) place(s *seat, highest uint64) {
 	if !f.placed && (s.Launched || highest > 0 || s.signer.Height() > 0) {
-		if f.opening = highest + 1; highest > 0 || s.signer.Height() > 0 {
-			f.first = f.opening
-		}
+		f.opening = highest + 1
 	}
 	if through := s.signer.Loss().Recovered; f.adopted == nil && through > highest { // The recovery was before this start.
 		f.adopt(s.signer, through)
 	}
 	f.placed = true
-}
-
-func (f *fence) startedTogether(s *seat) bool {
-	return f.first == s.current.Height() && s.genesis.IncludesHonest(s.genesis.Power(f.askers))
 }
 
 // mustPass reports whether the round that has just begun is fenced off, and has steps left that we would sign.

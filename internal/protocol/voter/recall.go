@@ -20,7 +20,6 @@ func (v *Voter) Question(validator int) *wire.Recall { return v.handshake.questi
 // Answer answers a validator's question, whatever our own state: syncing and
 // silent validators remember too. The tip is the highest commit that we know, or nil.
 func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *wire.Recollection {
-	v.handshake.fence.askers.Add(validator)
 	var highest uint64
 	if tip != nil {
 		highest = tip.Header.Height
@@ -57,7 +56,7 @@ func keepIfEarly(v *Voter, from int, answer *wire.Recollection) error {
 	return err
 }
 
-// NoteLapses takes validators' word that they cannot vouch for their records. An error means that one is forged.
+// NoteLapses takes validators' word that they have lost their records. An error means that one is forged.
 func (v *Voter) NoteLapses(m *wire.Lapses) error {
 	for _, lapse := range m.Lapses {
 		if err := v.handshake.fence.lapses.add(&v.seat, lapse); err != nil {
