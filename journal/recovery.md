@@ -61,9 +61,10 @@ Choosing the round by lot would not do: rounds are few enough to collide, and al
 | An order of the operator's that names the round | The operator cannot know it either, and a validator that misses the order or gets another number is lost as after a jump |
 | Go round by round through a fixed number, the usual rounds, unless a third that has kept its records rules them out | Our first rule. A liar could be in that third, or [divide those who recover](bugs/recovering-validators-disagreed-on-passing.md), and a second loss came to the same round as the first. It remains for answers of validators that are still catching up |
 | Have everybody pass round by round, once a third has signed that it lost its record | Built. But a height then took 68 rounds of honest proposers where those with records could have decided it in one, and the simulator's bound on rounds failed |
-| **Jump once a third has signed for it, and show that third to everybody** | Chosen. It has none of the faults of the first two: the jump is certain to be joined, and it goes to rounds in which nobody votes, which count for no other |
+| **Jump once a third has signed for it, and show that third to everybody** | Chosen. It has none of the faults of the first two: whoever jumps keeps that third on its disk and can always bring the others along, and it goes to rounds in which nobody votes, which count for no other |
 
-A span of usual rounds is a turn for each validator and 64 more, and one is skipped for each 10 s. A round that fails by its waits takes longer than a 68th of that. Clocks only choose how far to jump, so wrong ones cannot stop the chain.
+A span of usual rounds is a turn for each validator and 64 more, and one is skipped for each 10 s. A round that fails by its waits takes longer than a 68th of that. Clocks only choose how far to jump, so wrong ones alone cannot stop the chain. While the last block is dated ahead of them, they show no time, and one span is skipped.
+A tester found three faults in this: [a stranded validator](bugs/a-blackout-stranded-a-validator-in-a-late-round.md), [the second height](bugs/the-height-after-a-skip-was-signed-twice.md) and [a liar's steps](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md). The model checker delivers no lapses, so it says nothing about skips.
 
 Validators whose loss nothing shows see what they would after a blackout. That case can be mended, by a jump after every start of a third, and is not. We tried three times.
 
@@ -74,7 +75,7 @@ Validators whose loss nothing shows see what they would after a blackout. That c
 | The same, with the waits of the first 16 rounds after a skip round counted from it | That post waited 1.6 s. But the region's validators were back after 6.5 s, where 6 s are allowed and 5.4 s are usual, and the test of the count still failed. It expects an exact number, which seems to depend on when the first blocks are dated |
 
 So we took it out. The last is the one to go on with. Two more savings were tried with it. The order of proposers can begin anew after a skip round, since a skip may land among those who were put last.
-And no skip is needed at the second height if the first block was built after the skip, but without it the validators that were recovered [disagreed again](bugs/recovering-validators-disagreed-on-passing.md).
+And no skip is needed at the second height if the first block was built after the skip, but without it the validators that were recovered [disagreed again](bugs/recovering-validators-disagreed-on-passing.md). With both, the region's validators were back in time, but its last node took 10.2 s where 10 s are allowed.
 A third whose disks are emptied before the first block sees what a new network sees, so to mend that too, every new network would begin with a jump.
 
 The jump does not give them back their locks, or heights beyond the next. Those are the first two cases above.

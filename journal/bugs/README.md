@@ -201,6 +201,9 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [222](a-made-up-era-cleared-a-quorum.md) | An era that the signers had made up cleared them of signing twice | fixed |
 | [223](a-refused-signing-log-was-rewritten.md) | A signing log of an older release was rewritten before it was refused | fixed |
 | [224](the-stopwatch-held-up-long-intervals.md) | Validators that had just started held a chain with long intervals up | fixed |
+| [225](a-blackout-stranded-a-validator-in-a-late-round.md) | A blackout stranded a validator in a late round | fixed |
+| [226](the-height-after-a-skip-was-signed-twice.md) | The height after a skip was signed twice | fixed |
+| [227](a-liar-stalled-a-height-by-timing-its-lapses.md) | A liar stalled a height by timing its lapses | partly fixed |
 | [230](the-catalog-overlooked-older-blocks.md) | Without its index or its label, a store overlooked its older blocks | fixed |
 | [231](a-jump-dropped-anothers-post-in-silence.md) | A node that jumped dropped another's post in silence | fixed |
 | [232](a-certificate-that-all-have-lost.md) | A block whose certificate every node has lost gets 503, and stopped nodes that were behind it | partly fixed |

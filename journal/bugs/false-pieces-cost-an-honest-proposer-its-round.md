@@ -15,7 +15,7 @@
 We tried the rest. Once the pieces were overdue, the proposer asked all who had sent one for the whole blobs. Both tests then passed. But with 40 honest holders and no liar it was sent 246 blobs in place of 6,
 which take 2.6 s at 100 Mbit/s. That loses the round without any liar, and would also happen whenever an overloaded network makes the pieces late. We took it out as worse than the bug.
 
-No other order of asking does better. Take 40 holders that have each sent a true piece, where 41 are needed. In one run all are honest. In 40 others one is, and the rest will send nothing more. The proposer sees the same until a request is overdue.
-Its wait has room for two round trips at most, and the pieces have taken one. To be in time in all those runs it must ask all 40, and in the first they all answer. A remedy needs a longer wait, which every liar's round would have too, or a way to call a request off.
+We found no order of asking that does better, which is no proof that the bug cannot be fixed. Take 40 holders that have each sent a true piece, where 41 are needed. In one run all are honest. In 40 others one is, and the rest will send nothing more. The proposer sees the same until a request is overdue.
+Its wait has room for two round trips at most, and the pieces have taken one. To be in time in all those runs it must ask all 40, and in the first they all answer. That argument covers only this wait and these messages. A longer wait, which every liar's round would have too, or a way to call a request off might mend it. Neither was tried.
 
 **Cost.** None.

@@ -188,6 +188,7 @@ func (t *turn) Proposer(round int) int { return t.runner.proposer(round) }
 func (t *turn) IsCurrent() bool { return true }
 
 func (t *turn) Spans(uint64) int { return 1 }
+func (t *turn) Spent() int       { return 0 }
 
 func (t *turn) Holds(h *chain.Header) bool { return t.held&(1<<t.runner.forge.block(h.Hash())) != 0 }
 

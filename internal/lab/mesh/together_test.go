@@ -189,8 +189,12 @@ func TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain(t *testing.
 
 // lapse has a liar tell one validator that it has lost its record of a height.
 func (w *mesh) lapse(liar int, height uint64, spans, to int) {
-	signature := w.Sign(w.Keys[liar], "lapse", binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, height), uint32(spans)))
-	w.send(liar, &wire.Lapses{Lapses: []wire.Lapse{{Signer: liar, Height: height, Spans: spans, Signature: signature}}}, to)
+	w.send(liar, &wire.Lapses{Lapses: []wire.Lapse{w.signLapse(liar, height, spans)}}, to)
+}
+
+func (w *mesh) signLapse(id int, height uint64, spans int) wire.Lapse {
+	signature := w.Sign(w.Keys[id], "lapse", binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, height), uint32(spans)))
+	return wire.Lapse{Signer: id, Height: height, Spans: spans, Signature: signature}
 }
 
 // The liar does nothing else. Its lapse and the wiped validator's are a third, which only one validator has at first.

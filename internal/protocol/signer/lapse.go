@@ -19,6 +19,13 @@ func VerifyLapse(g *chain.Genesis, l wire.Lapse) error {
 	return g.Verify(l.Signer, "lapse", claimOf(l), l.Signature)
 }
 
+// KeepThird has the lapses for which rounds are skipped written with the next signature.
+// A pass in a skip round forbids all earlier rounds for good, so its signer must always be able to bring the others there.
+func (s *Signer) KeepThird(third []wire.Lapse) { s.newThird = third }
+
+// Third returns the last lapses that were written so.
+func (s *Signer) Third() []wire.Lapse { return s.third }
+
 func claimOf(l wire.Lapse) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, l.Height), uint32(l.Spans))
 }

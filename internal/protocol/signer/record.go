@@ -24,8 +24,9 @@ type record struct {
 	own       [2]standing
 	floor     uint64
 	loss      Loss
-	era       chain.Era // of the operator's last order; see [Signer.Enter]
-	witnessed []Memory  // by signer
+	era       chain.Era    // of the operator's last order; see [Signer.Enter]
+	witnessed []Memory     // by signer
+	third     []wire.Lapse // see [Signer.KeepThird]
 }
 
 // Loss is what is known of the last time that the record was found to have forgotten something.
@@ -82,6 +83,7 @@ type entry struct {
 	loss      *Loss
 	era       *chain.Era
 	witnessed *chain.Statement
+	third     []wire.Lapse
 }
 
 func (r *record) apply(e entry) {
@@ -109,6 +111,8 @@ func (r *record) apply(e entry) {
 		r.loss = *e.loss
 	case e.era != nil:
 		r.era = *e.era
+	case e.third != nil:
+		r.third = e.third
 	case e.witnessed.Signer < len(r.witnessed):
 		r.witnessed[e.witnessed.Signer].add(*e.witnessed)
 	}
@@ -117,6 +121,9 @@ func (r *record) apply(e entry) {
 // summary returns entries that add up to the whole record.
 func (r *record) summary() []entry {
 	entries := []entry{{floor: &r.floor}, {loss: &r.loss}, {era: &r.era}}
+	if r.third != nil {
+		entries = append(entries, entry{third: r.third})
+	}
 	for _, s := range r.own {
 		for _, m := range s.round {
 			entries = append(entries, entry{message: m})
@@ -155,6 +162,7 @@ const (
 	kindLoss                 // recovered u64 | unbounded u8
 	kindEra                  // u64
 	_                        // Logs from before there were eras have this kind wherever they have an order, and so are refused.
+	kindThird                // a Lapses message
 )
 
 var errEntry = errors.New("an entry of a kind or shape that this version does not know")
@@ -175,6 +183,8 @@ func (e entry) encode() (kind byte, body []byte) {
 		return kindLock, wire.Encode(&wire.Quorum{Proof: *e.lock.Polka})
 	case e.lock != nil:
 		return kindBareLock, chain.Statement{Position: e.lock.At, Digest: e.lock.Digest}.Append(nil)
+	case e.third != nil:
+		return kindThird, wire.Encode(&wire.Lapses{Lapses: e.third})
 	case e.floor != nil:
 		return kindFloor, binary.BigEndian.AppendUint64(nil, *e.floor)
 	case e.era != nil:
@@ -227,6 +237,11 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 		m, _ := wire.Decode(body)
 		if q, ok := m.(*wire.Quorum); ok {
 			return entry{lock: lockOn(q.Proof)}, nil
+		}
+	case kindThird:
+		m, _ := wire.Decode(body)
+		if l, ok := m.(*wire.Lapses); ok {
+			return entry{third: l.Lapses}, nil
 		}
 	case kindFloor:
 		if len(body) == 8 {

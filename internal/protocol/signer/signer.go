@@ -35,7 +35,8 @@ type Signer struct {
 	self    int
 	log     Log
 	record
-	unsaved chain.Set // validators whose Memory has changed since it was last written
+	unsaved  chain.Set    // validators whose Memory has changed since it was last written
+	newThird []wire.Lapse // to be written with whatever comes next
 }
 
 // Open restores a Signer from the frames of its log.
@@ -293,6 +294,9 @@ func (s *Signer) Relock(height uint64, polka chain.Polka) error {
 
 // save is the one place where the record changes.
 func (s *Signer) save(entries ...entry) error {
+	if s.newThird != nil {
+		entries, s.newThird = append(entries, entry{third: s.newThird}), nil
+	}
 	for _, e := range entries {
 		s.apply(e)
 	}

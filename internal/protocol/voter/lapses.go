@@ -19,10 +19,15 @@ type lapses struct {
 	held     []wire.Lapse
 	admitted uint64     // the last height at which we have lapsed ourselves
 	shown    wire.Lapse // the narrowest of the last third that we have shown
+	seconded []uint64   // the height of each third that we have added a lapse to
 }
+
+// maxSeconded is how many thirds of one height a validator adds a lapse to after each start.
+const maxSeconded = 4
 
 func (l *lapses) moveTo(height uint64) {
 	l.held = slices.DeleteFunc(l.held, func(held wire.Lapse) bool { return held.Height+1 < height })
+	l.seconded = slices.DeleteFunc(l.seconded, func(at uint64) bool { return at+1 < height })
 }
 
 func compareLapses(a, b wire.Lapse) int {
@@ -76,44 +81,73 @@ func (l *lapses) sign(s *seat, w World, height uint64) {
 	}
 }
 
-// third returns the widest lapses of a third of the power that cover the current height, the narrowest last, or nil.
-func (l *lapses) third(s *seat) (best []wire.Lapse) {
-	for _, height := range [...]uint64{s.current.Height(), s.current.Height() - 1} {
-		var found []wire.Lapse
-		var power uint64
-		for _, held := range l.held {
-			if held.Height != height || best != nil && held.Spans <= best[len(best)-1].Spans {
-				continue
-			}
-			if found, power = append(found, held), power+s.genesis.Validators[held.Signer].Power; s.genesis.IncludesHonest(power) {
-				best = found
-				break
-			}
+// thirdAt returns the widest lapses of a third of the power at a height, the narrowest last, or nil.
+func (l *lapses) thirdAt(s *seat, height uint64) (third []wire.Lapse) {
+	var power uint64
+	for _, held := range l.held {
+		if held.Height != height {
+			continue
+		}
+		if third, power = append(third, held), power+s.genesis.Validators[held.Signer].Power; s.genesis.IncludesHonest(power) {
+			return third
 		}
 	}
-	return best
+	return nil
+}
+
+// third returns the third that skips the most spans of the current height, and how many, or nil.
+//
+// Lapses of the height below count only for the time since its block. Otherwise this height would begin
+// in a round that its own lapses, which count from that block, do not get beyond.
+func (l *lapses) third(s *seat, w World) (best []wire.Lapse, spans int) {
+	if best = l.thirdAt(s, s.current.Height()); best != nil {
+		spans = best[len(best)-1].Spans
+	}
+	if below := l.thirdAt(s, s.current.Height()-1); below != nil {
+		if left := max(1, below[len(below)-1].Spans-w.Spent()); left > spans {
+			return below, left
+		}
+	}
+	return best, spans
 }
 
 // skip leaves out the rounds that a third has named, and shows the others why.
-//
-// Everybody adds a lapse of its own to each new third. The honest ones then agree on the
-// number at once, so liars cannot raise it step by step and end one round after another.
 func (l *lapses) skip(s *seat, w World) {
-	third := l.third(s)
+	third, spans := l.third(s, w)
 	if third == nil {
 		return
 	}
 	narrowest := third[len(third)-1]
-	if consensus.Skip(s.current, narrowest.Spans); narrowest.Height == l.shown.Height && narrowest.Spans == l.shown.Spans {
+	if consensus.Skip(s.current, spans); narrowest.Height == l.shown.Height && narrowest.Spans == l.shown.Spans {
 		return
 	}
+	s.signer.KeepThird(third)
 	s.emit(Announce{&wire.Lapses{Lapses: third}})
-	l.sign(s, w, narrowest.Height)
+	l.second(s, w, narrowest)
 	l.shown = narrowest
 }
 
+// second adds a lapse of our own to a new third. The honest ones then agree on the number at
+// once, so liars cannot raise it step by step to the widest of them, and end one round after another.
+//
+// But each such lapse may be the widest, and so give the liars a further step. So after the first we sign
+// only if ours has fallen behind by more than right clocks can differ, and only [maxSeconded] times.
+func (l *lapses) second(s *seat, w World, narrowest wire.Lapse) {
+	times := 0
+	for _, height := range l.seconded {
+		if height == narrowest.Height {
+			times++
+		}
+	}
+	own := l.rival(s, wire.Lapse{Signer: s.signer.Self(), Height: narrowest.Height})
+	if times == 0 || own < 0 || times < maxSeconded && l.held[own].Spans+1 < narrowest.Spans {
+		l.seconded = append(l.seconded, narrowest.Height)
+		l.sign(s, w, narrowest.Height)
+	}
+}
+
 // announced returns what we have sent the others that still matters.
-func (l *lapses) announced(s *seat) []wire.Lapse {
-	third := l.third(s)
+func (l *lapses) announced(s *seat, w World) []wire.Lapse {
+	third, _ := l.third(s, w)
 	return slices.DeleteFunc(slices.Clone(l.held), func(held wire.Lapse) bool { return held.Signer != s.signer.Self() && !slices.Contains(third, held) })
 }
