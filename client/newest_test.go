@@ -124,11 +124,18 @@ func TestNoNodesRefusalOfATokenSpeaksForAnother(t *testing.T) {
 
 // The newest copy has expired too. The archive, which is a little slower, has it, and the liar gives the first.
 func TestALiarAndA410DoNotOutvoteAnArchive(t *testing.T) {
-	outvoteArchive(t, true)
-	outvoteArchive(t, false)
+	outvoteArchive(t, true, 200*time.Millisecond)
+	outvoteArchive(t, false, 200*time.Millisecond)
 }
 
-func outvoteArchive(t *testing.T, named bool) {
+func TestALiarAndA410DoNotOutvoteAFrozenArchiveThatIsNotNamed(t *testing.T) {
+	if known.Open(t, 240, "the client says") {
+		return
+	}
+	outvoteArchive(t, false, 5*time.Second)
+}
+
+func outvoteArchive(t *testing.T, named bool, delay time.Duration) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		keep := func(c *api.Config) { c.Archive = true }
 		liar, window, archive := n.Add(keep), n.Add(), n.Add(keep)
@@ -147,7 +154,7 @@ func outvoteArchive(t *testing.T, named bool) {
 					return reply(r, http.StatusOK, string(must(json.Marshal(old))))
 				}
 			case archive.URL:
-				sleep(r.Context(), 200*time.Millisecond)
+				sleep(r.Context(), delay)
 			}
 			return n.HTTP.Transport.RoundTrip(r)
 		})}}))
