@@ -172,7 +172,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [175](slow-heights-added-up-to-an-outage.md) | Slow heights added up to an outage, and no flood could be proved | fixed |
 | [176](a-follower-dropped-anothers-post-in-silence.md) | A follower dropped another's post in silence | fixed |
 | [177](the-next-proposer-dropped-what-it-had-fetched.md) | The next round's proposer dropped what it had fetched | fixed |
-| [178](a-backlog-can-outlast-twenty-seconds.md) | A minute's backlog can outlast twenty seconds | partly fixed |
+| [178](a-backlog-can-outlast-twenty-seconds.md) | A minute's backlog can outlast twenty seconds | fixed |
 | [179](flooders-turns-in-a-row-delay-a-rollup.md) | Flooders' turns in a row delay a rollup | open |
 | [181](recovering-validators-disagreed-on-passing.md) | Validators that recovered together disagreed on passing, and the first block took minutes | fixed |
 | [182](a-second-restore-ignored-remembered-votes.md) | A quorum that was put back again below a settled height ignored its remembered votes, and forked | fixed |
@@ -222,4 +222,5 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [248](a-stalled-nodes-refusals-were-not-counted.md) | In an outage a token holder's 503s were missing from the metric of posts | fixed |
 | [249](no-new-node-could-join-after-blocks-were-given-up.md) | After blocks were given up, no node with an empty disk could join | fixed |
 | [255](a-keeper-asked-its-archive-for-no-repair.md) | After a jump, a keeper asked its archive for no repair | fixed |
+| [256](a-post-is-passed-over-while-its-signature-ends.md) | A post is passed over while its signature ends | open |
 | [265](a-quorum-without-the-order-went-on.md) | A quorum that lacked the order went on with the era's blocks, and lost a confirmed blob | fixed |

@@ -1,10 +1,9 @@
 # A minute's backlog can outlast twenty seconds
 
 - **Bug:** 178
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** the simulator's tests, run on other seeds
 - **Tests:** `TestTheBacklogIsAsSoonGoneIfTheOutageBeganAmidAVote`, `TestTheWaitForPrevotesIsShortIfOnlyTheGoneCouldCompleteAPolka`, `TestTheWaitForPrevotesIsTheUsualOneOnceAQuorumHasPrevoted`
-- **Known issue:** If a minute's outage begins amid a vote and no validator can be spared afterwards, its backlog takes about 22 s instead of 20, and a new post meanwhile can wait just over 2.5 s.
 
 **How it showed.** `TestTheBacklogOfAnOutageIsSoonGone` fails on 5 of the seeds 1 to 20. On four, a post made 20 s after the outage waited 2.6 to 3.3 s, where the test allows 2.5. On seed 5 a receipt took 71.6 s, where it allows 70.
 
@@ -18,7 +17,7 @@ On seed 5 most followers hang on one, whose uplink is full with their posts and 
 **Fix.** Each of the three rounds waited in full for the prevotes of the two validators that were gone. That wait is now the one for a lost session, if so many have passed that a polka needs a validator that has no session and has signed nothing at this height or the last.
 Full blocks then begin a second sooner. A late follower also [hands over more](a-late-follower-holds-a-backlog-back.md).
 
-Of the seeds 1 to 20 only 13 still fails, with a wait of 2.52 s. The longest receipt took 69.1 s, so the promise of 70 held on all, but with little to spare.
-What is left is to fetch for a block two heights ahead, or to hand over fewer copies on a full link. Neither was built. The second would break the promise that all three standbys have a post within 0.1 s.
+Of the seeds 1 to 20 only 13 then failed, with a wait of 2.52 s. After later fixes of other bugs none does: the longest wait is 2.16 s, and the longest receipt took 67.7 s.
+Which change mended seed 13 was not found, and the margin is small. More could be had by fetching for a block two heights ahead, which was not built.
 
 **Cost.** A validator that returns just then has 200 ms and not 625 to save round 0, in a round in which others have passed.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -142,4 +143,34 @@ func TestNoPostOfABacklogIsPassedOver(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A signature is valid for 30 s. Those of the second outage are dated by the block before it, so they end while its backlog drains.
+func TestNoPostIsPassedOverBecauseItsSignatureEndsWhileItWaits(t *testing.T) {
+	t.Parallel()
+	if known.Sometimes(t, 256, "a post was left out") {
+		return
+	}
+	s := plain(1, 7, 3)
+	s.shares, s.latency, s.retention = true, 100*time.Millisecond, time.Minute
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		w.run(3 * time.Second)
+		crowd := newCrowd(w, time.Hour)
+		crowd.repeat(1, func() { crowd.postInNewName(w.nodes[8]) })
+		r := newRollup(crowd, modestWriter, modestNamespace)
+		r.postSteadily(520*time.Millisecond, atNode(w.nodes[7]))
+		for _, outage := range []struct{ after, length time.Duration }{{3 * time.Second, 16 * time.Second}, {4 * time.Second, 24 * time.Second}} {
+			w.run(outage.after)
+			for _, n := range w.nodes[:3] {
+				n.process.pause(outage.length)
+			}
+			w.run(outage.length)
+		}
+		timely := w.now + 2*time.Second
+		w.run(30 * time.Second)
+		if v := r.promised(timely); v.breached > 0 {
+			t.Errorf("a post was left out: %v", v)
+		}
+	})
 }

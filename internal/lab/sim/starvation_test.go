@@ -9,7 +9,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/traffic"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -288,9 +287,6 @@ func TestTheBacklogOfAnOutageIsSoonGone(t *testing.T) {
 // With these seeds the four stop in the middle of a height, so they must pass in three rounds when they return.
 func TestTheBacklogIsAsSoonGoneIfTheOutageBeganAmidAVote(t *testing.T) {
 	t.Parallel()
-	if known.Sometimes(t, 178, "the longest wait: want") {
-		return
-	}
 	drainAfterAnOutage(t, 15)
 	drainAfterAnOutage(t, 13)
 }
