@@ -85,7 +85,10 @@ func TestAValidatorThatHasSkippedShowsWhyAfterAStart(t *testing.T) {
 	w.showAnOldThird(a, b, c)
 	w.await("its skip", func() bool { return w.hasSkipped(a, 4, 300, chain.Pass) })
 	w.tap, w.lag = passAll, 0
-	w.blackout(time.Second, a, c, d)
+	w.blackout(time.Second, a)
+	w.run(time.Second) // What it announces now reaches nobody, so it must send that again on each new session.
+	w.start(c, d)
+	w.connect(a, c, d)
 	w.expectBlock(d, 7)
 }
 
