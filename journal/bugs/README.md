@@ -224,3 +224,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [255](a-keeper-asked-its-archive-for-no-repair.md) | After a jump, a keeper asked its archive for no repair | fixed |
 | [256](a-post-is-passed-over-while-its-signature-ends.md) | A post is passed over while its signature ends | open |
 | [265](a-quorum-without-the-order-went-on.md) | A quorum that lacked the order went on with the era's blocks, and lost a confirmed blob | fixed |
+| [266](a-follower-left-behind-idled-its-upstream.md) | A follower that its region had left behind fetched one block at a time from one validator | fixed |

@@ -254,9 +254,17 @@ func (h *Sharer) cross(heights []uint64) {
 }
 
 // askOne asks for a single block, if a candidate has no other request to answer.
+//
+// A follower may have a second one waiting at a validator that has caught up. One that has been left behind
+// may be served by its upstream alone, whose link would otherwise be idle between the replies.
 func (h *Sharer) askOne(height uint64, candidate func(*peer) bool) bool {
 	s := h.syncer
 	p := s.Chooser.byWord(height, 1, (*peer).has, func(p *peer) bool { return candidate(p) && s.mayHoldNext(p) })
+	if p == nil && h.isFollower {
+		p = s.Chooser.byWord(height, 2, (*peer).has, func(p *peer) bool {
+			return candidate(p) && s.mayHoldNext(p) && p.isValidator && !p.isFar() && p.claim+1 >= s.target.height && h.trusts(p, height)
+		})
+	}
 	if p != nil {
 		s.send(p, forBlocks, span{height, height}, timing.SyncTimeout).shared = true
 	}
