@@ -22,14 +22,14 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | Q3 | A backlog keeps its share against any flood | A flood that is no larger than a backlog may draw as far ahead | The proof in 44 |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
-T1's 4 s and 20 s and T2's slow rounds are open bugs 130 to 132 and 50. S7 is broken by 102, 109, 121 and 171, C3 by 161, T3 by 178, and B5's refusal and D7's two hours by 157.
+T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. S7 is broken by 121, 218 and 232, C3 by 161, Q3 by 237 and 256, and B5's refusal and D7's two hours by 157.
 
 ## Mended
 
 | The limit | Id | Bugs |
 |---|---|---|
 | A backlog lost its share to a false mark, a spread flood or a short retention | N1, N10 | 44, 45, 129, 140 |
-| The prompt 503 came late or wrongly, and a failed node cost over 3 s | N10 | 49, 51, 52, 70, 87, 103. But see 50, and 130 to 132 |
+| The prompt 503 came late or wrongly, and a failed node cost over 3 s | N10 | 49, 51, 52, 70, 87, 103. And 50 and 132. But see 130 and 131 |
 | Posts waited 65 to 75 s after an outage of a minute | T3 | 48 and 51 may be the causes. Those runs were not repeated |
 | A validator that knew of its lost disk counted as faulty | N3 | 1 |
 | A wrong 404 with a slow clock | N7 | 7, 8 |

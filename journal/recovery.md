@@ -71,7 +71,7 @@ Validators whose loss nothing shows see what they would after a blackout. That c
 | Attempt | Why it failed |
 |---|---|
 | Pass round by round after every such start | Too slow for the simulator's tests of a returning region |
-| Sign a lapse after every such start (`8dded56`) | It stopped the double signature. But the first two blocks after every blackout had the waits of a late round. Four validators that each ran for 3.2 s at a time made 2 blocks in 100 s, where they had made 49. Two tests of a returning region failed, one with a post that waited 7.8 s where 2.5 s are allowed, and so did `TestTheCountOfBlocksKeepsAShortWindowThroughAJump` |
+| Sign a lapse after every such start | It stopped the double signature. But the first two blocks after every blackout had the waits of a late round. Four validators that each ran for 3.2 s at a time made 2 blocks in 100 s, where they had made 49. Two tests of a returning region failed, one with a post that waited 7.8 s where 2.5 s are allowed, and so did `TestTheCountOfBlocksKeepsAShortWindowThroughAJump` |
 | The same, with the waits of the first 16 rounds after a skip round counted from it | That post waited 1.6 s. But the region's validators were back after 6.5 s, where 6 s are allowed and 5.4 s are usual, and the test of the count still failed. It expects an exact number, which seems to depend on when the first blocks are dated |
 
 So we took it out. The last is the one to go on with. Two more savings were tried with it. The order of proposers can begin anew after a skip round, since a skip may land among those who were put last.
