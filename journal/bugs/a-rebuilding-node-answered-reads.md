@@ -9,6 +9,7 @@
 
 **Cause.** Each route was left to notice the rebuild by itself, mostly from the store's empty range. A stream takes that for a height that is still to come, and the store has its range again a moment before the rebuild ends.
 
-**Fix.** Every route that speaks of the chain passes one gate, which answers 503 during a rebuild.
+**Fix.** Every read waits for a height or a lookup, or asks whether a block is held. Both now answer 503 during a rebuild.
+The first fix was a gate before all routes. It gave a malformed request 503 and not 400, which broke W13 in seeds 60 and 61 of the black box.
 
-**Cost.** Each such request reads the node's status once more. Nitro's calls get HTTP 503 there, and not a JSON-RPC error.
+**Cost.** Each such request reads the node's status once more.

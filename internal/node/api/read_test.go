@@ -128,6 +128,9 @@ func TestANodeThatRebuildsItsIndexAnswersNoRead(t *testing.T) {
 				t.Errorf("%s got %d", request, got.StatusCode)
 			}
 		}
+		for _, malformed := range []string{"GET /v1/blobs/xyz", "GET /v1/blocks/x", "GET /v1/events?from=x"} {
+			ask(node, malformed, nil).want(t, http.StatusBadRequest)
+		}
 	})
 }
 

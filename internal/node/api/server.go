@@ -121,11 +121,11 @@ func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range s.routes() {
 		if slices.Contains(route.refusals, client.ErrUnavailable) { // These are the routes that speak of the chain.
-			route.serve = s.onceSureOfItsBlocks(route.serve)
+			route.serve = s.onChosenBranch(route.serve)
 		}
 		mux.Handle(route.pattern, s.adapt(route.serve))
 	}
-	mux.Handle("POST /altda/{namespace}/put/{$}", s.adapt(s.onceSureOfItsBlocks(s.altDAPut))) // as older batchers spell it
+	mux.Handle("POST /altda/{namespace}/put/{$}", s.adapt(s.onChosenBranch(s.altDAPut))) // as older batchers spell it
 	mux.Handle("POST /altda/{namespace}/put/{keccak}", s.adapt(s.altDAPutKeccak))
 	for pattern, file := range explorer.Routes() {
 		mux.Handle(pattern, s.adapt(func(w http.ResponseWriter, r *http.Request) error { file(w, r); return nil }))
@@ -134,12 +134,9 @@ func (s *server) handler() http.Handler {
 	return s.metered(mux)
 }
 
-// onceSureOfItsBlocks refuses while the node rebuilds its index, or may hold abandoned blocks. That goes for posts too, which could get a receipt from one.
-func (s *server) onceSureOfItsBlocks(serve handler) handler {
+// onChosenBranch refuses while the node may hold abandoned blocks. That goes for posts too, which could get a receipt from one.
+func (s *server) onChosenBranch(serve handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if status := s.Backend.Status(); status.Rebuild != nil {
-			return notLive(status)
-		}
 		if !s.Backend.IsOnChosenBranch() {
 			return refuse(client.ErrUnavailable, "A fork has been settled, and this node cannot tell yet whether its blocks are on the chosen branch. Ask again, or ask another node.")
 		}
