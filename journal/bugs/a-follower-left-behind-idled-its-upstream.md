@@ -3,7 +3,7 @@
 - **Bug:** 266
 - **State:** fixed
 - **Found by:** `TestARegionReturns`, after the fix of bug 239 had shifted its timing
-- **Tests:** `TestARegionReturns`
+- **Tests:** `TestARegionReturns`, with the tag `long`. The smaller region that it has without that tag does not show it
 
 **How it showed.** The last two followers of a returning region reached the tip after 10.1 s, where the test allows 10. All others were there after 7 s.
 

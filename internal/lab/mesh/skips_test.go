@@ -94,7 +94,7 @@ func TestAValidatorThatHasSkippedShowsWhyAfterAStart(t *testing.T) {
 
 // The second height after a skip begins in a late round. Its proposer seals, and loses its disk together with another.
 func TestDisksThatAreLostAtTheSecondHeightAfterASkipSignNothingAgain(t *testing.T) {
-	for _, after := range []time.Duration{2 * time.Second, 12 * time.Second, 32 * time.Second} {
+	for _, after := range []time.Duration{2 * time.Second, 12 * time.Second, 22 * time.Second, 32 * time.Second} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			w := running(t)
 			order := proposers.New(w.Genesis).Order(5)

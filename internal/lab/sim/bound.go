@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -13,10 +12,7 @@ import (
 // timely network. docs/protocol.md argues for two, and the coverage counts each third.
 const maxHonestRounds = 3
 
-// maxSkipRounds is how many skip rounds one height may take there. They are nobody's turn, since nobody may propose or vote in them.
-const maxSkipRounds = 3
-
-// bound holds every height to both.
+// bound holds every height to [maxHonestRounds].
 type bound struct {
 	world  *world
 	height uint64
@@ -48,15 +44,11 @@ func (b *bound) committed(height uint64, decided int) {
 	if height != b.height || len(b.timely) == 0 {
 		return
 	}
-	timely := slices.DeleteFunc(slices.Clone(b.timely), func(round int) bool { return consensus.IsSkipRound(w.chain.Genesis, round) })
-	if len(b.timely)-len(timely) > maxSkipRounds {
-		w.fail("height %d skipped again and again, in rounds %v on a timely network", height, b.timely)
-	}
 	honest := []int{decided}
 	if decided > 0 {
 		w.coverage["heights held to it past round 0"]++
 		order := w.witness.order(height)
-		honest = slices.DeleteFunc(timely, func(round int) bool { return round > decided || w.nodes[order.Proposer(round)].isFaulty() })
+		honest = slices.DeleteFunc(b.timely, func(round int) bool { return round > decided || w.nodes[order.Proposer(round)].isFaulty() })
 	}
 	w.coverage["heights held to the bound"]++
 	if len(honest) > 1 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -231,4 +232,36 @@ func TestValidatorsThatAreFedOnlyByAFollowerSayThatTheyCannotCommit(t *testing.T
 			w.calm()
 		})
 	}
+}
+
+// Each follower can reach only its two neighbours, and the first one the validators.
+func TestAFollowerAtTheEndOfALongLineTakesPosts(t *testing.T) {
+	if known.Open(t, 268, "hops from a validator") {
+		return
+	}
+	const validators, hops = 4, 10
+	s := plain(1, validators, hops)
+	s.interval = 5 * time.Second
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		place := func(n *node) int { return max(0, n.id-validators+1) }
+		for _, n := range w.nodes[validators:] {
+			n.contacts = []wire.Contact{w.nodes[n.id-1].contact}
+		}
+		w.barriers = []*barrier{{until: never, blocks: func(from, to *node) bool { return place(from) > place(to)+1 || place(to) > place(from)+1 }}}
+		w.run(time.Second)
+		for _, n := range w.nodes[validators:] {
+			n.process.kill(time.Second)
+		}
+		w.run(time.Minute)
+		for _, n := range w.nodes[len(w.nodes)-2:] {
+			answer := errors.New("no answer")
+			w.postOnce(n, func(err error) { answer = err })
+			if w.run(20 * time.Second); answer != nil && place(n) == hops {
+				t.Errorf("%d hops from a validator: %v", hops, answer)
+			} else if answer != nil {
+				t.Fatalf("the control has failed: %v", answer)
+			}
+		}
+	})
 }
