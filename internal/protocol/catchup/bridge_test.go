@@ -6,6 +6,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -70,4 +71,28 @@ func TestARunOfAnotherBranchIsNotCrossed(t *testing.T) {
 	if w.run(time.Minute); w.anchor.Height != 4 {
 		t.Errorf("it is at %d", w.anchor.Height)
 	}
+}
+
+// Nothing expires while the chain is stalled, so the edge never moves.
+func TestALostCertificateAtTheEdgeOfTheWindowStopsNoNode(t *testing.T) {
+	h := newHistory(200, time.Minute, 1, 100)
+	const edge = 200 - 61
+	newWorld(t, h, &server{name: "peer", lost: span{edge + 2, edge + 2}}).reach(200, 2*time.Minute) // Above the edge it is crossed.
+	if known.Open(t, 232, "at 0 of 200") {
+		return
+	}
+	newWorld(t, h, &server{name: "peer", lost: span{edge, edge}}).reach(200, 2*time.Minute)
+}
+
+func TestAKeeperFetchesOlderBlocksWhoseCertificatesAreLost(t *testing.T) {
+	if known.Open(t, 232, "it lacks block 50 ") {
+		return
+	}
+	w := newWorld(t, newHistory(200, time.Minute, 1, 100), honest(1)...)
+	w.Syncer.rebase.window = time.Hour
+	w.reach(200, 2*time.Minute)
+	w.connect(&server{name: "archive", archive: true, lost: span{50, 50}})
+	w.gets(1, 49, 2*time.Minute)
+	w.gets(51, 200, 2*time.Minute)
+	w.gets(50, 50, 10*time.Minute)
 }

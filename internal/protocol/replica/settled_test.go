@@ -153,6 +153,20 @@ func TestNoBlockThatWasGivenUpIsFetched(t *testing.T) {
 	}
 }
 
+func TestNoBlockThatWasGivenUpIsFetchedWithoutItsCertificate(t *testing.T) {
+	f := newSettledFork(t)
+	keeper := uncertified{storeOf(t, vfs.NewMem(), f.Network, extend(f.Network, f.chosen[:20], 40, "lost")), 21}
+	f.goOnFrom20(t, 1000)
+	s := f.startNamed(t, f.chosen[:20], 1000)
+	for range 60 {
+		s.hear(0, &wire.Heartbeat{Height: 40})
+		s.serve(time.Second, keeper, keeper, keeper, keeper)
+	}
+	if tip := s.store.Bounds().Tip.Height; tip != 20 {
+		t.Errorf("it is at height %d", tip)
+	}
+}
+
 func TestANodeStandsByItsBlocksOnlyOnceTheyAreKnownToBeChosen(t *testing.T) {
 	f := newSettledFork(t)
 	lost := extend(f.Network, f.chosen[:20], 25, "lost")
