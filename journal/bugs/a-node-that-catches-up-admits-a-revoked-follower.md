@@ -20,4 +20,4 @@ What is left is a node that has heard nothing since the revocation, or that has 
 A validator has the same disk in both, and the follower can send it the same bytes, so it acts alike. Where there was no revocation it must listen, or it signs a second block for a height. So it listens in both. Nothing on an empty disk could say otherwise.
 The refusal was tried all the same: validators hung up on all followers until they voted. `TestAQuorumRestoredFromBackupsBelievesAFollower` then failed in 6 seeds of 12, with a 404 for a saved blob, which is worse than this bug.
 
-**Cost.** A node that is behind a change fetches that registry once more. Each revocation writes one file outside `data/`. One that was made on a branch that a fork has abandoned holds until the chain reaches its sequence number, or the file is deleted. If only a revoked follower has the blocks that it lacks, it no longer gets them.
+**Cost.** A node that is behind a change fetches that registry once more. Each revocation writes one file outside `data/`. One that was made on a branch that a fork has abandoned holds until the chain reaches its sequence number or [revokes another follower](a-given-up-revocation-kept-later-ones-out.md), or the file is deleted. If only a revoked follower has the blocks that it lacks, it no longer gets them.

@@ -60,8 +60,9 @@ const recent = time.Second
 
 // publish shows the replica's status to other goroutines, and logs a change of state.
 func (n *node) publish(status replica.Status, wake time.Time) {
-	if status.Admitting != n.view.status().Admitting { // First, so that whoever sees the new registry finds it enforced.
-		n.admitBy(status.Admitting)
+	// First, so that whoever sees the new registry finds it enforced.
+	if shown := n.view.status(); status.Admitting != shown.Admitting || status.State != shown.State {
+		n.admitBy(status.Admitting, status.State == replica.Live)
 	}
 	if status.Registry != n.Registry() {
 		n.log.Info("a new registry is in force", "sequence", status.Registry.Sequence, "hash", status.Registry.Hash())

@@ -20,8 +20,12 @@ func (n *node) recallRevocations() {
 }
 
 // admitBy has a registry say whose tickets are void, unless this node has seen a later one.
-func (n *node) admitBy(r *chain.Registry) {
-	if r.Sequence < n.revocations.Sequence {
+//
+// A higher number is not later if the node is live and its registry revokes a follower whom the kept one admits.
+// The kept one is then of blocks that were given up, and must not keep the chain's revocations out.
+func (n *node) admitBy(r *chain.Registry, live bool) {
+	revokesMore := slices.ContainsFunc(r.Revoked, func(key chain.PublicKey) bool { return !n.revocations.IsRevoked(key) })
+	if r.Sequence < n.revocations.Sequence && !(live && revokesMore) {
 		return
 	}
 	n.network.SetRegistry(r)
