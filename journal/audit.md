@@ -389,3 +389,15 @@ Each seed ran once, with up to four runs sharing seven cores. None left a promis
 - **A false alarm.** As run, seeds 106 and 107 broke W5 and U1. The first version of `full` recorded an outage from when the disk was made small, but in seed 106 the chain went on for 8 s more. Without that line both records pass, and the phase now records none.
 - In seeds 54 and 55 `expired` did not show bug 161: one blob had been posted again, and the other's node thawed too soon. It now reads a blob that is posted once, and freezes the node for 8 s and not 5.
 - **It can fail.** With seed 114, `keepers` showed [bug 200](bugs/a-keeper-left-out-its-older-blocks.md) on `e955c3b`, and nothing on `ab500d8`. No old build has been tried with the other new phases. On the records of seeds 114, 110 and 50 the self-test caught 79 of 79 lies.
+
+**On the merged fixes,** with the extended box unchanged but for the eras, the echo and the rule of uptime. Each seed ran once on six cores, beside the project's other tests. None had a fork, a lost blob or a wrong byte, and W11 held.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken | Falls short |
+|---|---|---|---|---|---|---|---|---|---|
+| `fc3ac02` | 60 | steady, 18 d, spread | 492 | 8237 | 161411 | 364 | 6.0 s | W13, U1 | |
+| `fc3ac02` | 61 | eager, 18 d, spread | 869 | 8643 | 181232 | 367 | 5.1 s | W13, U1 | |
+| `fc3ac02` | 62 | steady, 1 min, spread | 602 | 10924 | 156856 | 397 | 0.5 s | W13, U1, Q3 | B5 (157), C3 (161) |
+| `fc3ac02` | 63 | eager, 1 min, spread | 885 | 9386 | 155932 | 427 | 1.6 s | None | B5 (157), C3 (161) |
+
+- **W13 and U1:** a malformed read got 503 and not 400 during a rebuild. That came from the first fix of [bug 216](bugs/a-rebuilding-node-answered-reads.md), which was W11 above, and `9301a34` mends it.
+- **Q3, in three posts of seed 62.** The signature of the one that the verdict shows ended while it waited, as in seed 55. That is open [bug 256](bugs/a-post-is-passed-over-while-its-signature-ends.md). The other two were not traced.
