@@ -20,6 +20,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does, and fetches what it skipped later. So does a keeper, whose jump drops nothing, and as a last resort an archive whose next block no contact has | 82, 63, 121, 171 |
 | A3 | A header may have 8 KiB | It may also have only 64 lines, and that of a batch's part 1 KiB | 31, 118 |
 | Q3 | A backlog keeps its share against any flood | A flood that is no larger than a backlog may draw as far ahead | The proof in 44 |
+| Q6 | A height loses at most two honest proposers' rounds | Its first two rounds can also fail while the quorum needs a validator that has just started or caught up | 13, 224. That validator must time the uptime before it vouches for it |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
 T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. S7 is broken by 121, 218 and 232, C3 by 161, Q3 by 237 and 256, and B5's refusal and D7's two hours by 157.
