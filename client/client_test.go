@@ -143,7 +143,12 @@ func TestOneBadNodeChangesNoAnswer(t *testing.T) {
 
 func TestAnotherChainIsNeverBelieved(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		c := must(client.New(client.Config{Genesis: chaintest.New(4).Genesis, Nodes: []string{n.Add().URL}, HTTP: n.HTTP}))
+		heedless := transport(func(r *http.Request) (*http.Response, error) { // An honest node would refuse to answer.
+			r = r.Clone(r.Context())
+			r.Header.Del(client.HeaderGenesis)
+			return n.HTTP.Transport.RoundTrip(r)
+		})
+		c := must(client.New(client.Config{Genesis: chaintest.New(4).Genesis, Nodes: []string{n.Add().URL}, HTTP: &http.Client{Transport: heedless}}))
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
 		if _, err := c.Latest(ctx); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "invalid signature") {

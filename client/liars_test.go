@@ -360,3 +360,31 @@ func TestAPostThatIsRedirectedToAClosedPortIsPending(t *testing.T) {
 		t.Errorf("the post ended with: %v", err)
 	}
 }
+
+// A node of another chain truly has no such blob, which says nothing of this chain.
+func TestNoNodeOfAnotherChainHelpsToDenyABlob(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		elsewhere := apitest.New(func(p *chain.Params) { p.ChainID = "elsewhere" })
+		defer elsewhere.Close()
+		stranger, honest := elsewhere.Add(), n.Add()
+		r, back := must(honest.Post(ctx, "a", []byte("x"))), time.Now().Add(5*time.Second)
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{"http://liar", "http://stranger", honest.URL}, HTTP: &http.Client{
+			Transport: transport(func(r *http.Request) (*http.Response, error) {
+				switch {
+				case r.URL.Host == "liar":
+					return refusing(client.ErrNotFound)(r)
+				case r.URL.Host == "stranger":
+					r = r.Clone(r.Context())
+					r.URL.Host = strings.TrimPrefix(stranger.URL, "http://")
+					return elsewhere.HTTP.Transport.RoundTrip(r)
+				case time.Now().Before(back):
+					return nil, errors.New("connection refused")
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}),
+		}}))
+		if _, err := c.Get(ctx, r.Commitment); err != nil {
+			t.Errorf("it was saved at height %d, and the client says: %v", r.Height, err)
+		}
+	})
+}

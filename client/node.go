@@ -31,7 +31,7 @@ type Node struct {
 	URL   string       // such as "http://127.0.0.1:7001"
 	Token string       // for posting, if the node asks for one
 	HTTP  *http.Client // nil means http.DefaultClient
-	// Chain, if not zero, is the hash of the genesis that posts are meant for. A node of another chain refuses them.
+	// Chain, if not zero, is the hash of the genesis that requests are meant for. A node of another chain refuses them.
 	Chain chain.Hash
 
 	saidWindow *atomic.Pointer[time.Time] // if not nil, is set to when an answer last had [KeepsWindow]
@@ -46,7 +46,7 @@ const (
 	KeepsMore   = "more"   // for longer, as an archive does
 )
 
-// HeaderGenesis names the chain that a post is meant for, by the hash of its genesis in hex.
+// HeaderGenesis names the chain that a request is meant for, by the hash of its genesis in hex.
 const HeaderGenesis = "Barge-Genesis"
 
 // HeaderWaited says how many milliseconds ago a post was first made, so that it keeps its place at another node.
@@ -210,7 +210,7 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	if n.Token != "" && method == http.MethodPost { // A node that is only read from must not learn it.
 		req.Header.Set("Authorization", "Bearer "+n.Token)
 	}
-	if n.Chain != (chain.Hash{}) && method == http.MethodPost {
+	if n.Chain != (chain.Hash{}) {
 		req.Header.Set(HeaderGenesis, n.Chain.String())
 	}
 	if began, ok := ctx.Value(beganKey{}).(time.Time); ok && method == http.MethodPost {
