@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -26,30 +25,19 @@ func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 
 // Receipt returns where a commitment was last committed. Any node could give the receipt of an earlier copy, with little or none
 // of its window left. So one from before the retry window stands only once more than half of the nodes know of no later one.
-// A node that has none speaks only for its window, so the call then also waits for each of [Config.Archives],
-// and for any other node that may be an archive and gives its status.
+// A node knows of every copy, also of one that it no longer has. If the last has expired at all of them, the error is [ErrExpired].
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
-	oldest, began := c.oldestExpiry(), time.Now()
+	oldest := c.oldestExpiry()
 	isRecent := func(r chain.Receipt) bool { return r.ExpiresAt >= oldest }
-	first, err := ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Receipt, error) {
-		return c.receiptFrom(ctx, n, commitment)
-	})
+	try := func(ctx context.Context, n Node) (chain.Receipt, error) { return c.receiptFrom(ctx, n, commitment) }
+	first, err := ask(ctx, c, c.readTimeout(), try)
 	if err != nil || isRecent(first) {
 		return first, err
 	}
-	var lacked atomic.Bool
 	return survey[chain.Receipt]{
-		try: func(ctx context.Context, n Node) (chain.Receipt, error) {
-			receipt, err := c.receiptFrom(ctx, n, commitment)
-			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrExpired) {
-				lacked.Store(true)
-				return first, nil // It knows of no later one.
-			}
-			return receipt, err
-		},
-		height: func(r chain.Receipt) uint64 { return r.Height }, suffices: isRecent, known: &first,
-		needs: func(ctx context.Context, node int) bool {
-			return lacked.Load() && c.mayBeArchive(node, began) && (slices.Contains(c.archives, node) || !c.look(ctx, node, firstLookEvery).silent())
+		try: try, height: func(r chain.Receipt) uint64 { return r.Height }, suffices: isRecent, known: &first,
+		concedes: func(p *Problem, r chain.Receipt) bool {
+			return p.Code == ErrExpired && p.Height > 0 && p.Height <= r.Height
 		},
 	}.run(ctx, c)
 }
@@ -60,19 +48,19 @@ type survey[T any] struct {
 	height   func(T) uint64
 	suffices func(T) bool // if not nil, reports whether an answer needs no other node's
 	known    *T           // if not nil, an answer that is at hand
-	// needs, if not nil, reports whether no majority can speak for a node.
-	needs func(ctx context.Context, node int) bool
+	// concedes, if not nil, reports whether a node's refusal says that there is no higher answer. It needs known.
+	concedes func(*Problem, T) bool
 }
 
-// run returns the highest answer, once more than half of the nodes and all that it needs have given one, or once it suffices.
+// run returns the highest answer, once more than half of the nodes know of no higher one, or once it suffices.
 func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes := make(chan outcome[T])
+	began, outcomes := time.Now(), make(chan outcome[T])
 	for node := range c.nodes {
 		go s.poll(ctx, c, node, outcomes)
 	}
-	highest, answered, failures := s.known, map[int]bool{}, make([]error, len(c.nodes))
+	highest, answered, failures := s.known, make([]bool, len(c.nodes)), make([]error, len(c.nodes))
 	for {
 		var o outcome[T]
 		select {
@@ -80,24 +68,41 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 		case <-ctx.Done():
 			return none, c.gaveUp(ctx, failures)
 		}
-		if failures[o.node] = o.err; o.err != nil {
-			if err := verdict(failures); err != nil {
-				return none, err
+		if failures[o.node] = o.err; o.err == nil {
+			if answered[o.node] = true; highest == nil || s.height(o.value) > s.height(*highest) {
+				highest = &o.value
 			}
-			continue
 		}
-		if highest == nil || s.height(o.value) > s.height(*highest) {
-			highest = &o.value
+		agree := 0
+		for node, failure := range failures {
+			if p, refused := errors.AsType[*Problem](failure); answered[node] || refused && s.concedes != nil && s.concedes(p, *highest) {
+				agree++
+			}
 		}
-		answered[o.node] = true
-		complete := 2*len(answered) > len(c.nodes)
-		for node := range c.nodes {
-			complete = complete && (answered[node] || isFinal(failures[node]) || s.needs == nil || !s.needs(ctx, node))
-		}
-		if complete || s.suffices != nil && s.suffices(*highest) {
+		if 2*agree > len(c.nodes) || o.err == nil && s.suffices != nil && s.suffices(*highest) {
 			return *highest, nil
 		}
+		if err := c.surveyVerdict(began, answered, failures); err != nil {
+			return none, err
+		}
 	}
+}
+
+// surveyVerdict is [verdict] for a survey. "Expired" stands against a node that has answered, since it tells of a later
+// copy than that node's. But it waits for any other node that may be an archive, which would have that copy.
+func (c *Client) surveyVerdict(began time.Time, answered []bool, failures []error) error {
+	if !slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, ErrExpired) }) {
+		return verdict(failures)
+	}
+	failures = slices.Clone(failures)
+	for node, failure := range failures {
+		if !answered[node] && !isFinal(failure) && c.mayBeArchive(node, began) {
+			return nil
+		} else if answered[node] {
+			failures[node] = errors.New("its answer is not the last")
+		}
+	}
+	return verdict(failures)
 }
 
 // poll reports a node's answer again and again, until ctx ends.

@@ -129,10 +129,40 @@ func TestALiarAndA410DoNotOutvoteAnArchive(t *testing.T) {
 }
 
 func TestALiarAndA410DoNotOutvoteAFrozenArchiveThatIsNotNamed(t *testing.T) {
-	if known.Open(t, 240, "the client says") {
-		return
-	}
 	outvoteArchive(t, false, 5*time.Second)
+}
+
+// The only node that gives a receipt gives the first copy's, and the others know of a second.
+func TestAReceiptIsNotTheNewestWhileMostNodesKnowOfALaterCopy(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		liar, honest, other := n.Add(func(c *api.Config) { c.Archive = true }), n.Add(), n.Add()
+		old := must(liar.Post(ctx, "a", []byte("x")))
+		time.Sleep(2 * n.Retention.Duration)
+		must(honest.Post(ctx, "a", []byte("x")))
+		time.Sleep(2 * n.Retention.Duration)
+		began := time.Now()
+		if got, err := connect(n, func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/receipt") {
+				return reply(r, http.StatusOK, string(must(json.Marshal(old))))
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, liar, honest, other).Receipt(ctx, old.Commitment); !errors.Is(err, client.ErrExpired) || time.Since(began) >= 3*time.Second {
+			t.Errorf("after %v the client says %d, %v", time.Since(began), got.Height, err)
+		}
+	})
+}
+
+func TestOneNodesTaleOfALaterCopyHoldsUpNoReceipt(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		liar, window, archive := n.Add(), n.Add(), n.Add(func(c *api.Config) { c.Archive = true })
+		want := must(archive.Post(ctx, "a", []byte("x")))
+		time.Sleep(3 * n.Retention.Duration)
+		if got, err := connect(n, func(r *http.Request) (*http.Response, error) {
+			return reply(r, http.StatusGone, `{"code":"expired","height":99}`)
+		}, liar, window, archive).Receipt(ctx, want.Commitment); got != want {
+			t.Errorf("the client says %d, %v", got.Height, err)
+		}
+	})
 }
 
 func outvoteArchive(t *testing.T, named bool, delay time.Duration) {

@@ -212,7 +212,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [237](no-flood-is-proved-after-very-long-outages.md) | No flood is proved after very long outages | open |
 | [238](a-backlog-that-grew-between-outages-was-a-flood.md) | A backlog that grew between outages was marked as a flood | fixed |
 | [239](followers-vouched-for-each-other.md) | Followers vouched for each other | fixed |
-| [240](a-liar-passed-off-an-expired-receipt-as-the-newest.md) | A liar passed off an expired receipt as the newest | partly fixed |
+| [240](a-liar-passed-off-an-expired-receipt-as-the-newest.md) | A liar passed off an expired receipt as the newest | fixed |
 | [241](other-nodes-refused-a-token-for-one-that-restarted.md) | Other nodes refused a token in the name of one that was restarting | fixed |
 | [242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) | A client's slow clock let a liar pass off an old registry | partly fixed |
 | [243](a-node-that-was-fed-old-blocks-gave-an-expired-receipt.md) | A node that was fed old blocks gave a receipt that had run out | fixed |

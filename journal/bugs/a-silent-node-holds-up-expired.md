@@ -15,4 +15,7 @@ The client sees the same in both. The other nodes cannot tell it more, since no 
 
 Remembering each node's last word was tried. That spared a client which had heard the node before, and gave the wrong answer once the node had been restarted as an archive. Asking in the background would make that rare, and not impossible.
 
+A proof does not help. Two certified headers could show that the chain's window has passed, with nobody's word. But that holds in both runs, and is not what the caller asks: "expired" says that none of its nodes has the bytes. The two runs are `TestANodeThatOnceServedWhatHadExpiredHoldsUpNoRefusal` and `TestANodeThatHasBecomeAnArchiveUnseenIsWaitedFor`.
+Unlike in [bug 240](a-liar-passed-off-an-expired-receipt-as-the-newest.md), they differ in nothing that is on the chain, but only in one node's settings. What remains costs time, and is never a wrong answer.
+
 **Cost.** None.
