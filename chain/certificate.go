@@ -119,7 +119,27 @@ func (c Certified) Header() *Header { return c.proof.Header }
 func (c Certified) Certificate() *Certificate { return c.proof.Certificate }
 
 // Hash returns the header's hash.
-func (c Certified) Hash() Hash { return c.proof.Certificate.Digest }
+func (c Certified) Hash() Hash {
+	if c.IsIndirect() {
+		return c.Header().Hash()
+	}
+	return c.proof.Certificate.Digest
+}
+
+// Parent proves a header by the hash that a committed one names. It is for
+// readers of a block whose own certificate is lost: no node commits or passes on the result.
+func (c Certified) Parent(h *Header) (Certified, error) {
+	if c.IsZero() || c.Certificate().Step != Precommit {
+		return Certified{}, errNotCommitted
+	}
+	if c.Header().Parent != h.Hash() {
+		return Certified{}, fmt.Errorf("header %d is not the parent of block %d", h.Height, c.Header().Height)
+	}
+	return Certified{Proof{h, c.Certificate()}}, nil
+}
+
+// IsIndirect reports whether c comes from [Certified.Parent], so that its certificate is that of a later block.
+func (c Certified) IsIndirect() bool { return c.proof.Certificate.Height != c.proof.Header.Height }
 
 // Proof returns what was verified, to pass on.
 func (c Certified) Proof() Proof { return c.proof }
@@ -133,7 +153,7 @@ type Block struct {
 
 // Fill checks blobs against the commitments of a committed header.
 func (c Certified) Fill(blobs []Blob) (Block, error) {
-	if c.IsZero() || c.Certificate().Step != Precommit {
+	if c.IsZero() || c.Certificate().Step != Precommit || c.IsIndirect() {
 		return Block{}, errNotCommitted
 	}
 	h := c.Header()

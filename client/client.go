@@ -1,7 +1,7 @@
 // Package client talks to a Barge network.
 //
-// A [Client] trusts only the genesis. Every block that it returns was signed by
-// a quorum, every blob matches its commitment, and every receipt is borne out
+// A [Client] trusts only the genesis. Every block that it returns was signed by a quorum, or is an
+// ancestor of one that was ([chain.Certified.IsIndirect]), every blob matches its commitment, and every receipt is borne out
 // by such a block. It moves among the nodes that it was given, and keeps trying
 // until its context ends.
 //
@@ -325,19 +325,4 @@ func (c *Client) latestFrom(ctx context.Context, n Node) (chain.Certified, error
 		c.time.learn(certified.Header())
 	}
 	return certified, err
-}
-
-func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
-	block, err := n.Block(ctx, height)
-	if err != nil {
-		return chain.Certified{}, err
-	}
-	return c.verify(block, height)
-}
-
-func (c *Client) verify(block Block, height uint64) (chain.Certified, error) {
-	if block.Height != height {
-		return chain.Certified{}, fmt.Errorf("got block %d for height %d", block.Height, height)
-	}
-	return block.Verify(c.genesis)
 }

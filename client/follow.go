@@ -55,14 +55,13 @@ func (c *Client) stream(ctx context.Context, n Node, last *chain.Header) iter.Se
 		silence := time.AfterFunc(patience, cancel)
 		defer silence.Stop()
 		left, since := patience, time.Now()
-		for event, err := range n.Events(ctx, last.Height+1, "") {
+		for block, err := range c.proven(ctx, n, last.Height+1) {
 			if err != nil {
 				return
 			}
 			silence.Stop() // The time that the caller takes is not the node's fault.
 			left -= time.Since(since)
-			block, err := c.verify(event, last.Height+1)
-			if err != nil || !yield(block) {
+			if !yield(block) {
 				return
 			}
 			// A block earns back only the time that it covers, so a drip runs out.

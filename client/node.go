@@ -160,11 +160,15 @@ func (n Node) Genesis(ctx context.Context) (*chain.Genesis, error) {
 // With a namespace, blocks list only its blobs and so cannot be verified.
 // Unless the caller stops first, the last thing yielded is an error.
 func (n Node) Events(ctx context.Context, from uint64, ns chain.Namespace) iter.Seq2[Block, error] {
+	path := "/v1/events?namespace=" + url.QueryEscape(string(ns))
+	if from > 0 {
+		path += fmt.Sprint("&from=", from)
+	}
+	return n.events(ctx, path)
+}
+
+func (n Node) events(ctx context.Context, path string) iter.Seq2[Block, error] {
 	return func(yield func(Block, error) bool) {
-		path := "/v1/events?namespace=" + url.QueryEscape(string(ns))
-		if from > 0 {
-			path += fmt.Sprint("&from=", from)
-		}
 		resp, err := n.get(ctx, path)
 		if err != nil {
 			yield(Block{}, err)

@@ -116,7 +116,7 @@ type Block struct {
 	Heard          []int            `json:"heard" doc:"Validators that the proposer had lately heard from"`
 	Missed         []int            `json:"missed" doc:"Proposers of this height's earlier rounds, and the parent's if its own round failed"`
 	Blobs          []Entry          `json:"blobs"`
-	Certificate    Certificate      `json:"certificate"`
+	Certificate    Certificate      `json:"certificate,omitzero" doc:"Absent only with lost=link, from a block whose certificate the node has lost"`
 }
 
 // Entry is one blob of a block.
@@ -133,16 +133,18 @@ type Certificate struct {
 	Signatures []chain.Signature `json:"signatures" doc:"In the order of signers"`
 }
 
-// NewBlock describes a committed block. [Block.Verify] is its inverse.
+// NewBlock describes a committed block. [Block.Verify] is its inverse. It leaves out a certificate that is not the block's own.
 func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 	h, c := p.Header, p.Certificate
 	b := Block{
-		Height: h.Height, Hash: c.Digest, ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
+		Height: h.Height, Hash: h.Hash(), ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
 		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(), Pause: h.Pause.Milliseconds(),
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Registry: h.Registry,
 		Proposer: g.Validators[h.Proposer].Name, Round: h.Round, Echo: h.Echo,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
-		Certificate: Certificate{c.Round, c.Era, members(c.Signers), c.Signatures},
+	}
+	if c != nil && c.Height == h.Height {
+		b.Certificate = Certificate{c.Round, c.Era, members(c.Signers), c.Signatures}
 	}
 	for i, ref := range h.Blobs {
 		b.Blobs[i] = Entry{i, ref}

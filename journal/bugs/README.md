@@ -206,7 +206,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [227](a-liar-stalled-a-height-by-timing-its-lapses.md) | A liar stalled a height by timing its lapses | partly fixed |
 | [230](the-catalog-overlooked-older-blocks.md) | Without its index or its label, a store overlooked its older blocks | fixed |
 | [231](a-jump-dropped-anothers-post-in-silence.md) | A node that jumped dropped another's post in silence | fixed |
-| [232](a-certificate-that-all-have-lost.md) | A block whose certificate every node has lost gets 503, and stopped nodes that were behind it | partly fixed |
+| [232](a-certificate-that-all-have-lost.md) | A block whose certificate every node had lost got 503, and stopped nodes that were behind it | partly fixed |
 | [235](no-flood-was-proved-after-outages-in-a-row.md) | No flood was proved after outages in a row | fixed |
 | [236](an-old-claim-of-a-flood-hid-a-later-one.md) | An old claim of a flood hid a later one | fixed |
 | [237](no-flood-is-proved-after-very-long-outages.md) | No flood is proved after very long outages | open |

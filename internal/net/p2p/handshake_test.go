@@ -38,6 +38,7 @@ func TestOutsidersAreRefusedAndBothSidesSayWhy(t *testing.T) {
 		{otherGenesis, validator(1), func(g *wire.Greeting) { g.Genesis[0]++ }},
 		{otherProtocol, validator(1), func(g *wire.Greeting) { g.Protocol = "/barge/0" }},
 		{otherProtocol, validator(1), func(g *wire.Greeting) { g.Protocol = "/barge/2" }},
+		{otherProtocol, validator(1), func(g *wire.Greeting) { g.Protocol = "/barge/3" }},
 		{stranger, follower(0), func(g *wire.Greeting) { g.Contact.Name = "f1" }},
 		{stranger, follower(0), func(g *wire.Greeting) { g.Contact.Key = testChain.Validators[1].Key; g.Ticket[0]++ }},
 		{stranger, follower(0), func(g *wire.Greeting) {

@@ -25,6 +25,10 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	link, err := parseLost(r)
+	if err != nil {
+		return err
+	}
 	var ns chain.Namespace
 	if text := r.URL.Query().Get("namespace"); text != "" {
 		if ns, err = parseNamespace(text); err != nil {
@@ -35,7 +39,7 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", typeEvents)
 	w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds events back.
 	for ok := push(w, nil) && r.Method != http.MethodHead; ok && s.awaitEvent(r.Context(), w, height); height++ {
-		event, err := s.event(r.Context(), height, ns)
+		event, err := s.event(r.Context(), height, ns, link)
 		ok = err == nil && push(w, event)
 	}
 	return nil
@@ -85,8 +89,8 @@ func (s *server) awaitEvent(ctx context.Context, w http.ResponseWriter, height u
 	return false
 }
 
-func (s *server) event(ctx context.Context, height uint64, ns chain.Namespace) ([]byte, error) {
-	block, err := s.block(ctx, height)
+func (s *server) event(ctx context.Context, height uint64, ns chain.Namespace, link bool) ([]byte, error) {
+	block, err := s.block(ctx, height, link)
 	if err != nil {
 		return nil, err
 	}

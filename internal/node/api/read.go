@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/barge-chain/barge/chain"
@@ -68,14 +69,17 @@ func (s *server) getReceipt(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) getBlock(w http.ResponseWriter, r *http.Request) error {
 	height, err := parseHeight(r.PathValue("height"))
+	link, errLink := parseLost(r)
+	if err := cmp.Or(err, errLink); err != nil {
+		return err
+	}
+	block, err := s.block(r.Context(), height, link)
 	if err != nil {
 		return err
 	}
-	block, err := s.block(r.Context(), height)
-	if err != nil {
-		return err
+	if len(block.Certificate.Signers) > 0 { // A repair may yet bring it.
+		s.cacheUntilExpiry(w, block.Time)
 	}
-	s.cacheUntilExpiry(w, block.Time)
 	return writeJSON(w, block)
 }
 
@@ -83,18 +87,33 @@ func (s *server) getLatest(w http.ResponseWriter, r *http.Request) error {
 	if err := s.requireLive(); err != nil {
 		return err
 	}
-	block, err := s.block(r.Context(), max(1, s.Store.Bounds().Tip.Height))
+	block, err := s.block(r.Context(), max(1, s.Store.Bounds().Tip.Height), false)
 	if err != nil {
 		return err
 	}
 	return writeJSON(w, block)
 }
 
-func (s *server) block(ctx context.Context, height uint64) (client.Block, error) {
+// parseLost reports whether a reader can prove a block by the ones after it, and so takes one whose certificate is lost.
+func parseLost(r *http.Request) (link bool, err error) {
+	text := r.URL.Query().Get("lost")
+	if text != "" && text != "link" {
+		return false, refuse(client.ErrInvalid, "Give lost=link, or leave it out.")
+	}
+	return text != "", nil
+}
+
+func (s *server) block(ctx context.Context, height uint64, link bool) (client.Block, error) {
 	if err := s.awaitHeight(ctx, height); err != nil {
 		return client.Block{}, err
 	}
-	proof, err := load(ctx, s, height, s.Store.Proof)
+	proof, err := load(ctx, s, height, func(height uint64) (chain.Proof, error) {
+		proof, err := s.Store.Proof(height)
+		if link && errors.Is(err, store.ErrDamaged) {
+			proof.Header, err = s.Store.Header(height)
+		}
+		return proof, err
+	})
 	if err != nil {
 		return client.Block{}, err
 	}

@@ -90,7 +90,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/blocks/{height}", serve: s.getBlock,
 		id: "getBlock", summary: "Get a block, with all that is needed to verify it against the genesis",
-		returns: content{typeJSON, client.Block{}}, refusals: heights,
+		query: []string{"lost"}, returns: content{typeJSON, client.Block{}}, refusals: heights,
 	}, {
 		pattern: "GET /v1/blocks/{height}/blobs/{index}", serve: s.getBlobAt,
 		id: "getBlobAt", summary: "Read a blob by its place in the chain",
@@ -98,7 +98,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/events", serve: s.getEvents,
 		id: "getEvents", summary: "Follow the chain: one server-sent event a block, whose id is its height",
-		query: []string{"from", "namespace"}, returns: content{typeEvents, client.Block{}}, refusals: heights,
+		query: []string{"from", "namespace", "lost"}, returns: content{typeEvents, client.Block{}}, refusals: heights,
 	}, {
 		pattern: "GET /v1/status", serve: s.getStatus,
 		id: "getStatus", summary: "See what this node is doing",

@@ -44,8 +44,16 @@ type sweep struct {
 	search  uint32 // its last word that it is looking for some of them itself; see [backlog.search]
 	seeks   bool   // It has said so in this sweep.
 
+	offered *offer // the block whose blobs it has last sent without a certificate
+
 	askedAt, retryAt, beginsAt time.Time
 	retry, rest                limit.Backoff
+}
+
+// offer has what a sweep needs to go on from a block as if it had come whole.
+type offer struct {
+	height uint64
+	before sweep
 }
 
 // Older says how far a node is from holding all that it skipped and is to keep.
@@ -185,8 +193,13 @@ func (b *backlog) receive(r *request, reply Checked) {
 	case reply.withholds: // It shows no block, and may hold them all.
 		w.emptied = false
 		return
+	case reply.edge > 0: // It cannot send the first block that it has after that one, but may have its blobs.
+		w.next = max(w.next, reply.edge)
 	case len(reply.blocks) == 0 && reply.height >= r.first:
-		// Its copy is damaged, and so may be those after it. A step by lot lets later sweeps find what this one passes over.
+		if w.offered = nil; !reply.pruned {
+			s.out.Shelve, w.offered = append(s.out.Shelve, Salvage{r.first, reply.intact}), &offer{r.first, *w}
+		}
+		// Unless the store takes those blobs, its copy is damaged, and so may be those after it. A step by lot lets later sweeps find what this one passes over.
 		w.next, w.misses, w.passed = r.first+1+s.Chooser.Rand.Uint64N(1<<min(w.misses, 32)), w.misses+1, true
 		return
 	case len(reply.blocks) == 0:
@@ -203,6 +216,23 @@ func (b *backlog) receive(r *request, reply Checked) {
 		b.remove(reply.chunk(nil).span)
 	}
 	w.misses, w.retry, w.retryAt = 0, limit.Backoff{}, time.Time{}
+}
+
+// shelved notes that the store holds an older block, and lacks only its certificate.
+func (b *backlog) shelved(height uint64) {
+	if height > b.older.last {
+		return
+	}
+	b.remove(span{height, height})
+	b.syncer.RepairRun(height, height)
+	for _, p := range b.syncer.peers {
+		if w := b.sweeps[p.key]; w != nil && w.offered != nil && w.offered.height == height {
+			*w = w.offered.before
+			w.misses, w.retry, w.retryAt, w.rest, w.emptied = 0, limit.Backoff{}, time.Time{}, limit.Backoff{}, false
+			b.giver, b.gaveAt = p, b.syncer.clock.now
+			b.syncer.rebase.scout.gave(p.key, b.gaveAt)
+		}
+	}
 }
 
 // search returns what an asker is told of this node's own search for the blocks from a height on: see SyncReply in package wire.

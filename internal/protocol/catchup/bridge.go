@@ -10,10 +10,11 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// bridge gets a node past blocks whose certificates every peer has lost. The next block that has one proves them by their hashes.
+// bridge gets a node past blocks whose certificates every peer has lost, above its tip or at the edge of the window.
 //
-// It asks one peer for the headers above the tip, and then for one block after another as for a repair, until one comes whole.
-// Nothing is proved before that, so all is held in memory. The usual requests go on meanwhile, and these bench nobody.
+// One peer at a time is asked for a certified block above them, and for the headers down from that, which it proves.
+// Then the blobs of one block after another go to the store, until a block comes with its certificate, and all are
+// committed with that one. The usual requests go on meanwhile, and these bench nobody.
 type bridge struct {
 	syncer *Syncer
 
@@ -21,29 +22,45 @@ type bridge struct {
 	retryAt time.Time
 	retry   limit.Backoff
 	tries   int
+	run     lostRun
 	attempt attempt
 }
 
-type attempt struct {
-	peer    *peer // nil unless one is under way
-	endsAt  time.Time
-	asked   *request // until its reply has been taken in
-	headers []*chain.Header
-	blocks  []store.Uncertified
-	bytes   int
-	end     chain.Block
+// lostRun is the blocks whose headers have been linked. It outlasts an attempt, so a liar cannot undo what another peer has sent.
+type lostRun struct {
+	first, next uint64      // The store has the blobs of the heights from first to just below next. Both are zero if there is no run.
+	end         chain.Block // the lowest above them that has come with its certificate
 }
 
-// Bridged is a run of blocks without certificates that follows the tip, and the certified block that follows the run.
+type attempt struct {
+	peer    *peer     // nil unless one is under way
+	endsAt  time.Time // zero until it asks for the blobs of a run
+	asked   *request  // until its reply has been taken in
+	offered bool      // The store has yet to say whether the last blobs were right.
+	survey  *survey   // nil unless it is finding a new run
+	found   bool      // It has begun a survey, which it may do once.
+}
+
+// survey proves the headers of a new run.
+type survey struct {
+	first  uint64
+	reach  uint64 // how far above that the next request looks for a certificate
+	top    chain.Block
+	want   store.Link
+	linked []*chain.Header // for the next Step to hand over
+}
+
+// Bridged is a certified block, and the first of those below it whose blobs the store has taken without
+// their certificates. The heights between the tip and that one have expired.
 type Bridged struct {
-	Blocks []store.Uncertified
-	End    chain.Block
+	First uint64
+	End   chain.Block
 }
 
 // noteRefusal has an attempt begin unless the block comes within a trial, in which the other peers are asked for it whole.
 func (b *bridge) noteRefusal(r *request, reply Checked) {
 	s := b.syncer
-	if r.first == s.tip+1 && r.first != b.height && reply.height > r.first && len(reply.blocks) == 0 && !reply.pruned && !reply.withholds {
+	if r.first == s.tip+1 && r.first != b.height && reply.height > r.first && len(reply.blocks) == 0 && !reply.withholds && (!reply.pruned || reply.edge > 0) {
 		*b = bridge{syncer: s, height: r.first, retryAt: s.clock.now.Add(timing.SyncTrial)}
 	}
 }
@@ -51,22 +68,30 @@ func (b *bridge) noteRefusal(r *request, reply Checked) {
 func (b *bridge) step(tip chain.Anchor) {
 	s, a := b.syncer, &b.attempt
 	switch {
-	case b.height != s.tip+1 || s.descent != nil:
+	case b.height != s.tip+1:
+		*b = bridge{syncer: s}
+	case s.descent != nil, a.offered:
+	case b.run.first > 0 && b.run.next == b.run.end.Header().Height:
+		s.out.Bridged, s.tip = &Bridged{b.run.first, b.run.end}, b.run.next
+		if b.run.first < b.run.next {
+			s.RepairRun(b.run.first, b.run.next-1) // A peer that has the certificates may yet come.
+		}
+		if b.run.first > b.height {
+			s.rebase.backlog.stale = true
+			s.askAgain()
+		}
 		*b = bridge{syncer: s}
 	case a.peer == nil:
 		if s.clock.due(b.retryAt) {
 			b.begin()
 		}
-	case s.clock.due(a.endsAt), a.asked != nil && a.asked.overdue, !slices.Contains(s.peers, a.peer),
-		len(a.headers) > 0 && a.headers[0].Parent != tip.Hash:
+	case !slices.Contains(s.peers, a.peer), !a.endsAt.IsZero() && s.clock.due(a.endsAt),
+		a.asked != nil && (a.asked.overdue || !slices.Contains(s.pipeline.requests, a.asked)):
 		b.giveUp()
-	case !a.end.IsZero():
-		s.out.Bridged, s.tip = &Bridged{a.blocks, a.end}, a.end.Header().Height
-		s.RepairRun(b.height, s.tip-1) // A peer that has the certificates may yet come.
-		*b = bridge{syncer: s}
+	case a.survey != nil && a.survey.linked != nil:
+		b.handOver(tip)
 	case a.asked == nil:
-		next := b.height + uint64(len(a.blocks))
-		a.asked = s.send(a.peer, forBridge, span{next, next}, timing.SyncTimeout)
+		b.ask()
 	}
 }
 
@@ -82,9 +107,8 @@ func (b *bridge) begin() {
 		b.giveUp()
 		return
 	}
-	p := ahead[s.Chooser.Rand.IntN(len(ahead))]
-	heights := span{b.height, min(p.claim, s.tip+maxHeaders)}
-	b.attempt = attempt{peer: p, endsAt: s.clock.now.Add(timing.SyncReplyLifetime), asked: s.send(p, forBridgeHeaders, heights, timing.SyncTimeout)}
+	b.attempt = attempt{peer: ahead[s.Chooser.Rand.IntN(len(ahead))]}
+	b.ask()
 }
 
 func (b *bridge) giveUp() {
@@ -93,31 +117,102 @@ func (b *bridge) giveUp() {
 	clock.wakeAt(b.retryAt)
 }
 
+// ask sends the attempt's next request. A peer has a limited time for blobs, since it
+// could keep back every certificate and drip them. Headers come in full replies or not at all.
+func (b *bridge) ask() {
+	s, a := b.syncer, &b.attempt
+	height := max(b.height, b.run.next)
+	switch v := a.survey; {
+	case v == nil:
+		if a.endsAt.IsZero() {
+			a.endsAt = s.clock.now.Add(timing.SyncReplyLifetime)
+		}
+	case v.top.IsZero():
+		height = max(v.first+1, min(v.first+v.reach, a.peer.claim))
+	default:
+		count := min(v.want.Height-v.first+1, fitting(headerSize(s.g.MaxBlobs), maxHeaders))
+		a.asked = s.send(a.peer, forBridgeHeaders, span{v.want.Height - count + 1, v.want.Height}, timing.SyncTimeout)
+		return
+	}
+	a.asked = s.send(a.peer, forBridge, span{height, height}, timing.SyncTimeout)
+}
+
+// handOver has linked headers stored. With the lowest of them the run begins, if it follows the tip or an expired block.
+func (b *bridge) handOver(tip chain.Anchor) {
+	s, v := b.syncer, b.attempt.survey
+	lowest := v.linked[0]
+	s.out.Backfill, s.out.Edge, v.linked = v.linked, v.top.Proof(), nil
+	s.clock.wakeAt(s.clock.now)
+	switch jumps := v.first > b.height; {
+	case lowest.Height > v.first:
+		return
+	case jumps && s.rebase.followsExpired(s.g, lowest.Anchor(), s.target):
+		traceBelow(s, lowest, new(v.top.Proof()))
+	case jumps || lowest.Parent != tip.Hash:
+		b.giveUp()
+		return
+	}
+	b.run, b.attempt.survey = lostRun{v.first, v.first, v.top}, nil
+}
+
 func (b *bridge) receive(r *request, reply Checked) {
-	a := &b.attempt
+	s, a := b.syncer, &b.attempt
 	if r != a.asked {
 		return
 	}
-	if a.asked = nil; r.purpose == forBridgeHeaders {
-		if a.headers = reply.headers; len(a.headers) == 0 || reply.first != b.height {
+	switch a.asked = nil; {
+	case a.survey != nil:
+		if !a.survey.receive(r, reply) {
 			b.giveUp()
 		}
+	case reply.edge > 0 && !a.found && s.rebase.mayJump(s.tip):
+		a.beginSurvey(reply.edge)
+	case reply.pruned, reply.withholds:
+		b.giveUp()
+	case len(reply.blocks) > 0 && r.first == b.height:
+		if s.descent == nil {
+			s.pipeline.keep(r, reply)
+		}
+		b.giveUp()
+	case len(reply.blocks) > 0:
+		b.run.end = reply.blocks[0]
+	case b.run.first == 0:
+		a.beginSurvey(b.height)
+	default:
+		s.out.Shelve, a.offered = append(s.out.Shelve, Salvage{r.first, reply.intact}), true
+	}
+}
+
+func (a *attempt) beginSurvey(first uint64) {
+	a.survey, a.found, a.endsAt = &survey{first: first, reach: 1}, true, time.Time{}
+}
+
+// receive reports whether the peer is worth asking further.
+func (v *survey) receive(r *request, reply Checked) bool {
+	switch n := len(reply.headers); {
+	case r.purpose == forBridgeHeaders:
+		if n < r.len() || reply.headers[n-1].Hash() != v.want.Hash {
+			return false
+		}
+		v.linked, v.want = reply.headers, store.Link{Height: r.first - 1, Hash: reply.headers[0].Parent}
+	case reply.pruned:
+		return false
+	case len(reply.blocks) > 0:
+		v.top, v.want = reply.blocks[0], store.Link{Height: r.first - 1, Hash: reply.blocks[0].Header().Parent}
+	default: // A peer's tip always has its certificate.
+		v.reach *= 2
+		return reply.height > r.first && v.reach < 1<<32
+	}
+	return true
+}
+
+func (b *bridge) shelved(height uint64, taken bool) {
+	if height != b.run.next {
 		return
 	}
-	h := a.headers[len(a.blocks)]
-	a.bytes += chain.SizeOf(h.Blobs)
-	switch whole := len(reply.blocks) > 0; {
-	case reply.pruned, whole && reply.blocks[0].Hash() != h.Hash():
+	if b.attempt.offered = false; taken {
+		b.run.next++
+	} else {
 		b.giveUp()
-	case whole && len(a.blocks) == 0:
-		b.syncer.pipeline.keep(r, reply)
-		b.giveUp()
-	case whole:
-		a.end = reply.blocks[0]
-	case !slices.EqualFunc(h.Blobs, reply.intact, chain.BlobRef.Matches),
-		len(a.blocks)+1 == len(a.headers), len(a.blocks) > 0 && a.bytes > windowBytes:
-		b.giveUp()
-	default:
-		a.blocks = append(a.blocks, store.Uncertified{Header: h, Blobs: reply.intact})
 	}
 }

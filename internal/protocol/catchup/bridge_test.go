@@ -6,7 +6,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -78,16 +77,10 @@ func TestALostCertificateAtTheEdgeOfTheWindowStopsNoNode(t *testing.T) {
 	h := newHistory(200, time.Minute, 1, 100)
 	const edge = 200 - 61
 	newWorld(t, h, &server{name: "peer", lost: span{edge + 2, edge + 2}}).reach(200, 2*time.Minute) // Above the edge it is crossed.
-	if known.Open(t, 232, "at 0 of 200") {
-		return
-	}
 	newWorld(t, h, &server{name: "peer", lost: span{edge, edge}}).reach(200, 2*time.Minute)
 }
 
 func TestAKeeperFetchesOlderBlocksWhoseCertificatesAreLost(t *testing.T) {
-	if known.Open(t, 232, "it lacks block 50 ") {
-		return
-	}
 	w := newWorld(t, newHistory(200, time.Minute, 1, 100), honest(1)...)
 	w.Syncer.rebase.window = time.Hour
 	w.reach(200, 2*time.Minute)
@@ -95,4 +88,56 @@ func TestAKeeperFetchesOlderBlocksWhoseCertificatesAreLost(t *testing.T) {
 	w.gets(1, 49, 2*time.Minute)
 	w.gets(51, 200, 2*time.Minute)
 	w.gets(50, 50, 10*time.Minute)
+}
+
+// The one run has more bytes than the window of requests, and the other takes many attempts and many replies of headers.
+func TestARunWithoutCertificatesIsCrossedWhateverItsLength(t *testing.T) {
+	w := newWorld(t, newHistory(60, time.Hour, 4, chain.MaxBlobSize), &server{name: "peer", lost: span{5, 50}})
+	if w.reach(60, time.Minute); w.peakBytes > windowBytes {
+		t.Errorf("it has held %d bytes", w.peakBytes)
+	}
+	w = newWorld(t, newHistory(maxHeaders+100, 24*time.Hour, 0, 0), &server{name: "peer", delay: 30 * time.Millisecond, lost: span{5, maxHeaders + 50}})
+	w.reach(maxHeaders+100, 10*time.Minute)
+}
+
+func TestAJumpOntoLostCertificatesSkipsNothingInsideTheWindow(t *testing.T) {
+	const edge = 200 - 61
+	h := newHistory(200, time.Minute, 1, 100)
+	for name, keep := range map[string]func(*rebase){
+		"a plain node": func(*rebase) {},
+		"a keeper":     func(r *rebase) { r.window = time.Hour },
+		"an archive":   func(r *rebase) { r.archive = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			liar := &server{name: "liar", lost: span{1, 199}, tamper: func(r *wire.SyncReply) *wire.SyncReply {
+				if r.Pruned {
+					r.Headers = []*chain.Header{h.blocks[edge+20].Header()}
+				}
+				return r
+			}}
+			peer := &server{name: "peer", lost: span{edge - 10, edge + 30}}
+			w := newWorld(t, h, liar)
+			keep(&w.Syncer.rebase)
+			w.list(liar)
+			w.startAt(3)
+			w.run(2 * time.Minute)
+			w.connect(peer)
+			w.gets(edge, 200, 10*time.Minute)
+			w.wantRebases(edge)
+		})
+	}
+}
+
+// The archive began late, and has lost the certificates of the first blocks that it has.
+func TestAKeeperFindsOlderBlocksWithoutCertificatesAtTheStartOfAnArchive(t *testing.T) {
+	twin := &server{name: "twin", archive: true, first: 7000, lost: span{7000, 7100}}
+	w := keeping(t, twin)
+	w.list(twin)
+	w.gets(7000, oldTip, time.Minute)
+	w.run(time.Minute)
+	w.wantSearch(6999, "")
+	twin.lost = span{}
+	if w.run(time.Minute); len(w.repaired) != 101 {
+		t.Errorf("it has fetched %d certificates once a peer had them", len(w.repaired))
+	}
 }

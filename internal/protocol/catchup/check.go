@@ -16,6 +16,7 @@ type Checked struct {
 	height uint64
 	tip    chain.Certified
 	pruned bool
+	edge   uint64 // where the sender says that its blocks begin, if it cannot send the first
 
 	archive, withholds bool         // the sender's word
 	search             uint32       // and so is this
@@ -48,10 +49,14 @@ func (c *Checked) chunk(from *peer) chunk {
 // goes, so it shares nothing with a [Syncer] and may run on any goroutine.
 func Check(g *chain.Genesis, reply *wire.SyncReply) Checked {
 	c := Checked{id: reply.ID, height: reply.Height, pruned: reply.Pruned, archive: reply.Archive, withholds: reply.Withholds, search: reply.Search, intact: reply.Intact}
+	headers := reply.Headers
+	if reply.Pruned && len(reply.Blocks) == 0 && len(headers) == 1 {
+		c.edge, headers = headers[0].Height, nil
+	}
 	if len(reply.Blocks) > maxBlocks || len(reply.Headers) > maxHeaders {
 		c.err = errors.New("too many heights")
 	} else {
-		c.err = errors.Join(c.addTip(g, reply.Tip), c.addBlocks(g, reply.Blocks), c.addHeaders(reply.Headers))
+		c.err = errors.Join(c.addTip(g, reply.Tip), c.addBlocks(g, reply.Blocks), c.addHeaders(headers))
 	}
 	return c
 }

@@ -98,6 +98,12 @@ func (m *Mender) Salvage(s Salvage) {
 	m.inspect(s.Height, +1)
 }
 
+// Shelve offers the store the blobs of [Actions.Shelve], and tells the syncer whether it took them.
+func (m *Mender) Shelve(b Salvage) {
+	taken, err := m.env.Store.Shelve(b.Height, b.Blobs)
+	m.syncer.rebase.shelved(b.Height, m.env.Check(err) && taken)
+}
+
 // inspect reads the nearest block with blobs on one side of a height, and asks for its repair if it is damaged.
 func (m *Mender) inspect(height uint64, direction int64) {
 	m.env.Background(func() func() {

@@ -95,7 +95,7 @@ func (s *Syncer) measure() {
 	if s.descent != nil {
 		position = -s.descent.next // Only differences matter, and this one rises too.
 	}
-	if !m.sampledAt.IsZero() && m.descending == (s.descent != nil) && s.out.Rebase == nil && s.target.height > s.tip {
+	if !m.sampledAt.IsZero() && m.descending == (s.descent != nil) && s.out.Rebase == nil && s.out.Bridged == nil && s.target.height > s.tip {
 		m.advance(position, s.clock.now)
 		return
 	}

@@ -65,7 +65,7 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 	s.clock.wakeAt(began.Add(min(timeout, timing.SyncPrompt)))
 	var window time.Duration
 	switch {
-	case why == forBlocks && !s.rebase.archive:
+	case why == forBlocks && !s.rebase.archive, why == forBridge && s.rebase.mayJump(s.tip):
 		window = s.g.Retention.Duration
 	case why == forOlder && !s.rebase.archive:
 		window = s.rebase.window
@@ -74,7 +74,7 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 	}
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
 		ID: r.id, From: heights.first, Count: heights.len(), HeadersOnly: why.isForHeaders(),
-		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why == forRepair || why == forBridge,
+		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why.isAside() && !why.isForHeaders(),
 	}})
 	return r
 }
@@ -159,6 +159,8 @@ func (r *request) mismatch(reply Checked) error {
 	case r.purpose.isForHeaders() && (reply.pruned || len(reply.blocks) > 0),
 		!r.purpose.isForHeaders() && len(reply.headers) > 0:
 		return errors.New("not the kind that was asked for")
+	case reply.edge > 0 && reply.edge <= r.first:
+		return fmt.Errorf("height %d is called pruned, but the window starts at %d", r.first, reply.edge)
 	case reply.count() == 0:
 		return nil
 	case reply.pruned && reply.first <= r.first:

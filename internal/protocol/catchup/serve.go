@@ -73,14 +73,17 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	// Looking at the bounds after the read leaves no gap for the pruner to fall into.
 	bounds := ledger.Bounds()
 	reply.Height = bounds.Tip.Height
-	// A repair takes a pruned block to mean that all before it are pruned too, which is not so for one that was skipped.
-	skipped := !req.Partial && req.From <= bounds.Older.High && ledger.FirstHeld(req.From) > req.From
+	// A repair, which names no window, takes a pruned block to mean that all before it are pruned too, which is not so for one that was skipped.
+	skipped := (!req.Partial || req.Window > 0) && req.From <= bounds.Older.High && ledger.FirstHeld(req.From) > req.From
 	if !req.HeadersOnly && len(reply.Blocks) == 0 && req.From > 0 && (req.From < bounds.Kept || skipped) {
 		edge := bounds.Earliest
 		if req.Window > 0 && bounds.Older.High > 0 {
 			edge = ledger.FirstHeld(max(req.From+1, bounds.Oldest()))
 		}
 		reply.Pruned, reply.Blocks = true, readBlocks(ledger, edge, maxBlocks)
+		if len(reply.Blocks) == 0 && edge > req.From {
+			reply.Headers = readHeaders(ledger, edge, 1) // It may have lost only the certificate.
+		}
 	}
 	if req.Partial && !req.HeadersOnly && !reply.Pruned && len(reply.Blocks) == 0 {
 		reply.Intact = readIntact(ledger, req.From)

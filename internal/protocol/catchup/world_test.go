@@ -145,6 +145,7 @@ type world struct {
 
 	anchor     chain.Anchor
 	backfilled map[uint64]bool
+	shelved    map[uint64]bool
 	held       map[uint64]bool // the blocks that were stored
 	older      store.Span
 	rebases    []uint64
@@ -157,7 +158,7 @@ const tick = 10 * time.Millisecond
 func newWorld(t *testing.T, h *history, servers ...*server) *world {
 	w := &world{
 		Syncer: New(h.Genesis, false, 0, 0), t: t, history: h,
-		clock: time.Unix(1e9, 0), anchor: h.Anchor(), backfilled: map[uint64]bool{}, held: map[uint64]bool{},
+		clock: time.Unix(1e9, 0), anchor: h.Anchor(), backfilled: map[uint64]bool{}, shelved: map[uint64]bool{}, held: map[uint64]bool{},
 	}
 	for _, s := range servers {
 		w.connect(s)
@@ -293,12 +294,7 @@ func (w *world) apply(acts Actions) {
 		w.rebase(acts.Rebase.Header())
 	}
 	if run := acts.Bridged; run != nil {
-		for _, b := range append(run.Blocks, store.Uncertified{Header: run.End.Header(), Blobs: run.End.Blobs()}) {
-			if err := w.history.ValidateHeader(w.anchor, b.Header); err != nil || !slices.EqualFunc(b.Header.Blobs, b.Blobs, chain.BlobRef.Matches) {
-				w.t.Fatalf("bridged a false block %d: %v", b.Header.Height, err)
-			}
-			w.anchor, w.held[b.Header.Height] = b.Header.Anchor(), true
-		}
+		w.bridge(run)
 	}
 	for _, b := range acts.Commit {
 		if err := w.history.ValidateHeader(w.anchor, b.Header()); err != nil {
@@ -314,6 +310,39 @@ func (w *world) apply(acts Actions) {
 	}
 	for _, b := range acts.Repairs {
 		w.repaired = append(w.repaired, b.Header().Height)
+	}
+	for _, b := range acts.Shelve {
+		w.Syncer.rebase.shelved(b.Height, w.shelve(b))
+	}
+}
+
+func (w *world) shelve(b Salvage) bool {
+	for height := w.anchor.Height + 1; height <= b.Height; height++ {
+		if !w.backfilled[height] {
+			w.t.Fatalf("shelved block %d without header %d", b.Height, height)
+		}
+	}
+	if w.held[b.Height] || !slices.EqualFunc(w.history.blocks[b.Height-1].Header().Blobs, b.Blobs, chain.BlobRef.Matches) {
+		return false
+	}
+	w.shelved[b.Height], w.held[b.Height] = true, b.Height <= w.older.High
+	return true
+}
+
+func (w *world) bridge(run *Bridged) {
+	for height := run.First; height <= run.End.Header().Height; height++ {
+		h := run.End.Header()
+		if height < h.Height {
+			if h = w.history.blocks[height-1].Header(); !w.shelved[height] {
+				w.t.Fatalf("bridged block %d without its blobs", height)
+			}
+		}
+		if height > w.anchor.Height+1 {
+			w.rebase(h)
+		} else if err := w.history.ValidateHeader(w.anchor, h); err != nil {
+			w.t.Fatalf("bridged a false block %d: %v", height, err)
+		}
+		w.anchor, w.held[height] = h.Anchor(), true
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/storage/durable"
@@ -172,17 +171,26 @@ func TestABlockWhoseCertificateIsLostEverywhereStopsNoNode(t *testing.T) {
 	}
 }
 
-func TestABlockWhoseCertificateIsLostEverywhereCanBeProvedToAClient(t *testing.T) {
-	if known.Open(t, 232, "the certificate of block 5") {
-		return
+// edgeless has lost the certificates of the first blocks that it holds.
+type edgeless struct{ *store.Store }
+
+func (e edgeless) Proof(height uint64) (chain.Proof, error) {
+	if b := e.Bounds(); b.Kept <= height && height < b.Earliest+3 {
+		return chain.Proof{}, store.ErrDamaged
 	}
-	g := chaintest.New(4)
-	blocks := extend(g, nil, 10, "main")
-	peer := uncertified{storeOf(t, vfs.NewMem(), g, blocks), 5}
+	return e.Store.Proof(height)
+}
+
+func TestANewNodeJumpsOntoBlocksWhoseCertificatesAreLostEverywhere(t *testing.T) {
+	g := chaintest.New(4, func(p *chain.Params) { p.Retention.Duration = 30 * time.Second })
+	blocks := extend(g, nil, 80, "main")
+	peer := edgeless{storeOf(t, vfs.NewMem(), g, blocks)}
 	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 1)
-	s.hear(0, &wire.Quorum{Proof: blocks[9].Proof()})
+	s.hear(0, &wire.Quorum{Proof: blocks[79].Proof()})
 	s.serve(time.Minute, peer, peer, peer, peer)
-	if _, err := s.store.Proof(5); err != nil {
-		t.Error(err)
+	if got, want := s.store.Bounds(), peer.Bounds(); want.Kept == 1 || got.Tip != want.Tip || got.Earliest != want.Earliest {
+		t.Fatalf("it holds %+v of %+v", got, want)
 	}
+	_, err := s.store.Blobs(peer.Bounds().Earliest)
+	must(t, err)
 }

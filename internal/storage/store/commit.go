@@ -16,68 +16,33 @@ var errNoBlock = errors.New("the block is empty")
 //
 // It takes two fsyncs if the blobs are staged and synced, and otherwise three,
 // however many blocks there are.
-func (s *Store) Commit(blocks ...chain.Block) error { return s.commit(nil, blocks) }
-
-// Uncertified is a block whose certificate is lost.
-type Uncertified struct {
-	Header *chain.Header
-	Blobs  []chain.Blob
-}
-
-// Bridge is [Store.Commit] for blocks that only the hash chain from a certified one proves, and for that one.
-// They are on record as damaged until [Store.Repair] brings their certificates, as after a rebuild that has lost those.
-func (s *Store) Bridge(blocks []Uncertified, end chain.Block) error {
-	for _, b := range blocks {
-		if !slices.EqualFunc(b.Header.Blobs, b.Blobs, chain.BlobRef.Matches) {
-			return fmt.Errorf("cannot commit block %d: its blobs do not match its header", b.Header.Height)
-		}
-	}
-	return s.commit(blocks, []chain.Block{end})
-}
-
-func (s *Store) commit(uncertified []Uncertified, blocks []chain.Block) error {
+func (s *Store) Commit(blocks ...chain.Block) error {
 	return s.write(&s.writing, func() error {
 		if len(blocks) == 0 {
 			return nil
 		} else if slices.ContainsFunc(blocks, chain.Block.IsZero) {
 			return errNoBlock
 		}
-		next, run := *s.current.Load(), runOf(uncertified, blocks...)
-		for _, b := range run {
-			if err := s.genesis.ValidateHeader(next.Tip, b.Header); err != nil {
-				return fmt.Errorf("cannot commit block %d: %w", b.Header.Height, err)
+		next := *s.current.Load()
+		for _, b := range blocks {
+			if err := s.genesis.ValidateHeader(next.Tip, b.Header()); err != nil {
+				return fmt.Errorf("cannot commit block %d: %w", b.Header().Height, err)
 			}
-			next.Tip = b.Header.Anchor()
+			next.Tip = b.Header().Anchor()
 		}
-		if err := s.expire(&next.Bounds, s.headersWith(run)); err != nil {
+		if err := s.expire(&next.Bounds, s.headersWith(blocks)); err != nil {
 			return err
 		}
-		return s.persist(run, next)
+		return s.persist(Span{}, blocks, next)
 	})
 }
 
-// newBlock is on its way to the disk. It has no certificate if that is lost.
-type newBlock struct {
-	chain.Proof
-	blobs []chain.Blob
-}
-
-func runOf(uncertified []Uncertified, blocks ...chain.Block) (run []newBlock) {
-	for _, b := range uncertified {
-		run = append(run, newBlock{chain.Proof{Header: b.Header}, b.Blobs})
-	}
-	for _, b := range blocks {
-		run = append(run, newBlock{b.Proof(), b.Blobs()})
-	}
-	return run
-}
-
-// persist writes blocks, and with them the state that has the last as its tip.
-func (s *Store) persist(blocks []newBlock, next state) error {
+// persist writes blocks, the records of any shelved ones before them, and the state that has the last as its tip.
+func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 	var blobs []chain.Blob
 	for _, b := range blocks {
-		blobs = append(blobs, b.blobs...)
-		if err := s.keepDocumentsOf(b); err != nil {
+		blobs = append(blobs, b.Blobs()...)
+		if err := s.keepDocumentsOf(b.Header(), b.Blobs()); err != nil {
 			return err
 		}
 	}
@@ -97,19 +62,17 @@ func (s *Store) persist(blocks []newBlock, next state) error {
 	}
 
 	previous, changes := s.current.Load(), s.index.newBatch()
+	if err := s.recordShelved(changes, shelved, layout{Floor: previous.Staging.Segment, End: s.segments.end}); err != nil {
+		return err
+	}
 	var entries []*entry
 	for _, b := range blocks {
 		l := layout{Floor: previous.Staging.Segment, End: s.segments.end}
-		for _, blob := range b.blobs {
+		for _, blob := range b.Blobs() {
 			l.Blobs = append(l.Blobs, places[blob.Commitment()])
 		}
-		if b.Certificate == nil {
-			changes.setHeader(b.Header)
-			changes.setUncertified(b.Header.Height, l)
-			continue
-		}
-		changes.setBlock(b.Proof, l)
-		entries = append(entries, newEntry(b.Proof, l, next.Bounds))
+		changes.setBlock(b.Proof(), l)
+		entries = append(entries, newEntry(b.Proof(), l, next.Bounds))
 	}
 	// Readers see a batch before they see the bounds that go with it, so it
 	// deletes only what the previous bounds had already given up.

@@ -91,10 +91,10 @@ func (s *Store) KeepDocument(document chain.Blob) error {
 }
 
 // keepDocumentsOf must come before the block's commit, so that no crash leaves a tip without its documents.
-func (s *Store) keepDocumentsOf(b newBlock) error {
-	for i, ref := range b.Header.Blobs {
+func (s *Store) keepDocumentsOf(h *chain.Header, blobs []chain.Blob) error {
+	for i, ref := range h.Blobs {
 		if ref.IsRegistry() {
-			return s.keepDocument(b.blobs[i])
+			return s.keepDocument(blobs[i])
 		}
 	}
 	return nil

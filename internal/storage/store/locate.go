@@ -165,37 +165,30 @@ func (l *locator) fill(next state) error {
 }
 
 // place returns where the blobs of a block are, or else are to go.
-func (l *locator) place(h *chain.Header, next *state, spare *location) (places []location, err error) {
-	for _, ref := range h.Blobs {
-		at, _, err := l.find(ref.Commitment)
-		if errors.Is(err, ErrNotFound) {
-			at, err = l.reserve(next, spare, ref.Size)
+func (l *locator) place(h *chain.Header, next *state, spare *location) ([]location, error) {
+	places, shelved, err := l.onShelf(h)
+	for i := 0; i < len(places) && err == nil; i++ {
+		if shelved[i] {
+			continue
 		}
-		if err != nil {
-			return nil, err
+		if places[i], _, err = l.find(h.Blobs[i].Commitment); errors.Is(err, ErrNotFound) {
+			places[i], err = l.reserve(next, spare, h.Blobs[i].Size)
 		}
-		places = append(places, at)
 	}
-	return places, nil
+	return places, err
 }
 
 // placeOlder is place for an older block, whose blobs belong on its shelf unless the segments have them.
 // It returns nil if nothing shows that the block was held.
 func (l *locator) placeOlder(h *chain.Header) ([]location, error) {
-	places, err := l.shelf.places(l.store.index, h)
-	if err != nil || len(places) == 0 {
+	places, shelved, err := l.onShelf(h)
+	if err != nil {
 		return nil, err
 	}
-	_, err = l.store.segments.fs.Stat(l.store.segments.path(places[0].Segment))
-	shelved, found := !errors.Is(err, os.ErrNotExist), false
+	found := slices.Contains(shelved, true)
 	for i, ref := range h.Blobs {
-		if shelved {
-			if _, err := l.store.segments.read(places[i], ref); err == nil {
-				found = true
-				continue
-			} else if !Repairable(err) {
-				return nil, err
-			}
+		if shelved[i] {
+			continue
 		}
 		if at, taken, err := l.find(ref.Commitment); err == nil {
 			places[i], found = at, found || !taken
@@ -207,6 +200,27 @@ func (l *locator) placeOlder(h *chain.Header) ([]location, error) {
 		return nil, nil
 	}
 	return places, nil
+}
+
+// onShelf returns the places of a block's blobs on its shelf, and which of them are there.
+func (l *locator) onShelf(h *chain.Header) (places []location, there []bool, err error) {
+	if places, err = l.shelf.places(l.store.index, h); err != nil || len(places) == 0 {
+		return nil, nil, err
+	}
+	there = make([]bool, len(places))
+	if _, err := l.store.segments.fs.Stat(l.store.segments.path(places[0].Segment)); errors.Is(err, os.ErrNotExist) {
+		return places, there, nil
+	} else if err != nil {
+		return nil, nil, l.store.fuse.readFailed(err)
+	}
+	for i, ref := range h.Blobs {
+		if _, err := l.store.segments.read(places[i], ref); err == nil {
+			there[i] = true
+		} else if !Repairable(err) {
+			return nil, nil, err
+		}
+	}
+	return places, there, nil
 }
 
 // find returns a copy of a blob, if possible one that no layout has taken, or ErrNotFound if the gap's segments have none.

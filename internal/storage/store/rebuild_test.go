@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -542,20 +543,23 @@ func TestBlocksWithoutCertificatesAreCommittedOnlyWithTheOneThatProvesThem(t *te
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, fs, smallArchive)
 	c.commitTo(t, s, 4)
-	between := func(c *history) (run []Uncertified) {
-		for _, b := range c.span(5, 8) {
-			run = append(run, Uncertified{b.Header(), b.Blobs()})
+	end := c.span(9, 9)[0]
+	forged := slices.Clone(c.span(6, 6)[0].Blobs())
+	for _, run := range [][]chain.Block{c.span(6, 8), c.span(5, 7), slices.Concat(c.span(5, 5), c.span(7, 8)), newHistory(2).span(5, 8)} {
+		s := c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), smallArchive)
+		if _, err := s.Shelve(5, c.span(5, 5)[0].Blobs()); err == nil {
+			t.Fatal("it has shelved a block whose header it lacks")
 		}
-		return run
-	}
-	end, forged := c.span(9, 9)[0], between(c)
-	forged[1].Blobs = append(forged[1].Blobs, c.blob(9))
-	for _, run := range [][]Uncertified{forged, between(c)[1:], between(c)[:3], between(newHistory(2))} {
-		if s := c.open(t, fs.CrashClone(vfs.CrashCloneCfg{}), smallArchive); s.Bridge(run, end) == nil {
-			t.Fatal("it has committed blocks that nothing proves")
+		c.shelve(t, s, 8, run)
+		if taken, err := s.Shelve(6, append(forged, c.blob(9))); taken || err != nil || s.Bridge(5, end) == nil {
+			t.Fatal("it has committed blocks that nothing proves, or that it does not hold")
 		}
 	}
-	ok(t, s.Bridge(between(c), end))
+	c.shelve(t, s, 8, c.span(5, 8))
+	if b := s.Bounds(); b.Tip.Height != 4 {
+		t.Fatalf("its bounds are %+v", b)
+	}
+	ok(t, s.Bridge(5, end))
 	for _, loseIndex := range []bool{false, true} {
 		disk := fs.CrashClone(vfs.CrashCloneCfg{})
 		if loseIndex {

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// A block whose certificate is lost everywhere is proved by the hash chain from a later one. Its header
+// comes first, by [Store.Backfill], and then says where on a shelf its blobs belong. So a run of any length
+// takes no memory. Such a block is on record as damaged until [Store.Repair] brings its certificate.
+
+// shelvedRun is the blocks above the tip whose blobs are durable on their shelves. A restart forgets it.
+type shelvedRun struct {
+	first uint64
+	last  chain.Hash
+}
+
+// Shelve durably stores the blobs of a block that comes without its certificate, and reports whether it took them.
+// It does not if they are not those of its own header, or if the block is held or has been pruned.
+//
+// An older block is held from then on. One above the tip must be linked down to it, and is held only after [Store.Bridge].
+func (s *Store) Shelve(height uint64, blobs []chain.Blob) (taken bool, err error) {
+	err = s.write(&s.writing, func() error {
+		older := height <= s.Bounds().Tip.Height
+		h, err := s.lacking(height)
+		if h == nil || !slices.EqualFunc(h.Blobs, blobs, chain.BlobRef.Matches) {
+			return err
+		}
+		places, err := new(shelver).places(s.index, h)
+		if err != nil {
+			return err
+		}
+		if err := s.putBack(places, blobs); err != nil {
+			return err
+		}
+		if taken = true; older {
+			return s.holdOlder(height, places)
+		}
+		if h.Parent != s.shelved.last {
+			s.shelved.first = height
+		}
+		s.shelved.last = h.Hash()
+		return s.keepDocumentsOf(h, blobs)
+	})
+	return taken && err == nil, err
+}
+
+// lacking returns the header of a block that was skipped or is above the tip, and nil for any other.
+func (s *Store) lacking(height uint64) (*chain.Header, error) {
+	st := s.current.Load()
+	if height <= st.Tip.Height {
+		if _, err := s.layout(height); errors.Is(err, ErrSkipped) {
+			return s.header(height)
+		} else if !errors.Is(err, ErrPruned) {
+			return nil, err
+		}
+		return nil, nil
+	}
+	if !slices.ContainsFunc(st.Backfilled[:], func(sp Span) bool { return sp.Low <= height && height <= sp.High }) {
+		return nil, fmt.Errorf("cannot shelve block %d: its header has not been backfilled", height)
+	}
+	h, err := s.index.header(height)
+	if err == nil {
+		err = s.requireLinked(h)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot shelve block %d: %w", height, err)
+	}
+	return h, nil
+}
+
+func (s *Store) holdOlder(height uint64, places []location) error {
+	l, err := s.firstLayout(height) // As in [Store.Fill].
+	if err != nil {
+		return err
+	}
+	l.Blobs = places
+	changes := s.index.newBatch()
+	changes.setUncertified(height, l)
+	return s.apply(changes, *s.current.Load())
+}
+
+// recordShelved adds the layouts of a run of blocks that have been shelved.
+func (s *Store) recordShelved(changes *batch, run Span, l layout) error {
+	var shelf shelver
+	for height := max(1, run.Low); height <= run.High; height++ {
+		h, err := s.index.header(height)
+		if err != nil {
+			return err
+		}
+		if l.Blobs, err = shelf.places(s.index, h); err != nil {
+			return err
+		}
+		changes.setUncertified(height, l)
+	}
+	return nil
+}
