@@ -14,6 +14,7 @@
 // returned only when every node was asked, none did better, and more than half agree.
 // [ErrExpired] also waits for each node that may be an archive, as any may that does not answer at all.
 // The latest block, the registry and a receipt from before the retry window are as new as the newest among more than half of the nodes.
+// What is recent is judged by the dates of certified blocks, and not by this machine's clock alone.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
 package client
@@ -55,6 +56,7 @@ type Client struct {
 	genesis       *chain.Genesis
 	key           *chain.PrivateKey
 	time          chainTime
+	calendar      calendar
 	tries         tries
 	writes        sync.Map      // the namespaces in which a node has said that the key may write
 	nodes         []Node        // those of Config.Nodes, and then the other archives
@@ -90,6 +92,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	c.watch.crawlers = make([]int, len(c.nodes))
+	c.calendar.keeper, c.calendar.isSet = make(chan struct{}, 1), make(chan struct{})
 	return c, nil
 }
 
@@ -148,7 +151,10 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 			return c.sendSigned(ctx, n, refs, blobs, &taken)
 		}
 	}
-	oldest := c.oldestExpiry()
+	keeping, stop := context.WithCancel(ctx)
+	defer stop()
+	go c.keepCalendar(keeping)
+	began := time.Now()
 	receipts, err := askAround(ctx, c, len(refs), postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
 		taken.Add(1)
 		receipts, err := send(ctx, n, blobs)
@@ -165,11 +171,19 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 			if r.BlobRef != refs[i] {
 				return nil, errors.New("the receipt is for another post")
 			}
-			if r.ExpiresAt < oldest {
+		}
+		if err := c.confirm(ctx, n, receipts...); err != nil {
+			return nil, err
+		}
+		if err := c.awaitCalendar(ctx, began); err != nil {
+			return nil, err
+		}
+		for _, r := range receipts {
+			if !c.isRecent(r, began) {
 				return nil, fmt.Errorf("the receipt expires at %s: it is for an earlier post, or this machine's clock is far ahead of the chain's", r.ExpiresAt)
 			}
 		}
-		return receipts, c.confirm(ctx, n, receipts...)
+		return receipts, nil
 	})
 	if err == nil && c.key != nil {
 		c.tries.saved(refs)
@@ -181,12 +195,6 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 		return nil, fmt.Errorf("%w: a node may have taken the post, so it may still be committed: %w", ErrPending, err)
 	}
 	return nil, &outvoted{err}
-}
-
-// oldestExpiry returns when a receipt expires at the earliest that answers a post made now.
-// A node could pass off that of an earlier post, with little or none of its window left.
-func (c *Client) oldestExpiry() chain.Time {
-	return chain.TimeOf(time.Now()).Add(max(c.genesis.Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
 }
 
 // outvoted is [ErrPending] for a post that most nodes refuse. It hides their refusal from [errors.Is], since that says that no node has the post.
@@ -320,7 +328,7 @@ func (c *Client) latestFrom(ctx context.Context, n Node) (chain.Certified, error
 	if err != nil {
 		return chain.Certified{}, err
 	}
-	certified, err := block.Verify(c.genesis)
+	certified, err := c.verify(block, block.Height)
 	if err == nil {
 		c.time.learn(certified.Header())
 	}

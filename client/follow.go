@@ -14,11 +14,14 @@ import (
 // an error when ctx does, or when the next block has expired.
 func (c *Client) Blocks(ctx context.Context, from uint64) iter.Seq2[chain.Certified, error] {
 	return func(yield func(chain.Certified, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go c.keepCalendar(ctx)
 		for next, node := from, int32(0); ; {
 			// Asking for one block finds a node that has it. That node's stream gives the rest.
 			block, err := c.blockOrLatest(ctx, next)
 			// If the chain had merely paused, the block is fresh. If not, the last stream held it back.
-			if err == nil && next != from && time.Since(block.Header().Time.Std()) > c.hedgeAfter {
+			if err == nil && next != from && c.calendar.age(block.Header()) > c.hedgeAfter {
 				c.preferred.CompareAndSwap(node, (node+1)%int32(len(c.nodes)))
 			}
 			if !yield(block, err) || err != nil {
@@ -67,7 +70,7 @@ func (c *Client) stream(ctx context.Context, n Node, last *chain.Header) iter.Se
 			// A block earns back only the time that it covers, so a drip runs out.
 			// An old one earns a quarter: an honest node sends a backlog at once, and the caller needs the rest of that time to gain on the chain.
 			earned := block.Header().Elapsed - last.Elapsed
-			if time.Since(block.Header().Time.Std()) > c.hedgeAfter {
+			if c.calendar.age(block.Header()) > c.hedgeAfter {
 				earned /= 4
 			}
 			left = min(left+earned, patience)
@@ -110,7 +113,7 @@ func (c *Client) followedBlob(ctx context.Context, h *chain.Header, index int, l
 	began, node := time.Now(), c.preferred.Load()
 	blob, err := c.blob(ctx, c.genesis.Receipt(h, index))
 	took, enough := time.Since(began), c.genesis.BlockInterval.Duration/time.Duration(2*c.genesis.MaxBlobs)
-	if err == nil && took > enough && began.Sub(h.Time.Std()) > c.hedgeAfter {
+	if err == nil && took > enough && c.calendar.at(began).Sub(h.Time) > c.hedgeAfter {
 		lost[node] += took
 		c.preferred.CompareAndSwap(node, int32(slices.Index(lost, slices.Min(lost))))
 	}

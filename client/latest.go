@@ -10,29 +10,40 @@ import (
 )
 
 // Latest returns the last header that a live node has committed. Any node could replay an old one, so it
-// asks all, and returns the highest once more than half have answered. If so many do not, it waits
-// for one that is dated after the call began, by more than the chain's clock bound and by this machine's clock.
+// asks all, and returns the highest once more than half have answered. If so many do not within two seconds, it waits for one
+// that is dated after the call began by more than the chain's clock bound, both by this machine's clock and by every block that the client has seen.
 func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 	began := time.Now()
 	return survey[chain.Certified]{
 		try:    c.latestFrom,
-		height: func(b chain.Certified) uint64 { return b.Header().Height },
-		suffices: func(b chain.Certified) bool { // The others get a moment first, in case this machine's clock is behind.
-			return time.Since(began) >= lookAfter && b.Header().Time.Std().Sub(began) > c.genesis.ClockBound.Duration
+		height: heightOf,
+		suffices: func(b chain.Certified) bool {
+			return time.Since(began) >= c.othersGet() && b.Header().Time.Sub(c.calendar.at(began)) > c.genesis.ClockBound.Duration
 		},
 	}.run(ctx, c)
 }
+
+func heightOf(b chain.Certified) uint64 { return b.Header().Height }
 
 // Receipt returns where a commitment was last committed. Any node could give the receipt of an earlier copy, with little or none
 // of its window left. So one from before the retry window stands only once more than half of the nodes know of no later one.
 // A node knows of every copy, also of one that it no longer has. If the last has expired at all of them, the error is [ErrExpired].
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
-	oldest := c.oldestExpiry()
-	isRecent := func(r chain.Receipt) bool { return r.ExpiresAt >= oldest }
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.keepCalendar(ctx)
+	began := time.Now()
+	isRecent := func(r chain.Receipt) bool { return c.isRecent(r, began) }
 	try := func(ctx context.Context, n Node) (chain.Receipt, error) { return c.receiptFrom(ctx, n, commitment) }
 	first, err := ask(ctx, c, c.readTimeout(), try)
-	if err != nil || isRecent(first) {
-		return first, err
+	if err == nil {
+		err = c.awaitCalendar(ctx, began)
+	}
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	if isRecent(first) {
+		return first, nil
 	}
 	return survey[chain.Receipt]{
 		try: try, height: func(r chain.Receipt) uint64 { return r.Height }, suffices: isRecent, known: &first,
@@ -105,7 +116,7 @@ func (c *Client) surveyVerdict(began time.Time, answered []bool, failures []erro
 	return verdict(failures)
 }
 
-// poll reports a node's answer again and again, until ctx ends.
+// poll asks a node until it answers or ctx ends. It goes on if a later answer might suffice.
 func (s survey[T]) poll(ctx context.Context, c *Client, node int, outcomes chan<- outcome[T]) {
 	for pause := minPause; ctx.Err() == nil; {
 		bounded, cancel := context.WithTimeout(ctx, c.readTimeout())
@@ -117,9 +128,12 @@ func (s survey[T]) poll(ctx context.Context, c *Client, node int, outcomes chan<
 		case outcomes <- outcome[T]{node, value, err}:
 		case <-ctx.Done():
 		}
-		if err == nil {
+		switch {
+		case err == nil && s.suffices == nil:
+			return
+		case err == nil:
 			c.pauseForBlock(ctx)
-		} else {
+		default:
 			sleep(ctx, pause)
 			pause = min(2*pause, maxPause)
 		}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -73,9 +72,6 @@ func TestASlowClockLetsNoLiarPassOffAnOldRegistry(t *testing.T) {
 }
 
 func TestASlowClockLetsNoLiarPassOffAnOldBlockAsTheLatest(t *testing.T) {
-	if known.Open(t, 242, "the client says") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c, _, height := withSlowClock(t.Context(), t)
 		if got := must(c.Latest(t.Context())).Header().Height; got < height {

@@ -80,5 +80,9 @@ func (c *Client) verify(block Block, height uint64) (chain.Certified, error) {
 	if block.Height != height {
 		return chain.Certified{}, fmt.Errorf("got block %d for height %d", block.Height, height)
 	}
-	return block.Verify(c.genesis)
+	certified, err := block.Verify(c.genesis)
+	if err == nil {
+		c.calendar.learn(certified.Header())
+	}
+	return certified, err
 }

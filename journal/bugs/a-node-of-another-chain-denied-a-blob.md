@@ -2,7 +2,7 @@
 
 - **Bug:** 310
 - **State:** fixed
-- **Found by:** an independent review of package `client`
+- **Found by:** a tester of the clients and the operator's tools
 - **Tests:** `TestNoNodeOfAnotherChainHelpsToDenyABlob`
 
 **How it showed.** One of a client's three addresses led to an honest node of another chain, one to a liar, and the third node was restarting. `Get` said "not found" for a saved blob. Two such addresses would do it with no liar.

@@ -38,6 +38,8 @@ type Network struct {
 	nodes    []*Node
 	blocks   []chain.Block
 	resumes  time.Time
+	ahead    time.Duration // of the bubble's clock, which is the client's
+	setBack  bool          // since the last block
 	queue    []post
 	receipts map[chain.BlobRef]chain.Receipt
 }
@@ -92,6 +94,15 @@ func (n *Network) Halt(d time.Duration) {
 	n.resumes = time.Now().Add(d)
 }
 
+// SetClocks puts the clocks of all validators and nodes so far ahead of the caller's.
+func (n *Network) SetClocks(ahead time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ahead, n.setBack = ahead, ahead < n.ahead
+}
+
+func (n *Network) now() chain.Time { return chain.TimeOf(time.Now().Add(n.ahead)) }
+
 func (n *Network) seal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -103,7 +114,9 @@ func (n *Network) seal() {
 		parent = n.blocks[len(n.blocks)-1].Header().Anchor()
 	}
 	draft := *n.Header(parent, "")
-	draft.Time = max(draft.Time, chain.TimeOf(time.Now()))
+	if draft.Time = max(draft.Time, n.now()); n.setBack {
+		draft.Time, n.setBack = n.now(), false
+	}
 	var blobs []chain.Blob
 	for ; len(n.queue) > 0 && len(blobs) < n.MaxBlobs; n.queue = n.queue[1:] {
 		draft.Blobs, blobs = append(draft.Blobs, n.queue[0].ref), append(blobs, n.queue[0].blob)
@@ -315,7 +328,7 @@ func (b backend) offer(ns chain.Namespace, blobs []chain.Blob, since uint64) (re
 	if b.refusal != nil || b.cutOff {
 		return nil, b.refusal
 	}
-	windowEnd := chain.TimeOf(time.Now()).Add(n.Retention.Duration - n.RetryWindow())
+	windowEnd := n.now().Add(n.Retention.Duration - n.RetryWindow())
 	for _, blob := range blobs {
 		ref := blob.Ref(ns)
 		if receipt, ok := n.receipts[ref]; ok && (receipt.ExpiresAt > windowEnd || receipt.Height > since) {
@@ -345,7 +358,7 @@ func (b backend) Clock() clock.Reading {
 	b.network.mu.Lock()
 	defer b.network.mu.Unlock()
 	now := time.Now()
-	return clock.Reading{Time: chain.TimeOf(now.Add(b.skew)), Step: b.step, SinceCommit: now.Sub(b.committed), Adrift: b.adrift}
+	return clock.Reading{Time: b.network.now().Add(b.skew), Step: b.step, SinceCommit: now.Sub(b.committed), Adrift: b.adrift}
 }
 
 func (b backend) StalledFor() time.Duration { return b.Clock().SinceCommit }
