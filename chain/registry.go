@@ -19,7 +19,7 @@ const RegistryNamespace Namespace = "_registry"
 // MaxWriters is the most writers that one namespace can have.
 const MaxWriters = 64
 
-// ErrStaleRegistry is wrapped by the error for a registry whose sequence number the chain has used.
+// ErrStaleRegistry is wrapped by the error for a registry whose sequence number the chain has used, or whose era has ended.
 var ErrStaleRegistry = errors.New("the registry is stale")
 
 // Registry says who may post where, and at what guaranteed rate. The genesis
@@ -27,7 +27,10 @@ var ErrStaleRegistry = errors.New("the registry is stale")
 // shared freely and never changed: the methods that edit it return a copy.
 type Registry struct {
 	// Sequence is 0 in the genesis, and grows by exactly 1 with each change.
-	Sequence   uint64         `json:"sequence"`
+	Sequence uint64 `json:"sequence"`
+	// Era is the only one in which this registry can be committed. An order makes the numbers
+	// of the given-up blocks free again, and anybody may have kept the registries that had them.
+	Era        Era            `json:"era,omitzero"`
 	Commons    Commons        `json:"commons"`
 	Namespaces []Registration `json:"namespaces,omitempty"` // ordered by name
 	Revoked    []PublicKey    `json:"revoked,omitempty"`    // followers whose tickets are void, in order
@@ -116,7 +119,7 @@ func (g *Genesis) SignRegistryWithSalt(operator PrivateKey, edited Registry, sal
 }
 
 // VerifyRegistry checks that the operator signed r, and that its content is valid
-// on this chain. Whether it is the next in sequence is for the caller to say.
+// on this chain. Whether it is the next in sequence, and of the present era, is for the caller to say.
 func (g *Genesis) VerifyRegistry(r *Registry) error {
 	if !ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes("registry", r.appendContent(nil)), r.Signature[:], zip215) {
 		return fmt.Errorf("%w: the registry was not signed by this chain's operator", ErrSignature)
@@ -180,12 +183,21 @@ func (r *Registry) Hash() Hash { return Sum(r.Append(nil)) }
 
 // Append adds r's encoding to b:
 //
-//	sequence u64 | commons u64 | count u16 | namespaces | count u16 | revoked keys | signature 64
+//	sequence u64 | era | commons u64 | count u16 | namespaces | count u16 | revoked keys | signature 64
 //	namespace:  length u8 | name | share u64 | count u16 | writers' keys
+//
+// Era 0 takes no bytes. Any other is a u64, and the top bit of the sequence is then set.
 func (r *Registry) Append(b []byte) []byte { return append(r.appendContent(b), r.Signature[:]...) }
 
+// sequenceHasEra is the bit of an encoded sequence number that announces an era.
+const sequenceHasEra = 1 << 63
+
 func (r *Registry) appendContent(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(b, r.Sequence)
+	if r.Era == 0 {
+		b = binary.BigEndian.AppendUint64(b, r.Sequence)
+	} else {
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, r.Sequence|sequenceHasEra), uint64(r.Era))
+	}
 	b = binary.BigEndian.AppendUint64(b, uint64(r.Commons))
 	b = binary.BigEndian.AppendUint16(b, uint16(len(r.Namespaces)))
 	for _, n := range r.Namespaces {
@@ -198,8 +210,13 @@ func (r *Registry) appendContent(b []byte) []byte {
 // DecodeRegistry is the inverse of [Registry.Append]. It does not check the content.
 func DecodeRegistry(data []byte) (*Registry, error) {
 	return decode(data, "registry", func(r *reader) *Registry {
+		sequence, era := r.uint64(), Era(0)
+		if sequence&sequenceHasEra != 0 {
+			sequence, era = sequence&^sequenceHasEra, Era(r.uint64())
+			r.require(era > 0)
+		}
 		return &Registry{
-			Sequence: r.uint64(), Commons: Commons(r.uint64()),
+			Sequence: sequence, Era: era, Commons: Commons(r.uint64()),
 			Namespaces: readList(r, int(r.uint16()), readRegistration), Revoked: readKeys(r), Signature: r.signature(),
 		}
 	})

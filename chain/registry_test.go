@@ -70,8 +70,15 @@ func TestABadRegistryIsRefusedWithItsReason(t *testing.T) {
 }
 
 func TestNoByteOfARegistryCanChange(t *testing.T) {
+	expectNoByteCanChange(t, 0)
+	expectNoByteCanChange(t, 1)
+}
+
+func expectNoByteCanChange(t *testing.T, era chain.Era) {
 	net := chaintest.New(4)
-	r := net.SignRegistry(net.OperatorKey, net.FirstRegistry.With(registration("a", 1)).Revoking(chain.PublicKey{1}))
+	edited := net.FirstRegistry.With(registration("a", 1)).Revoking(chain.PublicKey{1})
+	edited.Era = era
+	r := net.SignRegistry(net.OperatorKey, edited)
 	data := r.Append(nil)
 	accepted := func() bool {
 		decoded, err := chain.DecodeRegistry(data)

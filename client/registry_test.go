@@ -85,6 +85,15 @@ func TestAChangeThatIsOvertakenIsMadeAgain(t *testing.T) {
 	})
 }
 
+func TestAChangeWhoseEraEndsIsMadeAgain(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := connect(n, answering409(n, func(*chain.Registry) { n.Era = 7 }), n.Add())
+		if r, err := c.ChangeRegistry(ctx, n.OperatorKey, revoking("ours")); err != nil || r.Sequence != 1 || r.Era != 7 {
+			t.Errorf("got %+v, %v", r, err)
+		}
+	})
+}
+
 // A follower is dropped as soon as its revocation governs the next height, so it never gets a block that the change governs.
 func TestAChangeIsReportedThroughTheNodeThatItRevokes(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -263,6 +264,51 @@ func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 	giveOrder(t, n, lost, n.Validators, n.All)
 	n.Start(n.All...)
 	recoverUntil(t, n, lost+3)
+}
+
+// The lost blocks admit a writer and remove it again, so the operator has nothing to repeat.
+func TestNoRegistryOfGivenUpBlocksIsCommittedAgain(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 0))
+	n.ExpectEvidence()
+	operator, err := home.ReadKey(filepath.Join(n.Dir, devnet.OperatorKeyFile))
+	n.Must(err)
+	change := func(edit func(chain.Registry) chain.Registry) *chain.Registry {
+		c, err := client.New(client.Config{Genesis: n.Genesis, Nodes: []string{n.All[0].API}})
+		n.Must(err)
+		r, err := c.ChangeRegistry(n.Context(), operator, func(r chain.Registry) (chain.Registry, error) { return edit(r), nil })
+		n.Must(err)
+		return r
+	}
+	n.WaitBlocks(1, n.All...)
+	n.Kill(n.All...)
+	backups := map[*devnet.Process]string{}
+	for _, p := range n.All {
+		backups[p] = t.TempDir()
+		n.Must(p.Snapshot(backups[p]))
+	}
+	n.Start(n.All...)
+	n.WaitReady(n.All...)
+	leaked := change(func(r chain.Registry) chain.Registry {
+		return r.With(chain.Registration{Name: "a", Writers: []chain.PublicKey{operator.Public()}})
+	})
+	change(func(r chain.Registry) chain.Registry { return r.Without("a") })
+	lost := n.Status(n.All[0]).Height
+	n.Kill(n.All...)
+	for p, backup := range backups {
+		n.Must(p.Restore(backup))
+	}
+	giveOrder(t, n, lost, n.All, n.All)
+	n.Start(n.All...)
+	recoverUntil(t, n, lost)
+	n.WaitReady(n.All...)
+
+	if receipt, err := harness.Client(n.All[1]).PostRegistry(n.Context(), leaked); !errors.Is(err, client.ErrStale) {
+		t.Fatalf("a registry of the lost blocks gets %+v, %v", receipt, err)
+	}
+	if r := change(func(r chain.Registry) chain.Registry { return r }); r.Sequence != leaked.Sequence || len(r.Namespaces) > 0 {
+		t.Errorf("the operator's next registry is %+v", r)
+	}
 }
 
 // This follows "Giving up blocks" to the letter. The first follower turns up later with the lost blocks, and the second never gets the order.

@@ -43,6 +43,7 @@ type document struct {
 
 	// A listing also has these, which describe the registry and ask for nothing.
 	Sequence     jsontext.Value `json:"sequence"`
+	Era          jsontext.Value `json:"era"`
 	Hash         jsontext.Value `json:"hash"`
 	Signature    jsontext.Value `json:"signature"`
 	CommonsShare jsontext.Value `json:"commons_share"`

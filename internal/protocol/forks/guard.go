@@ -87,14 +87,17 @@ func (g *Guard) Highest() *chain.Proof {
 // Era returns that of the operator's last order.
 func (g *Guard) Era() chain.Era { return g.watch.era }
 
-// Counts reports whether a statement or a polka of an era is of any concern. Only one era is, so that no quorum is of two and no liar
-// can sign twice by making one up. A validator heeds that in which it signs. A follower that lacks the order goes by the highest commit.
-func (g *Guard) Counts(era chain.Era) bool {
+// Heeded returns the era that this node goes by. A validator heeds that in which it signs. A follower that lacks the order goes by the highest commit.
+func (g *Guard) Heeded() chain.Era {
 	if later, lacks := g.LacksOrder(); lacks && !g.env.IsValidator() {
-		return era == later
+		return later
 	}
-	return era == g.watch.era
+	return g.watch.era
 }
+
+// Counts reports whether a statement or a polka of an era is of any concern. Only one era is, so that no quorum is of two and no liar
+// can sign twice by making one up.
+func (g *Guard) Counts(era chain.Era) bool { return era == g.Heeded() }
 
 // LacksOrder returns the era of the highest commit, if that is of an order which this node has not been given.
 func (g *Guard) LacksOrder() (era chain.Era, lacks bool) {

@@ -37,6 +37,7 @@ type version struct {
 // Keeper holds the registries that the height above the tip needs.
 type Keeper struct {
 	env *host.Env
+	era func() chain.Era // the only one whose changes count
 
 	named   chain.Succession // at the current height
 	held    []version        // those of the named ones that are here
@@ -53,8 +54,8 @@ type Keeper struct {
 }
 
 // NewKeeper returns a Keeper that must be given the tip before any other use.
-func NewKeeper(env *host.Env) *Keeper {
-	return &Keeper{env: env, inForce: &env.Genesis.FirstRegistry}
+func NewKeeper(env *host.Env, era func() chain.Era) *Keeper {
+	return &Keeper{env: env, era: era, inForce: &env.Genesis.FirstRegistry}
 }
 
 // Follow turns to the height above a new tip.
@@ -166,6 +167,10 @@ func (k *Keeper) Check(blob chain.Blob) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrRefused, err)
+	case next.Era < k.era():
+		return fmt.Errorf("%w: %w: it was signed in era %d, and the chain has gone on to era %d", ErrRefused, chain.ErrStaleRegistry, next.Era, k.era())
+	case next.Era > k.era(): // What this node holds may be of blocks that were given up.
+		return ErrNotYet
 	case next.Sequence <= taken:
 		return fmt.Errorf("%w: %w: it has the sequence number %d, and the chain has committed number %d", ErrRefused, chain.ErrStaleRegistry, next.Sequence, taken)
 	case next.Sequence > k.inForce.Sequence+1 || !k.IsCurrent():

@@ -26,7 +26,7 @@ type keeper struct {
 
 func newKeeper(t *testing.T) keeper {
 	env, h := hosttest.New(t, network, network.Validators[0].Key)
-	k := keeper{registry.NewKeeper(env), env, h, peers.NewTable(env)}
+	k := keeper{registry.NewKeeper(env, func() chain.Era { return 0 }), env, h, peers.NewTable(env)}
 	k.Follow(network.Anchor())
 	return k
 }
@@ -93,6 +93,17 @@ func TestOnlyTheNextRegistryMayBeCommitted(t *testing.T) {
 	expect("the one after a pending one", numbered(2), registry.ErrNotYet)
 	k.Follow(inForce(numbered(5)))
 	expect("while the one in force is missing", numbered(1), registry.ErrNotYet)
+}
+
+func TestARegistryMayBeCommittedOnlyInItsEra(t *testing.T) {
+	k := registry.NewKeeper(newKeeper(t).env, func() chain.Era { return 7 })
+	k.Follow(network.Anchor())
+	for era, want := range map[chain.Era]error{0: chain.ErrStaleRegistry, 6: chain.ErrStaleRegistry, 7: nil, 8: registry.ErrNotYet} {
+		next := network.SignRegistry(network.OperatorKey, chain.Registry{Era: era})
+		if err := k.Check(chaintest.Blob(next.Append(nil))); !errors.Is(err, want) {
+			t.Errorf("era %d: got %v, want %v", era, err, want)
+		}
+	}
 }
 
 func TestAMissingRegistryIsAskedForUntilItsBytesCome(t *testing.T) {
