@@ -29,8 +29,8 @@ func verifyCommand() *cobra.Command {
 		GroupID: groupRun,
 		Short:   "Check a stopped node's whole disk",
 		Long: `Verify checks every header against its parent, every certificate against the
-genesis, every blob against its commitment, and the signing log against its
-checksums. It changes nothing, and exits with 1 if it finds damage or cannot
+genesis, every blob against its commitment, and a validator's signing log against
+its checksums. It changes nothing, and exits with 1 if it finds damage or cannot
 read something. It says which of the two, and what to do.`,
 		Example: "  barge verify --home devnet/v000\n  barge verify --home devnet/v000 --json | jq .damage",
 		Args:    cobra.NoArgs,
@@ -71,7 +71,7 @@ type diskReport struct {
 	Damaged    int      `json:"damaged"`
 	Damage     []string `json:"damage,omitempty"`
 	Unreadable int      `json:"unreadable"`  // blocks that the disk would not give, which may be sound
-	SigningLog string   `json:"signing_log"` // sound, absent, damaged or unreadable
+	SigningLog string   `json:"signing_log"` // sound, absent, unused, damaged or unreadable
 	Error      string   `json:"error,omitempty"`
 }
 
@@ -136,6 +136,10 @@ func (r *diskReport) checkStore(h *home.Home) error {
 }
 
 func (r *diskReport) checkLog(h *home.Home) error {
+	if h.Role() != home.Validator { // It signs nothing, so it would never mend its log either.
+		r.SigningLog = "unused"
+		return nil
+	}
 	switch err := wal.Verify(vfs.Default, h.Dir.SigningLog()); {
 	case errors.Is(err, fs.ErrNotExist):
 		r.SigningLog = "absent"

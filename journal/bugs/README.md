@@ -230,3 +230,5 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [310](a-node-of-another-chain-denied-a-blob.md) | A node of another chain helped to deny a saved blob | fixed |
 | [314](a-slow-clock-kept-a-follower-at-a-node-that-dripped.md) | A client's slow clock kept a stream at a node that dripped | fixed |
 | [320](a-stranger-replayed-a-given-up-registry.md) | After blocks were given up, a stranger could replay their registries | fixed |
+| [322](a-range-was-stated-before-it-was-served.md) | Under an order, a node stated its range after a rebuild a moment before it served it | fixed |
+| [323](a-followers-log-failed-verify-for-good.md) | A follower's damaged signing log failed `barge verify` for good | fixed |

@@ -18,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // The methods of this file make a node an [api.Backend].
@@ -183,12 +184,15 @@ func (n *node) Clock() clock.Reading { return n.clock.read() }
 func (n *node) clockFault() string { return n.Clock().Fault(n.home.Genesis, n.store.Bounds().Tip) }
 
 // rebuildProgress returns nil unless the store is rebuilding its index.
+// rebuildProgress counts a rebuild as under way until the loop has seen it end. Only then does a node know whether its blocks are on the chosen branch.
 func (n *node) rebuildProgress() *client.Rebuild {
-	progress, rebuilding := n.store.Rebuilding()
-	if !rebuilding {
-		return nil
+	switch progress, rebuilding := n.store.Rebuilding(); {
+	case rebuilding:
+		return &client.Rebuild{Stage: string(progress.Stage), Height: progress.Height, HeightsLeft: progress.Left}
+	case n.view.status().Rebuilding:
+		return &client.Rebuild{Stage: string(store.LocatingBlobs), Height: n.store.Bounds().Tip.Height}
 	}
-	return &client.Rebuild{Stage: string(progress.Stage), Height: progress.Height, HeightsLeft: progress.Left}
+	return nil
 }
 
 func (n *node) NextCommit() <-chan struct{} { return n.view.nextCommit() }

@@ -7,13 +7,16 @@ import (
 	"log/slog"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
@@ -52,5 +55,21 @@ func TestASigningLogFromBeforeTheErasIsRefusedUnchanged(t *testing.T) {
 	after, _ := os.ReadFile(h.Dir.SigningLog())
 	if files, _ := os.ReadDir(h.Dir.Data()); !errors.Is(err, diskerr.ErrFormat) || !bytes.Equal(before, after) || len(files) != 1 {
 		t.Errorf("it ends with %v, and leaves %v and the log %x, which was %x", err, files, after, before)
+	}
+}
+
+func TestARebuildLastsUntilTheLoopHasSeenItEnd(t *testing.T) {
+	g := chaintest.New(1)
+	whole, err := store.Open(vfs.NewMem(), "store", g.Genesis, store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer whole.Close()
+	n := &node{home: &home.Home{Genesis: g.Genesis, Key: g.Keys[0]}, store: whole, clock: newSharedClock(g.Genesis)}
+	for _, rebuilding := range []bool{true, false} {
+		n.view.set(replica.Status{Blocks: replica.Blocks{Rebuilding: rebuilding}}, time.Now())
+		if status := n.Status(); (status.Rebuild != nil) != rebuilding {
+			t.Errorf("the loop is rebuilding: %t, and the status has %+v", rebuilding, status.Rebuild)
+		}
 	}
 }
