@@ -91,6 +91,15 @@ func (t *chainTime) learn(h *chain.Header) {
 	}
 }
 
+// doubt has the time learned again, unless it has moved on from some value.
+func (t *chainTime) doubt(elapsed time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.elapsed == elapsed {
+		t.learned = time.Time{}
+	}
+}
+
 func (t *chainTime) read() (elapsed, age time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -117,6 +126,9 @@ func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, b
 		}
 		if errors.Is(err, ErrForbidden) {
 			c.writes.Delete(ns)
+		}
+		if errors.Is(err, ErrUnavailable) { // The signature is ending, or will be after the outage, so the next try needs a later one.
+			c.time.doubt(elapsed)
 		}
 		return receipts, err
 	}

@@ -44,3 +44,27 @@ func TestAClientSignsTheFirstTryOnceNoEarlierProcessCanHaveMadeIt(t *testing.T) 
 		}
 	})
 }
+
+// A node says 503 when a waiting post's signature is about to end, and in an outage, after which it may be.
+func TestAClientSignsWithALaterTimeAfterA503(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		var times []string
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{node.URL}, Key: &n.Keys[0], HTTP: &http.Client{
+			Transport: transport(func(r *http.Request) (*http.Response, error) {
+				if client.IsSigned(r.Header) {
+					if times = append(times, r.Header.Get(client.HeaderTime)); len(times) == 3 {
+						node.RefusePosts(nil)
+					}
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}),
+		}}))
+		must(c.Post(ctx, "a", []byte("first")))
+		time.Sleep(2 * time.Second)
+		node.RefusePosts(client.ErrUnavailable)
+		if must(c.Post(ctx, "a", []byte("second"))); times[1] == times[2] {
+			t.Errorf("it has signed at %v", times)
+		}
+	})
+}

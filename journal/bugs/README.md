@@ -222,7 +222,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [248](a-stalled-nodes-refusals-were-not-counted.md) | In an outage a token holder's 503s were missing from the metric of posts | fixed |
 | [249](no-new-node-could-join-after-blocks-were-given-up.md) | After blocks were given up, no node with an empty disk could join | fixed |
 | [255](a-keeper-asked-its-archive-for-no-repair.md) | After a jump, a keeper asked its archive for no repair | fixed |
-| [256](a-post-is-passed-over-while-its-signature-ends.md) | A post is passed over while its signature ends | open |
+| [256](a-post-is-passed-over-while-its-signature-ends.md) | A post was passed over while its signature ended | fixed |
 | [265](a-quorum-without-the-order-went-on.md) | A quorum that lacked the order went on with the era's blocks, and lost a confirmed blob | fixed |
 | [266](a-follower-left-behind-idled-its-upstream.md) | A follower that its region had left behind fetched one block at a time from one validator | fixed |
 | [267](a-given-up-revocation-kept-later-ones-out.md) | A revocation on blocks that were given up kept later ones out of revoked.bin | fixed |

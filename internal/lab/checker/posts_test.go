@@ -32,6 +32,7 @@ func postSearches() map[string]PostConfig {
 	maps.Copy(searches, map[string]PostConfig{
 		"overlap":      {Requests: own("ab", "bc"), Waits: waits(pastSignature), Blocks: 2, Standbys: 1, Faults: 1},
 		"retry":        {Requests: own("ab", "ab"), Waits: waits(57*second, 4*second), Blocks: 2, Standbys: 1},
+		"ending":       {Requests: own("ab"), Waits: waits(59*second, pastWindow), Blocks: 3, Standbys: 1},
 		"window":       {Requests: own("ab", "ab"), Waits: waits(pastWindow), Blocks: 3, Standbys: 1},
 		"window-edge":  {Requests: own("a", "a"), Waits: waits(nearWindow, second), Blocks: 3, Standbys: 1, Faults: 1},
 		"signed":       {Requests: []Request{{"ab", true}, {"ab", false}, {"ab", true}}, Waits: waits(pastSignature), Blocks: 2, Standbys: 1},

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -148,9 +147,6 @@ func TestNoPostOfABacklogIsPassedOver(t *testing.T) {
 // A signature is valid for 30 s. Those of the second outage are dated by the block before it, so they end while its backlog drains.
 func TestNoPostIsPassedOverBecauseItsSignatureEndsWhileItWaits(t *testing.T) {
 	t.Parallel()
-	if known.Sometimes(t, 256, "a post was left out") {
-		return
-	}
 	s := plain(1, 7, 3)
 	s.shares, s.latency, s.retention = true, 100*time.Millisecond, time.Minute
 	stage(t, s, func(w *world) {

@@ -141,6 +141,19 @@ func TestStandbysGetARetrysSignatureOnceTheirsIsEnding(t *testing.T) {
 	n.expectHandovers("")
 }
 
+func TestARowOfBarelyNewerSignaturesGetsNoBytesSentAgain(t *testing.T) {
+	n := newNode(t)
+	n.postSigned(writer, 0, "rollup", blobs...)
+	n.HandOver(n, standbys[:1], 1, 0)
+	n.blockAfter(net.PostLifetime() - 4*time.Second)
+	for i := range 10 {
+		n.postSigned(writer, time.Duration(i)*ms, "rollup", blobs...)
+		if sent, _ := n.HandOver(n, standbys[:1], 1, 0); len(sent) > 0 {
+			t.Fatalf("signature %d was handed over", i)
+		}
+	}
+}
+
 func TestAPostIsGivenUpOnlyWhenAllStandbysRefuseIt(t *testing.T) {
 	n, client := handed(t)
 	id := order.ID(n.Key.Public(), refs)

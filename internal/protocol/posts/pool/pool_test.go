@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/posts/poststest"
 	"github.com/barge-chain/barge/internal/protocol/registry"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 const ms = time.Millisecond
@@ -298,16 +299,74 @@ func TestARequestLapsesWithTheSignatureThatItCameWith(t *testing.T) {
 	n := newNode(t)
 	early, later := n.postSigned(writer, 0, "rollup", blobs...), n.postSigned(writer, 5*time.Second, "rollup", blobs...)
 	replayed := n.postSigned(writer, 0, "rollup", blobs...)
-	n.blockAfter(net.PostLifetime())
+	n.blockAfter(net.PostLifetime() - 1500*ms) // the last moment at which a proposer takes it
 	n.expect(early)
-	n.block()
+	n.blockAfter(ms)
 	n.expectError(early, pool.ErrLapsed)
 	n.expectError(replayed, pool.ErrLapsed)
 	n.expect(later)
 	n.only()
-	n.blockAfter(5 * time.Second)
+	n.blockAfter(5*time.Second - ms)
+	n.expect(later)
+	n.blockAfter(ms)
 	n.expectError(later, pool.ErrLapsed)
+	n.blockAfter(1499 * ms)
+	n.expectBlobs(2)
+	n.blockAfter(ms)
 	n.expectBlobs(0)
+}
+
+// fullBlock commits a block of other posts a second from now.
+func (n *node) fullBlock() { n.block(pool.Refs("others", n.NewBlobs(net.MaxBlobs))...) }
+
+// The writer returns a block after it is told. Both the node and its first standby must always have a signature that keeps the post's place.
+func TestAPostInABacklogAlwaysHasASignatureThatLasts(t *testing.T) {
+	for _, byWriter := range []bool{false, true} {
+		n, returns, handovers := newNode(t), -1, 0
+		post := func() pool.Client {
+			if byWriter {
+				return n.postSigned(writer, n.Tip().Elapsed, "rollup", blobs...)
+			}
+			return n.post("a", blobs...)
+		}
+		client, handed := post(), time.Duration(0)
+		for block := range 150 {
+			if a, ended := n.answer(client); block == returns {
+				client = post()
+			} else if ended && block > returns {
+				if returns = block + 1; !byWriter || a.Err != pool.ErrLapsed {
+					t.Fatalf("its client was told %v", a.Err)
+				}
+			}
+			if sent, _ := n.HandOver(n, standbys[:1], 1, 0); len(sent) > 0 {
+				handed, handovers = sent[0].Message.Signed.Time, handovers+1
+			}
+			if waited := n.only().Waited; waited != time.Duration(block)*time.Second || !timing.Outlasts(net.Genesis, handed, n.Tip().Elapsed) {
+				t.Fatalf("by its writer: %t; after %d blocks it has waited %v, and its standby has a signature of %v", byWriter, block, waited, handed)
+			}
+			n.fullBlock()
+		}
+		if handovers != 3 {
+			t.Errorf("by its writer: %t; it was handed over %d times", byWriter, handovers)
+		}
+	}
+}
+
+func TestABlockWithTheOldSignatureAnswersAPostThatWasSignedAgain(t *testing.T) {
+	n := newNode(t)
+	client := n.post("a", blobs...)
+	for n.only().Pooled.Signed().Time == 0 {
+		n.fullBlock()
+	}
+	if n.Tip().Elapsed >= net.PostLifetime() {
+		t.Fatal("the old signature has ended")
+	}
+	signed := n.Signed(n.Key, n.only().Pooled.Signed().Time, refs)
+	n.block(refs...)
+	n.expect(client, n.Tip().Height, n.Tip().Height)
+	if n.expectBlobs(0); len(pool.Uncommitted(n, signed)) > 0 {
+		t.Error("the new signature could take another slot")
+	}
 }
 
 // The post may have left, so these are not the final ErrForbidden.

@@ -17,6 +17,8 @@ import (
 //	     ├─────────────────────────────┘    or has been used            │
 //	     └──────────────────────────────────────────────────────────────┘
 //	                  signed again, while a client waits
+//
+// A post whose signature is about to end is signed again without being Spent first.
 type State int
 
 // The states of a post.
