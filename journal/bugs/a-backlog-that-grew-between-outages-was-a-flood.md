@@ -3,7 +3,7 @@
 - **Bug:** 238
 - **State:** fixed
 - **Found by:** a tester who attacked the fix of [bug 235](no-flood-was-proved-after-outages-in-a-row.md)
-- **Tests:** `TestABacklogThatAlsoGrewBetweenOutagesIsNoFlood`
+- **Tests:** `TestABacklogThatAlsoGrewBetweenOutagesIsNoFlood`, `TestTheTimeAfterEachOutageCountsAlikeAfterARestart`
 
 **How it showed.** A rollup kept to its share through five outages of 100 s, with 23 blocks between them that saved none of its posts. Its 592 blobs proved a flood, and it then had only its bucket.
 

@@ -19,3 +19,5 @@ With no wait at all for a throttled proposer, seed 25 fell from 3.2 to 2.6 s and
 **Why no bound holds in a large network.** The order of a height follows from blocks that are committed before the flood begins, in which the flooders are like any other. So any number of them up to f can come first.
 No honest validator may enter a round before a quorum has finished the one before, which [keeps it from signing twice](../../docs/protocol.md#what-a-validator-may-sign-after-a-start). Each such turn therefore takes a crossing of the network at least, and a row of about 15 or more can outlast 2.5 s whatever the waits are.
 That shows nothing for fewer flooders, such as the six in a row of this test. There the waits make the difference, and a fix may be possible.
+
+**Cost.** None, since nothing that was tried here was kept. What the mended cause cost is in its own file.

@@ -238,6 +238,23 @@ func TestABacklogThatAlsoGrewBetweenOutagesIsNoFlood(t *testing.T) {
 	}
 }
 
+// Too much would void a proof that the other nodes accept, and too little would make a flood of a backlog.
+func TestTheTimeAfterEachOutageCountsAlikeAfterARestart(t *testing.T) {
+	n := newOldNode(t, bystander)
+	n.commit(time.Second, "a")
+	for range 4 {
+		n.commit(100*time.Second, "a")
+		for range 40 {
+			n.commit(time.Second, "a")
+		}
+	}
+	before := n.Shares().LargestBacklog("rollup", n.Heights.Tip().Time)
+	n.restart()
+	if after := n.Shares().LargestBacklog("rollup", n.Heights.Tip().Time); after != before {
+		t.Errorf("a backlog could have %d blobs before the restart, and %d after it", before, after)
+	}
+}
+
 // An outage counts for five minutes at most in a ledger, but its backlog is from all of it.
 func TestTheWholeOfALongOutageCountsAfterARestart(t *testing.T) {
 	n := newOldNode(t, bystander)
