@@ -21,10 +21,6 @@ const keepAlive = 15 * time.Second
 // getEvents streams blocks from the store, so a slow listener costs no buffer
 // and misses nothing. The stream ends rather than skip a block.
 func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
-	height, err := s.firstEvent(r)
-	if err != nil {
-		return err
-	}
 	link, err := parseLost(r)
 	if err != nil {
 		return err
@@ -34,6 +30,10 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 		if ns, err = parseNamespace(text); err != nil {
 			return err
 		}
+	}
+	height, err := s.firstEvent(r)
+	if err != nil {
+		return err
 	}
 
 	w.Header().Set("Content-Type", typeEvents)

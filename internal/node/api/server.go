@@ -18,7 +18,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -120,28 +119,15 @@ type handler func(w http.ResponseWriter, r *http.Request) error
 func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range s.routes() {
-		if slices.Contains(route.refusals, client.ErrUnavailable) { // These are the routes that speak of the chain.
-			route.serve = s.onChosenBranch(route.serve)
-		}
 		mux.Handle(route.pattern, s.adapt(route.serve))
 	}
-	mux.Handle("POST /altda/{namespace}/put/{$}", s.adapt(s.onChosenBranch(s.altDAPut))) // as older batchers spell it
+	mux.Handle("POST /altda/{namespace}/put/{$}", s.adapt(s.altDAPut)) // as older batchers spell it
 	mux.Handle("POST /altda/{namespace}/put/{keccak}", s.adapt(s.altDAPutKeccak))
 	for pattern, file := range explorer.Routes() {
 		mux.Handle(pattern, s.adapt(func(w http.ResponseWriter, r *http.Request) error { file(w, r); return nil }))
 	}
 	mux.Handle("/", s.adapt(unknownRoute))
 	return s.metered(mux)
-}
-
-// onChosenBranch refuses while the node may hold abandoned blocks. That goes for posts too, which could get a receipt from one.
-func (s *server) onChosenBranch(serve handler) handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		if !s.Backend.IsOnChosenBranch() {
-			return refuse(client.ErrUnavailable, "A fork has been settled, and this node cannot tell yet whether its blocks are on the chosen branch. Ask again, or ask another node.")
-		}
-		return serve(w, r)
-	}
 }
 
 // metered makes every request wait for its turn, even one that the mux or the handler will refuse.

@@ -93,6 +93,9 @@ func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
 	if key.UnmarshalText([]byte(r.PathValue("key"))) != nil {
 		return refuse(client.ErrInvalid, "Give a public key as 64 hex digits.")
 	}
+	if err := s.requireChosenBranch(); err != nil {
+		return err
+	}
 	authorise := func(registry *chain.Registry) error {
 		return registry.AuthoriseKey(ns, key, s.Genesis.IndexOf(key) >= 0)
 	}
@@ -110,6 +113,9 @@ func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
 
 // refuseSignature explains an error of [chain.Genesis.AdmitPost].
 func (s *server) refuseSignature(err error) error {
+	if err := s.requireChosenBranch(); err != nil {
+		return err
+	}
 	if state := s.Backend.Status().State; state != client.Live {
 		return refuse(client.ErrUnavailable, "This node is %s, so it may not know the chain's time or the registry. By what it knows: %v. Ask again, or another node.", state, err)
 	}
@@ -129,9 +135,9 @@ func (s *server) isCommitted(post chain.VerifiedPost) bool {
 	})
 }
 
-// matchSignature checks that a body has the blobs that its headers name.
+// matchSignature checks that a body has the blobs that its headers name, if they are signed.
 func matchSignature(post chain.VerifiedPost, blobs []chain.Blob) error {
-	if !slices.EqualFunc(post.Refs(), blobs, chain.BlobRef.Matches) {
+	if !post.IsZero() && !slices.EqualFunc(post.Refs(), blobs, chain.BlobRef.Matches) {
 		return refuse(client.ErrInvalid, "The body does not have the blobs that %s lists, in that order.", client.HeaderBlobs)
 	}
 	return nil
