@@ -209,7 +209,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [232](a-certificate-that-all-have-lost.md) | A block whose certificate every node had lost got 503, and stopped nodes that were behind it | partly fixed |
 | [235](no-flood-was-proved-after-outages-in-a-row.md) | No flood was proved after outages in a row | fixed |
 | [236](an-old-claim-of-a-flood-hid-a-later-one.md) | An old claim of a flood hid a later one | fixed |
-| [237](no-flood-is-proved-after-very-long-outages.md) | No flood is proved after very long outages | open |
+| [237](no-flood-is-proved-after-very-long-outages.md) | No flood is proved after very long outages | partly fixed |
 | [238](a-backlog-that-grew-between-outages-was-a-flood.md) | A backlog that grew between outages was marked as a flood | fixed |
 | [239](followers-vouched-for-each-other.md) | Followers vouched for each other | fixed |
 | [240](a-liar-passed-off-an-expired-receipt-as-the-newest.md) | A liar passed off an expired receipt as the newest | fixed |

@@ -12,4 +12,4 @@ Below five minutes the same had always been so: four outages of 70 s with 23 blo
 
 **Fix.** The time after each outage counts too, up to a minute and 60 intervals, and in all up to the sum of the outages. Without that last limit a few slow heights amid full blocks would void every proof.
 
-**Cost.** After outages a flood must be up to twice as large to be proved. The limit of [bug 237](no-flood-is-proved-after-very-long-outages.md) can be reached by outages of ten minutes in all, if they are many and short.
+**Cost.** After outages a flood must be up to twice as large to be proved. The limit of [bug 237](no-flood-is-proved-after-very-long-outages.md) can be reached by outages of half as long in all, if they are many and short.

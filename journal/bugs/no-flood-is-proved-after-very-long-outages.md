@@ -1,15 +1,21 @@
 # No flood is proved after very long outages
 
 - **Bug:** 237
-- **State:** open
+- **State:** partly fixed
 - **Found by:** the fix of [bug 235](no-flood-was-proved-after-outages-in-a-row.md)
-- **Tests:** `TestAFloodIsProvedAfterOutagesOfAnyLength`
-- **Known issue:** For ten minutes or more after outages that add up to over 19, with up to two minutes after each, a registered flood of any size can spend what its share has left unused. A lawful rollup's backlog then takes turns with it, and can be passed over by more than three honest blocks.
+- **Tests:** `TestAFloodIsProvedAfterOutagesOfOverTwentyMinutes`, `TestNoOutageMakesAProofTakeMoreMemoryOrABacklogAFlood`, `TestAFloodIsProvedAfterOutagesOfAnyLength`
+- **Known issue:** For ten minutes or more after outages in which all shares together have earned over 32,768 blobs, counting up to two minutes after each, a registered flood of any size can spend what its share has left unused. That takes an hour and a half if all of six blobs a second are reserved. A lawful rollup's backlog then takes turns with the flood, and can be passed over by more than three honest blocks.
 
 **How it showed.** After seven outages of 190 s, 2,000 unsaved posts at a share of one a second proved no flood.
 
-**Cause.** A proof must be larger than any lawful backlog, and each node keeps it in memory.
+**Cause.** A proof must be larger than any lawful backlog, and each node keeps it in memory. The limit on that was a time, 20 minutes, however little the shares earn in it.
 
-**What was tried.** The limit was five minutes, and is now 20 with the minute in which clients return. Without one, a flood would take memory for as long as an outage lasts, which another promise forbids. A proof on disk was not built.
+**Fix.** The limit is on the memory: 32,768 blobs for all namespaces together, or 20 minutes if those are more. With one share of a blob a second that is nine hours.
 
-**Cost.** None.
+**Why no exact proof fits in bounded memory.** A lawful rollup posts a backlog of n blobs, and then one of them again. A flood posts the same, and then a new one. To tell the two apart a node must know
+of any blob whether it was among the n, which takes memory that grows with n. So some limit remains, unless the proof is on disk or is only an estimate.
+
+**Why an estimate was not built.** A node could keep only the blobs whose salted hash is small, and so prove that a flood is about half again as large as any backlog. But with a public salt a flooder makes blobs that are never kept,
+and liars can commit all of a lawful backlog but the kept ones. With a secret one, no two nodes' proofs add up, and the salt is out with the first proof. A mistake would take a lawful rollup's share away, which is worse than this bug. A proof on disk was not built either.
+
+**Cost.** Only amid such a flood after such outages: the largest proof took 10 MB at a node, and 13 ms or more after each block to go through.

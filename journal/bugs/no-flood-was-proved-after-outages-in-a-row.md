@@ -10,7 +10,7 @@ In seven other runs, with two to five outages of 400 to 560 s in all and mostly 
 
 **Cause.** Since the fix for [two outages in a row](two-outages-made-a-rollup-a-flood.md), no proof of a flood counted for ten minutes after such outages, however large it was.
 
-**Fix.** A proof counts if it has more than the share earns in the sum of the outages, [the time between them](a-backlog-that-grew-between-outages-was-a-flood.md) and a minute. A smaller flood can be the [twin](backlog-was-marked-as-a-flood.md) of a lawful backlog. The sum is followed up to 19 minutes: see [bug 237](no-flood-is-proved-after-very-long-outages.md).
+**Fix.** A proof counts if it has more than the share earns in the sum of the outages, [the time between them](a-backlog-that-grew-between-outages-was-a-flood.md) and a minute. A smaller flood can be the [twin](backlog-was-marked-as-a-flood.md) of a lawful backlog. The sum was followed up to 19 minutes, and now is for longer: see [bug 237](no-flood-is-proved-after-very-long-outages.md).
 The test of a restart had marked a flood without a proof. It now shows the node the lawful backlog's posts, and fails if the node does not ask for them.
 
 **Cost.** In and after such outages the posts that are kept for a proof take up to three and a half times the memory.

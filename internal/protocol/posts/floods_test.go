@@ -267,10 +267,7 @@ func TestTheWholeOfALongOutageCountsAfterARestart(t *testing.T) {
 	}
 }
 
-func TestAFloodIsProvedAfterOutagesOfAnyLength(t *testing.T) {
-	if known.Open(t, 237, "is not one") {
-		return
-	}
+func TestAFloodIsProvedAfterOutagesOfOverTwentyMinutes(t *testing.T) {
 	n := newOldNode(t, bystander)
 	for range 7 {
 		n.commit(190*time.Second, "a")
@@ -278,6 +275,32 @@ func TestAFloodIsProvedAfterOutagesOfAnyLength(t *testing.T) {
 	posts, _ := n.signMany(2000)
 	if n.Must(n.isShown(proposerOf(1, 0), posts)); !n.Shares().IsFlood("rollup") {
 		t.Error("a flood that is larger than any backlog is not one")
+	}
+}
+
+func TestAFloodIsProvedAfterOutagesOfAnyLength(t *testing.T) {
+	if known.Open(t, 237, "is void") {
+		return
+	}
+	n := newOldNode(t, bystander)
+	for range 200 {
+		n.commit(190*time.Second, "a")
+	}
+	if n.Shares().NoteFlood("rollup"); !n.Shares().IsFlood("rollup") {
+		t.Error("the proof of a flood is void")
+	}
+}
+
+func TestNoOutageMakesAProofTakeMoreMemoryOrABacklogAFlood(t *testing.T) {
+	n := newOldNode(t, bystander)
+	for range 3 {
+		n.commit(24*time.Hour, "a")
+	}
+	if blobs := n.Shares().LargestBacklog("rollup", n.Heights.Tip().Time); blobs > 33000 {
+		t.Errorf("the node would keep %d blobs for a proof", blobs)
+	}
+	if n.Shares().NoteFlood("rollup"); n.Shares().IsFlood("rollup") {
+		t.Error("so few are a flood")
 	}
 }
 

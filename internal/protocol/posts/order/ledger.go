@@ -23,8 +23,8 @@ const (
 	floodBlocks = 60
 	// mostDoubted bounds [arrears.doubted]. It is more blocks than a third of 120 validators propose in a row.
 	mostDoubted = 60
-	// longestProved bounds a proof, which is kept in memory. After outages that add up to more, no flood can be proved.
-	longestProved = 4 * timing.LongestBacklog
+	// provedBlobs bounds the proofs of all namespaces together, which are kept in memory. See [Shares.longestProved].
+	provedBlobs = 1 << 15
 )
 
 // ledger is one share's. It goes by the blocks' dates, since a short retention cuts the elapsed time of an outage short.
@@ -257,14 +257,21 @@ func (s *Shares) HasAt(name chain.Namespace, ahead int, at chain.Time) bool {
 // have waiting at some date. It does not go by the tokens, on which a node that has restarted would differ.
 func (s *Shares) LargestBacklog(name chain.Namespace, at chain.Time) int {
 	g, at := s.genesis, max(at, s.arrears.date)
-	age := min(max(0, at.Sub(g.Time)), s.arrears.longestWait(g, name, at), longestProved) + 2*g.ClockBound.Duration
+	age := min(max(0, at.Sub(g.Time)), s.arrears.longestWait(g, name, at), s.longestProved()) + 2*g.ClockBound.Duration
 	return burstBlocks*g.MaxBlobs + int(age/s.rate(name).Period())
 }
 
+// longestProved returns for how long a backlog a proof has room: the time in which all shares together earn [provedBlobs],
+// and on a fast chain still a few outages. After outages that add up to more, no flood can be proved.
+func (s *Shares) longestProved() time.Duration {
+	reserved := max(s.registry().Reserved(), chain.BlobPerSecond/1000) // The time could otherwise overflow.
+	return max(4*timing.LongestBacklog, provedBlobs*reserved.Period())
+}
+
 // NoteFlood takes the proof that a registered namespace has more waiting than that. For [floodBlocks] it then has only its bucket.
-// The proof is void while the namespace's own backlog may be from outages that add up to more than [longestProved].
+// The proof is void while the namespace's own backlog may be from outages that add up to more than [Shares.longestProved].
 func (s *Shares) NoteFlood(name chain.Namespace) {
-	if a := &s.arrears; a.longestWait(s.genesis, name, a.date) <= longestProved {
+	if a := &s.arrears; a.longestWait(s.genesis, name, a.date) <= s.longestProved() {
 		a.floods[name] = floodBlocks
 	}
 }
