@@ -25,15 +25,22 @@ type SignedPost struct {
 	FirstTry FirstTry
 }
 
-// FirstTry is an author's word of how long a post had waited when it was signed.
+// FirstTry is an author's word of how long, at most, a post had waited at its signed time. That is negative for one that was made later.
 type FirstTry struct {
 	Stated bool
-	Millis uint32 // zero unless it is stated
+	Millis int32 // zero unless it is stated
 }
 
-// TriedAgo returns the statement that a post was first made so long ago.
+// TriedAgo returns the statement that a post was first made so long before its signed time.
 func TriedAgo(waited time.Duration) FirstTry {
-	return FirstTry{true, uint32(min(max(0, waited.Milliseconds()), math.MaxUint32))}
+	return FirstTry{true, int32(min(max(math.MinInt32, waited.Milliseconds()), math.MaxInt32))}
+}
+
+// FirstTry returns the statement for a post that has waited some time, and is dated by a block that its author has known for some time.
+//
+// In an outage that block grows old, and a liar could add its age to the post's. The usual gap between blocks is not taken off: it allows for the validators' clocks.
+func (g *Genesis) FirstTry(waited, blockKnown time.Duration) FirstTry {
+	return TriedAgo(max(0, waited) - max(0, blockKnown-g.LongestGap()))
 }
 
 // SignedAge returns the greatest age that p's signature bears out at a time on the scale of [Header.Elapsed].
@@ -224,7 +231,7 @@ const hasTicket, hasFirstTry = 1, 2
 // Append adds p's encoding to b. The signature covers the fields before the author, and then the first try.
 //
 //	time in milliseconds u64 | length u8 | namespace | count u8 | for each blob: commitment 32, size u32 |
-//	author 32 | signature 64 | flags u8 | with flag 2: milliseconds since the first try u32 | with flag 1, a ticket: length u8, name, signature 64
+//	author 32 | signature 64 | flags u8 | with flag 2: milliseconds from the first try to that time i32 | with flag 1, a ticket: length u8, name, signature 64
 func (p SignedPost) Append(b []byte) []byte {
 	var flags byte
 	if p.Ticket != nil {
@@ -247,7 +254,7 @@ func (f FirstTry) append(b []byte) []byte {
 	if !f.Stated {
 		return b
 	}
-	return binary.BigEndian.AppendUint32(b, f.Millis)
+	return binary.BigEndian.AppendUint32(b, uint32(f.Millis))
 }
 
 func (p SignedPost) appendBlobs(b []byte) []byte {
@@ -269,7 +276,7 @@ func DecodeSignedPost(data []byte) (SignedPost, error) {
 		p.Author, p.Signature = PublicKey(r.hash()), r.signature()
 		flags := r.uint8()
 		if r.require(len(p.Refs) > 0 && flags <= hasTicket|hasFirstTry); flags&hasFirstTry != 0 {
-			p.FirstTry = FirstTry{true, r.uint32()}
+			p.FirstTry = FirstTry{true, int32(r.uint32())}
 		}
 		if flags&hasTicket != 0 {
 			p.Ticket = &Ticket{Name: r.name(), Key: p.Author, Signature: r.signature()}

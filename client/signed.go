@@ -20,7 +20,7 @@ const (
 	HeaderTime      = "Barge-Time"      // the elapsed_ms of a recent block
 	HeaderBlobs     = "Barge-Blobs"     // commitment:size of each blob, in order, with commas between
 	HeaderSignature = "Barge-Signature" // in hex
-	HeaderFirstTry  = "Barge-First-Try" // optional: how many milliseconds before it was signed the post was first made
+	HeaderFirstTry  = "Barge-First-Try" // optional: how many milliseconds before that time the post was first made, at most; it may be negative
 )
 
 // SignatureHeaders returns the headers that carry a signed post. The namespace is in the request's path.
@@ -58,10 +58,11 @@ func ParseSignature(h http.Header, ns chain.Namespace) (p chain.SignedPost, err 
 	}
 	p.Time = time.Duration(millis) * time.Millisecond
 	if text := h.Get(HeaderFirstTry); text != "" {
-		if millis, err = strconv.ParseUint(text, 10, 32); err != nil {
-			return p, fmt.Errorf("%s must be a number of milliseconds", HeaderFirstTry)
+		millis, err := strconv.ParseInt(text, 10, 32)
+		if err != nil {
+			return p, fmt.Errorf("%s must be a number of milliseconds that fits 32 bits with its sign", HeaderFirstTry)
 		}
-		p.FirstTry = chain.FirstTry{Stated: true, Millis: uint32(millis)}
+		p.FirstTry = chain.FirstTry{Stated: true, Millis: int32(millis)}
 	}
 	for blob := range strings.SplitSeq(h.Get(HeaderBlobs), ",") {
 		hash, digits, _ := strings.Cut(strings.TrimSpace(blob), ":")
@@ -80,12 +81,16 @@ func ParseSignature(h http.Header, ns chain.Namespace) (p chain.SignedPost, err 
 type chainTime struct {
 	mu      sync.Mutex
 	elapsed time.Duration
-	learned time.Time
+	// It was first seen at seen, and last found to be the latest at learned.
+	seen, learned time.Time
 }
 
 func (t *chainTime) learn(h *chain.Header) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if h.Elapsed > t.elapsed || t.seen.IsZero() {
+		t.seen = time.Now()
+	}
 	if h.Elapsed >= t.elapsed {
 		t.elapsed, t.learned = h.Elapsed, time.Now()
 	}
@@ -100,10 +105,18 @@ func (t *chainTime) doubt(elapsed time.Duration) {
 	}
 }
 
-func (t *chainTime) read() (elapsed, age time.Duration) {
+// read also returns how long ago the time was first seen.
+func (t *chainTime) read() (elapsed, known time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.elapsed, time.Since(t.learned)
+	return t.elapsed, time.Since(t.seen)
+}
+
+// age returns how long ago the time was last learned.
+func (t *chainTime) age() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Since(t.learned)
 }
 
 // errNotSent marks a failure of an attempt before any of its post was sent.
@@ -119,8 +132,8 @@ func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, b
 		if err := c.checkWriter(ctx, n, ns); err != nil {
 			return nil, fmt.Errorf("%w: %w", errNotSent, err)
 		}
-		elapsed, _ := c.time.read()
-		receipts, err := n.PostSigned(ctx, c.genesis.SignTry(*c.key, nil, refs, elapsed, c.tries.first(refs)), blobs...)
+		elapsed, known := c.time.read()
+		receipts, err := n.PostSigned(ctx, c.genesis.SignTry(*c.key, nil, refs, elapsed, c.tries.first(c.genesis, refs, known)), blobs...)
 		if !isUnreached(err) {
 			taken.Add(1)
 		}
@@ -132,7 +145,7 @@ func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, b
 		}
 		return receipts, err
 	}
-	if _, age := c.time.read(); age < c.genesis.PostLifetime()/4 {
+	if c.time.age() < c.genesis.PostLifetime()/4 {
 		if receipts, err := send(); !isMisdated(err) {
 			return receipts, err
 		}

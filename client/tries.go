@@ -31,8 +31,8 @@ func nameOf(refs []chain.BlobRef) chain.Hash {
 	return chain.Sum(b)
 }
 
-// first returns what the signature of a post is to say of its first try, which may be this one.
-func (t *tries) first(refs []chain.BlobRef) chain.FirstTry {
+// first returns what the signature of a post is to say of its first try, which may be this one. It is dated by a block that has been known for some time.
+func (t *tries) first(g *chain.Genesis, refs []chain.BlobRef, blockKnown time.Duration) chain.FirstTry {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.began == nil || len(t.began) >= mostTries { // It is then as ignorant as a new client.
@@ -46,7 +46,7 @@ func (t *tries) first(refs []chain.BlobRef) chain.FirstTry {
 	if t.began[name] = began; began.IsZero() {
 		return chain.FirstTry{}
 	}
-	return chain.TriedAgo(time.Since(began))
+	return g.FirstTry(time.Since(began), blockKnown)
 }
 
 // saved forgets a post that has its receipts.

@@ -39,7 +39,10 @@ func TestAClientSignsTheFirstTryOnceNoEarlierProcessCanHaveMadeIt(t *testing.T) 
 		got := []string{post("first", false), post("second", false)}
 		time.Sleep(time.Minute)
 		got = append(got, post("third", true), post("third", false), post("fourth", false))
-		if want := []string{"", "", "0", "5000", "0"}; !slices.Equal(got, want) {
+		time.Sleep(2 * time.Second)
+		got = append(got, post("fifth", false))
+		// The second try is 5 s after the first, and the fifth post 2 s after a receipt. Each is dated by the block from then, and 1.25 s are the usual gap.
+		if want := []string{"", "", "0", "1250", "0", "-750"}; !slices.Equal(got, want) {
 			t.Errorf("it has signed %q, want %q", got, want)
 		}
 	})

@@ -37,7 +37,7 @@ var (
 		client.HeaderAuthor:    {Schema: textSchema, Description: "Of a signed post, which needs no token: the writer's Ed25519 public key, in hex"},
 		client.HeaderTime:      {Schema: numberSchema, Description: "Of a signed post: the elapsed_ms of a recent block"},
 		client.HeaderBlobs:     {Schema: textSchema, Description: "Of a signed post: commitment:size of each blob, in order, with commas between"},
-		client.HeaderFirstTry:  {Schema: numberSchema, Description: "Of a signed post, optional: how many milliseconds before it was signed it was first made"},
+		client.HeaderFirstTry:  {Schema: &huma.Schema{Type: huma.TypeInteger, Format: "int32"}, Description: "Of a signed post, optional: how many milliseconds before its time it was first made, at most. It may be negative"},
 		client.HeaderSignature: {Schema: textSchema, Description: "Of a signed post: the signature, in hex"},
 	}
 	wildcard = regexp.MustCompile(`{(\w+)}`)

@@ -82,9 +82,6 @@ func TestACopyCannotMakeAPostYoungerThanItsSignedFirstTry(t *testing.T) {
 
 // All posts have a true, signed first try. The newer ones were signed while no block came, and so are dated by the block before.
 func TestTheOnlyOriginOfAPostThatWasSignedInAnOutageCannotAgeIt(t *testing.T) {
-	if known.Open(t, 47, "claims 1h0m0s") {
-		return
-	}
 	for _, claimed := range []time.Duration{time.Second, time.Hour} {
 		f := newFixture(t, "rollup")
 		before := f.Tip().Elapsed
@@ -93,7 +90,7 @@ func TestTheOnlyOriginOfAPostThatWasSignedInAnOutageCannotAgeIt(t *testing.T) {
 		oldest := f.newPost("rollup", 1)
 		f.add(0, wire.Offered{Signed: net.SignTry(net.Keys[1], nil, oldest, f.Tip().Elapsed, chain.TriedAgo(28*time.Second)), Waited: 28 * time.Second})
 		for range net.MaxBlobs {
-			f.add(2, wire.Offered{Signed: net.SignTry(net.Keys[1], nil, f.newPost("rollup", 1), before, chain.TriedAgo(0)), Waited: claimed})
+			f.add(2, wire.Offered{Signed: net.SignTry(net.Keys[1], nil, f.newPost("rollup", 1), before, net.FirstTry(0, 30*time.Second)), Waited: claimed})
 		}
 		if !includes(picked(f.fetch()), oldest) {
 			t.Errorf("their origin claims %v: posts of a second ago have taken the slot of one of 28 s ago", claimed)
