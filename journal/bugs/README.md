@@ -194,7 +194,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [215](a-keeper-gave-up-before-its-twin.md) | A keeper said 410 while its twin was still searching | fixed |
 | [216](a-rebuilding-node-answered-reads.md) | A node that was rebuilding its index answered some reads with 200 | fixed |
 | [217](a-rebuild-made-up-a-damaged-block.md) | A keeper's rebuild made up a damaged block, which hid a blob that it held | fixed |
-| [218](early-followers-kept-all-later-ones-out.md) | With few validators, the early followers kept all later ones out | open |
+| [218](early-followers-kept-all-later-ones-out.md) | With few validators, the early followers kept all later ones out | fixed |
 | [219](a-validator-fed-by-a-follower-swallowed-posts.md) | A validator that was cut off from the others, but fed by a follower, stayed ready and saved no post | fixed |
 | [220](blocks-above-the-settled-height-came-back.md) | Given-up blocks above the settled height were served, and stopped the chain | fixed |
 | [221](a-validator-signed-on-given-up-blocks.md) | A validator that started with given-up blocks signed on them, and locked itself out | fixed |

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -145,22 +144,23 @@ func TestFollowersCannotLockValidatorsOut(t *testing.T) {
 	v.expect(Connected, late)
 }
 
-// A follower learns of the trees only through a session with one of its contacts.
-func TestEarlyFollowersKeepNoLaterOneOut(t *testing.T) {
+// A follower learns of the trees only through a session, so a full node must show it where to get one.
+func TestAFullNodeNamesAFollowerThatAdmitsTheCaller(t *testing.T) {
 	t.Parallel()
-	if known.Open(t, 218, "the late follower is kept out") {
-		return
-	}
 	v := start(t, validator(0))
+	connect(start(t, validator(1)), v)
 	for i := range maxFollowers {
 		connect(start(t, follower(1+i)), v)
 	}
 	late := start(t, follower(0))
 	late.Dial(v.Self())
-	eventually(t, "the late follower has an answer", func() bool { return v.session(late.key) != nil || late.Refusal() != "" })
-	if v.session(late.key) == nil {
-		t.Errorf("the late follower is kept out: %s", late.Refusal())
+	named := *late.expect(Referred, v).Referral
+	if v.session(named.Key) == nil || testChain.IndexOf(named.Key) >= 0 {
+		t.Fatalf("%s is not one of the validator's followers", named.Name)
 	}
+	late.Dial(named)
+	eventually(t, "the late follower has a session", func() bool { return late.session(named.Key) != nil })
+	v.expectNothing() // Nobody has given way.
 }
 
 func TestIdleSocketsCannotLockValidatorsOut(t *testing.T) {

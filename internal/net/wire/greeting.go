@@ -20,14 +20,20 @@ type Greeting struct {
 	Ticket chain.Signature
 	// Epoch changes when the sender restarts, or loses a session with the receiver.
 	Epoch uint64
-	// Refusal, if set, says why the sender hangs up. The other fields are then unset.
+	// Refusal, if set, says why the sender hangs up. The fields above are then unset.
 	Refusal string
+	// Referral is a follower to call instead, if the sender refuses for lack of room.
+	Referral *Contact
 }
 
 // EncodeGreeting returns g's bytes.
 func EncodeGreeting(g Greeting) []byte {
 	if g.Refusal != "" {
-		return marshal(&pb.Greeting{Refusal: g.Refusal})
+		m := &pb.Greeting{Refusal: g.Refusal}
+		if g.Referral != nil {
+			m.Contact = encodeContact(*g.Referral)
+		}
+		return marshal(m)
 	}
 	return marshal(&pb.Greeting{
 		Protocol: g.Protocol, Genesis: g.Genesis[:], Contact: encodeContact(g.Contact), Ticket: g.Ticket[:], Epoch: g.Epoch,
@@ -40,12 +46,15 @@ func DecodeGreeting(data []byte) (Greeting, error) {
 	if !unmarshal(data, &m) {
 		return Greeting{}, fmt.Errorf("%w greeting", chain.ErrMalformed)
 	}
-	if m.Refusal != "" {
-		return Greeting{Refusal: m.Refusal}, nil
-	}
 	var d decoder
-	g := Greeting{
-		Protocol: m.Protocol, Genesis: d.hash(m.Genesis), Contact: d.contact(m.Contact), Ticket: d.signature(m.Ticket), Epoch: m.Epoch,
+	g := Greeting{Refusal: m.Refusal}
+	switch {
+	case m.Refusal == "":
+		g = Greeting{
+			Protocol: m.Protocol, Genesis: d.hash(m.Genesis), Contact: d.contact(m.Contact), Ticket: d.signature(m.Ticket), Epoch: m.Epoch,
+		}
+	case m.Contact != nil:
+		g.Referral = new(d.contact(m.Contact))
 	}
 	if d.fault != "" {
 		return Greeting{}, fmt.Errorf("%w greeting: bad %s", chain.ErrMalformed, d.fault)

@@ -13,10 +13,10 @@ import (
 // announce each commit, take posts, and are the first asked to feed it.
 const standbys = 3
 
-// compareStandbys puts the better standby first: one that has not lately failed us, then a near one.
+// compareStandbys puts the better standby first: one that has not lately failed us, then a near one, then a contact.
 func compareStandbys(a, b *link, now time.Time) int {
 	left := func(l *link) time.Duration { return max(0, l.failed.Add(timing.StandbyDisfavour).Sub(now)) }
-	return cmp.Or(cmp.Compare(left(a), left(b)), falseFirst(a.far, b.far))
+	return cmp.Or(cmp.Compare(left(a), left(b)), falseFirst(a.far, b.far), falseFirst(a.standsFor != nil, b.standsFor != nil))
 }
 
 func falseFirst(a, b bool) int {
@@ -134,7 +134,7 @@ func (s *linkSet) keepStandbys(now time.Time) {
 			s.dialBetter(now)
 			s.roamed = now
 		}
-	case links[standbys-2].far || links[standbys-1].far && now.Sub(s.doubted) > timing.ShunFor:
+	case links[standbys-2].far || links[standbys-1].far && now.Sub(s.doubted) > timing.ShunFor || links[standbys-1].standsFor != nil:
 		s.dialBetter(now)
 	}
 }
@@ -166,12 +166,14 @@ func (s *linkSet) scout(now time.Time) {
 	s.scouted = now
 }
 
-// spare returns the first in some order of the contacts that are not standbys,
+// spare returns the first in some order of the contacts and stand-ins that are not standbys,
 // or nil. Equals take turns.
 func (s *linkSet) spare(order func(a, b *link) int) (first *link) {
-	for _, l := range s.known {
-		if !l.standby && (first == nil || cmp.Or(order(l, first), l.dialed.Compare(first.dialed)) < 0) {
-			first = l
+	for _, links := range [][]*link{s.known, s.standIns} {
+		for _, l := range links {
+			if !l.standby && (first == nil || cmp.Or(order(l, first), l.dialed.Compare(first.dialed)) < 0) {
+				first = l
+			}
 		}
 	}
 	return first

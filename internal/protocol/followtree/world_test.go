@@ -18,6 +18,7 @@ const (
 	nearby, faraway = 2 * time.Millisecond, 70 * time.Millisecond // one way
 	idleTick        = 250 * time.Millisecond
 	redial          = 700 * time.Millisecond
+	refusedRedial   = 1500 * time.Millisecond
 	sessionTimeout  = 5 * time.Second
 )
 
@@ -35,6 +36,8 @@ type world struct {
 	validators, followers []*node
 	lookup                time.Duration // what a call takes before its handshake
 	dials, misses         int
+	places                int // how many callers a node admits; 0 for any number
+	refusals              int
 }
 
 type node struct {
@@ -45,8 +48,10 @@ type node struct {
 	sessions, wanted  []*node
 	down, withholding bool
 	colluding         bool
-	lookups           map[*node]int     // the latest dial of each
-	mislead           func(asker *node) // answers a request to be fed
+	lookups           map[*node]int       // the latest dial of each
+	callers           []*node             // those of its sessions that the peer has begun
+	refer             func() wire.Contact // if set, it refuses every call, and names this
+	mislead           func(asker *node)   // answers a request to be fed
 }
 
 // newWorld starts every node within a second, with all validators as its contacts.
@@ -220,10 +225,26 @@ func (n *node) call(peer *node) {
 		case n.down || !slices.Contains(n.wanted, peer) || slices.Contains(n.sessions, peer):
 		case peer.down:
 			n.w.after(redial, func() { n.call(peer) })
+		case peer.refer != nil:
+			n.refused(peer, peer.refer())
+		case n.w.places > 0 && len(peer.callers) >= n.w.places:
+			n.refused(peer, peer.callers[n.w.rand.IntN(len(peer.callers))].Contact)
 		default:
-			n.sessions, peer.sessions = append(n.sessions, peer), append(peer.sessions, n)
+			n.sessions, peer.sessions, peer.callers = append(n.sessions, peer), append(peer.sessions, n), append(peer.callers, n)
 			n.connected(peer)
 			peer.connected(n)
+		}
+	})
+}
+
+func (n *node) refused(by *node, named wire.Contact) {
+	n.w.refusals++
+	dial := n.w.dials
+	n.lookups[by] = dial
+	n.handle(func() { n.seeker.Referred(by.Key, named, n.w.clock()) })
+	n.w.after(refusedRedial, func() {
+		if n.lookups[by] == dial {
+			n.call(by)
 		}
 	})
 }
@@ -250,6 +271,7 @@ func (n *node) disconnect(peer *node) {
 	for _, ends := range [][2]*node{{n, peer}, {peer, n}} {
 		n, peer := ends[0], ends[1]
 		n.children.Remove(peer.Key)
+		n.callers = without(n.callers, peer)
 		if n.seeker != nil {
 			n.handle(func() { n.seeker.Disconnected(peer.Key, n.w.clock()) })
 		}
