@@ -9,6 +9,6 @@
 
 **Cause.** The length was checked only in a heartbeat of the node that was already the upstream.
 
-**Fix.** A lineage with no room for our own key counts as none, from whomever it comes, so it is never stored.
+**Fix.** A lineage with no room for our own key counted as none, from whomever it came. Since [bug 268](a-follower-ten-hops-away-takes-no-post.md) a follower shortens its own lineage instead, in the one place that makes it.
 
 **Cost.** None.

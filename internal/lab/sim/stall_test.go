@@ -9,7 +9,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -236,10 +235,13 @@ func TestValidatorsThatAreFedOnlyByAFollowerSayThatTheyCannotCommit(t *testing.T
 
 // Each follower can reach only its two neighbours, and the first one the validators.
 func TestAFollowerAtTheEndOfALongLineTakesPosts(t *testing.T) {
-	if known.Open(t, 268, "hops from a validator") {
-		return
+	for _, hops := range []int{10, 20} {
+		postAtTheEndOfALine(t, hops)
 	}
-	const validators, hops = 4, 10
+}
+
+func postAtTheEndOfALine(t *testing.T, hops int) {
+	const validators = 4
 	s := plain(1, validators, hops)
 	s.interval = 5 * time.Second
 	stage(t, s, func(w *world) {

@@ -25,7 +25,7 @@ const (
 	// rootFanOut is how many a validator does. Shards and votes would queue
 	// behind each further copy of a block on its uplink.
 	rootFanOut = 1
-	// maxLineage is the length of the longest chain of feeding nodes.
+	// maxLineage is how many nodes a lineage names. Of a longer line it names the validator and the last followers.
 	maxLineage = 10
 	// maxSent bounds what is remembered of a height that has very many rounds.
 	maxSent = 8 * chain.MaxBlobsPerBlock
@@ -49,7 +49,7 @@ func (cs *Children) Request(from wire.Contact, height uint64, lineage []chain.Pu
 	if cs.Drop(from.Key); cs.successor != nil && *cs.successor == from.Key {
 		cs.all, cs.successor, cs.since = nil, nil, time.Time{}
 	}
-	if len(cs.all) >= places(lineage) || len(lineage) == 0 || len(lineage) >= maxLineage || slices.Contains(lineage, from.Key) {
+	if len(cs.all) >= places(lineage) || len(lineage) == 0 || slices.Contains(lineage, from.Key) {
 		return cs.refusal()
 	}
 	cs.all = append(cs.all, &child{Contact: from, height: height, sent: map[any]bool{}})

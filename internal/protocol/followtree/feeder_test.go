@@ -204,8 +204,8 @@ func TestOnlyTheLatestWordOfConnectedFollowersCountsAgainstAChild(t *testing.T) 
 	}
 }
 
-func TestNoTreeGrowsBeyondTheLongestLineage(t *testing.T) {
-	for length, accepted := range map[int]bool{maxLineage - 1: true, maxLineage: false} {
+func TestAFedFollowerTakesAChildAtAnyDepth(t *testing.T) {
+	for length, accepted := range map[int]bool{0: false, maxLineage - 1: true, maxLineage: true} {
 		var cs Children
 		if cs.Request(contactOf('a'), 0, make([]chain.PublicKey, length)).Accepted != accepted {
 			t.Errorf("with a lineage of %d, it accepts: %t", length, !accepted)

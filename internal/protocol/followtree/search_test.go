@@ -91,7 +91,7 @@ func TestAShunnedNodeIsForgottenSoonerByAFollowerThatIsFedFromAfar(t *testing.T)
 }
 
 func TestAnAnswerAddsOnlySoManyLeads(t *testing.T) {
-	for _, c := range []struct{ depth, held, want int }{{0, 0, fanOut}, {maxLineage - 1, 0, fanOut}, {maxLineage, 0, 0}, {0, maxLeads - 1, maxLeads}} {
+	for _, c := range []struct{ depth, held, want int }{{0, 0, fanOut}, {maxLineage - 1, 0, fanOut}, {maxLineage, 0, fanOut}, {0, maxLeads - 1, maxLeads}} {
 		s := unfedScript(t, "a")
 		s.step(0)
 		s.asking.depth, s.leads = c.depth, make([]lead, c.held)

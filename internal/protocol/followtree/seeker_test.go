@@ -23,9 +23,9 @@ func TestAFollowerClaimsToBeFedOnlyWhileBlocksComeFromItsUpstream(t *testing.T) 
 	s.wantLineage("")
 }
 
-func TestAnUpstreamIsLeftIfItsLineageIsACycleTooLongOrLongEmpty(t *testing.T) {
+func TestAnUpstreamIsLeftIfItsLineageIsACycleOrLongEmpty(t *testing.T) {
 	longest := strings.Repeat("v", maxLineage-2) + "a"
-	for lineage, want := range map[string]string{"vza": "leave a, ask a", "v" + longest: "leave a, ask a", longest: ""} {
+	for lineage, want := range map[string]string{"vza": "leave a, ask a", "v" + longest: "", longest: ""} {
 		s := fedScript(t, "a", "")
 		s.beat('a', lineage)
 		if got := s.step(0); got != want {
@@ -44,9 +44,20 @@ func TestALineageThatIsTooLongIsNeverPassedOn(t *testing.T) {
 	s := fedScript(t, "a", "")
 	s.beat('a', "vza")
 	s.does(0, "leave a, ask a")
-	s.beat('a', strings.Repeat("v", 15)+"a")
+	s.beat('a', "vbcdefghijklmnoa")
 	s.accept('a')
-	s.wantLineage("")
+	s.wantLineage("vijklmnoaz")
+}
+
+func TestALeadThatIsFurtherThanALineageShowsIsAskedLast(t *testing.T) {
+	s := fedScript(t, "abc", "v")
+	s.beat('b', "vijklmnopb")
+	s.disconnect('a')
+	if did := s.step(0); !strings.HasSuffix(did, "ask c") {
+		t.Fatalf("it did %q", did)
+	}
+	s.refuse('c', "")
+	s.does(0, "ask b")
 }
 
 // starve has the upstream leave two blocks to be fetched.

@@ -68,7 +68,7 @@ func (r *ring) nextBlock() chain.Proof {
 // newRing returns followers that were fed from afar, and have each climbed to the next at the same time.
 // They have then fetched a block before a heartbeat was due, so none has stated its new lineage.
 func newRing(t *testing.T, size int) *ring {
-	g := chaintest.New(4)
+	g := chaintest.New(max(4, size))
 	r := &ring{g: g, nodes: make([]*scene, size), tip: g.Anchor()}
 	for i := range r.nodes {
 		s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
@@ -115,6 +115,22 @@ func newRing(t *testing.T, size int) *ring {
 
 func TestFollowersThatHaveJoinedEachOtherDoNotVouchForEachOther(t *testing.T) {
 	for size := 2; size <= 4; size++ {
+		r := newRing(t, size)
+		for i, s := range r.nodes {
+			s.Disconnected(r.far(i).Key)
+		}
+		r.run(4 * time.Second)
+		for i, s := range r.nodes {
+			if s.Status().CannotCommit == "" {
+				t.Errorf("after 4 s without a validator, follower %d of %d still takes posts", i, size)
+			}
+		}
+	}
+}
+
+// No member of these rings is named by the nearest keys of its upstream's hearsay. Each hop takes 50 ms.
+func TestARingThatIsLongerThanAHearsayDoesNotVouchForItself(t *testing.T) {
+	for _, size := range []int{wire.MaxHearsay + 1, 2 * wire.MaxHearsay} {
 		r := newRing(t, size)
 		for i, s := range r.nodes {
 			s.Disconnected(r.far(i).Key)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ type sources struct {
 	peers    *peers.Table
 	upstream chain.PublicKey
 	behind   []chain.PublicKey // the upstream's [wire.Heartbeat.Hearsay]
+	hops     uint32            // and its [wire.Heartbeat.Hops]
 	left     []leftSource
 
 	believedUntil time.Time // when the last word ends; zero if a source has since said that it is cut off
@@ -77,25 +79,32 @@ func (s *sources) areCutOff() bool {
 	return s.believedUntil.IsZero() && slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return s.has(p) && p.IsCutOff() })
 }
 
-func (s *sources) setUpstream(key chain.PublicKey) { s.upstream, s.behind = key, nil }
+func (s *sources) setUpstream(key chain.PublicKey) { s.upstream, s.behind, s.hops = key, nil, 0 }
 
-// onHeartbeat forgets an upstream, and what it has said, if its word rests on this node's, or on too many to tell.
+// onHeartbeat forgets an upstream, and what it has said, if its word rests on this node's.
 func (s *sources) onHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
 	if p.Key != s.upstream {
 		return
 	}
-	if s.behind = m.Hearsay; slices.Contains(m.Hearsay, s.env.Self.Key) || len(m.Hearsay) == wire.MaxHearsay {
+	if s.behind, s.hops = m.Hearsay, m.Hops; slices.Contains(m.Hearsay, s.env.Self.Key) {
 		s.setUpstream(chain.PublicKey{})
 		s.believedUntil = time.Time{}
 	}
 }
 
-// hearsay returns this node's [wire.Heartbeat.Hearsay].
-func (s *sources) hearsay() []chain.PublicKey {
+// hearsay returns this node's [wire.Heartbeat.Hearsay] and its hops.
+//
+// A full list keeps its last key until the hops have doubled, as in Brent's search for a cycle. A word that goes round a ring
+// counts ever more hops, so that key is soon kept for a whole lap, and its owner finds itself however long the ring is.
+func (s *sources) hearsay() (keys []chain.PublicKey, hops uint32) {
 	if !s.vouches(s.peers.Get(s.upstream)) || slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return p.IsValidator() && s.vouches(p) }) {
-		return nil
+		return nil, 0
 	}
-	return append([]chain.PublicKey{s.upstream}, s.behind...)
+	keys, hops = append([]chain.PublicKey{s.upstream}, s.behind...), s.hops+1
+	if len(keys) > wire.MaxHearsay && bits.OnesCount32(hops) > 1 {
+		keys[wire.MaxHearsay-1] = keys[wire.MaxHearsay]
+	}
+	return keys[:min(len(keys), wire.MaxHearsay)], hops
 }
 
 // listen notes what the sources say. A word counts from its source's last sign of life, however the session then ends or falls silent.
