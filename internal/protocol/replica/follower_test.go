@@ -1,9 +1,17 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // What is staged stays on disk for the whole window, and an upstream can show streams that nobody votes on.
@@ -21,5 +29,41 @@ func TestAFollowerWritesNoBlobBeforeItsBlockIsCommitted(t *testing.T) {
 	}
 	if s.hear(h.Proposer, commitOf(h)); s.Status().Height != 1 {
 		t.Error("it has not kept the blobs for the commit")
+	}
+}
+
+// The two list each other. This one has no more use for the other as a standby, but it is the other's upstream.
+func TestAFollowerDoesNotHangUpOnAFollowerThatItFeeds(t *testing.T) {
+	g, other := chaintest.New(4), wire.Contact{Key: chaintest.Key("f001").Public(), Name: "f001", Region: "far"}
+	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
+		c.Contacts = []wire.Contact{other, {Key: g.Validators[0].Key}, {Key: g.Validators[1].Key}, {Key: g.Validators[2].Key}}
+	})
+	beat := func(validator int) {
+		s.hear(validator, &wire.Heartbeat{Lineage: []chain.PublicKey{g.Validators[validator].Key}})
+	}
+	s.Disconnected(g.Validators[1].Key)
+	s.Disconnected(g.Validators[2].Key)
+	s.wait(0)
+	beat(0)
+	s.hear(0, &wire.FollowReply{Accepted: true})
+	for range 3 {
+		s.wait(time.Second)
+		beat(0)
+	}
+	s.Connected(other)
+	s.Receive(other.Key, &wire.Follow{Feed: true})
+	if !slices.Contains(s.dialed, other) || !take[*wire.FollowReply](s, other.Key)[0].Accepted {
+		t.Fatal("the other is not both a standby and a child")
+	}
+	for _, validator := range []int{1, 2} {
+		s.Connected(wire.Contact{Key: g.Validators[validator].Key})
+		beat(validator)
+	}
+	if s.wait(timing.IdleTick); slices.Contains(s.hungUp, other.Key) {
+		t.Fatal("it has hung up on its child")
+	}
+	s.Receive(other.Key, &wire.Follow{})
+	if s.wait(0); !slices.Contains(s.hungUp, other.Key) {
+		t.Error("it keeps a session that it has no use for")
 	}
 }

@@ -143,3 +143,29 @@ func TestARingThatIsLongerThanAHearsayDoesNotVouchForItself(t *testing.T) {
 		}
 	}
 }
+
+// The upstream's word rested on this follower's for a moment, and it has since found a validator.
+func TestAFollowerThatWasInARingTakesPostsAgain(t *testing.T) {
+	g, upstream := chaintest.New(4), wire.Contact{Key: chaintest.Key("f001").Public(), Name: "f001"}
+	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) { c.Contacts = []wire.Contact{upstream} })
+	beat := func(hearsay ...chain.PublicKey) {
+		for _, m := range take[*wire.Follow](s, upstream.Key) {
+			if m.Feed {
+				s.Receive(upstream.Key, &wire.FollowReply{Accepted: true})
+			}
+		}
+		s.Receive(upstream.Key, &wire.Heartbeat{Lineage: []chain.PublicKey{g.Validators[0].Key, upstream.Key}, Hearsay: hearsay})
+		s.wait(time.Second)
+	}
+	s.wait(0)
+	s.Connected(upstream)
+	beat()
+	beat()
+	beat(s.self)
+	for range 5 {
+		beat()
+	}
+	if status := s.Status(); status.Upstream != upstream.Name || status.CannotCommit != "" {
+		t.Errorf("it is fed by %q, and says: %s", status.Upstream, status.CannotCommit)
+	}
+}

@@ -17,9 +17,11 @@ import (
 //
 // The seeker dials and hangs up through it, so that no source is left before another has answered. On a slow chain
 // the seeker gives up every link whose heartbeats are late, and new sessions are slow too. The old ones still carry keepalives.
+// Nor is a child left: two nodes have one session, and the child needs it whatever the seeker does.
 type sources struct {
 	env      *host.Env
 	peers    *peers.Table
+	feeds    func(chain.PublicKey) bool
 	upstream chain.PublicKey
 	behind   []chain.PublicKey // the upstream's [wire.Heartbeat.Hearsay]
 	hops     uint32            // and its [wire.Heartbeat.Hops]
@@ -29,7 +31,7 @@ type sources struct {
 	sureAt        time.Time // the last sign of life of a connected source that does not waver
 }
 
-// leftSource is one that the seeker has no more use for, and whose session has not ended yet.
+// leftSource is a source or a child that the seeker has no more use for, and whose session has not ended yet.
 type leftSource struct {
 	key    chain.PublicKey
 	hungUp bool
@@ -43,14 +45,14 @@ func (s *sources) Dial(c wire.Contact) {
 }
 
 func (s *sources) Hangup(key chain.PublicKey) {
-	if s.vouches(s.peers.Get(key)) {
+	if s.feeds(key) || s.vouches(s.peers.Get(key)) {
 		s.left = append(s.left, leftSource{key: key})
 	} else {
 		s.env.Host.Hangup(key)
 	}
 }
 
-// release hangs up the sources that were left, once another vouches or they no longer do.
+// release hangs up the sources that were left, once another vouches or they no longer do, and the children once they are none.
 func (s *sources) release() {
 	if len(s.left) == 0 {
 		return
@@ -59,7 +61,7 @@ func (s *sources) release() {
 		return s.vouches(p) && !slices.ContainsFunc(s.left, func(l leftSource) bool { return l.key == p.Key })
 	})
 	for i, l := range s.left {
-		if !l.hungUp && (replaced || !s.vouches(s.peers.Get(l.key))) {
+		if !l.hungUp && !s.feeds(l.key) && (replaced || !s.vouches(s.peers.Get(l.key))) {
 			s.left[i].hungUp = true
 			s.env.Host.Hangup(l.key)
 		}
@@ -81,15 +83,17 @@ func (s *sources) areCutOff() bool {
 
 func (s *sources) setUpstream(key chain.PublicKey) { s.upstream, s.behind, s.hops = key, nil, 0 }
 
-// onHeartbeat forgets an upstream, and what it has said, if its word rests on this node's.
-func (s *sources) onHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
+// onHeartbeat forgets an upstream, and what it has said, if its word rests on this node's, and reports whether it has.
+func (s *sources) onHeartbeat(p *peers.Peer, m *wire.Heartbeat) (inRing bool) {
 	if p.Key != s.upstream {
-		return
+		return false
 	}
-	if s.behind, s.hops = m.Hearsay, m.Hops; slices.Contains(m.Hearsay, s.env.Self.Key) {
-		s.setUpstream(chain.PublicKey{})
-		s.believedUntil = time.Time{}
+	if s.behind, s.hops = m.Hearsay, m.Hops; !slices.Contains(m.Hearsay, s.env.Self.Key) {
+		return false
 	}
+	s.setUpstream(chain.PublicKey{})
+	s.believedUntil = time.Time{}
+	return true
 }
 
 // hearsay returns this node's [wire.Heartbeat.Hearsay] and its hops.
