@@ -37,6 +37,7 @@ A hash in each heartbeat would find two branches at one height, but validators s
 Showing the certificate to one more peer every 2 s uses the mechanism that was there, for 4 KB a second.
 
 A node that finds a fork sends both certificates to its peers and keeps its network open for two seconds, in which it sends them to each peer that connects. Otherwise the first to notice would take the evidence with it.
+It does so again [at each start](bugs/a-node-that-missed-a-fork-ran-on.md), for those that were away.
 
 ## The way back
 

@@ -418,3 +418,30 @@ func jumpBeforeALostBlock(t *testing.T) (n *harness.Network, damaged, lost uint6
 	}
 	return n, damaged, lost
 }
+
+// The second follower is down until all who saw the fork have exited. Then one of those is started again, as its supervisor would do.
+func TestANodeThatMissedAForkIsShownItWhenAStoppedOneIsStartedAgain(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 2))
+	n.ExpectEvidence()
+	restored, _ := restoreAQuorum(t, n)
+	witness, late := n.Followers[0], n.Followers[1]
+	abandoned := n.Status(witness).Height
+	n.Kill(n.Followers...)
+	n.Start(restored...)
+	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > abandoned+2 })
+	n.Must(witness.Start())
+	for _, p := range append(devnet.Fleet{witness}, restored...) {
+		expectExitForAFork(t, p)
+	}
+	// A validator waits to be called by a follower, and a follower must call.
+	for _, c := range []struct{ runsOn, stopped *devnet.Process }{{late, restored[0]}, {n.Validators[3], witness}} {
+		n.Start(c.runsOn)
+		n.Eventually(c.runsOn.Name+" is shown the fork", func() error {
+			n.Must(c.stopped.Start())
+			expectExitForAFork(t, c.stopped)
+			return n.Logged(c.runsOn, "fork: ")
+		})
+		expectExitForAFork(t, c.runsOn)
+	}
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/node"
 )
 
-// exitFork is the exit code of a node that has seen a fork. Starting it again does not help.
+// exitFork is the exit code of a node that has seen a fork. Starting it again only shows its peers the evidence.
 const exitFork = 7
 
 func init() { register(nodeCommand) }

@@ -229,6 +229,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [268](a-follower-ten-hops-away-takes-no-post.md) | A follower ten hops from a validator is never fed, and takes no post | fixed |
 | [290](a-follower-hung-up-on-its-child.md) | A follower hung up on its child | fixed |
 | [291](a-follower-that-was-in-a-ring-took-no-post.md) | A follower that had been in a ring took no post | fixed |
+| [292](a-node-that-missed-a-fork-ran-on.md) | A node that had missed a fork ran on | fixed |
 | [300](a-node-unsure-of-its-branch-called-no-request-malformed.md) | A node that was unsure of its branch called no request malformed | fixed |
 | [310](a-node-of-another-chain-denied-a-blob.md) | A node of another chain helped to deny a saved blob | fixed |
 | [314](a-slow-clock-kept-a-follower-at-a-node-that-dripped.md) | A client's slow clock kept a stream at a node that dripped | fixed |

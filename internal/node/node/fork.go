@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -23,6 +26,9 @@ var ErrFork = errors.New(`this node stays down until its operator has chosen a b
 // forkLinger is how long the sessions outlive a node that has stopped for a fork, so that the evidence reaches its peers.
 // It covers the longest pause of a peer that is dialing, and a handshake across the world.
 const forkLinger = 2 * time.Second
+
+// forkCalls is how many of its contacts a node calls when it is started in vain. All nodes do so every few seconds, so it must be few.
+const forkCalls = 4
 
 // Fork is the content of a file of evidence: two branches that differ at a height.
 type Fork struct {
@@ -106,11 +112,39 @@ func (n *node) spread(evidence *forks.Evidence) {
 	}
 }
 
-// refuseIfForked keeps a node down for as long as it has evidence of a fork that is not settled.
-func refuseIfForked(h *home.Home) error {
+// spreadAgain shows the evidence in a file to whoever calls, and to a few contacts. A peer may have been down or cut off
+// when this node stopped, and would otherwise go on answering from a branch that may be given up.
+func spreadAgain(h *home.Home, path string, log *slog.Logger) (err error) {
+	fork, err := ReadFork(path)
+	if err != nil {
+		return err
+	}
+	known, errKnown := fork.Known.Commit.Verify(h.Genesis)
+	other, errOther := fork.Other.Commit.Verify(h.Genesis)
+	if err := cmp.Or(errKnown, errOther); err != nil {
+		return err
+	}
+	n := &node{home: h, log: log}
+	if err := n.openNetwork(); err != nil {
+		return err
+	}
+	defer closeInto(&err, n.network)
+	contacts := h.Contacts()
+	for _, i := range rand.Perm(len(contacts))[:min(len(contacts), forkCalls)] {
+		n.network.Dial(contacts[i])
+	}
+	n.spread(&forks.Evidence{Known: forks.Branch{Header: known.Header(), Commit: known.Proof()}, Other: forks.Branch{Header: other.Header(), Commit: other.Proof()}})
+	return nil
+}
+
+// refuseIfForked keeps a node down for as long as it has evidence of a fork that is not settled, but first shows that to its peers.
+func refuseIfForked(h *home.Home, log *slog.Logger) error {
 	heights, err := h.Dir.Forks()
 	for _, height := range heights {
 		if !isSettled(h.Dir.Fork(height), chain.Era(h.Config.Fork.SettledThrough)) {
+			if err := spreadAgain(h, h.Dir.Fork(height), log); err != nil {
+				log.Warn("cannot show peers the evidence of a fork", "error", err)
+			}
 			return fmt.Errorf("fork: quorums have committed two blocks at height %d; the evidence is in %s; %w", height, h.Dir.Fork(height), ErrFork)
 		}
 	}

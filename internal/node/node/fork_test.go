@@ -22,7 +22,7 @@ import (
 
 func TestAnOrderSettlesNoForkThatCameAfterIt(t *testing.T) {
 	for eras, refused := range map[[2]chain.Era]bool{{0, 0}: false, {0, 40}: false, {30, 30}: false, {40, 40}: true} {
-		h := &home.Home{Dir: home.Dir(t.TempDir())}
+		h := &home.Home{Genesis: chaintest.New(1).Genesis, Dir: home.Dir(t.TempDir())}
 		h.Config.Fork.SettledThrough = 40
 		fork := Fork{Height: 76}
 		fork.Known.Commit.Height, fork.Known.Commit.Certificate.Era = 76, eras[0]
@@ -31,7 +31,7 @@ func TestAnOrderSettlesNoForkThatCameAfterIt(t *testing.T) {
 		if err = errors.Join(err, os.MkdirAll(h.Dir.Data(), 0o755), os.WriteFile(h.Dir.Fork(76), text, 0o644)); err != nil {
 			t.Fatal(err)
 		}
-		if err := refuseIfForked(h); errors.Is(err, ErrFork) != refused {
+		if err := refuseIfForked(h, slog.New(slog.DiscardHandler)); errors.Is(err, ErrFork) != refused {
 			t.Errorf("with branches of the eras %v: %v", eras, err)
 		}
 	}
