@@ -3,8 +3,8 @@
 - **Bug:** 131
 - **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds`, `TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort`, `TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds`, `TestAWarningOfAnOutageIsPassedDownAtOnce`, `TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds`, `TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds`
-- **Known issue:** If the quorum is lost, and a follower's upstream is another follower whose own sources freeze or are killed, and a second or two later that upstream and the follower's standbys are lost too, its 503 takes up to 5.5 s and not 4. Each further node of the line that is lost in its turn adds up to 1.5 s.
+- **Tests:** `TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds`, `TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort`, `TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds`, `TestAWarningOfAnOutageIsPassedDownAtOnce`, `TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds`, `TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds`, `TestALineThatPausesNodeByNodeSendsNoClientAway`
+- **Known issue:** If the quorum is lost, and a follower's upstream is another follower whose own sources freeze or are killed, and a second or two later that upstream and the follower's standbys are lost too, its 503 takes up to 5.5 s and not 4. Each further node of the line that is lost in its turn adds up to 1.5 s. No fix is possible that sends no client away on an overloaded chain.
 
 **How it showed.** In a scripted test the follower's only source ended 2.4 s into an outage. At 4 s the follower still took posts.
 
@@ -15,6 +15,10 @@ That replaces a shorter word for sessions that end. The tests' source is now a r
 
 **What remains.** A node cannot waver before a keepalive is due, or it would in every slow height. So each node of a line can hide 1.5 s if it freezes just before it would have warned.
 Kills do the same, 5.25 s in a test, since a word outlasts its session by as long as it does a silence.
-Heartbeats that carried the age of the word would end that only if a follower gave up when they are late, which is [bug 50](slow-chain-sent-clients-away.md). That was not built.
+
+**No fix is possible for that.** Take a line of a validator and two followers. In one run the quorum is lost at 0 s, the validator freezes at 1.4 s, and the first follower at 2.8 s.
+In the other nothing is lost: the other validators, then this one, and then the first follower each get no processor for those 1.4 s, and go on. Until it stops, each node is given the same in both runs, and so sends the same, whatever fields a heartbeat has and however often it is sent.
+So at 4 s the last follower has been given the same. The promise asks for 503 in the first run, and forbids it in the second, where the chain is only overloaded: that was [bug 50](slow-chain-sent-clients-away.md).
+`TestALineThatPausesNodeByNodeSendsNoClientAway` is the second run. For kills, put sessions that are reset and made again in place of the pauses. A longer line needs ever shorter pauses, so no other timing helps.
 
 **Cost.** One more field in a heartbeat, in protocol `/barge/3`. A follower says 503 if all its sources waver and are then silent for 1.5 s.

@@ -36,7 +36,7 @@ type Node interface {
 	Reached() uint64
 	// Head returns a validator's head. It is unknown on a follower, and for as long as a validator may have forgotten a precommit.
 	Head() (height uint64, known bool)
-	// Patience returns the node's tip, and how much longer it will let its clients wait for the next block.
+	// Patience returns the node's tip, and how much longer it will let its clients wait for the next block because a round has failed.
 	Patience() (tip uint64, left time.Duration)
 	// Sources returns whom to ask. overdue says that the usual ones have not settled an inquiry in time.
 	Sources(overdue bool) []chain.PublicKey

@@ -178,6 +178,20 @@ func TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds(t *testing.
 	}
 }
 
+// No quorum is lost, but each node of the line gets no processor for 1.4 s in its turn. Until 4 s the last follower
+// is given just what it is in [TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds], so no rule can pass both.
+func TestALineThatPausesNodeByNodeSendsNoClientAway(t *testing.T) {
+	validator, upper, lower := newDeepOutage(t)
+	pause := timing.WaverAfter - 100*time.Millisecond
+	pass(pause, validator, upper, lower)
+	upper.froze, validator.froze = upper.Now(), time.Time{}
+	pass(pause, upper, lower)
+	lower.froze, upper.froze = lower.Now(), time.Time{}
+	if lower.wait(pause); lower.Status().CannotCommit != "" {
+		t.Errorf("no link was silent for more than %v, and the follower says: %s", pause, lower.Status().CannotCommit)
+	}
+}
+
 // newSceneWithLateStandby returns a follower on a chain so slow that it has just given up the only standby that has answered.
 func newSceneWithLateStandby(t *testing.T) (s *scene, source chain.PublicKey) {
 	g := chaintest.New(10)
@@ -251,7 +265,7 @@ func TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait(t *testing.T) {
 	}
 }
 
-// Three liars sign an hour at the follower's tip. One honest validator has restarted, or reached that tip, 19 s after the follower.
+// Three liars sign an hour at the follower's tip. One honest validator has restarted, and so learns of a failed round 19 s after the others.
 func TestLiarsAndOneLateValidatorDelayThe503ToTwentySecondsAtMost(t *testing.T) {
 	if known.Open(t, 130, "the 503 took") {
 		return
@@ -282,8 +296,8 @@ func TestAValidatorSignsHowLongItWillWait(t *testing.T) {
 		s.hear(1, &wire.Inquiry{})
 		return take[*wire.Testimony](s, s.g.Validators[1].Key)[0].Heads[0].Patience
 	}
-	if s.wait(5 * time.Second); patience() != 15*time.Second {
-		t.Error("5 s into a height it does not have 15 s left")
+	if s.wait(5 * time.Second); patience() != 0 {
+		t.Error("it signs patience that only its own start has given it")
 	}
 	s.everybody(0, chain.Precommit)
 	if s.wait(2 * time.Second); s.Status().Round != 1 || patience() < 18*time.Second {

@@ -15,7 +15,7 @@ type stallWatch struct {
 	reason    string // why it cannot, or ""
 
 	round     chain.Position // the height and round that a validator last saw
-	excusedAt time.Time      // when a round last failed that may have been a liar's
+	excusedAt time.Time      // when a round of that height last failed that may have been a liar's
 	linkedAt  time.Time      // when it last heard a third of the power
 }
 
@@ -71,19 +71,20 @@ func (w *stallWatch) givesUpAt() time.Time {
 	return later(began.Add(timing.LongestHeight(r.env.Genesis.BlockInterval.Duration)), r.inquirer.PatientUntil())
 }
 
-// patience returns how much longer this node will let its clients wait.
+// patience returns how much longer this validator will let its clients wait because a round has failed.
+// What its own late start or commit adds is left out: a follower has its own count of that, and liars could make it wait twice.
 func (w *stallWatch) patience() time.Duration {
-	if w.reason != "" {
+	if w.reason != "" || w.round.Height != w.r.heights.Current().Number() {
 		return 0
 	}
-	return max(0, w.givesUpAt().Sub(w.r.env.Now()))
+	return max(0, w.excusedAt.Add(timing.LongestHeight(w.r.env.Genesis.BlockInterval.Duration)).Sub(w.r.env.Now()))
 }
 
 // watchRounds excuses the time of a validator's failed rounds for as long as all their proposers together can be liars, since any number of those may come in a row.
 func (w *stallWatch) watchRounds() {
 	h, g := w.r.heights.Current(), w.r.env.Genesis
 	if h.Number() != w.round.Height {
-		w.round = chain.Position{Height: h.Number()}
+		w.round, w.excusedAt = chain.Position{Height: h.Number()}, time.Time{}
 	}
 	if h.Round() <= w.round.Round {
 		return
