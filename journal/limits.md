@@ -31,6 +31,7 @@ T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. S7 is broken b
 |---|---|---|
 | A backlog lost its share to a false mark, a spread flood or a short retention | N1, N10 | 44, 45, 129, 140 |
 | The prompt 503 came late or wrongly, and a failed node cost over 3 s | N10 | 49, 51, 52, 70, 87, 103. And 50 and 132. But see 130 and 131 |
+| A node that had missed the 2 s in which a fork was shown ran on | N14 | 292 |
 | Posts waited 65 to 75 s after an outage of a minute | T3 | 48 and 51 may be the causes. Those runs were not repeated |
 | A validator that knew of its lost disk counted as faulty | N3 | 1 |
 | A wrong 404 with a slow clock | N7 | 7, 8 |
