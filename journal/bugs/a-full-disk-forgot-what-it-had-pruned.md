@@ -1,10 +1,9 @@
 # A full disk forgot what it had pruned
 
 - **Bug:** 158
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow`, `TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes`, `TestAFullDiskThatCopiesOnWriteGivesUpItsSpareFileToRecordTheCut`, `TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut`
-- **Known issue:** If a full file system that copies on write is pruned to a shorter window and has no room even once the store has deleted its spare file, the node crashes amid that, and it is then given its longer window again, it says 503 and not 410 for the blobs that it has deleted, unless a peer still has them.
+- **Tests:** `TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow`, `TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes`, `TestAFullDiskThatCopiesOnWriteGivesUpItsSpareFileToRecordTheCut`, `TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut`, `TestATallyExpiresAllThatWasDeletedAndNothingElse`, `TestFilesOfTheTallyThatAreLostExpireNothing`
 
 **How it showed.** [storage.md](../../docs/storage.md#retention) admitted it. In the test the store called such a blob damaged.
 
@@ -13,9 +12,13 @@
 **Fix.** The label has a place for a *cut*: a tip and a shorter window. It is overwritten in place, and synced, before the first segment goes. A store at that tip applies that window too, whatever its options say.
 The cut is cleared once the index has recorded the new bounds. It names the tip by its hash, so a label from elsewhere deletes nothing.
 
-A file system that copies on write may refuse even that write. So a store with a longer window keeps a `spare` file of 1 MiB, deletes that, and writes the cut again. This was tested on a model of such a disk, and on no real one.
+A file system that copies on write may refuse even that write. So a store with a longer window keeps a `spare` file of 1 MiB, deletes that, and writes the cut again.
 
-**What is left.** If the disk still refuses, because another program has taken the room or a snapshot holds it, the cut follows the deletion. A crash between the two then gives 503 for 410, and never wrong bytes.
-To delete nothing then would keep the node from ever starting. To take missing segments for a cut would let one lost file expire all before it.
+If the disk still refuses, because another program has taken the room, the cut is recorded by deletions alone. The *tally* is 128 empty files, one for each bit of the window and of the start of the tip's hash.
+The hash is set last and cleared first, so neither a crash nor a lost file makes a cut that was not meant. To take missing segments for a cut would have let one lost file expire all before it.
+All this was tested on a model of such a disk, and on no real one.
 
-**Cost.** The label grows by 40 bytes, in store format 5, and a keeper or archive takes 1 MiB more. A `barge prune` that fails after it has written the cut still takes effect at the next start.
+The tally holds one cut, and is made again by each start that has room. If that disk is pruned to a second, different window before any start has succeeded, or had no room for the tally, the cut still follows the deletion.
+To delete nothing then would keep the node from ever starting.
+
+**Cost.** The label grows by 40 bytes, in store format 5, and a keeper or archive takes 1 MiB and 128 empty files more. A store without a tally gets one at its next start, so the format stays. A `barge prune` that fails after it has written the cut still takes effect at the next start.

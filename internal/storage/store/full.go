@@ -73,7 +73,7 @@ func (s *Store) pruneAtStart() error {
 // for writing. It reports whether there were any. It goes by the index if that is
 // whole, and otherwise by the catalog.
 //
-// Only here and in a rebuild are blobs removed before the index says so, and the label says it meanwhile: see [cut].
+// Only here and in a rebuild are blobs removed before the index says so, and the label or the tally says it meanwhile: see [cut].
 func makeRoom(fs vfs.FS, dir string, g *chain.Genesis, options Options) (freed bool, err error) {
 	freed, err = newStore(fs, dir, g, options).pruneByIndex(fs, dir)
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrRebuilding) {
@@ -136,7 +136,9 @@ func (s *Store) unlinkExpired(bounds Bounds, first layout) (freed bool, err erro
 	}
 	if errors.Is(refusal, diskerr.ErrFull) { // The node could never start if that kept it from making room.
 		defer func() { err = errors.Join(err, s.noteCut(bounds.Tip.Hash)) }()
-	} else if refusal != nil {
+		refusal = s.markTally(s.cut)
+	}
+	if refusal != nil {
 		return false, refusal
 	}
 	if freed, err = s.segments.removeShelves(bounds.Kept); err != nil {

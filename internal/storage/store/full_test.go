@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
@@ -158,9 +157,6 @@ func TestAFullDiskThatCopiesOnWriteGivesUpItsSpareFileToRecordTheCut(t *testing.
 
 // The disk refuses the cut even without the spare file, and the power fails after the first segment has gone.
 func TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut(t *testing.T) {
-	if known.Open(t, 158, "deleted as expired gives") {
-		return
-	}
 	c, fs, keep := newHistory(1), vfs.NewCrashableMem(), Options{Keep: time.Hour, SegmentBytes: 1}
 	s := c.open(t, fs, keep)
 	for range 100 {

@@ -42,6 +42,9 @@ type cut struct {
 	Window time.Duration
 }
 
+// isAt goes by as much of the hash as the tally has.
+func (c cut) isAt(tip chain.Hash) bool { return c.Window > 0 && [8]byte(c.Tip[:]) == [8]byte(tip[:]) }
+
 func (s *Store) ownLabel() label {
 	if s.options.Archive {
 		return label{Genesis: s.genesis.Hash(), Window: forGood}
