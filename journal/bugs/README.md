@@ -125,7 +125,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [118](part-headers-took-600-mb.md) | The headers of a batch's parts took a node to 620 MB | fixed |
 | [119](cut-off-node-showed-a-replaced-registry.md) | A node that had just been cut off showed a replaced registry as the one in force | fixed |
 | [120](a-keeper-jumped-over-what-its-twin-was-sending.md) | A keeper gave up its whole window while its twin was sending it blocks | fixed |
-| [121](a-keeper-took-the-window-of-a-stale-contact.md) | A keeper with a new disk took the window of a contact that was behind, and stood still | partly fixed |
+| [121](a-keeper-took-the-window-of-a-stale-contact.md) | A keeper with a new disk took the window of a contact that was behind, and stood still | fixed |
 | [122](a-keeper-did-not-wait-for-a-twin-that-was-a-validator.md) | A keeper with a new disk did not wait for a twin that was a validator | fixed |
 | [123](nothing-checked-the-files-of-headers.md) | Nothing checked the files of headers or the label | fixed |
 | [124](a-rewind-that-went-too-far-ended-an-archive.md) | A rewind that went too far ended an archive | fixed |

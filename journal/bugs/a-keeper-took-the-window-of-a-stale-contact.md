@@ -1,10 +1,9 @@
 # A keeper with a new disk took the window of a contact that was behind, and stood still
 
 - **Bug:** 121
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester who attacked the fixes of the store
-- **Tests:** `TestAKeeperIsNotStoppedByAContactThatIsMoreThanAWindowBehind`, `TestAKeeperIsNotStoppedByAStaleContactThatStillHasTheFirstBlock`, `TestAKeeperIsNotStoppedByAStaleContactThatItHeardFirst`, `TestANewArchiveIsNotStoppedByAStalePeerThatStillHasTheFirstBlock`, `TestNoContactMakesAnArchiveJumpWhileItsTwinMayHaveTheBlock`, `TestAnArchiveAsksEveryValidatorBeforeItJumps`, `TestAnArchiveWhoseNextBlockIsNowhereCatchesUp`, `TestAValidatorThatWaitsForAnExpiredBlockServesThoseThatItHas`, `TestATwinsWordThatItLacksABlockEndsWithItsSession`, `TestAnArchiveCatchesUpWhileItsTwinIsDown`
-- **Known issue:** An archive whose next block has expired does not catch up while a follower or twin among its contacts is down, nor on an empty disk if no contact is an archive. The runbook's "An archive that stands still" gets it going.
+- **Tests:** `TestAKeeperIsNotStoppedByAContactThatIsMoreThanAWindowBehind`, `TestAKeeperIsNotStoppedByAStaleContactThatStillHasTheFirstBlock`, `TestAKeeperIsNotStoppedByAStaleContactThatItHeardFirst`, `TestANewArchiveIsNotStoppedByAStalePeerThatStillHasTheFirstBlock`, `TestNoContactMakesAnArchiveJumpWhileItsTwinMayHaveTheBlock`, `TestAnArchiveAsksEveryValidatorBeforeItJumps`, `TestAnArchiveWhoseNextBlockIsNowhereCatchesUp`, `TestAValidatorThatWaitsForAnExpiredBlockServesThoseThatItHas`, `TestATwinsWordThatItLacksABlockEndsWithItsSession`, `TestAnArchiveCatchesUpWhileItsTwinIsDown`, `TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock`, `TestANewArchiveCatchesUpThoughNoContactIsAnArchive`, `TestATourOnWhichAnArchiveIsCutOffDoesNotMakeItJump`
 
 **How it showed.** A keeper fed a plain follower, which stood still while the keeper's disk was replaced. The keeper jumped to that follower's old edge, and both stayed at its old tip.
 
@@ -17,9 +16,14 @@ At first a contact that should have kept the block also had to have gone on with
 That condition now holds only for an empty archive. The last was a validator, and also refused its old blocks to followers for as long as it was far behind; it no longer does while it stands still.
 And a twin's word that it lacks the block now ends 5 s after its session.
 
+An archive still waited without end while a follower or twin was down, and an empty one if no contact was an archive. That lost blobs: those that it could still have had went on expiring, and its twin was not there to keep them.
+Now either wait ends after four minutes, which is enough for a restart. It then catches up, votes and answers. It says 503 for the gap while that contact may have it, and fetches it when the contact returns.
+Time in which it has no peer does not count, nor as a tour: a validator's word that it lacks the block used to let an archive that was then cut off decide to jump.
+
 **Cost.** That of [bug 63](a-keeper-fetched-only-the-chains-window.md). And promise 3 said that an archive that holds a block never jumps, which cannot be kept together with the promise that every node catches up: its range may have no hole, and the block may be nowhere.
 So an archive's `earliest_height` can now move. A faulty contact can bring that about, but only while the archive is more than a window behind and no follower, twin or validator that answers has its next block. Mark a validator that is an archive with `twin = true`, and it is waited for.
 An archive that was away for longer than the window now jumps while an unmarked validator that has its blocks is down. It fetches them later, but its `earliest_height` does not return.
 Once its search has ended, its default list and its events begin after its newest gap, as a keeper's do, although it serves the blobs below that.
 
-An archive still waits while a follower or twin is down, and an empty one if no contact is an archive. To jump then would end the promise that it skips no block which a contact has, for a contact that is only restarting. The two promises cannot both hold.
+The limit of four minutes changes promise 3 again: it said that an archive jumps only if all followers and twins lack its next block. That cannot hold together with the promise that every node catches up, while one of them is down.
+What is given up is only that `earliest_height` stays where it was. The same now happens to a new archive whose contacts name no archive by mistake, and that one says 410 for the older blobs until such a contact is added.

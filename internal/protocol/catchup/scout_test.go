@@ -10,7 +10,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -659,13 +658,55 @@ func TestATwinThatKeepsHangingUpDoesNotKeepAnArchiveWaiting(t *testing.T) {
 }
 
 func TestAnArchiveCatchesUpWhileItsTwinIsDown(t *testing.T) {
-	if known.Open(t, 121, "at 30 of") {
-		return
-	}
 	contacts := honest(3)
 	w := newWorld(t, old(), contacts...)
 	w.Syncer.rebase.archive = true
 	w.list(append(contacts, &server{name: "twin"})...)
 	w.startAt(30)
 	w.reach(oldTip, 5*time.Minute)
+}
+
+func TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock(t *testing.T) {
+	twin, contacts := &server{name: "twin", archive: true}, honest(3)
+	w := newWorld(t, old(), contacts...)
+	w.Syncer.rebase.archive = true
+	w.list(append(contacts, twin)...)
+	w.startAt(30)
+	w.run(timing.ArchivePatience - time.Second)
+	w.wantRebases()
+	w.reach(oldTip, time.Minute)
+	w.run(time.Minute)
+	w.wantSearch(oldEdge-31, "contact twin")
+	w.connect(twin)
+	w.gets(1, oldTip, time.Minute)
+}
+
+func TestANewArchiveCatchesUpThoughNoContactIsAnArchive(t *testing.T) {
+	contacts := honest(2)
+	w := newWorld(t, old(), contacts...)
+	w.Syncer.rebase.archive = true
+	w.list(contacts...)
+	w.reach(oldTip, timing.ArchivePatience+time.Minute)
+}
+
+// One validator has said that it lacks the block. The other has it, and is reached only after the cut.
+func TestATourOnWhichAnArchiveIsCutOffDoesNotMakeItJump(t *testing.T) {
+	w := newWorld(t, old())
+	w.Syncer.rebase.archive = true
+	plain, holder := honest(1)[0], &server{name: "holder", archive: true, cost: 9}
+	scout := w.list()
+	for _, s := range []*server{plain, holder} {
+		c := &contact{Contact: wire.Contact{Key: s.key()}}
+		scout.contacts, scout.validators = append(scout.contacts, c), append(scout.validators, c)
+	}
+	w.startAt(30)
+	w.connect(plain)
+	w.run(time.Second)
+	w.RemovePeer(plain.key())
+	w.run(time.Minute)
+	w.connect(plain)
+	w.run(timing.Visit)
+	w.connect(holder)
+	w.gets(1, oldTip, time.Minute)
+	w.wantRebases()
 }
