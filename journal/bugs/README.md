@@ -143,7 +143,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [141](a-recovery-on-the-abandoned-branch-prevented-the-next.md) | A validator that was recovered on the abandoned branch could never vote on the shorter one | fixed |
 | [142](a-vote-of-the-abandoned-branch-looked-like-a-lost-disk.md) | Below a settled height, a liar makes a sound validator believe that it has lost its disk | fixed |
 | [143](greedy-followers-kept-an-honest-one-behind.md) | Greedy followers kept an honest follower behind | fixed |
-| [144](a-peer-that-was-just-prompt-held-sync-back.md) | A peer that was only just prompt held sync back | partly fixed |
+| [144](a-peer-that-was-just-prompt-held-sync-back.md) | A peer that was only just prompt held sync back | fixed |
 | [147](the-oldest-posts-were-turned-away-after-an-outage.md) | The oldest posts were turned away after an outage | fixed |
 | [148](a-peer-that-was-hung-up-passed-for-just-heard.md) | A peer that had been hung up passed for one that was just heard | fixed |
 | [149](a-power-cut-in-a-recovery-lost-the-lock.md) | A power cut in a recovery lost the lock, and the chain forked | fixed |

@@ -34,12 +34,14 @@ type Chooser struct {
 
 	pace   stint
 	crawls bool
+	race   race
 }
 
 // deeds is what a [Chooser] has seen of a peer.
 type deeds struct {
-	proven   bool      // It has delivered while this node was wary, and has not failed since.
-	failedAt time.Time // when it last let this node down, with or without a strike
+	proven   bool          // It has delivered while this node was wary, and has not failed since.
+	failedAt time.Time     // when it last let this node down, with or without a strike
+	took     time.Duration // its last full reply; zero if it has sent none, or has failed since
 }
 
 func (c *Chooser) isWary() bool { return c.syncer.clock.now.Before(c.waryUntil) }
@@ -52,7 +54,7 @@ func (c *Chooser) letDown(p *peer, asked time.Time) {
 	owed := max(c.waryUntil.Sub(now), -lossWeight*timing.SyncTimeout) + lossWeight*lost
 	c.waryUntil, c.chargedUntil = now.Add(min(owed, timing.LongestBench)), now
 	c.followersTurn = p.isValidator
-	p.proven, p.failedAt = false, now
+	p.deeds = deeds{failedAt: now}
 }
 
 // giveUp holds a request that was not answered in time against its peer.
@@ -64,6 +66,9 @@ func (c *Chooser) giveUp(r *request) {
 
 // judge notes how a reply to a request for a run of heights has served this node.
 func (c *Chooser) judge(r *request, reply Checked) {
+	if !r.shared && !r.purpose.isAside() {
+		c.time(r, reply)
+	}
 	switch short := reply.count() < r.wanted && reply.bytes < replyBytes; {
 	case r.shared || r.purpose.isAside() || r.overdue:
 	case short || r.slow || r.lagging || reply.pruned:
@@ -75,6 +80,10 @@ func (c *Chooser) judge(r *request, reply Checked) {
 
 // choose returns the peer to ask for a run of blocks or headers that has a height, or nil to wait.
 func (c *Chooser) choose(height uint64, candidate func(*peer) bool) *peer {
+	candidate, trial := c.quickest(height, candidate)
+	if trial != nil {
+		return trial
+	}
 	if c.isWary() {
 		return c.byDeeds(height, candidate)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -46,8 +45,12 @@ func TestAPeerThatIsOnlyJustPromptCostsANodeOnlySeconds(t *testing.T) {
 }
 
 func TestTwoPeersThatAreOnlyJustPromptCostANodeOnlySeconds(t *testing.T) {
-	if known.Open(t, 144, "the node is still behind") {
-		return
-	}
 	withLaggards(t, 2, 8, 400).expectToCatchUp(t, 20)
+}
+
+// They are enough to fill the window, so no honest peer is asked unless the node looks for one.
+func TestManyPeersThatAreOnlyJustPromptCostANodeOnlySeconds(t *testing.T) {
+	w := withLaggards(t, 40, 8, 400)
+	w.connect(&server{id: w.history.Validators[0].Key, cost: 9, tip: 400, delay: 50 * time.Millisecond})
+	w.expectToCatchUp(t, 20)
 }
