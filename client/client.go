@@ -15,6 +15,7 @@
 // [ErrExpired] also waits for each node that may be an archive, as any may that does not answer at all.
 // The latest block, the registry and a receipt from before the retry window are as new as the newest among more than half of the nodes.
 // What is recent is judged by the dates of certified blocks, and not by this machine's clock alone.
+// Once the operator has given blocks up, one from before that is believed only if more than half of the nodes have it.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
 package client
@@ -45,7 +46,10 @@ type Config struct {
 	Archives []string
 	// AwaitsArchive, if not nil, is called once in a request that would end with [ErrExpired] but for a node that may be an archive.
 	AwaitsArchive func(url string)
-	Token         string // for posting, if the nodes ask for one
+	// Era, if the operator has ever given blocks up, is the number of the last such order: fork.settled_through.
+	// A client learns it from any node that has the order, so it matters while none of those answers.
+	Era   chain.Era
+	Token string // for posting, if the nodes ask for one
 	// Key, if not nil, signs posts as a writer of their namespace. Any node then takes them, with no token.
 	Key  *chain.PrivateKey
 	HTTP *http.Client // nil means http.DefaultClient
@@ -92,7 +96,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	c.watch.crawlers = make([]int, len(c.nodes))
-	c.calendar.keeper, c.calendar.isSet = make(chan struct{}, 1), make(chan struct{})
+	c.calendar.told, c.calendar.keeper, c.calendar.renewed = cfg.Era, make(chan struct{}, 1), make(chan struct{})
 	return c, nil
 }
 
@@ -172,10 +176,10 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 				return nil, errors.New("the receipt is for another post")
 			}
 		}
-		if err := c.confirm(ctx, n, receipts...); err != nil {
+		if err := c.awaitCalendar(ctx, began); err != nil {
 			return nil, err
 		}
-		if err := c.awaitCalendar(ctx, began); err != nil {
+		if err := c.confirm(ctx, n, receipts...); err != nil {
 			return nil, err
 		}
 		for _, r := range receipts {
@@ -255,7 +259,7 @@ func (c *Client) confirm(ctx context.Context, n Node, receipts ...chain.Receipt)
 				return fmt.Errorf("cannot confirm the receipt: %v", err)
 			}
 			header = block.Header()
-			c.time.learn(header)
+			c.time.learn(block)
 		}
 		if r.Index < 0 || r.Index >= len(header.Blobs) || c.genesis.Receipt(header, r.Index) != r {
 			return fmt.Errorf("block %d does not bear out the receipt", r.Height)
@@ -330,7 +334,7 @@ func (c *Client) latestFrom(ctx context.Context, n Node) (chain.Certified, error
 	}
 	certified, err := c.verify(block, block.Height)
 	if err == nil {
-		c.time.learn(certified.Header())
+		c.time.learn(certified)
 	}
 	return certified, err
 }

@@ -8,19 +8,26 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// resetEvery is how often a client in use sets its [calendar] anew, since no clock keeps the chain's pace for ever.
-const resetEvery = time.Minute
+const (
+	// resetEvery is how often a client in use sets its [calendar] anew. No clock keeps the chain's pace for ever, and a new era may begin.
+	resetEvery = 5 * time.Second
+	// goodFor is how long after that no call waits for the next time. An operator needs longer to give blocks up, since every node must restart.
+	goodFor = 2 * resetEvery
+)
 
-// calendar says how late it is on the chain, at least. It carries the date of a certified block forward on the monotonic clock.
+// calendar says how late it is on the chain, at least, and in which era. It carries the date of a certified block forward on the monotonic clock.
 // This machine's date alone will not do: if that is behind, a liar can replay the chain of that time.
 type calendar struct {
+	told   chain.Era     // [Config.Era]
 	keeper chan struct{} // is full while a call runs [Client.keepCalendar] for all
-	isSet  chan struct{} // is closed once more than half of the nodes have shown their latest block
 
 	mu      sync.Mutex
-	highest *chain.Header
+	highest chain.Certified // of the latest era
+	eraFrom uint64          // the lowest height that has been seen in that era
 	mark    dated
-	setAt   time.Time
+	setAt   time.Time     // when more than half of the nodes last showed their latest block
+	goodAt  time.Time     // the same, or when they last had their time to and did not
+	renewed chan struct{} // is closed and replaced when goodAt moves
 }
 
 // dated is the chain's date at a moment.
@@ -35,7 +42,7 @@ func (d dated) carriedTo(t time.Time) chain.Time { return d.date.Add(t.Sub(d.mom
 func (c *calendar) at(t time.Time) chain.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.highest == nil {
+	if c.highest.IsZero() {
 		return chain.TimeOf(t)
 	}
 	return max(chain.TimeOf(t), c.mark.carriedTo(t))
@@ -45,17 +52,23 @@ func (c *calendar) at(t time.Time) chain.Time {
 func (c *calendar) age(h *chain.Header) time.Duration { return c.at(time.Now()).Sub(h.Time) }
 
 // learn takes a certified block from any node. That may be old, so it puts the date back only if it proves that the chain's was set back.
-func (c *calendar) learn(h *chain.Header) {
+func (c *calendar) learn(b chain.Certified) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.highest != nil && h.Height <= c.highest.Height {
+	h, now := b.Header(), time.Now()
+	if c.highest.IsZero() {
+		c.highest, c.eraFrom, c.mark = b, h.Height, dated{h.Time, now}
+	}
+	if eraOf(b) > eraOf(c.highest) || eraOf(b) == eraOf(c.highest) && h.Height < c.eraFrom {
+		c.eraFrom = h.Height
+	}
+	if compareBlocks(b, c.highest) <= 0 {
 		return
 	}
-	now := time.Now()
-	if c.highest == nil || h.Time > c.mark.carriedTo(now) || h.Time.Sub(c.highest.Time) < h.Elapsed-c.highest.Elapsed {
+	if before := c.highest.Header(); h.Time > c.mark.carriedTo(now) || h.Time.Sub(before.Time) < h.Elapsed-before.Elapsed {
 		c.mark = dated{h.Time, now}
 	}
-	c.highest = h
+	c.highest = b
 }
 
 // set notes that more than half of the nodes have shown their latest block since a time. One of
@@ -63,13 +76,34 @@ func (c *calendar) learn(h *chain.Header) {
 func (c *calendar) set(since time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.mark.carriedTo(since) > c.highest.Time {
-		c.mark = dated{c.highest.Time, since}
-	}
-	if c.setAt.IsZero() {
-		close(c.isSet)
+	if date := c.highest.Header().Time; c.mark.carriedTo(since) > date {
+		c.mark = dated{date, since}
 	}
 	c.setAt = time.Now()
+	c.renew()
+}
+
+// renew needs the mutex.
+func (c *calendar) renew() {
+	close(c.renewed)
+	c.goodAt, c.renewed = time.Now(), make(chan struct{})
+}
+
+// giveUpWaiting lets calls go by the calendar as it is for a while, or each would wait for nodes that are down.
+func (c *calendar) giveUpWaiting() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.renew()
+}
+
+// renewal returns nil if the calendar is good, and otherwise what is closed once it is.
+func (c *calendar) renewal() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.goodAt) < goodFor {
+		return nil
+	}
+	return c.renewed
 }
 
 func (c *calendar) untilReset() time.Duration {
@@ -93,7 +127,7 @@ func (c *Client) keepCalendar(ctx context.Context) {
 		if wait := c.calendar.untilReset(); wait > 0 {
 			sleep(ctx, wait)
 		} else if c.setCalendar(ctx) != nil {
-			sleep(ctx, maxPause)
+			sleep(ctx, lookAfter)
 		}
 	}
 }
@@ -108,7 +142,7 @@ func (c *Client) setCalendar(ctx context.Context) error {
 		return block, err
 	}
 	began := time.Now()
-	_, err := survey[chain.Certified]{try: try, height: heightOf}.run(ctx, c)
+	_, err := survey[chain.Certified]{try: try, compare: compareBlocks}.run(ctx, c)
 	if err == nil {
 		c.calendar.set(began)
 	}
@@ -122,19 +156,28 @@ func (c *Client) othersGet() time.Duration {
 }
 
 // isRecent reports whether a receipt could answer a post that began at a time. A node could pass off that of an earlier post,
-// with little or none of its window left. The receipt must have been confirmed, and the call must run [Client.keepCalendar].
+// with little or none of its window left. The receipt must have been confirmed.
 func (c *Client) isRecent(r chain.Receipt, began time.Time) bool {
 	return r.ExpiresAt >= c.calendar.at(began).Add(max(c.genesis.Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
 }
 
-// awaitCalendar returns once the calendar has been set, or the other nodes have had their time since a call began.
-func (c *Client) awaitCalendar(ctx context.Context, began time.Time) error {
-	patience, cancel := context.WithDeadline(ctx, began.Add(c.othersGet()))
+// awaitCalendar returns once the calendar has lately been set, or the other nodes have had their time.
+// That counts from now, or from when the caller began to run [Client.keepCalendar].
+func (c *Client) awaitCalendar(ctx context.Context, asked time.Time) error {
+	renewed := c.calendar.renewal()
+	if renewed == nil || len(c.nodes) == 1 {
+		return nil
+	}
+	patience, cancel := context.WithDeadline(ctx, asked.Add(c.othersGet()))
 	defer cancel()
+	go c.keepCalendar(patience)
 	select {
-	case <-c.calendar.isSet:
+	case <-renewed:
 		return nil
 	case <-patience.Done():
+		if ctx.Err() == nil {
+			c.calendar.giveUpWaiting()
+		}
 		return ctx.Err()
 	}
 }

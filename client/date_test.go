@@ -153,7 +153,7 @@ func TestManyPostsAskEachNodeForTheDateOnce(t *testing.T) {
 			return n.HTTP.Transport.RoundTrip(r)
 		})
 		time.Sleep(time.Second)
-		if c.postMany(ctx, 60); asked.Load() > 1 {
+		if c.postMany(ctx, 24); asked.Load() > 1 {
 			t.Errorf("a node was asked %d times", asked.Load())
 		}
 	})

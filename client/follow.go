@@ -11,28 +11,24 @@ import (
 
 // Blocks yields every header from a height on, or if from is zero from the
 // latest, in order and with no gap, whichever nodes fail or lie. It ends with
-// an error when ctx does, or when the next block has expired.
+// an error when ctx does, when the next block has expired, or with [ErrGivenUp].
 func (c *Client) Blocks(ctx context.Context, from uint64) iter.Seq2[chain.Certified, error] {
 	return func(yield func(chain.Certified, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go c.keepCalendar(ctx)
-		for next, node := from, int32(0); ; {
-			// Asking for one block finds a node that has it. That node's stream gives the rest.
-			block, err := c.blockOrLatest(ctx, next)
-			// If the chain had merely paused, the block is fresh. If not, the last stream held it back.
-			if err == nil && next != from && c.calendar.age(block.Header()) > c.hedgeAfter {
-				c.preferred.CompareAndSwap(node, (node+1)%int32(len(c.nodes)))
-			}
-			if !yield(block, err) || err != nil {
-				return
-			}
-			next, node = block.Header().Height+1, c.preferred.Load()
-			for block := range c.stream(ctx, c.nodes[node], block.Header()) {
-				if !yield(block, nil) {
+		// Asking for one block finds a node that has it. That node's stream gives the rest.
+		last, err := c.blockOrLatest(ctx, from)
+		for yield(last, err) && err == nil {
+			node := c.preferred.Load()
+			for last = range c.stream(ctx, c.nodes[node], last) {
+				if !yield(last, nil) {
 					return
 				}
-				next++
+			}
+			// If the chain had merely paused, the next block is fresh. If not, the stream held it back.
+			if last, err = c.blockAfter(ctx, last); err == nil && c.calendar.age(last.Header()) > c.hedgeAfter {
+				c.preferred.CompareAndSwap(node, (node+1)%int32(len(c.nodes)))
 			}
 		}
 	}
@@ -50,7 +46,7 @@ func (c *Client) blockOrLatest(ctx context.Context, height uint64) (chain.Certif
 }
 
 // stream yields one node's blocks after last, for as long as they keep pace with the chain, in order and genuine.
-func (c *Client) stream(ctx context.Context, n Node, last *chain.Header) iter.Seq[chain.Certified] {
+func (c *Client) stream(ctx context.Context, n Node, last chain.Certified) iter.Seq[chain.Certified] {
 	return func(yield func(chain.Certified) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -58,10 +54,7 @@ func (c *Client) stream(ctx context.Context, n Node, last *chain.Header) iter.Se
 		silence := time.AfterFunc(patience, cancel)
 		defer silence.Stop()
 		left, since := patience, time.Now()
-		for block, err := range c.proven(ctx, n, last.Height+1) {
-			if err != nil {
-				return
-			}
+		for block := range c.descendants(ctx, n, last) {
 			silence.Stop() // The time that the caller takes is not the node's fault.
 			left -= time.Since(since)
 			if !yield(block) {
@@ -69,12 +62,12 @@ func (c *Client) stream(ctx context.Context, n Node, last *chain.Header) iter.Se
 			}
 			// A block earns back only the time that it covers, so a drip runs out.
 			// An old one earns a quarter: an honest node sends a backlog at once, and the caller needs the rest of that time to gain on the chain.
-			earned := block.Header().Elapsed - last.Elapsed
+			earned := block.Header().Elapsed - last.Header().Elapsed
 			if c.calendar.age(block.Header()) > c.hedgeAfter {
 				earned /= 4
 			}
 			left = min(left+earned, patience)
-			last, since = block.Header(), time.Now()
+			last, since = block, time.Now()
 			silence.Reset(left)
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,38 +16,27 @@ import (
 func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 	began := time.Now()
 	return survey[chain.Certified]{
-		try:    c.latestFrom,
-		height: heightOf,
+		try:     c.latestFrom,
+		compare: compareBlocks,
 		suffices: func(b chain.Certified) bool {
-			return time.Since(began) >= c.othersGet() && b.Header().Time.Sub(c.calendar.at(began)) > c.genesis.ClockBound.Duration
+			return time.Since(began) >= c.othersGet() && !c.calendar.isOverruled(b) && b.Header().Time.Sub(c.calendar.at(began)) > c.genesis.ClockBound.Duration
 		},
 	}.run(ctx, c)
 }
-
-func heightOf(b chain.Certified) uint64 { return b.Header().Height }
 
 // Receipt returns where a commitment was last committed. Any node could give the receipt of an earlier copy, with little or none
 // of its window left. So one from before the retry window stands only once more than half of the nodes know of no later one.
 // A node knows of every copy, also of one that it no longer has. If the last has expired at all of them, the error is [ErrExpired].
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go c.keepCalendar(ctx)
 	began := time.Now()
 	isRecent := func(r chain.Receipt) bool { return c.isRecent(r, began) }
 	try := func(ctx context.Context, n Node) (chain.Receipt, error) { return c.receiptFrom(ctx, n, commitment) }
 	first, err := ask(ctx, c, c.readTimeout(), try)
-	if err == nil {
-		err = c.awaitCalendar(ctx, began)
-	}
-	if err != nil {
-		return chain.Receipt{}, err
-	}
-	if isRecent(first) {
-		return first, nil
+	if err != nil || isRecent(first) {
+		return first, err
 	}
 	return survey[chain.Receipt]{
-		try: try, height: func(r chain.Receipt) uint64 { return r.Height }, suffices: isRecent, known: &first,
+		try: try, compare: func(a, b chain.Receipt) int { return cmp.Compare(a.Height, b.Height) }, suffices: isRecent, known: &first,
 		concedes: func(p *Problem, r chain.Receipt) bool {
 			return p.Code == ErrExpired && p.Height > 0 && p.Height <= r.Height
 		},
@@ -56,9 +46,9 @@ func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Rece
 // survey is a question to all nodes, whose answers are each true as of some height.
 type survey[T any] struct {
 	try      attempt[T]
-	height   func(T) uint64
-	suffices func(T) bool // if not nil, reports whether an answer needs no other node's
-	known    *T           // if not nil, an answer that is at hand
+	compare  func(a, b T) int // positive if a is the higher
+	suffices func(T) bool     // if not nil, reports whether an answer needs no other node's
+	known    *T               // if not nil, an answer that is at hand
 	// concedes, if not nil, reports whether a node's refusal says that there is no higher answer. It needs known.
 	concedes func(*Problem, T) bool
 }
@@ -80,7 +70,7 @@ func (s survey[T]) run(ctx context.Context, c *Client) (none T, _ error) {
 			return none, c.gaveUp(ctx, failures)
 		}
 		if failures[o.node] = o.err; o.err == nil {
-			if answered[o.node] = true; highest == nil || s.height(o.value) > s.height(*highest) {
+			if answered[o.node] = true; highest == nil || s.compare(o.value, *highest) > 0 {
 				highest = &o.value
 			}
 		}

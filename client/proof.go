@@ -15,7 +15,8 @@ import (
 // maxUnproven is how many such headers in a row a client holds on a node's word.
 const maxUnproven = 16 << 10
 
-func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
+// certifiedFrom proves that a block was once committed. [Client.blockFrom] also checks that it has been kept.
+func (c *Client) certifiedFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
 	block, err := decode[Block](n.get(ctx, fmt.Sprintf("/v1/blocks/%d?lost=link", height)))
 	if err != nil {
 		return chain.Certified{}, err
@@ -82,7 +83,7 @@ func (c *Client) verify(block Block, height uint64) (chain.Certified, error) {
 	}
 	certified, err := block.Verify(c.genesis)
 	if err == nil {
-		c.calendar.learn(certified.Header())
+		c.calendar.learn(certified)
 	}
 	return certified, err
 }

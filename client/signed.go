@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,19 +81,23 @@ func ParseSignature(h http.Header, ns chain.Namespace) (p chain.SignedPost, err 
 // it, and not by a clock or on a node's word: a post that is dated ahead could be committed late.
 type chainTime struct {
 	mu      sync.Mutex
+	era     chain.Era
 	elapsed time.Duration
 	// It was first seen at seen, and last found to be the latest at learned.
 	seen, learned time.Time
 }
 
-func (t *chainTime) learn(h *chain.Header) {
+// learn goes back only for a later era, whose branch may be behind one that was given up.
+func (t *chainTime) learn(b chain.Certified) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if h.Elapsed > t.elapsed || t.seen.IsZero() {
+	era, elapsed := eraOf(b), b.Header().Elapsed
+	order := cmp.Or(cmp.Compare(era, t.era), cmp.Compare(elapsed, t.elapsed))
+	if order > 0 || t.seen.IsZero() {
 		t.seen = time.Now()
 	}
-	if h.Elapsed >= t.elapsed {
-		t.elapsed, t.learned = h.Elapsed, time.Now()
+	if order >= 0 {
+		t.era, t.elapsed, t.learned = era, elapsed, time.Now()
 	}
 }
 
@@ -189,9 +194,9 @@ func (c *Client) learnLastBlock(ctx context.Context, n Node, refusal error) erro
 	if err != nil || status.CannotCommit == "" {
 		return refusal
 	}
-	block, err := c.blockFrom(ctx, n, status.Height)
+	block, err := c.certifiedFrom(ctx, n, status.Height)
 	if err == nil {
-		c.time.learn(block.Header())
+		c.time.learn(block)
 	}
 	return err
 }

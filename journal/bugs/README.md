@@ -232,6 +232,9 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [292](a-node-that-missed-a-fork-ran-on.md) | A node that had missed a fork ran on | fixed |
 | [300](a-node-unsure-of-its-branch-called-no-request-malformed.md) | A node that was unsure of its branch called no request malformed | fixed |
 | [310](a-node-of-another-chain-denied-a-blob.md) | A node of another chain helped to deny a saved blob | fixed |
+| [311](a-given-up-block-confirmed-a-post.md) | A block that was given up confirmed a post | partly fixed |
+| [312](a-stream-spliced-two-branches.md) | A stream spliced two branches, and skipped saved blobs | fixed |
+| [313](a-writer-kept-the-time-of-given-up-blocks.md) | A running writer kept the time of blocks that were given up | fixed |
 | [314](a-slow-clock-kept-a-follower-at-a-node-that-dripped.md) | A client's slow clock kept a stream at a node that dripped | fixed |
 | [320](a-stranger-replayed-a-given-up-registry.md) | After blocks were given up, a stranger could replay their registries | fixed |
 | [322](a-range-was-stated-before-it-was-served.md) | Under an order, a node stated its range after a rebuild a moment before it served it | fixed |

@@ -11,4 +11,4 @@
 
 **Fix.** Both use the chain's date, which the client keeps since the fix of [bug 242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md).
 
-**Cost.** A stream asks each node for its latest block once a minute.
+**Cost.** A stream asks each node for its latest block every 5 s.

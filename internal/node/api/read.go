@@ -74,6 +74,11 @@ func (s *server) getBlock(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	block, err := s.block(r.Context(), height, link)
+	if p, ok := errors.AsType[*client.Problem](err); ok && p.Code == client.ErrExpired {
+		if header, err := s.Store.Header(height); err == nil { // It tells a client whether an archive's block is of this branch.
+			p.BlockHash = header.Hash()
+		}
+	}
 	if err != nil {
 		return err
 	}

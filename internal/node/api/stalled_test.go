@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
@@ -95,5 +97,27 @@ func TestA503ForLackOfRoomIsCountedOnce(t *testing.T) {
 		if counted := node.Overloads.Load(); counted != 1 {
 			t.Errorf("the API has counted %d", counted)
 		}
+	})
+}
+
+// repeating answers each post from its own blocks, as a real node answers a repeat.
+type repeating struct {
+	api.Backend
+	receipt chain.Receipt
+}
+
+func (r repeating) Post(context.Context, chain.Namespace, []chain.Blob) ([]chain.Receipt, error) {
+	return []chain.Receipt{r.receipt}, nil
+}
+
+// The operator may have given that block up, and overlooked this node.
+func TestANodeThatIsNotLiveRepeatsAReceiptOnlyOnceItIsConfirmed(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		receipt := must(n.Add().Post(t.Context(), "a", []byte("x")))
+		node := n.Add(func(c *api.Config) { c.Backend = repeating{c.Backend, receipt} })
+		node.Stall()
+		ask(node, "POST /v1/namespaces/a/blobs", []byte("x")).want(t, http.StatusServiceUnavailable)
+		node.Heal()
+		ask(node, "POST /v1/namespaces/a/blobs", []byte("x")).want(t, http.StatusOK)
 	})
 }

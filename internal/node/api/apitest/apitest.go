@@ -94,6 +94,13 @@ func (n *Network) Halt(d time.Duration) {
 	n.resumes = time.Now().Add(d)
 }
 
+// Enter has the blocks from now on certified in an era.
+func (n *Network) Enter(era chain.Era) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.Era = era
+}
+
 // SetClocks puts the clocks of all validators and nodes so far ahead of the caller's.
 func (n *Network) SetClocks(ahead time.Duration) {
 	n.mu.Lock()

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// The operator can give blocks up, and their certificates stay valid for ever. But each block since is certified in a later [chain.Era].
+// So once a client has seen one of those, or has been told, a certificate of an earlier era is overruled: its block may be of either branch.
+
+// ErrGivenUp ends [Client.Blocks] and [Client.Follow] if the chain no longer has the last block that they yielded.
+// Undo what came from the blocks that the operator has given up, and read on from before them.
+var ErrGivenUp = errors.New("the chain has changed, and has given up blocks")
+
+// checkEvery is how many overruled blocks of a stream are held until the last of them is checked. Its hash covers the others.
+const checkEvery = 32
+
+func eraOf(b chain.Certified) chain.Era { return b.Certificate().Era }
+
+// compareBlocks orders blocks by when they were made. A branch that was given up may be the higher one.
+func compareBlocks(a, b chain.Certified) int {
+	return cmp.Or(cmp.Compare(eraOf(a), eraOf(b)), cmp.Compare(a.Header().Height, b.Header().Height))
+}
+
+// isOverruled reports whether a later era than a block's is known.
+func (c *calendar) isOverruled(b chain.Certified) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return eraOf(b) < max(c.told, eraOf(c.highest))
+}
+
+// isReplaced reports whether a later era is known to have decided a block's height again.
+func (c *calendar) isReplaced(b chain.Certified) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return eraOf(b) < eraOf(c.highest) && b.Header().Height >= c.eraFrom
+}
+
+// blockFrom returns a node's block at a height, unless that has been given up. The node may not know, or not say, so the others are heard first.
+func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
+	block, err := c.certifiedFrom(ctx, n, height)
+	if err == nil {
+		err = c.awaitCalendar(ctx, time.Now())
+	}
+	if err == nil {
+		err = c.checkKept(ctx, block)
+	}
+	if err != nil {
+		return chain.Certified{}, err
+	}
+	return block, nil
+}
+
+// checkKept lets an overruled block stand only if more than half of the nodes have it at its height.
+func (c *Client) checkKept(ctx context.Context, block chain.Certified) error {
+	if !c.calendar.isOverruled(block) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	height, outcomes := block.Header().Height, make(chan outcome[chain.Hash])
+	hashes := survey[chain.Hash]{try: func(ctx context.Context, n Node) (chain.Hash, error) {
+		theirs, err := c.certifiedFrom(ctx, n, height)
+		if p, ok := errors.AsType[*Problem](err); ok && p.BlockHash != (chain.Hash{}) {
+			return p.BlockHash, nil
+		} else if err != nil {
+			return chain.Hash{}, err
+		}
+		return theirs.Hash(), nil
+	}}
+	for node := range c.nodes {
+		go hashes.poll(ctx, c, node, outcomes)
+	}
+	for same, other := 0, 0; !c.calendar.isReplaced(block) && 2*other <= len(c.nodes); {
+		if 2*same > len(c.nodes) {
+			return nil
+		}
+		select {
+		case o := <-outcomes:
+			if o.err == nil && o.value == block.Hash() {
+				same++
+			} else if o.err == nil {
+				other++
+			}
+		case <-ctx.Done():
+			return fmt.Errorf("block %d may have been given up, and too few nodes vouch for it: %w", height, ctx.Err())
+		}
+	}
+	return fmt.Errorf("its block %d has been given up", height)
+}
+
+// blockAfter returns the child of a block, or [ErrGivenUp]. It does not wait for the new branch to become as long as the old.
+func (c *Client) blockAfter(ctx context.Context, last chain.Certified) (chain.Certified, error) {
+	block, err := ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
+		if c.calendar.isReplaced(last) {
+			return chain.Certified{}, nil
+		}
+		return c.blockFrom(ctx, n, last.Header().Height+1)
+	})
+	if err == nil && (block.IsZero() || block.Header().Parent != last.Hash()) {
+		return chain.Certified{}, fmt.Errorf("%w: block %d is one of them, and earlier ones may be", ErrGivenUp, last.Header().Height)
+	}
+	return block, err
+}
+
+// descendants yields a node's blocks after last, for as long as each is genuine, follows from the one before and has not been given up.
+func (c *Client) descendants(ctx context.Context, n Node, last chain.Certified) iter.Seq[chain.Certified] {
+	return func(yield func(chain.Certified) bool) {
+		var held []chain.Certified
+		for block, err := range c.proven(ctx, n, last.Header().Height+1) {
+			if err != nil || block.Header().Parent != last.Hash() {
+				return
+			}
+			if last, held = block, append(held, block); c.calendar.isOverruled(block) && len(held) < checkEvery {
+				continue
+			}
+			if c.checkKept(ctx, block) != nil {
+				return
+			}
+			for _, block := range held {
+				if !yield(block) {
+					return
+				}
+			}
+			held = held[:0]
+		}
+	}
+}
