@@ -87,7 +87,7 @@ func TestAChangeThatIsOvertakenIsMadeAgain(t *testing.T) {
 
 func TestAChangeWhoseEraEndsIsMadeAgain(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		c := connect(n, answering409(n, func(*chain.Registry) { n.Era = 7 }), n.Add())
+		c := connect(n, answering409(n, func(*chain.Registry) { n.Enter(7) }), n.Add())
 		if r, err := c.ChangeRegistry(ctx, n.OperatorKey, revoking("ours")); err != nil || r.Sequence != 1 || r.Era != 7 {
 			t.Errorf("got %+v, %v", r, err)
 		}
