@@ -227,6 +227,10 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [266](a-follower-left-behind-idled-its-upstream.md) | A follower that its region had left behind fetched one block at a time from one validator | fixed |
 | [267](a-given-up-revocation-kept-later-ones-out.md) | A revocation on blocks that were given up kept later ones out of revoked.bin | fixed |
 | [268](a-follower-ten-hops-away-takes-no-post.md) | A follower ten hops from a validator is never fed, and takes no post | fixed |
+| [280](a-raised-window-sought-nothing.md) | An archive that had begun with a shorter window never sought the history, and looked complete | fixed |
+| [281](a-node-without-its-blobs-was-live.md) | A node whose blobs were gone was live before it had them back | fixed |
+| [282](a-repeat-got-a-receipt-for-damaged-bytes.md) | A repeated post got its receipt while the blob was damaged, and its bytes were thrown away | fixed |
+| [283](blobs-were-appended-to-an-unlinked-file.md) | New blobs were appended to a segment that had been unlinked | fixed |
 | [290](a-follower-hung-up-on-its-child.md) | A follower hung up on its child | fixed |
 | [291](a-follower-that-was-in-a-ring-took-no-post.md) | A follower that had been in a ring took no post | fixed |
 | [292](a-node-that-missed-a-fork-ran-on.md) | A node that had missed a fork ran on | fixed |

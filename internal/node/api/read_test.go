@@ -542,3 +542,20 @@ func TestAMalformedQueryIsRefusedAndNotDropped(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatedPostMendsItsDamagedBlob(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node := t.Context(), n.Add()
+		r := must(node.Post(ctx, "a", full(1)))
+		file := must(node.FS.OpenReadWrite("store/blobs/0000000001.seg", vfs.WriteCategoryUnspecified))
+		must(file.WriteAt([]byte("rot"), 1000))
+		file.Close()
+		if _, err := node.Store.Blob(r.Height, r.Index); err == nil {
+			t.Fatal("the blob is not damaged")
+		}
+		again := must(node.Post(ctx, "a", full(1)))
+		if _, err := node.Store.Blob(r.Height, r.Index); err != nil || again != r {
+			t.Errorf("it has given the receipt %+v for a blob that gives %v", again, err)
+		}
+	})
+}

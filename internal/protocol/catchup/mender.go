@@ -1,8 +1,11 @@
 package catchup
 
 import (
+	"time"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -15,6 +18,10 @@ type Mender struct {
 	env     *host.Env
 	syncer  *Syncer
 	started bool
+
+	looking bool      // The survey has yet to report on its first blocks.
+	lost    repairs   // what it has found, and has not come back since
+	hopeful time.Time // when it last found some, a peer last sent some, or there was no peer to ask
 }
 
 // NewMender returns a Mender that has not yet looked at the store.
@@ -23,13 +30,34 @@ func NewMender(env *host.Env, syncer *Syncer) *Mender { return &Mender{env: env,
 // Tend must precede each [Syncer.Step]. Its first call begins a survey of the
 // store, which is at the node's start or at the end of a rebuild.
 func (m *Mender) Tend() {
+	if !m.started {
+		m.env.Check(m.env.Store.Widen())
+	}
 	held := m.env.Store.Bounds()
 	m.syncer.Pruned(held.Kept)
+	m.lost.remove(span{0, held.Kept - 1})
+	if len(m.syncer.peers) == 0 {
+		m.hopeful = m.env.Now()
+	}
 	if !m.started && held.Tip.Height > 0 {
+		m.looking = true
 		m.survey(held.Kept)
 	}
 	if m.started = true; m.syncer.rebase.backlog.skipped(held.Older) {
 		m.listGaps(held.Older, nil)
+	}
+}
+
+// Refilling reports whether the node may have come back without blocks that its peers can give it. It has then not caught up,
+// whatever its tip. Blocks that no peer has sent for a trial do not count, since every node may have lost them.
+func (m *Mender) Refilling() bool {
+	return m.looking || len(m.lost) > 0 && len(m.syncer.peers) > 0 && m.env.Now().Sub(m.hopeful) < timing.SyncTrial
+}
+
+func (m *Mender) regained(height uint64) {
+	if m.lost.has(height) {
+		m.lost.remove(span{height, height})
+		m.hopeful = m.env.Now()
 	}
 }
 
@@ -55,7 +83,9 @@ func (m *Mender) survey(from uint64) {
 			if err != nil { // If the store has failed, the replica learns that from the store itself.
 				m.env.Logger.Warn("cannot survey some blocks, and leaves them to the scrub", "from", from, "error", err)
 			}
+			m.looking = false
 			for _, run := range damaged {
+				m.lost, m.hopeful = append(m.lost, repair{span: span{run.Low, run.High}}), m.env.Now()
 				m.syncer.RepairRun(run.Low, run.High)
 			}
 			if next > 0 {
@@ -74,6 +104,7 @@ func (m *Mender) Store(blocks []chain.Block) {
 	for i, b := range blocks {
 		height := b.Header().Height
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: height, Hash: b.Hash()})
+		m.regained(height)
 		if i == 0 || blocks[i-1].Header().Height != height-1 {
 			m.inspect(height, -1)
 		}
@@ -93,6 +124,7 @@ func (m *Mender) Salvage(s Salvage) {
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: s.Height, Hash: h.Hash()})
 	}
 	m.syncer.repairs.remove(span{s.Height, s.Height})
+	m.regained(s.Height)
 	m.syncer.clock.changed = true
 	m.inspect(s.Height, -1)
 	m.inspect(s.Height, +1)

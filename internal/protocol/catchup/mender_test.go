@@ -2,9 +2,11 @@ package catchup
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -128,4 +130,27 @@ func TestOnlySoManyRepairsAreUnderWayAndEachIsSoonAskedOfTheNextPeer(t *testing.
 	s.asks(0, "a:20-20 a:22-22")
 	s.Hint(s.peer("c", 0).key(), 1, s.now)
 	s.asks(0, "")
+}
+
+func TestANodeThatBecomesAnArchiveSeeksWhatItHadPruned(t *testing.T) {
+	h, disk := newHistory(200, time.Minute, 1, 100), vfs.NewMem()
+	env, host := hosttest.New(t, h.Network, chain.PublicKey{1})
+	s, err := store.Open(disk, "store", h.Genesis, store.Options{})
+	if err == nil {
+		err = errors.Join(s.Commit(h.blocks...), s.Close())
+	}
+	if err == nil {
+		env.Store, err = store.Open(disk, "store", h.Genesis, store.Options{Archive: true})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer env.Store.Close()
+	m := NewMender(env, New(h.Genesis, true, 0, 0))
+	NewScout(m.syncer, chain.PublicKey{}, []wire.Contact{{Key: chain.PublicKey{2}, Name: "twin"}}, nil)
+	for m.Tend(); host.RunBackground(); {
+	}
+	if older := m.syncer.Progress().Older; older.From != 1 || older.Missing != s.Bounds().Kept-1 || older.Search == "" {
+		t.Errorf("its older blocks are %+v", older)
+	}
 }

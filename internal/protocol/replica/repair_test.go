@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/catchup"
+	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -193,4 +194,45 @@ func TestANewNodeJumpsOntoBlocksWhoseCertificatesAreLostEverywhere(t *testing.T)
 	}
 	_, err := s.store.Blobs(peer.Bounds().Earliest)
 	must(t, err)
+}
+
+func TestANodeThatHasLostItsBlobsIsLiveOnlyOnceItHasThemOrNoPeerSendsThem(t *testing.T) {
+	for _, peersHaveThem := range []bool{true, false} {
+		g, disk := chaintest.New(4), vfs.NewMem()
+		blocks := extend(g, nil, 3, "main")
+		must(t, storeOf(t, disk, g, blocks[:1]).Close())
+		must(t, disk.Remove("store/blobs/0000000001.seg"))
+		s, peer := newSceneOn(t, disk, g, asFollower, 1), storeOf(t, vfs.NewMem(), g, blocks)
+		grow := func(seconds int, from catchup.Ledger) {
+			for range seconds {
+				blocks = extend(g, blocks, len(blocks)+1, "main")
+				must(t, peer.Commit(blocks[len(blocks)-1]))
+				s.hear(0, &wire.Quorum{Proof: blocks[len(blocks)-1].Proof()})
+				s.serve(time.Second, from, from, from, from)
+			}
+		}
+		if grow(5, withoutFirst{peer}); s.Status().Height != uint64(len(blocks)) || s.Status().State != replica.Syncing {
+			t.Fatalf("without its first blob it is at %d and %s: %s", s.Status().Height, s.Status().State, s.Status().Reason)
+		}
+		if peersHaveThem {
+			grow(3, peer)
+		} else {
+			grow(7, withoutFirst{peer})
+		}
+		if status := s.Status(); status.State != replica.Live || (status.Sync.Repairs == 0) != peersHaveThem {
+			t.Errorf("it is %s, with %d repairs: %s", status.State, status.Sync.Repairs, status.Reason)
+		}
+	}
+}
+
+// withoutFirst has lost the blobs of block 1.
+type withoutFirst struct{ *store.Store }
+
+func (w withoutFirst) Blob(uint64, int) (chain.Blob, error) { return chain.Blob{}, store.ErrDamaged }
+
+func (w withoutFirst) Blobs(height uint64) ([]chain.Blob, error) {
+	if height == 1 {
+		return nil, store.ErrDamaged
+	}
+	return w.Store.Blobs(height)
 }

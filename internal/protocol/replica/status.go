@@ -112,6 +112,8 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 		return Stalled, fmt.Sprintf("no block has been committed lately; the last is dated %s, and this machine's clock says %s", tip.Time, r.env.Clock())
 	case age > stale+r.env.Genesis.ClockBound.Duration:
 		return Stalled, fmt.Sprintf("the latest block is %s old by this machine's clock", age.Round(time.Second))
+	case r.mender.Refilling():
+		return Syncing, "fetching again any blocks that its disk has lost"
 	}
 	return Live, ""
 }

@@ -326,6 +326,13 @@ func (c *catalog) prune(kept uint64) error {
 	return nil
 }
 
+// unprune lets the files that were unlinked be written again.
+func (c *catalog) unprune() {
+	c.syncing.Lock()
+	defer c.syncing.Unlock()
+	c.oldest = 0
+}
+
 // SyncCatalog makes the entries that were mended durable, without waiting for the next commit.
 func (s *Store) SyncCatalog() error { return s.write(&s.pruning, s.catalog.sync) }
 

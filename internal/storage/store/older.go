@@ -44,6 +44,40 @@ func (b Bounds) upTo(tip chain.Anchor) Bounds {
 	return Bounds{tip, min(b.Earliest, tip.Height), min(b.Kept, tip.Height), older}
 }
 
+// Widen makes older blocks of all that this store has given up although they are inside its window, as
+// after that window was raised. They count as skipped, so a node that is set to keep them knows that it lacks them.
+func (s *Store) Widen() error {
+	return s.write(&s.writing, func() error {
+		s.pruning.Lock()
+		defer s.pruning.Unlock()
+		next, window := *s.current.Load(), s.ownLabel().Window
+		if window == s.genesis.Retention.Duration || next.Oldest() == 1 {
+			return nil
+		}
+		oldest, err := firstNot(1, next.Oldest(), func(height uint64) (bool, error) {
+			child, err := s.index.header(height + 1)
+			return err == nil && window != forGood && s.genesis.WindowLeft(window, child.Anchor(), next.Tip) < 0, err
+		})
+		if err != nil || oldest == next.Oldest() {
+			return err
+		}
+		changes := s.index.newBatch()
+		for _, tag := range []byte{tagCertificate, tagDamaged, tagLayout} { // Their blobs may be gone already.
+			changes.deleteHeights(tag, next.Swept, next.Kept)
+		}
+		next.Older, next.Kept = Span{oldest, next.Earliest - 1}, min(next.Kept, oldest)
+		next.Swept, s.oldestShelf = next.Kept, 0
+		s.catalog.unprune()
+		if err := s.apply(changes, next); err != nil {
+			return err
+		}
+		if err := s.copyEntry(next.Tip.Height); err != nil {
+			return err
+		}
+		return s.catalog.sync()
+	})
+}
+
 // FirstHeld returns the first height from one on that has not been skipped.
 // If the index fails it returns that same height, whose read then says why.
 func (s *Store) FirstHeld(from uint64) uint64 {

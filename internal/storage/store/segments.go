@@ -62,6 +62,8 @@ type segments struct {
 
 	mu      sync.Mutex
 	file    vfs.File // the active segment, once it has a record
+	number  uint64   // of file
+	size    int64    // of file
 	dirty   bool     // file has unsynced bytes
 	unnamed bool     // its name is not yet durable
 }
@@ -137,7 +139,8 @@ func (s *segments) append(blobs []chain.Blob) ([]location, error) {
 	places, err := s.write(file, blobs)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.file, s.dirty, s.unnamed = file, true, s.unnamed || created
+	s.file, s.size, s.dirty, s.unnamed = file, int64(s.end.Offset), true, s.unnamed || created
+	s.number = s.end.Segment
 	return places, s.fuse.writeFailed(err)
 }
 
@@ -163,7 +166,7 @@ func (s *segments) write(file vfs.File, blobs []chain.Blob) ([]location, error) 
 // sync makes all that was appended durable. The caller holds s.syncing.
 func (s *segments) sync() error {
 	s.mu.Lock()
-	file, dirty, unnamed := s.file, s.dirty, s.unnamed
+	file, number, size, dirty, unnamed := s.file, s.number, s.size, s.dirty, s.unnamed
 	s.dirty, s.unnamed = false, false
 	s.mu.Unlock()
 
@@ -171,11 +174,32 @@ func (s *segments) sync() error {
 	if dirty {
 		err = file.SyncData()
 	}
+	if dirty && err == nil {
+		err = s.keepNamed(file, s.path(number), size)
+	}
 	if unnamed && err == nil {
 		err = durable.SyncDir(s.fs, s.dir)
 	}
 	_ = s.fuse.writeFailed(err)
 	return s.fuse.err() // An fsync that we waited for may have failed with our bytes.
+}
+
+// keepNamed durably copies to a path what the file there lacks of the open one.
+// If that has lost its name, then what is appended to it reaches no reader and no later start.
+func (s *segments) keepNamed(open vfs.File, path string, size int64) error {
+	var has int64
+	if info, err := s.fs.Stat(path); err == nil {
+		has = info.Size()
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if has >= size {
+		return nil
+	}
+	return changeFile(s.fs, path, func(file vfs.File) error {
+		_, err := io.Copy(io.NewOffsetWriter(file, has), io.NewSectionReader(open, has, size-has))
+		return errors.Join(err, file.SyncData(), durable.SyncDir(s.fs, s.dir))
+	})
 }
 
 // settle is sync for a caller that does not hold s.syncing.
