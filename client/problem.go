@@ -24,7 +24,7 @@ const (
 	ErrNotFound     Code = "not_found"    // the node is current, and the chain has no such thing
 	ErrExpired      Code = "expired"      // it was committed, and its window has passed
 	ErrUnavailable  Code = "unavailable"  // ask again or elsewhere; a post may still be committed
-	ErrStale        Code = "stale"        // the chain has used this registry's sequence number
+	ErrStale        Code = "stale"        // the chain has used this registry's sequence number, or has given up a listener's last block
 )
 
 var statuses = map[Code]int{

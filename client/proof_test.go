@@ -64,7 +64,7 @@ func TestABlockWhoseCertificateIsLostEverywhereCanBeProvedToAClient(t *testing.T
 func TestNoNodeCanChangeABlockThatHasNoCertificate(t *testing.T) {
 	for pattern, lie := range map[string]string{
 		`"namespace":"rollup"`:  `"namespace":"other"`,
-		`id: 3\ndata: .*\n`:     ``,
+		`id: 3-.*\ndata: .*\n`:  ``,
 		`,"certificate":\{.*?}`: ``,
 	} {
 		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {

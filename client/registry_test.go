@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,6 +93,32 @@ func TestAChangeWhoseEraEndsIsMadeAgain(t *testing.T) {
 			t.Errorf("got %+v, %v", r, err)
 		}
 	})
+}
+
+func TestAChangeThatWasCommittedBeforeItsEraEndedIsMadeOnce(t *testing.T) {
+	for _, stripped := range []bool{false, true} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			var isSent atomic.Bool
+			node := n.Add()
+			honest := answering409(n, func(ours *chain.Registry) {
+				time.Sleep(2 * time.Second)
+				must(node.PostRegistry(ctx, ours))
+				n.Enter(7)
+				time.Sleep(chain.RegistryDelay * time.Second)
+				node.Enforce(ours)
+				isSent.Store(true)
+			})
+			c := connect(n, func(r *http.Request) (*http.Response, error) {
+				if stripped && isSent.Load() {
+					return rewriting(n, `,"certificate":\{"round":0,"signers".*?}`, "")(r)
+				}
+				return honest(r)
+			}, node)
+			if r, err := c.ChangeRegistry(ctx, n.OperatorKey, revoking("ours")); err != nil || r.Sequence != 1 {
+				t.Errorf("without the certificates of era 0: %t; got %+v, %v", stripped, r, err)
+			}
+		})
+	}
 }
 
 // A follower is dropped as soon as its revocation governs the next height, so it never gets a block that the change governs.

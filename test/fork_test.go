@@ -3,6 +3,7 @@
 package test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -264,6 +265,41 @@ func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 	giveOrder(t, n, lost, n.Validators, n.All)
 	n.Start(n.All...)
 	recoverUntil(t, n, lost+3)
+}
+
+// This follows "A damaged block in the only copy".
+func TestOneDamagedBlobInTheOnlyCopyCostsNoOther(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 1))
+	n.ExpectEvidence()
+	survivor, backups := n.Followers[0], map[*devnet.Process]string{}
+	n.Kill(n.Validators...)
+	for _, p := range n.Validators {
+		backups[p] = t.TempDir()
+		n.Must(p.Snapshot(backups[p]))
+	}
+	n.Start(n.Validators...)
+	n.WaitReady(n.All...)
+	rotten := harness.RandomBytes(999)
+	n.Post(survivor, "a", rotten)
+	intact := harness.RandomBytes(999)
+	later := n.Post(survivor, "a", intact)[0]
+	n.Kill(n.All...)
+	for _, path := range filesOf(n, survivor, segments) {
+		data, err := os.ReadFile(path)
+		n.Must(err)
+		n.Must(os.WriteFile(path, bytes.ReplaceAll(data, rotten, make([]byte, len(rotten))), 0o600))
+	}
+	for p, backup := range backups {
+		n.Must(errors.Join(p.Restore(backup), os.RemoveAll(p.Dir.Store()), os.CopyFS(p.Dir.Store(), os.DirFS(survivor.Dir.Store()))))
+	}
+	n.Start(n.All...)
+	recoverUntil(t, n, later.Height+5)
+	for _, p := range n.All {
+		if got, err := harness.Client(p).Blob(n.Context(), later.Commitment); err != nil || !bytes.Equal(got, intact) {
+			t.Errorf("%s gives %d bytes of the intact blob: %v", p.Name, len(got), err)
+		}
+	}
 }
 
 // The lost blocks admit a writer and remove it again, so the operator has nothing to repeat.

@@ -243,3 +243,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [320](a-stranger-replayed-a-given-up-registry.md) | After blocks were given up, a stranger could replay their registries | fixed |
 | [322](a-range-was-stated-before-it-was-served.md) | Under an order, a node stated its range after a rebuild a moment before it served it | fixed |
 | [323](a-followers-log-failed-verify-for-good.md) | A follower's damaged signing log failed `barge verify` for good | fixed |
+| [324](a-resumed-stream-spliced-two-branches.md) | A resumed stream of events spliced two branches | fixed |
+| [325](caches-kept-given-up-blocks.md) | Caches could serve given-up blocks for 18 days | fixed |
+| [326](one-rotten-blob-cost-all-later-blocks.md) | For one rotten blob the runbook gave up all later blocks | fixed |
+| [327](a-committed-change-was-made-again-after-an-order.md) | A change to the registry that was committed before an order was made again | fixed |

@@ -71,11 +71,19 @@ func writeStatus(w http.ResponseWriter, status int, contentType string, data []b
 	_, _ = w.Write(data)
 }
 
+// cacheByHeight is how long a cache may keep what was asked for by its height. The operator can give a
+// block up, and that height then names another. That takes longer, since every node must stop and start.
+const cacheByHeight = 15 * time.Second
+
 // cacheUntilExpiry lets a cache keep an answer about a block, and not a moment past its window.
-func (s *server) cacheUntilExpiry(w http.ResponseWriter, blockTime chain.Time) {
+func (s *server) cacheUntilExpiry(w http.ResponseWriter, r *http.Request, blockTime chain.Time) {
 	// A block from the future has a whole window at most.
 	left := max(0, s.Genesis.Retention.Duration-max(0, s.Backend.Clock().Latest().Sub(blockTime)))
-	w.Header().Set("Cache-Control", fmt.Sprintf("public, max-age=%d, must-revalidate, immutable", left/time.Second))
+	rules := "must-revalidate, immutable"
+	if r.PathValue("height") != "" {
+		left, rules = min(left, cacheByHeight), "must-revalidate"
+	}
+	w.Header().Set("Cache-Control", fmt.Sprintf("public, max-age=%d, %s", left/time.Second, rules))
 }
 
 func parseNamespace(text string) (chain.Namespace, error) {

@@ -1,13 +1,13 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -31,8 +31,15 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	height, err := s.firstEvent(r)
+	last, parent, err := parseEventID(r.Header.Get("Last-Event-ID"))
 	if err != nil {
+		return err
+	}
+	height, err := s.firstEvent(r, last)
+	if err != nil {
+		return err
+	}
+	if err := s.requireParent(r.Context(), height, parent); err != nil {
 		return err
 	}
 
@@ -40,20 +47,45 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds events back.
 	for ok := push(w, nil) && r.Method != http.MethodHead; ok && s.awaitEvent(r.Context(), w, height); height++ {
 		event, err := s.event(r.Context(), height, ns, link)
-		ok = err == nil && push(w, event)
+		ok = err == nil && s.requireParent(r.Context(), height, parent) == nil && push(w, event)
+		parent = chain.Hash{} // The store's own blocks follow from each other.
 	}
 	return nil
 }
 
+// parseEventID reads a height, and the hash of that block if the listener has given it.
+func parseEventID(id string) (height uint64, hash chain.Hash, err error) {
+	heightText, hashText, hasHash := strings.Cut(id, "-")
+	if hasHash {
+		if hash, err = chain.ParseHash(hashText); err != nil || heightText == "" {
+			return 0, hash, refuse(client.ErrInvalid, "Give Last-Event-ID as the id of an event, or as a height.")
+		}
+	}
+	height, err = parseNumber("Last-Event-ID", heightText)
+	return height, hash, err
+}
+
+// requireParent refuses a listener whose last block is not the one below a height, once this node has that height.
+// The operator may have given that block up, and the listener would miss all that has been saved in its place.
+func (s *server) requireParent(ctx context.Context, height uint64, parent chain.Hash) error {
+	if parent == (chain.Hash{}) || height > s.Store.Bounds().Tip.Height {
+		return nil
+	}
+	header, err := load(ctx, s, height, s.Store.Header)
+	if err == nil && header.Parent != parent {
+		return refuse(client.ErrStale, "This node's block %d is not that of Last-Event-ID, so one of the two has been given up. "+
+			"Find the last block that you share with the chain, and resume after that.", height-1)
+	}
+	return err
+}
+
 // firstEvent prefers the header, with which a browser resumes the URL that it first asked for.
-func (s *server) firstEvent(r *http.Request) (uint64, error) {
-	fromText, lastText := r.URL.Query().Get("from"), r.Header.Get("Last-Event-ID")
-	from, errFrom := parseNumber("from", fromText)
-	last, errLast := parseNumber("Last-Event-ID", lastText)
-	switch err := cmp.Or(errFrom, errLast); {
+func (s *server) firstEvent(r *http.Request, last uint64) (uint64, error) {
+	fromText := r.URL.Query().Get("from")
+	switch from, err := parseNumber("from", fromText); {
 	case err != nil:
 		return 0, err
-	case lastText != "":
+	case r.Header.Get("Last-Event-ID") != "":
 		return last + 1, s.requireHeld(last + 1)
 	case from > 0:
 		return from, s.requireHeld(from)
@@ -98,7 +130,7 @@ func (s *server) event(ctx context.Context, height uint64, ns chain.Namespace, l
 		block.Blobs = slices.DeleteFunc(block.Blobs, func(e client.Entry) bool { return e.Namespace != ns })
 	}
 	data, err := json.Marshal(block)
-	return fmt.Appendf(nil, "id: %d\ndata: %s\n\n", height, data), err
+	return fmt.Appendf(nil, "id: %d-%s\ndata: %s\n\n", height, block.Hash, data), err
 }
 
 // push reports whether the listener took data in time.

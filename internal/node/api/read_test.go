@@ -471,6 +471,54 @@ func firstEvent(node *apitest.Node, query, lastID string) (id int) {
 	return id
 }
 
+func TestAStreamIsResumedOnlyAfterABlockOfTheChain(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		time.Sleep(3 * time.Second)
+		resume := func(id string) (status int, next string) {
+			req := must(http.NewRequest("GET", node.URL+"/v1/events", nil))
+			req.Header.Set("Last-Event-ID", id)
+			resp := must(node.HTTP.Do(req))
+			defer resp.Body.Close()
+			_, _ = fmt.Fscanf(resp.Body, "id: %s", &next)
+			return resp.StatusCode, next
+		}
+		_, id := resume("0")
+		for height := 2; height < 7; height++ { // The last ones are still to come.
+			if _, id = resume(id); id != fmt.Sprint(height, "-", must(node.Block(t.Context(), uint64(height))).Hash) {
+				t.Fatalf("event %d has the id %q", height, id)
+			}
+		}
+		for _, c := range []struct {
+			id   string
+			want int
+		}{
+			{"1-" + unknown.String(), http.StatusConflict},
+			{"9-" + unknown.String(), http.StatusOK}, // The node cannot tell yet, and ends the stream once it can.
+			{"9-" + unknown.String(), http.StatusConflict},
+			{"1-x", http.StatusBadRequest},
+			{"-" + unknown.String(), http.StatusBadRequest},
+		} {
+			if status, next := resume(c.id); status != c.want || next != "" {
+				t.Errorf("after %s: status %d, and the event %q", c.id, status, next)
+			}
+		}
+	})
+}
+
+func TestCachesKeepWhatAHeightNamesOnlyForSeconds(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		r := must(node.Post(t.Context(), "a", []byte("x")))
+		for _, path := range []string{"/v1/blocks/1", "/v1/blocks/1/blobs/0", "/v1/blobs/" + r.Commitment.String()} {
+			got := ask(node, "GET "+path, nil).want(t, http.StatusOK).Header.Get("Cache-Control")
+			if brief := got == "public, max-age=15, must-revalidate"; brief != strings.Contains(path, "blocks") {
+				t.Errorf("%s: %s", path, got)
+			}
+		}
+	})
+}
+
 func TestAStreamEndsRatherThanSkipExpiredBlocks(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()

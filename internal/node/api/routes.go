@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 )
@@ -97,8 +99,8 @@ func (s *server) routes() []route {
 		returns: blob, refusals: blobs,
 	}, {
 		pattern: "GET /v1/events", serve: s.getEvents,
-		id: "getEvents", summary: "Follow the chain: one server-sent event a block, whose id is its height",
-		query: []string{"from", "namespace", "lost"}, returns: content{typeEvents, client.Block{}}, refusals: heights,
+		id: "getEvents", summary: "Follow the chain: one server-sent event a block, whose id is its height and hash",
+		query: []string{"from", "namespace", "lost"}, returns: content{typeEvents, client.Block{}}, refusals: append(slices.Clip(heights), client.ErrStale),
 	}, {
 		pattern: "GET /v1/status", serve: s.getStatus,
 		id: "getStatus", summary: "See what this node is doing",

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -71,5 +72,19 @@ func TestARebuildLastsUntilTheLoopHasSeenItEnd(t *testing.T) {
 		if status := n.Status(); (status.Rebuild != nil) != rebuilding {
 			t.Errorf("the loop is rebuilding: %t, and the status has %+v", rebuilding, status.Rebuild)
 		}
+	}
+}
+
+func TestNoClientIsServedBeforeTheLoopsFirstTurn(t *testing.T) {
+	h := &home.Home{Dir: home.Dir(t.TempDir()), Config: home.DefaultConfig(), Genesis: chaintest.New(1).Genesis}
+	h.Config.API.Listen = "no address"
+	n := &node{home: h, log: slog.New(slog.DiscardHandler), metrics: &metrics{}, hasView: make(chan struct{})}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if err := n.serveAPI(ctx); err != nil {
+		t.Errorf("it has tried to listen: %v", err)
+	}
+	if close(n.hasView); n.serveAPI(t.Context()) == nil {
+		t.Error("it has not tried to listen after that turn")
 	}
 }

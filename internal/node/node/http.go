@@ -18,6 +18,11 @@ import (
 )
 
 func (n *node) serveAPI(ctx context.Context) error {
+	select {
+	case <-n.hasView: // Until then the status would state a range that the node cannot tell to be on the chosen branch.
+	case <-ctx.Done():
+		return nil
+	}
 	settings, dir := n.home.Config.API, n.home.Dir
 	config := api.Config{
 		Genesis: n.home.Genesis, Store: n.store, Backend: n, Usage: n.metrics.usage, Logger: n.log,
