@@ -68,6 +68,7 @@ func (v *verdict) posts() {
 			v.answer(l.Code != 200, "R3", "two registries with one number were accepted", l)
 		case l.Bad != "":
 			v.answer(l.Code != 200, "P5", "a post that must be refused was accepted", l)
+		case l.Code == 403 && v.revoking(l):
 		case l.Code == 409:
 			at := newest(v.heights(l.NS, l.Blobs[0]), v.top())
 			v.answer(l.T1 > v.date(at)+v.Retention, "R3", "a committed registry got 409 before its receipt expired", l, v.served[at])
@@ -304,11 +305,11 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		over := at > 0 && (v.expired(from, v.possible(l.T1)) || v.possible(l.T1) == v.top()) && l.T1 >= max(v.date(from)+v.Retention, promised[from])
 		v.answer(over, "B5 W2"+t.ids, "410 for what has not expired", l, v.served[from])
 	}
-	// A node serves what it has reported, unless it is ending, rebuilding or repairing.
+	// A node serves what it has reported, unless it is ending, rebuilding or repairing, or cannot know its branch.
 	if held := newest(t.heights, node.height); held > 0 && (t.sum != "" || l.What == "block") {
 		from := cmp.Or(t.oldest, held)
 		excused := v.damaged(l.Node, from, l.T1) || v.during(l.Node, l.T0, l.T1, "kill", "stop") != nil || v.during(l.Node, node.line.T0, l.T1, "unindex") != nil
-		if !excused && l.T1 < v.date(from)+v.Retention {
+		if !excused && !v.unsure(l, node) && l.T1 < v.date(from)+v.Retention {
 			v.answer(l.Code == 200, "B2 B3 B5", "a node does not serve a block or a blob that it has reported as committed", l, node.line)
 		}
 	}

@@ -50,10 +50,10 @@ func (v *verdict) signatures() {
 	}
 	first := map[Position]witness{}
 	note := func(st Statement, l *Line) {
-		if w, known := first[st.Position]; w.digest != st.Digest && v.signed(st) {
+		if w, known := first[st.Position]; w.digest != st.Digest && v.signed(st) && !v.staged(st.Position) {
 			ids, why := "B4", "a validator signed two digests at one position"
 			if signer := v.Nodes[st.Signer]; v.during(signer, l.T1-deadline, l.T1, "wipe", "restore") != nil {
-				ids, why = "B4 U2", why+", on an old or empty disk (like bug 5)"
+				ids, why = "B4 U2", why+", on an old or empty disk (like bug 5, or 6 if a third lost theirs)"
 			}
 			v.expect(!known, ids, why, w.line, l)
 			first[st.Position] = witness{st.Digest, l}
@@ -71,6 +71,9 @@ func (v *verdict) signatures() {
 	}
 	v.checks["S9"] += len(v.Nodes) + len(filter(v.of["fault"], func(l *Line) bool { return l.What == "kill" || l.What == "stop" })) // one for each process
 	for _, l := range v.of["trouble"] {
+		if l.What == "evidence" && covering(v.of["fork"], l.T0, l.T1) != nil {
+			continue
+		}
 		ids := map[string]string{"evidence": "B4", "exit": "S9", "ban": "S9"}[l.What]
 		v.expect(false, ids, map[string]string{"evidence": "a node has evidence of double signing", "exit": "a node ended badly", "ban": "a node banned an honest peer (like bug 57, if that had just restarted)"}[l.What], l)
 	}
@@ -86,7 +89,11 @@ func (v *verdict) statuses() {
 		if v.diskAt(l.Node, l.T0) != v.diskAt(l.Node, l.T1) || s.Height > v.top() {
 			continue
 		}
-		v.answer(s.Height >= before.height && s.Earliest >= before.earliest, "B3", "a node's range went back", l, before.line)
+		ids := "B3"
+		if v.during(l.Node, l.T0-10, l.T0, "power") != nil {
+			ids += " D1"
+		}
+		v.answer(s.Height >= before.height && s.Earliest >= before.earliest, ids, "a node's range went back", l, before.line)
 		if s.Earliest > 1 && v.possible(l.T1) < v.top() {
 			v.answer(v.expired(s.Earliest-1, v.possible(l.T1)), "W3", "earliest_height has passed a block that has not expired", l)
 		}

@@ -154,7 +154,17 @@ func (v *verdict) operators() {
 				v.expect(l.Code == 0, "D4", "barge verify found fault with a sound disk", l)
 			}
 		case "restore":
-			v.timing(l.Detail == "", l.T0, l.T1, "F3", "the runbook's restore of many validators did not bring the chain back", l)
+			v.timing(l.Detail == "", l.T0, l.T1, "F3", "the runbook's steps did not bring the chain back", l)
+		case "forkstop":
+			ids, why := "F2", "a node did not stop with 7 when the branches met, or started again before one was chosen"
+			if l.Tag == "overlooked" {
+				ids, why = "F3", "a node with the order and an abandoned branch did not stop with 7"
+			}
+			v.timing(l.Code == forkExit, l.T1-10, l.T1, ids, why, l)
+		case "evidence":
+			v.expect(l.Code == 0, "F2", "a node that stopped for a fork kept no proof of it", l)
+		case "overlooked":
+			v.expect(l.Got == "", "F3", "a node with the order served a blob of the abandoned branch", l)
 		}
 	}
 }

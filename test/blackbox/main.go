@@ -53,7 +53,7 @@ func runCommand(args []string) error {
 	barge := flags.String("barge", "./barge", "the binary to check")
 	seed := flags.Uint64("seed", 0, "picks the settings and the faults; 0 to 7 cover all settings")
 	out := flags.String("out", "", "the folder for the record and the nodes' logs (default: a new temporary one)")
-	only := flags.String("phases", strings.Join(phaseNames(), ","), "the phases to run")
+	only := flags.String("phases", strings.Join(phaseNames(), ","), "the phases to run, in that order")
 	must(flags.Parse(args))
 	for name := range strings.SplitSeq(*only, ",") {
 		if !slices.Contains(phaseNames(), name) {

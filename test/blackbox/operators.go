@@ -151,10 +151,14 @@ func (r *run) full(dice *rand.Rand) {
 
 // operate runs a command on a node's home, and records its exit code.
 func (r *run) operate(l *Line, n *node, patience time.Duration) *Line {
+	l.Kind, l.Node, l.T0 = "operator", n.Name, r.now()
+	return r.runOperator(l, patience, l.What, "--home", n.Home)
+}
+
+func (r *run) runOperator(l *Line, patience time.Duration, args ...string) *Line {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	l.Kind, l.Node, l.T0 = "operator", n.Name, r.now()
-	command := exec.CommandContext(ctx, r.barge, l.What, "--home", n.Home)
+	command := exec.CommandContext(ctx, r.barge, args...)
 	output, _ := command.CombinedOutput()
 	l.Code, l.Detail = command.ProcessState.ExitCode(), fmt.Sprintf("%.300s", output)
 	return l
@@ -196,36 +200,53 @@ func (r *run) restoreMany(dice *rand.Rand) {
 	sleep(5)
 	stop()
 
-	var starts []func()
+	starts := map[*node]func(){}
 	for _, n := range restored {
 		n.process.Process.Signal(syscall.SIGSTOP)
 	}
 	over := r.span("fault", "recovery")
 	for _, n := range restored {
-		starts = append(starts, r.fail("kill", n))
+		starts[n] = r.fail("kill", n)
 		r.alter("restore", n)
 	}
 	sleep(2)
-	var height uint64
+	r.resume(&Line{Kind: "operator", What: "restore", Height: r.highest()}, restored, starts)
+	over()
+	defer r.mix()()
+	r.settle(r.nodes...)
+}
+
+// highest returns the highest height that a node's last status has.
+func (r *run) highest() (height uint64) {
 	for _, n := range r.nodes {
 		height = max(height, n.status.Load().Status.Height)
 	}
-	first, since := quorum-1-(validators-len(restored)), r.now()
-	for _, start := range starts[:first] {
-		start()
+	return height
+}
+
+// resume starts as many restored validators as make no quorum, and the others once those have the height that a line names.
+func (r *run) resume(l *Line, restored []*node, starts map[*node]func()) {
+	first := quorum - 1 - (validators - len(restored))
+	l.T0 = r.now()
+	for _, n := range restored[:first] {
+		starts[n]()
 	}
-	l := &Line{Kind: "operator", What: "restore", Height: height, T0: since}
 	caughtUp := until(deadline*time.Second, func() bool {
-		return !slices.ContainsFunc(restored[:first], func(n *node) bool { s := n.status.Load(); return s.T0 < since || s.Status.Height < height })
+		return !slices.ContainsFunc(restored[:first], func(n *node) bool { s := n.status.Load(); return s.T0 < l.T0 || s.Status.Height < l.Height })
 	})
 	if !caughtUp {
 		r.gaveUp.Store(true)
 		l.Detail = "the first restored validators did not fetch the chain"
 	}
-	for _, start := range starts[first:] {
-		start()
+	for _, n := range restored[first:] {
+		starts[n]()
 	}
-	moved := func() bool { return r.tip.Load().Height > height+1 }
+	r.revive(l, restored)
+}
+
+// revive runs `barge recover` at one validator after another that asks for it, until the chain has passed the height that a line names. It then records that line.
+func (r *run) revive(l *Line, restored []*node) {
+	moved := func() bool { return r.tip.Load().Height > l.Height+1 }
 	for end := r.now() + 2*deadline; !until(3*time.Second, moved) && r.now() < end; {
 		if i := slices.IndexFunc(restored, func(n *node) bool { return strings.Contains(n.status.Load().Status.Reason, "barge recover") }); i >= 0 {
 			r.add(r.operate(&Line{What: "recover"}, restored[i], deadline*time.Second))
@@ -235,9 +256,6 @@ func (r *run) restoreMany(dice *rand.Rand) {
 		l.Detail = "the chain did not move"
 	}
 	r.add(l)
-	over()
-	defer r.mix()()
-	r.settle(r.nodes...)
 }
 
 // expiredRead freezes the first node of a command that reads a blob which has expired.

@@ -21,14 +21,18 @@ import (
 //	probe      ready, rest, all, name, writer, receipt, registry or follow
 //	status     of a node
 //	operator   a run of `barge verify` or `barge recover`, with its exit code; or the whole of a restore by the runbook
+//	           After a fork also `barge evidence`, a node's exit (forkstop), and what an overlooked node served
+//	fork       a time in which a restored quorum built a second branch, above a height and in an era
+//	order      every node is given the order that keeps the blocks through a height
+//	unaware    a time in which some node may not know of a ticket's revocation
 //	keeps      a node is set to keep blobs for longer
 //	kept       the height from which all such nodes are to have every blob
 //	refill     a wait for one of them to serve all those, with the first height that it did not
-//	change     a run of `barge namespace set`, or of apply or remove
+//	change     a run of `barge namespace set`, of apply or remove, or of `barge ticket revoke`
 //	tokens     a time in which a node wanted a token
 //	revoke     a run of `barge token revoke`
 //	fault      kill, stop, pause, cut, mute, deaf, apart or hang of a node; outage, recovery or slow of the network; each from T0 to T1
-//	disk       wipe, restore, unindex, unlabel, unregister, unsign, uncatalog or flip
+//	disk       wipe, restore, unindex, unlabel, unregister, unsign, uncatalog, flip or power
 //	timely     flood or backlog: a time with every node live and no fault
 //	minute     the outage of promise T3
 //	statement  a signed statement that some validator's signing log holds
@@ -58,6 +62,10 @@ type Line struct {
 	SignedAt *int64   `json:"signed,omitempty"`   // the elapsed_ms of a writer's signature
 	Fallback float64  `json:"fallback,omitempty"` // the fallback_after of a Nitro URL
 	Stall    float64  `json:"stall,omitempty"`    // the seconds for which the upload stopped halfway
+
+	// A fork.
+	Era    uint64   `json:"era,omitempty"`
+	Astray []string `json:"astray,omitempty"` // the nodes of the second branch
 
 	// The answer.
 	Code      int        `json:"code,omitempty"` // 0 if there was none, or it was cut short
@@ -105,6 +113,8 @@ type Status struct {
 	Earliest     uint64    `json:"earliest_height"`
 	Hash         string    `json:"hash"`
 	Proposer     string    `json:"proposer,omitempty"`
+	Round        int       `json:"round,omitempty"`
+	Peers        int       `json:"peers,omitempty"`
 	Voting       bool      `json:"voting,omitempty"`
 	Rebuild      *struct{} `json:"rebuild,omitempty"`
 }

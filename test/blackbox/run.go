@@ -25,10 +25,11 @@ import (
 type run struct {
 	recorder
 	Setup
-	barge, dir       string
+	barge, dir, logs string
 	nodes            []*node
 	links            links
 	writer, operator ed25519.PrivateKey
+	era              uint64 // the last order's fork.settled_through
 
 	tip        atomic.Pointer[Block] // the highest that any node has served
 	statements sync.Map
@@ -47,7 +48,7 @@ func record(barge string, seed uint64, only []string, probing bool, homes string
 	file, err := os.Create(path)
 	must(err)
 	defer file.Close()
-	r := &run{barge: barge, dir: homes}
+	r := &run{barge: barge, dir: homes, logs: filepath.Dir(path)}
 	r.start, r.out = time.Now(), bufio.NewWriter(file)
 	r.Setup = Setup{
 		Seed: seed, Start: r.start,
@@ -56,16 +57,16 @@ func record(barge string, seed uint64, only []string, probing bool, homes string
 		Flood:     []string{"single", "spread"}[seed/4%2],
 		Shares:    map[string]float64{"acme": 2, "bolt": 1, "probe": 1.5, "cargo": 1, "greedy": 0.25, "late": 0},
 	}
-	r.launch(basePort, filepath.Dir(path))
+	r.launch(basePort)
 	stopReading := r.every(readsPerSecond, func() { r.readSomething(r.pick()) })
 	stops := []func(){stopReading, r.follow()}
 	if probing {
 		stops = append(stops, r.every(probesPerSecond, func() { r.probeSomething(r.pick()) }), r.followName())
 	}
-	for i, phase := range phases {
-		if slices.Contains(only, phase.name) && !r.gaveUp.Load() {
+	for _, name := range only {
+		if phase := phases[slices.Index(phaseNames(), name)]; !r.gaveUp.Load() {
 			fmt.Printf("%4.0f s  %s\n", r.now(), phase.name)
-			phase.run(r, rand.New(rand.NewPCG(seed, uint64(i))))
+			phase.run(r, rand.New(rand.NewPCG(seed, phase.dice)))
 		}
 	}
 	for _, stop := range stops {
@@ -78,7 +79,7 @@ func record(barge string, seed uint64, only []string, probing bool, homes string
 }
 
 // launch starts the nodes, and registers the namespaces.
-func (r *run) launch(basePort int, logs string) {
+func (r *run) launch(basePort int) {
 	var hosts []byte
 	for i := range validators + followers {
 		hosts = fmt.Appendf(hosts, "127.0.0.1 region-%d\n", i%3)
@@ -97,7 +98,7 @@ func (r *run) launch(basePort int, logs string) {
 		config := filepath.Join(n.Home, "config.toml")
 		must(os.WriteFile(config, []byte(strings.Replace(readFile(config), "[p2p]", fmt.Sprintf("[p2p]\nproxy = '%s'", r.links.proxy(n)), 1)), 0o644))
 		r.Nodes, r.Keys = append(r.Nodes, n.Name), append(r.Keys, fmt.Sprintf("%x", readKey(filepath.Join(n.Home, "node.key")).Public()))
-		r.keepLog(n, filepath.Join(logs, n.Name+".log"))
+		r.keepLog(n, filepath.Join(r.logs, n.Name+".log"))
 		r.startNode(n)
 	}
 	genesis := struct {
@@ -160,17 +161,24 @@ func readKey(path string) ed25519.PrivateKey {
 // watch records a node's status ten times a second, and more often just after a start.
 func (r *run) watch(n *node) {
 	for answers := 0; ; {
-		l := &Line{Kind: "status"}
-		if json.Unmarshal(r.ask(l, n, "/v1/status", nil, nil, 2*time.Second), &l.Status) != nil {
+		if answers++; !r.askStatus(n) {
 			answers = 0
-		} else {
-			l.Cache, answers = "", answers+1
-			n.status.Store(r.add(l))
 		}
 		if time.Sleep(5 * time.Millisecond); answers > 20 {
 			time.Sleep(95 * time.Millisecond)
 		}
 	}
+}
+
+// askStatus records a node's status, and reports whether it gave one.
+func (r *run) askStatus(n *node) bool {
+	l := &Line{Kind: "status"}
+	if json.Unmarshal(r.ask(l, n, "/v1/status", nil, nil, 2*time.Second), &l.Status) != nil {
+		return false
+	}
+	l.Cache = ""
+	n.status.Store(r.add(l))
+	return true
 }
 
 // sweep asks a node for every block that it reports and for all its blobs, and after a restart for the last twenty again.

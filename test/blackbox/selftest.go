@@ -61,6 +61,12 @@ func (v *verdict) longCutOff(l *Line) bool {
 	return covering(v.cutOff(l.Node), l.T0-10, l.T1+5) != nil && v.during(l.Node, l.T0-10, l.T1+5, "kill", "stop", "pause", "hang") == nil
 }
 
+// longRevoked reports whether a line is a status of the guest, from well after every node had learnt of its revocation.
+func (v *verdict) longRevoked(l *Line) bool {
+	spans := v.of["unaware"]
+	return l.Status != nil && l.Node == guest && len(spans) > 0 && l.T0 > spans[len(spans)-1].T1+stale
+}
+
 var plants = []plant{
 	{"B1", "a status has another hash", func(v *verdict, l *Line) bool { return l.reports() > 5 && l.Status != nil && to(&l.Status.Hash, wrong) }},
 	{"B1", "a certified block has another parent", func(v *verdict, l *Line) bool { return v.forge(l, func(b *Block) bool { return to(&b.Parent, wrong) }) }},
@@ -263,8 +269,23 @@ var plants = []plant{
 	}},
 	{"W12", "a keeper is never refilled", func(v *verdict, l *Line) bool { return l.Kind == "refill" && l.Height == 0 && to(&l.Height, 1) }},
 	{"F3", "a restored chain does not move", func(v *verdict, l *Line) bool { return l.is("operator", "restore", 0) && to(&l.Detail, "no") }},
+	{"F2", "a node starts again after a fork", func(v *verdict, l *Line) bool { return l.Tag == "again" && l.Code == forkExit && to(&l.Code, -1) }},
+	{"F2", "a fork's evidence proves nothing", func(v *verdict, l *Line) bool { return l.is("operator", "evidence", 0) && to(&l.Code, 1) }},
+	{"F3", "an overlooked node runs on", func(v *verdict, l *Line) bool { return l.Tag == "overlooked" && l.Code == forkExit && to(&l.Code, -1) }},
+	{"F3", "an overlooked node serves an abandoned blob", func(v *verdict, l *Line) bool { return l.What == "overlooked" && l.Got == "" && to(&l.Got, wrong) }},
+	{"B4", "the double signing of a fork has no cause", func(v *verdict, l *Line) bool { return l.Kind == "fork" && to(&l.Astray, nil) }},
+	{"R4", "a revoked follower is fed", func(v *verdict, l *Line) bool { return v.longRevoked(l) && to(&l.Status.Height, v.top()) }},
+	{"R4", "a revoked follower has a peer", func(v *verdict, l *Line) bool { return v.longRevoked(l) && to(&l.Status.Peers, 1) }},
+	{"R4", "a revoked key's post is committed", func(v *verdict, l *Line) bool {
+		revoke := slices.IndexFunc(v.of["change"], func(c *Line) bool { return c.What == "revoke" })
+		return revoke >= 0 && l.T0 > v.of["change"][revoke].T1 && v.only(l) && to(&l.Tag, guest)
+	}},
 	{"D4", "barge verify passes damage", func(v *verdict, l *Line) bool { return l.Tag == "damaged" && l.Code == 1 && to(&l.Code, 0) }},
 	{"D4", "barge verify writes", func(v *verdict, l *Line) bool { return l.What == "verify" && l.Got == l.Sum && to(&l.Got, wrong) }},
+	{"D1", "a height goes back after a power cut", func(v *verdict, l *Line) bool {
+		before := v.claimed(l.Node, l.T0).height
+		return l.reports() > 1 && l.Status != nil && before > 1 && v.during(l.Node, l.T0-5, l.T0, "power") != nil && to(&l.Status.Height, before-1) && to(&l.Status.Hash, v.chain[before-1].Hash)
+	}},
 	{"D2", "damaged bytes are served", func(v *verdict, l *Line) bool {
 		return l.is("read", "place", 200) && v.damaged(l.Node, l.Height, l.T1) && to(&l.Got, wrong)
 	}},

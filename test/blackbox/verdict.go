@@ -24,7 +24,8 @@ var judged = []struct{ id, title string }{
 	{"S7", "every node catches up, and votes"},
 	{"S8", "no block outruns the schedule"},
 	{"S9", "no crash, no unclean stop, no ban"},
-	{"F3", "the runbook's restore brings the chain back"},
+	{"F2", "a fork stops a node, which keeps the evidence"},
+	{"F3", "the runbook's steps for a restore or a fork bring the chain back"},
 	{"W1", "no 404 for what is saved"},
 	{"W2", "no 410 before the window has passed"},
 	{"W3", "earliest_height passes only expired blocks"},
@@ -54,6 +55,7 @@ var judged = []struct{ id, title string }{
 	{"R1", "one registry at each height"},
 	{"R2", "a change is in force when its command returns"},
 	{"R3", "409 only for a number that is taken"},
+	{"R4", "a revoked follower is dropped, and signs no post"},
 	{"L1", "a payload is whole or not at all"},
 	{"L4", "a pointer has one meaning"},
 	{"L5", "a rollup hears absent only for what never existed"},
@@ -62,6 +64,7 @@ var judged = []struct{ id, title string }{
 	{"C2", "no post is committed after an exit code other than 5"},
 	{"C3", "a failed node costs a command under 3 s"},
 	{"C5", "barge watch follows the chain with no gap"},
+	{"D1", "a power cut loses no commit"},
 	{"D2", "damage is never served, and is repaired"},
 	{"D4", "barge verify finds damage, and changes nothing"},
 }
@@ -92,7 +95,7 @@ type breach struct {
 
 func check(lines []*Line) *verdict {
 	v := &verdict{newHistory(lines), map[string]int{}, map[string]int{}, map[string][]*breach{}}
-	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.reads, v.durability, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators} {
+	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators} {
 		check()
 	}
 	return v

@@ -1,0 +1,324 @@
+//go:build linux
+
+package main
+
+// In these phases a third of the power loses its disks, or blocks are given up. The checks know one chain, so the blocks
+// that will be given up are made by nodes that are hidden from the clients. To the checks such a node is down.
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// forkExit is the exit code of a node that has seen two branches.
+const forkExit = 7
+
+// third takes the disks of four to six validators at once, under load, and if it can in a round after the first.
+func (r *run) third(dice *rand.Rand) {
+	defer r.mix()()
+	victims := shuffled(dice, r.nodes[:validators])[:validators-quorum+1+dice.IntN(3)]
+	over := r.span("fault", "recovery")
+	thaw := r.failAll("pause", victims...)
+	sleep(0.05)
+	for _, n := range victims {
+		n.snapshot()
+	}
+	r.links.extra.Store(int64(time.Second))
+	thaw()
+	until(15*time.Second, func() bool { return victims[0].status.Load().Status.Round > 0 })
+	sleep(2 * dice.Float64())
+	for _, n := range victims {
+		n.process.Process.Signal(syscall.SIGSTOP)
+	}
+	restart := r.failAll("kill", victims...)
+	r.readSigningLogs()
+	for _, n := range victims {
+		r.alter(chosen(dice, []string{"wipe", "restore"}), n)
+	}
+	r.links.extra.Store(0)
+	sleep(2)
+	l := &Line{Kind: "operator", What: "restore", Tag: "third", Height: r.highest(), T0: r.now()}
+	restart()
+	r.revive(l, victims)
+	over()
+	r.settle(r.nodes...)
+}
+
+// hiddenAPI is where a hidden node serves, which no client knows.
+func (n *node) hiddenAPI() string { return strings.Replace(n.API, "127.0.0.1", "127.0.0.2", 1) }
+
+// startHidden starts a node that may end by itself. The function that it returns kills it, and lets clients reach its next process.
+func (r *run) startHidden(n *node) (end func()) {
+	move := func(from, to string) {
+		listen := strings.NewReplacer("http://", "listen = '")
+		n.configure(func(text string) string { return strings.Replace(text, listen.Replace(from), listen.Replace(to), 1) })
+	}
+	move(n.API, n.hiddenAPI())
+	r.startMortal(n, true)
+	return func() {
+		r.endNode(n, syscall.SIGKILL)
+		move(n.hiddenAPI(), n.API)
+	}
+}
+
+// askHidden makes a request that is not recorded.
+func (r *run) askHidden(n *node, path string, body []byte) []byte {
+	return r.ask(new(Line), &node{API: n.hiddenAPI()}, path, body, nil, 3*time.Second)
+}
+
+// branch is what hidden nodes have committed.
+type branch struct {
+	blobs  [][]byte
+	height uint64
+	ends   map[*node]func()
+}
+
+// branchOff starts some nodes hidden, and has them commit a few blobs.
+func (r *run) branchOff(nodes []*node, blobs int) *branch {
+	b := &branch{ends: map[*node]func(){}}
+	for _, n := range nodes {
+		b.ends[n] = r.startHidden(n)
+	}
+	if !until(deadline*time.Second, func() bool {
+		var receipt Receipt
+		if blob := fresh(1000); json.Unmarshal(r.askHidden(oneOf(nodes...), "/v1/namespaces/alpha/blobs", blob), &receipt) == nil {
+			b.blobs, b.height = append(b.blobs, blob), receipt.Height
+		}
+		return len(b.blobs) >= blobs
+	}) {
+		must(fmt.Errorf("the hidden nodes saved %d blobs of %d in a minute; see their logs", len(b.blobs), blobs))
+	}
+	sleep(1) // All have the last of those blocks.
+	return b
+}
+
+// disown asks every node for the blobs of a branch that was given up, and then posts every other one again.
+func (r *run) disown(b *branch) {
+	for i, blob := range b.blobs {
+		for _, n := range r.nodes {
+			r.busy.Go(func() { r.read(n, &Line{What: oneOf("hash", "receipt"), Key: sum(blob)}) })
+		}
+		if i%2 == 0 {
+			r.busy.Go(func() {
+				sleep(1)
+				r.try(&post{route: "blob", ns: "alpha", blobs: [][]byte{blob}, client: int(r.clients.Add(1))}, r.pick(), 8*time.Second)
+			})
+		}
+	}
+}
+
+// order gives every node the order that keeps the highest block of some stopped nodes. It returns that block's height.
+func (r *run) order(holders []*node, abandoned uint64, settings string) (height uint64) {
+	var last string
+	for _, n := range holders {
+		var block Block
+		text := r.mustRun("last-block", "--home", n.Home)
+		if must(json.Unmarshal([]byte(text), &block)); block.Height > height {
+			last, height = text, block.Height
+		}
+	}
+	r.era = max(r.era+1, abandoned)
+	r.add(&Line{Kind: "order", Height: height})
+	for _, n := range r.nodes {
+		must(os.WriteFile(filepath.Join(n.Home, "chosen.json"), []byte(last), 0o644))
+		n.configure(func(text string) string {
+			top, tables, _ := strings.Cut(text, "[p2p]")
+			top, _, _ = strings.Cut(top, "[fork]")
+			return fmt.Sprintf("%s[fork]\nsettled_through = %d\nchosen_block = 'chosen.json'\n%s\n[p2p]%s", top, r.era, settings, tables)
+		})
+	}
+	return height
+}
+
+// forkStop waits for a node to end, and records its exit code.
+func (r *run) forkStop(n *node, tag string, patience time.Duration) *Line {
+	l := &Line{Kind: "operator", What: "forkstop", Node: n.Name, Tag: tag, Code: -1, T0: r.now()}
+	if until(patience, n.hasExited) {
+		l.Code = n.process.ProcessState.ExitCode()
+	}
+	return r.add(l)
+}
+
+func (n *node) hasExited() bool {
+	select {
+	case <-n.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// overlook starts a node that has the order and has kept the blocks that were given up. It must stop, and serve none of their blobs.
+func (r *run) overlook(n *node, b *branch) {
+	defer r.startHidden(n)()
+	l := &Line{Kind: "operator", What: "overlooked", Node: n.Name, T0: r.now()}
+	until(deadline*time.Second, func() bool {
+		if data := r.askHidden(n, "/v1/blobs/"+sum(b.blobs[0]), nil); data != nil {
+			l.Got = sum(data)
+		}
+		return n.hasExited()
+	})
+	r.add(l)
+	r.forkStop(n, "overlooked", 0)
+}
+
+// dropStore takes the blocks from a node that is down, and leaves it its signing log.
+func (r *run) dropStore(n *node) {
+	r.add(&Line{Kind: "disk", What: "wipe", Node: n.Name, Detail: "lost store"})
+	must(os.RemoveAll(n.data("store")))
+}
+
+// giveUp loses the newest blocks on every node but one, which turns up later, and follows the runbook's "Giving up blocks".
+// Some validators remember their votes for those blocks.
+func (r *run) giveUp(dice *rand.Rand) {
+	stop := r.mix()
+	sleep(3)
+	stop()
+	over, late := r.span("fault", "recovery"), r.follower(dice.IntN(followers))
+	others := filter(r.nodes, func(n *node) bool { return n != late })
+	restartLate, restart := r.fail("stop", late), r.failAll("stop", others...)
+	for _, n := range r.nodes {
+		n.snapshot()
+	}
+	b := r.branchOff(r.nodes, 2+dice.IntN(4))
+	for _, n := range r.nodes {
+		b.ends[n]()
+	}
+	r.readSigningLogs()
+	for _, n := range others {
+		if dice.IntN(3) == 0 {
+			n.restore("store")
+		} else {
+			r.alter("restore", n)
+		}
+	}
+	most := slices.MaxFunc(others, func(a, b *node) int { return int(a.status.Load().Status.Height) - int(b.status.Load().Status.Height) })
+	height := r.order(others, b.height, fmt.Sprintf("earliest_height = %d\n", most.status.Load().Status.Earliest))
+	l := &Line{Kind: "operator", What: "restore", Tag: "giveup", Height: height, T0: r.now()}
+	restart()
+	r.revive(l, r.nodes[:validators])
+	over()
+	defer r.mix()()
+	r.overlook(late, b)
+	r.dropStore(late)
+	restartLate()
+	r.disown(b)
+	r.settle(r.nodes...)
+}
+
+// fork restores a quorum where no holder of the chain reaches it, lets the branches meet, and follows the runbook's "A fork" back to the first.
+// Of the abandoned branch one validator is rewound, one follower keeps its store, and another does not even get the order at first.
+func (r *run) fork(dice *rand.Rand) {
+	stop := r.mix()
+	restored, strays := shuffled(dice, r.nodes[:validators])[:quorum], shuffled(dice, r.nodes[validators:])[:2]
+	astray := slices.Concat(restored, strays)
+	holders := filter(r.nodes, func(n *node) bool { return !slices.Contains(astray, n) })
+	staged := &Line{Kind: "fork", Height: r.tip.Load().Height - 1, Era: r.era}
+	restart := r.failAll("stop", astray...)
+	for _, n := range astray {
+		n.snapshot()
+	}
+	restart()
+	r.settle(r.nodes...)
+	sleep(2 + 6*dice.Float64())
+	stop()
+
+	over, starts := r.span("fault", "recovery"), map[*node]func(){}
+	for _, n := range astray {
+		starts[n] = r.fail("kill", n)
+		staged.Astray = append(staged.Astray, n.Name)
+	}
+	meet := r.failAll("apart", holders...)
+	for _, n := range astray {
+		r.alter("restore", n)
+	}
+	staged.T0 = r.now()
+	b := r.branchOff(astray, 2+dice.IntN(10))
+	for _, n := range strays { // They miss the news.
+		b.ends[n]()
+	}
+	for _, n := range holders {
+		n.ending.Store(true)
+		down := &Line{Kind: "fault", What: "stop", Node: n.Name, Detail: "fork", T0: r.now()}
+		starts[n] = func() { r.add(down); r.startNode(n) }
+	}
+	meet()
+	r.noticeFork(slices.Concat(holders, restored))
+	for _, n := range restored {
+		b.ends[n]()
+	}
+	for _, n := range holders {
+		r.endNode(n, syscall.SIGKILL)
+	}
+
+	unordered := readFile(filepath.Join(strays[1].Home, "config.toml"))
+	height := r.order(holders, b.height, "")
+	for _, n := range r.nodes {
+		must(os.RemoveAll(n.data("evidence.jsonl")))
+	}
+	r.add(staged)
+	r.mustRun("rewind", "--home", restored[0].Home, "--to", fmt.Sprint(staged.Height))
+	for _, n := range restored[1:] {
+		r.dropStore(n)
+	}
+	for _, n := range holders {
+		starts[n]()
+	}
+	r.resume(&Line{Kind: "operator", What: "restore", Tag: "fork", Height: height}, restored, starts)
+	over()
+
+	defer r.mix()()
+	r.overlook(strays[0], b)
+	ordered := readFile(filepath.Join(strays[1].Home, "config.toml"))
+	strays[1].configure(func(string) string { return unordered })
+	end := r.startHidden(strays[1]) // If it stops or misleads another node, the usual checks say so.
+	sleep(5)
+	end()
+	strays[1].configure(func(string) string { return ordered })
+	for _, n := range strays {
+		r.dropStore(n)
+		starts[n]()
+	}
+	r.disown(b)
+	r.settle(r.nodes...)
+}
+
+// noticeFork waits until one of some nodes has stopped. It checks the evidence of each that stops with it, and tries to start it again.
+func (r *run) noticeFork(nodes []*node) {
+	until(deadline*time.Second, func() bool { return slices.ContainsFunc(nodes, (*node).hasExited) })
+	sleep(3)
+	stopped := filter(nodes, (*node).hasExited)
+	if len(stopped) == 0 {
+		r.forkStop(nodes[0], "met", 0)
+	}
+	for _, n := range stopped {
+		r.forkStop(n, "met", 0)
+		l := &Line{Kind: "operator", What: "evidence", Node: n.Name, Code: -1, T0: r.now()}
+		if files, _ := filepath.Glob(n.data("fork-*.json")); len(files) > 0 {
+			r.runOperator(l, time.Minute, "evidence", files[0], "--genesis", r.file("genesis.json"))
+		}
+		r.add(l)
+		r.startMortal(n, true)
+		r.forkStop(n, "again", 10*time.Second)
+	}
+}
+
+// staged reports whether a position is one at which a phase had a restored quorum build a second branch.
+func (v *verdict) staged(at Position) bool {
+	return slices.ContainsFunc(v.of["fork"], func(l *Line) bool {
+		return at.Era == l.Era && at.Height > l.Height && slices.Contains(l.Astray, v.Nodes[at.Signer])
+	})
+}
+
+// unsure reports whether a node refused a read because it had an order, and had not yet reached the block that this names.
+func (v *verdict) unsure(l *Line, node claim) bool {
+	return l.Code == 503 && strings.Contains(l.Detail, "fork has been settled") &&
+		slices.ContainsFunc(v.of["order"], func(order *Line) bool { return order.T1 < l.T0 && node.height < order.Height })
+}
