@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -52,12 +53,12 @@ func (r *run) revocation(dice *rand.Rand) {
 	key := readKey(filepath.Join(n.Home, "node.key"))
 	public, operator := fmt.Sprintf("%x", key.Public()), r.file("operator.key")
 	r.register(guest, r.nodes[:3], "--writer", public)
-	r.settle(append(r.nodes[:len(r.nodes):len(r.nodes)], n)...)
+	r.settle(append(slices.Clone(r.nodes), n)...)
 
 	var revoked atomic.Bool
 	defer r.every(4, func() {
 		p, entry := r.newPost("blob", guest, 1), n
-		if p.tag = guest; rand.IntN(3) > 0 {
+		if rand.IntN(3) > 0 {
 			p.key, entry = key, r.pick()
 		}
 		if revoked.Load() {
@@ -105,7 +106,7 @@ func (v *verdict) tickets() {
 	for _, revoke := range filter(v.of["change"], func(l *Line) bool { return l.What == "revoke" && l.Code == 200 }) {
 		for _, l := range filter(v.of["status"], func(l *Line) bool { return l.Node == guest && l.T0 > revoke.T1 }) {
 			v.timing(l.Status.Height <= v.possible(revoke.T1+stale), revoke.T1, revoke.T1+stale, "R4", "a revoked follower was still fed", l, revoke)
-			if len(filter(v.of["unaware"], func(s *Line) bool { return s.T0 < l.T1 && l.T0 < s.T1+stale })) == 0 {
+			if !slices.ContainsFunc(v.of["unaware"], func(s *Line) bool { return s.T0 < l.T1 && l.T0 < s.T1+stale }) {
 				v.expect(l.Status.Peers == 0, "R4", "a revoked follower has a peer that knew of the revocation", l, revoke)
 			}
 		}
@@ -113,14 +114,19 @@ func (v *verdict) tickets() {
 		for from < v.top() && v.chain[from].Registry.InForce != revoke.Got {
 			from++
 		}
-		for _, l := range filter(v.of["post"], func(l *Line) bool { return l.Tag == guest }) {
+		for _, l := range filter(v.of["post"], (*Line).byGuest) {
+			// The everyday traffic may repeat it at another node, which is a writer too.
+			repeated := slices.ContainsFunc(v.of["post"], func(o *Line) bool { return o.NS == guest && !o.byGuest() && o.Blobs[0] == l.Blobs[0] })
 			at := newest(v.heights(l.NS, l.Blobs[0]), v.top())
-			v.expect(at < from, "R4 P5", "a block has a post by a key that was revoked", l, v.served[at], revoke)
+			v.expect(at < from || repeated, "R4 P5", "a block has a post by a key that was revoked", l, v.served[at], revoke)
 		}
 	}
 }
 
+// byGuest reports whether only the guest's key can have signed a post.
+func (l *Line) byGuest() bool { return l.NS == guest && (l.Node == guest || l.SignedAt != nil) }
+
 // revoking reports whether a post of the guest's can have met its revocation.
 func (v *verdict) revoking(l *Line) bool {
-	return l.Tag == guest && len(filter(v.of["change"], func(c *Line) bool { return c.What == "revoke" && c.T0 < l.T1 })) > 0
+	return l.byGuest() && slices.ContainsFunc(v.of["change"], func(c *Line) bool { return c.What == "revoke" && c.T0 < l.T1 })
 }

@@ -277,8 +277,7 @@ var plants = []plant{
 	{"R4", "a revoked follower is fed", func(v *verdict, l *Line) bool { return v.longRevoked(l) && to(&l.Status.Height, v.top()) }},
 	{"R4", "a revoked follower has a peer", func(v *verdict, l *Line) bool { return v.longRevoked(l) && to(&l.Status.Peers, 1) }},
 	{"R4", "a revoked key's post is committed", func(v *verdict, l *Line) bool {
-		revoke := slices.IndexFunc(v.of["change"], func(c *Line) bool { return c.What == "revoke" })
-		return revoke >= 0 && l.T0 > v.of["change"][revoke].T1 && v.only(l) && to(&l.Tag, guest)
+		return l.Kind == "change" && l.What == "revoke" && to(&l.Got, v.chain[v.known(l.T0)].Registry.InForce)
 	}},
 	{"D4", "barge verify passes damage", func(v *verdict, l *Line) bool { return l.Tag == "damaged" && l.Code == 1 && to(&l.Code, 0) }},
 	{"D4", "barge verify writes", func(v *verdict, l *Line) bool { return l.What == "verify" && l.Got == l.Sum && to(&l.Got, wrong) }},
