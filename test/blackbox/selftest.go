@@ -99,7 +99,7 @@ var plants = []plant{
 		return l.is("read", "hash", 410) && len(v.copies[l.Key]) == 1 && v.expired(l.Height, v.known(l.T0-20)) && to(&l.Code, 200) && to(&l.Got, l.Key)
 	}},
 	{"B5", "a node that does not know it serves a blob just over 10 s after its window", func(v *verdict, l *Line) bool {
-		return l.is("read", "hash", 503) && len(v.copies[l.Key]) == 1 && l.Height >= v.claimed(l.Node, l.T0).earliest && v.possible(l.T1) < v.top() &&
+		return l.is("read", "hash", 503) && len(v.copies[l.Key]) == 1 && l.Height >= max(1, v.claimed(l.Node, l.T0).earliest) && v.possible(l.T1) < v.top() &&
 			v.overdue(l.Height, v.known(l.T0-lingering)) && !v.overdue(l.Height, v.known(l.T0-lingering-3)) && to(&l.Code, 200) && to(&l.Got, l.Key)
 	}},
 	{"U2", "a validator votes while it catches up", func(v *verdict, l *Line) bool {
