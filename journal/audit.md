@@ -401,3 +401,32 @@ Each seed ran once, with up to four runs sharing seven cores. None left a promis
 
 - **W13 and U1:** a malformed read got 503 and not 400 during a rebuild. That came from the first fix of [bug 216](bugs/a-rebuilding-node-answered-reads.md), which was W11 above, and `9301a34` mends it.
 - **Q3, in three posts of seed 62.** The signature of the one that the verdict shows ended while it waited, as in seed 55. That is open [bug 256](bugs/a-post-is-passed-over-while-its-signature-ends.md). The other two were not traced.
+
+**After that fix,** with the same box. Each seed ran once on six cores. None broke a promise, or had a fork, a lost blob or a wrong byte.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken | Falls short |
+|---|---|---|---|---|---|---|---|---|---|
+| `9301a34` | 66 | steady, 1 min, single | 631 | 10707 | 153029 | 413 | 25.0 s | None | B5 (157), C3 (161) |
+| `9301a34` | 67 | eager, 1 min, single | 865 | 9663 | 151458 | 411 | 22.3 s | None | B5 (157), C3 (161) |
+| `ee8049d` | 68 | steady, 18 d, spread | 502 | 8709 | 167379 | 380 | 2.1 s | None | |
+| `ee8049d` | 69 | eager, 18 d, spread | 822 | 8120 | 177914 | 363 | 3.1 s | None | |
+| `ee8049d` | 70 | steady, 1 min, spread | 617 | 8773 | 150503 | 398 | 0 s | None | B5 (157), C3 (161) |
+| `ee8049d` | 71 | eager, 1 min, spread | 891 | 9794 | 164753 | 415 | 0 s | None | B5 (157), C3 (161) |
+
+**The box was extended again at `ee8049d`,** by a tester who wrote none of the node. It has the phases `third`, `revoke`, `giveup`, `fork` and `power`, and the promises F2, R4 and D1. The older phases deal each seed the same faults as before, and the short run is unchanged.
+Each seed ran once on six cores, which other work shared in seeds 73 and 74. None left a promise unjudged, or had a lost blob, a wrong byte, or a fork or a double signature that the box had not staged. F2, F3, R4 and D1 held in all.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken | Falls short |
+|---|---|---|---|---|---|---|---|---|---|
+| `ee8049d` | 72 | steady, 18 d, single | 603 | 9216 | 278871 | 697 | 1.6 s | B2, B3, B5, U1 | |
+| `ee8049d` | 73 | eager, 18 d, single | 1182 | 9245 | 309413 | 680 | 725.0 s | B2, B3, B5, U1, W13 | |
+| `ee8049d` | 74 | steady, 1 min, single | 736 | 10401 | 207945 | 722 | 209.2 s | B2, B3, B5, U1 | B5 (157) |
+| `ee8049d` | 75 | eager, 1 min, single | 1020 | 10529 | 216387 | 738 | 0 s | B2, B3, B5, U1 | B5 (157), C3 (161) |
+
+- **B2, B3, B5 and U1, in three, one, four and four reads.** A node that has `fork.settled_through` says 503 for blocks that it has reported, for some milliseconds after each start and after a rebuild.
+  The API takes the range from the store, but whether the node is on the chosen branch from the loop's last status, which it does not have yet. One node showed it in 6 of 80 restarts and 13 of 320 rebuilds, and never without an order.
+- **W13 and U1, in one read of seed 73.** While such a node rebuilds its index or cannot tell its branch, a malformed read gets 503 and not 400. It is the gate of bug 216's first fix, which `9301a34` left in place for orders.
+- **Only some phases, in other orders,** on seeds 200, 202, 204, 207, 210, 213 and 218 and on busy cores. Seed 210 first showed both of the above, and the others broke nothing, apart from two false alarms. Six rounds of `third` in a row did not show bug 6.
+- **The false alarms.** In seed 200 a validator that had been rewound said 503 until it could tell its branch, as the runbook says. The box now allows that below the chosen block, although W4 has no such exception. In seed 218 the everyday traffic repeated a post of the revoked key, and rightly got 403.
+- **It can fail.** With seed 204, `power` broke B2, B3 and B5 on a build that does not sync its index, and U3 too on one that does not sync its segments. No faulty build has been tried with the other new phases.
+  On the records of seeds 218, 74 and 70 the self-test caught 88 of 88 lies. It first missed one, which it had planted in a read with no height, where it was no lie.
