@@ -247,3 +247,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [325](caches-kept-given-up-blocks.md) | Caches could serve given-up blocks for 18 days | fixed |
 | [326](one-rotten-blob-cost-all-later-blocks.md) | For one rotten blob the runbook gave up all later blocks | fixed |
 | [327](a-committed-change-was-made-again-after-an-order.md) | A change to the registry that was committed before an order was made again | fixed |
+| [330](a-resumed-rebuild-borrowed-an-earlier-record.md) | A resumed rebuild borrowed an earlier block's record, and lost the blob with it | fixed |

@@ -202,6 +202,18 @@ func (x *index) heights(tag byte, from uint64, visit func(height uint64) (more b
 	return x.explain(iter.Close())
 }
 
+// lastHeight returns the highest height up to some height that has a record of a tag, or zero if none has.
+func (x *index) lastHeight(tag byte, through uint64) (height uint64, err error) {
+	iter, err := x.db.NewIter(&pebble.IterOptions{LowerBound: key(tag, 0), UpperBound: key(tag, through+1)})
+	if err != nil {
+		return 0, x.explain(err)
+	}
+	if iter.Last() {
+		height = binary.BigEndian.Uint64(iter.Key()[1:])
+	}
+	return height, x.explain(iter.Close())
+}
+
 // layouts visits the layouts of a run of heights, which costs far less than looking up each.
 func (x *index) layouts(within Span, visit func(height uint64, l layout) error) error {
 	iter, err := x.db.NewIter(&pebble.IterOptions{LowerBound: key(tagLayout, within.Low), UpperBound: key(tagLayout, max(within.Low, within.High+1))})

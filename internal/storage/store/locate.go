@@ -60,17 +60,9 @@ func (l *locator) findGap(next state) error {
 		return s.apply(s.index.newBatch(), next)
 	}
 
-	var before layout
-	if from >= st.Goal.Kept {
-		before, err = get(s.index, key(tagLayout, from), decodeLayout, func() error {
-			if from <= st.Goal.Older.High {
-				return ErrSkipped
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, ErrSkipped) {
-			return err
-		}
+	before, err := l.layoutBefore(*st)
+	if err != nil {
+		return err
 	}
 	above, err := get(s.index, key(tagLayout, after), decodeLayout, nil)
 	if err != nil {
@@ -87,6 +79,19 @@ func (l *locator) findGap(next state) error {
 		}
 	}
 	return nil
+}
+
+// layoutBefore returns that of the last block below the gap that is held, or the zero layout if none is.
+// A restart may come amid skipped blocks. A record below that layout's floor would be pruned before the gap's blocks.
+func (l *locator) layoutBefore(st rebuildState) (before layout, err error) {
+	height := st.Located
+	if height <= st.Goal.Older.High {
+		height, err = l.store.index.lastHeight(tagLayout, height)
+	}
+	if err != nil || height < st.Goal.Kept {
+		return layout{}, err
+	}
+	return get(l.store.index, key(tagLayout, height), decodeLayout, nil)
 }
 
 // readSegment notes where each record of the next segment is. The notes go into

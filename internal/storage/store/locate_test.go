@@ -1,0 +1,49 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func spoilBlob(t testing.TB, s *Store, fs vfs.FS, height uint64, index int) {
+	t.Helper()
+	l, err := s.layout(height)
+	ok(t, err)
+	path := s.segments.path(l.Blobs[index].Segment)
+	data := contents(t, fs, path)
+	data[l.Blobs[index].Offset+recordHeadSize] ^= 1
+	rewrite(t, fs, path, data)
+}
+
+// Block 450 repeats a blob of block 1. It was filled in, and then its entry and its own record of that blob rotted.
+func TestARebuildThatResumesAmidSkippedBlocksBorrowsNoRecordThatIsPrunedEarlier(t *testing.T) {
+	t.Parallel()
+	c, fs := newHistory(1), vfs.NewMem()
+	repeated := c.blob(100)
+	c.add(0, repeated)
+	for range 448 {
+		c.add(0, c.blob(3000), c.blob(3000))
+	}
+	filled := c.add(0, repeated, c.blob(100))
+	s := c.open(t, fs, smallKeeper)
+	c.commitTo(t, s, 40)
+	c.jump(t, s, 500)
+	ok(t, s.Fill(filled))
+	spoilBlob(t, s, fs, 450, 0)
+	ok(t, s.Close())
+	spoilEntries(t, c, fs, 450)
+	ok(t, DiscardIndex(fs, testDir))
+
+	for s = c.open(t, fs, smallKeeper); s.current.Load().Rebuild.Located <= 40; ok(t, s.StepRebuild()) {
+		if p, _ := s.Rebuilding(); p.Missing.Height > 0 {
+			ok(t, s.Backfill(c.headers(1, p.Missing.Height)))
+		}
+	}
+	ok(t, s.Close())
+	s, _ = c.rebuilt(t, fs, smallKeeper)
+	ok(t, s.Repair(filled))
+	c.commitTo(t, s, 695)
+	ok(t, s.Prune())
+	ok(t, errorOf(s.Blobs(450)))
+}
