@@ -58,7 +58,7 @@ Both at once, 18 days with 120 validators, was not run; at the second row's rate
 - We first counted the rebuild's goal as the syncer's target. A node that is behind puts the target's certificate in its replies, it had none, and
   an honest peer banned it. The simulator found that in 2 of its first 2,000 seeds.
 - A blob that a rebuild cannot find gets a place in a new segment, after the last commit. A second rebuild would have taken that segment for staged blobs and
-  deleted it. `pastReserved` prevents that.
+  deleted it. `pastReserved` prevented that, and [lost the staged blobs](bugs/a-rebuild-forgot-the-blobs-of-a-lock.md). Such a blob now goes on a shelf.
 - We first synced the catalog inside `Prune`, which an existing test holds to no fsync. It is a call of its own now.
 
 Six one-line bugs were planted in the rebuild, and the store's tests caught all six.

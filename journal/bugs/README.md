@@ -248,3 +248,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [326](one-rotten-blob-cost-all-later-blocks.md) | For one rotten blob the runbook gave up all later blocks | fixed |
 | [327](a-committed-change-was-made-again-after-an-order.md) | A change to the registry that was committed before an order was made again | fixed |
 | [330](a-resumed-rebuild-borrowed-an-earlier-record.md) | A resumed rebuild borrowed an earlier block's record, and lost the blob with it | fixed |
+| [331](a-rebuild-forgot-the-blobs-of-a-lock.md) | A rebuild forgot the intact blobs of a lock, and the chain stalled | fixed |

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -121,7 +120,7 @@ func TestARepairReportsEveryRefusedWrite(t *testing.T) {
 	}
 }
 
-func TestARebuildReadsOnlyTheSegmentsOfAGapAndReservesANewOneForWhatItCannotFind(t *testing.T) {
+func TestARebuildReadsOnlyTheSegmentsOfAGapAndShelvesWhatItCannotFind(t *testing.T) {
 	c, disk := newHistory(1), vfs.NewMem()
 	s := c.open(t, disk, Options{SegmentBytes: 1})
 	for range 9 {
@@ -130,7 +129,6 @@ func TestARebuildReadsOnlyTheSegmentsOfAGapAndReservesANewOneForWhatItCannotFind
 	lost, err := s.layout(5)
 	ok(t, errors.Join(err, s.Close(), DiscardIndex(disk, testDir), disk.Remove(s.segments.path(lost.Blobs[0].Segment))))
 	spoilEntries(t, c, disk, 5, 6)
-	before := slices.Sorted(maps.Keys(files(t, disk, testDir, segmentSuffix)))
 
 	s = c.open(t, disk, Options{})
 	ok(t, s.Backfill(c.headers(5, 6)))
@@ -142,10 +140,11 @@ func TestARebuildReadsOnlyTheSegmentsOfAGapAndReservesANewOneForWhatItCannotFind
 		t.Errorf("it reads the segments %v", unread)
 	}
 	ok(t, errorOf(c.rebuild(s)))
-	reserved, err := s.layout(5)
+	shelved, err := s.layout(5)
 	ok(t, err)
-	if first, second := reserved.Blobs[0], reserved.Blobs[1]; s.segments.path(first.Segment) <= slices.Max(before) || second != (location{first.Segment, recordHeadSize + 8}) {
-		t.Errorf("the places are %v, beside %v", reserved.Blobs, before)
+	const record = recordHeadSize + 8 // Blocks 1 to 4 have two each.
+	if !slices.Equal(shelved.Blobs, []location{{firstShelf, 8 * record}, {firstShelf, 9 * record}}) {
+		t.Errorf("the places are %v", shelved.Blobs)
 	}
 }
 

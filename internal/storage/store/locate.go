@@ -144,24 +144,18 @@ func (l *locator) isTaken(st rebuildState, at location, c chain.Hash) (taken boo
 func (l *locator) fill(next state) error {
 	s, st := l.store, &next.Rebuild
 	changes := s.index.newBatch()
-	var spare location // where the next blob that was not found will go
 	for end := min(st.Located+entriesPerStep, l.last); st.Located < end; st.Located++ {
 		h, err := s.index.header(st.Located + 1)
 		if err != nil {
 			return err
 		}
-		places, older := layout{Floor: l.floor, End: l.end}, h.Height <= st.Goal.Older.High
-		if older {
-			places.Blobs, err = l.placeOlder(h)
-		} else {
-			places.Blobs, err = l.place(h, &next, &spare)
-		}
+		places, held, err := l.place(h)
 		if err != nil {
 			return err
-		} else if older && places.Blobs == nil {
-			continue
 		}
-		changes.setUncertified(h.Height, places)
+		if held || h.Height > st.Goal.Older.High {
+			changes.setUncertified(h.Height, layout{Floor: l.floor, End: l.end, Blobs: places})
+		}
 	}
 	if st.Located == l.last {
 		l.last = 0
@@ -169,42 +163,26 @@ func (l *locator) fill(next state) error {
 	return s.apply(changes, next)
 }
 
-// place returns where the blobs of a block are, or else are to go.
-func (l *locator) place(h *chain.Header, next *state, spare *location) ([]location, error) {
-	places, shelved, err := l.onShelf(h)
-	for i := 0; i < len(places) && err == nil; i++ {
-		if shelved[i] {
-			continue
-		}
-		if places[i], _, err = l.find(h.Blobs[i].Commitment); errors.Is(err, ErrNotFound) {
-			places[i], err = l.reserve(next, spare, h.Blobs[i].Size)
-		}
-	}
-	return places, err
-}
-
-// placeOlder is place for an older block, whose blobs belong on its shelf unless the segments have them.
-// It returns nil if nothing shows that the block was held.
-func (l *locator) placeOlder(h *chain.Header) ([]location, error) {
+// place returns where the blobs of a block are, and whether any of them shows that the block was held.
+// A blob that is not found gets its place on the shelf. It reads as damaged, and a repair writes it there.
+// A place in a new segment would lie above the staged blobs, which a start looks for only after the committed ones.
+func (l *locator) place(h *chain.Header) (places []location, held bool, err error) {
 	places, shelved, err := l.onShelf(h)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	found := slices.Contains(shelved, true)
+	held = slices.Contains(shelved, true)
 	for i, ref := range h.Blobs {
 		if shelved[i] {
 			continue
 		}
 		if at, taken, err := l.find(ref.Commitment); err == nil {
-			places[i], found = at, found || !taken
+			places[i], held = at, held || !taken
 		} else if !errors.Is(err, ErrNotFound) {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	if !found {
-		return nil, nil
-	}
-	return places, nil
+	return places, held, nil
 }
 
 // onShelf returns the places of a block's blobs on its shelf, and which of them are there.
@@ -240,24 +218,4 @@ func (l *locator) find(c chain.Hash) (at location, taken bool, err error) {
 		}
 	}
 	return location{}, false, ErrNotFound
-}
-
-// reserve returns a place for a blob that is not on the disk, in a segment that does
-// not exist yet. The blob then reads as damaged, and a repair writes it there.
-func (l *locator) reserve(next *state, spare *location, size int) (location, error) {
-	if spare.Segment == 0 {
-		top, err := get(l.store.index, key(tagLayout, next.Rebuild.Goal.Tip.Height), decodeLayout, nil)
-		if err != nil {
-			return location{}, err
-		}
-		numbers, err := l.store.segments.list()
-		if err != nil {
-			return location{}, err
-		}
-		spare.Segment = slices.Max(append(numbers, top.End.Segment, next.Staging.Segment)) + 1
-		next.Staging = location{Segment: spare.Segment + 1}
-	}
-	at := *spare
-	spare.Offset += uint64(recordHeadSize + size)
-	return at, nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,4 +47,47 @@ func TestARebuildThatResumesAmidSkippedBlocksBorrowsNoRecordThatIsPrunedEarlier(
 	c.commitTo(t, s, 695)
 	ok(t, s.Prune())
 	ok(t, errorOf(s.Blobs(450)))
+}
+
+func TestARebuildThatCannotFindABlobForgetsNoStagedOne(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewCrashableMem()
+	for range 6 {
+		c.add(0, c.blob(100), c.blob(100))
+	}
+	s, locked := c.open(t, fs, Options{}), c.blocks[6].Blobs()
+	c.commitTo(t, s, 5)
+	ok(t, errors.Join(s.Stage(locked...), s.Sync()))
+	spoilBlob(t, s, fs, 3, 0)
+	spoilEntries(t, c, fs, 3)
+	for range 2 { // The second rebuild finds what the first has repaired.
+		ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+		s, _ = c.rebuilt(t, fs, Options{})
+		ok(t, s.Repair(c.blocks[3]))
+		for i, b := range locked {
+			if _, staged := s.Staged(b.Commitment()); !staged {
+				t.Fatalf("blob %d of the undecided block is forgotten", i)
+			}
+		}
+		c.agrees(t, s)
+	}
+}
+
+// An earlier version put a blob that a rebuild could not find in a new segment above all others.
+func TestARebuildTakesNoReservedSegmentForStagedBlobs(t *testing.T) {
+	for _, height := range []uint64{1, 2} {
+		c, fs := newHistory(1), vfs.NewMem()
+		s := c.open(t, fs, Options{})
+		ok(t, s.Commit(c.add(0, c.blob(100)), c.add(0, c.blob(100))))
+		l, err := s.layout(height)
+		l.Blobs = []location{{Segment: 5}}
+		changes := s.index.newBatch()
+		changes.set(key(tagLayout, height), l.encode())
+		ok(t, errors.Join(err, s.apply(changes, *s.current.Load()), s.putBack(l.Blobs, c.blocks[height].Blobs()), s.copyEntry(height)))
+		ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+		s, _ = c.rebuilt(t, fs, Options{})
+		for range 2 * garbageBlocks * c.MaxBlobs {
+			ok(t, errors.Join(s.Stage(c.blob(10)), s.Unstage(nil)))
+		}
+		c.agrees(t, s)
+	}
 }

@@ -359,7 +359,7 @@ func TestARebuildDoesNotTakeBackWhatAStartHasPruned(t *testing.T) {
 	c.agrees(t, s)
 }
 
-// A rebuild reserves a segment for a blob that it cannot find. That block may be the top entry of a later rebuild.
+// A rebuild chooses a new place for a blob that it cannot find. That block may be the top entry of a later rebuild.
 func TestASecondRebuildKeepsWhatTheFirstHasMended(t *testing.T) {
 	const top, tip = 4, 5
 	c, fs, options := newHistory(1), vfs.NewCrashableMem(), Options{Archive: true, SegmentBytes: 1000}
@@ -394,7 +394,7 @@ func TestASecondRebuildKeepsWhatTheFirstHasMended(t *testing.T) {
 	}
 }
 
-// The blobs that are repaired after a rebuild lie past all others, and the index may be lost again before the next commit.
+// The blobs that are repaired after a rebuild lie apart from all others, and the index may be lost again before the next commit.
 func TestMendedBlobsDoNotKeepASecondRebuildFromStarting(t *testing.T) {
 	const lost = 260 // full blocks, which are a little over maxUndescribed
 	c, fs, options := newHistory(1), vfs.NewMem(), Options{Archive: true, SegmentBytes: 1000}
