@@ -33,6 +33,9 @@ setting, and deletes the older blobs for good. It works on a full disk.`,
 				return err
 			}
 			defer unlock()
+			if cmd.Context().Err() != nil {
+				return errInterrupted
+			}
 			options := store.Options{Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive}
 			if err := store.Shorten(vfs.Default, dir.Store(), h.Genesis, options); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -31,7 +32,8 @@ needs no help while the others hold a quorum. If they do not, the chain stalls
 and 'barge status' says so. Recover is the way out. It works on a running node,
 or on one that is started within ten minutes. If the node runs and the order has
 no effect, the command says why, and exits with 1. Exit code 5 means that the
-node has not said, and that the order may still stand.
+node has not said, and that the order may still stand. Ctrl-C withdraws an
+order that the node has not taken yet.
 
 ` + recoveryRisk,
 		Example: "  barge recover --home devnet/v003",
@@ -48,7 +50,7 @@ node has not said, and that the order may still stand.
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", recoveryRisk)
-			result, err := awaitRecovery(dir)
+			result, err := awaitRecovery(cmd.Context(), dir)
 			if errors.Is(err, errOrderStands) {
 				return exitError{exitTryAgain, fmt.Errorf("%s %w", h.Config.Name, err)}
 			} else if err != nil {
@@ -65,14 +67,21 @@ node has not said, and that the order may still stand.
 // orderTakenWithin is how long a node that runs may take to find the order.
 const orderTakenWithin = 3 * time.Second
 
-// awaitRecovery says what has become of the order.
-func awaitRecovery(dir home.Dir) (string, error) {
+// awaitRecovery says what has become of the order. If it is interrupted, it takes the order back unless the node has it already.
+func awaitRecovery(ctx context.Context, dir home.Dir) (string, error) {
 	for began := time.Now(); time.Since(began) < 2*orderTakenWithin+home.RecoveryPatience; time.Sleep(50 * time.Millisecond) {
 		switch failure, reported := dir.RecoveryOutcome(); {
 		case failure != "":
 			return "", errors.New(failure)
 		case reported:
 			return "votes again", nil
+		case ctx.Err() != nil:
+			if withdrawn, err := dir.WithdrawRecovery(); err != nil {
+				return "", fmt.Errorf("the order stands, since it cannot be withdrawn: %w", err)
+			} else if withdrawn {
+				return "", errors.New("the command was interrupted, and has withdrawn the order")
+			}
+			return "", errOrderStands
 		case time.Since(began) > orderTakenWithin && dir.IsRecoveryWaiting():
 			return fmt.Sprintf("does not seem to run. It will recover if you start it within %.0f minutes", home.RecoveryLifetime.Minutes()), nil
 		}

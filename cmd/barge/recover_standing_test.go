@@ -19,7 +19,7 @@ func TestAnOrderToRecoverThatStillStandsIsNotReportedAsFailed(t *testing.T) {
 		if taken, err := dir.TakeRecovery(time.Now()); !taken {
 			t.Fatal("the order was not taken:", err)
 		}
-		if result, err := awaitRecovery(dir); !errors.Is(err, errOrderStands) {
+		if result, err := awaitRecovery(t.Context(), dir); !errors.Is(err, errOrderStands) {
 			t.Errorf("got %q and the error %v", result, err)
 		}
 	})

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -26,7 +27,8 @@ func rewindCommand() *cobra.Command {
 		Short:   "Take a stopped node off the abandoned branch of a fork",
 		Long: `Rewind gives up the blocks above a height that both branches share, and keeps
 all older ones. So an archive keeps its history. The blobs of the blocks that
-it gives up are saved in data/abandoned. Set fork.settled_through first.`,
+it gives up are saved in data/abandoned. Set fork.settled_through first.
+If the node has skipped that block, it goes back to the last one that it holds.`,
 		Example: "  barge rewind --home devnet/f000 --to 1200",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -57,13 +59,19 @@ it gives up are saved in data/abandoned. Set fork.settled_through first.`,
 			case height < held.Kept || height > held.Tip.Height:
 				return fmt.Errorf("this node holds the blocks from %d to %d: choose one of those, or move its store away", held.Kept, held.Tip.Height)
 			}
+			if height, err = lastToKeep(s, height); err != nil {
+				return err
+			}
 			if !expired {
 				if err := refuseExpired(s, h.Genesis, height); err != nil {
 					return err
 				}
 			}
-			if err := saveBlobsAbove(s, height, saved); err != nil {
+			if err := saveBlobsAbove(cmd.Context(), s, height, saved); err != nil {
 				return err
+			}
+			if cmd.Context().Err() != nil {
+				return errInterrupted
 			}
 			if err := s.Rewind(height); err != nil {
 				return err
@@ -77,6 +85,29 @@ it gives up are saved in data/abandoned. Set fork.settled_through first.`,
 	cmd.Flags().BoolVar(&expired, "expired", false, "give up blocks that have left the chain's window too")
 	requireFlags(cmd, "to")
 	return cmd
+}
+
+// errInterrupted ends a command that destroys data, if a signal came before it began to.
+var errInterrupted = errors.New("interrupted: nothing has been given up")
+
+// lastToKeep returns the block that becomes the tip in a rewind to a height. A tip needs its certificate.
+// Skipped blocks are passed over, since that loses nothing. To give up a block that is held is the operator's choice.
+func lastToKeep(s *store.Store, height uint64) (uint64, error) {
+	held, err := s.LastHeld(height)
+	for at := held; at > 0 && err == nil; at, err = s.LastHeld(at - 1) {
+		switch _, err := s.Proof(at); {
+		case err == nil && at == held:
+			return at, nil
+		case err == nil:
+			return 0, fmt.Errorf("this node has lost the certificate of block %d: the last one to which it can go back is block %d", held, at)
+		case !errors.Is(err, store.ErrDamaged):
+			return 0, err
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	return 0, fmt.Errorf("this node holds no block up to %d with its certificate: move its store away, and keep it", height)
 }
 
 // refuseExpired fails if the block after a height has left the chain's window, since no other node need have it.
@@ -94,11 +125,14 @@ func refuseExpired(s *store.Store, g *chain.Genesis, height uint64) error {
 }
 
 // saveBlobsAbove writes each blob that can be read to a file named HEIGHT-INDEX-NAMESPACE-COMMITMENT.
-func saveBlobsAbove(s *store.Store, height uint64, dir string) error {
+func saveBlobsAbove(ctx context.Context, s *store.Store, height uint64, dir string) error {
 	if err := durable.MkdirAll(vfs.Default, dir); err != nil {
 		return err
 	}
 	for height++; height <= s.Bounds().Tip.Height; height++ {
+		if ctx.Err() != nil {
+			return errInterrupted
+		}
 		h, err := s.Header(height)
 		if err != nil {
 			return err

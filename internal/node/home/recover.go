@@ -62,6 +62,15 @@ func (d Dir) RecoveryOutcome() (failure string, reported bool) {
 	return string(text), err == nil
 }
 
+// WithdrawRecovery removes the order, and reports whether it was still there. If the node and the operator both try, only one does.
+func (d Dir) WithdrawRecovery() (bool, error) {
+	err := os.Remove(d.recovery())
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // TakeRecovery removes the order, if there is one, and reports whether it stands.
 func (d Dir) TakeRecovery(now time.Time) (bool, error) {
 	text, err := os.ReadFile(d.recovery())
@@ -70,7 +79,7 @@ func (d Dir) TakeRecovery(now time.Time) (bool, error) {
 	} else if err != nil {
 		return false, err
 	}
-	if err := os.Remove(d.recovery()); err != nil {
+	if ours, err := d.WithdrawRecovery(); !ours {
 		return false, err
 	}
 	if given, err := time.Parse(time.RFC3339, string(text)); err != nil || now.Sub(given).Abs() > RecoveryLifetime {

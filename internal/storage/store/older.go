@@ -97,6 +97,17 @@ func (s *Store) firstHeld(from uint64) (first uint64, err error) {
 	return max(from, min(first, last+1)), err
 }
 
+// LastHeld returns the last height up to one that has been neither skipped nor pruned, or zero if there is none.
+func (s *Store) LastHeld(through uint64) (uint64, error) {
+	return read(s, func() (uint64, error) {
+		last, err := s.index.lastHeight(tagLayout, min(through, s.Bounds().Tip.Height))
+		if last < s.Bounds().Kept {
+			return 0, err
+		}
+		return last, err
+	})
+}
+
 // firstLayout returns that of the first block from a height on that is held.
 func (s *Store) firstLayout(from uint64) (layout, error) {
 	for {
