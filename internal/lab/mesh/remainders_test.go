@@ -120,9 +120,6 @@ func (w *mesh) loseDisksTwice(clocksGoBack bool) {
 
 // The snapshots are from the open height, so all three see what they would after a blackout.
 func TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain(t *testing.T) {
-	if known.Open(t, 6, "signed 4/1/") {
-		return
-	}
 	w := running(t)
 	order := proposers.New(w.Genesis).Order(4)
 	w.stop(order[0])
@@ -139,9 +136,6 @@ func TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain(t *testing.T
 
 // All three see what a new network sees.
 func TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain(t *testing.T) {
-	if known.Open(t, 6, "signed 1/1/") {
-		return
-	}
 	w := newMesh(t, chaintest.New(4))
 	lost := proposers.New(w.Genesis).Order(1)[1:]
 	w.start(lost...)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -80,7 +81,7 @@ func (w *world) isTimely(height uint64, round int) bool {
 		upload := p.backlog() + time.Duration(w.maxBlobs*w.blobSize*len(w.powers))*time.Second/time.Duration(w.bandwidth)
 		for _, peer := range honest {
 			delay := w.distance(n, peer)*5/4 + w.lag
-			if delay > timing.Delay(round) || upload+3*delay > timing.SealTimeout(round) {
+			if grade := consensus.Grade(w.chain.Genesis, round); delay > timing.Delay(grade) || upload+3*delay > timing.SealTimeout(grade) {
 				return false
 			}
 		}

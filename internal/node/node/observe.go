@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
@@ -49,7 +50,7 @@ func (n *node) observeCommit(event replica.Event) {
 	if n.view.status().State != replica.Syncing || age < recent {
 		level = slog.LevelInfo
 		n.metrics.sealToCommit.Observe(age.Seconds())
-		n.metrics.failedRounds.Add(float64(event.Round))
+		n.metrics.failedRounds.Add(float64(consensus.SinceSkip(n.home.Genesis, event.Round)))
 	}
 	n.log.Log(context.Background(), level, "committed", "height", h.Height, "hash", event.Hash, "round", event.Round,
 		"proposer", n.home.Genesis.Validators[h.Proposer].Name, "blobs", len(h.Blobs), "bytes", bytes, "age", age.Round(time.Millisecond))

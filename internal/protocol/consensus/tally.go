@@ -247,16 +247,34 @@ func (t *tally) failed(at chain.Position) bool {
 
 // UsualRounds is how many rounds a height is taken never to need: a turn for every validator, and many minutes of timeouts more.
 // Validators that have lost their records together pass in all of them.
-func UsualRounds(g *chain.Genesis) int { return len(g.Validators) + 64 }
+func UsualRounds(g *chain.Genesis) int { return len(g.Validators) + SpareRounds }
+
+// SpareRounds is how many more usual rounds there are than validators.
+const SpareRounds = 64
 
 // IsSkipRound reports whether a round is the last of the usual ones, or of a multiple of them.
 // Everybody passes in such a round, so it alone may be entered before a quorum has finished the one before.
 func IsSkipRound(g *chain.Genesis, round int) bool { return (round+1)%UsualRounds(g) == 0 }
 
+// SinceSkip returns how many rounds lie between a round and the last skip round, or the height's start. Only those can have failed.
+func SinceSkip(g *chain.Genesis, round int) int { return round % UsualRounds(g) }
+
+// freshRounds is how many rounds after a skip round wait as if that had been round 0.
+const freshRounds = 16
+
+// Grade returns the number by which a round's waits grow. A skip is no sign of a slow network, so the first rounds after
+// a skip round count from it. The rest keep their own number, so that some round is long enough for any network.
+func Grade(g *chain.Genesis, round int) int {
+	if since := SinceSkip(g, round); since < min(round, freshRounds) {
+		return since + 1
+	}
+	return round
+}
+
 // isPassed reports whether a third of the power has passed in the current round, or in a later one.
-// It counts in the usual rounds and in skip rounds only, so that passes cannot drive the rounds on at the network's speed for ever.
+// Beyond the usual rounds it counts only in a skip round and the first after it, so that passes cannot drive the rounds on at the network's speed for ever.
 func (t *tally) isPassed() bool {
-	return t.genesis.IncludesHonest(t.passed) && (t.round < UsualRounds(t.genesis) || IsSkipRound(t.genesis, t.round))
+	return t.genesis.IncludesHonest(t.passed) && (Grade(t.genesis, t.round) < UsualRounds(t.genesis) || IsSkipRound(t.genesis, t.round))
 }
 
 func (t *tally) nilQuorum(at chain.Position) bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -90,7 +91,11 @@ func (w *stallWatch) watchRounds() {
 		return
 	}
 	w.round.Round = h.Round()
-	if !g.IncludesHonest(g.Power(h.Order().Before(h.Round()))) {
+	failed := h.Round()
+	if w.reason == "" { // A skip round that a stalled height comes to by itself excuses nothing.
+		failed = consensus.SinceSkip(g, failed)
+	}
+	if !g.IncludesHonest(g.Power(h.Order().Before(failed))) {
 		w.excusedAt = w.r.env.Now()
 	}
 }

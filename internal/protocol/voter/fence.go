@@ -72,10 +72,15 @@ func (f *fence) adopt(record *signer.Signer, through uint64) {
 	f.adopted = append(reachOf(record), wire.Reach{Height: through})
 }
 
-// place is called whenever voting begins, with the highest commit that is known.
+// mayHaveSigned reports whether an earlier run may have signed anything, given the highest commit that is known.
 // Only a validator that starts with the launch has nothing to fear.
+func mayHaveSigned(s *seat, highest uint64) bool {
+	return s.Launched || highest > 0 || s.signer.Height() > 0
+}
+
+// place is called whenever voting begins, with the highest commit that is known.
 func (f *fence) place(s *seat, highest uint64) {
-	if !f.placed && (s.Launched || highest > 0 || s.signer.Height() > 0) {
+	if !f.placed && mayHaveSigned(s, highest) {
 		f.opening = highest + 1
 	}
 	if through := s.signer.Loss().Recovered; f.adopted == nil && through > highest { // The recovery was before this start.

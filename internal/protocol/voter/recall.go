@@ -56,7 +56,7 @@ func keepIfEarly(v *Voter, from int, answer *wire.Recollection) error {
 	return err
 }
 
-// NoteLapses takes validators' word that they have lost their records. An error means that one is forged.
+// NoteLapses takes validators' word that they cannot vouch for their records. An error means that one is forged.
 func (v *Voter) NoteLapses(m *wire.Lapses) error {
 	for _, lapse := range m.Lapses {
 		if err := v.handshake.fence.lapses.add(&v.seat, lapse); err != nil {
