@@ -122,6 +122,9 @@ func TestAForgottenLockIsNoticedInALaterRound(t *testing.T) {
 		w.restore(liar, liarsPast)
 		shown := false
 		w.tap = func(from, to int, m wire.Message) wire.Message {
+			if _, lapses := m.(*wire.Lapses); lapses && (from == liar || to == liar) {
+				return nil // The liar does not admit its start, so no rounds are skipped.
+			}
 			answer, ok := m.(*wire.Recollection)
 			if ok && from == a {
 				shown = slices.ContainsFunc(answer.Own, func(s chain.Statement) bool { return s.Step == chain.Precommit && s.Digest == first })

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
@@ -191,8 +190,57 @@ func TestALiarThatTimesItsLapsesStallsNoHeight(t *testing.T) {
 
 // An honest validator has signed a lapse while its clock was an hour ahead.
 func TestALiarBesideALapseThatIsFarTooWideStallsNoHeight(t *testing.T) {
-	if known.Open(t, 227, "no block while the liar took") {
-		return
-	}
 	running(t).stepUp([3]time.Duration{5 * time.Second, 5 * time.Second, 15 * time.Second}, true)
+}
+
+// The liar does nothing else. It has an honest lapse that is far wider than the last skip, and widens its own whenever a round has begun, or sooner.
+func TestALiarThatEndsEveryRoundWithASkipRunsOutOfSteps(t *testing.T) {
+	const liar, late = 0, 1
+	for _, trigger := range []chain.Step{chain.Open, chain.Pass} {
+		for _, cause := range []string{"a clock that is ahead", "a start after many skips"} {
+			t.Run(fmt.Sprint(cause, " at each ", trigger), func(t *testing.T) {
+				w := running(t)
+				w.tap = func(_, _ int, m wire.Message) wire.Message {
+					if carries(m, func(s chain.Statement) bool { return s.Step == chain.Seal }) {
+						return nil
+					}
+					return m
+				}
+				w.blackout(time.Second, 1, 2, 3)
+				w.connect(0, 1, 2, 3)
+				w.run(time.Second)
+				skipped := func() int { return (w.machines[late].Status().Round + 1) / consensus.UsualRounds(w.Genesis) }
+				widest := 400
+				if cause == "a start after many skips" {
+					for i := range 6 {
+						w.now = w.now.Add(30 * time.Second)
+						w.lapse(late, 4, 3*i+4, 2)
+						w.lapse(liar, 4, 3*i+4, 2)
+						w.run(100 * time.Millisecond)
+					}
+					w.now = w.now.Add(time.Duration(widest) * 10 * time.Second)
+				}
+				w.lapse(late, 4, widest, 2)
+				steps, last := 0, 0
+				step := func(spans int) {
+					if last < spans && spans <= widest {
+						steps, last = steps+1, spans
+						w.lapse(liar, 4, spans, 2)
+					}
+				}
+				w.tap = func(_, _ int, m wire.Message) wire.Message {
+					for _, s := range wire.Statements(m) {
+						if s.Step == trigger && s.Height == 4 {
+							step((s.Round+1)/consensus.UsualRounds(w.Genesis) + 1)
+						}
+					}
+					return m
+				}
+				step(skipped() + 1)
+				if w.expectBlock(late, 7); steps > 8 {
+					t.Errorf("the liar took %d steps", steps)
+				}
+			})
+		}
+	}
 }

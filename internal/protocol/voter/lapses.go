@@ -19,15 +19,15 @@ type lapses struct {
 	held     []wire.Lapse
 	admitted uint64     // the last height at which we have lapsed ourselves
 	shown    wire.Lapse // the narrowest of the last third that we have shown
-	seconded []uint64   // the height of each third that we have added a lapse to
+	steps    int        // how many thirds of the current height have ended a round after a skip, or were beyond our clock
 }
 
-// maxSeconded is how many thirds of one height a validator adds a lapse to after each start.
-const maxSeconded = 4
+// maxSteps is how many of those are put down to starts and wrong clocks, rather than to liars.
+const maxSteps = 4
 
 func (l *lapses) moveTo(height uint64) {
 	l.held = slices.DeleteFunc(l.held, func(held wire.Lapse) bool { return held.Height+1 < height })
-	l.seconded = slices.DeleteFunc(l.seconded, func(at uint64) bool { return at+1 < height })
+	l.steps = 0
 }
 
 func compareLapses(a, b wire.Lapse) int {
@@ -70,12 +70,12 @@ func (l *lapses) add(s *seat, lapse wire.Lapse) error {
 func (l *lapses) admit(s *seat, w World) {
 	if l.admitted < s.current.Height() {
 		l.admitted = s.current.Height()
-		l.sign(s, w, s.current.Height())
+		l.sign(s, l.admitted, w.Spans(l.admitted))
 	}
 }
 
-func (l *lapses) sign(s *seat, w World, height uint64) {
-	if own := signer.SignLapse(s.signer, height, w.Spans(height)); l.wants(s, own) {
+func (l *lapses) sign(s *seat, height uint64, spans int) {
+	if own := signer.SignLapse(s.signer, height, spans); l.wants(s, own) {
 		l.keep(s, own)
 		s.emit(Announce{&wire.Lapses{Lapses: []wire.Lapse{own}}})
 	}
@@ -117,33 +117,31 @@ func (l *lapses) skip(s *seat, w World) {
 	if third == nil {
 		return
 	}
-	narrowest := third[len(third)-1]
+	narrowest, round := third[len(third)-1], s.current.Round()
 	if consensus.Skip(s.current, spans); narrowest.Height == l.shown.Height && narrowest.Spans == l.shown.Spans {
 		return
 	}
 	s.signer.KeepThird(third)
 	s.emit(Announce{&wire.Lapses{Lapses: third}})
-	l.second(s, w, narrowest)
+	followedSkip := round >= consensus.UsualRounds(s.genesis) && !consensus.IsSkipRound(s.genesis, round)
+	l.second(s, w, narrowest, followedSkip && s.current.Round() > round)
 	l.shown = narrowest
 }
 
 // second adds a lapse of our own to a new third. The honest ones then agree on the number at
 // once, so liars cannot raise it step by step to the widest of them, and end one round after another.
 //
-// But each such lapse may be the widest, and so give the liars a further step. So after the first we sign
-// only if ours has fallen behind by more than right clocks can differ, and only [maxSeconded] times.
-func (l *lapses) second(s *seat, w World, narrowest wire.Lapse) {
-	times := 0
-	for _, height := range l.seconded {
-		if height == narrowest.Height {
-			times++
-		}
+// That fails if the widest is beyond our clock, or if time gives the liars a new one for each that they
+// have used. So after [maxSteps] such thirds we name all the spans that there are, which leaves no step to take.
+func (l *lapses) second(s *seat, w World, narrowest wire.Lapse, endedRound bool) {
+	spans := w.Spans(narrowest.Height)
+	if endedRound || narrowest.Spans > spans+1 {
+		l.steps++
 	}
-	own := l.rival(s, wire.Lapse{Signer: s.signer.Self(), Height: narrowest.Height})
-	if times == 0 || own < 0 || times < maxSeconded && l.held[own].Spans+1 < narrowest.Spans {
-		l.seconded = append(l.seconded, narrowest.Height)
-		l.sign(s, w, narrowest.Height)
+	if l.steps >= maxSteps {
+		spans = wire.MaxSpans
 	}
+	l.sign(s, narrowest.Height, spans)
 }
 
 // announced returns what we have sent the others that still matters.
