@@ -9,7 +9,7 @@ import (
 
 // SignLapse signs a [wire.Lapse]. That can conflict with nothing, so it is neither guarded nor recorded.
 func SignLapse(s *Signer, height uint64, spans int) wire.Lapse {
-	l := wire.Lapse{Signer: s.self, Height: height, Spans: spans}
+	l := wire.Lapse{Signer: s.self, Height: height, Spans: spans, Era: s.era}
 	l.Signature = s.genesis.Sign(s.key, "lapse", claimOf(l))
 	return l
 }
@@ -27,5 +27,9 @@ func (s *Signer) KeepThird(third []wire.Lapse) { s.newThird = third }
 func (s *Signer) Third() []wire.Lapse { return s.third }
 
 func claimOf(l wire.Lapse) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, l.Height), uint32(l.Spans))
+	claim := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, l.Height), uint32(l.Spans))
+	if l.Era == 0 {
+		return claim
+	}
+	return binary.BigEndian.AppendUint64(claim, uint64(l.Era))
 }
