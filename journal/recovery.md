@@ -45,7 +45,7 @@ The first three take validators A, B, V and a fourth, L. In each, somebody must 
 - **An old disk that nobody can notice, beside f liars.** B is cut off, and V's snapshot is from that moment. A, V and the liar L go on. Then V is put back, and reaches B and L, who acts as if nothing had happened.
   V and B see exactly what they would if A had died at that moment, L were honest, and V had only restarted. They are then a quorum with L, and must go on. So V forgets its lock, or whole heights, and counts among the faulty. No fix is possible without a counter that a restore cannot put back.
 - **A recovery in which every honest holder is silent.** The same, but V knows of its loss and the operator orders it on. If A is dead and L honest, the order must start the chain. If A is only silent, that forks it. [Below](#a-recovery-that-could-halt-the-chain) is the same for a lock. No fix is possible.
-- **A third of the power loses its disks at once, in a round after the first.** If it does so twice, and its clocks do not show the time between, no fix is possible. If some do not learn of the loss, a fix is possible and ours failed. Both are below. If those who have lost their disks do not reach each other, each is in one of the two cases before this.
+- **A third of the power loses its disks at once, in a round after the first.** If it does so twice, and its clocks do not show the time between, no fix is possible. That is below. If those who have lost their disks do not reach each other, or some have yet to catch up, each is in one of the two cases before this.
 
 ## A third of the power at once
 
@@ -66,7 +66,7 @@ Choosing the round by lot would not do: rounds are few enough to collide, and al
 A span of usual rounds is a turn for each validator and 64 more, and one is skipped for each 10 s. A round that fails by its waits takes longer than a 68th of that. Clocks only choose how far to jump, so wrong ones alone cannot stop the chain. While the last block is dated ahead of them, they show no time, and one span is skipped.
 A tester found three faults in this: [a stranded validator](bugs/a-blackout-stranded-a-validator-in-a-late-round.md), [the second height](bugs/the-height-after-a-skip-was-signed-twice.md) and [a liar's steps](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md). The model checker delivers no lapses, so it says nothing about skips.
 
-Validators whose loss nothing shows see what they would after a blackout. That case can be mended, by a jump after every start of a third, and is not. We tried three times.
+Validators whose loss nothing shows see what they would after a blackout. So there is a jump after every start of a third. Three attempts at that failed.
 
 | Attempt | Why it failed |
 |---|---|
@@ -74,9 +74,9 @@ Validators whose loss nothing shows see what they would after a blackout. That c
 | Sign a lapse after every such start | It stopped the double signature. But the first two blocks after every blackout had the waits of a late round. Four validators that each ran for 3.2 s at a time made 2 blocks in 100 s, where they had made 49. Two tests of a returning region failed, one with a post that waited 7.8 s where 2.5 s are allowed, and so did `TestTheCountOfBlocksKeepsAShortWindowThroughAJump` |
 | The same, with the waits of the first 16 rounds after a skip round counted from it | That post waited 1.6 s. But the region's validators were back after 6.5 s, where 6 s are allowed and 5.4 s are usual, and the test of the count still failed. It expects an exact number, which seems to depend on when the first blocks are dated |
 
-So we took it out. The last is the one to go on with. Two more savings were tried with it. The order of proposers can begin anew after a skip round, since a skip may land among those who were put last.
-And no skip is needed at the second height if the first block was built after the skip, but without it the validators that were recovered [disagreed again](bugs/recovering-validators-disagreed-on-passing.md). With both, the region's validators were back in time, but its last node took 10.2 s where 10 s are allowed.
-A third whose disks are emptied before the first block sees what a new network sees, so to mend that too, every new network would begin with a jump.
+The fourth makes the jump cost what the pass in round 0 already did. A validator signs its lapse as it starts, so the third is gathered during the 1.2 s in which it may sign nothing else.
+Waits count from the skip round, and the order of proposers begins anew there, since a skip could land among those who were put last. The skip at the second height stays: without it the validators that were recovered [disagreed again](bugs/recovering-validators-disagreed-on-passing.md).
+A third whose disks are emptied before the first block sees what a new network sees, so a network that starts more than a second after its genesis time begins with a jump too.
 
 The jump does not give them back their locks, or heights beyond the next. Those are the first two cases above.
 

@@ -203,7 +203,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [224](the-stopwatch-held-up-long-intervals.md) | Validators that had just started held a chain with long intervals up | fixed |
 | [225](a-blackout-stranded-a-validator-in-a-late-round.md) | A blackout stranded a validator in a late round | fixed |
 | [226](the-height-after-a-skip-was-signed-twice.md) | The height after a skip was signed twice | fixed |
-| [227](a-liar-stalled-a-height-by-timing-its-lapses.md) | A liar stalled a height by timing its lapses | partly fixed |
+| [227](a-liar-stalled-a-height-by-timing-its-lapses.md) | A liar stalled a height by timing its lapses | fixed |
 | [230](the-catalog-overlooked-older-blocks.md) | Without its index or its label, a store overlooked its older blocks | fixed |
 | [231](a-jump-dropped-anothers-post-in-silence.md) | A node that jumped dropped another's post in silence | fixed |
 | [232](a-certificate-that-all-have-lost.md) | A block whose certificate every node had lost got 503, and stopped nodes that were behind it | partly fixed |
@@ -227,6 +227,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [266](a-follower-left-behind-idled-its-upstream.md) | A follower that its region had left behind fetched one block at a time from one validator | fixed |
 | [267](a-given-up-revocation-kept-later-ones-out.md) | A revocation on blocks that were given up kept later ones out of revoked.bin | fixed |
 | [268](a-follower-ten-hops-away-takes-no-post.md) | A follower ten hops from a validator is never fed, and takes no post | fixed |
+| [270](lapses-of-an-abandoned-branch-counted.md) | Lapses of an abandoned branch counted on the chosen one | fixed |
 | [280](a-raised-window-sought-nothing.md) | An archive that had begun with a shorter window never sought the history, and looked complete | fixed |
 | [281](a-node-without-its-blobs-was-live.md) | A node whose blobs were gone was live before it had them back | fixed |
 | [282](a-repeat-got-a-receipt-for-damaged-bytes.md) | A repeated post got its receipt while the blob was damaged, and its bytes were thrown away | fixed |

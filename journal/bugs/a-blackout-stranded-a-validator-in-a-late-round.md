@@ -9,6 +9,6 @@
 
 **Cause.** A pass in a skip round was durable, and the lapses that justified it were not. New ones could be narrower: at the next height, or after the clocks were corrected.
 
-**Fix.** The lapses are written to the signing record with that pass, and shown to the others after a start. Blackouts also [no longer cause skips](../recovery.md#a-third-of-the-power-at-once).
+**Fix.** The lapses are written to the signing record with that pass, and shown to the others after a start.
 
 **Cost.** A new kind of entry in the signing record, of a few KiB at most. It needs no fsync of its own. A release that does not know the kind refuses the record.

@@ -1,18 +1,17 @@
 # A liar stalled a height by timing its lapses
 
 - **Bug:** 227
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester who attacked the skipping of rounds
-- **Tests:** `TestALiarThatTimesItsLapsesStallsNoHeight`, `TestALiarBesideALapseThatIsFarTooWideStallsNoHeight`
-- **Known issue:** If an honest validator that has lost its record, or sees rounds skipped, names far more time than the others will, liars can end one round for each 10 s of the difference, and so stall that height and the next. It takes a clock that is far ahead, or a start long after the others have seen four skips in one height. The stall ends by itself.
+- **Tests:** `TestALiarThatTimesItsLapsesStallsNoHeight`, `TestALiarBesideALapseThatIsFarTooWideStallsNoHeight`, `TestALiarThatEndsEveryRoundWithASkipRunsOutOfSteps`
 
 **How it showed.** One liar of four showed a new third just before a multiple of 10 s. One honest validator heard of it a moment later, and added a wider lapse than the others. With the liar's that was the next third.
 Each skip landed on the liar's turn, and there was no block for the 30 minutes that the test ran.
 
 **Cause.** Everybody signed a lapse by its clock for every new third, so each step gave the liar its next.
 
-**Fix.** After its first, a validator adds a lapse only if its own is two spans narrower than the third, and four times at most for a height after each start. The widest honest lapse then stops growing, and no third is wider.
+**Fix.** We first let a validator add only four lapses to a height. That left liars a step for each 10 s by which one honest lapse was wider than the others': after a clock that was an hour ahead, or a start long after the four were spent, they ended about 400 rounds.
+Now a validator adds a lapse to every new third, and counts those that end a round after a skip or are beyond its clock. From the fourth on it names all the spans that there are. Once a third has, there is no wider one to show.
+A late round costs nothing, since waits count from the last skip.
 
-Liars can still walk up to that one. The others cannot meet it at once if it is beyond their clocks, since liars alone could then name any number. Nor can they refuse the skip, which would lose the validator that has taken it.
-
-**Cost.** None.
+**Cost.** Liars that go so far leave that height and the next nothing to skip, should a third of the power then lose its disks. That is a remainder of [bug 6](a-restore-by-the-runbook-signed-twice.md), as a lapse that was far too wide already was.

@@ -4,7 +4,7 @@
 - **State:** partly fixed
 - **Found by:** an independent review of voting and recovery
 - **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain`, `TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain`
-- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if some of them do not learn of their loss or do not reach the others, or if their clocks show less than 20 s since rounds were last skipped for such a loss. A fix of the first made every blackout slow, failed three tests, and was undone: see `journal/recovery.md`.
+- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if some of them are still catching up or do not reach the others, or if their clocks show less than 20 s since rounds were last skipped in that height. `journal/recovery.md` says why.
 
 **How it showed.** Three validators of four were restored and recovered as the runbook says. In 12 runs of 12 one of them signed a second time at the height that had been open.
 
@@ -16,6 +16,9 @@ That left the later rounds, if those who could have named them had lost their di
 passes in all the [usual rounds](../../docs/protocol.md#what-a-validator-may-sign-after-a-start) of its two heights. A round in which a third has passed ends at once.
 A liar could still deny a round, and so complete the third that ruled it out. Now those who have lost their records sign that, and once a third has, [everybody skips](recovering-validators-disagreed-on-passing.md) the usual rounds, whatever anybody denies.
 They skip them once more for each 10 s since the last block, so a second loss in that height lands beyond the rounds that followed the first.
+Validators that are put back together may notice nothing, and nor do those that are emptied before the first block. So every start but the launch now counts as such a loss, and a blackout is followed by a skip.
+Waits and turns count from the skip round, so that it costs what round 0 did.
 [The journal](../recovery.md#a-third-of-the-power-at-once) has the designs that failed, and why this one has a remainder.
 
-**Cost.** One round more after a restore. If a third of the power has lost its records, each of the first two blocks is decided in a late round, whose waits are longer: the proposer waits 1.3 s for reports, and 2.7 s after an outage of a day. `Recollection` has one more field, and `Lapses` is a new message.
+**Cost.** One round more after a restore. After a third of the power has started at one height, the second block too waits for a pass of a quorum and for reports, which is 0.3 s and two messages' delays. Both blocks have high round numbers, and add a second at most to the uptime. Liars can bring that about whenever an honest validator starts.
+`Recollection` has one more field, and `Lapses` is a new message. The order of proposers after a skip has changed, in protocol `/barge/4`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/barge-chain/barge/internal/lab/bench"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
 )
 
 // Chain is how blocks were committed while the load lasted. A height counts as
@@ -65,9 +66,15 @@ func (r *run) chain() Chain {
 		}
 		c.FirstCommit = from - r.Plan.Heal()
 	}
+	span := consensus.SpareRounds
+	for _, node := range r.Nodes {
+		if node.Role == home.Validator {
+			span++
+		}
+	}
 	for _, commit := range c.LateRounds {
 		if commit.At > from {
-			c.LostRounds += commit.Round
+			c.LostRounds += commit.Round % span // Those before a skip were not tried.
 		}
 	}
 	c.LongestGap = r.longestGap(times)
