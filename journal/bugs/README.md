@@ -227,6 +227,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [266](a-follower-left-behind-idled-its-upstream.md) | A follower that its region had left behind fetched one block at a time from one validator | fixed |
 | [267](a-given-up-revocation-kept-later-ones-out.md) | A revocation on blocks that were given up kept later ones out of revoked.bin | fixed |
 | [268](a-follower-ten-hops-away-takes-no-post.md) | A follower ten hops from a validator is never fed, and takes no post | fixed |
+| [269](a-disk-emptied-at-the-launch-signed-twice.md) | A disk that was emptied at the launch signed twice | fixed |
 | [270](lapses-of-an-abandoned-branch-counted.md) | Lapses of an abandoned branch counted on the chosen one | fixed |
 | [280](a-raised-window-sought-nothing.md) | An archive that had begun with a shorter window never sought the history, and looked complete | fixed |
 | [281](a-node-without-its-blobs-was-live.md) | A node whose blobs were gone was live before it had them back | fixed |

@@ -164,3 +164,36 @@ func TestALiarCannotFenceOffRoundsThatNeverBegan(t *testing.T) {
 	w.connect(0, 1, 2, 3)
 	w.await("the chain goes on", func() bool { return w.tip(restarted) > 6 })
 }
+
+// A validator prevotes for nil, which reaches nobody. It is back on an empty disk while its clock still shows the launch, and gets the proposal.
+func TestADiskThatIsEmptiedAtTheLaunchSignsNothingAgain(t *testing.T) {
+	for _, mode := range []string{"within a second", "with a slow clock", "beside a restart"} {
+		t.Run(mode, func(t *testing.T) {
+			w := newMesh(t, chaintest.New(4))
+			order := proposers.New(w.Genesis).Order(1)
+			proposer, emptied, witness, down := order[0], order[1], order[2], order[3]
+			w.tap = func(from, _ int, m wire.Message) wire.Message {
+				if from == emptied && len(wire.Statements(m)) > 0 {
+					return nil
+				}
+				return m
+			}
+			w.start(emptied, witness, down)
+			w.connect(emptied, witness, down)
+			w.await("its prevote", func() bool { return w.hasSigned(emptied, 1, 0, chain.Prevote) })
+			w.stop(down)
+			w.wipe(emptied)
+			if mode == "beside a restart" {
+				w.restore(witness, w.backup(witness))
+			}
+			if w.tap = passAll; mode == "with a slow clock" {
+				w.lag = time.Hour
+			}
+			w.start(emptied)
+			w.lag = 0
+			w.start(proposer)
+			w.connect(proposer, emptied, witness)
+			w.expectBlock(emptied, 1)
+		})
+	}
+}

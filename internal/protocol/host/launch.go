@@ -2,7 +2,7 @@ package host
 
 import "github.com/barge-chain/barge/internal/protocol/timing"
 
-// IsAtLaunch reports whether the node has no block, and the chain is too young for any disk to have been lost.
+// IsAtLaunch reports whether the node has no block, and its clock shows that the chain has only just begun.
 func (e *Env) IsAtLaunch() bool {
 	return e.Store.Bounds().Tip.Height == 0 && e.Clock().Sub(e.Genesis.Time) <= timing.Launch
 }

@@ -28,6 +28,9 @@ type handshake struct {
 	puller     *blobs.Puller
 	echoes     echoes
 
+	ranBefore   bool           // on this disk, so that we may have given answers which we do not remember
+	firstNonces map[int]uint64 // of each validator's questions in this run
+
 	retryAt    time.Time
 	answersDue time.Time // when a recovery stops waiting for more than a quorum; zero if none waits
 	saveAt     time.Time // of the others' statements; zero if they are saved
@@ -81,8 +84,13 @@ func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 	if m.Echo {
 		h.echoes.ask(p.Index(), m.Nonce)
 	}
+	if _, asked := h.firstNonces[p.Index()]; !asked {
+		h.firstNonces[p.Index()] = m.Nonce
+	}
 	if p.TakeAnswer(h.env.Now()) {
-		h.env.Send(h.voter.Answer(p.Index(), m, h.guard.Highest()), p.Key)
+		answer := h.voter.Answer(p.Index(), m, h.guard.Highest())
+		answer.Again = h.ranBefore || h.firstNonces[p.Index()] != m.Nonce
+		h.env.Send(answer, p.Key)
 	}
 }
 

@@ -33,6 +33,9 @@ func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *
 // Recollect takes a validator's answer. It returns the answer's commit if that
 // is higher than any so far, and otherwise zero. An error means that the answer is forged.
 func (v *Voter) Recollect(from int, answer *wire.Recollection) (tip chain.Certified, err error) {
+	// No quorum comes before the first round of a chain, but an earlier run of ours needed one of answers to sign there.
+	// So they can show that this start is not the launch, where our clock cannot.
+	v.Launched = v.Launched || answer.Again
 	if answer.Polka != nil {
 		if err := v.Report(from, *answer.Polka); err != nil {
 			return tip, err

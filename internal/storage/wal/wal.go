@@ -27,6 +27,7 @@ type Log struct {
 	file    vfs.File
 	size    int
 	damaged bool
+	created bool
 	failure error
 }
 
@@ -42,7 +43,9 @@ func Open(fs vfs.FS, path string) (*Log, [][]byte, error) {
 	case err == nil:
 		frames, l.damaged = decodeLog(data)
 		l.size = len(data)
-	case !errors.Is(err, os.ErrNotExist):
+	case errors.Is(err, os.ErrNotExist):
+		l.created = true
+	default:
 		return nil, nil, err
 	}
 	if l.damaged {
@@ -97,6 +100,9 @@ func readLog(fs vfs.FS, path string) ([]byte, error) {
 
 // Damaged reports whether frames that were once durable have been lost.
 func (l *Log) Damaged() bool { return l.damaged }
+
+// Created reports whether [Open] found no log, not even an empty one.
+func (l *Log) Created() bool { return l.created }
 
 // Size returns the length of the file in bytes.
 func (l *Log) Size() int64 { return int64(l.size) }
