@@ -76,6 +76,8 @@ Validators whose loss nothing shows see what they would after a blackout. So the
 
 The fourth makes the jump cost what the pass in round 0 already did. A validator signs its lapse as it starts, so the third is gathered during the 1.2 s in which it may sign nothing else.
 Waits count from the skip round, and the order of proposers begins anew there, since a skip could land among those who were put last. The skip at the second height stays: without it the validators that were recovered [disagreed again](bugs/recovering-validators-disagreed-on-passing.md).
+The test of the count was wrong, and has been replaced. Its 109 blocks included that the first block after its start added 1.9 s to the uptime, which has nothing to do with its jump. One that follows a skip adds a second, so by promise 5 one more block must be held.
+The test now takes that from the first block's header, and still expects an exact number, which for the old start is 109. To count a block's rounds from the skip in the rule of uptime would have made blocks of existing chains invalid.
 A third whose disks are emptied before the first block sees what a new network sees, so a network that starts more than a second after its genesis time begins with a jump too.
 
 The jump does not give them back their locks, or heights beyond the next. Those are the first two cases above.

@@ -157,8 +157,11 @@ func TestTheCountOfBlocksKeepsAShortWindowThroughAJump(t *testing.T) {
 			n.misdate(19 * day)
 		}
 		w.run(20 * time.Second)
-		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.tip()-n.process.store.Bounds().Earliest != 109 }) {
-			t.Errorf("the nodes should hold a whole window, and the eight blocks that spent the jump's credit:\n%s", w.statuses())
+		// The start makes the first block late. If that adds two seconds to the uptime, it stands for two blocks of the window.
+		first, _ := w.witness.anchor(101)
+		want := 110 - uint64((first.Uptime-101*time.Second).Round(time.Second)/time.Second)
+		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.tip()-n.process.store.Bounds().Earliest != want }) {
+			t.Errorf("the nodes should hold a whole window, and the blocks that spent the jump's credit, %d in all:\n%s", want, w.statuses())
 		}
 	}, "block from the future")
 }
