@@ -3,7 +3,7 @@
 - **Bug:** 178
 - **State:** fixed
 - **Found by:** the simulator's tests, run on other seeds
-- **Tests:** `TestTheBacklogIsAsSoonGoneIfTheOutageBeganAmidAVote`, `TestTheWaitForPrevotesIsShortIfOnlyTheGoneCouldCompleteAPolka`, `TestTheWaitForPrevotesIsTheUsualOneOnceAQuorumHasPrevoted`
+- **Tests:** `TestTheBacklogIsAsSoonGoneIfTheOutageBeganAmidAVote`, `TestTheWaitForPrevotesIsShortIfOnlyTheGoneCouldCompleteAPolka`, `TestTheWaitForPrevotesIsTheUsualOneOnceAQuorumHasPrevoted`, `TestARoundThatNeedsTheGoneWaitsLittleForItsProposalAndPrecommits`
 
 **How it showed.** `TestTheBacklogOfAnOutageIsSoonGone` fails on 5 of the seeds 1 to 20. On four, a post made 20 s after the outage waited 2.6 to 3.3 s, where the test allows 2.5. On seed 5 a receipt took 71.6 s, where it allows 70.
 
@@ -19,5 +19,7 @@ Full blocks then begin a second sooner. A late follower also [hands over more](a
 
 Of the seeds 1 to 20 only 13 then failed, with a wait of 2.52 s. After later fixes of other bugs none does: the longest wait is 2.16 s, and the longest receipt took 67.7 s.
 Which change mended seed 13 was not found, and the margin is small. More could be had by fetching for a block two heights ahead, which was not built.
+
+One more message at each start then brought the failure back, with waits of 2.50 and 2.65 s. Such a round still waited in full for its proposal and for precommits. Those waits are now short too, which begins the full blocks about a second sooner.
 
 **Cost.** A validator that returns just then has 200 ms and not 625 to save round 0, in a round in which others have passed.

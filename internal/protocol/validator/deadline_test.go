@@ -317,3 +317,28 @@ func TestTheWaitForPrevotesIsTheUsualOneOnceAQuorumHasPrevoted(t *testing.T) {
 		t.Errorf("it waits %v", got)
 	}
 }
+
+// Of seven validators two pass, and one is gone or not.
+func TestARoundThatNeedsTheGoneWaitsLittleForItsProposalAndPrecommits(t *testing.T) {
+	for _, gone := range []bool{true, false} {
+		r := newRig(t, bystander())
+		r.commit(r.header())
+		r.commit(r.header())
+		others := r.except(proposerOf(3, 0))
+		if gone {
+			r.disconnect(others[4])
+		}
+		r.wait(time.Second)
+		r.vote(0, chain.Pass, chain.Hash{}, others[2], others[3])
+		r.vote(0, chain.Open, chain.Hash{}, others[0], others[1])
+		if prevoted := r.voter.Current().Voters(chain.Prevote).Has(r.env.Index); prevoted != gone {
+			t.Errorf("gone: %t; it has given up on the proposal: %t", gone, prevoted)
+		}
+		r.vote(0, chain.Precommit, r.header().Hash(), proposerOf(3, 0), others[0], others[1])
+		r.wait(timing.VerifyWithin)
+		started := r.deadline.round.started[consensus.Precommits]
+		if got := r.endOf(consensus.Precommits, false) - started.Sub(network.Time.Std()); started.IsZero() || (got == timing.LostTimeout(0)) != gone {
+			t.Errorf("gone: %t; it waits %v for precommits", gone, got)
+		}
+	}
+}
