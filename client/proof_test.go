@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -98,6 +99,25 @@ func TestARunWithoutCertificatesOfAnyLengthCanBeProvedToAClient(t *testing.T) {
 			return reply(r, http.StatusOK, "{}")
 		}, n.Add()).Block(ctx, 1)
 		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// The node has skipped the blocks between that one and the next certificate.
+func TestAGapHidesNoProofOfAnOlderBlockWithoutItsCertificate(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add(func(cfg *api.Config) { cfg.Archive = true })
+		node.CutOff(client.Live)
+		time.Sleep(7 * time.Second)
+		blocks := n.Blocks()
+		for _, b := range blocks[:5] {
+			must(0, node.Store.Backfill([]*chain.Header{b.Header()}))
+		}
+		must(0, node.Store.Rebase(blocks[5]))
+		must(node.Store.Shelve(2, nil))
+		node.Heal()
+		if block, err := connect(n, nil, node).Block(ctx, 2); err != nil || block.Hash() != blocks[1].Hash() {
 			t.Error(err)
 		}
 	})

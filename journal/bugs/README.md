@@ -233,6 +233,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [281](a-node-without-its-blobs-was-live.md) | A node whose blobs were gone was live before it had them back | fixed |
 | [282](a-repeat-got-a-receipt-for-damaged-bytes.md) | A repeated post got its receipt while the blob was damaged, and its bytes were thrown away | fixed |
 | [283](blobs-were-appended-to-an-unlinked-file.md) | New blobs were appended to a segment that had been unlinked | fixed |
+| [284](a-false-edge-stopped-validators.md) | In a stall, one follower with a false edge made validators exit | fixed |
+| [285](false-edges-pushed-out-linked-headers.md) | False edges pushed a run's headers out of the store's record, and the node exited | fixed |
 | [290](a-follower-hung-up-on-its-child.md) | A follower hung up on its child | fixed |
 | [291](a-follower-that-was-in-a-ring-took-no-post.md) | A follower that had been in a ring took no post | fixed |
 | [292](a-node-that-missed-a-fork-ran-on.md) | A node that had missed a fork ran on | fixed |

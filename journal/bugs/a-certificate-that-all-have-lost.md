@@ -3,8 +3,8 @@
 - **Bug:** 232
 - **State:** partly fixed
 - **Found by:** a review of the documented limits
-- **Tests:** `TestABlockWhoseCertificateIsLostEverywhereStopsNoNode`, `TestARunWithoutCertificatesIsCrossedAndNoLiarChangesIt`, `TestARunWithoutCertificatesIsCrossedWhateverItsLength`, `TestBlocksWithoutCertificatesAreCommittedOnlyWithTheOneThatProvesThem`, `TestALostCertificateAtTheEdgeOfTheWindowStopsNoNode`, `TestAJumpOntoLostCertificatesSkipsNothingInsideTheWindow`, `TestAKeeperFetchesOlderBlocksWhoseCertificatesAreLost`, `TestABlockWhoseCertificateIsLostEverywhereCanBeProvedToAClient`, `TestNoNodeCanChangeABlockThatHasNoCertificate`, `TestARunWithoutCertificatesOfAnyLengthCanBeProvedToAClient`
-- **Known issue:** If every node loses both its index and its catalog's entries for more than 16,384 blocks in a row, or for more than a node streams in about 10 s, `GetAt`, `Receipt` and `Follow` fail for the earlier of those blocks. Their blobs are still served, and nodes get past them.
+- **Tests:** `TestABlockWhoseCertificateIsLostEverywhereStopsNoNode`, `TestARunWithoutCertificatesIsCrossedAndNoLiarChangesIt`, `TestARunWithoutCertificatesIsCrossedWhateverItsLength`, `TestBlocksWithoutCertificatesAreCommittedOnlyWithTheOneThatProvesThem`, `TestALostCertificateAtTheEdgeOfTheWindowStopsNoNode`, `TestAJumpOntoLostCertificatesSkipsNothingInsideTheWindow`, `TestAKeeperFetchesOlderBlocksWhoseCertificatesAreLost`, `TestABlockWhoseCertificateIsLostEverywhereCanBeProvedToAClient`, `TestAGapHidesNoProofOfAnOlderBlockWithoutItsCertificate`, `TestNoNodeCanChangeABlockThatHasNoCertificate`, `TestARunWithoutCertificatesOfAnyLengthCanBeProvedToAClient`
+- **Known issue:** If every node loses both its index and its catalog's entries for more than 16,384 blocks in a row, or for more than a node streams in about 10 s, `GetAt`, `Receipt` and `Follow` fail for the earlier of those blocks. Below a keeper's jump, skipped blocks that follow count toward that run. Their blobs are still served, and nodes get past them.
 
 **How it showed.** [storage.md](../../docs/storage.md#rebuilding-the-index) admitted it. In the test a follower stayed at block 4, although four peers had the header and blobs of block 5, and a certified block 6.
 A first fix held the blocks up to the next certificate in memory, and so could not cross a long run. A tester of that fix found two more cases with real processes:
@@ -21,6 +21,9 @@ A first fix held the blocks up to the next certificate in memory, and so could n
 - **At the edge.** A peer that cannot send the block at its edge sends that header. The node goes the same way from there, once the linked header proves that its parent has expired.
 - **Below a jump.** The node has those headers, so it takes the blobs alone.
 - **Clients.** With `?lost=link` a node gives such a block without a certificate, and package `client` reads on until one proves it. Without that parameter the answer is still 503, so no reader gets a block without signatures unless it has asked for one.
+  Amid such a run a stream also gives the headers of blocks that the node has skipped. A tester found that one of those otherwise ended the proof, and a rebuild takes an empty older block without an entry for skipped.
+
+That tester also found two ways in which a liar could stop a node by this fix: bugs [284](a-false-edge-stopped-validators.md) and [285](false-edges-pushed-out-linked-headers.md).
 
 **What is left.** A client holds those headers on a node's word, so it must limit their number and the time, or a liar could fill its memory or hold it for good.
 To lift that, it would have to read downward from a certified block in pages, and remember what it has proved from one request to the next. That has not been tried.

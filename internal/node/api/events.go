@@ -45,9 +45,10 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 
 	w.Header().Set("Content-Type", typeEvents)
 	w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds events back.
+	unproven := false                         // The last block had no certificate.
 	for ok := push(w, nil) && r.Method != http.MethodHead; ok && s.awaitEvent(r.Context(), w, height); height++ {
-		event, err := s.event(r.Context(), height, ns, link)
-		ok = err == nil && s.requireParent(r.Context(), height, parent) == nil && push(w, event)
+		block, err := s.eventBlock(r.Context(), height, link, unproven)
+		ok, unproven = err == nil && s.requireParent(r.Context(), height, parent) == nil && pushEvent(w, block, ns), len(block.Certificate.Signers) == 0
 		parent = chain.Hash{} // The store's own blocks follow from each other.
 	}
 	return nil
@@ -121,16 +122,24 @@ func (s *server) awaitEvent(ctx context.Context, w http.ResponseWriter, height u
 	return false
 }
 
-func (s *server) event(ctx context.Context, height uint64, ns chain.Namespace, link bool) ([]byte, error) {
-	block, err := s.block(ctx, height, link)
-	if err != nil {
-		return nil, err
+// eventBlock gives the header of a block that was skipped too, if an earlier one needs it for its proof.
+func (s *server) eventBlock(ctx context.Context, height uint64, link, unproven bool) (client.Block, error) {
+	if unproven && s.Store.FirstHeld(height) > height {
+		header, err := s.Store.Header(height)
+		if err != nil {
+			return client.Block{}, err
+		}
+		return client.NewBlock(s.Genesis, chain.Proof{Header: header}), nil
 	}
+	return s.block(ctx, height, link)
+}
+
+func pushEvent(w http.ResponseWriter, block client.Block, ns chain.Namespace) bool {
 	if ns != "" {
 		block.Blobs = slices.DeleteFunc(block.Blobs, func(e client.Entry) bool { return e.Namespace != ns })
 	}
 	data, err := json.Marshal(block)
-	return fmt.Appendf(nil, "id: %d-%s\ndata: %s\n\n", height, block.Hash, data), err
+	return err == nil && push(w, fmt.Appendf(nil, "id: %d-%s\ndata: %s\n\n", block.Height, block.Hash, data))
 }
 
 // push reports whether the listener took data in time.

@@ -165,7 +165,7 @@ func (b *bridge) receive(r *request, reply Checked) {
 		if !a.survey.receive(r, reply) {
 			b.giveUp()
 		}
-	case reply.edge > 0 && !a.found && s.rebase.mayJump(s.tip):
+	case reply.edge > 0 && reply.edge < s.target.height && !a.found && s.rebase.mayJump(s.tip): // The edge is the peer's word, so it must be a height that exists.
 		a.beginSurvey(reply.edge)
 	case reply.pruned, reply.withholds:
 		b.giveUp()

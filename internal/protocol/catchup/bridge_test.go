@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -139,5 +141,28 @@ func TestAKeeperFindsOlderBlocksWithoutCertificatesAtTheStartOfAnArchive(t *test
 	twin.lost = span{}
 	if w.run(time.Minute); len(w.repaired) != 101 {
 		t.Errorf("it has fetched %d certificates once a peer had them", len(w.repaired))
+	}
+}
+
+// The chain has stalled, and the liar claims that it has gone on. It answers with a true old block once the heights have wrapped.
+func TestNoFalseEdgeMakesANodeStoreHeadersBelowItsTip(t *testing.T) {
+	h := newHistory(50, time.Hour, 1, 100)
+	for _, edge := range []uint64{math.MaxUint64, math.MaxUint64 - 1, math.MaxUint64 - 5, 60} {
+		header := *h.blocks[0].Header()
+		header.Height = edge
+		var w *world
+		w = newWorld(t, h, &server{name: "liar", claim: 150, tamper: func(r *wire.SyncReply) *wire.SyncReply {
+			asked := w.pipeline.requests[slices.IndexFunc(w.pipeline.requests, func(q *request) bool { return q.id == r.ID })]
+			if r.Height = 150; asked.purpose == forBridge && asked.first == 51 {
+				r.Pruned, r.Headers = true, []*chain.Header{&header}
+			} else if asked.purpose == forBridge && asked.first < 7 {
+				r.Blocks = nil
+			} else if asked.purpose == forBridgeHeaders {
+				t.Fatalf("for the edge %d it asks for the headers %v", edge, asked.span)
+			}
+			return r
+		}})
+		w.startAt(50)
+		w.run(time.Minute)
 	}
 }

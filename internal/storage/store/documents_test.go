@@ -71,3 +71,13 @@ func TestADocumentThatIsLostWhileTheStoreIsOpenIsWrittenAgain(t *testing.T) {
 		t.Error("the registry is gone")
 	}
 }
+
+func TestADocumentIsKeptFromABlockThatHasNoCertificate(t *testing.T) {
+	c := newHistory(1)
+	s, document := c.open(t, vfs.NewMem(), Options{}), c.blob(100)
+	c.blocks = append(c.blocks, c.Block(c.Anchor(), chain.RegistryNamespace, document))
+	c.shelve(t, s, 1, c.span(1, 1))
+	ok(t, s.Bridge(1, c.span(2, 2)[0]))
+	_, err := s.readDocument(document.Commitment())
+	ok(t, err)
+}

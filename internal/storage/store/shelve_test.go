@@ -80,3 +80,28 @@ func TestAnOlderBlockIsHeldWithoutItsCertificate(t *testing.T) {
 	}
 	c.holdsWithoutCertificates(t, fs, options, 50, 60)
 }
+
+func TestNoOtherHeadersPushOutThoseThatFollowTheTip(t *testing.T) {
+	c := newHistory(1)
+	s := c.open(t, vfs.NewMem(), Options{})
+	c.shelve(t, s, 5, c.span(1, 2))
+	for i := range uint64(2 * maxSpans) {
+		ok(t, s.Backfill([]*chain.Header{c.span(10+2*i, 10+2*i)[0].Header()}))
+	}
+	for _, b := range c.span(3, 5) {
+		_, err := s.Shelve(b.Header().Height, b.Blobs())
+		ok(t, err)
+	}
+	ok(t, s.Bridge(1, c.span(6, 6)[0]))
+}
+
+func TestOnlyABlocksOwnBlobsAreShelved(t *testing.T) {
+	c := newHistory(1)
+	s, b := c.open(t, vfs.NewMem(), Options{}), c.add(0, c.blob(100), c.blob(100))
+	c.shelve(t, s, 1, nil)
+	for _, blobs := range [][]chain.Blob{{b.Blobs()[0], c.blob(100)}, {b.Blobs()[1], b.Blobs()[0]}} {
+		if taken, err := s.Shelve(1, blobs); taken || err != nil {
+			t.Errorf("other blobs of the same sizes: %v, %v", taken, err)
+		}
+	}
+}
