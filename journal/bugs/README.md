@@ -253,5 +253,6 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [327](a-committed-change-was-made-again-after-an-order.md) | A change to the registry that was committed before an order was made again | fixed |
 | [330](a-resumed-rebuild-borrowed-an-earlier-record.md) | A resumed rebuild borrowed an earlier block's record, and lost the blob with it | fixed |
 | [331](a-rebuild-forgot-the-blobs-of-a-lock.md) | A rebuild forgot the intact blobs of a lock, and the chain stalled | fixed |
+| [332](a-block-was-not-mended-from-its-own-store.md) | A damaged block was not mended from the same bytes in another block | fixed |
 | [333](a-rewind-to-a-skipped-block-failed.md) | barge rewind failed at an archive that had skipped the block | fixed |
 | [334](a-rewind-went-on-after-ctrl-c.md) | barge rewind went on after Ctrl-C, and gave the blocks up | fixed |

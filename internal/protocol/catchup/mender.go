@@ -12,6 +12,9 @@ import (
 // maxEmptyBlocks is how many blocks without blobs a search for more damage passes over.
 const maxEmptyBlocks = 1024
 
+// heightsPerSearch is how many blocks of the listed runs one search for spare copies takes.
+const heightsPerSearch = 64
+
 // Mender tells a [Syncer] which blocks of the store need repair or were skipped, and stores what it fetches for them.
 // Peers prune those blocks in time, so it does not wait for a reader or the scrub to meet them.
 type Mender struct {
@@ -22,6 +25,10 @@ type Mender struct {
 	looking bool      // The survey has yet to report on its first blocks.
 	lost    repairs   // what it has found, and has not come back since
 	hopeful time.Time // when it last found some, a peer last sent some, or there was no peer to ask
+
+	searching  bool      // for spare copies
+	searchAt   time.Time // when the next search is due; zero while no block needs repair
+	searchFrom uint64
 }
 
 // NewMender returns a Mender that has not yet looked at the store.
@@ -46,6 +53,40 @@ func (m *Mender) Tend() {
 	if m.started = true; m.syncer.rebase.backlog.skipped(held.Older) {
 		m.listGaps(held.Older, nil)
 	}
+	m.searchSpares()
+}
+
+// searchSpares mends blocks from others in this store that have the same bytes, since no peer may have them whole.
+// Peers get the first try. It goes round for as long as any block is listed, because a new block may bring those bytes.
+func (m *Mender) searchSpares() {
+	switch {
+	case len(m.syncer.repairs) == 0:
+		m.searchAt = time.Time{}
+		return
+	case m.searchAt.IsZero():
+		m.searchAt = m.env.Now().Add(timing.SyncHedge)
+	}
+	if m.searching || !m.env.DueOrWake(m.searchAt) {
+		return
+	}
+	heights, next := m.syncer.repairs.sample(m.searchFrom, heightsPerSearch)
+	m.searching, m.searchFrom = true, next
+	m.env.Background(func() func() {
+		var found []Salvage
+		for _, height := range heights {
+			if blobs, err := m.env.Store.Spares(height); err == nil && len(blobs) > 0 { // If the store has failed, it says so itself.
+				found = append(found, Salvage{Height: height, Blobs: blobs})
+			}
+		}
+		return func() {
+			m.searching, m.searchAt = false, time.Time{}
+			for _, s := range found {
+				if m.syncer.repairs.has(s.Height) {
+					m.Salvage(s)
+				}
+			}
+		}
+	})
 }
 
 // Refilling reports whether the node may have come back without blocks that its peers can give it. It has then not caught up,

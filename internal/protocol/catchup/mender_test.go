@@ -154,3 +154,17 @@ func TestANodeThatBecomesAnArchiveSeeksWhatItHadPruned(t *testing.T) {
 		t.Errorf("its older blocks are %+v", older)
 	}
 }
+
+func TestTheSearchForSpareCopiesGoesRoundAllRunsAndTakesEverySingleBlockEachTime(t *testing.T) {
+	s := New(tiny.Genesis, false, 0, 0)
+	s.RepairRun(7, 9)
+	s.RepairRun(2, 3)
+	s.Repair(20)
+	var from uint64
+	for _, want := range [][]uint64{{2, 3, 7, 20}, {8, 9, 20}, {2, 3, 7, 20}} {
+		var got []uint64
+		if got, from = s.repairs.sample(from, 3); !slices.Equal(got, want) {
+			t.Errorf("it takes %v, not %v", got, want)
+		}
+	}
+}

@@ -108,6 +108,25 @@ func (l repairs) has(height uint64) bool {
 	return slices.ContainsFunc(l, func(r repair) bool { return r.has(height) })
 }
 
+// sample returns the single blocks, for which readers may be waiting, and up to limit others from a height on.
+// It also returns the height at which to go on, which is zero if no others are left.
+func (l repairs) sample(from uint64, limit int) (heights []uint64, next uint64) {
+	for _, r := range slices.SortedFunc(slices.Values(l), func(a, b repair) int { return cmp.Compare(a.first, b.first) }) {
+		if r.single {
+			heights = append(heights, r.first)
+			continue
+		}
+		for height := max(from, r.first); height <= r.last && next == 0; height++ {
+			if limit--; limit < 0 {
+				next = height
+			} else {
+				heights = append(heights, height)
+			}
+		}
+	}
+	return heights, next
+}
+
 // needOthers reports whether a listed block has expired, or has often been asked for in vain.
 // One peer's proof is enough, so that no other can put off the search by its silence.
 func (l repairs) needOthers(peers []*peer) bool {

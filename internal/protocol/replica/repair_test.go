@@ -236,3 +236,25 @@ func (w withoutFirst) Blobs(height uint64) ([]chain.Blob, error) {
 	}
 	return w.Store.Blobs(height)
 }
+
+func TestADamagedBlockIsMendedFromAnotherWithTheSameBytesThoughNoPeerHasIt(t *testing.T) {
+	g, disk := chaintest.New(4), vfs.NewMem()
+	early, late := chaintest.Blob([]byte("held before")), chaintest.Blob([]byte("posted again"))
+	blocks := extend(g, []chain.Block{g.Block(g.Anchor(), "a", early)}, 10, "main")
+	blocks = append(blocks, g.Block(blocks[9].Header().Anchor(), "b", early))
+	blocks = append(blocks, g.Block(blocks[10].Header().Anchor(), "b", late))
+	must(t, storeOf(t, disk, g, blocks).Close())
+	must(t, disk.Remove("store/blobs/0000000002.seg"))
+	s := newSceneOn(t, disk, g, asFollower, 1)
+	s.wait(time.Second)
+	if s.mustHoldWhole(blocks[:11]); s.Status().Sync.Repairs != 1 {
+		t.Fatalf("it has %d repairs", s.Status().Sync.Repairs)
+	}
+
+	blocks = append(blocks, g.Block(blocks[11].Header().Anchor(), "c", late))
+	must(t, s.store.Commit(blocks[12]))
+	s.wait(time.Second)
+	if s.mustHoldWhole(blocks); s.Status().Sync.Repairs != 0 {
+		t.Errorf("it has %d repairs", s.Status().Sync.Repairs)
+	}
+}

@@ -57,13 +57,15 @@ func (s *Store) LastCommit() (*chain.Proof, error) {
 // Blob returns one blob of a block, checked against the header. It fails with
 // [ErrPruned] below [Bounds.Kept], and with [ErrDamaged] if the bytes are bad.
 func (s *Store) Blob(height uint64, index int) (chain.Blob, error) {
-	return read(s, func() (chain.Blob, error) {
-		h, at, err := s.locate(height, index)
-		if err != nil {
-			return chain.Blob{}, err
-		}
-		return s.blob(h, index, at)
-	})
+	return read(s, func() (chain.Blob, error) { return s.placed(Placement{Height: height, Index: index}) })
+}
+
+func (s *Store) placed(p Placement) (chain.Blob, error) {
+	h, at, err := s.locate(p.Height, p.Index)
+	if err != nil {
+		return chain.Blob{}, err
+	}
+	return s.blob(h, p.Index, at)
 }
 
 func (s *Store) locate(height uint64, index int) (*chain.Header, location, error) {
@@ -142,11 +144,7 @@ func (s *Store) awaitsRepair(p Placement) (bool, error) {
 	if len(damage) == 0 {
 		return false, err
 	}
-	h, at, err := s.locate(p.Height, p.Index)
-	if err == nil {
-		_, err = s.blob(h, p.Index, at)
-	}
-	if Repairable(err) || errors.Is(err, ErrPruned) {
+	if _, err = s.placed(p); Repairable(err) || errors.Is(err, ErrPruned) {
 		return true, nil
 	}
 	return false, err
