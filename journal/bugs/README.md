@@ -245,6 +245,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [313](a-writer-kept-the-time-of-given-up-blocks.md) | A running writer kept the time of blocks that were given up | fixed |
 | [314](a-slow-clock-kept-a-follower-at-a-node-that-dripped.md) | A client's slow clock kept a stream at a node that dripped | fixed |
 | [320](a-stranger-replayed-a-given-up-registry.md) | After blocks were given up, a stranger could replay their registries | fixed |
+| [321](repeated-questions-filled-a-slow-link.md) | A validator's repeated questions filled its slow link with answers | fixed |
 | [322](a-range-was-stated-before-it-was-served.md) | Under an order, a node stated its range after a rebuild a moment before it served it | fixed |
 | [323](a-followers-log-failed-verify-for-good.md) | A follower's damaged signing log failed `barge verify` for good | fixed |
 | [324](a-resumed-stream-spliced-two-branches.md) | A resumed stream of events spliced two branches | fixed |

@@ -31,12 +31,21 @@ type handshake struct {
 	ranBefore   bool           // on this disk, so that we may have given answers which we do not remember
 	firstNonces map[int]uint64 // of each validator's questions in this run
 
+	silences   map[int]int // for how many retries each validator has sent no answer in its session
 	retryAt    time.Time
 	answersDue time.Time // when a recovery stops waiting for more than a quorum; zero if none waits
 	saveAt     time.Time // of the others' statements; zero if they are saved
 }
 
-func (h *handshake) begin() { h.retryAt, h.answersDue = time.Time{}, time.Time{} }
+func (h *handshake) begin() {
+	h.retryAt, h.answersDue = time.Time{}, time.Time{}
+	clear(h.silences)
+}
+
+func (h *handshake) connected(p *peers.Peer) {
+	delete(h.silences, p.Index())
+	h.ask(p)
+}
 
 func (h *handshake) awaitAnswers() { h.answersDue = h.env.Now().Add(timing.RecoverWait) }
 
@@ -56,10 +65,16 @@ func (h *handshake) advance() {
 	if h.env.DueOrWake(h.retryAt) {
 		h.retryAt = h.env.Now().Add(timing.RecallRetry)
 		for _, p := range h.validators.All() {
-			h.ask(p)
+			if h.silences[p.Index()]++; isWorthAsking(h.silences[p.Index()]) {
+				h.ask(p)
+			}
 		}
 	}
 }
+
+// isWorthAsking doubles the pause for a validator that stays silent, up to eight retries.
+// Its answer may only be waiting on a slow link, where each repeat adds one more with a whole certificate.
+func isWorthAsking(silence int) bool { return silence&(silence-1) == 0 || silence%8 == 0 }
 
 // canvass asks those who have shown the polka of a bare lock for a missing blob, and reports whether any of
 // them had not been asked yet. The wait then begins again, so that the lock is not released before each has had its time.
@@ -95,6 +110,7 @@ func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 }
 
 func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
+	delete(h.silences, p.Index())
 	answer := *m
 	if m.Tip != nil && h.guard.Doubts(*m.Tip) {
 		answer.Tip, answer.Unsure = nil, true

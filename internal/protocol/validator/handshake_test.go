@@ -40,6 +40,20 @@ func TestThoseWhoHaveNotAnsweredAreAskedAgainAfterAPause(t *testing.T) {
 	r.wantReasons(true)
 }
 
+func TestAValidatorThatStaysSilentIsAskedLessAndLessOften(t *testing.T) {
+	r := startRig(t, bystander())
+	var askedAt []int
+	for retry := 1; retry < 32; retry++ {
+		clear(r.host.Sent)
+		if r.wait(timing.RecallRetry); len(sentTo[*wire.Recall](r, r.others[0])) > 0 {
+			askedAt = append(askedAt, retry)
+		}
+	}
+	if want := []int{1, 3, 7, 15, 23, 31}; !slices.Equal(askedAt, want) {
+		t.Errorf("it was asked after %v pauses, and not %v", askedAt, want)
+	}
+}
+
 func TestACommitInAnAnswerKeepsAValidatorFromVotingAtAnOldHeight(t *testing.T) {
 	r := startRig(t, bystander())
 	tip := r.proof(network.Header(r.header().Anchor(), ""), 0, chain.Precommit)
