@@ -29,6 +29,7 @@ type socket struct {
 // directIO is the cheapest way to a connection that the system has. Only one goroutine at a time may read, and one write.
 type directIO interface {
 	Read(into []byte) (int, error)
+	Write(data []byte) (int, error)
 	// writeSome writes as much as it can without waiting.
 	writeSome(data []byte) (int, error)
 }
@@ -72,7 +73,7 @@ func (s *socket) isFull() bool { return len(s.forget(0)) > 0 }
 func (s *socket) drain() error {
 	s.SetWriteDeadline(monotonic.Now().Add(writeTimeout))
 	for data := s.forget(0); len(data) > 0; data = s.forget(len(data)) {
-		if _, err := s.Conn.Write(data); err != nil {
+		if _, err := s.direct.Write(data); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 // The sockets never block, so the scheduler has nothing to do about those calls. But each one that it is
 // told of wakes its monitor thread, which then looks round every 20 µs, and may move the work to another thread.
 type rawIO struct {
+	io.Writer     // for writes that wait
 	conn          syscall.RawConn
 	reads, writes transfer
 }
@@ -28,7 +29,7 @@ type transfer struct {
 }
 
 func directOf(conn net.Conn) directIO {
-	r := &rawIO{conn: rawOf(conn)}
+	r := &rawIO{Writer: conn, conn: rawOf(conn)}
 	if r.conn == nil {
 		return plainIO{conn}
 	}

@@ -2,11 +2,18 @@
 
 package p2p
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // tune leaves the socket as the system made it.
 func tune(uintptr) {}
 
 func tunableOf(net.Conn) tunable { return nil }
+
+func timeoutsInARow(net.Conn) int { return 0 }
+
+func (*socket) narrow(time.Time) {}
 
 func directOf(conn net.Conn) directIO { return plainIO{conn} }
