@@ -272,6 +272,10 @@ func verdict(failures []error) error {
 			return merge(problems)
 		}
 	}
+	// Both codes say that the token or the key was refused, which thus stands if every node has given one of them.
+	if len(alike[refusal{code: ErrUnauthorized}])+len(alike[refusal{code: ErrForbidden}]) == len(failures) {
+		return errors.Join(failures...)
+	}
 	if final == len(failures) {
 		return fmt.Errorf("the nodes refuse for different reasons: %v", errors.Join(failures...))
 	}

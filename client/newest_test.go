@@ -207,3 +207,15 @@ func TestNoNodesShareForATokenSpeaksForAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestATokenThatIsUnknownAtOneNodeAndForbiddenAtTheOtherIsRefused(t *testing.T) {
+	for second, isDenial := range map[client.Code]bool{client.ErrForbidden: true, client.ErrInvalid: false} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			private := n.Add(func(c *api.Config) { c.OpenPosts = false })
+			_, err := connect(n, refusing(second), n.Add(), private).Post(ctx, "a", []byte("x"))
+			if err == nil || errors.Is(err, client.ErrUnauthorized) != isDenial || errors.Is(err, second) != isDenial {
+				t.Errorf("after a 401 and a %d, the post ended with: %v", second.Status(), err)
+			}
+		})
+	}
+}

@@ -258,3 +258,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [333](a-rewind-to-a-skipped-block-failed.md) | barge rewind failed at an archive that had skipped the block | fixed |
 | [334](a-rewind-went-on-after-ctrl-c.md) | barge rewind went on after Ctrl-C, and gave the blocks up | fixed |
 | [340](a-node-that-lost-its-large-packets-swallowed-posts.md) | A node whose large packets were dropped stayed ready and swallowed posts | fixed |
+| [341](a-401-and-a-403-made-no-refusal.md) | A 401 from one node and a 403 from another made exit code 1 | fixed |
