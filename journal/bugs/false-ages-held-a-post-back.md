@@ -3,8 +3,8 @@
 - **Bug:** 47
 - **State:** partly fixed
 - **Found by:** a long run of the simulator on other seeds, and a tester who attacked the fixes of the way of a post
-- **Tests:** `TestFalseAgesOnCopiesHoldNoOlderPostBack`, `TestAForgedTimeOnACopyHoldsNoOlderPostBack`, `TestAPostIsAsOldAsItsOldestOfferSaysIfItsAuthorOrItsSignatureBearsThatOut`, `TestTheOnlyOriginOfAPostCannotAgeIt`, `TestPostsThatWereSignedAnewAfterAnOutageKeepTheAgeThatTheirOnlyOriginGives`, `TestTheOnlyOriginOfAPostCannotAgeItBeyondItsSignedFirstTry`, `TestTheOnlyOriginOfAPostThatWasSignedInAnOutageCannotAgeIt`, `TestACopyCannotMakeAPostYoungerThanItsSignedFirstTry`, `TestANodeSignsTheFirstTryOfItsClientsPosts`, `TestAClientSignsTheFirstTryOnceNoEarlierProcessCanHaveMadeIt`
-- **Known issue:** A lying validator that is the only one to offer some of a rollup's posts can give them a false age, if the rollup signs them itself and without `Barge-First-Try`, as package `client` does until a minute after its first receipt. During a backlog they then go before that rollup's older posts. No fix is possible for such posts. With that header it can still add about a second, and the age that the block by which the post is dated had when its author first saw it, or when a node signed the post for its client.
+- **Tests:** `TestFalseAgesOnCopiesHoldNoOlderPostBack`, `TestAForgedTimeOnACopyHoldsNoOlderPostBack`, `TestAPostIsAsOldAsItsOldestOfferSaysIfItsAuthorOrItsSignatureBearsThatOut`, `TestTheOnlyOriginOfAPostCannotAgeIt`, `TestPostsThatWereSignedAnewAfterAnOutageKeepTheAgeThatTheirOnlyOriginGives`, `TestTheOnlyOriginOfAPostCannotAgeItBeyondItsSignedFirstTry`, `TestTheOnlyOriginOfAPostThatWasSignedInAnOutageCannotAgeIt`, `TestACopyCannotMakeAPostYoungerThanItsSignedFirstTry`, `TestANodeSignsTheFirstTryOfItsClientsPosts`, `TestANodeSignsThatAPostWasMadeAfterTheBlockByWhichItIsDated`, `TestAClientSignsTheFirstTryOnceNoEarlierProcessCanHaveMadeIt`
+- **Known issue:** A lying validator that is the only one to offer some of a rollup's posts can give them a false age, if the rollup signs them itself and without `Barge-First-Try`, as package `client` does until a minute after its first receipt. During a backlog they then go before that rollup's older posts. No fix is possible for such posts. With that header it can still add about a second, and the age that the block by which the post is dated had when its author first saw it.
 
 **How it showed.** A validator copied the offers of a rollup's newer posts and said that they were an hour old. The oldest post then waited for as long as the backlog lasted.
 
@@ -19,11 +19,9 @@ It must then go before younger posts, as [promised](../../docs/promises.md). In 
 `TestTheOnlyOriginOfAPostCannotAgeIt` and the test after it are those worlds, though the liar's needs no outage. Nobody else can bear the age out, since no other node need have seen the post. Only the author can, and to require that would take their place from the clients that cannot know it.
 
 **Posts that are made in an outage.** Such a post is dated by the block before, so its signature bore out the whole outage: posts of a second ago took the slot of one of 28 s ago.
-The first try now counts from the signed time, and may be negative. Package `client` takes off the time for which it has known that block, by the monotonic clock, less the usual gap between blocks.
-It does not go by the block's date, since a clock that is ahead would then make an honest post younger than it is, and cost it its place.
-
-A node did the same for its clients, and that was undone. `TestTheBacklogIsAsSoonGoneIfTheOutageBeganAmidAVote` then failed, with waits of 2.6 and 2.7 s where it allows 2.5. Twelve other seeds showed no difference, and the cause was not found.
-A node needs it less: once it says 503 it keeps the new posts that it signs, and signs them anew when their clients return.
+The first try now counts from the signed time, and may be negative. A node and package `client` take off the time for which they have known that block, by the monotonic clock, less the usual gap between blocks.
+They do not go by the block's date, since a clock that is ahead would then make an honest post younger than it is, and cost it its place.
+The node's half was once undone, since a test of a backlog then missed its limit by 0.2 s. That was the rest of bug 178, and with it mended the test has 0.6 s to spare.
 
 **Why package `client` cannot state it from its first post.** A process that has just started is handed a post. Either that is new, or an earlier process made it a minute ago and the nodes keep its place. The client sees the same in both cases.
 If it stated "now", a rollup that restarts in an outage would lose the order of its backlog with no liar at all. It would need a disk, or an entry node's word, which may be the liar's.
@@ -34,4 +32,4 @@ A second try believed no age from before the time by which the chain has shown t
 **Cost.** A liar's copy can make a post that was signed again without a first try look as young as its signature. Some signatures are checked sooner; not measured.
 A signed post is four bytes longer with a first try, in protocol `/barge/3`. Old signatures stay valid. A node signs a repeated post twice.
 Since `/barge/4` that number has a sign. What clients stated before means the same, unless it was over 24 days, which is now refused.
-A liar can still add about a second, and the age that the dating block had when the author first saw it. To a post that a node signs it can add that block's whole age. That is large only for a client that was idle when an outage began, for a node that is slow to notice one, and for the block or two that end an outage but were dated before it.
+A liar can still add about a second, and the age that the dating block had when the author first saw it. That is large only for a client that was idle when an outage began, and for the block or two that end an outage but were dated before it.

@@ -4,7 +4,10 @@ package main
 
 // These checks are about the chain, and about what nodes say of themselves.
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // stale is how many seconds old an answer must be to count as stale. A node that is cut off has 4 s to notice.
 const stale = 6
@@ -71,7 +74,8 @@ func (v *verdict) signatures() {
 	}
 	v.checks["S9"] += len(v.Nodes) + len(filter(v.of["fault"], func(l *Line) bool { return l.What == "kill" || l.What == "stop" })) // one for each process
 	for _, l := range v.of["trouble"] {
-		if l.What == "evidence" && covering(v.of["fork"], l.T0, l.T1) != nil {
+		isAccused := func(name string) bool { return strings.Contains(l.Detail, "validator="+name) }
+		if fork := covering(v.of["fork"], l.T0, l.T1); l.What == "evidence" && fork != nil && slices.ContainsFunc(fork.Astray, isAccused) {
 			continue
 		}
 		ids := map[string]string{"evidence": "B4", "exit": "S9", "ban": "S9"}[l.What]

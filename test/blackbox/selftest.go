@@ -273,6 +273,9 @@ var plants = []plant{
 	{"F2", "a fork's evidence proves nothing", func(v *verdict, l *Line) bool { return l.is("operator", "evidence", 0) && to(&l.Code, 1) }},
 	{"F3", "an overlooked node runs on", func(v *verdict, l *Line) bool { return l.Tag == "overlooked" && l.Code == forkExit && to(&l.Code, -1) }},
 	{"F3", "an overlooked node serves an abandoned blob", func(v *verdict, l *Line) bool { return l.What == "overlooked" && l.Got == "" && to(&l.Got, wrong) }},
+	{"B4", "a validator on its own disk signs twice amid a fork", func(v *verdict, l *Line) bool {
+		return l.Kind == "read" && covering(v.of["fork"], l.T0, l.T1) != nil && to(l, Line{Kind: "trouble", What: "evidence", T0: l.T0, T1: l.T1, Detail: "validator=nobody"})
+	}},
 	{"B4", "the double signing of a fork has no cause", func(v *verdict, l *Line) bool { return l.Kind == "fork" && to(&l.Astray, nil) }},
 	{"R4", "a revoked follower is fed", func(v *verdict, l *Line) bool { return v.longRevoked(l) && to(&l.Status.Height, v.top()) }},
 	{"R4", "a revoked follower has a peer", func(v *verdict, l *Line) bool { return v.longRevoked(l) && to(&l.Status.Peers, 1) }},

@@ -35,6 +35,7 @@ type mesh struct {
 	tap func(from, to int, m wire.Message) wire.Message
 
 	signed map[[2]any]chain.Statement // by signer and position, the first statement that its own replica sent in its latest era
+	inEra  map[[3]any]chain.Statement // the same for each era
 	twice  []string
 }
 
@@ -53,7 +54,7 @@ type machine struct {
 }
 
 func newMesh(t *testing.T, g *chaintest.Network) *mesh {
-	w := &mesh{Network: g, t: t, now: g.Time, mail: map[chain.Time][]func(){}, sessions: map[[2]int]int{}, signed: map[[2]any]chain.Statement{}}
+	w := &mesh{Network: g, t: t, now: g.Time, mail: map[chain.Time][]func(){}, sessions: map[[2]int]int{}, signed: map[[2]any]chain.Statement{}, inEra: map[[3]any]chain.Statement{}}
 	w.tap = passAll
 	for id := range g.Validators {
 		w.machines = append(w.machines, &machine{mesh: w, id: id, disk: vfs.NewCrashableMem()})
@@ -221,9 +222,15 @@ func (n *machine) has(kind replica.EventKind) bool {
 func (n *machine) Send(m wire.Message, to ...chain.PublicKey) {
 	w := n.mesh
 	for _, s := range wire.Statements(m) {
-		if first, known := w.signed[[2]any{s.Signer, s.Position}]; s.Signer == n.id && (!known || s.Era > first.Era) {
+		if s.Signer != n.id {
+			continue
+		}
+		if first, known := w.signed[[2]any{s.Signer, s.Position}]; !known || s.Era > first.Era {
 			w.signed[[2]any{s.Signer, s.Position}] = s
-		} else if s.Signer == n.id && first.Conflicts(s) {
+		}
+		if first, known := w.inEra[[3]any{s.Signer, s.Position, s.Era}]; !known {
+			w.inEra[[3]any{s.Signer, s.Position, s.Era}] = s
+		} else if first.Conflicts(s) {
 			w.twice = append(w.twice, fmt.Sprintf("validator %d signed %s for %.8s and for %.8s", n.id, s.Position, first.Digest, s.Digest))
 		}
 	}

@@ -340,7 +340,7 @@ func TestANodeSignsTheFirstTryOfItsClientsPosts(t *testing.T) {
 		3 * time.Second: func(n *node, _ []chain.Blob) { n.Backdate(3 * time.Second) },
 		10 * time.Second: func(n *node, blobs []chain.Blob) {
 			n.Dismiss()
-			n.Wait(10 * time.Second)
+			n.commit(10*time.Second, "a")
 			n.post("rollup", blobs...)
 		},
 		70 * time.Second: func(n *node, _ []chain.Blob) { n.commit(70*time.Second, "a") }, // Its signature ends.
@@ -353,6 +353,23 @@ func TestANodeSignsTheFirstTryOfItsClientsPosts(t *testing.T) {
 		if offers, _ := blobstest.Take[*wire.Offer](n.Node); offers[0].Posts[0].Signed.FirstTry != chain.TriedAgo(want) {
 			t.Errorf("a post of %v ago is signed with %+v", want, offers[0].Posts[0].Signed.FirstTry)
 		}
+	}
+}
+
+// Its signature must bear out the post's whole age, and no more of the block's than the usual gap.
+func TestANodeSignsThatAPostWasMadeAfterTheBlockByWhichItIsDated(t *testing.T) {
+	n := newNode(t, bystander, oneRegion)
+	n.commit(time.Second, "a")
+	n.Wait(20 * time.Second)
+	blobs := n.newBlobs(1)
+	n.post("rollup", blobs...)
+	n.Dismiss()
+	n.Wait(10 * time.Second)
+	n.post("rollup", blobs...)
+	n.offerer.Offer()
+	offers, _ := blobstest.Take[*wire.Offer](n.Node)
+	if age := offers[0].Posts[0].Signed.SignedAge(n.Heights.Tip().Elapsed + 30*time.Second); age != 10*time.Second+net.LongestGap() {
+		t.Errorf("the signature of a post of 10 s ago bears out %v", age)
 	}
 }
 
