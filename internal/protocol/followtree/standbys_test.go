@@ -228,3 +228,20 @@ func TestAVisitedContactIsDialedBesideTheStandbys(t *testing.T) {
 	s.Visit(nil, s.now)
 	s.does(0, "hangup E")
 }
+
+// standIn makes a follower a standby in the place of a full contact.
+func (s *script) standIn(name, contact rune) {
+	l := s.links.linkTo(contactOf(name))
+	l.standsFor, s.links.standIns = find(s.links.known, keyOf(contact)), append(s.links.standIns, l)
+	l.standsFor.failed = s.now
+	s.links.dial(l, s.now).standby = true
+	s.connect(name, "v"+string(name))
+}
+
+func TestAStandInThatIsCutOffFallsOutOfFavour(t *testing.T) {
+	s := newScript(t, "ab")
+	s.standIn('p', 'a')
+	s.standIn('q', 'b')
+	s.Heartbeat(keyOf('p'), &wire.Heartbeat{CutOff: true}, s.now)
+	s.wantOutlets("qp")
+}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -167,5 +168,41 @@ func TestAFollowerThatWasInARingTakesPostsAgain(t *testing.T) {
 	}
 	if status := s.Status(); status.Upstream != upstream.Name || status.CannotCommit != "" {
 		t.Errorf("it is fed by %q, and says: %s", status.Upstream, status.CannotCommit)
+	}
+}
+
+// The follower has no session with a validator. Whichever of its two contacts it joins first says that it is cut off.
+func TestAnUpstreamThatAloneSaysThatItIsCutOffIsLeft(t *testing.T) {
+	for name, c := range map[string]struct {
+		relents, outage bool
+	}{"always": {}, "but for a moment each second": {relents: true}, "but not if the other does too": {outage: true}} {
+		t.Run(name, func(t *testing.T) {
+			g, r := chaintest.New(4), ring{nodes: make([]*scene, 3)}
+			contacts := []wire.Contact{r.near(1), r.near(2)}
+			s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) { c.Contacts = contacts })
+			for _, v := range g.Validators {
+				s.Disconnected(v.Key)
+			}
+			s.wait(0)
+			s.Connected(contacts[0])
+			s.Connected(contacts[1])
+			var first string
+			for step := range 80 {
+				for _, p := range contacts {
+					for _, m := range take[*wire.Follow](s, p.Key) {
+						if m.Feed {
+							s.Receive(p.Key, &wire.FollowReply{Accepted: true})
+						}
+					}
+					first = cmp.Or(first, s.Status().Upstream)
+					cutOff := c.outage || p.Name == first && (!c.relents || step%10 > 0)
+					s.Receive(p.Key, &wire.Heartbeat{Lineage: []chain.PublicKey{g.Validators[0].Key, p.Key}, CutOff: cutOff})
+				}
+				s.wait(100 * time.Millisecond)
+			}
+			if status := s.Status(); (status.Upstream == first) != c.outage || (status.CannotCommit != "") != c.outage {
+				t.Errorf("it was fed by %q, is fed by %q, and says: %s", first, status.Upstream, status.CannotCommit)
+			}
+		})
 	}
 }

@@ -40,6 +40,9 @@ func (w *stallWatch) tend() {
 	if r.env.DueOrWake(later(w.startedAt, servedAt).Add(timing.CutOffAfter)) {
 		w.reason = w.missingQuorum()
 	}
+	if r.follower != nil {
+		r.follower.seeker.SetCutOff(w.reason != "", r.env.Now())
+	}
 	// A node that has just started gives its own clients time, but tells no follower that it hears what it does not.
 	cutOff := w.reason != "" || committedAt.IsZero() && w.missingQuorum() != ""
 	r.feeder.SetCutOff(cutOff, !cutOff && r.env.DueOrWake(servedAt.Add(timing.WaverAfter)) && r.env.DueOrWake(w.sureAt().Add(timing.WaverAfter)))
