@@ -31,14 +31,20 @@ func falseFirst(a, b bool) int {
 
 // Outlets returns the peers to hand posts to, the best first, and how many of the first are near and in
 // favour. A standby is usually a validator, and so a hop closer than an upstream deep in a tree.
+// Stand-ins are drawn from whoever came first, and may all be liars. So if no standby is a contact, the reserve and the upstream come last.
 func (s *Seeker) Outlets(now time.Time) (keys []chain.PublicKey, near int) {
-	for _, l := range s.links.answering(now) {
+	links := s.links.answering(now)
+	for _, l := range links {
 		if keys = append(keys, l.Key); !l.far && now.Sub(l.failed) >= timing.StandbyDisfavour {
 			near++
 		}
 	}
-	if l := s.upstream; keys == nil && l != nil && l.state == answering {
-		keys = append(keys, l.Key)
+	if !hasContact(links) {
+		for _, l := range []*link{s.links.reserve, s.upstream} {
+			if l != nil && l.state == answering && !slices.Contains(keys, l.Key) {
+				keys = append(keys, l.Key)
+			}
+		}
 	}
 	return keys, near
 }
@@ -116,7 +122,13 @@ func (s *linkSet) answering(now time.Time) (links []*link) {
 func (s *linkSet) keepStandbys(now time.Time) {
 	links := s.answering(now)
 	for len(links) > standbys {
-		links[len(links)-1].standby, links = false, links[:len(links)-1]
+		last := links[len(links)-1]
+		if last.standby, links = false, links[:len(links)-1]; last.standsFor == nil {
+			s.reserve = last
+		}
+	}
+	if hasContact(links) {
+		s.reserve = nil
 	}
 	if len(links) == standbys || s.scouted.IsZero() {
 		s.scouted = now

@@ -245,3 +245,25 @@ func TestAStandInThatIsCutOffFallsOutOfFavour(t *testing.T) {
 	s.Heartbeat(keyOf('p'), &wire.Heartbeat{CutOff: true}, s.now)
 	s.wantOutlets("qp")
 }
+
+func TestPostsAreNotLeftToStandInsAlone(t *testing.T) {
+	s := newScript(t, "abcd")
+	s.links.dial(s.links.known[3], s.now).standby = true
+	s.connect('d', "vd")
+	s.join(s.links.dial(s.links.linkTo(contactOf('x')), s.now), s.now)
+	s.connect('x', "vx")
+	s.standIn('p', 'a')
+	s.standIn('q', 'b')
+	s.step(0)
+	s.wantOutlets("dpq")
+
+	s.links.known[3].failed = s.now
+	s.standIn('r', 'c')
+	s.does(0, "dial r")
+	s.does(0, "")
+	s.wantOutlets("pqrdx")
+
+	s.disconnect('d')
+	s.does(0, "hangup d")
+	s.wantOutlets("pqrx")
+}

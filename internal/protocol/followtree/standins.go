@@ -34,6 +34,11 @@ func (s *Seeker) Referred(by chain.PublicKey, named wire.Contact, now time.Time)
 	}
 }
 
+// hasContact reports whether any of some standbys is no stand-in.
+func hasContact(standbys []*link) bool {
+	return slices.ContainsFunc(standbys, func(l *link) bool { return l.standsFor == nil })
+}
+
 // standInFor returns the stand-in of a contact, or nil.
 func (s *linkSet) standInFor(contact *link) *link {
 	if i := slices.IndexFunc(s.standIns, func(l *link) bool { return l.standsFor == contact }); i >= 0 {
