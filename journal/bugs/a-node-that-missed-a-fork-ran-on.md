@@ -15,3 +15,4 @@
 **What no fix can reach.** A node that can reach no running holder of the proof sees just what it would in a partition with no fork. So does one whose peers nobody starts again.
 
 **Cost.** A refused start takes 2 s. An operator must install the new `barge.service`, and stop the service before working on such a home.
+After a fork is mended, a node that was overlooked goes on [stopping all others that lack the order](an-overlooked-node-stopped-followers-that-lacked-the-order.md).

@@ -35,6 +35,16 @@ type Fork struct {
 	Height uint64     `json:"height"`
 	Known  ForkBranch `json:"known"` // what the node had committed, or had been shown first
 	Other  ForkBranch `json:"other"`
+	// LacksOrder is the number of an order under which a quorum had committed, and which the node had not been given.
+	LacksOrder chain.Era `json:"lacks_order,omitempty"`
+}
+
+// remedy returns an [ErrFork] for a node whose last order is of some era.
+func (f Fork) remedy(era chain.Era) error {
+	if f.LacksOrder <= era {
+		return ErrFork
+	}
+	return fmt.Errorf("a quorum has committed under order %d, which this node lacks: if you gave that order, give it to this node too; %w", f.LacksOrder, ErrFork)
 }
 
 // ForkBranch is a branch's block at the height of a [Fork], and the commit of that block or of a descendant.
@@ -85,16 +95,17 @@ func (n *node) keepIfFork(stopped error) error {
 		return stopped
 	}
 	g, path := n.home.Genesis, n.home.Dir.Fork(e.Height())
-	fork := Fork{Height: e.Height()}
+	fork := Fork{Height: e.Height(), LacksOrder: e.Lacks}
+	remedy := fork.remedy(chain.Era(n.home.Config.Fork.SettledThrough))
 	fork.Known.Hash, fork.Other.Hash = e.Hashes()
 	fork.Known.Commit, fork.Other.Commit = client.NewBlock(g, e.Known.Commit), client.NewBlock(g, e.Other.Commit)
 	text, _ := json.Marshal(fork) // Numbers and strings cannot fail.
 	file, err := durable.Replace(vfs.Default, path, append(text, '\n'))
 	if err != nil {
 		n.log.Error("cannot keep the evidence of a fork, so here it is", "error", err, "evidence", string(text))
-		return fmt.Errorf("%w; %w", e, ErrFork)
+		return fmt.Errorf("%w; %w", e, remedy)
 	}
-	return errors.Join(fmt.Errorf("%w; the evidence is in %s; %w", e, path, ErrFork), file.Close())
+	return errors.Join(fmt.Errorf("%w; the evidence is in %s; %w", e, path, remedy), file.Close())
 }
 
 // spread keeps the network open for a moment after the replica has stopped. The replica has shown
@@ -140,19 +151,19 @@ func spreadAgain(h *home.Home, path string, log *slog.Logger) (err error) {
 // refuseIfForked keeps a node down for as long as it has evidence of a fork that is not settled, but first shows that to its peers.
 func refuseIfForked(h *home.Home, log *slog.Logger) error {
 	heights, err := h.Dir.Forks()
+	era := chain.Era(h.Config.Fork.SettledThrough)
 	for _, height := range heights {
-		if !isSettled(h.Dir.Fork(height), chain.Era(h.Config.Fork.SettledThrough)) {
+		if fork, unreadable := ReadFork(h.Dir.Fork(height)); unreadable != nil || !fork.isSettledBy(era) {
 			if err := spreadAgain(h, h.Dir.Fork(height), log); err != nil {
 				log.Warn("cannot show peers the evidence of a fork", "error", err)
 			}
-			return fmt.Errorf("fork: quorums have committed two blocks at height %d; the evidence is in %s; %w", height, h.Dir.Fork(height), ErrFork)
+			return fmt.Errorf("fork: quorums have committed two blocks at height %d; the evidence is in %s; %w", height, h.Dir.Fork(height), fork.remedy(era))
 		}
 	}
 	return err
 }
 
-// isSettled reports whether a file of evidence has a branch from before an order. One that is damaged shows no such thing.
-func isSettled(path string, era chain.Era) bool {
-	fork, err := ReadFork(path)
-	return err == nil && min(fork.Known.Commit.Certificate.Era, fork.Other.Commit.Certificate.Era) < era
+// isSettledBy reports whether a branch is from before an order.
+func (f Fork) isSettledBy(era chain.Era) bool {
+	return min(f.Known.Commit.Certificate.Era, f.Other.Commit.Certificate.Era) < era
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -86,5 +88,29 @@ func TestNoClientIsServedBeforeTheLoopsFirstTurn(t *testing.T) {
 	}
 	if close(n.hasView); n.serveAPI(t.Context()) == nil {
 		t.Error("it has not tried to listen after that turn")
+	}
+}
+
+func TestANodeThatHasStoppedForAForkSaysWhichOrderItLacks(t *testing.T) {
+	g := chaintest.New(4)
+	h := &home.Home{Genesis: g.Genesis, Dir: home.Dir(t.TempDir())}
+	if err := os.MkdirAll(h.Dir.Data(), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	branch := func(namespace chain.Namespace) forks.Branch {
+		header := g.Header(g.Anchor(), namespace)
+		return forks.Branch{Header: header, Commit: chain.Proof{Header: header, Certificate: g.Certificate(header, 0, chain.Precommit)}}
+	}
+	n := &node{home: h, log: slog.New(slog.DiscardHandler)}
+	stopped := n.keepIfFork(&forks.Evidence{Known: branch("a"), Other: branch("b"), Lacks: 40})
+	h.Genesis = chaintest.New(1).Genesis // The evidence is then not spread, which would take 2 s.
+	for _, err := range []error{stopped, refuseIfForked(h, n.log)} {
+		if !errors.Is(err, ErrFork) || !strings.Contains(err.Error(), "order 40, which this node lacks") {
+			t.Errorf("it says: %v", err)
+		}
+	}
+	h.Config.Fork.SettledThrough = 40
+	if err := refuseIfForked(h, n.log); err != nil {
+		t.Errorf("with the order: %v", err)
 	}
 }

@@ -14,6 +14,9 @@ import (
 type Evidence struct {
 	Known Branch // what the node had committed, or had been shown first
 	Other Branch
+	// Lacks is the era of the node's highest commit, if it has not been given that order. The fork may then have been settled,
+	// but a quorum can make up an order, so only the operator can say so.
+	Lacks chain.Era
 }
 
 // Branch is one side of a fork.

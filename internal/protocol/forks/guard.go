@@ -172,6 +172,7 @@ func (g *Guard) CheckRebase(err error, edge chain.Proof) bool {
 // check first sends the commits of a fork to every peer, so that they stop too.
 func (g *Guard) check(err error) bool {
 	if e, ok := errors.AsType[*Evidence](err); ok {
+		e.Lacks, _ = g.LacksOrder()
 		for _, p := range g.peers.All() {
 			e.Show(g.env, p.Key)
 		}

@@ -124,3 +124,16 @@ func TestAFollowerHeedsOnlyAnEraInWhichAQuorumHasCommitted(t *testing.T) {
 		t.Error("it does not go by the commit's era")
 	}
 }
+
+// A quorum can make up an order, so a later era does not excuse a fork to a node that has not been given it.
+func TestANodeThatLacksAnOrderStopsForAnOlderForkAndNamesTheOrder(t *testing.T) {
+	g := newGuarded(t, 0)
+	other := branch(g.n, 5)[5]
+	g.n.Era = 40
+	if !g.Accept(g.n.Block(g.main[5].Header().Anchor(), "a").Certified) || g.Accept(other.Certified) {
+		t.Fatal("it does not tell the later era's block from the fork")
+	}
+	if e, ok := errors.AsType[*Evidence](g.env.Err()); !ok || e.Lacks != 40 {
+		t.Errorf("it stopped with %#v", g.env.Err())
+	}
+}

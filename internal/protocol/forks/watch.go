@@ -131,7 +131,7 @@ func (w *watch) forkBy(commit chain.Proof) error {
 	other := Branch{commit.Header, commit}
 	switch rival, its := w.rival(commit.Header, commit.Certificate.Digest); {
 	case its != nil:
-		return &Evidence{Branch{rival, *its}, other}
+		return &Evidence{Known: Branch{rival, *its}, Other: other}
 	case rival != nil:
 		return w.evidence(rival, other)
 	}
@@ -197,7 +197,7 @@ func (w *watch) evidence(own *chain.Header, other Branch) error {
 			return err
 		}
 	}
-	return &Evidence{Branch{own, commit}, other}
+	return &Evidence{Known: Branch{own, commit}, Other: other}
 }
 
 // height returns that of the highest commit, or zero.
