@@ -10,7 +10,7 @@
 **Cause.** A heartbeat names at most ten nodes through which its sender is fed, so the ninth follower accepts no child. Without an upstream or a validator, the tenth has no source that vouches for a quorum.
 
 **Fix.** The lists in a heartbeat no longer bound the line. A lineage names the validator and the last nine followers, and a node that is further down is asked last, but takes children.
-The hearsay had the same bound, which was what ended a long ring. It now counts its hops, and keeps one far key until they have doubled, so a ring of any length finds itself within a few laps.
+The hearsay had the same bound, which was what ended a long ring. It now counts its hops, and keeps one far key until they have doubled, so a ring of [up to 128 followers](a-forged-count-of-hops-hid-a-ring.md) finds itself within a few laps.
 Four tests that asserted the old bound now assert this rule.
 
 **Cost.** One more field in a heartbeat, in protocol `/barge/4`. A ring of more than ten followers takes up to three laps of heartbeats to find itself, and not ten hops.

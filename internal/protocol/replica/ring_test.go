@@ -206,3 +206,22 @@ func TestAnUpstreamThatAloneSaysThatItIsCutOffIsLeft(t *testing.T) {
 		})
 	}
 }
+
+// The ring has closed on a word that came from a liar. Each hop takes 50 ms.
+func TestARingFindsItselfWhateverHopsALiarHasClaimed(t *testing.T) {
+	for _, hops := range []uint32{129, 1<<31 + 1} {
+		r := newRing(t, 12)
+		for i, s := range r.nodes {
+			s.Disconnected(r.far(i).Key)
+			clear(s.sent)
+			lineage := []chain.PublicKey{r.far(0).Key, r.near(i + 1).Key}
+			s.Receive(r.near(i+1).Key, &wire.Heartbeat{Height: r.tip.Height, Lineage: lineage, Hops: hops, Hearsay: make([]chain.PublicKey, wire.MaxHearsay)})
+		}
+		r.run(10 * time.Second)
+		for i, s := range r.nodes {
+			if s.Status().CannotCommit == "" {
+				t.Errorf("10 s after a claim of %d hops, follower %d still takes posts", hops, i)
+			}
+		}
+	}
+}

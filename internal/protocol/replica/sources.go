@@ -31,6 +31,10 @@ type sources struct {
 	sureAt        time.Time // the last sign of life of a connected source that does not waver
 }
 
+// hopsWrap is where the count of hops begins again. A liar can claim any count, and a far key is kept until that has doubled.
+// So half of this is both the longest that a forged key lasts, and the longest ring that is sure to find itself.
+const hopsWrap = 256
+
 // leftSource is a source or a child that the seeker has no more use for, and whose session has not ended yet.
 type leftSource struct {
 	key    chain.PublicKey
@@ -99,12 +103,12 @@ func (s *sources) onHeartbeat(p *peers.Peer, m *wire.Heartbeat) (inRing bool) {
 // hearsay returns this node's [wire.Heartbeat.Hearsay] and its hops.
 //
 // A full list keeps its last key until the hops have doubled, as in Brent's search for a cycle. A word that goes round a ring
-// counts ever more hops, so that key is soon kept for a whole lap, and its owner finds itself however long the ring is.
+// counts ever more hops, so that key is soon kept for a whole lap, and its owner finds itself.
 func (s *sources) hearsay() (keys []chain.PublicKey, hops uint32) {
 	if !s.vouches(s.peers.Get(s.upstream)) || slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return p.IsValidator() && s.vouches(p) }) {
 		return nil, 0
 	}
-	keys, hops = append([]chain.PublicKey{s.upstream}, s.behind...), s.hops+1
+	keys, hops = append([]chain.PublicKey{s.upstream}, s.behind...), (s.hops+1)%hopsWrap
 	if len(keys) > wire.MaxHearsay && bits.OnesCount32(hops) > 1 {
 		keys[wire.MaxHearsay-1] = keys[wire.MaxHearsay]
 	}
