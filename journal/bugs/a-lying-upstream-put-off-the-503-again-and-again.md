@@ -4,7 +4,7 @@
 - **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
 - **Tests:** `TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost`, `TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait`, `TestAValidatorSignsHowLongItWillWait`, `TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted`, `TestASecondTestimonyLengthensThePatienceOnlyIfItIsSigned`, `TestLiarsAndOneLateValidatorDelayThe503ToTwentySecondsAtMost`
-- **Known issue:** If no block comes though a quorum answers, liars with just under a third of the power can make a follower wait as long as the most patient honest validator. If that one learns late of a failed round, as after a restart, the follower's 503 takes up to 20 s from then: 39 s in a test, where 20 are promised. No fix is possible that sends no client away in a liar's round.
+- **Known issue:** If no block comes though a quorum answers, liars with just under a third of the power can make a follower wait as long as the most patient honest validator. If that one learns late of a failed round, as after a restart, the follower's 503 takes up to 20 s from then: 39 s in a test, where 20 are promised. Where the follower gets only a bare quorum's heads, no fix is possible that sends no client away in a liar's round. Where all honest validators are heard, one is untried.
 
 **How it showed.** In a scripted test with ten validators, the upstream said that it heard a quorum, and passed on the next round's open every 19 s. After 57 s the follower still took posts.
 
@@ -17,9 +17,12 @@ A validator signs only the patience that a failed round of that height has given
 **What remains.** Liars fill up the third, so one honest validator decides, and it waits 20 s from when it has seen a round fail. They can give it the quorum that it must hear.
 The follower cannot tell those heads from the ones of a chain that is in a liar's round, where the patient are honest and those without patience lie: `TestAFollowerThatMissesALiarsRoundSendsNoClientAway` has four of seven that wait, as here. So a higher threshold would send clients away there.
 
-**No fix is possible for that.** Take seven heads of ten validators, and a validator V that starts 19 s into a height and is shown the votes that end round 0. In one run that round failed at once: three liars say that they wait, and three honest validators do not.
+**No fix is possible if only a bare quorum is heard.** Take seven heads of ten validators, because three honest ones are silent or a lying relay leaves them out. Take a validator V that starts 19 s into a height and is shown the votes that end round 0. In one run that round failed at once: three liars say that they wait, and three honest validators do not.
 In the other a liar has dragged it out until now: three honest validators wait, and three liars say that they do not. Votes carry no time, so V is given the same in both, and signs the same. The follower is then given the same too.
 If it says 503 at 20 s, a slow round has caused that in the second run. If it does not, it is late in the first. Both are promised, and Barge keeps the clients.
+
+**That is not shown if all honest heads arrive.** Six honest validators then wait in the second run and none in the first, so V could sign no patience for a round that it has learnt of late, and relays could pass on all heads. That has not been tried.
+The open test makes up V's head, so it could not show such a fix. Nor does the argument make Barge free of that 503 today: a follower gives it if a liar's slow round follows an outage of over 20 s (by reading; see the cost), and a lying upstream [can cause it for a moment](a-lying-upstream-sent-a-late-followers-clients-away.md).
 
 **Cost.** Protocol `/barge/3`: a head is 12 bytes longer, and a follower can get two answers to an inquiry. In a height of over 12 s every follower makes one inquiry a second, for as long as a quorum is heard.
 A follower learns of a new round a second or two late, so it can say 503 for as long if one round lasts over 18 s. If the liars say that they have no patience and an honest validator is cut off or behind too, a follower may give up after 20 s.
