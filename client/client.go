@@ -15,7 +15,8 @@
 // [ErrExpired] also waits for each node that may be an archive, as any may that does not answer at all.
 // The latest block, the registry and a receipt from before the retry window are as new as the newest among more than half of the nodes.
 // What is recent is judged by the dates of certified blocks, and not by this machine's clock alone.
-// Once the operator has given blocks up, one from before that is believed only if more than half of the nodes have it.
+// Once the operator has given blocks up, one from before that is believed only if hashes link it to a later one.
+// More than 1,024 blocks before the last that was kept, it is enough that more than half of the nodes have both it and a later one.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
 package client
@@ -96,7 +97,8 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	c.watch.crawlers = make([]int, len(c.nodes))
-	c.calendar.told, c.calendar.keeper, c.calendar.renewed = cfg.Era, make(chan struct{}, 1), make(chan struct{})
+	c.calendar.told, c.calendar.asked = cfg.Era, make([]asked, len(c.nodes))
+	c.calendar.keeper, c.calendar.changed = make(chan struct{}, 1), make(chan struct{})
 	return c, nil
 }
 
@@ -155,9 +157,8 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 			return c.sendSigned(ctx, n, refs, blobs, &taken)
 		}
 	}
-	keeping, stop := context.WithCancel(ctx)
+	ctx, stop := c.hearNodes(ctx)
 	defer stop()
-	go c.keepCalendar(keeping)
 	began := time.Now()
 	receipts, err := askAround(ctx, c, len(refs), postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
 		taken.Add(1)
@@ -175,9 +176,6 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 			if r.BlobRef != refs[i] {
 				return nil, errors.New("the receipt is for another post")
 			}
-		}
-		if err := c.awaitCalendar(ctx, began); err != nil {
-			return nil, err
 		}
 		if err := c.confirm(ctx, n, receipts...); err != nil {
 			return nil, err
@@ -322,19 +320,42 @@ func (c *Client) blob(ctx context.Context, receipt chain.Receipt) (Blob, error) 
 
 // Block returns the header at a height, and waits if that is still to come.
 func (c *Client) Block(ctx context.Context, height uint64) (chain.Certified, error) {
+	ctx, stop := c.hearNodes(ctx)
+	defer stop()
 	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
 		return c.blockFrom(ctx, n, height)
 	})
 }
 
+// latestFrom returns the latest block of a live node, unless a later era is known.
 func (c *Client) latestFrom(ctx context.Context, n Node) (chain.Certified, error) {
 	block, err := n.Latest(ctx)
 	if err != nil {
 		return chain.Certified{}, err
 	}
 	certified, err := c.verify(block, block.Height)
-	if err == nil {
-		c.time.learn(certified)
+	if err != nil {
+		return chain.Certified{}, err
 	}
-	return certified, err
+	if c.calendar.isOverruled(certified) {
+		return chain.Certified{}, errEarlierEra
+	}
+	c.time.learn(certified)
+	return certified, nil
+}
+
+// lastFrom is [Client.latestFrom], but from a node that cannot commit it gets the last block that it has, of whatever era.
+func (c *Client) lastFrom(ctx context.Context, n Node) (_ chain.Certified, isLive bool, _ error) {
+	block, refusal := c.latestFrom(ctx, n)
+	if !errors.Is(refusal, ErrUnavailable) {
+		return block, refusal == nil, refusal
+	}
+	status, err := n.Status(ctx)
+	if err != nil || status.CannotCommit == "" {
+		return block, false, refusal
+	}
+	if block, err = c.certifiedFrom(ctx, n, status.Height); err == nil {
+		c.time.learn(block)
+	}
+	return block, false, err
 }

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +13,7 @@ import (
 const (
 	// resetEvery is how often a client in use sets its [calendar] anew. No clock keeps the chain's pace for ever, and a new era may begin.
 	resetEvery = 5 * time.Second
-	// goodFor is how long after that no call waits for the next time. An operator needs longer to give blocks up, since every node must restart.
+	// goodFor is how long after that no call waits for the next time. An operator needs longer to stop a live chain, give blocks up and restart it.
 	goodFor = 2 * resetEvery
 )
 
@@ -21,13 +23,21 @@ type calendar struct {
 	told   chain.Era     // [Config.Era]
 	keeper chan struct{} // is full while a call runs [Client.keepCalendar] for all
 
-	mu      sync.Mutex
-	highest chain.Certified // of the latest era
-	eraFrom uint64          // the lowest height that has been seen in that era
-	mark    dated
-	setAt   time.Time     // when more than half of the nodes last showed their latest block
-	goodAt  time.Time     // the same, or when they last had their time to and did not
-	renewed chan struct{} // is closed and replaced when goodAt moves
+	mu       sync.Mutex
+	highest  chain.Certified // of the latest era
+	line     line            // of that era
+	mark     dated
+	setAt    time.Time     // since when more than half of the nodes have shown their latest block
+	wantedAt time.Time     // when the last call began that waits for the nodes
+	asked    []asked       // by node
+	changed  chan struct{} // is closed and replaced when one of those three changes
+}
+
+// asked says when a node was last asked for its last block.
+type asked struct {
+	at    time.Time // however that ended
+	heard time.Time // and gave it, or could not be reached
+	live  time.Time // and gave it as the chain's latest
 }
 
 // dated is the chain's date at a moment.
@@ -57,10 +67,10 @@ func (c *calendar) learn(b chain.Certified) {
 	defer c.mu.Unlock()
 	h, now := b.Header(), time.Now()
 	if c.highest.IsZero() {
-		c.highest, c.eraFrom, c.mark = b, h.Height, dated{h.Time, now}
+		c.highest, c.line, c.mark = b, lineBelow(h), dated{h.Time, now}
 	}
-	if eraOf(b) > eraOf(c.highest) || eraOf(b) == eraOf(c.highest) && h.Height < c.eraFrom {
-		c.eraFrom = h.Height
+	if eraOf(b) > eraOf(c.highest) || eraOf(b) == eraOf(c.highest) && h.Height < c.line.eraFrom {
+		c.line = lineBelow(h)
 	}
 	if compareBlocks(b, c.highest) <= 0 {
 		return
@@ -71,48 +81,69 @@ func (c *calendar) learn(b chain.Certified) {
 	c.highest = b
 }
 
-// set notes that more than half of the nodes have shown their latest block since a time. One of
-// them is honest, so the chain was then no further than the highest block, and a later date is put back.
-func (c *calendar) set(since time.Time) {
+// note records how the asking of a node has ended that began at a time. Once more than half are live,
+// one of them is honest. So the chain was then no further than the highest block, and a later date is put back.
+func (c *calendar) note(node int, began time.Time, isHeard, isLive bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if date := c.highest.Header().Time; c.mark.carriedTo(since) > date {
-		c.mark = dated{date, since}
+	defer c.announce()
+	a := &c.asked[node]
+	if a.at = began; isHeard {
+		a.heard = began
 	}
-	c.setAt = time.Now()
-	c.renew()
-}
-
-// renew needs the mutex.
-func (c *calendar) renew() {
-	close(c.renewed)
-	c.goodAt, c.renewed = time.Now(), make(chan struct{})
-}
-
-// giveUpWaiting lets calls go by the calendar as it is for a while, or each would wait for nodes that are down.
-func (c *calendar) giveUpWaiting() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.renew()
-}
-
-// renewal returns nil if the calendar is good, and otherwise what is closed once it is.
-func (c *calendar) renewal() <-chan struct{} {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if time.Since(c.goodAt) < goodFor {
-		return nil
+	if !isLive {
+		return
 	}
-	return c.renewed
+	a.live = began
+	byLive := slices.SortedFunc(slices.Values(c.asked), func(a, b asked) int { return b.live.Compare(a.live) })
+	if since := byLive[len(byLive)/2].live; since.After(c.setAt) {
+		if date := c.highest.Header().Time; c.mark.carriedTo(since) > date {
+			c.mark = dated{date, since}
+		}
+		c.setAt = since
+	}
 }
 
-func (c *calendar) untilReset() time.Duration {
+// announce needs the mutex.
+func (c *calendar) announce() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// want has every node asked anew for a call that begins at a time, unless the calendar is good. It reports whether it was not.
+func (c *calendar) want(began time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Until(c.setAt.Add(resetEvery))
+	if began.Sub(c.setAt) < goodFor {
+		return false
+	}
+	if began.After(c.wantedAt) {
+		c.wantedAt = began
+		c.announce()
+	}
+	return true
 }
 
-// keepCalendar sets the calendar whenever that is due, until ctx ends. Of the calls that are under way, one does it for all.
+// untilDue returns how long it is until a node is to be asked, unless something changes.
+func (c *calendar) untilDue(node int) (_ time.Duration, changed <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	untilReset, last := time.Until(c.setAt.Add(resetEvery)), c.asked[node].at
+	if c.wantedAt.After(last) {
+		return untilReset, c.changed
+	}
+	return max(untilReset, time.Until(last.Add(lookAfter))), c.changed
+}
+
+// serves reports whether a call that began at a time need wait for no node. A stalled node's block may be long past, and a dead one
+// may be back at any moment. So short of a live majority every node must have been heard, and that serves no later call.
+func (c *calendar) serves(began time.Time) (_ bool, changed <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return began.Sub(c.setAt) < goodFor || !slices.ContainsFunc(c.asked, func(a asked) bool { return a.heard.Before(began) }), c.changed
+}
+
+// keepCalendar asks the nodes whenever that is due, until ctx ends. Of the calls that are under way, one does it for all.
 func (c *Client) keepCalendar(ctx context.Context) {
 	if len(c.nodes) == 1 {
 		return // It has only that node's word, which every block gives.
@@ -123,30 +154,30 @@ func (c *Client) keepCalendar(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	for ctx.Err() == nil {
-		if wait := c.calendar.untilReset(); wait > 0 {
-			sleep(ctx, wait)
-		} else if c.setCalendar(ctx) != nil {
-			sleep(ctx, lookAfter)
-		}
+	var asking sync.WaitGroup
+	for node := range c.nodes {
+		asking.Go(func() { c.keepAsking(ctx, node) })
 	}
+	asking.Wait()
 }
 
-// setCalendar asks all nodes for their latest block, until more than half have given it or a read's time is up.
-func (c *Client) setCalendar(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, c.readTimeout())
-	defer cancel()
-	try := func(ctx context.Context, n Node) (chain.Certified, error) {
-		block, err := c.latestFrom(ctx, n)
-		_ = c.learnLastBlock(ctx, n, err) // That may be long past, so it does not count toward the half.
-		return block, err
+func (c *Client) keepAsking(ctx context.Context, node int) {
+	for ctx.Err() == nil {
+		if wait, changed := c.calendar.untilDue(node); wait > 0 {
+			select {
+			case <-time.After(wait):
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		began := time.Now()
+		bounded, cancel := context.WithTimeout(ctx, c.readTimeout())
+		_, isLive, err := c.lastFrom(bounded, c.nodes[node])
+		if cancel(); ctx.Err() == nil {
+			c.calendar.note(node, began, err == nil || errors.Is(err, errEarlierEra) || isUnreached(err), isLive)
+		}
 	}
-	began := time.Now()
-	_, err := survey[chain.Certified]{try: try, compare: compareBlocks}.run(ctx, c)
-	if err == nil {
-		c.calendar.set(began)
-	}
-	return err
 }
 
 // othersGet is how long the other nodes have to show a later date, before one node's is believed.
@@ -161,23 +192,41 @@ func (c *Client) isRecent(r chain.Receipt, began time.Time) bool {
 	return r.ExpiresAt >= c.calendar.at(began).Add(max(c.genesis.Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
 }
 
-// awaitCalendar returns once the calendar has lately been set, or the other nodes have had their time.
-// That counts from now, or from when the caller began to run [Client.keepCalendar].
-func (c *Client) awaitCalendar(ctx context.Context, asked time.Time) error {
-	renewed := c.calendar.renewal()
-	if renewed == nil || len(c.nodes) == 1 {
-		return nil
+// hearingKey has the time at which [Client.hearNodes] was first called, in the context that it returns.
+type hearingKey struct{}
+
+// hearNodes keeps the calendar during a call that will believe a block. It comes first,
+// so that the time which the other nodes get runs beside any that is lost at a failed one.
+func (c *Client) hearNodes(ctx context.Context) (context.Context, context.CancelFunc) {
+	if ctx.Value(hearingKey{}) != nil {
+		return ctx, func() {}
 	}
-	patience, cancel := context.WithDeadline(ctx, asked.Add(c.othersGet()))
-	defer cancel()
-	go c.keepCalendar(patience)
-	select {
-	case <-renewed:
-		return nil
-	case <-patience.Done():
-		if ctx.Err() == nil {
-			c.calendar.giveUpWaiting()
+	began := time.Now()
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, hearingKey{}, began))
+	isWanted := c.calendar.want(began)
+	go func() {
+		if !isWanted {
+			sleep(ctx, lookAfter) // A short call would only break its requests off.
 		}
-		return ctx.Err()
+		c.keepCalendar(ctx)
+	}()
+	return ctx, cancel
+}
+
+// awaitCalendar returns once the calendar serves the call, or the other nodes have had their time. ctx comes from [Client.hearNodes].
+func (c *Client) awaitCalendar(ctx context.Context) error {
+	began := ctx.Value(hearingKey{}).(time.Time)
+	for {
+		serves, changed := c.calendar.serves(began)
+		left := time.Until(began.Add(c.othersGet()))
+		if serves || left <= 0 {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(left):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 }

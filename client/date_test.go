@@ -142,6 +142,7 @@ func TestAClientForgetsADateThatTheChainHasTakenBack(t *testing.T) {
 	}
 }
 
+// The date is set anew every 5 s, however many calls are under way.
 func TestManyPostsAskEachNodeForTheDateOnce(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		var asked atomic.Int32
@@ -153,8 +154,14 @@ func TestManyPostsAskEachNodeForTheDateOnce(t *testing.T) {
 			return n.HTTP.Transport.RoundTrip(r)
 		})
 		time.Sleep(time.Second)
-		if c.postMany(ctx, 24); asked.Load() > 1 {
-			t.Errorf("a node was asked %d times", asked.Load())
+		began := time.Now()
+		time.AfterFunc(4900*time.Millisecond, func() {
+			if asked.Load() > 1 {
+				t.Errorf("a node was asked %d times at first", asked.Load())
+			}
+		})
+		if c.postMany(ctx, 60); asked.Load() > 1+int32(time.Since(began)/(5*time.Second)) {
+			t.Errorf("a node was asked %d times in %v", asked.Load(), time.Since(began))
 		}
 	})
 }
@@ -213,4 +220,21 @@ func TestASlowClockLetsNoNodeThatDripsEventsKeepAFollower(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestInAStallAReadWaitsOnlyForANodeThatIsSilent(t *testing.T) {
+	for most, fault := range map[time.Duration]func(*trio){time.Second / 10: func(*trio) {}, 2500 * time.Millisecond: faults["frozen"]} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			c := newTrio(n)
+			r := must(c.nodes[0].Post(ctx, "a", []byte("x")))
+			for _, node := range c.nodes {
+				node.Stall()
+			}
+			fault(c)
+			began := time.Now()
+			if must(c.GetAt(ctx, r.Height, r.Index)); time.Since(began) > most {
+				t.Errorf("the read took %v, and may take %v", time.Since(began), most)
+			}
+		})
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -17,6 +16,8 @@ import (
 // ErrGivenUp ends [Client.Blocks] and [Client.Follow] if the chain no longer has the last block that they yielded.
 // Undo what came from the blocks that the operator has given up, and read on from before them.
 var ErrGivenUp = errors.New("the chain has changed, and has given up blocks")
+
+var errEarlierEra = errors.New("it has no block from after the operator's last order")
 
 // checkEvery is how many overruled blocks of a stream are held until the last of them is checked. Its hash covers the others.
 const checkEvery = 32
@@ -35,21 +36,16 @@ func (c *calendar) isOverruled(b chain.Certified) bool {
 	return eraOf(b) < max(c.told, eraOf(c.highest))
 }
 
-// isReplaced reports whether a later era is known to have decided a block's height again.
-func (c *calendar) isReplaced(b chain.Certified) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return eraOf(b) < eraOf(c.highest) && b.Header().Height >= c.eraFrom
-}
-
 // blockFrom returns a node's block at a height, unless that has been given up. The node may not know, or not say, so the others are heard first.
 func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
+	ctx, stop := c.hearNodes(ctx)
+	defer stop()
 	block, err := c.certifiedFrom(ctx, n, height)
 	if err == nil {
-		err = c.awaitCalendar(ctx, time.Now())
+		err = c.awaitCalendar(ctx)
 	}
 	if err == nil {
-		err = c.checkKept(ctx, block)
+		err = c.checkKept(ctx, n, block)
 	}
 	if err != nil {
 		return chain.Certified{}, err
@@ -57,48 +53,10 @@ func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Ce
 	return block, nil
 }
 
-// checkKept lets an overruled block stand only if more than half of the nodes have it at its height.
-func (c *Client) checkKept(ctx context.Context, block chain.Certified) error {
-	if !c.calendar.isOverruled(block) {
-		return nil
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	height, outcomes := block.Header().Height, make(chan outcome[chain.Hash])
-	hashes := survey[chain.Hash]{try: func(ctx context.Context, n Node) (chain.Hash, error) {
-		theirs, err := c.certifiedFrom(ctx, n, height)
-		if p, ok := errors.AsType[*Problem](err); ok && p.BlockHash != (chain.Hash{}) {
-			return p.BlockHash, nil
-		} else if err != nil {
-			return chain.Hash{}, err
-		}
-		return theirs.Hash(), nil
-	}}
-	for node := range c.nodes {
-		go hashes.poll(ctx, c, node, outcomes)
-	}
-	for same, other := 0, 0; !c.calendar.isReplaced(block) && 2*other <= len(c.nodes); {
-		if 2*same > len(c.nodes) {
-			return nil
-		}
-		select {
-		case o := <-outcomes:
-			if o.err == nil && o.value == block.Hash() {
-				same++
-			} else if o.err == nil {
-				other++
-			}
-		case <-ctx.Done():
-			return fmt.Errorf("block %d may have been given up, and too few nodes vouch for it: %w", height, ctx.Err())
-		}
-	}
-	return fmt.Errorf("its block %d has been given up", height)
-}
-
 // blockAfter returns the child of a block, or [ErrGivenUp]. It does not wait for the new branch to become as long as the old.
 func (c *Client) blockAfter(ctx context.Context, last chain.Certified) (chain.Certified, error) {
 	block, err := ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
-		if c.calendar.isReplaced(last) {
+		if c.calendar.fateOf(last) == givenUp {
 			return chain.Certified{}, nil
 		}
 		return c.blockFrom(ctx, n, last.Header().Height+1)
@@ -120,7 +78,7 @@ func (c *Client) descendants(ctx context.Context, n Node, last chain.Certified) 
 			if last, held = block, append(held, block); c.calendar.isOverruled(block) && len(held) < checkEvery {
 				continue
 			}
-			if c.checkKept(ctx, block) != nil {
+			if c.checkKept(ctx, n, block) != nil {
 				return
 			}
 			for _, block := range held {

@@ -3,7 +3,11 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
+	"path"
+	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -25,6 +29,9 @@ type branches struct {
 	ordered   map[string]*atomic.Bool
 	told      chain.Era   // to each client
 	down      atomic.Bool // whether those with the order are
+	liars     []string    // which show the latest block of the kept branch, and all of its blocks that the old one lacks
+	dead      []string
+	streams   atomic.Int32 // how many have been asked for
 }
 
 func runBranches(t *testing.T, retention time.Duration, test func(context.Context, *testing.T, *branches)) {
@@ -37,7 +44,7 @@ func runBranches(t *testing.T, retention time.Duration, test func(context.Contex
 			archive := func(c *api.Config) { c.Archive = host != "b" }
 			b.nodes[host], b.ordered[host] = [2]*apitest.Node{b.old.Add(archive), b.kept.Add(archive)}, new(atomic.Bool)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		time.Sleep(3500 * time.Millisecond)
 		test(ctx, t, b)
@@ -49,6 +56,17 @@ func (b *branches) connect(key *chain.PrivateKey) *client.Client {
 	return must(client.New(client.Config{Genesis: b.old.Genesis, Era: b.told, Key: key, Nodes: []string{"http://a", "http://b", "http://c"}, HTTP: &http.Client{
 		Transport: transport(func(r *http.Request) (*http.Response, error) {
 			node := b.nodes[r.URL.Host][0]
+			if r.URL.Path == "/v1/events" {
+				b.streams.Add(1)
+			}
+			if slices.Contains(b.dead, r.URL.Host) {
+				return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
+			}
+			if slices.Contains(b.liars, r.URL.Host) {
+				if height, err := strconv.Atoi(path.Base(r.URL.Path)); err != nil || height > len(b.old.Blocks()) {
+					node = b.nodes[r.URL.Host][1]
+				}
+			}
 			if b.ordered[r.URL.Host].Load() {
 				if node = b.nodes[r.URL.Host][1]; b.down.Load() {
 					return nil, errors.New("connection refused")
@@ -203,6 +221,19 @@ func readWithoutTheOrder(t *testing.T, told chain.Era) {
 		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 		defer cancel()
 		if _, err := b.connect(nil).Block(ctx, lost.Height); err == nil {
+			t.Errorf("it gives the old block %d", lost.Height)
+		}
+	})
+}
+
+func TestAFailedRoundOfAskingServesNoLaterCall(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		lost := b.giveUp(ctx, 20*time.Second, "b", "c")
+		c := b.connect(nil)
+		b.down.Store(true)
+		must(c.Block(ctx, 1))
+		b.down.Store(false)
+		if block := must(c.Block(ctx, lost.Height)); !b.isKept(lost.Height, block.Hash()) {
 			t.Errorf("it gives the old block %d", lost.Height)
 		}
 	})

@@ -28,6 +28,8 @@ func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 // of its window left. So one from before the retry window stands only once more than half of the nodes know of no later one.
 // A node knows of every copy, also of one that it no longer has. If the last has expired at all of them, the error is [ErrExpired].
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
+	ctx, stop := c.hearNodes(ctx)
+	defer stop()
 	began := time.Now()
 	isRecent := func(r chain.Receipt) bool { return c.isRecent(r, began) }
 	try := func(ctx context.Context, n Node) (chain.Receipt, error) { return c.receiptFrom(ctx, n, commitment) }

@@ -87,6 +87,8 @@ type locatedPayload struct {
 }
 
 func (c *Client) locatePayload(ctx context.Context, commitment chain.Hash, receiptFrom func(Node, context.Context, chain.Hash) (chain.PayloadReceipt, error)) (locatedPayload, error) {
+	ctx, stop := c.hearNodes(ctx)
+	defer stop()
 	return ask(ctx, c, postTimeout, func(ctx context.Context, n Node) (locatedPayload, error) {
 		claimed, err := receiptFrom(n, ctx, commitment)
 		if err != nil {

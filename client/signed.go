@@ -181,23 +181,7 @@ func (c *Client) checkWriter(ctx context.Context, n Node, ns chain.Namespace) er
 // learnTime gets the latest block from a node. From one that cannot commit it gets the last
 // that it has, because a post must reach the node during an outage to have a place in the queue after it.
 func (c *Client) learnTime(ctx context.Context, n Node) error {
-	_, err := c.latestFrom(ctx, n)
-	return c.learnLastBlock(ctx, n, err)
-}
-
-// learnLastBlock gets the last block of a node that has refused its latest since it cannot commit. Otherwise it returns the refusal.
-func (c *Client) learnLastBlock(ctx context.Context, n Node, refusal error) error {
-	if !errors.Is(refusal, ErrUnavailable) {
-		return refusal
-	}
-	status, err := n.Status(ctx)
-	if err != nil || status.CannotCommit == "" {
-		return refusal
-	}
-	block, err := c.certifiedFrom(ctx, n, status.Height)
-	if err == nil {
-		c.time.learn(block)
-	}
+	_, _, err := c.lastFrom(ctx, n)
 	return err
 }
 

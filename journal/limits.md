@@ -16,6 +16,8 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | C4 | A slow chain is sent each post once | A post that is passed over for 8 s in favour of later ones goes to a second node | 53. The client cannot tell that from withholding |
 | C3 | A failed node costs under 3 s | "Not found" waits for an archive that the caller has named, if the others are no majority. While the client's own link is slow, one request in 8 s moves | 105, 89. That "expired" waits for any silent node is open bug 161 |
 | C1 | A refusal comes only when no node did better | Except for "expired", it does not wait for a node that gives no status | 52, for C3, and 105 |
+| P2 | A repeat gets the same receipt at any node | A node that cannot commit says 503, so in an outage all do. It still takes no second slot | 311. The node cannot tell an outage from an order that it has missed, after which the receipt would be false |
+| C3, C5 | A failed node costs under 3 s, and a stream goes on whichever nodes fail | After an order, a client reads nothing until a node shows it a block made since. With half of its nodes down, an older block first costs every header between it and the order | 315, 316. Nothing less proves that the block was kept |
 | W4, K2 | A node serves a blob that it holds until `expires_at` | One that starts with its clock past that date, and is cut off, says 503 | 19. It sees what an old disk would |
 | W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does, and fetches what it skipped later. So does a keeper, whose jump drops nothing, and as a last resort an archive whose next block no contact has | 82, 63, 121, 171 |
 | A3 | A header may have 8 KiB | It may also have only 64 lines, and that of a batch's part 1 KiB | 31, 118 |
@@ -23,7 +25,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | Q6 | A height loses at most two honest proposers' rounds | Its first two rounds can also fail while the quorum needs a validator that has just started or caught up | 13, 224. That validator must time the uptime before it vouches for it |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
-T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. S7 is broken by 121 and 232, C3 by 161, Q3 by 237 and 256, and B5's refusal and D7's two hours by 157.
+T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. S7 is broken by 121 and 232, C3 by 161, C1 by 311 and 315, Q3 by 237 and 256, and B5's refusal and D7's two hours by 157.
 
 ## Mended
 

@@ -38,7 +38,8 @@ which it expects, with --blob or --payload.
 
 A blob's commitment is the SHA-256 of its bytes. A payload's is not, and only its
 receipt has it. To learn whether a post of either kind landed, post the same
-bytes again: within the retry window that prints the same receipt.` + clientExitHelp,
+bytes again: within the retry window that prints the same receipt. While the
+chain stands still, it waits.` + clientExitHelp,
 		Example: `  barge get 5891b5b522d5df086d0ff0b110fbd9d21bb4fc7163af34d08286a2e846f6be03
   barge get 42/0 --output frame.bin
   barge get --receipt 5891b5b522d5df086d0ff0b110fbd9d21bb4fc7163af34d08286a2e846f6be03

@@ -248,6 +248,10 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [312](a-stream-spliced-two-branches.md) | A stream spliced two branches, and skipped saved blobs | fixed |
 | [313](a-writer-kept-the-time-of-given-up-blocks.md) | A running writer kept the time of blocks that were given up | fixed |
 | [314](a-slow-clock-kept-a-follower-at-a-node-that-dripped.md) | A client's slow clock kept a stream at a node that dripped | fixed |
+| [315](a-vote-stood-in-for-the-proof-that-a-block-was-kept.md) | A vote stood in for the proof that a block was kept | partly fixed |
+| [316](one-dead-node-of-two-blocked-reads-after-an-order.md) | One dead node of two blocked all reads from before an order | fixed |
+| [317](a-failed-round-of-asking-was-trusted.md) | A failed round of asking was trusted for 10 s | fixed |
+| [318](a-read-in-a-stall-waited-for-nodes-that-had-answered.md) | A read in a stall waited for nodes that had answered | fixed |
 | [320](a-stranger-replayed-a-given-up-registry.md) | After blocks were given up, a stranger could replay their registries | fixed |
 | [321](repeated-questions-filled-a-slow-link.md) | A validator's repeated questions filled its slow link with answers | fixed |
 | [322](a-range-was-stated-before-it-was-served.md) | Under an order, a node stated its range after a rebuild a moment before it served it | fixed |

@@ -4,7 +4,7 @@
 - **State:** partly fixed
 - **Found by:** an independent review of the fix of bug 162
 - **Tests:** `TestASlowClockLetsNoLiarPassOffAnOldRegistry`, `TestASlowClockLetsNoLiarPassOffAnOldBlockAsTheLatest`, `TestASlowClockLetsNoLiarSettleAPostWithAnExpiredReceipt`, `TestASlowClockLetsNoLiarPassOffAnOldReceiptAsTheNewest`, `TestASlowClockLetsNoLiarSettleAPostWhileTheOthersCannotCommit`, `TestAClientThatHasOnceHeardAnHonestNodeKeepsTheChainsDate`, `TestALiarWhoAnswersLateDoesNotPutTheDateBack`, `TestAClientForgetsADateThatTheChainHasTakenBack`, `TestASlowClockLetsNoLiarFoolAClientThatHasNeverHeardAnotherNode`
-- **Known issue:** If a client's clock is behind the chain's, and none of its honest nodes has ever shown it a recent block or does so within 2 s of being asked (1 s if it has two nodes), a lying node can pass off a latest block or a post's receipt that is older by as much. If the same bytes were posted before and the clock is behind by the retention, that can be the receipt of an expired blob.
+- **Known issue:** If a client's clock is behind the chain's, and none of its honest nodes has ever shown it a recent block or does so when it is asked, for which one that can be reached has 2 s (1 s if it has two nodes), a lying node can pass off a latest block or a post's receipt that is older by as much. If the same bytes were posted before and the clock is behind by the retention, that can be the receipt of an expired blob.
 
 **How it showed.** The client's clock was a minute slow, and its two honest nodes took a second to answer. The third replayed a registry that had been replaced 30 s before, and was believed.
 
@@ -16,7 +16,7 @@
 
 - A certified block that is dated T shows that it is T at least. The client carries the latest such date forward on its monotonic clock. No liar can put that date ahead, and one recent block from any node makes it right from then on.
 - While a post, a stream or a lookup of a receipt is under way, all nodes are asked for their latest block, every 5 s for all calls together. Of a node that cannot commit the client takes the last block that it has.
-- No receipt is believed until more than half have answered or have had 2 s to, within the last 10 s. One node's latest block always waits for those 2 s. With two nodes it is 1 s.
+- No receipt is believed until more than half have answered within the last 10 s, or [all have had their turn](a-failed-round-of-asking-was-trusted.md) in this call, of 2 s at most. One node's latest block always waits for those 2 s. With two nodes it is 1 s.
 - The date goes back if two blocks prove that the chain's was set back, or if more than half of the nodes have no block as late. Otherwise a client would refuse true receipts after the validators' clocks were corrected.
 
 This assumes, as a node does, that the monotonic clock runs. A machine that was suspended, and wakes with both clocks behind, is like a new client until it has next seen a recent block.
@@ -33,6 +33,6 @@ So no rule in the client can mend the rest, short of giving up on one node of th
 To post a random blob would prove the date too, but would put bytes into the rollup's namespace that it never sent.
 
 **Cost.** The registry can be neither read nor changed unless more than half of the client's nodes are current. With fewer, name only those that are.
-`Latest` takes 2 s with half of the nodes or more down, where it took about 1. So does one other call in 10 s.
+`Latest` takes 2 s with half of the nodes or more down, where it took about 1. So do other calls, if one of those nodes is silent.
 A client that is in use makes one more request to each node every 5 s, and `barge post` one to each node. While half or more give no block, it asks those about once a second.
 If the validators' clocks were ahead by more than the retry window and their correction is hidden in a longer stall, a client that saw those blocks refuses receipts until more than half of its nodes answer.

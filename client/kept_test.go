@@ -1,0 +1,98 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
+)
+
+// Only the third node has the order. The others were overlooked, or lie.
+func TestNoMajorityCanPassOffABlockThatWasGivenUp(t *testing.T) {
+	for _, liars := range [][]string{nil, {"a"}, {"a", "b"}} {
+		runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+			lost := b.giveUp(ctx, 20*time.Second, "c")
+			b.told, b.liars = 1000, liars
+			time.Sleep(5 * time.Second)
+			if block := must(b.connect(nil).Block(ctx, lost.Height)); !b.isKept(lost.Height, block.Hash()) {
+				t.Errorf("with the liars %v it gives the old block %d", liars, lost.Height)
+			}
+			if r := must(b.connect(nil).Post(ctx, "a", []byte("lost"))); !b.isKept(r.Height, r.BlockHash) {
+				t.Errorf("with the liars %v it is saved in the old block %d", liars, r.Height)
+			}
+		})
+	}
+}
+
+func TestNoNodeThatLacksTheOrderGivesTheLatestBlockOrTheRegistry(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		b.giveUp(ctx, 20*time.Second, "c")
+		b.told = 1000
+		if block := must(b.connect(nil).Latest(ctx)); !b.isKept(block.Header().Height, block.Hash()) {
+			t.Errorf("its latest block is the old %d", block.Header().Height)
+		}
+		b.dead = []string{"c"}
+		ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+		defer cancel()
+		if _, err := b.connect(nil).Registry(ctx); err == nil {
+			t.Error("it gives the old branch's registry")
+		}
+	})
+}
+
+// forkLongAgo leaves "lost" in a branch that ends at once. The other goes on for so many blocks before the order, and so many after it.
+func (b *branches) forkLongAgo(ctx context.Context, before, after int) chain.Receipt {
+	lost := must(b.nodes["a"][0].Post(ctx, "a", []byte("lost")))
+	b.old.Halt(time.Hour)
+	time.Sleep(time.Duration(before) * b.kept.BlockInterval.Duration)
+	b.kept.Enter(1000)
+	time.Sleep(time.Duration(after) * b.kept.BlockInterval.Duration)
+	b.told = 1000
+	return lost
+}
+
+func TestOneNodeProvesAKeptBlockOfAnyAge(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		lost := b.forkLongAgo(ctx, 1200, 20)
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+		defer cancel()
+
+		// The first node votes alone, since the second shows no block of the latest era.
+		b.order("c")
+		b.liars = []string{"a"}
+		if block := must(b.connect(nil).Block(ctx, lost.Height)); !b.isKept(lost.Height, block.Hash()) {
+			t.Errorf("it gives the old block %d", lost.Height)
+		}
+
+		b.dead = []string{"a", "b"}
+		c := b.connect(nil)
+		must(c.Block(ctx, 1))
+		b.streams.Store(0)
+		if must(c.Block(ctx, 600)); b.streams.Load() > 0 {
+			t.Error("it fetches the headers again")
+		}
+		for block, err := range b.connect(nil).Blocks(ctx, 1100) {
+			if err != nil {
+				t.Fatal(err)
+			} else if block.Certificate().Era > 0 {
+				break
+			}
+		}
+	})
+}
+
+func TestNoMajorityOfLiarsCanPassOffABranchThatPartedLongBeforeTheOrder(t *testing.T) {
+	if known.Open(t, 315, "the old block") {
+		return
+	}
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		lost := b.forkLongAgo(ctx, 1100, 2)
+		b.order("c")
+		b.liars = []string{"a", "b"}
+		if block := must(b.connect(nil).Block(ctx, lost.Height)); !b.isKept(lost.Height, block.Hash()) {
+			t.Errorf("it gives the old block %d", lost.Height)
+		}
+	})
+}
