@@ -1,9 +1,10 @@
 # A full disk forgot what it had pruned
 
 - **Bug:** 158
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow`, `TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes`, `TestAFullDiskThatCopiesOnWriteGivesUpItsSpareFileToRecordTheCut`, `TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut`, `TestATallyExpiresAllThatWasDeletedAndNothingElse`, `TestFilesOfTheTallyThatAreLostExpireNothing`
+- **Tests:** `TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow`, `TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes`, `TestAFullDiskThatCopiesOnWriteGivesUpItsSpareFileToRecordTheCut`, `TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut`, `TestATallyExpiresAllThatWasDeletedAndNothingElse`, `TestFilesOfTheTallyThatAreLostExpireNothing`, `TestADiskThatAllowsOnlyDeletionsRemembersASecondShorterWindow`
+- **Known issue:** A full disk that allows nothing but deletions can record one shorter window. If it is pruned to a second before any start has succeeded, or had no room for the tally, and the node crashes meanwhile and is then given a longer window, the deleted blobs count as damaged: 503 and not 410. Only blobs that the operator gave up are gone.
 
 **How it showed.** [storage.md](../../docs/storage.md#retention) admitted it. In the test the store called such a blob damaged.
 

@@ -13,5 +13,5 @@ It showed the runbook's sign, and said 410 for all ten old blobs that its twin s
 **Fix.** At each start, all that is inside the node's window and was given up becomes older blocks that were skipped. The headers are there. `earliest_height` does not move.
 
 **Cost.** Raising a window now fetches its part of the history from any contact that has it, which takes that much disk, also after `barge prune` had deleted it.
-Until every contact has said that it lacks them, those blobs get 503 and not 410.
-If the index is then lost before the gap is filled, up to 1,023 such blocks can count as damaged and not as skipped, since the catalog still has their entries.
+Until every contact has said that it lacks them, those blobs get 503 and not 410, and so does `/v1/events` from a height among them. That lasts for as long as a contact is down, and a tour longer: it may have them.
+The fix caused [bug 353](a-start-deleted-blobs-after-a-raised-window.md).

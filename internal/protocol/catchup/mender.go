@@ -73,8 +73,9 @@ func (m *Mender) searchSpares() {
 	m.searching, m.searchFrom = true, next
 	m.env.Background(func() func() {
 		var found []Salvage
+		nowhere := map[chain.Hash]bool{}
 		for _, height := range heights {
-			if blobs, err := m.env.Store.Spares(height); err == nil && len(blobs) > 0 { // If the store has failed, it says so itself.
+			if blobs, err := m.env.Store.Spares(height, nowhere); err == nil && len(blobs) > 0 { // If the store has failed, it says so itself.
 				found = append(found, Salvage{Height: height, Blobs: blobs})
 			}
 		}

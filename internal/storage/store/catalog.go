@@ -65,6 +65,9 @@ type entry struct {
 
 func (e *entry) bounds() Bounds { return Bounds{e.Header.Anchor(), e.Earliest, e.Kept, e.Older} }
 
+// isSkipped reports whether the entry is kept only for its header: see [Store.disownEntries]. Any other names an end, since segments count from 1.
+func (e *entry) isSkipped() bool { return e.layout.End == location{} }
+
 func newEntry(proof chain.Proof, l layout, b Bounds) *entry {
 	b = b.upTo(proof.Header.Anchor())
 	return &entry{proof, l, b.Earliest, b.Kept, b.Older}
@@ -410,7 +413,7 @@ func (s *Store) MendCatalog(height uint64) error {
 
 func (s *Store) mendEntry(height uint64) error {
 	// An entry that the disk cannot read is written again too, which may mend its sector.
-	if e, err := s.catalog.read(height); e != nil || err != nil && !Repairable(err) {
+	if e, err := s.catalog.read(height); e != nil && !e.isSkipped() || err != nil && !Repairable(err) {
 		return err
 	}
 	// The file that is open may no longer be the one under its name.

@@ -8,7 +8,9 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -248,4 +250,36 @@ func TestPeekFindsDamageToWhatItHasAlreadyChecked(t *testing.T) {
 		peekAfter(func() { data[bit/8] ^= 1 << (bit % 8) })
 	}
 	peekAfter(func() { copy(data, data[size:]) }) // A record that has been checked too, but is another's.
+}
+
+func TestASearchForSparesReadsEachPlaceOfARepeatedBlobOnlyAFewTimes(t *testing.T) {
+	const repeats = 50
+	var opens atomic.Int64
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, segmentSuffix) {
+			opens.Add(1)
+		}
+		return nil
+	})), Options{Archive: true, SegmentBytes: 1})
+	blob := c.blob(100)
+	for range repeats {
+		ok(t, s.Commit(c.add(0, blob)))
+	}
+	for path := range files(t, fs, testDir, segmentSuffix) {
+		ok(t, fs.Remove(path))
+	}
+	for want := range 2 {
+		opens.Store(0)
+		nowhere := map[chain.Hash]bool{}
+		for height := uint64(1); height <= repeats; height++ {
+			if spares, err := s.Spares(height, nowhere); err != nil || len(spares) != want {
+				t.Fatalf("block %d has %d spares, not %d: %v", height, len(spares), want, err)
+			}
+		}
+		if opens.Load() > 3*repeats {
+			t.Errorf("it has opened segments %d times", opens.Load())
+		}
+		ok(t, s.Commit(c.add(0, blob)))
+	}
 }

@@ -61,13 +61,16 @@ func (s *Store) Widen() error {
 		if err != nil || oldest == next.Oldest() {
 			return err
 		}
+		s.catalog.unprune()
+		if err := s.disownEntries(oldest, next.Kept); err != nil {
+			return err
+		}
 		changes := s.index.newBatch()
 		for _, tag := range []byte{tagCertificate, tagDamaged, tagLayout} { // Their blobs may be gone already.
 			changes.deleteHeights(tag, next.Swept, next.Kept)
 		}
 		next.Older, next.Kept = Span{oldest, next.Earliest - 1}, min(next.Kept, oldest)
 		next.Swept, s.oldestShelf = next.Kept, 0
-		s.catalog.unprune()
 		if err := s.apply(changes, next); err != nil {
 			return err
 		}
@@ -76,6 +79,36 @@ func (s *Store) Widen() error {
 		}
 		return s.catalog.sync()
 	})
+}
+
+// disownEntries durably marks as skipped the entries that the catalog still has of the pruned blocks in [from, kept).
+// A rebuild would take those blocks for held, and their repairs would go to segments below the floor, which a start deletes.
+// The entries stay, since they may have the only copies of their headers outside the index.
+func (s *Store) disownEntries(from, kept uint64) error {
+	later, err := s.firstLayout(kept)
+	if err != nil {
+		return err
+	}
+	var shelf shelver
+	for from < kept {
+		e, err := s.catalog.read(from)
+		if e == nil && err == nil {
+			e, err = s.catalog.first(from)
+		}
+		if err != nil {
+			return err
+		} else if e == nil || e.Header.Height >= kept {
+			break
+		}
+		e.layout, from = layout{Floor: later.Floor}, e.Header.Height+1
+		if e.layout.Blobs, err = shelf.places(s.index, e.Header); err != nil {
+			return err
+		}
+		if err := s.catalog.write(e); err != nil {
+			return err
+		}
+	}
+	return s.catalog.sync()
 }
 
 // FirstHeld returns the first height from one on that has not been skipped.

@@ -295,10 +295,27 @@ func nextRecord(r *bufio.Reader) (data []byte, err error) {
 // overwrite puts a record back in its place, and makes the file if it is gone.
 // It is durable after [segments.flush].
 func (s *segments) overwrite(at location, b chain.Blob) error {
+	if err := s.restoreIfActive(at.Segment); err != nil {
+		return err
+	}
 	return s.change(at.Segment, func(file vfs.File) error {
 		_, err := file.WriteAt(append(recordHead(b), b.Bytes()...), int64(at.Offset))
 		return err
 	})
+}
+
+// restoreIfActive is [segments.keepNamed] before a write by name. In a new file
+// that write would leave a hole, which its length could not tell from the records before it.
+func (s *segments) restoreIfActive(segment uint64) error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	s.mu.Lock()
+	file, number, size := s.file, s.number, s.size
+	s.mu.Unlock()
+	if file == nil || number != segment {
+		return nil
+	}
+	return s.fuse.writeFailed(s.keepNamed(file, s.path(number), size))
 }
 
 // flush makes an overwritten segment durable.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -8,6 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
 // The disk allows only deletions. The power fails at some of them, and while the next start makes the tally again.
@@ -61,6 +65,37 @@ func TestFilesOfTheTallyThatAreLostExpireNothing(t *testing.T) {
 		ok(t, fs.RemoveAll(testDir+"/"+tallyDir+lost))
 		if b := c.open(t, fs, archive).Bounds(); b.Earliest != 1 {
 			t.Errorf("without %q its bounds are %+v", lost, b)
+		}
+	}
+}
+
+func TestADiskThatAllowsOnlyDeletionsRemembersASecondShorterWindow(t *testing.T) {
+	if known.Open(t, 158, "counts as damaged") {
+		return
+	}
+	c, fs, archive := newHistory(1), vfs.NewCrashableMem(), Options{Archive: true, SegmentBytes: 1}
+	s := c.open(t, fs, archive)
+	for range 100 {
+		ok(t, s.Commit(c.add(0, c.blob(100))))
+	}
+	ok(t, s.Close())
+	var crashed *vfs.MemFS // at the last deletion
+	crashing := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segmentSuffix) {
+			ok(t, durable.SyncDir(fs, testDir+"/blobs"))
+			crashed = fs.CrashClone(vfs.CrashCloneCfg{})
+		}
+		return nil
+	}))
+	for _, keep := range []time.Duration{80 * time.Second, 50 * time.Second} {
+		if freed, _ := makeRoom(fullDisk(crashing), testDir, c.Genesis, Options{Keep: keep, Shorten: true}); !freed {
+			t.Fatalf("a window of %s freed nothing", keep)
+		}
+	}
+	s = c.open(t, crashed, archive)
+	for height := uint64(1); height <= 100; height++ {
+		if _, err := s.Blobs(height); errors.Is(err, ErrDamaged) {
+			t.Fatalf("a block that was pruned counts as damaged: %v", err)
 		}
 	}
 }

@@ -44,3 +44,39 @@ func TestARaisedWindowCountsWhatWasGivenUpAsSkipped(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatARaisedWindowHasSkippedIsNotDamagedOnceTheIndexIsLost(t *testing.T) {
+	c, fs, archive := newHistory(1), vfs.NewMem(), Options{Archive: true}
+	s := c.open(t, fs, Options{SegmentBytes: 1})
+	for range 100 {
+		ok(t, s.Commit(c.add(0, c.blob(100))))
+	}
+	ok(t, errors.Join(s.Prune(), s.Close()))
+	s = c.open(t, fs, archive)
+	ok(t, errors.Join(s.Widen(), s.Close(), DiscardIndex(fs, testDir)))
+	s, fetched := c.rebuilt(t, fs, archive)
+	if _, err := s.Blobs(1); !errors.Is(err, ErrSkipped) || fetched > 0 {
+		t.Errorf("it has fetched %d headers, and reads a block that was given up with %v", fetched, err)
+	}
+}
+
+func TestAnIndexThatIsLostWhileARaisedWindowIsFilledCostsNoBlobAtTheNextStart(t *testing.T) {
+	c, fs, archive := newHistory(1), vfs.NewCrashableMem(), Options{Archive: true, SegmentBytes: 1}
+	s := c.open(t, fs, Options{SegmentBytes: 1})
+	for range 100 {
+		ok(t, s.Commit(c.add(0, c.blob(100))))
+	}
+	ok(t, errors.Join(s.Prune(), s.Close()))
+	s = c.open(t, fs, archive)
+	ok(t, errors.Join(s.Widen(), s.Fill(c.span(1, 10)...)))
+	disk := fs.CrashClone(vfs.CrashCloneCfg{})
+	ok(t, DiscardIndex(disk, testDir))
+	s, _ = c.rebuilt(t, disk, archive)
+	ok(t, errors.Join(s.Fill(c.span(1, 99)...), s.Repair(c.span(1, 100)...), s.Close()))
+	s = c.open(t, disk, archive)
+	ok(t, s.Prune())
+	for height := uint64(1); height <= 100; height++ {
+		_, err := s.Blobs(height)
+		ok(t, errors.Join(err, s.Check(height)))
+	}
+}
