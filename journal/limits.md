@@ -19,7 +19,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | P2 | A repeat gets the same receipt at any node | A node that cannot commit says 503, so in an outage all do. It still takes no second slot | 311. The node cannot tell an outage from an order that it has missed, after which the receipt would be false |
 | C3, C5 | A failed node costs under 3 s, and a stream goes on whichever nodes fail | After an order, a client reads nothing until a node shows it a block made since. With half of its nodes down, an older block first costs every header between it and the order | 315, 316. Nothing less proves that the block was kept |
 | W4, K2 | A node serves a blob that it holds until `expires_at` | One that starts with its clock past that date, and is cut off, says 503 | 19. It sees what an old disk would |
-| W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does, and fetches what it skipped later. So does a keeper, whose jump drops nothing, and as a last resort an archive whose next block no contact has | 82, 63, 121, 171 |
+| W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does, and fetches what it skipped later. So does a keeper, whose jump drops nothing, and as a last resort an archive whose next block no contact has | 82, 63, 121, 171. It waits up to four minutes first, which meets neither W12 nor the minute of S7. No rule meets both: it may not commit a block that no node in reach has (B2), so it jumps or stays behind |
 | A3 | A header may have 8 KiB | It may also have only 64 lines, and that of a batch's part 1 KiB | 31, 118 |
 | Q3 | A backlog keeps its share against any flood | A flood that is no larger than a backlog may draw as far ahead | The proof in 44 |
 | Q6 | A height loses at most two honest proposers' rounds | Its first two rounds can also fail while the quorum needs a validator that has just started or caught up | 13, 224. That validator must time the uptime before it vouches for it |
@@ -71,7 +71,7 @@ These stand as they were, and each has been judged. A second reader has checked 
 | The limit | Id | Bug |
 |---|---|---|
 | False pieces delay a lock's blobs by 7 s or more, in which honest rounds can fail | Q6 | 160 |
-| A full disk that is pruned, stopped and given a longer window says 503 for 410 | B5 | 158, now only after a crash on a file system that copies on write |
+| A full disk that is pruned, stopped and given a longer window says 503 for 410 | B5 | 158, now only after a crash, on a disk that allows nothing but deletions and is pruned twice or has no tally |
 | A proposer's false dates shorten a window by seconds, where it has no margin | N23 | 13 |
 | A stalled node serves blobs past their `expires_at`, until its blocks and its wait add up to nine tenths of the window | N6 | 157. It refuses sooner than a live node does |
 

@@ -189,7 +189,10 @@ func TestANodeThatConnectsToOneThatIsStoppingForAForkStopsToo(t *testing.T) {
 }
 
 // recoverUntil follows the runbook's last step: it recovers each validator whose status says so, until all nodes have reached a height.
-func recoverUntil(t *testing.T, n *harness.Network, height uint64) {
+func recoverUntil(t *testing.T, n *harness.Network, height uint64) { recoverAt(t, n, height, n.All) }
+
+// recoverAt is recoverUntil for a network in which only some nodes can reach that height.
+func recoverAt(t *testing.T, n *harness.Network, height uint64, nodes devnet.Fleet) {
 	n.Eventually("the chain goes on", func() error {
 		for _, p := range n.Validators {
 			if strings.Contains(n.Status(p).Reason, "barge recover") {
@@ -197,7 +200,7 @@ func recoverUntil(t *testing.T, n *harness.Network, height uint64) {
 				t.Log(out, err) // The chain may have moved meanwhile.
 			}
 		}
-		for _, p := range n.All {
+		for _, p := range nodes {
 			if s := n.Status(p); s.Height < height {
 				return fmt.Errorf("%s is at height %d: %s", p.Name, s.Height, s.Reason)
 			}
@@ -267,38 +270,76 @@ func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 	recoverUntil(t, n, lost+3)
 }
 
-// This follows "A damaged block in the only copy".
+// This follows "A damaged block in the only copy". Half of the validators are archives, and the
+// survivor cannot supply a blob from before the backups either: it is damaged there, or has expired.
 func TestOneDamagedBlobInTheOnlyCopyCostsNoOther(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, harness.Size(4, 1))
-	n.ExpectEvidence()
-	survivor, backups := n.Followers[0], map[*devnet.Process]string{}
-	n.Kill(n.Validators...)
-	for _, p := range n.Validators {
-		backups[p] = t.TempDir()
-		n.Must(p.Snapshot(backups[p]))
-	}
-	n.Start(n.Validators...)
-	n.WaitReady(n.All...)
-	rotten := harness.RandomBytes(999)
-	n.Post(survivor, "a", rotten)
-	intact := harness.RandomBytes(999)
-	later := n.Post(survivor, "a", intact)[0]
-	n.Kill(n.All...)
-	for _, path := range filesOf(n, survivor, segments) {
-		data, err := os.ReadFile(path)
-		n.Must(err)
-		n.Must(os.WriteFile(path, bytes.ReplaceAll(data, rotten, make([]byte, len(rotten))), 0o600))
-	}
-	for p, backup := range backups {
-		n.Must(errors.Join(p.Restore(backup), os.RemoveAll(p.Dir.Store()), os.CopyFS(p.Dir.Store(), os.DirFS(survivor.Dir.Store()))))
-	}
-	n.Start(n.All...)
-	recoverUntil(t, n, later.Height+5)
-	for _, p := range n.All {
-		if got, err := harness.Client(p).Blob(n.Context(), later.Commitment); err != nil || !bytes.Equal(got, intact) {
-			t.Errorf("%s gives %d bytes of the intact blob: %v", p.Name, len(got), err)
-		}
+	for name, expires := range map[string]bool{"damaged": false, "expired": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := []func(*devnet.Options){harness.Size(4, 2)}
+			if expires {
+				options = append(options, withRetention(shortWindow))
+			}
+			n := harness.New(t, options...)
+			n.ExpectEvidence()
+			survivor, spare, archives, backups := n.Followers[0], n.Followers[1], n.Validators[:2], map[*devnet.Process]string{}
+			running := harness.Without(n.All, spare)
+			for _, p := range archives {
+				n.Configure(p, func(c *home.Config) { c.Storage.Archive = true })
+			}
+			n.Start(running...)
+			n.WaitReady(running...)
+			older, rotten, intact := harness.RandomBytes(999), harness.RandomBytes(999), harness.RandomBytes(999)
+			earlier := n.Post(archives[0], "a", older)[0]
+			holders := running
+			if expires {
+				waitExpired(n, survivor, earlier.Height+20)
+				holders = archives
+			}
+			n.Kill(n.Validators...)
+			for _, p := range n.Validators {
+				backups[p] = t.TempDir()
+				n.Must(p.Snapshot(backups[p]))
+			}
+			n.Start(n.Validators...)
+			n.WaitReady(running...)
+			n.Post(survivor, "a", rotten)
+			later := n.Post(survivor, "a", intact)[0]
+
+			n.Kill(running...) // Step 1
+			for _, path := range filesOf(n, survivor, segments) {
+				data, err := os.ReadFile(path)
+				n.Must(err)
+				for _, blob := range [][]byte{older, rotten} {
+					data = bytes.ReplaceAll(data, blob, make([]byte, len(blob)))
+				}
+				n.Must(os.WriteFile(path, data, 0o600))
+			}
+			aside := t.TempDir()
+			for p, backup := range backups { // Step 2
+				n.Must(errors.Join(p.Restore(backup), os.Rename(p.Dir.Store(), filepath.Join(aside, p.Name)), os.CopyFS(p.Dir.Store(), os.DirFS(survivor.Dir.Store()))))
+			}
+			n.Must(os.CopyFS(spare.Dir.Store(), os.DirFS(filepath.Join(aside, archives[0].Name)))) // Step 3
+			n.Configure(spare, func(c *home.Config) { c.Storage.Archive = true })
+			h, err := home.Load(spare.Dir)
+			n.Must(err)
+			for _, p := range running {
+				n.Configure(p, func(c *home.Config) { c.Contacts = append(c.Contacts, home.ContactOf(h.Self())) })
+			}
+			n.Start(n.All...) // Step 4
+			recoverAt(t, n, later.Height+5, running)
+			for _, p := range holders {
+				n.Eventually(p.Name+" has both intact blobs", func() error {
+					for commitment, want := range map[chain.Hash][]byte{earlier.Commitment: older, later.Commitment: intact} {
+						if got, err := harness.Client(p).Blob(n.Context(), commitment); err != nil || !bytes.Equal(got, want) {
+							return fmt.Errorf("it gives %d bytes of %s: %v", len(got), commitment, err)
+						}
+					}
+					return nil
+				})
+			}
+		})
 	}
 }
 

@@ -155,7 +155,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [155](an-order-to-disown-was-carried-out-again.md) | An order to disown dropped sound signing records, and the chain forked | fixed |
 | [156](a-node-on-the-abandoned-branch-said-nothing.md) | A node that was left on the abandoned branch served it, and did not say so | fixed |
 | [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | open |
-| [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | fixed |
+| [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | partly fixed |
 | [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer could split a writer's batch, or change its order | fixed |
 | [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | partly fixed |
 | [161](a-silent-node-holds-up-expired.md) | A silent node holds up "expired" | open |
@@ -267,3 +267,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [334](a-rewind-went-on-after-ctrl-c.md) | barge rewind went on after Ctrl-C, and gave the blocks up | fixed |
 | [340](a-node-that-lost-its-large-packets-swallowed-posts.md) | A node whose large packets were dropped stayed ready and swallowed posts | fixed |
 | [341](a-401-and-a-403-made-no-refusal.md) | A 401 from one node and a 403 from another made exit code 1 | fixed |
+| [350](the-steps-for-a-rotten-blob-lost-others.md) | The steps for a damaged block in the only copy lost older blobs, or left the chain halted | fixed |
+| [351](a-rotten-block-cost-an-archive-the-next-ones.md) | An archive behind a block that nobody could mend lost the intact blocks after it | fixed |
+| [352](a-drip-of-lost-blocks-kept-nodes-not-ready.md) | A drip of lost blocks kept nodes not ready | fixed |
+| [353](a-start-deleted-blobs-after-a-raised-window.md) | After a raised window and a lost index, each start deleted blobs that an archive held | fixed |
+| [354](the-search-for-spares-was-quadratic.md) | The search for spare copies was quadratic in the repeats of a blob | fixed |

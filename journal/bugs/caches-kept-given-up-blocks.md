@@ -9,6 +9,6 @@
 
 **Cause.** What a height names was taken to be as lasting as what a hash names.
 
-**Fix.** An answer by height may be kept for 15 s. Giving blocks up takes longer, since every node must stop and start.
+**Fix.** An answer by height may be kept for 15 s. A script gave blocks up in under 6 s, so the runbook has the nodes stay stopped for those 15 s.
 
 **Cost.** A CDN asks again for each block that is read by height. For a blob the answer is a 304.

@@ -72,7 +72,7 @@ func writeStatus(w http.ResponseWriter, status int, contentType string, data []b
 }
 
 // cacheByHeight is how long a cache may keep what was asked for by its height. The operator can give a
-// block up, and that height then names another. That takes longer, since every node must stop and start.
+// block up, and that height then names another. So the runbook has every node stay stopped for this long.
 const cacheByHeight = 15 * time.Second
 
 // cacheUntilExpiry lets a cache keep an answer about a block, and not a moment past its window.

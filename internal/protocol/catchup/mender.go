@@ -24,11 +24,18 @@ type Mender struct {
 
 	looking bool      // The survey has yet to report on its first blocks.
 	lost    repairs   // what it has found, and has not come back since
-	hopeful time.Time // when it last found some, a peer last sent some, or there was no peer to ask
+	hopeful time.Time // when it last found some, peers last completed a quota, or there was no peer to ask
+	quota   quota
 
 	searching  bool      // for spare copies
 	searchAt   time.Time // when the next search is due; zero while no block needs repair
 	searchFrom uint64
+}
+
+// quota counts the lost blocks that have come back since there were last enough for a trial.
+type quota struct {
+	blocks uint64
+	bytes  int
 }
 
 // NewMender returns a Mender that has not yet looked at the store.
@@ -91,15 +98,20 @@ func (m *Mender) searchSpares() {
 }
 
 // Refilling reports whether the node may have come back without blocks that its peers can give it. It has then not caught up,
-// whatever its tip. Blocks that no peer has sent for a trial do not count, since every node may have lost them.
+// whatever its tip. That ends with a trial in which too few come back, since every honest node may have lost them, and a liar may drip them.
 func (m *Mender) Refilling() bool {
 	return m.looking || len(m.lost) > 0 && len(m.syncer.peers) > 0 && m.env.Now().Sub(m.hopeful) < timing.SyncTrial
 }
 
-func (m *Mender) regained(height uint64) {
-	if m.lost.has(height) {
-		m.lost.remove(span{height, height})
-		m.hopeful = m.env.Now()
+// regained begins a new trial once the lost blocks that have come back make a [goodPace] for one, or fill a window.
+func (m *Mender) regained(h *chain.Header) {
+	if !m.lost.has(h.Height) {
+		return
+	}
+	m.lost.remove(span{h.Height, h.Height})
+	m.quota = quota{m.quota.blocks + 1, m.quota.bytes + chain.SizeOf(h.Blobs)}
+	if outruns(m.env.Genesis, m.quota.blocks, timing.SyncTrial) || m.quota.bytes >= windowBytes {
+		m.hopeful, m.quota = m.env.Now(), quota{}
 	}
 }
 
@@ -146,7 +158,7 @@ func (m *Mender) Store(blocks []chain.Block) {
 	for i, b := range blocks {
 		height := b.Header().Height
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: height, Hash: b.Hash()})
-		m.regained(height)
+		m.regained(b.Header())
 		if i == 0 || blocks[i-1].Header().Height != height-1 {
 			m.inspect(height, -1)
 		}
@@ -164,9 +176,9 @@ func (m *Mender) Salvage(s Salvage) {
 	}
 	if h, err := m.env.Store.Header(s.Height); m.env.Check(err) {
 		m.env.Notify(host.Event{Kind: host.BlockRepaired, Height: s.Height, Hash: h.Hash()})
+		m.regained(h)
 	}
 	m.syncer.repairs.remove(span{s.Height, s.Height})
-	m.regained(s.Height)
 	m.syncer.clock.changed = true
 	m.inspect(s.Height, -1)
 	m.inspect(s.Height, +1)

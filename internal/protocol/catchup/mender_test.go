@@ -168,3 +168,19 @@ func TestTheSearchForSpareCopiesGoesRoundAllRunsAndTakesEverySingleBlockEachTime
 		}
 	}
 }
+
+func TestOnlyLostBlocksThatComeBackAtAGoodPaceKeepANodeRefilling(t *testing.T) {
+	for perSecond, refilling := range map[int]bool{1: false, goodPace + 1: true} {
+		m, host, blocks := newMending(t, strings.Repeat("x", 100)+"o")
+		m.Tend()
+		m.syncer.AddPeer(chain.PublicKey{2}, 0)
+		host.RunBackground()
+		for part := range slices.Chunk(blocks[:15*perSecond], perSecond) {
+			host.Time = host.Time.Add(time.Second)
+			m.Store(part)
+		}
+		if m.Refilling() != refilling {
+			t.Errorf("at %d blocks a second, refilling is %t", perSecond, m.Refilling())
+		}
+	}
+}

@@ -40,7 +40,7 @@ func (s *Syncer) Progress() Progress {
 }
 
 func (s *Syncer) obstacle() string {
-	switch stuck := s.clock.now.Sub(s.meter.movedAt) > 2*timing.SyncTimeout; {
+	switch stuck := s.meter.isStuck(s.clock.now); {
 	case len(s.peers) == 0:
 		return "no peer is connected"
 	case !s.rebase.mayJump(s.tip) && !slices.ContainsFunc(s.peers, s.mayHoldNext):
@@ -103,6 +103,10 @@ func (s *Syncer) measure() {
 	if s.target.height > s.tip {
 		m.sampledAt = s.clock.now
 	}
+}
+
+func (m *meter) isStuck(now time.Time) bool {
+	return !m.movedAt.IsZero() && now.Sub(m.movedAt) > 2*timing.SyncTimeout
 }
 
 func (m *meter) advance(position uint64, now time.Time) {

@@ -54,3 +54,14 @@ func TestManyPeersThatAreOnlyJustPromptCostANodeOnlySeconds(t *testing.T) {
 	w.connect(&server{id: w.history.Validators[0].Key, cost: 9, tip: 400, delay: 50 * time.Millisecond})
 	w.expectToCatchUp(t, 20)
 }
+
+func TestManyPeersThatTakeHalfAsLongCostANodeOnlySeconds(t *testing.T) {
+	for _, delay := range []time.Duration{timing.SyncHedge, 2 * timing.SyncHedge} {
+		w := withLaggards(t, 40, 8, 400)
+		for _, s := range w.servers[:40] {
+			s.delay = delay - 10*time.Millisecond
+		}
+		w.connect(&server{id: w.history.Validators[0].Key, cost: 9, tip: 400, delay: 50 * time.Millisecond})
+		w.expectToCatchUp(t, 20)
+	}
+}

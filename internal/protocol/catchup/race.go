@@ -29,7 +29,7 @@ func (c *Chooser) time(r *request, reply Checked) {
 		return
 	}
 	took := max(1, now.Sub(r.sent))
-	if r.peer.took = took; took <= 2*timing.SyncHedge {
+	if r.peer.took = took; took <= timing.SyncHedge {
 		return
 	}
 	if now.Sub(c.race.slowAt) > timing.SyncTrial {

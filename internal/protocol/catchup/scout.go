@@ -99,9 +99,9 @@ func (s *Scout) step(clock *alarm, seeking bool) {
 	}
 }
 
-// tourTime is how long it takes to visit every validator.
-func (s *Scout) tourTime() time.Duration {
-	return time.Duration((len(s.validators)+visitsAtOnce-1)/visitsAtOnce) * timing.Visit
+// fullTour is how long it takes to visit every validator, with two visits to spare.
+func (s *Scout) fullTour() time.Duration {
+	return time.Duration((len(s.validators)+visitsAtOnce-1)/visitsAtOnce+2) * timing.Visit
 }
 
 // tour returns the validators whose turn it is. Blocks may be lost for good, so tours become rare.

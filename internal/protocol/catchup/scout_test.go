@@ -710,3 +710,25 @@ func TestATourOnWhichAnArchiveIsCutOffDoesNotMakeItJump(t *testing.T) {
 	w.gets(1, oldTip, time.Minute)
 	w.wantRebases()
 }
+
+// The peers hold a block for five seconds past its window, and the node's own wait is longer than that.
+func TestABlockThatNobodyCanMendCostsANodeThatKeepsMoreNoOther(t *testing.T) {
+	const rotten = 31
+	for name, set := range map[string]func(*rebase){
+		"an archive": func(r *rebase) { r.archive = true },
+		"a keeper":   func(r *rebase) { r.window = 24 * time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			peers := honest(3)
+			for _, s := range peers {
+				s.tip, s.damaged = 40, rotten
+			}
+			w := newWorld(t, newHistory(200, time.Minute, 1, 100), peers...)
+			set(&w.Syncer.rebase)
+			w.growing = true
+			w.list(peers...)
+			w.startAt(rotten - 1)
+			w.gets(rotten+1, 150, 2*time.Minute)
+		})
+	}
+}

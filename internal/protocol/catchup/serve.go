@@ -75,7 +75,15 @@ func Serve(ledger Ledger, req *wire.SyncRequest) *wire.SyncReply {
 	reply.Height = bounds.Tip.Height
 	// A repair, which names no window, takes a pruned block to mean that all before it are pruned too, which is not so for one that was skipped.
 	skipped := (!req.Partial || req.Window > 0) && req.From <= bounds.Older.High && ledger.FirstHeld(req.From) > req.From
-	if !req.HeadersOnly && len(reply.Blocks) == 0 && req.From > 0 && (req.From < bounds.Kept || skipped) {
+	// A block with a damaged blob counts as pruned once it has expired. The asker can then jump while the grace still holds those after it.
+	lost := func() bool {
+		if req.Partial || req.From <= bounds.Older.High || req.From >= bounds.Earliest {
+			return false
+		}
+		_, err := ledger.Blobs(req.From)
+		return store.Repairable(err)
+	}
+	if !req.HeadersOnly && len(reply.Blocks) == 0 && req.From > 0 && (req.From < bounds.Kept || skipped || lost()) {
 		edge := bounds.Earliest
 		if req.Window > 0 && bounds.Older.High > 0 {
 			edge = ledger.FirstHeld(max(req.From+1, bounds.Oldest()))

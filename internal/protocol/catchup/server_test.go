@@ -18,13 +18,21 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-func TestOnlyABlockBelowThoseThatAreKeptIsCalledPruned(t *testing.T) {
-	ledger := &server{history: pruning, tip: 100, damaged: 74}
-	for from, pruned := range map[uint64]bool{0: false, 1: true, 73: true, 74: false, 75: false, 101: false} {
-		reply := Serve(ledger, &wire.SyncRequest{From: from, Count: 1})
-		if reply.Pruned != pruned || (reply.Tip != nil) != pruned || pruned && reply.Blocks[0].Proof.Header.Height != 79 {
-			t.Errorf("from %d: pruned is %t, with %d blocks", from, reply.Pruned, len(reply.Blocks))
+// The window begins at 79, and the grace at 74. A repair takes a pruned block to mean that all before it are pruned too.
+func TestOnlyABlockThatHasExpiredAndCannotBeReadIsCalledPruned(t *testing.T) {
+	for _, damaged := range []uint64{74, 78, 79} {
+		ledger := &server{history: pruning, tip: 100, damaged: damaged}
+		for _, repair := range []bool{false, true} {
+			for from, pruned := range map[uint64]bool{0: false, 1: true, 73: true, damaged: damaged < 79 && !repair, 75: false, 101: false} {
+				reply := Serve(ledger, &wire.SyncRequest{From: from, Count: 1, Partial: repair})
+				if reply.Pruned != pruned || (reply.Tip != nil) != pruned || pruned && damaged < 79 && reply.Blocks[0].Proof.Header.Height != 79 {
+					t.Errorf("from %d, with %d damaged: pruned is %t, with %d blocks", from, damaged, reply.Pruned, len(reply.Blocks))
+				}
+			}
 		}
+	}
+	if Serve(&server{history: pruning, tip: 100, lost: span{74, 74}}, &wire.SyncRequest{From: 74, Count: 1}).Pruned {
+		t.Error("a block that lacks only its certificate is called pruned")
 	}
 }
 
@@ -267,6 +275,19 @@ func TestAValidatorThatWaitsForAnExpiredBlockServesThoseThatItHas(t *testing.T) 
 	s := newServing(t, tiny.Validators[0].Key)
 	s.syncer.Certified(old().blocks[oldTip-1].Certified)
 	s.syncer.rebase.wait.began, s.syncer.meter.movedAt = s.host.Now(), s.host.Now()
+	asker := s.follower(2)
+	s.host.Time = s.host.Time.Add(time.Minute)
+	s.Answer(time.Time{})
+	s.OnRequest(asker, &wire.SyncRequest{From: 1, Count: 1})
+	if got := s.replies(asker); len(got) != 1 || len(got[0].Blocks) != 1 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAValidatorThatWaitsForABlockThatNoPeerCanSendServesThoseThatItHas(t *testing.T) {
+	s := newServing(t, tiny.Validators[0].Key)
+	s.syncer.Certified(old().blocks[oldTip-1].Certified)
+	s.syncer.rebase.bridge.tries, s.syncer.meter.movedAt = 1, s.host.Now()
 	asker := s.follower(2)
 	s.host.Time = s.host.Time.Add(time.Minute)
 	s.Answer(time.Time{})
