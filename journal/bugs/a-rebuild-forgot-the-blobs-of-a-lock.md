@@ -12,4 +12,4 @@ The chain stalled for good. If one validator had committed that block and then l
 
 **Fix.** Such a blob gets its place on a shelf, as that of an older block already did. A rebuild reserves no segment, and the staged blobs begin where the last entry says. Segments that an earlier version reserved are still respected.
 
-**Cost.** No format changes. A repaired blob may stay on the disk for up to 256 heights longer. If more than 192 MiB of such blobs are given up by `barge rewind`, and the index is lost before the chain has passed them again, the node names the shelves and asks for them to be moved away.
+**Cost.** No format changes. A repaired blob may stay on the disk for up to 256 heights longer. If more than 192 MiB of such blobs are given up by `barge rewind`, and the index is lost before the chain has passed them again, the node does not start. It names the first of those shelves, and asks for that and the later ones to be moved away.

@@ -84,6 +84,8 @@ func (m *Mender) searchSpares() {
 		for _, height := range heights {
 			if blobs, err := m.env.Store.Spares(height, nowhere); err == nil && len(blobs) > 0 { // If the store has failed, it says so itself.
 				found = append(found, Salvage{Height: height, Blobs: blobs})
+			} else if _, err := readBlock(m.env.Store, height); err == nil { // It shares a record with a block that has been mended.
+				found = append(found, Salvage{Height: height})
 			}
 		}
 		return func() {

@@ -184,3 +184,15 @@ func TestOnlyLostBlocksThatComeBackAtAGoodPaceKeepANodeRefilling(t *testing.T) {
 		}
 	}
 }
+
+// Blocks that repeat a blob can share its record, so the repair of one mends the others.
+func TestAListedBlockThatHasBecomeWholeIsTakenOffTheList(t *testing.T) {
+	m, host, _ := newMending(t, "oxo")
+	m.syncer.RepairRun(1, 2)
+	for range 2 {
+		for m.Tend(); host.RunBackground(); {
+		}
+		host.Time = host.Time.Add(timing.SyncHedge)
+	}
+	wantListed(t, m.syncer, span{2, 2})
+}

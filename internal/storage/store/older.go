@@ -263,6 +263,9 @@ func (s *segments) removeShelves(kept uint64) (removed bool, err error) {
 	return removed, nil
 }
 
+// firstShelfAbove returns the number of the first shelf that has no block at or below a height.
+func firstShelfAbove(height uint64) uint64 { return min(height, height/heightsPerShelf+1) }
+
 // shelvedAbove returns how many bytes the shelves have that begin above a height.
 func (s *segments) shelvedAbove(height uint64) (bytes int64, err error) {
 	numbers, err := listNumbered(s.fs, s.dir, shelfSuffix)
@@ -270,7 +273,7 @@ func (s *segments) shelvedAbove(height uint64) (bytes int64, err error) {
 		return 0, s.fuse.readFailed(err)
 	}
 	for _, n := range numbers {
-		if max(1, n*heightsPerShelf) <= height {
+		if n < firstShelfAbove(height) {
 			continue
 		}
 		info, err := s.fs.Stat(s.path(firstShelf + n))
