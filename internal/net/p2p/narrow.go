@@ -13,10 +13,9 @@ const (
 	smallSegment = 512              // bytes; with its headers it fits IPv4's least MTU
 	narrowTime   = 10 * time.Minute // then large ones get another try, which may cost a session
 
-	// A session was choked if so many timeouts in a row brought no acknowledgement, though the peer never lapsed.
+	// A session was choked if its bytes were stuck for longer than a lapse, though the peer never lapsed.
 	// In a partition it does, also in a one-way one, since its own bytes go unacknowledged. Small segments would only slow the catching up.
-	chokedTimeouts = 2
-	lapse          = keepaliveInterval + 500*time.Millisecond // of silence
+	lapse = keepaliveInterval + 500*time.Millisecond // of silence
 )
 
 const chokedWarning = "large packets do not seem to reach a peer, so it gets small ones; check the MTU"
@@ -24,7 +23,7 @@ const chokedWarning = "large packets do not seem to reach a peer, so it gets sma
 // wasChoked reports whether a session that is ending seems to have lost its large packets alone. n.mu is held.
 func (s *session) wasChoked() bool {
 	lapsed := s.waitingSince.since() > lapse || time.Since(s.lapsedAt) < silenceTimeout
-	return !lapsed && s.link.socket != nil && timeoutsInARow(s.link.socket.Conn) >= chokedTimeouts
+	return !lapsed && s.link.socket != nil && stuckFor(s.link.socket.Conn) > lapse
 }
 
 // path names the sessions that get small segments once one of them was choked. It is the peer's key, since a liar

@@ -9,16 +9,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timeoutsInARow returns how often TCP has timed out since the peer last acknowledged new bytes.
-func timeoutsInARow(conn net.Conn) (count int) {
+// stuckFor returns for how long TCP has been repeating bytes that the peer does not acknowledge.
+func stuckFor(conn net.Conn) (stuck time.Duration) {
 	if raw := rawOf(conn); raw != nil {
 		_ = raw.Control(func(socket uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				count = int(info.Retransmits)
+			if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Retransmits > 0 {
+				timeout := time.Duration(info.Rto) * time.Microsecond // It has doubled with each repeat.
+				stuck = timeout - timeout>>info.Retransmits + time.Duration(info.Last_data_sent)*time.Millisecond
 			}
 		})
 	}
-	return count
+	return stuck
 }
 
 // narrowIO sends small segments until some time. TCP_MAXSEG cannot do that: it works

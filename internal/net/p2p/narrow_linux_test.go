@@ -4,6 +4,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -101,5 +102,21 @@ func TestAPartitionLeavesSegmentsLarge(t *testing.T) {
 				t.Errorf("it blames the size of its packets:\n%s", a.logs)
 			}
 		})
+	}
+}
+
+func TestHangingUpEarlyInAPartitionLeavesSegmentsLarge(t *testing.T) {
+	t.Parallel()
+	a, b := start(t, validator(0)), start(t, validator(1))
+	connect(a, b)
+	s := a.session(b.key)
+	dropAbove(t, b.session(a.key).link.socket.Conn, 0)
+	dropAbove(t, s.link.socket.Conn, 0)
+	a.Send(fullPost, b.key)
+	time.Sleep(lapse * 6 / 10)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if s.wasChoked() {
+		t.Error("it would blame the size of its packets")
 	}
 }

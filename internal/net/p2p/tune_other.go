@@ -12,7 +12,7 @@ func tune(uintptr) {}
 
 func tunableOf(net.Conn) tunable { return nil }
 
-func timeoutsInARow(net.Conn) int { return 0 }
+func stuckFor(net.Conn) time.Duration { return 0 }
 
 func (*socket) narrow(time.Time) {}
 
