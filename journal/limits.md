@@ -25,7 +25,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | Q6 | A height loses at most two honest proposers' rounds | Its first two rounds can also fail while the quorum needs a validator that has just started or caught up | 13, 224. That validator must time the uptime before it vouches for it |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
-T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. S7 is broken by 121 and 232, C3 by 161, C1 by 311 and 315, Q3 by 237 and 256, and B5's refusal and D7's two hours by 157.
+T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. C5 is broken by 232, W12 by 351, C3 by 161, C1 by 242, 311 and 315, Q3 by 237, and B5's refusal and D7's two hours by 157.
 
 ## Mended
 

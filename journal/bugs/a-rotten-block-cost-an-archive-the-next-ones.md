@@ -1,9 +1,10 @@
 # An archive behind a block that nobody could mend lost the intact blocks after it
 
 - **Bug:** 351
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a tester who attacked the fix of bug 326
-- **Tests:** `TestABlockThatNobodyCanMendCostsANodeThatKeepsMoreNoOther`, `TestOnlyABlockThatHasExpiredAndCannotBeReadIsCalledPruned`
+- **Tests:** `TestABlockThatNobodyCanMendCostsANodeThatKeepsMoreNoOther`, `TestOnlyABlockThatHasExpiredAndCannotBeReadIsCalledPruned`, `TestABlockThatNobodyCanMendCostsNoOtherInAShortWindow`
+- **Known issue:** If a blob is damaged at every node, an archive that is behind that block waits until it expires, and must then fetch the blocks after it within the grace. In a test network with a window of under about 100 s that can be too short, and intact blobs are then kept by no archive.
 
 **How it showed.** It stood still for a whole window, and then jumped too far. Ten of ten intact blobs were 410 at every node. A node with `storage.keep` did the same in the test.
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -713,6 +714,17 @@ func TestATourOnWhichAnArchiveIsCutOffDoesNotMakeItJump(t *testing.T) {
 
 // The peers hold a block for five seconds past its window, and the node's own wait is longer than that.
 func TestABlockThatNobodyCanMendCostsANodeThatKeepsMoreNoOther(t *testing.T) {
+	expectAllAfterARottenBlock(t, time.Minute)
+}
+
+func TestABlockThatNobodyCanMendCostsNoOtherInAShortWindow(t *testing.T) {
+	if known.Open(t, 351, "it lacks block 32") {
+		return
+	}
+	expectAllAfterARottenBlock(t, 12*time.Second)
+}
+
+func expectAllAfterARottenBlock(t *testing.T, window time.Duration) {
 	const rotten = 31
 	for name, set := range map[string]func(*rebase){
 		"an archive": func(r *rebase) { r.archive = true },
@@ -723,7 +735,7 @@ func TestABlockThatNobodyCanMendCostsANodeThatKeepsMoreNoOther(t *testing.T) {
 			for _, s := range peers {
 				s.tip, s.damaged = 40, rotten
 			}
-			w := newWorld(t, newHistory(200, time.Minute, 1, 100), peers...)
+			w := newWorld(t, newHistory(200, window, 1, 100), peers...)
 			set(&w.Syncer.rebase)
 			w.growing = true
 			w.list(peers...)
