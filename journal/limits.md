@@ -23,6 +23,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | A3 | A header may have 8 KiB | It may also have only 64 lines, and that of a batch's part 1 KiB | 31, 118 |
 | Q3 | A backlog keeps its share against any flood | A flood that is no larger than a backlog may draw as far ahead | The proof in 44 |
 | Q6 | A height loses at most two honest proposers' rounds | Its first two rounds can also fail while the quorum needs a validator that has just started or caught up | 13, 224. That validator must time the uptime before it vouches for it |
+| Q6 | The same, and a liar that has dragged out its round is then last | At the two heights after an honest validator has started, liars can end about five more rounds by skips, sealed ones too, and have their turns again after each | 6, 227, 271. Every start is a lapse, and with the liars' it is a third, which nobody can tell from a third that was restored |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
 T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. C5 is broken by 232, W12 by 351, C3 by 161, C1 by 242, 311 and 315, Q3 by 237, and B5's refusal and D7's two hours by 157.
@@ -54,7 +55,7 @@ T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. C5 is broken b
 | The limit | Id | Mended up to | What is left |
 |---|---|---|---|
 | A lost disk may sign twice | N2, N3 | 4, 5 | Beside f liars, if nobody can show the loss: [impossible](recovery.md#what-remains) |
-| A restored quorum may sign twice | N20 | 6 | If nothing shows them their loss, or beyond the usual rounds: open |
+| A restored quorum may sign twice | N20 | 6 | While some are catching up or out of reach, or in rounds that their clocks leave no time for: [open](recovery.md#what-remains). At the launch: open, 272 |
 | A restored quorum may fork | F1 | 3 | If no holder reaches it: impossible |
 | A recovery may release a lock | N19 | 2, 112 | If every honest holder is silent: impossible |
 | Wrong clocks cut the window | N7, N18 | 13 | If they are never corrected, or were over a tenth of the window ahead: impossible. A window that has no margin: open |

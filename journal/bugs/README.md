@@ -229,6 +229,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [268](a-follower-ten-hops-away-takes-no-post.md) | A follower ten hops from a validator is never fed, and takes no post | fixed |
 | [269](a-disk-emptied-at-the-launch-signed-twice.md) | A disk that was emptied at the launch signed twice | fixed |
 | [270](lapses-of-an-abandoned-branch-counted.md) | Lapses of an abandoned branch counted on the chosen one | fixed |
+| [271](honest-restarts-used-up-the-spans.md) | Honest restarts used up the spans | fixed |
+| [272](two-disks-emptied-at-the-launch-sign-twice.md) | Two disks that are emptied at the launch sign twice | open |
 | [280](a-raised-window-sought-nothing.md) | An archive that had begun with a shorter window never sought the history, and looked complete | fixed |
 | [281](a-node-without-its-blobs-was-live.md) | A node whose blobs were gone was live before it had them back | fixed |
 | [282](a-repeat-got-a-receipt-for-damaged-bytes.md) | A repeated post got its receipt while the blob was damaged, and its bytes were thrown away | fixed |

@@ -147,3 +147,46 @@ func TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain(t *
 	w.await("the first block", func() bool { return w.tip(lost[0]) > 0 })
 	w.expectNoSecondSignature()
 }
+
+// The two have signed lapses, but of a height that is over.
+func TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain(t *testing.T) {
+	if known.Open(t, 6, "signed 6/1/") {
+		return
+	}
+	running(t).restoreBesideTwo(true)
+}
+
+// Three vote for nil in round 0. Two are emptied while their clocks still show the launch, and start with the proposer, which is new.
+func TestTwoDisksThatAreEmptiedAtTheLaunchSignNothingAgain(t *testing.T) {
+	if known.Open(t, 272, "signed 1/0/") {
+		return
+	}
+	w := newMesh(t, chaintest.New(4))
+	order := proposers.New(w.Genesis).Order(1)
+	emptied, witness := order[1:3], order[3]
+	w.now = w.now.Add(-5 * time.Second)
+	w.start(order[1:]...)
+	w.connect(order[1:]...)
+	w.run(5800 * time.Millisecond)
+	w.stop(witness)
+	w.wipe(emptied...)
+	w.start(order[:3]...)
+	w.connect(order[:3]...)
+	w.expectBlock(order[0], 1)
+}
+
+// One honest lapse is far too wide, and the liar steps towards it until nothing is left to skip.
+func TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain(t *testing.T) {
+	if known.Open(t, 6, "signed 4/356515") {
+		return
+	}
+	const wide, liar = 0, 3
+	w := running(t)
+	w.tap = dropSeals
+	w.lapse(wide, 4, 400, 1)
+	for spans := 1; spans <= 8; spans++ {
+		w.lapse(liar, 4, spans, 1)
+		w.run(100 * time.Millisecond)
+	}
+	w.restoreThreeAfterFailedRounds()
+}

@@ -50,7 +50,7 @@ func newMetrics(n *node) *metrics {
 		equivocations: r.counters("equivocations_total", "Pairs of conflicting signatures seen.", "validator", validators...),
 		blobs:         r.counter("committed_blobs_total", "Blobs committed."),
 		blobBytes:     r.counter("committed_bytes_total", "Bytes of the blobs committed."),
-		failedRounds:  r.counter("failed_rounds_total", "Rounds before the one that decided, of blocks committed while not syncing."),
+		failedRounds:  r.counter("failed_rounds_total", "Rounds before the one that decided and since the last skip, of blocks committed while not syncing."),
 		scrubbed:      r.counter("scrubbed_blocks_total", "Blocks that the background scrub has checked."),
 		damaged:       r.counter("damaged_reads_total", "Times that a read or the scrub met a damaged block and asked for its repair."),
 		slowness:      r.NewGauge(prometheus.GaugeOpts{Name: "slowness", Help: "The factor by which this node stretched the waits of the last height."}),

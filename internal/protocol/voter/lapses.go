@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/signer"
@@ -20,14 +21,23 @@ type lapses struct {
 	admitted uint64     // the last height at which we have lapsed ourselves
 	shown    wire.Lapse // the narrowest of the last third that we have shown
 	steps    int        // how many thirds of the current height have ended a round after a skip, or were beyond our clock
+	rejoined chain.Set  // who has opened a session since that count began
 }
 
-// maxSteps is how many of those are put down to starts and wrong clocks, rather than to liars.
+// maxSteps is how many of those are put down to one start of a third and to wrong clocks, rather than to liars.
 const maxSteps = 4
 
 func (l *lapses) moveTo(height uint64) {
 	l.held = slices.DeleteFunc(l.held, func(held wire.Lapse) bool { return held.Height+1 < height })
-	l.steps = 0
+	l.steps, l.rejoined = 0, nil
+}
+
+// noteSession begins the count of steps anew once a third of the power has opened new sessions, as it does when it starts.
+// Honest starts would otherwise use up the spans that a later loss needs. Liars alone are too few to do it.
+func (l *lapses) noteSession(s *seat, validator int) {
+	if l.rejoined.Add(validator); s.genesis.IncludesHonest(s.genesis.Power(l.rejoined)) {
+		l.steps, l.rejoined = 0, nil
+	}
 }
 
 func compareLapses(a, b wire.Lapse) int {

@@ -24,6 +24,7 @@ type Chain struct {
 	// FirstCommit is the time from the end of the outage to the next block.
 	FirstCommit Seconds `json:"first_commit,omitzero"`
 	// LostRounds counts the rounds that decided nothing. After an outage it begins with the second block.
+	// It misses those before a height's last skip. LateRounds has such a height.
 	LostRounds int `json:"lost_rounds"`
 	// LateRounds are the heights that took more than one round.
 	LateRounds []Commit `json:"late_rounds"`
@@ -74,7 +75,7 @@ func (r *run) chain() Chain {
 	}
 	for _, commit := range c.LateRounds {
 		if commit.At > from {
-			c.LostRounds += commit.Round % span // Those before a skip were not tried.
+			c.LostRounds += commit.Round % span // A block does not show how many rounds failed before a skip.
 		}
 	}
 	c.LongestGap = r.longestGap(times)

@@ -1,0 +1,133 @@
+package mesh
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+)
+
+func dropSeals(_, _ int, m wire.Message) wire.Message {
+	if carries(m, func(s chain.Statement) bool { return s.Step == chain.Seal }) {
+		return nil
+	}
+	return m
+}
+
+// Two validators restart again and again within one height, while the others stay up. Later three are put back to snapshots.
+func TestRestartsOfAThirdLeaveRoundsToSkipForARestore(t *testing.T) {
+	w := running(t)
+	w.tap = dropSeals
+	for range 7 {
+		w.stop(0)
+		w.stop(1)
+		w.start(0, 1)
+		w.connect(0, 1, 2, 3)
+		w.run(11 * time.Second)
+	}
+	w.restoreThreeAfterFailedRounds()
+}
+
+// restoreThreeAfterFailedRounds stops the fourth validator, and puts the others back by 30 s, in which they voted for nil.
+func (w *mesh) restoreThreeAfterFailedRounds() {
+	w.stop(3)
+	snapshots := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
+	w.run(30 * time.Second)
+	w.tap = passAll
+	for id, snapshot := range snapshots {
+		w.restore(id, snapshot)
+	}
+	w.start(3)
+	w.connect(0, 1, 2, 3)
+	w.expectBlock(3, 4)
+}
+
+// An honest lapse is far too wide. The liar widens its own whenever a round has begun, and opens new sessions each time.
+func TestALiarThatOpensNewSessionsStillRunsOutOfSteps(t *testing.T) {
+	const liar, wide = 0, 1
+	w := running(t)
+	w.stop(liar)
+	w.connect(0, 1, 2, 3)
+	w.lapse(wide, 4, 400, 2)
+	steps := 0
+	for ; steps < 20 && w.tip(wide) == 3; steps++ {
+		w.isolate(liar)
+		w.connect(0, 1, 2, 3)
+		spans := (w.machines[wide].Status().Round+1)/consensus.UsualRounds(w.Genesis) + 1
+		w.lapse(liar, 4, spans, 2)
+		w.run(100 * time.Millisecond)
+		if w.hasSkipped(wide, 4, wire.MaxSpans, chain.Pass) {
+			return
+		}
+	}
+	t.Errorf("the liar has steps left after %d", steps)
+}
+
+// restoreBesideTwo has a validator prevote for the block of round 1, which reaches nobody, and puts it back to just before. Two others are put back
+// as well, to that moment or two heights further. They reach only that validator, and get no blocks. The fourth shows it that block again when it is too old.
+func (w *mesh) restoreBesideTwo(behind bool) {
+	order := proposers.New(w.Genesis).Order(6)
+	a, proposer, v, b := order[0], order[1], order[2], order[3]
+	snapshots := map[int]*vfs.MemFS{a: w.backup(a), b: w.backup(b)}
+	w.await("five blocks", func() bool { return min(w.tip(0), w.tip(1), w.tip(2), w.tip(3)) == 5 })
+	if !behind {
+		snapshots[a], snapshots[b] = w.backup(a), w.backup(b)
+	}
+	w.tap = func(_, _ int, m wire.Message) wire.Message {
+		if carries(m, func(s chain.Statement) bool {
+			return s.Round == 0 && s.Step == chain.Seal || s.Round > 0 && s.Step.IsVote()
+		}) {
+			return nil
+		}
+		return m
+	}
+	w.await("round 1", func() bool { return w.hasSigned(v, 6, 1, chain.Open) })
+	snapshots[v] = w.backup(v)
+	w.await("its prevote", func() bool { return w.hasSigned(v, 6, 1, chain.Prevote) })
+	for _, id := range []int{a, v, b} {
+		w.restore(id, snapshots[id])
+	}
+	w.tap = func(_, to int, m wire.Message) wire.Message {
+		if _, asks := m.(*wire.Recall); (to == a || to == b) && !asks {
+			return nil
+		}
+		return m
+	}
+	w.connect(v, a)
+	w.connect(v, b)
+	w.run(2 * time.Second)
+	w.connect(v, proposer)
+	w.run(5 * time.Second)
+	w.expectNoSecondSignature()
+}
+
+// The two never get as far as voting, so only the lapses that came with their answers can make a third.
+func TestWhoeverAnswersAfterAStartHasSignedItsLapse(t *testing.T) {
+	running(t).restoreBesideTwo(false)
+}
+
+// Its first lapse is of a height that is over, and makes no third with those of validators that were put back less far.
+func TestAValidatorThatCatchesUpAfterAStartSignsALapseWhereItBeginsToVote(t *testing.T) {
+	const late = 0
+	w := running(t)
+	w.stop(late)
+	w.await("more blocks", func() bool { return w.tip(1) == 6 })
+	lapsed := false
+	w.tap = func(_, _ int, m wire.Message) wire.Message {
+		if l, ok := m.(*wire.Lapses); ok {
+			lapsed = lapsed || slices.ContainsFunc(l.Lapses, func(l wire.Lapse) bool { return l.Signer == late && l.Height > 6 })
+		}
+		return m
+	}
+	w.start(late)
+	w.connect(0, 1, 2, 3)
+	if w.expectBlock(late, 11); !lapsed {
+		t.Error("it has signed no lapse since it caught up")
+	}
+}
