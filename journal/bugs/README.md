@@ -242,7 +242,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [292](a-node-that-missed-a-fork-ran-on.md) | A node that had missed a fork ran on | fixed |
 | [293](a-lying-upstream-sent-a-late-followers-clients-away.md) | A lying upstream sent a late follower's clients away for good | fixed |
 | [294](lying-stand-ins-displaced-an-honest-contact.md) | Lying stand-ins displaced an honest contact | fixed |
-| [295](an-overlooked-node-stopped-followers-that-lacked-the-order.md) | An overlooked node stopped followers that lacked the order, and they did not say so | fixed |
+| [295](an-overlooked-node-stopped-followers-that-lacked-the-order.md) | An overlooked node stopped followers that lacked the order, and they did not say so | partly fixed |
 | [296](a-forged-count-of-hops-hid-a-ring.md) | A forged count of hops hid a ring | fixed |
 | [300](a-node-unsure-of-its-branch-called-no-request-malformed.md) | A node that was unsure of its branch called no request malformed | fixed |
 | [310](a-node-of-another-chain-denied-a-blob.md) | A node of another chain helped to deny a saved blob | fixed |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/peers"
@@ -135,5 +136,24 @@ func TestANodeThatLacksAnOrderStopsForAnOlderForkAndNamesTheOrder(t *testing.T) 
 	}
 	if e, ok := errors.AsType[*Evidence](g.env.Err()); !ok || e.Lacks != 40 {
 		t.Errorf("it stopped with %#v", g.env.Err())
+	}
+}
+
+// The operator has chosen the follower's branch, but has given the order neither to it nor to a node that still shows the old fork.
+// While nobody signs an order, the follower sees just the same if a quorum has made one up, and must then stop.
+func TestAnOverlookedNodeStopsNoFollowerOfTheChosenBranch(t *testing.T) {
+	if known.Open(t, 295, "the follower has stopped") {
+		return
+	}
+	n := chaintest.New(4)
+	chosen, abandoned := branch(n, 0), branch(n, 5)
+	env, _ := hosttest.New(t, n, chain.PublicKey{1}, chosen[1:6]...)
+	g := NewGuard(env, peers.NewTable(env), 0)
+	n.Era = 1
+	if !g.Accept(n.Block(chosen[5].Header().Anchor(), "a").Certified) {
+		t.Fatal("it refuses the first block since the order")
+	}
+	if g.Accept(abandoned[5].Certified); env.Err() != nil {
+		t.Errorf("the follower has stopped: %v", env.Err())
 	}
 }
