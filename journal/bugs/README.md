@@ -244,6 +244,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [294](lying-stand-ins-displaced-an-honest-contact.md) | Lying stand-ins displaced an honest contact | fixed |
 | [295](an-overlooked-node-stopped-followers-that-lacked-the-order.md) | An overlooked node stopped followers that lacked the order, and they did not say so | partly fixed |
 | [296](a-forged-count-of-hops-hid-a-ring.md) | A forged count of hops hid a ring | fixed |
+| [297](a-follower-with-nobody-to-post-to-stayed-ready.md) | A follower that got blocks, but could hand its posts to nobody, stayed ready | fixed |
 | [300](a-node-unsure-of-its-branch-called-no-request-malformed.md) | A node that was unsure of its branch called no request malformed | fixed |
 | [310](a-node-of-another-chain-denied-a-blob.md) | A node of another chain helped to deny a saved blob | fixed |
 | [311](a-given-up-block-confirmed-a-post.md) | A block that was given up confirmed a post | partly fixed |

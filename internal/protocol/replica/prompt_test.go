@@ -215,6 +215,49 @@ func TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort(t *testing.T) {
 	}
 }
 
+// commitFrom has a peer bring a block each second, and returns how many it has brought when the follower first turns posts away, or 0.
+func (s *scene) commitFrom(peer chain.PublicKey, blocks int) int {
+	anchor := s.g.Anchor()
+	for i := 1; i <= blocks; i++ {
+		b := s.g.Block(anchor, "demo")
+		anchor = b.Header().Anchor()
+		s.Receive(peer, &wire.Heartbeat{Height: uint64(i)})
+		s.Receive(peer, &wire.Quorum{Proof: b.Proof()})
+		if s.wait(time.Second); s.Status().Height != uint64(i) {
+			s.t.Fatalf("block %d is not committed", i)
+		}
+		if s.Status().CannotCommit != "" {
+			return i
+		}
+	}
+	return 0
+}
+
+func TestAFollowerThatGetsBlocksButCanHandItsPostsToNobodySaysSoWithinFourSeconds(t *testing.T) {
+	s := newFedScene(t)
+	caller := chaintest.Key("f001").Public()
+	s.Connected(wire.Contact{Key: caller})
+	for _, v := range s.g.Validators {
+		s.Disconnected(v.Key)
+	}
+	if took := s.commitFrom(caller, 4); took < 3 {
+		t.Errorf("it turned posts away after %d s (0 is never), and not after 3 or 4", took)
+	}
+}
+
+func TestAFollowerThatGetsBlocksAndHasAStandbyButNoUpstreamSendsNoClientAway(t *testing.T) {
+	standby := wire.Contact{Key: chaintest.Key("f001").Public(), Name: "f001"}
+	s := newSceneOn(t, vfs.NewMem(), chaintest.New(10), asFollower, 2, func(c *replica.Config) { c.Contacts = []wire.Contact{standby} })
+	for _, v := range s.g.Validators {
+		s.Disconnected(v.Key)
+	}
+	s.wait(0)
+	s.Connected(standby)
+	if took := s.commitFrom(standby.Key, 8); took != 0 {
+		t.Errorf("after %d s the follower says: %s", took, s.Status().CannotCommit)
+	}
+}
+
 // relay is [fedScene.beat] with an upstream that also brings seven validators' answers to the follower's inquiries.
 func (s fedScene) relay(seconds int, head func(signer int) wire.Head) {
 	for range seconds {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -17,7 +18,7 @@ type stallWatch struct {
 
 	round     chain.Position // the height and round that a validator last saw
 	excusedAt time.Time      // when a round of that height last failed that may have been a liar's
-	linkedAt  time.Time      // when it last heard a third of the power
+	linkedAt  time.Time      // the latest [stallWatch.takersHeardAt]
 }
 
 // tend judges whether this node can get a post committed. If not, it tells the waiting clients, and if it is cut off, its followers.
@@ -26,10 +27,9 @@ type stallWatch struct {
 // a client should wait. So a node goes by whom it still hears, and by the time alone only once no round can explain the wait.
 func (w *stallWatch) tend() {
 	r, committedAt := w.r, w.r.heights.CommittedAt()
-	servedAt := committedAt
+	servedAt := w.whileLinked(committedAt)
 	if r.validator != nil {
 		w.watchRounds()
-		servedAt = w.whileLinked(committedAt)
 	} else {
 		r.feeder.SetHearsay(r.follower.sources.hearsay())
 		if r.follower.sources.listen(); r.follower.sources.areCutOff() {
@@ -55,16 +55,32 @@ func (w *stallWatch) tend() {
 	}
 }
 
-// whileLinked returns the time of a validator's last commit, or when it last heard a third of the power if that is earlier. Only then is
-// one of those whom it hears sure to be in the quorum that makes the blocks. A follower can bring it those blocks, but takes none of its posts.
+// whileLinked returns the time of the last commit, or when this node last heard those who take its posts if that is earlier.
+// Any follower that dials it can bring it blocks, but takes none of its posts.
 func (w *stallWatch) whileLinked(committedAt time.Time) time.Time {
 	if w.linkedAt.Before(committedAt) {
-		w.linkedAt = later(w.linkedAt, w.r.validator.HeardAt(w.r.env.Genesis.IncludesHonest))
+		w.linkedAt = later(w.linkedAt, w.takersHeardAt())
 	}
 	if w.linkedAt.Before(committedAt) {
 		return w.linkedAt
 	}
 	return committedAt
+}
+
+// takersHeardAt returns when a follower last heard an outlet or a source, or a validator a third of the power.
+// Only then is one of those whom the validator hears sure to be in the quorum that makes the blocks.
+func (w *stallWatch) takersHeardAt() (at time.Time) {
+	env := w.r.env
+	if w.r.validator != nil {
+		return w.r.validator.HeardAt(env.Genesis.IncludesHonest)
+	}
+	outlets, _ := w.r.follower.seeker.Outlets(env.Now())
+	for _, p := range w.r.follower.sources.peers.All() {
+		if w.r.follower.sources.has(p) || slices.Contains(outlets, p.Key) {
+			at = later(at, env.Now().Add(-env.Silence(p.Key)))
+		}
+	}
+	return at
 }
 
 // givesUpAt returns until when a node that hears a quorum waits for a block.
