@@ -276,3 +276,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [352](a-drip-of-lost-blocks-kept-nodes-not-ready.md) | A drip of lost blocks kept nodes not ready | fixed |
 | [353](a-start-deleted-blobs-after-a-raised-window.md) | After a raised window and a lost index, each start deleted blobs that an archive held | fixed |
 | [354](the-search-for-spares-was-quadratic.md) | The search for spare copies was quadratic in the repeats of a blob | fixed |
+| [355](pruned-blobs-made-skipped-blocks-damaged.md) | After a raised window and a lost index, pruned blocks counted as damaged for good | fixed |

@@ -172,12 +172,18 @@ func (l *locator) place(h *chain.Header) (places []location, held bool, err erro
 		return nil, false, err
 	}
 	held = slices.Contains(shelved, true)
+	// The oldest segment still has blobs of pruned blocks, so a record shows nothing for one that is marked as skipped.
+	e, err := l.store.catalog.read(h.Height)
+	if err != nil {
+		return nil, false, err
+	}
+	skipped := e != nil && e.isSkipped()
 	for i, ref := range h.Blobs {
 		if shelved[i] {
 			continue
 		}
 		if at, taken, err := l.find(ref.Commitment); err == nil {
-			places[i], held = at, held || !taken
+			places[i], held = at, held || !taken && !skipped
 		} else if !errors.Is(err, ErrNotFound) {
 			return nil, false, err
 		}

@@ -60,6 +60,29 @@ func TestWhatARaisedWindowHasSkippedIsNotDamagedOnceTheIndexIsLost(t *testing.T)
 	}
 }
 
+func TestPrunedBlobsThatShareASegmentWithHeldOnesMakeNoSkippedBlockDamaged(t *testing.T) {
+	c, fs, archive := newHistory(1), vfs.NewMem(), Options{Archive: true}
+	s := c.open(t, fs, Options{})
+	for range 100 {
+		ok(t, s.Commit(c.add(0, c.blob(100))))
+	}
+	ok(t, s.Prune())
+	kept := s.Bounds().Kept
+	ok(t, s.Close())
+	s = c.open(t, fs, archive)
+	ok(t, errors.Join(s.Widen(), s.Close(), DiscardIndex(fs, testDir)))
+	s, _ = c.rebuilt(t, fs, archive)
+	for height := uint64(1); height < kept; height++ {
+		if _, err := s.Blobs(height); !errors.Is(err, ErrSkipped) {
+			t.Fatalf("it reads block %d, which was given up, with %v", height, err)
+		}
+	}
+	ok(t, s.Fill(c.span(1, kept-1)...))
+	for height := uint64(1); height <= 100; height++ {
+		ok(t, s.Check(height))
+	}
+}
+
 func TestAnIndexThatIsLostWhileARaisedWindowIsFilledCostsNoBlobAtTheNextStart(t *testing.T) {
 	c, fs, archive := newHistory(1), vfs.NewCrashableMem(), Options{Archive: true, SegmentBytes: 1}
 	s := c.open(t, fs, Options{SegmentBytes: 1})
