@@ -245,7 +245,22 @@ Testers who had written none of the fixes ran the cases that first showed bugs 1
 - **Ported, and then passed:** cases of 9, 16, 26, 29, 44, 45, 65, 66 and 70. That of 16 took any second jump for a loss, and was written anew with real processes. That of 66 gained the runbook's "Giving up blocks". The others had stopped building or running.
 - All others passed as they stood.
 
-At `1b1227a` the simulator passed 5,000 seeds from 31,000,001. The long runs have not been repeated on the fixes: 50,000 seeds, half an hour of chaos, and 120 validators as processes.
+At `1b1227a` the simulator passed 5,000 seeds from 31,000,001.
+
+**All 118 cases ran again on `7e851d3`,** six at a time on a busy machine, with the ports above. 109 passed. The case of 54 and the same one of 47 are still open.
+Those of 35, 36, 65 and 66 gave an order without `fork.chosen_block` or `fork.earliest_height`, which the runbook now asks for, and those of 26, 44 and 45 set a field that is gone. With that mended, by an author of fixes, they passed.
+
+| Long run | Commit | Size | Result |
+|---|---|---|---|
+| The simulator, from seed 41,000,001 | `ee8049d` | Stopped after about 7,000 seeds | Two failed: bugs [269](bugs/a-disk-emptied-at-the-launch-signed-twice.md) and [321](bugs/repeated-questions-filled-a-slow-link.md) |
+| The simulator, from seed 42,000,001 | `03747c0` | 12,000 seeds | None failed |
+| `barge chaos`, seed 9301 | `ee8049d` | Half an hour with 31 validators and 20 followers: 544 faults, 1,547 heights | Every promise held, and no node crashed or failed to rejoin |
+
+None of those is of the last fixes, and 120 validators have not run as processes since `6dca25a`.
+
+Two tests have failed on cores that were far overloaded, and on no others. Neither has been changed.
+`TestNobodyKeepsAMemberOut` with a forged ticket did so in 1 of 12 runs at `ee8049d` too: a follower's first call has [a chance in proportion](../docs/wire.md#the-knock) to the tickets that the node has time to check.
+`TestADamagedIndexGivesNoWrongAnswer` has no time for a second pass of reads if its first, which begins before the node listens, takes 90 s.
 
 `TestChaos` is close to its limit. Its storm takes 77 to 87 s, at `6dca25a` as after the fixes, and any command in a test gets 90. On a busy machine it was once killed for that. The limit is unchanged.
 
@@ -430,3 +445,14 @@ Each seed ran once on six cores, which other work shared in seeds 73 and 74. Non
 - **The false alarms.** In seed 200 a validator that had been rewound said 503 until it could tell its branch, as the runbook says. The box now allows that below the chosen block, although W4 has no such exception. In seed 218 the everyday traffic repeated a post of the revoked key, and rightly got 403.
 - **It can fail.** With seed 204, `power` broke B2, B3 and B5 on a build that does not sync its index, and U3 too on one that does not sync its segments. No faulty build has been tried with the other new phases.
   On the records of seeds 218, 74 and 70 the self-test caught 88 of 88 lies. It first missed one, which it had planted in a read with no height, where it was no lie.
+
+**On the fixes of those two, which are bugs 300 and 322,** and of the others up to each commit. The box was that of the last table, and an author of fixes ran it. None broke a promise or left one unjudged.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken | Falls short |
+|---|---|---|---|---|---|---|---|---|---|
+| `4f54fbf` | 76 | steady, 18 d, spread | 635 | 9079 | 304139 | 702 | 0.1 s | None | |
+| `5676255` | 78 | steady, 1 min, spread | 804 | 10115 | 246732 | 721 | 738.3 s | None | B5 (157), C3 (161) |
+| `dc0c851` | 77 | eager, 18 d, spread | 1220 | 9501 | 338466 | 688 | 3.6 s | None | |
+| `dc0c851` | 79 | eager, 1 min, spread | 1243 | 10540 | 262243 | 727 | 10.4 s | None | B5 (157), C3 (161) |
+
+A second reader found that `fork` excused evidence against any validator. Since `023fd6f` it excuses only that against the restored quorum.
