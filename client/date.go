@@ -20,8 +20,7 @@ const (
 // calendar says how late it is on the chain, at least, and in which era. It carries the date of a certified block forward on the monotonic clock.
 // This machine's date alone will not do: if that is behind, a liar can replay the chain of that time.
 type calendar struct {
-	told   chain.Era     // [Config.Era]
-	keeper chan struct{} // is full while a call runs [Client.keepCalendar] for all
+	told chain.Era // [Config.Era]
 
 	mu       sync.Mutex
 	highest  chain.Certified // of the latest era
@@ -31,6 +30,9 @@ type calendar struct {
 	wantedAt time.Time     // when the last call began that waits for the nodes
 	asked    []asked       // by node
 	changed  chan struct{} // is closed and replaced when one of those three changes
+
+	keepers    int                // how many calls are in [Client.keepCalendar]
+	stopAsking context.CancelFunc // ends the asking that they share
 }
 
 // asked says when a node was last asked for its last block.
@@ -143,22 +145,40 @@ func (c *calendar) serves(began time.Time) (_ bool, changed <-chan struct{}) {
 	return began.Sub(c.setAt) < goodFor || !slices.ContainsFunc(c.asked, func(a asked) bool { return a.heard.Before(began) }), c.changed
 }
 
-// keepCalendar asks the nodes whenever that is due, until ctx ends. Of the calls that are under way, one does it for all.
+// join counts a call among the keepers. The first gets the context for the asking, which lasts until all have left.
+func (c *calendar) join(ctx context.Context) (asking context.Context, isFirst bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.keepers++; c.keepers == 1 {
+		asking, c.stopAsking = context.WithCancel(context.WithoutCancel(ctx))
+	}
+	return asking, c.keepers == 1
+}
+
+func (c *calendar) leave() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.keepers--; c.keepers == 0 {
+		c.stopAsking()
+	}
+}
+
+// keepCalendar has the nodes asked whenever that is due, until ctx ends. All calls that are under way share the asking,
+// and it ends only with the last of them: a node may need longer to answer than any one call has left.
 func (c *Client) keepCalendar(ctx context.Context) {
 	if len(c.nodes) == 1 {
 		return // It has only that node's word, which every block gives.
 	}
-	select {
-	case c.calendar.keeper <- struct{}{}:
-		defer func() { <-c.calendar.keeper }()
-	case <-ctx.Done():
+	if ctx.Err() != nil {
 		return
 	}
-	var asking sync.WaitGroup
-	for node := range c.nodes {
-		asking.Go(func() { c.keepAsking(ctx, node) })
+	if asking, isFirst := c.calendar.join(ctx); isFirst {
+		for node := range c.nodes {
+			go c.keepAsking(asking, node)
+		}
 	}
-	asking.Wait()
+	<-ctx.Done()
+	c.calendar.leave()
 }
 
 func (c *Client) keepAsking(ctx context.Context, node int) {

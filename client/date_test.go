@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -237,4 +238,41 @@ func TestInAStallAReadWaitsOnlyForANodeThatIsSilent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A read begins every 50 ms, and two of three nodes need three times as long to answer. They are frozen at first, so every read waits its full time.
+func TestTheAskingOfTheNodesLastsUntilTheLastOfOverlappingCallsEnds(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		near := n.Add()
+		r, thaw := must(near.Post(ctx, "a", []byte("x"))), time.Now().Add(3*time.Second)
+		var asked atomic.Int32
+		c := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{near.URL, n.Add().URL, n.Add().URL}, HTTP: &http.Client{
+			Transport: transport(func(r *http.Request) (*http.Response, error) {
+				if asked.Add(1); "http://"+r.URL.Host != near.URL {
+					if sleep(r.Context(), max(time.Until(thaw), 150*time.Millisecond)); r.Context().Err() != nil {
+						return nil, r.Context().Err()
+					}
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			}),
+		}}))
+		var reads sync.WaitGroup
+		var slow atomic.Int32
+		for ; time.Since(thaw) < 3*time.Second; time.Sleep(50 * time.Millisecond) {
+			reads.Go(func() {
+				began := time.Now()
+				if must(c.GetAt(ctx, r.Height, r.Index)); began.After(thaw) && time.Since(began) > time.Second/2 {
+					slow.Add(1)
+				}
+			})
+		}
+		if reads.Wait(); slow.Load() > 0 {
+			t.Errorf("%d reads waited although every node answers", slow.Load())
+		}
+		synctest.Wait()
+		asked.Store(0)
+		if time.Sleep(20 * time.Second); asked.Load() > 0 {
+			t.Errorf("an idle client made %d requests", asked.Load())
+		}
+	})
 }

@@ -255,6 +255,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [316](one-dead-node-of-two-blocked-reads-after-an-order.md) | One dead node of two blocked all reads from before an order | fixed |
 | [317](a-failed-round-of-asking-was-trusted.md) | A failed round of asking was trusted for 10 s | fixed |
 | [318](a-read-in-a-stall-waited-for-nodes-that-had-answered.md) | A read in a stall waited for nodes that had answered | fixed |
+| [319](the-asking-of-the-nodes-ended-with-one-call.md) | The asking of the nodes ended with the call that ran it | fixed |
 | [320](a-stranger-replayed-a-given-up-registry.md) | After blocks were given up, a stranger could replay their registries | fixed |
 | [321](repeated-questions-filled-a-slow-link.md) | A validator's repeated questions filled its slow link with answers | fixed |
 | [322](a-range-was-stated-before-it-was-served.md) | Under an order, a node stated its range after a rebuild a moment before it served it | fixed |
