@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -32,6 +33,7 @@ type branches struct {
 	liars     []string    // which show the latest block of the kept branch, and all of its blocks that the old one lacks
 	dead      []string
 	streams   atomic.Int32 // how many have been asked for
+	skipped   [2]int       // the first and the last height that no node gives, or begins a stream at
 }
 
 func runBranches(t *testing.T, retention time.Duration, test func(context.Context, *testing.T, *branches)) {
@@ -61,6 +63,11 @@ func (b *branches) connect(key *chain.PrivateKey) *client.Client {
 			}
 			if slices.Contains(b.dead, r.URL.Host) {
 				return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
+			}
+			if height, _ := strconv.Atoi(cmp.Or(r.URL.Query().Get("from"), path.Base(r.URL.Path))); height > 0 && b.skipped[0] <= height && height <= b.skipped[1] {
+				resp, err := reply(r, http.StatusGone, `{"status":410,"code":"expired"}`)
+				resp.Header = http.Header{"Content-Type": {"application/problem+json"}}
+				return resp, err
 			}
 			if slices.Contains(b.liars, r.URL.Host) {
 				if height, err := strconv.Atoi(path.Base(r.URL.Path)); err != nil || height > len(b.old.Blocks()) {

@@ -116,14 +116,18 @@ func (c *Client) extendLine(ctx context.Context, n Node, height uint64) error {
 		return err
 	}
 	// Each block of the latest era moves the end, so this bisection also finds where that era begins.
+	// A height that the node refuses may be one that it has skipped in a jump. If it can give the proof at all, that lies lower.
 	before, from := c.calendar.lineEnd(), height
-	for end := before; end > from+stride; end = c.calendar.lineEnd() {
-		block, err := c.certifiedFrom(ctx, n, (from+end)/2)
-		if err != nil {
+	to := before
+	for ; to > from+stride; to = min(to, c.calendar.lineEnd()) {
+		middle := (from + to) / 2
+		switch _, err := c.certifiedFrom(ctx, n, middle); {
+		case errors.Is(err, ErrExpired) || errors.Is(err, ErrUnavailable):
+			to = middle
+		case err != nil:
 			return err
-		}
-		if c.calendar.lineEnd() == end {
-			from = block.Header().Height
+		case c.calendar.lineEnd() >= to:
+			from = middle
 		}
 	}
 	if c.calendar.lineEnd() <= height {
@@ -134,7 +138,7 @@ func (c *Client) extendLine(ctx context.Context, n Node, height uint64) error {
 		if err != nil {
 			return err
 		}
-		if blocks = append(blocks, block); block.Header().Height >= c.calendar.lineEnd() {
+		if blocks = append(blocks, block); block.Header().Height >= min(to, c.calendar.lineEnd()) {
 			break
 		}
 	}

@@ -96,3 +96,26 @@ func TestNoMajorityOfLiarsCanPassOffABranchThatPartedLongBeforeTheOrder(t *testi
 		}
 	})
 }
+
+// readAcrossAJump reads block 1 from nodes that have skipped some heights. The order comes at about block 50, and 400 more follow.
+func readAcrossAJump(t *testing.T, first, last int) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		b.forkLongAgo(ctx, 50, 400)
+		b.order("a", "b", "c")
+		b.skipped = [2]int{first, last}
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		if _, err := b.connect(nil).Block(ctx, 1); err != nil {
+			t.Errorf("the kept block is unreadable: %v", err)
+		}
+	})
+}
+
+func TestAJumpAfterAnOrderLeavesEarlierBlocksReadable(t *testing.T) { readAcrossAJump(t, 70, 400) }
+
+func TestAJumpOverAnOrderLeavesEarlierBlocksReadable(t *testing.T) {
+	if known.Open(t, 328, "the kept block is unreadable") {
+		return
+	}
+	readAcrossAJump(t, 2, 400)
+}

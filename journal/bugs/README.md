@@ -264,6 +264,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [325](caches-kept-given-up-blocks.md) | Caches could serve given-up blocks for 18 days | fixed |
 | [326](one-rotten-blob-cost-all-later-blocks.md) | For one rotten blob the runbook gave up all later blocks | fixed |
 | [327](a-committed-change-was-made-again-after-an-order.md) | A change to the registry that was committed before an order was made again | fixed |
+| [328](a-keepers-jump-hid-its-blocks-from-before-an-order.md) | A keeper's jump hid its blocks from before an order | partly fixed |
 | [330](a-resumed-rebuild-borrowed-an-earlier-record.md) | A resumed rebuild borrowed an earlier block's record, and lost the blob with it | fixed |
 | [331](a-rebuild-forgot-the-blobs-of-a-lock.md) | A rebuild forgot the intact blobs of a lock, and the chain stalled | fixed |
 | [332](a-block-was-not-mended-from-its-own-store.md) | A damaged block was not mended from the same bytes in another block | fixed |
