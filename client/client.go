@@ -16,7 +16,6 @@
 // The latest block, the registry and a receipt from before the retry window are as new as the newest among more than half of the nodes.
 // What is recent is judged by the dates of certified blocks, and not by this machine's clock alone.
 // Once the operator has given blocks up, one from before that is believed only if hashes link it to a later one.
-// More than 1,024 blocks before the last that was kept, it is enough that more than half of the nodes have both it and a later one.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
 package client
@@ -90,7 +89,7 @@ func New(cfg Config) (*Client, error) {
 		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not the URL of a node, such as http://127.0.0.1:7001", node)
 		}
-		c.nodes = append(c.nodes, Node{URL: node, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), saidWindow: new(atomic.Pointer[time.Time])})
+		c.nodes = append(c.nodes, Node{URL: node, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), saidWindow: new(atomic.Pointer[time.Time]), footholds: new(footholds)})
 		if i < c.entries {
 			c.nodes[i].Token = cfg.Token
 		}

@@ -71,7 +71,7 @@ func (c *calendar) learn(b chain.Certified) {
 	if c.highest.IsZero() {
 		c.highest, c.line, c.mark = b, lineBelow(h), dated{h.Time, now}
 	}
-	if eraOf(b) > eraOf(c.highest) || eraOf(b) == eraOf(c.highest) && h.Height < c.line.eraFrom {
+	if eraOf(b) > eraOf(c.highest) || eraOf(b) == eraOf(c.highest) && h.Height <= c.line.end() {
 		c.line = lineBelow(h)
 	}
 	if compareBlocks(b, c.highest) <= 0 {

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -32,8 +31,7 @@ type branches struct {
 	down      atomic.Bool // whether those with the order are
 	liars     []string    // which show the latest block of the kept branch, and all of its blocks that the old one lacks
 	dead      []string
-	streams   atomic.Int32 // how many have been asked for
-	skipped   [2]int       // the first and the last height that no node gives, or begins a stream at
+	streams   atomic.Int32 // how many have been asked for, of events or of headers
 }
 
 func runBranches(t *testing.T, retention time.Duration, test func(context.Context, *testing.T, *branches)) {
@@ -58,19 +56,14 @@ func (b *branches) connect(key *chain.PrivateKey) *client.Client {
 	return must(client.New(client.Config{Genesis: b.old.Genesis, Era: b.told, Key: key, Nodes: []string{"http://a", "http://b", "http://c"}, HTTP: &http.Client{
 		Transport: transport(func(r *http.Request) (*http.Response, error) {
 			node := b.nodes[r.URL.Host][0]
-			if r.URL.Path == "/v1/events" {
+			if r.URL.Path == "/v1/events" || path.Base(r.URL.Path) == "headers" {
 				b.streams.Add(1)
 			}
 			if slices.Contains(b.dead, r.URL.Host) {
 				return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
 			}
-			if height, _ := strconv.Atoi(cmp.Or(r.URL.Query().Get("from"), path.Base(r.URL.Path))); height > 0 && b.skipped[0] <= height && height <= b.skipped[1] {
-				resp, err := reply(r, http.StatusGone, `{"status":410,"code":"expired"}`)
-				resp.Header = http.Header{"Content-Type": {"application/problem+json"}}
-				return resp, err
-			}
 			if slices.Contains(b.liars, r.URL.Host) {
-				if height, err := strconv.Atoi(path.Base(r.URL.Path)); err != nil || height > len(b.old.Blocks()) {
+				if height, err := strconv.Atoi(path.Base(strings.TrimSuffix(r.URL.Path, "/headers"))); err != nil || height > len(b.old.Blocks()) {
 					node = b.nodes[r.URL.Host][1]
 				}
 			}

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
 // Only the third node has the order. The others were overlooked, or lie.
@@ -59,7 +61,7 @@ func TestOneNodeProvesAKeptBlockOfAnyAge(t *testing.T) {
 		ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 		defer cancel()
 
-		// The first node votes alone, since the second shows no block of the latest era.
+		// The second node shows no block of the latest era.
 		b.order("c")
 		b.liars = []string{"a"}
 		if block := must(b.connect(nil).Block(ctx, lost.Height)); !b.isKept(lost.Height, block.Hash()) {
@@ -84,9 +86,6 @@ func TestOneNodeProvesAKeptBlockOfAnyAge(t *testing.T) {
 }
 
 func TestNoMajorityOfLiarsCanPassOffABranchThatPartedLongBeforeTheOrder(t *testing.T) {
-	if known.Open(t, 315, "the old block") {
-		return
-	}
 	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
 		lost := b.forkLongAgo(ctx, 1100, 2)
 		b.order("c")
@@ -97,25 +96,36 @@ func TestNoMajorityOfLiarsCanPassOffABranchThatPartedLongBeforeTheOrder(t *testi
 	})
 }
 
-// readAcrossAJump reads block 1 from nodes that have skipped some heights. The order comes at about block 50, and 400 more follow.
-func readAcrossAJump(t *testing.T, first, last int) {
-	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
-		b.forkLongAgo(ctx, 50, 400)
-		b.order("a", "b", "c")
-		b.skipped = [2]int{first, last}
+// readAcrossAJump reads block 1 from a keeper that has skipped the heights from one through 400. The order comes at about block 50, and 400 more follow.
+func readAcrossAJump(t *testing.T, first int) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		keeper := n.Add(func(cfg *api.Config) { cfg.Archive = true })
+		time.AfterFunc(time.Duration(first-1)*time.Second, func() { keeper.CutOff(client.Live) })
+		time.AfterFunc(50*time.Second, func() { n.Enter(1000) })
+		time.Sleep(450 * time.Second)
+		blocks := n.Blocks()
+		must(0, keeper.Store.Backfill(headersOf(blocks[first-1:400])))
+		must(0, keeper.Store.Rebase(blocks[400]))
+		keeper.Heal()
+		if _, err := keeper.Block(ctx, 200); err == nil {
+			t.Fatal("the keeper has not jumped")
+		}
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
-		if _, err := b.connect(nil).Block(ctx, 1); err != nil {
+		told := must(client.New(client.Config{Genesis: n.Genesis, Era: 1000, Nodes: []string{keeper.URL}, HTTP: n.HTTP}))
+		if block, err := told.Block(ctx, 1); err != nil || block.Hash() != blocks[0].Hash() {
 			t.Errorf("the kept block is unreadable: %v", err)
 		}
 	})
 }
 
-func TestAJumpAfterAnOrderLeavesEarlierBlocksReadable(t *testing.T) { readAcrossAJump(t, 70, 400) }
-
-func TestAJumpOverAnOrderLeavesEarlierBlocksReadable(t *testing.T) {
-	if known.Open(t, 328, "the kept block is unreadable") {
-		return
+func headersOf(blocks []chain.Block) (headers []*chain.Header) {
+	for _, b := range blocks {
+		headers = append(headers, b.Header())
 	}
-	readAcrossAJump(t, 2, 400)
+	return headers
 }
+
+func TestAJumpAfterAnOrderLeavesEarlierBlocksReadable(t *testing.T) { readAcrossAJump(t, 70) }
+
+func TestAJumpOverAnOrderLeavesEarlierBlocksReadable(t *testing.T) { readAcrossAJump(t, 2) }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -35,6 +36,7 @@ type Node struct {
 	Chain chain.Hash
 
 	saidWindow *atomic.Pointer[time.Time] // if not nil, is set to when an answer last had [KeepsWindow]
+	footholds  *footholds                 // nil outside a [Client]
 }
 
 // HeaderKeeps is in a node's answers, and says for how long it keeps blobs.
@@ -134,6 +136,29 @@ func (n Node) Block(ctx context.Context, height uint64) (Block, error) {
 // Latest returns the last committed block.
 func (n Node) Latest(ctx context.Context) (Block, error) {
 	return decode[Block](n.get(ctx, "/v1/blocks/latest"))
+}
+
+// headers returns at least one header from a height downward, and none below lowest. It checks their heights, and not their hashes.
+func (n Node) headers(ctx context.Context, height, lowest uint64) (headers []*chain.Header, _ error) {
+	data, err := readAll(n.get(ctx, fmt.Sprintf("/v1/blocks/%d/headers?from=%d", height, lowest)))
+	if err != nil {
+		return nil, err
+	}
+	for ; len(headers) == 0 || len(data) > 0; height-- {
+		if len(data) < 4 || uint64(binary.BigEndian.Uint32(data)) > uint64(len(data)-4) {
+			return nil, fmt.Errorf("header %d is cut short", height)
+		}
+		end := 4 + int(binary.BigEndian.Uint32(data))
+		h, err := chain.DecodeHeader(data[4:end])
+		if err != nil {
+			return nil, err
+		}
+		if h.Height != height || height < lowest {
+			return nil, fmt.Errorf("header %d was not asked for", h.Height)
+		}
+		headers, data = append(headers, h), data[end:]
+	}
+	return headers, nil
 }
 
 // List returns the first page of a namespace's receipts between two heights,

@@ -1,80 +1,151 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/barge-chain/barge/chain"
 )
 
 // A node that has lost a block's certificate gives the header alone, if it is asked with lost=link.
-// The next block that has one then proves it, through the hashes of those between.
+// A later block that has one then proves it, through the hashes of those between. Those are read downward, so none is held on a node's word.
 
-// maxUnproven is how many such headers in a row a client holds on a node's word.
-const maxUnproven = 16 << 10
+// footholdEvery is how far apart the blocks are that a client remembers of such a descent.
+const footholdEvery = 1024
+
+// footholds are blocks that one node's headers have proved, in rising order. By them a descent outlasts an attempt, and is made once for a whole run.
+// No other node uses them, since they may be of a branch that was given up.
+type footholds struct {
+	mu     sync.Mutex
+	blocks []chain.Certified
+}
+
+func (f *footholds) search(height uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(f.blocks, height, func(b chain.Certified, height uint64) int { return cmp.Compare(b.Header().Height, height) })
+}
+
+// above returns the lowest that is above a height, or the zero value.
+func (f *footholds) above(height uint64) chain.Certified {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if i, _ := f.search(height + 1); i < len(f.blocks) {
+		return f.blocks[i]
+	}
+	return chain.Certified{}
+}
+
+func (f *footholds) add(b chain.Certified) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if i, found := f.search(b.Header().Height); found {
+		f.blocks[i] = b
+	} else {
+		f.blocks = slices.Insert(f.blocks, i, b)
+	}
+}
+
+func (f *footholds) clear() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.blocks = nil
+}
+
+// ownCertified returns a node's block with its own certificate, or the zero value if the node has lost that.
+func (c *Client) ownCertified(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
+	block, err := decode[Block](n.get(ctx, fmt.Sprintf("/v1/blocks/%d?lost=link", height)))
+	if err != nil || len(block.Certificate.Signers) == 0 {
+		return chain.Certified{}, err
+	}
+	return c.verify(block, height)
+}
 
 // certifiedFrom proves that a block was once committed. [Client.blockFrom] also checks that it has been kept.
 func (c *Client) certifiedFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
-	block, err := decode[Block](n.get(ctx, fmt.Sprintf("/v1/blocks/%d?lost=link", height)))
-	if err != nil {
-		return chain.Certified{}, err
+	block, err := c.ownCertified(ctx, n, height)
+	if err != nil || !block.IsZero() {
+		return block, err
 	}
-	if len(block.Certificate.Signers) > 0 {
-		return c.verify(block, height)
-	}
-	var certified chain.Certified
-	for certified, err = range c.proven(ctx, n, height) {
-		break
-	}
+	run, err := c.descend(ctx, n, height)
 	if err != nil { // Having given the header, the node cannot refuse.
 		return chain.Certified{}, fmt.Errorf("cannot prove block %d, which has no certificate: %v", height, err)
 	}
-	return certified, nil
+	return run[0], nil
+}
+
+// descend proves the block at a height by a later one. It returns that block and some that follow it, in order.
+func (c *Client) descend(ctx context.Context, n Node, height uint64) (run []chain.Certified, _ error) {
+	block, err := c.provedAbove(ctx, n, height)
+	if err != nil {
+		return nil, err
+	}
+	for block.Header().Height > height {
+		headers, err := n.headers(ctx, block.Header().Height-1, height)
+		if err != nil {
+			return nil, err
+		}
+		for _, h := range headers {
+			if block, err = block.Parent(h); err != nil {
+				n.footholds.clear() // The node may have left their branch.
+				return nil, err
+			}
+			if h.Height%footholdEvery == 0 && h.Height > height {
+				n.footholds.add(block)
+				run = run[:0]
+			}
+			run = append(run, block)
+		}
+	}
+	slices.Reverse(run)
+	return run, nil
+}
+
+// provedAbove returns a block that is not much further above a height than the next whose certificate a node has. Its tip always has one.
+func (c *Client) provedAbove(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
+	status, err := n.Status(ctx)
+	if err != nil {
+		return chain.Certified{}, err
+	}
+	foothold := n.footholds.above(height)
+	for probe := height; probe < status.Height; {
+		probe += min(probe-height+1, status.Height-probe)
+		if !foothold.IsZero() && foothold.Header().Height <= probe+footholdEvery {
+			return foothold, nil
+		}
+		block, err := c.ownCertified(ctx, n, probe)
+		if _, isSkipped := errors.AsType[*Problem](err); !block.IsZero() || err != nil && !isSkipped {
+			return block, err
+		}
+	}
+	return chain.Certified{}, errors.New("it has no later block with a certificate")
 }
 
 // proven yields a node's blocks from a height on, each once it is proved, and at last an error.
-func (c *Client) proven(ctx context.Context, n Node, from uint64) iter.Seq2[chain.Certified, error] {
+func (c *Client) proven(ctx context.Context, n Node, height uint64) iter.Seq2[chain.Certified, error] {
 	return func(yield func(chain.Certified, error) bool) {
-		var unproven []*chain.Header
-		for event, err := range n.events(ctx, fmt.Sprint("/v1/events?lost=link&from=", from)) {
-			var blocks []chain.Certified
+		var run []chain.Certified // from height on
+		for event, err := range n.events(ctx, fmt.Sprint("/v1/events?lost=link&from=", height)) {
+			var block chain.Certified
 			switch {
 			case err != nil:
 			case len(event.Certificate.Signers) > 0:
-				blocks, err = c.verifyRun(unproven, event, from)
-				unproven, from = nil, from+uint64(len(blocks))
-			case len(unproven) == maxUnproven || len(event.Blobs) > c.genesis.MaxBlobs:
-				err = fmt.Errorf("too much follows block %d without a certificate", from)
-			default:
-				var p chain.Proof
-				p, err = event.proof(c.genesis)
-				unproven = append(unproven, p.Header)
+				block, err = c.verify(event, height)
+			case len(run) == 0:
+				run, err = c.descend(ctx, n, height)
 			}
-			if err != nil {
-				yield(chain.Certified{}, err)
+			if err == nil && len(run) > 0 {
+				block, run = cmp.Or(block, run[0]), run[1:]
+			}
+			if !yield(block, err) || err != nil {
 				return
 			}
-			for _, block := range blocks {
-				if !yield(block, nil) {
-					return
-				}
-			}
+			height++
 		}
 	}
-}
-
-// verifyRun proves the headers from a height on by the block that follows them, and returns all in order.
-func (c *Client) verifyRun(headers []*chain.Header, end Block, from uint64) ([]chain.Certified, error) {
-	block, err := c.verify(end, from+uint64(len(headers)))
-	blocks := []chain.Certified{block}
-	for i := len(headers) - 1; i >= 0 && err == nil; i-- {
-		block, err = block.Parent(headers[i])
-		blocks = append(blocks, block)
-	}
-	slices.Reverse(blocks)
-	return blocks, err
 }
 
 func (c *Client) verify(block Block, height uint64) (chain.Certified, error) {

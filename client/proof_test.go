@@ -2,16 +2,19 @@ package client_test
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"path"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -63,43 +66,89 @@ func TestABlockWhoseCertificateIsLostEverywhereCanBeProvedToAClient(t *testing.T
 }
 
 func TestNoNodeCanChangeABlockThatHasNoCertificate(t *testing.T) {
-	for pattern, lie := range map[string]string{
-		`"namespace":"rollup"`:  `"namespace":"other"`,
-		`id: 3-.*\ndata: .*\n`:  ``,
-		`,"certificate":\{.*?}`: ``,
+	for name, lie := range map[string]func(*apitest.Network) transport{
+		"another namespace": func(n *apitest.Network) transport { return rewriting(n, `rollup`, `others`) },
+		"no certificates":   func(n *apitest.Network) transport { return rewriting(n, `,"certificate":\{.*?}`, ``) },
+		"no header 3":       editingHeaders(func(h []*chain.Header) []*chain.Header { return slices.Delete(h, 2, 3) }),
+		"no headers":        editingHeaders(func([]*chain.Header) []*chain.Header { return nil }),
+		"another header 3": editingHeaders(func(h []*chain.Header) []*chain.Header {
+			h[2] = new(*h[2])
+			h[2].Time++
+			return h
+		}),
 	} {
 		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 			node, receipt := withoutCertificates(ctx, n)
-			if block, err := connect(n, rewriting(n, pattern, lie), node).Block(ctx, receipt.Height); err == nil {
-				t.Errorf("without %s it returns %+v", pattern, block.Header())
+			ctx, cancel := context.WithTimeout(ctx, time.Minute)
+			defer cancel()
+			if block, err := connect(n, lie(n), node).Block(ctx, receipt.Height); err == nil {
+				t.Errorf("with %s it returns %+v", name, block.Header())
 			}
 		})
 	}
 }
 
-func TestARunWithoutCertificatesOfAnyLengthCanBeProvedToAClient(t *testing.T) {
-	if known.Open(t, 232, "too much follows block 1 ") {
-		return
+func editingHeaders(edit func([]*chain.Header) []*chain.Header) func(*apitest.Network) transport {
+	return func(n *apitest.Network) transport {
+		return func(r *http.Request) (*http.Response, error) {
+			if path.Base(r.URL.Path) == "headers" {
+				return replyWithHeaders(r, edit(headersOf(n.Blocks())))
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}
 	}
+}
+
+// replyWithHeaders gives up to 500 of those that are asked for, out of some in rising order.
+func replyWithHeaders(r *http.Request, headers []*chain.Header) (*http.Response, error) {
+	top, from := must(strconv.Atoi(path.Base(path.Dir(r.URL.Path)))), must(strconv.Atoi(r.URL.Query().Get("from")))
+	var page []byte
+	for _, h := range slices.Backward(headers) {
+		if height := int(h.Height); max(from, top-499) <= height && height <= top {
+			page = h.Append(binary.BigEndian.AppendUint32(page, uint32(len(h.Append(nil)))))
+		}
+	}
+	return reply(r, http.StatusOK, string(page))
+}
+
+// The node takes a second for 500 headers, so no one attempt is long enough.
+func TestARunWithoutCertificatesOfAnyLengthCanBeProvedToAClient(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		var events strings.Builder
+		const length = 17000
+		var headers []*chain.Header
+		var blocks []string
 		parent := n.Anchor()
-		for range 17000 {
+		for range length {
 			h := n.Header(parent, "")
-			fmt.Fprintf(&events, "data: %s\n\n", must(json.Marshal(client.NewBlock(n.Genesis, chain.Proof{Header: h}))))
+			headers, blocks = append(headers, h), append(blocks, string(must(json.Marshal(client.NewBlock(n.Genesis, chain.Proof{Header: h})))))
 			parent = h.Anchor()
 		}
-		fmt.Fprintf(&events, "data: %s\n\n", must(json.Marshal(client.NewBlock(n.Genesis, n.Block(parent, "").Proof()))))
-		ctx, cancel := context.WithTimeout(ctx, time.Millisecond)
-		defer cancel()
-		_, err := connect(n, func(r *http.Request) (*http.Response, error) {
-			if r.URL.Path == "/v1/events" {
-				return reply(r, http.StatusOK, events.String())
+		blocks = append(blocks, string(must(json.Marshal(client.NewBlock(n.Genesis, n.Block(parent, "").Proof())))))
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			switch last := path.Base(r.URL.Path); last {
+			case "status":
+				return reply(r, http.StatusOK, fmt.Sprintf(`{"height":%d}`, len(blocks)))
+			case "events":
+				return reply(r, http.StatusOK, "data: "+strings.Join(blocks[must(strconv.Atoi(r.URL.Query().Get("from")))-1:], "\n\ndata: ")+"\n\n")
+			case "headers":
+				if sleep(r.Context(), time.Second); r.Context().Err() != nil {
+					return nil, r.Context().Err()
+				}
+				return replyWithHeaders(r, headers)
+			default:
+				return reply(r, http.StatusOK, blocks[must(strconv.Atoi(last))-1])
 			}
-			return reply(r, http.StatusOK, "{}")
-		}, n.Add()).Block(ctx, 1)
-		if err != nil {
-			t.Error(err)
+		}, n.Add())
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
+		defer cancel()
+		next := 0
+		for block, err := range c.Blocks(ctx, 1) {
+			if err != nil || block.Hash() != headers[next].Hash() {
+				t.Fatalf("block %d: %v", next+1, err)
+			}
+			if next++; next == length {
+				break
+			}
 		}
 	})
 }

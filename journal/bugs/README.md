@@ -206,7 +206,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [227](a-liar-stalled-a-height-by-timing-its-lapses.md) | A liar stalled a height by timing its lapses | fixed |
 | [230](the-catalog-overlooked-older-blocks.md) | Without its index or its label, a store overlooked its older blocks | fixed |
 | [231](a-jump-dropped-anothers-post-in-silence.md) | A node that jumped dropped another's post in silence | fixed |
-| [232](a-certificate-that-all-have-lost.md) | A block whose certificate every node had lost got 503, and stopped nodes that were behind it | partly fixed |
+| [232](a-certificate-that-all-have-lost.md) | A block whose certificate every node had lost got 503, and stopped nodes that were behind it | fixed |
 | [235](no-flood-was-proved-after-outages-in-a-row.md) | No flood was proved after outages in a row | fixed |
 | [236](an-old-claim-of-a-flood-hid-a-later-one.md) | An old claim of a flood hid a later one | fixed |
 | [237](no-flood-is-proved-after-very-long-outages.md) | No flood is proved after very long outages | partly fixed |
@@ -251,7 +251,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [312](a-stream-spliced-two-branches.md) | A stream spliced two branches, and skipped saved blobs | fixed |
 | [313](a-writer-kept-the-time-of-given-up-blocks.md) | A running writer kept the time of blocks that were given up | fixed |
 | [314](a-slow-clock-kept-a-follower-at-a-node-that-dripped.md) | A client's slow clock kept a stream at a node that dripped | fixed |
-| [315](a-vote-stood-in-for-the-proof-that-a-block-was-kept.md) | A vote stood in for the proof that a block was kept | partly fixed |
+| [315](a-vote-stood-in-for-the-proof-that-a-block-was-kept.md) | A vote stood in for the proof that a block was kept | fixed |
 | [316](one-dead-node-of-two-blocked-reads-after-an-order.md) | One dead node of two blocked all reads from before an order | fixed |
 | [317](a-failed-round-of-asking-was-trusted.md) | A failed round of asking was trusted for 10 s | fixed |
 | [318](a-read-in-a-stall-waited-for-nodes-that-had-answered.md) | A read in a stall waited for nodes that had answered | fixed |
@@ -264,7 +264,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [325](caches-kept-given-up-blocks.md) | Caches could serve given-up blocks for 18 days | fixed |
 | [326](one-rotten-blob-cost-all-later-blocks.md) | For one rotten blob the runbook gave up all later blocks | fixed |
 | [327](a-committed-change-was-made-again-after-an-order.md) | A change to the registry that was committed before an order was made again | fixed |
-| [328](a-keepers-jump-hid-its-blocks-from-before-an-order.md) | A keeper's jump hid its blocks from before an order | partly fixed |
+| [328](a-keepers-jump-hid-its-blocks-from-before-an-order.md) | A keeper's jump hid its blocks from before an order | fixed |
 | [330](a-resumed-rebuild-borrowed-an-earlier-record.md) | A resumed rebuild borrowed an earlier block's record, and lost the blob with it | fixed |
 | [331](a-rebuild-forgot-the-blobs-of-a-lock.md) | A rebuild forgot the intact blobs of a lock, and the chain stalled | fixed |
 | [332](a-block-was-not-mended-from-its-own-store.md) | A damaged block was not mended from the same bytes in another block | fixed |

@@ -1,10 +1,9 @@
 # A block whose certificate every node had lost got 503, and stopped nodes that were behind it
 
 - **Bug:** 232
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a review of the documented limits
 - **Tests:** `TestABlockWhoseCertificateIsLostEverywhereStopsNoNode`, `TestARunWithoutCertificatesIsCrossedAndNoLiarChangesIt`, `TestARunWithoutCertificatesIsCrossedWhateverItsLength`, `TestBlocksWithoutCertificatesAreCommittedOnlyWithTheOneThatProvesThem`, `TestALostCertificateAtTheEdgeOfTheWindowStopsNoNode`, `TestAJumpOntoLostCertificatesSkipsNothingInsideTheWindow`, `TestAKeeperFetchesOlderBlocksWhoseCertificatesAreLost`, `TestABlockWhoseCertificateIsLostEverywhereCanBeProvedToAClient`, `TestAGapHidesNoProofOfAnOlderBlockWithoutItsCertificate`, `TestNoNodeCanChangeABlockThatHasNoCertificate`, `TestARunWithoutCertificatesOfAnyLengthCanBeProvedToAClient`
-- **Known issue:** If every node loses both its index and its catalog's entries for more than 16,384 blocks in a row, or for more than a node streams in about 10 s, `GetAt`, `Receipt` and `Follow` fail for the earlier of those blocks. Below a keeper's jump, skipped blocks that follow count toward that run. Their blobs are still served, and nodes get past them.
 
 **How it showed.** [storage.md](../../docs/storage.md#rebuilding-the-index) admitted it. In the test a follower stayed at block 4, although four peers had the header and blobs of block 5, and a certified block 6.
 A first fix held the blocks up to the next certificate in memory, and so could not cross a long run. A tester of that fix found two more cases with real processes:
@@ -20,13 +19,13 @@ A first fix held the blocks up to the next certificate in memory, and so could n
   All are committed together with the next block that has a certificate, since the tip always has one. They are on record as damaged, as after a rebuild.
 - **At the edge.** A peer that cannot send the block at its edge sends that header. The node goes the same way from there, once the linked header proves that its parent has expired.
 - **Below a jump.** The node has those headers, so it takes the blobs alone.
-- **Clients.** With `?lost=link` a node gives such a block without a certificate, and package `client` reads on until one proves it. Without that parameter the answer is still 503, so no reader gets a block without signatures unless it has asked for one.
+- **Clients.** With `?lost=link` a node gives such a block without a certificate, and package `client` looks for a certified one above it, at doubling distances, and reads the headers down from there. Without that parameter the answer is still 503, so no reader gets a block without signatures unless it has asked for one.
   Amid such a run a stream also gives the headers of blocks that the node has skipped. A tester found that one of those otherwise ended the proof, and a rebuild takes an empty older block without an entry for skipped.
 
 That tester also found two ways in which a liar could stop a node by this fix: bugs [284](a-false-edge-stopped-validators.md) and [285](false-edges-pushed-out-linked-headers.md).
 
-**What is left.** A client holds those headers on a node's word, so it must limit their number and the time, or a liar could fill its memory or hold it for good.
-To lift that, it would have to read downward from a certified block in pages, and remember what it has proved from one request to the next. That has not been tried.
+At first the client read upward, and held those headers on a node's word. So it had to limit them, to 16,384 and about 10 s, and a longer run could not be read.
+Downward each header is proved as it comes. The client remembers one in 1,024 for each node, so a descent goes on in the next attempt, and is not made anew for each block of the run.
 
 **Cost.** Protocol `/barge/4`. The node first stands still for 10 s at each such run, and then takes a round trip and an fsync for each block. A restart amid a run begins it again.
 If the index is lost while more than 192 MiB of a run wait on shelves, the rebuild refuses until those files are moved away, and says so.

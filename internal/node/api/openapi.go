@@ -27,7 +27,7 @@ var (
 		"pointer":    {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^0x0162(70)?[0-9a-f]{80}$"}, Description: "What put returned, in hex"},
 		"height":     {Schema: numberSchema, Description: "Heights start at 1"},
 		"index":      {Schema: numberSchema, Description: "Indexes start at 0"},
-		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block"},
+		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block. Headers go no lower than this"},
 		"to":         {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
 		"lost":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"link"}}, Description: "With link, a block whose certificate the node has lost comes without one, and not as a 503. The next block that has one proves it by the hash chain"},
 		"copy":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"any"}}, Description: "With any, the receipt of any copy of the manifest will do, and a node that is not live gives one too"},

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"net/http"
 
@@ -74,11 +75,6 @@ func (s *server) getBlock(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	block, err := s.block(r.Context(), height, link)
-	if p, ok := errors.AsType[*client.Problem](err); ok && p.Code == client.ErrExpired {
-		if header, err := s.Store.Header(height); err == nil { // It tells a client whether an archive's block is of this branch.
-			p.BlockHash = header.Hash()
-		}
-	}
 	if err != nil {
 		return err
 	}
@@ -86,6 +82,34 @@ func (s *server) getBlock(w http.ResponseWriter, r *http.Request) error {
 		s.cacheUntilExpiry(w, r, block.Time)
 	}
 	return writeJSON(w, block)
+}
+
+// getHeaders gives headers from a height downward, also of blocks that have expired or were skipped: a proof by hashes needs them all.
+// An answer ends once it is as large as a blob, since it is charged as one read.
+func (s *server) getHeaders(w http.ResponseWriter, r *http.Request) error {
+	height, errHeight := parseHeight(r.PathValue("height"))
+	from, errFrom := parseNumber("from", r.URL.Query().Get("from"))
+	if err := cmp.Or(errHeight, errFrom); err != nil {
+		return err
+	}
+	if from > height {
+		return refuse(client.ErrInvalid, "Give a from that is not above the height.")
+	}
+	if err := s.awaitHeight(r.Context(), height); err != nil {
+		return err
+	}
+	var page []byte
+	for ; height >= max(from, 1) && len(page) < chain.MaxBlobSize; height-- {
+		header, err := s.Store.Header(height)
+		if store.Repairable(err) {
+			return refuse(client.ErrUnavailable, "This node's header %d is damaged or unreadable. Ask again, or ask another node.", height)
+		} else if err != nil {
+			return err
+		}
+		encoded := header.Append(nil)
+		page = append(binary.BigEndian.AppendUint32(page, uint32(len(encoded))), encoded...)
+	}
+	return write(w, typeBytes, page)
 }
 
 func (s *server) getLatest(w http.ResponseWriter, r *http.Request) error {

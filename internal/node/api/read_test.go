@@ -2,14 +2,17 @@ package api_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -604,6 +607,41 @@ func TestARepeatedPostMendsItsDamagedBlob(t *testing.T) {
 		again := must(node.Post(ctx, "a", full(1)))
 		if _, err := node.Store.Blob(r.Height, r.Index); err != nil || again != r {
 			t.Errorf("it has given the receipt %+v for a blob that gives %v", again, err)
+		}
+	})
+}
+
+func TestHeadersComeDownwardInPagesAlsoOnceTheyHaveExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := apitest.New(func(p *chain.Params) { p.Retention.Duration = time.Minute })
+		defer n.Close()
+		node := n.Add()
+		time.Sleep(1000*time.Second + time.Second/2)
+		read := func(query string) (status int, page []byte) {
+			resp, err := n.HTTP.Get(node.URL + "/v1/blocks/" + query)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer resp.Body.Close()
+			page, _ = io.ReadAll(resp.Body)
+			return resp.StatusCode, page
+		}
+		for next := 1000; next >= 3; {
+			status, page := read(fmt.Sprintf("%d/headers?from=3", next))
+			if status != http.StatusOK || len(page) == 0 || len(page) > chain.MaxBlobSize+1024 {
+				t.Fatalf("from %d down: %d, with %d bytes", next, status, len(page))
+			}
+			for ok := true; len(page) > 0; next-- {
+				want := n.Blocks()[next-1].Header().Append(nil)
+				if page, ok = bytes.CutPrefix(page, append(binary.BigEndian.AppendUint32(nil, uint32(len(want))), want...)); !ok || next < 3 {
+					t.Fatalf("header %d is wrong, or was not asked for", next)
+				}
+			}
+		}
+		for query, want := range map[string]int{"1/headers": 200, "0/headers": 400, "5/headers?from=6": 400, "5/headers?from=x": 400, "2000/headers": 503} {
+			if status, _ := read(query); status != want {
+				t.Errorf("%s got %d, not %d", query, status, want)
+			}
 		}
 	})
 }

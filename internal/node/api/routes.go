@@ -94,6 +94,10 @@ func (s *server) routes() []route {
 		id: "getBlock", summary: "Get a block, with all that is needed to verify it against the genesis",
 		query: []string{"lost"}, returns: content{typeJSON, client.Block{}}, refusals: heights,
 	}, {
+		pattern: "GET /v1/blocks/{height}/headers", serve: s.getHeaders,
+		id: "getHeaders", summary: "Get about 128 KiB of encoded headers from a height downward, each after its length as a u32, whether or not their blocks have expired",
+		query: []string{"from"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+	}, {
 		pattern: "GET /v1/blocks/{height}/blobs/{index}", serve: s.getBlobAt,
 		id: "getBlobAt", summary: "Read a blob by its place in the chain",
 		returns: blob, refusals: blobs,
