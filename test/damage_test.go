@@ -3,6 +3,7 @@
 package test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -10,10 +11,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
 
@@ -197,4 +200,50 @@ func limitDisk(t *testing.T, p *devnet.Process) (makeRoom func() error) {
 	unlimited := p.Command
 	p.Command = append([]string{"sh", "-c", `ulimit -f 8192 && exec "$@"`, "sh"}, unlimited...)
 	return func() error { p.Command = unlimited; return nil }
+}
+
+// The grace is 2.5 s, and each of the two has a contact that is down.
+func TestABlobThatIsDamagedEverywhereCostsThoseThatKeepMoreNoOther(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(4, 3), withRetention(15*time.Second))
+	keepers, absent := n.Followers[:2], n.Followers[2]
+	h, err := home.Load(absent.Dir)
+	n.Must(err)
+	n.Configure(keepers[0], func(c *home.Config) { c.Storage.Archive = true })
+	n.Configure(keepers[1], func(c *home.Config) { c.Storage.Keep.Duration = time.Hour })
+	for _, p := range keepers {
+		n.Configure(p, func(c *home.Config) { c.Contacts = append(c.Contacts, home.ContactOf(h.Self())) })
+	}
+	running := harness.Without(n.All, absent)
+	n.Start(running...)
+	n.WaitBlocks(2, running...)
+	n.Kill(keepers...)
+	rotten := harness.RandomBytes(999)
+	n.Post(n.Validators[0], "a", rotten)
+	n.Kill(n.Validators...)
+	for _, p := range n.Validators {
+		for _, path := range filesOf(n, p, segments) {
+			data, err := os.ReadFile(path)
+			n.Must(err)
+			n.Must(os.WriteFile(path, bytes.ReplaceAll(data, rotten, make([]byte, len(rotten))), 0o600))
+		}
+	}
+	n.Start(running...)
+	n.WaitReady(n.Validators...)
+	var intact []chain.Receipt
+	for range 10 {
+		intact = append(intact, n.Post(n.Validators[0], "a", harness.RandomBytes(999))...)
+	}
+	for _, p := range keepers {
+		n.Eventually(p.Name+" has the intact blobs", func() error {
+			for _, r := range intact {
+				if _, err := harness.Client(p).Blob(n.Context(), r.Commitment); errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrExpired) {
+					t.Fatalf("%s denies a blob of block %d: %v", p.Name, r.Height, err)
+				} else if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
 }

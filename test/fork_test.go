@@ -332,7 +332,11 @@ func TestOneDamagedBlobInTheOnlyCopyCostsNoOther(t *testing.T) {
 			for _, p := range holders {
 				n.Eventually(p.Name+" has both intact blobs", func() error {
 					for commitment, want := range map[chain.Hash][]byte{earlier.Commitment: older, later.Commitment: intact} {
-						if got, err := harness.Client(p).Blob(n.Context(), commitment); err != nil || !bytes.Equal(got, want) {
+						got, err := harness.Client(p).Blob(n.Context(), commitment)
+						if errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrNotFound) {
+							t.Errorf("%s has denied %s: %v", p.Name, commitment, err)
+						}
+						if err != nil || !bytes.Equal(got, want) {
 							return fmt.Errorf("it gives %d bytes of %s: %v", len(got), commitment, err)
 						}
 					}

@@ -1,10 +1,9 @@
 # An archive behind a block that nobody could mend lost the intact blocks after it
 
 - **Bug:** 351
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester who attacked the fix of bug 326
-- **Tests:** `TestABlockThatNobodyCanMendCostsANodeThatKeepsMoreNoOther`, `TestOnlyABlockThatHasExpiredAndCannotBeReadIsCalledPruned`, `TestABlockThatNobodyCanMendCostsNoOtherInAShortWindow`
-- **Known issue:** If a blob is damaged at every node, an archive that is behind that block waits until it expires, and must then fetch the blocks after it within the grace. In a test network with a window of under about 100 s that can be too short, and intact blobs are then kept by no archive.
+- **Tests:** `TestABlockThatNobodyCanMendCostsANodeThatKeepsMoreNoOther`, `TestOnlyABlockThatHasExpiredAndCannotBeReadIsCalledPruned`, `TestADamagedOlderBlockIsNotCalledPruned`, `TestABlockThatNobodyCanMendCostsNoOtherInAShortWindow`, `TestAnArchiveWaitsForItsTwinNoLongerThanItCanHoldWhatFollowsARottenBlock`, `TestSeveralRottenBlocksCostAnArchiveNoOther`, `TestAPeerThatRefusesAndThenSaysNothingKeepsNoBlockOutOfTheReserve`, `TestAnArchiveThatHoldsWhatFollowsARottenBlockStillTakesThatFromItsTwin`, `TestABlobThatIsDamagedEverywhereCostsThoseThatKeepMoreNoOther`
 
 **How it showed.** It stood still for a whole window, and then jumped too far. Ten of ten intact blobs were 410 at every node. A node with `storage.keep` did the same in the test.
 
@@ -12,5 +11,9 @@
 
 **Fix.** A peer calls a block pruned once it has expired and a blob of it is damaged. An archive that stands still begins its wait a tour before the block expires. So the node jumps at once, and fetches what it skipped while the grace holds it.
 
-**Cost.** It still stands still until the block expires, since no node commits a block without its blobs. The jump must come within the grace, which is an hour for a window of 18 days.
-A test network's can be too short for that: with a grace of 3 s seven of the ten blobs were still lost, and with 10 s none. And a twin that is down delays the jump by four minutes.
+That was still a race with the pruner, which a short window lost: with a grace of 3 s seven of the ten blobs went, and a twin that was down delayed the jump by four minutes.
+Such a node now fetches the blocks after the rotten one while it stands still, holds them in a *reserve*, and stores them when it has jumped. An archive stops waiting for its twins 10 s before the last block of its reserve expires.
+The reserve's blocks are certified, and are compared with the store's headers before they go in. So a liar can put nothing into it. One that is an archive's only peer can make it jump sooner, which gives up no blob.
+
+**Cost.** It still stands still until the block expires, since no node commits a block without its blobs. The reserve takes up to 12 MiB of memory. An archive may jump although a twin that is down has the block: it fetches that later, but its `earliest_height` does not return.
+The reserve is not on disk, and passes over at most 15 rotten blocks in a row. Beyond it the node depends on the grace, as does any that is stopped or cut off while blocks expire.

@@ -25,6 +25,7 @@ const (
 	forHeaders
 	forRepair
 	forOlder
+	forReserve
 	forBridge
 	forBridgeHeaders
 )
@@ -74,7 +75,7 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 	}
 	s.out.Requests = append(s.out.Requests, Request{p.key, &wire.SyncRequest{
 		ID: r.id, From: heights.first, Count: heights.len(), HeadersOnly: why.isForHeaders(),
-		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why.isAside() && !why.isForHeaders(),
+		WantTip: p.claim > max(s.target.height, heights.last, s.tip+1), Window: window, Partial: why == forRepair || why == forOlder || why == forBridge,
 	}})
 	return r
 }
@@ -128,10 +129,13 @@ func (s *Syncer) Receive(from chain.PublicKey, reply Checked, now time.Time) {
 	if r.purpose == forBlocks {
 		s.noteLack(r, reply)
 		s.rebase.bridge.noteRefusal(r, reply)
+		s.rebase.reserve.noteRefusal(r, reply)
 	}
 	switch {
 	case r.purpose == forOlder:
 		s.rebase.backlog.receive(r, reply)
+	case r.purpose == forReserve:
+		s.rebase.reserve.receive(r, reply)
 	case r.purpose == forBridge || r.purpose == forBridgeHeaders:
 		s.rebase.bridge.receive(r, reply)
 	case reply.pruned:

@@ -10,7 +10,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -718,9 +717,6 @@ func TestABlockThatNobodyCanMendCostsANodeThatKeepsMoreNoOther(t *testing.T) {
 }
 
 func TestABlockThatNobodyCanMendCostsNoOtherInAShortWindow(t *testing.T) {
-	if known.Open(t, 351, "it lacks block 32") {
-		return
-	}
 	expectAllAfterARottenBlock(t, 12*time.Second)
 }
 

@@ -36,6 +36,15 @@ func TestOnlyABlockThatHasExpiredAndCannotBeReadIsCalledPruned(t *testing.T) {
 	}
 }
 
+// It is inside the peer's own window, so those after it are in no danger.
+func TestADamagedOlderBlockIsNotCalledPruned(t *testing.T) {
+	for _, damaged := range []uint64{20, 50} {
+		if Serve(&server{history: pruning, tip: 100, filled: 50, damaged: damaged}, &wire.SyncRequest{From: damaged, Count: 1}).Pruned {
+			t.Errorf("block %d is called pruned", damaged)
+		}
+	}
+}
+
 // An asker bans a peer that goes on past the bytes of a reply.
 func TestAReplyEndsWithWhatReachesItsSize(t *testing.T) {
 	blocks, headers := newHistory(12, time.Hour, 1, chain.MaxBlobSize), newHistory(80, time.Hour, 255, 1)
