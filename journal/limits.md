@@ -72,7 +72,6 @@ These stand as they were, and each has been judged. A second reader has checked 
 | The limit | Id | Bug |
 |---|---|---|
 | False pieces delay a lock's blobs by 7 s or more, in which honest rounds can fail | Q6 | 160 |
-| A full disk that is pruned, stopped and given a longer window says 503 for 410 | B5 | 158, now only after a crash, on a disk that allows nothing but deletions and is pruned twice or has no tally |
 | A proposer's false dates shorten a window by seconds, where it has no margin | N23 | 13 |
 | A stalled node serves blobs past their `expires_at`, until its blocks and its wait add up to nine tenths of the window | N6 | 157. It refuses sooner than a live node does |
 

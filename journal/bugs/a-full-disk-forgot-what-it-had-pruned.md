@@ -1,10 +1,9 @@
 # A full disk forgot what it had pruned
 
 - **Bug:** 158
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow`, `TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes`, `TestAFullDiskThatCopiesOnWriteGivesUpItsSpareFileToRecordTheCut`, `TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut`, `TestATallyExpiresAllThatWasDeletedAndNothingElse`, `TestFilesOfTheTallyThatAreLostExpireNothing`, `TestADiskThatAllowsOnlyDeletionsRemembersASecondShorterWindow`
-- **Known issue:** A full disk that allows nothing but deletions can record one shorter window. If it is pruned to a second before any start has succeeded, or had no room for the tally, and the node crashes meanwhile and is then given a longer window, the deleted blobs count as damaged: 503 and not 410. Only blobs that the operator gave up are gone.
+- **Tests:** `TestWhatAFullDiskGaveUpStaysExpiredUnderTheOldWindow`, `TestAFullDiskRecordsAShorterWindowBeforeAnyBlobGoes`, `TestAFullDiskThatCopiesOnWriteGivesUpItsSpareFileToRecordTheCut`, `TestAFullDiskThatCopiesOnWriteForgetsNothingInAPowerCut`, `TestATallyExpiresAllThatWasDeletedAndNothingElse`, `TestFilesOfTheTallyThatAreLostExpireNothing`, `TestADiskThatAllowsOnlyDeletionsRemembersASecondShorterWindow`, `TestADiskThatCanRecordNoShorterWindowDeletesNothingForIt`
 
 **How it showed.** [storage.md](../../docs/storage.md#retention) admitted it. In the test the store called such a blob damaged.
 
@@ -15,11 +14,12 @@ The cut is cleared once the index has recorded the new bounds. It names the tip 
 
 A file system that copies on write may refuse even that write. So a store with a longer window keeps a `spare` file of 1 MiB, deletes that, and writes the cut again.
 
-If the disk still refuses, because another program has taken the room, the cut is recorded by deletions alone. The *tally* is 128 empty files, one for each bit of the window and of the start of the tip's hash.
+If the disk still refuses, because another program has taken the room, the cut is recorded by deletions alone. The *tally* has 128 empty files for a cut, one for each bit of the window and of the start of the tip's hash.
 The hash is set last and cleared first, so neither a crash nor a lost file makes a cut that was not meant. To take missing segments for a cut would have let one lost file expire all before it.
 All this was tested on a model of such a disk, and on no real one.
 
-The tally holds one cut, and is made again by each start that has room. If that disk is pruned to a second, different window before any start has succeeded, or had no room for the tally, the cut still follows the deletion.
-To delete nothing then would keep the node from ever starting.
+At first the tally held one cut, and a cut that found no place in it followed the deletion. It now holds three, and is made again by each start that has room.
+If a cut has no place even there, no blob is deleted, and `barge prune` says why. So every blob that goes has a record first.
 
-**Cost.** The label grows by 40 bytes, in store format 5, and a keeper or archive takes 1 MiB and 128 empty files more. A store without a tally gets one at its next start, so the format stays. A `barge prune` that fails after it has written the cut still takes effect at the next start.
+**Cost.** The label grows by 40 bytes, in store format 5, and a keeper or archive takes 1 MiB and 384 empty files more. A store without a tally gets one at its next start, so the format stays.
+On a disk that refuses even an overwrite, and has no tally or has been pruned to three windows with no start between, the operator must free a little room by other means first. A `barge prune` that fails after it has written the cut still takes effect at the next start.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,8 @@ import (
 
 // The spare file holds nothing but room. A file system that copies on write needs some even to overwrite the label with a [cut].
 const spareFile, spareBytes = "spare", 1 << 20
+
+var errNoRecord = errors.New("no blob was deleted, since the shorter window cannot be recorded: first free a little room on this disk")
 
 // keepSpare makes that file, if this store's window could be shortened. A disk that has no room for it does without.
 func (s *Store) keepSpare() error {
@@ -134,9 +137,13 @@ func (s *Store) unlinkExpired(bounds Bounds, first layout) (freed bool, err erro
 	if errors.Is(refusal, diskerr.ErrFull) && s.spendSpare() {
 		refusal = s.noteCut(bounds.Tip.Hash)
 	}
-	if errors.Is(refusal, diskerr.ErrFull) { // The node could never start if that kept it from making room.
+	if errors.Is(refusal, diskerr.ErrFull) {
+		marked, failure := s.markTally(s.cut)
+		if failure == nil && !marked && s.options.Shorten { // Any other start deletes only what the store has already given up.
+			return false, fmt.Errorf("%w: %w", errNoRecord, refusal)
+		}
 		defer func() { err = errors.Join(err, s.noteCut(bounds.Tip.Hash)) }()
-		refusal = s.markTally(s.cut)
+		refusal = failure
 	}
 	if refusal != nil {
 		return false, refusal

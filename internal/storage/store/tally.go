@@ -15,21 +15,25 @@ import (
 )
 
 // The tally records a [cut] on a disk that allows nothing but deletions. It is a folder of empty
-// files, one for each bit of the cut, and a bit is set by deleting its file:
+// files, one for each bit of a few cuts, and a bit is set by deleting its file. Each cut is:
 //
 //	window u64 | first 8 bytes of the tip's hash
 //
 // The hash is set last and cleared first, so a cut that is half written, like any files that are lost, names no tip.
 const tallyDir = "tally"
 
-type tally [2]uint64
+const tallyCuts = 3
 
-const tallyWindow, tallyTip = 0, 1
+// tally has two words for each cut.
+type tally [2 * tallyCuts]uint64
 
-func (t tally) cut() (c cut) {
-	c.Window = time.Duration(t[tallyWindow])
-	binary.BigEndian.PutUint64(c.Tip[:], t[tallyTip])
-	return c
+func (t tally) cuts() (cuts []cut) {
+	for words := range slices.Chunk(t[:], 2) {
+		c := cut{Window: time.Duration(words[0])}
+		binary.BigEndian.PutUint64(c.Tip[:], words[1])
+		cuts = append(cuts, c)
+	}
+	return cuts
 }
 
 func (s *Store) tallyPath() string { return s.fuse.fs.PathJoin(s.fuse.dir, tallyDir) }
@@ -41,9 +45,10 @@ func (s *Store) readTally() (t tally, err error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return t, s.fuse.readFailed(err)
 	}
+	slices.Sort(names)
 	for word := range t {
 		for bit := range 64 {
-			if !slices.Contains(names, tallyFile(word, bit)) {
+			if _, found := slices.BinarySearch(names, tallyFile(word, bit)); !found {
 				t[word] |= 1 << bit
 			}
 		}
@@ -64,19 +69,26 @@ func (s *Store) changeTally(word int, bits uint64, change func(path string) erro
 	return durable.SyncDir(s.fuse.fs, s.tallyPath())
 }
 
-// markTally records a cut. If the tally has another, or files of it are missing, it stays as it is.
-func (s *Store) markTally(c cut) error {
-	want := tally{uint64(c.Window), binary.BigEndian.Uint64(c.Tip[:])}
+// markTally records a cut, and reports whether it had a place for it.
+// One that has another cut, or of which files are missing, stays as it is.
+func (s *Store) markTally(c cut) (marked bool, err error) {
 	has, err := s.readTally()
-	if err != nil || has[tallyWindow]&^want[tallyWindow] != 0 || has[tallyTip]&^want[tallyTip] != 0 {
-		return err
+	if err != nil {
+		return false, err
 	}
-	for _, word := range []int{tallyWindow, tallyTip} {
-		if err == nil {
-			err = s.changeTally(word, want[word]&^has[word], s.fuse.fs.Remove)
+	window, tip := uint64(c.Window), binary.BigEndian.Uint64(c.Tip[:])
+	for i, old := range has.cuts() {
+		switch hasWindow, hasTip := has[2*i], has[2*i+1]; {
+		case old.isAt(c.Tip) && old.Window <= c.Window:
+			return true, s.fuse.writeFailed(durable.SyncDir(s.fuse.fs, s.tallyPath()))
+		case hasTip != tip && hasWindow&^window == 0 && hasTip&^tip == 0:
+			if err = s.changeTally(2*i, window&^hasWindow, s.fuse.fs.Remove); err == nil {
+				err = s.changeTally(2*i+1, tip&^hasTip, s.fuse.fs.Remove)
+			}
+			return true, s.fuse.writeFailed(err)
 		}
 	}
-	return s.fuse.writeFailed(err)
+	return false, nil
 }
 
 // clearTally makes its files, if this store's window could be shortened. The index must
@@ -90,9 +102,9 @@ func (s *Store) clearTally() error {
 		return err
 	}
 	err = durable.MkdirAll(s.fuse.fs, s.tallyPath())
-	for _, word := range []int{tallyTip, tallyWindow} {
+	for word, bits := range slices.Backward(has[:]) {
 		if err == nil {
-			err = s.changeTally(word, has[word], s.createEmpty)
+			err = s.changeTally(word, bits, s.createEmpty)
 		}
 	}
 	if err != nil && errors.Is(diskerr.Explain(err), diskerr.ErrFull) {

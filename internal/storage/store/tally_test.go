@@ -3,14 +3,16 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
@@ -70,9 +72,6 @@ func TestFilesOfTheTallyThatAreLostExpireNothing(t *testing.T) {
 }
 
 func TestADiskThatAllowsOnlyDeletionsRemembersASecondShorterWindow(t *testing.T) {
-	if known.Open(t, 158, "counts as damaged") {
-		return
-	}
 	c, fs, archive := newHistory(1), vfs.NewCrashableMem(), Options{Archive: true, SegmentBytes: 1}
 	s := c.open(t, fs, archive)
 	for range 100 {
@@ -97,5 +96,52 @@ func TestADiskThatAllowsOnlyDeletionsRemembersASecondShorterWindow(t *testing.T)
 		if _, err := s.Blobs(height); errors.Is(err, ErrDamaged) {
 			t.Fatalf("a block that was pruned counts as damaged: %v", err)
 		}
+	}
+}
+
+// The disk stays full whatever is deleted, as one with snapshots does.
+func TestADiskThatCanRecordNoShorterWindowDeletesNothingForIt(t *testing.T) {
+	const second = time.Second
+	for name, test := range map[string]struct {
+		recorded []time.Duration
+		lost     bool
+	}{
+		"its tally is used up":              {recorded: []time.Duration{90 * second, 80 * second, 80 * second, 70 * second}},
+		"a window has the other one's bits": {recorded: []time.Duration{1 << 36, 1<<36 + 1<<34, 60 * second, 55 * second}},
+		"it has no tally":                   {lost: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, fs, archive := newHistory(1), vfs.NewMem(), Options{Archive: true, SegmentBytes: 1}
+			s := c.open(t, fs, archive)
+			for range 100 {
+				ok(t, s.Commit(c.add(0, c.blob(100))))
+			}
+			if ok(t, s.Close()); test.lost {
+				ok(t, fs.RemoveAll(testDir+"/"+tallyDir))
+			}
+			full := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			var err error
+			left := func(keep time.Duration) int {
+				_, err = Open(full, testDir, c.Genesis, Options{Keep: keep, Shorten: true})
+				fails(t, err, diskerr.ErrFull)
+				return len(files(t, fs, testDir, segmentSuffix))
+			}
+			held := len(files(t, fs, testDir, segmentSuffix))
+			for i, keep := range test.recorded {
+				before := held
+				if held = left(keep); held == before && i > 0 && keep < slices.Min(test.recorded[:i]) {
+					t.Errorf("a window of %s freed nothing", keep)
+				}
+			}
+			if left(40*second) != held || !errors.Is(err, errNoRecord) {
+				t.Errorf("it has deleted blobs without a record, or says only: %v", err)
+			}
+			c.agrees(t, c.open(t, fs, archive))
+		})
 	}
 }
