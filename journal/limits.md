@@ -23,7 +23,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | A3 | A header may have 8 KiB | It may also have only 64 lines, and that of a batch's part 1 KiB | 31, 118 |
 | Q3 | A backlog keeps its share against any flood | A flood that is no larger than a backlog may draw as far ahead | The proof in 44 |
 | Q6 | A height loses at most two honest proposers' rounds | Its first two rounds can also fail while the quorum needs a validator that has just started or caught up | 13, 224. That validator must time the uptime before it vouches for it |
-| Q6 | The same, and a liar that has dragged out its round is then last | At the two heights after an honest validator has started, liars can end about five more rounds by skips, sealed ones too, and have their turns again after each | 6, 227, 271. Every start is a lapse, and with the liars' it is a third, which nobody can tell from a third that was restored |
+| Q6 | The same, and a liar that has dragged out its round is then last | At the two heights after an honest validator has started, liars can end about five more rounds by skips, sealed ones too, and have their turns again after each. From then on they can end one for every 10 s times the number of validators, and for each further start one for every 10 s since the last skip, but no more than there are validators. Beside a clock that was far ahead it is one every 10 s | 6, 227, 361, 362. Every start is a lapse, and with the liars' it is a third, which nobody can tell from a third that was restored |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
 T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. C3 is broken by 161, C1 by 242 and 311, Q3 by 237, and B5's refusal and D7's two hours by 157.

@@ -47,7 +47,7 @@ The first three take validators A, B, V and a fourth, L. In each, somebody must 
 - **A recovery in which every honest holder is silent.** The same, but V knows of its loss and the operator orders it on. If A is dead and L honest, the order must start the chain. If A is only silent, that forks it. [Below](#a-recovery-that-could-halt-the-chain) is the same for a lock. No fix is possible.
 - **A third of the power loses its disks at once, in a round after the first.** If it does so twice, and its clocks do not show the time between, no fix is possible. That is below. If those who have lost their disks do not reach each other, or some have yet to catch up, each is in one of the two cases before this.
   One that is catching up signs its lapse for a height that is over, so it makes no third with those that are further on, and its answer still counts. Rule 5 covers that only for those who know of their loss. We have not extended it to every start: passing round by round after each was too slow, as [below](#a-third-of-the-power-at-once).
-  Nor is anything left to skip while the height is in a round that the clocks do not reach: for up to 20 s after a skip, after clocks that were ahead, and for good at the two heights where [liars have used up the spans](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md). At the launch the first round is [not protected either](bugs/two-disks-emptied-at-the-launch-sign-twice.md).
+  Nor is anything left to skip while the height is in a round that the clocks do not reach: for up to 20 s after a skip, after clocks that were ahead, and for good at the two heights where, beside a wrong clock, [liars have used up the spans](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md). At the launch the first round is [not protected either](bugs/two-disks-emptied-at-the-launch-sign-twice.md).
 
 ## A third of the power at once
 
@@ -66,7 +66,7 @@ Choosing the round by lot would not do: rounds are few enough to collide, and al
 | **Jump once a third has signed for it, and show that third to everybody** | Chosen. It has none of the faults of the first two: whoever jumps keeps that third on its disk and can always bring the others along, and it goes to rounds in which nobody votes, which count for no other |
 
 A span of usual rounds is a turn for each validator and 64 more, and one is skipped for each 10 s. A round that fails by its waits takes longer than a 68th of that. Clocks only choose how far to jump, so wrong ones alone cannot stop the chain. While the last block is dated ahead of them, they show no time, and one span is skipped.
-A tester found three faults in this: [a stranded validator](bugs/a-blackout-stranded-a-validator-in-a-late-round.md), [the second height](bugs/the-height-after-a-skip-was-signed-twice.md) and [a liar's steps](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md). The fix of the last [counted honest starts as steps](bugs/honest-restarts-used-up-the-spans.md). The model checker delivers no lapses, so it says nothing about skips.
+A tester found three faults in this: [a stranded validator](bugs/a-blackout-stranded-a-validator-in-a-late-round.md), [the second height](bugs/the-height-after-a-skip-was-signed-twice.md) and [a liar's steps](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md). The fix of the last [counted honest starts as steps](bugs/honest-restarts-used-up-the-spans.md), and to tell them apart by sessions [failed](bugs/restarts-beside-another-fault-used-up-the-spans.md) [both ways](bugs/a-flapping-link-gave-a-liar-new-steps.md). The model checker delivers no lapses, so it says nothing about skips.
 
 Validators whose loss nothing shows see what they would after a blackout. So there is a jump after every start of a third. Three attempts at that failed.
 

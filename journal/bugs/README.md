@@ -279,3 +279,6 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [353](a-start-deleted-blobs-after-a-raised-window.md) | After a raised window and a lost index, each start deleted blobs that an archive held | fixed |
 | [354](the-search-for-spares-was-quadratic.md) | The search for spare copies was quadratic in the repeats of a blob | fixed |
 | [355](pruned-blobs-made-skipped-blocks-damaged.md) | After a raised window and a lost index, pruned blocks counted as damaged for good | fixed |
+| [360](restarts-beside-another-fault-used-up-the-spans.md) | Restarts beside a broken link or a wrong clock used up the spans, and a restore signed twice | fixed |
+| [361](a-flapping-link-gave-a-liar-new-steps.md) | A flapping link gave a liar new steps, and it stalled a height | fixed |
+| [362](a-liar-climbs-a-wide-lapse-with-the-clocks.md) | Beside a lapse that is far too wide, a liar ends a round every 10 s | open |

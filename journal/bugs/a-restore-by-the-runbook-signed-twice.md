@@ -4,7 +4,7 @@
 - **State:** partly fixed
 - **Found by:** an independent review of voting and recovery
 - **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain`, `TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain`, `TestWhoeverAnswersAfterAStartHasSignedItsLapse`, `TestAValidatorThatCatchesUpAfterAStartSignsALapseWhereItBeginsToVote`, `TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain`, `TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain`
-- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if some of them are still catching up or do not reach the others, if their clocks show less than 20 s since rounds were last skipped in that height, or if clocks that were ahead, or liars beside an honest start, have made that height or the one before skip further than the clocks now reach. `journal/recovery.md` says why.
+- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if some of them are still catching up or do not reach the others, if their clocks show less than 20 s since rounds were last skipped in that height, or if wrong clocks, of a third or of one honest validator beside liars, have made that height or the one before skip further than the clocks now reach. `journal/recovery.md` says why.
 
 **How it showed.** Three validators of four were restored and recovered as the runbook says. In 12 runs of 12 one of them signed a second time at the height that had been open.
 

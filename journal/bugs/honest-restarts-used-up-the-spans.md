@@ -9,7 +9,7 @@
 
 **Cause.** [The fix of bug 227](a-liar-stalled-a-height-by-timing-its-lapses.md) takes each third of lapses that ends a round for a liar's step, and answers the fourth with all the spans that there are. Since every start counts as a lapse, every start of a third makes such a step.
 
-**Fix.** The count begins anew once a third of the power has opened new sessions, as a third that starts must. Liars alone are too few for that.
+**Fix.** At first the count began anew once a third of the power had opened new sessions. That [missed some starts](restarts-beside-another-fault-used-up-the-spans.md) and [gave liars new steps](a-flapping-link-gave-a-liar-new-steps.md). Now only thirds that are beyond the clock count.
 We did not double the spans in place of naming all. That would leave honest restarts ahead of the clocks, and a restore unprotected until those had caught up.
 
-**Cost.** Liars can have four more steps each time an honest validator starts, or its links break and come back. The network is not timely then, and the steps end when that does.
+**Cost.** See bugs 360 and 361.

@@ -43,6 +43,7 @@ type machine struct {
 	mesh *mesh
 	id   int
 	disk *vfs.MemFS
+	lead time.Duration // of its clock
 	*replica.Replica
 	store  *store.Store
 	log    *wal.Log
@@ -248,7 +249,7 @@ func (n *machine) Ban(key chain.PublicKey, err error) {
 }
 
 func (n *machine) Now() time.Time                      { return n.mesh.now.Std() }
-func (n *machine) Clock() chain.Time                   { return n.mesh.now.Add(-n.mesh.lag) }
+func (n *machine) Clock() chain.Time                   { return n.mesh.now.Add(n.lead - n.mesh.lag) }
 func (n *machine) Background(work func() func())       { n.work = append(n.work, work) }
 func (n *machine) Notify(e replica.Event)              { n.events = append(n.events, e) }
 func (*machine) SyncRoomAt() (at time.Time)            { return at }

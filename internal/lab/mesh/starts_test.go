@@ -34,6 +34,41 @@ func TestRestartsOfAThirdLeaveRoundsToSkipForARestore(t *testing.T) {
 	w.restoreThreeAfterFailedRounds()
 }
 
+// The same beside a link that is down, so that some lapses arrive only through others, or beside one clock that is wrong.
+func TestRestartsBesideAnotherFaultLeaveRoundsToSkipForARestore(t *testing.T) {
+	for name, c := range map[string]struct {
+		restarts [][]int // in turn, 11 s apart
+		linked   [][]int
+		lead     time.Duration
+	}{
+		"a link is down":       {slices.Concat(slices.Repeat([][]int{{0, 1}}, 5), slices.Repeat([][]int{{0}}, 5)), [][]int{{0, 1, 3}, {0, 2, 3}}, 0},
+		"a clock is ahead":     {slices.Repeat([][]int{{0}}, 8), [][]int{{0, 1, 2, 3}}, 11 * time.Second},
+		"a clock is far ahead": {slices.Repeat([][]int{{0}}, 8), [][]int{{0, 1, 2, 3}}, time.Hour},
+		"a clock is behind":    {slices.Repeat([][]int{{0, 1}}, 8), [][]int{{0, 1, 2, 3}}, -time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t)
+			w.tap, w.machines[3].lead = dropSeals, c.lead
+			for id := range w.machines {
+				w.stop(id)
+			}
+			w.start(0, 1, 2, 3)
+			for _, restarted := range c.restarts {
+				for _, id := range restarted {
+					w.stop(id)
+					w.start(id)
+				}
+				for _, ids := range c.linked {
+					w.connect(ids...)
+				}
+				w.run(11 * time.Second)
+			}
+			w.machines[3].lead = 0
+			w.restoreThreeAfterFailedRounds()
+		})
+	}
+}
+
 // restoreThreeAfterFailedRounds stops the fourth validator, and puts the others back by 30 s, in which they voted for nil.
 func (w *mesh) restoreThreeAfterFailedRounds() {
 	w.stop(3)
@@ -67,6 +102,27 @@ func TestALiarThatOpensNewSessionsStillRunsOutOfSteps(t *testing.T) {
 		}
 	}
 	t.Errorf("the liar has steps left after %d", steps)
+}
+
+// The same while the link between two honest validators breaks again and again.
+func TestALiarBesideALinkThatFlapsStillRunsOutOfSteps(t *testing.T) {
+	const liar, wide = 0, 1
+	w := running(t)
+	w.stop(liar)
+	w.connect(0, 1, 2, 3)
+	w.lapse(wide, 4, 400, 2)
+	for steps := 0; w.tip(wide) == 3; steps++ {
+		if steps > 8 {
+			t.Fatalf("the liar took %d steps", steps)
+		}
+		w.isolate(liar)
+		w.cut(2, 3)
+		w.connect(0, 1, 2, 3)
+		w.lapse(liar, 4, (w.machines[wide].Status().Round+1)/consensus.UsualRounds(w.Genesis)+1, 2)
+		if w.run(100 * time.Millisecond); w.hasSkipped(wide, 4, wire.MaxSpans, chain.Pass) {
+			w.expectBlock(wide, 4)
+		}
+	}
 }
 
 // restoreBesideTwo has a validator prevote for the block of round 1, which reaches nobody, and puts it back to just before. Two others are put back

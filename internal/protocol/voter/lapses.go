@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/signer"
@@ -20,24 +19,16 @@ type lapses struct {
 	held     []wire.Lapse
 	admitted uint64     // the last height at which we have lapsed ourselves
 	shown    wire.Lapse // the narrowest of the last third that we have shown
-	steps    int        // how many thirds of the current height have ended a round after a skip, or were beyond our clock
-	rejoined chain.Set  // who has opened a session since that count began
+	steps    int        // how many thirds we have shown at the current height
+	early    int        // how many of those were beyond our clock
 }
 
-// maxSteps is how many of those are put down to one start of a third and to wrong clocks, rather than to liars.
+// maxSteps is how many thirds of a height are put down to starts and to wrong clocks, rather than to liars.
 const maxSteps = 4
 
 func (l *lapses) moveTo(height uint64) {
 	l.held = slices.DeleteFunc(l.held, func(held wire.Lapse) bool { return held.Height+1 < height })
-	l.steps, l.rejoined = 0, nil
-}
-
-// noteSession begins the count of steps anew once a third of the power has opened new sessions, as it does when it starts.
-// Honest starts would otherwise use up the spans that a later loss needs. Liars alone are too few to do it.
-func (l *lapses) noteSession(s *seat, validator int) {
-	if l.rejoined.Add(validator); s.genesis.IncludesHonest(s.genesis.Power(l.rejoined)) {
-		l.steps, l.rejoined = 0, nil
-	}
+	l.steps, l.early = 0, 0
 }
 
 func compareLapses(a, b wire.Lapse) int {
@@ -127,31 +118,35 @@ func (l *lapses) skip(s *seat, w World) {
 	if third == nil {
 		return
 	}
-	narrowest, round := third[len(third)-1], s.current.Round()
+	narrowest := third[len(third)-1]
 	if consensus.Skip(s.current, spans); narrowest.Height == l.shown.Height && narrowest.Spans == l.shown.Spans {
 		return
 	}
 	s.signer.KeepThird(third)
 	s.emit(Announce{&wire.Lapses{Lapses: third}})
-	followedSkip := round >= consensus.UsualRounds(s.genesis) && !consensus.IsSkipRound(s.genesis, round)
-	l.second(s, w, narrowest, followedSkip && s.current.Round() > round)
+	l.second(s, w, narrowest)
 	l.shown = narrowest
 }
 
 // second adds a lapse of our own to a new third. The honest ones then agree on the number at
 // once, so liars cannot raise it step by step to the widest of them, and end one round after another.
 //
-// That fails if the widest is beyond our clock, or if time gives the liars a new one for each that they
-// have used. So after [maxSteps] such thirds we name all the spans that there are, which leaves no step to take.
-func (l *lapses) second(s *seat, w World, narrowest wire.Lapse, endedRound bool) {
-	spans := w.Spans(narrowest.Height)
-	if endedRound || narrowest.Spans > spans+1 {
-		l.steps++
+// Our clock may have ticked before the others', which leaves liars one more step. So after [maxSteps] thirds we add one only when
+// they pass a multiple of the number of validators. All see that at once, and the liars must wait for the next multiple to go on.
+//
+// Nor does it help if the widest is beyond our clock. So after [maxSteps] thirds that are, we name all the spans that there are. Nothing
+// within the clocks may lead to that: it leaves nothing to skip for a later loss, and honest starts look like any other step.
+func (l *lapses) second(s *seat, w World, narrowest wire.Lapse) {
+	spans, stride := w.Spans(narrowest.Height), len(s.genesis.Validators)
+	if l.steps++; narrowest.Spans > spans+1 {
+		l.early++
 	}
-	if l.steps >= maxSteps {
-		spans = wire.MaxSpans
+	switch {
+	case l.early >= maxSteps:
+		l.sign(s, narrowest.Height, wire.MaxSpans)
+	case l.steps <= maxSteps || narrowest.Height != l.shown.Height || narrowest.Spans/stride > l.shown.Spans/stride:
+		l.sign(s, narrowest.Height, spans)
 	}
-	l.sign(s, narrowest.Height, spans)
 }
 
 // announced returns what we have sent the others that still matters.

@@ -69,9 +69,6 @@ func (v *Voter) NoteLapses(m *wire.Lapses) error {
 	return nil
 }
 
-// NoteSession must be called for each new session with another validator, which may have started again.
-func (v *Voter) NoteSession(validator int) { v.handshake.fence.lapses.noteSession(&v.seat, validator) }
-
 // NoteCommits takes the highest height for which any peer, a follower too, has shown a commit, and our own
 // vote in such a commit, or nil. If a quorum was restored from backups, only these show that our record is old.
 func (v *Voter) NoteCommits(highest uint64, own *chain.Verified) {
