@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -134,6 +135,21 @@ func TestOnlyTheBlobsToKeepOutliveManyFailedRounds(t *testing.T) {
 	n.Name(n.Heights.Current(), others[0].Ref("a"))
 	if n.Unstage(refs); !n.isStaged(blob) || !n.isStaged(others[0]) || n.isStaged(others[1]) {
 		t.Error("it should keep the lock's blob and the new stream's, and no other")
+	}
+}
+
+func TestOnlyTheLatestBlobsThatAreVouchedForOutliveFailedRounds(t *testing.T) {
+	n, all := newNode(t, 0), several(400, 4)
+	n.MakeDurable(all)
+	for block := range slices.Chunk(all, 4) {
+		n.Vouch(refsOf(block...))
+		n.Vouch(refsOf(all[0])) // It is proposed again.
+	}
+	n.Unstage(nil)
+	for i, blob := range all {
+		if n.isStaged(blob) != (i == 0 || i >= len(all)-255) {
+			t.Fatalf("blob %d is staged: %t", i, n.isStaged(blob))
+		}
 	}
 }
 

@@ -6,7 +6,11 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// StageEarly writes the current stream's blobs in the background as they arrive, so that the precommit
+// mostVouched is how many blobs of failed rounds a validator keeps because it has signed for them.
+// That is 32 MiB at most. With six blobs a block it outlasts the rounds of 39 liars and two honest proposers.
+const mostVouched = 256
+
+// StageEarly writes the current stream's blobs in the background as they arrive, so that the votes
 // and the commit find them durable. Those that arrive during one write share the next, and its fsync.
 //
 // A follower writes a block's blobs only as it commits them. It signs nothing, and takes the round from its upstream,
@@ -54,11 +58,27 @@ func (inv *Inventory) MakeDurable(blobs []chain.Blob) bool {
 	return inv.env.Check(inv.env.Store.Stage(blobs...)) && inv.env.Check(inv.env.Store.Sync())
 }
 
-// Unstage must be called when the current height has entered a later round. It lets
-// the disk drop the staged blobs, except for those to keep and those of the new round's stream.
+// Vouch says that this validator signs for a block. Its blobs then stay staged through later rounds, since the
+// vote may be in a polka that it never sees, and whoever must propose that block again counts on its piece.
+func (inv *Inventory) Vouch(refs []chain.BlobRef) {
+	for _, ref := range refs {
+		others := slices.DeleteFunc(inv.vouched, func(c chain.Hash) bool { return c == ref.Commitment })
+		inv.vouched = append(others, ref.Commitment)
+	}
+	inv.vouched = inv.vouched[max(0, len(inv.vouched)-mostVouched):]
+}
+
+// recallVouched takes all that is staged as vouched for, since a signing record has only its latest round. After a commit that is nothing.
+func (inv *Inventory) recallVouched() {
+	staged := inv.env.Store.AllStaged()
+	inv.vouched = staged[max(0, len(staged)-mostVouched):]
+}
+
+// Unstage must be called when the current height has entered a later round. It lets the disk drop the
+// staged blobs, except for those to keep, those that are vouched for and those of the new round's stream.
 func (inv *Inventory) Unstage(keep []chain.BlobRef) {
 	clear(inv.staged)
-	var commitments []chain.Hash
+	commitments := slices.Clone(inv.vouched)
 	for _, ref := range slices.Concat(keep, inv.heights.Current().Stream().Refs()) {
 		commitments = append(commitments, ref.Commitment)
 	}

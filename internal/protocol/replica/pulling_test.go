@@ -162,6 +162,53 @@ func TestFalsePiecesCostNoProposerItsRoundWhileOneHolderIsLeft(t *testing.T) {
 	newAmongHolders(t, 1).expectTheLockFromOneHolder()
 }
 
+// A proposer needs the piece of nearly every honest signer of a polka, and liars can hide that polka from all of them.
+func TestWhoeverHasPrevotedForABlockServesItsPiecesAfterFailedRoundsAndPowerCuts(t *testing.T) {
+	for name, c := range map[string]struct{ rounds, cutEvery int }{
+		"a power cut":         {0, 1},
+		"41 rounds":           {41, 100},
+		"both, several times": {41, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disk, g, blobs := vfs.NewCrashableMem(), chaintest.New(4), fullBlobs(6, "prevoted")
+			s := newSeatedOn(t, disk, g, 3).after(tick)
+			h, stream := s.firstBlock(blobs...)
+			for _, m := range stream {
+				s.hear(h.Proposer, m)
+			}
+			for _, blob := range blobs {
+				s.Receive(s.key(0), &wire.Blob{Blob: blob})
+			}
+			if _, err := s.Advance(); err != nil || len(s.reported(host.Prevoted)) != 1 { // Nothing has run in the background yet.
+				t.Fatal("it has not prevoted:", err)
+			}
+			for round := range c.rounds + 1 {
+				if proposer := s.order().Proposer(round); round > 0 && proposer != s.self {
+					s.everybody(round, chain.Open)
+					named := fullBlobs(6, fmt.Sprint("round", round))
+					for _, m := range s.partsOf(round, named) {
+						s.hear(proposer, m)
+					}
+					for _, blob := range named {
+						s.hear(proposer, &wire.Blob{Blob: blob})
+					}
+				}
+				if (round+1)%c.cutEvery == 0 {
+					disk = disk.CrashClone(vfs.CrashCloneCfg{})
+					s = newSeatedOn(t, disk, g, 3).after(tick)
+				}
+			}
+			for _, blob := range blobs {
+				s.hear(s.seat[1], &wire.Want{Commitment: blob.Commitment(), Form: wire.Coded})
+			}
+			if served := takeAll[*wire.Piece](s.scene, s.seat[1]); served != len(blobs) {
+				t.Errorf("it has pieces of %d of the block's %d blobs", served, len(blobs))
+			}
+		})
+	}
+}
+
 // The liars have the blobs, and send their true pieces. With the holder's those are one too few.
 func TestTruePiecesOfLiarsCostNoProposerItsRoundWhileOneHolderIsLeft(t *testing.T) {
 	if known.Open(t, 160, "it gave up on the lock") {

@@ -148,6 +148,14 @@ func (s *Store) Staged(c chain.Hash) (chain.Blob, bool) {
 	return blob, err == nil
 }
 
+// AllStaged lists the staged blobs, in the order in which they were written.
+func (s *Store) AllStaged() (commitments []chain.Hash) {
+	for _, b := range s.staged.all() {
+		commitments = append(commitments, b.ref.Commitment)
+	}
+	return commitments
+}
+
 // Unstage lets the store forget all staged blobs but keep, so that failed rounds
 // take bounded space. It does nothing until enough of them have piled up.
 // Those of keep that were durable stay so throughout.
