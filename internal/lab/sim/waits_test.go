@@ -84,6 +84,35 @@ func TestWhatAFailingOriginCostsAPost(t *testing.T) {
 	}
 }
 
+// A post that just misses a block waits a whole interval for the next, so the cost is judged by the mean.
+func TestAStandbyThatDropsPostsCostsLittleWhileAnotherIsHonest(t *testing.T) {
+	t.Parallel()
+	const posts, cost = 20, 400 * time.Millisecond
+	var means [3]time.Duration
+	for liars := range means {
+		s := plain(1, 10, 1)
+		s.load = 0.01
+		for id := range liars {
+			s.liars[id] = []string{"swallowed posts"}
+		}
+		stage(t, s, func(w *world) {
+			follower := w.nodes[10]
+			w.clients.shunned = follower
+			follower.preferFirst(max(1, liars))
+			w.run(5500 * time.Millisecond)
+			waits := w.postEvery(650*time.Millisecond, posts, follower)
+			for _, wait := range waits {
+				means[liars] += wait / posts
+			}
+			within(t, "the longest wait", slices.Max(waits), 0, healthyWait+time.Duration(liars)*cost)
+			if liars > 0 && w.coverage["lie: swallowed posts"] == 0 {
+				t.Error("no post was dropped")
+			}
+		})
+		within(t, fmt.Sprint("the mean wait with ", liars, " liars"), means[liars], 0, means[0]+time.Duration(liars)*cost)
+	}
+}
+
 // preferFirst makes a follower take only its first few contacts for neighbours.
 func (n *node) preferFirst(contacts int) {
 	for i := range n.contacts {

@@ -76,9 +76,11 @@ func TestSlowAndEndlessRequestsAreCutOff(t *testing.T) {
 func TestARefusalIsPromptAndOutlastsTheUpload(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		conn := open(n.Add(), attacker, head("POST /v1/namespaces/a/blobs", "Content-Length: 1048576"))
-		answers := bufio.NewReader(conn)
+		answers, began := bufio.NewReader(conn), time.Now()
 		refusal := must(http.ReadResponse(answers, nil))
-		must(io.ReadAll(refusal.Body))
+		if must(io.ReadAll(refusal.Body)); time.Since(began) > 0 {
+			t.Errorf("the refusal waited for %s", time.Since(began))
+		}
 		must(conn.Write(make([]byte, 1<<20)))
 		must(io.WriteString(conn, head("GET /livez")))
 		if next := must(http.ReadResponse(answers, nil)); refusal.StatusCode != 413 || next.StatusCode != 200 {
