@@ -18,4 +18,11 @@ of any blob whether it was among the n, which takes memory that grows with n. So
 **Why an estimate was not built.** A node could keep only the blobs whose salted hash is small, and so prove that a flood is about half again as large as any backlog. But with a public salt a flooder makes blobs that are never kept,
 and liars can commit all of a lawful backlog but the kept ones. With a secret one, no two nodes' proofs add up, and the salt is out with the first proof. A mistake would take a lawful rollup's share away, which is worse than this bug. A proof on disk was not built either.
 
+**Why a proof on disk would not close it.** A node takes 1,000 posts of a proof a second, and a post counts for five minutes. So no proof of over 300,000 posts ever reaches a proposer, wherever it is kept.
+That is 14 hours of six blobs a second in place of an hour and a half, and costs every validator as many checks of a signature. A quicker pace moves the limit again, and any pace leaves one.
+
+**What any larger proof would gain.** Nothing against a flooder that counts. One that keeps fewer blobs unsaved than a lawful backlog may have [cannot be told from one](../limits.md#promises-that-now-say-less-than-the-list).
+After such outages that is over 20 minutes of its share, so it can fill every turn that its ledger has, and the lawful rollup waits just as long. A larger proof would stop only a flood that is larger than it needs to be.
+These are arguments: no larger proof has been built.
+
 **Cost.** Only amid such a flood after such outages: the largest proof took 10 MB at a node, and 13 ms or more after each block to go through.
