@@ -103,7 +103,7 @@ These stand as they were, and each has been judged. A second reader has checked 
 | The limit | Id | What the argument lacks |
 |---|---|---|
 | No time is promised for progress | N9 | No protocol can promise one while delays have no bound, but S6 is about bounded delays. So its minute stands, and a run that misses it shows a bug |
-| At twice the load that it carries a follower reached 1 GB, and no run shows where that ends | E2 | By reading, its pool ends at 24 blocks and its API at 8, which is about 1 GB with the largest blocks. But bugs 128 and 193 each found a way past such a bound, and no long run has shown it |
+| At twice the load that it carries a follower reached 1 GB, and no run shows where that ends | E2 | By reading, its pool ends at 24 blocks and its API at 8, which is about 1 GB with the largest blocks. But bugs 128 and 193 each found a way past such a bound. In one run of 12 minutes, with `max_blobs` of 32 and 64 posts a second, two followers grew for four minutes and then stayed between 220 and 290 MB, and four validators under 170 MB. None has shown it with the largest blocks |
 | Without BBR, loss and a returning region can slow the whole chain | S6, S7 | [One run](transport.md#cubic-or-bbr) missed the minute, and its region took 157 s to catch up. It had seven validators to a core, but nothing shows that this was the cause, and it was not repeated |
 
 ## Tests that assert less than their promise
