@@ -57,9 +57,8 @@ func (g *Genesis) UptimeLead() time.Duration {
 
 // margin is by how much the uptime must exceed a window. It is for all that validators let pass for uptime: the hundredth
 // by which a node's time can run fast, and the lead. Besides, a block may have been made a clock bound before its date.
-// It is at most a twenty-fifth of the window, in whole tens of intervals, so the window of a few blocks that a test network has gets none.
 func (g *Genesis) margin(window time.Duration) time.Duration {
-	return min(window/99+g.UptimeLead()+g.ClockBound.Duration, (window / 25).Truncate(slackIntervals*g.BlockInterval.Duration))
+	return window/99 + g.UptimeLead() + g.ClockBound.Duration
 }
 
 // Expired reports whether a block has left the retention window: the window has

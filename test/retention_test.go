@@ -38,8 +38,8 @@ func TestSyncRacesThePruner(t *testing.T) {
 	racers := devnet.Fleet{n.Validators[3], n.Followers[1]}
 	n.Links.Impair(wan.Conditions{Delay: 40 * time.Millisecond}, racers[0].Name, racers[1].Name)
 	load := n.Load(n.All...)
-	// They come back inside the window, in the grace past it, at its end and beyond.
-	for _, away := range []time.Duration{4000, 5500, 6500, 7000, 7500, 9000} {
+	// They come back inside the window and its margin of 2 s, in the grace past it, at its end and beyond.
+	for _, away := range []time.Duration{6000, 7500, 8500, 9000, 9500, 11000} {
 		n.Kill(racers...)
 		time.Sleep(away * time.Millisecond)
 		n.Start(racers...)

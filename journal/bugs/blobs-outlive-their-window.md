@@ -14,6 +14,10 @@
 
 The margin has shrunk from 5.4 hours to 4.4, now that validators time the uptime. What is left of it is for the drift of 1% that a node follows (K1), and goes only with that.
 An outage or a slow round that a quorum runs through could be counted in full, if a header had the word of their monotonic clocks for it. That has not been tried.
+It would take signed readings from more than a third of the power in the first header after the outage: time that is saved up and counted later would expire the blocks in between early. It would not close this bug, since a quorum that restarts has no such readings.
+Nor can a node refuse on time by its own clock: one that has restarted knows no better than the chain does, and nodes that prune by different rules cannot prove to each other that a block has expired.
+
+A window of under 250 intervals now has the margin too, since it lost blobs early without. A minute's window so ends 4 s later than it did.
 
 This is by how much the liars of `wasted-turns` prolong a window, worked out from the headers' dates in one game of about 280 heights for each size. No attack was sought that aims at it, and it was before a third round counted as a second. The larger game is shorter than the 480 heights for which a liar is put last, so it overstates.
 

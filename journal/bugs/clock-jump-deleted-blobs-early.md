@@ -3,8 +3,8 @@
 - **Bug:** 13
 - **State:** partly fixed
 - **Found by:** an independent review of the API
-- **Tests:** `TestJumpsOfTheClocksExpireNothingBeforeItsDate`, `TestHowManyBlocksAWindowLasts`, `TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate`, `TestBlocksFromTheFutureOutlastTheirDatesOnceTheClocksAreRight`, `TestABlobSavedWhileTheClocksWereAheadOutlastsItsReceipt`, `TestNoWallClockTakesMoreThanTheMarginFromARunningChain`, `TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate`, `TestRestartsWithClocksThatCreepAheadExpireNothingBeforeItsDate`, `TestRightClocksWaitForTheStopwatchOnlyAfterAStart`, `TestJumpsExpireNothingBeforeItsDateInAWindowThatHasNoMargin`, `TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead`
-- **Known issue:** A blob can expire before its `expires_at` if it was saved while a quorum's clocks were ahead, and they stay so or were ahead by over a tenth of the window. A test network's window of under 250 intervals has no margin, so there small jumps of the clocks, or a proposer's false date, can take up to 1% of it and 3.5 s.
+- **Tests:** `TestJumpsOfTheClocksExpireNothingBeforeItsDate`, `TestHowManyBlocksAWindowLasts`, `TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate`, `TestBlocksFromTheFutureOutlastTheirDatesOnceTheClocksAreRight`, `TestABlobSavedWhileTheClocksWereAheadOutlastsItsReceipt`, `TestNoWallClockTakesMoreThanTheMarginFromARunningChain`, `TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate`, `TestRestartsWithClocksThatCreepAheadExpireNothingBeforeItsDate`, `TestRightClocksWaitForTheStopwatchOnlyAfterAStart`, `TestJumpsExpireNothingBeforeItsDateInAShortWindow`, `TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead`
+- **Known issue:** A blob can expire before its `expires_at` if it was saved while a quorum's clocks were ahead, and they stay so or were ahead by over a tenth of the window. No fix is possible for clocks that stay ahead, and none on a disk of bounded size for clocks that are far ahead again and again.
 
 **How it showed.** With 100 s of retention, the validators restarted an hour ahead. A blob from before got 410 17 s before its `expires_at`, and one from after 3,599 s before.
 
@@ -18,12 +18,16 @@
   A validator now prevotes a fresh header only once the uptime that it adds has passed on its monotonic clock. It keeps at most 3 s in hand, and has none after a start.
   So no validator's allowance is ever ahead of what an honest one had before, plus the time since, and each block needs an honest prevote.
   The test of a thousand jumps used to judge headers alone, which no rule on headers can pass. It now makes the same jumps in the same window under that check, with and without a restart at each.
+- A window of under 250 intervals at first got no margin, so that the tests' windows of a few blocks stayed so short. Small jumps could take 1% of it and 3.5 s. Every window now has the whole margin.
+  The tests that count blocks got a retention that is shorter by as much, and those that must reach the pruning edge stay away for as much longer.
 
-Three things remain.
+Two things remain.
 
 - **Clocks that stay ahead. No fix is possible.** A run in which they are an hour ahead is, to every validator, the same as a run an hour later. So a chain that ever deletes anything deletes that blob as soon, and an hour before the date.
-- **Clocks that were further ahead than the longest pause,** a tenth of the window. Some limit there must be. A node's range has no hole (B3), so keeping one block from the next century until its date keeps all later ones too, and storage never levels off (D7). The tenth is a choice: it covers any time zone and a wrong day, and fits the disk that the runbook asks for.
-- **A window of under 250 intervals, or of only a hundred or two clock bounds.** Giving it the whole margin was built, and mends it. But 3.5 s more make a window of three blocks twice as long. Three of the simulator's scripted faults then no longer reached
-  their rebase or the pruning edge, and its random ones would reach them less often. That was undone: the tests' reach guards every real window, and this guards none.
+  That holds too for clocks that are corrected only after the blob has gone.
+- **Clocks that were further ahead than the longest pause,** a tenth of the window. Some limit there must be. Let the clocks be ahead by X, except for a moment in each window. Every blob then has to be kept for the window and X, so a disk must hold that many full blocks. With no limit on X storage never levels off (D7), whatever the design.
+  The tenth is a choice: it covers any time zone and a wrong day, and fits the disk that the runbook asks for.
+  A single short fault of any size could be honoured by keeping just its blocks, below each node's range. That is neither shown impossible nor built: every node, also a new one, would have to fetch and mend them until that date, which may be in the next century.
+  Such a blob does last for a whole window of real time. What is wrong is the date on its receipt.
 
-**Cost.** Disk, and a later refusal: that is [bug 157](blobs-outlive-their-window.md). A validator that has just started or caught up prevotes late for a minute or two, by about the time that a block takes to commit, which slows the chain while the quorum needs it, and can cost a height its first two rounds ([bug 224](the-stopwatch-held-up-long-intervals.md)). Format: the rule for a header's `uptime` has changed. A header in a pause has eight bytes more, and its JSON has `pause_ms`. The store's state and the catalog's slots have room for it.
+**Cost.** A short window lasts 1%, two intervals and three clock bounds longer. Disk, and a later refusal: that is [bug 157](blobs-outlive-their-window.md). A validator that has just started or caught up prevotes late for a minute or two, by about the time that a block takes to commit, which slows the chain while the quorum needs it, and can cost a height its first two rounds ([bug 224](the-stopwatch-held-up-long-intervals.md)). Format: the rule for a header's `uptime` has changed. A header in a pause has eight bytes more, and its JSON has `pause_ms`. The store's state and the catalog's slots have room for it.

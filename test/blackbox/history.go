@@ -133,7 +133,7 @@ func (h *history) overdue(height, tip uint64) bool {
 		}
 		uptime += min(step, 2*interval)
 	}
-	margin := min(window/99+2*interval+3*clockBound, window/25/tenIntervals*tenIntervals)
+	margin := window/99 + 2*interval + 3*clockBound
 	return uptime > window+margin && float64(tip-height-1) > 0.9*h.Retention // The elapsed time is never less than the uptime.
 }
 

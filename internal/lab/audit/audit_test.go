@@ -14,7 +14,7 @@ import (
 )
 
 // story is the record of a well-behaved network: four validators commit twenty
-// blocks of two blobs, block h at second h, and keep them for ten seconds.
+// blocks of two blobs, block h at second h, and keep them for ten seconds with the margin.
 type story struct {
 	*chaintest.Network
 	headers []*chain.Header // by height
@@ -25,7 +25,7 @@ var names = []string{"v000", "v001", "v002", "v003"}
 
 func newStory() *story {
 	s := &story{headers: []*chain.Header{nil}}
-	s.Network = chaintest.New(4, func(p *chain.Params) { p.Retention.Duration = 10 * time.Second })
+	s.Network = chaintest.New(4, func(p *chain.Params) { p.Retention.Duration = 7 * time.Second })
 	parent := s.Anchor()
 	for height := 1; height <= 20; height++ {
 		block := s.Block(parent, "ns", blob(height, 0), blob(height, 1))
@@ -131,7 +131,7 @@ func TestEachCheckCanFail(t *testing.T) {
 			s.add(s.commit(21, "v000", s.next()), s.commit(21, "v001", s.next(blob(21, 0))))
 		}},
 		"a window that is over by its dates, but not in real time": {Expiry, func(s *story) {
-			s.add(Sealed{At: s.at(15), Hash: s.headers[8].Hash()})
+			s.add(Sealed{At: s.at(17), Hash: s.headers[8].Hash()})
 		}},
 		"no blocks after the clocks were corrected": {Progress, func(s *story) { s.add(ClocksCorrected{At: s.at(19.5)}) }},
 		"wrong parent": {Agreement, func(s *story) {

@@ -150,7 +150,7 @@ func TestRacingWallClocksDoNotSpeedTheChainUp(t *testing.T) {
 // The window is shorter than the hour that one jump may take from it, so only the uptime and the count of blocks protect it.
 func TestTheCountOfBlocksKeepsAShortWindowThroughAJump(t *testing.T) {
 	s := plain(1, 4, 0)
-	s.history, s.retention = 100, 100*time.Second
+	s.history, s.retention, s.clockBound = 100, 100*time.Second, 663*time.Millisecond // The margin is then five blocks.
 	stage(t, s, func(w *world) {
 		w.run(3 * time.Second)
 		for _, n := range w.nodes {
@@ -159,9 +159,9 @@ func TestTheCountOfBlocksKeepsAShortWindowThroughAJump(t *testing.T) {
 		w.run(20 * time.Second)
 		// The start makes the first block late. If that adds two seconds to the uptime, it stands for two blocks of the window.
 		first, _ := w.witness.anchor(101)
-		want := 110 - uint64((first.Uptime-101*time.Second).Round(time.Second)/time.Second)
+		want := 115 - uint64((first.Uptime-101*time.Second).Round(time.Second)/time.Second)
 		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.tip()-n.process.store.Bounds().Earliest != want }) {
-			t.Errorf("the nodes should hold a whole window, and the blocks that spent the jump's credit, %d in all:\n%s", want, w.statuses())
+			t.Errorf("the nodes should hold a whole window, its margin, and the blocks that spent the jump's credit, %d in all:\n%s", want, w.statuses())
 		}
 	}, "block from the future")
 }

@@ -146,7 +146,7 @@ func TestAValidatorFarBehindResumesFromTheRightAnchor(t *testing.T) {
 // it syncs or rebases, it must end up with every blob of the window.
 func TestSyncAtThePruningEdge(t *testing.T) {
 	reached := map[string]int{}
-	for away := 11 * time.Second; away <= 17*time.Second; away += 500 * time.Millisecond {
+	for away := 14 * time.Second; away <= 20*time.Second; away += 500 * time.Millisecond {
 		s := plain(uint64(away), 4, 1)
 		s.retention, s.segmentBytes, s.latency = 3*time.Second, 512, 200*time.Millisecond
 		result := stage(t, s, func(w *world) {

@@ -111,7 +111,7 @@ func (w *world) breakLinks(*process) {
 
 // absence cuts a node off for about as long as its peers keep blobs.
 func (w *world) absence(p *process) {
-	away := w.fate.between(1, 3*min(w.retention, 5*w.interval))
+	away := w.fate.between(1, 3*min(w.retention, 5*w.interval)+w.shortMargin())
 	w.block(away, func(from, to *node) bool { return from == p.node || to == p.node })
 }
 

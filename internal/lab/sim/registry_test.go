@@ -114,7 +114,7 @@ func TestARebaseAcrossAChange(t *testing.T) {
 			w.run(2 * time.Second)
 			away := w.nodes[4]
 			away.process.kill(time.Hour)
-			w.run(15 * time.Second)
+			w.run(18 * time.Second)
 			next := w.successor(&w.chain.FirstRegistry, "nobody")
 			w.enact(next)
 			at := w.witness.height + heights

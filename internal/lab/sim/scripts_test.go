@@ -308,7 +308,7 @@ func TestNoReceiptIsForABlockThatARebaseOnlyCrossed(t *testing.T) {
 func TestARepeatAfterARebaseGetsNoReceiptForACrossedBlock(t *testing.T) {
 	for seed := range uint64(2) {
 		s := plain(seed+1, 4, 1)
-		s.retention = 6 * time.Second
+		s.retention = 3 * time.Second // With its margin that is six blocks.
 		stage(t, s, func(w *world) {
 			w.clients.quiet = true
 			w.run(3 * time.Second)

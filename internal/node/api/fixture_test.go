@@ -16,7 +16,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
-const retention = 20 * time.Second
+const retention, margin = 20 * time.Second, 3 * time.Second // in whole blocks
 
 // run gives test a chain with a block a second and a short retention, on a fake clock.
 func run(t *testing.T, test func(*testing.T, *apitest.Network), adjust ...func(*chain.Params)) {

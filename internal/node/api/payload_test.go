@@ -217,7 +217,7 @@ func TestAPayloadExpiresWithItsOldestPiece(t *testing.T) {
 		if age := ask(node, "GET /v1/payloads/"+r.Commitment.String(), nil).Header.Get("Cache-Control"); r.ExpiresAt != old.ExpiresAt || !strings.Contains(age, "max-age=8,") {
 			t.Errorf("%+v and %q, though a piece expires at %s", r, age, old.ExpiresAt)
 		}
-		time.Sleep(retention/2 + time.Second/2)
+		time.Sleep(retention/2 + time.Second/2 + margin)
 		must(node.Post(ctx, "a", piece)) // A new copy does not bring it back.
 		must(node.Blob(ctx, r.Commitment))
 		wantCode(t, "the payload", errOf(node.Payload(ctx, r.Commitment)), client.ErrExpired)

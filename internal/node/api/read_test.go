@@ -236,7 +236,7 @@ func TestExpiry(t *testing.T) {
 		r := must(node.Post(ctx, "a", []byte("x")))
 		time.Sleep(time.Until(r.ExpiresAt.Std()))
 		must(node.Blob(ctx, r.Commitment))
-		time.Sleep(3 * time.Second)
+		time.Sleep(margin + 3*time.Second)
 		if b := node.Store.Bounds(); b.Kept > r.Height {
 			t.Fatalf("the bytes must still be on disk, for peers: %+v", b)
 		}

@@ -76,14 +76,14 @@ func TestARunOfAnotherBranchIsNotCrossed(t *testing.T) {
 
 // Nothing expires while the chain is stalled, so the edge never moves.
 func TestALostCertificateAtTheEdgeOfTheWindowStopsNoNode(t *testing.T) {
-	h := newHistory(200, time.Minute, 1, 100)
+	h := newHistory(200, 56*time.Second, 1, 100)
 	const edge = 200 - 61
 	newWorld(t, h, &server{name: "peer", lost: span{edge + 2, edge + 2}}).reach(200, 2*time.Minute) // Above the edge it is crossed.
 	newWorld(t, h, &server{name: "peer", lost: span{edge, edge}}).reach(200, 2*time.Minute)
 }
 
 func TestAKeeperFetchesOlderBlocksWhoseCertificatesAreLost(t *testing.T) {
-	w := newWorld(t, newHistory(200, time.Minute, 1, 100), honest(1)...)
+	w := newWorld(t, newHistory(200, 56*time.Second, 1, 100), honest(1)...)
 	w.Syncer.rebase.window = time.Hour
 	w.reach(200, 2*time.Minute)
 	w.connect(&server{name: "archive", archive: true, lost: span{50, 50}})
@@ -104,7 +104,7 @@ func TestARunWithoutCertificatesIsCrossedWhateverItsLength(t *testing.T) {
 
 func TestAJumpOntoLostCertificatesSkipsNothingInsideTheWindow(t *testing.T) {
 	const edge = 200 - 61
-	h := newHistory(200, time.Minute, 1, 100)
+	h := newHistory(200, 56*time.Second, 1, 100)
 	for name, keep := range map[string]func(*rebase){
 		"a plain node": func(*rebase) {},
 		"a keeper":     func(r *rebase) { r.window = time.Hour },

@@ -12,7 +12,7 @@ import (
 )
 
 // pruning is a chain with a window of 20 blocks. A peer at its tip serves from block 79 on, and has kept five more.
-var pruning = newHistory(100, 20*time.Second, 1, 10)
+var pruning = newHistory(100, 17*time.Second, 1, 10) // With its margin the window lasts 20 blocks.
 
 // prunedScript returns a script at height 10 whose peer a has just shown that it has pruned the next block. Twenty headers fit in a reply.
 func prunedScript(t *testing.T, prepare ...func(*script)) *script {

@@ -133,7 +133,7 @@ func TestOnlySoManyRepairsAreUnderWayAndEachIsSoonAskedOfTheNextPeer(t *testing.
 }
 
 func TestANodeThatBecomesAnArchiveSeeksWhatItHadPruned(t *testing.T) {
-	h, disk := newHistory(200, time.Minute, 1, 100), vfs.NewMem()
+	h, disk := newHistory(200, 56*time.Second, 1, 100), vfs.NewMem()
 	env, host := hosttest.New(t, h.Network, chain.PublicKey{1})
 	s, err := store.Open(disk, "store", h.Genesis, store.Options{})
 	if err == nil {

@@ -13,8 +13,8 @@ import (
 
 const oldTip, oldEdge = 12000, oldTip - 61
 
-// old is a chain that has outlived its window many times over.
-var old = sync.OnceValue(func() *history { return newHistory(oldTip, time.Minute, 1, 100) })
+// old is a chain that has outlived its window many times over. With its margin that lasts a minute.
+var old = sync.OnceValue(func() *history { return newHistory(oldTip, 56*time.Second, 1, 100) })
 
 func TestCrossesExpiredHeightsByHeaders(t *testing.T) {
 	for _, start := range []uint64{0, 5000, oldEdge - 7} {

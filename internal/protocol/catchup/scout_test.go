@@ -259,7 +259,7 @@ func TestNoContactThatIsDownKeepsAFollowerFromCatchingUp(t *testing.T) {
 
 // The node's next block has just left its window, so its twin sends it and offers no edge. That takes longer than a tour.
 func TestAKeeperGetsWhatASlowContactIsSendingIt(t *testing.T) {
-	h := newHistory(2000, time.Minute, 2, 100000)
+	h := newHistory(2000, 56*time.Second, 2, 100000)
 	twin := &server{id: h.Validators[0].Key, archive: true, delay: 4 * time.Second}
 	w := newWorld(t, h, append(honest(3), twin)...)
 	w.Syncer.rebase.window = 1500 * time.Second

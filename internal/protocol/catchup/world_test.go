@@ -77,7 +77,7 @@ func (s *server) Bounds() store.Bounds {
 	}
 	if window := uint64(s.Retention.Seconds()); !s.archive && s.tip > window+1 {
 		b.Earliest = s.tip - window - 1
-		for b.Earliest > 1 && !s.Expired(s.blocks[b.Earliest-1].Header().Anchor(), b.Tip) { // A long window has a margin.
+		for b.Earliest > 1 && !s.Expired(s.blocks[b.Earliest-1].Header().Anchor(), b.Tip) { // A window has a margin.
 			b.Earliest--
 		}
 		b.Kept = max(b.Earliest, 6) - 5

@@ -23,7 +23,7 @@ import (
 )
 
 // soloNetwork has one validator, and a window of 20 blocks.
-var soloNetwork = chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = 20 * time.Second })
+var soloNetwork = chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = 17 * time.Second }) // With its margin the window lasts 20 blocks.
 
 // lone is a follower whose one contact is that validator. The test plays it, and answers sync from its store.
 type lone struct {

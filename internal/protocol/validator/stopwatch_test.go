@@ -6,7 +6,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 )
 
@@ -51,12 +50,15 @@ func TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate(t *testing
 	}
 }
 
-func TestJumpsExpireNothingBeforeItsDateInAWindowThatHasNoMargin(t *testing.T) {
-	if known.Open(t, 13, "a block expired after") {
-		return
-	}
-	if held := heldFor(t, 100*time.Second, 10, false); held < 100*time.Second {
-		t.Errorf("a block expired after %v", held)
+func TestJumpsExpireNothingBeforeItsDateInAShortWindow(t *testing.T) {
+	for _, window := range []time.Duration{2 * time.Second, 10 * time.Second, 100 * time.Second, 249 * time.Second} {
+		for _, restarts := range []bool{false, true} {
+			for _, jumps := range []int{10, 1000} {
+				if held := heldFor(t, window, jumps, restarts); held < window {
+					t.Errorf("%d jumps, restarts: %t; a block expired after %v of %v", jumps, restarts, held, window)
+				}
+			}
+		}
 	}
 }
 

@@ -151,7 +151,7 @@ func TestARebuildReadsOnlyTheSegmentsOfAGapAndShelvesWhatItCannotFind(t *testing
 func TestMakingRoomSaysWhetherItDidAndReportsEveryRefusal(t *testing.T) {
 	c, disk := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, disk, Options{SegmentBytes: 1, Archive: true})
-	for range 34 {
+	for range 37 {
 		ok(t, s.Commit(c.add(0, c.blob(8))))
 	}
 	ok(t, s.Close())

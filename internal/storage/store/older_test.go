@@ -191,7 +191,7 @@ func TestAPowerCutLeavesABlockThatIsFilledInWholeOrSkipped(t *testing.T) {
 func TestAShorterWindowDropsOlderBlocksOnlyOnceItIsConfirmed(t *testing.T) {
 	c := newHistory(1)
 	s, fs := c.jumped(t)
-	ok(t, errors.Join(s.Fill(c.span(100, 110)...), s.Commit(c.span(521, 521)...), s.Close()))
+	ok(t, errors.Join(s.Fill(c.span(100, 110)...), s.Commit(c.span(521, 524)...), s.Close()))
 	lose(t, fs, []string{labelFile})
 	refuses(t, fs, c.Genesis, Options{}, ErrShorter)
 	ok(t, Shorten(fs, testDir, c.Genesis, Options{}))

@@ -15,7 +15,7 @@ import (
 // firstWithin is the rule itself: the first block since whose successor the window has not
 // elapsed, or the chain has no more than the window and its margin in uptime, or than nine tenths of it in blocks.
 func (c *history) firstWithin(window time.Duration, tip uint64) uint64 {
-	height, margin := uint64(1), min(window/99+3500*time.Millisecond, (window/25).Truncate(10*time.Second))
+	height, margin := uint64(1), window/99+3500*time.Millisecond
 	for height < tip && c.anchor(tip).Elapsed-c.anchor(height+1).Elapsed > window && 10*time.Duration(tip-height-1)*time.Second > 9*window &&
 		c.anchor(tip).Uptime-c.anchor(height+1).Uptime > window+margin {
 		height++
