@@ -71,16 +71,17 @@ func writeStatus(w http.ResponseWriter, status int, contentType string, data []b
 	_, _ = w.Write(data)
 }
 
-// cacheByHeight is how long a cache may keep what was asked for by its height. The operator can give a
+// cacheByHeight is how long a cache may keep what was asked for by its height, alone or in a pointer. The operator can give a
 // block up, and that height then names another. So the runbook has every node stay stopped for this long.
 const cacheByHeight = 15 * time.Second
 
 // cacheUntilExpiry lets a cache keep an answer about a block, and not a moment past its window.
+// Only a commitment alone names the same bytes on every branch, so every other route gets [cacheByHeight].
 func (s *server) cacheUntilExpiry(w http.ResponseWriter, r *http.Request, blockTime chain.Time) {
 	// A block from the future has a whole window at most.
 	left := max(0, s.Genesis.Retention.Duration-max(0, s.Backend.Clock().Latest().Sub(blockTime)))
 	rules := "must-revalidate, immutable"
-	if r.PathValue("height") != "" {
+	if r.PathValue("commitment") == "" {
 		left, rules = min(left, cacheByHeight), "must-revalidate"
 	}
 	w.Header().Set("Cache-Control", fmt.Sprintf("public, max-age=%d, %s", left/time.Second, rules))

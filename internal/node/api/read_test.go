@@ -522,6 +522,22 @@ func TestCachesKeepWhatAHeightNamesOnlyForSeconds(t *testing.T) {
 	})
 }
 
+func TestCachesKeepWhatAPointerNamesOnlyForSeconds(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		for _, size := range []int{1, chain.MaxBlobSize + 1} {
+			get := fmt.Sprintf("GET /altda/a/get/0x%x", ask(node, "POST /altda/a/put", make([]byte, size)).want(t, http.StatusOK).body)
+			first := ask(node, get, nil).want(t, http.StatusOK).Header
+			again := ask(node, get, nil, "If-None-Match", first.Get("ETag")).want(t, http.StatusNotModified).Header
+			for _, got := range []string{first.Get("Cache-Control"), again.Get("Cache-Control")} {
+				if !strings.HasSuffix(got, ", must-revalidate") || !strings.Contains(got, "max-age=15,") {
+					t.Errorf("a frame of %d bytes: %s", size, got)
+				}
+			}
+		}
+	})
+}
+
 func TestAStreamEndsRatherThanSkipExpiredBlocks(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()
