@@ -283,3 +283,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [361](a-flapping-link-gave-a-liar-new-steps.md) | A flapping link gave a liar new steps, and it stalled a height | fixed |
 | [362](a-liar-climbs-a-wide-lapse-with-the-clocks.md) | Beside a lapse that is far too wide, a liar ends a round every 10 s | open |
 | [411](caches-kept-given-up-frames.md) | A cache served a rollup's frame for 18 days after its block was given up | fixed |
+| [413](an-empty-disk-called-a-committed-registry-stale.md) | After an order, a node on an empty disk said 409 for a committed registry | fixed |

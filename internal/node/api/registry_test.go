@@ -100,6 +100,24 @@ func TestACommittedRegistryThatIsNotYetInForceGetsItsReceiptAgain(t *testing.T) 
 	})
 }
 
+// A node with an order refuses every registry of an earlier era, however few of the kept blocks it has.
+func TestANodeThatIsBehindCallsNoCommittedRegistryStale(t *testing.T) {
+	for _, belief := range []client.State{client.Live, client.Syncing, client.Stalled} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			node, behind := n.Add(), n.Add()
+			behind.CutOff(belief)
+			behind.RefusePosts(chain.ErrStaleRegistry)
+			next := n.SignRegistry(n.OperatorKey, n.FirstRegistry.Revoking(chaintest.Key("a").Public()))
+			receipt := must(node.PostRegistry(t.Context(), next))
+			wantCode(t, "before it has the block", errOf(behind.PostRegistry(t.Context(), next)), client.ErrUnavailable)
+			behind.Heal()
+			if again, err := behind.PostRegistry(t.Context(), next); again != receipt {
+				t.Errorf("once it has caught up: %+v, %v", again, err)
+			}
+		})
+	}
+}
+
 func TestNothingIsRefusedByARegistryThatMayHaveBeenReplaced(t *testing.T) {
 	newcomer, data := chaintest.Key("newcomer"), []byte("frame")
 	for _, belief := range []client.State{client.Live, client.Syncing, client.Stalled} {
