@@ -297,7 +297,11 @@ func (c *Client) GetAt(ctx context.Context, height uint64, index int) (Blob, err
 	if count := len(block.Header().Blobs); index < 0 || index >= count {
 		return Blob{}, fmt.Errorf("%w: block %d has %d blobs, counted from 0", ErrNotFound, height, count)
 	}
-	return c.blob(ctx, c.genesis.Receipt(block.Header(), index))
+	blob, err := c.blob(ctx, block, c.genesis.Receipt(block.Header(), index))
+	if errors.Is(err, ErrGivenUp) { // The height now names another block.
+		return c.GetAt(ctx, height, index)
+	}
+	return blob, err
 }
 
 // Blob is committed bytes, and where they are.
@@ -306,9 +310,12 @@ type Blob struct {
 	Data []byte `json:"data"`
 }
 
-// blob takes a receipt that was made from a certified header.
-func (c *Client) blob(ctx context.Context, receipt chain.Receipt) (Blob, error) {
-	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (Blob, error) {
+// blob takes a receipt that was made from a block or one of its ancestors. It fails with [ErrGivenUp] if that block is given up meanwhile.
+func (c *Client) blob(ctx context.Context, block chain.Certified, receipt chain.Receipt) (Blob, error) {
+	return askUnlessGivenUp(ctx, c, block, func(ctx context.Context, n Node) (Blob, error) {
+		if err := c.checkKept(ctx, n, block); err != nil {
+			return Blob{}, err
+		}
 		data, err := n.BlobAt(ctx, receipt.Height, receipt.Index)
 		if errors.Is(err, ErrNotFound) || err == nil && chain.Sum(data) != receipt.Commitment {
 			err = fmt.Errorf("the answer contradicts block %d", receipt.Height)

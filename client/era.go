@@ -13,7 +13,7 @@ import (
 // The operator can give blocks up, and their certificates stay valid for ever. But each block since is certified in a later [chain.Era].
 // So once a client has seen one of those, or has been told, a certificate of an earlier era is overruled: its block may be of either branch.
 
-// ErrGivenUp ends [Client.Blocks] and [Client.Follow] if the chain no longer has the last block that they yielded.
+// ErrGivenUp ends [Client.Blocks] and [Client.Follow] if the chain no longer has the last block that they read.
 // Undo what came from the blocks that the operator has given up, and read on from before them.
 var ErrGivenUp = errors.New("the chain has changed, and has given up blocks")
 
@@ -53,16 +53,39 @@ func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Ce
 	return block, nil
 }
 
+// askUnlessGivenUp is [ask] for a read that rests on a block. It ends with [ErrGivenUp] once that is known to be given up, since no node could then answer.
+// A node that fails is asked for its last block, which shows a later era however short the new branch is.
+func askUnlessGivenUp[T any](ctx context.Context, c *Client, block chain.Certified, try attempt[T]) (none T, _ error) {
+	answer, err := ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (*T, error) {
+		if c.calendar.fateOf(block) == givenUp {
+			return nil, nil
+		}
+		value, err := try(ctx, n)
+		if err != nil && !isFinal(err) {
+			_, _, _ = c.lastFrom(ctx, n) // The calendar learns of it.
+		}
+		return &value, err
+	})
+	switch {
+	case err != nil:
+		return none, err
+	case answer == nil:
+		return none, errGivenUp(block)
+	}
+	return *answer, nil
+}
+
+func errGivenUp(block chain.Certified) error {
+	return fmt.Errorf("%w: block %d is one of them, and earlier ones may be", ErrGivenUp, block.Header().Height)
+}
+
 // blockAfter returns the child of a block, or [ErrGivenUp]. It does not wait for the new branch to become as long as the old.
 func (c *Client) blockAfter(ctx context.Context, last chain.Certified) (chain.Certified, error) {
-	block, err := ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
-		if c.calendar.fateOf(last) == givenUp {
-			return chain.Certified{}, nil
-		}
+	block, err := askUnlessGivenUp(ctx, c, last, func(ctx context.Context, n Node) (chain.Certified, error) {
 		return c.blockFrom(ctx, n, last.Header().Height+1)
 	})
-	if err == nil && (block.IsZero() || block.Header().Parent != last.Hash()) {
-		return chain.Certified{}, fmt.Errorf("%w: block %d is one of them, and earlier ones may be", ErrGivenUp, last.Header().Height)
+	if err == nil && block.Header().Parent != last.Hash() {
+		return chain.Certified{}, errGivenUp(last)
 	}
 	return block, err
 }

@@ -31,13 +31,16 @@ type branches struct {
 	down      atomic.Bool // whether those with the order are
 	liars     []string    // which show the latest block of the kept branch, and all of its blocks that the old one lacks
 	dead      []string
-	streams   atomic.Int32 // how many have been asked for, of events or of headers
+	hosts     []string            // that a client is given
+	before    func(*http.Request) // each request
+	streams   atomic.Int32        // how many have been asked for, of events or of headers
 }
 
 func runBranches(t *testing.T, retention time.Duration, test func(context.Context, *testing.T, *branches)) {
 	synctest.Test(t, func(t *testing.T) {
 		adjust := func(p *chain.Params) { p.Retention.Duration = retention }
 		b := &branches{old: apitest.New(adjust), kept: apitest.New(adjust), nodes: map[string][2]*apitest.Node{}, ordered: map[string]*atomic.Bool{}}
+		b.hosts, b.before = []string{"http://a", "http://b", "http://c"}, func(*http.Request) {}
 		defer b.old.Close()
 		defer b.kept.Close()
 		for _, host := range []string{"a", "b", "c"} {
@@ -53,8 +56,9 @@ func runBranches(t *testing.T, retention time.Duration, test func(context.Contex
 
 // connect makes a client, to which the nodes with the order are further away.
 func (b *branches) connect(key *chain.PrivateKey) *client.Client {
-	return must(client.New(client.Config{Genesis: b.old.Genesis, Era: b.told, Key: key, Nodes: []string{"http://a", "http://b", "http://c"}, HTTP: &http.Client{
+	return must(client.New(client.Config{Genesis: b.old.Genesis, Era: b.told, Key: key, Nodes: b.hosts, HTTP: &http.Client{
 		Transport: transport(func(r *http.Request) (*http.Response, error) {
+			b.before(r)
 			node := b.nodes[r.URL.Host][0]
 			if r.URL.Path == "/v1/events" || path.Base(r.URL.Path) == "headers" {
 				b.streams.Add(1)

@@ -91,7 +91,7 @@ func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) it
 				if ref.Namespace != ns {
 					continue
 				}
-				if blob, err := c.followedBlob(ctx, block.Header(), i, lost); !yield(blob, err) || err != nil {
+				if blob, err := c.followedBlob(ctx, block, i, lost); !yield(blob, err) || err != nil {
 					return
 				}
 			}
@@ -102,9 +102,9 @@ func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) it
 // followedBlob reads a blob for a follower. One that is behind stays with a node only while that is twice as fast as
 // full blocks need. Otherwise it turns to the node at which it has lost the least time, which lost counts.
 // So a node that is slow, by whatever margin, gets no more of a follower's time than any other.
-func (c *Client) followedBlob(ctx context.Context, h *chain.Header, index int, lost []time.Duration) (Blob, error) {
-	began, node := time.Now(), c.preferred.Load()
-	blob, err := c.blob(ctx, c.genesis.Receipt(h, index))
+func (c *Client) followedBlob(ctx context.Context, block chain.Certified, index int, lost []time.Duration) (Blob, error) {
+	h, began, node := block.Header(), time.Now(), c.preferred.Load()
+	blob, err := c.blob(ctx, block, c.genesis.Receipt(h, index))
 	took, enough := time.Since(began), c.genesis.BlockInterval.Duration/time.Duration(2*c.genesis.MaxBlobs)
 	if err == nil && took > enough && c.calendar.at(began).Sub(h.Time) > c.hedgeAfter {
 		lost[node] += took

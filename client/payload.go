@@ -54,11 +54,11 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 		return Payload{}, err
 	}
 	data := make([]byte, located.receipt.Size)
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelPieces)
 	for i, piece := range located.pieces {
 		reads.Go(func() error {
-			blob, err := c.blob(ctx, piece)
+			blob, err := c.blob(reading, located.block, piece)
 			if err != nil {
 				return err
 			}
@@ -68,7 +68,9 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 			return nil
 		})
 	}
-	if err := reads.Wait(); err != nil {
+	if err := reads.Wait(); errors.Is(err, ErrGivenUp) { // The chain may have another copy.
+		return c.GetPayload(ctx, commitment)
+	} else if err != nil {
 		return Payload{}, err
 	}
 	return Payload{located.receipt, data}, nil
@@ -81,6 +83,7 @@ func (c *Client) PayloadReceipt(ctx context.Context, commitment chain.Hash) (cha
 }
 
 type locatedPayload struct {
+	block    chain.Certified // the manifest's
 	receipt  chain.PayloadReceipt
 	manifest chain.Manifest
 	pieces   []chain.Receipt
@@ -108,10 +111,11 @@ func (c *Client) confirmPayload(ctx context.Context, n Node, ref chain.BlobRef, 
 		block, err := c.blockFrom(ctx, n, height)
 		return block.Header(), err
 	}
-	h, err := header(height)
+	block, err := c.blockFrom(ctx, n, height)
 	if err != nil {
 		return locatedPayload{}, err
 	}
+	h := block.Header()
 	index := slices.IndexFunc(h.Blobs, ref.Repeats)
 	if index < 0 {
 		return locatedPayload{}, fmt.Errorf("block %d does not have the manifest", height)
@@ -131,5 +135,5 @@ func (c *Client) confirmPayload(ctx context.Context, n Node, ref chain.BlobRef, 
 	if err != nil {
 		return locatedPayload{}, err
 	}
-	return locatedPayload{manifest.Receipt(c.genesis.Receipt(h, index), pieces), manifest, pieces}, nil
+	return locatedPayload{block, manifest.Receipt(c.genesis.Receipt(h, index), pieces), manifest, pieces}, nil
 }
