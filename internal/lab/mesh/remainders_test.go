@@ -148,12 +148,23 @@ func TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain(t *
 	w.expectNoSecondSignature()
 }
 
-// The two have signed lapses, but of a height that is over.
-func TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain(t *testing.T) {
-	if known.Open(t, 6, "signed 6/1/") {
+// Three skip after a blackout, and vote for nil. They are put back before their clocks show another span.
+func TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain(t *testing.T) {
+	if known.Open(t, 6, "signed 4/68/") {
 		return
 	}
-	running(t).restoreBesideTwo(true)
+	w := running(t)
+	w.tap = dropSeals
+	snapshots := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
+	w.blackout(0, 0, 1, 2)
+	w.run(5 * time.Second)
+	w.tap = passAll
+	for id, snapshot := range snapshots {
+		w.restore(id, snapshot)
+	}
+	w.start(3)
+	w.connect(0, 1, 2, 3)
+	w.expectBlock(3, 4)
 }
 
 // Three vote for nil in round 0. Two are emptied while their clocks still show the launch, and start with the proposer, which is new.

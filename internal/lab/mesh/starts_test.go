@@ -168,6 +168,75 @@ func TestWhoeverAnswersAfterAStartHasSignedItsLapse(t *testing.T) {
 	running(t).restoreBesideTwo(false)
 }
 
+// The two have signed lapses, but of a height that is over.
+func TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain(t *testing.T) {
+	running(t).restoreBesideTwo(true)
+}
+
+// It has fetched blocks since its start, but lacks the answers to vote. Whoever asks it now must still learn that it has started.
+func TestAValidatorShowsItsLapseUntilItVotes(t *testing.T) {
+	const late, first, second = 0, 1, 2
+	w := running(t)
+	w.stop(late)
+	w.await("more blocks", func() bool { return w.tip(first) == 8 })
+	w.start(late)
+	w.connect(late, first)
+	w.await("it has the blocks", func() bool { return w.tip(late) >= 8 })
+	lapsed, answered := false, false
+	w.tap = func(from, to int, m wire.Message) wire.Message {
+		switch m.(type) {
+		case *wire.Lapses:
+			lapsed = lapsed || from == late && to == second
+		case *wire.Recollection:
+			answered = answered || from == late && to == second
+			return nil
+		}
+		return m
+	}
+	w.restore(second, w.backup(second))
+	w.connect(late, second)
+	if w.await("its answer", func() bool { return answered }); !lapsed {
+		t.Error("it has answered without a lapse")
+	}
+}
+
+// After a blackout the quorum needs one that is some blocks behind, and that gets them only after the others have begun.
+func TestAnAnswerCountsOnceItsSenderHasCaughtUp(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		const late, down = 0, 3
+		w := running(t)
+		w.restore(late, w.backup(late))
+		w.await("more blocks", func() bool { return w.tip(1) == 7 })
+		w.stop(down)
+		w.restore(1, w.backup(1))
+		if restarts {
+			w.restore(2, w.backup(2))
+		}
+		w.tap = func(_, to int, m wire.Message) wire.Message {
+			if _, blocks := m.(*wire.SyncReply); blocks && to == late {
+				return nil
+			}
+			return m
+		}
+		w.connect(late, 1, 2)
+		w.run(5 * time.Second)
+		w.tap = passAll
+		w.expectBlock(late, 11)
+	}
+}
+
+// The first to start has lapsed one height below the second, and never does again. The quorum needs both.
+func TestAnAnswerCountsOnceItsSenderVotesAtTheHeight(t *testing.T) {
+	w := running(t)
+	w.stop(3)
+	for id := range 2 {
+		w.restore(id, w.backup(id))
+		w.connect(0, 1, 2)
+		next := w.tip(2) + 1
+		w.await("another block", func() bool { return min(w.tip(0), w.tip(1), w.tip(2)) >= next })
+	}
+}
+
 // Its first lapse is of a height that is over, and makes no third with those of validators that were put back less far.
 func TestAValidatorThatCatchesUpAfterAStartSignsALapseWhereItBeginsToVote(t *testing.T) {
 	const late = 0

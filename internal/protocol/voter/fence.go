@@ -114,6 +114,11 @@ func (f *fence) mayHaveBegun(s *seat) bool {
 			claimers.Add(c.from)
 		}
 	}
+	for validator := range f.lapses.trailing(s).All() {
+		if f.told.Has(validator) {
+			claimers.Add(validator)
+		}
+	}
 	claimed := claimers != nil && (height > 1 || round > 0) && !s.genesis.IsQuorum(s.genesis.Power(f.told)-s.genesis.Power(claimers))
 	return claimed || f.isForgottenByAll(s, claimers)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/signer"
@@ -21,14 +22,38 @@ type lapses struct {
 	shown    wire.Lapse // the narrowest of the last third that we have shown
 	steps    int        // how many thirds we have shown at the current height
 	early    int        // how many of those were beyond our clock
+	// reached has, for each validator that has sent us a lapse of its own, the highest height of that or of a statement that it has sent since.
+	reached []uint64
 }
 
 // maxSteps is how many thirds of a height are put down to starts and to wrong clocks, rather than to liars.
 const maxSteps = 4
 
-func (l *lapses) moveTo(height uint64) {
-	l.held = slices.DeleteFunc(l.held, func(held wire.Lapse) bool { return held.Height+1 < height })
+// moveTo begins a height. Until we vote, our own last lapse stays, since it tells whoever gets our answer that we have started.
+func (l *lapses) moveTo(s *seat, hasVoted bool) {
+	l.held = slices.DeleteFunc(l.held, func(held wire.Lapse) bool {
+		return held.Height+1 < s.current.Height() && (hasVoted || held.Signer != s.signer.Self() || held.Height < l.admitted)
+	})
 	l.steps, l.early = 0, 0
+}
+
+// noteSender takes the height of a lapse that has come from its own signer.
+func (l *lapses) noteSender(s *seat, validator int, height uint64) {
+	if l.reached == nil {
+		l.reached = make([]uint64, len(s.genesis.Validators))
+	}
+	l.reached[validator] = max(l.reached[validator], height)
+}
+
+// trailing returns who has lapsed below the height at which we did, and has yet to come there. Such a one
+// may have been put back with us, and its lapse makes no third with ours. So its answer shows nothing.
+func (l *lapses) trailing(s *seat) (validators chain.Set) {
+	for validator, height := range l.reached {
+		if height > 0 && height < l.admitted && s.current.Height() <= l.admitted+1 {
+			validators.Add(validator)
+		}
+	}
+	return validators
 }
 
 func compareLapses(a, b wire.Lapse) int {

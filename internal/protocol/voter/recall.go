@@ -60,13 +60,23 @@ func keepIfEarly(v *Voter, from int, answer *wire.Recollection) error {
 }
 
 // NoteLapses takes validators' word that they cannot vouch for their records. An error means that one is forged.
-func (v *Voter) NoteLapses(m *wire.Lapses) error {
+func (v *Voter) NoteLapses(from int, m *wire.Lapses) error {
 	for _, lapse := range m.Lapses {
+		if lapse.Signer == from {
+			v.handshake.fence.lapses.noteSender(&v.seat, from, lapse.Height)
+		}
 		if err := v.handshake.fence.lapses.add(&v.seat, lapse); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// NoteVoting takes the height of a statement that a validator has sent as its own. It need not have been verified.
+func (v *Voter) NoteVoting(from int, height uint64) {
+	if l := &v.handshake.fence.lapses; l.reached != nil && l.reached[from] > 0 {
+		l.noteSender(&v.seat, from, height)
+	}
 }
 
 // NoteCommits takes the highest height for which any peer, a follower too, has shown a commit, and our own
