@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // keepAlive is how often a quiet stream carries a comment, so that proxies leave it open.
@@ -66,18 +67,32 @@ func parseEventID(id string) (height uint64, hash chain.Hash, err error) {
 	return height, hash, err
 }
 
-// requireParent refuses a listener whose last block is not the one below a height, once this node has that height.
-// The operator may have given that block up, and the listener would miss all that has been saved in its place.
+// requireParent refuses a listener whose last block is not the one below a height. The operator may have given that block up,
+// and the listener would miss all that has been saved in its place. The block at that height shows it, and so does a current tip below the listener's.
 func (s *server) requireParent(ctx context.Context, height uint64, parent chain.Hash) error {
-	if parent == (chain.Hash{}) || height > s.Store.Bounds().Tip.Height {
+	if parent == (chain.Hash{}) {
 		return nil
+	}
+	err := s.await(ctx, s.Backend.Confirm, func(b store.Bounds, current bool) (bool, error) {
+		isAhead := height-1 > b.Tip.Height
+		if isAhead && current {
+			return false, staleListener(height - 1)
+		}
+		return !isAhead, nil
+	})
+	if err != nil || height > s.Store.Bounds().Tip.Height {
+		return err
 	}
 	header, err := load(ctx, s, height, s.Store.Header)
 	if err == nil && header.Parent != parent {
-		return refuse(client.ErrStale, "This node's block %d is not that of Last-Event-ID, so one of the two has been given up. "+
-			"Find the last block that you share with the chain, and resume after that.", height-1)
+		return staleListener(height - 1)
 	}
 	return err
+}
+
+func staleListener(last uint64) error {
+	return refuse(client.ErrStale, "This node's chain does not have block %d of Last-Event-ID, so one of the two branches has been given up. "+
+		"Find the last block that you share with the chain, and resume after that.", last)
 }
 
 // firstEvent prefers the header, with which a browser resumes the URL that it first asked for.

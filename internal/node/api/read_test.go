@@ -497,7 +497,8 @@ func TestAStreamIsResumedOnlyAfterABlockOfTheChain(t *testing.T) {
 			want int
 		}{
 			{"1-" + unknown.String(), http.StatusConflict},
-			{"9-" + unknown.String(), http.StatusOK}, // The node cannot tell yet, and ends the stream once it can.
+			{"6-" + unknown.String(), http.StatusOK}, // The next block will tell, and the stream then ends.
+			{"6-" + unknown.String(), http.StatusConflict},
 			{"9-" + unknown.String(), http.StatusConflict},
 			{"1-x", http.StatusBadRequest},
 			{"-" + unknown.String(), http.StatusBadRequest},
@@ -507,6 +508,29 @@ func TestAStreamIsResumedOnlyAfterABlockOfTheChain(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyACurrentNodeTellsAListenerThatIsAheadThatItsBlockIsGivenUp(t *testing.T) {
+	for _, belief := range []client.State{client.Live, client.Syncing, client.Stalled} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			node, behind := n.Add(), n.Add()
+			behind.CutOff(belief)
+			r := must(node.Post(t.Context(), "a", []byte("x")))
+			resume := func(height uint64, want int) {
+				t.Helper()
+				req := must(http.NewRequest("GET", behind.URL+"/v1/events", nil))
+				req.Header.Set("Last-Event-ID", fmt.Sprint(height, "-", r.BlockHash))
+				resp := must(behind.HTTP.Do(req))
+				if resp.Body.Close(); resp.StatusCode != want {
+					t.Errorf("after block %d: status %d, want %d", height, resp.StatusCode, want)
+				}
+			}
+			resume(r.Height, http.StatusServiceUnavailable)
+			behind.Heal()
+			resume(r.Height, http.StatusOK)
+			resume(r.Height+100_000, http.StatusConflict)
+		})
+	}
 }
 
 func TestCachesKeepWhatAHeightNamesOnlyForSeconds(t *testing.T) {
