@@ -95,7 +95,7 @@ func largestEntry(g *chain.Genesis) *entry {
 			},
 			Certificate: &chain.Certificate{Era: 1, Signers: everyone, Signatures: make([]chain.Signature, len(g.Validators))},
 		},
-		layout: layout{Floor: widest, End: far, Blobs: slices.Repeat([]location{far}, g.MaxBlobs)},
+		layout: layout{Floor: widest, End: far, Blobs: slices.Repeat([]location{far}, g.MaxBlobs), Skipped: widest},
 	}
 }
 

@@ -66,8 +66,11 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 		return err
 	}
 	var entries []*entry
-	for _, b := range blocks {
+	for i, b := range blocks {
 		l := layout{Floor: previous.Staging.Segment, End: s.segments.end}
+		if i == 0 && b.Header().Height > previous.Tip.Height+1 {
+			l.Skipped = previous.Tip.Height + 1
+		}
 		for _, blob := range b.Blobs() {
 			l.Blobs = append(l.Blobs, places[blob.Commitment()])
 		}

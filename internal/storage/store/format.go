@@ -104,20 +104,27 @@ type layout struct {
 	// End is where the segments ended when the block was committed.
 	End   location
 	Blobs []location
+	// Skipped, unless it is zero, is a height from which all the blocks below this one were skipped or given up.
+	// Those that are held have come since, to shelves, so what the segments have of them is left over.
+	Skipped uint64
 }
 
-// encode writes uvarints: the floor, then segment | offset for the end and for each blob.
+// encode writes uvarints: the floor, then segment | offset for the end and for each blob, then 0 | Skipped unless that is zero.
+// Segments count from 1.
 func (l layout) encode() []byte {
 	b := binary.AppendUvarint(nil, l.Floor)
 	for _, at := range append([]location{l.End}, l.Blobs...) {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, at.Segment), at.Offset)
+	}
+	if l.Skipped > 0 {
+		b = binary.AppendUvarint(append(b, 0), l.Skipped)
 	}
 	return b
 }
 
 func decodeLayout(data []byte) (layout, error) {
 	var numbers []uint64
-	for rest := data; len(rest) > 0 && len(numbers) <= 2+2*chain.MaxBlobsPerBlock; {
+	for rest := data; len(rest) > 0 && len(numbers) <= 4+2*chain.MaxBlobsPerBlock; {
 		n, size := binary.Uvarint(rest)
 		if size <= 0 {
 			break
@@ -131,7 +138,10 @@ func decodeLayout(data []byte) (layout, error) {
 	for i := 3; i+1 < len(numbers); i += 2 {
 		l.Blobs = append(l.Blobs, location{numbers[i], numbers[i+1]})
 	}
-	if !bytes.Equal(l.encode(), data) {
+	if last := len(l.Blobs) - 1; last >= 0 && l.Blobs[last].Segment == 0 && l.Blobs[last].Offset > 0 {
+		l.Skipped, l.Blobs = l.Blobs[last].Offset, l.Blobs[:last]
+	}
+	if len(l.Blobs) > chain.MaxBlobsPerBlock || !bytes.Equal(l.encode(), data) {
 		return layout{}, fmt.Errorf("%w layout", chain.ErrMalformed)
 	}
 	return l, nil

@@ -16,15 +16,17 @@ import (
 // Their certificates are lost, so they are recorded as damaged, for [Store.Survey] to report.
 // An older block counts as skipped instead, unless a record is found that no other block's layout
 // accounts for. It may never have been held, and may repeat the bytes of one that is.
+// A record shows nothing for a block that was skipped or given up: see [layout].
 type locator struct {
 	store *Store
 	shelf shelver
 
 	// The gap that is being filled. A restart reads its segments again.
-	last   uint64   // its last height, or zero between gaps
-	floor  uint64   // the first segment that can hold its blobs
-	end    location // its blobs lie before this
-	unread []uint64 // segments
+	last    uint64   // its last height, or zero between gaps
+	floor   uint64   // the first segment that can hold its blobs
+	end     location // its blobs lie before this
+	unread  []uint64 // segments
+	skipped uint64   // that of the layout above it
 }
 
 // layoutsPerStep is how many layouts one step passes over in search of a gap.
@@ -72,7 +74,7 @@ func (l *locator) findGap(next state) error {
 	if err != nil {
 		return err
 	}
-	l.last, l.floor, l.end = after-1, before.Floor, above.End
+	l.last, l.floor, l.end, l.skipped = after-1, before.Floor, above.End, above.Skipped
 	for _, n := range numbers {
 		if n >= l.floor && (location{Segment: n}).before(l.end) {
 			l.unread = append(l.unread, n)
@@ -149,12 +151,23 @@ func (l *locator) fill(next state) error {
 		if err != nil {
 			return err
 		}
-		places, held, err := l.place(h)
+		e, err := s.catalog.read(h.Height)
 		if err != nil {
 			return err
 		}
-		if held || h.Height > st.Goal.Older.High {
-			changes.setUncertified(h.Height, layout{Floor: l.floor, End: l.end, Blobs: places})
+		disowned := e != nil && e.isSkipped() && e.Header.Hash() == h.Hash()
+		found := layout{Floor: l.floor, End: l.end}
+		if l.skipped <= h.Height {
+			found.Skipped = l.skipped
+		}
+		var held bool
+		switch found.Blobs, held, err = l.place(h, disowned || found.Skipped > 0); {
+		case err != nil:
+			return err
+		case held && disowned: // Its shelf has outlived it, or has its blobs again.
+			changes.setBlock(e.Proof, found)
+		case held || h.Height > st.Goal.Older.High:
+			changes.setUncertified(h.Height, found)
 		}
 	}
 	if st.Located == l.last {
@@ -166,18 +179,12 @@ func (l *locator) fill(next state) error {
 // place returns where the blobs of a block are, and whether any of them shows that the block was held.
 // A blob that is not found gets its place on the shelf. It reads as damaged, and a repair writes it there.
 // A place in a new segment would lie above the staged blobs, which a start looks for only after the committed ones.
-func (l *locator) place(h *chain.Header) (places []location, held bool, err error) {
+func (l *locator) place(h *chain.Header, skipped bool) (places []location, held bool, err error) {
 	places, shelved, err := l.onShelf(h)
 	if err != nil {
 		return nil, false, err
 	}
 	held = slices.Contains(shelved, true)
-	// The oldest segment still has blobs of pruned blocks, so a record shows nothing for one that is marked as skipped.
-	e, err := l.store.catalog.read(h.Height)
-	if err != nil {
-		return nil, false, err
-	}
-	skipped := e != nil && e.isSkipped()
 	for i, ref := range h.Blobs {
 		if shelved[i] {
 			continue

@@ -65,7 +65,17 @@ func (s *Store) Widen() error {
 		if err := s.disownEntries(oldest, next.Kept); err != nil {
 			return err
 		}
+		first, err := s.firstHeld(next.Kept)
+		if err != nil {
+			return err
+		}
+		l, err := s.layout(first)
+		if err != nil {
+			return err
+		}
 		changes := s.index.newBatch()
+		l.Skipped = 1
+		changes.set(key(tagLayout, first), l.encode())
 		for _, tag := range []byte{tagCertificate, tagDamaged, tagLayout} { // Their blobs may be gone already.
 			changes.deleteHeights(tag, next.Swept, next.Kept)
 		}
@@ -74,8 +84,10 @@ func (s *Store) Widen() error {
 		if err := s.apply(changes, next); err != nil {
 			return err
 		}
-		if err := s.copyEntry(next.Tip.Height); err != nil {
-			return err
+		for _, height := range []uint64{first, next.Tip.Height} {
+			if err := s.copyEntry(height); err != nil {
+				return err
+			}
 		}
 		return s.catalog.sync()
 	})

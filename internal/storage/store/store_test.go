@@ -279,9 +279,9 @@ func TestBackfillResumesAndRebases(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	blob := chaintest.Blob([]byte("blob"))
 	f.Add(append(recordHead(blob), blob.Bytes()...))
-	f.Add(layout{1, location{3, 9}, []location{{1, 0}, {2, 1 << 30}}}.encode())
+	f.Add(layout{1, location{3, 9}, []location{{1, 0}, {2, 1 << 30}}, 7}.encode())
 	f.Add((&state{Sequence: 7}).encode())
-	f.Add(layout{1, location{}, make([]location, 1400)}.encode())
+	f.Add(layout{1, location{}, make([]location, 1400), 0}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if l, err := decodeLayout(data); err == nil && len(l.Blobs) > min(len(data)/2, chain.MaxBlobsPerBlock) {
 			t.Error("a layout has more blobs than its bytes or a block can hold")

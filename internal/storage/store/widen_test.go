@@ -103,3 +103,58 @@ func TestAnIndexThatIsLostWhileARaisedWindowIsFilledCostsNoBlobAtTheNextStart(t 
 		ok(t, errors.Join(err, s.Check(height)))
 	}
 }
+
+// Each store has bytes of blocks that it does not hold, and no entry that says so, or none for their shelf.
+func TestLeftoverBytesMakeNoSkippedBlockDamagedInARebuild(t *testing.T) {
+	archive := Options{Archive: true}
+	widened := func(t *testing.T, c *history, fs vfs.FS, s *Store) *Store {
+		ok(t, errors.Join(s.Prune(), s.Close()))
+		s = c.open(t, fs, archive)
+		ok(t, s.Widen())
+		return s
+	}
+	for name, prepare := range map[string]func(*testing.T, *history, vfs.FS) *Store{
+		"staged before a jump": func(t *testing.T, c *history, fs vfs.FS) *Store {
+			s := c.open(t, fs, archive)
+			c.commitTo(t, s, 40)
+			for _, b := range c.span(41, 45) {
+				ok(t, s.Stage(b.Blobs()...))
+			}
+			c.jump(t, s, 300)
+			ok(t, s.Fill(c.span(100, 110)...))
+			return s
+		},
+		"pruned, with their file of the catalog": func(t *testing.T, c *history, fs vfs.FS) *Store {
+			s := c.open(t, fs, Options{})
+			ok(t, errors.Join(s.Commit(c.span(1, 1000)...), s.Commit(c.span(1001, 1100)...), s.Commit(c.span(1101, 1101)...)))
+			return widened(t, c, fs, s)
+		},
+		"pruned, on a shelf that stays": func(t *testing.T, c *history, fs vfs.FS) *Store {
+			s := c.open(t, fs, Options{Keep: 200 * time.Second})
+			c.commitTo(t, s, 5)
+			c.jump(t, s, 150)
+			ok(t, s.Fill(c.span(6, 149)...))
+			c.commitTo(t, s, 300)
+			return widened(t, c, fs, s)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, fs := newHistory(1), vfs.NewMem()
+			for range 1101 {
+				c.add(0, c.blob(20))
+			}
+			s := prepare(t, c, fs)
+			gaps, _, err := s.Gaps(1)
+			for ok(t, err); len(gaps) > 0; gaps = gaps[1:] {
+				ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+				s, _ = c.rebuilt(t, fs, archive)
+				if c.agrees(t, s, ErrSkipped); len(surveyed(t, s)) > 0 {
+					t.Fatalf("the survey finds damage at %v", surveyed(t, s))
+				}
+				ok(t, s.Fill(c.span(gaps[0].Low, gaps[0].High)...))
+			}
+			ok(t, errors.Join(s.Prune(), s.Close()))
+			c.lacks(t, c.open(t, fs, archive))
+		})
+	}
+}
