@@ -14,7 +14,7 @@
 // returned only when every node was asked, none did better, and more than half agree.
 // [ErrExpired] also waits for each node that may be an archive, as any may that does not answer at all.
 // The latest block, the registry and a receipt from before the retry window are as new as the newest among more than half of the nodes.
-// What is recent is judged by the dates of certified blocks, and not by this machine's clock alone.
+// Where so many do not answer, a quorum of validators must sign a nonce with how far the chain is. A receipt always needs such a [Testimony] from the last ten seconds.
 // Once the operator has given blocks up, one from before that is believed only if hashes link it to a later one.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
@@ -156,7 +156,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 			return c.sendSigned(ctx, n, refs, blobs, &taken)
 		}
 	}
-	ctx, stop := c.hearNodes(ctx)
+	ctx, stop := c.hearValidators(ctx)
 	defer stop()
 	began := time.Now()
 	receipts, err := askAround(ctx, c, len(refs), postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
@@ -176,12 +176,15 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 				return nil, errors.New("the receipt is for another post")
 			}
 		}
+		if err := c.awaitValidators(ctx); err != nil {
+			return nil, err
+		}
 		if err := c.confirm(ctx, n, receipts...); err != nil {
 			return nil, err
 		}
 		for _, r := range receipts {
-			if !c.isRecent(r, began) {
-				return nil, fmt.Errorf("the receipt expires at %s: it is for an earlier post, or this machine's clock is far ahead of the chain's", r.ExpiresAt)
+			if err := c.requireRecent(ctx, r, began); err != nil {
+				return nil, err
 			}
 		}
 		return receipts, nil
@@ -273,6 +276,9 @@ func (c *Client) receiptFrom(ctx context.Context, n Node, commitment chain.Hash)
 	if receipt.Commitment != commitment {
 		return receipt, errors.New("the receipt is for another blob")
 	}
+	if err := c.awaitValidators(ctx); err != nil {
+		return receipt, err
+	}
 	return receipt, c.confirm(ctx, n, receipt)
 }
 
@@ -352,12 +358,17 @@ func (c *Client) latestFrom(ctx context.Context, n Node) (chain.Certified, error
 
 // lastFrom is [Client.latestFrom], but from a node that cannot commit it gets the last block that it has, of whatever era.
 func (c *Client) lastFrom(ctx context.Context, n Node) (_ chain.Certified, isLive bool, _ error) {
+	return c.tipFrom(ctx, n, func(s Status) bool { return s.CannotCommit != "" })
+}
+
+// tipFrom is [Client.latestFrom], but gets the last block of a node that is not live too, if its status will do.
+func (c *Client) tipFrom(ctx context.Context, n Node, willDo func(Status) bool) (_ chain.Certified, isLive bool, _ error) {
 	block, refusal := c.latestFrom(ctx, n)
 	if !errors.Is(refusal, ErrUnavailable) {
 		return block, refusal == nil, refusal
 	}
 	status, err := n.Status(ctx)
-	if err != nil || status.CannotCommit == "" {
+	if err != nil || !willDo(status) {
 		return block, false, refusal
 	}
 	if block, err = c.certifiedFrom(ctx, n, status.Height); err == nil {

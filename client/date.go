@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -22,14 +23,16 @@ const (
 type calendar struct {
 	told chain.Era // [Config.Era]
 
-	mu       sync.Mutex
-	highest  chain.Certified // of the latest era
-	line     line            // of that era
-	mark     dated
-	setAt    time.Time     // since when more than half of the nodes have shown their latest block
-	wantedAt time.Time     // when the last call began that waits for the nodes
-	asked    []asked       // by node
-	changed  chan struct{} // is closed and replaced when one of those three changes
+	mu        sync.Mutex
+	highest   chain.Certified // of the latest era
+	line      line            // of that era
+	mark      dated
+	setAt     time.Time     // since when more than half of the nodes have shown their latest block
+	wantedAt  time.Time     // when the last call began that waits for the nodes
+	asked     []asked       // by node
+	testified testified     // the newest
+	demanded  time.Time     // as of when one is wanted
+	changed   chan struct{} // is closed and replaced when one of those five changes
 
 	keepers    int                // how many calls are in [Client.keepCalendar]
 	stopAsking context.CancelFunc // ends the asking that they share
@@ -39,6 +42,7 @@ type calendar struct {
 type asked struct {
 	at    time.Time // however that ended
 	heard time.Time // and gave it, or could not be reached
+	shown time.Time // and gave it
 	live  time.Time // and gave it as the chain's latest
 }
 
@@ -58,6 +62,13 @@ func (c *calendar) at(t time.Time) chain.Time {
 		return chain.TimeOf(t)
 	}
 	return max(chain.TimeOf(t), c.mark.carriedTo(t))
+}
+
+// provedAt returns the chain's date at a time by the last testimony alone, which no word of the nodes puts back.
+func (c *calendar) provedAt(t time.Time) chain.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.testified.mark.carriedTo(t)
 }
 
 // age returns how old a block is, at least.
@@ -85,12 +96,14 @@ func (c *calendar) learn(b chain.Certified) {
 
 // note records how the asking of a node has ended that began at a time. Once more than half are live,
 // one of them is honest. So the chain was then no further than the highest block, and a later date is put back.
-func (c *calendar) note(node int, began time.Time, isHeard, isLive bool) {
+func (c *calendar) note(node int, began time.Time, err error, isLive bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.announce()
 	a := &c.asked[node]
-	if a.at = began; isHeard {
+	if a.at = began; err == nil || errors.Is(err, errEarlierEra) {
+		a.heard, a.shown = began, began
+	} else if isUnreached(err) {
 		a.heard = began
 	}
 	if !isLive {
@@ -137,12 +150,29 @@ func (c *calendar) untilDue(node int) (_ time.Duration, changed <-chan struct{})
 	return max(untilReset, time.Until(last.Add(lookAfter))), c.changed
 }
 
-// serves reports whether a call that began at a time need wait for no node. A stalled node's block may be long past, and a dead one
-// may be back at any moment. So short of a live majority every node must have been heard, and that serves no later call.
-func (c *calendar) serves(began time.Time) (_ bool, changed <-chan struct{}) {
+// standing is how much a call knows of whether blocks have been given up.
+type standing struct {
+	isSettled bool // by a live majority or a testimony, which serve later calls too
+	mostShown bool // more than half of the nodes have given their last block since the call began
+	allHeard  bool // each has, or cannot be reached
+}
+
+// standingOf returns that of a call that began at a time. A stalled node's block may be long past,
+// and a dead one may be back at any moment. So their word serves no later call.
+func (c *calendar) standingOf(began time.Time) (_ standing, changed <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return began.Sub(c.setAt) < goodFor || !slices.ContainsFunc(c.asked, func(a asked) bool { return a.heard.Before(began) }), c.changed
+	shown := 0
+	for _, a := range c.asked {
+		if !a.shown.Before(began) {
+			shown++
+		}
+	}
+	return standing{
+		isSettled: began.Sub(c.setAt) < goodFor || began.Sub(c.testified.asOf) < goodFor,
+		mostShown: 2*shown > len(c.asked),
+		allHeard:  !slices.ContainsFunc(c.asked, func(a asked) bool { return a.heard.Before(began) }),
+	}, c.changed
 }
 
 // join counts a call among the keepers. The first gets the context for the asking, which lasts until all have left.
@@ -166,15 +196,15 @@ func (c *calendar) leave() {
 // keepCalendar has the nodes asked whenever that is due, until ctx ends. All calls that are under way share the asking,
 // and it ends only with the last of them: a node may need longer to answer than any one call has left.
 func (c *Client) keepCalendar(ctx context.Context) {
-	if len(c.nodes) == 1 {
-		return // It has only that node's word, which every block gives.
-	}
 	if ctx.Err() != nil {
 		return
 	}
 	if asking, isFirst := c.calendar.join(ctx); isFirst {
 		for node := range c.nodes {
-			go c.keepAsking(asking, node)
+			go c.keepTestifying(asking, node)
+			if len(c.nodes) > 1 { // The only node's word is in every block that it gives.
+				go c.keepAsking(asking, node)
+			}
 		}
 	}
 	<-ctx.Done()
@@ -193,14 +223,14 @@ func (c *Client) keepAsking(ctx context.Context, node int) {
 		}
 		began := time.Now()
 		bounded, cancel := context.WithTimeout(ctx, c.readTimeout())
-		_, isLive, err := c.lastFrom(bounded, c.nodes[node])
+		_, isLive, err := c.tipFrom(bounded, c.nodes[node], func(s Status) bool { return s.CannotCommit != "" || s.State == Stalled })
 		if cancel(); ctx.Err() == nil {
-			c.calendar.note(node, began, err == nil || errors.Is(err, errEarlierEra) || isUnreached(err), isLive)
+			c.calendar.note(node, began, err, isLive)
 		}
 	}
 }
 
-// othersGet is how long the other nodes have to show a later date, before one node's is believed.
+// othersGet is how long the other nodes have to show a later era, before the word of most is believed in a stall.
 // It is a second for each, and two at most, so that a request with failed nodes still takes less than three.
 func (c *Client) othersGet() time.Duration {
 	return time.Duration(min(len(c.nodes)-1, 2)) * time.Second
@@ -209,7 +239,24 @@ func (c *Client) othersGet() time.Duration {
 // isRecent reports whether a receipt could answer a post that began at a time. A node could pass off that of an earlier post,
 // with little or none of its window left. The receipt must have been confirmed.
 func (c *Client) isRecent(r chain.Receipt, began time.Time) bool {
-	return r.ExpiresAt >= c.calendar.at(began).Add(max(c.genesis.Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
+	return c.isRecentAt(r, max(c.calendar.provedAt(began), c.calendar.at(began)))
+}
+
+func (c *Client) isRecentAt(r chain.Receipt, date chain.Time) bool {
+	return r.ExpiresAt >= date.Add(max(c.genesis.Retention.Duration-c.genesis.RetryWindow()-time.Minute, -c.genesis.ClockBound.Duration))
+}
+
+// requireRecent refuses a receipt that is not recent. If only the testimony speaks against it, it gets a new one: the chain's date may have been set back.
+func (c *Client) requireRecent(ctx context.Context, r chain.Receipt, began time.Time) error {
+	if c.isRecentAt(r, c.calendar.at(began)) && !c.isRecent(r, began) {
+		if err := c.awaitTestimony(ctx, time.Now()); err != nil {
+			return err
+		}
+	}
+	if c.isRecent(r, began) {
+		return nil
+	}
+	return fmt.Errorf("the receipt expires at %s: it is for an earlier post, or this machine's clock is far ahead of the chain's", r.ExpiresAt)
 }
 
 // hearingKey has the time at which [Client.hearNodes] was first called, in the context that it returns.
@@ -233,20 +280,31 @@ func (c *Client) hearNodes(ctx context.Context) (context.Context, context.Cancel
 	return ctx, cancel
 }
 
-// awaitCalendar returns once the calendar serves the call, or the other nodes have had their time. ctx comes from [Client.hearNodes].
+// awaitCalendar returns once a call knows the era. ctx comes from [Client.hearNodes].
+// In a stall nothing can prove that, so the word of most nodes will do once the others have had their time. The word of fewer never does.
 func (c *Client) awaitCalendar(ctx context.Context) error {
 	began := ctx.Value(hearingKey{}).(time.Time)
-	for {
-		serves, changed := c.calendar.serves(began)
-		left := time.Until(began.Add(c.othersGet()))
-		if serves || left <= 0 {
-			return nil
+	for len(c.nodes) > 1 {
+		s, changed := c.calendar.standingOf(began)
+		waited := time.Since(began)
+		if s.isSettled || s.mostShown && (s.allHeard || waited >= c.othersGet()) {
+			break
+		}
+		var timer <-chan time.Time
+		if waited < lookAfter {
+			timer = time.After(lookAfter - waited)
+		} else if waited < c.othersGet() {
+			timer = time.After(c.othersGet() - waited)
+		}
+		if s.allHeard || waited >= lookAfter {
+			c.calendar.demand(began)
 		}
 		select {
 		case <-changed:
-		case <-time.After(left):
+		case <-timer:
 		case <-ctx.Done():
-			return ctx.Err()
+			return fmt.Errorf("%w: %w", errNoTestimony, ctx.Err())
 		}
 	}
+	return nil
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -116,9 +115,6 @@ func TestAClientThatHasOnceHeardAnHonestNodeKeepsTheChainsDate(t *testing.T) {
 }
 
 func TestASlowClockLetsNoLiarFoolAClientThatHasNeverHeardAnotherNode(t *testing.T) {
-	if known.Open(t, 242, "the client says") {
-		return
-	}
 	runReplay(t, time.Second, func(ctx context.Context, t *testing.T, c *replay) {
 		c.down.Store(true)
 		c.refusesThePast(ctx, t)

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
@@ -30,6 +31,7 @@ type branches struct {
 	told      chain.Era   // to each client
 	down      atomic.Bool // whether those with the order are
 	liars     []string    // which show the latest block of the kept branch, and all of its blocks that the old one lacks
+	isOver    atomic.Bool // whether the validators have left the old branch
 	dead      []string
 	hosts     []string            // that a client is given
 	before    func(*http.Request) // each request
@@ -77,11 +79,30 @@ func (b *branches) connect(key *chain.PrivateKey) *client.Client {
 				}
 				sleep(r.Context(), 100*time.Millisecond)
 			}
+			if node == b.nodes[r.URL.Host][0] && b.isOver.Load() && strings.HasPrefix(r.URL.Path, "/v1/testimony/") {
+				return b.testifyForOld(r)
+			}
 			r = r.Clone(r.Context())
 			r.URL.Host = strings.TrimPrefix(node.URL, "http://")
 			return node.HTTP.Transport.RoundTrip(r)
 		}),
 	}}))
+}
+
+// testifyForOld does the most that a node can once no quorum signs for its branch: it shows its own last block with the validators' true heads.
+func (b *branches) testifyForOld(r *http.Request) (*http.Response, error) {
+	node, old := b.nodes["a"][1], b.old.Blocks()
+	resp, err := node.HTTP.Do(must(http.NewRequestWithContext(r.Context(), r.Method, node.URL+r.URL.Path, nil)))
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	var testimony client.Testimony
+	if err := json.NewDecoder(resp.Body).Decode(&testimony); err != nil {
+		return nil, err
+	}
+	testimony.Block = client.NewBlock(b.old.Genesis, old[len(old)-1].Proof())
+	return reply(r, http.StatusOK, string(must(json.Marshal(testimony))))
 }
 
 // giveUp lets the old branch run alone for a while, with "lost" in its first block, whose receipt it returns. The other then goes on in a new era.
@@ -96,6 +117,7 @@ func (b *branches) giveUp(ctx context.Context, lasted time.Duration, hosts ...st
 
 func (b *branches) order(hosts ...string) {
 	b.old.Halt(time.Hour)
+	b.isOver.Store(true)
 	for _, host := range hosts {
 		b.ordered[host].Store(true)
 	}
@@ -211,9 +233,6 @@ func TestARunningWriterPostsAtOnceAfterBlocksWereGivenUp(t *testing.T) {
 func TestAClientThatIsToldOfAnOrderNeedsNoNodeThatHasIt(t *testing.T) { readWithoutTheOrder(t, 1000) }
 
 func TestAClientThatLearnsOfAnOrderFromNobodyBelievesNoBlockThatWasGivenUp(t *testing.T) {
-	if known.Open(t, 311, "the old block") {
-		return
-	}
 	readWithoutTheOrder(t, 0)
 }
 
@@ -230,9 +249,74 @@ func readWithoutTheOrder(t *testing.T, told chain.Era) {
 	})
 }
 
+// overlookMost gives the order to the third node alone. The others are cut off.
+func (b *branches) overlookMost(ctx context.Context) chain.Receipt {
+	lost := b.giveUp(ctx, 20*time.Second, "c")
+	b.nodes["a"][0].Stall()
+	b.nodes["b"][0].Stall()
+	return lost
+}
+
+// The client sees just what it does in [TestInAStallAReadWaitsOnlyForANodeThatIsSilent], where it must answer.
+func TestAClientMostOfWhoseNodesLackTheOrderBelievesNoBlockThatWasGivenUp(t *testing.T) {
+	if known.Open(t, 311, "the old block") {
+		return
+	}
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		lost := b.overlookMost(ctx)
+		b.down.Store(true)
+		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		if _, err := b.connect(nil).Block(ctx, lost.Height); err == nil {
+			t.Errorf("it gives the old block %d", lost.Height)
+		}
+	})
+}
+
+// A post needs the validators' word however many nodes agree.
+func TestNoBlockThatWasGivenUpConfirmsAPostWhateverTheNodesSay(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		running := b.connect(nil)
+		must(running.Post(ctx, "a", []byte("before")))
+		b.giveUp(ctx, 20*time.Second)
+		for name, c := range map[string]*client.Client{"new": b.connect(nil), "running": running} {
+			ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+			if r, err := c.Post(ctx, "a", []byte("lost")); !errors.Is(err, client.ErrPending) {
+				t.Errorf("for a %s client it is saved in the old block %d: %v", name, r.Height, err)
+			}
+			cancel()
+		}
+	})
+}
+
+// The true testimony comes only after the node has shown its block.
+func TestAReceiptIsCheckedAgainstTheEraThatItsTestimonyShows(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		lost := b.giveUp(ctx, 20*time.Second)
+		old, kept := b.nodes["a"][0], b.nodes["a"][1]
+		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		lying := func(r *http.Request) (*http.Response, error) {
+			if strings.HasPrefix(r.URL.Path, "/v1/testimony/") {
+				sleep(r.Context(), time.Second)
+				return kept.HTTP.Transport.RoundTrip(r) // Its address is the same in the other network.
+			}
+			return old.HTTP.Transport.RoundTrip(r)
+		}
+		if r, err := connect(b.old, lying, old).Receipt(ctx, lost.Commitment); err == nil {
+			t.Errorf("its receipt is in the old block %d", r.Height)
+		}
+		ctx, cancel = context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		if r, err := connect(b.old, lying, old).Post(ctx, "a", []byte("lost")); err == nil {
+			t.Errorf("it is saved in the old block %d", r.Height)
+		}
+	})
+}
+
 func TestAFailedRoundOfAskingServesNoLaterCall(t *testing.T) {
 	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
-		lost := b.giveUp(ctx, 20*time.Second, "b", "c")
+		lost := b.overlookMost(ctx)
 		c := b.connect(nil)
 		b.down.Store(true)
 		must(c.Block(ctx, 1))

@@ -357,6 +357,9 @@ func TestAPostThatTimesOutIsPendingOnlyIfANodeMayHaveIt(t *testing.T) {
 		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 			var tries atomic.Int32
 			c := connect(n, func(r *http.Request) (*http.Response, error) {
+				if r.Method != http.MethodPost {
+					return n.HTTP.Transport.RoundTrip(r)
+				}
 				if tries.Add(1) == 1 {
 					return refusing(first)(r)
 				}
@@ -377,6 +380,9 @@ func TestAPostIsDoneWithTheCallersBytesWhenItReturns(t *testing.T) {
 		ctx, cancel := context.WithCancel(ctx)
 		reused, uploaded, frame := make(chan struct{}), make(chan []byte), []byte("first frame")
 		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if r.Method != http.MethodPost {
+				return n.HTTP.Transport.RoundTrip(r)
+			}
 			cancel()
 			<-reused
 			uploaded <- must(io.ReadAll(r.Body))

@@ -11,15 +11,24 @@ import (
 )
 
 // Latest returns the last header that a live node has committed. Any node could replay an old one, so it
-// asks all, and returns the highest once more than half have answered. If so many do not within two seconds, it waits for one
-// that is dated after the call began by more than the chain's clock bound, both by this machine's clock and by every block that the client has seen.
+// asks all, and returns the highest once more than half have answered. If so many do not within half a second,
+// one will do that a quorum of validators has testified to since the call began.
 func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	began := time.Now()
+	go func() {
+		if sleep(ctx, lookAfter); ctx.Err() == nil {
+			c.calendar.demand(began)
+			c.keepCalendar(ctx)
+		}
+	}()
 	return survey[chain.Certified]{
 		try:     c.latestFrom,
 		compare: compareBlocks,
 		suffices: func(b chain.Certified) bool {
-			return time.Since(began) >= c.othersGet() && !c.calendar.isOverruled(b) && b.Header().Time.Sub(c.calendar.at(began)) > c.genesis.ClockBound.Duration
+			testified, _ := c.calendar.testifiedSince(began)
+			return !testified.IsZero() && compareBlocks(b, testified) >= 0 && !c.calendar.isOverruled(b)
 		},
 	}.run(ctx, c)
 }
@@ -28,7 +37,7 @@ func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 // of its window left. So one from before the retry window stands only once more than half of the nodes know of no later one.
 // A node knows of every copy, also of one that it no longer has. If the last has expired at all of them, the error is [ErrExpired].
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
-	ctx, stop := c.hearNodes(ctx)
+	ctx, stop := c.hearValidators(ctx)
 	defer stop()
 	began := time.Now()
 	isRecent := func(r chain.Receipt) bool { return c.isRecent(r, began) }

@@ -133,6 +133,50 @@ type Certificate struct {
 	Signatures []chain.Signature `json:"signatures" doc:"In the order of signers"`
 }
 
+// Testimony is a node's latest block, with a quorum's word that there was no later one when a nonce was drawn.
+type Testimony struct {
+	Block Block        `json:"block"`
+	Path  []chain.Hash `json:"path" doc:"From the nonce to the digest that the heads are signed with"`
+	Heads []Head       `json:"heads"`
+}
+
+// Head is a [chain.Head] in JSON.
+type Head struct {
+	Signer    int             `json:"signer"`
+	Height    uint64          `json:"height" doc:"The signer has neither committed nor precommitted a block above it"`
+	Tip       uint64          `json:"tip" doc:"Its last committed block"`
+	Patience  uint32          `json:"patience_ms" doc:"How much longer it waits for the next, because a round has failed"`
+	Era       chain.Era       `json:"era,omitempty" doc:"The latest that it knows of"`
+	Signature chain.Signature `json:"signature"`
+}
+
+// NewTestimony describes a testimony for a block. [Testimony.Verify] checks it.
+func NewTestimony(b Block, t chain.Testimony) Testimony {
+	described := Testimony{Block: b, Path: append([]chain.Hash{}, t.Path...)}
+	for _, h := range t.Heads {
+		described.Heads = append(described.Heads, Head{h.Signer, h.Height, h.Tip, uint32(h.Patience.Milliseconds()), h.Era, h.Signature})
+	}
+	return described
+}
+
+// Verify returns t's block, if a quorum of g's validators knew of no later one after the nonce was drawn.
+func (t Testimony) Verify(g *chain.Genesis, nonce chain.Hash) (chain.Certified, error) {
+	block, err := t.Block.Verify(g)
+	if err != nil {
+		return chain.Certified{}, err
+	}
+	signed := chain.Testimony{Path: t.Path}
+	for _, h := range t.Heads {
+		signed.Heads = append(signed.Heads, chain.Head{
+			Signer: h.Signer, Height: h.Height, Tip: h.Tip, Patience: time.Duration(h.Patience) * time.Millisecond, Era: h.Era, Signature: h.Signature,
+		})
+	}
+	if err := g.VerifyLatest(block, nonce, signed); err != nil {
+		return chain.Certified{}, err
+	}
+	return block, nil
+}
+
 // NewBlock describes a committed block. [Block.Verify] is its inverse. It leaves out a certificate that is not the block's own.
 func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 	h, c := p.Header, p.Certificate

@@ -17,6 +17,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | C3 | A failed node costs under 3 s | "Not found" waits for an archive that the caller has named, if the others are no majority. While the client's own link is slow, one request in 8 s moves | 105, 89. That "expired" waits for any silent node is open bug 161 |
 | C1 | A refusal comes only when no node did better | Except for "expired", it does not wait for a node that gives no status | 52, for C3, and 105 |
 | P2 | A repeat gets the same receipt at any node | A node that cannot commit says 503, so in an outage all do. It still takes no second slot | 311. The node cannot tell an outage from an order that it has missed, after which the receipt would be false |
+| C3, C5 | A failed node costs under 3 s, and a stream goes on whichever nodes fail | While the chain has no quorum, a client reads blocks only if more than half of its nodes answer | 311. One node cannot be told from one that kept given-up blocks |
 | C3, C5 | A failed node costs under 3 s, and a stream goes on whichever nodes fail | After an order, a client reads nothing until a node shows it a block made since. An older block first costs every header between it and the order | 315, 316. Nothing less proves that the block was kept |
 | W4, K2 | A node serves a blob that it holds until `expires_at` | One that starts with its clock past that date, and is cut off, says 503 | 19. It sees what an old disk would |
 | W12 | An archive never jumps, nor a keeper while that would drop blobs | An empty archive does, and fetches what it skipped later. So does a keeper, whose jump drops nothing, and as a last resort an archive whose next block no contact has | 82, 63, 121, 171. It waits up to four minutes first, which meets neither W12 nor the minute of S7. No rule meets both: it may not commit a block that no node in reach has (B2), so it jumps or stays behind |
@@ -26,7 +27,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | Q6 | The same, and a liar that has dragged out its round is then last | At the two heights after an honest validator has started, liars can end about five more rounds by skips, sealed ones too, and have their turns again after each. From then on they can end one for every 10 s times the number of validators, and for each further start one for every 10 s since the last skip, but no more than there are validators. Beside a clock that was far ahead it is one every 10 s | 6, 227, 361, 362. Every start is a lapse, and with the liars' it is a third, which nobody can tell from a third that was restored |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
-T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. C3 is broken by 161, C1 by 242 and 311, Q3 by 237, and B5's refusal and D7's two hours by 157.
+T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. C3 is broken by 161, C1 by 311, Q3 by 237, and B5's refusal and D7's two hours by 157.
 
 ## Mended
 

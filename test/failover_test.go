@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -155,4 +157,28 @@ func TestAClientThatStopsSendingGetsItsReceiptAndOneThatLeavesIsForgotten(t *tes
 		}
 		return nil
 	})
+}
+
+// The client's other two nodes are dead, so only the validators' own word can make it believe the first.
+func TestEveryNodeProvesItsLatestBlockToAClientWhoseOthersAreDead(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 2))
+	dead := []*devnet.Process{n.Validators[3], n.Followers[1]}
+	n.Kill(dead...)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var clients sync.WaitGroup
+	for _, p := range slices.Repeat(harness.Without(n.All, dead...), 5) {
+		c, err := client.New(client.Config{Genesis: n.Genesis, Nodes: []string{p.API, dead[0].API, dead[1].API}})
+		n.Must(err)
+		clients.Go(func() {
+			r, err := c.Post(ctx, "a", harness.RandomBytes(99))
+			if err != nil {
+				t.Error(err)
+			} else if latest, err := c.Latest(ctx); err != nil || latest.Header().Height < r.Height {
+				t.Errorf("the latest block is before %d, or: %v", r.Height, err)
+			}
+		})
+	}
+	clients.Wait()
 }

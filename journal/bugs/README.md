@@ -214,7 +214,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [239](followers-vouched-for-each-other.md) | Followers vouched for each other | fixed |
 | [240](a-liar-passed-off-an-expired-receipt-as-the-newest.md) | A liar passed off an expired receipt as the newest | fixed |
 | [241](other-nodes-refused-a-token-for-one-that-restarted.md) | Other nodes refused a token in the name of one that was restarting | fixed |
-| [242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) | A client's slow clock let a liar pass off an old registry | partly fixed |
+| [242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) | A client's slow clock let a liar pass off an old registry | fixed |
 | [243](a-node-that-was-fed-old-blocks-gave-an-expired-receipt.md) | A node that was fed old blocks gave a receipt that had run out | fixed |
 | [245](the-runbook-freed-a-twins-disk-too-soon.md) | Replacing two archives' disks by the runbook lost their old blobs | fixed |
 | [246](a-client-posted-to-its-archives.md) | A client posted to its archives, and sent them its token | fixed |

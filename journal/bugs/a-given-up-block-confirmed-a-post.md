@@ -3,8 +3,8 @@
 - **Bug:** 311
 - **State:** partly fixed
 - **Found by:** a tester of the clients and the operator's tools
-- **Tests:** `TestNoNodeCanPassOffABlockThatWasGivenUp`, `TestOfTwoBranchesFromBeforeAnOrderOnlyTheChosenOneIsRead`, `TestANodeThatIsNotLiveRepeatsAReceiptOnlyOnceItIsConfirmed`, `TestAClientThatIsToldOfAnOrderNeedsNoNodeThatHasIt`, `TestAClientThatLearnsOfAnOrderFromNobodyBelievesNoBlockThatWasGivenUp`
-- **Known issue:** After the operator has given blocks up, a node that kept them can pass them off to a client that has not learnt of the order: one that was not given `--settled-through` or `Config.Era`, and to which no node has shown a block made since. A call waits for that until more than half of the nodes say that they are live (which is good for 10 s), or each has answered or cannot be reached, and for 2 s at most. Having validators sign a client's nonce is untried.
+- **Tests:** `TestNoNodeCanPassOffABlockThatWasGivenUp`, `TestOfTwoBranchesFromBeforeAnOrderOnlyTheChosenOneIsRead`, `TestANodeThatIsNotLiveRepeatsAReceiptOnlyOnceItIsConfirmed`, `TestAClientThatIsToldOfAnOrderNeedsNoNodeThatHasIt`, `TestAClientThatLearnsOfAnOrderFromNobodyBelievesNoBlockThatWasGivenUp`, `TestNoBlockThatWasGivenUpConfirmsAPostWhateverTheNodesSay`, `TestAReceiptIsCheckedAgainstTheEraThatItsTestimonyShows`, `TestOneNodeOfThreeIsEnoughForAReadWhileTheValidatorsAnswer`, `TestAReadDoesNotWaitForASlowRound`, `TestAClientMostOfWhoseNodesLackTheOrderBelievesNoBlockThatWasGivenUp`
+- **Known issue:** After the operator has given blocks up, a client that was not given `--settled-through` or `Config.Era` can read them if more than half of its nodes lack the order or lie, and no other shows it a block made since within 2 s (at once, if those say that they are live). They confirm no post and no receipt. No fix is possible that lets a client read in a stall.
 
 **How it showed.** The operator gave blocks up and overlooked a follower that was cut off. A rollup posted its lost frame again, as the runbook says, with that follower first among its three nodes. `barge post` exited with 0 and the lost block's receipt, and all validators said 404. `barge get` of that place gave the lost bytes. A liar can do the same at will.
 
@@ -16,12 +16,22 @@ The client learns the era from the latest blocks that it asks all nodes for sinc
 A block of an earlier era is refused if the latest era has a block at or below its height. Otherwise it may be of either branch, since they can part far below the named block, and must be proved ([bug 315](a-vote-stood-in-for-the-proof-that-a-block-was-kept.md)).
 A stream checks the last of each 32 such blocks before it yields them. `Latest` and the registry prefer a later era to a greater height.
 
-**What is left.** Take a client that is told of no order, whose second and third nodes are dead, and whose first shows block 8. In one run there was no order, and it must answer. In the other, block 8 was given up. With the answers that nodes give today, it sees the same in both.
-That does not show that no fix is possible. A node could pass on a quorum's signatures of the client's nonce, as a follower's inquiry gets them. That is untried, and no block could then be read in a stall.
-The same goes for a client most of whose nodes lack the order and say that they are live, since it waits for no other. Nothing on the chain shows an order before the first block after it.
-A live majority is trusted for 10 s, which assumes that no operator takes a live chain through an order to its next block in less.
+That still believed one node once the others were dead or had had their 2 s. Now each head of a [testimony](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) names its signer's era, so no quorum testifies to a block from before an order that has been carried out.
+A receipt always needs a testimony. Any other block needs one unless more than half of the nodes have shown their last block.
+
+**What is left.** Take two runs of a client that is told of no order. Its first two nodes say that they cannot commit and show block 8, and the third is frozen.
+
+1. The chain has lost its quorum at block 8. The client must answer within 3 s (C3, and `TestInAStallAReadWaitsOnlyForANodeThatIsSilent`), since an outage is when a rollup needs its data most.
+2. Block 8 was given up, and the chain has gone on. The two nodes were overlooked, or lie.
+
+Until the order, the second run is the first, so the two nodes can send the same bytes in both. No quorum signs anything new in the first run, so there is no evidence that the client could insist on. It does the same in both, and no fix is possible short of reading no block in a stall.
+Asking a testimony of those nodes that say that they are live would not help: liars would say that they are stalled. The same holds for a client with one node. Giving it the order's number closes this.
+
+A live majority or a testimony is trusted for 10 s, which assumes that no operator takes a chain whose validators answer through an order to its next block in less. A stream checks when it begins and at each change of node, and otherwise ends with `ErrGivenUp` once it learns of an order.
 A node that lacks the order and is cut off also still serves its blocks to plain HTTP readers, as the runbook says.
 
 **Cost.** A repeat at a node that says that it cannot commit gets 503, and so does one at any other that is not live, unless a quorum answers its inquiry. A read of the receipt gets 503 there too. So in an outage a client learns its receipt only once the chain moves, which is less than P2 says.
 A node that hears no quorum cannot tell an outage from having been overlooked. Hearing a third of the power would show it only if none of those lies, and was not tried.
 One more field in a 410, and one more setting. A read of a block, a receipt or a payload takes one more round trip if the client has been idle for 10 s. Bugs 315 and 317 have the other costs.
+While the chain has no quorum, a client reads no block, receipt or payload unless more than half of its nodes answer; it should name only those that do. `Get` of a blob by its commitment is not affected.
+With a quorum and half of its nodes down, it waits for an inquiry every 10 s. Bug 242 has the other costs of a testimony.

@@ -1,10 +1,9 @@
 # A client's slow clock let a liar pass off an old registry
 
 - **Bug:** 242
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent review of the fix of bug 162
-- **Tests:** `TestASlowClockLetsNoLiarPassOffAnOldRegistry`, `TestASlowClockLetsNoLiarPassOffAnOldBlockAsTheLatest`, `TestASlowClockLetsNoLiarSettleAPostWithAnExpiredReceipt`, `TestASlowClockLetsNoLiarPassOffAnOldReceiptAsTheNewest`, `TestASlowClockLetsNoLiarSettleAPostWhileTheOthersCannotCommit`, `TestAClientThatHasOnceHeardAnHonestNodeKeepsTheChainsDate`, `TestALiarWhoAnswersLateDoesNotPutTheDateBack`, `TestAClientForgetsADateThatTheChainHasTakenBack`, `TestASlowClockLetsNoLiarFoolAClientThatHasNeverHeardAnotherNode`
-- **Known issue:** If a client's clock is behind the chain's, and none of its honest nodes has ever shown it a recent block or does so when it is asked, for which one that can be reached has 2 s (1 s if it has two nodes), a lying node can pass off a latest block or a post's receipt that is older by as much. If the same bytes were posted before and the clock is behind by the retention, that can be the receipt of an expired blob.
+- **Tests:** `TestASlowClockLetsNoLiarPassOffAnOldRegistry`, `TestASlowClockLetsNoLiarPassOffAnOldBlockAsTheLatest`, `TestASlowClockLetsNoLiarSettleAPostWithAnExpiredReceipt`, `TestASlowClockLetsNoLiarPassOffAnOldReceiptAsTheNewest`, `TestASlowClockLetsNoLiarSettleAPostWhileTheOthersCannotCommit`, `TestAClientThatHasOnceHeardAnHonestNodeKeepsTheChainsDate`, `TestALiarWhoAnswersLateDoesNotPutTheDateBack`, `TestAClientForgetsADateThatTheChainHasTakenBack`, `TestASlowClockLetsNoLiarFoolAClientThatHasNeverHeardAnotherNode`, `TestASlowClockLetsNoMajorityOfLiarsSettleAPostWithAnExpiredReceipt`, `TestATestimonyProvesOnlyTheLatestBlockAndOnlyForItsNonce`, `TestEachClientGetsAQuorumsHeadsForItsOwnNonceAndNoneOfAMadeUpEra`, `TestEveryNodeProvesItsLatestBlockToAClientWhoseOthersAreDead`
 
 **How it showed.** The client's clock was a minute slow, and its two honest nodes took a second to answer. The third replayed a registry that had been replaced 30 s before, and was believed.
 
@@ -16,23 +15,22 @@
 
 - A certified block that is dated T shows that it is T at least. The client carries the latest such date forward on its monotonic clock. No liar can put that date ahead, and one recent block from any node makes it right from then on.
 - While a post, a stream or a lookup of a receipt is under way, all nodes are asked for their latest block, every 5 s for all calls together. Of a node that cannot commit the client takes the last block that it has.
-- No receipt is believed until more than half have answered within the last 10 s, or [all have had their turn](a-failed-round-of-asking-was-trusted.md) in this call, of 2 s at most. One node's latest block always waits for those 2 s. With two nodes it is 1 s.
 - The date goes back if two blocks prove that the chain's was set back, or if more than half of the nodes have no block as late. Otherwise a client would refuse true receipts after the validators' clocks were corrected.
 
-This assumes, as a node does, that the monotonic clock runs. A machine that was suspended, and wakes with both clocks behind, is like a new client until it has next seen a recent block.
+That left a client which no honest node had ever answered. A liar could replay an earlier hour to it, since nothing that the client could check depended on its request.
+So now something does (`client/testimony.go`). The client draws a nonce, and a node puts that into its next [inquiry](../../docs/protocol.md#inquiries). It returns its latest block with a quorum's signed heads, none of which is beyond that block.
+Any block that had been committed before has an honest signer in that quorum, so this *testimony* proves the block to be the latest. All nodes are asked for one, and one is enough.
 
-**What is left.** Take two runs of a new client, whose second and third nodes are dead.
+- A post or a lookup takes a receipt only with a testimony from at most 10 s before the call, however many nodes agree. Its block dates the receipt, and only a later testimony puts that date back.
+- `Latest` takes the word of more than half of the nodes, as before, or else a testimony from after the call began. No clock has a part in it.
 
-1. Its clock is right and says T. The first node is honest, and the chain is at T.
-2. Its clock says T, and the chain is at T + D. The first node sends what it sent in the first run, at the same pace. Those blocks are all true.
-
-The client reads the same clocks and gets the same bytes in both, because nothing that it can check depends on its request: a header has neither a post's signature nor a reader's nonce. So it does the same in both. In the first it must answer, and in the second that answer is old by D.
-It need not even be told that the nodes are dead, since up to any time limit they may as well be slow. Three tests set the limits: `TestOneNodeOfThreeIsEnoughForAFreshLatestBlock` (3 s), `TestAPauseOfTheChainDoesNotSendPostsToAFrozenNode` (1 s with two nodes) and `TestNodesThatWereOverloadedAndThenDieAreLeft`.
-
-So no rule in the client can mend the rest, short of giving up on one node of three. That holds only for the API as it is. A node could pass a client's nonce to the validators in an [inquiry](../../docs/protocol.md#inquiries), and show the client their signed answers. That takes a new route and a new signed form, and has not been tried.
-To post a random blob would prove the date too, but would put bytes into the rollup's namespace that it never sent.
+The date is as old as the testimony's block was on arrival, which a liar can put off by a read's timeout of 11 s. A receipt is allowed a minute more than the retry window anyway, except where the retention is no longer than those two.
+This assumes, as a node does, that the monotonic clock runs.
 
 **Cost.** The registry can be neither read nor changed unless more than half of the client's nodes are current. With fewer, name only those that are.
-`Latest` takes 2 s with half of the nodes or more down, where it took about 1. So do other calls, if one of those nodes is silent.
+`Latest` takes half a second and an inquiry with half of the nodes or more down.
+A client's first post, and one after 10 s without any, returns only once an inquiry has ended. That runs beside the post, and can take up to 2 s longer at a follower whose validators are all busy with other inquiries. If the chain loses its quorum just then, the post stays pending although it is saved.
+A client that keeps posting makes each of its nodes inquire every 5 s. With many such clients every validator is at its limit of one inquiry a second, which strangers could already bring about by reads of what does not exist. At 120 validators that is 120 signatures and 120 checks a second each; it has not been measured.
+One more route, and 8 more bytes in a head.
 A client that is in use makes one more request to each node every 5 s, and `barge post` one to each node. While half or more give no block, it asks those about once a second.
 If the validators' clocks were ahead by more than the retry window and their correction is hidden in a longer stall, a client that saw those blocks refuses receipts until more than half of its nodes answer.

@@ -889,7 +889,7 @@ func run(seed uint64) *world {
 	every(300*time.Millisecond, func() { // A client asks for what the chain may lack.
 		n, top := pick(r, w.nodes...), w.top
 		n.do(func() {
-			n.rep.Confirm(chain.Sum(fmt.Append(nil, r.Uint64())), func() {
+			n.rep.Confirm(chain.Sum(fmt.Append(nil, r.Uint64())), func(chain.Testimony) {
 				if !n.hostile && n.store.Bounds().Tip.Height < top {
 					w.fault("CURRENT THOUGH BEHIND", n.self.Name)
 				}

@@ -126,7 +126,7 @@ func (c *clients) readByHash(p *process, commitment chain.Hash) {
 	if !lacks() {
 		return
 	}
-	p.replica.Confirm(chain.Sum(fmt.Append(nil, p, w.now)), func() {
+	p.replica.Confirm(chain.Sum(fmt.Append(nil, p, w.now)), func(chain.Testimony) {
 		if w.coverage["read confirmed"]++; !p.dead && lacks() {
 			read.Ended = w.clock()
 			w.witness.audit.Observe(read)

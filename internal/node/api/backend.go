@@ -15,7 +15,7 @@ import (
 var ErrStalled = fmt.Errorf("%w: it is cut off, or its chain has stopped", client.ErrUnavailable)
 
 // Backend is the running node, as the API sees it. Its methods are called from
-// many goroutines at once, and only Post may block.
+// many goroutines at once, and only those that take a context may block.
 type Backend interface {
 	// Post waits until blobs are committed and durable on this node. Otherwise
 	// it returns ctx's error, or one that wraps [client.ErrOverloaded] or
@@ -46,6 +46,9 @@ type Backend interface {
 	// Confirm returns a channel that is closed once the store and the registry are shown to have all that has been
 	// committed anywhere by now. That rests on what a quorum signs after the call, and on no clock. It may never be closed.
 	Confirm() <-chan struct{}
+
+	// Testify waits for such a confirmation, and returns what the quorum has signed, with the path from a client's nonce. It gives up when ctx ends.
+	Testify(ctx context.Context, nonce chain.Hash) (_ chain.Testimony, ok bool)
 
 	// StalledFor returns for how long the node has been watching the chain without learning of a new block. Time in which it did not run, or rebuilt its index, does not count.
 	StalledFor() time.Duration

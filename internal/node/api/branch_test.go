@@ -40,7 +40,7 @@ func TestANodeThatMayBeOnAnAbandonedBranchSaysNothingOfTheChain(t *testing.T) {
 			t.Fatal("there are no routes:", err)
 		}
 		fill := strings.NewReplacer("{namespace}", "a", "{commitment}", chain.Sum(data).String(), "{key}", n.Keys[0].Public().String(),
-			"{pointer}", fmt.Sprintf("%#x", pointer), "{height}", "1", "{index}", "0")
+			"{pointer}", fmt.Sprintf("%#x", pointer), "{height}", "1", "{index}", "0", "{nonce}", chain.Sum(nil).String())
 		bodies := map[string][]byte{
 			"postBatch":    []byte("--b\r\n\r\nx\r\n--b--\r\n"),
 			"postRegistry": n.SignRegistry(n.OperatorKey, n.FirstRegistry.Revoking(chaintest.Key("f001").Public())).Append(nil),

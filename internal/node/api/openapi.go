@@ -24,6 +24,7 @@ var (
 		"namespace":  {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[a-z0-9-]{1,32}$"}, Description: "Whose blobs, usually one rollup's"},
 		"commitment": {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "The SHA-256 of the blob, or of the payload's manifest"},
 		"key":        {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "An Ed25519 public key"},
+		"nonce":      {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "32 random bytes, drawn for this request"},
 		"pointer":    {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^0x0162(70)?[0-9a-f]{80}$"}, Description: "What put returned, in hex"},
 		"height":     {Schema: numberSchema, Description: "Heights start at 1"},
 		"index":      {Schema: numberSchema, Description: "Indexes start at 0"},

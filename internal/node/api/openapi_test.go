@@ -32,7 +32,7 @@ func TestOpenAPIMatchesTheAnswers(t *testing.T) {
 			}
 		}
 		must(0, json.Unmarshal(ask(node, "GET /openapi.json", nil).want(t, http.StatusOK).body, &doc))
-		fill := strings.NewReplacer("{namespace}", "a", "{height}", "1", "{index}", "0", "{key}", n.Validators[0].Key.String(),
+		fill := strings.NewReplacer("{namespace}", "a", "{height}", "1", "{index}", "0", "{nonce}", commitment, "{key}", n.Validators[0].Key.String(),
 			"payloads/{commitment}", "payloads/"+payload, "{commitment}", commitment, "{pointer}", "0x01620000000000000001"+commitment)
 		for path, methods := range doc.Paths {
 			op, ok := methods["get"]

@@ -123,6 +123,33 @@ func (s *server) getLatest(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, block)
 }
 
+// getTestimony is getLatest with a proof. That cannot be stale, so the node need not be live.
+func (s *server) getTestimony(w http.ResponseWriter, r *http.Request) error {
+	nonce, err := chain.ParseHash(r.PathValue("nonce"))
+	if err != nil {
+		return refuse(client.ErrInvalid, "Give a nonce of 32 random bytes, in hex.")
+	}
+	if err := s.requireIndex(); err != nil {
+		return err
+	}
+	ctx, cancel := s.withPatience(r.Context())
+	defer cancel()
+	c := connectionOf(ctx)
+	c.rest()
+	testimony, ok := s.Backend.Testify(ctx, nonce)
+	if !ok {
+		return s.cannotKnow()
+	}
+	if err := c.work(); err != nil {
+		return err
+	}
+	block, err := s.block(r.Context(), max(1, s.Store.Bounds().Tip.Height), false)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, client.NewTestimony(block, testimony))
+}
+
 // parseLost reports whether a reader can prove a block by the ones after it, and so takes one whose certificate is lost.
 func parseLost(r *http.Request) (link bool, err error) {
 	text := r.URL.Query().Get("lost")

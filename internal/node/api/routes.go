@@ -90,6 +90,10 @@ func (s *server) routes() []route {
 		id: "getLatest", summary: "Get the last committed block",
 		returns: content{typeJSON, client.Block{}}, refusals: current,
 	}, {
+		pattern: "GET /v1/testimony/{nonce}", serve: s.getTestimony,
+		id: "getTestimony", summary: "Get the last committed block, with a quorum's signed word that there was no later one when the nonce was drawn",
+		returns: content{typeJSON, client.Testimony{}}, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+	}, {
 		pattern: "GET /v1/blocks/{height}", serve: s.getBlock,
 		id: "getBlock", summary: "Get a block, with all that is needed to verify it against the genesis",
 		query: []string{"lost"}, returns: content{typeJSON, client.Block{}}, refusals: heights,

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/rand"
 	"sync"
 	"time"
@@ -8,44 +9,81 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// gatherFor is how long requests are gathered for one confirmation, so that no number of them keeps the loop busy.
-const gatherFor = 20 * time.Millisecond
+const (
+	// gatherFor is how long requests are gathered for one confirmation, so that no number of them keeps the loop busy.
+	gatherFor = 20 * time.Millisecond
+	// maxNonces bounds what clients can add to one, which matters only while the loop is stuck.
+	maxNonces = 4096
+)
 
 // confirming carries the API's questions whether the node is current to the replica, and its answers back.
 type confirming struct {
 	mu        sync.Mutex
-	gathering chan struct{} // for the requests that the replica has not been told of; nil if there are none
+	gathering *gathered // the requests that the replica has not been told of; nil if there are none
 
-	confirmed []chan struct{} // only on the loop
+	confirmed []*gathered // only on the loop
 }
 
-func (n *node) Confirm() <-chan struct{} {
+// gathered is the requests that share one confirmation.
+type gathered struct {
+	nonces []chain.Hash // of those clients that check it for themselves
+	done   chan struct{}
+	// Those may read the rest once done is closed.
+	tree      chain.Tree
+	testimony chain.Testimony
+}
+
+// gather needs the mutex.
+func (n *node) gather() *gathered {
 	c := &n.confirming
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if c.gathering == nil {
-		c.gathering = make(chan struct{})
+		c.gathering = &gathered{done: make(chan struct{})}
 		time.AfterFunc(gatherFor, func() { n.call(n.inquire) })
 	}
 	return c.gathering
 }
 
-// inquire runs on the loop. It draws the nonce after the last of its requests has come.
+func (n *node) Confirm() <-chan struct{} {
+	n.confirming.mu.Lock()
+	defer n.confirming.mu.Unlock()
+	return n.gather().done
+}
+
+func (n *node) Testify(ctx context.Context, nonce chain.Hash) (chain.Testimony, bool) {
+	n.confirming.mu.Lock()
+	g := n.gather()
+	leaf := len(g.nonces)
+	if leaf < maxNonces {
+		g.nonces = append(g.nonces, nonce)
+	}
+	if n.confirming.mu.Unlock(); leaf == maxNonces {
+		return chain.Testimony{}, false
+	}
+	select {
+	case <-g.done:
+		return chain.Testimony{Path: append(g.tree.Path(leaf), g.testimony.Path...), Heads: g.testimony.Heads}, true
+	case <-ctx.Done():
+		return chain.Testimony{}, false
+	}
+}
+
+// inquire runs on the loop. It draws its own nonce after the last of its requests has come.
 func (n *node) inquire() {
 	c := &n.confirming
 	c.mu.Lock()
-	gathered := c.gathering
+	g := c.gathering
 	c.gathering = nil
 	c.mu.Unlock()
 	var nonce chain.Hash
 	rand.Read(nonce[:])
-	n.replica.Confirm(nonce, func() { c.confirmed = append(c.confirmed, gathered) })
+	g.tree = chain.NewTree(append(g.nonces, nonce))
+	n.replica.Confirm(g.tree.Root(), func(t chain.Testimony) { g.testimony, c.confirmed = t, append(c.confirmed, g) })
 }
 
 // announce must be called after the replica's status is published, so that whoever wakes finds the confirmed registry.
 func (c *confirming) announce() {
-	for _, gathered := range c.confirmed {
-		close(gathered)
+	for _, g := range c.confirmed {
+		close(g.done)
 	}
 	c.confirmed = nil
 }

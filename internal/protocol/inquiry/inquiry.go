@@ -9,6 +9,8 @@
 // A follower has no sessions with a quorum, so it asks a few peers to inquire for it. Each hashes the digests
 // that it is sent into its own, and returns the signatures with the path that leads to it. So it can withhold, but not lie.
 //
+// A client can check the heads for itself, if the nonce is made from its own. They name their era, since a branch that was given up may be the higher one.
+//
 // A head also says how much longer its signer will wait for the next block. A follower sees no votes, so
 // that alone tells it whether liars' rounds explain a long height: see [Inquirer.AskPatience].
 //
@@ -16,7 +18,6 @@
 package inquiry
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -34,6 +35,8 @@ import (
 type Node interface {
 	// Reached returns the height through which the node has every block, and the registry that follows from them.
 	Reached() uint64
+	// Era returns the latest that the node knows of.
+	Era() chain.Era
 	// Head returns a validator's head. It is unknown on a follower, and for as long as a validator may have forgotten a precommit.
 	Head() (height uint64, known bool)
 	// Patience returns the node's tip, and how much longer it will let its clients wait for the next block because a round has failed.
@@ -66,7 +69,8 @@ type Inquirer struct {
 type client struct {
 	came  time.Time
 	after uint64 // the number of the last inquiry before it
-	done  func()
+	nonce chain.Hash
+	done  func(chain.Testimony)
 }
 
 // question is a peer's latest digest.
@@ -77,11 +81,13 @@ type question struct {
 }
 
 type inquiry struct {
-	number  uint64
-	began   time.Time
-	digest  chain.Hash
-	covers  []question
-	awaited []chain.PublicKey // once for each answer that it may give, so no peer can have signatures checked unasked
+	number   uint64
+	began    time.Time
+	digest   chain.Hash
+	covers   []question
+	nonces   chain.Tree        // of the clients that were waiting, and the secret
+	toDigest []chain.Hash      // from the root of that
+	awaited  []chain.PublicKey // once for each answer that it may give, so no peer can have signatures checked unasked
 
 	asksPatience bool
 	tip          uint64 // as of its beginning
@@ -98,9 +104,10 @@ func New(env *host.Env, key chain.PrivateKey, node Node) *Inquirer {
 
 // Confirm calls done once the node holds every block that has been committed by now, or never if that is not shown
 // within [timing.ReadPatience]. Nobody else may be able to guess the nonce, or the answers could be made beforehand.
-func (in *Inquirer) Confirm(nonce chain.Hash, done func()) {
-	in.secret = join(in.secret, nonce)
-	in.clients = append(in.clients, client{in.env.Now(), in.begun, done})
+// done is given what has shown it.
+func (in *Inquirer) Confirm(nonce chain.Hash, done func(chain.Testimony)) {
+	in.secret = chain.Join(in.secret, nonce)
+	in.clients = append(in.clients, client{in.env.Now(), in.begun, nonce, done})
 }
 
 // AskPatience has a follower's inquiries go on, or not, whether or not a client waits. While they do, they move [Inquirer.PatientUntil].
@@ -154,11 +161,11 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 		}
 		return err
 	}
-	if !isQuorum(g, m.Heads) {
+	if !g.AreQuorum(m.Heads) {
 		return errors.New("a testimony lacks a quorum")
 	}
 	until := in.patienceOf(q, m.Heads)
-	isLower, isLonger := q.heads == nil || highest(m.Heads) < highest(q.heads), q.asksPatience && until.After(in.patientUntil)
+	isLower, isLonger := q.heads == nil || compareReach(m.Heads, q.heads) < 0, q.asksPatience && until.After(in.patientUntil)
 	if !isLower && !isLonger {
 		return nil
 	}
@@ -194,8 +201,8 @@ func (in *Inquirer) begin() {
 		return
 	}
 	in.begun, in.nextAt, in.secret = in.begun+1, now.Add(timing.InquireEvery), chain.Sum(in.secret[:])
-	leaves := append(in.relayed, question{digest: in.secret})
-	q := &inquiry{number: in.begun, began: now, digest: gather(leaves), covers: leaves[:len(leaves)-1], awaited: slices.Clone(sources)}
+	q := &inquiry{number: in.begun, began: now, covers: in.relayed, awaited: slices.Clone(sources)}
+	q.gather(in.clients, in.secret)
 	if !in.env.IsValidator() {
 		q.awaited = append(q.awaited, sources...) // They may answer before the heads are committed, and again after.
 	}
@@ -207,18 +214,35 @@ func (in *Inquirer) begin() {
 	}
 }
 
+// gather makes the digest. The clients share one leaf, so that no number of them lengthens a follower's path.
+func (q *inquiry) gather(clients []client, secret chain.Hash) {
+	var nonces, leaves []chain.Hash
+	for _, c := range clients {
+		nonces = append(nonces, c.nonce)
+	}
+	for _, covered := range q.covers {
+		leaves = append(leaves, covered.digest)
+	}
+	q.nonces = chain.NewTree(append(nonces, secret))
+	tree := chain.NewTree(append(leaves, q.nonces.Root()))
+	for i := range q.covers {
+		q.covers[i].path = tree.Path(i)
+	}
+	q.digest, q.toDigest = tree.Root(), tree.Path(len(leaves))
+}
+
 // settle reports whether the tip has reached a quorum's heads, and then tells all whom the inquiry was for.
 func (in *Inquirer) settle(q *inquiry) bool {
 	isOwn := func(h wire.Head) bool { return h.Signer == in.env.Index }
 	if head, known := in.node.Head(); known && !slices.ContainsFunc(q.heads, isOwn) {
 		q.heads = append(q.heads, in.sign(q.digest, head))
 	}
-	if !isQuorum(in.env.Genesis, q.heads) {
+	if !in.env.Genesis.AreQuorum(q.heads) {
 		return false
 	}
-	tip := in.node.Reached()
-	reached := slices.DeleteFunc(slices.Clone(q.heads), func(h wire.Head) bool { return h.Height > tip })
-	if !isQuorum(in.env.Genesis, reached) {
+	era, tip := in.node.Era(), in.node.Reached()
+	reached := slices.DeleteFunc(slices.Clone(q.heads), func(h wire.Head) bool { return !h.IsReachedAt(era, tip) })
+	if !in.env.Genesis.AreQuorum(reached) {
 		// In a long height they may not be reached in time, and the followers need the patience in them all the same.
 		if last, _ := in.node.Patience(); last == q.tip && !q.passedOn && len(q.covers) > 0 && in.env.DueOrWake(q.began.Add(timing.InquireEvery)) {
 			q.passedOn = true
@@ -228,9 +252,9 @@ func (in *Inquirer) settle(q *inquiry) bool {
 	}
 	in.passOn(q, reached)
 	for len(in.clients) > 0 && in.clients[0].after < q.number {
-		done := in.clients[0].done
+		c := in.clients[0]
 		in.clients = in.clients[1:]
-		done()
+		c.done(chain.Testimony{Path: slices.Concat(q.nonces.Path(slices.Index(q.nonces[0], c.nonce)), q.toDigest, q.path), Heads: reached})
 	}
 	return true
 }
@@ -257,65 +281,24 @@ func (in *Inquirer) testify(q question) (answered bool) {
 	return true
 }
 
-const purpose = "head"
-
 func (in *Inquirer) sign(digest chain.Hash, height uint64) wire.Head {
 	tip, left := in.node.Patience()
-	h := wire.Head{Signer: in.env.Index, Height: height, Tip: tip, Patience: left.Truncate(time.Millisecond)}
-	h.Signature = in.env.Genesis.Sign(in.key, purpose, h.AppendClaim(digest[:]))
-	return h
+	return in.env.Genesis.SignHead(in.key, digest, wire.Head{Signer: in.env.Index, Height: height, Tip: tip, Patience: left.Truncate(time.Millisecond), Era: in.node.Era()})
 }
 
 func verify(g *chain.Genesis, m *wire.Testimony) error {
-	root := m.Digest
-	for _, sibling := range m.Path {
-		root = join(root, sibling)
-	}
-	for _, h := range m.Heads {
-		if err := g.Verify(h.Signer, purpose, h.AppendClaim(root[:]), h.Signature); err != nil {
-			return err
+	return g.VerifyHeads(m.Digest, chain.Testimony{Path: m.Path, Heads: m.Heads})
+}
+
+// compareReach orders sets of heads by how far a node must be to have reached all of them.
+func compareReach(a, b []wire.Head) int {
+	highest := func(heads []wire.Head) (era chain.Era, height uint64) {
+		for _, h := range heads {
+			era, height = max(era, h.Era), max(height, h.Height)
 		}
+		return era, height
 	}
-	return nil
-}
-
-func isQuorum(g *chain.Genesis, heads []wire.Head) bool {
-	var signers chain.Set
-	for _, h := range heads {
-		if h.Signer >= len(g.Validators) || signers.Has(h.Signer) {
-			return false
-		}
-		signers.Add(h.Signer)
-	}
-	return g.IsQuorum(g.Power(signers))
-}
-
-func highest(heads []wire.Head) (height uint64) {
-	for _, h := range heads {
-		height = max(height, h.Height)
-	}
-	return height
-}
-
-// gather returns the root of a Merkle tree over some questions, and gives each its path.
-func gather(leaves []question) chain.Hash {
-	if len(leaves) == 1 {
-		return leaves[0].digest
-	}
-	halves := [2][]question{leaves[:len(leaves)/2], leaves[len(leaves)/2:]}
-	roots := [2]chain.Hash{gather(halves[0]), gather(halves[1])}
-	for side, half := range halves {
-		for i := range half {
-			half[i].path = append(half[i].path, roots[1-side])
-		}
-	}
-	return join(roots[0], roots[1])
-}
-
-// join hashes two digests in either order. A path need only show that its root was made after its leaf.
-func join(a, b chain.Hash) chain.Hash {
-	if bytes.Compare(a[:], b[:]) > 0 {
-		a, b = b, a
-	}
-	return chain.Sum(slices.Concat(a[:], b[:]))
+	eraA, heightA := highest(a)
+	eraB, heightB := highest(b)
+	return cmp.Or(cmp.Compare(eraA, eraB), cmp.Compare(heightA, heightB))
 }

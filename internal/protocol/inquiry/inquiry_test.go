@@ -21,6 +21,7 @@ type node struct {
 	*hosttest.Host
 	table     *peers.Table
 	tip, head uint64
+	era       chain.Era
 	votes     bool
 	patience  time.Duration
 	sources   []chain.PublicKey
@@ -29,6 +30,7 @@ type node struct {
 }
 
 func (n *node) Reached() uint64      { return n.tip }
+func (n *node) Era() chain.Era       { return n.era }
 func (n *node) Head() (uint64, bool) { return n.head, n.votes }
 
 func (n *node) Patience() (uint64, time.Duration) { return n.tip, n.patience }
@@ -40,7 +42,7 @@ func (n *node) Sources(overdue bool) []chain.PublicKey {
 
 func (n *node) confirm() *bool {
 	done := new(bool)
-	n.Confirm(chain.Sum(fmt.Append(nil, n.key.Public(), len(n.clients))), func() { *done = true })
+	n.Confirm(chain.Sum(fmt.Append(nil, n.key.Public(), len(n.clients))), func(chain.Testimony) { *done = true })
 	return done
 }
 
@@ -230,5 +232,27 @@ func TestASecondTestimonyLengthensThePatienceOnlyIfItIsSigned(t *testing.T) {
 		if waits := follower.PatientUntil().Sub(follower.Now()); (err != nil) != forged || waits != want {
 			t.Errorf("after a second testimony (forged: %t) it waits for %v, and the error is %v", forged, waits, err)
 		}
+	}
+}
+
+// The fourth validator names an era that does not exist. A client could not accept its head, so it must be left out.
+func TestEachClientGetsAQuorumsHeadsForItsOwnNonceAndNoneOfAMadeUpEra(t *testing.T) {
+	m := newMesh(t)
+	m[3].era, m[2].votes = 7, false
+	proved := 0
+	for i := range 5 * len(m) {
+		nonce := chain.Sum(fmt.Append(nil, i))
+		if asker := m[i%len(m)]; asker != m[3] {
+			asker.Confirm(nonce, func(got chain.Testimony) {
+				if proved++; network.VerifyHeads(nonce, got) != nil || !network.AreQuorum(got.Heads) || slices.ContainsFunc(got.Heads, func(h chain.Head) bool { return h.Era > 0 }) {
+					t.Errorf("client %d gets %+v", i, got.Heads)
+				}
+			})
+		}
+	}
+	m.run(t, 2500*time.Millisecond) // So long a quorum needs the liar.
+	m[2].votes = true
+	if m.run(t, 2*time.Second); proved != 5*(len(m)-1) {
+		t.Errorf("%d clients were answered", proved)
 	}
 }

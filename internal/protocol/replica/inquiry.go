@@ -9,7 +9,9 @@ import (
 
 // Confirm calls done once this node holds every block that has been committed anywhere by now.
 // If that cannot be shown within [timing.ReadPatience] it never does. The nonce must be secret and new.
-func (r *Replica) Confirm(nonce chain.Hash, done func()) { r.inquirer.Confirm(nonce, done) }
+func (r *Replica) Confirm(nonce chain.Hash, done func(chain.Testimony)) {
+	r.inquirer.Confirm(nonce, done)
+}
 
 // inquiring is the replica as an [inquiry.Node].
 type inquiring struct{ r *Replica }
@@ -19,6 +21,11 @@ func (n inquiring) Reached() uint64 {
 		return 0
 	}
 	return n.r.heights.Tip().Height
+}
+
+func (n inquiring) Era() chain.Era {
+	later, _ := n.r.guard.LacksOrder()
+	return max(later, n.r.guard.Era())
 }
 
 func (n inquiring) Head() (uint64, bool) {

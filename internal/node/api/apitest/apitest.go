@@ -384,6 +384,21 @@ func (b backend) Confirm() <-chan struct{} {
 	return b.confirms[height]
 }
 
+// Testify signs as all validators, at once.
+func (b backend) Testify(ctx context.Context, nonce chain.Hash) (t chain.Testimony, ok bool) {
+	n := b.network
+	n.mu.Lock()
+	for signer, key := range n.Keys {
+		t.Heads = append(t.Heads, n.SignHead(key, nonce, chain.Head{Signer: signer, Height: uint64(len(n.blocks)), Era: n.Era}))
+	}
+	cutOff := b.cutOff
+	n.mu.Unlock()
+	if cutOff { // It would never hear the heads.
+		<-ctx.Done()
+	}
+	return t, !cutOff
+}
+
 func (b backend) NextCommit() <-chan struct{} {
 	b.network.mu.Lock()
 	defer b.network.mu.Unlock()

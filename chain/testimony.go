@@ -1,0 +1,124 @@
+package chain
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+)
+
+// Head is a validator's signed word that it has neither committed nor precommitted a block above a height, or in a later era.
+// It signs that together with a digest, which shows that the word is no older than the digest.
+type Head struct {
+	Signer int
+	Height uint64
+	// Patience is how much longer a failed round makes it let its own clients wait for the block after Tip, which is its last.
+	Tip       uint64
+	Patience  time.Duration
+	Era       Era
+	Signature Signature
+}
+
+const headPurpose = "head"
+
+// AppendClaim adds to b what a head's signer says:
+//
+//	height u64 | tip u64 | patience in milliseconds u32 | era u64
+func (h Head) AppendClaim(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, h.Height), h.Tip)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, uint32(h.Patience.Milliseconds())), uint64(h.Era))
+}
+
+// IsReachedAt reports whether a head's signer knows of nothing beyond a height of an era.
+func (h Head) IsReachedAt(era Era, height uint64) bool { return h.Era <= era && h.Height <= height }
+
+// SignHead returns a head with its signature.
+func (g *Genesis) SignHead(key PrivateKey, digest Hash, h Head) Head {
+	h.Signature = g.Sign(key, headPurpose, h.AppendClaim(digest[:]))
+	return h
+}
+
+// Testimony is heads that were signed after somebody drew a nonce.
+type Testimony struct {
+	Path  []Hash // from the nonce to the digest that they are signed with; see [Tree]
+	Heads []Head
+}
+
+// VerifyHeads checks the signatures of a testimony, however few.
+func (g *Genesis) VerifyHeads(nonce Hash, t Testimony) error {
+	root := nonce
+	for _, sibling := range t.Path {
+		root = Join(root, sibling)
+	}
+	for _, h := range t.Heads {
+		if err := g.Verify(h.Signer, headPurpose, h.AppendClaim(root[:]), h.Signature); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AreQuorum reports whether some heads name a quorum as their signers, and each only once.
+func (g *Genesis) AreQuorum(heads []Head) bool {
+	var signers Set
+	for _, h := range heads {
+		if h.Signer < 0 || h.Signer >= len(g.Validators) || signers.Has(h.Signer) {
+			return false
+		}
+		signers.Add(h.Signer)
+	}
+	return g.IsQuorum(g.Power(signers))
+}
+
+// VerifyLatest checks that nothing beyond a block had been committed when a nonce was drawn, and nothing in a later era.
+// Any such commit has an honest signer in the testimony's quorum, whose head would show it.
+func (g *Genesis) VerifyLatest(b Certified, nonce Hash, t Testimony) error {
+	if !g.AreQuorum(t.Heads) {
+		return errors.New("the testimony lacks a quorum")
+	}
+	if slices.ContainsFunc(t.Heads, func(h Head) bool { return !h.IsReachedAt(b.Certificate().Era, b.Header().Height) }) {
+		return errors.New("the validators are beyond that block")
+	}
+	return g.VerifyHeads(nonce, t)
+}
+
+// Tree is a Merkle tree over nonces, so that one signature serves them all. It holds its levels, the leaves first.
+type Tree [][]Hash
+
+// NewTree needs at least one leaf.
+func NewTree(leaves []Hash) Tree {
+	t := Tree{leaves}
+	for len(leaves) > 1 {
+		var level []Hash
+		for pair := range slices.Chunk(leaves, 2) {
+			if level = append(level, pair[0]); len(pair) == 2 {
+				level[len(level)-1] = Join(pair[0], pair[1])
+			}
+		}
+		t, leaves = append(t, level), level
+	}
+	return t
+}
+
+// Root returns the digest that every leaf leads to.
+func (t Tree) Root() Hash { return t[len(t)-1][0] }
+
+// Path returns what to [Join] a leaf with, in turn, to get the root.
+func (t Tree) Path(leaf int) (path []Hash) {
+	for _, level := range t {
+		if sibling := leaf ^ 1; sibling < len(level) {
+			path = append(path, level[sibling])
+		}
+		leaf /= 2
+	}
+	return path
+}
+
+// Join hashes two digests, the lesser first. A path need only show that its root was made after its leaf.
+func Join(a, b Hash) Hash {
+	if bytes.Compare(a[:], b[:]) > 0 {
+		a, b = b, a
+	}
+	return Sum(slices.Concat(a[:], b[:]))
+}

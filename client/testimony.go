@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// A certificate says nothing of how long ago it was made, or of what has happened since. So a client draws a nonce, and any node
+// has a quorum sign it with how far they are. That proves a block to be the latest, whatever the clocks say and however many nodes lie.
+
+var errNoTestimony = errors.New("no node has shown a quorum's word of how far the chain is")
+
+// testified is a block beyond which nothing had been committed at some time.
+type testified struct {
+	asOf  time.Time // when the nonce was drawn
+	block chain.Certified
+	mark  dated
+}
+
+// testify has a node prove its latest block.
+func (c *Client) testify(ctx context.Context, n Node) error {
+	ctx, cancel := context.WithTimeout(ctx, c.readTimeout())
+	defer cancel()
+	asOf, nonce := time.Now(), chain.Hash{}
+	rand.Read(nonce[:])
+	answer, err := decode[Testimony](n.get(ctx, "/v1/testimony/"+nonce.String()))
+	if err != nil {
+		return err
+	}
+	block, err := answer.Verify(c.genesis, nonce)
+	if err != nil {
+		return err
+	}
+	c.calendar.learn(block)
+	c.calendar.take(testified{asOf, block, dated{block.Header().Time, time.Now()}})
+	return nil
+}
+
+func (c *calendar) take(t testified) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t.asOf.After(c.testified.asOf) {
+		c.testified = t
+		c.announce()
+	}
+}
+
+// demand has every node asked for a testimony, until one is as of a time or later.
+func (c *calendar) demand(since time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if since.After(c.demanded) {
+		c.demanded = since
+		c.announce()
+	}
+}
+
+func (c *calendar) lacksTestimony() (_ bool, changed <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.testified.asOf.Before(c.demanded), c.changed
+}
+
+// testifiedSince returns the block of a testimony that is as of a time or later, or the zero value.
+func (c *calendar) testifiedSince(since time.Time) (_ chain.Certified, changed <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.testified.asOf.Before(since) {
+		return chain.Certified{}, c.changed
+	}
+	return c.testified.block, c.changed
+}
+
+func (c *Client) keepTestifying(ctx context.Context, node int) {
+	for ctx.Err() == nil {
+		if lacks, changed := c.calendar.lacksTestimony(); !lacks {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		} else if c.testify(ctx, c.nodes[node]) != nil {
+			sleep(ctx, lookAfter)
+		}
+	}
+}
+
+// hearValidators is [Client.hearNodes] for a call that will believe a receipt. It has the testimony renewed before that is too old, so a busy client waits for none.
+func (c *Client) hearValidators(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := c.hearNodes(ctx)
+	c.calendar.demand(time.Now().Add(-resetEvery))
+	if lacks, _ := c.calendar.lacksTestimony(); lacks {
+		go c.keepCalendar(ctx)
+	}
+	return ctx, stop
+}
+
+// awaitValidators returns once a testimony shows the date by which a receipt is judged, and the era by which its block is.
+// No word of the nodes will do instead, as it does for a block: no honest node gives a receipt in a stall.
+func (c *Client) awaitValidators(ctx context.Context) error {
+	return c.awaitTestimony(ctx, ctx.Value(hearingKey{}).(time.Time).Add(-goodFor))
+}
+
+// awaitTestimony returns once there is one that is as of a time or later. ctx comes from [Client.hearNodes].
+func (c *Client) awaitTestimony(ctx context.Context, since time.Time) error {
+	for c.calendar.demand(since); ; {
+		block, changed := c.calendar.testifiedSince(since)
+		if !block.IsZero() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", errNoTestimony, ctx.Err())
+		}
+	}
+}
