@@ -456,3 +456,19 @@ Each seed ran once on six cores, which other work shared in seeds 73 and 74. Non
 | `dc0c851` | 79 | eager, 1 min, spread | 1243 | 10540 | 262243 | 727 | 10.4 s | None | B5 (157), C3 (161) |
 
 A second reader found that `fork` excused evidence against any validator. Since `023fd6f` it excuses only that against the restored quorum.
+
+**The box was extended again at `d79b565`,** by a tester who wrote none of the node, with the requests and faults behind bugs 280 to 355. It has the phases `replay`, `wall`, `mend`, `unlink` and `raise`, resumes events by hash, reads with another chain's genesis, and limits a cache to 15 s for a blob that is read by height.
+The older phases deal each seed the same faults as before, and the short run makes the same requests. Each seed ran once on six cores: 83 before the extension, 84 without `replay`, and the others with all of it.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken | Falls short |
+|---|---|---|---|---|---|---|---|---|---|
+| `d79b565` | 83 | eager, 1 min, single | 1131 | 9445 | 248311 | 738 | 0.1 s | None | B5 (157), C3 (161) |
+| `d79b565` | 84 | steady, 18 d, spread | 691 | 9926 | 322840 | 775 | 1.5 s | None | |
+| `d79b565` | 85 | eager, 18 d, spread | 1382 | 9416 | 357625 | 804 | 0.5 s | None | |
+| `d79b565` | 86 | steady, 1 min, spread | 880 | 10636 | 295472 | 850 | 0 s | None | B5 (157), C3 (161) |
+
+- **B5, in a way that the box does not judge.** In the last reading of seeds 83 and 303, every keeper said 503 for a whole minute for a block that had expired and that nobody had, although all its contacts were up.
+  With four validators and no fault, such a blob got its 410 again at once if one became an archive, after 7 and 8 s with two, after 55 s with three, and after 94, 95 and 105 s with four. The likely cause is that word of a search goes round a ring of keepers for eight hops, with a rest of 10 s for each.
+- **Only some phases,** on seeds 300 to 304 and on two busy cores, broke nothing.
+- **It can fail.** On `ee8049d` the new checks showed bugs 281, 282, 297, 320, 324 and 325. `unlink` did not show bug 283 there, perhaps because the box reads each blob at once, and so has it repaired. The reads for another chain passed there too, and `raise` has not been tried on a faulty build.
+  On the records of seeds 304, 300, 302 and 83 the self-test caught 97 of 97 lies. It first missed two older ones, which it had planted in a wait of `mend` and in a keeper's read.

@@ -66,6 +66,8 @@ func (v *verdict) posts() {
 		case l.Code == 401 && slices.ContainsFunc(v.of["tokens"], func(s *Line) bool { return s.What == l.Node && s.T0 <= l.T1 && l.T0 <= s.T1 }):
 		case l.Bad == "rival":
 			v.answer(l.Code != 200, "R3", "two registries with one number were accepted", l)
+		case l.Bad == "abandoned":
+			v.answer(l.Code != 200, "R1", "a registry of blocks that were given up was committed again (like bug 320)", l)
 		case l.Bad != "":
 			v.answer(l.Code != 200, "P5", "a post that must be refused was accepted", l)
 		case l.Code == 403 && v.revoking(l):
@@ -292,6 +294,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		if age := -1.0; l.What == "place" && maybe > 0 {
 			fmt.Sscanf(l.Cache, "public, max-age=%f", &age)
 			v.expect(age <= max(0, v.date(maybe)+v.Retention-l.T0+0.5), "W13", "a cache may keep a blob past its expires_at", l)
+			v.expect(age <= 15, "W13", "a cache may keep what a height names for over 15 s (like bug 325)", l)
 		}
 	case l.Code == 404:
 		ids := "W1" + strings.Replace(t.ids, "L4", "L4 L5", 1)

@@ -36,7 +36,10 @@ func (v *verdict) probes() {
 		if l.Code == 0 || l.Code == 429 || v.possible(l.T1) == v.top() {
 			continue
 		}
-		v.form(l)
+		if v.form(l); l.What == "resume" || l.What == "foreign" {
+			v.headers(l)
+			continue
+		}
 		cut := covering(v.cutOff(l.Node), l.T0-stale, l.T1)
 		if cut != nil && !l.Command && l.What != "writer" && l.What != "ready" {
 			v.answer(l.Code == 503, "W5", "a node that has long been cut off gave an open-ended list, or a name's entry", l, cut)
@@ -70,6 +73,18 @@ func (v *verdict) probes() {
 		case l.What == "registry":
 			v.answer(v.governs(l.Got, v.known(l.T0), v.possible(l.T1)), "R1", "barge namespace list printed a registry that was not in force (like bug 162)", l)
 		}
+	}
+}
+
+// headers judges the probes that name a block or a chain in a header.
+func (v *verdict) headers(l *Line) {
+	switch {
+	case l.What == "foreign":
+		v.answer(l.Code == 400, "W13", "a read for another chain was not refused with 400 (like bug 310)", l)
+	case l.Key != v.chain[min(l.Height, v.top())].Hash:
+		v.answer(len(l.Blocks) == 0, "W9", "a stream was resumed after a block that the chain does not have (like bug 324)", l)
+	default:
+		v.answer(l.Code != 409 && l.Code != 400 && (len(l.Blocks) == 0 || l.Blocks[0].Parent == l.Key), "W9", "a stream was not resumed after the block that it named", l)
 	}
 }
 
@@ -130,7 +145,11 @@ func (v *verdict) keepers() {
 		}
 	}
 	for _, l := range v.of["refill"] {
-		v.timing(l.Height == 0, l.T0, l.T1, "W12", "a minute after it caught up, a keeper does not serve a block that it is to keep", l)
+		ids, why := "W12", "a minute after it caught up, a keeper does not serve a block that it is to keep"
+		if l.What == "mend" {
+			ids, why = "D2", "a minute after its bytes were posted again, a node does not serve a block (like bug 282 or 332)"
+		}
+		v.timing(l.Height == 0, l.T0, l.T1, ids, why, l)
 	}
 }
 
@@ -150,7 +169,7 @@ func (v *verdict) operators() {
 		case "verify":
 			v.expect(l.Got == l.Sum, "D4", "barge verify changed a disk", l)
 			v.expect(l.Tag != "damaged" || l.Code == 1, "D4", "barge verify passed a damaged disk (like bug 169)", l)
-			if l.Tag == "sound" && v.during(l.Node, 0, l.T1, "flip") == nil {
+			if l.Tag == "refilled" || l.Tag == "sound" && v.during(l.Node, 0, l.T1, "flip") == nil {
 				v.expect(l.Code == 0, "D4", "barge verify found fault with a sound disk", l)
 			}
 		case "restore":

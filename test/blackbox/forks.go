@@ -7,12 +7,14 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -177,7 +179,32 @@ func (r *run) dropStore(n *node) {
 
 // giveUp loses the newest blocks on every node but one, which turns up later, and follows the runbook's "Giving up blocks".
 // Some validators remember their votes for those blocks.
-func (r *run) giveUp(dice *rand.Rand) {
+func (r *run) giveUp(dice *rand.Rand) { r.giveUpAfter(dice, func(*branch) {}) }
+
+// replay gives up blocks that have changed the registry. A stranger then posts that registry at every node.
+func (r *run) replay(dice *rand.Rand) {
+	var signed []byte
+	r.giveUpAfter(dice, func(b *branch) {
+		n, registry := r.nodes[0], struct{ Hash string }{}
+		must(json.Unmarshal([]byte(r.mustRun("namespace", "set", "abandoned", "--share", "0", "--writer", r.Keys[0], "--json",
+			"--operator-key", r.file("operator.key"), "--genesis", r.file("genesis.json"), "--node", n.hiddenAPI())), &registry))
+		if signed = r.askHidden(n, "/v1/blobs/"+registry.Hash, nil); signed == nil {
+			must(errors.New("a hidden node does not serve the registry that it has committed"))
+		}
+		must(json.Unmarshal(r.askHidden(n, "/v1/status", nil), &struct{ Height *uint64 }{&b.height}))
+	})
+	var all sync.WaitGroup
+	for _, n := range r.nodes {
+		all.Go(func() {
+			r.try(&post{route: "registry", ns: "_registry", blobs: [][]byte{signed}, bad: "abandoned"}, n, 8*time.Second)
+		})
+	}
+	all.Wait()
+	r.settle(r.nodes...)
+}
+
+// giveUpAfter is giveUp, with something more that happens in the blocks that will be given up.
+func (r *run) giveUpAfter(dice *rand.Rand, hidden func(*branch)) {
 	stop := r.mix()
 	sleep(3)
 	stop()
@@ -188,6 +215,7 @@ func (r *run) giveUp(dice *rand.Rand) {
 		n.snapshot()
 	}
 	b := r.branchOff(r.nodes, 2+dice.IntN(4))
+	hidden(b)
 	for _, n := range r.nodes {
 		b.ends[n]()
 	}

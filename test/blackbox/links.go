@@ -28,7 +28,8 @@ type links struct {
 }
 
 func open(from, to *node) bool {
-	return !from.mute.Load() && !to.deaf.Load() && from.apart.Load() == to.apart.Load()
+	walled := from.walled.Load() && to.Role == "validator" || to.walled.Load() && from.Role == "validator"
+	return !walled && !from.mute.Load() && !to.deaf.Load() && from.apart.Load() == to.apart.Load()
 }
 
 func loopbackUp() {

@@ -30,6 +30,7 @@ type node struct {
 
 	mute, deaf atomic.Bool // it cannot send to its peers; it cannot receive
 	apart      atomic.Bool // it reaches only the others that are apart
+	walled     atomic.Bool // it reaches no validator
 	faulty     atomic.Bool // from a fault until it has caught up
 	lives      atomic.Int64
 	status     atomic.Pointer[Line]
@@ -114,6 +115,9 @@ func (r *run) fail(what string, n *node) (heal func()) {
 	case "apart":
 		n.apart.Store(true)
 		undo = func() { n.apart.Store(false) }
+	case "walled":
+		n.walled.Store(true)
+		undo = func() { n.walled.Store(false) }
 	case "hang": // Its next write to the log blocks, as a write to a hanging disk would.
 		n.logHeld.Lock()
 		go n.log.Write(bytes.Repeat([]byte(strings.Repeat(" ", 1023)+"\n"), 256))

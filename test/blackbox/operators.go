@@ -285,7 +285,7 @@ func (n *node) configure(change func(string) string) {
 }
 
 // keepers makes two archives and two nodes with storage.keep, which list each other. One of each is away for longer than the window, as are three ordinary nodes.
-// Then each in turn loses its disk or a part of it, while another or all the others have failed. No later phase may take a disk, since nothing else has the old blobs.
+// Then each in turn loses its disk or a part of it, while another or all the others have failed. No later phase may take a keeper's disk, since nothing else has the old blobs.
 func (r *run) keepers(dice *rand.Rand) {
 	if r.Retention > deadline {
 		return
@@ -296,23 +296,7 @@ func (r *run) keepers(dice *rand.Rand) {
 	all := slices.Concat(archives, longer)
 	for _, n := range all {
 		restart := r.fail("stop", n)
-		n.configure(func(text string) string {
-			if slices.Contains(archives, n) {
-				text = strings.Replace(text, "archive = false", "archive = true", 1)
-			} else {
-				text = strings.Replace(text, "keep = '0s'", "keep = '1h'", 1)
-			}
-			for _, twin := range filter(all, func(twin *node) bool { return twin != n }) {
-				key := fmt.Sprintf("key = '%s'\n", r.Keys[slices.Index(r.nodes, twin)])
-				if !strings.Contains(text, key) {
-					text += fmt.Sprintf("\n[[contacts]]\n%sname = '%s'\nregion = '%s'\naddress = '%s'\n", key, twin.Name, twin.Region, twin.P2P)
-				}
-				if twin.Role == "validator" {
-					text = strings.Replace(text, key, key+"twin = true\n", 1)
-				}
-			}
-			return text
-		})
+		r.makeKeeper(n, slices.Contains(archives, n), all)
 		n.snapshot()
 		r.add(&Line{Kind: "keeps", Node: n.Name})
 		restart()
@@ -320,6 +304,7 @@ func (r *run) keepers(dice *rand.Rand) {
 	}
 	from := r.tip.Load().Height
 	r.add(&Line{Kind: "kept", Height: from})
+	r.kept, r.keptSince = all, from
 	defer r.every(20, func() { r.readKept(all, from) })()
 	defer r.every(3, func() { r.add(r.list(&Line{Kind: "probe", What: "all", NS: "beta"}, oneOf(all...), "")) })()
 
@@ -361,11 +346,35 @@ func (r *run) keepers(dice *rand.Rand) {
 	r.settle(r.nodes...)
 }
 
+// makeKeeper sets a node to be an archive or to keep blobs for an hour, and lists the other keepers among its contacts.
+func (r *run) makeKeeper(n *node, archive bool, keepers []*node) {
+	n.configure(func(text string) string {
+		if archive {
+			text = strings.Replace(text, "archive = false", "archive = true", 1)
+		} else {
+			text = strings.Replace(text, "keep = '0s'", "keep = '1h'", 1)
+		}
+		for _, twin := range filter(keepers, func(twin *node) bool { return twin != n }) {
+			key := fmt.Sprintf("key = '%s'\n", r.Keys[slices.Index(r.nodes, twin)])
+			if !strings.Contains(text, key) {
+				text += fmt.Sprintf("\n[[contacts]]\n%sname = '%s'\nregion = '%s'\naddress = '%s'\n", key, twin.Name, twin.Region, twin.P2P)
+			}
+			if twin.Role == "validator" {
+				text = strings.Replace(text, key, key+"twin = true\n", 1)
+			}
+		}
+		return text
+	})
+}
+
 func chosen[T any](dice *rand.Rand, all []T) T { return all[dice.IntN(len(all))] }
 
 // refilled waits until a node serves every block from a height on, and its blobs. Only then may another keeper lose its disk.
-func (r *run) refilled(n *node, from uint64) {
-	l, end := &Line{Kind: "refill", Node: n.Name, T0: r.now()}, time.Now().Add(deadline*time.Second)
+func (r *run) refilled(n *node, from uint64) { r.awaitBlocks(&Line{Kind: "refill"}, n, from) }
+
+func (r *run) awaitBlocks(l *Line, n *node, from uint64) {
+	l.Node, l.T0 = n.Name, r.now()
+	end := time.Now().Add(deadline * time.Second)
 	for height, top := from, r.tip.Load().Height; height <= top && l.Height == 0; height++ {
 		if !until(time.Until(end), func() bool { return r.fetch(n, height, "") == 200 }) {
 			l.Height = height

@@ -52,8 +52,13 @@ var phases = []struct {
 	{"giveup", 24, (*run).giveUp},
 	{"fork", 25, (*run).fork},
 	{"power", 26, (*run).power},
+	{"replay", 31, (*run).replay},
+	{"wall", 27, (*run).wall},
+	{"mend", 28, (*run).mend},
+	{"unlink", 29, (*run).unlink},
 	{"expired", 20, (*run).expiredRead},
 	{"keepers", 21, (*run).keepers},
+	{"raise", 30, (*run).raise},
 }
 
 func phaseNames() (names []string) {

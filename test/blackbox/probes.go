@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os/exec"
 	"strings"
 	"time"
@@ -29,8 +30,16 @@ func (r *run) probeSomething(n *node) {
 	}
 	if rand.IntN(15) == 0 {
 		l.What = oneOf("receipt", "registry")
+	} else if rand.IntN(8) == 0 && c.BlockHash != "" {
+		l.What = oneOf("resume", "resume", "foreign")
 	}
 	switch l.What {
+	case "resume":
+		l.Height, l.Key = c.Height, oneOf(c.BlockHash, sum(fresh(8)))
+		r.events(l, n, fmt.Sprint(l.Height, "-", l.Key), 300*time.Millisecond, 1)
+	case "foreign":
+		l.Bad = "foreign"
+		r.ask(l, n, "/v1/blobs/"+oneOf(c.Commitment, sum(fresh(8))), nil, http.Header{"Barge-Genesis": {sum(fresh(8))}}, 8*time.Second)
 	case "ready":
 		get("/readyz")
 	case "rest":

@@ -18,7 +18,7 @@ import (
 //	run        the first line, with the Setup
 //	post       one try of a post: blob, batch, payload, altda, nitro or registry
 //	read       hash, place, receipt, payload, altda, nitro, block, latest, list, events, registry or malformed
-//	probe      ready, rest, all, name, writer, receipt, registry or follow
+//	probe      ready, rest, all, name, writer, receipt, registry, follow, resume or foreign
 //	status     of a node
 //	operator   a run of `barge verify` or `barge recover`, with its exit code; or the whole of a restore by the runbook
 //	           After a fork also `barge evidence`, a node's exit (forkstop), and what an overlooked node served
@@ -27,11 +27,11 @@ import (
 //	unaware    a time in which some node may not know of a ticket's revocation
 //	keeps      a node is set to keep blobs for longer
 //	kept       the height from which all such nodes are to have every blob
-//	refill     a wait for one of them to serve all those, with the first height that it did not
+//	refill     a wait for one of them to serve all those, with the first height that it did not; or for any node to serve what was mended
 //	change     a run of `barge namespace set`, of apply or remove, or of `barge ticket revoke`
 //	tokens     a time in which a node wanted a token
 //	revoke     a run of `barge token revoke`
-//	fault      kill, stop, pause, cut, mute, deaf, apart or hang of a node; outage, recovery or slow of the network; each from T0 to T1
+//	fault      kill, stop, pause, cut, mute, deaf, apart, walled or hang of a node; outage, recovery or slow of the network; each from T0 to T1
 //	disk       wipe, restore, unindex, unlabel, unregister, unsign, uncatalog, flip or power
 //	timely     flood or backlog: a time with every node live and no fault
 //	minute     the outage of promise T3

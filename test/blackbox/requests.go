@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"mime/multipart"
 	"net/http"
 	"os"
@@ -231,15 +232,22 @@ func (l *Line) noteBlock(text []byte) {
 
 // stream reads events for a while, resuming after a height.
 func (r *run) stream(n *node, after uint64, length time.Duration) *Line {
-	l := &Line{Kind: "read", What: "events", Node: n.Name, Height: after + 1, T0: r.now()}
+	l := &Line{Kind: "read", What: "events", Height: after + 1}
+	r.events(l, n, fmt.Sprint(after), length, math.MaxInt)
+	return r.add(l)
+}
+
+// events notes the blocks that follow an event's id, up to a time and a number.
+func (r *run) events(l *Line, n *node, id string, length time.Duration, most int) {
+	l.Node, l.T0 = n.Name, r.now()
 	ctx, cancel := context.WithTimeout(context.Background(), length)
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.API+"/v1/events?from=1", nil)
-	request.Header.Set("Last-Event-ID", fmt.Sprint(after))
+	request.Header.Set("Last-Event-ID", id)
 	if response, err := web.Do(request); err == nil {
 		defer response.Body.Close()
 		l.Code, l.Cache = response.StatusCode, response.Header.Get("Cache-Control")
-		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		for lines := bufio.NewScanner(response.Body); len(l.Blocks) < most && lines.Scan(); {
 			if text, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
 				l.noteBlock(text)
 			} else if l.Code != 200 {
@@ -247,7 +255,6 @@ func (r *run) stream(n *node, after uint64, length time.Duration) *Line {
 			}
 		}
 	}
-	return r.add(l)
 }
 
 // command runs barge against some nodes, and notes its exit code as the status that it stands for. It returns the output of a success.

@@ -29,7 +29,9 @@ type run struct {
 	nodes            []*node
 	links            links
 	writer, operator ed25519.PrivateKey
-	era              uint64 // the last order's fork.settled_through
+	era              uint64  // the last order's fork.settled_through
+	kept             []*node // the keepers, once there are any
+	keptSince        uint64  // the height from which they have every blob
 
 	tip        atomic.Pointer[Block] // the highest that any node has served
 	statements sync.Map

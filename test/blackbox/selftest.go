@@ -99,7 +99,7 @@ var plants = []plant{
 		return l.is("read", "hash", 410) && len(v.copies[l.Key]) == 1 && v.expired(l.Height, v.known(l.T0-20)) && to(&l.Code, 200) && to(&l.Got, l.Key)
 	}},
 	{"B5", "a node that does not know it serves a blob just over 10 s after its window", func(v *verdict, l *Line) bool {
-		return l.is("read", "hash", 503) && len(v.copies[l.Key]) == 1 && l.Height >= max(1, v.claimed(l.Node, l.T0).earliest) && v.possible(l.T1) < v.top() &&
+		return l.is("read", "hash", 503) && !v.keeps(l.Node, l.T1) && len(v.copies[l.Key]) == 1 && l.Height >= max(1, v.claimed(l.Node, l.T0).earliest) && v.possible(l.T1) < v.top() &&
 			v.overdue(l.Height, v.known(l.T0-lingering)) && !v.overdue(l.Height, v.known(l.T0-lingering-3)) && to(&l.Code, 200) && to(&l.Got, l.Key)
 	}},
 	{"U2", "a validator votes while it catches up", func(v *verdict, l *Line) bool {
@@ -267,7 +267,7 @@ var plants = []plant{
 		from, _ := v.keptFrom()
 		return l.is("probe", "all", 200) && l.reports() > from && to(&l.Receipts, nil)
 	}},
-	{"W12", "a keeper is never refilled", func(v *verdict, l *Line) bool { return l.Kind == "refill" && l.Height == 0 && to(&l.Height, 1) }},
+	{"W12", "a keeper is never refilled", func(v *verdict, l *Line) bool { return l.is("refill", "", 0) && l.Height == 0 && to(&l.Height, 1) }},
 	{"F3", "a restored chain does not move", func(v *verdict, l *Line) bool { return l.is("operator", "restore", 0) && to(&l.Detail, "no") }},
 	{"F2", "a node starts again after a fork", func(v *verdict, l *Line) bool { return l.Tag == "again" && l.Code == forkExit && to(&l.Code, -1) }},
 	{"F2", "a fork's evidence proves nothing", func(v *verdict, l *Line) bool { return l.is("operator", "evidence", 0) && to(&l.Code, 1) }},
@@ -288,6 +288,17 @@ var plants = []plant{
 		before := v.claimed(l.Node, l.T0).height
 		return l.reports() > 1 && l.Status != nil && before > 1 && v.during(l.Node, l.T0-5, l.T0, "power") != nil && to(&l.Status.Height, before-1) && to(&l.Status.Hash, v.chain[before-1].Hash)
 	}},
+	{"R1", "a registry that was given up is taken", func(v *verdict, l *Line) bool { return l.Bad == "abandoned" && l.Code == 409 && to(&l.Code, 200) }},
+	{"B2", "a repeat mends nothing", func(v *verdict, l *Line) bool { return l.Tag == "reposted" && l.Code == 200 && l.fails(503) }},
+	{"U2", "a node is live without its blobs", func(v *verdict, l *Line) bool { return l.Tag == "refilled" && l.Code == 200 && l.fails(503) }},
+	{"W12", "a start costs a keeper what it had fetched", func(v *verdict, l *Line) bool { return l.Tag == "raised" && l.Code == 200 && l.fails(503) }},
+	{"D2", "a block stays damaged after a repeat", func(v *verdict, l *Line) bool { return l.What == "mend" && l.Height == 0 && to(&l.Height, 1) }},
+	{"T1", "a follower without validators holds a post", func(v *verdict, l *Line) bool {
+		wall := v.during(l.Node, l.T0, l.T0, "walled")
+		return l.Kind == "post" && !l.Command && l.Sum == "" && wall != nil && l.T0+walledPatience < wall.T1 && to(&l.T1, l.T0+walledPatience+1)
+	}},
+	{"W9", "a stream resumes after another branch's block", func(v *verdict, l *Line) bool { return l.What == "resume" && len(l.Blocks) > 0 && to(&l.Key, wrong) }},
+	{"W13", "a read for another chain gets 404", func(v *verdict, l *Line) bool { return l.What == "foreign" && l.Code == 400 && l.fails(404) }},
 	{"D2", "damaged bytes are served", func(v *verdict, l *Line) bool {
 		return l.is("read", "place", 200) && v.damaged(l.Node, l.Height, l.T1) && to(&l.Got, wrong)
 	}},
