@@ -47,7 +47,7 @@ The first three take validators A, B, V and a fourth, L. In each, somebody must 
 - **A recovery in which every honest holder is silent.** The same, but V knows of its loss and the operator orders it on. If A is dead and L honest, the order must start the chain. If A is only silent, that forks it. [Below](#a-recovery-that-could-halt-the-chain) is the same for a lock. No fix is possible.
 - **A third of the power loses its disks at once, in a round after the first.** If it does so twice, and its clocks do not show the time between, no fix is possible. That is below. If those who have lost their disks do not reach each other, each is in one of the two cases before this.
   One that is catching up signs its lapse for a height that is over, so its answer counts only once it has lapsed or voted at the asker's height. But if it begins to vote at another height than the asker, their lapses still make no third. No test shows that, and no fix has been tried.
-  Nor is anything left to skip while the height is in a round that the clocks do not reach: for up to 20 s after a skip, after clocks that were ahead, and for good at the two heights where, beside a wrong clock, [liars have used up the spans](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md).
+  Nor is anything left to skip while the height is in a round that the clocks do not reach: for up to 20 s after a skip, after clocks that were ahead, and for good at the two heights where, beside a wrong clock, [liars have used up the spans](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md). At the launch the first round is [not protected either](bugs/two-disks-emptied-at-the-launch-sign-twice.md).
   The 20 s are two spans. To wait them out before voting would add as much to every blackout. Spans of a second end during the listening, and closed that window in its test. But liars could then use up the spans beside a clock that is 2 s wrong and not 20,
   [bug 362](bugs/a-liar-climbs-a-wide-lapse-with-the-clocks.md) would end a round every second, and the spans would last for an outage of 6 days and not 60. We kept 10 s.
 
