@@ -66,8 +66,10 @@ func TestAnOldDiskIsNoticedInThePolkaOfAnAnswer(t *testing.T) {
 	w.start(restored)
 	w.connect(restored, locked, other)
 	w.run(5 * time.Second)
-	for _, twice := range w.twice {
-		t.Error(twice)
+	w.expectNoSecondSignature()
+	// Its pass in round 0 alone prevents that. But it may have locked there too, so it must sit out the later rounds as well.
+	if floor := w.machines[restored].Status().Floor; floor < 1 {
+		t.Errorf("its floor is %d, although it was shown a vote of its own at height 1", floor)
 	}
 }
 
