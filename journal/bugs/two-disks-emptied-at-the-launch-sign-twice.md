@@ -13,7 +13,7 @@
 **Fix.** None yet. The three see exactly what a new network sees, so they do whatever that does. We tried to have it pass too, by taking every start for a later one. They then signed twice in round 68 instead,
 since their clocks showed no time since the genesis in either run. It also broke at least seven tests that are scripted for a chain's first rounds.
 If their clocks are put back between the runs, [no fix is possible](../recovery.md#a-third-of-the-power-at-once). With right clocks there is one: sign nothing until the launch is over, so that whoever has signed starts after it, and skips.
-We built that, with a launch of half a second, and it ended the double signature. It is not in, since it delays the first votes of every new chain, and three checks then failed whose causes we had no time to settle:
-`TestSeeds` and one seed of `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip` in the long run, and the planted bug `own-vote-in-a-polka-overlooked` was missed. A launch of a second, or of none, broke scripts of the short run too.
+We built that, with a launch of half a second, and it ended the double signature. It is not in, since it delays the first votes of every new chain, and the simulator's long run then failed twice, for causes that we had no time to settle.
+No seed of `TestSeeds` reached a missing registry, and one of `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`, whose interval is 100 ms, was five heights behind. A launch of a second, or of none, broke scripts of the short run too.
 
 **Cost.** None yet.
