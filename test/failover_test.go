@@ -17,6 +17,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/test/harness"
 )
 
@@ -181,4 +182,36 @@ func TestEveryNodeProvesItsLatestBlockToAClientWhoseOthersAreDead(t *testing.T) 
 		})
 	}
 	clients.Wait()
+}
+
+// A third follower dials the two and brings them blocks.
+func TestFollowersThatReachOnlyEachOtherSendTheirClientsAway(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(1, 3), proxied)
+	pair, caller := n.Followers[:2], n.Followers[2]
+	list := func(p *devnet.Process, others ...*devnet.Process) {
+		for _, other := range others {
+			h, err := home.Load(other.Dir)
+			n.Must(err)
+			n.Configure(p, func(c *home.Config) { c.Contacts = append(c.Contacts, home.ContactOf(h.Self())) })
+		}
+	}
+	list(pair[0], pair[1])
+	list(pair[1], pair[0])
+	list(caller, pair...)
+	n.Start(n.Validators[0], caller)
+	n.WaitReady(caller)
+	n.Links.Partition([]string{n.Validators[0].Name}, []string{pair[0].Name, pair[1].Name})
+	n.Start(pair...)
+	n.WaitBlocks(10, pair...)
+	for _, p := range pair {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if _, err := harness.Client(p).Post(ctx, "a", harness.RandomBytes(100)); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("a post to %s got: %v", p.Name, err)
+		}
+	}
+	n.Links.Heal()
+	n.WaitReady(n.All...)
+	n.Check(n.Post(pair[0], "a", harness.RandomBytes(100)), n.All...)
 }

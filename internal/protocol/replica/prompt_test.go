@@ -235,7 +235,6 @@ func (s *scene) commitFrom(peer chain.PublicKey, blocks int) int {
 
 func TestAFollowerThatGetsBlocksButCanHandItsPostsToNobodySaysSoWithinFourSeconds(t *testing.T) {
 	s := newFedScene(t)
-	caller := chaintest.Key("f001").Public()
 	s.Connected(wire.Contact{Key: caller})
 	for _, v := range s.g.Validators {
 		s.Disconnected(v.Key)

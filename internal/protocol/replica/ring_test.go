@@ -3,6 +3,7 @@ package replica_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -223,5 +224,113 @@ func TestARingFindsItselfWhateverHopsALiarHasClaimed(t *testing.T) {
 				t.Errorf("10 s after a claim of %d hops, follower %d still takes posts", hops, i)
 			}
 		}
+	}
+}
+
+// newIsland returns followers that each list a validator and the next follower, and have no upstream. A caller brings them blocks.
+func newIsland(t *testing.T, size int) *ring {
+	g := chaintest.New(max(4, size))
+	r := &ring{g: g, nodes: make([]*scene, size), tip: g.Anchor()}
+	for i := range r.nodes {
+		s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
+			c.Key, c.Self, c.Contacts = chaintest.Key(r.near(i).Name), r.near(i), []wire.Contact{r.far(i), r.near(i + 1)}
+		})
+		for _, v := range g.Validators {
+			s.Disconnected(v.Key)
+		}
+		s.wait(0)
+		for _, c := range []wire.Contact{r.far(i), r.near(i + 1), r.near(i + size - 1), {Key: caller}} {
+			s.Connected(c)
+		}
+		r.nodes[i] = s
+	}
+	r.announce(0)
+	return r
+}
+
+// caller is a follower that has dialed the node under test.
+var caller = chaintest.Key("caller").Public()
+
+// runFed is [ring.run] with a block from the caller after every half second.
+func (r *ring) runFed(d time.Duration) {
+	for range d / (time.Second / 2) {
+		r.run(time.Second / 2)
+		commit := &wire.Quorum{Proof: r.nextBlock()}
+		for _, s := range r.nodes {
+			s.Receive(caller, commit)
+			if s.wait(0); s.Status().Height != r.tip.Height {
+				s.t.Fatalf("block %d is not committed", r.tip.Height)
+			}
+		}
+	}
+}
+
+func TestFollowersThatCanHandTheirPostsOnlyToEachOtherSaySoWithinFourSeconds(t *testing.T) {
+	for _, size := range []int{2, 3, 5, wire.MaxHearsay + 2} {
+		for _, apart := range []time.Duration{0, time.Second / 2, 2 * time.Second, 5 * time.Second} {
+			r := newIsland(t, size)
+			for i, s := range r.nodes[1:] {
+				s.Disconnected(r.far(i + 1).Key)
+			}
+			r.runFed(apart)
+			r.nodes[0].Disconnected(r.far(0).Key)
+			r.runFed(4 * time.Second)
+			for step := range 10 {
+				if i := slices.IndexFunc(r.nodes, func(s *scene) bool { return s.Status().CannotCommit == "" }); i >= 0 {
+					t.Errorf("cut off %v apart, follower %d of %d takes posts after %v", apart, i, size, 4*time.Second+time.Duration(step)*time.Second/2)
+					break
+				}
+				r.runFed(time.Second / 2)
+			}
+		}
+	}
+}
+
+func TestFollowersThatListEachOtherSendNoClientAwayWhileOneHearsAValidator(t *testing.T) {
+	for _, size := range []int{2, 3, 5} {
+		r := newIsland(t, size)
+		for i, s := range r.nodes[1:] {
+			s.Disconnected(r.far(i + 1).Key)
+		}
+		for range 20 {
+			r.runFed(time.Second / 2)
+			if i := slices.IndexFunc(r.nodes, func(s *scene) bool { return s.Status().CannotCommit != "" }); i >= 0 {
+				t.Fatalf("at height %d follower %d of %d sends clients away", r.tip.Height, i, size)
+			}
+		}
+	}
+}
+
+// The follower's only standby hands its posts back. The upstream is one that the standby has named.
+func TestAFollowerHandsItsPostsToThePeerWhoseWordItTakes(t *testing.T) {
+	for name, lineage := range map[string][]chain.PublicKey{"its upstream": {{1}, {2}}, "an upstream that it has left": nil} {
+		t.Run(name, func(t *testing.T) {
+			g, r := chaintest.New(4), ring{nodes: make([]*scene, 3)}
+			standby, upstream := r.near(1), r.near(2)
+			s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) {
+				c.Contacts, c.Ticket = []wire.Contact{standby}, g.Ticket("f000")
+			})
+			for _, v := range g.Validators {
+				s.Disconnected(v.Key)
+			}
+			s.wait(0)
+			s.Connected(standby)
+			s.Connected(upstream)
+			s.wait(0)
+			s.Receive(standby.Key, &wire.FollowReply{Others: []wire.Contact{upstream}})
+			s.wait(0)
+			s.Receive(upstream.Key, &wire.FollowReply{Accepted: true})
+			for step := range 10 {
+				if step == 8 {
+					s.Post("demo", []chain.Blob{chaintest.Blob([]byte("x"))}, func(_ []chain.Receipt, err error) { t.Errorf("the post got %v", err) })
+				}
+				s.Receive(standby.Key, &wire.Heartbeat{Hearsay: []chain.PublicKey{s.self}})
+				s.Receive(upstream.Key, &wire.Heartbeat{Lineage: lineage})
+				s.wait(time.Second / 2)
+			}
+			if len(take[*wire.Post](s, upstream.Key)) == 0 {
+				t.Errorf("it takes posts, and hands none to %s", name)
+			}
+		})
 	}
 }

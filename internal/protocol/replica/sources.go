@@ -23,12 +23,11 @@ type sources struct {
 	peers    *peers.Table
 	feeds    func(chain.PublicKey) bool
 	upstream chain.PublicKey
-	behind   []chain.PublicKey // the upstream's [wire.Heartbeat.Hearsay]
-	hops     uint32            // and its [wire.Heartbeat.Hops]
 	left     []leftSource
 
 	believedUntil time.Time // when the last word ends; zero if a source has since said that it is cut off
 	sureAt        time.Time // the last sign of life of a connected source that does not waver
+	linkedAt      time.Time // that of a source or the witness; zero if a peer that is handed posts has since said that they get no further
 }
 
 // hopsWrap is where the count of hops begins again. A liar can claim any count, and a far key is kept until that has doubled.
@@ -75,40 +74,80 @@ func (s *sources) release() {
 
 func (s *sources) has(p *peers.Peer) bool { return p.IsValidator() || p.Key == s.upstream }
 
-// vouches reports whether a peer, which may be nil, is a source that is alive and hears a quorum.
-func (s *sources) vouches(p *peers.Peer) bool {
-	return p != nil && s.has(p) && p.HearsQuorum() && s.env.Silence(p.Key) < timing.CutOffAfter
+// affirms reports whether a peer, which may be nil, is alive and says that it is not cut off.
+func (s *sources) affirms(p *peers.Peer) bool {
+	return p != nil && p.HearsQuorum() && s.env.Silence(p.Key) < timing.CutOffAfter
 }
+
+// vouches reports whether such a peer is a source.
+func (s *sources) vouches(p *peers.Peer) bool { return s.affirms(p) && s.has(p) }
 
 // areCutOff reports whether a source says that it is cut off, and no other's word holds.
 func (s *sources) areCutOff() bool {
 	return s.believedUntil.IsZero() && slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return s.has(p) && p.IsCutOff() })
 }
 
-func (s *sources) setUpstream(key chain.PublicKey) { s.upstream, s.behind, s.hops = key, nil, 0 }
+// restsOnUs reports whether a peer's word has come through this node.
+func (s *sources) restsOnUs(p *peers.Peer) bool {
+	hearsay, _ := p.Hearsay()
+	return slices.Contains(hearsay, s.env.Self.Key)
+}
 
 // onHeartbeat forgets an upstream, and what it has said, if its word rests on this node's, and reports whether it has.
-func (s *sources) onHeartbeat(p *peers.Peer, m *wire.Heartbeat) (inRing bool) {
-	if p.Key != s.upstream {
+func (s *sources) onHeartbeat(p *peers.Peer) (inRing bool) {
+	if p.Key != s.upstream || !s.restsOnUs(p) {
 		return false
 	}
-	if s.behind, s.hops = m.Hearsay, m.Hops; !slices.Contains(m.Hearsay, s.env.Self.Key) {
-		return false
-	}
-	s.setUpstream(chain.PublicKey{})
-	s.believedUntil = time.Time{}
+	s.upstream, s.believedUntil, s.linkedAt = chain.PublicKey{}, time.Time{}, time.Time{}
 	return true
+}
+
+// witness returns the peer through which posts are sure to get on, or nil: a validator, else the upstream, else a follower among the outlets.
+// Each follower hands its posts to its witness and names it in its hearsay, so that the line of witnesses ends at a validator or finds itself.
+func (s *sources) witness(outlets []chain.PublicKey) (follower *peers.Peer) {
+	for _, key := range outlets {
+		switch p := s.peers.Get(key); {
+		case !s.affirms(p):
+		case p.IsValidator():
+			return p
+		case follower == nil && !s.restsOnUs(p):
+			follower = p
+		}
+	}
+	if i := slices.IndexFunc(s.peers.All(), func(p *peers.Peer) bool { return p.IsValidator() && s.affirms(p) }); i >= 0 {
+		return s.peers.All()[i]
+	}
+	if p := s.peers.Get(s.upstream); s.affirms(p) {
+		return p
+	}
+	return follower
+}
+
+// trace notes whether posts still get on. The word of a peer that has gone lasts, unless one that is left knows of no way but through this node.
+func (s *sources) trace(witness *peers.Peer, outlets []chain.PublicKey) {
+	var heard time.Time
+	for _, p := range s.peers.All() {
+		switch {
+		case !s.has(p) && !slices.Contains(outlets, p.Key):
+		case p.IsCutOff() || s.restsOnUs(p):
+			s.linkedAt = time.Time{}
+		case s.has(p) || p == witness:
+			heard = later(heard, s.env.Now().Add(-s.env.Silence(p.Key)))
+		}
+	}
+	s.linkedAt = later(s.linkedAt, heard)
 }
 
 // hearsay returns this node's [wire.Heartbeat.Hearsay] and its hops.
 //
 // A full list keeps its last key until the hops have doubled, as in Brent's search for a cycle. A word that goes round a ring
 // counts ever more hops, so that key is soon kept for a whole lap, and its owner finds itself.
-func (s *sources) hearsay() (keys []chain.PublicKey, hops uint32) {
-	if !s.vouches(s.peers.Get(s.upstream)) || slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return p.IsValidator() && s.vouches(p) }) {
+func (s *sources) hearsay(witness *peers.Peer) (keys []chain.PublicKey, hops uint32) {
+	if witness == nil || witness.IsValidator() {
 		return nil, 0
 	}
-	keys, hops = append([]chain.PublicKey{s.upstream}, s.behind...), (s.hops+1)%hopsWrap
+	keys, hops = witness.Hearsay()
+	keys, hops = append([]chain.PublicKey{witness.Key}, keys...), (hops+1)%hopsWrap
 	if len(keys) > wire.MaxHearsay && bits.OnesCount32(hops) > 1 {
 		keys[wire.MaxHearsay-1] = keys[wire.MaxHearsay]
 	}

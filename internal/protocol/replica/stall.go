@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -18,7 +17,7 @@ type stallWatch struct {
 
 	round     chain.Position // the height and round that a validator last saw
 	excusedAt time.Time      // when a round of that height last failed that may have been a liar's
-	linkedAt  time.Time      // the latest [stallWatch.takersHeardAt]
+	linkedAt  time.Time      // when it last heard a third of the power
 }
 
 // tend judges whether this node can get a post committed. If not, it tells the waiting clients, and if it is cut off, its followers.
@@ -27,14 +26,10 @@ type stallWatch struct {
 // a client should wait. So a node goes by whom it still hears, and by the time alone only once no round can explain the wait.
 func (w *stallWatch) tend() {
 	r, committedAt := w.r, w.r.heights.CommittedAt()
-	servedAt := w.whileLinked(committedAt)
-	if r.validator != nil {
-		w.watchRounds()
-	} else {
-		r.feeder.SetHearsay(r.follower.sources.hearsay())
-		if r.follower.sources.listen(); r.follower.sources.areCutOff() {
-			servedAt = time.Time{} // A source that says that it is cut off may still pass blocks on.
-		}
+	// Commits count only while it hears those who take its posts. Any follower that dials it can bring it blocks, but is handed none.
+	servedAt := w.listen()
+	if servedAt.After(committedAt) {
+		servedAt = committedAt
 	}
 	w.reason = ""
 	if r.env.DueOrWake(later(w.startedAt, servedAt).Add(timing.CutOffAfter)) {
@@ -44,7 +39,7 @@ func (w *stallWatch) tend() {
 		r.follower.seeker.SetCutOff(w.reason != "", r.env.Now())
 	}
 	// A node that has just started gives its own clients time, but tells no follower that it hears what it does not.
-	cutOff := w.reason != "" || committedAt.IsZero() && w.missingQuorum() != ""
+	cutOff := w.reason != "" || servedAt.IsZero() && w.missingQuorum() != ""
 	r.feeder.SetCutOff(cutOff, !cutOff && r.env.DueOrWake(servedAt.Add(timing.WaverAfter)) && r.env.DueOrWake(w.sureAt().Add(timing.WaverAfter)))
 	r.inquirer.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-timing.AskPatienceAhead)))
 	if w.reason == "" && r.env.DueOrWake(w.givesUpAt()) {
@@ -55,32 +50,25 @@ func (w *stallWatch) tend() {
 	}
 }
 
-// whileLinked returns the time of the last commit, or when this node last heard those who take its posts if that is earlier.
-// Any follower that dials it can bring it blocks, but takes none of its posts.
-func (w *stallWatch) whileLinked(committedAt time.Time) time.Time {
-	if w.linkedAt.Before(committedAt) {
-		w.linkedAt = later(w.linkedAt, w.takersHeardAt())
-	}
-	if w.linkedAt.Before(committedAt) {
+// listen notes what the peers show, and returns when this node last heard those who take its posts. A validator must hear
+// a third of the power, since only then is one of those sure to be in the quorum that makes the blocks.
+func (w *stallWatch) listen() (linkedAt time.Time) {
+	r := w.r
+	if r.validator != nil {
+		if w.watchRounds(); w.linkedAt.Before(r.heights.CommittedAt()) {
+			w.linkedAt = later(w.linkedAt, r.validator.HeardAt(r.env.Genesis.IncludesHonest))
+		}
 		return w.linkedAt
 	}
-	return committedAt
-}
-
-// takersHeardAt returns when a follower last heard an outlet or a source, or a validator a third of the power.
-// Only then is one of those whom the validator hears sure to be in the quorum that makes the blocks.
-func (w *stallWatch) takersHeardAt() (at time.Time) {
-	env := w.r.env
-	if w.r.validator != nil {
-		return w.r.validator.HeardAt(env.Genesis.IncludesHonest)
+	sources := r.follower.sources
+	outlets, _ := r.follower.seeker.Outlets(r.env.Now())
+	witness := sources.witness(outlets)
+	r.feeder.SetHearsay(sources.hearsay(witness))
+	sources.trace(witness, outlets)
+	if sources.listen(); sources.areCutOff() {
+		return time.Time{} // A source that says that it is cut off may still pass blocks on.
 	}
-	outlets, _ := w.r.follower.seeker.Outlets(env.Now())
-	for _, p := range w.r.follower.sources.peers.All() {
-		if w.r.follower.sources.has(p) || slices.Contains(outlets, p.Key) {
-			at = later(at, env.Now().Add(-env.Silence(p.Key)))
-		}
-	}
-	return at
+	return sources.linkedAt
 }
 
 // givesUpAt returns until when a node that hears a quorum waits for a block.
