@@ -160,9 +160,6 @@ func TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds(t *testing.T
 
 // The same with nodes that are killed. The first follower believes a validator that has not warned it for as long as one that is silent.
 func TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds(t *testing.T) {
-	if known.Open(t, 131, "the 503 took") {
-		return
-	}
 	validator, upper, lower := newDeepOutage(t)
 	first, second := timing.WaverAfter-100*time.Millisecond, timing.CutOffAfter-100*time.Millisecond
 	pass(first, validator, upper, lower)
@@ -175,6 +172,22 @@ func TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds(t *testing.
 	}
 	if took > 4*time.Second {
 		t.Errorf("the 503 took %v", took)
+	}
+}
+
+func TestNoTwoKillsInALineDelayThe503(t *testing.T) {
+	const step = 300 * time.Millisecond
+	for first := step / 3 * 2; first < timing.CutOffAfter; first += step {
+		for second := first; second < 4*time.Second; second += step {
+			validator, upper, lower := newDeepOutage(t)
+			pass(first, validator, upper, lower)
+			upper.Disconnected(validator.self)
+			pass(second-first, upper, lower)
+			lower.Disconnected(upper.self)
+			if lower.wait(4*time.Second - second); lower.Status().CannotCommit == "" {
+				t.Errorf("after kills at %v and %v, and 4 s without a quorum, the follower still takes posts", first, second)
+			}
+		}
 	}
 }
 

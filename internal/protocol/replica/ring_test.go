@@ -334,3 +334,17 @@ func TestAFollowerHandsItsPostsToThePeerWhoseWordItTakes(t *testing.T) {
 		})
 	}
 }
+
+// Blocks go on coming. The witness loses its validator, and is killed just before it would have said that it is cut off.
+func TestAFollowerWhoseWitnessIsCutOffAndKilledSaysSoWithinFourSeconds(t *testing.T) {
+	r := newIsland(t, 3)
+	r.nodes[0].Disconnected(r.far(0).Key)
+	r.runFed(3 * time.Second)
+	r.nodes[1].Disconnected(r.far(1).Key)
+	r.nodes[1].Disconnected(r.near(2).Key)
+	r.runFed(2 * time.Second)
+	r.nodes[0].Disconnected(r.near(1).Key)
+	if r.runFed(2 * time.Second); r.nodes[0].Status().CannotCommit == "" {
+		t.Error("after 4 s without a way to a validator the follower still takes posts")
+	}
+}

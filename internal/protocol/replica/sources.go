@@ -25,10 +25,28 @@ type sources struct {
 	upstream chain.PublicKey
 	left     []leftSource
 
-	believedUntil time.Time // when the last word ends; zero if a source has since said that it is cut off
-	sureAt        time.Time // the last sign of life of a connected source that does not waver
-	linkedAt      time.Time // that of a source or the witness; zero if a peer that is handed posts has since said that they get no further
+	believed word      // until when a quorum is heard; zero if a source has since said that it is cut off
+	linked   word      // when a source or the witness was last heard; zero if a peer that is handed posts has since said that they get no further
+	sureAt   time.Time // the last sign of life of a connected source that does not waver
 }
+
+// word is a time that the peers vouch for. What one says while it wavers ends with its session: it may have been
+// about to say that it is cut off, and each node of a line could add to the delay. What it said before outlasts that.
+type word struct{ sure, wavering time.Time }
+
+// renew takes what the connected peers say now.
+func (w *word) renew(said word) { w.sure, w.wavering = later(w.sure, said.sure), said.wavering }
+
+// note adds what one peer says.
+func (w *word) note(p *peers.Peer, t time.Time) {
+	if p.Wavers() {
+		w.wavering = later(w.wavering, t)
+	} else {
+		w.sure = later(w.sure, t)
+	}
+}
+
+func (w *word) time() time.Time { return later(w.sure, w.wavering) }
 
 // hopsWrap is where the count of hops begins again. A liar can claim any count, and a far key is kept until that has doubled.
 // So half of this is both the longest that a forged key lasts, and the longest ring that is sure to find itself.
@@ -84,7 +102,7 @@ func (s *sources) vouches(p *peers.Peer) bool { return s.affirms(p) && s.has(p) 
 
 // areCutOff reports whether a source says that it is cut off, and no other's word holds.
 func (s *sources) areCutOff() bool {
-	return s.believedUntil.IsZero() && slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return s.has(p) && p.IsCutOff() })
+	return s.believed.time().IsZero() && slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return s.has(p) && p.IsCutOff() })
 }
 
 // restsOnUs reports whether a peer's word has come through this node.
@@ -98,7 +116,7 @@ func (s *sources) onHeartbeat(p *peers.Peer) (inRing bool) {
 	if p.Key != s.upstream || !s.restsOnUs(p) {
 		return false
 	}
-	s.upstream, s.believedUntil, s.linkedAt = chain.PublicKey{}, time.Time{}, time.Time{}
+	s.upstream, s.believed, s.linked = chain.PublicKey{}, word{}, word{}
 	return true
 }
 
@@ -125,17 +143,17 @@ func (s *sources) witness(outlets []chain.PublicKey) (follower *peers.Peer) {
 
 // trace notes whether posts still get on. The word of a peer that has gone lasts, unless one that is left knows of no way but through this node.
 func (s *sources) trace(witness *peers.Peer, outlets []chain.PublicKey) {
-	var heard time.Time
+	var said word
 	for _, p := range s.peers.All() {
 		switch {
 		case !s.has(p) && !slices.Contains(outlets, p.Key):
 		case p.IsCutOff() || s.restsOnUs(p):
-			s.linkedAt = time.Time{}
+			s.linked = word{}
 		case s.has(p) || p == witness:
-			heard = later(heard, s.env.Now().Add(-s.env.Silence(p.Key)))
+			said.note(p, s.env.Now().Add(-s.env.Silence(p.Key)))
 		}
 	}
-	s.linkedAt = later(s.linkedAt, heard)
+	s.linked.renew(said)
 }
 
 // hearsay returns this node's [wire.Heartbeat.Hearsay] and its hops.
@@ -154,9 +172,9 @@ func (s *sources) hearsay(witness *peers.Peer) (keys []chain.PublicKey, hops uin
 	return keys[:min(len(keys), wire.MaxHearsay)], hops
 }
 
-// listen notes what the sources say. A word counts from its source's last sign of life, however the session then ends or falls silent.
+// listen notes what the sources say. A word counts from its source's last sign of life.
 func (s *sources) listen() {
-	var until time.Time
+	var said word
 	s.sureAt = time.Time{}
 	for _, p := range s.peers.All() {
 		if !s.has(p) {
@@ -164,12 +182,13 @@ func (s *sources) listen() {
 		}
 		switch heard := s.env.Now().Add(-s.env.Silence(p.Key)); {
 		case p.IsCutOff():
-			s.believedUntil = time.Time{}
+			s.believed = word{}
 		case p.Wavers():
-			until = later(until, heard.Add(timing.WaverAfter))
+			said.note(p, heard.Add(timing.WaverAfter))
 		case p.HearsQuorum():
-			until, s.sureAt = later(until, heard.Add(timing.CutOffAfter)), later(s.sureAt, heard)
+			said.note(p, heard.Add(timing.CutOffAfter))
+			s.sureAt = later(s.sureAt, heard)
 		}
 	}
-	s.believedUntil = later(s.believedUntil, until)
+	s.believed.renew(said)
 }

@@ -68,7 +68,7 @@ func (w *stallWatch) listen() (linkedAt time.Time) {
 	if sources.listen(); sources.areCutOff() {
 		return time.Time{} // A source that says that it is cut off may still pass blocks on.
 	}
-	return sources.linkedAt
+	return sources.linked.time()
 }
 
 // givesUpAt returns until when a node that hears a quorum waits for a block.
@@ -127,7 +127,7 @@ func (w *stallWatch) missingQuorum() string {
 	if w.r.validator != nil {
 		return w.r.validator.MissingQuorum()
 	}
-	if !w.r.env.DueOrWake(w.r.follower.sources.believedUntil) {
+	if !w.r.env.DueOrWake(w.r.follower.sources.believed.time()) {
 		return ""
 	}
 	return "no peer can be reached that hears a quorum of validators"
