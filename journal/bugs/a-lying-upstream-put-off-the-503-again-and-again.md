@@ -4,7 +4,7 @@
 - **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
 - **Tests:** `TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost`, `TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait`, `TestAValidatorSignsHowLongItWillWait`, `TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted`, `TestASecondTestimonyLengthensThePatienceOnlyIfItIsSigned`, `TestLiarsAndOneLateValidatorDelayThe503ToTwentySecondsAtMost`
-- **Known issue:** If no block comes though a quorum answers, liars with just under a third of the power can make a follower wait as long as the most patient honest validator. If that one learns late of a failed round, as after a restart, the follower's 503 takes up to 20 s from then: 39 s in a test, where 20 are promised. Where the follower gets only a bare quorum's heads, no fix is possible that sends no client away in a liar's round. Where all honest validators are heard, one is untried.
+- **Known issue:** If no block comes though a quorum answers, liars with just under a third of the power can make a follower wait as long as the most patient honest validator. If that one learns late of a failed round, as after a restart, the follower's 503 takes up to 20 s from then: 39 s in a test, where 20 are promised. Where the follower gets only a bare quorum's heads, no fix is possible that sends no client away in a liar's round. Where all honest validators are heard, one was tried, and is not finished.
 
 **How it showed.** In a scripted test with ten validators, the upstream said that it heard a quorum, and passed on the next round's open every 19 s. After 57 s the follower still took posts.
 
@@ -21,8 +21,13 @@ The follower cannot tell those heads from the ones of a chain that is in a liar'
 In the other a liar has dragged it out until now: three honest validators wait, and three liars say that they do not. Votes carry no time, so V is given the same in both, and signs the same. The follower is then given the same too.
 If it says 503 at 20 s, a slow round has caused that in the second run. If it does not, it is late in the first. Both are promised, and Barge keeps the clients.
 
-**That is not shown if all honest heads arrive.** Six honest validators then wait in the second run and none in the first, so V could sign no patience for a round that it has learnt of late, and relays could pass on all heads. That has not been tried.
+**That is not shown if all honest heads arrive.** Six honest validators then wait in the second run and none in the first, so V could sign no patience for a round that it has learnt of late, and relays could pass on all heads.
 The open test makes up V's head, so it could not show such a fix. Nor does the argument make Barge free of that 503 today: a follower gives it if a liar's slow round follows an outage of over 20 s (by reading; see the cost), and a lying upstream [can cause it for a moment](a-lying-upstream-sent-a-late-followers-clients-away.md).
+
+**Tried, and not kept.** A validator marked its patience as late if it saw the round fail within 2.5 s of being down, paused, cut off, behind or not voting. That counted toward a quorum that waits, but not toward the third. To sign none would send clients away after an outage, when all are late.
+A relay went on taking heads after it had settled an inquiry, and answered again if they showed more patience. With a real validator's head the 503 then came in time.
+But `TestTheBacklogOfAnOutageIsSoonGone` failed: a post waited 2.65 s, where 2.5 are allowed. With 17 other seeds none waited over 2.1 s, as without the change. Why that one did is not known.
+Nor would the change cover a validator that gets the votes late while it runs and hears a quorum.
 
 **Cost.** Protocol `/barge/3`: a head is 12 bytes longer, and a follower can get two answers to an inquiry. In a height of over 12 s every follower makes one inquiry a second, for as long as a quorum is heard.
 A follower learns of a new round a second or two late, so it can say 503 for as long if one round lasts over 18 s. If the liars say that they have no patience and an honest validator is cut off or behind too, a follower may give up after 20 s.
