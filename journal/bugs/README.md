@@ -282,6 +282,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [360](restarts-beside-another-fault-used-up-the-spans.md) | Restarts beside a broken link or a wrong clock used up the spans, and a restore signed twice | fixed |
 | [361](a-flapping-link-gave-a-liar-new-steps.md) | A flapping link gave a liar new steps, and it stalled a height | fixed |
 | [362](a-liar-climbs-a-wide-lapse-with-the-clocks.md) | Beside a lapse that is far too wide, a liar ends a round every 10 s | open |
+| [363](a-liar-alternated-between-two-heights-lapses.md) | A liar alternated between the lapses of two heights, and stalled a slow one | fixed |
+| [364](a-validator-that-sat-out-seemed-to-be-catching-up.md) | A validator that sat out seemed to be catching up, and a restart halted the chain | fixed |
 | [380](followers-that-listed-each-other-stayed-ready.md) | Followers that could hand their posts only to each other stayed ready | fixed |
 | [400](leftover-bytes-made-skipped-blocks-damaged.md) | A rebuild still made damaged blocks of some that were skipped | fixed |
 | [410](a-follower-hung-on-a-given-up-blob.md) | `Follow` hung for good on a blob of a block that was given up | fixed |

@@ -20,6 +20,7 @@ type lapses struct {
 	held     []wire.Lapse
 	admitted uint64     // the last height at which we have lapsed ourselves
 	shown    wire.Lapse // the narrowest of the last third that we have shown
+	skipped  int        // how many spans of the current height that one skipped
 	steps    int        // how many thirds we have shown at the current height
 	early    int        // how many of those were beyond our clock
 	// reached has, for each validator that has sent us a lapse of its own, the highest height of that or of a statement that it has sent since.
@@ -34,7 +35,7 @@ func (l *lapses) moveTo(s *seat, hasVoted bool) {
 	l.held = slices.DeleteFunc(l.held, func(held wire.Lapse) bool {
 		return held.Height+1 < s.current.Height() && (hasVoted || held.Signer != s.signer.Self() || held.Height < l.admitted)
 	})
-	l.steps, l.early = 0, 0
+	l.skipped, l.steps, l.early = 0, 0, 0
 }
 
 // noteSender takes the height of a lapse that has come from its own signer.
@@ -149,19 +150,19 @@ func (l *lapses) skip(s *seat, w World) {
 	}
 	s.signer.KeepThird(third)
 	s.emit(Announce{&wire.Lapses{Lapses: third}})
-	l.second(s, w, narrowest)
-	l.shown = narrowest
+	l.second(s, w, narrowest, spans)
+	l.shown, l.skipped = narrowest, spans
 }
 
 // second adds a lapse of our own to a new third. The honest ones then agree on the number at
 // once, so liars cannot raise it step by step to the widest of them, and end one round after another.
 //
 // Our clock may have ticked before the others', which leaves liars one more step. So after [maxSteps] thirds we add one only when
-// they pass a multiple of the number of validators. All see that at once, and the liars must wait for the next multiple to go on.
+// the skipped spans pass a multiple of the number of validators. All see that at once, and the liars must wait for the next multiple to go on.
 //
 // Nor does it help if the widest is beyond our clock. So after [maxSteps] thirds that are, we name all the spans that there are. Nothing
 // within the clocks may lead to that: it leaves nothing to skip for a later loss, and honest starts look like any other step.
-func (l *lapses) second(s *seat, w World, narrowest wire.Lapse) {
+func (l *lapses) second(s *seat, w World, narrowest wire.Lapse, skipped int) {
 	spans, stride := w.Spans(narrowest.Height), len(s.genesis.Validators)
 	if l.steps++; narrowest.Spans > spans+1 {
 		l.early++
@@ -169,7 +170,7 @@ func (l *lapses) second(s *seat, w World, narrowest wire.Lapse) {
 	switch {
 	case l.early >= maxSteps:
 		l.sign(s, narrowest.Height, wire.MaxSpans)
-	case l.steps <= maxSteps || narrowest.Height != l.shown.Height || narrowest.Spans/stride > l.shown.Spans/stride:
+	case l.steps <= maxSteps || skipped/stride > l.skipped/stride:
 		l.sign(s, narrowest.Height, spans)
 	}
 }
