@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/store"
 )
 
 // mostVouched is how many blobs of failed rounds a validator keeps because it has signed for them.
 // That is 32 MiB at most. With six blobs a block it outlasts the rounds of 39 liars and two honest proposers.
-const mostVouched = 256
+const mostVouched = store.MostVouched
 
 // StageEarly writes the current stream's blobs in the background as they arrive, so that the votes
 // and the commit find them durable. Those that arrive during one write share the next, and its fsync.

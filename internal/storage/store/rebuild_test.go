@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 )
 
 var smallArchive = Options{Archive: true, SegmentBytes: smallSegments.SegmentBytes}
@@ -244,6 +245,31 @@ func TestBlobsThatNoCatalogDescribesAreLeftAlone(t *testing.T) {
 	}
 	if got := bytesIn(t, vfs.Default, dir, segmentSuffix); got != maxUndescribed+1 {
 		t.Errorf("the segments have %d bytes", got)
+	}
+}
+
+// The first failed rounds fill the segment that has committed blobs, later ones a second, and a crash leaves a third with the kept blobs.
+func TestWhatAStallHasStagedDoesNotKeepARebuildFromStarting(t *testing.T) {
+	const block, vouched = 255 * (recordHeadSize + chain.MaxBlobSize), 256 * (recordHeadSize + chain.MaxBlobSize)
+	const stalled = (garbageBlocks+2)*block + vouched
+	for _, run := range []struct {
+		maxBlobs int
+		bytes    int64
+		starts   bool
+	}{{255, 2*stalled + block + vouched, true}, {255, 1 << 30, false}, {6, maxUndescribed + 1, false}} {
+		c, dir := newHistory(1), t.TempDir()
+		c.Network = chaintest.New(1, func(p *chain.Params) { p.MaxBlobs = run.maxBlobs })
+		s, err := Open(vfs.Default, dir, c.Genesis, Options{})
+		ok(t, err)
+		ok(t, s.Commit(c.add(0, c.blob(100))))
+		committed := int64(s.segments.end.Offset)
+		ok(t, errors.Join(s.Close(), DiscardIndex(vfs.Default, dir), os.Truncate(s.segments.path(1), committed+run.bytes)))
+		if s, err = Open(vfs.Default, dir, c.Genesis, Options{}); err == nil {
+			ok(t, s.Close())
+		}
+		if (err == nil) != run.starts {
+			t.Errorf("with %d blobs a block and %d MiB after the last, Open says %v", run.maxBlobs, run.bytes>>20, err)
+		}
 	}
 }
 

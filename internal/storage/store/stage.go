@@ -15,6 +15,17 @@ import (
 // leaves be. The next round often wants the same blobs again.
 const garbageBlocks = 4
 
+// MostVouched is how many blobs a caller of [Store.Unstage] may keep beside those of a few blocks.
+const MostVouched = 256
+
+// mostStaged is how many bytes failed rounds can leave at one height. Unwanted and kept blobs pile up in the segment
+// that has committed ones, which stays, and again in later ones. A crash in [Store.restage] leaves one more copy of the kept ones.
+func mostStaged(g *chain.Genesis) int64 {
+	const roundBlocks = 4 // a lock, a later polka, and the streams of the round that ends and of the next
+	kept := MostVouched + roundBlocks*g.MaxBlobs
+	return int64(2*garbageBlocks*g.MaxBlobs+3*kept) * (recordHeadSize + chain.MaxBlobSize)
+}
+
 // staged is the blobs on disk that no committed block refers to yet.
 type staged struct {
 	mu    sync.Mutex // guards blobs, which readers use too
