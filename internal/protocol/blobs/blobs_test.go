@@ -14,6 +14,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/blobs/cache"
@@ -150,6 +151,48 @@ func TestOnlyTheLatestBlobsThatAreVouchedForOutliveFailedRounds(t *testing.T) {
 		if n.isStaged(blob) != (i == 0 || i >= len(all)-255) {
 			t.Fatalf("blob %d is staged: %t", i, n.isStaged(blob))
 		}
+	}
+}
+
+func TestWhatIsVouchedForAtOneHeightIsNotKeptAtTheNext(t *testing.T) {
+	n := newNode(t, 0)
+	n.Vouch(refs)
+	n.Commit("a")
+	n.Sweep()
+	n.MakeDurable(append(several(100, 4), blob))
+	if n.Unstage(nil); n.isStaged(blob) {
+		t.Error("it is still kept")
+	}
+}
+
+// A store that rebuilds its index finds its staged blobs only as that ends, which moves the tip.
+func TestWhatIsFoundStagedWhenTheTipMovesOutlivesFailedRounds(t *testing.T) {
+	n := newNode(t, 0)
+	n.Commit("a")
+	n.Must(n.Env.Store.Stage(blob))
+	n.Sweep()
+	n.MakeDurable(several(100, 4))
+	if n.Unstage(nil); !n.isStaged(blob) {
+		t.Error("it is gone")
+	}
+}
+
+func TestJunkPushesOutNoBlobThatWasVouchedForBeforeARestart(t *testing.T) {
+	if known.Open(t, 402, "the blob that it voted for is gone") {
+		return
+	}
+	n, junk := newNodeOf(t, chaintest.New(7, func(p *chain.Params) { p.MaxBlobs = 255 }), 0), several(7*255, 4)
+	n.Vouch(refs)
+	n.MakeDurable([]chain.Blob{blob})
+	for round, named := range slices.Collect(slices.Chunk(junk, 255)) {
+		if round == 2 {
+			n.Inventory = blobs.NewInventory(n.Env, n.Heights, n, func(time.Time) {})
+		}
+		n.MakeDurable(named)
+		n.Unstage(nil)
+	}
+	if !n.isStaged(blob) {
+		t.Error("the blob that it voted for is gone")
 	}
 }
 
