@@ -468,7 +468,7 @@ The older phases deal each seed the same faults as before, and the short run mak
 | `d79b565` | 86 | steady, 1 min, spread | 880 | 10636 | 295472 | 850 | 0 s | None | B5 (157), C3 (161) |
 
 - **B5, in a way that the box does not judge.** In the last reading of seeds 83 and 303, every keeper said 503 for a whole minute for a block that had expired and that nobody had, although all its contacts were up.
-  With four validators and no fault, such a blob got its 410 again at once if one became an archive, after 7 and 8 s with two, after 55 s with three, and after 94, 95 and 105 s with four. The likely cause is that word of a search goes round a ring of keepers for eight hops, with a rest of 10 s for each.
+  With four validators and no fault, such a blob got its 410 again at once if one became an archive, after 7 and 8 s with two, after 55 s with three, and after 94, 95 and 105 s with four. The likely cause is that word of a search goes round a ring of keepers for eight hops, with a rest of 10 s for each. It is [bug 403](bugs/keepers-kept-each-other-searching.md), since fixed.
 - **Only some phases,** on seeds 300 to 304 and on two busy cores, broke nothing.
 - **It can fail.** On `ee8049d` the new checks showed bugs 281, 282, 297, 320, 324 and 325. `unlink` did not show bug 283 there, perhaps because the box reads each blob at once, and so has it repaired. The reads for another chain passed there too, and `raise` has not been tried on a faulty build.
   On the records of seeds 304, 300, 302 and 83 the self-test caught 97 of 97 lies. It first missed two older ones, which it had planted in a wait of `mend` and in a keeper's read.

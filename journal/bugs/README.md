@@ -288,6 +288,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [400](leftover-bytes-made-skipped-blocks-damaged.md) | A rebuild still made damaged blocks of some that were skipped | fixed |
 | [401](a-stall-with-large-blocks-barred-a-rebuild.md) | After a stall with large blocks, a lost index was not rebuilt | fixed |
 | [402](a-restart-let-junk-push-out-a-voted-blob.md) | After a restart, a liar's junk can push out a blob that the validator has voted for | open |
+| [403](keepers-kept-each-other-searching.md) | Three or more keepers kept each other searching for minutes | fixed |
 | [410](a-follower-hung-on-a-given-up-blob.md) | `Follow` hung for good on a blob of a block that was given up | fixed |
 | [411](caches-kept-given-up-frames.md) | A cache served a rollup's frame for 18 days after its block was given up | fixed |
 | [412](one-node-told-a-stream-late-of-an-order.md) | With one node, a stream learned of given-up blocks only once the new branch was as long | fixed |

@@ -13,4 +13,4 @@
 Twins must not keep each other waiting for good. So a node leaves out what it has heard from the asker, and the answer counts the hops to the node that may have the block. In a ring of twins the count rises, and the word is dropped after eight hops.
 
 **Cost.** A field in `SyncReply`, in protocol `/barge/3`. One node that is down now means 503, and not 410, at every keeper within eight hops, for blocks that no other has.
-Three or more keepers that list each other and lack the same blocks need about two minutes more to say 410. A node that is more than eight contacts away is not waited for.
+Three or more keepers that list each other and lack the same blocks needed about two minutes more to say 410, until [bug 403](keepers-kept-each-other-searching.md) was fixed. A node that is more than eight contacts away is not waited for.

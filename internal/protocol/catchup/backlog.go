@@ -50,6 +50,15 @@ type sweep struct {
 	retry, rest                limit.Backoff
 }
 
+// nextRest returns the pause after a sweep. It stays short while the peer is searching, since readers
+// wait for that search to end, and word of its end moves by one hop a sweep.
+func (w *sweep) nextRest() time.Duration {
+	if w.seeks {
+		return w.rest.Next(timing.Visit/5, 2*timing.Visit)
+	}
+	return w.rest.Next(2*timing.Visit, timing.LongestTourRest)
+}
+
 // offer has what a sweep needs to go on from a block as if it had come whole.
 type offer struct {
 	height uint64
@@ -157,8 +166,8 @@ func (b *backlog) request() {
 			if !w.seeks && !w.passed {
 				w.search = 0
 			}
+			w.beginsAt = s.clock.now.Add(w.nextRest())
 			w.next, w.misses, w.passed, w.seeks, w.emptied = 0, 0, false, false, w.emptied || !w.passed
-			w.beginsAt = s.clock.now.Add(w.rest.Next(2*timing.Visit, timing.LongestTourRest))
 		}
 		if !s.clock.due(w.beginsAt) || !s.clock.due(w.retryAt) || p != b.giver && !b.mayProbe() {
 			continue
@@ -185,7 +194,7 @@ func (b *backlog) receive(r *request, reply Checked) {
 	w := b.sweepOf(r.peer.key)
 	if reply.search > 0 && (reply.pruned || len(reply.blocks) == 0) {
 		if reply.search != w.search {
-			w.rest = limit.Backoff{} // Word that goes round a ring must not take hours to die out.
+			w.rest = limit.Backoff{} // Word that goes round a ring must die out soon.
 		}
 		w.search, w.seeks = reply.search, true
 	}

@@ -558,6 +558,28 @@ func TestASearchLastsAsLongAsThatOfAnyTwinAndNoLonger(t *testing.T) {
 	}
 }
 
+func TestTwinsEndTheirSearchWithinAMinuteOfTheLastAnswer(t *testing.T) {
+	for name, contacts := range map[string]map[string]string{
+		"a ring": {"a": "c", "c": "b", "b": "a holder"},
+		"a mesh": {"a": "b c d", "c": "a b d", "d": "a b c", "b": "a c d holder"},
+	} {
+		for _, away := range []time.Duration{5 * time.Second, 3 * time.Minute} {
+			t.Run(fmt.Sprint(name, " whose last contact is away for ", away), func(t *testing.T) {
+				worlds, run := keepers(t, contacts)
+				run(away)
+				for _, w := range worlds {
+					w.wantSearch(oldEdge-1, "its contact")
+				}
+				worlds["b"].connect(&server{name: "holder"}) // It has lost them too.
+				run(time.Minute)
+				for _, w := range worlds {
+					w.wantSearch(oldEdge-1, "")
+				}
+			})
+		}
+	}
+}
+
 func TestAKeeperThatHasNotJumpedYetCountsAsSearching(t *testing.T) {
 	w, asker := newWorld(t, old()), chain.PublicKey{1}
 	w.list(&server{name: "holder"})
