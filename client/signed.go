@@ -83,30 +83,27 @@ type chainTime struct {
 	mu      sync.Mutex
 	era     chain.Era
 	elapsed time.Duration
-	// It was first seen at seen, and last found to be the latest at learned.
-	seen, learned time.Time
+	seen    time.Time // for the first time
+	isStale bool      // a node has sent a post of that time away
 }
 
 // learn goes back only for a later era, whose branch may be behind one that was given up.
+// A time is no fresher for being shown again, as it is all through an outage.
 func (t *chainTime) learn(b chain.Certified) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	era, elapsed := eraOf(b), b.Header().Elapsed
-	order := cmp.Or(cmp.Compare(era, t.era), cmp.Compare(elapsed, t.elapsed))
-	if order > 0 || t.seen.IsZero() {
-		t.seen = time.Now()
-	}
-	if order >= 0 {
-		t.era, t.elapsed, t.learned = era, elapsed, time.Now()
+	if cmp.Or(cmp.Compare(era, t.era), cmp.Compare(elapsed, t.elapsed)) > 0 || t.seen.IsZero() {
+		t.era, t.elapsed, t.seen, t.isStale = era, elapsed, time.Now(), false
 	}
 }
 
-// doubt has the time learned again, unless it has moved on from some value.
+// doubt has each attempt ask for the time, until that has moved on from some value.
 func (t *chainTime) doubt(elapsed time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.elapsed == elapsed {
-		t.learned = time.Time{}
+		t.isStale = true
 	}
 }
 
@@ -117,11 +114,11 @@ func (t *chainTime) read() (elapsed, known time.Duration) {
 	return t.elapsed, time.Since(t.seen)
 }
 
-// age returns how long ago the time was last learned.
-func (t *chainTime) age() time.Duration {
+// isFresh reports whether the time is in no doubt, and was first seen less than so long ago.
+func (t *chainTime) isFresh(within time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return time.Since(t.learned)
+	return !t.isStale && time.Since(t.seen) < within
 }
 
 // errNotSent marks a failure of an attempt before any of its post was sent.
@@ -150,7 +147,7 @@ func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, b
 		}
 		return receipts, err
 	}
-	if c.time.age() < c.genesis.PostLifetime()/4 {
+	if c.time.isFresh(c.genesis.PostLifetime() / 4) {
 		if receipts, err := send(); !isMisdated(err) {
 			return receipts, err
 		}

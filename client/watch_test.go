@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -174,6 +175,36 @@ func TestAnOutageIsWaitedOutWithoutSendingPostsAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// All through the outage the client is shown the same last block. The answers about the latest one are slower than the statuses, so it hears first that the nodes can commit again.
+func TestASignedPostIsDatedAnewBeforeItIsSentAfterAnOutage(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		var isOver atomic.Bool
+		c := newTrio(n, func(cfg *client.Config) {
+			counting := cfg.HTTP.Transport
+			cfg.Key, cfg.HTTP.Transport = &n.Keys[0], transport(func(r *http.Request) (*http.Response, error) {
+				if isOver.Load() && (r.URL.Path == "/v1/blocks/latest" || strings.HasPrefix(r.URL.Path, "/v1/testimony/")) {
+					sleep(r.Context(), 700*time.Millisecond)
+				}
+				return counting.RoundTrip(r)
+			})
+		})
+		time.Sleep(2500 * time.Millisecond)
+		n.Halt(time.Minute)
+		for _, node := range c.nodes {
+			node.Stall()
+		}
+		time.AfterFunc(time.Minute+750*time.Millisecond, func() {
+			isOver.Store(true)
+			for _, node := range c.nodes {
+				node.Heal()
+			}
+		})
+		if c.postMany(ctx, 1); c.posts.Load() != 4 {
+			t.Errorf("it was uploaded %d times, and not once to each node and once after the outage", c.posts.Load())
+		}
+	})
 }
 
 func TestThreeFullNodesAreNotAskedMoreOftenThanOne(t *testing.T) {
