@@ -326,3 +326,17 @@ func TestAFailedRoundOfAskingServesNoLaterCall(t *testing.T) {
 		}
 	})
 }
+
+// All three nodes lack the order, and say that they are live.
+func TestNoBlockThatWasGivenUpConfirmsAPayloadsReceipt(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		b.kept.Halt(10 * time.Second)
+		lost := must(b.nodes["a"][0].PostPayload(ctx, "a", []byte("lost payload")))
+		b.giveUp(ctx, 20*time.Second)
+		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		if r, err := b.connect(nil).PayloadReceipt(ctx, lost.Commitment); err == nil {
+			t.Errorf("its receipt is in the old block %d", r.Height)
+		}
+	})
+}

@@ -37,19 +37,26 @@ func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 // of its window left. So one from before the retry window stands only once more than half of the nodes know of no later one.
 // A node knows of every copy, also of one that it no longer has. If the last has expired at all of them, the error is [ErrExpired].
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
+	try := func(ctx context.Context, n Node) (chain.Receipt, error) { return c.receiptFrom(ctx, n, commitment) }
+	return lastCopy(ctx, c, c.readTimeout(), func(*chain.Receipt) attempt[chain.Receipt] { return try }, func(r chain.Receipt) chain.Receipt { return r })
+}
+
+// lastCopy returns the answer about the last copy of some bytes, as [Client.Receipt] tells. tryAfter is given the first answer, once there is one.
+// Its attempts must await the validators before they confirm anything.
+func lastCopy[T any](ctx context.Context, c *Client, timeout time.Duration, tryAfter func(first *T) attempt[T], receiptOf func(T) chain.Receipt) (T, error) {
 	ctx, stop := c.hearValidators(ctx)
 	defer stop()
 	began := time.Now()
-	isRecent := func(r chain.Receipt) bool { return c.isRecent(r, began) }
-	try := func(ctx context.Context, n Node) (chain.Receipt, error) { return c.receiptFrom(ctx, n, commitment) }
-	first, err := ask(ctx, c, c.readTimeout(), try)
+	isRecent := func(answer T) bool { return c.isRecent(receiptOf(answer), began) }
+	first, err := ask(ctx, c, timeout, tryAfter(nil))
 	if err != nil || isRecent(first) {
 		return first, err
 	}
-	return survey[chain.Receipt]{
-		try: try, compare: func(a, b chain.Receipt) int { return cmp.Compare(a.Height, b.Height) }, suffices: isRecent, known: &first,
-		concedes: func(p *Problem, r chain.Receipt) bool {
-			return p.Code == ErrExpired && p.Height > 0 && p.Height <= r.Height
+	return survey[T]{
+		try: tryAfter(&first), suffices: isRecent, known: &first,
+		compare: func(a, b T) int { return cmp.Compare(receiptOf(a).Height, receiptOf(b).Height) },
+		concedes: func(p *Problem, answer T) bool {
+			return p.Code == ErrExpired && p.Height > 0 && p.Height <= receiptOf(answer).Height
 		},
 	}.run(ctx, c)
 }

@@ -219,3 +219,40 @@ func TestATokenThatIsUnknownAtOneNodeAndForbiddenAtTheOtherIsRefused(t *testing.
 		})
 	}
 }
+
+// The manifest is posted again, and then to another namespace, where it does not count. The first node, an archive, gives the first copy's receipt.
+func TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest(t *testing.T) {
+	const retention, between = 90 * time.Minute, 70 * time.Minute
+	for name, after := range map[string]time.Duration{"inside the window": 0, "the pieces have expired": retention / 2, "all has expired": retention + time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, n := t.Context(), apitest.New(func(p *chain.Params) { p.Retention.Duration, p.BlockInterval.Duration = retention, 10*time.Second })
+			defer n.Close()
+			keep := func(c *api.Config) { c.Archive = true }
+			liar, window, archive := n.Add(keep), n.Add(), n.Add(keep)
+			old := must(liar.PostPayload(ctx, "a", []byte("x")))
+			manifest := must(liar.Blob(ctx, old.Commitment))
+			time.Sleep(between)
+			newest := must(archive.Post(ctx, "a", manifest))
+			if must(archive.Post(ctx, "other", manifest)); newest.Height == old.Height {
+				t.Fatal("there is no second copy")
+			}
+			time.Sleep(after)
+			ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+			defer cancel()
+			lied := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{liar.URL, window.URL, archive.URL}, HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+				if url := "http://" + r.URL.Host; url == liar.URL && strings.HasSuffix(r.URL.Path, "/receipt") {
+					return reply(r, http.StatusOK, string(must(json.Marshal(old))))
+				} else if url == archive.URL {
+					sleep(r.Context(), 100*time.Millisecond)
+				}
+				return n.HTTP.Transport.RoundTrip(r)
+			})}}))
+			if got, err := lied.PayloadReceipt(ctx, old.Commitment); got.Height != newest.Height {
+				t.Errorf("%s: last committed at %d; the client says %d, %v", name, newest.Height, got.Height, err)
+			}
+			if got, err := connect(n, frozen, liar, window, archive).PayloadReceipt(ctx, old.Commitment); got.Height != newest.Height {
+				t.Errorf("%s: beside a frozen node the client says %d, %v", name, got.Height, err)
+			}
+		})
+	}
+}

@@ -120,12 +120,11 @@ func (n Node) Payload(ctx context.Context, commitment chain.Hash) ([]byte, error
 
 // PayloadReceipt returns where a payload was committed.
 func (n Node) PayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
-	return decode[chain.PayloadReceipt](n.get(ctx, "/v1/payloads/"+commitment.String()+"/receipt"))
+	return n.payloadReceipt(ctx, commitment, "")
 }
 
-// anyPayloadReceipt need not be the newest, so a node that is not live gives it too.
-func (n Node) anyPayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
-	return decode[chain.PayloadReceipt](n.get(ctx, "/v1/payloads/"+commitment.String()+"/receipt?copy=any"))
+func (n Node) payloadReceipt(ctx context.Context, commitment chain.Hash, query string) (chain.PayloadReceipt, error) {
+	return decode[chain.PayloadReceipt](n.get(ctx, "/v1/payloads/"+commitment.String()+"/receipt"+query))
 }
 
 // Block returns the block at a height.

@@ -49,7 +49,7 @@ type Payload struct {
 // of its pieces are borne out by a certified block, and may come from different nodes.
 // The receipt is that of the copy of the manifest that was read, which need not be the newest.
 func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload, error) {
-	located, err := c.locatePayload(ctx, commitment, Node.anyPayloadReceipt)
+	located, err := c.locatePayload(ctx, commitment)
 	if err != nil {
 		return Payload{}, err
 	}
@@ -76,33 +76,56 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 	return Payload{located.receipt, data}, nil
 }
 
-// PayloadReceipt returns where a payload was last committed.
+// PayloadReceipt is [Client.Receipt] for a payload: it returns where the manifest was last committed in its own namespace.
 func (c *Client) PayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
-	located, err := c.locatePayload(ctx, commitment, Node.PayloadReceipt)
+	tryAfter := func(first *locatedPayload) attempt[locatedPayload] {
+		query := ""
+		if first != nil { // A node that no longer has the manifest cannot tell which of its copies count.
+			query = "?namespace=" + string(first.receipt.Namespace)
+		}
+		return func(ctx context.Context, n Node) (locatedPayload, error) {
+			claimed, err := n.payloadReceipt(ctx, commitment, query)
+			if err == nil {
+				err = c.awaitValidators(ctx)
+			}
+			if err != nil {
+				return locatedPayload{}, err
+			}
+			return c.confirmClaim(ctx, n, commitment, claimed)
+		}
+	}
+	located, err := lastCopy(ctx, c, postTimeout, tryAfter, func(l locatedPayload) chain.Receipt { return l.own })
 	return located.receipt, err
 }
 
 type locatedPayload struct {
 	block    chain.Certified // the manifest's
+	own      chain.Receipt   // likewise
 	receipt  chain.PayloadReceipt
 	manifest chain.Manifest
 	pieces   []chain.Receipt
 }
 
-func (c *Client) locatePayload(ctx context.Context, commitment chain.Hash, receiptFrom func(Node, context.Context, chain.Hash) (chain.PayloadReceipt, error)) (locatedPayload, error) {
+// locatePayload finds any copy of a manifest, so a node that is not live will do.
+func (c *Client) locatePayload(ctx context.Context, commitment chain.Hash) (locatedPayload, error) {
 	ctx, stop := c.hearNodes(ctx)
 	defer stop()
 	return ask(ctx, c, postTimeout, func(ctx context.Context, n Node) (locatedPayload, error) {
-		claimed, err := receiptFrom(n, ctx, commitment)
+		claimed, err := n.payloadReceipt(ctx, commitment, "?copy=any")
 		if err != nil {
 			return locatedPayload{}, err
 		}
-		located, err := c.confirmPayload(ctx, n, chain.BlobRef{Namespace: claimed.Namespace, Commitment: commitment}, claimed.Height)
-		if err != nil { // Having given a receipt, the node cannot then refuse, so this never counts as a refusal.
-			err = fmt.Errorf("cannot confirm the receipt: %v", err)
-		}
-		return located, err
+		return c.confirmClaim(ctx, n, commitment, claimed)
 	})
+}
+
+// confirmClaim has a node prove a receipt that it gave. Having given it, it cannot then refuse, so the error never counts as a refusal.
+func (c *Client) confirmClaim(ctx context.Context, n Node, commitment chain.Hash, claimed chain.PayloadReceipt) (locatedPayload, error) {
+	located, err := c.confirmPayload(ctx, n, chain.BlobRef{Namespace: claimed.Namespace, Commitment: commitment}, claimed.Height)
+	if err != nil {
+		err = fmt.Errorf("cannot confirm the receipt: %v", err)
+	}
+	return located, err
 }
 
 // confirmPayload has a node prove that a true manifest was committed at a height.
@@ -135,5 +158,6 @@ func (c *Client) confirmPayload(ctx context.Context, n Node, ref chain.BlobRef, 
 	if err != nil {
 		return locatedPayload{}, err
 	}
-	return locatedPayload{block, manifest.Receipt(c.genesis.Receipt(h, index), pieces), manifest, pieces}, nil
+	own := c.genesis.Receipt(h, index)
+	return locatedPayload{block, own, manifest.Receipt(own, pieces), manifest, pieces}, nil
 }

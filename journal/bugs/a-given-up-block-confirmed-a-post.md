@@ -4,7 +4,7 @@
 - **State:** partly fixed
 - **Found by:** a tester of the clients and the operator's tools
 - **Tests:** `TestNoNodeCanPassOffABlockThatWasGivenUp`, `TestOfTwoBranchesFromBeforeAnOrderOnlyTheChosenOneIsRead`, `TestANodeThatIsNotLiveRepeatsAReceiptOnlyOnceItIsConfirmed`, `TestAClientThatIsToldOfAnOrderNeedsNoNodeThatHasIt`, `TestAClientThatLearnsOfAnOrderFromNobodyBelievesNoBlockThatWasGivenUp`, `TestNoBlockThatWasGivenUpConfirmsAPostWhateverTheNodesSay`, `TestAReceiptIsCheckedAgainstTheEraThatItsTestimonyShows`, `TestOneNodeOfThreeIsEnoughForAReadWhileTheValidatorsAnswer`, `TestAReadDoesNotWaitForASlowRound`, `TestAClientMostOfWhoseNodesLackTheOrderBelievesNoBlockThatWasGivenUp`
-- **Known issue:** After the operator has given blocks up, a client that was not given `--settled-through` or `Config.Era` can read them if more than half of its nodes lack the order or lie, and no other shows it a block made since within 2 s (at once, if those say that they are live). They confirm no post and no receipt. No fix is possible that lets a client read in a stall.
+- **Known issue:** After the operator has given blocks up, a client that was not given `--settled-through` or `Config.Era` can read them if more than half of its nodes lack the order or lie, and no other shows it a block made since within 2 s (at once, if those say that they are live). They confirm no post and no lookup of a receipt, but a read gives their place with their bytes. No fix is possible that lets a client read in a stall.
 
 **How it showed.** The operator gave blocks up and overlooked a follower that was cut off. A rollup posted its lost frame again, as the runbook says, with that follower first among its three nodes. `barge post` exited with 0 and the lost block's receipt, and all validators said 404. `barge get` of that place gave the lost bytes. A liar can do the same at will.
 

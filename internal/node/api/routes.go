@@ -84,7 +84,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/payloads/{commitment}/receipt", serve: s.getPayloadReceipt,
 		id: "getPayloadReceipt", summary: "Get a payload's newest receipt, which says where to start verifying it",
-		query: []string{"copy"}, returns: content{typeJSON, chain.PayloadReceipt{}}, refusals: blobs,
+		query: []string{"copy", "namespace"}, returns: content{typeJSON, chain.PayloadReceipt{}}, refusals: blobs,
 	}, {
 		pattern: "GET /v1/blocks/latest", serve: s.getLatest,
 		id: "getLatest", summary: "Get the last committed block",
