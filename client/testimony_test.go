@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -126,6 +127,29 @@ func TestAReadDoesNotWaitForASlowRound(t *testing.T) {
 		began := time.Now()
 		if must(c.GetAt(ctx, r.Height, r.Index)); time.Since(began) > time.Second/10 {
 			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+// slowInquiries is a node whose inquiries take 6 s.
+type slowInquiries struct{ api.Backend }
+
+func (b slowInquiries) Testify(ctx context.Context, nonce chain.Hash) (chain.Testimony, bool) {
+	testimony, ok := b.Backend.Testify(ctx, nonce)
+	sleep(ctx, 6*time.Second)
+	return testimony, ok && ctx.Err() == nil
+}
+
+func TestAPostEndsThoughAnInquiryTakesLongerThanARead(t *testing.T) {
+	if known.Open(t, 372, "the post ends with") {
+		return
+	}
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add(func(c *api.Config) { c.Backend = slowInquiries{c.Backend} })
+		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		if _, err := connect(n, nil, node).Post(ctx, "a", []byte("x")); err != nil {
+			t.Errorf("the post ends with: %v", err)
 		}
 	})
 }
