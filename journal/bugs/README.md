@@ -287,6 +287,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [370](an-outages-last-block-stayed-fresh.md) | After an outage a signed post was uploaded with the time from before it | fixed |
 | [371](a-payloads-receipt-took-one-nodes-word.md) | A payload's receipt was taken on one node's word | fixed |
 | [372](a-slow-inquiry-leaves-a-saved-post-pending.md) | On a very slow network a saved post stays pending | open |
+| [373](a-validator-without-sessions-with-a-quorum-cannot-testify.md) | At a validator with two broken links a saved post stays pending | open |
 | [380](followers-that-listed-each-other-stayed-ready.md) | Followers that could hand their posts only to each other stayed ready | fixed |
 | [400](leftover-bytes-made-skipped-blocks-damaged.md) | A rebuild still made damaged blocks of some that were skipped | fixed |
 | [401](a-stall-with-large-blocks-barred-a-rebuild.md) | After a stall with large blocks, a lost index was not rebuilt | fixed |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/peers"
@@ -254,5 +255,17 @@ func TestEachClientGetsAQuorumsHeadsForItsOwnNonceAndNoneOfAMadeUpEra(t *testing
 	m[2].votes = true
 	if m.run(t, 2*time.Second); proved != 5*(len(m)-1) {
 		t.Errorf("%d clients were answered", proved)
+	}
+}
+
+func TestAValidatorThatReachesAQuorumOnlyThroughAnotherIsConfirmed(t *testing.T) {
+	if known.Open(t, 373, "the validator still waits") {
+		return
+	}
+	m := newMesh(t)
+	m[0].sources, m[2].sources, m[3].sources = m[0].sources[:1], m[2].sources[1:], m[3].sources[1:]
+	done := m[0].confirm()
+	if m.run(t, 10*time.Second); !*done {
+		t.Error("the validator still waits")
 	}
 }
