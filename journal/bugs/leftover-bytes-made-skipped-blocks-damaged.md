@@ -13,4 +13,4 @@ But blobs that were staged before a jump have no entry, nor have pruned ones who
 **Fix.** The layout of the block after a jump, or of the first that is held when a window is raised, says from which height the blocks below it were skipped. Such a block is filled in only on a shelf, so no record in a segment shows that it was held.
 A block with a marked entry whose blobs are still on their shelf comes back whole, since that entry has its certificate.
 
-**Cost.** The catalog's slots grow by 11 bytes, in store format 7. If the entry with that layout is lost together with the index, leftover bytes count as before: the block's blobs are served, and it awaits its certificate.
+**Cost.** The catalog's slots grow by 11 bytes, in [store format 8](larger-slots-kept-the-formats-name.md). If the entry with that layout is lost together with the index, leftover bytes count as before: the block's blobs are served, and it awaits its certificate.

@@ -62,7 +62,7 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 	}
 
 	previous, changes := s.current.Load(), s.index.newBatch()
-	if err := s.recordShelved(changes, shelved, layout{Floor: previous.Staging.Segment, End: s.segments.end}); err != nil {
+	if err := s.recordShelved(changes, shelved, layout{Floor: previous.Staging.Segment, End: s.segments.end, Skipped: previous.Tip.Height + 1}); err != nil {
 		return err
 	}
 	var entries []*entry

@@ -124,6 +124,16 @@ func TestLeftoverBytesMakeNoSkippedBlockDamagedInARebuild(t *testing.T) {
 			ok(t, s.Fill(c.span(100, 110)...))
 			return s
 		},
+		"staged before a jump onto lost certificates, which came later": func(t *testing.T, c *history, fs vfs.FS) *Store {
+			s := c.open(t, fs, archive)
+			c.commitTo(t, s, 40)
+			for _, b := range c.span(41, 45) {
+				ok(t, s.Stage(b.Blobs()...))
+			}
+			c.shelve(t, s, 299, c.span(298, 299))
+			ok(t, errors.Join(s.Bridge(298, c.span(300, 300)[0]), s.Repair(c.span(298, 299)...)))
+			return s
+		},
 		"pruned, with their file of the catalog": func(t *testing.T, c *history, fs vfs.FS) *Store {
 			s := c.open(t, fs, Options{})
 			ok(t, errors.Join(s.Commit(c.span(1, 1000)...), s.Commit(c.span(1001, 1100)...), s.Commit(c.span(1101, 1101)...)))
