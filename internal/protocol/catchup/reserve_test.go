@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // rot has peers treat more blocks as they treat a damaged one.
@@ -51,6 +53,23 @@ func TestAnArchiveWaitsForItsTwinNoLongerThanItCanHoldWhatFollowsARottenBlock(t 
 				}
 			})
 		}
+	}
+}
+
+func TestARestartCostsAnArchiveNoBlockThatFollowsARottenOne(t *testing.T) {
+	if known.Open(t, 351, "the restart has lost") {
+		return
+	}
+	h, peers := newHistory(120, 30*time.Second, 1, 100), honest(3)
+	w := beforeRot(t, h, peers...)
+	w.run(45 * time.Second)
+	w.wantRebases()
+	again := newWorld(t, h, peers...)
+	again.Syncer.rebase.archive, again.growing = true, true
+	again.list(append(peers, &server{name: "twin"})...)
+	again.startAt(30)
+	if again.run(timing.ArchivePatience + time.Minute); !again.held[32] {
+		t.Errorf("the restart has lost block 32; it jumped to %v", again.rebases)
 	}
 }
 
