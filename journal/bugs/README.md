@@ -289,6 +289,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [372](a-slow-inquiry-leaves-a-saved-post-pending.md) | On a very slow network a saved post stays pending | open |
 | [373](a-validator-without-sessions-with-a-quorum-cannot-testify.md) | At a validator with two broken links a saved post stays pending | open |
 | [380](followers-that-listed-each-other-stayed-ready.md) | Followers that could hand their posts only to each other stayed ready | fixed |
+| [381](a-node-that-was-behind-starved-its-followers.md) | A node that was behind starved its followers while the registry changed | fixed |
 | [400](leftover-bytes-made-skipped-blocks-damaged.md) | A rebuild still made damaged blocks of some that were skipped | fixed |
 | [401](a-stall-with-large-blocks-barred-a-rebuild.md) | After a stall with large blocks, a lost index was not rebuilt | fixed |
 | [402](a-restart-let-junk-push-out-a-voted-blob.md) | After a restart, a liar's junk can push out a blob that the validator has voted for | open |

@@ -3,8 +3,8 @@
 - **Bug:** 78
 - **State:** partly fixed
 - **Found by:** an independent review of the project's history, in what the journal admits
-- **Tests:** `TestANodeThatIsBehindDropsThoseWhomTheRegistryOfAKnownCommitRevokes`, `TestANodeThatIsCatchingUpAdmitsNoRevokedFollower`, `TestANodeThatHasOnlyItsKeyAdmitsNoRevokedFollower`, `TestNoFollowerIsServedBlocksUntilTheNodeKnowsWhoIsRevoked`
-- **Known issue:** A node that has never seen a revocation, or has lost its whole home and not just `data/`, keeps a session with that follower until an honest peer has shown it a later commit and sent it the registry. It sends it no block from after the revocation, but the follower can meanwhile tell it what any lying follower can. For a validator no fix is possible, nor for a follower that lists it. That a follower refuses its calls is untried.
+- **Tests:** `TestANodeThatIsBehindDropsThoseWhomTheRegistryOfAKnownCommitRevokes`, `TestANodeThatIsCatchingUpAdmitsNoRevokedFollower`, `TestANodeThatHasOnlyItsKeyAdmitsNoRevokedFollower`
+- **Known issue:** A node that has never seen a revocation, or has lost its whole home and not just `data/`, admits that follower until an honest peer has shown it a later commit and sent it the registry. The follower can meanwhile do what any lying follower can. A validator must at least listen to it. That it serves it nothing meanwhile, and that a follower refuses it, is untried.
 
 **How it showed.** A validator on an empty disk took a session from a follower that had been revoked.
 
@@ -14,19 +14,17 @@
 So the time is that of a request to an honest peer, and no longer that of catching up.
 A node also keeps the last registry that changed the revoked keys in `revoked.bin`, beside its key, and admits by that until it has one as new. So an empty or restored `data/` no longer makes it forget, which is the case that first showed the bug.
 
-**A second fix: it serves no later block.** Such a node fed the follower, and answered its requests, with the blocks that came before the registry did. Now a node sends followers blocks only while it holds the registry that its highest known commit names.
-It cannot have a block without knowing that commit, so no follower gets one from after its revocation, whatever the node has lost. No quorum is waited for, so a new network, and one after a blackout, serve at once.
-Validators are always served, and so are headers and registries, which nodes need to get that far. A node also passes on the registry that it has fetched ahead.
-
 What is left is a node that has heard nothing since the revocation, or that has lost that file too. It cannot tell this follower from any other, so to refuse it, it would have to refuse them all until it has caught up. But followers are how a restored quorum learns that the chain has gone further, and that guards against a fork. The last test shows that case, and is expected to fail.
 
 **A validator must listen in that case.** Take two networks that differ only in whether the operator has revoked the follower. In both, the validators are restored, with their whole homes, from backups that are older than that, and the follower alone has the chain.
 A validator has the same disk in both, and the follower can send it the same bytes, so it acts alike. Where there was no revocation it must listen, or it signs a second block for a height. So it listens in both. Nothing on an empty disk could say otherwise.
 The refusal was tried all the same: validators hung up on all followers until they voted. `TestAQuorumRestoredFromBackupsBelievesAFollower` then failed in 6 seeds of 12, with a 404 for a saved blob, which is worse than this bug.
 
-**A follower must call it if it is a contact.** On an empty home it has the same disk whether or not its only contact is revoked, and learns nothing unless it calls.
+**A second fix [was undone](a-node-that-was-behind-starved-its-followers.md).** In `75591e9` a node sent followers blocks only while it held the registry that its highest known commit names. A tester showed on real processes that this starved lawful followers.
+While the operator made one change after another, a node that was behind never held that registry, and withheld even its old blocks: for over 30 s at a time, and for good once its own upstream was gone. That is worse than serving a revoked follower.
+The next thing to try is to decide by the block: serve those up to the highest height whose registry is held.
 
-**Untried: a follower could refuse its calls** until a contact has answered. That would end a session in which the caller gets nothing. It would not help if the contacts are behind or lie, and while they are down the follower could no longer get the chain from an honest one that calls.
+**The rest is untried, and not shown to be impossible.** The argument is about validators, and about listening. A validator could listen to followers and serve them nothing until a third of the power has shown it its registry.
+A follower on an empty home signs no votes, so it could refuse the calls of other followers until it has its contacts' registry. That would not stop it from calling the revoked one itself, nor help if its contacts are behind or lie, and while they are down it could no longer get the chain from a follower that calls.
 
 **Cost.** A node that is behind a change fetches that registry once more. Each revocation writes one file outside `data/`. One that was made on a branch that a fork has abandoned holds until the chain reaches its sequence number or [revokes another follower](a-given-up-revocation-kept-later-ones-out.md), or the file is deleted. If only a revoked follower has the blocks that it lacks, it no longer gets them.
-Followers wait for a node's blocks while it fetches a registry. If all who have that are out of reach, they wait until one is back, or until the node restarts and so forgets the commit.

@@ -29,7 +29,6 @@ func (s *syncer) Hint(_ chain.PublicKey, height uint64, _ time.Time) {
 }
 func (s *syncer) Certified(c chain.Certified) { s.target = max(s.target, c.Header().Height) }
 func (s *syncer) Target() uint64              { return s.target }
-func (s *syncer) Goal() chain.Proof           { return chain.Proof{} }
 
 // node has committed the first three of twenty blocks.
 type node struct {

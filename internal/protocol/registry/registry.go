@@ -116,16 +116,6 @@ func (k *Keeper) Foresee(goal chain.Succession) {
 	}
 }
 
-// Held returns a registry that the tip names or that was foreseen, or nil if it is not here.
-func (k *Keeper) Held(hash chain.Hash) *chain.Registry { return k.findAny(hash).Registry }
-
-func (k *Keeper) findAny(hash chain.Hash) version {
-	if k.foreseen.Registry != nil && k.foreseen.blob.Commitment() == hash {
-		return k.foreseen
-	}
-	return k.find(hash)
-}
-
 // Latest returns the newest registry that is known to have come into force. It says who is admitted, and nothing about blocks.
 func (k *Keeper) Latest() *chain.Registry {
 	if k.foreseen.Registry != nil && k.foreseen.Sequence > k.inForce.Sequence {
@@ -212,7 +202,7 @@ func (k *Keeper) Fetch(all []*peers.Peer) {
 
 // OnWant answers a peer that asks for a registry which is here, and reports whether it did.
 func (k *Keeper) OnWant(p *peers.Peer, m *wire.Want) bool {
-	v := k.findAny(m.Commitment)
+	v := k.find(m.Commitment)
 	if v.Registry == nil {
 		return false
 	}

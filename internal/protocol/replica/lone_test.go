@@ -296,43 +296,24 @@ func TestANodeThatIsBehindDropsThoseWhomTheRegistryOfAKnownCommitRevokes(t *test
 	}
 }
 
-// The node has only its key. Its peer sends it the blocks before the registry, and meanwhile two followers want them.
-func TestNoFollowerIsServedBlocksUntilTheNodeKnowsWhoIsRevoked(t *testing.T) {
-	for name, caughtUp := range map[string]bool{"while it catches up": false, "after the registry's block has expired": true} {
-		t.Run(name, func(t *testing.T) {
-			l, revoked, lawful := newLone(t), wire.Contact{Key: chain.PublicKey{1}}, wire.Contact{Key: chain.PublicKey{2}}
-			document := chaintest.Blob(soloNetwork.SignRegistry(soloNetwork.OperatorKey, soloNetwork.FirstRegistry.Revoking(revoked.Key)).Append(nil))
-			next := l.grow(1)
-			l.must(l.peer.Commit(soloNetwork.Block(l.peer.Bounds().Tip, chain.RegistryNamespace, document)))
-			if l.hear(l.grow(100)); caughtUp {
-				l.must(l.catchUp())
-				next = l.grow(1)
-			}
-			l.join()
-			tip := l.Status().Height
-			for _, c := range []wire.Contact{revoked, lawful} {
-				l.Connected(c)
-				l.Receive(c.Key, &wire.Follow{Feed: true, Height: tip})
-				l.Receive(c.Key, &wire.SyncRequest{ID: 1, From: tip + 1, Count: 1})
-			}
-			isServed := func(c wire.Contact) bool {
-				return slices.ContainsFunc(l.host.Take(c.Key), func(m wire.Message) bool {
-					reply, isReply := m.(*wire.SyncReply)
-					return m == next || isReply && len(reply.Blocks) > 0
-				})
-			}
-			if l.hear(next); l.Status().Height != tip+1 || isServed(revoked) {
-				t.Errorf("at height %d it has served block %d to the revoked follower", l.Status().Height, tip+1)
-			}
-			l.host.Take(lawful.Key)
-			if l.hear(&wire.Blob{Blob: document}); isServed(revoked) || !isServed(lawful) {
-				t.Error("with the registry it should serve the lawful follower, and only that")
-			}
-			l.hear(&wire.Want{Commitment: document.Commitment()})
-			if !slices.ContainsFunc(l.host.Take(l.upstream.Key), func(m wire.Message) bool { _, ok := m.(*wire.Blob); return ok }) {
-				t.Error("it does not pass the registry on")
-			}
-		})
+// The registry may change faster than a node that is behind can fetch it, or all who have it may be gone.
+func TestANodeThatLacksALaterRegistryStillServesTheBlocksThatItHas(t *testing.T) {
+	l, lawful := newLone(t), wire.Contact{Key: chain.PublicKey{2}}
+	document := chaintest.Blob(soloNetwork.SignRegistry(soloNetwork.OperatorKey, soloNetwork.FirstRegistry.Revoking(chain.PublicKey{1})).Append(nil))
+	next := l.grow(1)
+	l.must(l.peer.Commit(soloNetwork.Block(l.peer.Bounds().Tip, chain.RegistryNamespace, document)))
+	l.hear(l.grow(100))
+	l.join()
+	tip := l.Status().Height
+	l.Connected(lawful)
+	l.Receive(lawful.Key, &wire.Follow{Feed: true, Height: tip})
+	l.Receive(lawful.Key, &wire.SyncRequest{ID: 1, From: tip + 1, Count: 1})
+	l.hear(next)
+	if !slices.ContainsFunc(l.host.Take(lawful.Key), func(m wire.Message) bool {
+		reply, isReply := m.(*wire.SyncReply)
+		return isReply && len(reply.Blocks) > 0
+	}) {
+		t.Errorf("at height %d it has not served block %d", l.Status().Height, tip+1)
 	}
 }
 

@@ -94,7 +94,6 @@ func newRig(t *testing.T, self int) *rig {
 func (r *rig) Hint(peer chain.PublicKey, height uint64, _ time.Time) { r.hints[peer] = height }
 func (r *rig) Certified(c chain.Certified)                           { r.target = max(r.target, c.Header().Height) }
 func (r *rig) Target() uint64                                        { return r.target }
-func (r *rig) Goal() chain.Proof                                     { return chain.Proof{} }
 
 func (r *rig) must(err error) {
 	r.t.Helper()

@@ -57,9 +57,6 @@ func (*Node) Certified(chain.Certified) {}
 // Target returns Highest.
 func (n *Node) Target() uint64 { return n.Highest }
 
-// Goal returns a commit that names the first registry.
-func (n *Node) Goal() chain.Proof { return chain.Proof{Header: n.Net.Header(n.Net.Anchor(), "")} }
-
 // Must fails the test for an error.
 func (n *Node) Must(err error) {
 	if n.T.Helper(); err != nil {
