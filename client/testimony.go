@@ -24,7 +24,7 @@ type testified struct {
 
 // testify has a node prove its latest block.
 func (c *Client) testify(ctx context.Context, n Node) error {
-	ctx, cancel := context.WithTimeout(ctx, c.readTimeout())
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
 	asOf, nonce := time.Now(), chain.Hash{}
 	rand.Read(nonce[:])
@@ -37,7 +37,9 @@ func (c *Client) testify(ctx context.Context, n Node) error {
 		return err
 	}
 	c.calendar.learn(block)
-	c.calendar.take(testified{asOf, block, dated{block.Header().Time, time.Now()}})
+	// A liar may have held it back, so the block is taken to be no younger than a read's would be.
+	arrived := asOf.Add(min(time.Since(asOf), c.readTimeout()))
+	c.calendar.take(testified{asOf, block, dated{block.Header().Time, arrived}})
 	return nil
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -141,15 +140,37 @@ func (b slowInquiries) Testify(ctx context.Context, nonce chain.Hash) (chain.Tes
 }
 
 func TestAPostEndsThoughAnInquiryTakesLongerThanARead(t *testing.T) {
-	if known.Open(t, 372, "the post ends with") {
-		return
-	}
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		node := n.Add(func(c *api.Config) { c.Backend = slowInquiries{c.Backend} })
 		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 		defer cancel()
 		if _, err := connect(n, nil, node).Post(ctx, "a", []byte("x")); err != nil {
 			t.Errorf("the post ends with: %v", err)
+		}
+	})
+}
+
+// The client's clock is an hour slow. The liar gives a receipt that expired 20 s ago, and holds the testimony back for twice as long.
+func TestATestimonyThatIsHeldBackLetsNoExpiredReceiptPass(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		n.SetClocks(time.Hour)
+		liar := n.Add(func(c *api.Config) { c.Archive = true })
+		old := must(liar.Post(ctx, "a", []byte("x")))
+		time.Sleep(n.Genesis.Retention.Duration + 20*time.Second)
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost {
+				return reply(r, http.StatusOK, string(must(json.Marshal(old))))
+			}
+			resp, err := n.HTTP.Transport.RoundTrip(r)
+			if strings.HasPrefix(r.URL.Path, "/v1/testimony/") {
+				sleep(r.Context(), 40*time.Second)
+			}
+			return resp, err
+		}, liar)
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		if r, err := c.Post(ctx, "a", []byte("x")); err == nil {
+			t.Errorf("it is saved in block %d, which has expired", r.Height)
 		}
 	})
 }

@@ -286,7 +286,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [364](a-validator-that-sat-out-seemed-to-be-catching-up.md) | A validator that sat out seemed to be catching up, and a restart halted the chain | fixed |
 | [370](an-outages-last-block-stayed-fresh.md) | After an outage a signed post was uploaded with the time from before it | fixed |
 | [371](a-payloads-receipt-took-one-nodes-word.md) | A payload's receipt was taken on one node's word | fixed |
-| [372](a-slow-inquiry-leaves-a-saved-post-pending.md) | On a very slow network a saved post stays pending | open |
+| [372](a-slow-inquiry-leaves-a-saved-post-pending.md) | On a very slow network a saved post stays pending | partly fixed |
 | [373](a-validator-without-sessions-with-a-quorum-cannot-testify.md) | At a validator with two broken links a saved post stays pending | open |
 | [380](followers-that-listed-each-other-stayed-ready.md) | Followers that could hand their posts only to each other stayed ready | fixed |
 | [381](a-node-that-was-behind-starved-its-followers.md) | A node that was behind starved its followers while the registry changed | fixed |

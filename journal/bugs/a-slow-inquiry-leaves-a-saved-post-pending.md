@@ -1,15 +1,21 @@
 # On a very slow network a saved post stays pending
 
 - **Bug:** 372
-- **State:** open
+- **State:** partly fixed
 - **Found by:** an independent attack on the fix of [bugs 242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) and 311, with real processes
-- **Tests:** `TestAPostEndsThoughAnInquiryTakesLongerThanARead`
-- **Known issue:** If a node needs more than 5 s for an inquiry (at a block a second), as with 1.3 s of delay each way on all links or 2.6 s on a follower's, it gives no testimony. While that holds for all of a client's nodes, its posts are saved but end as pending (`barge post` exits with 5), and it can look no receipt up. A plain HTTP post gets its receipt.
+- **Tests:** `TestAPostEndsThoughAnInquiryTakesLongerThanARead`, `TestATestimonyOutlastsAReadOnSlowLinks`, `TestAnInquiryThatWasLostLongAgoHasNoSourceDoubted`, `TestATestimonyThatIsHeldBackLetsNoExpiredReceiptPass`, `TestATestimonyOutlastsAReadAtTheNodeThatInquiresForAnother`
+- **Known issue:** A node that inquires for a follower gives up after 5 s (at a block a second). If all of a follower's sources need longer, as with over 2.5 s of delay each way between them and the validators, it gives no testimony. While that holds for all of a client's nodes, its posts are saved but end as pending (`barge post` exits with 5), and it can look no receipt up. A plain HTTP post gets its receipt.
 
 **How it showed.** With four validators, three followers and 2.6 s of delay each way on the followers' links, all nodes were live and `barge post` exited with 5 after 30 s. Before that fix it took 6.3 s. With 2 s of delay it still takes 5.2 s. No answer is wrong.
 
-**Cause.** That fix has a receipt need a testimony. A post may wait 30 s at a node, but the route and the inquirer drop a nonce after `ReadPatience`, and each retry starts anew. It stays, since the bugs that it ended were wrong answers.
+**Cause.** That fix has a receipt need a testimony. A post may wait 30 s at a node, but the route and the inquirer dropped a nonce after `ReadPatience`, and each retry started anew.
 
-**Not tried.** Giving a testimony a post's patience: in `getTestimony`, in `Inquirer.Tend` at the node and at those that inquire for it, and in `Client.testify`.
-That needs care in two places. Inquiries that stay open for longer have a follower doubt its peers for longer. And a liar could hold a testimony back, and so put the client's date off, by that patience instead of 11 s.
-The test has a slow stand-in for the inquirer, so a fix needs one of the inquirer too.
+**Fix.** A request for a testimony waits 30 s, as a post does, and so do the inquiries that begin meanwhile. The client waits as for a post. Nothing changes for other requests, or at a node that knows that it is cut off.
+
+- An inquiry that is older than a read's patience has no source doubted, as before.
+- A liar can now hold a testimony back for longer. So the client dates its block from 11 s after the request at the latest, and the liar gains no more than before.
+
+**What is left.** An `Inquiry` does not say whom it is for, so the node that inquires for a follower still has a read's patience. A field for that is untried.
+
+**Cost.** A node whose inquiries fail goes on with them for 30 s after such a request instead of 5, and keeps up to 30 open. A client waits 45 s instead of 11 before it asks a silent node for a testimony again.
+After a testimony that took over 11 s, its date can be ahead by the excess, which is within the minute that a receipt is allowed.

@@ -34,6 +34,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -889,7 +890,7 @@ func run(seed uint64) *world {
 	every(300*time.Millisecond, func() { // A client asks for what the chain may lack.
 		n, top := pick(r, w.nodes...), w.top
 		n.do(func() {
-			n.rep.Confirm(chain.Sum(fmt.Append(nil, r.Uint64())), func(chain.Testimony) {
+			n.rep.Confirm(chain.Sum(fmt.Append(nil, r.Uint64())), timing.ReadPatience(w.g.BlockInterval.Duration), func(chain.Testimony) {
 				if !n.hostile && n.store.Bounds().Tip.Height < top {
 					w.fault("CURRENT THOUGH BEHIND", n.self.Name)
 				}

@@ -8,6 +8,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/clock"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // wall is the machine's wall clock.
@@ -126,7 +127,7 @@ func (c *clients) readByHash(p *process, commitment chain.Hash) {
 	if !lacks() {
 		return
 	}
-	p.replica.Confirm(chain.Sum(fmt.Append(nil, p, w.now)), func(chain.Testimony) {
+	p.replica.Confirm(chain.Sum(fmt.Append(nil, p, w.now)), timing.ReadPatience(w.chain.BlockInterval.Duration), func(chain.Testimony) {
 		if w.coverage["read confirmed"]++; !p.dead && lacks() {
 			read.Ended = w.clock()
 			w.witness.audit.Observe(read)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -132,7 +133,7 @@ func (s *server) getTestimony(w http.ResponseWriter, r *http.Request) error {
 	if err := s.requireIndex(); err != nil {
 		return err
 	}
-	ctx, cancel := s.withPatience(r.Context())
+	ctx, cancel := s.whileInTouch(r.Context(), timing.TestimonyPatience)
 	defer cancel()
 	c := connectionOf(ctx)
 	c.rest()

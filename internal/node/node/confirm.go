@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 const (
@@ -77,7 +78,11 @@ func (n *node) inquire() {
 	var nonce chain.Hash
 	rand.Read(nonce[:])
 	g.tree = chain.NewTree(append(g.nonces, nonce))
-	n.replica.Confirm(g.tree.Root(), func(t chain.Testimony) { g.testimony, c.confirmed = t, append(c.confirmed, g) })
+	patience := timing.ReadPatience(n.home.Genesis.BlockInterval.Duration)
+	if len(g.nonces) > 0 {
+		patience = timing.TestimonyPatience
+	}
+	n.replica.Confirm(g.tree.Root(), patience, func(t chain.Testimony) { g.testimony, c.confirmed = t, append(c.confirmed, g) })
 }
 
 // announce must be called after the replica's status is published, so that whoever wakes finds the confirmed registry.

@@ -68,6 +68,7 @@ type Inquirer struct {
 // client waits for an inquiry that begins after it came.
 type client struct {
 	came  time.Time
+	waits time.Duration
 	after uint64 // the number of the last inquiry before it
 	nonce chain.Hash
 	done  func(chain.Testimony)
@@ -83,6 +84,7 @@ type question struct {
 type inquiry struct {
 	number   uint64
 	began    time.Time
+	lasts    time.Duration // as long as its most patient client waits, and a read's patience at least
 	digest   chain.Hash
 	covers   []question
 	nonces   chain.Tree        // of the clients that were waiting, and the secret
@@ -103,11 +105,15 @@ func New(env *host.Env, key chain.PrivateKey, node Node) *Inquirer {
 }
 
 // Confirm calls done once the node holds every block that has been committed by now, or never if that is not shown
-// within [timing.ReadPatience]. Nobody else may be able to guess the nonce, or the answers could be made beforehand.
+// within the patience. Nobody else may be able to guess the nonce, or the answers could be made beforehand.
 // done is given what has shown it.
-func (in *Inquirer) Confirm(nonce chain.Hash, done func(chain.Testimony)) {
+func (in *Inquirer) Confirm(nonce chain.Hash, patience time.Duration, done func(chain.Testimony)) {
 	in.secret = chain.Join(in.secret, nonce)
-	in.clients = append(in.clients, client{in.env.Now(), in.begun, nonce, done})
+	in.clients = append(in.clients, client{in.env.Now(), patience, in.begun, nonce, done})
+}
+
+func (in *Inquirer) readPatience() time.Duration {
+	return timing.ReadPatience(in.env.Genesis.BlockInterval.Duration)
 }
 
 // AskPatience has a follower's inquiries go on, or not, whether or not a client waits. While they do, they move [Inquirer.PatientUntil].
@@ -183,9 +189,9 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 
 // Tend begins the inquiry that is due, ends those that the tip has settled, and answers the validators.
 func (in *Inquirer) Tend() {
-	now, patience := in.env.Now(), timing.ReadPatience(in.env.Genesis.BlockInterval.Duration)
-	in.clients = slices.DeleteFunc(in.clients, func(c client) bool { return now.Sub(c.came) > patience })
-	in.open = slices.DeleteFunc(in.open, func(q *inquiry) bool { return in.settle(q) || now.Sub(q.began) > patience })
+	now := in.env.Now()
+	in.clients = slices.DeleteFunc(in.clients, func(c client) bool { return now.Sub(c.came) > c.waits })
+	in.open = slices.DeleteFunc(in.open, func(q *inquiry) bool { return in.settle(q) || now.Sub(q.began) > q.lasts })
 	if (in.asksPatience || len(in.clients)+len(in.relayed) > 0) && in.env.DueOrWake(in.nextAt) {
 		in.begin()
 	}
@@ -195,13 +201,15 @@ func (in *Inquirer) Tend() {
 // begin asks for all who wait, also if they were asked for before: a message may have been lost.
 func (in *Inquirer) begin() {
 	now := in.env.Now()
-	overdue := len(in.open) > 0 && in.open[len(in.open)-1].number == in.begun && now.Sub(in.open[0].began) >= timing.InquiryOverdue
-	sources := in.node.Sources(overdue)
+	sources := in.node.Sources(in.isOverdue(now))
 	if len(sources) == 0 && !in.env.IsValidator() {
 		return
 	}
 	in.begun, in.nextAt, in.secret = in.begun+1, now.Add(timing.InquireEvery), chain.Sum(in.secret[:])
-	q := &inquiry{number: in.begun, began: now, covers: in.relayed, awaited: slices.Clone(sources)}
+	q := &inquiry{number: in.begun, began: now, lasts: in.readPatience(), covers: in.relayed, awaited: slices.Clone(sources)}
+	for _, c := range in.clients {
+		q.lasts = max(q.lasts, c.waits)
+	}
 	q.gather(in.clients, in.secret)
 	if !in.env.IsValidator() {
 		q.awaited = append(q.awaited, sources...) // They may answer before the heads are committed, and again after.
@@ -212,6 +220,13 @@ func (in *Inquirer) begin() {
 		in.open = append(in.open, q)
 		in.env.WakeAt(in.nextAt)
 	}
+}
+
+// isOverdue reports whether the last inquiry is still open, and one has been for too long.
+// None counts beyond a read's patience, or one lost answer would have the sources doubted for all of a testimony's.
+func (in *Inquirer) isOverdue(now time.Time) bool {
+	oldest := slices.IndexFunc(in.open, func(q *inquiry) bool { return now.Sub(q.began) <= in.readPatience() })
+	return oldest >= 0 && in.open[len(in.open)-1].number == in.begun && now.Sub(in.open[oldest].began) >= timing.InquiryOverdue
 }
 
 // gather makes the digest. The clients share one leaf, so that no number of them lengthens a follower's path.

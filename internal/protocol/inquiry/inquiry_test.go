@@ -43,7 +43,7 @@ func (n *node) Sources(overdue bool) []chain.PublicKey {
 
 func (n *node) confirm() *bool {
 	done := new(bool)
-	n.Confirm(chain.Sum(fmt.Append(nil, n.key.Public(), len(n.clients))), func(chain.Testimony) { *done = true })
+	n.Confirm(chain.Sum(fmt.Append(nil, n.key.Public(), len(n.clients))), n.readPatience(), func(chain.Testimony) { *done = true })
 	return done
 }
 
@@ -244,7 +244,7 @@ func TestEachClientGetsAQuorumsHeadsForItsOwnNonceAndNoneOfAMadeUpEra(t *testing
 	for i := range 5 * len(m) {
 		nonce := chain.Sum(fmt.Append(nil, i))
 		if asker := m[i%len(m)]; asker != m[3] {
-			asker.Confirm(nonce, func(got chain.Testimony) {
+			asker.Confirm(nonce, asker.readPatience(), func(got chain.Testimony) {
 				if proved++; network.VerifyHeads(nonce, got) != nil || !network.AreQuorum(got.Heads) || slices.ContainsFunc(got.Heads, func(h chain.Head) bool { return h.Era > 0 }) {
 					t.Errorf("client %d gets %+v", i, got.Heads)
 				}
@@ -267,5 +267,75 @@ func TestAValidatorThatReachesAQuorumOnlyThroughAnotherIsConfirmed(t *testing.T)
 	done := m[0].confirm()
 	if m.run(t, 10*time.Second); !*done {
 		t.Error("the validator still waits")
+	}
+}
+
+// runApart is [mesh.run] with so much delay each way on one node's links.
+func (m mesh) runApart(t *testing.T, d time.Duration, far *node, delay time.Duration) {
+	const step = 10 * time.Millisecond
+	arrivals := map[time.Duration][]func() error{}
+	for now := time.Duration(0); now < d; now += step {
+		for _, from := range m {
+			from.Time = from.Time.Add(step)
+			from.Tend()
+			for _, to := range m {
+				at := now
+				if from == far || to == far {
+					at += delay
+				}
+				for _, message := range from.Take(to.key.Public()) {
+					arrivals[at] = append(arrivals[at], func() error { return to.receive(from, message) })
+				}
+			}
+		}
+		for _, arrive := range arrivals[now] {
+			if err := arrive(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func (n *node) testified() *bool {
+	done, nonce := new(bool), chain.Sum([]byte("nonce"))
+	n.Confirm(nonce, timing.TestimonyPatience, func(got chain.Testimony) { *done = network.VerifyHeads(nonce, got) == nil })
+	return done
+}
+
+func TestATestimonyOutlastsAReadOnSlowLinks(t *testing.T) {
+	for _, asker := range []int{0, 4, 6} {
+		m := newMesh(t)
+		read, testified := m[asker].confirm(), m[asker].testified()
+		if m.runApart(t, 25*time.Second, m[asker], 10*time.Second); *read || !*testified {
+			t.Errorf("node %d has served the read: %t, and the testimony: %t", asker, *read, *testified)
+		}
+	}
+}
+
+func TestAnInquiryThatWasLostLongAgoHasNoSourceDoubted(t *testing.T) {
+	m := newMesh(t)
+	follower := m[4]
+	follower.testified()
+	follower.Tend()
+	follower.Take(m[0].key.Public())
+	m.run(t, 10*time.Second)
+	follower.testified()
+	if m[4:5].run(t, 2*timing.InquireEvery); follower.overdue {
+		t.Error("it doubts after a second")
+	}
+	if m[4:5].run(t, 2*timing.TestimonyPatience+time.Second); len(follower.open)+len(follower.clients) > 0 {
+		t.Error("it never gives up")
+	}
+}
+
+// The asker's only source is a follower whose own links are slow.
+func TestATestimonyOutlastsAReadAtTheNodeThatInquiresForAnother(t *testing.T) {
+	if known.Open(t, 372, "no testimony comes") {
+		return
+	}
+	m := newMesh(t)
+	testified := m[6].testified()
+	if m.runApart(t, 25*time.Second, m[5], 3*time.Second); !*testified {
+		t.Error("no testimony comes")
 	}
 }

@@ -8,9 +8,9 @@ import (
 )
 
 // Confirm calls done once this node holds every block that has been committed anywhere by now.
-// If that cannot be shown within [timing.ReadPatience] it never does. The nonce must be secret and new.
-func (r *Replica) Confirm(nonce chain.Hash, done func(chain.Testimony)) {
-	r.inquirer.Confirm(nonce, done)
+// If that cannot be shown within the patience it never does. The nonce must be secret and new.
+func (r *Replica) Confirm(nonce chain.Hash, patience time.Duration, done func(chain.Testimony)) {
+	r.inquirer.Confirm(nonce, patience, done)
 }
 
 // inquiring is the replica as an [inquiry.Node].
