@@ -96,7 +96,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.watch.sightings, c.watch.saved = make([]sighting, len(c.nodes)), make([][]saving, len(c.nodes))
 	c.watch.crawlers = make([]int, len(c.nodes))
-	c.calendar.told, c.calendar.asked = cfg.Era, make([]asked, len(c.nodes))
+	c.calendar.told, c.calendar.entries, c.calendar.asked = cfg.Era, c.entries, make([]asked, len(c.nodes))
 	c.calendar.changed = make(chan struct{})
 	return c, nil
 }

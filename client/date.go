@@ -21,7 +21,8 @@ const (
 // calendar says how late it is on the chain, at least, and in which era. It carries the date of a certified block forward on the monotonic clock.
 // This machine's date alone will not do: if that is behind, a liar can replay the chain of that time.
 type calendar struct {
-	told chain.Era // [Config.Era]
+	told    chain.Era // [Config.Era]
+	entries int       // how many of the nodes, from the first, are [Config.Nodes]
 
 	mu        sync.Mutex
 	highest   chain.Certified // of the latest era
@@ -153,7 +154,7 @@ func (c *calendar) untilDue(node int) (_ time.Duration, changed <-chan struct{})
 // standing is how much a call knows of whether blocks have been given up.
 type standing struct {
 	isSettled bool // by a live majority or a testimony, which serve later calls too
-	mostShown bool // more than half of the nodes have given their last block since the call began
+	mostShown bool // more than half of the nodes have given their last block since the call began, with or without the further archives
 	allHeard  bool // each has, or cannot be reached
 }
 
@@ -162,15 +163,18 @@ type standing struct {
 func (c *calendar) standingOf(began time.Time) (_ standing, changed <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shown := 0
-	for _, a := range c.asked {
-		if !a.shown.Before(began) {
-			shown++
+	haveMostShown := func(nodes []asked) bool {
+		shown := 0
+		for _, a := range nodes {
+			if !a.shown.Before(began) {
+				shown++
+			}
 		}
+		return 2*shown > len(nodes)
 	}
 	return standing{
 		isSettled: began.Sub(c.setAt) < goodFor || began.Sub(c.testified.asOf) < goodFor,
-		mostShown: 2*shown > len(c.asked),
+		mostShown: haveMostShown(c.asked[:c.entries]) || haveMostShown(c.asked),
 		allHeard:  !slices.ContainsFunc(c.asked, func(a asked) bool { return a.heard.Before(began) }),
 	}, c.changed
 }
@@ -299,12 +303,14 @@ func (c *Client) awaitCalendar(ctx context.Context) error {
 		if s.allHeard || waited >= lookAfter {
 			c.calendar.demand(began)
 		}
+		noteLack(ctx, &errNoMajority)
 		select {
 		case <-changed:
 		case <-timer:
 		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", errNoTestimony, ctx.Err())
+			return fmt.Errorf("%w: %w", errNoMajority, ctx.Err())
 		}
 	}
+	noteLack(ctx, nil)
 	return nil
 }

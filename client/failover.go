@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -41,6 +42,15 @@ type beganKey struct{}
 // splitsKey is in the context of a batch whose sender splits it if it is too large, and so need wait for no node with a larger share.
 type splitsKey struct{}
 
+// lackKey has the place, in an attempt's context, for what it awaits of all nodes. The call may end first, and should then say so.
+type lackKey struct{}
+
+func noteLack(ctx context.Context, lack *error) {
+	if place, ok := ctx.Value(lackKey{}).(*atomic.Pointer[error]); ok {
+		place.Store(lack)
+	}
+}
+
 // ask returns the first good answer to a read.
 func ask[T any](ctx context.Context, c *Client, timeout time.Duration, try attempt[T]) (T, error) {
 	return askAround(ctx, c, 0, timeout, try)
@@ -58,10 +68,11 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 	if call.next >= len(call.candidates) {
 		call.next = 0
 	}
-	attempts := 0
+	attempts, lacks := 0, make([]atomic.Pointer[error], len(call.candidates))
 	for tick := time.Tick(minPause); ; {
 		for _, node := range call.due(ctx) {
-			ctx := ctx
+			lacks[node].Store(nil)
+			ctx := context.WithValue(ctx, lackKey{}, &lacks[node])
 			if attempts++; attempts > 1 && blobs > 0 {
 				ctx = context.WithValue(ctx, beganKey{}, call.began)
 			}
@@ -96,6 +107,11 @@ func askAround[T any](ctx context.Context, c *Client, blobs int, timeout time.Du
 			return value, err
 		}
 		if ctx.Err() != nil {
+			for node := range lacks {
+				if lack := lacks[node].Load(); lack != nil {
+					call.failures[node] = *lack
+				}
+			}
 			return value, c.gaveUp(ctx, call.failures)
 		}
 	}

@@ -13,7 +13,10 @@ import (
 // A certificate says nothing of how long ago it was made, or of what has happened since. So a client draws a nonce, and any node
 // has a quorum sign it with how far they are. That proves a block to be the latest, whatever the clocks say and however many nodes lie.
 
-var errNoTestimony = errors.New("no node has shown a quorum's word of how far the chain is")
+var (
+	errNoTestimony = errors.New("no node has shown a quorum's word of how far the chain is")
+	errNoMajority  = fmt.Errorf("%w, and no more than half have shown their last block (in an outage, name only nodes that answer)", errNoTestimony)
+)
 
 // testified is a block beyond which nothing had been committed at some time.
 type testified struct {
@@ -112,8 +115,10 @@ func (c *Client) awaitTestimony(ctx context.Context, since time.Time) error {
 	for c.calendar.demand(since); ; {
 		block, changed := c.calendar.testifiedSince(since)
 		if !block.IsZero() {
+			noteLack(ctx, nil)
 			return nil
 		}
+		noteLack(ctx, &errNoTestimony)
 		select {
 		case <-changed:
 		case <-ctx.Done():

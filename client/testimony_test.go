@@ -174,3 +174,64 @@ func TestATestimonyThatIsHeldBackLetsNoExpiredReceiptPass(t *testing.T) {
 		}
 	})
 }
+
+// stalledClient has one node for each of nodes and archives, of which those that are false are dead. The chain has stalled after a post.
+func stalledClient(ctx context.Context, n *apitest.Network, nodes, archives []bool) (*client.Client, chain.Receipt) {
+	r, dead := must(n.Add().Post(ctx, "a", []byte("x"))), map[string]bool{}
+	add := func(alive []bool) (urls []string) {
+		for _, isAlive := range alive {
+			node := n.Add()
+			node.Stall()
+			urls, dead[node.URL] = append(urls, node.URL), !isAlive
+		}
+		return urls
+	}
+	return must(client.New(client.Config{Genesis: n.Genesis, Nodes: add(nodes), Archives: add(archives), HTTP: &http.Client{
+		Transport: transport(func(r *http.Request) (*http.Response, error) {
+			if dead["http://"+r.URL.Host] || strings.HasPrefix(r.URL.Path, "/v1/testimony/") {
+				return nil, errors.New("no answer")
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}),
+	}})), r
+}
+
+func TestInAStallADeadArchiveDoesNotCountAgainstTheMajority(t *testing.T) {
+	for _, c := range []struct {
+		nodes, archives []bool
+		reads           bool
+	}{
+		{[]bool{true, true, false}, []bool{false}, true},
+		{[]bool{true}, []bool{false}, true},
+		{[]bool{true, false, false}, []bool{true, true}, true},
+		{[]bool{true, false, false}, []bool{true}, false},
+	} {
+		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+			reader, r := stalledClient(ctx, n, c.nodes, c.archives)
+			ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+			defer cancel()
+			if _, err := reader.GetAt(ctx, r.Height, r.Index); (err == nil) != c.reads {
+				t.Errorf("%+v: the error is %v", c, err)
+			}
+		})
+	}
+}
+
+func TestACallThatEndsForWantOfATestimonySaysSo(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		reader, r := stalledClient(ctx, n, []bool{true, true, false, false}, nil)
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		defer cancel()
+		if _, err := reader.GetAt(ctx, r.Height, r.Index); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "name only nodes that answer") {
+			t.Errorf("the read ends with: %v", err)
+		}
+	})
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		node := n.Add(func(c *api.Config) { c.Backend = slowInquiries{c.Backend} })
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		defer cancel()
+		if _, err := connect(n, nil, node).Post(ctx, "a", []byte("x")); !errors.Is(err, client.ErrPending) || !strings.Contains(err.Error(), "a quorum's word") {
+			t.Errorf("the post ends with: %v", err)
+		}
+	})
+}

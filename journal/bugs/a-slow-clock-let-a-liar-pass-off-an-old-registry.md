@@ -31,6 +31,7 @@ This assumes, as a node does, that the monotonic clock runs.
 `Latest` takes half a second and an inquiry with half of the nodes or more down.
 A client's first post, and one after 10 s without any, returns only once an inquiry has ended. That runs beside the post, and can take up to 2 s longer at a follower whose validators are all busy with other inquiries. If the chain loses its quorum just then, the post stays pending although it is saved. So it does [on a very slow network](a-slow-inquiry-leaves-a-saved-post-pending.md).
 A client that keeps posting makes each of its nodes inquire every 5 s. With many such clients every validator is at its limit of one inquiry a second, which strangers could already bring about by reads of what does not exist. At 120 validators that is 120 signatures and 120 checks a second each; it has not been measured.
+At the eager pace, runs of `barge post` that follow each other take 1.0 s each instead of 0.2 to 0.3, since each needs an inquiry.
 One more route, and 8 more bytes in a head.
 A client that is in use makes one more request to each node every 5 s, and `barge post` one to each node. While half or more give no block, it asks those about once a second.
 If the validators' clocks were ahead by more than the retry window and their correction is hidden in a longer stall, a client that saw those blocks refuses receipts until more than half of its nodes answer.

@@ -10,4 +10,4 @@
 
 **Cause.** That fix has a receipt need a testimony. A validator inquires only of those that it has sessions with, and takes only their own heads.
 
-**Not tried.** Letting a validator whose inquiry is overdue ask as a follower does.
+**Not tried.** Letting a validator whose inquiry is overdue ask as a follower does. An `Inquiry` would have to say which kind of answer it wants, and validators must not pass such questions on in circles.
