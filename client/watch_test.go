@@ -157,7 +157,8 @@ func TestAnOutageIsWaitedOutWithoutSendingPostsAgain(t *testing.T) {
 				}
 			})
 			time.Sleep(2 * time.Second)
-			n.Halt(outage)
+			// The nodes come back with the first new block. If that came between a signature and its upload, it would end the signature.
+			n.Halt(outage - time.Second)
 			for _, node := range c.nodes {
 				node.Stall()
 			}
