@@ -298,6 +298,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [403](keepers-kept-each-other-searching.md) | Three or more keepers kept each other searching for minutes | fixed |
 | [404](larger-slots-kept-the-formats-name.md) | A sound older store was called damaged, and not refused | fixed |
 | [405](a-jump-onto-lost-certificates-did-not-say-what-it-skipped.md) | After a jump onto lost certificates, a rebuild made damaged blocks of skipped ones | fixed |
+| [406](a-keeper-took-its-only-copy-for-staged-blobs.md) | A keeper that had lost its index and catalog took 400 MiB for staged blobs | fixed |
 | [410](a-follower-hung-on-a-given-up-blob.md) | `Follow` hung for good on a blob of a block that was given up | fixed |
 | [411](caches-kept-given-up-frames.md) | A cache served a rollup's frame for 18 days after its block was given up | fixed |
 | [412](one-node-told-a-stream-late-of-an-order.md) | With one node, a stream learned of given-up blocks only once the new branch was as long | fixed |

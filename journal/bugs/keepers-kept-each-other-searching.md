@@ -14,4 +14,5 @@ That would explain the long case, whose logs were not kept.
 The testers' cases now take 13 to 47 s, in seven runs.
 
 **Cost.** While a contact is down that may have the blocks, keepers that wait for it through each other sweep each other every 10 s, and not once an hour. Each such sweep also begins a tour of a follower's contacts.
+A tester measured 9 to 13 MB in 20 s between one such pair with blocks of 4 MiB, since the answers hold blocks that the asker already has.
 A liar that keeps changing its count is swept every second, and not every ten. The word still has to go its eight hops, so rings with slow sweeps or lost calls can take longer than was measured.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -255,16 +256,24 @@ func TestWhatAStallHasStagedDoesNotKeepARebuildFromStarting(t *testing.T) {
 	for _, run := range []struct {
 		maxBlobs int
 		bytes    int64
+		options  Options
 		starts   bool
-	}{{255, 2*stalled + block + vouched, true}, {255, 1 << 30, false}, {6, maxUndescribed + 1, false}} {
+	}{
+		{255, 2*stalled + block + vouched, Options{}, true},
+		{255, 1 << 30, Options{}, false},
+		{6, maxUndescribed + 1, Options{}, false},
+		// These may have the only copy, so they take no more for staged than they must.
+		{255, maxUndescribed + 1, Options{Archive: true}, false},
+		{255, maxUndescribed + 1, Options{Keep: 1000 * time.Hour}, false},
+	} {
 		c, dir := newHistory(1), t.TempDir()
 		c.Network = chaintest.New(1, func(p *chain.Params) { p.MaxBlobs = run.maxBlobs })
-		s, err := Open(vfs.Default, dir, c.Genesis, Options{})
+		s, err := Open(vfs.Default, dir, c.Genesis, run.options)
 		ok(t, err)
 		ok(t, s.Commit(c.add(0, c.blob(100))))
 		committed := int64(s.segments.end.Offset)
 		ok(t, errors.Join(s.Close(), DiscardIndex(vfs.Default, dir), os.Truncate(s.segments.path(1), committed+run.bytes)))
-		if s, err = Open(vfs.Default, dir, c.Genesis, Options{}); err == nil {
+		if s, err = Open(vfs.Default, dir, c.Genesis, run.options); err == nil {
 			ok(t, s.Close())
 		}
 		if (err == nil) != run.starts {
