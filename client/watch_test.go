@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -148,6 +149,18 @@ func TestANodeThatKeepsUpButWithholdsAPostIsLeft(t *testing.T) {
 
 // Each node is sent a post once, so that it keeps a place for it, and then one of them once more.
 func TestAnOutageIsWaitedOutWithoutSendingPostsAgain(t *testing.T) {
+	waitOutAnOutage(t, time.Minute-time.Second)
+}
+
+func TestNoPostIsSentAgainToNodesThatAreLiveBeforeTheFirstNewBlock(t *testing.T) {
+	if known.Sometimes(t, 378, "uploads in the outage") {
+		return
+	}
+	waitOutAnOutage(t, time.Minute)
+}
+
+// waitOutAnOutage has the nodes refuse posts for a minute, and halts the chain for a time.
+func waitOutAnOutage(t *testing.T, halt time.Duration) {
 	for _, signed := range []bool{false, true} {
 		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 			const posts, outage = 6, time.Minute
@@ -157,8 +170,7 @@ func TestAnOutageIsWaitedOutWithoutSendingPostsAgain(t *testing.T) {
 				}
 			})
 			time.Sleep(2 * time.Second)
-			// The nodes come back with the first new block. If that came between a signature and its upload, it would end the signature.
-			n.Halt(outage - time.Second)
+			n.Halt(halt)
 			for _, node := range c.nodes {
 				node.Stall()
 			}

@@ -51,6 +51,9 @@ func (n *node) Confirm() <-chan struct{} {
 }
 
 func (n *node) Testify(ctx context.Context, nonce chain.Hash) (chain.Testimony, bool) {
+	if ctx.Err() != nil {
+		return chain.Testimony{}, false
+	}
 	n.confirming.mu.Lock()
 	g := n.gather()
 	leaf := len(g.nonces)
