@@ -472,3 +472,12 @@ The older phases deal each seed the same faults as before, and the short run mak
 - **Only some phases,** on seeds 300 to 304 and on two busy cores, broke nothing.
 - **It can fail.** On `ee8049d` the new checks showed bugs 281, 282, 297, 320, 324 and 325. `unlink` did not show bug 283 there, perhaps because the box reads each blob at once, and so has it repaired. The reads for another chain passed there too, and `raise` has not been tried on a faulty build.
   On the records of seeds 304, 300, 302 and 83 the self-test caught 97 of 97 lies. It first missed two older ones, which it had planted in a wait of `mend` and in a keeper's read.
+
+**On the fixes up to `c3a12ca`,** with that box, run by an author of fixes on six cores each, beside other tests. Neither run broke a promise or left one unjudged.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken | Falls short |
+|---|---|---|---|---|---|---|---|---|---|
+| `c3a12ca` | 87 | eager, 1 min, spread | 1256 | 10899 | 268453 | 852 | 36.2 s | None | B5 (157), C3 (161) |
+| `c3a12ca` | 88 | steady, 18 d, single | 694 | 10221 | 329579 | 792 | 64.6 s | None | |
+
+The keepers' slow 410 above is [bug 403](bugs/keepers-kept-each-other-searching.md), and was fixed before these runs.
