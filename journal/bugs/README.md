@@ -306,3 +306,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [412](one-node-told-a-stream-late-of-an-order.md) | With one node, a stream learned of given-up blocks only once the new branch was as long | fixed |
 | [413](an-empty-disk-called-a-committed-registry-stale.md) | After an order, a node on an empty disk said 409 for a committed registry | fixed |
 | [414](a-listener-waited-for-the-new-branch-to-grow.md) | A resumed stream of events was silent until the new branch was as long as the old | fixed |
+| [415](one-start-made-two-skips.md) | One start made validators skip twice | fixed |

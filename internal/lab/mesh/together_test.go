@@ -214,6 +214,22 @@ func TestALapseThatALiarShowsToOnlyOneDelaysNoRecovery(t *testing.T) {
 	}
 }
 
+// The third names one span. With the lapse that the validator adds to it, it names three.
+func TestAThirdThatOnesOwnLapseWidensIsOneSkip(t *testing.T) {
+	w := running(t)
+	w.stop(1)
+	w.stop(2)
+	w.stop(3)
+	w.run(time.Minute)
+	w.connect(0, 3)
+	height, usual := w.tip(0)+1, consensus.UsualRounds(w.Genesis)
+	w.send(3, &wire.Lapses{Lapses: []wire.Lapse{w.signLapse(2, height, 1), w.signLapse(3, height, 3)}}, 0)
+	w.run(time.Second)
+	if first, third := w.hasSigned(0, height, usual-1, chain.Pass), w.hasSigned(0, height, 3*usual-1, chain.Pass); first || !third {
+		t.Errorf("it has passed at the end of the first span: %t, and of the third: %t", first, third)
+	}
+}
+
 func TestTheLapsesOfLiarsAloneHaveNobodySkip(t *testing.T) {
 	const liar = 1
 	w := running(t)

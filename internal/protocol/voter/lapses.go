@@ -139,19 +139,24 @@ func (l *lapses) third(s *seat, w World) (best []wire.Lapse, spans int) {
 }
 
 // skip leaves out the rounds that a third has named, and shows the others why.
+//
+// Our own lapse may widen the third at once, so the skip waits for it. Otherwise we would enter a round only to leave it.
 func (l *lapses) skip(s *seat, w World) {
-	third, spans := l.third(s, w)
-	if third == nil {
-		return
+	for {
+		third, spans := l.third(s, w)
+		if third == nil {
+			return
+		}
+		narrowest := third[len(third)-1]
+		if narrowest.Height == l.shown.Height && narrowest.Spans == l.shown.Spans {
+			consensus.Skip(s.current, spans)
+			return
+		}
+		s.signer.KeepThird(third)
+		s.emit(Announce{&wire.Lapses{Lapses: third}})
+		l.second(s, w, narrowest, spans)
+		l.shown, l.skipped = narrowest, spans
 	}
-	narrowest := third[len(third)-1]
-	if consensus.Skip(s.current, spans); narrowest.Height == l.shown.Height && narrowest.Spans == l.shown.Spans {
-		return
-	}
-	s.signer.KeepThird(third)
-	s.emit(Announce{&wire.Lapses{Lapses: third}})
-	l.second(s, w, narrowest, spans)
-	l.shown, l.skipped = narrowest, spans
 }
 
 // second adds a lapse of our own to a new third. The honest ones then agree on the number at
