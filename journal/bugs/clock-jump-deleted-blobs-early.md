@@ -19,7 +19,7 @@
   So no validator's allowance is ever ahead of what an honest one had before, plus the time since, and each block needs an honest prevote.
   The test of a thousand jumps used to judge headers alone, which no rule on headers can pass. It now makes the same jumps in the same window under that check, with and without a restart at each.
 - A window of under 250 intervals at first got no margin, so that the tests' windows of a few blocks stayed so short. Small jumps could take 1% of it and 3.5 s. Every window now has the whole margin.
-  The tests that count blocks got a retention that is shorter by as much, and those that must reach the pruning edge stay away for as much longer. The random simulator still reaches that edge less often: in 34 of 153 seeds with short windows, where it was 47.
+  The tests that count blocks got a retention that is shorter by as much, and those that must reach the pruning edge stay away for as much longer. The random simulator still reaches that edge less often: in 34 of 153 seeds with short windows, where it was 47. `TestSeeds` therefore adds longer storms, of which about half reach it.
 
 Two things remain.
 

@@ -36,8 +36,10 @@ func (s *scenario) changeRegistry() {
 func (r *registrar) start() {
 	w := r.world
 	r.owed = true
+	rest := w.now + w.stormLength - w.registrarRests
 	w.every(r.dice, 2*w.interval, func() bool {
-		if running := w.running(); len(running) > 0 && r.owed {
+		resting := w.registrarRests > 0 && w.stormy && w.now >= rest
+		if running := w.running(); len(running) > 0 && r.owed && !resting {
 			r.change(oneOf(r.dice, running...).process)
 		}
 		return r.owed
