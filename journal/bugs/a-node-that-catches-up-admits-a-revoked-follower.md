@@ -3,8 +3,8 @@
 - **Bug:** 78
 - **State:** partly fixed
 - **Found by:** an independent review of the project's history, in what the journal admits
-- **Tests:** `TestANodeThatIsBehindDropsThoseWhomTheRegistryOfAKnownCommitRevokes`, `TestANodeThatIsCatchingUpAdmitsNoRevokedFollower`, `TestANodeThatHasOnlyItsKeyAdmitsNoRevokedFollower`
-- **Known issue:** A node that has never seen a revocation, or has lost its whole home and not just `data/`, admits that follower until an honest peer has shown it a later commit and sent it the registry. The follower can meanwhile do what any lying follower can. A validator must at least listen to it. That it serves it nothing meanwhile, and that a follower refuses it, is untried.
+- **Tests:** `TestANodeThatIsBehindDropsThoseWhomTheRegistryOfAKnownCommitRevokes`, `TestANodeThatIsCatchingUpAdmitsNoRevokedFollower`, `TestANodeThatHasSkippedARevocationSendsFollowersNoLaterBlockUntilItHasTheRegistry`, `TestBlocksThatAreFetchedTogetherWithARevocationAreNotPassedOnToThatFollower`, `TestEarlierRegistriesAreFoundWhileTheOneInForceIsLost`, `TestANodeThatHasOnlyItsKeyAdmitsNoRevokedFollower`
+- **Known issue:** A node that has never seen a revocation, or has lost its whole home and not just `data/`, keeps a session with that follower until an honest peer has shown it a later commit and sent it the registry. It sends it no blobs from after the revocation, but the follower can meanwhile do what any lying follower can. For a validator no fix is possible, nor for a follower that has it as its only contact. That a follower refuses its calls is untried.
 
 **How it showed.** A validator on an empty disk took a session from a follower that had been revoked.
 
@@ -22,9 +22,14 @@ The refusal was tried all the same: validators hung up on all followers until th
 
 **A second fix [was undone](a-node-that-was-behind-starved-its-followers.md).** In `75591e9` a node sent followers blocks only while it held the registry that its highest known commit names. A tester showed on real processes that this starved lawful followers.
 While the operator made one change after another, a node that was behind never held that registry, and withheld even its old blocks: for over 30 s at a time, and for good once its own upstream was gone. That is worse than serving a revoked follower.
-The next thing to try is to decide by the block: serve those up to the highest height whose registry is held.
 
-**The rest is untried, and not shown to be impossible.** The argument is about validators, and about listening. A validator could listen to followers and serve them nothing until a third of the power has shown it its registry.
-A follower on an empty home signs no votes, so it could refuse the calls of other followers until it has its contacts' registry. That would not stop it from calling the revoked one itself, nor help if its contacts are behind or lie, and while they are down it could no longer get the chain from a follower that calls.
+**A third fix decides by the block.** A follower is sent a block, by the stream or by sync, only if the node holds the registry of that height or a later one, and that does not revoke it.
+A node that catches up block by block always holds it, since each registry comes in an earlier block, so no run of changes can starve a follower. It lacks it only after a jump over expired blocks or damage to the file, and for blocks that it holds above its tip.
+Its reply then says that it withholds, so no archive takes the block for lost. Validators are always served, and so are headers, certificates and registries, which nodes need to get that far.
+
+**A follower must call it if it is the only contact.** On an empty home it has the same disk whether or not that contact is revoked, and learns nothing unless it calls.
+
+**Untried: a follower could refuse its calls** until a contact has answered. That would not help if the contacts are behind or lie, and while they are down the follower could no longer get the chain from an honest one that calls.
 
 **Cost.** A node that is behind a change fetches that registry once more. Each revocation writes one file outside `data/`. One that was made on a branch that a fork has abandoned holds until the chain reaches its sequence number or [revokes another follower](a-given-up-revocation-kept-later-ones-out.md), or the file is deleted. If only a revoked follower has the blocks that it lacks, it no longer gets them.
+A node that lacks the registry in force sends followers none of the blocks that it governs until a peer has sent it, which usually takes under a second. If no peer has it, they must get those blocks elsewhere.

@@ -11,4 +11,4 @@
 
 **Fix.** That fix was undone.
 
-**Cost.** A node that has never seen a revocation serves that follower again until it has the registry.
+**Cost.** A node that had never seen a revocation served that follower again, until a third fix of bug 78 decided by the block.

@@ -49,6 +49,7 @@ type Keeper struct {
 	ahead    chain.Hash      // of the registry in force beyond the highest known commit; zero unless the node is behind
 	foreseen version         // the last of those that has come
 	taken    *chain.Registry // by TakeLatest
+	looked   version         // the last that Named has read from the disk
 
 	toFollowers limit.Bucket // of registries, for all of them together
 }
@@ -122,6 +123,25 @@ func (k *Keeper) Latest() *chain.Registry {
 		return k.foreseen.Registry
 	}
 	return k.inForce
+}
+
+// Named returns the registry that a certified header names, or nil if it is not here.
+func (k *Keeper) Named(hash chain.Hash) *chain.Registry {
+	for _, v := range []version{k.find(hash), k.foreseen, k.looked} {
+		if v.Registry != nil && v.blob.Commitment() == hash {
+			return v.Registry
+		}
+	}
+	if first := &k.env.Genesis.FirstRegistry; hash == first.Hash() {
+		return first
+	}
+	blob, found := k.env.Store.Document(hash)
+	if !found {
+		return nil
+	}
+	r, _ := chain.DecodeRegistry(blob.Bytes()) // If it is none, [Keeper.hold] stops the node once it needs it.
+	k.looked = version{r, blob}
+	return r
 }
 
 // TakeLatest reports whether [Keeper.Latest] has changed since the last call.

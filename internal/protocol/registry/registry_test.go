@@ -74,6 +74,20 @@ func TestAChangeIsReportedOnceWhenItComesIntoForce(t *testing.T) {
 	}
 }
 
+// A node that lacks the registry in force can so serve the block that carries it, and be handed it back.
+func TestEarlierRegistriesAreFoundWhileTheOneInForceIsLost(t *testing.T) {
+	k, earlier, lost := newKeeper(t), numbered(1), numbered(2)
+	if err := k.env.Store.KeepDocument(earlier); err != nil {
+		t.Fatal(err)
+	}
+	k.Follow(inForce(lost))
+	for range 2 {
+		if k.Named(network.FirstRegistry.Hash()).Sequence != 0 || k.Named(earlier.Commitment()).Sequence != 1 || k.Named(lost.Commitment()) != nil {
+			t.Error("it has found the wrong registry")
+		}
+	}
+}
+
 func TestOnlyTheNextRegistryMayBeCommitted(t *testing.T) {
 	k := newKeeper(t)
 	expect := func(when string, blob chain.Blob, want error) {

@@ -317,6 +317,90 @@ func TestANodeThatLacksALaterRegistryStillServesTheBlocksThatItHas(t *testing.T)
 	}
 }
 
+// audience is a follower that the chain revokes, and a lawful one. Both are children of a node that has only its key.
+type audience struct {
+	*lone
+	revoked, lawful wire.Contact
+	document        chain.Blob
+}
+
+func newAudience(t *testing.T) audience {
+	a := audience{lone: newLone(t), revoked: wire.Contact{Key: chain.PublicKey{1}}, lawful: wire.Contact{Key: chain.PublicKey{2}}}
+	a.document = chaintest.Blob(soloNetwork.SignRegistry(soloNetwork.OperatorKey, soloNetwork.FirstRegistry.Revoking(a.revoked.Key)).Append(nil))
+	return a
+}
+
+func (a audience) revoke() {
+	a.must(a.peer.Commit(soloNetwork.Block(a.peer.Bounds().Tip, chain.RegistryNamespace, a.document)))
+}
+
+func (a audience) gather() {
+	a.wait(3 * time.Second) // A node that has just fetched a block takes no child.
+	a.join()
+	for _, c := range []wire.Contact{a.revoked, a.lawful} {
+		a.Connected(c)
+		a.Receive(c.Key, &wire.Follow{Feed: true, Height: a.Status().Height})
+	}
+}
+
+// ask has a follower ask for blocks, and returns the reply.
+func (a audience) ask(c wire.Contact, from uint64) *wire.SyncReply {
+	a.Receive(c.Key, &wire.SyncRequest{ID: 1, From: from, Count: 10})
+	a.wait(0)
+	for _, m := range a.host.Take(c.Key) {
+		if reply, ok := m.(*wire.SyncReply); ok {
+			return reply
+		}
+	}
+	return &wire.SyncReply{}
+}
+
+// fedUpTo returns the highest commit that has been passed on to a follower.
+func (a audience) fedUpTo(c wire.Contact) (height uint64) {
+	for _, m := range a.host.Take(c.Key) {
+		if commit, ok := m.(*wire.Quorum); ok {
+			height = max(height, commit.Proof.Header.Height)
+		}
+	}
+	return height
+}
+
+func TestANodeThatHasSkippedARevocationSendsFollowersNoLaterBlockUntilItHasTheRegistry(t *testing.T) {
+	a := newAudience(t)
+	a.revoke()
+	a.hear(a.grow(99))
+	a.must(a.catchUp())
+	a.gather()
+	if a.hear(a.grow(1)); a.Status().Height != 101 || a.fedUpTo(a.revoked) > 100 {
+		t.Errorf("at height %d it has fed the revoked follower", a.Status().Height)
+	}
+	for _, from := range []uint64{1, 95} {
+		if reply := a.ask(a.revoked, from); len(reply.Blocks) > 0 || reply.Pruned || !reply.Withholds {
+			t.Errorf("from %d on it has served %d blocks, or has not said that it withholds them", from, len(reply.Blocks))
+		}
+	}
+	a.hear(&wire.Blob{Blob: a.document})
+	if a.hear(a.grow(1)); a.fedUpTo(a.lawful) != 102 || len(a.ask(a.lawful, 95).Blocks) != 8 {
+		t.Error("with the registry it does not serve the lawful follower")
+	}
+}
+
+func TestBlocksThatAreFetchedTogetherWithARevocationAreNotPassedOnToThatFollower(t *testing.T) {
+	a := newAudience(t)
+	a.hear(a.grow(15)) // From these it learns that many blocks fit in a reply.
+	a.must(a.catchUp())
+	a.gather()
+	a.revoke()
+	const inForce = 16 + chain.RegistryDelay
+	a.grow(chain.RegistryDelay)
+	a.hear(&wire.Heartbeat{Height: inForce, Lineage: []chain.PublicKey{a.upstream.Key}})
+	a.wait(time.Second)
+	a.must(a.catchUp())
+	if fed := a.fedUpTo(a.revoked); a.Status().Height != inForce || fed != inForce-1 {
+		t.Errorf("at height %d it has fed the revoked follower up to %d", a.Status().Height, fed)
+	}
+}
+
 func TestAFollowerReportsItsUpstreamOnceAndLosesItWithTheSession(t *testing.T) {
 	l := newLone(t)
 	l.join()
