@@ -215,3 +215,18 @@ func TestFollowersThatReachOnlyEachOtherSendTheirClientsAway(t *testing.T) {
 	n.WaitReady(n.All...)
 	n.Check(n.Post(pair[0], "a", harness.RandomBytes(100)), n.All...)
 }
+
+func TestAClientPostsAtAValidatorThatReachesAQuorumOnlyThroughAnother(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, proxied, harness.Size(4, 0))
+	entry := n.Validators[0]
+	n.Links.Partition([]string{entry.Name}, []string{n.Validators[2].Name, n.Validators[3].Name})
+	c, err := client.New(client.Config{Genesis: n.Genesis, Nodes: []string{entry.API}})
+	n.Must(err)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	defer cancel()
+	receipt, err := c.Post(ctx, "a", harness.RandomBytes(100))
+	n.Must(err)
+	n.Links.Heal()
+	n.Check([]chain.Receipt{receipt}, n.All...)
+}

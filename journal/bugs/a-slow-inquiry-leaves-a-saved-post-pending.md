@@ -1,10 +1,9 @@
 # On a very slow network a saved post stays pending
 
 - **Bug:** 372
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent attack on the fix of [bugs 242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) and 311, with real processes
 - **Tests:** `TestAPostEndsThoughAnInquiryTakesLongerThanARead`, `TestATestimonyOutlastsAReadOnSlowLinks`, `TestAnInquiryThatWasLostLongAgoHasNoSourceDoubted`, `TestATestimonyThatIsHeldBackLetsNoExpiredReceiptPass`, `TestATestimonyOutlastsAReadAtTheNodeThatInquiresForAnother`
-- **Known issue:** A node that inquires for a follower gives up after 5 s (at a block a second). If all of a follower's sources need longer, as with over 2.5 s of delay each way between them and the validators, it gives no testimony. While that holds for all of a client's nodes, its posts are saved but end as pending (`barge post` exits with 5), and it can look no receipt up. A plain HTTP post gets its receipt.
 
 **How it showed.** With four validators, three followers and 2.6 s of delay each way on the followers' links, all nodes were live and `barge post` exited with 5 after 30 s. Before that fix it took 6.3 s. With 2 s of delay it still takes 5.2 s. No answer is wrong.
 
@@ -15,7 +14,7 @@
 - An inquiry that is older than a read's patience has no source doubted, as before.
 - A liar can now hold a testimony back for longer. So the client dates its block from 11 s after the request at the latest, and the liar gains no more than before.
 
-**What is left.** An `Inquiry` does not say whom it is for, so the node that inquires for a follower still has a read's patience. A field for that is untried.
+At first the node that inquired for a follower still had a read's patience. An `Inquiry` now says how long its sender waits, and that node waits as long, less a second and 29 s at most. [Bug 373](a-validator-without-sessions-with-a-quorum-cannot-testify.md) uses the same field.
 
-**Cost.** A node whose inquiries fail goes on with them for 30 s after such a request instead of 5, and keeps up to 30 open. A client waits 45 s instead of 11 before it asks a silent node for a testimony again.
+**Cost.** One more field, in protocol `/barge/5`. A node whose inquiries fail goes on with them for 30 s after such a request, or a peer's question for one, instead of 5, and keeps up to 30 open. A client waits 45 s instead of 11 before it asks a silent node for a testimony again.
 After a testimony that took over 11 s, its date can be ahead by the excess, which is within the minute that a receipt is allowed.

@@ -1,13 +1,22 @@
 # At a validator with two broken links a saved post stays pending
 
 - **Bug:** 373
-- **State:** open
+- **State:** partly fixed
 - **Found by:** an independent attack on the fix of [bugs 242](a-slow-clock-let-a-liar-pass-off-an-old-registry.md) and 311, with real processes
-- **Tests:** `TestAValidatorThatReachesAQuorumOnlyThroughAnotherIsConfirmed`
-- **Known issue:** A validator that has no sessions with a quorum gives no testimony, although it is live and saves posts through the others. If a client has no other node, its posts are saved but end as pending (`barge post` exits with 5). Give the client three nodes.
+- **Tests:** `TestAValidatorThatReachesAQuorumOnlyThroughAnotherIsConfirmed`, `TestAClientPostsAtAValidatorThatReachesAQuorumOnlyThroughAnother`, `TestAValidatorTestifiesThroughTheOnlyOneThatReachesAQuorum`, `TestAProxyLetsNoValidatorOrItsFollowersPassForCurrentWithoutABlock`, `TestAValidatorAsksProxiesOnceItsOwnInquiryIsOverdue`, `TestEveryValidatorHasItsTurnAsAProxy`, `TestNoQuestionGoesRoundAmongValidatorsForEver`, `TestAValidatorTakesOnlyTheAnswersThatItHasAskedFor`, `TestAValidatorPaysForAQuorumsHeadsWhenItAsksForThem`, `TestAValidatorTestifiesThoughNoneHasSessionsWithAQuorum`
+- **Known issue:** If no honest validator has sessions with a quorum, as when each of seven reaches only three others, the chain can go on, but no node gives a testimony. Posts of package `client` are then saved but end as pending (`barge post` exits with 5), and it can look no receipt up. A plain HTTP post gets its receipt. A testimony whose heads have different paths is untried.
 
 **How it showed.** One of four validators lost its links to two others. It stayed live and saved posts, but `barge post` with that node alone exited with 5 at its timeout, and named no reason. Before that fix it succeeded. No answer is wrong.
 
 **Cause.** That fix has a receipt need a testimony. A validator inquires only of those that it has sessions with, and takes only their own heads.
 
-**Not tried.** Letting a validator whose inquiry is overdue ask as a follower does. An `Inquiry` would have to say which kind of answer it wants, and validators must not pass such questions on in circles.
+**Fix.** An `Inquiry` says how long its sender waits for a quorum's heads. A validator that has no sessions with a quorum, or whose inquiry is 3 s overdue, asks three others for those, as a follower does. They take turns, so no liars keep the place.
+
+- The evidence is a follower's: a quorum's signatures of a digest that follows from the asker's own. A proxy can withhold it, but not fake it or make it beforehand.
+- A proxy may ask on in the same way. Each takes a second off the wait, which is 30 s at most, so a question that goes in circles ends.
+- A proxy still begins one inquiry a second at most. The asker's budget pays for both answers when the question is decoded, before any work.
+
+**What is left.** All heads of a testimony are signed with one digest, so one validator must gather them. In the simulator seven validators with three links each stay live, and none can. To join the heads that several have gathered, each would need its own path, on the wire and in the API. That was not tried.
+
+**Cost.** One more field, in protocol `/barge/5`. While a broken link's session is still open, a testimony takes 3 to 5 s. While a validator's inquiries are overdue, as in a long height, three others a second inquire too, and each is paid 28 KB of its budget at 120 validators.
+A validator can now make the others inquire once a second, as any follower or client could.

@@ -344,3 +344,16 @@ func TestAKeyThatNoHandshakeHasProvedGetsNoAccount(t *testing.T) {
 		t.Errorf("it must wait for %v, and there are %d accounts", wait, len(s.accounts))
 	}
 }
+
+func TestAValidatorPaysForAQuorumsHeadsWhenItAsksForThem(t *testing.T) {
+	key := network.Validators[1].Key
+	for _, waits := range []time.Duration{0, time.Second} {
+		s := newScene()
+		for range 200 {
+			s.Decoded(s.now, key, &wire.Inquiry{Waits: waits})
+		}
+		if mustWait := s.Wait(s.now, key) > 0; mustWait != (waits > 0) {
+			t.Errorf("after questions that wait for %v it must wait: %t", waits, mustWait)
+		}
+	}
+}

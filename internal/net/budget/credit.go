@@ -70,7 +70,8 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 	case *wire.Recall:
 		expect(wire.KindRecollection)
 	case *wire.Inquiry:
-		expect(wire.KindTestimony, wire.KindTestimony) // before and after the heads are committed
+		expect(wire.KindTestimony, wire.KindTestimony)                                // before and after the heads are committed
+		a.grant(now, wire.KindTestimony, priceOf(wire.KindTestimony, statementBytes)) // a validator's own head, beside those
 	case *wire.Post:
 		expect(wire.KindRefusal)
 	case *wire.Floods:
@@ -99,6 +100,10 @@ func (b *Budgets) Decoded(now time.Time, key chain.PublicKey, m wire.Message) {
 		if s.Signer < len(b.genesis.Validators) && b.genesis.Validators[s.Signer].Key == key {
 			a.signedAt = max(a.signedAt, s.Height)
 		}
+	}
+	// A quorum's heads are far larger than the question, and may be sent twice. A validator pays for them before they are gathered.
+	if q, ok := m.(*wire.Inquiry); ok && q.Waits > 0 && b.genesis.IndexOf(key) >= 0 {
+		a.charge(now, amount{link: 2 * float64(b.limits.Size(wire.KindTestimony))})
 	}
 	if post, ok := m.(*wire.Post); ok {
 		for _, blob := range post.Blobs {

@@ -8,6 +8,8 @@
 //
 // A follower has no sessions with a quorum, so it asks a few peers to inquire for it. Each hashes the digests
 // that it is sent into its own, and returns the signatures with the path that leads to it. So it can withhold, but not lie.
+// A validator asks a few others in the same way, beside its own inquiry, if it lacks those sessions too or they fail it.
+// A question says how long its asker waits. That shrinks at each node, so none goes round among validators for ever.
 //
 // A client can check the heads for itself, if the nonce is made from its own. They name their era, since a branch that was given up may be the higher one.
 //
@@ -31,6 +33,9 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
+// maxProxies is how many others a validator asks to inquire for it at a time. Each sends it a quorum's heads.
+const maxProxies = 3
+
 // Node is what an [Inquirer] needs of the rest of the node.
 type Node interface {
 	// Reached returns the height through which the node has every block, and the registry that follows from them.
@@ -53,12 +58,14 @@ type Inquirer struct {
 
 	secret  chain.Hash // depends on the nonce of every client so far
 	clients []client
-	relayed []question // followers', for the next inquiry
+	relayed []question // for the next inquiry
 	asked   []question // validators', for this one's head
 	signing []limit.Bucket
 
 	asksPatience bool
 	patientUntil time.Time
+
+	nextProxy int // among a validator's sources
 
 	open   []*inquiry
 	begun  uint64 // how many have been
@@ -78,25 +85,29 @@ type client struct {
 type question struct {
 	from   chain.PublicKey
 	digest chain.Hash
-	path   []chain.Hash // from that to the digest of the inquiry that covers it
+	waits  time.Duration // for a quorum's heads
+	path   []chain.Hash  // from the digest to that of the inquiry that covers it
 }
 
 type inquiry struct {
 	number   uint64
 	began    time.Time
-	lasts    time.Duration // as long as its most patient client waits, and a read's patience at least
+	lasts    time.Duration // as long as the most patient of those waits whom it is for, and a read's patience at least
 	digest   chain.Hash
 	covers   []question
-	nonces   chain.Tree        // of the clients that were waiting, and the secret
-	toDigest []chain.Hash      // from the root of that
-	awaited  []chain.PublicKey // once for each answer that it may give, so no peer can have signatures checked unasked
+	nonces   chain.Tree   // of the clients that were waiting, and the secret
+	toDigest []chain.Hash // from the root of that
+
+	// A peer is listed once for each answer that it may give, so none can have signatures checked unasked.
+	signers []chain.PublicKey // asked for their own head
+	proxies []chain.PublicKey // asked for a quorum's
 
 	asksPatience bool
 	tip          uint64 // as of its beginning
 	passedOn     bool   // before it was settled
 
-	path  []chain.Hash // from the digest to what the heads are signed with
-	heads []wire.Head
+	direct  []wire.Head     // signed with the digest itself
+	byProxy chain.Testimony // the one that is soonest reached
 }
 
 // New returns an Inquirer that nobody waits for.
@@ -139,31 +150,40 @@ func (in *Inquirer) patienceOf(q *inquiry, heads []wire.Head) time.Time {
 
 // OnInquiry notes a peer's question. It replaces the peer's last one, since a later answer serves for that too.
 func (in *Inquirer) OnInquiry(p *peers.Peer, m *wire.Inquiry) {
-	list := &in.relayed
-	if p.IsValidator() {
-		if list = &in.asked; !in.env.IsValidator() {
-			return
+	q := question{from: p.Key, digest: m.Digest, waits: min(m.Waits, timing.TestimonyPatience) - timing.InquireEvery}
+	switch {
+	case !p.IsValidator():
+		q.waits = max(q.waits, in.readPatience())
+		in.relayed = q.replaceIn(in.relayed)
+	case in.env.IsValidator():
+		if in.asked = q.replaceIn(in.asked); m.Waits > 0 {
+			in.relayed = q.replaceIn(in.relayed)
 		}
 	}
-	*list = append(slices.DeleteFunc(*list, func(q question) bool { return q.from == p.Key }), question{from: p.Key, digest: m.Digest})
+}
+
+func (q question) replaceIn(list []question) []question {
+	return append(slices.DeleteFunc(list, func(other question) bool { return other.from == q.from }), q)
 }
 
 // OnTestimony takes the answer to one of this node's inquiries. An error means that it is forged.
 func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
-	i := slices.IndexFunc(in.open, func(q *inquiry) bool { return q.digest == m.Digest && slices.Contains(q.awaited, p.Key) })
+	i := slices.IndexFunc(in.open, func(q *inquiry) bool { return q.digest == m.Digest })
 	if i < 0 {
 		return nil
 	}
 	q, g := in.open[i], in.env.Genesis
-	answer := slices.Index(q.awaited, p.Key)
-	q.awaited = slices.Delete(q.awaited, answer, answer+1)
-	if in.env.IsValidator() {
+	// A proxy's answer always has a path, since its own secret is in the digest too.
+	if isProxied := len(m.Path) > 0 || !in.env.IsValidator(); !isProxied || !strikeOff(&q.proxies, p.Key) {
+		if !strikeOff(&q.signers, p.Key) {
+			return nil
+		}
 		if len(m.Path) > 0 || len(m.Heads) != 1 || m.Heads[0].Signer != p.Index() {
 			return errors.New("a validator's testimony has more than its own head")
 		}
 		err := verify(g, m)
 		if err == nil {
-			q.heads = append(q.heads, m.Heads[0])
+			q.direct = append(q.direct, m.Heads[0])
 		}
 		return err
 	}
@@ -171,7 +191,7 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 		return errors.New("a testimony lacks a quorum")
 	}
 	until := in.patienceOf(q, m.Heads)
-	isLower, isLonger := q.heads == nil || compareReach(m.Heads, q.heads) < 0, q.asksPatience && until.After(in.patientUntil)
+	isLower, isLonger := q.byProxy.Heads == nil || compareReach(m.Heads, q.byProxy.Heads) < 0, q.asksPatience && until.After(in.patientUntil)
 	if !isLower && !isLonger {
 		return nil
 	}
@@ -179,12 +199,21 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 		return err
 	}
 	if isLower {
-		q.path, q.heads = m.Path, m.Heads
+		q.byProxy = chain.Testimony{Path: m.Path, Heads: m.Heads}
 	}
 	if isLonger {
 		in.patientUntil = until
 	}
 	return nil
+}
+
+// strikeOff removes a key from a list once, and reports whether it was there.
+func strikeOff(list *[]chain.PublicKey, key chain.PublicKey) bool {
+	i := slices.Index(*list, key)
+	if i >= 0 {
+		*list = slices.Delete(*list, i, i+1)
+	}
+	return i >= 0
 }
 
 // Tend begins the inquiry that is due, ends those that the tip has settled, and answers the validators.
@@ -201,25 +230,63 @@ func (in *Inquirer) Tend() {
 // begin asks for all who wait, also if they were asked for before: a message may have been lost.
 func (in *Inquirer) begin() {
 	now := in.env.Now()
-	sources := in.node.Sources(in.isOverdue(now))
+	overdue := in.isOverdue(now)
+	sources := in.node.Sources(overdue)
 	if len(sources) == 0 && !in.env.IsValidator() {
 		return
 	}
 	in.begun, in.nextAt, in.secret = in.begun+1, now.Add(timing.InquireEvery), chain.Sum(in.secret[:])
-	q := &inquiry{number: in.begun, began: now, lasts: in.readPatience(), covers: in.relayed, awaited: slices.Clone(sources)}
-	for _, c := range in.clients {
-		q.lasts = max(q.lasts, c.waits)
-	}
+	waits := in.longestWait()
+	q := &inquiry{number: in.begun, began: now, lasts: max(waits, in.readPatience()), covers: in.relayed}
 	q.gather(in.clients, in.secret)
-	if !in.env.IsValidator() {
-		q.awaited = append(q.awaited, sources...) // They may answer before the heads are committed, and again after.
+	proxies, others := sources, []chain.PublicKey(nil)
+	if in.env.IsValidator() {
+		q.signers, proxies, others = slices.Clone(sources), nil, sources
+		if waits > 0 && (overdue || !in.makeQuorum(sources)) {
+			proxies, others = in.takeTurns(sources)
+		}
 	}
+	q.proxies = slices.Concat(proxies, proxies) // They may answer before the heads are committed, and again after.
 	q.tip, _ = in.node.Patience()
 	q.asksPatience, in.relayed = in.asksPatience, nil
-	if in.env.Send(&wire.Inquiry{Digest: q.digest}, sources...); !in.settle(q) {
+	in.env.Send(&wire.Inquiry{Digest: q.digest}, others...)
+	in.env.Send(&wire.Inquiry{Digest: q.digest, Waits: waits}, proxies...)
+	if !in.settle(q) {
 		in.open = append(in.open, q)
 		in.env.WakeAt(in.nextAt)
 	}
+}
+
+// longestWait returns that of the clients and peers whom the next inquiry is for.
+func (in *Inquirer) longestWait() (waits time.Duration) {
+	for _, c := range in.clients {
+		waits = max(waits, c.waits)
+	}
+	for _, q := range in.relayed {
+		waits = max(waits, q.waits)
+	}
+	return waits
+}
+
+// makeQuorum reports whether some validators do, together with this one.
+func (in *Inquirer) makeQuorum(validators []chain.PublicKey) bool {
+	var set chain.Set
+	set.Add(in.env.Index)
+	for _, key := range validators {
+		set.Add(in.env.Genesis.IndexOf(key))
+	}
+	return in.env.Genesis.IsQuorum(in.env.Genesis.Power(set))
+}
+
+// takeTurns picks a validator's proxies. They change with each inquiry, so that no liars keep the place.
+func (in *Inquirer) takeTurns(sources []chain.PublicKey) (proxies, others []chain.PublicKey) {
+	if len(sources) <= maxProxies {
+		return sources, nil
+	}
+	first := in.nextProxy % len(sources)
+	in.nextProxy = first + maxProxies
+	sources = slices.Concat(sources[first:], sources[:first])
+	return sources[:maxProxies], sources[maxProxies:]
 }
 
 // isOverdue reports whether the last inquiry is still open, and one has been for too long.
@@ -249,35 +316,40 @@ func (q *inquiry) gather(clients []client, secret chain.Hash) {
 // settle reports whether the tip has reached a quorum's heads, and then tells all whom the inquiry was for.
 func (in *Inquirer) settle(q *inquiry) bool {
 	isOwn := func(h wire.Head) bool { return h.Signer == in.env.Index }
-	if head, known := in.node.Head(); known && !slices.ContainsFunc(q.heads, isOwn) {
-		q.heads = append(q.heads, in.sign(q.digest, head))
+	if head, known := in.node.Head(); known && !slices.ContainsFunc(q.direct, isOwn) {
+		q.direct = append(q.direct, in.sign(q.digest, head))
 	}
-	if !in.env.Genesis.AreQuorum(q.heads) {
+	return in.settleBy(q, chain.Testimony{Heads: q.direct}) || in.settleBy(q, q.byProxy)
+}
+
+// settleBy is [Inquirer.settle] for one set of heads. Two cannot be mixed, since they are signed with different digests.
+func (in *Inquirer) settleBy(q *inquiry, t chain.Testimony) bool {
+	if !in.env.Genesis.AreQuorum(t.Heads) {
 		return false
 	}
 	era, tip := in.node.Era(), in.node.Reached()
-	reached := slices.DeleteFunc(slices.Clone(q.heads), func(h wire.Head) bool { return !h.IsReachedAt(era, tip) })
+	reached := slices.DeleteFunc(slices.Clone(t.Heads), func(h wire.Head) bool { return !h.IsReachedAt(era, tip) })
 	if !in.env.Genesis.AreQuorum(reached) {
 		// In a long height they may not be reached in time, and the followers need the patience in them all the same.
 		if last, _ := in.node.Patience(); last == q.tip && !q.passedOn && len(q.covers) > 0 && in.env.DueOrWake(q.began.Add(timing.InquireEvery)) {
 			q.passedOn = true
-			in.passOn(q, slices.Clone(q.heads))
+			in.passOn(q, t.Path, slices.Clone(t.Heads))
 		}
 		return false
 	}
-	in.passOn(q, reached)
+	in.passOn(q, t.Path, reached)
 	for len(in.clients) > 0 && in.clients[0].after < q.number {
 		c := in.clients[0]
 		in.clients = in.clients[1:]
-		c.done(chain.Testimony{Path: slices.Concat(q.nonces.Path(slices.Index(q.nonces[0], c.nonce)), q.toDigest, q.path), Heads: reached})
+		c.done(chain.Testimony{Path: slices.Concat(q.nonces.Path(slices.Index(q.nonces[0], c.nonce)), q.toDigest, t.Path), Heads: reached})
 	}
 	return true
 }
 
-// passOn sends some heads to the followers that an inquiry was for.
-func (in *Inquirer) passOn(q *inquiry, heads []wire.Head) {
+// passOn sends some heads to the peers that an inquiry was for. toSigned leads from its digest to theirs.
+func (in *Inquirer) passOn(q *inquiry, toSigned []chain.Hash, heads []wire.Head) {
 	for _, covered := range q.covers {
-		if path := slices.Concat(covered.path, q.path); len(path) <= wire.MaxInquiryPath {
+		if path := slices.Concat(covered.path, toSigned); len(path) <= wire.MaxInquiryPath {
 			in.env.Send(&wire.Testimony{Digest: covered.digest, Path: path, Heads: heads}, covered.from)
 		}
 	}

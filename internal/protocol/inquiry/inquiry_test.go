@@ -2,13 +2,13 @@ package inquiry
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/peers"
@@ -259,9 +259,6 @@ func TestEachClientGetsAQuorumsHeadsForItsOwnNonceAndNoneOfAMadeUpEra(t *testing
 }
 
 func TestAValidatorThatReachesAQuorumOnlyThroughAnotherIsConfirmed(t *testing.T) {
-	if known.Open(t, 373, "the validator still waits") {
-		return
-	}
 	m := newMesh(t)
 	m[0].sources, m[2].sources, m[3].sources = m[0].sources[:1], m[2].sources[1:], m[3].sources[1:]
 	done := m[0].confirm()
@@ -330,12 +327,118 @@ func TestAnInquiryThatWasLostLongAgoHasNoSourceDoubted(t *testing.T) {
 
 // The asker's only source is a follower whose own links are slow.
 func TestATestimonyOutlastsAReadAtTheNodeThatInquiresForAnother(t *testing.T) {
-	if known.Open(t, 372, "no testimony comes") {
-		return
-	}
 	m := newMesh(t)
 	testified := m[6].testified()
 	if m.runApart(t, 25*time.Second, m[5], 3*time.Second); !*testified {
 		t.Error("no testimony comes")
+	}
+}
+
+// link leaves the validators only the sessions between some pairs.
+func (m mesh) link(pairs ...[2]int) {
+	for _, n := range m[:4] {
+		n.sources = nil
+	}
+	for _, pair := range pairs {
+		a, b := m[pair[0]], m[pair[1]]
+		a.sources, b.sources = append(a.sources, b.key.Public()), append(b.sources, a.key.Public())
+	}
+}
+
+// The first validator reaches only the second. Block 10 has been precommitted by those that it does not reach.
+func TestAProxyLetsNoValidatorOrItsFollowersPassForCurrentWithoutABlock(t *testing.T) {
+	for _, asker := range []int{0, 4, 6} {
+		m := newMesh(t)
+		m.link([2]int{0, 1}, [2]int{1, 2}, [2]int{1, 3}, [2]int{2, 3})
+		for _, n := range m {
+			n.tip = 10
+		}
+		m[2].head, m[3].head, m[asker].tip = 10, 10, 9
+		testified := m[asker].testified()
+		if m.run(t, 3*time.Second); *testified {
+			t.Errorf("node %d is current without block 10", asker)
+		}
+		m[asker].tip = 10
+		if m.run(t, 10*time.Millisecond); !*testified {
+			t.Errorf("node %d is not current with it", asker)
+		}
+	}
+}
+
+// The first validator has sessions with a quorum, but one of those withholds its head.
+func TestAValidatorAsksProxiesOnceItsOwnInquiryIsOverdue(t *testing.T) {
+	m := newMesh(t)
+	m.link([2]int{0, 1}, [2]int{0, 2}, [2]int{1, 2}, [2]int{1, 3}, [2]int{2, 3})
+	m[2].votes, m[2].sources = false, nil
+	done := m[0].confirm()
+	if m.run(t, timing.InquiryOverdue-timing.InquireEvery/2); m[1].begun > 0 {
+		t.Error("it has another inquire too soon")
+	}
+	if m.run(t, 2*timing.InquireEvery); !*done {
+		t.Error("the validator still waits")
+	}
+}
+
+func TestEveryValidatorHasItsTurnAsAProxy(t *testing.T) {
+	var sources []chain.PublicKey
+	for i := range 40 {
+		sources = append(sources, chain.PublicKey{byte(i)})
+	}
+	in, asked := newMesh(t)[0], map[chain.PublicKey]bool{}
+	for range 14 {
+		proxies, others := in.takeTurns(sources)
+		if len(proxies) != maxProxies || len(others) != len(sources)-maxProxies {
+			t.Fatalf("%d proxies and %d others", len(proxies), len(others))
+		}
+		for _, key := range proxies {
+			asked[key] = true
+		}
+	}
+	if len(asked) != len(sources) {
+		t.Errorf("%d were asked", len(asked))
+	}
+}
+
+// Two validators reach only each other. A liar has asked one of them to inquire, and says that it waits for ever.
+func TestNoQuestionGoesRoundAmongValidatorsForEver(t *testing.T) {
+	m := newMesh(t)
+	m.link([2]int{0, 1})
+	_ = m[0].receive(m[3], &wire.Inquiry{Waits: math.MaxInt64})
+	m.run(t, 2*timing.TestimonyPatience)
+	if begun, open := m[0].begun+m[1].begun, len(m[0].open)+len(m[1].open); begun > 30 || open > 0 {
+		t.Errorf("they have begun %d inquiries, and %d are open", begun, open)
+	}
+}
+
+func TestAValidatorTakesOnlyTheAnswersThatItHasAskedFor(t *testing.T) {
+	setUp := func(pairs ...[2]int) (m mesh, own, quorum *wire.Testimony, done *bool) {
+		m = newMesh(t)
+		m.link(pairs...)
+		done = m[0].confirm()
+		m[0].Tend()
+		digest := m[0].open[0].digest
+		own = &wire.Testimony{Digest: digest, Heads: []wire.Head{m[1].sign(digest, 9)}}
+		quorum = &wire.Testimony{Digest: digest, Path: []chain.Hash{{1}}}
+		for _, n := range m[1:4] {
+			quorum.Heads = append(quorum.Heads, n.sign(chain.Join(digest, quorum.Path[0]), 9))
+		}
+		return m, own, quorum, done
+	}
+	m, _, quorum, _ := setUp([2]int{0, 1}, [2]int{0, 2})
+	if m[0].receive(m[1], quorum) == nil {
+		t.Error("it checks a quorum's heads unasked")
+	}
+	m, own, quorum, done := setUp([2]int{0, 1})
+	for range 3 {
+		if err := m[0].receive(m[1], own); err != nil || len(m[0].open[0].direct) != 2 {
+			t.Errorf("it holds %d heads, and the error is %v", len(m[0].open[0].direct), err)
+		}
+	}
+	quorum.Path[0] = chain.Hash{2}
+	if m[0].receive(m[1], quorum) == nil {
+		t.Error("heads that were signed for another digest pass")
+	}
+	if m[0].Tend(); *done {
+		t.Error("they have served the request")
 	}
 }
