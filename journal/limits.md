@@ -27,7 +27,7 @@ Each is the recorded cost of a fix, or rests on a proof. Every other shortfall t
 | Q6 | The same, and a liar that has dragged out its round is then last | At the two heights after an honest validator has started, liars can end about five more rounds by skips, sealed ones too, and have their turns again after each. From then on they can end one for every 10 s times the number of validators, and for each further start one for every 10 s since the last skip, but no more than there are validators. Beside a clock that was far ahead it is one every 10 s | 6, 227, 361, 362. Every start is a lapse, and with the liars' it is a third, which nobody can tell from a third that was restored |
 | F4 | On its own disk a validator never signs twice | Unless the operator has given up those heights | 35, 66. The chain halted otherwise |
 
-T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. C3 is broken by 161, C1 by 311, U1 and U3 by 351, Q3 by 237, and B5's refusal and D7's two hours by 157.
+T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. C3 is broken by 161, C1 by 311, Q3 by 237, and B5's refusal and D7's two hours by 157.
 
 ## Mended
 

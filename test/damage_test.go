@@ -205,7 +205,25 @@ func limitDisk(t *testing.T, p *devnet.Process) (makeRoom func() error) {
 // The grace is 2.5 s, and each of the two has a contact that is down.
 func TestABlobThatIsDamagedEverywhereCostsThoseThatKeepMoreNoOther(t *testing.T) {
 	t.Parallel()
-	n := harness.New(t, harness.Size(4, 3), withRetention(15*time.Second))
+	n, keepers, intact := keepersBehindRot(t, 15*time.Second)
+	awaitIntact(t, n, keepers, intact)
+}
+
+func TestAnArchiveThatIsKilledBehindARottenBlobKeepsThoseThatItsPeersHavePruned(t *testing.T) {
+	t.Parallel()
+	n, keepers, intact := keepersBehindRot(t, 20*time.Second)
+	const grace = 10 // blocks
+	for _, p := range n.Validators {
+		n.WaitStatus(p, "has pruned the intact blobs", func(s client.Status) bool { return s.EarliestHeight > intact[len(intact)-1].Height+grace })
+	}
+	n.Kill(keepers...)
+	n.Start(keepers...)
+	awaitIntact(t, n, keepers, intact)
+}
+
+// keepersBehindRot returns an archive and a keeper whose twin is down. They stand before a blob that is damaged everywhere, which some intact ones follow.
+func keepersBehindRot(t *testing.T, retention time.Duration) (n *harness.Network, keepers devnet.Fleet, intact []chain.Receipt) {
+	n = harness.New(t, harness.Size(4, 3), withRetention(retention))
 	keepers, absent := n.Followers[:2], n.Followers[2]
 	h, err := home.Load(absent.Dir)
 	n.Must(err)
@@ -230,10 +248,13 @@ func TestABlobThatIsDamagedEverywhereCostsThoseThatKeepMoreNoOther(t *testing.T)
 	}
 	n.Start(running...)
 	n.WaitReady(n.Validators...)
-	var intact []chain.Receipt
 	for range 10 {
 		intact = append(intact, n.Post(n.Validators[0], "a", harness.RandomBytes(999))...)
 	}
+	return n, keepers, intact
+}
+
+func awaitIntact(t *testing.T, n *harness.Network, keepers devnet.Fleet, intact []chain.Receipt) {
 	for _, p := range keepers {
 		n.Eventually(p.Name+" has the intact blobs", func() error {
 			for _, r := range intact {

@@ -274,7 +274,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [341](a-401-and-a-403-made-no-refusal.md) | A 401 from one node and a 403 from another made exit code 1 | fixed |
 | [342](a-partition-passed-for-a-narrow-path.md) | A partition passed for a path that drops large packets | fixed |
 | [350](the-steps-for-a-rotten-blob-lost-others.md) | The steps for a damaged block in the only copy lost older blobs, or left the chain halted | fixed |
-| [351](a-rotten-block-cost-an-archive-the-next-ones.md) | An archive behind a block that nobody could mend lost the intact blocks after it | partly fixed |
+| [351](a-rotten-block-cost-an-archive-the-next-ones.md) | An archive behind a block that nobody could mend lost the intact blocks after it | fixed |
 | [352](a-drip-of-lost-blocks-kept-nodes-not-ready.md) | A drip of lost blocks kept nodes not ready | fixed |
 | [353](a-start-deleted-blobs-after-a-raised-window.md) | After a raised window and a lost index, each start deleted blobs that an archive held | fixed |
 | [354](the-search-for-spares-was-quadratic.md) | The search for spare copies was quadratic in the repeats of a blob | fixed |

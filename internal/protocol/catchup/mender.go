@@ -47,6 +47,7 @@ func (m *Mender) Tend() {
 	if !m.started {
 		m.env.Check(m.env.Store.Widen())
 	}
+	m.env.Check(m.env.Store.SettleReserve()) // before the gaps are listed
 	held := m.env.Store.Bounds()
 	m.syncer.Pruned(held.Kept)
 	m.lost.remove(span{0, held.Kept - 1})

@@ -13,22 +13,45 @@ import (
 // reserveReach is how many blocks in a row that a peer cannot send a [reserve] passes over.
 const reserveReach = 16
 
-// reserve holds the blocks that follow one which peers cannot send, for a node that keeps more than the chain does.
+// reserve fetches the blocks that follow one which peers cannot send, for a node that keeps more than the chain does.
 // It can jump over that block only once it has expired, and peers prune the next ones a grace later, which may be too soon to fetch them.
+// The store holds them meanwhile, and fills them in after the jump: see [store.Store.Reserve].
 //
 // Each peer that cannot send the next block is asked for those after it. These requests bench nobody.
 type reserve struct {
 	syncer *Syncer
-	tip    chain.Anchor  // the store's, when it was last told
-	blocks []chain.Block // above the tip, in order
-	bytes  int           // of their blobs and proofs
+	tip    chain.Anchor // the store's, when it was last told
+	blocks []reserved   // above the tip, in order
+	bytes  int          // of all of them
 }
 
-// noteRefusal takes a reply to a request for blocks. A next block that is past the grace is pruned, not damaged.
+type reserved struct {
+	chain.Anchor
+	bytes int // of its blobs and proof
+}
+
+// RestoreReserve tells a new Syncer of the blocks that an earlier run has reserved.
+func RestoreReserve(s *Syncer, blocks []store.WholeBlock) {
+	for _, b := range blocks {
+		s.rebase.reserve.add(wire.Block(b))
+	}
+}
+
+// add reports whether a block is new.
+func (v *reserve) add(b wire.Block) bool {
+	i, held := v.find(b.Proof.Header.Height)
+	if !held {
+		v.blocks, v.bytes = slices.Insert(v.blocks, i, reserved{b.Proof.Header.Anchor(), blockSize(b)}), v.bytes+blockSize(b)
+	}
+	return !held
+}
+
+// noteRefusal takes a reply to a request for blocks. A next block that is past the grace is pruned, not damaged,
+// unless a reserve has been begun behind it, as before a restart.
 func (v *reserve) noteRefusal(r *request, reply Checked) {
 	s, window := v.syncer, v.syncer.g.Retention.Duration
 	if s.rebase.keepsMore(s.g) && r.first == s.tip+1 && (reply.pruned || len(reply.blocks) == 0) &&
-		s.g.WindowLeft(window+store.Grace(s.g, window), v.tip, s.target.anchor()) >= 0 {
+		(len(v.blocks) > 0 || s.g.WindowLeft(window+store.Grace(s.g, window), v.tip, s.target.anchor()) >= 0) {
 		v.ask(r.peer, r.first+1, reply)
 	}
 }
@@ -39,8 +62,8 @@ func (v *reserve) receive(r *request, reply Checked) {
 		return
 	}
 	for _, b := range reply.blocks {
-		if i, held := v.find(b.Header().Height); !held && b.Header().Height > v.syncer.tip && v.bytes < windowBytes {
-			v.blocks, v.bytes = slices.Insert(v.blocks, i, b), v.bytes+heldSize(b)
+		if s := v.syncer; b.Header().Height > s.tip && v.bytes < windowBytes && v.add(wire.Block{Proof: b.Proof(), Blobs: b.Blobs()}) {
+			s.out.Reserve = append(s.out.Reserve, b)
 		}
 	}
 	v.ask(r.peer, r.first+uint64(len(reply.blocks)), reply)
@@ -49,7 +72,7 @@ func (v *reserve) receive(r *request, reply Checked) {
 // ask has a peer send what is not held from a height on, if its last reply says that it is that far.
 func (v *reserve) ask(p *peer, from uint64, last Checked) {
 	s := v.syncer
-	for i, _ := v.find(from); i < len(v.blocks) && v.blocks[i].Header().Height == from; i++ {
+	for i, _ := v.find(from); i < len(v.blocks) && v.blocks[i].Height == from; i++ {
 		from++
 	}
 	if last.withholds || from > last.height || from <= s.tip+1 || from > v.top().Height+reserveReach || v.bytes >= windowBytes ||
@@ -61,7 +84,7 @@ func (v *reserve) ask(p *peer, from uint64, last Checked) {
 }
 
 func (v *reserve) find(height uint64) (index int, held bool) {
-	return slices.BinarySearchFunc(v.blocks, height, func(b chain.Block, height uint64) int { return cmp.Compare(b.Header().Height, height) })
+	return slices.BinarySearchFunc(v.blocks, height, func(b reserved, height uint64) int { return cmp.Compare(b.Height, height) })
 }
 
 // top returns the highest block that is held, or else the tip.
@@ -69,7 +92,7 @@ func (v *reserve) top() chain.Anchor {
 	if len(v.blocks) == 0 {
 		return v.tip
 	}
-	return v.blocks[len(v.blocks)-1].Header().Anchor()
+	return v.blocks[len(v.blocks)-1].Anchor
 }
 
 // runsOut reports whether the blocks that follow it are about to expire, so that to stand still any longer would lose them.
@@ -83,21 +106,11 @@ func (v *reserve) runsOut() bool {
 	return s.clock.due(s.target.since.Add(left-timing.SyncTrial)) && s.meter.isStuck(s.clock.now)
 }
 
-// settle ends a Step. It hands over the blocks that a jump has skipped, and drops those that were committed.
+// settle ends a Step. It forgets the blocks that the tip has passed.
 func (v *reserve) settle() {
-	s, landed := v.syncer, uint64(0)
-	if s.out.Rebase != nil {
-		landed = s.out.Rebase.Header().Height
-	} else if s.out.Bridged != nil {
-		landed = s.out.Bridged.First
-	}
-	passed, _ := v.find(s.tip + 1)
+	passed, _ := v.find(v.syncer.tip + 1)
 	for _, b := range v.blocks[:passed] {
-		if v.bytes -= heldSize(b); v.tip.Height < b.Header().Height && b.Header().Height < landed {
-			s.out.Older = append(s.out.Older, b)
-		}
+		v.bytes -= b.bytes
 	}
 	v.blocks = slices.Delete(v.blocks, 0, passed)
 }
-
-func heldSize(b chain.Block) int { return blockSize(wire.Block{Proof: b.Proof(), Blobs: b.Blobs()}) }

@@ -1,12 +1,13 @@
 package catchup
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -56,20 +57,38 @@ func TestAnArchiveWaitsForItsTwinNoLongerThanItCanHoldWhatFollowsARottenBlock(t 
 	}
 }
 
-func TestARestartCostsAnArchiveNoBlockThatFollowsARottenOne(t *testing.T) {
-	if known.Open(t, 351, "the restart has lost") {
-		return
+// restartBeforeRot gives the archive of [beforeRot] a new Syncer, and leaves it only what is on its disk.
+func (w *world) restartBeforeRot() {
+	w.Syncer, w.mail = New(w.history.Genesis, true, 0, 0), nil
+	RestoreReserve(w.Syncer, slices.Collect(maps.Values(w.reserved)))
+	for _, s := range w.servers {
+		w.AddPeer(s.key(), s.cost)
 	}
-	h, peers := newHistory(120, 30*time.Second, 1, 100), honest(3)
-	w := beforeRot(t, h, peers...)
+	w.list(append(slices.Clone(w.servers), &server{name: "twin"})...)
+}
+
+func TestARestartCostsAnArchiveNoBlockThatFollowsARottenOne(t *testing.T) {
+	h := newHistory(120, 30*time.Second, 1, 100)
+	w := beforeRot(t, h, honest(3)...)
 	w.run(45 * time.Second)
 	w.wantRebases()
-	again := newWorld(t, h, peers...)
-	again.Syncer.rebase.archive, again.growing = true, true
-	again.list(append(peers, &server{name: "twin"})...)
-	again.startAt(30)
-	if again.run(timing.ArchivePatience + time.Minute); !again.held[32] {
-		t.Errorf("the restart has lost block 32; it jumped to %v", again.rebases)
+	w.restartBeforeRot()
+	w.gets(32, 120, timing.ArchivePatience+time.Minute)
+}
+
+func TestAnArchiveBehindARottenBlockMayRestartAtAnyTime(t *testing.T) {
+	for name, h := range map[string]*history{
+		"small blocks":       newHistory(160, 30*time.Second, 1, 100),
+		"more than it holds": newHistory(160, 30*time.Second, 6, chain.MaxBlobSize),
+	} {
+		for at := time.Second; at < 70*time.Second; at += 3 * time.Second {
+			t.Run(fmt.Sprint(name, " after ", at), func(t *testing.T) {
+				w := beforeRot(t, h, honest(3)...)
+				w.run(at)
+				w.restartBeforeRot()
+				w.gets(32, 160, timing.ArchivePatience+time.Minute)
+			})
+		}
 	}
 }
 

@@ -147,6 +147,7 @@ type world struct {
 	backfilled map[uint64]bool
 	shelved    map[uint64]bool
 	held       map[uint64]bool // the blocks that were stored
+	reserved   map[uint64]store.WholeBlock
 	older      store.Span
 	rebases    []uint64
 	repaired   []uint64
@@ -159,6 +160,7 @@ func newWorld(t *testing.T, h *history, servers ...*server) *world {
 	w := &world{
 		Syncer: New(h.Genesis, false, 0, 0), t: t, history: h,
 		clock: time.Unix(1e9, 0), anchor: h.Anchor(), backfilled: map[uint64]bool{}, shelved: map[uint64]bool{}, held: map[uint64]bool{},
+		reserved: map[uint64]store.WholeBlock{},
 	}
 	for _, s := range servers {
 		w.connect(s)
@@ -210,6 +212,12 @@ func (w *world) run(d time.Duration) {
 
 // tend does what a [Mender] does for the older blocks.
 func (w *world) tend() {
+	for height := range w.reserved {
+		if height <= w.anchor.Height {
+			w.held[height] = w.held[height] || w.older.Low <= height && height <= w.older.High
+			delete(w.reserved, height)
+		}
+	}
 	for own := w.Syncer.rebase; !own.archive && w.older.High > 0 && w.older.Low <= w.older.High &&
 		w.history.WindowLeft(own.window, w.history.blocks[w.older.Low].Header().Anchor(), w.anchor) < 0; {
 		w.older.Low++
@@ -276,6 +284,9 @@ func (w *world) apply(acts Actions) {
 	}
 	for _, ban := range acts.Bans {
 		w.server(ban.Peer).banned = true
+	}
+	for _, b := range acts.Reserve {
+		w.reserved[b.Header().Height] = store.WholeBlock{Proof: b.Proof(), Blobs: b.Blobs()}
 	}
 	for _, h := range acts.Backfill {
 		if h.Height <= w.anchor.Height || h.Hash() != w.history.blocks[h.Height-1].Hash() {

@@ -191,46 +191,54 @@ func (s *Store) Gaps(from uint64) (gaps []Span, next uint64, err error) {
 // Fill durably stores older blocks that were skipped. It ignores any that are held or have been pruned.
 func (s *Store) Fill(blocks ...chain.Block) error {
 	return s.write(&s.writing, func() error {
-		var shelf shelver
-		var entries []*entry
-		var places []location
-		var blobs []chain.Blob
+		var skipped []WholeBlock
 		for _, b := range blocks {
-			if _, err := s.placesOfOwn(b); err == nil || errors.Is(err, ErrPruned) && !errors.Is(err, ErrSkipped) {
-				continue
-			} else if !errors.Is(err, ErrSkipped) {
+			if _, err := s.placesOfOwn(b); errors.Is(err, ErrSkipped) {
+				skipped = append(skipped, WholeBlock{b.Proof(), b.Blobs()})
+			} else if err != nil && !errors.Is(err, ErrPruned) {
 				return err
 			}
-			l, err := s.firstLayout(b.Header().Height) // A shelf is pruned by its heights, so the floor is that of the later blocks.
-			if err != nil {
-				return err
-			}
-			if l.Blobs, err = shelf.places(s.index, b.Header()); err != nil {
-				return err
-			}
-			entries = append(entries, newEntry(b.Proof(), l, s.Bounds()))
-			places, blobs = append(places, l.Blobs...), append(blobs, b.Blobs()...)
 		}
-		if len(entries) == 0 {
-			return nil
-		}
-		// Each is written even if it reads well, since an earlier try may have left it only in the page cache.
-		if err := s.putBack(places, blobs); err != nil {
-			return err
-		}
-		// The index comes last. Its state does not say which of these entries are durable, so no start would write one again.
-		changes := s.index.newBatch()
-		for _, e := range entries {
-			if err := s.insertEntry(e); err != nil {
-				return s.fuse.blow(err)
-			}
-			changes.setBlock(e.Proof, e.layout)
-		}
-		if err := s.catalog.sync(); err != nil {
-			return err
-		}
-		return s.apply(changes, *s.current.Load())
+		return s.fill(skipped)
 	})
+}
+
+// fill takes blocks of this store's own chain that are known to be skipped.
+func (s *Store) fill(blocks []WholeBlock) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	var shelf shelver
+	var entries []*entry
+	var places []location
+	var blobs []chain.Blob
+	for _, b := range blocks {
+		l, err := s.firstLayout(b.Proof.Header.Height) // A shelf is pruned by its heights, so the floor is that of the later blocks.
+		if err != nil {
+			return err
+		}
+		if l.Blobs, err = shelf.places(s.index, b.Proof.Header); err != nil {
+			return err
+		}
+		entries = append(entries, newEntry(b.Proof, l, s.Bounds()))
+		places, blobs = append(places, l.Blobs...), append(blobs, b.Blobs...)
+	}
+	// Each is written even if it reads well, since an earlier try may have left it only in the page cache.
+	if err := s.putBack(places, blobs); err != nil {
+		return err
+	}
+	// The index comes last. Its state does not say which of these entries are durable, so no start would write one again.
+	changes := s.index.newBatch()
+	for _, e := range entries {
+		if err := s.insertEntry(e); err != nil {
+			return s.fuse.blow(err)
+		}
+		changes.setBlock(e.Proof, e.layout)
+	}
+	if err := s.catalog.sync(); err != nil {
+		return err
+	}
+	return s.apply(changes, *s.current.Load())
 }
 
 // shelver works out where the blobs of older blocks belong. It is quickest for rising heights.

@@ -1,0 +1,208 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// The reserve is certified blocks above the tip, which a node expects to skip and is to keep. They may soon be
+// the only copies. Each batch is a file beside the index, which says nothing of them until they are filled in.
+const (
+	reserveDir = "reserve"
+	// reserveName has a file's first and last heights, and the start of its last block's hash, which tells branches apart.
+	reserveName = "%d-%d-%x"
+)
+
+// WholeBlock is a block that was verified before it came to the store.
+type WholeBlock struct {
+	Proof chain.Proof
+	Blobs []chain.Blob
+}
+
+type reserveFile struct {
+	name string
+	rest Span // its heights that the tip had not passed when it was last settled
+}
+
+// reserveFiles is guarded by [Store.writing].
+type reserveFiles struct {
+	listed bool
+	files  []reserveFile
+	empty  atomic.Bool // spares the usual call of [Store.SettleReserve] the wait for a write
+}
+
+// Reserve durably adds blocks to the reserve.
+func (s *Store) Reserve(blocks ...chain.Block) error {
+	blocks = slices.SortedFunc(slices.Values(blocks), func(a, b chain.Block) int { return cmp.Compare(a.Header().Height, b.Header().Height) })
+	return s.write(&s.writing, func() error {
+		if err := s.listReserve(); err != nil || len(blocks) == 0 {
+			return err
+		}
+		var data []byte
+		for _, b := range blocks {
+			data = s.appendReserved(data, b)
+		}
+		last := blocks[len(blocks)-1]
+		heights, hash := Span{blocks[0].Header().Height, last.Header().Height}, last.Hash()
+		name := fmt.Sprintf(reserveName, heights.Low, heights.High, hash[:8])
+		if len(s.reserve.files) == 0 {
+			if err := durable.MkdirAll(s.fuse.fs, s.reservePath("")); err != nil {
+				return s.fuse.writeFailed(err)
+			}
+		}
+		file, err := durable.Replace(s.fuse.fs, s.reservePath(name), data)
+		if err != nil {
+			return s.fuse.writeFailed(err)
+		}
+		s.reserve.files = append(slices.DeleteFunc(s.reserve.files, func(f reserveFile) bool { return f.name == name }), reserveFile{name, heights})
+		s.reserve.empty.Store(false)
+		return s.fuse.writeFailed(file.Close())
+	})
+}
+
+// Reserved returns the intact blocks of the reserve, in no order. They may be of any branch, and the tip may have passed them.
+func (s *Store) Reserved() (blocks []WholeBlock, err error) {
+	err = s.write(&s.writing, func() error {
+		err := s.listReserve()
+		for _, f := range s.reserve.files {
+			intact, _ := s.readReserved(f.name)
+			blocks = append(blocks, intact...)
+		}
+		return err
+	})
+	return blocks, err
+}
+
+// SettleReserve fills in the blocks of the reserve that have been skipped, if they are those of this store's
+// headers. Only then does it remove the files that the tip has passed, so a crash at any point loses nothing.
+func (s *Store) SettleReserve() error {
+	if s.reserve.empty.Load() {
+		return nil
+	}
+	return s.write(&s.writing, func() error {
+		if err := s.listReserve(); err != nil {
+			return err
+		}
+		bounds := s.Bounds()
+		for i := range s.reserve.files {
+			if f := &s.reserve.files[i]; f.rest.Low <= bounds.Tip.Height {
+				if err := s.settleReserved(f, bounds); err != nil {
+					return err
+				}
+			}
+		}
+		s.reserve.files = slices.DeleteFunc(s.reserve.files, func(f reserveFile) bool { return f.rest.Low > f.rest.High })
+		s.reserve.empty.Store(len(s.reserve.files) == 0)
+		return nil
+	})
+}
+
+// settleReserved leaves a file that cannot be read for the next start.
+func (s *Store) settleReserved(f *reserveFile, bounds Bounds) error {
+	if f.rest.Low <= bounds.Older.High {
+		blocks, readable := s.readReserved(f.name)
+		if !readable {
+			f.rest.Low = f.rest.High + 1
+			return nil
+		}
+		var skipped []WholeBlock
+		for _, b := range blocks {
+			if height := b.Proof.Header.Height; height <= bounds.Older.High {
+				if own, err := s.lacking(height); err != nil {
+					return err
+				} else if own != nil && own.Hash() == b.Proof.Header.Hash() {
+					skipped = append(skipped, b)
+				}
+			}
+		}
+		if err := s.fill(skipped); err != nil {
+			return err
+		}
+	}
+	if f.rest.Low = bounds.Tip.Height + 1; f.rest.Low <= f.rest.High {
+		return nil
+	}
+	return s.fuse.writeFailed(removeIfExists(s.fuse.fs, s.reservePath(f.name)))
+}
+
+func (s *Store) reservePath(name string) string {
+	return s.fuse.fs.PathJoin(s.fuse.dir, reserveDir, name)
+}
+
+// listReserve looks at the disk once. What a crash has left of an unfinished file goes like any other, when the tip has passed it.
+func (s *Store) listReserve() error {
+	if s.reserve.listed {
+		return nil
+	}
+	names, err := s.fuse.fs.List(s.reservePath(""))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return s.fuse.readFailed(err)
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		f := reserveFile{name: name}
+		if _, err := fmt.Sscanf(name, reserveName, &f.rest.Low, &f.rest.High, new([]byte)); err == nil {
+			s.reserve.files = append(s.reserve.files, f)
+		}
+	}
+	s.reserve.listed = true
+	return nil
+}
+
+// reservedHead is the start of a block's record. The header, the certificate and the blobs follow it.
+type reservedHead struct {
+	Checksum uint32 // of the header and the certificate, as in the catalog; the header vouches for the blobs
+	Sizes    [2]uint32
+}
+
+func (s *Store) appendReserved(data []byte, b chain.Block) []byte {
+	header, certificate := b.Header().Append(nil), b.Certificate().Append(nil)
+	proof := slices.Concat(header, certificate)
+	head := reservedHead{crc32.Update(s.catalog.seed, castagnoli, proof), [2]uint32{uint32(len(header)), uint32(len(certificate))}}
+	data, _ = binary.Append(data, binary.BigEndian, head) // It fails only for types of no fixed size.
+	data = append(data, proof...)
+	for _, blob := range b.Blobs() {
+		data = append(data, blob.Bytes()...)
+	}
+	return data
+}
+
+// readReserved passes over a block with a damaged blob, and stops at any other damage. The node runs on without those, since peers may still have them.
+func (s *Store) readReserved(name string) (blocks []WholeBlock, readable bool) {
+	data, err := durable.ReadFile(s.fuse.fs, s.reservePath(name))
+	if err != nil {
+		s.options.Logger.Warn("cannot read some blocks of the reserve", "error", s.fuse.readFailed(err))
+		return nil, false
+	}
+	for rest := bytes.NewBuffer(data); ; {
+		var head reservedHead
+		if binary.Read(rest, binary.BigEndian, &head) != nil || int64(head.Sizes[0])+int64(head.Sizes[1]) > int64(rest.Len()) {
+			return blocks, true
+		}
+		header, certificate := rest.Next(int(head.Sizes[0])), rest.Next(int(head.Sizes[1]))
+		h, errHeader := chain.DecodeHeader(header)
+		c, errCertificate := chain.DecodeCertificate(certificate)
+		if errors.Join(errHeader, errCertificate) != nil || head.Checksum != crc32.Update(s.catalog.seed, castagnoli, slices.Concat(header, certificate)) {
+			return blocks, true
+		}
+		b := WholeBlock{Proof: chain.Proof{Header: h, Certificate: c}}
+		for _, ref := range h.Blobs {
+			if blob, err := chain.NewBlob(rest.Next(ref.Size)); err == nil && ref.Matches(blob) {
+				b.Blobs = append(b.Blobs, blob)
+			}
+		}
+		if len(b.Blobs) == len(h.Blobs) {
+			blocks = append(blocks, b)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+var archive = Options{Archive: true}
+
+// jumpTo has a store skip all blocks below a height.
+func (c *history) jumpTo(t *testing.T, s *Store, height uint64) {
+	t.Helper()
+	ok(t, s.Backfill(c.headers(1, height-1)))
+	ok(t, s.Rebase(c.span(height, height)[0]))
+}
+
+func wantSettled(t *testing.T, s *Store, want ...Span) {
+	t.Helper()
+	ok(t, s.SettleReserve())
+	if gaps, _, err := s.Gaps(1); err != nil || !slices.Equal(gaps, want) {
+		t.Fatalf("its gaps are %v, not %v: %v", gaps, want, err)
+	}
+}
+
+func wantReserved(t *testing.T, s *Store, want int) {
+	t.Helper()
+	if blocks, err := s.Reserved(); err != nil || len(blocks) != want {
+		t.Fatalf("the reserve has %d blocks, not %d: %v", len(blocks), want, err)
+	}
+}
+
+func TestTheReserveOutlastsAPowerCutAtEveryStep(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewCrashableMem()
+	s := c.open(t, fs, archive)
+	cut := func() {
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		s = c.open(t, fs, archive)
+	}
+	c.commitTo(t, s, 4)
+	ok(t, s.Reserve(slices.Concat(c.span(9, 12), c.span(6, 7))...))
+	ok(t, s.Reserve(c.span(13, 30)...))
+	cut()
+	ok(t, s.SettleReserve())
+	wantReserved(t, s, 24)
+	c.jumpTo(t, s, 20)
+	for range 2 {
+		cut()
+		wantSettled(t, s, Span{5, 5}, Span{8, 8})
+	}
+	c.jumpTo(t, s, 40)
+	wantSettled(t, s, Span{5, 5}, Span{8, 8}, Span{31, 39})
+	wantReserved(t, s, 0)
+	cut()
+	c.agrees(t, s, ErrSkipped)
+}
+
+func TestTheReserveOutlastsTheIndex(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	c.commitTo(t, s, 4)
+	ok(t, s.Reserve(c.span(6, 9)...))
+	ok(t, s.Close())
+	ok(t, DiscardIndex(fs, testDir))
+	s, _ = c.rebuilt(t, fs, archive)
+	c.jumpTo(t, s, 10)
+	wantSettled(t, s, Span{5, 5})
+}
+
+func TestTheReserveGoesOnceItsBlocksAreCommitted(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	wantSettled(t, s)
+	ok(t, s.Reserve(c.span(2, 9)...))
+	c.commitTo(t, s, 9)
+	wantSettled(t, s)
+	if left := files(t, fs, s.reservePath(""), ""); len(left) > 0 {
+		t.Errorf("%v are left", left)
+	}
+}
+
+func TestNoBlockOfAnotherBranchIsFilledInFromTheReserve(t *testing.T) {
+	c := newHistory(1)
+	other := &history{c.Network, slices.Clone(c.blocks), newHistory(2).rand}
+	s := c.open(t, vfs.NewMem(), archive)
+	ok(t, s.Reserve(c.span(2, 5)...))
+	ok(t, s.Reserve(other.span(2, 5)...))
+	ok(t, s.Reserve(other.span(6, 9)...))
+	c.jumpTo(t, s, 10)
+	wantSettled(t, s, Span{1, 1}, Span{6, 9})
+	c.agrees(t, s, ErrSkipped)
+}
+
+func TestNoDamageGetsFromTheReserveIntoTheStore(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	for range 3 {
+		c.add(0, c.blob(20))
+	}
+	ok(t, s.Reserve(c.span(2, 3)...))
+	path := s.reservePath(s.reserve.files[0].name)
+	whole := contents(t, fs, path)
+	for i := range len(whole) / 2 {
+		damaged := bytes.Clone(whole)
+		damaged[i] ^= 0x80
+		rewrite(t, fs, path, damaged)
+		if i < len(whole)/2-20 {
+			wantReserved(t, s, 0)
+		} else { // A damaged blob costs no other block.
+			wantReserved(t, s, 1)
+		}
+	}
+	c.jumpTo(t, s, 4)
+	wantSettled(t, s, Span{1, 2})
+}
+
+func TestAFileOfTheReserveThatCannotBeReadIsKeptForTheNextStart(t *testing.T) {
+	var failing atomic.Bool
+	c, fs := newHistory(1), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind == errorfs.OpFileRead && strings.Contains(op.Path, reserveDir) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	s := c.open(t, fs, archive)
+	ok(t, s.Reserve(c.span(2, 9)...))
+	c.jumpTo(t, s, 10)
+	failing.Store(true)
+	wantSettled(t, s, Span{1, 9})
+	ok(t, s.Close())
+	failing.Store(false)
+	wantSettled(t, c.open(t, fs, archive), Span{1, 1})
+}
