@@ -193,7 +193,7 @@ func TestBlocksFromTheFutureOutlastTheirDatesOnceTheClocksAreRight(t *testing.T)
 	}
 }
 
-// No design can pass this: a receipt's date is the word of the validators' clocks, and they do not know that they are wrong.
+// No design can pass this whose receipts promise a whole window after an outage: the validators cannot tell that from a jump of their clocks.
 func TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead(t *testing.T) {
 	if known.Open(t, 13, "the receipt promises") {
 		return
@@ -204,5 +204,35 @@ func TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead(t *testing.T) {
 	h := net.Extend(net.Anchor(), chain.Header{Time: now.Add(time.Hour), Blobs: []chain.BlobRef{chaintest.Blob([]byte("x")).Ref("a")}})
 	if promised, held := net.Receipt(h, 0).ExpiresAt.Sub(now), heldFor(window, 0, 0); held < promised {
 		t.Errorf("the receipt promises %v, and the block is held for %v", promised, held)
+	}
+}
+
+// A quorum's clocks are ahead for a minute, once. Its blocks must outlast their dates, and the disk must level off at what the runbook asks for.
+func TestOneShortFaultOfTheClocksExpiresNothingBeforeItsDate(t *testing.T) {
+	if known.Open(t, 13, "before its receipt's date") {
+		return
+	}
+	const window = time.Hour
+	for _, ahead := range []time.Duration{window / 5, 5 * window} {
+		s := newSchedule(chain.Steady, func(p *chain.Params) { p.Retention.Duration = window })
+		start, held, most := s.tip.Time, []*chain.Header{}, 0
+		for age := time.Second; age < ahead+2*window; age += time.Second {
+			now := start.Add(age)
+			date := now
+			if age <= time.Minute {
+				date = now.Add(ahead)
+			}
+			h := s.Extend(s.tip, chain.Header{Time: date, Blobs: []chain.BlobRef{{Namespace: "a", Size: 1}}})
+			s.tip, held = h.Anchor(), append(held, h)
+			for ; len(held) > 1 && s.Expired(held[1].Anchor(), s.tip); held = held[1:] {
+				if early := s.Receipt(held[0], 0).ExpiresAt.Sub(now); early >= 0 {
+					t.Fatalf("%s ahead: block %d expired %s before its receipt's date", ahead, held[0].Height, early)
+				}
+			}
+			most = max(most, len(held))
+		}
+		if most > int(window/time.Second)*115/100 {
+			t.Errorf("%s ahead: a disk holds %d blocks", ahead, most)
+		}
 	}
 }
