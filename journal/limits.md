@@ -72,7 +72,7 @@ These stand as they were, and each has been judged. A second reader has checked 
 
 | The limit | Id | Bug |
 |---|---|---|
-| False pieces delay a lock's blobs by 7 s or more, in which honest rounds can fail | Q6 | 160, now only after a very long stall, lost disks or restarts in a stall (402) |
+| False pieces delay a lock's blobs by 7 s or more, in which honest rounds can fail | Q6 | 160, now only after a very long stall or lost disks |
 | A stalled node serves blobs past their `expires_at`, until its blocks and its wait add up to nine tenths of the window | N6 | 157. It refuses sooner than a live node does |
 
 **No fix is possible**

@@ -296,7 +296,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [381](a-node-that-was-behind-starved-its-followers.md) | A node that was behind starved its followers while the registry changed | fixed |
 | [400](leftover-bytes-made-skipped-blocks-damaged.md) | A rebuild still made damaged blocks of some that were skipped | fixed |
 | [401](a-stall-with-large-blocks-barred-a-rebuild.md) | After a stall with large blocks, a lost index was not rebuilt | fixed |
-| [402](a-restart-let-junk-push-out-a-voted-blob.md) | After a restart, a liar's junk can push out a blob that the validator has voted for | open |
+| [402](a-restart-let-junk-push-out-a-voted-blob.md) | After a restart, a liar's junk can push out a blob that the validator has voted for | fixed |
 | [403](keepers-kept-each-other-searching.md) | Three or more keepers kept each other searching for minutes | fixed |
 | [404](larger-slots-kept-the-formats-name.md) | A sound older store was called damaged, and not refused | fixed |
 | [405](a-jump-onto-lost-certificates-did-not-say-what-it-skipped.md) | After a jump onto lost certificates, a rebuild made damaged blocks of skipped ones | fixed |

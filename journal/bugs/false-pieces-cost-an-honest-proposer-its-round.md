@@ -13,10 +13,10 @@ they were not yet durable, and later rounds pushed them off the disk and out of 
 
 That search is slow. A piece can be checked only with enough others, so a liar that sends one looks like a holder. Six holders are tried in an interval, and the proposer waits for three delays.
 
-**Fix.** A validator makes a block's blobs durable before it prevotes for it. When rounds fail it keeps the last 256 blobs that it has signed for at that height, and after a restart the last 256 that it finds staged.
+**Fix.** A validator makes a block's blobs durable before it prevotes for it. When rounds fail it keeps the last 256 blobs that it has signed for at that height, [also after a restart](a-restart-let-junk-push-out-a-voted-blob.md).
 With six blobs a block that outlasts the rounds of 39 liars and two honest proposers, so no search is needed on a timely network, unless [skips](a-liar-stalled-a-height-by-timing-its-lapses.md) give the liars their turns again.
 
-**What is left.** A restart can take junk for what was signed, which is [bug 402](a-restart-let-junk-push-out-a-voted-blob.md). A longer stall still leads to the search, since the disk that it takes must be bounded. There a piece that does not fit the root which it names no longer makes its sender look like a holder. That stops only a careless liar: one can make a root of its own, or send its true piece.
+**What is left.** A longer stall still leads to the search, since the disk that it takes must be bounded. There a piece that does not fit the root which it names no longer makes its sender look like a holder. That stops only a careless liar: one can make a root of its own, or send its true piece.
 
 We tried to mend the search. Once the pieces were overdue, the proposer asked all who had sent one for the whole blobs. Both tests then passed. But with 40 honest holders and no liar it was sent 246 blobs in place of 6,
 which take 2.6 s at 100 Mbit/s. That loses the round without any liar, and would also happen whenever an overloaded network makes the pieces late. We took it out as worse than the bug.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
 	"github.com/barge-chain/barge/internal/protocol/blobs/cache"
@@ -71,6 +70,20 @@ type node struct {
 	posted    map[chain.Hash]chain.Blob
 	needed    int   // how many blobs came that the current height needs
 	collected []int // the origins of the blobs that came in stripes
+	record    record
+}
+
+// record is a [blobs.Record] that is durable at once.
+type record map[uint64][]chain.Hash
+
+func (r record) Keep(height uint64, commitments []chain.Hash) {
+	r[height] = slices.Clone(commitments)
+}
+func (r record) At(height uint64) []chain.Hash { return r[height] }
+
+func (n *node) restartInventory() {
+	n.Inventory = blobs.NewInventory(n.Env, n.Heights, n, func(time.Time) { n.needed++ })
+	n.VouchIn(n.record)
 }
 
 func (n *node) Blob(commitment chain.Hash) (chain.Blob, bool) {
@@ -83,8 +96,8 @@ func (n *node) Version() uint64 { return uint64(len(n.posted)) }
 func newNode(t *testing.T, self int) *node { return newNodeOf(t, net, self) }
 
 func newNodeOf(t *testing.T, net *chaintest.Network, self int) *node {
-	n := &node{Node: blobstest.New(t, net, self, func(v int) string { return []string{"here", "far"}[min(1, v/4)] }), posted: map[chain.Hash]chain.Blob{}}
-	n.Inventory = blobs.NewInventory(n.Env, n.Heights, n, func(time.Time) { n.needed++ })
+	n := &node{Node: blobstest.New(t, net, self, func(v int) string { return []string{"here", "far"}[min(1, v/4)] }), posted: map[chain.Hash]chain.Blob{}, record: record{}}
+	n.restartInventory()
 	n.spreader = blobs.NewSpreader(n.Inventory, n.Validators, net.Keys[self])
 	n.striper = blobs.NewStriper(n.Inventory, n.Validators, func(origin int, blob chain.Blob) {
 		n.collected = append(n.collected, origin)
@@ -178,21 +191,30 @@ func TestWhatIsFoundStagedWhenTheTipMovesOutlivesFailedRounds(t *testing.T) {
 }
 
 func TestJunkPushesOutNoBlobThatWasVouchedForBeforeARestart(t *testing.T) {
-	if known.Open(t, 402, "the blob that it voted for is gone") {
-		return
-	}
 	n, junk := newNodeOf(t, chaintest.New(7, func(p *chain.Params) { p.MaxBlobs = 255 }), 0), several(7*255, 4)
 	n.Vouch(refs)
 	n.MakeDurable([]chain.Blob{blob})
 	for round, named := range slices.Collect(slices.Chunk(junk, 255)) {
 		if round == 2 {
-			n.Inventory = blobs.NewInventory(n.Env, n.Heights, n, func(time.Time) {})
+			n.restartInventory()
 		}
 		n.MakeDurable(named)
 		n.Unstage(nil)
 	}
 	if !n.isStaged(blob) {
 		t.Error("the blob that it voted for is gone")
+	}
+}
+
+func TestWhatIsFoundStagedWithoutARecordOutlivesFailedRounds(t *testing.T) {
+	n := newNode(t, 0)
+	n.Vouch(refs)
+	n.MakeDurable([]chain.Blob{blob})
+	clear(n.record)
+	n.restartInventory()
+	n.MakeDurable(several(100, 4))
+	if n.Unstage(nil); !n.isStaged(blob) {
+		t.Error("it is gone")
 	}
 }
 

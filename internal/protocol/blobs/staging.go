@@ -59,20 +59,42 @@ func (inv *Inventory) MakeDurable(blobs []chain.Blob) bool {
 	return inv.env.Check(inv.env.Store.Stage(blobs...)) && inv.env.Check(inv.env.Store.Sync())
 }
 
-// Vouch says that this validator signs for a block. Its blobs then stay staged through later rounds, since the
+// Record keeps across restarts the list of the blobs that a validator has vouched for. *signer.Vouched is one.
+type Record interface {
+	Keep(height uint64, commitments []chain.Hash)
+	At(height uint64) []chain.Hash
+}
+
+// VouchIn must be called as a validator starts.
+func (inv *Inventory) VouchIn(record Record) {
+	inv.record = record
+	inv.recallVouched()
+}
+
+// Vouch says that this validator is about to sign for a block. Its blobs then stay staged through later rounds and restarts, since the
 // vote may be in a polka that it never sees, and whoever must propose that block again counts on its piece.
 func (inv *Inventory) Vouch(refs []chain.BlobRef) {
 	for _, ref := range refs {
-		others := slices.DeleteFunc(inv.vouched, func(c chain.Hash) bool { return c == ref.Commitment })
-		inv.vouched = append(others, ref.Commitment)
+		inv.addVouched(ref.Commitment)
 	}
-	inv.vouched = inv.vouched[max(0, len(inv.vouched)-mostVouched):]
+	inv.record.Keep(inv.heights.Current().Number(), inv.vouched)
 }
 
-// recallVouched takes all that is staged as vouched for, since a signing record has only its latest round. After a commit that is nothing.
+func (inv *Inventory) addVouched(commitment chain.Hash) {
+	all := append(slices.DeleteFunc(inv.vouched, func(c chain.Hash) bool { return c == commitment }), commitment)
+	inv.vouched = all[max(0, len(all)-mostVouched):]
+}
+
+// recallVouched takes up the record's list. Whatever else is staged fills the room that this leaves, since the record
+// may have been lost. It counts as older, since it may be a liar's junk. After a commit there is neither.
 func (inv *Inventory) recallVouched() {
-	staged := inv.env.Store.AllStaged()
-	inv.vouched = staged[max(0, len(staged)-mostVouched):]
+	if inv.record == nil {
+		return
+	}
+	inv.vouched = nil
+	for _, commitment := range slices.Concat(inv.env.Store.AllStaged(), inv.record.At(inv.heights.Current().Number())) {
+		inv.addVouched(commitment)
+	}
 }
 
 // Unstage must be called when the current height has entered a later round. It lets the disk drop the

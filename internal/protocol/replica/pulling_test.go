@@ -209,6 +209,44 @@ func TestWhoeverHasPrevotedForABlockServesItsPiecesAfterFailedRoundsAndPowerCuts
 	}
 }
 
+// A liar's blobs are staged as they arrive, so after a restart the store alone cannot tell them from those of a vote.
+func TestNoLiarsBlobsPushOutThoseOfAPrevoteAfterAPowerCut(t *testing.T) {
+	disk, voted := vfs.NewCrashableMem(), chaintest.Blob([]byte("prevoted"))
+	s := newSeatedOn(t, disk, wideNetwork, 3).after(tick)
+	h, stream := s.firstBlock(voted)
+	for _, m := range append(stream, &wire.Blob{Blob: voted}) {
+		s.hear(h.Proposer, m)
+	}
+	if len(s.reported(host.Prevoted)) != 1 {
+		t.Fatal("it has not prevoted")
+	}
+	for round := 1; round <= 12; round++ {
+		s.everybody(round, chain.Open)
+		if proposer := s.order().Proposer(round); proposer != s.self {
+			var junk []chain.Blob
+			for i := range wideNetwork.MaxBlobs {
+				junk = append(junk, chaintest.Blob(fmt.Append(nil, "junk", round, i)))
+			}
+			for _, m := range s.partsOf(round, junk) {
+				s.Receive(s.key(proposer), m)
+			}
+			s.wait(0)
+			for _, blob := range junk {
+				s.Receive(s.key(proposer), &wire.Blob{Blob: blob})
+			}
+			s.wait(0)
+		}
+		if round%4 == 0 {
+			disk = disk.CrashClone(vfs.CrashCloneCfg{})
+			s = newSeatedOn(t, disk, wideNetwork, 3).after(tick)
+		}
+	}
+	s.hear(s.seat[1], &wire.Want{Commitment: voted.Commitment(), Form: wire.Coded})
+	if takeAll[*wire.Piece](s.scene, s.seat[1]) != 1 {
+		t.Error("it has no piece of the blob that it prevoted for")
+	}
+}
+
 // The liars have the blobs, and send their true pieces. With the holder's those are one too few.
 func TestTruePiecesOfLiarsCostNoProposerItsRoundWhileOneHolderIsLeft(t *testing.T) {
 	if known.Open(t, 160, "it gave up on the lock") {

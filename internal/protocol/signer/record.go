@@ -27,6 +27,7 @@ type record struct {
 	era       chain.Era    // of the operator's last order; see [Signer.Enter]
 	witnessed []Memory     // by signer
 	third     []wire.Lapse // see [Signer.KeepThird]
+	Vouched   Vouched
 }
 
 // Loss is what is known of the last time that the record was found to have forgotten something.
@@ -84,6 +85,7 @@ type entry struct {
 	era       *chain.Era
 	witnessed *chain.Statement
 	third     []wire.Lapse
+	vouched   *Vouched
 }
 
 func (r *record) apply(e entry) {
@@ -113,6 +115,8 @@ func (r *record) apply(e entry) {
 		r.era = *e.era
 	case e.third != nil:
 		r.third = e.third
+	case e.vouched != nil:
+		r.Vouched = Vouched{height: e.vouched.height, commitments: e.vouched.commitments}
 	case e.witnessed.Signer < len(r.witnessed):
 		r.witnessed[e.witnessed.Signer].add(*e.witnessed)
 	}
@@ -123,6 +127,9 @@ func (r *record) summary() []entry {
 	entries := []entry{{floor: &r.floor}, {loss: &r.loss}, {era: &r.era}}
 	if r.third != nil {
 		entries = append(entries, entry{third: r.third})
+	}
+	if r.Vouched.commitments != nil {
+		entries = append(entries, entry{vouched: &r.Vouched})
 	}
 	for _, s := range r.own {
 		for _, m := range s.round {
@@ -163,6 +170,7 @@ const (
 	kindEra                  // u64
 	_                        // Logs from before there were eras have this kind wherever they have an order, and so are refused.
 	kindThird                // a Lapses message
+	kindVouched              // height u64 | commitments
 )
 
 var errEntry = errors.New("an entry of a kind or shape that this version does not know")
@@ -185,6 +193,8 @@ func (e entry) encode() (kind byte, body []byte) {
 		return kindBareLock, chain.Statement{Position: e.lock.At, Digest: e.lock.Digest}.Append(nil)
 	case e.third != nil:
 		return kindThird, wire.Encode(&wire.Lapses{Lapses: e.third})
+	case e.vouched != nil:
+		return kindVouched, e.vouched.encode()
 	case e.floor != nil:
 		return kindFloor, binary.BigEndian.AppendUint64(nil, *e.floor)
 	case e.era != nil:
@@ -242,6 +252,10 @@ func decodeEntry(kind byte, body []byte) (entry, error) {
 		m, _ := wire.Decode(body)
 		if l, ok := m.(*wire.Lapses); ok {
 			return entry{third: l.Lapses}, nil
+		}
+	case kindVouched:
+		if v, ok := decodeVouched(body); ok {
+			return entry{vouched: v}, nil
 		}
 	case kindFloor:
 		if len(body) == 8 {

@@ -176,3 +176,22 @@ func TestAnOrderHidesNoDamageOfTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBlobsThatAreVouchedForAreWrittenOnceWithTheirVoteAndOutlastASummary(t *testing.T) {
+	log, list := &memoryLog{}, []chain.Hash{{1}, {2}}
+	s := open(log)
+	for _, step := range []chain.Step{chain.Prevote, chain.Precommit} {
+		s.Vouched.Keep(5, list)
+		must(s.Vote(at(5, 0, step), chain.Hash{1}))
+	}
+	if len(log.frames) != 2 || len(log.frames[1]) >= len(log.frames[0]) {
+		t.Fatalf("two votes took the frames %x", log.frames)
+	}
+	if got := open(&memoryLog{frames: log.frames[:1]}).Vouched.At(5); !slices.Equal(got, list) {
+		t.Errorf("after the first vote it has %v", got)
+	}
+	log.damaged = true // The next write is a summary.
+	if err := open(log).RaiseFloor(3); err != nil || !slices.Equal(open(log).Vouched.At(5), list) || open(log).Vouched.At(6) != nil {
+		t.Errorf("after a summary it has %v, and %v at the next height: %v", open(log).Vouched.At(5), open(log).Vouched.At(6), err)
+	}
+}

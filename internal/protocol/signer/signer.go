@@ -297,6 +297,9 @@ func (s *Signer) save(entries ...entry) error {
 	if s.newThird != nil {
 		entries, s.newThird = append(entries, entry{third: s.newThird}), nil
 	}
+	if s.Vouched.unsaved {
+		entries = append(entries, entry{vouched: &s.Vouched})
+	}
 	for _, e := range entries {
 		s.apply(e)
 	}
