@@ -3,8 +3,8 @@
 - **Bug:** 131
 - **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds`, `TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort`, `TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds`, `TestAWarningOfAnOutageIsPassedDownAtOnce`, `TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds`, `TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds`, `TestALineThatPausesNodeByNodeSendsNoClientAway`, `TestNoTwoKillsInALineDelayThe503`, `TestAFollowerWhoseWitnessIsCutOffAndKilledSaysSoWithinFourSeconds`
-- **Known issue:** If the quorum is lost, and a follower's upstream is another follower whose own sources freeze or are killed, and a second or two later that upstream and the follower's standbys freeze too, its 503 takes up to 5.5 s and not 4. Each further node of the line that freezes in its turn adds up to 1.5 s. If all freeze, no fix is possible that sends no client away on an overloaded chain. If the first are killed, one is untried: to tell the follower below when their word ends.
+- **Tests:** `TestAFollowerWhoseSourcesEndInAnOutageSaysSoWithinFourSeconds`, `TestTheWordOfASourceThatAFollowerHasLeftIsNotCutShort`, `TestAFollowerWhoseSourcesFreezeInAnOutageSaysSoWithinFourSeconds`, `TestAWarningOfAnOutageIsPassedDownAtOnce`, `TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds`, `TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds`, `TestALineThatPausesNodeByNodeSendsNoClientAway`, `TestNoTwoKillsInALineDelayThe503`, `TestAFollowerWhoseWitnessIsCutOffAndKilledSaysSoWithinFourSeconds`, `TestAKillAndThenAFreezeInALineDelayNo503`, `TestAnUpstreamThatFindsANewSourceTakesBackTheEndOfItsWord`
+- **Known issue:** If the quorum is lost, and a follower's upstream is another follower of whose own sources one or more freeze, and a second or two later that upstream and the follower's standbys freeze too, its 503 takes up to 5.5 s and not 4. Each further node of the line that freezes in its turn adds up to 1.5 s. No fix is possible that sends no client away on an overloaded chain.
 
 **How it showed.** In a scripted test the follower's only source ended 2.4 s into an outage. At 4 s the follower still took posts.
 
@@ -17,6 +17,10 @@ That replaces a shorter word for sessions that end. The tests' source is now a r
 In an outage the whole line wavers from 1.5 s on, so no word that outlasts a session is later than that, and each ends by 4 s. The same holds for the word that makes a follower's commits count.
 Calling the peer again is not needed: a session that ends shows as much as a refused call, and overload only makes sessions silent, since a follower keeps its last source.
 
+**A third fix, for a kill and then a freeze.** The follower whose sources had been killed wavered until their word ended. If it froze just before that, the next one believed it for 1.5 s more.
+Now a follower that wavers, and whose sources have all gone, are cut off or have named their end, names its own end in its heartbeats. Its word lasts no longer than that, and a new source makes it take that back at once.
+So the follower below gives up when its upstream would have. A source that is only silent never counts as gone, so overload alone changes nothing.
+
 **What remains.** A node cannot waver before a keepalive is due, or it would in every slow height. So each node of a line can hide 1.5 s if it freezes just before it would have warned.
 
 **No fix is possible for freezes.** Take a line of a validator and two followers. In one run the quorum is lost at 0 s, the validator freezes at 1.4 s, and the first follower at 2.8 s.
@@ -24,6 +28,5 @@ In the other nothing is lost: the other validators, then this one, and then the 
 So at 4 s the last follower has been given the same. The promise asks for 503 in the first run, and forbids it in the second, where the chain is only overloaded: that was [bug 50](slow-chain-sent-clients-away.md).
 `TestALineThatPausesNodeByNodeSendsNoClientAway` is the second run. A longer line needs ever shorter pauses, so no other timing helps.
 
-**That is not shown if the validator is killed and the first follower then freezes.** That follower knows when its word will end, and could say so in its heartbeat. That has not been tried.
-
 **Cost.** One more field in a heartbeat, in protocol `/barge/3`. A follower says 503 if all its sources waver and are then silent for 1.5 s, or if they have wavered for 2.5 s and their sessions then end, as at a restart.
+The third fix adds another field, in `/barge/5`. If an upstream loses all its sources and finds a new one just before its end, the follower below says 503 until that news arrives, if it has had no block for 2.5 s either.

@@ -191,6 +191,40 @@ func TestNoTwoKillsInALineDelayThe503(t *testing.T) {
 	}
 }
 
+func TestAKillAndThenAFreezeInALineDelayNo503(t *testing.T) {
+	const step = 300 * time.Millisecond
+	for killed := step / 3 * 2; killed < timing.CutOffAfter; killed += step {
+		for frozen := killed + 100*time.Millisecond; frozen < 4*time.Second; frozen += step {
+			validator, upper, lower := newDeepOutage(t)
+			pass(killed, validator, upper, lower)
+			upper.Disconnected(validator.self)
+			pass(frozen-killed, upper, lower)
+			if upper.Status().CannotCommit == "" && lower.Status().CannotCommit != "" {
+				t.Errorf("after a kill at %v the follower gives up before its upstream, at %v", killed, frozen)
+			}
+			lower.froze = lower.Now()
+			if lower.wait(4*time.Second - frozen); lower.Status().CannotCommit == "" {
+				t.Errorf("after a kill at %v, a freeze at %v and 4 s without a quorum, the follower still takes posts", killed, frozen)
+			}
+		}
+	}
+}
+
+// The height is slow, and the validator restarts in it.
+func TestAnUpstreamThatFindsANewSourceTakesBackTheEndOfItsWord(t *testing.T) {
+	validator, upper, lower := newDeepOutage(t)
+	pass(time.Second, validator, upper, lower)
+	upper.Disconnected(validator.self)
+	pass(2300*time.Millisecond, upper, lower)
+	upper.Connected(wire.Contact{Key: validator.self})
+	upper.Receive(validator.self, &wire.Heartbeat{Height: 1, Wavers: true})
+	for range 40 {
+		if pass(50*time.Millisecond, upper, lower); lower.Status().CannotCommit != "" {
+			t.Fatal(lower.Status().CannotCommit)
+		}
+	}
+}
+
 // No quorum is lost, but each node of the line gets no processor for 1.4 s in its turn. Until 4 s the last follower
 // is given just what it is in [TestAFollowerWhoseLineFreezesNodeByNodeSaysSoWithinFourSeconds], so no rule can pass both.
 func TestALineThatPausesNodeByNodeSendsNoClientAway(t *testing.T) {

@@ -105,6 +105,22 @@ func (s *sources) areCutOff() bool {
 	return s.believed.time().IsZero() && slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool { return s.has(p) && p.IsCutOff() })
 }
 
+// areSpent reports whether no sign of life can prolong the word that is believed: each source has gone, is cut off, or has named its end.
+// A source that is only silent is not spent, since overload does that too. The time is the last of those words' ends.
+func (s *sources) areSpent() (end time.Time, spent bool) {
+	end = s.believed.time()
+	for _, p := range s.peers.All() {
+		if !s.has(p) || !p.HearsQuorum() {
+			continue
+		}
+		if p.EndsAt().IsZero() {
+			return time.Time{}, false
+		}
+		end = later(end, p.EndsAt())
+	}
+	return end, true
+}
+
 // restsOnUs reports whether a peer's word has come through this node.
 func (s *sources) restsOnUs(p *peers.Peer) bool {
 	hearsay, _ := p.Hearsay()
@@ -184,7 +200,11 @@ func (s *sources) listen() {
 		case p.IsCutOff():
 			s.believed = word{}
 		case p.Wavers():
-			said.note(p, heard.Add(timing.WaverAfter))
+			until := heard.Add(timing.WaverAfter)
+			if end := p.EndsAt(); !end.IsZero() && end.Before(until) {
+				until = end
+			}
+			said.note(p, until)
 		case p.HearsQuorum():
 			said.note(p, heard.Add(timing.CutOffAfter))
 			s.sureAt = later(s.sureAt, heard)

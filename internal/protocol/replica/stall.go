@@ -40,7 +40,9 @@ func (w *stallWatch) tend() {
 	}
 	// A node that has just started gives its own clients time, but tells no follower that it hears what it does not.
 	cutOff := w.reason != "" || servedAt.IsZero() && w.missingQuorum() != ""
-	r.feeder.SetCutOff(cutOff, !cutOff && r.env.DueOrWake(servedAt.Add(timing.WaverAfter)) && r.env.DueOrWake(w.sureAt().Add(timing.WaverAfter)))
+	wavers := !cutOff && r.env.DueOrWake(servedAt.Add(timing.WaverAfter)) && r.env.DueOrWake(w.sureAt().Add(timing.WaverAfter))
+	r.feeder.SetCutOff(cutOff, wavers)
+	r.feeder.SetEnd(w.end(wavers))
 	r.inquirer.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-timing.AskPatienceAhead)))
 	if w.reason == "" && r.env.DueOrWake(w.givesUpAt()) {
 		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", timing.LongestHeight(r.env.Genesis.BlockInterval.Duration))
@@ -48,6 +50,19 @@ func (w *stallWatch) tend() {
 	if w.reason != "" {
 		r.intake.Dismiss()
 	}
+}
+
+// end returns when a follower that wavers will be cut off, if only a new session can avert that, and otherwise zero.
+// It may freeze before it can say so, and its followers would then believe it for longer than it does itself.
+func (w *stallWatch) end(wavers bool) time.Time {
+	if !wavers || w.r.follower == nil {
+		return time.Time{}
+	}
+	end, spent := w.r.follower.sources.areSpent()
+	if !spent {
+		return time.Time{}
+	}
+	return later(end, later(w.startedAt, w.r.heights.CommittedAt()).Add(timing.CutOffAfter))
 }
 
 // listen notes what the peers show, and returns when this node last heard those who take its posts. A validator must hear
