@@ -123,6 +123,10 @@ Climbing is still the danger, since a follower that moves up to a liar takes its
 Letting those climb whose upstream had admitted to being unfed mended that, but with colluding liars 23 to 31 were then unfed after 30 s. Now a follower climbs again once a node above it has moved to another tree, and the region is shallow again in 21 to 26 s.
 After other failures that starve followers, a tree can stay deeper than it need be for those five minutes.
 
+**A liar can win a validator's place back.** With one validator, one follower that withholds and four honest ones, the liar lost the place within 17 s in all of 60 seeds. In three it held it again where the test looks.
+Starved followers do not go down a tree in their own region, so most can stay unfed although the new child has room. The validator then draws again, and the liar is among the unfed. It lost the place once more 13 s later.
+No promise is broken: the honest ones left it each time, fetched their blocks, and were live and at most a block behind in every second.
+
 The validator's lot, below, stays. We found nothing that could replace it: a validator sees no delivery but its own, and any order that a follower can influence goes to the liars.
 
 ## A liar in a validator's only place

@@ -3,8 +3,8 @@
 - **Bug:** 130
 - **State:** partly fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost`, `TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait`, `TestAValidatorSignsHowLongItWillWait`, `TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted`, `TestASecondTestimonyLengthensThePatienceOnlyIfItIsSigned`, `TestLiarsAndOneLateValidatorDelayThe503ToTwentySecondsAtMost`
-- **Known issue:** If no block comes though a quorum answers, liars with just under a third of the power can make a follower wait as long as the most patient honest validator. If that one learns late of a failed round, as after a restart, the follower's 503 takes up to 20 s from then: 39 s in a test, where 20 are promised. Where the follower gets only a bare quorum's heads, no fix is possible that sends no client away in a liar's round. Where all honest validators are heard, one was tried, and is not finished.
+- **Tests:** `TestALyingUpstreamDelaysThe503ToTwentySecondsAtMost`, `TestNoHeadsButHonestOnesOfItsOwnHeightMakeAFollowerWait`, `TestAValidatorSignsHowLongItWillWait`, `TestFollowersLearnTheValidatorsPatienceFromHeadsThatAreNotCommitted`, `TestASecondTestimonyLengthensThePatienceOnlyIfItIsSigned`, `TestAValidatorThatHasJustStartedCountsAmongThoseThatWaitOutALiarsRound`, `TestLiarsAndOneLateValidatorDelayThe503ToTwentySecondsAtMost`
+- **Known issue:** If no block comes though a quorum answers, liars with just under a third of the power can make a follower wait as long as the most patient honest validator. If that one learns late of a failed round, as after a restart, the follower's 503 takes up to 20 s from then: 39 s in a test, where 20 are promised. Where the follower gets only a bare quorum's heads, no fix is possible that sends no client away in a liar's round. Where all honest validators are heard, one was tried and did just that, and another is untried.
 
 **How it showed.** In a scripted test with ten validators, the upstream said that it heard a quorum, and passed on the next round's open every 19 s. After 57 s the follower still took posts.
 
@@ -26,8 +26,13 @@ The open test makes up V's head, so it could not show such a fix. Nor does the a
 
 **Tried, and not kept.** A validator marked its patience as late if it saw the round fail within 2.5 s of being down, paused, cut off, behind or not voting. That counted toward a quorum that waits, but not toward the third. To sign none would send clients away after an outage, when all are late.
 A relay went on taking heads after it had settled an inquiry, and answered again if they showed more patience. With a real validator's head the 503 then came in time.
-But `TestTheBacklogOfAnOutageIsSoonGone` failed: a post waited 2.65 s, where 2.5 are allowed. With 17 other seeds none waited over 2.1 s, as without the change. Why that one did is not known.
-Nor would the change cover a validator that gets the votes late while it runs and hears a quorum.
+But it only chooses the other of the two runs above: a follower with a bare quorum's heads then says 503 in a liar's round. `TestAValidatorThatHasJustStartedCountsAmongThoseThatWaitOutALiarsRound` fails with it, and passes without.
+To send clients away from a chain that works is worse than a late 503. Nor would the change cover a validator that gets the votes late while it runs and hears a quorum.
+
+`TestTheBacklogOfAnOutageIsSoonGone` failed with it too, with a wait of 2.65 s where 2.5 are allowed, but by chance. With that seed, with the change or without, the third height with blobs after the outage has a proposer that is a block behind, and needs a second round.
+The next block waits for its tick. That loses 2.5 s, so the backlog ends just after the later posts begin, and without the change one of them waits 2.18 s. A head that is one byte longer, and nothing else, spares that round, and none waits over 1.9 s.
+
+**Untried.** A follower could give up once more than half of the power says that it does not wait. Relays would have to pass on all heads, and the follower would have to take back what a bare quorum had told it.
 
 **Cost.** Protocol `/barge/3`: a head is 12 bytes longer, and a follower can get two answers to an inquiry. In a height of over 12 s every follower makes one inquiry a second, for as long as a quorum is heard.
 A follower learns of a new round a second or two late, so it can say 503 for as long if one round lasts over 18 s. If the liars say that they have no patience and an honest validator is cut off or behind too, a follower may give up after 20 s.

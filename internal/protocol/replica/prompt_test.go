@@ -397,3 +397,29 @@ func TestAValidatorSignsHowLongItWillWait(t *testing.T) {
 		t.Error("it has patience while it is cut off")
 	}
 }
+
+// A liar has dragged out round 0 for 19 s, and the next is slow too. One of the four honest validators that the follower hears has only just started.
+// It is given what it would be if that round had failed at once, so a rule that discounts its patience sends clients away here.
+func TestAValidatorThatHasJustStartedCountsAmongThoseThatWaitOutALiarsRound(t *testing.T) {
+	s := newFedScene(t)
+	started := newSceneOf(t, s.g, 3, 2)
+	started.wait(0)
+	started.confirm(started.others...)
+	started.everybody(0, chain.Precommit)
+	started.wait(2 * time.Second)
+	started.hear(1, &wire.Inquiry{})
+	signed := take[*wire.Testimony](started, s.g.Validators[1].Key)[0].Heads[0]
+	s.relay(18, func(int) wire.Head { return wire.Head{} })
+	s.relay(7, func(signer int) wire.Head {
+		switch {
+		case signer < 3:
+			return wire.Head{}
+		case signer == 3:
+			return signed
+		}
+		return wire.Head{Patience: signed.Patience}
+	})
+	if s.Status().CannotCommit != "" {
+		t.Errorf("7 s into a round the follower says: %s", s.Status().CannotCommit)
+	}
+}
