@@ -176,16 +176,12 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 				return nil, errors.New("the receipt is for another post")
 			}
 		}
-		if err := c.awaitValidators(ctx); err != nil {
+		era, err := c.confirmInEra(ctx, func() error { return c.confirmRecent(ctx, n, receipts, began) })
+		if err != nil {
 			return nil, err
 		}
-		if err := c.confirm(ctx, n, receipts...); err != nil {
-			return nil, err
-		}
-		for _, r := range receipts {
-			if err := c.requireRecent(ctx, r, began); err != nil {
-				return nil, err
-			}
+		if eras, ok := ctx.Value(erasKey{}).(*eras); ok {
+			eras.note(era)
 		}
 		return receipts, nil
 	})
@@ -268,6 +264,19 @@ func (c *Client) confirm(ctx context.Context, n Node, receipts ...chain.Receipt)
 	return nil
 }
 
+// confirmRecent is [Client.confirm] for the answer to a post that began at a time.
+func (c *Client) confirmRecent(ctx context.Context, n Node, receipts []chain.Receipt, began time.Time) error {
+	if err := c.confirm(ctx, n, receipts...); err != nil {
+		return err
+	}
+	for _, r := range receipts {
+		if err := c.requireRecent(ctx, r, began); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *Client) receiptFrom(ctx context.Context, n Node, commitment chain.Hash) (chain.Receipt, error) {
 	receipt, err := n.Receipt(ctx, commitment)
 	if err != nil {
@@ -276,10 +285,8 @@ func (c *Client) receiptFrom(ctx context.Context, n Node, commitment chain.Hash)
 	if receipt.Commitment != commitment {
 		return receipt, errors.New("the receipt is for another blob")
 	}
-	if err := c.awaitValidators(ctx); err != nil {
-		return receipt, err
-	}
-	return receipt, c.confirm(ctx, n, receipt)
+	_, err = c.confirmInEra(ctx, func() error { return c.confirm(ctx, n, receipt) })
+	return receipt, err
 }
 
 // Get returns the bytes that have a commitment. That they are on the chain is

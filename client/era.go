@@ -30,10 +30,13 @@ func compareBlocks(a, b chain.Certified) int {
 }
 
 // isOverruled reports whether a later era than a block's is known.
-func (c *calendar) isOverruled(b chain.Certified) bool {
+func (c *calendar) isOverruled(b chain.Certified) bool { return eraOf(b) < c.era() }
+
+// era returns the latest that is known.
+func (c *calendar) era() chain.Era {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return eraOf(b) < max(c.told, eraOf(c.highest))
+	return max(c.told, eraOf(c.highest))
 }
 
 // blockFrom returns a node's block at a height, unless that has been given up. The node may not know, or not say, so the others are heard first.

@@ -22,7 +22,7 @@ const (
 	batchesPerBlock = 3
 	// A batch that finds the queue full is sent again after feedPause, for at most feedPatience.
 	feedPause, feedPatience = 250 * time.Millisecond, 30 * time.Second
-	// feedPasses bounds how often a payload is posted anew because a piece expired meanwhile.
+	// feedPasses bounds how often a payload is posted anew because a piece expired or was given up meanwhile.
 	feedPasses = 5
 )
 
@@ -35,6 +35,10 @@ type Feeder struct {
 	Send func(ctx context.Context, batch []chain.Blob) ([]chain.Receipt, error)
 	// Share, if not zero, is how many blobs the sender may have waiting.
 	Share int
+
+	// spansEras, if not nil, reports whether the operator has given blocks up between the receipts since it was last called.
+	// A node needs none, since it is stopped for that.
+	spansEras func() bool
 }
 
 // Post returns once a payload's pieces and their manifest are committed.
@@ -61,6 +65,7 @@ type feeding struct {
 // post never returns the receipt of a payload that had expired when its manifest was committed.
 // That can happen to a retry if the retention is no longer than the retry window: some pieces get their
 // old receipts, and expire while the others are posted anew. In the next pass they are posted anew too.
+// So are pieces whose blocks have been given up meanwhile.
 func (f *feeding) post(ctx context.Context, payload chain.Payload) (chain.PayloadReceipt, error) {
 	for range feedPasses {
 		receipts, err := f.postPieces(ctx, payload.Pieces)
@@ -71,6 +76,9 @@ func (f *feeding) post(ctx context.Context, payload chain.Payload) (chain.Payloa
 		manifest, err := f.send(ctx, ctx, []chain.Blob{m.Blob()})
 		if err != nil {
 			return chain.PayloadReceipt{}, err
+		}
+		if f.spansEras != nil && f.spansEras() {
+			continue
 		}
 		receipt := m.Receipt(manifest[0], receipts)
 		if manifest[0].ExpiresAt.Sub(receipt.ExpiresAt) < f.Genesis.Retention.Duration {

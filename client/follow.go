@@ -13,12 +13,16 @@ import (
 // latest, in order and with no gap, whichever nodes fail or lie. It ends with
 // an error when ctx does, when the next block has expired, or with [ErrGivenUp].
 func (c *Client) Blocks(ctx context.Context, from uint64) iter.Seq2[chain.Certified, error] {
+	return c.blocksFrom(ctx, func(ctx context.Context) (chain.Certified, error) { return c.blockOrLatest(ctx, from) })
+}
+
+func (c *Client) blocksFrom(ctx context.Context, first func(context.Context) (chain.Certified, error)) iter.Seq2[chain.Certified, error] {
 	return func(yield func(chain.Certified, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go c.keepCalendar(ctx)
 		// Asking for one block finds a node that has it. That node's stream gives the rest.
-		last, err := c.blockOrLatest(ctx, from)
+		last, err := first(ctx)
 		for yield(last, err) && err == nil {
 			node := c.preferred.Load()
 			for last = range c.stream(ctx, c.nodes[node], last) {

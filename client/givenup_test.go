@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -105,6 +106,64 @@ func TestAReadBeginsAgainIfItsBlockIsGivenUp(t *testing.T) {
 		orderAt(b, 1, order)
 		if _, err := b.connect(nil).GetPayload(ctx, lost.Commitment); !errors.Is(err, client.ErrNotFound) {
 			t.Errorf("the payload: %v", err)
+		}
+	})
+}
+
+func TestAPayloadThatWaitsThroughAnOrderIsPostedAgain(t *testing.T) {
+	runGiveUps(t, func(ctx context.Context, t *testing.T, b *branches, order func()) {
+		var posts atomic.Int32
+		once, data := sync.OnceFunc(order), randomBytes(20*chain.MaxBlobSize)
+		b.before = func(r *http.Request) {
+			if r.Method == http.MethodPost && posts.Add(1) > 8 {
+				once()
+			}
+		}
+		r := must(b.connect(nil).PostPayload(ctx, "a", data))
+		if got, err := b.connect(nil).GetPayload(ctx, r.Commitment); err != nil || !bytes.Equal(got.Data, data) {
+			t.Errorf("the payload of its receipt: %v", err)
+		}
+	})
+}
+
+// The liar is the only node. It holds back one answer until the order has been given, and then tells what was true before.
+func TestAReceiptThatIsHeldBackUntilAnOrderConfirmsNothing(t *testing.T) {
+	for name, path := range map[string]string{"the receipt": "/v1/namespaces/a/blobs", "its block": "/v1/blocks/"} {
+		t.Run(name, func(t *testing.T) {
+			runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+				b.hosts = b.hosts[:1]
+				b.kept.Enter(1000)
+				must(b.nodes["a"][0].Post(ctx, "a", []byte("lost")))
+				once := sync.OnceFunc(func() {
+					time.Sleep(15 * time.Second)
+					b.isOver.Store(true)
+				})
+				b.before = func(r *http.Request) {
+					if strings.HasPrefix(r.URL.Path, path) {
+						once()
+					}
+				}
+				ctx, cancel := context.WithTimeout(ctx, time.Minute)
+				defer cancel()
+				if r, err := b.connect(nil).Post(ctx, "a", []byte("lost")); !errors.Is(err, client.ErrPending) {
+					t.Errorf("it is saved in block %d: %v", r.Height, err)
+				}
+			})
+		})
+	}
+}
+
+func TestAChangeThatWaitsThroughAnOrderDoesNotWaitForTheBranchToGrow(t *testing.T) {
+	runGiveUps(t, func(ctx context.Context, t *testing.T, b *branches, order func()) {
+		must(b.nodes["a"][0].Post(ctx, "a", []byte("lost")))
+		once := sync.OnceFunc(order)
+		b.before = func(r *http.Request) {
+			if r.Method == http.MethodPost {
+				once()
+			}
+		}
+		if _, err := b.connect(nil).ChangeRegistry(ctx, b.old.OperatorKey, revoking("ours")); err != nil {
+			t.Error(err)
 		}
 	})
 }

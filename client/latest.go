@@ -42,7 +42,7 @@ func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Rece
 }
 
 // lastCopy returns the answer about the last copy of some bytes, as [Client.Receipt] tells. tryAfter is given the first answer, once there is one.
-// Its attempts must await the validators before they confirm anything.
+// Its attempts must confirm by [Client.confirmInEra].
 func lastCopy[T any](ctx context.Context, c *Client, timeout time.Duration, tryAfter func(first *T) attempt[T], receiptOf func(T) chain.Receipt) (T, error) {
 	ctx, stop := c.hearValidators(ctx)
 	defer stop()

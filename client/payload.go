@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,7 +37,32 @@ func (c *Client) PostPayload(ctx context.Context, ns chain.Namespace, data []byt
 		}
 		return c.PostBatch(context.WithValue(ctx, splitsKey{}, true), ns, blobs...)
 	}
-	return Feeder{Genesis: c.genesis, Send: send}.Post(ctx, chain.MaskPayload(pieces))
+	var confirmed eras
+	return Feeder{Genesis: c.genesis, Send: send, spansEras: confirmed.differ}.Post(context.WithValue(ctx, erasKey{}, &confirmed), chain.MaskPayload(pieces))
+}
+
+// erasKey has the [eras] of a payload, in the context of its batches.
+type erasKey struct{}
+
+// eras are those in which receipts have been confirmed.
+type eras struct {
+	mu   sync.Mutex
+	seen []chain.Era
+}
+
+func (e *eras) note(era chain.Era) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.seen = slices.Compact(append(e.seen, era))
+}
+
+// differ reports whether more than one has been noted since it was last called.
+func (e *eras) differ() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	count := len(e.seen)
+	e.seen = nil
+	return count > 1
 }
 
 // Payload is committed bytes that span blobs, and where they are.
@@ -85,13 +111,15 @@ func (c *Client) PayloadReceipt(ctx context.Context, commitment chain.Hash) (cha
 		}
 		return func(ctx context.Context, n Node) (locatedPayload, error) {
 			claimed, err := n.payloadReceipt(ctx, commitment, query)
-			if err == nil {
-				err = c.awaitValidators(ctx)
-			}
 			if err != nil {
 				return locatedPayload{}, err
 			}
-			return c.confirmClaim(ctx, n, commitment, claimed)
+			var located locatedPayload
+			_, err = c.confirmInEra(ctx, func() (err error) {
+				located, err = c.confirmClaim(ctx, n, commitment, claimed)
+				return err
+			})
+			return located, err
 		}
 	}
 	located, err := lastCopy(ctx, c, postTimeout, tryAfter, func(l locatedPayload) chain.Receipt { return l.own })

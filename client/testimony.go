@@ -104,10 +104,34 @@ func (c *Client) hearValidators(ctx context.Context) (context.Context, context.C
 	return ctx, stop
 }
 
-// awaitValidators returns once a testimony shows the date by which a receipt is judged, and the era by which its block is.
+// awaitValidators returns the latest era, once a testimony is at most [goodFor] old. It shows the date by which a receipt is judged, and the era by which its block is.
 // No word of the nodes will do instead, as it does for a block: no honest node gives a receipt in a stall.
-func (c *Client) awaitValidators(ctx context.Context) error {
-	return c.awaitTestimony(ctx, ctx.Value(hearingKey{}).(time.Time).Add(-goodFor))
+func (c *Client) awaitValidators(ctx context.Context) (chain.Era, error) {
+	for {
+		since := time.Now().Add(-goodFor)
+		if block, _ := c.calendar.testifiedSince(since); !block.IsZero() {
+			return c.calendar.era(), nil
+		}
+		if err := c.awaitTestimony(ctx, since); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// confirmInEra has a receipt confirmed, and returns the era in which that holds now. A node can draw either step out until the operator has given blocks up.
+func (c *Client) confirmInEra(ctx context.Context, confirm func() error) (chain.Era, error) {
+	for {
+		era, err := c.awaitValidators(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if err := confirm(); err != nil {
+			return 0, err
+		}
+		if now, err := c.awaitValidators(ctx); err != nil || now == era {
+			return era, err
+		}
+	}
 }
 
 // awaitTestimony returns once there is one that is as of a time or later. ctx comes from [Client.hearNodes].

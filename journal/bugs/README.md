@@ -307,3 +307,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [413](an-empty-disk-called-a-committed-registry-stale.md) | After an order, a node on an empty disk said 409 for a committed registry | fixed |
 | [414](a-listener-waited-for-the-new-branch-to-grow.md) | A resumed stream of events was silent until the new branch was as long as the old | fixed |
 | [415](one-start-made-two-skips.md) | One start made validators skip twice | fixed |
+| [416](a-payload-that-spanned-an-order-was-false.md) | A payload that waited through an order got the receipt of a false manifest | fixed |
+| [417](an-old-testimony-served-a-long-post.md) | A testimony from before an order confirmed a receipt after it | fixed |
+| [418](a-disk-error-gave-a-post-401.md) | A disk error at a node without tokens gave a valid post a 401 | fixed |
+| [419](a-change-waited-for-the-new-branch-to-grow.md) | A change to the registry that waited through an order was silent until the new branch was as long | fixed |

@@ -32,7 +32,11 @@ func (s *server) authorize(r *http.Request) (permit, error) {
 		return permit{}, sig.refusal
 	case !sig.post.IsZero():
 		return permit{namespace: ns, share: math.MaxInt, signed: sig.post}, nil
-	case s.Tokens.InUse():
+	}
+	switch hasTokens, err := s.Tokens.InUse(); {
+	case err != nil:
+		return permit{}, err
+	case hasTokens:
 		return s.checkToken(secretOf(r), ns)
 	case s.OpenPosts, s.loopback && IsLoopbackHost(r.Host):
 		return permit{namespace: ns, share: math.MaxInt}, nil
@@ -52,7 +56,7 @@ func IsLoopbackHost(host string) bool {
 
 // callerOf says who is charged for a request: its token if that is valid, and otherwise its address.
 func (s *server) callerOf(r *http.Request) caller {
-	if secret := secretOf(r); secret != "" && s.Tokens.InUse() {
+	if secret := secretOf(r); secret != "" {
 		if grant, err := s.Tokens.Check(secret); err == nil {
 			return holderOf(grant.Name)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -132,6 +133,15 @@ func withTokens(t *testing.T) (token.Folder, func(*api.Config)) {
 
 func grant(name string, ns chain.Namespace, share int) token.Grant {
 	return token.Grant{Name: name, Namespaces: []chain.Namespace{ns}, Share: share}
+}
+
+func TestANodeThatCannotTellWhetherItHasTokensRefusesNoPostForGood(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add(func(c *api.Config) { c.Tokens = "/dev/null/tokens" }) // Looking for it fails, and not because it is missing.
+		if _, err := node.Post(t.Context(), "a", []byte("x")); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestNoRouteTakesAPostWithoutTheRightToken(t *testing.T) {

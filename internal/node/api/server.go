@@ -72,7 +72,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	s := newServer(ctx, l.Addr(), cfg)
-	if !s.loopback && !cfg.OpenPosts && !cfg.Tokens.InUse() {
+	if hasTokens, err := cfg.Tokens.InUse(); !s.loopback && !cfg.OpenPosts && !hasTokens && err == nil {
 		cfg.Logger.Warn("refusing posts on a public address until a token is added with 'barge token add' or api.open_posts is set", "address", l.Addr())
 	}
 	conns := &listener{Listener: l, limits: s.limits, stopping: ctx}

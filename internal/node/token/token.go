@@ -70,9 +70,12 @@ type Folder string
 
 // InUse reports whether posts need a token. They do from the first [Folder.Add]
 // on, so revoking the last token does not open the node to all.
-func (f Folder) InUse() bool {
+func (f Folder) InUse() (bool, error) {
 	_, err := os.Lstat(string(f))
-	return !errors.Is(err, fs.ErrNotExist)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, diskerr.Explain(err)
 }
 
 // Add makes a token and returns its secret, which cannot be had again.

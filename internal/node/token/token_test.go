@@ -13,9 +13,17 @@ import (
 
 var acme = token.Grant{Name: "acme", Namespaces: []chain.Namespace{"a", "b"}, Share: 6}
 
+func isInUse(t *testing.T, folder token.Folder) bool {
+	inUse, err := folder.InUse()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return inUse
+}
+
 func TestATokensLife(t *testing.T) {
 	folder := token.Folder(filepath.Join(t.TempDir(), "tokens"))
-	if folder.InUse() {
+	if isInUse(t, folder) {
 		t.Error("in use before the first token")
 	}
 	secret, err := folder.Add(acme)
@@ -47,8 +55,8 @@ func TestATokensLife(t *testing.T) {
 	if err := folder.Revoke("acme"); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := folder.Check(secret); !errors.Is(err, token.ErrUnknown) || !folder.InUse() {
-		t.Errorf("after the last token is revoked: %v, in use %t", err, folder.InUse())
+	if _, err := folder.Check(secret); !errors.Is(err, token.ErrUnknown) || !isInUse(t, folder) {
+		t.Errorf("after the last token is revoked: %v, in use %t", err, isInUse(t, folder))
 	}
 }
 
@@ -60,7 +68,7 @@ func TestBadGrantsTurnNothingOn(t *testing.T) {
 		{Name: "acme", Namespaces: []chain.Namespace{"A"}, Share: 1},
 		{Name: "acme", Namespaces: acme.Namespaces},
 	} {
-		if _, err := folder.Add(g); err == nil || folder.InUse() {
+		if _, err := folder.Add(g); err == nil || isInUse(t, folder) {
 			t.Errorf("%+v: %v", g, err)
 		}
 	}
