@@ -121,6 +121,13 @@ func (t *chainTime) isFresh(within time.Duration) bool {
 	return !t.isStale && time.Since(t.seen) < within
 }
 
+// isDoubted reports whether a node has sent a post of the present time away.
+func (t *chainTime) isDoubted() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.isStale
+}
+
 // errNotSent marks a failure of an attempt before any of its post was sent.
 var errNotSent = errors.New("the post was not sent")
 
@@ -177,9 +184,16 @@ func (c *Client) checkWriter(ctx context.Context, n Node, ns chain.Namespace) er
 
 // learnTime gets the latest block from a node. From one that cannot commit it gets the last
 // that it has, because a post must reach the node during an outage to have a place in the queue after it.
+//
+// A node may be live again before the first new block. If that will end a signature with the old time, it is waited for, so that no post is uploaded in vain.
 func (c *Client) learnTime(ctx context.Context, n Node) error {
-	_, _, err := c.lastFrom(ctx, n)
-	return err
+	for {
+		block, isLive, err := c.lastFrom(ctx, n)
+		if !isLive || !c.time.isDoubted() || c.calendar.age(block.Header()) < c.genesis.PostLifetime() {
+			return err
+		}
+		c.pauseForBlock(ctx)
+	}
 }
 
 func isMisdated(err error) bool {

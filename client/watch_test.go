@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
 
@@ -153,9 +152,6 @@ func TestAnOutageIsWaitedOutWithoutSendingPostsAgain(t *testing.T) {
 }
 
 func TestNoPostIsSentAgainToNodesThatAreLiveBeforeTheFirstNewBlock(t *testing.T) {
-	if known.Sometimes(t, 378, "uploads in the outage") {
-		return
-	}
 	waitOutAnOutage(t, time.Minute)
 }
 
@@ -255,6 +251,28 @@ func TestANodeThatWithholdsAPostIsLeftThoughTheBlocksAreFull(t *testing.T) {
 		}
 		if c.postMany(ctx, 1); time.Since(began) > 10*time.Second {
 			t.Errorf("the post took %v", time.Since(began))
+		}
+	})
+}
+
+// The first block after the outage is five seconds late, and would end any signature from before it.
+func TestNoPostIsSignedWithATimeThatTheNextBlockWillEnd(t *testing.T) {
+	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
+		c := newTrio(n, func(cfg *client.Config) { cfg.Key = &n.Keys[0] })
+		time.Sleep(2 * time.Second)
+		n.Halt(65 * time.Second)
+		for _, node := range c.nodes {
+			node.Stall()
+		}
+		time.AfterFunc(time.Minute, func() {
+			for _, node := range c.nodes {
+				node.Heal()
+			}
+		})
+		var early atomic.Int32
+		time.AfterFunc(65*time.Second, func() { early.Store(c.posts.Load()) })
+		if c.postMany(ctx, 1); early.Load() != 3 || c.posts.Load() != 4 {
+			t.Errorf("it was uploaded %d times before that block, and %d in all", early.Load(), c.posts.Load())
 		}
 	})
 }

@@ -290,7 +290,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [373](a-validator-without-sessions-with-a-quorum-cannot-testify.md) | At a validator with two broken links a saved post stays pending | partly fixed |
 | [376](a-dead-archive-stopped-reads-in-a-stall.md) | In a stall, a dead archive counted against a client's majority | fixed |
 | [377](a-call-without-a-testimony-named-no-reason.md) | A call that got no testimony named no reason | fixed |
-| [378](a-post-is-uploaded-again-as-an-outage-ends.md) | A signed post is sometimes uploaded once more as an outage ends | open |
+| [378](a-post-is-uploaded-again-as-an-outage-ends.md) | A signed post is sometimes uploaded once more as an outage ends | fixed |
 | [379](refused-requests-for-a-testimony-held-memory.md) | In a stall, refused requests for a testimony held memory | fixed |
 | [380](followers-that-listed-each-other-stayed-ready.md) | Followers that could hand their posts only to each other stayed ready | fixed |
 | [381](a-node-that-was-behind-starved-its-followers.md) | A node that was behind starved its followers while the registry changed | fixed |

@@ -13,6 +13,6 @@ If a status told it of the outage's end before one of those answers did, it sign
 **Fix.** The time is fresh from when it is first seen, and a doubt lasts until it moves on (`client/signed.go`).
 
 The test then still failed in 2 of 516 runs, with one or two more uploads. Its nodes were live half a second before the first new block, and the retries fell on that block's very instant. A block that comes between a signature and its upload ends the signature.
-That is the likely cause, by the times of those runs. The test's nodes now come back with that block, after as long an outage and under the same limits, and it passed 590 runs. The client could avoid that upload only by waiting for a block after every 503, which was not tried. The old timing is kept as the test of [bug 378](a-post-is-uploaded-again-as-an-outage-ends.md).
+That is the likely cause, by the times of those runs. The test's nodes now come back with that block, after as long an outage and under the same limits, and it passed 590 runs. The old timing is kept as the test of [bug 378](a-post-is-uploaded-again-as-an-outage-ends.md), whose fix avoids that upload.
 
 **Cost.** While no new block comes, each try of a signed post first asks its node for the last one.
