@@ -340,3 +340,23 @@ func TestNoBlockThatWasGivenUpConfirmsAPayloadsReceipt(t *testing.T) {
 		}
 	})
 }
+
+// Two nodes that lack the order have answered an earlier call. Then only one of them is left, or the node with the order is back.
+func TestWhatTheNodesSaidInAStallServesNoLaterCall(t *testing.T) {
+	for _, dead := range [][]string{{"b", "c"}, nil} {
+		runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+			lost := b.overlookMost(ctx)
+			c := b.connect(nil)
+			b.dead = []string{"c"}
+			must(c.Block(ctx, 1))
+			synctest.Wait()
+			b.dead = dead
+			time.Sleep(time.Second)
+			ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+			defer cancel()
+			if block, err := c.Block(ctx, lost.Height); err == nil && !b.isKept(lost.Height, block.Hash()) {
+				t.Errorf("with %v dead it gives the old block %d", dead, lost.Height)
+			}
+		})
+	}
+}
