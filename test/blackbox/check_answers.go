@@ -291,10 +291,10 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		v.answer(!gone || l.Command, "B5", "a blob was served over 10 s after its window (like bug 19, if the node had restarted)", l, node.line)
 		late := ordinary && v.expired(from, v.known(l.T0-lingering))
 		v.expect(!late || l.Command, lateExpiry, "a blob was served over 10 s after it had expired by W3 (open bug 157)", l, node.line)
-		if age := -1.0; l.What == "place" && maybe > 0 {
+		if age := -1.0; (l.What == "place" || l.What == "altda") && maybe > 0 {
 			fmt.Sscanf(l.Cache, "public, max-age=%f", &age)
 			v.expect(age <= max(0, v.date(maybe)+v.Retention-l.T0+0.5), "W13", "a cache may keep a blob past its expires_at", l)
-			v.expect(age <= 15, "W13", "a cache may keep what a height names for over 15 s (like bug 325)", l)
+			v.expect(age <= 15, "W13", "a cache may keep what a height or a pointer names for over 15 s (like bug 325 or 411)", l)
 		}
 	case l.Code == 404:
 		ids := "W1" + strings.Replace(t.ids, "L4", "L4 L5", 1)

@@ -196,6 +196,23 @@ func (v *verdict) durability() {
 	}
 }
 
+// lastWords wants each node to serve or refuse every block in the end.
+func (v *verdict) lastWords() {
+	type asked struct {
+		node   string
+		height uint64
+	}
+	final, last := filter(v.of["read"], func(l *Line) bool { return l.Tag == "final" && l.What == "block" }), map[asked]*Line{}
+	for _, l := range final {
+		last[asked{l.Node, l.Height}] = l
+	}
+	for _, l := range final {
+		if last[asked{l.Node, l.Height}] == l {
+			v.timing(l.Code != 503, l.T1-deadline, l.T1, "B5", "a minute after the load has ended, a node neither serves a block nor says that it has expired (like bug 403)", l)
+		}
+	}
+}
+
 // damaged reports whether a flip can have struck a block at a node before a time. Blobs are on disk before their commit.
 func (v *verdict) damaged(node string, height uint64, t float64) bool {
 	flip := v.during(node, 0, t, "flip")

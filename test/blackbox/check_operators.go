@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // lists reports whether some receipts are all that the chain has in a namespace between two heights, in order.
@@ -81,6 +82,8 @@ func (v *verdict) headers(l *Line) {
 	switch {
 	case l.What == "foreign":
 		v.answer(l.Code == 400, "W13", "a read for another chain was not refused with 400 (like bug 310)", l)
+	case l.Height > v.possible(l.T1):
+		v.answer(l.Code == 409 || l.Code == 503, "W9", "a stream was opened after a block that is above the chain (like bug 414)", l)
 	case l.Key != v.chain[min(l.Height, v.top())].Hash:
 		v.answer(len(l.Blocks) == 0, "W9", "a stream was resumed after a block that the chain does not have (like bug 324)", l)
 	default:
@@ -180,6 +183,8 @@ func (v *verdict) operators() {
 				ids, why = "F3", "a node with the order and an abandoned branch did not stop with 7"
 			}
 			v.timing(l.Code == forkExit, l.T1-10, l.T1, ids, why, l)
+		case "watch":
+			v.timing(l.Code == 500 && strings.Contains(l.Detail, "given up"), l.T1-deadline, l.T1, "C5", "barge watch did not end when its blocks were given up (like bug 312 or 412)", l)
 		case "evidence":
 			v.expect(l.Code == 0, "F2", "a node that stopped for a fork kept no proof of it", l)
 		case "overlooked":

@@ -203,6 +203,31 @@ func (r *run) replay(dice *rand.Rand) {
 	r.settle(r.nodes...)
 }
 
+// straddle gives up blocks while `barge post` is halfway through a payload in them, and `barge watch` has read them.
+func (r *run) straddle(dice *rand.Rand) {
+	var commands sync.WaitGroup
+	n := r.nodes[dice.IntN(validators)]
+	nodes := []*node{n, {API: n.hiddenAPI()}}
+	r.giveUpAfter(dice, func(b *branch) {
+		commands.Go(func() {
+			l := &Line{Kind: "operator", What: "watch"}
+			r.command(l, nodes, nil, "watch", "--from", fmt.Sprint(b.height), "--timeout", "90s")
+			r.add(l)
+		})
+		commands.Go(func() {
+			r.commandPost(&post{route: "payload", ns: "delta", blobs: [][]byte{fresh(4 << 20)}}, nodes, "--timeout", "90s")
+		})
+		if !until(deadline*time.Second, func() bool {
+			var list struct{ Receipts []Receipt }
+			json.Unmarshal(r.askHidden(n, fmt.Sprint("/v1/namespaces/delta/blobs?from=", b.height), nil), &list)
+			return len(list.Receipts) >= 3*maxBlobs
+		}) {
+			must(errors.New("the hidden nodes saved no half of a payload in a minute; see their logs"))
+		}
+	})
+	commands.Wait()
+}
+
 // giveUpAfter is giveUp, with something more that happens in the blocks that will be given up.
 func (r *run) giveUpAfter(dice *rand.Rand, hidden func(*branch)) {
 	stop := r.mix()
@@ -237,6 +262,9 @@ func (r *run) giveUpAfter(dice *rand.Rand, hidden func(*branch)) {
 	r.overlook(late, b)
 	r.dropStore(late)
 	restartLate()
+	if change, ok := r.registries.drawSuch(func(p *post) bool { return p.bad == "" }); ok {
+		until(10*time.Second, func() bool { return r.try(change, late, 8*time.Second).Code != 0 })
+	}
 	r.disown(b)
 	r.settle(r.nodes...)
 }

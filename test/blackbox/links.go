@@ -29,7 +29,12 @@ type links struct {
 
 func open(from, to *node) bool {
 	walled := from.walled.Load() && to.Role == "validator" || to.walled.Load() && from.Role == "validator"
-	return !walled && !from.mute.Load() && !to.deaf.Load() && from.apart.Load() == to.apart.Load()
+	return !walled && !from.isSevered(to) && !to.isSevered(from) && !from.mute.Load() && !to.deaf.Load() && from.apart.Load() == to.apart.Load()
+}
+
+func (n *node) isSevered(from *node) bool {
+	peers := n.severed.Load()
+	return peers != nil && slices.Contains(*peers, from)
 }
 
 func loopbackUp() {

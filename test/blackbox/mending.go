@@ -180,6 +180,29 @@ func (r *run) wall(dice *rand.Rand) {
 	r.settle(r.nodes...)
 }
 
+// mesh breaks single links. One validator is left without sessions with a quorum, another loses a link and restarts, and a third loses its disk.
+func (r *run) mesh(dice *rand.Rand) {
+	defer r.mix()()
+	sever := func(n *node, peers []*node) (heal func()) {
+		n.severed.Store(&peers)
+		return r.fail("severed", n)
+	}
+	for range 2 {
+		all := shuffled(dice, r.nodes[:validators])
+		lame, restarted, emptied := all[0], all[1], all[2]
+		heals := []func(){sever(lame, all[quorum-1:]), sever(restarted, all[3:4])}
+		sleep(6)
+		r.replace("wipe", emptied)
+		sleep(3 * dice.Float64())
+		r.fail("kill", restarted)()
+		sleep(6)
+		for _, heal := range heals {
+			heal()
+		}
+		r.settle(r.nodes...)
+	}
+}
+
 // raise gives two ordinary nodes a longer window, with the keepers as contacts. Each loses its index while it fetches the older blocks.
 // When it has them it is stopped and verified, and returns cut off.
 func (r *run) raise(dice *rand.Rand) {

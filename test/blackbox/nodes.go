@@ -33,6 +33,7 @@ type node struct {
 	walled     atomic.Bool // it reaches no validator
 	faulty     atomic.Bool // from a fault until it has caught up
 	lives      atomic.Int64
+	severed    atomic.Pointer[[]*node] // the peers that it does not reach
 	status     atomic.Pointer[Line]
 }
 
@@ -118,6 +119,8 @@ func (r *run) fail(what string, n *node) (heal func()) {
 	case "walled":
 		n.walled.Store(true)
 		undo = func() { n.walled.Store(false) }
+	case "severed": // The caller says from whom.
+		undo = func() { n.severed.Store(nil) }
 	case "hang": // Its next write to the log blocks, as a write to a hanging disk would.
 		n.logHeld.Lock()
 		go n.log.Write(bytes.Repeat([]byte(strings.Repeat(" ", 1023)+"\n"), 256))

@@ -53,6 +53,8 @@ var phases = []struct {
 	{"fork", 25, (*run).fork},
 	{"power", 26, (*run).power},
 	{"replay", 31, (*run).replay},
+	{"straddle", 32, (*run).straddle},
+	{"mesh", 33, (*run).mesh},
 	{"wall", 27, (*run).wall},
 	{"mend", 28, (*run).mend},
 	{"unlink", 29, (*run).unlink},

@@ -36,6 +36,9 @@ func (r *run) probeSomething(n *node) {
 	switch l.What {
 	case "resume":
 		l.Height, l.Key = c.Height, oneOf(c.BlockHash, sum(fresh(8)))
+		if rand.IntN(4) == 0 {
+			l.Height = r.tip.Load().Height + 1000
+		}
 		r.events(l, n, fmt.Sprint(l.Height, "-", l.Key), 300*time.Millisecond, 1)
 	case "foreign":
 		l.Bad = "foreign"

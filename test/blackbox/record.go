@@ -21,7 +21,7 @@ import (
 //	probe      ready, rest, all, name, writer, receipt, registry, follow, resume or foreign
 //	status     of a node
 //	operator   a run of `barge verify` or `barge recover`, with its exit code; or the whole of a restore by the runbook
-//	           After a fork also `barge evidence`, a node's exit (forkstop), and what an overlooked node served
+//	           After a fork also `barge evidence`, a node's exit (forkstop), the end of `barge watch`, and what an overlooked node served
 //	fork       a time in which a restored quorum built a second branch, above a height and in an era
 //	order      every node is given the order that keeps the blocks through a height
 //	unaware    a time in which some node may not know of a ticket's revocation
@@ -31,7 +31,7 @@ import (
 //	change     a run of `barge namespace set`, of apply or remove, or of `barge ticket revoke`
 //	tokens     a time in which a node wanted a token
 //	revoke     a run of `barge token revoke`
-//	fault      kill, stop, pause, cut, mute, deaf, apart, walled or hang of a node; outage, recovery or slow of the network; each from T0 to T1
+//	fault      kill, stop, pause, cut, mute, deaf, apart, walled, severed or hang of a node; outage, recovery or slow of the network; each from T0 to T1
 //	disk       wipe, restore, unindex, unlabel, unregister, unsign, uncatalog, flip or power
 //	timely     flood or backlog: a time with every node live and no fault
 //	minute     the outage of promise T3

@@ -297,6 +297,16 @@ var plants = []plant{
 		wall := v.during(l.Node, l.T0, l.T0, "walled")
 		return l.Kind == "post" && !l.Command && l.Sum == "" && wall != nil && l.T0+walledPatience < wall.T1 && to(&l.T1, l.T0+walledPatience+1)
 	}},
+	{"W9", "a stream is opened above the chain", func(v *verdict, l *Line) bool {
+		return l.What == "resume" && l.Code == 409 && l.Height > v.possible(l.T1) && to(&l.Code, 200)
+	}},
+	{"W13", "a cache may keep a frame for 20 s", func(v *verdict, l *Line) bool {
+		return l.is("read", "altda", 200) && v.young(l) && to(&l.Cache, "public, max-age=20")
+	}},
+	{"C5", "barge watch outlasts its blocks", func(v *verdict, l *Line) bool { return l.What == "watch" && to(&l.Code, 504) }},
+	{"B5", "a node's last word on a block is 503", func(v *verdict, l *Line) bool {
+		return l.is("read", "block", 410) && l.Tag == "final" && l.fails(503)
+	}},
 	{"W9", "a stream resumes after another branch's block", func(v *verdict, l *Line) bool { return l.What == "resume" && len(l.Blocks) > 0 && to(&l.Key, wrong) }},
 	{"W13", "a read for another chain gets 404", func(v *verdict, l *Line) bool { return l.What == "foreign" && l.Code == 400 && l.fails(404) }},
 	{"D2", "damaged bytes are served", func(v *verdict, l *Line) bool {

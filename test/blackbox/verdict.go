@@ -95,7 +95,7 @@ type breach struct {
 
 func check(lines []*Line) *verdict {
 	v := &verdict{newHistory(lines), map[string]int{}, map[string]int{}, map[string][]*breach{}}
-	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators, v.mending} {
+	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.lastWords, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators, v.mending} {
 		check()
 	}
 	return v
@@ -117,7 +117,7 @@ func (v *verdict) expect(ok bool, ids, why string, lines ...*Line) {
 
 // answer is expect for the truth of an answer, which is also the user's promise at a node that has lately failed, and package client's in a command.
 func (v *verdict) answer(ok bool, ids, why string, l *Line, more ...*Line) {
-	fault, disk := v.during(l.Node, l.T0-10, l.T1, "kill", "stop", "pause", "cut", "mute", "deaf", "apart", "walled"), v.behind(l)
+	fault, disk := v.during(l.Node, l.T0-10, l.T1, "kill", "stop", "pause", "cut", "mute", "deaf", "apart", "walled", "severed"), v.behind(l)
 	if fault != nil {
 		ids += " U1"
 	}
