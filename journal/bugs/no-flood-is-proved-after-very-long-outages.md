@@ -23,6 +23,16 @@ That is 14 hours of six blobs a second in place of an hour and a half, and costs
 
 **What any larger proof would gain.** Nothing against a flooder that counts. One that keeps fewer blobs unsaved than a lawful backlog may have [cannot be told from one](../limits.md#promises-that-now-say-less-than-the-list).
 After such outages that is over 20 minutes of its share, so it can fill every turn that its ledger has, and the lawful rollup waits just as long. A larger proof would stop only a flood that is larger than it needs to be.
-These are arguments: no larger proof has been built.
+
+**What was built, and failed.** Two changes were run at one node, with a share of one blob a second and a peer that answers every request for the proof. Each makes the marked test pass and `TestNoOutageMakesAProofTakeMoreMemoryOrABacklogAFlood` fail, so neither was kept.
+
+| Change | Outage | Result |
+|---|---|---|
+| A proof at the limit always counts | 11 hours | A lawful backlog of 39,600 blobs was marked as a flood, and so would lose its ledger. That is worse than this bug |
+| A limit 128 times as high | 11 hours | The lawful backlog was no flood. A flood was proved after 45 s, with 13 MB |
+| | 60 hours | A flood was proved after four minutes, with 61 MB |
+| | 96 hours | No flood was proved by 450,000 posts in eight minutes, since the first had stopped counting. They took 86 MB |
+
+So a higher limit moves the bug to outages about eight times as long, lets a registered writer take as many times the memory at every validator, and still does nothing against a flooder that counts.
 
 **Cost.** Only amid such a flood after such outages: the largest proof took 10 MB at a node, and 13 ms or more after each block to go through.

@@ -28,6 +28,17 @@ These are the 99th percentiles of the test's workload, on a machine that was hea
 | That, and the peer port accepts only 100 a second | 4.0, 4.5 |
 
 None is within the limit, and none was kept, since each turns a delay into something worse. Under B a probe, or a token holder at a new address, competes with thousands of addresses for 50 places a second, and gives up after 10 s.
-In the last, a validator that returns would wait longer in the kernel's queue than a handshake may take. What is left to try is a second queue in the kernel at both ports, chosen by the address, as `SO_REUSEPORT` with a filter allows on Linux.
+In the last, a validator that returns would wait longer in the kernel's queue than a handshake may take.
+
+**A second queue in the kernel** was then built as a prototype. Each port had two sockets with `SO_REUSEPORT`, and a filter gave one of them the addresses that had shown a token or a member's knock. The other was accepted from at a fixed pace. Each row is one run of the test's workload.
+
+| Unknown addresses, connections a second | 99th percentile, seconds |
+|---|---|
+| No second queue | 4.4 |
+| 100 | 42.8 |
+| 500 | 1.6 |
+
+The last is the only attempt that has been within the limit, and is the one to go on from. It was not kept. An address that is not known yet waits behind the kernel's whole queue of 4,096, however many cores the node has: by arithmetic 41 s at the first pace, which fits its run, and 8 s at the second.
+That would hit probes, and every token holder and validator after a restart, so the pace must apply only while the node is short of CPU. The prototype also knew only IPv4, forgot no address, and would let a second node take a port that is in use. There was no time to mend and test those.
 
 **Cost.** A new connection waits in the kernel behind the strangers', at both ports. What that costs a validator that returns amid an attack was not measured.
