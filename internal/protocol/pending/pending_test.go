@@ -154,7 +154,7 @@ func TestOnlyAPeersOwnStatementHintsAtItsTip(t *testing.T) {
 	}
 }
 
-func TestAnEarlySealIsPostponedOnlyIfItIsSmall(t *testing.T) {
+func TestEarlySealsTakeNoMoreRoomThanSmallOnesWould(t *testing.T) {
 	n := newValidator(t)
 	seal := wire.Seal{Statement: sign(1, 6, chain.Seal, chain.Hash{}), Header: n.blocks[6].Header()}
 	seal.Posts = []chain.SignedPost{{Refs: make([]chain.BlobRef, net.MaxBlobs)}}
@@ -164,13 +164,17 @@ func TestAnEarlySealIsPostponedOnlyIfItIsSmall(t *testing.T) {
 		t.Error("a seal's statement passed for an open")
 	}
 	large.ParentCommit = n.blocks[5].Certificate()
-	for _, m := range []*wire.Seal{&seal, &large, &longer} {
-		if h, _, err := n.CheckStream(n.validator, m, false); h != nil || err != nil {
-			t.Fatal(h, err)
+	huge := seal
+	huge.Posts = slices.Repeat(seal.Posts, 65)
+	for m, want := range map[*wire.Seal]int{&seal: 64, &longer: 32, &large: 0, &huge: 0} {
+		for range 100 {
+			if h, _, err := n.CheckStream(n.validator, m, false); h != nil || err != nil {
+				t.Fatal(h, err)
+			}
 		}
-	}
-	if kept := n.validator.TakePostponed(6, 7); !slices.Equal(kept, []wire.Message{&seal}) {
-		t.Errorf("it kept %v", kept)
+		if kept := n.validator.TakePostponed(6, 7); !slices.Equal(kept, slices.Repeat([]wire.Message{m}, want)) {
+			t.Errorf("of seals with %d posts it kept %d, not %d", len(m.Posts), len(kept), want)
+		}
 	}
 }
 

@@ -25,8 +25,10 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message, leads bool) (*Heig
 	hs.HintBy(p, s)
 	h := hs.at(s.Height)
 	if h == nil {
-		if seal, ok := m.(*wire.Seal); !ok || hs.isSmall(seal) {
+		if seal, ok := m.(*wire.Seal); !ok {
 			p.Postpone(m, s.Height, hs.next.number)
+		} else if seal.Attached() == nil { // A certificate is too large to keep unverified.
+			p.PostponeIn(hs.placesOf(seal), m, s.Height, hs.next.number)
 		}
 		return nil, stream.Verified{}, nil
 	}
@@ -55,14 +57,14 @@ func (hs *Heights) accuseIfSigned(held, s chain.Statement) error {
 	return err
 }
 
-// isSmall reports whether a seal may be kept unverified. It is too large with a certificate,
-// or with signatures for many more blobs than it has, which takes batches that are partly committed.
-func (hs *Heights) isSmall(seal *wire.Seal) bool {
+// placesOf returns how many small messages a seal counts for: one for each full block's worth of blobs that its posts sign.
+// A batch is signed whole, so an honest seal has more than one if part of a batch is in another block.
+func (hs *Heights) placesOf(seal *wire.Seal) int {
 	signed := 0
 	for _, post := range seal.Posts {
 		signed += len(post.Refs)
 	}
-	return seal.Attached() == nil && signed <= hs.env.Genesis.MaxBlobs
+	return 1 + max(signed-1, 0)/hs.env.Genesis.MaxBlobs
 }
 
 // OnCommit takes a certificate that another node gathered. It overrides
