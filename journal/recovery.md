@@ -47,7 +47,7 @@ The first three take validators A, B, V and a fourth, L. In each, somebody must 
 - **A recovery in which every honest holder is silent.** The same, but V knows of its loss and the operator orders it on. If A is dead and L honest, the order must start the chain. If A is only silent, that forks it. [Below](#a-recovery-that-could-halt-the-chain) is the same for a lock. No fix is possible.
 - **A third of the power loses its disks at once, in a round after the first.** If it does so twice, and its clocks do not show the time between, no fix is possible. That is below. If those who have lost their disks do not reach each other, each is in one of the two cases before this.
   One that is catching up signs its lapse for a height that is over, so its answer counts only once it has lapsed or voted at the asker's height. But if it begins to vote at another height than the asker, their lapses still make no third. No test shows that, and no fix has been tried.
-  Nor is anything left to skip while the height is in a round that the clocks do not reach: for up to 20 s after a skip, after clocks that were ahead, and for good at the two heights where, beside a wrong clock, [liars have used up the spans](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md). At the launch the first round is [not protected either](bugs/two-disks-emptied-at-the-launch-sign-twice.md).
+  Nor is anything left to skip while the height is in a round that the clocks do not reach: for up to 20 s after a skip, after clocks that were ahead, and for good at the two heights where, beside a wrong clock, [liars have used up the spans](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md).
   The 20 s are two spans. To wait them out before voting would add as much to every blackout. Spans of a second end during the listening, and closed that window in its test. But liars could then use up the spans beside a clock that is 2 s wrong and not 20,
   [bug 362](bugs/a-liar-climbs-a-wide-lapse-with-the-clocks.md) would end a round every second, and the spans would last for an outage of 6 days and not 60. We kept 10 s.
 
@@ -82,7 +82,7 @@ The fourth makes the jump cost what the pass in round 0 already did. A validator
 Waits count from the skip round, and the order of proposers begins anew there, since a skip could land among those who were put last. The skip at the second height stays: without it the validators that were recovered [disagreed again](bugs/recovering-validators-disagreed-on-passing.md).
 The test of the count was wrong, and has been replaced. Its 109 blocks included that the first block after its start added 1.9 s to the uptime, which has nothing to do with its jump. One that follows a skip adds a second, so by promise 5 one more block must be held.
 The test now takes that from the first block's header, and still expects an exact number, which for the old start is 109. To count a block's rounds from the skip in the rule of uptime would have made blocks of existing chains invalid.
-A third whose disks are emptied before the first block sees what a new network sees, so a network that starts more than a second after its genesis time begins with a jump too.
+A third whose disks are emptied before the first block sees what a new network sees, so a network that starts more than half a second after its genesis time begins with a jump too. [Nobody signs before then](bugs/two-disks-emptied-at-the-launch-sign-twice.md).
 
 The jump does not give them back their locks, or heights beyond the next. Those are the first two cases above.
 

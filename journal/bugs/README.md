@@ -230,7 +230,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [269](a-disk-emptied-at-the-launch-signed-twice.md) | A disk that was emptied at the launch signed twice | fixed |
 | [270](lapses-of-an-abandoned-branch-counted.md) | Lapses of an abandoned branch counted on the chosen one | fixed |
 | [271](honest-restarts-used-up-the-spans.md) | Honest restarts used up the spans | fixed |
-| [272](two-disks-emptied-at-the-launch-sign-twice.md) | Two disks that are emptied at the launch sign twice | open |
+| [272](two-disks-emptied-at-the-launch-sign-twice.md) | Two disks that are emptied at the launch sign twice | fixed |
 | [280](a-raised-window-sought-nothing.md) | An archive that had begun with a shorter window never sought the history, and looked complete | fixed |
 | [281](a-node-without-its-blobs-was-live.md) | A node whose blobs were gone was live before it had them back | fixed |
 | [282](a-repeat-got-a-receipt-for-damaged-bytes.md) | A repeated post got its receipt while the blob was damaged, and its bytes were thrown away | fixed |
@@ -311,3 +311,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [417](an-old-testimony-served-a-long-post.md) | A testimony from before an order confirmed a receipt after it | fixed |
 | [418](a-disk-error-gave-a-post-401.md) | A disk error at a node without tokens gave a valid post a 401 | fixed |
 | [419](a-change-waited-for-the-new-branch-to-grow.md) | A change to the registry that waited through an order was silent until the new branch was as long | fixed |
+| [425](a-seal-of-a-split-batch-was-not-postponed.md) | A node that was catching up dropped the seal of a block with part of a batch | fixed |

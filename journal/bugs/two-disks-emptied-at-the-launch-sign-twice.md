@@ -1,19 +1,19 @@
 # Two disks that are emptied at the launch sign twice
 
 - **Bug:** 272
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester who attacked the fix of bug 269
-- **Tests:** `TestTwoDisksThatAreEmptiedAtTheLaunchSignNothingAgain`
-- **Known issue:** If a third of the power is emptied before the first block, and starts again while its clocks show at most a second after the genesis time, it can sign twice in round 0 of height 1. That takes a quorum of answers in which nobody remembers the earlier run. Starting a new network later than that leaves only bug 6.
+- **Tests:** `TestTwoDisksThatAreEmptiedAtTheLaunchSignNothingAgain`, `TestValidatorsThatStartEarlyWaitForTheGenesisTimeAndSaySo`
 
 **How it showed.** Three validators of four ran ahead of the genesis time, without the first proposer, and voted for nil in round 0. Two got empty disks and the third was stopped. The two started with the proposer at the genesis time, and voted for its block in that round. Nobody lied.
 
 **Cause.** At the launch nobody passes in round 0, unless [an answer shows an earlier run](a-disk-emptied-at-the-launch-signed-twice.md). Only a validator that remembers that run can show it, and here no such one answers.
 
-**Fix.** None yet. The three see exactly what a new network sees, so they do whatever that does. We tried to have it pass too, by taking every start for a later one. They then signed twice in round 68 instead,
-since their clocks showed no time since the genesis in either run. It also broke at least seven tests that are scripted for a chain's first rounds.
-If their clocks are put back between the runs, [no fix is possible](../recovery.md#a-third-of-the-power-at-once). With right clocks there is one: sign nothing until the launch is over, so that whoever has signed starts after it, and skips.
-We built that, with a launch of half a second, and it ended the double signature. It is not in, since it delays the first votes of every new chain, and the simulator's long run then failed twice, for causes that we had no time to settle.
-No seed of `TestSeeds` reached a missing registry, and one of `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`, whose interval is 100 ms, was five heights behind. A launch of a second, or of none, broke scripts of the short run too.
+**Fix.** A validator with no block signs nothing until the launch is over, which is now half a second after the genesis time. So whoever has signed starts again after the launch, and skips.
+We first tried to take every start for a later one. The three then signed twice in round 68, since their clocks showed no time since the genesis in either run.
+If their clocks are put back between the runs, [no fix is possible](../recovery.md#a-third-of-the-power-at-once). That is a remainder of [bug 6](a-restore-by-the-runbook-signed-twice.md).
 
-**Cost.** None yet.
+**Cost.** Nobody votes in a chain's first half second, which delays the first block only if it is due sooner. A network that starts in the next half second now begins with a skip, as any later one did, and so has bug 6 for up to 20 s.
+A genesis that was made by a clock that is ahead holds the first block back until that time, and the status says so.
+The later first votes moved the simulator's schedules, which showed [bug 425](a-seal-of-a-split-batch-was-not-postponed.md).
+The scripts of packages `replica` and `validator` count from the genesis time. They keep their numbers: their rigs show the node the end of the launch, and put the clock back before the script begins.

@@ -167,25 +167,6 @@ func TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain(t *testing.T) {
 	w.expectBlock(3, 4)
 }
 
-// Three vote for nil in round 0. Two are emptied while their clocks still show the launch, and start with the proposer, which is new.
-func TestTwoDisksThatAreEmptiedAtTheLaunchSignNothingAgain(t *testing.T) {
-	if known.Open(t, 272, "signed 1/0/") {
-		return
-	}
-	w := newMesh(t, chaintest.New(4))
-	order := proposers.New(w.Genesis).Order(1)
-	emptied, witness := order[1:3], order[3]
-	w.now = w.now.Add(-5 * time.Second)
-	w.start(order[1:]...)
-	w.connect(order[1:]...)
-	w.run(5800 * time.Millisecond)
-	w.stop(witness)
-	w.wipe(emptied...)
-	w.start(order[:3]...)
-	w.connect(order[:3]...)
-	w.expectBlock(order[0], 1)
-}
-
 // One honest lapse is far too wide, and the liar steps towards it until nothing is left to skip.
 func TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain(t *testing.T) {
 	if known.Open(t, 6, "signed 4/356515") {

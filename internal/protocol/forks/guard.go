@@ -213,6 +213,9 @@ func (g *Guard) TakeOwnVote() (vote *chain.Verified) {
 
 // MaySign reports whether a validator that has started may begin to sign. Once true, it stays so.
 func (g *Guard) MaySign() bool {
+	if !g.gate.passed && g.env.AwaitsEndOfLaunch() {
+		return false
+	}
 	passed, wake := g.gate.pass(g.env.Now(), g.env.Store.Bounds().Tip.Height, g.watch.height())
 	if !wake.IsZero() {
 		g.env.WakeAt(wake)

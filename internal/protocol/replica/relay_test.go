@@ -16,13 +16,7 @@ func TestASwappedPolkaDoesNotCostTheProposerAPrevote(t *testing.T) {
 	self, liar, proposer := order[0], order[1], order[3]
 	s := newScene(t, self)
 	sent := func() []wire.Message { return s.sent[g.Validators[proposer].Key] }
-	for _, m := range sent() {
-		if question, ok := m.(*wire.Recall); ok {
-			for _, other := range s.others {
-				s.hear(other, &wire.Recollection{Nonce: question.Nonce})
-			}
-		}
-	}
+	s.confirm(s.others...)
 	sign := func(signer, round int, step chain.Step, digest chain.Hash) chain.Statement {
 		return g.SignStatement(g.Keys[signer], chain.Position{Height: 1, Round: round, Step: step}, digest)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -207,6 +208,11 @@ func votesOf(statements ...chain.Statement) *wire.Votes { return &wire.Votes{Vot
 
 // confirm has some validators answer the question that comes before signing.
 func (s *scene) confirm(validators ...int) {
+	if now, end := s.at, s.g.Time.Add(timing.Launch); now < end {
+		s.at = end
+		s.MaySign() // It sees the launch end. The clock is then put back, since the scripts count from the genesis.
+		s.at = now
+	}
 	for _, v := range validators {
 		if questions := take[*wire.Recall](s, s.g.Validators[v].Key); len(questions) > 0 {
 			s.hear(v, &wire.Recollection{Nonce: questions[0].Nonce})

@@ -18,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
@@ -73,6 +74,9 @@ func startRig(t *testing.T, self int) *rig {
 	})
 	r.must(err)
 	r.Validator = v
+	h.Time = h.Time.Add(timing.Launch)
+	guard.MaySign() // It sees the launch end. The clock is then put back, since the scripts count from the genesis.
+	h.Time = network.Time
 	for other := range network.Validators {
 		if other != self {
 			r.others = append(r.others, other)
