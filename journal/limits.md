@@ -56,7 +56,7 @@ T1's 4 s and 20 s are broken by what is left of bugs 130 and 131. C3 is broken b
 | The limit | Id | Mended up to | What is left |
 |---|---|---|---|
 | A lost disk may sign twice | N2, N3 | 4, 5 | Beside f liars, if nobody can show the loss: [impossible](recovery.md#what-remains) |
-| A restored quorum may sign twice | N20 | 6 | While some are out of reach or begin to vote at another height, or in rounds that their clocks leave no time for: [open](recovery.md#what-remains) |
+| A restored quorum may sign twice | N20 | 6 | While some are out of reach, or begin to vote at another height with a clock that is behind the blocks, or in rounds that their clocks leave no time for: [open](recovery.md#what-remains) |
 | A restored quorum may fork | F1 | 3 | If no holder reaches it: impossible |
 | A recovery may release a lock | N19 | 2, 112 | If every honest holder is silent: impossible |
 | Wrong clocks cut the window | N7, N18 | 13 | If they are never corrected, or were over a tenth of the window ahead again and again: impossible, if a receipt is to promise a window after an outage. One such fault: open, after two failed attempts |

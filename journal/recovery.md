@@ -46,9 +46,12 @@ The first three take validators A, B, V and a fourth, L. In each, somebody must 
   V and B see exactly what they would if A had died at that moment, L were honest, and V had only restarted. They are then a quorum with L, and must go on. So V forgets its lock, or whole heights, and counts among the faulty. No fix is possible without a counter that a restore cannot put back.
 - **A recovery in which every honest holder is silent.** The same, but V knows of its loss and the operator orders it on. If A is dead and L honest, the order must start the chain. If A is only silent, that forks it. [Below](#a-recovery-that-could-halt-the-chain) is the same for a lock. No fix is possible.
 - **A third of the power loses its disks at once, in a round after the first.** If it does so twice, and its clocks do not show the time between, no fix is possible. That is below. If those who have lost their disks do not reach each other, each is in one of the two cases before this.
-  One that is catching up signs its lapse for a height that is over, so its answer counts only once it has lapsed or voted at the asker's height. But if it begins to vote at another height than the asker, their lapses still make no third. No test shows that, and no fix has been tried.
+  One that is catching up signs its lapse for a height that is over, so its answer counts only once it has lapsed or voted at the asker's height. So that their lapses meet, each lapses again at every height until it has a block that was made after its start.
+  It knows one by its date, or because it was built in a round in which it has prevoted. A clock that is behind the blocks' dates ends that too soon. We tried to go by the prevote alone, which closed that in its test.
+  But a validator that is too far away to prevote then lapsed at every height for good, and liars could have ended a round with each.
   Nor is anything left to skip while the height is in a round that the clocks do not reach: for up to 20 s after a skip, after clocks that were ahead, and for good at the two heights where, beside a wrong clock, [liars have used up the spans](bugs/a-liar-stalled-a-height-by-timing-its-lapses.md).
-  The 20 s are two spans. To wait them out before voting would add as much to every blackout. Spans of a second end during the listening, and closed that window in its test. But liars could then use up the spans beside a clock that is 2 s wrong and not 20,
+  The 20 s are two spans. We tried to wait them out in the skip round, until a start would skip further. That closed the window in its test, but every start of a third must wait so.
+  In `TestARegionReturns` a post then waited 6.9 s where 2.5 s are allowed, and in four tests a liar beside a wide lapse had steps without end, since each brought a new wait. Spans of a second end during the listening, and closed that window in its test. But liars could then use up the spans beside a clock that is 2 s wrong and not 20,
   [bug 362](bugs/a-liar-climbs-a-wide-lapse-with-the-clocks.md) would end a round every second, and the spans would last for an outage of 6 days and not 60. We kept 10 s.
 
 ## A third of the power at once

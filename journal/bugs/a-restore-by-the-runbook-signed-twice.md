@@ -3,8 +3,8 @@
 - **Bug:** 6
 - **State:** partly fixed
 - **Found by:** an independent review of voting and recovery
-- **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain`, `TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain`, `TestWhoeverAnswersAfterAStartHasSignedItsLapse`, `TestAValidatorThatCatchesUpAfterAStartSignsALapseWhereItBeginsToVote`, `TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain`, `TestAValidatorShowsItsLapseUntilItVotes`, `TestAnAnswerCountsOnceItsSenderHasCaughtUp`, `TestAnAnswerCountsOnceItsSenderVotesAtTheHeight`, `TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain`, `TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain`
-- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if some of them do not reach the others or begin to vote at another height, if their clocks show less than 20 s since rounds were last skipped in that height, or if wrong clocks, of a third or of one honest validator beside liars, have made that height or the one before skip further than the clocks now reach. `journal/recovery.md` says why.
+- **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain`, `TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain`, `TestWhoeverAnswersAfterAStartHasSignedItsLapse`, `TestAValidatorThatCatchesUpAfterAStartSignsALapseWhereItBeginsToVote`, `TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain`, `TestAValidatorShowsItsLapseUntilItVotes`, `TestAnAnswerCountsOnceItsSenderHasCaughtUp`, `TestAnAnswerCountsOnceItsSenderVotesAtTheHeight`, `TestAValidatorThatBeginsToVoteBelowAnotherThatWasRestoredSignsNothingAgain`, `TestAnAnswerDoesNotCountOnceItsSenderHasCaughtUpBeyondTheHeight`, `TestAStartIsFollowedByFewLapses`, `TestAValidatorWhoseClockIsPutBackWithItsDiskSignsNothingAgainAtALaterHeight`, `TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain`, `TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain`
+- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if some of them do not reach the others, if they begin to vote at different heights and one's clock takes an old block for one made since its start, if their clocks show less than 20 s since rounds were last skipped in that height, or if wrong clocks, of a third or of one honest validator beside liars, have made that height or the one before skip further than the clocks now reach. `journal/recovery.md` says why.
 
 **How it showed.** Three validators of four were restored and recovered as the runbook says. In 12 runs of 12 one of them signed a second time at the height that had been open.
 
@@ -19,6 +19,8 @@ They skip them once more for each 10 s since the last block, so a second loss in
 Validators that are put back together may notice nothing, and nor do those that are emptied before the first block. So every start but the launch now counts as such a loss, and a blackout is followed by a skip.
 Waits and turns count from the skip round, so that it costs what round 0 did.
 One that was still catching up signed its lapse for a height that was over, so it made no third, and its answer counted all the same. Now it counts only once that validator has lapsed or voted at the asker's height.
+Those that began to vote at different heights still made no third, in two ways. The answer of one that caught up beyond the asker's height counted again, and now does not.
+And one that began lower came to the other's height with no lapse. Now it lapses at each height that no third covers, until it has a block that was made after its start.
 [The journal](../recovery.md#a-third-of-the-power-at-once) has the designs that failed, and why this one has a remainder.
 
 **Cost.** One round more after a restore. After a third of the power has started at one height, the second block too waits for a pass of a quorum and for reports, which is 0.3 s and two messages' delays. Both blocks have high round numbers, and add a second at most to the uptime. Liars can bring that about whenever an honest validator starts.
@@ -26,4 +28,5 @@ A tester measured more. On slow links the second block after a blackout comes 1.
 After one honest start a liar's lapse can end an honest round that is already sealed, and the order of proposers then begins anew, so that the liar has its turn again. That is [an exception](../limits.md#promises-that-now-say-less-than-the-list) to the two honest rounds that a height may lose.
 Rounds that failed before a skip are not counted in `barge_failed_rounds_total`, nor in the bench's `lost_rounds`, since a block's round does not show how many there were.
 A validator that starts passes for as long as its quorum of answers needs one that is catching up.
+A validator whose clock is ahead lapses at one more height after a start. If it is also too far away to prevote, it goes on for as long as that clock's lead, and liars can make a third with each.
 `Recollection` has one more field, and `Lapses` is a new message. The order of proposers after a skip has changed, in protocol `/barge/4`.

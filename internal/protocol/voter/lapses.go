@@ -25,6 +25,11 @@ type lapses struct {
 	early    int        // how many of those were beyond our clock
 	// reached has, for each validator that has sent us a lapse of its own, the highest height of that or of a statement that it has sent since.
 	reached []uint64
+	// met is the same without what was above our height when it came, unless that was the first.
+	met []uint64
+
+	prevoted chain.Position // our first prevote since the start at the last height that has one
+	isPast   bool           // a block that was made after our start is committed, so no earlier run has signed above it
 }
 
 // maxSteps is how many thirds of a height are put down to starts and to wrong clocks, rather than to liars.
@@ -41,16 +46,40 @@ func (l *lapses) moveTo(s *seat, hasVoted bool) {
 // noteSender takes the height of a lapse that has come from its own signer.
 func (l *lapses) noteSender(s *seat, validator int, height uint64) {
 	if l.reached == nil {
-		l.reached = make([]uint64, len(s.genesis.Validators))
+		l.reached, l.met = make([]uint64, len(s.genesis.Validators)), make([]uint64, len(s.genesis.Validators))
 	}
 	l.reached[validator] = max(l.reached[validator], height)
+	if l.met[validator] == 0 || height <= s.current.Height() {
+		l.met[validator] = max(l.met[validator], height)
+	}
 }
 
-// trailing returns who has lapsed below the height at which we did, and has yet to come there. Such a one
+// noteSigning sees each vote before it is signed.
+func (l *lapses) noteSigning(at chain.Position) {
+	if at.Step == chain.Prevote && at.Height > l.prevoted.Height {
+		l.prevoted = at
+	}
+}
+
+// noteBlock sees each block that is committed. We prevote only in rounds that began after our start, so a block that was built
+// in such a round is new whatever its date. A clock that is ahead therefore does not keep us lapsing.
+func (l *lapses) noteBlock(h *chain.Header) {
+	l.isPast = l.isPast || h.Height == l.prevoted.Height && h.Round >= l.prevoted.Round
+}
+
+// isDue reports whether a start calls for another lapse: an earlier run may have come to the current height, and no third covers it.
+// Validators that were put back together may begin to vote at different heights, and their lapses must meet.
+func (l *lapses) isDue(s *seat, w World) bool {
+	l.isPast = l.isPast || w.IsTipNew()
+	return l.admitted > 0 && !l.isPast && l.thirdAt(s, s.current.Height()-1) == nil
+}
+
+// trailing returns who has lapsed below the height at which we did, and has yet to come there or has gone by. Such a one
 // may have been put back with us, and its lapse makes no third with ours. So its answer shows nothing.
 func (l *lapses) trailing(s *seat) (validators chain.Set) {
 	for validator, height := range l.reached {
-		if height > 0 && height < l.admitted && s.current.Height() <= l.admitted+1 {
+		isElsewhere := height < l.admitted || l.met[validator] < l.admitted && height > s.current.Height()
+		if height > 0 && isElsewhere && s.current.Height() <= l.admitted+1 {
 			validators.Add(validator)
 		}
 	}

@@ -86,7 +86,10 @@ func (v *Voter) NoteCommits(highest uint64, own *chain.Verified) {
 }
 
 // NoteBlock sees each block that is committed.
-func (v *Voter) NoteBlock(c chain.Certified) { v.handshake.noteBlock(c.Header()) }
+func (v *Voter) NoteBlock(c chain.Certified) {
+	v.handshake.noteBlock(c.Header())
+	v.handshake.fence.lapses.noteBlock(c.Header())
+}
 
 // Confirmed reports whether a quorum has answered since the start, or since the order to recover.
 func (v *Voter) Confirmed() bool { return v.handshake.confirmed(&v.seat) }
