@@ -312,3 +312,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [418](a-disk-error-gave-a-post-401.md) | A disk error at a node without tokens gave a valid post a 401 | fixed |
 | [419](a-change-waited-for-the-new-branch-to-grow.md) | A change to the registry that waited through an order was silent until the new branch was as long | fixed |
 | [425](a-seal-of-a-split-batch-was-not-postponed.md) | A node that was catching up dropped the seal of a block with part of a batch | fixed |
+| [446](a-slow-round-sends-a-followers-clients-away.md) | A slow round can send a follower's clients away | open |
+| [447](a-lying-upstream-causes-a-moment-of-503.md) | A lying upstream causes a moment of 503 at a late follower | open |
+| [448](a-node-with-an-order-withholds-sound-blocks.md) | A node with an order withholds sound blocks while it is cut off | open |
+| [449](an-archive-waits-four-minutes-for-its-twin.md) | An archive stands still for four minutes while its twin is down | open |

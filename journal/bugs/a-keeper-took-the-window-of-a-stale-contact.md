@@ -28,6 +28,6 @@ Once its search has ended, its default list and its events begin after its newes
 The limit of four minutes changes promise 3 again: it said that an archive jumps only if all followers and twins lack its next block. That cannot hold together with the promise that every node catches up, while one of them is down.
 What is given up is only that `earliest_height` stays where it was. The same now happens to a new archive whose contacts name no archive by mistake, and that one says 410 for the older blobs until such a contact is added.
 
-**The four minutes meet neither W12 nor the minute of S7.** W12 says that an archive never jumps, and after them it does. S7 gives a node a minute to catch up, and it stands still for four.
+**The four minutes meet neither W12 nor the minute of S7.** W12 says that an archive never jumps, and after them it does. S7 gives a node a minute to catch up, and it stands still for four. That is [bug 449](an-archive-waits-four-minutes-for-its-twin.md).
 No rule can meet both. If its next block has expired and no node in reach has it, an archive may not commit that block (B2). So it jumps, which breaks W12, or stays behind, which breaks S7, and it cannot know whether the contact that is down will return.
 A wait of under a minute would meet S7 on a small network, but a twin's restart would then move `earliest_height` for good. With 120 validators the tour alone takes 85 s.

@@ -13,5 +13,5 @@
 A stand-in that says that it is cut off falls out of favour, so that liars do not keep those places either.
 Stand-ins were not made sources: a word that can come by several ways needs another search for rings, and a mistake there would put off a 503 that is due.
 
-**Cost.** Each such liar that a late follower joins still gets it 1.5 s of 503, and the time of a search. In an outage a late follower replaces a stand-in every 5 s, and a lying standby can make it leave an honest upstream.
+**Cost.** Each such liar that a late follower joins still gets it 1.5 s of 503, and the time of a search: that is [bug 447](a-lying-upstream-causes-a-moment-of-503.md). In an outage a late follower replaces a stand-in every 5 s, and a lying standby can make it leave an honest upstream.
 After outages of 10 to 24 s on a busy machine, the last of 24 late followers took posts again up to a second later than before.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -686,6 +687,18 @@ func TestAnArchiveCatchesUpWhileItsTwinIsDown(t *testing.T) {
 	w.list(append(contacts, &server{name: "twin"})...)
 	w.startAt(30)
 	w.reach(oldTip, 5*time.Minute)
+}
+
+func TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute(t *testing.T) {
+	if known.Open(t, 449, "an archive waits for it") {
+		return
+	}
+	contacts := honest(3)
+	w := newWorld(t, old(), contacts...)
+	w.Syncer.rebase.archive = true
+	w.list(append(contacts, &server{name: "twin"})...)
+	w.startAt(30)
+	w.reach(oldTip, time.Minute)
 }
 
 func TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock(t *testing.T) {

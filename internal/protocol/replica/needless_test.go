@@ -1,0 +1,141 @@
+package replica_test
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/known"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+)
+
+// newWitness returns a validator of the follower's network that has just started, and hears all the others.
+func (s fedScene) newWitness() *scene {
+	v := newSceneOf(s.t, s.g, 3, 2)
+	v.wait(0)
+	v.confirm(v.others...)
+	return v
+}
+
+// ownHead returns what a validator that takes posts signs if it is asked now.
+func (s *scene) ownHead() wire.Head {
+	if reason := s.Status().CannotCommit; reason != "" {
+		panic("the validator says: " + reason) // A failure would pass for the bug.
+	}
+	s.hear(1, &wire.Inquiry{})
+	return take[*wire.Testimony](s, s.g.Validators[1].Key)[0].Heads[0]
+}
+
+// The validators were down for 25 s. They are back and take posts, and a liar drags out their first round.
+func TestASlowRoundAfterAnOutageSendsNoFollowersClientAway(t *testing.T) {
+	if known.Open(t, 446, "no block has come") {
+		return
+	}
+	s := newFedScene(t)
+	for range 25 {
+		s.hear(s.upstream, &wire.Heartbeat{Lineage: []chain.PublicKey{s.g.Validators[s.upstream].Key}, CutOff: true})
+		s.wait(time.Second)
+	}
+	validator := s.newWitness()
+	for range 4 {
+		validator.wait(time.Second)
+		head := validator.ownHead()
+		s.relay(1, func(int) wire.Head { return head })
+	}
+	if reason := s.Status().CannotCommit; reason != "" {
+		t.Errorf("4 s into the first round the follower says: %s", reason)
+	}
+}
+
+// The round fails just before the validators would give up, so they wait on. The follower is answered at once, and by honest ones alone.
+func TestARoundThatFailsAtTheLastMomentSendsNoFollowersClientAway(t *testing.T) {
+	if known.Open(t, 446, "no block has come") {
+		return
+	}
+	s := newFedScene(t)
+	validator := s.newWitness()
+	validator.wait(19 * time.Second)
+	before := validator.ownHead()
+	validator.everybody(0, chain.Precommit)
+	validator.wait(1500 * time.Millisecond)
+	if validator.ownHead().Patience < 18*time.Second {
+		panic("the round has not failed") // A failure would pass for the bug.
+	}
+	s.relay(19, func(int) wire.Head { return before })
+	if s.beat(1); s.Status().CannotCommit != "" {
+		t.Errorf("the validators wait on, and before it has their next answer the follower says: %s", s.Status().CannotCommit)
+	}
+}
+
+// A liar's round has failed after 14 s, and the next is slow too. Of the seven that the follower hears, three lie that they have no patience, and one has missed the votes.
+func TestLiarsAndOneValidatorThatMissedARoundSendNoFollowersClientAway(t *testing.T) {
+	if known.Open(t, 446, "no block has come") {
+		return
+	}
+	s := newFedScene(t)
+	s.relay(14, func(int) wire.Head { return wire.Head{} })
+	end := s.Now().Add(20 * time.Second)
+	s.relay(7, func(signer int) wire.Head {
+		if signer < 4 {
+			return wire.Head{}
+		}
+		return wire.Head{Patience: end.Sub(s.Now()).Truncate(time.Millisecond)}
+	})
+	if reason := s.Status().CannotCommit; reason != "" {
+		t.Errorf("7 s into a round the follower says: %s", reason)
+	}
+}
+
+// The follower has no session with a validator. Its upstream begins to say that it is cut off, while its other contact hears a quorum.
+func TestALyingUpstreamSendsNoClientAwayBesideAnHonestStandby(t *testing.T) {
+	if known.Open(t, 447, "it turned posts away") {
+		return
+	}
+	const step = 100 * time.Millisecond
+	g, r := chaintest.New(4), ring{nodes: make([]*scene, 3)}
+	contacts := []wire.Contact{r.near(1), r.near(2)}
+	s := newSceneOn(t, vfs.NewMem(), g, asFollower, 2, func(c *replica.Config) { c.Contacts = contacts })
+	for _, v := range g.Validators {
+		s.Disconnected(v.Key)
+	}
+	s.wait(0)
+	s.Connected(contacts[0])
+	s.Connected(contacts[1])
+	var liar string
+	var refused time.Duration
+	for at := time.Duration(0); at < 12*time.Second; at += step {
+		for _, p := range contacts {
+			for _, m := range take[*wire.Follow](s, p.Key) {
+				if m.Feed {
+					s.Receive(p.Key, &wire.FollowReply{Accepted: true})
+				}
+			}
+			liar = cmp.Or(liar, s.Status().Upstream)
+			s.Receive(p.Key, &wire.Heartbeat{Lineage: []chain.PublicKey{g.Validators[0].Key, p.Key}, CutOff: p.Name == liar && at >= 5*time.Second})
+		}
+		if s.wait(step); s.Status().CannotCommit != "" {
+			refused += step
+		}
+	}
+	if refused > 0 {
+		t.Errorf("it turned posts away for %v", refused)
+	}
+}
+
+// The node has 15 blocks of the chosen branch, the order names the 20th, and no peer answers. The API serves no block unless the status says so.
+func TestACutOffNodeWithAnOrderServesTheChosenBlocksThatItHas(t *testing.T) {
+	if known.Open(t, 448, "it serves no block") {
+		return
+	}
+	f := newSettledFork(t)
+	f.goOnFrom20(t, 1000)
+	s := f.startNamed(t, f.chosen[:15], 1000)
+	if s.wait(2 * time.Minute); !s.Status().OnChosenBranch {
+		t.Errorf("after two minutes at height %d it says: %s", s.Status().Height, s.Status().Reason)
+	}
+}
