@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/client"
@@ -159,4 +161,26 @@ func TestNoRegistryIsShownAsInForceThatMayHaveBeenReplaced(t *testing.T) {
 		wantCode(t, "the list", errOf(node.Namespaces(t.Context())), client.ErrUnavailable)
 		wantCode(t, "a registered name", errOf(node.Namespace(t.Context(), "a")), client.ErrUnavailable)
 	}, ownedByWriter)
+}
+
+func TestARepeatedRegistryMendsItsDamagedBlob(t *testing.T) {
+	for _, inForce := range []bool{false, true} {
+		run(t, func(t *testing.T, n *apitest.Network) {
+			node, next := n.Add(), n.SignRegistry(n.OperatorKey, n.FirstRegistry.Revoking(chaintest.Key("a").Public()))
+			r := must(node.PostRegistry(t.Context(), next))
+			if inForce {
+				node.Enforce(next)
+			}
+			file := must(node.FS.OpenReadWrite("store/blobs/0000000001.seg", vfs.WriteCategoryUnspecified))
+			must(file.WriteAt([]byte("rot"), 60))
+			file.Close()
+			if _, err := node.Store.Blob(r.Height, r.Index); err == nil {
+				t.Fatal("the blob is not damaged")
+			}
+			again := must(node.PostRegistry(t.Context(), next))
+			if _, err := node.Store.Blob(r.Height, r.Index); err != nil || again != r {
+				t.Errorf("in force: %v. It has given the receipt %+v for a blob that gives %v", inForce, again, err)
+			}
+		})
+	}
 }

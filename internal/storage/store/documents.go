@@ -74,6 +74,18 @@ func (s *Store) readDocument(hash chain.Hash) (chain.Blob, error) {
 	return blob, nil
 }
 
+// spareDocument returns the bytes of a registry that is damaged in its block, if its file has them.
+func (s *Store) spareDocument(ref chain.BlobRef, own Placement) (chain.Blob, bool) {
+	if !ref.IsRegistry() {
+		return chain.Blob{}, false
+	}
+	if _, err := s.placed(own); !Repairable(err) {
+		return chain.Blob{}, false
+	}
+	document, err := s.readDocument(ref.Commitment)
+	return document, err == nil
+}
+
 // checkDocuments checks those that the height above a tip needs. The first registry is in the genesis.
 func (s *Store) checkDocuments(tip chain.Anchor) error {
 	for _, hash := range tip.Registry.Following().Hashes() {

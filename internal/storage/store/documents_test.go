@@ -81,3 +81,26 @@ func TestADocumentIsKeptFromABlockThatHasNoCertificate(t *testing.T) {
 	_, err := s.readDocument(document.Commitment())
 	ok(t, err)
 }
+
+// Every node's block may have the same damage, as after the only copy was passed round.
+func TestADocumentIsASpareForItsDamagedBlob(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s, document := c.open(t, fs, Options{}), c.blob(100)
+	ok(t, s.Commit(c.Block(c.Anchor(), chain.RegistryNamespace, document)))
+	spares := func(want int) []chain.Blob {
+		t.Helper()
+		found, err := s.Spares(1, map[chain.Hash]bool{})
+		if err != nil || len(found) != want {
+			t.Fatalf("got %d spares and %v, want %d", len(found), err, want)
+		}
+		return found
+	}
+	spares(0)
+	spoilBlob(t, s, fs, 1, 0)
+	ok(t, errorOf(s.RepairBlobs(1, spares(1))))
+	ok(t, errorOf(s.Blobs(1)))
+
+	spoilBlob(t, s, fs, 1, 0)
+	rewrite(t, fs, fs.PathJoin(testDir, documentsDir, document.Commitment().String()), []byte("rot"))
+	spares(0)
+}
