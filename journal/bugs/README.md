@@ -311,7 +311,9 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [417](an-old-testimony-served-a-long-post.md) | A testimony from before an order confirmed a receipt after it | fixed |
 | [418](a-disk-error-gave-a-post-401.md) | A disk error at a node without tokens gave a valid post a 401 | fixed |
 | [419](a-change-waited-for-the-new-branch-to-grow.md) | A change to the registry that waited through an order was silent until the new branch was as long | fixed |
+| [420](a-rebuild-gave-up-a-block-that-shared-a-record.md) | A keeper's rebuild gave up an older block that shared a record | fixed |
 | [421](a-damaged-registry-blob-was-not-mended-from-its-document.md) | A damaged registry blob was mended neither from its document nor by a repeat | fixed |
+| [422](a-second-rebuild-gives-up-a-block-whose-record-was-taken.md) | A second rebuild gives up an older block whose record a skipped one has taken | open |
 | [425](a-seal-of-a-split-batch-was-not-postponed.md) | A node that was catching up dropped the seal of a block with part of a batch | fixed |
 | [446](a-slow-round-sends-a-followers-clients-away.md) | A slow round can send a follower's clients away | open |
 | [447](a-lying-upstream-causes-a-moment-of-503.md) | A lying upstream causes a moment of 503 at a late follower | open |

@@ -39,14 +39,12 @@ func (s *Store) Commit(blocks ...chain.Block) error {
 
 // persist writes blocks, the records of any shelved ones before them, and the state that has the last as its tip.
 func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
-	var blobs []chain.Blob
 	for _, b := range blocks {
-		blobs = append(blobs, b.Blobs()...)
 		if err := s.keepDocumentsOf(b.Header(), b.Blobs()); err != nil {
 			return err
 		}
 	}
-	places, err := s.stage(blobs)
+	places, err := s.stageBlocks(blocks)
 	if err != nil {
 		return err
 	}
@@ -67,12 +65,9 @@ func (s *Store) persist(shelved Span, blocks []chain.Block, next state) error {
 	}
 	var entries []*entry
 	for i, b := range blocks {
-		l := layout{Floor: previous.Staging.Segment, End: s.segments.end}
+		l := layout{Floor: previous.Staging.Segment, End: s.segments.end, Blobs: places[i]}
 		if i == 0 && b.Header().Height > previous.Tip.Height+1 {
 			l.Skipped = previous.Tip.Height + 1
-		}
-		for _, blob := range b.Blobs() {
-			l.Blobs = append(l.Blobs, places[blob.Commitment()])
 		}
 		changes.setBlock(b.Proof(), l)
 		entries = append(entries, newEntry(b.Proof(), l, next.Bounds))

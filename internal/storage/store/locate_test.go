@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/internal/known"
 )
 
 func spoilBlob(t testing.TB, s *Store, fs vfs.FS, height uint64, index int) {
@@ -89,5 +91,61 @@ func TestARebuildTakesNoReservedSegmentForStagedBlobs(t *testing.T) {
 			ok(t, errors.Join(s.Stage(c.blob(10)), s.Unstage(nil)))
 		}
 		c.agrees(t, s)
+	}
+}
+
+// Blocks 2 to 4 have the same bytes, and come in one batch.
+func TestARebuildKeepsAnOlderBlockThatRepeatsAnotherOfItsBatch(t *testing.T) {
+	for _, spoilt := range [][]uint64{{2}, {3}, {4}, {2, 3}, {2, 4}} {
+		c, fs := newHistory(1), vfs.NewMem()
+		repeated := c.blob(100)
+		c.add(0, c.blob(100))
+		c.add(0, repeated)
+		c.add(0, repeated, repeated)
+		c.add(0, repeated)
+		s := c.open(t, fs, smallKeeper)
+		ok(t, s.Commit(c.span(1, 5)...))
+		c.jump(t, s, 50)
+		spoilEntries(t, c, fs, spoilt...)
+		for range 2 {
+			ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+			s, _ = c.rebuilt(t, fs, smallKeeper)
+			for height := uint64(1); height <= 4; height++ {
+				if _, err := s.Blobs(height); err != nil {
+					t.Errorf("without the entries %v: %v", spoilt, err)
+				}
+			}
+			ok(t, s.Repair(c.blocks[spoilt[0]]))
+		}
+	}
+}
+
+// Block 3 was skipped, and has the same bytes as block 50, to which the store jumped. A peer still has block 3.
+func TestASecondRebuildKeepsAnOlderBlockWhoseRecordASkippedOneHasTaken(t *testing.T) {
+	if known.Open(t, 422, "a block that was held is given up") {
+		return
+	}
+	c, fs := newHistory(1), vfs.NewMem()
+	repeated := c.blob(100)
+	for height := 1; height <= 50; height++ {
+		if height == 3 || height == 50 {
+			c.add(0, repeated)
+		} else {
+			c.add(0, c.blob(100))
+		}
+	}
+	s := c.open(t, fs, smallKeeper)
+	c.commitTo(t, s, 2)
+	c.jump(t, s, 50)
+	c.commitTo(t, s, 52)
+	c.jump(t, s, 100)
+	spoilEntries(t, c, fs, 50)
+	for range 2 {
+		ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+		s, _ = c.rebuilt(t, fs, smallKeeper)
+		if _, err := s.Blobs(50); err != nil {
+			t.Fatalf("a block that was held is given up: %v", err)
+		}
+		ok(t, s.Repair(c.blocks[3]))
 	}
 }

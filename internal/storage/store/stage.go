@@ -123,6 +123,34 @@ func (s *Store) stage(blobs []chain.Blob) (map[chain.Hash]location, error) {
 	return places, err
 }
 
+// stageBlocks returns where the blobs of each block are. No two of the blocks share a record,
+// since only a record of its own shows a rebuild that an older block was held: see [locator].
+func (s *Store) stageBlocks(blocks []chain.Block) ([][]location, error) {
+	var blobs []chain.Blob
+	for _, b := range blocks {
+		blobs = append(blobs, b.Blobs()...)
+	}
+	latest, err := s.stage(blobs)
+	if err != nil {
+		return nil, err
+	}
+	places, owners := make([][]location, len(blocks)), map[chain.Hash]int{}
+	for i, b := range blocks {
+		for _, blob := range b.Blobs() {
+			c := blob.Commitment()
+			if owner, owned := owners[c]; owned && owner != i {
+				again, err := s.appendStaged([]chain.Blob{blob})
+				if err != nil {
+					return nil, err
+				}
+				latest[c] = again[0]
+			}
+			places[i], owners[c] = append(places[i], latest[c]), i
+		}
+	}
+	return places, nil
+}
+
 func (s *Store) appendStaged(blobs []chain.Blob) ([]location, error) {
 	if s.segments.end.Offset == 0 {
 		s.staged.started = s.Bounds().Tip.Elapsed
