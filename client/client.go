@@ -277,16 +277,16 @@ func (c *Client) confirmRecent(ctx context.Context, n Node, receipts []chain.Rec
 	return nil
 }
 
-func (c *Client) receiptFrom(ctx context.Context, n Node, commitment chain.Hash) (chain.Receipt, error) {
+func (c *Client) receiptFrom(ctx context.Context, n Node, commitment chain.Hash) (none found[chain.Receipt], _ error) {
 	receipt, err := n.Receipt(ctx, commitment)
 	if err != nil {
-		return receipt, err
+		return none, err
 	}
 	if receipt.Commitment != commitment {
-		return receipt, errors.New("the receipt is for another blob")
+		return none, errors.New("the receipt is for another blob")
 	}
-	_, err = c.confirmInEra(ctx, func() error { return c.confirm(ctx, n, receipt) })
-	return receipt, err
+	era, err := c.confirmInEra(ctx, func() error { return c.confirm(ctx, n, receipt) })
+	return found[chain.Receipt]{receipt, receipt, era}, err
 }
 
 // Get returns the bytes that have a commitment. That they are on the chain is
@@ -332,6 +332,8 @@ func (c *Client) blob(ctx context.Context, block chain.Certified, receipt chain.
 		data, err := n.BlobAt(ctx, receipt.Height, receipt.Index)
 		if errors.Is(err, ErrNotFound) || err == nil && chain.Sum(data) != receipt.Commitment {
 			err = fmt.Errorf("the answer contradicts block %d", receipt.Height)
+		} else if err == nil { // The client may have learned of an order while it waited for the bytes.
+			err = c.checkKept(ctx, n, block)
 		}
 		return Blob{receipt, data}, err
 	})

@@ -167,3 +167,65 @@ func TestAChangeThatWaitsThroughAnOrderDoesNotWaitForTheBranchToGrow(t *testing.
 		}
 	})
 }
+
+// The first node gives a copy that has run out, so the others are asked too. They answer only after the order, which keeps an earlier copy.
+func TestALookupThatWaitsThroughAnOrderGivesNoCopyThatWasGivenUp(t *testing.T) {
+	lookups := map[string]func(context.Context, *client.Client, chain.Hash) (uint64, error){
+		"a blob": func(ctx context.Context, c *client.Client, commitment chain.Hash) (uint64, error) {
+			r, err := c.Receipt(ctx, commitment)
+			return r.Height, err
+		},
+		"a payload": func(ctx context.Context, c *client.Client, commitment chain.Hash) (uint64, error) {
+			r, err := c.PayloadReceipt(ctx, commitment)
+			return r.Height, err
+		},
+	}
+	for what, lookUp := range lookups {
+		for who, ordered := range map[string][]string{"all have the order": {"a", "b", "c"}, "the others have it": {"b", "c"}, "none has it": nil} {
+			t.Run(what+", "+who, func(t *testing.T) {
+				runBranches(t, time.Minute, func(ctx context.Context, t *testing.T, b *branches) {
+					old := b.nodes["a"][0]
+					go func() { must(old.PostPayload(ctx, "a", []byte("twice"))) }()
+					kept := must(b.nodes["a"][1].PostPayload(ctx, "a", []byte("twice")))
+					time.Sleep(2 * time.Minute)
+					lost := must(old.Post(ctx, "a", must(old.Blob(ctx, kept.Commitment))))
+					b.kept.Enter(1000)
+					time.Sleep(2 * time.Minute)
+
+					time.AfterFunc(2*time.Second, func() { b.order(ordered...) })
+					back := time.Now().Add(20 * time.Second)
+					b.before = func(r *http.Request) {
+						if r.URL.Host != "a" && strings.HasSuffix(r.URL.Path, "/receipt") {
+							sleep(r.Context(), time.Until(back))
+						}
+					}
+					ctx, cancel := context.WithTimeout(ctx, time.Minute)
+					defer cancel()
+					if height, err := lookUp(ctx, b.connect(nil), kept.Commitment); height == lost.Height || ordered != nil && height != kept.Height {
+						t.Errorf("block %d is kept and block %d given up, and it says %d: %v", kept.Height, lost.Height, height, err)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The bytes are held back until the client has learned of the order in another call.
+func TestAReadGivesNoPlaceThatItsClientKnowsToBeGivenUp(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		b.kept.Enter(1000)
+		lost, c := must(b.nodes["a"][0].Post(ctx, "a", []byte("lost"))), b.connect(nil)
+		once := sync.OnceFunc(func() {
+			b.order("b", "c")
+			must(c.Latest(ctx))
+		})
+		b.before = func(r *http.Request) {
+			if strings.Contains(r.URL.Path, "/blobs/") {
+				once()
+			}
+		}
+		if blob, err := c.GetAt(ctx, lost.Height, lost.Index); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("it gives %q: %v", blob.Data, err)
+		}
+	})
+}

@@ -37,28 +37,49 @@ func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 // of its window left. So one from before the retry window stands only once more than half of the nodes know of no later one.
 // A node knows of every copy, also of one that it no longer has. If the last has expired at all of them, the error is [ErrExpired].
 func (c *Client) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
-	try := func(ctx context.Context, n Node) (chain.Receipt, error) { return c.receiptFrom(ctx, n, commitment) }
-	return lastCopy(ctx, c, c.readTimeout(), func(*chain.Receipt) attempt[chain.Receipt] { return try }, func(r chain.Receipt) chain.Receipt { return r })
+	try := func(ctx context.Context, n Node) (found[chain.Receipt], error) {
+		return c.receiptFrom(ctx, n, commitment)
+	}
+	return lastCopy(ctx, c, c.readTimeout(), func(*chain.Receipt) attempt[found[chain.Receipt]] { return try })
+}
+
+// found is an answer about one copy of some bytes.
+type found[T any] struct {
+	answer T
+	copy   chain.Receipt
+	era    chain.Era // in which [Client.confirmInEra] has confirmed it
 }
 
 // lastCopy returns the answer about the last copy of some bytes, as [Client.Receipt] tells. tryAfter is given the first answer, once there is one.
-// Its attempts must confirm by [Client.confirmInEra].
-func lastCopy[T any](ctx context.Context, c *Client, timeout time.Duration, tryAfter func(first *T) attempt[T], receiptOf func(T) chain.Receipt) (T, error) {
+//
+// It begins again unless the era of the first answer still holds at the end. A survey keeps its answers for as long as it waits,
+// and the operator may give their blocks up meanwhile.
+func lastCopy[T any](ctx context.Context, c *Client, timeout time.Duration, tryAfter func(first *T) attempt[found[T]]) (none T, _ error) {
 	ctx, stop := c.hearValidators(ctx)
 	defer stop()
 	began := time.Now()
-	isRecent := func(answer T) bool { return c.isRecent(receiptOf(answer), began) }
-	first, err := ask(ctx, c, timeout, tryAfter(nil))
-	if err != nil || isRecent(first) {
-		return first, err
+	isRecent := func(f found[T]) bool { return c.isRecent(f.copy, began) }
+	for {
+		first, err := ask(ctx, c, timeout, tryAfter(nil))
+		if err != nil || isRecent(first) {
+			return first.answer, err
+		}
+		last, err := survey[found[T]]{
+			try: tryAfter(&first.answer), suffices: isRecent, known: &first,
+			compare: func(a, b found[T]) int { return cmp.Compare(a.copy.Height, b.copy.Height) },
+			concedes: func(p *Problem, f found[T]) bool {
+				return p.Code == ErrExpired && p.Height > 0 && p.Height <= f.copy.Height
+			},
+		}.run(ctx, c)
+		if err != nil {
+			return none, err
+		}
+		if era, err := c.awaitValidators(ctx); err != nil {
+			return none, err
+		} else if era == first.era {
+			return last.answer, nil
+		}
 	}
-	return survey[T]{
-		try: tryAfter(&first), suffices: isRecent, known: &first,
-		compare: func(a, b T) int { return cmp.Compare(receiptOf(a).Height, receiptOf(b).Height) },
-		concedes: func(p *Problem, answer T) bool {
-			return p.Code == ErrExpired && p.Height > 0 && p.Height <= receiptOf(answer).Height
-		},
-	}.run(ctx, c)
 }
 
 // survey is a question to all nodes, whose answers are each true as of some height.

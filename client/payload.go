@@ -104,26 +104,24 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 
 // PayloadReceipt is [Client.Receipt] for a payload: it returns where the manifest was last committed in its own namespace.
 func (c *Client) PayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
-	tryAfter := func(first *locatedPayload) attempt[locatedPayload] {
+	return lastCopy(ctx, c, postTimeout, func(first *chain.PayloadReceipt) attempt[found[chain.PayloadReceipt]] {
 		query := ""
 		if first != nil { // A node that no longer has the manifest cannot tell which of its copies count.
-			query = "?namespace=" + string(first.receipt.Namespace)
+			query = "?namespace=" + string(first.Namespace)
 		}
-		return func(ctx context.Context, n Node) (locatedPayload, error) {
+		return func(ctx context.Context, n Node) (none found[chain.PayloadReceipt], _ error) {
 			claimed, err := n.payloadReceipt(ctx, commitment, query)
 			if err != nil {
-				return locatedPayload{}, err
+				return none, err
 			}
 			var located locatedPayload
-			_, err = c.confirmInEra(ctx, func() (err error) {
+			era, err := c.confirmInEra(ctx, func() (err error) {
 				located, err = c.confirmClaim(ctx, n, commitment, claimed)
 				return err
 			})
-			return located, err
+			return found[chain.PayloadReceipt]{located.receipt, located.own, era}, err
 		}
-	}
-	located, err := lastCopy(ctx, c, postTimeout, tryAfter, func(l locatedPayload) chain.Receipt { return l.own })
-	return located.receipt, err
+	})
 }
 
 type locatedPayload struct {
