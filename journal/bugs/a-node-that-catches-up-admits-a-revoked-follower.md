@@ -32,4 +32,4 @@ Its reply then says that it withholds, so no archive takes the block for lost. V
 **Untried: a follower could refuse its calls** until a contact has answered. That would not help if the contacts are behind or lie, and while they are down the follower could no longer get the chain from an honest one that calls.
 
 **Cost.** A node that is behind a change fetches that registry once more. Each revocation writes one file outside `data/`. One that was made on a branch that a fork has abandoned holds until the chain reaches its sequence number or [revokes another follower](a-given-up-revocation-kept-later-ones-out.md), or the file is deleted. If only a revoked follower has the blocks that it lacks, it no longer gets them.
-A node that lacks the registry in force sends followers none of the blocks that it governs until a peer has sent it, which usually takes under a second. If no peer has it, they must get those blocks elsewhere.
+A node that lacks the registry in force sends followers none of the blocks that it governs until a peer has sent it [or a later one](a-node-that-had-jumped-withheld-its-blocks.md), which usually takes under a second. If no peer has it, they must get those blocks elsewhere.

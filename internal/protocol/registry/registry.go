@@ -47,7 +47,9 @@ type Keeper struct {
 	askAt   time.Time
 
 	ahead    chain.Hash      // of the registry in force beyond the highest known commit; zero unless the node is behind
+	aheadAt  uint64          // the height above that commit
 	foreseen version         // the last of those that has come
+	governs  uint64          // the last height at which foreseen is known to be in force
 	taken    *chain.Registry // by TakeLatest
 	looked   version         // the last that Named has read from the disk
 
@@ -108,13 +110,27 @@ func (k *Keeper) missing() []chain.Hash {
 // InForce returns the registry of the current height, or unless [Keeper.IsCurrent] an earlier one.
 func (k *Keeper) InForce() *chain.Registry { return k.inForce }
 
-// Foresee has the registry fetched that governs the height above a commit which this node has not reached, or none if goal is zero.
+// Foresee has the registry fetched that governs the height above a commit which this node has not reached, or none if goal is nil.
 // A node may need hours to get there, and should not admit a revoked follower meanwhile.
-func (k *Keeper) Foresee(goal chain.Succession) {
-	k.ahead = goal.Following().InForce
-	if v := k.find(k.ahead); v.Registry != nil {
-		k.foreseen = v
+func (k *Keeper) Foresee(goal *chain.Header) {
+	if goal == nil {
+		k.ahead = chain.Hash{}
+		return
 	}
+	k.ahead, k.aheadAt = goal.Registry.Following().InForce, goal.Height+1
+	for _, v := range []version{k.find(k.ahead), k.foreseen} {
+		if v.Registry != nil && v.blob.Commitment() == k.ahead {
+			k.foreseen, k.governs = v, k.aheadAt
+		}
+	}
+}
+
+// Foreseen returns the registry that [Keeper.Foresee] has fetched, if it is of a height or a later one, and otherwise nil.
+func (k *Keeper) Foreseen(height uint64) *chain.Registry {
+	if height > k.governs {
+		return nil
+	}
+	return k.foreseen.Registry
 }
 
 // Latest returns the newest registry that is known to have come into force. It says who is admitted, and nothing about blocks.
@@ -243,6 +259,6 @@ func (k *Keeper) OnBlob(blob chain.Blob) {
 		k.enforce()
 	} else if k.lacksAhead() && blob.Commitment() == k.ahead {
 		r, _ := chain.DecodeRegistry(blob.Bytes()) // If it is none, [Keeper.hold] stops the node once it gets there.
-		k.foreseen = version{r, blob}
+		k.foreseen, k.governs = version{r, blob}, k.aheadAt
 	}
 }

@@ -183,3 +183,18 @@ func TestFollowersShareOneBudgetForRegistriesAndEachPeerHasItsOwn(t *testing.T) 
 		t.Errorf("a validator was served %d times, after the followers", got)
 	}
 }
+
+// A later height may have a revocation that it lacks.
+func TestAForeseenRegistryServesNoHeightBeyondTheLastThatNamedIt(t *testing.T) {
+	k, first, second := newKeeper(t), numbered(1), numbered(2)
+	k.Foresee(&chain.Header{Height: 10, Registry: inForce(first).Registry})
+	k.OnBlob(first)
+	k.Foresee(&chain.Header{Height: 20, Registry: inForce(first).Registry})
+	k.Foresee(&chain.Header{Height: 30, Registry: inForce(second).Registry})
+	if k.Foreseen(1) == nil || k.Foreseen(21) == nil || k.Foreseen(22) != nil {
+		t.Error("the first does not serve just the heights up to 21")
+	}
+	if k.OnBlob(second); k.Foreseen(31).Sequence != 2 || k.Foreseen(32) != nil {
+		t.Error("the second does not serve just the heights up to 31")
+	}
+}

@@ -385,6 +385,37 @@ func TestANodeThatHasSkippedARevocationSendsFollowersNoLaterBlockUntilItHasTheRe
 	}
 }
 
+// No peer sends the registry of the blocks to which it jumps, since that has been replaced.
+func TestANodeThatHasJumpedServesItsBlocksByALaterRegistry(t *testing.T) {
+	a := newAudience(t)
+	a.revoke()
+	a.grow(99)
+	first, err := chain.DecodeRegistry(a.document.Bytes())
+	a.must(err)
+	a.document = chaintest.Blob(soloNetwork.SignRegistry(soloNetwork.OperatorKey, first.Revoking(chain.PublicKey{3})).Append(nil))
+	a.revoke()
+	a.hear(a.grow(chain.RegistryDelay))
+	for range 5 {
+		for _, m := range a.host.Take(a.upstream.Key) {
+			if request, ok := m.(*wire.SyncRequest); ok && a.Status().Height == 0 { // Only the block to which it jumps ever comes.
+				reply := catchup.Serve(a.peer, request)
+				reply.Blocks = reply.Blocks[:min(1, len(reply.Blocks))]
+				a.hear(reply)
+			}
+		}
+	}
+	a.Connected(a.lawful)
+	a.Connected(a.revoked)
+	tip := a.Status().Height
+	if reply := a.ask(a.revoked, tip); tip == 0 || tip > 100 || !reply.Withholds {
+		t.Fatalf("at height %d it has served %d blocks without any registry", tip, len(reply.Blocks))
+	}
+	a.hear(&wire.Blob{Blob: a.document})
+	if len(a.ask(a.lawful, tip).Blocks) == 0 || len(a.ask(a.revoked, tip).Blocks) > 0 {
+		t.Errorf("it does not serve block %d to just the lawful follower", tip)
+	}
+}
+
 func TestBlocksThatAreFetchedTogetherWithARevocationAreNotPassedOnToThatFollower(t *testing.T) {
 	a := newAudience(t)
 	a.hear(a.grow(15)) // From these it learns that many blocks fit in a reply.

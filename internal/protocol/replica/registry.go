@@ -9,9 +9,9 @@ import (
 // tendRegistry fetches the registries that are missing, and drops the followers that a new one revokes.
 func (r *Replica) tendRegistry() {
 	keeper := r.heights.Registries()
-	var goal chain.Succession
+	var goal *chain.Header
 	if r.heights.Behind() {
-		goal = r.syncer.Goal().Header.Registry
+		goal = r.syncer.Goal().Header
 	}
 	keeper.Foresee(goal)
 	keeper.Fetch(r.peers.All())
