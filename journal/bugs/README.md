@@ -315,6 +315,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [421](a-damaged-registry-blob-was-not-mended-from-its-document.md) | A damaged registry blob was mended neither from its document nor by a repeat | fixed |
 | [422](a-second-rebuild-gives-up-a-block-whose-record-was-taken.md) | A second rebuild gives up an older block whose record a skipped one has taken | open |
 | [425](a-seal-of-a-split-batch-was-not-postponed.md) | A node that was catching up dropped the seal of a block with part of a batch | fixed |
+| [430](an-order-made-an-archive-forget-its-reserve.md) | An order made an archive forget its reserve, and lose the blocks after it | fixed |
+| [431](one-batch-of-the-reserve-replaced-another.md) | One batch of the reserve replaced another | fixed |
 | [436](a-lookup-kept-a-receipt-through-an-order.md) | A lookup that waited through an order returned a receipt that was given up | fixed |
 | [446](a-slow-round-sends-a-followers-clients-away.md) | A slow round can send a follower's clients away | open |
 | [447](a-lying-upstream-causes-a-moment-of-503.md) | A lying upstream causes a moment of 503 at a late follower | open |

@@ -30,10 +30,12 @@ type reserved struct {
 	bytes int // of its blobs and proof
 }
 
-// RestoreReserve tells a new Syncer of the blocks that an earlier run has reserved.
+// RestoreReserve tells a Syncer of blocks that the store has in its reserve. It may know of some already.
 func RestoreReserve(s *Syncer, blocks []store.WholeBlock) {
 	for _, b := range blocks {
-		s.rebase.reserve.add(wire.Block(b))
+		if s.rebase.reserve.add(wire.Block(b)) {
+			s.clock.changed = true
+		}
 	}
 }
 

@@ -61,23 +61,23 @@ func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed
 	if index != asFollower {
 		key = g.Keys[index]
 	}
-	blocks, err := store.Open(disk, "store", g.Genesis, store.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	s.store = blocks
-	t.Cleanup(func() { blocks.Close() })
 	log, frames, err := wal.Open(disk, "signing.log")
 	if err != nil {
 		t.Fatal(err)
 	}
 	config := replica.Config{
 		Genesis: g.Genesis, Key: key, Self: wire.Contact{Key: key.Public()},
-		Store: blocks, Log: log, Frames: frames, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
+		Log: log, Frames: frames, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
 	}
 	for _, change := range adjust {
 		change(&config)
 	}
+	blocks, err := store.Open(disk, "store", g.Genesis, store.Options{Archive: config.Archive})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.store, config.Store = blocks, blocks
+	t.Cleanup(func() { blocks.Close() })
 	s.self = config.Self.Key
 	if s.Replica, err = replica.New(config); err != nil {
 		t.Fatal(err)

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/catchup"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -207,4 +209,33 @@ func TestANodeSetsOutForTheNamedBlockUnprompted(t *testing.T) {
 	if s.wait(0); s.Status().Sync.Target != 20 {
 		t.Errorf("it is on its way to %d", s.Status().Sync.Target)
 	}
+}
+
+// The archive has nine blocks, and those from 11 to 25 in its reserve, beside some of the other branch. Its twin is down.
+// Its peers have pruned most of those, and soon prune the next ones too.
+func TestAnOrderCostsAnArchiveNoBlockThatFollowsItsReserve(t *testing.T) {
+	f := newSettledFork(t, func(p *chain.Params) { p.Retention.Duration = 20 * time.Second })
+	f.Era = 30
+	f.chosen = extend(f.Network, f.chosen, 120, "chosen")
+	disk, twin := vfs.NewMem(), chaintest.Key("twin").Public()
+	own := storeOf(t, disk, f.Network, f.chosen[:9])
+	must(t, errors.Join(own.Reserve(f.chosen[10:25]...), own.Reserve(f.abandoned[25:]...), own.Close()))
+	s := newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) {
+		c.Archive, c.Twins, c.Contacts = true, []chain.PublicKey{twin}, []wire.Contact{{Key: twin}}
+		for _, v := range f.Validators {
+			c.Contacts = append(c.Contacts, wire.Contact{Key: v.Key})
+		}
+		c.Fork.Settled, c.Fork.Chosen = 30, f.chosen[29].Certified
+	})
+	peer := storeOf(t, vfs.NewMem(), f.Network, f.chosen[:54])
+	for _, b := range f.chosen[54:] {
+		must(t, errors.Join(peer.Commit(b), peer.Prune()))
+		s.hear(0, &wire.Quorum{Proof: b.Proof()})
+		s.serve(time.Second, peer, peer, peer, peer)
+	}
+	s.serve(timing.ArchivePatience+time.Minute, peer, peer, peer, peer)
+	if gaps, _, err := s.store.Gaps(1); err != nil || !slices.Equal(gaps, []store.Span{{Low: 10, High: 10}}) {
+		t.Errorf("its gaps are %v: %v", gaps, err)
+	}
+	s.mustHoldWhole(f.chosen[10:])
 }

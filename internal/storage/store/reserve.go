@@ -19,7 +19,8 @@ import (
 // the only copies. Each batch is a file beside the index, which says nothing of them until they are filled in.
 const (
 	reserveDir = "reserve"
-	// reserveName has a file's first and last heights, and the start of its last block's hash, which tells branches apart.
+	// reserveName has a file's first and last heights, and the start of the hash of its bytes.
+	// Two batches with the same ends may be of two branches or have other blocks in between, and neither may replace the other.
 	reserveName = "%d-%d-%x"
 )
 
@@ -52,8 +53,7 @@ func (s *Store) Reserve(blocks ...chain.Block) error {
 		for _, b := range blocks {
 			data = s.appendReserved(data, b)
 		}
-		last := blocks[len(blocks)-1]
-		heights, hash := Span{blocks[0].Header().Height, last.Header().Height}, last.Hash()
+		heights, hash := Span{blocks[0].Header().Height, blocks[len(blocks)-1].Header().Height}, chain.Sum(data)
 		name := fmt.Sprintf(reserveName, heights.Low, heights.High, hash[:8])
 		if len(s.reserve.files) == 0 {
 			if err := durable.MkdirAll(s.fuse.fs, s.reservePath("")); err != nil {

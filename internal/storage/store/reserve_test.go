@@ -97,6 +97,16 @@ func TestNoBlockOfAnotherBranchIsFilledInFromTheReserve(t *testing.T) {
 	c.agrees(t, s, ErrSkipped)
 }
 
+// A syncer may fetch again what it was not told of at its start, from peers that have lost some of it since.
+func TestNoBatchOfTheReserveReplacesAnother(t *testing.T) {
+	c := newHistory(1)
+	s := c.open(t, vfs.NewMem(), archive)
+	ok(t, s.Reserve(c.span(2, 9)...))
+	ok(t, s.Reserve(slices.Concat(c.span(2, 3), c.span(8, 9))...))
+	c.jumpTo(t, s, 10)
+	wantSettled(t, s, Span{1, 1})
+}
+
 func TestNoDamageGetsFromTheReserveIntoTheStore(t *testing.T) {
 	c, fs := newHistory(1), vfs.NewMem()
 	s := c.open(t, fs, archive)
