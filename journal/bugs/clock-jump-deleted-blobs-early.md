@@ -4,7 +4,7 @@
 - **State:** partly fixed
 - **Found by:** an independent review of the API
 - **Tests:** `TestJumpsOfTheClocksExpireNothingBeforeItsDate`, `TestHowManyBlocksAWindowLasts`, `TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate`, `TestBlocksFromTheFutureOutlastTheirDatesOnceTheClocksAreRight`, `TestABlobSavedWhileTheClocksWereAheadOutlastsItsReceipt`, `TestNoWallClockTakesMoreThanTheMarginFromARunningChain`, `TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate`, `TestRestartsWithClocksThatCreepAheadExpireNothingBeforeItsDate`, `TestRightClocksWaitForTheStopwatchOnlyAfterAStart`, `TestJumpsExpireNothingBeforeItsDateInAShortWindow`, `TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead`, `TestOneShortFaultOfTheClocksExpiresNothingBeforeItsDate`
-- **Known issue:** A blob can expire before its `expires_at` if it was saved while a quorum's clocks were ahead, and they stay so or were ahead by over a tenth of the window. It still lasts a whole window of real time. If receipts are to promise a window after an outage, no fix is possible for clocks that stay ahead, and none on a disk of bounded size for clocks that are far ahead again and again. One short fault is enough too. For that, two fixes were tried and failed, and a third is not built: to keep just its blocks for longer.
+- **Known issue:** A blob can expire before its `expires_at` if it was saved while a quorum's clocks were ahead, and they stay so or were ahead by over a tenth of the window. It still lasts a whole window of real time. If receipts are to promise a window after an outage, no fix is possible for clocks that stay ahead, and none with a disk of bounded size and a chain that goes on taking posts for clocks that are far ahead again and again. One short fault is enough too. For that, two fixes were tried and failed, and others are not built, such as to keep just its blocks for longer.
 
 **How it showed.** With 100 s of retention, the validators restarted an hour ahead. A blob from before got 410 17 s before its `expires_at`, and one from after 3,599 s before.
 
@@ -25,16 +25,19 @@ Three things remain. The first two proofs take a receipt to promise a window fro
 
 - **Clocks that stay ahead. No fix is possible.** A run in which they are an hour ahead is, to every validator, the same as a run an hour later. So a chain that ever deletes anything deletes that blob as soon, and an hour before the date.
   That holds too for clocks that are corrected only after the blob has gone.
-- **Clocks that were further ahead than the longest pause,** a tenth of the window. Some limit there must be. Let the clocks be ahead by X, except for a moment in each window. Every blob then has to be kept for the window and X, so a disk must hold that many full blocks. With no limit on X storage never levels off (D7), whatever the design.
+- **Clocks that were further ahead than the longest pause,** a tenth of the window. Some limit there must be. Let the clocks be ahead by X, except for a moment in each window. Every blob then has to be kept for the window and X, so a disk must hold that many full blocks. With no limit on X storage never levels off (D7), in any design that goes on taking posts. One that refused them during a long pause would bound the disk, and stop the rollups for as long.
   The tenth is a choice: it covers any time zone and a wrong day, and fits the disk that the runbook asks for.
 - **One short fault of over a tenth. Open, and not impossible.** A test has the clocks of a chain with a window of an hour 12 minutes ahead, or five hours, for one minute. A blob goes 5 minutes early in the first case. Two fixes were tried.
   - *A pause without a limit.* Nothing then expires early, but all blocks wait: at five hours a disk held 21,641 blocks, six windows. One minute with a wrong month would fill every disk and halt the chain, which is worse.
   - *A receipt that is dated by the uptime,* at most a tenth of the window ahead of it. That passed the test, and also the one for clocks that stay ahead. But it doubts every outage as it does a jump, and for good.
     Once outages add up to a tenth of the window, each receipt promises less than a window, and in the end it has run out when it is issued. Package `client` then refused honest receipts, and its tests failed. It must, or a liar could settle a post with an old one.
 
-  No other date does better. A blob that is saved after an outage of X gets the same receipt as one that is saved after a jump of X. If that promises a window in the first run, the blob must be kept for the window and X in the second.
-  So what is left is to keep just the fault's blocks, below each node's range. That is not built: every node, also a new one, would have to find, fetch, serve and mend them until their date, which may be in the next century, and a 410 could no longer be proved by a later block's expiry.
+  If a receipt is to promise a whole window straight after any outage, no other date does better. A blob that is saved after an outage of X gets the same receipt as one that is saved after a jump of X. If that promises a window in the first run, the blob must be kept for the window and X in the second.
+  A date that gave this up, and doubted a jump for a bounded time only, is neither tried nor excluded. A longer pause would mend the case of 12 minutes for more disk, and only move the limit.
+  One could also keep just the fault's blocks, below each node's range. That is not built, and the test, which expires blocks in order, would have to learn of it: every node, also a new one, would have to find, fetch, serve and mend them until their date, which may be in the next century, and a 410 could no longer be proved by a later block's expiry.
   A node that already has `storage.archive`, or a long enough `storage.keep`, does keep them.
+
+A second reader checked these arguments, and had their premises stated.
 
 In all three cases the blob lasts for a whole window of real time. What is wrong is the date on its receipt.
 
