@@ -63,6 +63,23 @@ func TestAPeerCanPostponeOnlySoMuch(t *testing.T) {
 	}
 }
 
+func TestALargeMessageTakesThePlacesOfPartsAndOfWhatIsFarOff(t *testing.T) {
+	const near, far = 3, 3 + timing.MaxLag
+	for name, c := range map[string]struct {
+		filler wire.Message
+		height uint64
+	}{"parts": {&wire.Part{}, near}, "far off": {&wire.Heartbeat{}, far}} {
+		var p peers.Peer
+		for range 63 {
+			p.Postpone(c.filler, c.height, 2)
+		}
+		p.PostponeIn(5, &wire.Heartbeat{}, near+1, 2)
+		if got := p.TakePostponed(near+1, near+1); len(got) != 1 {
+			t.Errorf("%s: it kept %d messages of the large one's height", name, len(got))
+		}
+	}
+}
+
 func TestAPostponedMessageIsTakenOnceWhileItsHeightIsOpen(t *testing.T) {
 	var p peers.Peer
 	for height := range uint64(4) {
