@@ -229,3 +229,26 @@ func TestAReadGivesNoPlaceThatItsClientKnowsToBeGivenUp(t *testing.T) {
 		}
 	})
 }
+
+// The order comes between the change's two tries.
+func TestAChangeThatLostBeforeAnOrderDoesNotWaitForTheBranchToGrow(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		b.hosts = b.hosts[:1]
+		b.kept.Halt(130 * time.Second)
+		b.kept.Enter(1000)
+		time.Sleep(130 * time.Second)
+		var hasLost atomic.Bool
+		b.before = func(r *http.Request) {
+			if r.Method == http.MethodPost && !hasLost.Swap(true) {
+				enact(ctx, b.nodes["a"][0], b.old.SignRegistry(b.old.OperatorKey, must(revoking("rival")(b.old.FirstRegistry))))
+			} else if r.URL.Path == "/v1/namespaces" && hasLost.Load() {
+				b.order("a")
+			}
+		}
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		if _, err := b.connect(nil).ChangeRegistry(ctx, b.old.OperatorKey, revoking("ours")); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -318,6 +318,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [430](an-order-made-an-archive-forget-its-reserve.md) | An order made an archive forget its reserve, and lose the blocks after it | fixed |
 | [431](one-batch-of-the-reserve-replaced-another.md) | One batch of the reserve replaced another | fixed |
 | [436](a-lookup-kept-a-receipt-through-an-order.md) | A lookup that waited through an order returned a receipt that was given up | fixed |
+| [439](a-change-that-had-lost-waited-for-the-new-branch.md) | A change to the registry that had lost before an order waited until the new branch was as long | fixed |
 | [446](a-slow-round-sends-a-followers-clients-away.md) | A slow round can send a follower's clients away | open |
 | [447](a-lying-upstream-causes-a-moment-of-503.md) | A lying upstream causes a moment of 503 at a late follower | open |
 | [448](a-node-with-an-order-withholds-sound-blocks.md) | A node with an order withholds sound blocks while it is cut off | open |

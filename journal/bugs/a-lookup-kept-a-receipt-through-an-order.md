@@ -5,7 +5,7 @@
 - **Found by:** an independent review of the fixes of bugs 416 to 419
 - **Tests:** `TestALookupThatWaitsThroughAnOrderGivesNoCopyThatWasGivenUp`, `TestAReadGivesNoPlaceThatItsClientKnowsToBeGivenUp`
 
-**How it showed.** One of three nodes gave the receipt of a copy from before the retry window, and the other two were slow. The operator gave that copy's block up. They then answered with an earlier copy, or with "expired", and `Receipt` and `PayloadReceipt` returned the one that was given up. No node had to lie.
+**How it showed.** One of three nodes gave the receipt of a copy from before the retry window, and the other two were slow. The operator gave that copy's block up. They then answered with an earlier copy, or with "expired", and `Receipt` and `PayloadReceipt` returned the one that was given up. No node had to lie. With real processes, `barge get --receipt` exited with 0 and named block 19, while a live node said 2.
 
 **Cause.** [Bug 417](an-old-testimony-served-a-long-post.md) had each node's answer confirmed by a young testimony. But a lookup keeps the highest answer until more than half of the nodes know of no higher one, however long that takes, and did not look at it again.
 
