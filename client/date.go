@@ -263,7 +263,7 @@ func (c *Client) requireRecent(ctx context.Context, r chain.Receipt, began time.
 	return fmt.Errorf("the receipt expires at %s: it is for an earlier post, or this machine's clock is far ahead of the chain's", r.ExpiresAt)
 }
 
-// hearingKey has the time at which [Client.hearNodes] was first called, in the context that it returns.
+// hearingKey has the time at which a call began, in the context that [Client.hearNodes] returns.
 type hearingKey struct{}
 
 // hearNodes keeps the calendar during a call that will believe a block. It comes first,
@@ -273,6 +273,9 @@ func (c *Client) hearNodes(ctx context.Context) (context.Context, context.Cancel
 		return ctx, func() {}
 	}
 	began := time.Now()
+	if first, ok := ctx.Value(oneCallKey{}).(time.Time); ok && began.Sub(first) <= resetEvery {
+		began = first
+	}
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, hearingKey{}, began))
 	isWanted := c.calendar.want(began)
 	go func() {
@@ -282,6 +285,17 @@ func (c *Client) hearNodes(ctx context.Context) (context.Context, context.Cancel
 		c.keepCalendar(ctx)
 	}()
 	return ctx, cancel
+}
+
+// oneCallKey has the time at which [Client.AsOneCall] was called, in the context that it returns.
+type oneCallKey struct{}
+
+// AsOneCall returns a context for a few reads in a row, and a function to call after the last. In a stall each read waits for a silent node,
+// but these share one wait. A read that begins over 5 s later has its own, since the operator may have given blocks up by then.
+func (c *Client) AsOneCall(ctx context.Context) (_ context.Context, done func()) {
+	ctx = context.WithValue(ctx, oneCallKey{}, time.Now())
+	_, done = c.hearNodes(ctx)
+	return ctx, done
 }
 
 // awaitCalendar returns once a call knows the era. ctx comes from [Client.hearNodes].

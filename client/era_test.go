@@ -360,3 +360,21 @@ func TestWhatTheNodesSaidInAStallServesNoLaterCall(t *testing.T) {
 		})
 	}
 }
+
+// Two nodes that lack the order have answered the first read. Then only one of them is left.
+func TestALateReadIsNoPartOfOneCall(t *testing.T) {
+	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		lost, c := b.overlookMost(ctx), b.connect(nil)
+		b.down.Store(true)
+		ctx, done := c.AsOneCall(ctx)
+		defer done()
+		must(c.Block(ctx, 1))
+		b.ordered["b"].Store(true)
+		time.Sleep(6 * time.Second)
+		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		if _, err := c.Block(ctx, lost.Height); err == nil {
+			t.Errorf("it gives the old block %d", lost.Height)
+		}
+	})
+}

@@ -81,6 +81,8 @@ chain stands still, it waits.` + clientExitHelp,
 
 // get asks for a blob's receipt only if it must, since that takes a block or two.
 func (f *getFlags) get(ctx context.Context, cmd *cobra.Command, c *client.Client, commitment chain.Hash) (err error) {
+	ctx, done := c.AsOneCall(ctx)
+	defer done()
 	var blob client.Blob
 	if blob.Data, err = c.Get(ctx, commitment); errors.Is(err, client.ErrNotFound) && !f.asBlob {
 		return fmt.Errorf("%w\nA payload is found by the commitment in its receipt, not by the SHA-256 of its bytes", err)
