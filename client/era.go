@@ -78,6 +78,14 @@ func askUnlessGivenUp[T any](ctx context.Context, c *Client, block chain.Certifi
 	return *answer, nil
 }
 
+// requireKept returns once a block is proved to be still on the chain, or with [ErrGivenUp].
+func (c *Client) requireKept(ctx context.Context, block chain.Certified) error {
+	_, err := askUnlessGivenUp(ctx, c, block, func(ctx context.Context, n Node) (struct{}, error) {
+		return struct{}{}, c.checkKept(ctx, n, block)
+	})
+	return err
+}
+
 func errGivenUp(block chain.Certified) error {
 	return fmt.Errorf("%w: block %d is one of them, and earlier ones may be", ErrGivenUp, block.Header().Height)
 }

@@ -252,3 +252,29 @@ func TestAChangeThatLostBeforeAnOrderDoesNotWaitForTheBranchToGrow(t *testing.T)
 		}
 	})
 }
+
+// The liar is the only node. It holds back one answer until the order has been given, and then tells what was true before.
+func TestNoBlockThatWasGivenUpConfirmsAChange(t *testing.T) {
+	for name, path := range map[string]string{"the receipt": "/v1/registry", "its block": "/v1/blocks/4"} {
+		t.Run(name, func(t *testing.T) {
+			runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+				b.hosts = b.hosts[:1]
+				b.kept.Enter(1000)
+				once := sync.OnceFunc(func() {
+					b.isOver.Store(true)
+					time.Sleep(15 * time.Second) // The operator waits so long between the stop and the start.
+				})
+				b.before = func(r *http.Request) {
+					if r.URL.Path == path {
+						once()
+					}
+				}
+				ctx, cancel := context.WithTimeout(ctx, time.Minute)
+				defer cancel()
+				if _, err := b.connect(nil).ChangeRegistry(ctx, b.old.OperatorKey, revoking("ours")); !errors.Is(err, client.ErrPending) {
+					t.Errorf("it ends with: %v", err)
+				}
+			})
+		})
+	}
+}

@@ -8,8 +8,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -173,6 +175,28 @@ func TestNoTwoChangesAreSentAsTheSameBytes(t *testing.T) {
 		close(sent)
 		if first, second := <-sent, <-sent; second == nil || first.Hash() == second.Hash() {
 			t.Error("two like changes cannot be told apart")
+		}
+	})
+}
+
+// Blocks are 5 s apart, so the change outlasts its first testimony. The node gives none once the change is in force, as if that had revoked it.
+func TestAChangeThatRevokesTheOnlyNodeIsConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := apitest.New(func(p *chain.Params) { p.BlockInterval.Duration = 5 * time.Second })
+		defer n.Close()
+		node := n.Add()
+		time.Sleep(6 * time.Second)
+		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			blocks := n.Blocks()
+			if strings.HasPrefix(r.URL.Path, "/v1/testimony/") && blocks[len(blocks)-1].Header().Registry.Following().InForce != n.FirstRegistry.Hash() {
+				return frozen(r)
+			}
+			return n.HTTP.Transport.RoundTrip(r)
+		}, node)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := c.ChangeRegistry(ctx, n.OperatorKey, revoking("ours")); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -104,6 +104,13 @@ func (c *Client) hearValidators(ctx context.Context) (context.Context, context.C
 	return ctx, stop
 }
 
+// renewTestimony has one at hand until ctx ends, for a call that may get none when it needs it. ctx comes from [Client.hearValidators].
+func (c *Client) renewTestimony(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, lookAfter) {
+		c.calendar.demand(time.Now().Add(-resetEvery))
+	}
+}
+
 // awaitValidators returns the latest era, once a testimony is at most [goodFor] old. It shows the date by which a receipt is judged, and the era by which its block is.
 // No word of the nodes will do instead, as it does for a block: no honest node gives a receipt in a stall.
 func (c *Client) awaitValidators(ctx context.Context) (chain.Era, error) {
