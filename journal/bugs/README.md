@@ -320,6 +320,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [435](the-steps-of-a-get-each-waited-for-a-frozen-node.md) | In a stall, each step of `barge get` waited for a frozen node | fixed |
 | [436](a-lookup-kept-a-receipt-through-an-order.md) | A lookup that waited through an order returned a receipt that was given up | fixed |
 | [437](a-given-up-block-confirmed-a-change.md) | Blocks that were given up confirmed a change to the registry | fixed |
+| [438](a-testimony-that-takes-over-ten-seconds-confirms-nothing.md) | A testimony that takes over 10 s confirms nothing | open |
 | [439](a-change-that-had-lost-waited-for-the-new-branch.md) | A change to the registry that had lost before an order waited until the new branch was as long | fixed |
 | [446](a-slow-round-sends-a-followers-clients-away.md) | A slow round can send a follower's clients away | open |
 | [447](a-lying-upstream-causes-a-moment-of-503.md) | A lying upstream causes a moment of 503 at a late follower | open |

@@ -17,5 +17,7 @@
 At first the node that inquired for a follower still had a read's patience. An `Inquiry` now says how long its sender waits, and that node waits as long, less a second and 29 s at most. [Bug 373](a-validator-without-sessions-with-a-quorum-cannot-testify.md) uses the same field.
 Only the test of the inquirer shows that part. With real processes, a follower behind another whose links all had 2.6 s of delay said that it was cut off, with and without the field.
 
+Since bug 417 this holds only for a testimony that takes up to 10 s. For slower ones see [bug 438](a-testimony-that-takes-over-ten-seconds-confirms-nothing.md).
+
 **Cost.** One more field, in protocol `/barge/5`. A node whose inquiries fail goes on with them for 30 s after such a request, or a peer's question for one, instead of 5, and keeps up to 30 open. A client waits 45 s instead of 11 before it asks a silent node for a testimony again.
 After a testimony that took over 11 s, its date can be ahead by the excess, which is within the minute that a receipt is allowed.

@@ -11,4 +11,4 @@
 
 **Fix.** They count back from the moment at which the receipt is believed. That is checked before its block is fetched and again after, since a liar can hold that back too. If the era has changed in between, the receipt is confirmed anew. Lookups of receipts go the same way.
 
-**Cost.** A lone post that has waited over 10 s needs a second testimony, which takes a round trip to the validators. If that trip takes over 10 s at all of a client's nodes, no testimony is young enough and its posts end as pending. [Bug 372](a-slow-inquiry-leaves-a-saved-post-pending.md) had raised that bound to 29 s.
+**Cost.** A lone post that has waited over 10 s needs a second testimony, which takes a round trip to the validators. If that trip takes over 10 s at all of a client's nodes, no testimony is young enough and its posts end as pending ([bug 438](a-testimony-that-takes-over-ten-seconds-confirms-nothing.md)). [Bug 372](a-slow-inquiry-leaves-a-saved-post-pending.md) had raised that bound to 29 s.
