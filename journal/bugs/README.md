@@ -313,7 +313,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [419](a-change-waited-for-the-new-branch-to-grow.md) | A change to the registry that waited through an order was silent until the new branch was as long | fixed |
 | [420](a-rebuild-gave-up-a-block-that-shared-a-record.md) | A keeper's rebuild gave up an older block that shared a record | fixed |
 | [421](a-damaged-registry-blob-was-not-mended-from-its-document.md) | A damaged registry blob was mended neither from its document nor by a repeat | fixed |
-| [422](a-second-rebuild-gives-up-a-block-whose-record-was-taken.md) | A second rebuild gives up an older block whose record a skipped one has taken | open |
+| [422](a-second-rebuild-gives-up-a-block-whose-record-was-taken.md) | A second rebuild gave up an older block whose record a skipped one had taken | fixed |
 | [425](a-seal-of-a-split-batch-was-not-postponed.md) | A node that was catching up dropped the seal of a block with part of a batch | fixed |
 | [430](an-order-made-an-archive-forget-its-reserve.md) | An order made an archive forget its reserve, and lose the blocks after it | fixed |
 | [431](one-batch-of-the-reserve-replaced-another.md) | One batch of the reserve replaced another | fixed |

@@ -1,17 +1,20 @@
-# A second rebuild gives up an older block whose record a skipped one has taken
+# A second rebuild gave up an older block whose record a skipped one had taken
 
 - **Bug:** 422
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester of the core, as a suspicion that the work on bug 420 confirmed
 - **Tests:** `TestASecondRebuildKeepsAnOlderBlockWhoseRecordASkippedOneHasTaken`
-- **Known issue:** A node with `storage.keep` can give up an older block whose bytes it has, and answer 410 for its place until a peer sends it. That takes two rebuilds of the index, the loss of the catalog's entries from a block to which it once jumped through that one, and skipped blocks that repeat all of its blobs and are repaired in between. The bytes are still served by hash.
 
-**How it shows.** A keeper skips block 3 in a jump to block 50, which has the same bytes, and later jumps again. It loses its index and the entry of block 50. A peer repairs block 3, but none has block 50.
-The index is lost once more, and block 50 counts as skipped.
+**How it showed.** Only in a test of the store. A keeper skipped block 3 in a jump to block 50, which had the same bytes, and later jumped again. It lost its index and the entry of block 50. A peer repaired block 3, but none had block 50.
+The index was lost once more, and block 50 counted as skipped, so its place would get 410.
 
-**Cause.** The lost entry was the one that said which blocks were skipped, so the first rebuild gives the record to both blocks. The repair writes that guess into an entry for block 3. To the second rebuild the record then belongs to block 3 alone.
+**Cause.** The lost entry was the one that said which blocks were skipped, so the first rebuild gave the record to both blocks. The repair wrote that guess into an entry for block 3. To the second rebuild the record then belonged to block 3 alone.
+A rebuild also believed its own guess for an earlier gap, which did the same if a repaired block lay between a skipped one and block 50.
 
-**An attempt that failed.** A block also counted as held if all its blobs were found, in anybody's records, and no entry said that it was skipped. The test passed, but bug 217 came back after a single rebuild:
+**Fix.** A guess takes no record from another block. When an older block gets its certificate back, those of its blobs that another held block has too move to its shelf, before its entry is written. And a rebuild counts a record as taken only by a block that has an entry.
+
+**An attempt that failed.** A block also counted as held if all its blobs were found, in anybody's records, and no entry said that it was skipped. That brought bug 217 back:
 with the entry of a jump's first block lost, a skipped block that repeated a held one was reported as damaged, for a certificate that the node never had.
 
-**Not tried.** An entry could say that its places are a guess, which changes the format. Or the repair of an older block without a certificate could move its blobs to its shelf, which doubles the disk that they take after a catalog is lost.
+**Cost.** Such a repair writes a second copy of each repeated blob. The format stays. The doubt that bug 217 left is a little wider: if the entry of a jump's first block is lost, a skipped block also counts as held, and gets 503 until it is repaired,
+if it repeats one whose entry is lost in another gap or whose blob has moved to a shelf. Entries that an earlier version wrote from a guess are still believed.

@@ -7,6 +7,7 @@
 
 **How it showed.** An archive stood before a block that nobody could send, with the next ones in its reserve, and its twin was down. It was started with an operator's order.
 Its reserve grew no more, and it waited four minutes for the twin while its peers pruned. In the test it lost the 70 blocks after its reserve. Those in the reserve were filled in as usual.
+Two tries on real processes did not show the loss. In one the archive had jumped before the order; in the other it stood still for four minutes, but kept the ten blobs that were checked.
 
 **Cause.** A start tells the syncer only of the reserved blocks that cannot be of an abandoned branch. After an order that is hardly any, since the headers below the named block have yet to be fetched. Nothing told it later.
 

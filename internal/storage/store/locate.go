@@ -14,7 +14,7 @@ import (
 // the layouts on either side of the gap.
 //
 // Their certificates are lost, so they are recorded as damaged, for [Store.Survey] to report.
-// An older block counts as skipped instead, unless a record is found that no other block's layout
+// An older block counts as skipped instead, unless a record is found that no other block's entry
 // accounts for. It may never have been held, and may repeat the bytes of one that is.
 // A record shows nothing for a block that was skipped or given up: see [layout].
 type locator struct {
@@ -125,7 +125,8 @@ func (l *locator) readSegment(next state) error {
 	return s.apply(changes, next)
 }
 
-// isTaken reports whether a record is in the layout of some block. It does not look unless the gap has older blocks.
+// isTaken reports whether a record is in the layout of some block that has an entry. That of any other is only the guess
+// for an earlier gap. It does not look unless the gap has older blocks.
 func (l *locator) isTaken(st rebuildState, at location, c chain.Hash) (taken bool, err error) {
 	if st.Located >= st.Goal.Older.High {
 		return false, nil
@@ -136,7 +137,9 @@ func (l *locator) isTaken(st rebuildState, at location, c chain.Hash) (taken boo
 		if errors.Is(err, ErrNotFound) {
 			return height > st.Goal.Kept, nil
 		}
-		taken = slices.Contains(places.Blobs, at)
+		if err == nil && slices.Contains(places.Blobs, at) {
+			taken, err = get(x, key(tagCertificate, height), func(data []byte) (bool, error) { return len(data) > 0, nil }, nil)
+		}
 		return !taken && at.before(places.End), err
 	})
 	return taken, err

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/barge-chain/barge/internal/known"
 )
 
 func spoilBlob(t testing.TB, s *Store, fs vfs.FS, height uint64, index int) {
@@ -120,32 +118,38 @@ func TestARebuildKeepsAnOlderBlockThatRepeatsAnotherOfItsBatch(t *testing.T) {
 	}
 }
 
-// Block 3 was skipped, and has the same bytes as block 50, to which the store jumped. A peer still has block 3.
+// Blocks 3 and 7 were skipped, and have the same bytes as block 50, to which the store jumped. Peers still have some of them.
 func TestASecondRebuildKeepsAnOlderBlockWhoseRecordASkippedOneHasTaken(t *testing.T) {
-	if known.Open(t, 422, "a block that was held is given up") {
-		return
-	}
-	c, fs := newHistory(1), vfs.NewMem()
-	repeated := c.blob(100)
-	for height := 1; height <= 50; height++ {
-		if height == 3 || height == 50 {
-			c.add(0, repeated)
-		} else {
-			c.add(0, c.blob(100))
+	for _, repairs := range [][]uint64{{3}, {3, 7}, {50, 7, 3}, {7, 50}} {
+		c, fs := newHistory(1), vfs.NewCrashableMem()
+		repeated := c.blob(100)
+		for height := 1; height <= 50; height++ {
+			if height == 3 || height == 7 || height == 50 {
+				c.add(0, repeated)
+			} else {
+				c.add(0, c.blob(100))
+			}
 		}
-	}
-	s := c.open(t, fs, smallKeeper)
-	c.commitTo(t, s, 2)
-	c.jump(t, s, 50)
-	c.commitTo(t, s, 52)
-	c.jump(t, s, 100)
-	spoilEntries(t, c, fs, 50)
-	for range 2 {
-		ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
-		s, _ = c.rebuilt(t, fs, smallKeeper)
-		if _, err := s.Blobs(50); err != nil {
-			t.Fatalf("a block that was held is given up: %v", err)
+		s := c.open(t, fs, smallKeeper)
+		c.commitTo(t, s, 2)
+		c.jump(t, s, 50)
+		c.commitTo(t, s, 52)
+		c.jump(t, s, 100)
+		spoilEntries(t, c, fs, 50)
+		for done := range len(repairs) + 1 {
+			ok(t, errors.Join(s.Close(), DiscardIndex(fs, testDir)))
+			s, _ = c.rebuilt(t, fs, smallKeeper)
+			for _, height := range append([]uint64{50}, repairs[:done]...) {
+				if _, err := s.Blobs(height); err != nil {
+					t.Fatalf("after the repair of %v, a block that was held is given up: %v", repairs[:done], err)
+				}
+			}
+			if done < len(repairs) {
+				ok(t, s.Repair(c.blocks[repairs[done]]))
+				fs = fs.CrashClone(vfs.CrashCloneCfg{})
+				s = c.open(t, fs, smallKeeper)
+				ok(t, s.Check(repairs[done]))
+			}
 		}
-		ok(t, s.Repair(c.blocks[3]))
 	}
 }
