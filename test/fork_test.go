@@ -115,11 +115,11 @@ func TestAForkStopsEveryNodeUntilTheOperatorChoosesABranch(t *testing.T) {
 
 	for _, p := range harness.Without(n.All, n.Validators[3]) {
 		expectExitForAFork(t, p)
-		heights, err := p.Dir.Forks()
-		if err != nil || len(heights) != 1 {
-			t.Fatalf("%s has evidence for heights %v: %v", p.Name, heights, err)
+		paths, err := p.Dir.Forks()
+		if err != nil || len(paths) != 1 || !strings.HasSuffix(paths[0], ".json") {
+			t.Fatalf("%s has evidence in %v: %v", p.Name, paths, err)
 		}
-		out, err := harness.Barge(t, "evidence", p.Dir.Fork(heights[0]), "--genesis", p.Dir.Path(home.GenesisFile))
+		out, err := harness.Barge(t, "evidence", paths[0], "--genesis", p.Dir.Path(home.GenesisFile))
 		if n.Must(err); !strings.Contains(out, "Proven") {
 			t.Errorf("barge evidence says:\n%s", out)
 		}

@@ -88,8 +88,8 @@ func (d Dir) Fork(height uint64) string {
 	return filepath.Join(d.Data(), fmt.Sprintf(forkFile, height))
 }
 
-// Forks returns the heights for which there is such a file.
-func (d Dir) Forks() (heights []uint64, err error) {
+// Forks returns the paths of all files whose names begin like such a file's. The draft of a write that failed also shows that the node has seen a fork.
+func (d Dir) Forks() (paths []string, err error) {
 	entries, err := os.ReadDir(d.Data())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -97,10 +97,10 @@ func (d Dir) Forks() (heights []uint64, err error) {
 	for _, entry := range entries {
 		var height uint64
 		if _, err := fmt.Sscanf(entry.Name(), forkFile, &height); err == nil {
-			heights = append(heights, height)
+			paths = append(paths, filepath.Join(d.Data(), entry.Name()))
 		}
 	}
-	return heights, err
+	return paths, err
 }
 
 // Lock claims the home until unlock is called or the process ends. The lock is

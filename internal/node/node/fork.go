@@ -123,13 +123,9 @@ func (n *node) spread(evidence *forks.Evidence) {
 	}
 }
 
-// spreadAgain shows the evidence in a file to whoever calls, and to a few contacts. A peer may have been down or cut off
+// spreadAgain shows the evidence from a file to whoever calls, and to a few contacts. A peer may have been down or cut off
 // when this node stopped, and would otherwise go on answering from a branch that may be given up.
-func spreadAgain(h *home.Home, path string, log *slog.Logger) (err error) {
-	fork, err := ReadFork(path)
-	if err != nil {
-		return err
-	}
+func spreadAgain(h *home.Home, fork Fork, log *slog.Logger) (err error) {
 	known, errKnown := fork.Known.Commit.Verify(h.Genesis)
 	other, errOther := fork.Other.Commit.Verify(h.Genesis)
 	if err := cmp.Or(errKnown, errOther); err != nil {
@@ -150,17 +146,21 @@ func spreadAgain(h *home.Home, path string, log *slog.Logger) (err error) {
 
 // refuseIfForked keeps a node down for as long as it has evidence of a fork that is not settled, but first shows that to its peers.
 func refuseIfForked(h *home.Home, log *slog.Logger) error {
-	heights, err := h.Dir.Forks()
+	paths, err := h.Dir.Forks()
 	era := chain.Era(h.Config.Fork.SettledThrough)
-	for _, height := range heights {
-		if fork, unreadable := ReadFork(h.Dir.Fork(height)); unreadable != nil || !fork.isSettledBy(era) {
-			if err := spreadAgain(h, h.Dir.Fork(height), log); err != nil {
+	var unreadable error
+	for _, path := range paths {
+		fork, err := ReadFork(path)
+		if err != nil {
+			unreadable = fmt.Errorf("fork: this node has seen a fork, but cannot read the evidence (%v), so no order settles it: move %s out of data/ once the node has the order; %w", err, path, ErrFork)
+		} else if !fork.isSettledBy(era) {
+			if err := spreadAgain(h, fork, log); err != nil {
 				log.Warn("cannot show peers the evidence of a fork", "error", err)
 			}
-			return fmt.Errorf("fork: quorums have committed two blocks at height %d; the evidence is in %s; %w", height, h.Dir.Fork(height), fork.remedy(era))
+			return fmt.Errorf("fork: quorums have committed two blocks at height %d; the evidence is in %s; %w", fork.Height, path, fork.remedy(era))
 		}
 	}
-	return err
+	return cmp.Or(unreadable, err)
 }
 
 // isSettledBy reports whether a branch is from before an order.

@@ -40,6 +40,30 @@ func TestAnOrderSettlesNoForkThatCameAfterIt(t *testing.T) {
 	}
 }
 
+// A full disk or a kill leaves such a draft.
+func TestADraftOfEvidenceKeepsANodeDownAndIsNamedWithItsRemedy(t *testing.T) {
+	h, log := &home.Home{Genesis: chaintest.New(1).Genesis, Dir: home.Dir(t.TempDir())}, slog.New(slog.DiscardHandler)
+	draft, fork := h.Dir.Fork(76)+".new", Fork{Height: 76}
+	fork.Known.Commit.Height = 76
+	whole, err := json.Marshal(fork)
+	if err = errors.Join(err, os.MkdirAll(h.Dir.Data(), 0o755), os.WriteFile(draft, whole[:9], 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	if err := refuseIfForked(h, log); !errors.Is(err, ErrFork) || !strings.Contains(err.Error(), "move "+draft) {
+		t.Errorf("with a part of the evidence: %v", err)
+	}
+	if err := os.WriteFile(draft, whole, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if err := refuseIfForked(h, log); !errors.Is(err, ErrFork) {
+		t.Errorf("with all of the evidence, and no order: %v", err)
+	}
+	h.Config.Fork.SettledThrough = 80
+	if err := refuseIfForked(h, log); err != nil {
+		t.Errorf("with all of the evidence, and the order: %v", err)
+	}
+}
+
 // The store has been moved away, so nothing else refuses the home first.
 func TestASigningLogFromBeforeTheErasIsRefusedUnchanged(t *testing.T) {
 	n := chaintest.New(1)
