@@ -317,6 +317,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [425](a-seal-of-a-split-batch-was-not-postponed.md) | A node that was catching up dropped the seal of a block with part of a batch | fixed |
 | [430](an-order-made-an-archive-forget-its-reserve.md) | An order made an archive forget its reserve, and lose the blocks after it | fixed |
 | [431](one-batch-of-the-reserve-replaced-another.md) | One batch of the reserve replaced another | fixed |
+| [432](one-bit-cost-the-rest-of-a-file-of-the-reserve.md) | One flipped bit cost the rest of a file of the reserve | fixed |
 | [435](the-steps-of-a-get-each-waited-for-a-frozen-node.md) | In a stall, each step of `barge get` waited for a frozen node | fixed |
 | [436](a-lookup-kept-a-receipt-through-an-order.md) | A lookup that waited through an order returned a receipt that was given up | fixed |
 | [437](a-given-up-block-confirmed-a-change.md) | Blocks that were given up confirmed a change to the registry | fixed |

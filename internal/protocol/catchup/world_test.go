@@ -214,7 +214,12 @@ func (w *world) run(d time.Duration) {
 func (w *world) tend() {
 	for height := range w.reserved {
 		if height <= w.anchor.Height {
-			w.held[height] = w.held[height] || w.older.Low <= height && height <= w.older.High
+			if w.older.Low <= height && height <= w.older.High {
+				if w.held[height] {
+					w.t.Fatalf("filled in block %d, which was not missing", height)
+				}
+				w.held[height] = true
+			}
 			delete(w.reserved, height)
 		}
 	}

@@ -177,32 +177,56 @@ func (s *Store) appendReserved(data []byte, b chain.Block) []byte {
 	return data
 }
 
-// readReserved passes over a block with a damaged blob, and stops at any other damage. The node runs on without those, since peers may still have them.
+// readReserved passes over damage a byte at a time, so that it costs no other block. A client's blob may look
+// like a record, so from there on a block also needs a valid certificate.
 func (s *Store) readReserved(name string) (blocks []WholeBlock, readable bool) {
 	data, err := durable.ReadFile(s.fuse.fs, s.reservePath(name))
 	if err != nil {
 		s.options.Logger.Warn("cannot read some blocks of the reserve", "error", s.fuse.readFailed(err))
 		return nil, false
 	}
-	for rest := bytes.NewBuffer(data); ; {
-		var head reservedHead
-		if binary.Read(rest, binary.BigEndian, &head) != nil || int64(head.Sizes[0])+int64(head.Sizes[1]) > int64(rest.Len()) {
-			return blocks, true
+	damaged := false
+	for len(data) > 0 {
+		b, rest, intact := s.cutReserved(data)
+		if intact && damaged {
+			_, err := s.genesis.CertifyCommit(b.Proof)
+			intact = err == nil
 		}
-		header, certificate := rest.Next(int(head.Sizes[0])), rest.Next(int(head.Sizes[1]))
-		h, errHeader := chain.DecodeHeader(header)
-		c, errCertificate := chain.DecodeCertificate(certificate)
-		if errors.Join(errHeader, errCertificate) != nil || head.Checksum != crc32.Update(s.catalog.seed, castagnoli, slices.Concat(header, certificate)) {
-			return blocks, true
-		}
-		b := WholeBlock{Proof: chain.Proof{Header: h, Certificate: c}}
-		for _, ref := range h.Blobs {
-			if blob, err := chain.NewBlob(rest.Next(ref.Size)); err == nil && ref.Matches(blob) {
-				b.Blobs = append(b.Blobs, blob)
-			}
-		}
-		if len(b.Blobs) == len(h.Blobs) {
-			blocks = append(blocks, b)
+		if intact {
+			blocks, data = append(blocks, b), rest
+		} else {
+			damaged, data = true, data[1:]
 		}
 	}
+	if damaged {
+		s.options.Logger.Warn("some blocks of the reserve are damaged", "file", s.reservePath(name), "intact", len(blocks))
+	}
+	return blocks, true
+}
+
+// cutReserved returns the block with whose record some data begins, and what follows that.
+func (s *Store) cutReserved(data []byte) (b WholeBlock, after []byte, intact bool) {
+	var head reservedHead
+	end, err := binary.Decode(data, binary.BigEndian, &head)
+	if err != nil {
+		return WholeBlock{}, nil, false
+	}
+	rest, size := bytes.NewBuffer(data[end:]), int64(head.Sizes[0])+int64(head.Sizes[1])
+	if size > int64(min(rest.Len(), s.catalog.slotSize)) || head.Checksum != crc32.Update(s.catalog.seed, castagnoli, rest.Bytes()[:size]) {
+		return WholeBlock{}, nil, false
+	}
+	h, errHeader := chain.DecodeHeader(rest.Next(int(head.Sizes[0])))
+	c, errCertificate := chain.DecodeCertificate(rest.Next(int(head.Sizes[1])))
+	if errors.Join(errHeader, errCertificate) != nil {
+		return WholeBlock{}, nil, false
+	}
+	b.Proof = chain.Proof{Header: h, Certificate: c}
+	for _, ref := range h.Blobs {
+		blob, err := chain.NewBlob(rest.Next(ref.Size))
+		if err != nil || !ref.Matches(blob) {
+			return WholeBlock{}, nil, false
+		}
+		b.Blobs = append(b.Blobs, blob)
+	}
+	return b, rest.Bytes(), true
 }

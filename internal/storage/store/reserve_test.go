@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -10,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/barge-chain/barge/chain/chaintest"
 )
 
 var archive = Options{Archive: true}
@@ -120,12 +124,24 @@ func TestNoDamageGetsFromTheReserveIntoTheStore(t *testing.T) {
 		damaged := bytes.Clone(whole)
 		damaged[i] ^= 0x80
 		rewrite(t, fs, path, damaged)
-		if i < len(whole)/2-20 {
-			wantReserved(t, s, 0)
-		} else { // A damaged blob costs no other block.
-			wantReserved(t, s, 1)
-		}
+		wantReserved(t, s, 1) // Damage costs no other block.
 	}
+	c.jumpTo(t, s, 4)
+	wantSettled(t, s, Span{1, 2})
+}
+
+func TestNoBlobPassesForARecordOfADamagedReserve(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	first := c.add(0)
+	header, certificate := first.Header().Append(nil), first.Certificate().Append(nil)
+	certificate[len(certificate)-1] ^= 1
+	proof := slices.Concat(header, certificate)
+	head, err := binary.Append(nil, binary.BigEndian, reservedHead{crc32.Update(s.catalog.seed, castagnoli, proof), [2]uint32{uint32(len(header)), uint32(len(certificate))}})
+	ok(t, err)
+	ok(t, s.Reserve(c.add(0, chaintest.Blob(append(head, proof...))), c.add(0, c.blob(20))))
+	path := s.reservePath(s.reserve.files[0].name)
+	rewrite(t, fs, path, contents(t, fs, path)[1:])
 	c.jumpTo(t, s, 4)
 	wantSettled(t, s, Span{1, 2})
 }
