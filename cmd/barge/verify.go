@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
@@ -140,7 +141,9 @@ func (r *diskReport) checkLog(h *home.Home) error {
 		r.SigningLog = "unused"
 		return nil
 	}
-	switch err := wal.Verify(vfs.Default, h.Dir.SigningLog()); {
+	// The format comes first, as at a start, since a log of another release is refused even if it is damaged.
+	frames, err := wal.Read(vfs.Default, h.Dir.SigningLog())
+	switch err := cmp.Or(err, signer.CheckFormat(frames), wal.Verify(vfs.Default, h.Dir.SigningLog())); {
 	case errors.Is(err, fs.ErrNotExist):
 		r.SigningLog = "absent"
 	case errors.Is(err, wal.ErrDamaged):
