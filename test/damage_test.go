@@ -217,8 +217,11 @@ func TestAnArchiveThatIsKilledBehindARottenBlobKeepsThoseThatItsPeersHavePruned(
 		n.WaitStatus(p, "has pruned the intact blobs", func(s client.Status) bool { return s.EarliestHeight > intact[len(intact)-1].Height+grace })
 	}
 	n.Kill(keepers...)
-	n.Start(keepers...)
-	awaitIntact(t, n, keepers, intact)
+	for _, p := range keepers { // Each runs alone, so that neither gets the blobs from the other.
+		n.Start(p)
+		awaitIntact(t, n, devnet.Fleet{p}, intact)
+		n.Kill(p)
+	}
 }
 
 // keepersBehindRot returns an archive and a keeper whose twin is down. They stand before a blob that is damaged everywhere, which some intact ones follow.
