@@ -23,6 +23,9 @@ type lapses struct {
 	skipped  int        // how many spans of the current height that one skipped
 	steps    int        // how many thirds we have shown at the current height
 	early    int        // how many of those were beyond our clock
+	// signed has the heights in held at which we have lapsed since the start. We send a lapse of our own at no other: a peer may have
+	// shown us one of an earlier run, and whoever got that from us would count our answer, as if the time since were in its spans.
+	signed []uint64
 	// reached has, for each validator that has sent us a lapse of its own, the highest height of that or of a statement that it has sent since.
 	reached []uint64
 	// met is the same without what was above our height when it came, unless that was the first.
@@ -40,6 +43,7 @@ func (l *lapses) moveTo(s *seat, hasVoted bool) {
 	l.held = slices.DeleteFunc(l.held, func(held wire.Lapse) bool {
 		return held.Height+1 < s.current.Height() && (hasVoted || held.Signer != s.signer.Self() || held.Height < l.admitted)
 	})
+	l.signed = slices.DeleteFunc(l.signed, func(height uint64) bool { return l.own(s, height).Spans == 0 })
 	l.skipped, l.steps, l.early = 0, 0, 0
 }
 
@@ -71,7 +75,23 @@ func (l *lapses) noteBlock(h *chain.Header) {
 // Validators that were put back together may begin to vote at different heights, and their lapses must meet.
 func (l *lapses) isDue(s *seat, w World) bool {
 	l.isPast = l.isPast || w.IsTipNew()
-	return l.admitted > 0 && !l.isPast && l.thirdAt(s, s.current.Height()-1) == nil
+	return l.admitted > 0 && !l.isPast && !l.isCovered(s, s.current.Height()-1)
+}
+
+// isCovered reports whether a third of a height names as many spans as we have there since the start. A narrower one may be from before.
+func (l *lapses) isCovered(s *seat, height uint64) bool {
+	third := l.thirdAt(s, height)
+	return third != nil && slices.Contains(l.signed, height) && third[len(third)-1].Spans >= l.own(s, height).Spans
+}
+
+// own returns the lapse of ours that is held for a height, or zero.
+func (l *lapses) own(s *seat, height uint64) wire.Lapse {
+	for _, held := range l.held {
+		if held.Signer == s.signer.Self() && held.Height == height {
+			return held
+		}
+	}
+	return wire.Lapse{}
 }
 
 // trailing returns who has lapsed below the height at which we did, and has yet to come there or has gone by. Such a one
@@ -130,10 +150,18 @@ func (l *lapses) admit(s *seat, w World) {
 	}
 }
 
+// sign lapses at a height, and announces our widest lapse there unless we have already.
 func (l *lapses) sign(s *seat, height uint64, spans int) {
-	if own := signer.SignLapse(s.signer, height, spans); l.wants(s, own) {
+	own := signer.SignLapse(s.signer, height, spans)
+	isWider, isFirst := l.wants(s, own), !slices.Contains(l.signed, height)
+	if isWider {
 		l.keep(s, own)
-		s.emit(Announce{&wire.Lapses{Lapses: []wire.Lapse{own}}})
+	}
+	if isFirst {
+		l.signed = append(l.signed, height)
+	}
+	if isWider || isFirst {
+		s.emit(Announce{&wire.Lapses{Lapses: []wire.Lapse{l.own(s, height)}}})
 	}
 }
 
@@ -182,8 +210,8 @@ func (l *lapses) skip(s *seat, w World) {
 			return
 		}
 		s.signer.KeepThird(third)
+		l.second(s, w, narrowest, spans) // This goes first, since the third may have a lapse of our earlier run.
 		s.emit(Announce{&wire.Lapses{Lapses: third}})
-		l.second(s, w, narrowest, spans)
 		l.shown, l.skipped = narrowest, spans
 	}
 }
@@ -204,7 +232,7 @@ func (l *lapses) second(s *seat, w World, narrowest wire.Lapse, skipped int) {
 	switch {
 	case l.early >= maxSteps:
 		l.sign(s, narrowest.Height, wire.MaxSpans)
-	case l.steps <= maxSteps || skipped/stride > l.skipped/stride:
+	case l.steps <= maxSteps || skipped/stride > l.skipped/stride || !slices.Contains(l.signed, narrowest.Height):
 		l.sign(s, narrowest.Height, spans)
 	}
 }
@@ -212,5 +240,10 @@ func (l *lapses) second(s *seat, w World, narrowest wire.Lapse, skipped int) {
 // announced returns what we have sent the others that still matters.
 func (l *lapses) announced(s *seat, w World) []wire.Lapse {
 	third, _ := l.third(s, w)
-	return slices.DeleteFunc(slices.Clone(l.held), func(held wire.Lapse) bool { return held.Signer != s.signer.Self() && !slices.Contains(third, held) })
+	return slices.DeleteFunc(slices.Clone(l.held), func(held wire.Lapse) bool {
+		if held.Signer == s.signer.Self() {
+			return !slices.Contains(l.signed, held.Height)
+		}
+		return !slices.Contains(third, held)
+	})
 }
