@@ -13,3 +13,4 @@
 The pause that then lets the other nodes follow is 5 s at most. So the call returns within 15 s of the testimony's nonce, and an operator waits that long before restarting the chain.
 
 **Cost.** A change asks for a testimony every 5 s. Where none comes within 10 s (bugs [373](a-validator-without-sessions-with-a-quorum-cannot-testify.md) and [438](a-testimony-that-takes-over-ten-seconds-confirms-nothing.md)), it comes into force but ends as pending. With blocks over 2 s apart, the pause may end before the next block.
+A tester of this fix showed one more such case: a revocation of the only node that is asked also ends as pending if the chain stalls for over 10 s before the deciding block. Asked again at another node, it succeeds.

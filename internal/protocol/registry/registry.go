@@ -47,7 +47,7 @@ type Keeper struct {
 	askAt   time.Time
 
 	ahead    chain.Hash      // of the registry in force beyond the highest known commit; zero unless the node is behind
-	aheadAt  uint64          // the height above that commit
+	goal     chain.Proof     // the last such commit
 	foreseen version         // the last of those that has come
 	governs  uint64          // the last height at which foreseen is known to be in force
 	taken    *chain.Registry // by TakeLatest
@@ -110,17 +110,20 @@ func (k *Keeper) missing() []chain.Hash {
 // InForce returns the registry of the current height, or unless [Keeper.IsCurrent] an earlier one.
 func (k *Keeper) InForce() *chain.Registry { return k.inForce }
 
-// Foresee has the registry fetched that governs the height above a commit which this node has not reached, or none if goal is nil.
+// Foresee has the registry fetched that governs the height above a commit which this node has not reached, or none if goal is zero.
 // A node may need hours to get there, and should not admit a revoked follower meanwhile.
-func (k *Keeper) Foresee(goal *chain.Header) {
-	if goal == nil {
+func (k *Keeper) Foresee(goal chain.Proof) {
+	if goal.Header == nil {
 		k.ahead = chain.Hash{}
 		return
 	}
-	k.ahead, k.aheadAt = goal.Registry.Following().InForce, goal.Height+1
+	if k.goal.Header != nil && k.goal.Certificate.Era != goal.Certificate.Era { // The registry of blocks that were given up lacks the new branch's revocations.
+		k.governs = 0
+	}
+	k.ahead, k.goal = goal.Header.Registry.Following().InForce, goal
 	for _, v := range []version{k.find(k.ahead), k.foreseen} {
 		if v.Registry != nil && v.blob.Commitment() == k.ahead {
-			k.foreseen, k.governs = v, k.aheadAt
+			k.foreseen, k.governs = v, k.goal.Header.Height+1
 		}
 	}
 }
@@ -259,6 +262,6 @@ func (k *Keeper) OnBlob(blob chain.Blob) {
 		k.enforce()
 	} else if k.lacksAhead() && blob.Commitment() == k.ahead {
 		r, _ := chain.DecodeRegistry(blob.Bytes()) // If it is none, [Keeper.hold] stops the node once it gets there.
-		k.foreseen, k.governs = version{r, blob}, k.aheadAt
+		k.foreseen, k.governs = version{r, blob}, k.goal.Header.Height+1
 	}
 }

@@ -184,17 +184,25 @@ func TestFollowersShareOneBudgetForRegistriesAndEachPeerHasItsOwn(t *testing.T) 
 	}
 }
 
-// A later height may have a revocation that it lacks.
+// naming returns a commit under a registry.
+func naming(b chain.Blob, height uint64, era chain.Era) chain.Proof {
+	return chain.Proof{Header: &chain.Header{Height: height, Registry: inForce(b).Registry}, Certificate: &chain.Certificate{Era: era}}
+}
+
+// A later height, or another branch, may have a revocation that it lacks.
 func TestAForeseenRegistryServesNoHeightBeyondTheLastThatNamedIt(t *testing.T) {
 	k, first, second := newKeeper(t), numbered(1), numbered(2)
-	k.Foresee(&chain.Header{Height: 10, Registry: inForce(first).Registry})
+	k.Foresee(naming(first, 10, 0))
 	k.OnBlob(first)
-	k.Foresee(&chain.Header{Height: 20, Registry: inForce(first).Registry})
-	k.Foresee(&chain.Header{Height: 30, Registry: inForce(second).Registry})
+	k.Foresee(naming(first, 20, 0))
+	k.Foresee(naming(second, 30, 0))
 	if k.Foreseen(1) == nil || k.Foreseen(21) == nil || k.Foreseen(22) != nil {
 		t.Error("the first does not serve just the heights up to 21")
 	}
 	if k.OnBlob(second); k.Foreseen(31).Sequence != 2 || k.Foreseen(32) != nil {
 		t.Error("the second does not serve just the heights up to 31")
+	}
+	if k.Foresee(naming(first, 25, 40)); k.Foreseen(1) != nil {
+		t.Error("the second serves the branch that follows an order")
 	}
 }

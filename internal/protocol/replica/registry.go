@@ -9,9 +9,9 @@ import (
 // tendRegistry fetches the registries that are missing, and drops the followers that a new one revokes.
 func (r *Replica) tendRegistry() {
 	keeper := r.heights.Registries()
-	var goal *chain.Header
+	var goal chain.Proof
 	if r.heights.Behind() {
-		goal = r.syncer.Goal().Header
+		goal = r.syncer.Goal()
 	}
 	keeper.Foresee(goal)
 	keeper.Fetch(r.peers.All())
