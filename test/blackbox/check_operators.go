@@ -149,8 +149,11 @@ func (v *verdict) keepers() {
 	}
 	for _, l := range v.of["refill"] {
 		ids, why := "W12", "a minute after it caught up, a keeper does not serve a block that it is to keep"
-		if l.What == "mend" {
+		switch l.What {
+		case "mend":
 			ids, why = "D2", "a minute after its bytes were posted again, a node does not serve a block (like bug 282 or 332)"
+		case "deed":
+			ids, why = "D2", "a minute after a registry's blob was damaged, a node does not serve its block (like bug 421)"
 		}
 		v.timing(l.Height == 0, l.T0, l.T1, ids, why, l)
 	}

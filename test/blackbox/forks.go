@@ -228,6 +228,31 @@ func (r *run) straddle(dice *rand.Rand) {
 	commands.Wait()
 }
 
+// laggard gives up blocks. A validator and a follower then return cut off, on disks from some blocks below the one that the order names.
+func (r *run) laggard(dice *rand.Rand) {
+	victims := []*node{chosen(dice, r.nodes[:validators]), chosen(dice, r.nodes[validators:])}
+	stop := r.mix()
+	sleep(3)
+	restart := r.failAll("stop", victims...)
+	for _, n := range victims {
+		n.snapshot()
+		must(os.Rename(n.backup(), n.backup()+".older"))
+	}
+	restart()
+	r.settle(victims...)
+	stop()
+	r.giveUp(dice)
+
+	defer r.mix()()
+	var all sync.WaitGroup
+	for _, n := range victims {
+		must(errors.Join(os.RemoveAll(n.backup()), os.Rename(n.backup()+".older", n.backup())))
+		all.Go(func() { r.returnCutOff("restore", n, 5) })
+	}
+	all.Wait()
+	r.settle(r.nodes...)
+}
+
 // giveUpAfter is giveUp, with something more that happens in the blocks that will be given up.
 func (r *run) giveUpAfter(dice *rand.Rand, hidden func(*branch)) {
 	stop := r.mix()

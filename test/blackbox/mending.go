@@ -111,6 +111,33 @@ func (r *run) mend(dice *rand.Rand) {
 	r.settle(r.nodes...)
 }
 
+// deed damages a registry's blob at every node, while a follower loses its disk. No peer can supply it, so the nodes' documents must.
+func (r *run) deed(dice *rand.Rand) {
+	defer r.mix()()
+	from := r.tip.Load().Height
+	change := r.register("deeded", r.nodes[:3])
+	r.settle(r.nodes...)
+	signed := r.ask(new(Line), r.nodes[0], "/v1/blobs/"+change.Got, nil, nil, 8*time.Second)
+	if signed == nil || r.gaveUp.Load() {
+		return
+	}
+
+	restart, over := r.failAll("kill", r.nodes...), r.span("fault", "outage")
+	for _, n := range r.nodes {
+		r.add(&Line{Kind: "disk", What: "flip", Node: n.Name, Detail: "a registry, at every node"})
+		n.spoil(signed)
+	}
+	r.alter("wipe", r.follower(dice.IntN(followers)))
+	over()
+	restart()
+	var all sync.WaitGroup
+	for _, n := range r.nodes {
+		all.Go(func() { r.awaitBlocks(&Line{Kind: "refill", What: "deed"}, n, from) })
+	}
+	all.Wait()
+	r.settle(r.nodes...)
+}
+
 // unlink deletes the segment that each validator is appending to. They then die, and return cut off with the blobs that they have confirmed since.
 // Then three nodes lose all their segments, and each is cut off as soon as it is live.
 func (r *run) unlink(dice *rand.Rand) {
@@ -236,6 +263,34 @@ func (r *run) raise(dice *rand.Rand) {
 	}
 	all.Wait()
 	r.settle(r.nodes...)
+}
+
+// recount takes the index and the catalog from two keepers in turn, each twice. After the second time it returns cut off.
+// It keeps its segments but has no record of a commit, so to the checks it has lost its disk.
+func (r *run) recount(dice *rand.Rand) {
+	if r.kept == nil {
+		return
+	}
+	defer r.mix()()
+	for _, n := range []*node{chosen(dice, r.kept[:2]), chosen(dice, r.kept[2:])} {
+		for _, cutOff := range []bool{false, true} {
+			if r.gaveUp.Load() {
+				return
+			}
+			restart := r.fail("kill", n)
+			r.add(&Line{Kind: "disk", What: "wipe", Node: n.Name, Detail: "lost index and catalog"})
+			n.eachBlobFile("*.cat", os.Remove)
+			if must(os.RemoveAll(n.data("store", "index"))); cutOff {
+				heal := r.fail("cut", n)
+				restart()
+				r.pester(n, heal, 4)
+			} else {
+				restart()
+				r.settle(n)
+			}
+			r.refilled(n, r.keptSince)
+		}
+	}
 }
 
 // walledPatience is how many seconds a follower that reaches no validator has to save a post through another follower, or to refuse it.

@@ -54,13 +54,16 @@ var phases = []struct {
 	{"power", 26, (*run).power},
 	{"replay", 31, (*run).replay},
 	{"straddle", 32, (*run).straddle},
+	{"laggard", 34, (*run).laggard},
 	{"mesh", 33, (*run).mesh},
 	{"wall", 27, (*run).wall},
+	{"deed", 35, (*run).deed},
 	{"mend", 28, (*run).mend},
 	{"unlink", 29, (*run).unlink},
 	{"expired", 20, (*run).expiredRead},
 	{"keepers", 21, (*run).keepers},
 	{"raise", 30, (*run).raise},
+	{"recount", 36, (*run).recount},
 }
 
 func phaseNames() (names []string) {

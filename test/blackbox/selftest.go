@@ -268,6 +268,7 @@ var plants = []plant{
 		return l.is("probe", "all", 200) && l.reports() > from && to(&l.Receipts, nil)
 	}},
 	{"W12", "a keeper is never refilled", func(v *verdict, l *Line) bool { return l.is("refill", "", 0) && l.Height == 0 && to(&l.Height, 1) }},
+	{"D2", "a registry's blob is never mended", func(v *verdict, l *Line) bool { return l.is("refill", "deed", 0) && l.Height == 0 && to(&l.Height, 1) }},
 	{"F3", "a restored chain does not move", func(v *verdict, l *Line) bool { return l.is("operator", "restore", 0) && to(&l.Detail, "no") }},
 	{"F2", "a node starts again after a fork", func(v *verdict, l *Line) bool { return l.Tag == "again" && l.Code == forkExit && to(&l.Code, -1) }},
 	{"F2", "a fork's evidence proves nothing", func(v *verdict, l *Line) bool { return l.is("operator", "evidence", 0) && to(&l.Code, 1) }},
