@@ -332,3 +332,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [455](a-validator-on-a-tight-link-never-catches-up.md) | A validator on a tight link never catches up | fixed |
 | [456](a-draft-of-evidence-kept-a-node-down.md) | A draft of evidence kept a node down, and it named another file | fixed |
 | [457](verify-called-another-releases-log-sound.md) | `barge verify` called another release's signing log sound | fixed |
+| [470](a-restart-refilled-the-buckets.md) | A restart refilled the buckets, and a flood passed a backlog over | fixed |

@@ -335,3 +335,20 @@ func TestSlowHeightsDoNotAddUpToAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartRefillsNoBucket(t *testing.T) {
+	n := newOldNode(t, bystander)
+	for range 20 {
+		n.commit(time.Second, "junk", n.newBlobs(net.MaxBlobs)...)
+	}
+	tokens := func() (left int) {
+		for n.Shares().Has("", left) {
+			left++
+		}
+		return left
+	}
+	before := tokens()
+	if n.restart(); tokens() != before {
+		t.Errorf("the commons had %d tokens, and has %d after a restart", before, tokens())
+	}
+}

@@ -102,7 +102,8 @@ func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
 // RecalledBlocks is how many of its last headers a node goes through when it starts. That is long enough to make up any outage that a share covers, several times over.
 const RecalledBlocks = 2000
 
-// Recall finds the outages that a node's last headers show, oldest first, since their backlog outlasts a restart. It charges no share.
+// Recall finds the outages that a node's last headers show, oldest first, since their backlog outlasts a restart.
+// It also takes the buckets from them, or a flood would have a new burst at each restart. It charges no ledger.
 func (s *Shares) Recall(headers []*chain.Header) {
 	if len(headers) == 0 {
 		return
@@ -111,6 +112,7 @@ func (s *Shares) Recall(headers []*chain.Header) {
 	for _, h := range headers {
 		past.Commit(h, nil)
 	}
+	s.now, s.buckets = past.now, past.buckets
 	a, was := &s.arrears, &past.arrears
 	a.date, a.dated, a.resumed = was.date, true, was.resumed
 	a.outages, a.drainsFrom, a.doubted, a.wide, a.wideUntil = was.outages, was.drainsFrom, was.doubted, was.wide, was.wideUntil
