@@ -481,3 +481,23 @@ The older phases deal each seed the same faults as before, and the short run mak
 | `c3a12ca` | 88 | steady, 18 d, single | 694 | 10221 | 329579 | 792 | 64.6 s | None | |
 
 The keepers' slow 410 above is [bug 403](bugs/keepers-kept-each-other-searching.md), and was fixed before these runs.
+
+**On `5c78731`,** run by an independent tester. The details of these runs are lost. Seeds 80, 81 and 89 broke nothing, and on seed 90 B5 (157) and C3 (161) fell short. With seed 400 the new phase `straddle` showed [bug 416](bugs/a-payload-that-spanned-an-order-was-false.md). A run of seed 91 was interrupted, and has no verdict.
+
+**The box was extended again at `2c1ca08`,** by a tester who wrote none of the node. It has the phases `laggard`, `deed` and `recount`, and the 503 of [bug 448](bugs/a-node-with-an-order-withholds-sound-blocks.md), which it had excused, now falls short of B2.
+Each seed ran once on six cores, which other work shared. None had a lost blob, a wrong byte, or a fork that the box had not staged. No later fix was in these runs.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken | Falls short |
+|---|---|---|---|---|---|---|---|---|---|
+| `2c1ca08` | 92 | steady, 18 d, spread | 821 | 10388 | 420449 | 913 | 159.1 s | None | B2 (448) |
+| `2c1ca08` | 93 | eager, 18 d, spread | 1610 | 10391 | 449852 | 893 | 175.6 s | None | B2 (448) |
+| `2c1ca08` | 94 | steady, 1 min, spread | 994 | 11400 | 333126 | 958 | 348.8 s | Q3 | B2 (448), B5 (157) |
+| `2c1ca08` | 95 | eager, 1 min, spread | 1472 | 10383 | 321072 | 975 | 324.0 s | None | B2 (448), B5 (157) |
+
+- **Q3, in eight posts of `backlog` in seed 94,** while the machine had CPU to spare. Of the four blocks that passed the traced post over, three were by the one validator that had been restarted in the outage, and so had full buckets. That is bug 470.
+  The breach did not recur in four short runs that were aimed at it, but in one of them restarted validators again gave the commons four slots without a token while the rollup waited. That happened in neither of two runs without restarts, nor in four with the fix.
+- **C3 (161)** is missing from seeds 94 and 95 only because the machine was short of CPU just then. The frozen node held the read up for 8 s in both.
+- **A false alarm.** In seed 406, with only some phases, the first version of `recount` broke B2, B3, B5 and U1: a node that lost both its index and its whole catalog began again at height 0. The documents at `6dca25a` already count that as a restored disk, so the phase now records a lost one.
+- **It can fail.** With seed 404, `deed` showed [bug 421](bugs/a-damaged-registry-blob-was-not-mended-from-its-document.md) on `484cfb0`, and nothing on `2c1ca08`. On the latter record the self-test could plant 56 of its 102 lies, and caught them all.
+- **Not staged:** a liar (417, 447), a disk that returns errors (418), a change to the registry that waits through an order (419), a slow first round after an outage (446), and an archive that waits for its twin (449).
+  `recount` has the losses of bugs 420 and 422, but not the jumps and repeats that they need too. Bugs 415 and 425 are left to the chance of `third`, `storm` and the everyday batches.
