@@ -232,7 +232,7 @@ func (r *repair) help(theirs *wire.Progress) (help []wire.Message) {
 	if lock := r.voter.LockProof(); lock != nil && lock.Certificate.Round > theirs.LockRound {
 		help = append(help, &wire.Quorum{Proof: *lock})
 	}
-	if votes := r.voter.Current().Missing(theirs.Round, theirs.Present, theirs.Prevotes, theirs.Precommits); len(votes) > 0 {
+	if votes := voter.Missing(r.voter, theirs); len(votes) > 0 {
 		help = append(help, &wire.Votes{Votes: votes})
 	}
 	return help

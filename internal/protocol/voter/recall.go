@@ -79,6 +79,16 @@ func (v *Voter) NoteVoting(from int, height uint64) {
 	}
 }
 
+// Missing returns the statements of the current height that another validator lacks. It leaves
+// out our own until we have lapsed or begun to vote there, since they would tell it that we have.
+func Missing(v *Voter, theirs *wire.Progress) []chain.Statement {
+	missing := v.current.Missing(theirs.Round, theirs.Present, theirs.Prevotes, theirs.Precommits)
+	if v.handshake.hasArrived(&v.seat) {
+		return missing
+	}
+	return slices.DeleteFunc(missing, func(s chain.Statement) bool { return s.Signer == v.signer.Self() })
+}
+
 // NoteCommits takes the highest height for which any peer, a follower too, has shown a commit, and our own
 // vote in such a commit, or nil. If a quorum was restored from backups, only these show that our record is old.
 func (v *Voter) NoteCommits(highest uint64, own *chain.Verified) {
