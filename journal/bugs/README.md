@@ -334,3 +334,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [456](a-draft-of-evidence-kept-a-node-down.md) | A draft of evidence kept a node down, and it named another file | fixed |
 | [457](verify-called-another-releases-log-sound.md) | `barge verify` called another release's signing log sound | fixed |
 | [470](a-restart-refilled-the-buckets.md) | A restart refilled the buckets, and a flood passed a backlog over | fixed |
+| [471](a-restart-emptied-a-new-shares-bucket.md) | A restart emptied the bucket of a new or lowered share | fixed |

@@ -11,4 +11,5 @@
 
 **Fix.** It takes the buckets from those headers too.
 
-**Cost.** It counts all of them by the registry that is now in force. A namespace whose share has just been lowered may so have fewer tokens there than elsewhere, but its ledger is full.
+**Cost.** None, once [bug 471](a-restart-emptied-a-new-shares-bucket.md) was mended, which it caused. A node that starts just after a change to the registry still has fuller buckets than the others.
+A tester suspected the same of a flood that has lasted for over 2,000 blocks, which has not been tried.

@@ -108,9 +108,11 @@ func (s *Shares) Recall(headers []*chain.Header) {
 	if len(headers) == 0 {
 		return
 	}
-	past := NewShares(s.genesis, s.registry)
+	past, inForce := NewShares(s.genesis, s.registry), s.registry().Hash()
 	for _, h := range headers {
-		past.Commit(h, nil)
+		if past.Commit(h, nil); h.Registry.InForce != inForce {
+			clear(past.buckets) // Its blobs were judged by other shares, and would empty a smaller bucket.
+		}
 	}
 	s.now, s.buckets = past.now, past.buckets
 	a, was := &s.arrears, &past.arrears

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 )
 
 func TestBlobsThatAreAboutToBeCommittedHaveTheFirstTokens(t *testing.T) {
@@ -158,5 +160,18 @@ func TestOlderTokensLapseOnceTheOutagesAreMadeUp(t *testing.T) {
 	}
 	if w.Shares().NoteFlood("a"); !w.Shares().IsFlood("a") {
 		t.Errorf("a proved flood keeps %d tokens", w.tokens("a"))
+	}
+}
+
+func TestARestartChargesANewShareNothingFromBeforeIt(t *testing.T) {
+	w := newWorld()
+	var headers []*chain.Header
+	for range 2 {
+		w.Wait(time.Second)
+		headers = append(headers, w.Append(w.Header(pool.Refs("rollup", w.NewBlobs(net.MaxBlobs))...)))
+	}
+	w.register("rollup", chain.BlobPerSecond/20)
+	if w.Shares().Recall(headers); w.tokens("rollup") != 2*net.MaxBlobs {
+		t.Errorf("it has %d tokens", w.tokens("rollup"))
 	}
 }
