@@ -171,7 +171,6 @@ func TestARestartChargesANewShareNothingFromBeforeIt(t *testing.T) {
 		headers = append(headers, w.Append(w.Header(pool.Refs("rollup", w.NewBlobs(net.MaxBlobs))...)))
 	}
 	w.register("rollup", chain.BlobPerSecond/20)
-	if w.Shares().Recall(headers); w.tokens("rollup") != 2*net.MaxBlobs {
-		t.Errorf("it has %d tokens", w.tokens("rollup"))
-	}
+	w.Shares().Recall(headers)
+	w.expect(t, "rrrooo", append(w.singles(3, 1, "other", time.Second), w.singles(3, 2, "rollup", time.Second)...)...)
 }
