@@ -44,6 +44,7 @@ func (h *handshake) begin() {
 
 func (h *handshake) connected(p *peers.Peer) {
 	delete(h.silences, p.Index())
+	voter.NoteSession(h.voter, p.Index())
 	h.ask(p)
 }
 

@@ -79,6 +79,15 @@ func (v *Voter) NoteVoting(from int, height uint64) {
 	}
 }
 
+// NoteSession sees each new session with a validator. If that has yet to answer, its answer may now come
+// from another run, on another disk. So it must show again how far it has come.
+func NoteSession(v *Voter, validator int) {
+	f := &v.handshake.fence
+	if l := &f.lapses; l.reached != nil && !f.told.Has(validator) {
+		l.reached[validator], l.met[validator] = min(l.reached[validator], 1), min(l.met[validator], 1)
+	}
+}
+
 // Missing returns the statements of the current height that another validator lacks. It leaves
 // out our own until we have lapsed or begun to vote there, since they would tell it that we have.
 func Missing(v *Voter, theirs *wire.Progress) []chain.Statement {
