@@ -11,5 +11,4 @@
 
 **Fix.** It takes the buckets from those headers too.
 
-**Cost.** None, once [bug 471](a-restart-emptied-a-new-shares-bucket.md) was mended, which it caused. A node that starts just after a change to the registry still has fuller buckets than the others.
-A tester suspected the same of a flood that has lasted for over 2,000 blocks, which has not been tried.
+**Cost.** None, once [bug 471](a-restart-emptied-a-new-shares-bucket.md) was mended, which it caused. [Bug 472](a-restart-amid-a-long-flood-miscounts-its-tokens.md) is what remains.

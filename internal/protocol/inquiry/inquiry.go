@@ -22,6 +22,7 @@ package inquiry
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -112,7 +113,9 @@ type inquiry struct {
 
 // New returns an Inquirer that nobody waits for.
 func New(env *host.Env, key chain.PrivateKey, node Node) *Inquirer {
-	return &Inquirer{env: env, key: key, node: node, signing: make([]limit.Bucket, len(env.Genesis.Validators))}
+	// No two nodes or runs begin with the same secret, or two inquiries could have one digest, and an honest answer look forged.
+	secret := chain.Sum(fmt.Append(nil, key.Public(), env.Now().UnixNano()))
+	return &Inquirer{env: env, key: key, node: node, secret: secret, signing: make([]limit.Bucket, len(env.Genesis.Validators))}
 }
 
 // Confirm calls done once the node holds every block that has been committed by now, or never if that is not shown

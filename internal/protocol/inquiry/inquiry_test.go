@@ -442,3 +442,20 @@ func TestAValidatorTakesOnlyTheAnswersThatItHasAskedFor(t *testing.T) {
 		t.Error("they have served the request")
 	}
 }
+
+// Hashes are joined in either order, so a validator could otherwise make one digest twice, and take the answer to the second for a forged one to the first.
+func TestNoTwoNodesOrRunsMakeTheSameDigestThoughNoClientHasAsked(t *testing.T) {
+	m := newMesh(t)
+	m[4].Time = m[4].Time.Add(time.Second)
+	again := *m[4]
+	again.Inquirer = New(m[4].env, m[4].key, &again)
+	seen := map[chain.Hash]bool{}
+	for _, n := range []*node{m[4], m[5], &again} {
+		n.AskPatience(true)
+		n.Tend()
+		seen[n.open[0].digest] = true
+	}
+	if len(seen) != 3 {
+		t.Errorf("they have made %d digests", len(seen))
+	}
+}
