@@ -501,3 +501,48 @@ Each seed ran once on six cores, which other work shared. None had a lost blob, 
 - **It can fail.** With seed 404, `deed` showed [bug 421](bugs/a-damaged-registry-blob-was-not-mended-from-its-document.md) on `484cfb0`, and nothing on `2c1ca08`. On the latter record the self-test could plant 56 of its 102 lies, and caught them all.
 - **Not staged:** a liar (417, 447), a disk that returns errors (418), a change to the registry that waits through an order (419), a slow first round after an outage (446), and an archive that waits for its twin (449).
   `recount` has the losses of bugs 420 and 422, but not the jumps and repeats that they need too. Bugs 415 and 425 are left to the chance of `third`, `storm` and the everyday batches.
+
+A second reader agreed that those documents allow what `recount` allows, and found no older check weaker.
+
+## On the last fixes
+
+These runs were made by an author of fixes, side by side on one machine, which they overloaded. **None is of the very last code.** After `4e58caf` came the fixes of bugs 471 and 453, which make `bcaabc1`, and then that of 458, which makes `087fe0c`.
+All three still had the fix of [bug 455](bugs/a-validator-on-a-tight-link-never-catches-up.md), which was undone afterwards.
+
+**The black box** broke no promise in eleven seeds. It does not judge a timing while the machine is short of CPU, which it was for about a third to two thirds of each run. So these runs say little about timings, and five left a promise unjudged.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken | Not judged | Falls short |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `4e58caf` | 96 | steady, 18 d, single | 822 | 10560 | 407176 | 886 | 368.7 s | None |  | B2 (448) |
+| `4e58caf` | 98 | steady, 1 min, single | 1011 | 11114 | 326526 | 954 | 515.7 s | None | C3 | B2 (448), B5 (157) |
+| `4e58caf` | 100 | steady, 18 d, spread | 840 | 10521 | 424994 | 868 | 347.7 s | None | C3 | B2 (448) |
+| `bcaabc1` | 97 | eager, 18 d, single | 1614 | 10585 | 461367 | 867 | 524.2 s | None |  | B2 (448) |
+| `bcaabc1` | 99 | eager, 1 min, single | 1587 | 11274 | 329674 | 952 | 481.2 s | None |  | B2 (448), B5 (157) |
+| `bcaabc1` | 101 | eager, 18 d, spread | 1675 | 10373 | 480482 | 871 | 589.5 s | None | C3 | B2 (448) |
+| `bcaabc1` | 102 | steady, 1 min, spread | 1049 | 11084 | 339065 | 937 | 625.3 s | None | T1 | B2 (448), B5 (157), C3 (161) |
+| `bcaabc1` | 103 | eager, 1 min, spread | 1551 | 10989 | 342191 | 961 | 798.5 s | None |  | B2 (448), B5 (157) |
+| `bcaabc1` | 104 | steady, 18 d, single | 805 | 10274 | 404165 | 886 | 658.8 s | None |  | B2 (448) |
+| `bcaabc1` | 105 | eager, 18 d, single | 1714 | 9837 | 446534 | 902 | 659.9 s | None |  | B2 (448) |
+| `bcaabc1` | 106 | steady, 1 min, single | 1032 | 11381 | 317040 | 952 | 551.0 s | None | T1 | B2 (448), B5 (157), C3 (161) |
+
+| Long run | Commit | Size | Result |
+|---|---|---|---|
+| The simulator, from seed 43,000,001 | `01f9b6c` | 5,000 seeds | None failed |
+| The simulator, from seed 44,000,001 | `bcaabc1` | 5,000 seeds, where 50,000 were wanted | None failed. The search for a planted bug met one that did: [bug 458](bugs/two-inquiries-had-one-digest.md) |
+| `barge chaos`, seed 9401 | `4e58caf` | Half an hour with 31 validators and 20 followers: 510 faults, 1,717 heights | Every promise held, and no node crashed or failed to rejoin |
+
+**120 validators and 10 followers ran as processes** at `087fe0c`, with `barge bench --signed --retention 10m --seed 1 --drain 90s`, which checks every answer. Each ran once, and saved every post without a wrong answer.
+
+| Fault | Posts | Mean wait, s | Longest wait, s | Longest time without a block, s |
+|---|---|---|---|---|
+| 39 validators are killed | 216 | 0.70 | 1.8 | 1.4 |
+| A minute without a quorum | 334 | 28.8 | 78.1 | 63.3 |
+| Tokyo is cut off for 40 s. The emulator of the links warned that it was short of files | 251 | 1.08 | 2.1 | 1.4 |
+| 39 validators flood | 182 | 0.82 | 1.9 | 1.7 |
+
+**The reviews' 117 cases ran again on `bcaabc1`.** 109 passed at once, and five more once the machine had `nft`. The case of 54 and the same one of 47 are still open.
+That of 69 gave up waiting for its blob to expire before it asked anything, since the fix of bug 13 has given short windows a margin. With 130 s for that wait in place of 70 it passed. No second reader has checked that change.
+Two ports were checked by one. That of 16 now asserts its second jump. That of 82 has the same 60 s, but allows a 503 within them after the node is live, and fails at once for a 404 or a 410.
+
+**Leads that testers left,** none of them shown to break a promise: `barge verify` creates an empty `index/LOCK` if that is missing. `barge last-block` fails while the index is moved away.
+A chain whose registry is lost both in its block and in `documents/` at every validator halts, and a repeat does not mend it. The runbook's remedy of copying the file in was not tried for that.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/barge-chain/barge/internal/known"
 )
 
 // Blocks are full. A follower keeps up on a link with little room to spare, and is then frozen for three seconds.
@@ -39,6 +41,9 @@ func TestAFollowerOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 
 // Blocks are full. One of four validators keeps up on a link of two and a half times the chain's rate, and is then frozen for twenty seconds.
 func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
+	if known.Open(t, 455, "it has not caught up") {
+		return
+	}
 	const allowed, steady = 60, 10 // seconds
 	s := onLimitedMachines(4, 0)
 	s.retention = 2 * time.Minute

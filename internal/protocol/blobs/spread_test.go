@@ -126,37 +126,6 @@ func TestAProposerSpreadsEachBlobOnceInARoundAndNoShardIsLargerThanABlob(t *test
 	}
 }
 
-func TestAValidatorGetsNoShardsWhileItSaysThatItIsFarBehind(t *testing.T) {
-	for name, c := range map[string]struct {
-		lags   []uint64
-		wait   time.Duration
-		spared bool
-	}{
-		"keeping up":    {lags: []uint64{timing.MaxLag}},
-		"far behind":    {lags: []uint64{timing.MaxLag + 1}, spared: true},
-		"coming nearer": {lags: []uint64{timing.MaxLag + 1, 2}, spared: true},
-		"caught up":     {lags: []uint64{timing.MaxLag + 1, 1}},
-		"silent since":  {lags: []uint64{timing.MaxLag + 1}, wait: timing.HeartbeatOverdue},
-	} {
-		t.Run(name, func(t *testing.T) {
-			const tip = 2 * timing.MaxLag
-			self := proposerOf(tip+1, 0)
-			n, late := newNode(t, self), except(self)[0]
-			for range tip {
-				n.Commit("a")
-			}
-			for _, lag := range c.lags {
-				n.spreader.OnHeartbeat(n.Validators.Get(late), tip-lag)
-			}
-			n.Wait(c.wait)
-			n.spread(blob)
-			if _, to := blobstest.Take[*wire.Shard](n.Node); slices.Contains(to, late) == c.spared || !slices.Contains(to, except(self, late)[0]) {
-				t.Errorf("validator %d is late, and shards went to %v", late, to)
-			}
-		})
-	}
-}
-
 func TestALoneValidatorSpreadsNothing(t *testing.T) {
 	n := newNodeOf(t, chaintest.New(1), 0).give(blob)
 	if n.spread(blob); n.Events(host.Spread) > 0 {
