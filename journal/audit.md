@@ -507,7 +507,7 @@ A second reader agreed that those documents allow what `recount` allows, and fou
 ## On the last fixes
 
 These runs were made by an author of fixes, side by side on one machine, which they overloaded. **None is of the very last code.** After `4e58caf` came the fixes of bugs 471 and 453, which make `bcaabc1`, and then that of 458, which makes `087fe0c`.
-All three still had the fix of [bug 455](bugs/a-validator-on-a-tight-link-never-catches-up.md), which was undone afterwards.
+All three still had the fix of [bug 455](bugs/a-validator-on-a-tight-link-never-catches-up.md), which was undone afterwards, and none had that of bug 459.
 
 **The black box** broke no promise in eleven seeds. It does not judge a timing while the machine is short of CPU, which it was for about a third to two thirds of each run. So these runs say little about timings, and five left a promise unjudged.
 

@@ -335,6 +335,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [456](a-draft-of-evidence-kept-a-node-down.md) | A draft of evidence kept a node down, and it named another file | fixed |
 | [457](verify-called-another-releases-log-sound.md) | `barge verify` called another release's signing log sound | fixed |
 | [458](two-inquiries-had-one-digest.md) | Two inquiries had one digest, and an honest validator was banned | fixed |
+| [459](a-copy-of-an-answer-got-a-validator-banned.md) | A copy of an answer got an honest validator banned | fixed |
 | [470](a-restart-refilled-the-buckets.md) | A restart refilled the buckets, and a flood passed a backlog over | fixed |
 | [471](a-restart-emptied-a-new-shares-bucket.md) | A restart emptied the bucket of a new or lowered share | fixed |
 | [472](a-restart-amid-a-long-flood-miscounts-its-tokens.md) | A restart amid a long flood miscounts its tokens | open |

@@ -113,7 +113,7 @@ type inquiry struct {
 
 // New returns an Inquirer that nobody waits for.
 func New(env *host.Env, key chain.PrivateKey, node Node) *Inquirer {
-	// No two nodes or runs begin with the same secret, or two inquiries could have one digest, and an honest answer look forged.
+	// No two nodes or runs begin with the same secret, or two inquiries could have one digest, and the answers to the second go to the first.
 	secret := chain.Sum(fmt.Append(nil, key.Public(), env.Now().UnixNano()))
 	return &Inquirer{env: env, key: key, node: node, secret: secret, signing: make([]limit.Bucket, len(env.Genesis.Validators))}
 }
@@ -177,11 +177,11 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 	}
 	q, g := in.open[i], in.env.Genesis
 	// A proxy's answer always has a path, since its own secret is in the digest too.
-	if isProxied := len(m.Path) > 0 || !in.env.IsValidator(); !isProxied || !strikeOff(&q.proxies, p.Key) {
+	if len(m.Path) == 0 && in.env.IsValidator() {
 		if !strikeOff(&q.signers, p.Key) {
 			return nil
 		}
-		if len(m.Path) > 0 || len(m.Heads) != 1 || m.Heads[0].Signer != p.Index() {
+		if len(m.Heads) != 1 || m.Heads[0].Signer != p.Index() {
 			return errors.New("a validator's testimony has more than its own head")
 		}
 		err := verify(g, m)
@@ -189,6 +189,9 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 			q.direct = append(q.direct, m.Heads[0])
 		}
 		return err
+	}
+	if !strikeOff(&q.proxies, p.Key) {
+		return nil // One answer too many may be a copy of an honest one.
 	}
 	if !g.AreQuorum(m.Heads) {
 		return errors.New("a testimony lacks a quorum")

@@ -425,7 +425,10 @@ func TestAValidatorTakesOnlyTheAnswersThatItHasAskedFor(t *testing.T) {
 		return m, own, quorum, done
 	}
 	m, _, quorum, _ := setUp([2]int{0, 1}, [2]int{0, 2})
-	if m[0].receive(m[1], quorum) == nil {
+	if err := m[0].receive(m[1], quorum); err != nil || m[0].open[0].byProxy.Heads != nil || len(m[0].open[0].direct) != 1 {
+		t.Errorf("it takes a quorum's heads unasked, or bans their sender: %v", err)
+	}
+	if quorum.Path[0] = (chain.Hash{2}); m[0].receive(m[1], quorum) != nil {
 		t.Error("it checks a quorum's heads unasked")
 	}
 	m, own, quorum, done := setUp([2]int{0, 1})
