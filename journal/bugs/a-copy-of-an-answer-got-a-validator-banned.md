@@ -3,7 +3,7 @@
 - **Bug:** 459
 - **State:** fixed
 - **Found by:** the simulator, in seed 8663
-- **Tests:** `TestAValidatorTakesOnlyTheAnswersThatItHasAskedFor`, `TestStormsWhileVotesAreCheckedInBatches`
+- **Tests:** `TestAValidatorTakesOnlyTheAnswersThatItHasAskedFor`, `TestAProxyHasTwoAnswersAndIsNotBannedForMore`, `TestAValidatorThatIsAskedForItsHeadMayGiveOnlyItsOwn`, `TestStormsWhileVotesAreCheckedInBatches`
 
 **How it showed.** A validator got another's answer to one inquiry three times, and banned it for the third. It has not been seen on real processes.
 

@@ -113,7 +113,8 @@ type inquiry struct {
 
 // New returns an Inquirer that nobody waits for.
 func New(env *host.Env, key chain.PrivateKey, node Node) *Inquirer {
-	// No two nodes or runs begin with the same secret, or two inquiries could have one digest, and the answers to the second go to the first.
+	// Each node and run begins with another secret, so that no two inquiries have one digest by accident: the answers to the second would go to the first.
+	// It can be guessed until a client has asked, so a liar can still cause that. The second inquiry then loses its answers, and nobody is banned.
 	secret := chain.Sum(fmt.Append(nil, key.Public(), env.Now().UnixNano()))
 	return &Inquirer{env: env, key: key, node: node, secret: secret, signing: make([]limit.Bucket, len(env.Genesis.Validators))}
 }

@@ -446,6 +446,51 @@ func TestAValidatorTakesOnlyTheAnswersThatItHasAskedFor(t *testing.T) {
 	}
 }
 
+// The first two answers are checked, and taken if they are lower. A third is neither, be it a copy, a lower one or a forged one.
+func TestAProxyHasTwoAnswersAndIsNotBannedForMore(t *testing.T) {
+	m := newMesh(t)
+	m.link([2]int{0, 1})
+	m[0].confirm()
+	m[0].Tend()
+	q := m[0].open[0]
+	answer := func(height uint64) *wire.Testimony {
+		quorum := &wire.Testimony{Digest: q.digest, Path: []chain.Hash{{1}}}
+		for _, n := range m[1:4] {
+			quorum.Heads = append(quorum.Heads, n.sign(chain.Join(q.digest, quorum.Path[0]), height))
+		}
+		return quorum
+	}
+	forged := answer(1)
+	forged.Path[0] = chain.Hash{2}
+	for i, quorum := range []*wire.Testimony{answer(12), answer(11), answer(11), answer(10), forged} {
+		if err := m[0].receive(m[1], quorum); err != nil {
+			t.Fatalf("answer %d is called: %v", i+1, err)
+		}
+		if got, want := q.byProxy.Heads[0].Height, uint64(12-min(i, 1)); got != want {
+			t.Fatalf("after answer %d it waits for block %d, not %d", i+1, got, want)
+		}
+	}
+	if err := m[0].receive(m[1], &wire.Testimony{Digest: q.digest, Heads: []wire.Head{m[1].sign(q.digest, 9)}}); err != nil || len(q.direct) != 2 {
+		t.Errorf("with the proxy's own head it holds %d, and the error is %v", len(q.direct), err)
+	}
+}
+
+func TestAValidatorThatIsAskedForItsHeadMayGiveOnlyItsOwn(t *testing.T) {
+	for _, signers := range [][]int{{}, {2}, {1, 2}} {
+		m := newMesh(t)
+		m[0].confirm()
+		m[0].Tend()
+		q := m[0].open[0]
+		forged := &wire.Testimony{Digest: q.digest}
+		for _, signer := range signers {
+			forged.Heads = append(forged.Heads, m[signer].sign(q.digest, 9))
+		}
+		if m[0].receive(m[1], forged) == nil || len(q.direct) != 1 {
+			t.Errorf("the heads of %v pass for that of validator 1", signers)
+		}
+	}
+}
+
 // Hashes are joined in either order, so a validator could otherwise make one digest twice, and take the answer to the second for a forged one to the first.
 func TestNoTwoNodesOrRunsMakeTheSameDigestThoughNoClientHasAsked(t *testing.T) {
 	m := newMesh(t)
