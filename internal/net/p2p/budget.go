@@ -50,7 +50,10 @@ func (b *budgets) beginSession(key chain.PublicKey) (ok bool) {
 func (n *Network) awaitStart(ctx context.Context, key chain.PublicKey) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	return n.await(ctx, key, (*budget.Budgets).SessionWait, "a peer that reconnects again and again must wait")
+	return n.await(ctx, key, func(all *budget.Budgets, now time.Time, key chain.PublicKey) time.Duration {
+		// It takes the next tick, since an earlier one would leave a short wait to sleep alone, but never one past the promised time.
+		return min(onTick(now, all.SessionWait(now, key), tick-1), budget.SessionEvery)
+	}, "a peer that reconnects again and again must wait")
 }
 
 // await sleeps for as long as one of a key's budgets says to wait.
@@ -64,6 +67,14 @@ func (n *Network) await(ctx context.Context, key chain.PublicKey, ask func(*budg
 		sleep(ctx, wait)
 	}
 	return context.Cause(ctx)
+}
+
+// onTick has a long wait end on the last [tick] that makes it longer by slack at most.
+func onTick(now time.Time, wait, slack time.Duration) time.Duration {
+	if wait < longWait {
+		return wait
+	}
+	return now.Add(wait + slack).Truncate(tick).Sub(now)
 }
 
 // payForFrame charges the peer for a frame that has begun, and waits until it has paid.
@@ -87,6 +98,6 @@ func (r *reader) pay(charge func(*budget.Budgets, time.Time)) error {
 			charge(all, now)
 			charge = nil
 		}
-		return all.Wait(now, key)
+		return onTick(now, all.Wait(now, key), 0)
 	}, "a peer is over its budget, and is read more slowly")
 }

@@ -3,11 +3,14 @@ package p2p
 import (
 	"bytes"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/budget"
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
@@ -73,4 +76,66 @@ func TestWhatWasAskedForIsReadAtOnce(t *testing.T) {
 	if logs := n.logs.String(); strings.Contains(logs, "over its budget") {
 		t.Error(logs)
 	}
+}
+
+// Each of 39 validators overdraws a budget at a moment of its own, and waits.
+func TestKeysThatWaitLongWakeTogether(t *testing.T) {
+	t.Parallel()
+	for name, wait := range map[string]func(*testing.T, *Network, chain.PublicKey){
+		"to be read": func(t *testing.T, n *Network, key chain.PublicKey) {
+			r := reader{session: &session{network: n, ctx: t.Context(), peer: wire.Contact{Key: key}}}
+			if err := r.payForFrame(wire.KindVotes, 100_000); err != nil {
+				t.Error(err)
+			}
+		},
+		"for a session": func(t *testing.T, n *Network, key chain.PublicKey) {
+			for n.budgets.beginSession(key) {
+			}
+			time.Sleep(tick)
+			if err := n.awaitStart(t.Context(), key); err != nil {
+				t.Error(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := budgetsOnly()
+				var liars sync.WaitGroup
+				for _, v := range realChain.Validators[1:40] {
+					time.Sleep(7 * time.Millisecond)
+					liars.Go(func() {
+						began := time.Now()
+						wait(t, n, v.Key)
+						if now := time.Now(); now.After(began) && !now.Truncate(tick).Equal(now) {
+							t.Errorf("%s woke alone, after %v", v.Name, now.Sub(began))
+						}
+					})
+				}
+				liars.Wait()
+			})
+		})
+	}
+}
+
+func TestNoTickKeepsAValidatorOutForLongerThanPromised(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		key := realChain.Validators[1].Key
+		for up := time.Duration(0); up < budget.SessionEvery; up += 37 * time.Millisecond {
+			time.Sleep(7 * time.Millisecond)
+			n := budgetsOnly()
+			for n.budgets.beginSession(key) {
+			}
+			time.Sleep(up)
+			called := time.Now()
+			if err := n.awaitStart(t.Context(), key); err != nil || time.Since(called) > budget.SessionEvery || !n.budgets.beginSession(key) {
+				t.Errorf("after a session of %v it waited %v, with error %v", up, time.Since(called), err)
+			}
+		}
+	})
+}
+
+// budgetsOnly returns a network without sockets, which a test can run on a false clock.
+func budgetsOnly() *Network {
+	return &Network{budgets: budgets{all: budget.New(realChain.Genesis)}, log: newQuietLogger(nil)}
 }

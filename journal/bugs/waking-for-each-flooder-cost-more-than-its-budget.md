@@ -1,0 +1,16 @@
+# Waking for each flooder took a flood past its budget
+
+- **Bug:** 473
+- **State:** fixed
+- **Found by:** CI
+- **Tests:** `TestKeysThatWaitLongWakeTogether`, `TestNoTickKeepsAValidatorOutForLongerThanPromised`, `TestWhatAFloodCostsAValidator`
+
+**How it showed.** `TestWhatAFloodCostsAValidator` failed in CI: votes with reconnecting cost 83 ms of a core in each second, just over its limit. On a busy machine three of its eight cases lay at their limits or above, up to 112 ms.
+
+**Cause.** Each of the 135 keys that had to wait slept on a timer of its own. So the node woke hundreds of times a second, for a frame or two or for one handshake, each time with cold caches and with the runtime's monitor thread.
+No price covers that. The scheduler and the monitor alone took a third of the time of a flood with reconnecting.
+
+**Fix.** A wait of 0.5 s or more ends on a tick of 250 ms that all keys share. A key that waits to be read takes the tick before, so it is never read later than it was.
+One that waits for a session takes the tick after, unless that is more than the promised 3.5 s away. Budgets, prices and the test that failed are as they were.
+
+**Cost.** A key that has used up its eight sessions can wait up to 250 ms longer for the next, though still at most 3.5 s. Flooders' frames arrive in four bursts a second, and honest votes take turns with them.
