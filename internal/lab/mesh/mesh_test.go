@@ -49,6 +49,7 @@ type machine struct {
 	log    *wal.Log
 	wake   chain.Time
 	work   []func() func()
+	isBusy bool // it does none of that work
 	events []replica.Event
 	banned []string
 	err    error // with which it has stopped
@@ -201,7 +202,7 @@ func (n *machine) advance() {
 	for n.Replica != nil && n.err == nil && n.wake <= n.mesh.now {
 		var wake time.Time
 		wake, n.err = n.Advance()
-		if n.wake = max(n.mesh.now+1, chain.TimeOf(wake.Add(time.Millisecond-1))); len(n.work) > 0 {
+		if n.wake = max(n.mesh.now+1, chain.TimeOf(wake.Add(time.Millisecond-1))); len(n.work) > 0 && !n.isBusy {
 			work := n.work[0]
 			n.work, n.wake = n.work[1:], n.mesh.now
 			if then := work(); then != nil {

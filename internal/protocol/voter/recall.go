@@ -88,6 +88,14 @@ func NoteSession(v *Voter, validator int) {
 	}
 }
 
+// Introduce must come before [Voter.Resend]. It signs the lapse of our start if the Voter
+// has yet to run, as while the index is being rebuilt, since we answer questions all the same.
+func Introduce(v *Voter, w World) {
+	if v.handshake.owesFirstLapse(&v.seat) {
+		v.handshake.fence.lapses.admit(&v.seat, w)
+	}
+}
+
 // Missing returns the statements of the current height that another validator lacks. It leaves
 // out our own until we have lapsed or begun to vote there, since they would tell it that we have.
 func Missing(v *Voter, theirs *wire.Progress) []chain.Statement {
