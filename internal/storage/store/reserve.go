@@ -53,8 +53,8 @@ func (s *Store) Reserve(blocks ...chain.Block) error {
 		for _, b := range blocks {
 			data = s.appendReserved(data, b)
 		}
-		heights, hash := Span{blocks[0].Header().Height, blocks[len(blocks)-1].Header().Height}, chain.Sum(data)
-		name := fmt.Sprintf(reserveName, heights.Low, heights.High, hash[:8])
+		heights := Span{blocks[0].Header().Height, blocks[len(blocks)-1].Header().Height}
+		name := nameReserved(heights, data)
 		if len(s.reserve.files) == 0 {
 			if err := durable.MkdirAll(s.fuse.fs, s.reservePath("")); err != nil {
 				return s.fuse.writeFailed(err)
@@ -70,17 +70,53 @@ func (s *Store) Reserve(blocks ...chain.Block) error {
 	})
 }
 
+func nameReserved(heights Span, data []byte) string {
+	hash := chain.Sum(data)
+	return fmt.Sprintf(reserveName, heights.Low, heights.High, hash[:8])
+}
+
 // Reserved returns the intact blocks of the reserve, in no order. They may be of any branch, and the tip may have passed them.
+// The caller fetches the others again, so a damaged file is renamed for the bytes that it has now, and [Verify] reports it no more.
 func (s *Store) Reserved() (blocks []WholeBlock, err error) {
 	err = s.write(&s.writing, func() error {
 		err := s.listReserve()
-		for _, f := range s.reserve.files {
+		for i, f := range s.reserve.files {
 			intact, _ := s.readReserved(f.name)
 			blocks = append(blocks, intact...)
+			// If that fails, the next start tries again.
+			if name, _ := s.trueName(f.name); name != f.name && s.fuse.fs.Rename(s.reservePath(f.name), s.reservePath(name)) == nil {
+				s.reserve.files[i].name = name
+			}
 		}
 		return err
 	})
 	return blocks, err
+}
+
+// trueName returns the name that a file of the reserve has unless it is damaged. A draft, or one that cannot be read, keeps its own.
+func (s *Store) trueName(name string) (string, error) {
+	var heights Span
+	if _, err := fmt.Sscanf(name+"\n", reserveName+"\n", &heights.Low, &heights.High, new([]byte)); err != nil {
+		return name, nil
+	}
+	data, err := durable.ReadFile(s.fuse.fs, s.reservePath(name))
+	if err != nil {
+		return name, s.fuse.readFailed(err)
+	}
+	return nameReserved(heights, data), nil
+}
+
+// checkReserve reports a file whose bytes have changed since the node last read it.
+func (s *Store) checkReserve() error {
+	err := s.listReserve()
+	for _, f := range s.reserve.files {
+		if name, err := s.trueName(f.name); err != nil {
+			return err
+		} else if name != f.name {
+			return fmt.Errorf("the later blocks in %s: %w", s.reservePath(f.name), ErrDamaged)
+		}
+	}
+	return err
 }
 
 // SettleReserve fills in the blocks of the reserve that have been skipped, if they are those of this store's

@@ -163,3 +163,32 @@ func TestAFileOfTheReserveThatCannotBeReadIsKeptForTheNextStart(t *testing.T) {
 	failing.Store(false)
 	wantSettled(t, c.open(t, fs, archive), Span{1, 1})
 }
+
+func TestVerifyFindsDamageToTheReserveUntilAStartHasMetIt(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, archive)
+	c.commitTo(t, s, 4)
+	ok(t, s.Reserve(c.span(6, 9)...))
+	path := s.reservePath(s.reserve.files[0].name)
+	ok(t, s.Close())
+	wantDamaged := func(want int) {
+		t.Helper()
+		if damaged, err := c.verify(fs); err != nil || len(damaged) != want {
+			t.Fatalf("verify finds %v, and should find %d: %v", damaged, want, err)
+		}
+	}
+	data := contents(t, fs, path)
+	rewrite(t, fs, path+".new", data[:9]) // as a crash leaves it
+	wantDamaged(0)
+	data[0] ^= 1
+	rewrite(t, fs, path, data)
+	wantDamaged(1)
+
+	s = c.open(t, fs, archive)
+	wantReserved(t, s, 3)
+	ok(t, s.Close())
+	wantDamaged(0)
+	s = c.open(t, fs, archive)
+	c.jumpTo(t, s, 10)
+	wantSettled(t, s, Span{5, 6})
+}

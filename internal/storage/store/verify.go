@@ -54,7 +54,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 				damage = s.checkHeaders(from)
 			}
 			if damage == nil && from == bounds.Tip.Height {
-				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkLabel())
+				damage = cmp.Or(s.checkDocuments(bounds.Tip), s.checkLabel(), s.checkReserve())
 			}
 			if diskerr.Is(damage) && !errors.Is(damage, diskerr.ErrDevice) {
 				return endedEarly(damage)
