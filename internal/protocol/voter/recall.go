@@ -88,12 +88,15 @@ func NoteSession(v *Voter, validator int) {
 	}
 }
 
-// Introduce must come before [Voter.Resend]. It signs the lapse of our start if the Voter
-// has yet to run, as while the index is being rebuilt, since we answer questions all the same.
-func Introduce(v *Voter, w World) {
-	if v.handshake.owesFirstLapse(&v.seat) {
-		v.handshake.fence.lapses.admit(&v.seat, w)
-	}
+// OwesLapse reports whether the lapse of our start, which must go before any answer, has yet to be signed.
+// The highest commit that is known shows that this is not the launch, whatever our clock and our disk say.
+func OwesLapse(v *Voter, highest uint64) bool { return v.handshake.owesFirstLapse(&v.seat, highest) }
+
+// Introduce signs that lapse. It returns what must be sent to every validator, since the Voter may not run for a long time.
+func Introduce(v *Voter, w World) *wire.Lapses {
+	l := &v.handshake.fence.lapses
+	l.admit(&v.seat, w)
+	return &wire.Lapses{Lapses: []wire.Lapse{l.own(&v.seat, l.admitted)}}
 }
 
 // Missing returns the statements of the current height that another validator lacks. It leaves
