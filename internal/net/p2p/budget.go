@@ -47,17 +47,23 @@ func (b *budgets) beginSession(key chain.PublicKey) (ok bool) {
 
 // awaitStart waits until a key may begin another session, so that one which keeps reconnecting costs no
 // TLS work meanwhile. Only a handshake that proves the key is charged, so nobody but the key's holder can make it wait.
-func (n *Network) awaitStart(ctx context.Context, key chain.PublicKey) error {
+func (n *Network) awaitStart(ctx context.Context, key chain.PublicKey, ask question) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	return n.await(ctx, key, func(all *budget.Budgets, now time.Time, key chain.PublicKey) time.Duration {
-		// It takes the next tick, since an earlier one would leave a short wait to sleep alone, but never one past the promised time.
-		return min(onTick(now, all.SessionWait(now, key), tick-1), budget.SessionEvery)
-	}, "a peer that reconnects again and again must wait")
+	return n.await(ctx, key, ask, "a peer that reconnects again and again must wait")
+}
+
+// question asks one of a key's budgets how long it must wait.
+type question func(*budget.Budgets, time.Time, chain.PublicKey) time.Duration
+
+// callWait is how long to hold a key's call. It takes the next tick, since an earlier one would leave a short wait to sleep
+// alone, but never one past the promised time. It is not for a dialer, whose own pause has used some of that time.
+func callWait(all *budget.Budgets, now time.Time, key chain.PublicKey) time.Duration {
+	return min(onTick(now, all.SessionWait(now, key), tick-1), budget.SessionEvery)
 }
 
 // await sleeps for as long as one of a key's budgets says to wait.
-func (n *Network) await(ctx context.Context, key chain.PublicKey, ask func(*budget.Budgets, time.Time, chain.PublicKey) time.Duration, warning string) error {
+func (n *Network) await(ctx context.Context, key chain.PublicKey, ask question, warning string) error {
 	for ctx.Err() == nil {
 		var wait time.Duration
 		if n.budgets.use(func(all *budget.Budgets, now time.Time) { wait = ask(all, now, key) }); wait == 0 {

@@ -92,7 +92,7 @@ func TestKeysThatWaitLongWakeTogether(t *testing.T) {
 			for n.budgets.beginSession(key) {
 			}
 			time.Sleep(tick)
-			if err := n.awaitStart(t.Context(), key); err != nil {
+			if err := n.awaitStart(t.Context(), key, callWait); err != nil {
 				t.Error(err)
 			}
 		},
@@ -128,14 +128,36 @@ func TestNoTickKeepsAValidatorOutForLongerThanPromised(t *testing.T) {
 			}
 			time.Sleep(up)
 			called := time.Now()
-			if err := n.awaitStart(t.Context(), key); err != nil || time.Since(called) > budget.SessionEvery || !n.budgets.beginSession(key) {
+			if err := n.awaitStart(t.Context(), key, callWait); err != nil || time.Since(called) > budget.SessionEvery || !n.budgets.beginSession(key) {
 				t.Errorf("after a session of %v it waited %v, with error %v", up, time.Since(called), err)
 			}
 		}
 	})
 }
 
+func TestADialerWaitsForNoTick(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Millisecond)
+		n, key, began := budgetsOnly(), realChain.Validators[1].Key, time.Now()
+		for n.budgets.beginSession(key) {
+		}
+		time.Sleep(redialInterval)
+		time.AfterFunc(time.Second, func() { // A ban ends the call before it needs a socket.
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.bans = map[chain.PublicKey]time.Time{key: began.Add(time.Hour)}
+		})
+		d := dialer{network: n, peer: wire.Contact{Key: key}}
+		if err := d.call(t.Context()); err != nil || time.Since(began) != budget.SessionEvery {
+			t.Errorf("it would dial %v after the last session, with error %v", time.Since(began), err)
+		}
+	})
+}
+
 // budgetsOnly returns a network without sockets, which a test can run on a false clock.
 func budgetsOnly() *Network {
-	return &Network{budgets: budgets{all: budget.New(realChain.Genesis)}, log: newQuietLogger(nil)}
+	n := &Network{budgets: budgets{all: budget.New(realChain.Genesis)}, log: newQuietLogger(nil)}
+	n.registry.Store(&chain.Registry{})
+	return n
 }
