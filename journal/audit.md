@@ -259,7 +259,7 @@ Those of 35, 36, 65 and 66 gave an order without `fork.chosen_block` or `fork.ea
 None of those is of the last fixes, and 120 validators have not run as processes since `6dca25a`.
 
 Two tests have failed on cores that were far overloaded, and on no others. Neither has been changed.
-`TestNobodyKeepsAMemberOut` with a forged ticket did so in 1 of 12 runs at `ee8049d` too: a follower's first call has [a chance in proportion](../docs/wire.md#the-knock) to the tickets that the node has time to check.
+`TestNobodyKeepsAMemberOut` with a forged ticket did so in 1 of 12 runs at `ee8049d` too: a follower's first call has [a chance in proportion](../docs/wire.md#the-knock) to the tickets that the node has time to check. Its cause was later found to be [bug 480](bugs/a-crowd-kept-a-stage-from-giving-turns.md).
 `TestADamagedIndexGivesNoWrongAnswer` has no time for a second pass of reads if its first, which begins before the node listens, takes 90 s.
 
 `TestChaos` is close to its limit. Its storm takes 77 to 87 s, at `6dca25a` as after the fixes, and any command in a test gets 90. On a busy machine it was once killed for that. The limit is unchanged.

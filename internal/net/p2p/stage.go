@@ -29,6 +29,9 @@ type stage struct {
 	root group
 	// tallies counts the places of all the groups that have one name, such as a site that calls under many keys.
 	tallies map[any]*int
+	// interval is the price of a turn, which turns pays. A stage without one gives none.
+	interval time.Duration
+	turns    limit.Bucket
 }
 
 // group is a node in a stage's tree. The leaves are single places.
@@ -79,36 +82,49 @@ func (s *stage) enter(ctx context.Context, path ...any) *place {
 	if s.root.held > s.size {
 		s.root.heaviest().remove(errEvicted)
 	}
-	signal(s.entered)
+	// Turns that are due are given here. Amid a crowd, giveTurns gets the lock only once for hundreds that enter.
+	if s.giveDueTurns() > 0 {
+		signal(s.entered)
+	}
 	return p
 }
 
 // giveTurns gives one turn in each interval, on average, until ctx ends.
 func (s *stage) giveTurns(ctx context.Context, interval time.Duration) {
-	var turns limit.Bucket
+	s.mu.Lock()
+	s.interval = interval
+	s.mu.Unlock()
 	for ctx.Err() == nil {
-		if !s.giveTurn() {
-			select {
-			case <-s.entered:
-			case <-ctx.Done():
-			}
+		s.mu.Lock()
+		wait := s.giveDueTurns()
+		s.mu.Unlock()
+		if wait > 0 {
+			sleep(ctx, wait)
 			continue
 		}
-		turns.Charge(monotonic.Now(), interval)
-		if wait := time.Until(turns.ReadyAt(0, burstTime)); wait > 0 {
-			sleep(ctx, wait)
+		select {
+		case <-s.entered:
+		case <-ctx.Done():
 		}
 	}
 }
 
-// giveTurn reports whether any place was waiting.
-func (s *stage) giveTurn() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	g := &s.root
-	if g.waiting == 0 {
-		return false
+// giveDueTurns returns how long it is until the next turn, or 0 if none is to come. It needs the stage's lock.
+func (s *stage) giveDueTurns() time.Duration {
+	for s.interval > 0 && s.root.waiting > 0 {
+		now := monotonic.Now()
+		if wait := s.turns.ReadyAt(0, burstTime).Sub(now); wait > 0 {
+			return wait
+		}
+		s.turns.Charge(now, s.interval)
+		s.giveTurn()
 	}
+	return 0
+}
+
+// giveTurn needs the stage's lock, and a place that is waiting.
+func (s *stage) giveTurn() {
+	g := &s.root
 	for g.place == nil {
 		i := slices.IndexFunc(g.children, func(child *group) bool { return child.waiting > 0 })
 		next := g.children[i]
@@ -117,7 +133,6 @@ func (s *stage) giveTurn() bool {
 	}
 	g.count(0, -1)
 	close(g.place.turn)
-	return true
 }
 
 func (g *group) addChild(name any) *group {

@@ -85,6 +85,20 @@ func TestTurnsGoRoundTheGroupsAtABoundedRate(t *testing.T) {
 	})
 }
 
+func TestATurnThatIsDueWaitsForNoOtherGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(1000)
+		starved, stop := context.WithCancel(t.Context())
+		stop()
+		s.giveTurns(starved, burstTime/10)
+		for i := range 20 {
+			if got, want := s.enter(t.Context(), "nat").hadTurn(), i <= 10; got != want {
+				t.Errorf("place %d has had its turn: %v", i, got)
+			}
+		}
+	})
+}
+
 // Somebody who has collected the knocks of many members replays them all, and lets each handshake hang.
 func TestReplaysOfManyKnocksFromFewSitesKeepNobodyOut(t *testing.T) {
 	for _, sites := range []int{1, 4} {
