@@ -40,9 +40,10 @@ lint: bin/staticcheck
 	bin/staticcheck -tags long ./...
 	CGO_ENABLED=0 go build -o bin/ ./cmd/barge
 
-# With the race detector, which the nodes that test/ starts then have too.
+# With the race detector, which the nodes that test/ starts then have too. The sieges of the peer port time real sockets, so they run alone.
 unit:
-	go test -race -count=1 -timeout 30m $$(go list ./... | grep -vE '/internal/(lab/(sim|adversary|checker|hostile)|storage/store)$$')
+	go test -race -count=1 -timeout 30m $$(go list ./... | grep -vE '/internal/(lab/(sim|adversary|checker|hostile)|storage/store|net/p2p)$$')
+	go test -race -count=1 -timeout 30m ./internal/net/p2p
 
 # The store's share of that is slow, but needs no real clock. A simulation has one goroutine, so it can race only with
 # Pebble's and with other simulations. The seeds try both under every kind of fault, and the scripted tests would add nothing.
@@ -59,9 +60,10 @@ attacked:
 modules:
 	@set -ex; for module in $(MODULES); do go -C $$module vet ./...; go -C $$module test -count=1 ./...; done
 
-# The tests behind the tag, at full speed: first those with real processes.
+# The tests behind the tag, at full speed: first those with real processes or clocks.
 long:
 	go test -tags long -count=1 -timeout 60m ./test
+	go test -tags long -count=1 -timeout 60m ./internal/net/p2p
 
 simulated:
 	$(SIMULATOR) go test -tags long -count=1 -timeout 60m ./internal/lab/sim
@@ -72,7 +74,7 @@ untagged:
 
 exhaustive:
 	go test -tags long -count=1 -timeout 60m \
-		$$(git grep -l '^//go:build.*long' -- 'internal/*_test.go' ':!internal/lab/sim' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
+		$$(git grep -l '^//go:build.*long' -- 'internal/*_test.go' ':!internal/lab/sim' ':!internal/net/p2p' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
 
 # Each planted bug must be caught by the simulator, the adversary or the mesh.
 planted:
