@@ -541,8 +541,38 @@ All three still had the fix of [bug 455](bugs/a-validator-on-a-tight-link-never-
 | 39 validators flood | 182 | 0.82 | 1.9 | 1.7 |
 
 **The reviews' 117 cases ran again on `bcaabc1`.** 109 passed at once, and five more once the machine had `nft`. The case of 54 and the same one of 47 are still open.
-That of 69 gave up waiting for its blob to expire before it asked anything, since the fix of bug 13 has given short windows a margin. With 130 s for that wait in place of 70 it passed. No second reader has checked that change.
+That of 69 gave up waiting for its blob to expire before it asked anything, since the fix of bug 13 has given short windows a margin. With 130 s for that wait in place of 70 it passed. A second reader has checked that change.
 Two ports were checked by one. That of 16 now asserts its second jump. That of 82 has the same 60 s, but allows a 503 within them after the node is live, and fails at once for a 404 or a 410.
 
 **Leads that testers left,** none of them shown to break a promise: `barge verify` creates an empty `index/LOCK` if that is missing. `barge last-block` fails while the index is moved away.
 A chain whose registry is lost both in its block and in `documents/` at every validator halts, and a repeat does not mend it. The runbook's remedy of copying the file in was not tried for that.
+
+## After those
+
+**On `4d4f20e`,** run by a tester who wrote none of the node, with the box unchanged. Each seed ran once with all phases, four at a time on eleven cores, which the scripts below shared.
+None broke a promise or left one unjudged. The machine was short of CPU for a ninth to a quarter of each run. With 18 days of retention, W2, W3 and W12 are not exercised.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken | Not judged | Falls short |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `4d4f20e` | 107 | eager, 1 min, single | 1660 | 11561 | 360549 | 967 | 300.5 s | None |  | B2 (448), B5 (157) |
+| `4d4f20e` | 108 | steady, 18 d, spread | 860 | 10482 | 438980 | 896 | 272.8 s | None |  | B2 (448) |
+| `4d4f20e` | 109 | eager, 18 d, spread | 1822 | 10855 | 490032 | 900 | 286.5 s | None |  | B2 (448) |
+| `4d4f20e` | 110 | steady, 1 min, spread | 1051 | 11567 | 335874 | 955 | 302.0 s | None |  | B2 (448), B5 (157), C3 (161) |
+| `4d4f20e` | 111 | eager, 1 min, spread | 1491 | 10494 | 322594 | 964 | 132.9 s | None |  | B2 (448), B5 (157), C3 (161) |
+| `4d4f20e` | 112 | steady, 18 d, single | 777 | 10547 | 399407 | 915 | 112.7 s | None |  | B2 (448) |
+| `4d4f20e` | 113 | eager, 18 d, single | 1754 | 10062 | 472193 | 904 | 134.6 s | None |  | B2 (448) |
+| `4d4f20e` | 114 | steady, 1 min, single | 1006 | 11602 | 324645 | 967 | 135.0 s | None |  | B2 (448), B5 (157), C3 (161) |
+
+- **C3 (161)** is missing from seed 107 only because the machine was short of CPU just then. The frozen node held the read up for 8 s there too.
+- **It can fail.** On the record of seed 110 the self-test caught its first 30 lies, and was then stopped for lack of time.
+- **Of the kinds of request and fault behind bugs 415 to 472,** the box has a payload through an order (416), a damaged registry blob (421), a cut-off node with an order (448), and restarts amid a flood (470). It has lost disks of a third (415, 451 to 453) and lost catalogs (420, 422), but not their exact schedules.
+  It asks for testimonies only through the commands. Scripts tried most of the rest, on four validators and one or two followers as processes:
+
+| Kind | Run | Result |
+|---|---|---|
+| Testimonies at all nodes, with equal nonces too (458, 459), and system calls that return errors (418) | 8 minutes with 44 injections, 69 other faults, 4,547 testimonies and 99 changes to the registry. The heads' signatures were not checked | No stale testimony, wrong answer, lost change or ban |
+| Commands that wait through an order (416, 419, 436, 437, 439) | 16 orders, through which 18 posts and 30 changes waited. 16 lookups began before the restart | No false receipt or confirmation, and none was slow. 8 changes ended as pending (exit code 5), naming a block that was given up. R2 allows that; the script at first did not |
+| An archive's reserve, with kills, a flipped bit and an order (430 to 432) | Two runs, with 298 blobs | It lost none but the one that was rotten everywhere |
+| The cases that first showed 418, 435, 436, 450, 451, 452, 456 and 471 | Once each, 471 in two forms | All passed. That of 456 needs the runbook's new step, and fails without it |
+
+**Not tried:** a liar (417, 447), the schedule of 453, another release's log (457), and the open bugs 438, 446, 449, 455 and 472. Bug 425 was left to chance.

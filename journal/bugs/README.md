@@ -343,4 +343,5 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [474](an-answer-during-a-rebuild-came-without-a-lapse.md) | An answer during a rebuild came without a lapse, and another validator signed twice | fixed |
 | [475](verify-passed-over-the-reserve.md) | `barge verify` passed over the reserve | fixed |
 | [476](a-lapse-of-another-era-was-dropped.md) | A lapse of another era was dropped, and a validator signed twice | fixed |
+| [477](liars-that-never-wait-cost-more-than-their-budgets.md) | Liars that never wait cost more than their budgets | open |
 | [480](a-crowd-kept-a-stage-from-giving-turns.md) | A crowd kept a stage from giving its turns | fixed |

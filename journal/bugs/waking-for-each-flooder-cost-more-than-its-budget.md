@@ -22,6 +22,6 @@ On a quiet machine, in ms of a core in each second, as the median of three alter
 | Votes, reconnecting | 49 | 38 | 83 |
 | Blobs, reconnecting | 56 | 38 | 83 |
 
-On a machine with four times more work than cores, in one run side by side, those fell from 53, 76 and 87 to 40, 59 and 60. Liars that never have to wait are bug 477.
+On a machine with four times more work than cores, in one run side by side, those fell from 53, 76 and 87 to 40, 59 and 60. Liars that never have to wait are [bug 477](liars-that-never-wait-cost-more-than-their-budgets.md).
 
 **Cost.** A key that has used up its eight sessions can wait up to 250 ms longer for the next, though still at most 3.5 s. Flooders' frames arrive in four bursts a second, and honest votes take turns with them.
