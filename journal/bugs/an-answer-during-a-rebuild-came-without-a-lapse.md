@@ -11,6 +11,6 @@ The other of the two sealed and prevoted a second block in that round, in both r
 **Cause.** A validator must sign a lapse before it answers anybody, or its old record counts as a good one. That lapse was signed in the voter's first step, which does not run while the index is being rebuilt or the registry is lacking. Questions were answered all the same.
 
 **Fix.** The first question has that lapse signed and sent, if the voter has yet to do so. With that the tester's case showed no second signature.
-An independent review found two more answers without a lapse. A validator with an empty disk and a clock from before the genesis took its start for the launch, so now any commit that it is shown rules that out. And one that holds blocks that were given up signs no lapse, so now it does not answer.
+A tester who attacked the first fix found two more answers without a lapse. A validator with an empty disk and a clock from before the genesis took its start for the launch, so now any commit that it is shown rules that out. And one that holds blocks that were given up signs no lapse, so now it does not answer.
 
-**Cost.** None is known. A validator that rebuilds its index now looks to the others like one on an empty disk.
+**Cost.** A validator that holds blocks that were given up no longer helps others to a quorum of answers. A validator that rebuilds its index now looks to the others like one on an empty disk.

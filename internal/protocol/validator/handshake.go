@@ -30,6 +30,7 @@ type handshake struct {
 
 	ranBefore   bool           // on this disk, so that we may have given answers which we do not remember
 	firstNonces map[int]uint64 // of each validator's questions in this run
+	ofOtherEra  map[int]bool   // who has sent a lapse of its own in another era, in its session
 
 	silences   map[int]int // for how many retries each validator has sent no answer in its session
 	retryAt    time.Time
@@ -44,6 +45,7 @@ func (h *handshake) begin() {
 
 func (h *handshake) connected(p *peers.Peer) {
 	delete(h.silences, p.Index())
+	delete(h.ofOtherEra, p.Index())
 	voter.NoteSession(h.voter, p.Index())
 	h.ask(p)
 }
@@ -113,15 +115,16 @@ func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
 	delete(h.silences, p.Index())
 	answer := *m
-	if m.Tip != nil && h.guard.Doubts(*m.Tip) {
-		answer.Tip, answer.Unsure = nil, true
-	}
 	if m.Polka != nil && !h.guard.Counts(m.Polka.Certificate.Era) {
 		answer.Polka = nil
 	}
 	answer.Own = slices.DeleteFunc(slices.Clone(m.Own), func(s chain.Statement) bool { return !h.guard.Counts(s.Era) })
 	if err := h.stopIfOrderIsLost(m.Own); err != nil || h.env.Err() != nil {
 		return err
+	}
+	// An answer from another era or branch says nothing of our rounds, and would stand for good in the place of the one that its sender gives once it is mended.
+	if h.ofOtherEra[p.Index()] || m.Tip != nil && h.guard.Doubts(*m.Tip) {
+		return nil
 	}
 	tip, err := h.voter.Recollect(p.Index(), &answer)
 	if !tip.IsZero() && tip.Header().Height > h.heights.Target() {

@@ -72,12 +72,6 @@ func (v *Voter) NoteLapses(from int, m *wire.Lapses) error {
 	return nil
 }
 
-// NoteOtherEra takes a validator that has sent a lapse of its own in another era. It may have been put back with
-// its settings, and its lapse makes no third with ours. So it is like one that is still catching up from the first height.
-func NoteOtherEra(v *Voter, validator int) {
-	v.handshake.fence.lapses.noteSender(&v.seat, validator, 1)
-}
-
 // NoteVoting takes the height of a statement that a validator has sent as its own. It need not have been verified.
 func (v *Voter) NoteVoting(from int, height uint64) {
 	if l := &v.handshake.fence.lapses; l.reached != nil && l.reached[from] > 0 {
