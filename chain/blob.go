@@ -131,5 +131,9 @@ type Receipt struct {
 	BlobRef
 	BlockHash Hash `json:"block_hash"`
 	// ExpiresAt is a lower bound: the window really starts with the next block.
-	ExpiresAt Time `json:"expires_at"`
+	ExpiresAt Time  `json:"expires_at"`
+	Doubted   int64 `json:"doubted_ms,omitempty" doc:"By how much expires_at is earlier than a window from the block's time, because that has just leapt ahead"`
 }
+
+// WindowEnd returns the end of a window from the block's own time. It tells how old a receipt is, and promises nothing: see [Doubt].
+func (r Receipt) WindowEnd() Time { return r.ExpiresAt + Time(r.Doubted) }

@@ -21,6 +21,7 @@ type Header struct {
 	Elapsed    time.Duration // since the genesis; see [Genesis.ElapsedAt]
 	Uptime     time.Duration // the part of that in which blocks were being made; see [Genesis.Expired]
 	Pause      time.Duration // for how much longer the uptime stands still, because block time was set back
+	Doubt      Doubt         // of Time, after a leap
 	Registry   Succession    // the one that governs this block, and any that is pending
 	Round      int           // in which it was built; it may commit in a later one
 	Proposer   int
@@ -38,6 +39,7 @@ type Anchor struct {
 	Elapsed    time.Duration
 	Uptime     time.Duration
 	Pause      time.Duration
+	Doubt      Doubt
 	Registry   Succession
 }
 
@@ -48,7 +50,7 @@ func (g *Genesis) Anchor() Anchor {
 
 // Anchor returns what the block after h builds on.
 func (h *Header) Anchor() Anchor {
-	return Anchor{h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Uptime, h.Pause, h.Registry}
+	return Anchor{h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Uptime, h.Pause, h.Doubt, h.Registry}
 }
 
 // Hash is the digest that votes sign.
@@ -64,6 +66,7 @@ func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
 	draft.Elapsed = g.ElapsedAt(parent, draft.Time)
 	draft.Uptime, draft.Pause = g.uptimeAt(parent, draft.Time, draft.Round)
+	draft.Doubt = g.doubtAt(parent, draft.Time, draft.Uptime)
 	draft.Registry = registryAfter(parent, &draft)
 	return &draft
 }
@@ -93,9 +96,10 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 
 // Append adds h's encoding to b:
 //
-//	length u8 | chain id | validators 32 | height u64 | parent 32 | time i64 | slot i64 | elapsed i64 |
+//	length u8 | chain id | validators 32 | height u64 | parent 32 | time i64 | slot i64 | elapsed |
 //	uptime | registry | round u32 | proposer | length u8 | heard | length u8 | missed | count u8 | blob references
 //
+// elapsed is an i64. If there is a doubt, its top bit is set, and the doubt's date and what is left of it follow as two more.
 // uptime is an i64. If there is a pause, its top bit is set, and the pause follows as another i64.
 // proposer is a u16. If there is an echo, its top bit is set, and the echo follows as a u64.
 func (h *Header) Append(b []byte) []byte {
@@ -103,7 +107,7 @@ func (h *Header) Append(b []byte) []byte {
 	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Slot))
-	b = binary.BigEndian.AppendUint64(b, uint64(h.Elapsed))
+	b = h.appendElapsed(b)
 	b = h.Registry.append(h.appendUptime(b))
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
 	b = h.appendProposer(b)
@@ -113,6 +117,27 @@ func (h *Header) Append(b []byte) []byte {
 		b = ref.Append(b)
 	}
 	return b
+}
+
+// doubted is the bit of an encoded elapsed time that announces a doubt.
+const doubted = 1 << 63
+
+func (h *Header) appendElapsed(b []byte) []byte {
+	if h.Doubt == (Doubt{}) {
+		return binary.BigEndian.AppendUint64(b, uint64(h.Elapsed))
+	}
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Elapsed)|doubted)
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Doubt.Date))
+	return binary.BigEndian.AppendUint64(b, uint64(h.Doubt.Left))
+}
+
+func (r *reader) elapsed() (elapsed time.Duration, d Doubt) {
+	field := r.uint64()
+	if field&doubted != 0 {
+		d = Doubt{Time(r.uint64()), time.Duration(r.uint64())}
+		r.require(d.Left > 0)
+	}
+	return time.Duration(field &^ doubted), d
 }
 
 // paused is the bit of an encoded uptime that announces a pause. Headers are kept for good, and hardly any has one.
@@ -160,8 +185,9 @@ func DecodeHeader(data []byte) (*Header, error) {
 	return decode(data, "header", func(r *reader) *Header {
 		h := &Header{
 			ChainID: r.name(), Validators: r.hash(), Height: r.uint64(), Parent: r.hash(),
-			Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: time.Duration(r.uint64()),
+			Time: Time(r.uint64()), Slot: Time(r.uint64()),
 		}
+		h.Elapsed, h.Doubt = r.elapsed()
 		h.Uptime, h.Pause = r.uptime()
 		h.Registry, h.Round = r.succession(), r.round()
 		h.Proposer, h.Echo = r.proposer()

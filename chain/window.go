@@ -36,9 +36,9 @@ func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
 //
 // When block time is set back, uptime stands still for as long, because the blocks before carry dates that are that
 // far ahead, and so do their receipts. Blocks expire in order, so all wait. The pause is therefore at most a tenth
-// of the retention: one block from the next century would otherwise fill every disk.
+// of the retention: one block from the next century would otherwise fill every disk. [Doubt] is for dates that are further ahead.
 func (g *Genesis) uptimeAt(parent Anchor, at Time, round int) (uptime, pause time.Duration) {
-	interval, step, tenth := g.BlockInterval.Duration, at.Sub(parent.Time), (g.Retention.Duration / 10).Truncate(time.Millisecond)
+	interval, step, tenth := g.BlockInterval.Duration, at.Sub(parent.Time), g.tenth()
 	if step > min(slackIntervals*interval, interval+tenth) {
 		step = interval
 	}
@@ -47,6 +47,11 @@ func (g *Genesis) uptimeAt(parent Anchor, at Time, round int) (uptime, pause tim
 	}
 	gain := min(max(step, -tenth), 2*interval) - parent.Pause
 	return parent.Uptime + max(0, gain), min(max(0, -gain), tenth)
+}
+
+// tenth is that of the retention, in whole milliseconds.
+func (g *Genesis) tenth() time.Duration {
+	return (g.Retention.Duration / 10).Truncate(time.Millisecond)
 }
 
 // UptimeLead is the most time that a validator keeps in hand when it checks uptime against its monotonic

@@ -209,9 +209,6 @@ func TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead(t *testing.T) {
 
 // A quorum's clocks are ahead for a minute, once. Its blocks must outlast their dates, and the disk must level off at what the runbook asks for.
 func TestOneShortFaultOfTheClocksExpiresNothingBeforeItsDate(t *testing.T) {
-	if known.Open(t, 13, "before its receipt's date") {
-		return
-	}
 	const window = time.Hour
 	for _, ahead := range []time.Duration{window / 5, 5 * window} {
 		s := newSchedule(chain.Steady, func(p *chain.Params) { p.Retention.Duration = window })

@@ -80,9 +80,11 @@ func (f *feeding) post(ctx context.Context, payload chain.Payload) (chain.Payloa
 		if f.spansEras != nil && f.spansEras() {
 			continue
 		}
-		receipt := m.Receipt(manifest[0], receipts)
-		if manifest[0].ExpiresAt.Sub(receipt.ExpiresAt) < f.Genesis.Retention.Duration {
-			return receipt, nil
+		isStale := func(piece chain.Receipt) bool {
+			return manifest[0].WindowEnd().Sub(piece.WindowEnd()) >= f.Genesis.Retention.Duration
+		}
+		if !slices.ContainsFunc(receipts, isStale) {
+			return m.Receipt(manifest[0], receipts), nil
 		}
 	}
 	return chain.PayloadReceipt{}, fmt.Errorf("its first pieces expire before its last are committed, since this chain keeps blobs for only %v", f.Genesis.Retention)

@@ -107,6 +107,7 @@ type Block struct {
 	Elapsed        int64            `json:"elapsed_ms" doc:"The block time since the genesis that counts toward a blob's window"`
 	Uptime         int64            `json:"uptime_ms" doc:"The same, less the chain's outages"`
 	Pause          int64            `json:"pause_ms,omitempty" doc:"For how much longer the uptime stands still, after block time was set back"`
+	Doubt          Doubt            `json:"doubt,omitzero" doc:"Present for a while after block time has leapt ahead"`
 	Registry       chain.Succession `json:"registry" doc:"The hashes of the registry that governs this block, and of one that is pending"`
 	ChainID        string           `json:"chain_id"`
 	ValidatorsHash chain.Hash       `json:"validators_hash"`
@@ -117,6 +118,12 @@ type Block struct {
 	Missed         []int            `json:"missed" doc:"Proposers of this height's earlier rounds, and the parent's if its own round failed"`
 	Blobs          []Entry          `json:"blobs"`
 	Certificate    Certificate      `json:"certificate,omitzero" doc:"Absent only with lost=link, from a block whose certificate the node has lost"`
+}
+
+// Doubt is a [chain.Doubt], in JSON.
+type Doubt struct {
+	Date chain.Time `json:"date" doc:"From which the block's receipts count their window"`
+	Left int64      `json:"left_ms" doc:"The uptime after which the leap is believed"`
 }
 
 // Entry is one blob of a block.
@@ -183,6 +190,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 	b := Block{
 		Height: h.Height, Hash: h.Hash(), ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
 		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(), Pause: h.Pause.Milliseconds(),
+		Doubt:   Doubt{h.Doubt.Date, h.Doubt.Left.Milliseconds()},
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Registry: h.Registry,
 		Proposer: g.Validators[h.Proposer].Name, Round: h.Round, Echo: h.Echo,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
@@ -211,13 +219,14 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 	signers, errSigners := setOf(b.Certificate.Signers)
 	h := &chain.Header{
 		ChainID: b.ChainID, Validators: b.ValidatorsHash, Height: b.Height, Parent: b.ParentHash,
-		Time: b.Time, Slot: b.Slot,
+		Time: b.Time, Slot: b.Slot, Doubt: chain.Doubt{Date: b.Doubt.Date, Left: time.Duration(b.Doubt.Left) * time.Millisecond},
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
 		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed,
 		Proposer: slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == b.Proposer }),
 	}
-	if h.Elapsed.Milliseconds() != b.Elapsed || h.Uptime.Milliseconds() != b.Uptime || h.Pause.Milliseconds() != b.Pause || b.Uptime < 0 {
-		return chain.Proof{}, errors.New("its elapsed_ms, uptime_ms or pause_ms is out of range")
+	if h.Elapsed.Milliseconds() != b.Elapsed || h.Uptime.Milliseconds() != b.Uptime || h.Pause.Milliseconds() != b.Pause ||
+		h.Doubt.Left.Milliseconds() != b.Doubt.Left || b.Elapsed < 0 || b.Uptime < 0 {
+		return chain.Proof{}, errors.New("its elapsed_ms, uptime_ms, pause_ms or left_ms is out of range")
 	}
 	for i, entry := range b.Blobs {
 		if entry.Index != i {

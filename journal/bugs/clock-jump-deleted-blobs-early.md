@@ -3,8 +3,8 @@
 - **Bug:** 13
 - **State:** partly fixed
 - **Found by:** an independent review of the API
-- **Tests:** `TestJumpsOfTheClocksExpireNothingBeforeItsDate`, `TestHowManyBlocksAWindowLasts`, `TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate`, `TestBlocksFromTheFutureOutlastTheirDatesOnceTheClocksAreRight`, `TestABlobSavedWhileTheClocksWereAheadOutlastsItsReceipt`, `TestNoWallClockTakesMoreThanTheMarginFromARunningChain`, `TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate`, `TestRestartsWithClocksThatCreepAheadExpireNothingBeforeItsDate`, `TestRightClocksWaitForTheStopwatchOnlyAfterAStart`, `TestJumpsExpireNothingBeforeItsDateInAShortWindow`, `TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead`, `TestOneShortFaultOfTheClocksExpiresNothingBeforeItsDate`
-- **Known issue:** A blob can expire before its `expires_at` if it was saved while a quorum's clocks were ahead, and they stay so or were ahead by over a tenth of the window. It still lasts a whole window of real time. If receipts are to promise a window after an outage, no fix is possible for clocks that stay ahead, and none with a disk of bounded size and a chain that goes on taking posts for clocks that are far ahead again and again. One short fault is enough too. For that, two fixes were tried and failed, and others are not built, such as to keep just its blocks for longer.
+- **Tests:** `TestJumpsOfTheClocksExpireNothingBeforeItsDate`, `TestHowManyBlocksAWindowLasts`, `TestSmallJumpsBeyondTheMarginExpireNothingBeforeItsDate`, `TestBlocksFromTheFutureOutlastTheirDatesOnceTheClocksAreRight`, `TestABlobSavedWhileTheClocksWereAheadOutlastsItsReceipt`, `TestNoWallClockTakesMoreThanTheMarginFromARunningChain`, `TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate`, `TestRestartsWithClocksThatCreepAheadExpireNothingBeforeItsDate`, `TestRightClocksWaitForTheStopwatchOnlyAfterAStart`, `TestJumpsExpireNothingBeforeItsDateInAShortWindow`, `TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead`, `TestOneShortFaultOfTheClocksExpiresNothingBeforeItsDate`, `TestNoLeapThatIsCorrectedInATenthOfTheWindowExpiresAnythingBeforeItsDate`, `TestABlobSavedAfterALeapOfTheClocksOutlastsItsReceipt`, `TestOutagesShortenReceiptsOnlyIfLongAndOnlyForATenthOfTheWindow`, `TestADoubtedReceiptSettlesItsOwnPostAndNoLaterOne`, `TestAPayloadIsSavedAcrossTheEndOfADoubt`, `TestNoFaultOfTheClocksThatIsCorrectedExpiresAnythingBeforeItsDate`
+- **Known issue:** A blob can expire before its `expires_at` if it was saved while a quorum's clocks were ahead, and they stay so or were ahead by over a tenth of the window. It still lasts a whole window of real time. A leap of the clocks is covered for a tenth of the window after it. Not covered are later blobs, a lead that came in smaller steps or with the first block, and in a window of under 50 minutes a leap of up to five. If receipts are ever to promise a window again after an outage, no fix is possible for clocks that stay ahead. To keep just a fault's blocks for longer is not built.
 
 **How it showed.** With 100 s of retention, the validators restarted an hour ahead. A blob from before got 410 17 s before its `expires_at`, and one from after 3,599 s before.
 
@@ -20,6 +20,8 @@
   The test of a thousand jumps used to judge headers alone, which no rule on headers can pass. It now makes the same jumps in the same window under that check, with and without a restart at each.
 - A window of under 250 intervals at first got no margin, so that the tests' windows of a few blocks stayed so short. Small jumps could take 1% of it and 3.5 s. Every window now has the whole margin.
   The tests that count blocks got a retention that is shorter by as much, and those that must reach the pruning edge stay away for as much longer. The random simulator still reaches that edge less often: in 34 of 153 seeds with short windows, where it was 47. `TestSeeds` therefore adds longer storms, of which about half reach it.
+- One short fault of over a tenth of the window still beat the pause. A leap that far is now doubted, for a tenth of the window in uptime or until it is set back. The header's `doubt` has the last date before it, plus the uptime since, and receipts count from that.
+  Blocks expire as before, so no disk holds more. The receipt's `doubted_ms` says how much was taken off, and package `client` judges its age by the block's own date, so a liar still cannot settle a post with an old one.
 
 Three things remain. The first two proofs take a receipt to promise a window from its block's date.
 
@@ -27,13 +29,14 @@ Three things remain. The first two proofs take a receipt to promise a window fro
   That holds too for clocks that are corrected only after the blob has gone.
 - **Clocks that were further ahead than the longest pause,** a tenth of the window. Some limit there must be. Let the clocks be ahead by X, except for a moment in each window. Every blob then has to be kept for the window and X, so a disk must hold that many full blocks. With no limit on X storage never levels off (D7), in any design that goes on taking posts. One that refused them during a long pause would bound the disk, and stop the rollups for as long.
   The tenth is a choice: it covers any time zone and a wrong day, and fits the disk that the runbook asks for.
-- **One short fault of over a tenth. Open, and not impossible.** A test has the clocks of a chain with a window of an hour 12 minutes ahead, or five hours, for one minute. A blob goes 5 minutes early in the first case. Two fixes were tried.
+- **Corrected faults that the doubt misses. Open, and not impossible.** It ends after a tenth of the window. It does not add up leaps that are each under a tenth. It believes the first block, whose genesis may be old, and in any window five minutes or ten intervals, since a restart may take that long.
+  Each of these could be widened, for more receipts that an outage shortens. Before the doubt, two fixes were tried on a chain with a window of an hour, whose clocks were 12 minutes ahead, or five hours, for one minute.
   - *A pause without a limit.* Nothing then expires early, but all blocks wait: at five hours a disk held 21,641 blocks, six windows. One minute with a wrong month would fill every disk and halt the chain, which is worse.
   - *A receipt that is dated by the uptime,* at most a tenth of the window ahead of it. That passed the test, and also the one for clocks that stay ahead. But it doubts every outage as it does a jump, and for good.
     Once outages add up to a tenth of the window, each receipt promises less than a window, and in the end it has run out when it is issued. Package `client` then refused honest receipts, and its tests failed. It must, or a liar could settle a post with an old one.
 
   If a receipt is to promise a whole window straight after any outage, no other date does better. A blob that is saved after an outage of X gets the same receipt as one that is saved after a jump of X. If that promises a window in the first run, the blob must be kept for the window and X in the second.
-  A date that gave this up, and doubted a jump for a bounded time only, is neither tried nor excluded. A longer pause would mend the case of 12 minutes for more disk, and only move the limit.
+  The doubt gives this up, for a bounded time. A longer pause would cost disk, and only move the limit.
   One could also keep just the fault's blocks, below each node's range. That is not built, and the test, which expires blocks in order, would have to learn of it: every node, also a new one, would have to find, fetch, serve and mend them until their date, which may be in the next century, and a 410 could no longer be proved by a later block's expiry.
   A node that already has `storage.archive`, or a long enough `storage.keep`, does keep them.
 
@@ -42,3 +45,6 @@ A second reader checked these arguments, and had their premises stated.
 In all three cases the blob lasts for a whole window of real time. What is wrong is the date on its receipt.
 
 **Cost.** A short window lasts 1%, two intervals and three clock bounds longer. Disk, and a later refusal: that is [bug 157](blobs-outlive-their-window.md). A validator that has just started or caught up prevotes late for a minute or two, by about the time that a block takes to commit, which slows the chain while the quorum needs it, and can cost a height its first two rounds ([bug 224](the-stopwatch-held-up-long-intervals.md)). Format: the rule for a header's `uptime` has changed. A header in a pause has eight bytes more, and its JSON has `pause_ms`. The store's state and the catalog's slots have room for it.
+
+The doubt costs this. After an outage of over a tenth of the window (43 hours of 18 days), receipts promise less by the outage's length, for a tenth of the window. After one of over a window they have run out when they are given, and no cache keeps those blobs. They are served for a whole window all the same.
+The correction of clocks that were as far behind has the same effect, for up to two tenths. A header in doubt has 16 bytes more, and so have the store's state and each slot of the catalog. The store's format is 9, and stores of format 8 are refused.

@@ -25,14 +25,18 @@ const (
 
 // Block is a block's JSON.
 type Block struct {
-	Height   uint64    `json:"height"`
-	Hash     string    `json:"hash"`
-	Parent   string    `json:"parent_hash"`
-	Time     time.Time `json:"time"`
-	Slot     time.Time `json:"slot"`
-	Elapsed  int64     `json:"elapsed_ms"`
-	Uptime   int64     `json:"uptime_ms"`
-	Pause    int64     `json:"pause_ms,omitempty"`
+	Height  uint64    `json:"height"`
+	Hash    string    `json:"hash"`
+	Parent  string    `json:"parent_hash"`
+	Time    time.Time `json:"time"`
+	Slot    time.Time `json:"slot"`
+	Elapsed int64     `json:"elapsed_ms"`
+	Uptime  int64     `json:"uptime_ms"`
+	Pause   int64     `json:"pause_ms,omitempty"`
+	Doubt   struct {
+		Date time.Time `json:"date"`
+		Left int64     `json:"left_ms"`
+	} `json:"doubt,omitzero"`
 	Registry struct {
 		InForce string `json:"in_force"`
 		Next    string `json:"next,omitempty"`
@@ -107,6 +111,10 @@ func set(members []int) []byte {
 }
 
 func (s *Setup) hash(b *Block) string {
+	elapsed := encode(b.Elapsed * 1e6)
+	if b.Doubt.Left > 0 {
+		elapsed = encode(uint64(b.Elapsed*1e6)|1<<63, b.Doubt.Date.UnixMilli(), b.Doubt.Left*1e6)
+	}
 	uptime := encode(b.Uptime * 1e6)
 	if b.Pause > 0 {
 		uptime = encode(uint64(b.Uptime*1e6)|1<<63, b.Pause*1e6)
@@ -116,7 +124,7 @@ func (s *Setup) hash(b *Block) string {
 		proposer = encode(uint16(slices.Index(s.Nodes, b.Proposer))|1<<15, b.Echo)
 	}
 	header := encode("barge/1/header\x00", name(b.ChainID), unhex(b.Validators), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
-		b.Elapsed*1e6, uptime, unhex(b.Registry.InForce), b.Registry.Wait, unhex(b.Registry.Next),
+		elapsed, uptime, unhex(b.Registry.InForce), b.Registry.Wait, unhex(b.Registry.Next),
 		b.Round, proposer, set(b.Heard), set(b.Missed), uint8(len(b.Blobs)))
 	for _, ref := range b.Blobs {
 		header = encode(header, name(ref.Namespace), unhex(ref.Commitment), uint32(ref.Size))

@@ -193,6 +193,33 @@ func TestABlobSavedWhileTheClocksWereAheadOutlastsItsReceipt(t *testing.T) {
 	}, "block time set back")
 }
 
+// The clocks are ahead by two windows. The follower restarts meanwhile, so its disk must have the doubt too.
+func TestABlobSavedAfterALeapOfTheClocksOutlastsItsReceipt(t *testing.T) {
+	t.Parallel()
+	s := plain(1, 4, 1)
+	s.retention, s.load = 300*time.Second, 0.05
+	stage(t, s, func(w *world) {
+		w.run(3 * time.Second)
+		for _, n := range w.nodes {
+			n.misdate(2 * s.retention)
+		}
+		w.run(3 * time.Second)
+		w.nodes[4].process.kill(time.Second)
+		w.run(5 * time.Second)
+		saved := w.save(w.nodes[4], chaintest.Blob([]byte("misdated")))[0]
+		for _, n := range w.nodes {
+			n.misdate(0)
+		}
+		w.run(saved.ExpiresAt.Std().Sub(w.clock()))
+		for _, n := range w.nodes {
+			if b := n.process.store.Bounds(); b.Earliest > saved.Height {
+				t.Errorf("at its expires_at, %s has given up block %d: it starts at %d", n, saved.Height, b.Earliest)
+			}
+		}
+		w.calm()
+	}, "block time set back")
+}
+
 // To a node whose clock is slow, each old block that it catches up on seems newer than the read.
 func TestANodeWithASlowClockDeniesNoBlobWhileItCatchesUp(t *testing.T) {
 	t.Parallel()

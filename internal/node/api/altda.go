@@ -77,7 +77,7 @@ func (s *server) followPointer(r *http.Request, encoded []byte) (located, error)
 	if index < 0 {
 		return located{}, refuse(client.ErrNotFound, "Block %d has no such blob in this namespace, and never will. Check that the URL names the namespace that it was posted to.", p.height)
 	}
-	place := store.Placement{Height: p.height, Index: index, Time: header.Time}
+	place := store.PlacementIn(header, index)
 	if !p.payload {
 		return located{p.commitment, chain.Manifest{Size: header.Blobs[index].Size}, []store.Placement{place}}, nil
 	}

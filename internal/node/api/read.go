@@ -36,8 +36,8 @@ func (s *server) getBlobAt(w http.ResponseWriter, r *http.Request) error {
 
 // rawSender answers with a blob's bytes, in a way that caches understand.
 func (s *server) rawSender(w http.ResponseWriter, r *http.Request) sender {
-	return func(data []byte, commitment chain.Hash, blockTime chain.Time) error {
-		s.describeBytes(w, r, commitment, blockTime)
+	return func(data []byte, commitment chain.Hash, receiptDate chain.Time) error {
+		s.describeBytes(w, r, commitment, receiptDate)
 		if isCached(r, commitment) {
 			w.WriteHeader(http.StatusNotModified)
 			return nil
@@ -46,9 +46,9 @@ func (s *server) rawSender(w http.ResponseWriter, r *http.Request) sender {
 	}
 }
 
-func (s *server) describeBytes(w http.ResponseWriter, r *http.Request, commitment chain.Hash, blockTime chain.Time) {
+func (s *server) describeBytes(w http.ResponseWriter, r *http.Request, commitment chain.Hash, receiptDate chain.Time) {
 	w.Header().Set("ETag", entityTag(commitment))
-	s.cacheUntilExpiry(w, r, blockTime)
+	s.cacheUntilExpiry(w, r, receiptDate)
 }
 
 func isCached(r *http.Request, commitment chain.Hash) bool {
@@ -80,7 +80,7 @@ func (s *server) getBlock(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if len(block.Certificate.Signers) > 0 { // A repair may yet bring it.
-		s.cacheUntilExpiry(w, r, block.Time)
+		s.cacheUntilExpiry(w, r, cmp.Or(block.Doubt.Date, block.Time))
 	}
 	return writeJSON(w, block)
 }

@@ -90,7 +90,7 @@ func largestEntry(g *chain.Genesis) *entry {
 	return &entry{
 		Proof: chain.Proof{
 			Header: &chain.Header{
-				ChainID: g.ChainID, Pause: 1, Echo: 1, Registry: chain.Succession{Wait: chain.RegistryDelay},
+				ChainID: g.ChainID, Pause: 1, Doubt: chain.Doubt{Left: 1}, Echo: 1, Registry: chain.Succession{Wait: chain.RegistryDelay},
 				Heard: everyone, Missed: everyone, Blobs: slices.Repeat([]chain.BlobRef{ref}, g.MaxBlobs),
 			},
 			Certificate: &chain.Certificate{Era: 1, Signers: everyone, Signatures: make([]chain.Signature, len(g.Validators))},

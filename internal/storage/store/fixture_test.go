@@ -113,7 +113,7 @@ func (c *history) placements(tip uint64, matches func(chain.BlobRef) bool) (all 
 	for _, h := range c.headers(1, tip) {
 		for i, ref := range h.Blobs {
 			if matches(ref) {
-				all = append(all, Placement{h.Height, i, h.Time, h.Elapsed})
+				all = append(all, Placement{h.Height, i, h.Time, h.Elapsed, 0})
 			}
 		}
 	}
@@ -141,7 +141,7 @@ func (c *history) agrees(t testing.TB, s *Store, tolerated ...error) {
 	newest := map[chain.BlobRef]Placement{} // With no namespace, in any.
 	for _, h := range c.headers(1, bounds.Tip.Height) {
 		for i, ref := range h.Blobs {
-			newest[ref] = Placement{h.Height, i, h.Time, h.Elapsed}
+			newest[ref] = Placement{h.Height, i, h.Time, h.Elapsed, 0}
 			newest[chain.BlobRef{Commitment: ref.Commitment}] = newest[ref]
 		}
 	}

@@ -37,7 +37,7 @@ func TestALayoutHasOneEncodingAndNoMoreBlobsThanABlock(t *testing.T) {
 
 // An index that an earlier release wrote is refused if this name changes.
 func TestTheNameOfTheFormat(t *testing.T) {
-	if comparer.Name != "barge.store.8" {
+	if comparer.Name != "barge.store.9" {
 		t.Errorf("the format is called %q", comparer.Name)
 	}
 }

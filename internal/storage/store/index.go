@@ -36,7 +36,7 @@ const maxSublevels = 24
 // comparer orders keys bytewise. Its name is on disk, and versions the format.
 var comparer = func() *pebble.Comparer {
 	c := *pebble.DefaultComparer
-	c.Name = "barge.store.8"
+	c.Name = "barge.store.9"
 	c.Split = func(key []byte) int { return min(len(key), prefixSize) }
 	return &c
 }()

@@ -14,7 +14,16 @@ type Placement struct {
 	Index   int
 	Time    chain.Time
 	Elapsed time.Duration
+	Doubted time.Duration // by how much its receipt's date is before Time
 }
+
+// PlacementIn returns the place of one of a header's blobs.
+func PlacementIn(h *chain.Header, index int) Placement {
+	return Placement{h.Height, index, h.Time, h.Elapsed, h.Time.Sub(h.ReceiptDate())}
+}
+
+// ReceiptDate returns the date that the blob's receipt counts its window from.
+func (p Placement) ReceiptDate() chain.Time { return p.Time.Add(-p.Doubted) }
 
 // Header returns any header from 1 to the tip. Headers are kept for good.
 // During a rebuild it returns those that are linked to the last commit so far, since a peer's rebuild may wait for one.
@@ -198,7 +207,7 @@ func (s *Store) placements(height uint64, matches func(chain.BlobRef) bool) ([]P
 	var found []Placement
 	for i, ref := range h.Blobs {
 		if matches(ref) {
-			found = append(found, Placement{height, i, h.Time, h.Elapsed})
+			found = append(found, PlacementIn(h, i))
 		}
 	}
 	return found, nil
