@@ -19,7 +19,7 @@ export const blockLink = height => h('a', {href: `#/block/${height}`}, count(hei
 
 // receiptsOf describes a block's blobs as the API's receipts do.
 export function receiptsOf(block) {
-  const expires_at = new Date(Date.parse(block.time) + node.genesis.retention).toISOString();
+  const expires_at = new Date(Date.parse(block.doubt?.date ?? block.time) + node.genesis.retention).toISOString();
   return block.blobs.map(blob => ({...blob, height: block.height, expires_at}));
 }
 
