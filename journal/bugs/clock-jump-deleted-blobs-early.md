@@ -47,4 +47,5 @@ In all three cases the blob lasts for a whole window of real time. What is wrong
 **Cost.** A short window lasts 1%, two intervals and three clock bounds longer. Disk, and a later refusal: that is [bug 157](blobs-outlive-their-window.md). A validator that has just started or caught up prevotes late for a minute or two, by about the time that a block takes to commit, which slows the chain while the quorum needs it, and can cost a height its first two rounds ([bug 224](the-stopwatch-held-up-long-intervals.md)). Format: the rule for a header's `uptime` has changed. A header in a pause has eight bytes more, and its JSON has `pause_ms`. The store's state and the catalog's slots have room for it.
 
 The doubt costs this. After an outage of over a tenth of the window (43 hours of 18 days), receipts promise less by the outage's length, for a tenth of the window. After one of over a window they have run out when they are given, and no cache keeps those blobs. They are served for a whole window all the same.
+The black box wants a whole window in every receipt. It has no outage that long, and would have to learn of the doubt for one.
 The correction of clocks that were as far behind has the same effect, for up to two tenths. A header in doubt has 16 bytes more, and so have the store's state and each slot of the catalog. The store's format is 9, and stores of format 8 are refused. The protocol is /barge/6: a tester who attacked the fix showed that old and new nodes otherwise halt each other at the first leap, and that the explorer still showed the undoubted date.
