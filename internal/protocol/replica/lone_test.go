@@ -202,7 +202,7 @@ func TestABlockThatCannotBeWrittenIsNotReported(t *testing.T) {
 func TestANodeThatRebuildsItsIndexSaysWhatItWaitsFor(t *testing.T) {
 	l := newLone(t)
 	l.hear(l.grow(100))
-	l.must(errors.Join(l.catchUp(), l.own.Close(), store.DiscardIndex(l.disk, "store")))
+	l.must(errors.Join(l.catchUp(), l.own.Close(), store.DiscardIndex(l.disk, "store"), l.disk.RemoveAll("store/headers")))
 	l.start()
 	l.wantStatus(replica.Syncing, "rebuilding its index")
 	l.wait(0)

@@ -17,9 +17,13 @@ import (
 //
 // File n has the heights of the catalog's file n, each as size u32 | header. It needs no
 // checksum, since a rebuild takes a header only if its child names its hash.
+//
+// The catalog has no entry for a height that was skipped, and file n waits for its last height.
+// Until then its draft, which has the same form, holds those headers.
 const (
 	headersDir    = "headers"
 	headersSuffix = ".hdr"
+	draftSuffix   = ".draft"
 	// headerFilesPerCall bounds the time of one [Store.Prune]. After a rebase there may be years to copy.
 	headerFilesPerCall = 8
 )
@@ -56,9 +60,18 @@ func (s *Store) copyHeaders() (err error) {
 	return nil
 }
 
+// writeHeaders writes a file whose heights are all committed, and then removes its draft.
 func (s *Store) writeHeaders(number uint64) error {
+	if err := s.writeHeadersBelow((number+1)*entriesPerFile, number, headersSuffix); err != nil {
+		return err
+	}
+	return s.fuse.writeFailed(removeIfExists(s.fuse.fs, numberedPath(s.fuse.fs, s.headersPath(), number, draftSuffix)))
+}
+
+// writeHeadersBelow durably replaces a file or its draft with those of its headers that are below a height.
+func (s *Store) writeHeadersBelow(end, number uint64, suffix string) error {
 	var data []byte
-	for height := max(1, number*entriesPerFile); height < (number+1)*entriesPerFile; height++ {
+	for height := max(1, number*entriesPerFile); height < min(end, (number+1)*entriesPerFile); height++ {
 		h, err := s.index.header(height)
 		if err != nil {
 			return err
@@ -69,16 +82,16 @@ func (s *Store) writeHeaders(number uint64) error {
 	if err := durable.MkdirAll(s.fuse.fs, s.headersPath()); err != nil {
 		return s.fuse.writeFailed(err)
 	}
-	file, err := durable.Replace(s.fuse.fs, numberedPath(s.fuse.fs, s.headersPath(), number, headersSuffix), data)
+	file, err := durable.Replace(s.fuse.fs, numberedPath(s.fuse.fs, s.headersPath(), number, suffix), data)
 	if err == nil {
 		err = file.Close()
 	}
 	return s.fuse.writeFailed(err)
 }
 
-// readHeaders returns what can be decoded of a file, by hash.
-func (s *Store) readHeaders(number uint64) (map[chain.Hash]*chain.Header, error) {
-	data, err := durable.ReadFile(s.fuse.fs, numberedPath(s.fuse.fs, s.headersPath(), number, headersSuffix))
+// readHeaders returns what can be decoded of a file or its draft, by hash.
+func (s *Store) readHeaders(number uint64, suffix string) (map[chain.Hash]*chain.Header, error) {
+	data, err := durable.ReadFile(s.fuse.fs, numberedPath(s.fuse.fs, s.headersPath(), number, suffix))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, s.fuse.readFailed(err)
 	}
@@ -108,7 +121,7 @@ func (s *Store) checkHeaders(height uint64) error {
 	if err != nil {
 		return err
 	}
-	copies, err := s.readHeaders(number)
+	copies, err := s.readHeaders(number, headersSuffix)
 	if err != nil {
 		return err
 	}
@@ -143,7 +156,10 @@ func (s *Store) MendHeaders(number uint64) (mended bool, err error) {
 // ownHeaders returns the copies that lead down from a link, highest first, as far as they are intact and in one file.
 func (s *Store) ownHeaders(want Link) (headers []*chain.Header, err error) {
 	number := want.Height / entriesPerFile
-	copies, err := s.readHeaders(number)
+	copies, err := s.readHeaders(number, headersSuffix)
+	if err == nil && copies[want.Hash] == nil {
+		copies, err = s.readHeaders(number, draftSuffix)
+	}
 	for err == nil && want.Height > 0 && want.Height/entriesPerFile == number {
 		h := copies[want.Hash]
 		if h == nil {

@@ -522,6 +522,55 @@ func TestARebuildNeedsNoPeerForTheHeadersOfPrunedOrSkippedBlocks(t *testing.T) {
 	}
 }
 
+func TestSkippedHeadersOutliveTheIndexBeforeTheirFileIsWhole(t *testing.T) {
+	t.Parallel()
+	const far = entriesPerFile + 20
+	c := newHistory(1)
+	for range far + 10 {
+		c.add(0)
+	}
+	for name, test := range map[string]struct {
+		run    func(t *testing.T, s *Store)
+		drafts int
+	}{
+		"a jump": {func(t *testing.T, s *Store) { c.jumpTo(t, s, 40) }, 1},
+		"two jumps": {func(t *testing.T, s *Store) {
+			c.jumpTo(t, s, 40)
+			c.commitTo(t, s, 50)
+			c.jumpTo(t, s, 90)
+			c.commitTo(t, s, 95)
+		}, 1},
+		"a jump into the next file": {func(t *testing.T, s *Store) {
+			c.jumpTo(t, s, 40)
+			c.jump(t, s, far)
+		}, 1},
+		"a file that becomes whole": {func(t *testing.T, s *Store) {
+			c.jumpTo(t, s, entriesPerFile-10)
+			ok(t, errors.Join(s.Commit(c.span(entriesPerFile-9, far)...), s.Prune()))
+		}, 0},
+		"a rewind into a whole file": {func(t *testing.T, s *Store) {
+			c.jumpTo(t, s, entriesPerFile-10)
+			ok(t, errors.Join(s.Commit(c.span(entriesPerFile-9, far)...), s.Prune(), s.Rewind(entriesPerFile-5)))
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewCrashableMem()
+			s := c.open(t, disk, smallArchive)
+			test.run(t, s)
+			crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+			ok(t, DiscardIndex(crashed, testDir))
+			rebuilt, fetched := c.rebuilt(t, crashed, smallArchive)
+			if fetched > 0 || rebuilt.Bounds() != s.Bounds() {
+				t.Fatalf("%d headers were fetched, and the bounds went from %+v to %+v", fetched, s.Bounds(), rebuilt.Bounds())
+			}
+			c.agrees(t, rebuilt, ErrSkipped)
+			if drafts, err := listNumbered(disk, s.headersPath(), draftSuffix); err != nil || len(drafts) != test.drafts {
+				t.Errorf("the drafts are %v: %v", drafts, err)
+			}
+		})
+	}
+}
+
 // Both nodes have lost their index. Each has one damaged header, of which the other has an intact copy.
 func TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack(t *testing.T) {
 	const tip = 3*entriesPerFile + 100

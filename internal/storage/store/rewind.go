@@ -27,6 +27,10 @@ func (s *Store) Rewind(height uint64) error {
 		if err != nil {
 			return err
 		}
+		// The file that the new tip leaves unfinished is about to go, and may have the only copy of skipped headers.
+		if err := s.writeHeadersBelow(s.Bounds().Tip.Height+1, (height+1)/entriesPerFile, draftSuffix); err != nil {
+			return err
+		}
 		// The copies go first, or a rebuild could bring the abandoned blocks back.
 		if err := s.dropCopiesAbove(height); err != nil {
 			return s.fuse.writeFailed(err)

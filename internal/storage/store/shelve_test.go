@@ -105,3 +105,17 @@ func TestOnlyABlocksOwnBlobsAreShelved(t *testing.T) {
 		}
 	}
 }
+
+func TestBridgedHeadersOutliveTheIndex(t *testing.T) {
+	c, disk := newHistory(1), vfs.NewCrashableMem()
+	s := c.open(t, disk, smallArchive)
+	c.commitTo(t, s, 10)
+	c.grow(20)
+	c.shelve(t, s, 19, c.span(11, 19))
+	ok(t, s.Bridge(11, c.blocks[20]))
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	ok(t, DiscardIndex(crashed, testDir))
+	if rebuilt, fetched := c.rebuilt(t, crashed, smallArchive); fetched > 0 || rebuilt.Bounds() != s.Bounds() {
+		t.Errorf("%d headers were fetched, and the bounds went from %+v to %+v", fetched, s.Bounds(), rebuilt.Bounds())
+	}
+}
