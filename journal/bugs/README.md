@@ -344,6 +344,6 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [475](verify-passed-over-the-reserve.md) | `barge verify` passed over the reserve | fixed |
 | [476](a-lapse-of-another-era-was-dropped.md) | A lapse of another era was dropped, and a validator signed twice | fixed |
 | [477](liars-that-never-wait-cost-more-than-their-budgets.md) | Liars that never wait cost more than their budgets | open |
-| [479](an-overlooked-validators-answer-stood-for-good.md) | An overlooked validator's answer stood for good, and the chain stayed halted | fixed |
 | [478](skipped-headers-were-lost-with-every-index.md) | Skipped headers were lost with every index, and the chain halted | fixed |
+| [479](an-overlooked-validators-answer-stood-for-good.md) | An overlooked validator's answer stood for good, and the chain stayed halted | fixed |
 | [480](a-crowd-kept-a-stage-from-giving-turns.md) | A crowd kept a stage from giving its turns | fixed |

@@ -3,7 +3,7 @@
 - **Bug:** 473
 - **State:** fixed
 - **Found by:** CI
-- **Tests:** `TestKeysThatWaitLongWakeTogether`, `TestNoTickKeepsAValidatorOutForLongerThanPromised`, `TestADialerWaitsForNoTick`, `TestWhatAFloodCostsAValidator`
+- **Tests:** `TestKeysThatWaitLongWakeTogether`, `TestNoTickKeepsAValidatorOutForLongerThanPromised`, `TestADialerWaitsForNoTick`
 
 **How it showed.** `TestWhatAFloodCostsAValidator` failed in CI: votes with reconnecting cost 83 ms of a core in each second, just over its limit. On a busy machine three of its eight cases lay at their limits or above, up to 112 ms.
 
@@ -25,3 +25,6 @@ On a quiet machine, in ms of a core in each second, as the median of three alter
 On a machine with four times more work than cores, in one run side by side, those fell from 53, 76 and 87 to 40, 59 and 60. Liars that never have to wait are [bug 477](liars-that-never-wait-cost-more-than-their-budgets.md).
 
 **Cost.** A key that has used up its eight sessions can wait up to 250 ms longer for the next, though still at most 3.5 s. Flooders' frames arrive in four bursts a second, and honest votes take turns with them.
+
+**The test's place.** It measures a real core, but ran among the steps that need no real clock, five at once. The tests of this package now run with the timed steps, one at a time. No limit, workload or seed has changed, which a second reader checked.
+They no longer meet the load under which this bug and [bug 480](a-crowd-kept-a-stage-from-giving-turns.md) showed, and would pass without either fix. The tests on a false clock guard the two.
