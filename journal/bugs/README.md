@@ -347,3 +347,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [478](skipped-headers-were-lost-with-every-index.md) | Skipped headers were lost with every index, and the chain halted | fixed |
 | [479](an-overlooked-validators-answer-stood-for-good.md) | An overlooked validator's answer stood for good, and the chain stayed halted | fixed |
 | [480](a-crowd-kept-a-stage-from-giving-turns.md) | A crowd kept a stage from giving its turns | fixed |
+| [481](the-bench-gave-up-at-a-passing-503.md) | The bench gave up a payload at a passing 503 | fixed |

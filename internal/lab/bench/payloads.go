@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	crand "crypto/rand"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,9 @@ import (
 // payloadTimeout is how long a payload may take beyond its blocks, to be saved and read back.
 const payloadTimeout = time.Minute
 
+// askAgainAfter is the pause after a 503.
+const askAgainAfter = 50 * time.Millisecond
+
 // PayloadSeries is the times that payloads of one size took, each alone on the chain.
 type PayloadSeries struct {
 	Size  int    `json:"size"`
@@ -25,15 +29,17 @@ type PayloadSeries struct {
 	Ideal Seconds   `json:"ideal"`
 	Waits []Seconds `json:"waits"`
 	Reads []Seconds `json:"reads"` // of the whole payload, at another node
+	// Refusals counts the answers that said to ask again. The times include them.
+	Refusals int `json:"refusals"`
 }
 
 func (s PayloadSeries) String() string {
-	return fmt.Sprintf("%d MiB cut by the %-6s  blocks take %4.1f s  saved in %5.2f s  worst %+.2f s  slowest read %.2f s",
-		s.Size>>20, s.CutBy, s.Ideal, s.Waits, slices.Max(s.Waits)-s.Ideal, slices.Max(s.Reads))
+	return fmt.Sprintf("%d MiB cut by the %-6s  blocks take %4.1f s  saved in %5.2f s  worst %+.2f s  slowest read %.2f s  asked again %d times",
+		s.Size>>20, s.CutBy, s.Ideal, s.Waits, slices.Max(s.Waits)-s.Ideal, slices.Max(s.Reads), s.Refusals)
 }
 
 // Payloads posts count payloads of 1 and of 8 MiB in each of the two ways, one at a time and at
-// each follower in turn, and reads each back at the next. Any error or wrong answer ends the run.
+// each follower in turn, and reads each back at the next. A wrong answer ends the run, as does any error but a passing 503.
 // If the site has writers, the one with the smallest share signs, and then only the client can cut.
 func Payloads(ctx context.Context, site Site, count int, seed uint64) ([]PayloadSeries, error) {
 	g, entries := site.Genesis, site.Followers()
@@ -83,12 +89,12 @@ func (s *PayloadSeries) measure(ctx context.Context, site Site, entry, other str
 	crand.Read(data)
 
 	began := time.Now()
-	receipt, err := post(ctx, name, data)
+	receipt, err := untilAvailable(ctx, &s.Refusals, func() (chain.PayloadReceipt, error) { return post(ctx, name, data) })
 	if err != nil {
 		return err
 	}
 	saved := time.Now()
-	got, err := client.Node{URL: other}.Payload(ctx, receipt.Commitment)
+	got, err := untilAvailable(ctx, &s.Refusals, func() ([]byte, error) { return client.Node{URL: other}.Payload(ctx, receipt.Commitment) })
 	if err != nil {
 		return err
 	}
@@ -98,4 +104,17 @@ func (s *PayloadSeries) measure(ctx context.Context, site Site, entry, other str
 		err = fmt.Errorf("the chain does not bear out the receipt %+v, or other bytes came back", receipt)
 	}
 	return err
+}
+
+// untilAvailable repeats a request for as long as it gets 503, and counts those answers. A
+// healthy node says that whenever it is a few heights behind, and a sequencer would ask again too.
+func untilAvailable[T any](ctx context.Context, refusals *int, request func() (T, error)) (T, error) {
+	for {
+		answer, err := request()
+		if !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+			return answer, err
+		}
+		*refusals++
+		sleep(ctx, askAgainAfter)
+	}
 }
