@@ -571,6 +571,22 @@ func TestSkippedHeadersOutliveTheIndexBeforeTheirFileIsWhole(t *testing.T) {
 	}
 }
 
+func TestARebuildKeepsTheHeadersThatItFetchedOutsideTheIndex(t *testing.T) {
+	t.Parallel()
+	c, disk := newHistory(1), vfs.NewCrashableMem()
+	c.grow(40)
+	s := c.open(t, disk, smallArchive)
+	c.jumpTo(t, s, 40)
+	ok(t, disk.Remove(numberedPath(disk, s.headersPath(), 0, draftSuffix)))
+	for _, want := range []int{39, 0} {
+		ok(t, errors.Join(s.Close(), DiscardIndex(disk, testDir)))
+		var fetched int
+		if s, fetched = c.rebuilt(t, disk, smallArchive); fetched != want {
+			t.Fatalf("%d headers were fetched, not %d", fetched, want)
+		}
+	}
+}
+
 // Both nodes have lost their index. Each has one damaged header, of which the other has an intact copy.
 func TestTwoRebuildsGiveEachOtherTheHeadersThatTheyLack(t *testing.T) {
 	const tip = 3*entriesPerFile + 100
