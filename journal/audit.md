@@ -576,3 +576,32 @@ None broke a promise or left one unjudged. The machine was short of CPU for a ni
 | The cases that first showed 418, 435, 436, 450, 451, 452, 456 and 471 | Once each, 471 in two forms | All passed. That of 456 needs the runbook's new step, and fails without it |
 
 **Not tried:** a liar (417, 447), the schedule of 453, another release's log (457), and the open bugs 438, 446, 449, 455 and 472. Bug 425 was left to chance.
+
+
+**On `5d80796`,** after the fixes of bugs 13, 473 to 476 and 478 to 481, run by a tester who wrote none of the node. The box had changed only to hash a header that is in doubt. Each seed ran once with all phases, all eight at once on twenty cores, which the cases below shared.
+None broke a promise or left one unjudged. With 18 days of retention, W2, W3 and W12 are not exercised. No recorded block was in doubt, so these runs say nothing of that part of the fix of bug 13.
+
+| Commit | Seed | Pace, retention, flood | Heights | Posts | Reads | Faults | Short of CPU | Broken | Not judged | Falls short |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `5d80796` | 115 | eager, 1 min, single | 1501 | 11166 | 318685 | 971 | 20.9 s | None |  | B2 (448), B5 (157), C3 (161) |
+| `5d80796` | 116 | steady, 18 d, spread | 792 | 10469 | 411026 | 899 | 19.9 s | None |  | B2 (448) |
+| `5d80796` | 117 | eager, 18 d, spread | 1652 | 10161 | 452855 | 926 | 21.0 s | None |  | B2 (448) |
+| `5d80796` | 118 | steady, 1 min, spread | 969 | 10772 | 326595 | 954 | 19.8 s | None |  | B2 (448), B5 (157), C3 (161) |
+| `5d80796` | 119 | eager, 1 min, spread | 1378 | 10642 | 311770 | 947 | 22.2 s | None |  | B2 (448), B5 (157), C3 (161) |
+| `5d80796` | 120 | steady, 18 d, single | 755 | 10267 | 380458 | 907 | 24.1 s | None |  | B2 (448) |
+| `5d80796` | 121 | eager, 18 d, single | 1630 | 10178 | 421182 | 896 | 22.3 s | None |  | B2 (448) |
+| `5d80796` | 122 | steady, 1 min, single | 974 | 11232 | 327223 | 944 | 20.9 s | None |  | B2 (448), B5 (157), C3 (161) |
+
+The cases that first showed the newest bugs ran once each on that binary, as processes, and each met its schedule. Their controls were not run again.
+
+| Bug | Case | Result |
+|---|---|---|
+| 474 | Two of four are put back, and one of them rebuilds its index | No second signature, and the chain went on |
+| 475 | A bit flips in an archive's reserve | `barge verify` found it, and a start mended it |
+| 476 | Two of four are put back, one of them without the order. Also at height 1 of an order that keeps only the genesis | No second signature in either, and the chain went on |
+| 478 | Each disk is replaced in turn, and then every index is lost. Also a damaged draft and two losses of one index | All four were live in 2 s. The rebuild wrote the draft again, and the second needed no peer |
+| 479 | An overlooked validator gets the order late, with its signing log alone or with its blocks too | The chain moved within 5 s in both |
+
+**Not tried:** the cases of bugs 13, 473, 480 and 481, the open bug 477, a draft of headers whose reads fail, and the box's self-test.
+
+The long runs of the simulator and of `barge chaos`, the runs of 120 validators and the price of the fixes were not repeated after `4d4f20e`.

@@ -14,3 +14,5 @@ The other of the two sealed and prevoted a second block in that round, in both r
 A tester who attacked the first fix found two more answers without a lapse. A validator with an empty disk and a clock from before the genesis took its start for the launch, so now any commit that it is shown rules that out. And one that holds blocks that were given up signs no lapse, so now it does not answer.
 
 **Cost.** A validator that holds blocks that were given up no longer helps others to a quorum of answers. A validator that rebuilds its index now looks to the others like one on an empty disk.
+
+**A lead,** from reading only: while the chain is still at its first height, no commit can show a validator with an empty disk and a clock from before the genesis that this is not the launch.

@@ -11,4 +11,4 @@
 
 **Fix.** It asks again after a 503, within the minute that a payload had before. Its report counts those answers, and its times include them. Any other error still ends the run. The test that failed is unchanged.
 
-**Cost.** A run whose followers fall behind for a moment now shows a count, and no longer fails.
+**Cost.** A run whose followers fall behind for a moment now shows a count, and no longer fails. So that test no longer catches a passing 503 of a live node either, which the black box judges in a whole run. A second reader checked the change, and found the node no slower than before.
