@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -30,7 +31,11 @@ func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:])
 // UnmarshalText reads hex.
 func (h *Hash) UnmarshalText(text []byte) error { return decodeHex(h[:], text, "hash") }
 
+// decodeHex takes either case, and ignores a leading 0x and white space at the ends.
 func decodeHex(dst, text []byte, what string) error {
+	if text = bytes.TrimSpace(text); len(text) >= 2 && bytes.EqualFold(text[:2], []byte("0x")) {
+		text = text[2:]
+	}
 	if len(text) != 2*len(dst) {
 		return fmt.Errorf("a %s is %d hex digits, not %d", what, 2*len(dst), len(text))
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -21,11 +22,36 @@ type PublicKey [ed25519.PublicKeySize]byte
 
 func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 
+// Validate checks that k is a key for which only its holder can sign.
+func (k PublicKey) Validate() error {
+	var point curve.EdwardsPoint
+	if point.UnmarshalBinary(k[:]) != nil {
+		return fmt.Errorf("%s is not an Ed25519 public key", k)
+	} else if point.IsSmallOrder() {
+		return fmt.Errorf("anybody can sign for the key %s, which is of small order", k)
+	}
+	return nil
+}
+
 // MarshalText writes lower-case hex.
 func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
 // UnmarshalText reads hex.
 func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text, "public key") }
+
+// ValidateKeys checks the keys of the operator and the validators. It is for a chain that is being
+// launched or joined. One that already runs must still open, and such a validator is one of its faulty ones.
+func (g *Genesis) ValidateKeys() error {
+	for _, v := range g.Validators {
+		if err := v.Key.Validate(); err != nil {
+			return fmt.Errorf("the validator %s: %w", v.Name, err)
+		}
+	}
+	if err := g.Operator.Validate(); err != nil {
+		return fmt.Errorf("the operator: %w", err)
+	}
+	return nil
+}
 
 // Signature is an Ed25519 signature.
 type Signature [ed25519.SignatureSize]byte
@@ -93,7 +119,7 @@ func (g *Genesis) VerifyTicket(t Ticket) error {
 	if slices.ContainsFunc(g.Validators, func(v Validator) bool { return v.Name == t.Name }) {
 		return fmt.Errorf("the ticket's name, %s, is a validator's", t.Name)
 	}
-	return nil
+	return t.Key.Validate()
 }
 
 func (t Ticket) payload() []byte { return append(appendName(nil, t.Name), t.Key[:]...) }

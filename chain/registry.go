@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -169,9 +168,7 @@ func (r Registration) validate(chainRate Rate) error {
 		return fmt.Errorf("its share is %s blobs a second, and the chain carries %s", r.Share, chainRate)
 	}
 	for _, key := range r.Writers {
-		// Anybody can sign for a point of small order, such as a key of zeros.
-		var point curve.EdwardsPoint
-		if point.UnmarshalBinary(key[:]) != nil || point.IsSmallOrder() {
+		if key.Validate() != nil {
 			return fmt.Errorf("the writer %s is not an Ed25519 public key", key)
 		}
 	}

@@ -27,7 +27,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,17 +77,18 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("a client needs a genesis and at least one node")
 	}
 	c := &Client{genesis: cfg.Genesis, key: cfg.Key, entries: len(cfg.Nodes), awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
-	urls := slices.Clone(cfg.Nodes)
-	for _, archive := range cfg.Archives {
+	urls, errNodes := parseURLs(cfg.Nodes)
+	archives, errArchives := parseURLs(cfg.Archives)
+	if err := errors.Join(errNodes, errArchives); err != nil {
+		return nil, err
+	}
+	for _, archive := range archives {
 		if !slices.Contains(urls, archive) {
 			urls = append(urls, archive)
 		}
 		c.archives = append(c.archives, slices.Index(urls, archive))
 	}
 	for i, node := range urls {
-		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("%q is not the URL of a node, such as http://127.0.0.1:7001", node)
-		}
 		c.nodes = append(c.nodes, Node{URL: node, HTTP: cfg.HTTP, Chain: cfg.Genesis.Hash(), saidWindow: new(atomic.Pointer[time.Time]), footholds: new(footholds)})
 		if i < c.entries {
 			c.nodes[i].Token = cfg.Token

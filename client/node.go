@@ -15,7 +15,6 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -230,13 +229,17 @@ func (n Node) get(ctx context.Context, path string) (*http.Response, error) {
 func (n Node) do(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
 	var sent atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(true) }})
-	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(n.URL, "/")+path, bytes.NewReader(body))
+	base, err := parseURL(n.URL)
+	if err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(req.Header, header)
 	if n.Token != "" && method == http.MethodPost { // A node that is only read from must not learn it.
-		req.Header.Set("Authorization", "Bearer "+n.Token)
+		req.Header.Set("Authorization", bearer(n.Token))
 	}
 	if n.Chain != (chain.Hash{}) {
 		req.Header.Set(HeaderGenesis, n.Chain.String())

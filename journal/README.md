@@ -63,6 +63,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [audit.md](audit.md) | How are the promises checked, in the simulator and on real networks, and what did each run show? |
 | [limits.md](limits.md) | Which limits did the documents admit, which promises were narrowed, and what became of each? |
 | [price-of-the-fixes.md](price-of-the-fixes.md) | What do the fixes of the numbered bugs cost a healthy chain, all together? |
+| [inputs.md](inputs.md) | Which files and values are tidied, and which are refused? |
 | [first-use.md](first-use.md) | What tripped a newcomer? |
 | [bugs.md](bugs.md) | What was broken, how was it found, and which test guards it? |
 | [bugs/](bugs/README.md) | The same for each bug that the independent reviews of `6dca25a` and later testers found: which are fixed, and at what cost? |

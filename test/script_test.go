@@ -31,6 +31,7 @@ func TestCommandLine(t *testing.T) {
 			env.Setenv("PATH", filepath.Dir(binary)+string(os.PathListSeparator)+env.Getenv("PATH"))
 			env.Setenv("PORT", strconv.Itoa(base))
 			env.Setenv("BARGE_NODE", "http://127.0.0.1:"+strconv.Itoa(base+1))
+			env.Setenv("ADDRESS", "127.0.0.1:"+strconv.Itoa(base+1))
 			env.Setenv("NODE1", "http://127.0.0.1:"+strconv.Itoa(base+5))
 			env.Setenv("NODE2", "http://127.0.0.1:"+strconv.Itoa(base+9))
 			return nil

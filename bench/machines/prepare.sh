@@ -26,7 +26,7 @@ paces=steady choice=()
 [[ $("$program" init --help) != *--pace* ]] || paces='steady eager'
 for pace in $paces; do
 	[ "$pace" = steady ] || choice=(--pace "$pace")
-	"$program" init --dir "$scratch/net" --hosts "$hosts" --validators "$validators" \
+	"$program" init --dir "$scratch/net" --hosts "$hosts" --open-posts --validators "$validators" \
 		--followers $(($(grep -c '^[^#]' "$hosts") - validators)) "${choice[@]}" "$@" >/dev/null
 	tar -C "$scratch" -c net | xz -1 >"$kit/nets/$build-$layout-$pace.txz"
 	rm -r "$scratch/net"

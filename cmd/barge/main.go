@@ -98,6 +98,7 @@ line was wrong. Those that use a network have more codes, and print JSON with --
 	}
 	markFailures(root)
 	allowDays(root)
+	tidyValues(root)
 	addCompletions(root)
 	return root
 }

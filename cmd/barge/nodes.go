@@ -2,11 +2,13 @@ package main
 
 import (
 	"errors"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 // resolveNodes replaces each name in --node, such as f000, by that node's URL. Names are those
@@ -20,8 +22,19 @@ func (f *clientFlags) resolveNodes() error {
 		dir = filepath.Dir(f.genesis)
 	}
 	list := filepath.Join(dir, devnet.NetworkFile)
+	for i, address := range f.archives {
+		f.archives[i] = withScheme(address)
+	}
 	for i, name := range f.nodes {
-		if strings.HasPrefix(name, "http://") || strings.HasPrefix(name, "https://") {
+		if strings.Contains(name, ":") {
+			f.nodes[i] = withScheme(name)
+			u, err := url.Parse(f.nodes[i])
+			if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+				return usageErrorf("--node %q is not a URL such as http://127.0.0.1:7001", name)
+			}
+			if f.nodes[i] != name && f.secret() != "" && u.Scheme == "http" && !home.IsLoopback(u.Host) {
+				return usageErrorf("--node %q does not say whether the token is to be encrypted: begin it with https:// or http://", name)
+			}
 			continue
 		}
 		network, err := devnet.Load(dir)
@@ -38,4 +51,15 @@ func (f *clientFlags) resolveNodes() error {
 		f.nodes[i] = network.Nodes[at].API
 	}
 	return nil
+}
+
+// withScheme makes a URL of a bare host:port.
+func withScheme(address string) string {
+	switch {
+	case strings.Contains(address, "://"):
+		return address
+	case strings.HasSuffix(address, ":443"):
+		return "https://" + address
+	}
+	return "http://" + address
 }

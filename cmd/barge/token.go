@@ -58,6 +58,10 @@ func tokenAddCommand() *cobra.Command {
 	share := cmd.Flags().Int("share", 0, "how many of its `blobs` may wait at the node at a time (default four full blocks)")
 	requireFlags(cmd, "namespace")
 	return onTokens(cmd, func(dir home.Dir, args []string) error {
+		if config, err := home.ReadConfig(dir); err == nil && config.API.ExposesTokens() {
+			return fmt.Errorf("this node serves plain HTTP on %s, where others could read a token: in %s set api.tls_cert and api.tls_key, or api.plain_tokens behind a proxy that ends TLS",
+				config.API.Listen, dir.Path(home.ConfigFile))
+		}
 		grant := token.Grant{Name: args[0], Share: *share}
 		if !cmd.Flags().Changed("share") {
 			g, err := home.ReadGenesis(dir.Path(home.GenesisFile))

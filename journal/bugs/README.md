@@ -348,3 +348,12 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [479](an-overlooked-validators-answer-stood-for-good.md) | An overlooked validator's answer stood for good, and the chain stayed halted | fixed |
 | [480](a-crowd-kept-a-stage-from-giving-turns.md) | A crowd kept a stage from giving its turns | fixed |
 | [481](the-bench-gave-up-at-a-passing-503.md) | The bench gave up a payload at a passing 503 | fixed |
+| [482](a-gzip-upload-was-saved-compressed.md) | A gzip upload was saved still compressed | fixed |
+| [483](a-byte-order-mark-became-part-of-an-address.md) | A byte order mark became part of an address | fixed |
+| [484](undialable-addresses-were-accepted.md) | Addresses that nobody can dial were accepted | fixed |
+| [485](anybody-could-sign-for-a-validators-key.md) | Anybody could sign for a validator's key | fixed |
+| [486](tokens-crossed-the-network-in-the-clear.md) | Tokens crossed the network in the clear by default | fixed |
+| [487](a-network-on-several-hosts-took-anybodys-posts.md) | A network on several hosts took anybody's posts by default | fixed |
+| [488](pasted-values-were-refused.md) | Values as people paste them were refused | fixed |
+| [489](a-key-that-its-group-could-read-was-refused.md) | A key that its group could read was refused | fixed |
+| [490](a-token-that-root-added-got-503.md) | A token that root had added got 503 | fixed |

@@ -88,7 +88,7 @@ func (r *run) launch(basePort int) {
 	}
 	must(os.WriteFile(r.file("hosts"), hosts, 0o644))
 	r.dir = r.file("net")
-	r.mustRun("init", "--dir", r.dir, "--hosts", r.file("../hosts"), "--validators", fmt.Sprint(validators), "--followers", fmt.Sprint(followers),
+	r.mustRun("init", "--dir", r.dir, "--hosts", r.file("../hosts"), "--open-posts", "--validators", fmt.Sprint(validators), "--followers", fmt.Sprint(followers),
 		"--base-port", fmt.Sprint(basePort), "--pace", r.Pace, "--retention", fmt.Sprintf("%.0fs", r.Retention), "--commons", "closed")
 	writer := strings.TrimSpace(r.mustRun("namespace", "keygen", r.file("writer.key")))
 	r.writer, r.operator = readKey(r.file("writer.key")), readKey(r.file("operator.key"))

@@ -39,6 +39,8 @@ type Options struct {
 	Mbit uint
 	// OpenPosts lets nodes on public addresses take posts without a token.
 	OpenPosts bool
+	// PlainTokens lets them take tokens over plain HTTP.
+	PlainTokens bool
 
 	launch.Rules
 	// History is the made-up past that the nodes start with. It sets the GenesisTime.
@@ -54,32 +56,6 @@ func DefaultOptions() Options {
 		Validators: 4, Followers: 2, BasePort: 7000, Regions: []string{"local"},
 		Rules: launch.DefaultRules(), History: history.Options{Blobs: 1, BlobSize: 1024},
 	}
-}
-
-// Host is a line of a hosts file.
-type Host struct{ Name, Region string }
-
-// ReadHosts reads a file with a line "host region" for each node.
-func ReadHosts(path string) ([]Host, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	var hosts []Host
-	for i, line := range strings.Split(string(text), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		switch fields := strings.Fields(line); len(fields) {
-		case 0:
-		case 2:
-			hosts = append(hosts, Host{fields[0], fields[1]})
-		default:
-			return nil, fmt.Errorf("%s:%d: write a host and a region, such as \"10.0.0.7 europe\"", path, i+1)
-		}
-	}
-	if len(hosts) == 0 {
-		return nil, fmt.Errorf("%s is empty: write a line \"host region\" for each node", path)
-	}
-	return hosts, nil
 }
 
 // Init writes a new network into dir: its charter, network.json, the
@@ -188,6 +164,7 @@ func (o Options) node(i int) (Node, home.Config) {
 	c.Name, c.Region = fmt.Sprintf("%c%03d", role[0], number), host.Region
 	c.P2P.Listen, c.P2P.Advertise = home.ListenAddress(at(host.Name, p2pPort)), at(host.Name, p2pPort)
 	c.API.Listen, c.API.OpenPosts = home.ListenAddress(at(host.Name, apiPort)), o.OpenPosts
+	c.API.PlainTokens = o.PlainTokens
 	c.API.ReadsPerSecond = 0 // A test's whole load may come from one address.
 	c.Admin.Listen = at(loopback, adminPort)
 	if o.Mbit > 0 || !o.Proxied && o.Hosts == nil { // Loopback needs no limit.

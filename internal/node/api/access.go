@@ -12,6 +12,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/token"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // permit is leave to post to one namespace. Only authorize makes one, and
@@ -36,6 +37,8 @@ func (s *server) authorize(r *http.Request) (permit, error) {
 	switch hasTokens, err := s.Tokens.InUse(); {
 	case err != nil:
 		return permit{}, err
+	case hasTokens && s.ExposesTokens:
+		return permit{}, refuse(client.ErrForbidden, "This node takes no token over plain HTTP at a public address. Its operator must set api.tls_cert and api.tls_key, or api.plain_tokens behind a proxy that ends TLS.")
 	case hasTokens:
 		return s.checkToken(secretOf(r), ns)
 	case s.OpenPosts, s.loopback && IsLoopbackHost(r.Host):
@@ -56,7 +59,7 @@ func IsLoopbackHost(host string) bool {
 
 // callerOf says who is charged for a request: its token if that is valid, and otherwise its address.
 func (s *server) callerOf(r *http.Request) caller {
-	if secret := secretOf(r); secret != "" {
+	if secret := secretOf(r); secret != "" && !s.ExposesTokens {
 		if grant, err := s.Tokens.Check(secret); err == nil {
 			return holderOf(grant.Name)
 		}
@@ -80,10 +83,10 @@ func (s *server) checkToken(secret string, ns chain.Namespace) (permit, error) {
 // secretOf takes Basic too, because credentials in the URL are all that OP's client can send.
 func secretOf(r *http.Request) string {
 	if user, password, ok := r.BasicAuth(); ok {
-		return cmp.Or(password, user)
+		return text.Tidy(cmp.Or(password, user))
 	}
 	if scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		return strings.TrimSpace(secret)
+		return text.Tidy(secret)
 	}
 	return ""
 }

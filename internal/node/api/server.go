@@ -47,6 +47,8 @@ type Config struct {
 	// is set, programs on this machine if the listener is on loopback, and otherwise nobody.
 	Tokens    token.Folder
 	OpenPosts bool
+	// ExposesTokens means that others could read a token on its way here, so none is honoured.
+	ExposesTokens bool
 	// TLS, if not nil, is served instead of plain HTTP.
 	TLS *tls.Config
 	// MaxConnections bounds the open connections. Zero means [DefaultMaxConnections].
@@ -74,6 +76,8 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 	s := newServer(ctx, l.Addr(), cfg)
 	if hasTokens, err := cfg.Tokens.InUse(); !s.loopback && !cfg.OpenPosts && !hasTokens && err == nil {
 		cfg.Logger.Warn("refusing posts on a public address until a token is added with 'barge token add' or api.open_posts is set", "address", l.Addr())
+	} else if hasTokens && cfg.ExposesTokens {
+		cfg.Logger.Error("refusing tokens over plain HTTP on a public address until api.tls_cert or api.plain_tokens is set", "address", l.Addr())
 	}
 	conns := &listener{Listener: l, limits: s.limits, stopping: ctx}
 	lines := linesListener{listener: conns}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/api/fair"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // reloadInterval is how soon a renewed certificate comes into use.
@@ -54,7 +56,7 @@ func takingTurns(config *tls.Config) *tls.Config {
 
 // LoadTLS serves the certificate in a pair of PEM files, and notices when they are replaced.
 func LoadTLS(certFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {
-	cert, err := tls.LoadX509KeyPair(certFile, keyFile)
+	cert, err := loadPair(certFile, keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("check api.tls_cert and api.tls_key: %w", err)
 	}
@@ -65,7 +67,7 @@ func LoadTLS(certFile, keyFile string, logger *slog.Logger) (*tls.Config, error)
 		defer mu.Unlock()
 		if time.Since(loaded) >= reloadInterval {
 			loaded = monotonic.Now()
-			if renewed, err := tls.LoadX509KeyPair(certFile, keyFile); err != nil {
+			if renewed, err := loadPair(certFile, keyFile); err != nil {
 				logger.Warn("keeping the old TLS certificate", "error", err)
 			} else {
 				current = &renewed
@@ -73,4 +75,13 @@ func LoadTLS(certFile, keyFile string, logger *slog.Logger) (*tls.Config, error)
 		}
 		return current, nil
 	}}, nil
+}
+
+func loadPair(certFile, keyFile string) (tls.Certificate, error) {
+	cert, errCert := text.ReadFile(certFile)
+	key, errKey := text.ReadFile(keyFile)
+	if err := cmp.Or(errCert, errKey); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(cert, key)
 }

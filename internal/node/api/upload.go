@@ -4,10 +4,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api/fair"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // upload is a post that has been admitted, and what it holds of the sender's share and of the node's memory.
@@ -38,8 +40,26 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	} else if r.ContentLength >= 0 {
 		u.atMost = int(r.ContentLength)
 	}
+	if err := refuseEncoded(r.Header); err != nil {
+		w.Header().Set("Accept-Encoding", "identity")
+		return nil, err
+	}
 	u.releaseShare, err = s.shares.open(p)
 	return u, err
+}
+
+// refuseEncoded refuses a body, or a part of a form, whose header says that it is not the bytes which the sender means.
+func refuseEncoded(header map[string][]string) error {
+	for _, name := range []string{"Content-Encoding", "Content-Transfer-Encoding"} {
+		for _, encoding := range text.List(header[name]...) {
+			switch strings.ToLower(encoding) {
+			case "identity", "binary", "8bit", "7bit":
+			default:
+				return refuse(client.ErrInvalid, "A node saves the bytes that it gets, and does not undo %s: %.20s. Send the data without that encoding, or leave out the header to save it encoded.", name, encoding)
+			}
+		}
+	}
+	return nil
 }
 
 // reserve sets aside memory for bytes that are about to be read. The upload loses

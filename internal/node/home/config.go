@@ -3,18 +3,16 @@ package home
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/netip"
-	"os"
-	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // Config is the content of config.toml. docs/configuration.md explains each setting.
@@ -48,10 +46,16 @@ type API struct {
 	OpenPosts bool `toml:"open_posts" comment:"Take posts without a token even on a public address."`
 	// TLSCert and TLSKey keep tokens from being read on the way. What TLS alone costs was not measured; with it, the p99 wait stayed at 2.0 s amid
 	// strangers (BENCHMARKS.md). It is off because it needs a certificate. Turn it on if tokens cross a network that you do not trust. See journal/api-limits.md.
-	TLSCert        string `toml:"tls_cert" comment:"With tls_key, serve HTTPS. PEM files, relative to the home; a renewed pair needs no restart."`
-	TLSKey         string `toml:"tls_key"`
-	ReadsPerSecond int    `toml:"reads_per_second" comment:"For one address or token; a slow read counts as several. 0 is no limit, as needed behind a proxy or a CDN."`
+	TLSCert string `toml:"tls_cert" comment:"With tls_key, serve HTTPS. PEM files, relative to the home; a renewed pair needs no restart."`
+	TLSKey  string `toml:"tls_key"`
+	// PlainTokens spares a node its certificate; it gains no speed. It is off because whoever sees one post could then post as that
+	// sequencer. Turn it on if a proxy ends TLS, or on a network that you trust. See journal/inputs.md.
+	PlainTokens    bool `toml:"plain_tokens" comment:"Take tokens over plain HTTP even on a public address."`
+	ReadsPerSecond int  `toml:"reads_per_second" comment:"For one address or token; a slow read counts as several. 0 is no limit, as needed behind a proxy or a CDN."`
 }
+
+// ExposesTokens reports whether tokens would cross a network unencrypted, and the operator has not allowed that.
+func (a API) ExposesTokens() bool { return !IsLoopback(a.Listen) && a.TLSCert == "" && !a.PlainTokens }
 
 // Admin configures the server for profiles and traces.
 type Admin struct {
@@ -115,7 +119,7 @@ func DefaultConfig() Config {
 // since a node must not quietly run without what its operator asked for.
 func ReadConfig(dir Dir) (Config, error) {
 	path := dir.Path(ConfigFile)
-	data, err := os.ReadFile(path)
+	data, err := text.ReadFile(path)
 	if err != nil {
 		return Config{}, err
 	}
@@ -123,10 +127,29 @@ func ReadConfig(dir Dir) (Config, error) {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&c); err != nil {
 		return Config{}, explain(path, err)
 	}
+	tidy(&c.Name, &c.Region, &c.P2P.Listen, &c.P2P.Advertise, &c.P2P.Proxy, &c.API.Listen, &c.Admin.Listen)
+	for i := range c.Contacts {
+		c.Contacts[i].tidy()
+	}
 	if err := c.Validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
+}
+
+func tidy(values ...*string) {
+	for _, value := range values {
+		*value = text.Tidy(*value)
+	}
+}
+
+func (c *Contact) tidy() { tidy(&c.Name, &c.Region, &c.Address) }
+
+// UnmarshalJSON tidies what was pasted into a contact's file.
+func (c *Contact) UnmarshalJSON(data []byte) error {
+	type fields Contact
+	defer c.tidy()
+	return json.Unmarshal(data, (*fields)(c))
 }
 
 // explain turns the decoder's error into one that points at the line.
@@ -205,51 +228,9 @@ func (c Contact) Validate() error {
 	)
 }
 
-// IsLoopback reports whether only this machine can reach a host:port.
-func IsLoopback(address string) bool {
-	host, _, _ := net.SplitHostPort(address)
-	ip, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && ip.IsLoopback()
-}
-
-// ListenAddress returns where a node listens so that it can be reached at a
-// host:port. Unless that is loopback it is every interface, for the host may
-// be a name or stand behind address translation.
-func ListenAddress(reachedAt string) string {
-	host, port, _ := net.SplitHostPort(reachedAt)
-	switch {
-	case host == "localhost":
-		host = "127.0.0.1"
-	case IsLoopback(reachedAt):
-	case strings.Contains(host, ":"):
-		host = "::"
-	default:
-		host = "0.0.0.0"
-	}
-	return net.JoinHostPort(host, port)
-}
-
 func checkName(setting, name string) error {
 	if chain.Namespace(name).Validate() != nil {
 		return fmt.Errorf("%s is %q: use 1 to 32 characters of a-z, 0-9 and -", setting, name)
-	}
-	return nil
-}
-
-func checkAddress(setting, address string) error {
-	_, port, _ := net.SplitHostPort(address)
-	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
-		return fmt.Errorf("%s is %q: use host:port, such as 127.0.0.1:7000", setting, address)
-	}
-	return nil
-}
-
-func checkReachable(setting, address string) error {
-	if err := checkAddress(setting, address); err != nil {
-		return err
-	}
-	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("%s is %q, which nobody can dial: use the machine's name or address", setting, address)
 	}
 	return nil
 }

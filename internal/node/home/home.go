@@ -26,6 +26,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/node/token"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // The files of a home.
@@ -255,7 +256,7 @@ func (h *Home) Contacts() []wire.Contact {
 
 // ReadGenesis reads and checks a genesis file.
 func ReadGenesis(path string) (*chain.Genesis, error) {
-	data, err := os.ReadFile(path)
+	data, err := text.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -268,7 +269,7 @@ func ReadGenesis(path string) (*chain.Genesis, error) {
 
 // ReadJSON decodes a file into value.
 func ReadJSON(path string, value any) error {
-	data, err := os.ReadFile(path)
+	data, err := text.ReadFile(path)
 	if err != nil {
 		return err
 	}

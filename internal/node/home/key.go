@@ -1,9 +1,7 @@
 package home
 
 import (
-	"bytes"
 	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +12,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // NewKey makes a random private key.
@@ -42,22 +41,22 @@ func WriteKey(path string, key chain.PrivateKey) error {
 	return nil
 }
 
-// ReadKey reads what [WriteKey] wrote, and refuses a key that others can read.
+// ReadKey reads what [WriteKey] wrote, and refuses a key that users outside its group can read.
 func ReadKey(path string) (chain.PrivateKey, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return chain.PrivateKey{}, err
 	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return chain.PrivateKey{}, fmt.Errorf("other users can read the key %s: run 'chmod 600 %[1]s'", path)
+	if info.Mode().Perm()&0o007 != 0 {
+		return chain.PrivateKey{}, fmt.Errorf("other users can read the key %s: run 'chmod 600 %[1]s', or 640 if it is read through its group", path)
 	}
-	text, err := os.ReadFile(path)
+	data, err := text.ReadFile(path)
 	if err != nil {
 		return chain.PrivateKey{}, err
 	}
-	seed, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
-	if err != nil || len(seed) != 32 {
+	seed, err := chain.ParseHash(text.Tidy(string(data))) // A seed is written as a hash is.
+	if err != nil {
 		return chain.PrivateKey{}, fmt.Errorf("%s is not a key, which is 64 hex digits: restore it from your backup", path)
 	}
-	return chain.NewPrivateKey([32]byte(seed)), nil
+	return chain.NewPrivateKey(seed), nil
 }

@@ -93,7 +93,10 @@ func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []ho
 		params.Validators = append(params.Validators, chain.Validator{Name: v.Name, Key: v.Key, Power: 1})
 	}
 	g, err := chain.NewGenesis(params)
-	return Charter{g, validators}, err
+	if err != nil {
+		return Charter{}, err
+	}
+	return Charter{g, validators}, g.ValidateKeys()
 }
 
 // Write puts genesis.json and contacts.json into a folder that has no genesis yet.
@@ -133,6 +136,9 @@ func (c Charter) Join(dir home.Dir, folder, api string) (*home.Home, error) {
 	}
 	for _, self := range c.Contacts {
 		if self.Key == key.Public() {
+			if err := c.Genesis.ValidateKeys(); err != nil {
+				return nil, fmt.Errorf("%w; ask the operator for another genesis", err)
+			}
 			h := c.home(dir, key, self, api)
 			return h, h.Create()
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // evidencePerValidator bounds the file and the log. One pair convicts, and a
@@ -39,7 +40,7 @@ func newEvidence(g *chain.Genesis, a, b chain.Statement) evidence {
 // ReadEvidence returns the statements in an evidence file, two for each case,
 // without verifying them. It skips lines that are damaged.
 func ReadEvidence(g *chain.Genesis, path string) (statements []chain.Statement, err error) {
-	text, err := os.ReadFile(path)
+	text, err := text.ReadFile(path)
 	for line := range bytes.Lines(text) {
 		var e evidence
 		if json.Unmarshal(line, &e) != nil {

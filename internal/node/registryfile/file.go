@@ -22,6 +22,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // maxSize bounds what is read. The largest registry, listed with its usage and indented, is under 4 MiB.
@@ -59,7 +60,7 @@ type entry struct {
 
 // Read reads a file. Its namespaces and their writers may be in any order.
 func Read(r io.Reader) (File, error) {
-	text, err := io.ReadAll(io.LimitReader(r, maxSize+1))
+	text, err := io.ReadAll(io.LimitReader(text.NewReader(r), maxSize+1))
 	switch {
 	case err != nil:
 		return File{}, err

@@ -16,12 +16,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // ErrUnknown means that a secret or a name belongs to no token.
@@ -98,11 +100,21 @@ func (f Folder) Add(g Grant) (secret string, err error) {
 		return "", err
 	}
 	_, err = file.Write(append(data, '\n'))
-	if err = errors.Join(err, file.Sync(), file.Close(), f.sync()); err != nil {
+	if err = errors.Join(err, f.handOver(file), file.Sync(), file.Close(), f.sync()); err != nil {
 		_ = os.Remove(f.path(g.Name)) // Half a file would be taken for a damaged token, and keep the name.
 		return "", diskerr.Explain(err)
 	}
 	return secret, nil
+}
+
+// handOver gives what root has made to the owner of the home, as whom the node runs.
+func (f Folder) handOver(file *os.File) error {
+	home, err := os.Stat(filepath.Dir(string(f)))
+	if err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	owner := home.Sys().(*syscall.Stat_t)
+	return errors.Join(os.Lchown(string(f), int(owner.Uid), int(owner.Gid)), file.Chown(int(owner.Uid), int(owner.Gid)))
 }
 
 // Revoke removes a token. It stays removed after a power cut.
@@ -154,7 +166,7 @@ func (f Folder) read(name string) (record, error) {
 	if !isName(name) {
 		return record{}, ErrUnknown
 	}
-	data, err := os.ReadFile(f.path(name))
+	data, err := text.ReadFile(f.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return record{}, ErrUnknown
 	} else if err != nil {

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/barge-chain/barge/internal/text"
+)
+
+// pathWord matches the words by which the help shows that a flag or an argument is a path.
+var pathWord = regexp.MustCompile(`(?i)file|folder|dir|path|program|contact`)
+
+// tidyValues has every flag and argument that is no path read as it was meant, however it was pasted.
+func tidyValues(cmd *cobra.Command) {
+	for _, child := range cmd.Commands() {
+		tidyValues(child)
+	}
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		if takes, _ := pflag.UnquoteUsage(flag); takes != "" && !pathWord.MatchString(takes) {
+			flag.Value = tidied{flag.Value}
+			flag.DefValue = strings.TrimPrefix(flag.DefValue, "[]") // The help knows this form of an empty default only for its own types.
+		}
+	})
+	if work := cmd.RunE; work != nil {
+		words := text.List(cmd.Use)[1:]
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			for i := range min(len(args), len(words)) {
+				if !pathWord.MatchString(words[i]) {
+					args[i] = text.Tidy(args[i])
+				}
+			}
+			return work(cmd, args)
+		}
+	}
+}
+
+type tidied struct{ pflag.Value }
+
+func (t tidied) Set(value string) error {
+	if t.Type() != "stringSlice" {
+		return t.Value.Set(text.Tidy(value))
+	}
+	return t.Value.Set(strings.Join(text.List(value), ","))
+}

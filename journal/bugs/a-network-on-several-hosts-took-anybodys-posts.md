@@ -1,0 +1,14 @@
+# A network on several hosts took anybody's posts by default
+
+- **Bug:** 487
+- **State:** fixed
+- **Found by:** a model-written review of `b930fe78`
+- **Tests:** `TestCommandLine`
+
+**How it showed.** `barge init --hosts` wrote `api.open_posts = true` for nodes on public addresses.
+
+**Cause.** The default suited benchmarks.
+
+**Fix.** It is off unless `--open-posts` is given.
+
+**Cost.** A benchmark on several machines needs that flag.
