@@ -46,9 +46,9 @@ func (r Rate) String() string {
 // MarshalJSON writes a number of blobs a second.
 func (r Rate) MarshalJSON() ([]byte, error) { return []byte(r.String()), nil }
 
-// UnmarshalJSON reads a number of blobs a second.
+// UnmarshalJSON reads a number of blobs a second, which may be quoted as the commons' is.
 func (r *Rate) UnmarshalJSON(text []byte) (err error) {
-	*r, err = ParseRate(string(text))
+	*r, err = ParseRate(strings.Trim(string(text), `"`))
 	return err
 }
 

@@ -60,18 +60,18 @@ type entry struct {
 
 // Read reads a file. Its namespaces and their writers may be in any order.
 func Read(r io.Reader) (File, error) {
-	text, err := io.ReadAll(io.LimitReader(text.NewReader(r), maxSize+1))
+	data, err := io.ReadAll(io.LimitReader(text.NewReader(r), maxSize+1))
 	switch {
 	case err != nil:
 		return File{}, err
-	case len(text) > maxSize:
+	case len(data) > maxSize:
 		return File{}, fmt.Errorf("the file is too large for a registry: it has more than %d MiB", maxSize>>20)
-	case len(bytes.TrimSpace(text)) == 0:
+	case len(bytes.TrimSpace(data)) == 0:
 		return File{}, errors.New("the file is empty: start from what 'barge namespace list --json' prints")
 	}
 	var d document
-	if err := json.Unmarshal(text, &d, json.RejectUnknownMembers(true)); err != nil {
-		return File{}, explain(text, err)
+	if err := json.Unmarshal(data, &d, json.RejectUnknownMembers(true)); err != nil {
+		return File{}, explain(data, err)
 	}
 	if d.Namespaces == nil {
 		return File{}, errors.New(`the file has no "namespaces": write "namespaces": [] if there are to be none`)
@@ -81,6 +81,7 @@ func Read(r io.Reader) (File, error) {
 	}
 	byName := map[chain.Namespace]chain.Registration{}
 	for _, e := range *d.Namespaces {
+		e.Name = chain.Namespace(text.Tidy(string(e.Name)))
 		if _, seen := byName[e.Name]; seen {
 			return File{}, fmt.Errorf("namespace %q is listed twice", e.Name)
 		}

@@ -129,3 +129,11 @@ func TestTheDifferenceNamesEveryChangeAndNothingElse(t *testing.T) {
 		t.Errorf("a registry differs from itself by %q", lines)
 	}
 }
+
+func TestAFileThatWasPastedTogetherMeansWhatACleanOneDoes(t *testing.T) {
+	got := apply(t, "\ufeff"+`{"namespaces": [{"name": " acme ", "writers": ["0x`+keys[0].String()+` "], "share": "0.5"}]}`, chain.Registry{})
+	want := chain.Registry{}.With(chain.Registration{Name: "acme", Writers: keys[:1], Share: chain.BlobPerSecond / 2})
+	if got.Hash() != want.Hash() {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
