@@ -74,16 +74,14 @@ untagged:
 
 exhaustive:
 	go test -tags long -count=1 -timeout 60m \
-		$$(git grep -l '^//go:build.*long' -- 'internal/*_test.go' ':!internal/lab/sim' ':!internal/net/p2p' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
+		$$(git grep -l '^//go:build.*long' -- 'internal/*_test.go' ':!internal/lab/sim' ':!internal/lab/planted' ':!internal/net/p2p' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
 
-# Each planted bug must be caught by the simulator, the adversary or the mesh.
 planted:
-	internal/lab/sim/planted.sh internal/lab/sim/testdata/planted/*.patch internal/lab/adversary/testdata/planted/*.patch internal/lab/mesh/testdata/planted/*.patch
+	go test -tags long -count=1 -timeout 60m ./internal/lab/planted
 
-# The model checker's short run, and the bugs that it must find.
+# The model checker's short run.
 checked:
 	go test -count=1 -timeout 30m ./internal/lab/checker -size short
-	internal/lab/sim/planted.sh internal/lab/checker/testdata/planted/*.patch
 
 # A whole run of the black box, which wants six quiet cores. The step `modules` has its short run.
 SEED ?= 0
