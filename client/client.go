@@ -14,7 +14,10 @@
 // returned only when every node was asked, none did better, and more than half agree.
 // [ErrExpired] also waits for each node that may be an archive, as any may that does not answer at all.
 // The latest block, the registry and a receipt from before the retry window are as new as the newest among more than half of the nodes.
-// Where so many do not answer, a quorum of validators must sign a nonce with how far the chain is. A receipt always needs such a [Testimony] from the last ten seconds.
+//
+// A block, a blob by its place, a receipt and the registry also need a [Testimony] from the last ten seconds: a quorum of validators
+// signs a nonce with how far the chain is. So those calls wait while the chain has no quorum, unless [Config.AllowStale] is set.
+// [Client.Get] and [Client.GetPayload] need none, since a commitment fixes the bytes.
 // Once the operator has given blocks up, one from before that is believed only if hashes link it to a later one.
 //
 // A [Node] is the layer underneath: one request to one node, unchecked.
@@ -46,18 +49,23 @@ type Config struct {
 	// AwaitsArchive, if not nil, is called once in a request that would end with [ErrExpired] but for a node that may be an archive.
 	AwaitsArchive func(url string)
 	// Era, if the operator has ever given blocks up, is the number of the last such order: fork.settled_through.
-	// A client learns it from any node that has the order, so it matters while none of those answers.
-	Era   chain.Era
-	Token string // for posting, if the nodes ask for one
+	// A client learns it from each testimony, so it matters only with AllowStale.
+	Era chain.Era
+	// AllowStale lets blocks and blobs be read by height while the chain has no quorum, on the word of more than half of the nodes.
+	// It is off because those nodes can then pass off blocks that the operator has given up. Set it to read during
+	// an outage, from nodes that you trust. Receipts always need a quorum. See journal/orders.md.
+	AllowStale bool
+	Token      string // for posting, if the nodes ask for one
 	// Key, if not nil, signs posts as a writer of their namespace. Any node then takes them, with no token.
 	Key  *chain.PrivateKey
-	HTTP *http.Client // nil means http.DefaultClient
+	HTTP *http.Client // nil means http.DefaultClient with health checks for HTTP/2
 }
 
 // Client is safe for concurrent use.
 type Client struct {
 	genesis       *chain.Genesis
 	key           *chain.PrivateKey
+	allowStale    bool
 	time          chainTime
 	calendar      calendar
 	tries         tries
@@ -76,7 +84,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Genesis == nil || len(cfg.Nodes) == 0 {
 		return nil, errors.New("a client needs a genesis and at least one node")
 	}
-	c := &Client{genesis: cfg.Genesis, key: cfg.Key, entries: len(cfg.Nodes), awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
+	c := &Client{genesis: cfg.Genesis, key: cfg.Key, allowStale: cfg.AllowStale, entries: len(cfg.Nodes), awaitsArchive: cfg.AwaitsArchive, hedgeAfter: 2*cfg.Genesis.BlockInterval.Duration + time.Second}
 	urls, errNodes := parseURLs(cfg.Nodes)
 	archives, errArchives := parseURLs(cfg.Archives)
 	if err := errors.Join(errNodes, errArchives); err != nil {
@@ -333,7 +341,7 @@ func (c *Client) blob(ctx context.Context, block chain.Certified, receipt chain.
 		if errors.Is(err, ErrNotFound) || err == nil && chain.Sum(data) != receipt.Commitment {
 			err = fmt.Errorf("the answer contradicts block %d", receipt.Height)
 		} else if err == nil { // The client may have learned of an order while it waited for the bytes.
-			err = c.checkKept(ctx, n, block)
+			err = c.requireCurrent(ctx, n, block)
 		}
 		return Blob{receipt, data}, err
 	})

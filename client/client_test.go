@@ -33,6 +33,7 @@ func must[T any](value T, err error) T {
 func run(t *testing.T, test func(context.Context, *testing.T, *apitest.Network)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := apitest.New(func(p *chain.Params) { p.Retention.Duration = time.Minute })
+		defer awaitRenewals()
 		defer n.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
@@ -40,6 +41,9 @@ func run(t *testing.T, test func(context.Context, *testing.T, *apitest.Network))
 		test(ctx, t, n)
 	})
 }
+
+// awaitRenewals lets time pass at the end of a test, since a client's request for its next testimony can outlive a call.
+func awaitRenewals() { time.Sleep(5 * time.Second) }
 
 type transport func(*http.Request) (*http.Response, error)
 

@@ -14,7 +14,7 @@ import (
 const (
 	// resetEvery is how often a client in use sets its [calendar] anew. No clock keeps the chain's pace for ever, and a new era may begin.
 	resetEvery = 5 * time.Second
-	// goodFor is how long after that no call waits for the next time. An operator needs longer to stop a live chain, give blocks up and restart it.
+	// goodFor is how long after that no call waits for the next time. Validators wait longer than this before they sign in a new era.
 	goodFor = 2 * resetEvery
 )
 
@@ -33,7 +33,8 @@ type calendar struct {
 	asked     []asked       // by node
 	testified testified     // the newest
 	demanded  time.Time     // as of when one is wanted
-	changed   chan struct{} // is closed and replaced when one of those five changes
+	renewedAt time.Time     // when [Client.freshen] last asked one node for the next
+	changed   chan struct{} // is closed and replaced when setAt, wantedAt, asked, testified or demanded changes
 
 	keepers    int                // how many calls are in [Client.keepCalendar]
 	stopAsking context.CancelFunc // ends the asking that they share
@@ -278,6 +279,9 @@ func (c *Client) hearNodes(ctx context.Context) (context.Context, context.Cancel
 	}
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, hearingKey{}, began))
 	isWanted := c.calendar.want(began)
+	if !c.takesStale(ctx) && c.freshen(context.Background()) { // An inquiry takes longer than a read, so it outlives the call.
+		isWanted = true
+	}
 	go func() {
 		if !isWanted {
 			sleep(ctx, lookAfter) // A short call would only break its requests off.
@@ -290,17 +294,37 @@ func (c *Client) hearNodes(ctx context.Context) (context.Context, context.Cancel
 // oneCallKey has the time at which [Client.AsOneCall] was called, in the context that it returns.
 type oneCallKey struct{}
 
-// AsOneCall returns a context for a few reads in a row, and a function to call after the last. In a stall each read waits for a silent node,
-// but these share one wait. A read that begins over 5 s later has its own, since the operator may have given blocks up by then.
+// AsOneCall returns a context for a few reads in a row, and a function to call after the last. In a stall each read that
+// needs no testimony waits for a silent node, but these share one wait. A read that begins over 5 s later has its own, since the operator may have given blocks up by then.
 func (c *Client) AsOneCall(ctx context.Context) (_ context.Context, done func()) {
 	ctx = context.WithValue(ctx, oneCallKey{}, time.Now())
-	_, done = c.hearNodes(ctx)
+	_, done = c.hearNodes(byCommitment(ctx)) // Only a read that needs a testimony asks for one.
 	return ctx, done
 }
 
-// awaitCalendar returns once a call knows the era. ctx comes from [Client.hearNodes].
-// In a stall nothing can prove that, so the word of most nodes will do once the others have had their time. The word of fewer never does.
-func (c *Client) awaitCalendar(ctx context.Context) error {
+// byCommitmentKey is in the context of a read whose bytes are right on any branch.
+type byCommitmentKey struct{}
+
+func byCommitment(ctx context.Context) context.Context {
+	return context.WithValue(ctx, byCommitmentKey{}, true)
+}
+
+// takesStale reports whether a call does without a testimony.
+func (c *Client) takesStale(ctx context.Context) bool {
+	return c.allowStale || ctx.Value(byCommitmentKey{}) != nil
+}
+
+// awaitEra returns once a call knows the era, and so which blocks may have been given up. ctx comes from [Client.hearNodes].
+func (c *Client) awaitEra(ctx context.Context) error {
+	if c.takesStale(ctx) {
+		return c.awaitMostNodes(ctx)
+	}
+	_, err := c.awaitValidators(ctx)
+	return err
+}
+
+// awaitMostNodes takes the word of most nodes for the era, once the others have had their time. The word of fewer never does.
+func (c *Client) awaitMostNodes(ctx context.Context) error {
 	began := ctx.Value(hearingKey{}).(time.Time)
 	for len(c.nodes) > 1 {
 		s, changed := c.calendar.standingOf(began)

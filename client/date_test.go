@@ -33,6 +33,7 @@ func runReplay(t *testing.T, delay time.Duration, test func(context.Context, *te
 	synctest.Test(t, func(t *testing.T) {
 		const behind = 180
 		n := apitest.New(func(p *chain.Params) { p.Retention.Duration = time.Minute })
+		defer awaitRenewals()
 		defer n.Close()
 		n.SetClocks(time.Hour)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
@@ -219,10 +220,12 @@ func TestASlowClockLetsNoNodeThatDripsEventsKeepAFollower(t *testing.T) {
 	})
 }
 
+func allowStale(c *client.Config) { c.AllowStale = true }
+
 func TestInAStallAReadWaitsOnlyForANodeThatIsSilent(t *testing.T) {
 	for most, fault := range map[time.Duration]func(*trio){time.Second / 10: func(*trio) {}, 2500 * time.Millisecond: faults["frozen"]} {
 		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-			c := newTrio(n)
+			c := newTrio(n, allowStale)
 			r := must(c.nodes[0].Post(ctx, "a", []byte("x")))
 			for _, node := range c.nodes {
 				node.Stall()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -45,7 +46,7 @@ func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Ce
 	defer stop()
 	block, err := c.certifiedFrom(ctx, n, height)
 	if err == nil {
-		err = c.awaitCalendar(ctx)
+		err = c.awaitEra(ctx)
 	}
 	if err == nil {
 		err = c.checkKept(ctx, n, block)
@@ -54,6 +55,38 @@ func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Ce
 		return chain.Certified{}, err
 	}
 	return block, nil
+}
+
+// requireCurrent is [Client.checkKept] for a block that was not read just now. Without [Config.AllowStale] it first waits for a fresh testimony.
+func (c *Client) requireCurrent(ctx context.Context, n Node, block chain.Certified) error {
+	if fresh, _ := c.calendar.testifiedSince(time.Now().Add(-goodFor)); fresh.IsZero() && !c.takesStale(ctx) {
+		ctx, stop := c.hearNodes(ctx)
+		defer stop()
+		if _, err := c.awaitValidators(ctx); err != nil {
+			return err
+		}
+	}
+	return c.checkKept(ctx, n, block)
+}
+
+// newest returns the answer of a survey, unless a testimony shows that its block is from before an order. It then asks again.
+func newest[T any](ctx context.Context, c *Client, s survey[T], blockOf func(T) chain.Certified) (none T, _ error) {
+	if c.allowStale {
+		return s.run(ctx, c)
+	}
+	ctx, stop := c.hearNodes(ctx)
+	defer stop()
+	for {
+		answer, err := s.run(ctx, c)
+		if err != nil {
+			return none, err
+		}
+		if era, err := c.awaitValidators(ctx); err != nil {
+			return none, err
+		} else if eraOf(blockOf(answer)) >= era {
+			return answer, nil
+		}
+	}
 }
 
 // askUnlessGivenUp is [ask] for a read that rests on a block. It ends with [ErrGivenUp] once that is known to be given up, since no node could then answer.
@@ -112,7 +145,7 @@ func (c *Client) descendants(ctx context.Context, n Node, last chain.Certified) 
 			if last, held = block, append(held, block); c.calendar.isOverruled(block) && len(held) < checkEvery {
 				continue
 			}
-			if c.checkKept(ctx, n, block) != nil {
+			if c.requireCurrent(ctx, n, block) != nil {
 				return
 			}
 			for _, block := range held {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/node/api"
 	"github.com/barge-chain/barge/internal/node/api/apitest"
 )
@@ -29,6 +28,7 @@ type branches struct {
 	nodes     map[string][2]*apitest.Node
 	ordered   map[string]*atomic.Bool
 	told      chain.Era   // to each client
+	stale     bool        // whether each client allows stale reads
 	down      atomic.Bool // whether those with the order are
 	liars     []string    // which show the latest block of the kept branch, and all of its blocks that the old one lacks
 	isOver    atomic.Bool // whether the validators have left the old branch
@@ -43,6 +43,7 @@ func runBranches(t *testing.T, retention time.Duration, test func(context.Contex
 		adjust := func(p *chain.Params) { p.Retention.Duration = retention }
 		b := &branches{old: apitest.New(adjust), kept: apitest.New(adjust), nodes: map[string][2]*apitest.Node{}, ordered: map[string]*atomic.Bool{}}
 		b.hosts, b.before = []string{"http://a", "http://b", "http://c"}, func(*http.Request) {}
+		defer awaitRenewals()
 		defer b.old.Close()
 		defer b.kept.Close()
 		for _, host := range []string{"a", "b", "c"} {
@@ -58,7 +59,7 @@ func runBranches(t *testing.T, retention time.Duration, test func(context.Contex
 
 // connect makes a client, to which the nodes with the order are further away.
 func (b *branches) connect(key *chain.PrivateKey) *client.Client {
-	return must(client.New(client.Config{Genesis: b.old.Genesis, Era: b.told, Key: key, Nodes: b.hosts, HTTP: &http.Client{
+	return must(client.New(client.Config{Genesis: b.old.Genesis, Era: b.told, AllowStale: b.stale, Key: key, Nodes: b.hosts, HTTP: &http.Client{
 		Transport: transport(func(r *http.Request) (*http.Response, error) {
 			b.before(r)
 			node := b.nodes[r.URL.Host][0]
@@ -237,16 +238,18 @@ func TestAClientThatLearnsOfAnOrderFromNobodyBelievesNoBlockThatWasGivenUp(t *te
 }
 
 func readWithoutTheOrder(t *testing.T, told chain.Era) {
-	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
-		lost := b.giveUp(ctx, 20*time.Second, "b", "c")
-		b.told = told
-		b.down.Store(true)
-		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
-		defer cancel()
-		if _, err := b.connect(nil).Block(ctx, lost.Height); err == nil {
-			t.Errorf("it gives the old block %d", lost.Height)
-		}
-	})
+	for _, stale := range []bool{false, true} {
+		runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+			lost := b.giveUp(ctx, 20*time.Second, "b", "c")
+			b.told, b.stale = told, stale
+			b.down.Store(true)
+			ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+			defer cancel()
+			if _, err := b.connect(nil).Block(ctx, lost.Height); err == nil {
+				t.Errorf("it gives the old block %d", lost.Height)
+			}
+		})
+	}
 }
 
 // overlookMost gives the order to the third node alone. The others are cut off.
@@ -257,11 +260,8 @@ func (b *branches) overlookMost(ctx context.Context) chain.Receipt {
 	return lost
 }
 
-// The client sees just what it does in [TestInAStallAReadWaitsOnlyForANodeThatIsSilent], where it must answer.
+// The client sees just what it does in a stall.
 func TestAClientMostOfWhoseNodesLackTheOrderBelievesNoBlockThatWasGivenUp(t *testing.T) {
-	if known.Open(t, 311, "the old block") {
-		return
-	}
 	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
 		lost := b.overlookMost(ctx)
 		b.down.Store(true)
@@ -317,6 +317,7 @@ func TestAReceiptIsCheckedAgainstTheEraThatItsTestimonyShows(t *testing.T) {
 func TestAFailedRoundOfAskingServesNoLaterCall(t *testing.T) {
 	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
 		lost := b.overlookMost(ctx)
+		b.stale = true
 		c := b.connect(nil)
 		b.down.Store(true)
 		must(c.Block(ctx, 1))
@@ -346,6 +347,7 @@ func TestWhatTheNodesSaidInAStallServesNoLaterCall(t *testing.T) {
 	for _, dead := range [][]string{{"b", "c"}, nil} {
 		runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
 			lost := b.overlookMost(ctx)
+			b.stale = true
 			c := b.connect(nil)
 			b.dead = []string{"c"}
 			must(c.Block(ctx, 1))
@@ -364,6 +366,7 @@ func TestWhatTheNodesSaidInAStallServesNoLaterCall(t *testing.T) {
 // Two nodes that lack the order have answered the first read. Then only one of them is left.
 func TestALateReadIsNoPartOfOneCall(t *testing.T) {
 	runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
+		b.stale = true
 		lost, c := b.overlookMost(ctx), b.connect(nil)
 		b.down.Store(true)
 		ctx, done := c.AsOneCall(ctx)

@@ -21,6 +21,10 @@ func (c *Client) blocksFrom(ctx context.Context, first func(context.Context) (ch
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go c.keepCalendar(ctx)
+		if !c.allowStale { // The stream renews the testimony for all of its reads.
+			ctx = context.WithValue(ctx, hearingKey{}, time.Now())
+			go c.keepFresh(ctx)
+		}
 		// Asking for one block finds a node that has it. That node's stream gives the rest.
 		last, err := first(ctx)
 		for yield(last, err) && err == nil {

@@ -16,21 +16,21 @@ import (
 func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began := time.Now()
+	began := time.Now().Add(time.Nanosecond) // A testimony of this very instant may be an earlier call's.
 	go func() {
 		if sleep(ctx, lookAfter); ctx.Err() == nil {
 			c.calendar.demand(began)
 			c.keepCalendar(ctx)
 		}
 	}()
-	return survey[chain.Certified]{
+	return newest(ctx, c, survey[chain.Certified]{
 		try:     c.latestFrom,
 		compare: compareBlocks,
 		suffices: func(b chain.Certified) bool {
 			testified, _ := c.calendar.testifiedSince(began)
 			return !testified.IsZero() && compareBlocks(b, testified) >= 0 && !c.calendar.isOverruled(b)
 		},
-	}.run(ctx, c)
+	}, func(b chain.Certified) chain.Certified { return b })
 }
 
 // Receipt returns where a commitment was last committed. Any node could give the receipt of an earlier copy, with little or none

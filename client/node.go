@@ -30,7 +30,7 @@ const maxAnswer = 4 << 20
 type Node struct {
 	URL   string       // such as "http://127.0.0.1:7001"
 	Token string       // for posting, if the node asks for one
-	HTTP  *http.Client // nil means http.DefaultClient
+	HTTP  *http.Client // nil means http.DefaultClient with health checks for HTTP/2
 	// Chain, if not zero, is the hash of the genesis that requests are meant for. A node of another chain refuses them.
 	Chain chain.Hash
 
@@ -253,7 +253,7 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	}
 	httpClient := n.HTTP
 	if httpClient == nil {
-		httpClient = http.DefaultClient
+		httpClient = defaultHTTP()
 	}
 	resp, err := httpClient.Do(req)
 	if isUnreached(err) && sent.Load() {

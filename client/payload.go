@@ -74,7 +74,9 @@ type Payload struct {
 // GetPayload returns a whole payload or an error. Its manifest and each
 // of its pieces are borne out by a certified block, and may come from different nodes.
 // The receipt is that of the copy of the manifest that was read, which need not be the newest.
+// No testimony vouches for its block, so that a payload can be read while the chain has no quorum. To rely on its place, ask for the [Client.PayloadReceipt].
 func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload, error) {
+	ctx = byCommitment(ctx)
 	located, err := c.locatePayload(ctx, commitment)
 	if err != nil {
 		return Payload{}, err

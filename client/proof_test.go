@@ -125,6 +125,9 @@ func TestARunWithoutCertificatesOfAnyLengthCanBeProvedToAClient(t *testing.T) {
 		}
 		blocks = append(blocks, string(must(json.Marshal(client.NewBlock(n.Genesis, n.Block(parent, "").Proof())))))
 		c := connect(n, func(r *http.Request) (*http.Response, error) {
+			if strings.HasPrefix(r.URL.Path, "/v1/testimony/") {
+				return n.HTTP.Transport.RoundTrip(r)
+			}
 			switch last := path.Base(r.URL.Path); last {
 			case "status":
 				return reply(r, http.StatusOK, fmt.Sprintf(`{"height":%d}`, len(blocks)))

@@ -183,6 +183,7 @@ func TestNoTwoChangesAreSentAsTheSameBytes(t *testing.T) {
 func TestAChangeThatRevokesTheOnlyNodeIsConfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := apitest.New(func(p *chain.Params) { p.BlockInterval.Duration = 5 * time.Second })
+		defer awaitRenewals()
 		defer n.Close()
 		node := n.Add()
 		time.Sleep(6 * time.Second)

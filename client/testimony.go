@@ -14,8 +14,8 @@ import (
 // has a quorum sign it with how far they are. That proves a block to be the latest, whatever the clocks say and however many nodes lie.
 
 var (
-	errNoTestimony = errors.New("no node has shown a quorum's word of how far the chain is")
-	errNoMajority  = fmt.Errorf("%w, and no more than half have shown their last block (in an outage, name only nodes that answer)", errNoTestimony)
+	errNoTestimony = errors.New("no node has shown a quorum's word of how far the chain is (while it has no quorum, only stale reads and reads by commitment work)")
+	errNoMajority  = errors.New("no node has shown a quorum's word of how far the chain is, and no more than half have shown their last block (in an outage, name only nodes that answer)")
 )
 
 // testified is a block beyond which nothing had been committed at some time.
@@ -94,10 +94,43 @@ func (c *Client) keepTestifying(ctx context.Context, node int) {
 	}
 }
 
+// freshen has the testimony renewed before it is too old, so that a busy reader waits for none. It asks only the preferred node at first.
+// It reports whether all are to be asked, which takes a call in [Client.keepCalendar].
+func (c *Client) freshen(ctx context.Context) (asksAll bool) {
+	now := time.Now()
+	c.calendar.demand(now.Add(-(resetEvery + goodFor) / 2))
+	if asksAll, _ = c.calendar.lacksTestimony(); !asksAll && c.calendar.claimRenewal(now) {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, goodFor-resetEvery)
+			defer cancel()
+			_ = c.testify(ctx, c.nodes[c.preferred.Load()]) // If it fails, a later call asks all.
+		}()
+	}
+	return asksAll
+}
+
+// claimRenewal reports whether a renewal is due, and lets only one caller make it.
+func (c *calendar) claimRenewal(now time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(c.testified.asOf) < resetEvery || now.Sub(c.renewedAt) < resetEvery {
+		return false
+	}
+	c.renewedAt = now
+	return true
+}
+
+// keepFresh calls [Client.freshen] for as long as a stream lasts.
+func (c *Client) keepFresh(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, lookAfter) {
+		c.freshen(ctx)
+	}
+}
+
 // hearValidators is [Client.hearNodes] for a call that will believe a receipt. It has the testimony renewed before that is too old, so a busy client waits for none.
 func (c *Client) hearValidators(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, stop := c.hearNodes(ctx)
 	c.calendar.demand(time.Now().Add(-resetEvery))
+	ctx, stop := c.hearNodes(ctx)
 	if lacks, _ := c.calendar.lacksTestimony(); lacks {
 		go c.keepCalendar(ctx)
 	}
@@ -112,7 +145,6 @@ func (c *Client) renewTestimony(ctx context.Context) {
 }
 
 // awaitValidators returns the latest era, once a testimony is at most [goodFor] old. It shows the date by which a receipt is judged, and the era by which its block is.
-// No word of the nodes will do instead, as it does for a block: no honest node gives a receipt in a stall.
 func (c *Client) awaitValidators(ctx context.Context) (chain.Era, error) {
 	for {
 		since := time.Now().Add(-goodFor)

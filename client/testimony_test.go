@@ -119,7 +119,7 @@ func TestOneNodeOfThreeIsEnoughForAReadWhileTheValidatorsAnswer(t *testing.T) {
 // The nodes are in a slow round, and so neither live nor sure that they cannot commit.
 func TestAReadDoesNotWaitForASlowRound(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		c := newTrio(n)
+		c := newTrio(n, allowStale)
 		r := must(c.nodes[0].Post(ctx, "a", []byte("x")))
 		for _, node := range c.nodes {
 			node.CutOff(client.Stalled)
@@ -201,7 +201,7 @@ func stalledClient(ctx context.Context, n *apitest.Network, nodes, archives []bo
 		}
 		return urls
 	}
-	return must(client.New(client.Config{Genesis: n.Genesis, Nodes: add(nodes), Archives: add(archives), HTTP: &http.Client{
+	return must(client.New(client.Config{Genesis: n.Genesis, AllowStale: true, Nodes: add(nodes), Archives: add(archives), HTTP: &http.Client{
 		Transport: transport(func(r *http.Request) (*http.Response, error) {
 			if dead["http://"+r.URL.Host] || strings.HasPrefix(r.URL.Path, "/v1/testimony/") {
 				return nil, errors.New("no answer")

@@ -38,6 +38,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [disk-errors.md](disk-errors.md) | What does it do when its disk fails or fills, or its files run out? |
 | [rebuild.md](rebuild.md) | How does it get a lost index back? |
 | [reads.md](reads.md) | When may it say 404? |
+| [orders.md](orders.md) | How is no block believed that the operator has given up? |
 | [pointers.md](pointers.md) | What does a rollup's pointer mean? |
 | [payloads.md](payloads.md) | How do 8 MiB fit a chain of 128 KiB blobs? |
 | [api-limits.md](api-limits.md) | How is its API divided among strangers? |

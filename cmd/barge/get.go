@@ -32,6 +32,7 @@ func getCommand() *cobra.Command {
 		Long: `Get writes the bytes of a blob or a payload to standard output, all or none of
 them. With --json it prints their receipt, with the bytes in base64 as "data".
 
+A read by place waits while the chain has no quorum, unless --allow-stale is given.
 A place always names a blob. A commitment names a payload if it is a manifest's,
 and otherwise a blob. A script that is given commitments by others should say
 which it expects, with --blob or --payload.
@@ -111,6 +112,11 @@ func (f *getFlags) getPayload(ctx context.Context, cmd *cobra.Command, c *client
 	payload, err := c.GetPayload(ctx, commitment)
 	if err != nil {
 		return err
+	}
+	if f.json && !f.stale { // Its place is printed too, and nobody has vouched for that yet.
+		if payload.PayloadReceipt, err = c.PayloadReceipt(ctx, commitment); err != nil {
+			return err
+		}
 	}
 	return f.printBytes(cmd, payload, payload.Data)
 }

@@ -55,7 +55,7 @@ func TestInAStallAFrozenNodeCostsAllStepsOfAGetLessThanThreeSeconds(t *testing.T
 				flags += " --node " + node.URL
 			}
 			http.DefaultClient.Transport = freezing{n, nodes[frozen].URL}
-			for _, what := range []string{r.Commitment.String(), fmt.Sprint(r.Height, "/0")} {
+			for _, what := range []string{r.Commitment.String(), fmt.Sprint(r.Height, "/0 --allow-stale")} {
 				for _, trust := range []string{" --genesis genesis.json", ""} {
 					root, out, began := newRoot(), new(bytes.Buffer), time.Now()
 					root.SetArgs(strings.Fields("get " + what + trust + flags))

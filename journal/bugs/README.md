@@ -247,7 +247,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [297](a-follower-with-nobody-to-post-to-stayed-ready.md) | A follower that got blocks, but could hand its posts to nobody, stayed ready | fixed |
 | [300](a-node-unsure-of-its-branch-called-no-request-malformed.md) | A node that was unsure of its branch called no request malformed | fixed |
 | [310](a-node-of-another-chain-denied-a-blob.md) | A node of another chain helped to deny a saved blob | fixed |
-| [311](a-given-up-block-confirmed-a-post.md) | A block that was given up confirmed a post | partly fixed |
+| [311](a-given-up-block-confirmed-a-post.md) | A block that was given up confirmed a post | fixed |
 | [312](a-stream-spliced-two-branches.md) | A stream spliced two branches, and skipped saved blobs | fixed |
 | [313](a-writer-kept-the-time-of-given-up-blocks.md) | A running writer kept the time of blocks that were given up | fixed |
 | [314](a-slow-clock-kept-a-follower-at-a-node-that-dripped.md) | A client's slow clock kept a stream at a node that dripped | fixed |
@@ -357,3 +357,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [488](pasted-values-were-refused.md) | Values as people paste them were refused | fixed |
 | [489](a-key-that-its-group-could-read-was-refused.md) | A key that its group could read was refused | fixed |
 | [490](a-token-that-root-added-got-503.md) | A token that root had added got 503 | fixed |
+| [520](a-client-stayed-on-a-dead-http2-connection.md) | A client stayed on a dead HTTP/2 connection | fixed |
