@@ -1,8 +1,6 @@
 package api
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -10,66 +8,26 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/node/reply"
 )
 
 const (
-	typeJSON    = "application/json"
-	typeProblem = "application/problem+json"
-	typeBytes   = "application/octet-stream"
+	typeJSON    = reply.TypeJSON
+	typeProblem = reply.TypeProblem
+	typeBytes   = reply.TypeBytes
 	typeEvents  = "text/event-stream"
 	typeText    = "text/plain"
 	typeForm    = "multipart/form-data"
 )
 
+// The handlers' short names for package reply.
+var writeProblem, writeJSON, write, parseNamespace = reply.Problem, reply.JSON, reply.Bytes, reply.ParseNamespace
+
 func refuse(code client.Code, format string, args ...any) *client.Problem {
-	return &client.Problem{
-		Status: code.Status(), Code: code, Title: http.StatusText(code.Status()),
-		Detail: fmt.Sprintf(format, args...),
-	}
+	return reply.Refuse(code, format, args...)
 }
 
-// problemOf makes any error into a refusal. One that nobody foresaw says nothing about the chain.
-func (s *server) problemOf(err error) *client.Problem {
-	if p, ok := errors.AsType[*client.Problem](err); ok {
-		return p
-	}
-	s.Logger.Error("cannot answer a request", "error", err)
-	return refuse(client.ErrUnavailable, "This node has a fault, which is in its log. Ask another node.")
-}
-
-func writeProblem(w http.ResponseWriter, p *client.Problem) {
-	switch p.Code {
-	case client.ErrOverloaded, client.ErrUnavailable:
-		w.Header().Set("Retry-After", "1")
-	case client.ErrUnauthorized:
-		w.Header().Set("WWW-Authenticate", `Bearer realm="barge", Basic realm="barge"`)
-	}
-	data, _ := json.Marshal(p) // Numbers and strings cannot fail.
-	writeStatus(w, p.Status, typeProblem, append(data, '\n'))
-}
-
-func writeJSON(w http.ResponseWriter, value any) error {
-	data, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return write(w, typeJSON, append(data, '\n'))
-}
-
-// write ends a handler. A failure now cannot be reported, so it returns nil.
-func write(w http.ResponseWriter, contentType string, data []byte) error {
-	writeStatus(w, http.StatusOK, contentType, data)
-	return nil
-}
-
-func writeStatus(w http.ResponseWriter, status int, contentType string, data []byte) {
-	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
-	_ = http.NewResponseController(w).SetWriteDeadline(monotonic.Now().Add(sendTimeout))
-	w.WriteHeader(status)
-	_, _ = w.Write(data)
-}
+func (s *server) problemOf(err error) *client.Problem { return reply.ProblemOf(err, s.Logger) }
 
 // cacheByHeight is how long a cache may keep what was asked for by its height, alone or in a pointer. The operator can give a
 // block up, and that height then names another. So the runbook has every node stay stopped for this long.
@@ -85,14 +43,6 @@ func (s *server) cacheUntilExpiry(w http.ResponseWriter, r *http.Request, receip
 		left, rules = min(left, cacheByHeight), "must-revalidate"
 	}
 	w.Header().Set("Cache-Control", fmt.Sprintf("public, max-age=%d, %s", left/time.Second, rules))
-}
-
-func parseNamespace(text string) (chain.Namespace, error) {
-	ns := chain.Namespace(text)
-	if err := ns.Validate(); err != nil {
-		return "", refuse(client.ErrInvalid, "Correct the namespace: %v.", err)
-	}
-	return ns, nil
 }
 
 func parseCommitment(text string) (chain.Hash, error) {

@@ -5,12 +5,13 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/connector"
 )
 
 // route is a handler and its description.
 type route struct {
-	pattern        string // as for http.ServeMux
-	serve          handler
+	pattern        string  // as for http.ServeMux
+	serve          handler // nil for a route that a connector serves
 	id, summary    string
 	query          []string
 	signable       bool
@@ -118,17 +119,17 @@ func (s *server) routes() []route {
 		id: "getGenesis", summary: "Get the genesis that this node follows",
 		returns: content{typeJSON, chain.Params{}},
 	}, {
-		pattern: "POST /altda/{namespace}/put", serve: s.altDAPut,
-		id: "altDAPut", summary: "OP Stack Alt-DA: post a frame of up to 8 MiB and get its generic commitment",
+		pattern: "POST /altda/{namespace}/put",
+		id:      "altDAPut", summary: "OP Stack Alt-DA: post a frame of up to 8 MiB and get its generic commitment",
 		takes: blob, returns: blob, refusals: posts,
 	}, {
-		pattern: "GET /altda/{namespace}/get/{pointer}", serve: s.altDAGet,
-		id: "altDAGet", summary: "OP Stack Alt-DA: read a frame by its generic commitment",
+		pattern: "GET /altda/{namespace}/get/{pointer}",
+		id:      "altDAGet", summary: "OP Stack Alt-DA: read a frame by its generic commitment",
 		returns: blob, refusals: blobs,
 	}, {
-		pattern: "POST /nitro/{namespace}", serve: s.nitro,
-		id: "nitro", summary: "Arbitrum Nitro: the daprovider_* JSON-RPC methods for posting and syncing",
-		query: []string{"fallback_after"}, takes: content{typeJSON, rpcCall{}}, returns: content{typeJSON, rpcReply{}},
+		pattern: "POST /nitro/{namespace}",
+		id:      "nitro", summary: "Arbitrum Nitro: the daprovider_* JSON-RPC methods for posting and syncing",
+		query: []string{"fallback_after"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden, client.ErrUnavailable},
 	}, {
 		pattern: "GET /livez", serve: s.getLive,

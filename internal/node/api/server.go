@@ -1,5 +1,5 @@
 // Package api is a node's HTTP interface: its own routes under /v1, and the
-// protocols that OP Stack and Nitro rollups speak. It reads committed data
+// protocols of rollups, which connectors.go takes from package [connector]. It reads committed data
 // straight from the store, and asks a [Backend] for everything else.
 //
 // routes.go lists the routes, and both the router and the OpenAPI document are
@@ -25,6 +25,8 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/connector/rollups"
 	"github.com/barge-chain/barge/internal/node/explorer"
 	"github.com/barge-chain/barge/internal/node/token"
 	"github.com/barge-chain/barge/internal/node/usage"
@@ -65,6 +67,7 @@ type server struct {
 	limits   *limits
 	shares   *shares
 	inUse    signaturesInUse
+	host     *connector.Host
 
 	hasBeenCurrent atomic.Bool // whether [server.confirm] has ever succeeded
 }
@@ -113,6 +116,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 func newServer(stopping context.Context, address net.Addr, cfg Config) *server {
 	tcp, ok := address.(*net.TCPAddr)
 	s := &server{Config: cfg, stopping: stopping, loopback: ok && tcp.IP.IsLoopback(), limits: newLimits(cfg), shares: newShares(cfg.Genesis, cfg.Store)}
+	s.host = s.newHost()
 	s.openAPI = sync.OnceValues(func() ([]byte, error) { return describe(s.routes()) })
 	return s
 }
@@ -123,10 +127,13 @@ type handler func(w http.ResponseWriter, r *http.Request) error
 func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range s.routes() {
-		mux.Handle(route.pattern, s.adapt(route.serve))
+		if route.serve != nil {
+			mux.Handle(route.pattern, s.adapt(route.serve))
+		}
 	}
-	mux.Handle("POST /altda/{namespace}/put/{$}", s.adapt(s.altDAPut)) // as older batchers spell it
-	mux.Handle("POST /altda/{namespace}/put/{keccak}", s.adapt(s.altDAPutKeccak))
+	for pattern, serve := range rollups.Routes(s.host) {
+		mux.Handle(pattern, s.adapt(handler(serve)))
+	}
 	for pattern, file := range explorer.Routes() {
 		mux.Handle(pattern, s.adapt(func(w http.ResponseWriter, r *http.Request) error { file(w, r); return nil }))
 	}

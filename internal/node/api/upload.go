@@ -9,6 +9,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/api/fair"
+	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/text"
 )
 
@@ -89,13 +90,10 @@ func (u *upload) readPieces(body io.Reader, atMost int) (pieces []chain.Blob, er
 	if err := u.reserve(min(atMost, chain.MaxBlobSize)); err != nil {
 		return nil, err
 	}
-	for piece, err := range chain.CutPayload(body) {
-		switch {
-		case errors.Is(err, chain.ErrEmptyPayload):
-			return nil, refuse(client.ErrInvalid, "Send some data: %v.", err)
-		case errors.Is(err, chain.ErrPayloadTooLarge):
-			return nil, refuse(client.ErrTooLarge, "Split the data: %v.", err)
-		case err != nil:
+	for piece, err := range connector.Cut(body) {
+		if _, refused := errors.AsType[*client.Problem](err); refused {
+			return nil, err
+		} else if err != nil {
 			return nil, unreadable(err)
 		}
 		pieces, atMost = append(pieces, piece), atMost-piece.Size()

@@ -1,0 +1,84 @@
+// Package connector holds what the protocols of rollups share: the [Backend] that a node and a
+// proxy each implement, and the pointers and frames that are built on it. Each protocol has a package
+// below this one, and package rollups lists their routes.
+package connector
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Backend is a chain, as a connector sees it. All that it returns is verified.
+//
+// An error should be a [client.Problem] or wrap a [client.Code]; any other counts as unavailable. Only a connector
+// decides that something is absent, so [client.ErrNotFound] counts as unavailable too. A read must give up by itself
+// after a few seconds, because a rollup may have no timeout.
+type Backend interface {
+	// Post checks who is asking, reads all of the upload, and commits it in the namespace of the request's path:
+	// as a blob if it fits one, and otherwise as a payload.
+	Post(w http.ResponseWriter, r *http.Request, u Upload) (Posted, error)
+
+	// Header returns the committed header at a height above 0, also if its block has expired. It may wait for the next few.
+	// It needs no proof that the block has not been given up, since a pointer names its block by hash.
+	Header(ctx context.Context, height uint64) (*chain.Header, error)
+
+	// Latest returns the newest header. It fails if that may be stale. Header then gives its ancestors, and no other branch.
+	Latest(ctx context.Context) (*chain.Header, error)
+
+	// Read calls use with each blob's bytes in turn, which use must not keep. The receipts were made from
+	// headers that Header gave. If any blob has expired, Read should fail before the first call.
+	Read(ctx context.Context, blobs []chain.Receipt, use func(i int, data []byte) error) error
+
+	// Reposted finds the newest copy of a blob in a namespace, and returns a page of the namespace's receipts from that block on.
+	// It returns none if there is no copy, and always none unless the operator has ever given blocks up.
+	Reposted(ctx context.Context, ns chain.Namespace, commitment chain.Hash) ([]chain.Receipt, error)
+
+	// StalledFor returns for how long this process has watched the chain be unable to commit, or zero while it can.
+	StalledFor() time.Duration
+}
+
+// Upload says how a request's body holds a frame.
+type Upload struct {
+	// Limit is the size of the largest body.
+	Limit int
+	// Decode takes the body and an upper bound of its size, and returns the same for the frame.
+	// If the frame's reader fails with a [client.Problem], that is the answer.
+	Decode func(body io.Reader, atMost int) (frame io.Reader, frameAtMost int)
+}
+
+// Posted says where a frame was committed.
+type Posted struct {
+	Height     uint64
+	Commitment chain.Hash // of the blob, or of the payload's manifest
+	FirstPiece chain.Hash // of a payload: the commitment of the first piece that [chain.MaskPayload] gives. Zero for a blob
+}
+
+// Host is a process that serves connectors.
+type Host struct {
+	Backend
+	Genesis *chain.Genesis
+	Logger  *slog.Logger
+
+	// Patient hosts answer a failed post no sooner than a second after it came, so that a batcher without a back-off does not spin.
+	// Nor do they answer Alt-DA's put with 503, which some batchers take as the order to use Ethereum, unless the URL asks for that.
+	// A node is not patient, since its 503 must come at once for a client to try another.
+	Patient bool
+
+	// BeginRead, if not nil, is called when a JSON-RPC call has turned out to be a read. An error refuses the call.
+	BeginRead func(r *http.Request) error
+	// Unreadable, if not nil, gives the refusal for a body that could not be read outside of Post.
+	Unreadable func(r *http.Request, err error) error
+	// AllowCaching, if not nil, sets the headers that let a cache keep an answer whose receipt ends at that time.
+	AllowCaching func(w http.ResponseWriter, r *http.Request, expiresAt chain.Time)
+}
+
+// Handler writes a successful answer itself. Its caller answers an error, which is a [client.Problem].
+type Handler func(w http.ResponseWriter, r *http.Request) error
+
+// Routes has handlers by their patterns for [http.ServeMux]. Each pattern has the wildcard {namespace}.
+type Routes map[string]Handler
