@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // ErrMalformed is wrapped by every error of a decoder.
@@ -61,6 +62,12 @@ func (r *reader) namespace() Namespace {
 	return ns
 }
 
+func (r *reader) duration() time.Duration {
+	d := time.Duration(r.uint64())
+	r.require(d >= 0)
+	return d
+}
+
 func (r *reader) round() int {
 	round := r.uint32()
 	r.require(round <= MaxRound)
@@ -84,6 +91,13 @@ func readList[T any](r *reader, count int, read func(*reader) T) []T {
 		items = append(items, item)
 	}
 	return items
+}
+
+func appendInt64s(b []byte, numbers ...int64) []byte {
+	for _, n := range numbers {
+		b = binary.BigEndian.AppendUint64(b, uint64(n))
+	}
+	return b
 }
 
 func appendName(b []byte, name string) []byte {

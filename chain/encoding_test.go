@@ -44,10 +44,10 @@ func TestAHeaderIsDecodedUpToEachLimit(t *testing.T) {
 	}
 }
 
-func TestAPauseHasOneEncoding(t *testing.T) {
+func TestAPauseHasOneEncodingInVersion0(t *testing.T) {
 	n := chaintest.New(1)
 	h := n.Header(n.Anchor(), "demo")
-	h.Pause = 0x0102030405060708
+	h.Version, h.Pause = 0, 0x0102030405060708
 	data := h.Append(nil)
 	if got, err := chain.DecodeHeader(data); err != nil || got.Anchor() != h.Anchor() {
 		t.Errorf("got %+v, %v", got, err)
@@ -57,10 +57,10 @@ func TestAPauseHasOneEncoding(t *testing.T) {
 	}
 }
 
-func TestAnEchoHasOneEncoding(t *testing.T) {
+func TestAnEchoHasOneEncodingInVersion0(t *testing.T) {
 	n := chaintest.New(1)
 	h := n.Header(n.Anchor(), "demo")
-	h.Echo = 0x0102030405060708
+	h.Version, h.Echo = 0, 0x0102030405060708
 	data := h.Append(nil)
 	if got, err := chain.DecodeHeader(data); err != nil || got.Echo != h.Echo || got.Hash() != h.Hash() {
 		t.Errorf("got %+v, %v", got, err)

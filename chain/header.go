@@ -9,9 +9,19 @@ import (
 	"time"
 )
 
+// Version names a header's layout and rules. It never falls along a chain.
+type Version uint8
+
+// CurrentVersion is that of every header that this release builds. Version 0 is in unversioned.go.
+const CurrentVersion Version = 1
+
+// ErrNewerVersion means that a header was made by a later release.
+var ErrNewerVersion = errors.New("the header's version needs a newer release of Barge")
+
 // Header is everything that validators agree on about a block. Once built it
 // is shared freely and never changed.
 type Header struct {
+	Version    Version
 	ChainID    string
 	Validators Hash // of the validator set
 	Height     uint64
@@ -33,6 +43,7 @@ type Header struct {
 
 // Anchor is what a new block builds on: the last header, or at height 0 the genesis.
 type Anchor struct {
+	Version    Version
 	Height     uint64
 	Hash       Hash
 	Time, Slot Time
@@ -50,7 +61,7 @@ func (g *Genesis) Anchor() Anchor {
 
 // Anchor returns what the block after h builds on.
 func (h *Header) Anchor() Anchor {
-	return Anchor{h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Uptime, h.Pause, h.Doubt, h.Registry}
+	return Anchor{h.Version, h.Height, h.Hash(), h.Time, h.Slot, h.Elapsed, h.Uptime, h.Pause, h.Doubt, h.Registry}
 }
 
 // Hash is the digest that votes sign.
@@ -61,7 +72,7 @@ func (h *Header) Hash() Hash {
 // Extend completes a draft, which holds the proposer's own choices (Time, Round,
 // Proposer, Echo, Heard, Missed and Blobs), with the fields that follow from its parent.
 func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
-	draft.ChainID, draft.Validators = g.ChainID, g.validatorsHash
+	draft.Version, draft.ChainID, draft.Validators = CurrentVersion, g.ChainID, g.validatorsHash
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
 	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
 	draft.Elapsed = g.ElapsedAt(parent, draft.Time)
@@ -71,16 +82,13 @@ func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 	return &draft
 }
 
-// ValidateHeader applies the rules that need only the parent. The rules that
-// need more history (whose turn it was, repeated blobs) are the validators'.
+// ValidateHeader applies the rules that need only the parent. The rules that need more history (whose turn it was,
+// repeated blobs) are the validators'. A header of an earlier version is valid only if a quorum has voted for it.
 func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
+	if err := g.validateLink(parent, h); err != nil {
+		return err
+	}
 	switch {
-	case len(h.Blobs) > g.MaxBlobs:
-		return fmt.Errorf("the header lists %d blobs; the limit is %d", len(h.Blobs), g.MaxBlobs)
-	case h.Time < g.Earliest(parent, len(h.Blobs)) && !g.SetsBack(parent, h.Time):
-		return errors.New("the header's time is ahead of the schedule")
-	case !bytes.Equal(h.Append(nil), g.Extend(parent, *h).Append(nil)):
-		return fmt.Errorf("the header does not follow from block %d", parent.Height)
 	case h.Proposer >= len(g.Validators):
 		return errors.New("the header's proposer is not a validator")
 	case !g.IsQuorum(g.Power(h.Heard)):
@@ -94,104 +102,76 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 	return validateChanges(parent, h)
 }
 
-// Append adds h's encoding to b:
+// validateLink checks the fields that follow from the parent.
+func (g *Genesis) validateLink(parent Anchor, h *Header) error {
+	switch {
+	case len(h.Blobs) > g.MaxBlobs:
+		return fmt.Errorf("the header lists %d blobs; the limit is %d", len(h.Blobs), g.MaxBlobs)
+	case h.Version < parent.Version:
+		return fmt.Errorf("the header has version %d, and its parent %d", h.Version, parent.Version)
+	case h.Version == 0:
+		return g.validateUnversioned(parent, h)
+	case h.Time < g.Earliest(parent, len(h.Blobs)) && !g.SetsBack(parent, h.Time):
+		return errors.New("the header's time is ahead of the schedule")
+	case !bytes.Equal(h.Append(nil), g.Extend(parent, *h).Append(nil)):
+		return fmt.Errorf("the header does not follow from block %d", parent.Height)
+	}
+	return nil
+}
+
+// Append adds h's encoding to b. That of the current version is:
 //
-//	length u8 | chain id | validators 32 | height u64 | parent 32 | time i64 | slot i64 | elapsed |
-//	uptime | registry | round u32 | proposer | length u8 | heard | length u8 | missed | count u8 | blob references
-//
-// elapsed is an i64. If there is a doubt, its top bit is set, and the doubt's date and what is left of it follow as two more.
-// uptime is an i64. If there is a pause, its top bit is set, and the pause follows as another i64.
-// proposer is a u16. If there is an echo, its top bit is set, and the echo follows as a u64.
+//	0 u8 | version u8 | length u8 | chain id | validators 32 | height u64 | parent 32 |
+//	time i64 | slot i64 | elapsed i64 | uptime i64 | pause i64 | doubt's date i64 | doubt's left i64 |
+//	registry | round u32 | proposer u16 | echo u64 | length u8 | heard | length u8 | missed | count u8 | blob references
 func (h *Header) Append(b []byte) []byte {
+	if h.Version == 0 {
+		return h.appendUnversioned(b)
+	}
+	b = append(b, 0, byte(h.Version))
 	b = append(appendName(b, h.ChainID), h.Validators[:]...)
 	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
-	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
-	b = binary.BigEndian.AppendUint64(b, uint64(h.Slot))
-	b = h.appendElapsed(b)
-	b = h.Registry.append(h.appendUptime(b))
+	b = appendInt64s(b, int64(h.Time), int64(h.Slot), int64(h.Elapsed), int64(h.Uptime), int64(h.Pause), int64(h.Doubt.Date), int64(h.Doubt.Left))
+	b = h.Registry.append(b)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
-	b = h.appendProposer(b)
-	b = h.Missed.append(h.Heard.append(b))
-	b = append(b, byte(len(h.Blobs)))
-	for _, ref := range h.Blobs {
+	b = binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
+	b = binary.BigEndian.AppendUint64(b, h.Echo)
+	return appendBlobRefs(h.Missed.append(h.Heard.append(b)), h.Blobs)
+}
+
+func readHeader(r *reader) *Header {
+	r.require(r.uint8() == 0 && Version(r.uint8()) == CurrentVersion)
+	return &Header{
+		Version: CurrentVersion, ChainID: r.name(), Validators: r.hash(), Height: r.uint64(), Parent: r.hash(),
+		Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: r.duration(), Uptime: r.duration(), Pause: r.duration(),
+		Doubt: r.doubt(), Registry: r.succession(), Round: r.round(), Proposer: r.validator(), Echo: r.uint64(),
+		Heard: r.set(), Missed: r.set(), Blobs: r.blobRefs(),
+	}
+}
+
+// DecodeHeader is the inverse of [Header.Append]. The result does not refer to data.
+func DecodeHeader(data []byte) (*Header, error) {
+	switch {
+	case isUnversioned(data):
+		return decode(data, "header", readUnversioned)
+	case len(data) >= 2 && Version(data[1]) > CurrentVersion:
+		return nil, fmt.Errorf("%w header: %w", ErrMalformed, ErrNewerVersion)
+	}
+	return decode(data, "header", readHeader)
+}
+
+func (r *reader) doubt() Doubt {
+	d := Doubt{Date: Time(r.uint64()), Left: r.duration()}
+	r.require(d.Left > 0 || d == Doubt{})
+	return d
+}
+
+func appendBlobRefs(b []byte, refs []BlobRef) []byte {
+	b = append(b, byte(len(refs)))
+	for _, ref := range refs {
 		b = ref.Append(b)
 	}
 	return b
 }
 
-// doubted is the bit of an encoded elapsed time that announces a doubt.
-const doubted = 1 << 63
-
-func (h *Header) appendElapsed(b []byte) []byte {
-	if h.Doubt == (Doubt{}) {
-		return binary.BigEndian.AppendUint64(b, uint64(h.Elapsed))
-	}
-	b = binary.BigEndian.AppendUint64(b, uint64(h.Elapsed)|doubted)
-	b = binary.BigEndian.AppendUint64(b, uint64(h.Doubt.Date))
-	return binary.BigEndian.AppendUint64(b, uint64(h.Doubt.Left))
-}
-
-func (r *reader) elapsed() (elapsed time.Duration, d Doubt) {
-	field := r.uint64()
-	if field&doubted != 0 {
-		d = Doubt{Time(r.uint64()), time.Duration(r.uint64())}
-		r.require(d.Left > 0)
-	}
-	return time.Duration(field &^ doubted), d
-}
-
-// paused is the bit of an encoded uptime that announces a pause. Headers are kept for good, and hardly any has one.
-const paused = 1 << 63
-
-func (h *Header) appendUptime(b []byte) []byte {
-	if h.Pause == 0 {
-		return binary.BigEndian.AppendUint64(b, uint64(h.Uptime))
-	}
-	b = binary.BigEndian.AppendUint64(b, uint64(h.Uptime)|paused)
-	return binary.BigEndian.AppendUint64(b, uint64(h.Pause))
-}
-
-func (r *reader) uptime() (uptime, pause time.Duration) {
-	field := r.uint64()
-	if field&paused != 0 {
-		pause = time.Duration(r.uint64())
-		r.require(pause > 0)
-	}
-	return time.Duration(field &^ paused), pause
-}
-
-// echoed is the bit of an encoded proposer that announces an echo, which is as rare.
-const echoed = 1 << 15
-
-func (h *Header) appendProposer(b []byte) []byte {
-	if h.Echo == 0 {
-		return binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
-	}
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(b, uint16(h.Proposer)|echoed), h.Echo)
-}
-
-func (r *reader) proposer() (proposer int, echo uint64) {
-	field := r.uint16()
-	if field&echoed != 0 {
-		echo = r.uint64()
-		r.require(echo != 0)
-	}
-	r.require(field&^echoed < MaxValidators)
-	return int(field &^ echoed), echo
-}
-
-// DecodeHeader is the inverse of [Header.Append]. The result does not refer to data.
-func DecodeHeader(data []byte) (*Header, error) {
-	return decode(data, "header", func(r *reader) *Header {
-		h := &Header{
-			ChainID: r.name(), Validators: r.hash(), Height: r.uint64(), Parent: r.hash(),
-			Time: Time(r.uint64()), Slot: Time(r.uint64()),
-		}
-		h.Elapsed, h.Doubt = r.elapsed()
-		h.Uptime, h.Pause = r.uptime()
-		h.Registry, h.Round = r.succession(), r.round()
-		h.Proposer, h.Echo = r.proposer()
-		h.Heard, h.Missed, h.Blobs = r.set(), r.set(), readList(r, int(r.uint8()), readBlobRef)
-		return h
-	})
-}
+func (r *reader) blobRefs() []BlobRef { return readList(r, int(r.uint8()), readBlobRef) }

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -99,6 +100,7 @@ type Page struct {
 // Block is a committed header and its certificate, in JSON. Validators are
 // named by their index in the genesis, except for the proposer.
 type Block struct {
+	Version        chain.Version    `json:"version,omitempty" doc:"Of the header's encoding; absent if it is 0"`
 	Height         uint64           `json:"height"`
 	Hash           chain.Hash       `json:"hash"`
 	ParentHash     chain.Hash       `json:"parent_hash"`
@@ -188,7 +190,7 @@ func (t Testimony) Verify(g *chain.Genesis, nonce chain.Hash) (chain.Certified, 
 func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 	h, c := p.Header, p.Certificate
 	b := Block{
-		Height: h.Height, Hash: h.Hash(), ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
+		Version: h.Version, Height: h.Height, Hash: h.Hash(), ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
 		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(), Pause: h.Pause.Milliseconds(),
 		Doubt:   Doubt{h.Doubt.Date, h.Doubt.Left.Milliseconds()},
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Registry: h.Registry,
@@ -218,7 +220,7 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 	missed, errMissed := setOf(b.Missed)
 	signers, errSigners := setOf(b.Certificate.Signers)
 	h := &chain.Header{
-		ChainID: b.ChainID, Validators: b.ValidatorsHash, Height: b.Height, Parent: b.ParentHash,
+		Version: b.Version, ChainID: b.ChainID, Validators: b.ValidatorsHash, Height: b.Height, Parent: b.ParentHash,
 		Time: b.Time, Slot: b.Slot, Doubt: chain.Doubt{Date: b.Doubt.Date, Left: time.Duration(b.Doubt.Left) * time.Millisecond},
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
 		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed,
@@ -248,7 +250,7 @@ func encodable(h *chain.Header, c *chain.Certificate) error {
 	if err != nil {
 		return err
 	}
-	if decoded.ChainID != h.ChainID || decoded.Round != h.Round || decoded.Registry != h.Registry || !slices.Equal(decoded.Blobs, h.Blobs) || c.Round > chain.MaxRound {
+	if !reflect.DeepEqual(decoded, h) || c.Round > chain.MaxRound {
 		return errors.New("a field is out of range")
 	}
 	return nil

@@ -74,6 +74,13 @@ func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain
 	return n.Extend(parent, draft)
 }
 
+// InVersion returns a copy of h that has another version.
+func InVersion(version chain.Version, h *chain.Header) *chain.Header {
+	other := *h
+	other.Version = version
+	return &other
+}
+
 // Certificate has just enough validators, from the first on, vote for h.
 func (n *Network) Certificate(h *chain.Header, round int, step chain.Step) *chain.Certificate {
 	c := &chain.Certificate{Position: chain.Position{Height: h.Height, Round: round, Step: step}, Era: n.Era, Digest: h.Hash()}

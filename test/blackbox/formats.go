@@ -25,6 +25,7 @@ const (
 
 // Block is a block's JSON.
 type Block struct {
+	Version uint8     `json:"version"`
 	Height  uint64    `json:"height"`
 	Hash    string    `json:"hash"`
 	Parent  string    `json:"parent_hash"`
@@ -111,21 +112,13 @@ func set(members []int) []byte {
 }
 
 func (s *Setup) hash(b *Block) string {
-	elapsed := encode(b.Elapsed * 1e6)
-	if b.Doubt.Left > 0 {
-		elapsed = encode(uint64(b.Elapsed*1e6)|1<<63, b.Doubt.Date.UnixMilli(), b.Doubt.Left*1e6)
+	var doubted int64
+	if !b.Doubt.Date.IsZero() {
+		doubted = b.Doubt.Date.UnixMilli()
 	}
-	uptime := encode(b.Uptime * 1e6)
-	if b.Pause > 0 {
-		uptime = encode(uint64(b.Uptime*1e6)|1<<63, b.Pause*1e6)
-	}
-	proposer := encode(uint16(slices.Index(s.Nodes, b.Proposer)))
-	if b.Echo != 0 {
-		proposer = encode(uint16(slices.Index(s.Nodes, b.Proposer))|1<<15, b.Echo)
-	}
-	header := encode("barge/1/header\x00", name(b.ChainID), unhex(b.Validators), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
-		elapsed, uptime, unhex(b.Registry.InForce), b.Registry.Wait, unhex(b.Registry.Next),
-		b.Round, proposer, set(b.Heard), set(b.Missed), uint8(len(b.Blobs)))
+	header := encode("barge/1/header\x00", uint8(0), b.Version, name(b.ChainID), unhex(b.Validators), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
+		b.Elapsed*1e6, b.Uptime*1e6, b.Pause*1e6, doubted, b.Doubt.Left*1e6, unhex(b.Registry.InForce), b.Registry.Wait, unhex(b.Registry.Next),
+		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), b.Echo, set(b.Heard), set(b.Missed), uint8(len(b.Blobs)))
 	for _, ref := range b.Blobs {
 		header = encode(header, name(ref.Namespace), unhex(ref.Commitment), uint32(ref.Size))
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // Protocol names this version of the messages. Nodes that differ in it do not talk.
-const Protocol = "/barge/6"
+const Protocol = "/barge/7"
 
 // Greeting is what nodes exchange before any frame: a hello or a refusal.
 type Greeting struct {

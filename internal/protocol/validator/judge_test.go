@@ -5,6 +5,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 )
 
@@ -37,5 +38,20 @@ func TestABlobWithoutItsWritersSignatureIsRefusedInEveryKindOfFreshHeader(t *tes
 				t.Errorf("signed by %s, with %+v: the verdict is %d", name, c, r.judge.verdict)
 			}
 		}
+	}
+}
+
+// Such a header is checked by its links alone, so a fresh one could claim any time and uptime.
+func TestAHeaderOfAnEarlierVersionIsPrevotedOnlyWithItsPolka(t *testing.T) {
+	r := newRig(t, bystander())
+	h := chaintest.InVersion(0, r.header())
+	if r.seal(h, nil); r.judge.verdict != consensus.Invalid {
+		t.Errorf("without a polka the verdict is %d", r.judge.verdict)
+	}
+	r.vote(1, chain.Open, chain.Hash{}, r.others[:3]...)
+	proposer, polka := r.heights.Current().Proposer(), r.proof(h, 0, chain.Prevote).Certificate
+	r.hear(proposer, &wire.Seal{Statement: sign(proposer, h.Height, 1, chain.Seal, chain.SealDigest(h, polka)), Header: h, Polka: polka})
+	if r.judge.verdict != consensus.Valid {
+		t.Errorf("with its polka the verdict is %d", r.judge.verdict)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,26 +76,12 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func newCatalog(fs vfs.FS, dir string, fuse *fuse, g *chain.Genesis) *catalog {
 	genesis := g.Hash()
-	c := &catalog{fs: fs, dir: dir, fuse: fuse, seed: crc32.Checksum(append(genesis[:], comparer.Name...), castagnoli)}
-	c.slotSize = len(c.encode(largestEntry(g)))
-	return c
+	return &catalog{fs: fs, dir: dir, fuse: fuse, seed: crc32.Checksum(append(genesis[:], recordsName...), castagnoli), slotSize: slotSize(g)}
 }
 
-// largestEntry is as long as an entry of this chain can be.
-func largestEntry(g *chain.Genesis) *entry {
-	const widest = ^uint64(0)
-	everyone, far := make(chain.Set, chain.MaxValidators/8), location{widest, widest}
-	ref := chain.BlobRef{Namespace: chain.Namespace(strings.Repeat("n", chain.MaxNamespaceLength))}
-	return &entry{
-		Proof: chain.Proof{
-			Header: &chain.Header{
-				ChainID: g.ChainID, Pause: 1, Doubt: chain.Doubt{Left: 1}, Echo: 1, Registry: chain.Succession{Wait: chain.RegistryDelay},
-				Heard: everyone, Missed: everyone, Blobs: slices.Repeat([]chain.BlobRef{ref}, g.MaxBlobs),
-			},
-			Certificate: &chain.Certificate{Era: 1, Signers: everyone, Signatures: make([]chain.Signature, len(g.Validators))},
-		},
-		layout: layout{Floor: widest, End: far, Blobs: slices.Repeat([]location{far}, g.MaxBlobs), Skipped: widest},
-	}
+// slotSize is part of the format. It allows for sets of 1,024 validators and for places of 20 bytes, which leaves a real entry some room.
+func slotSize(g *chain.Genesis) int {
+	return 739 + len(g.ChainID) + 64*len(g.Validators) + 89*g.MaxBlobs
 }
 
 // entryHead is the start of an entry. The header, the certificate and the layout follow it.

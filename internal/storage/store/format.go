@@ -6,6 +6,14 @@ import (
 	"fmt"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
+)
+
+const (
+	// format is in the label and the state. A release refuses a store whose format it does not know.
+	format = "barge.store.10"
+	// recordsName is in every file of the index and every checksum of the catalog. It stays when the format changes, so that a migration need not write those again.
+	recordsName = "barge.store.9"
 )
 
 // Every key of the index is a tag and eight bytes, which is what its bloom
@@ -153,8 +161,8 @@ type Span struct{ Low, High uint64 }
 // maxSpans bounds how many interrupted backfills are remembered.
 const maxSpans = 8
 
-// state is the one record that every batch replaces. It is stored field by
-// field, big-endian.
+// state is the one record that every batch replaces. It is stored after the
+// format's name, field by field, big-endian.
 type state struct {
 	Sequence uint64 // counts batches
 	Genesis  chain.Hash
@@ -168,14 +176,24 @@ type state struct {
 }
 
 func (st *state) encode() []byte {
-	b, _ := binary.Append(nil, binary.BigEndian, st) // It fails only for types of no fixed size.
+	b, _ := binary.Append([]byte(format), binary.BigEndian, st) // It fails only for types of no fixed size.
 	return b
 }
 
 func decodeState(data []byte) (*state, error) {
+	if !bytes.HasPrefix(data, []byte("barge.store.")) {
+		return decodeState9(data)
+	}
 	st := new(state)
-	if n, err := binary.Decode(data, binary.BigEndian, st); err != nil || n != len(data) {
-		return nil, fmt.Errorf("%w state", chain.ErrMalformed)
+	if !decodeNamed(data, format, st) {
+		return nil, fmt.Errorf("%w of its index, which is not %s", diskerr.ErrFormat, format)
 	}
 	return st, nil
+}
+
+// decodeNamed reports whether data is a name and then exactly the fields of a value, which it sets.
+func decodeNamed(data []byte, name string, value any) bool {
+	fields, named := bytes.CutPrefix(data, []byte(name))
+	n, err := binary.Decode(fields, binary.BigEndian, value)
+	return named && err == nil && n == len(fields)
 }

@@ -35,10 +35,10 @@ func TestALayoutHasOneEncodingAndNoMoreBlobsThanABlock(t *testing.T) {
 	}
 }
 
-// An index that an earlier release wrote is refused if this name changes.
+// Earlier releases refuse a store by the first name. Their index and catalog cannot be read without the second.
 func TestTheNameOfTheFormat(t *testing.T) {
-	if comparer.Name != "barge.store.9" {
-		t.Errorf("the format is called %q", comparer.Name)
+	if format != "barge.store.10" || comparer.Name != "barge.store.9" {
+		t.Errorf("the format is called %q, and the index %q", format, comparer.Name)
 	}
 }
 

@@ -33,10 +33,10 @@ const MaxOpenFiles = maxOpenTables + 32
 // maxSublevels bounds how many tables of level 0 a read may have to consult.
 const maxSublevels = 24
 
-// comparer orders keys bytewise. Its name is on disk, and versions the format.
+// comparer orders keys bytewise.
 var comparer = func() *pebble.Comparer {
 	c := *pebble.DefaultComparer
-	c.Name = "barge.store.9"
+	c.Name = recordsName
 	c.Split = func(key []byte) int { return min(len(key), prefixSize) }
 	return &c
 }()

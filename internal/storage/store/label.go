@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -53,26 +52,31 @@ func (s *Store) ownLabel() label {
 }
 
 func (l label) encode() []byte {
-	data, _ := binary.Append([]byte(comparer.Name), binary.BigEndian, l) // It fails only for types of no fixed size.
+	data, _ := binary.Append([]byte(format), binary.BigEndian, l) // It fails only for types of no fixed size.
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 }
 
 // readLabel returns nil if the label is missing or damaged.
 func (s *Store) readLabel() (*label, error) {
+	l, _, err := s.readLabelAndFormat()
+	return l, err
+}
+
+func (s *Store) readLabelAndFormat() (l *label, itsFormat string, err error) {
 	data, err := durable.ReadFile(s.fuse.fs, s.fuse.fs.PathJoin(s.fuse.dir, labelFile))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, s.fuse.readFailed(err)
+		return nil, "", s.fuse.readFailed(err)
 	}
 	end := len(data) - crc32.Size
 	if end <= 0 || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
-		return nil, nil
+		return nil, "", nil
 	}
-	l := new(label)
-	fields, named := bytes.CutPrefix(data[:end], []byte(comparer.Name))
-	if n, err := binary.Decode(fields, binary.BigEndian, l); !named || err != nil || n != len(fields) {
-		return nil, s.fuse.readFailed(fmt.Errorf("%w of its label, which is not %s", diskerr.ErrFormat, comparer.Name))
+	for _, name := range []string{format, format9} {
+		if l = new(label); decodeNamed(data[:end], name, l) {
+			return l, name, nil
+		}
 	}
-	return l, nil
+	return nil, "", s.fuse.readFailed(fmt.Errorf("%w of its label, which is neither %s nor %s", diskerr.ErrFormat, format, format9))
 }
 
 // checkLabel reports a label that the next start will have to write again.
@@ -92,7 +96,11 @@ func (s *Store) writeLabel() error {
 	if l, err := s.readLabel(); err != nil || l != nil && *l == own {
 		return err
 	}
-	file, err := durable.Replace(s.fuse.fs, s.fuse.fs.PathJoin(s.fuse.dir, labelFile), own.encode())
+	return s.replaceLabel(own)
+}
+
+func (s *Store) replaceLabel(l label) error {
+	file, err := durable.Replace(s.fuse.fs, s.fuse.fs.PathJoin(s.fuse.dir, labelFile), l.encode())
 	if err == nil {
 		err = file.Close()
 	}
