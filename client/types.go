@@ -22,13 +22,15 @@ const (
 
 // Status is what a node says about itself. Nothing in it is signed.
 type Status struct {
-	Name   string          `json:"name"`
-	Role   string          `json:"role" doc:"validator or follower"`
-	Key    chain.PublicKey `json:"key" doc:"The node's public key: as a writer, and for a follower the one in its ticket"`
-	State  State           `json:"state" enum:"live,syncing,stalled"`
-	Reason string          `json:"reason,omitempty" doc:"Why the node is not live or not voting, and what is wrong with its clock"`
+	Name    string          `json:"name"`
+	Role    string          `json:"role" doc:"validator or follower"`
+	Key     chain.PublicKey `json:"key" doc:"The node's public key: as a writer, and for a follower the one in its ticket"`
+	Version string          `json:"version" doc:"Of the node's release"`
+	State   State           `json:"state" enum:"live,syncing,stalled"`
+	Reason  string          `json:"reason,omitempty" doc:"Why the node is not live or not voting, and what is wrong with its clock"`
 	// CannotCommit is narrower than [Stalled], which one slow round can cause.
-	CannotCommit string `json:"cannot_commit,omitempty" doc:"Present while the node is cut off or its chain has stopped, and says why. It then answers posts with 503 at once"`
+	CannotCommit string   `json:"cannot_commit,omitempty" doc:"Present while the node is cut off or its chain has stopped, and says why. It then answers posts with 503 at once"`
+	Down         []string `json:"down,omitempty" doc:"The validators that are down as far as this node knows, by name. /v1/peers says more"`
 
 	GenesisHash    chain.Hash `json:"genesis_hash" doc:"Identifies the chain. A signed post covers it"`
 	Height         uint64     `json:"height" doc:"The last committed block"`
@@ -37,10 +39,11 @@ type Status struct {
 	Time           chain.Time `json:"time" doc:"Of the last committed block"`
 	Blobs          int        `json:"blobs" doc:"In the last committed block"`
 
-	Round    int    `json:"round" doc:"Of the height being decided"`
-	Proposer string `json:"proposer" doc:"The name of that round's proposer"`
-	Voting   bool   `json:"voting"`
-	Floor    uint64 `json:"floor" doc:"A validator that lost its signing record signs nothing through this height"`
+	Round         int    `json:"round" doc:"Of the height being decided"`
+	RoundsPerSkip int    `json:"rounds_per_skip" doc:"When many validators start together they skip to a multiple of this round, which is normal. Only the remainder of a round's number counts failed rounds"`
+	Proposer      string `json:"proposer" doc:"The name of that round's proposer"`
+	Voting        bool   `json:"voting"`
+	Floor         uint64 `json:"floor" doc:"A validator that lost its signing record signs nothing through this height"`
 
 	Peers        int    `json:"peers"`
 	Upstream     string `json:"upstream,omitempty" doc:"The node that feeds this follower"`

@@ -37,6 +37,31 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: No node is committing blocks}
 
+  - name: most nodes name who is down, and one that is cut off accuses nobody
+    interval: 1m
+    input_series:
+      - {series: 'barge_state{instance="a",state="live"}', values: 1x9 0x10}
+      - {series: 'barge_validator_up{instance="a",validator="alice"}', values: 1x20}
+      - {series: 'barge_validator_up{instance="b",validator="alice"}', values: 0x20}
+      - {series: 'barge_validator_up{instance="a",validator="carol"}', values: 1x9 0x10}
+      - {series: 'barge_validator_up{instance="b",validator="carol"}', values: 0x20}
+      - {series: 'barge_validator_up{instance="a",validator="dave"}', values: 1x9 0x10}
+      - {series: 'barge_validator_up{instance="b",validator="dave"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: BargeValidatorDown}
+      - eval_time: 12m
+        alertname: BargeValidatorDown
+        exp_alerts:
+          - exp_labels: {severity: warn, validator: carol}
+            exp_annotations: {summary: carol is down}
+          - exp_labels: {severity: warn, validator: dave}
+            exp_annotations: {summary: dave is down}
+      - eval_time: 12m
+        alertname: BargeChainStalled
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No node is committing blocks. Down: carol dave"}
+
   - name: one clock is wrong from its start, and later another steps
     interval: 30s
     input_series:

@@ -56,6 +56,8 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [backlog.md](backlog.md) | What grows with the square of the backlog? |
 | [room-to-grow.md](room-to-grow.md) | Does one proposer's link limit the size of a block? |
 | [uplink.md](uplink.md) | How is sync kept from filling the link that votes need? |
+| **Operating** | |
+| [who-is-down.md](who-is-down.md) | How does a node, a follower too, know who is down, and whom does it tell? |
 | **Checking** | |
 | [simulator.md](simulator.md) | How are rare schedules found and replayed? |
 | [checker.md](checker.md) | How is every state of the voting code visited? |

@@ -37,6 +37,9 @@ func TestSystemdAcceptsTheUnit(t *testing.T) {
 	if err := os.WriteFile(unit, []byte(text), 0o644); err != nil {
 		t.Fatal(err)
 	}
+	if !regexp.MustCompile(`(?m)^Wants=.*chrony-wait.service.*\nAfter=.*chrony-wait.service`).MatchString(text) {
+		t.Error("the unit does not wait for the clock")
+	}
 	// A misspelt setting is only a warning.
 	if out, err := exec.Command("systemd-analyze", "verify", unit).CombinedOutput(); err != nil || strings.Contains(string(out), "barge.service") {
 		t.Errorf("systemd-analyze verify: %v\n%s", err, out)
@@ -66,7 +69,7 @@ func TestPrometheusFillsEveryPanelAndSeesAStall(t *testing.T) {
 	load.Stop()
 
 	n.Kill(n.Validators[:2]...)
-	for _, alert := range []string{"BargeNodeDown", "BargeChainStalled"} {
+	for _, alert := range []string{"BargeNodeDown", "BargeChainStalled", "BargeValidatorDown"} {
 		n.Eventually(alert+" is raised", func() error { return query(fmt.Sprintf("ALERTS{alertname=%q}", alert)) })
 	}
 }

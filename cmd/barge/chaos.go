@@ -18,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/recorder"
 	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/node/version"
 )
 
 func init() { register(chaosCommand) }
@@ -102,7 +103,7 @@ func (f *chaosFlags) runInTemporaryFolder(cmd *cobra.Command) (err error) {
 
 func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
 	out := cmd.OutOrStdout()
-	fmt.Fprintf(out, "%d validators, a witness and %d followers, seed %d, version %s\n", f.Validators, f.Followers, f.Load.Seed, version())
+	fmt.Fprintf(out, "%d validators, a witness and %d followers, seed %d, version %s\n", f.Validators, f.Followers, f.Load.Seed, version.String())
 	f.Validators++
 	f.Proxied, f.Regions, f.Log = true, wan.Regions, out
 	if f.BasePort == 0 {

@@ -9,10 +9,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/internal/node/version"
 )
 
 // Exit codes that every command shares. A command picks another with [exitError].
@@ -83,7 +84,7 @@ line was wrong. Those that use a network have more codes, and print JSON with --
 		Example: `  barge devnet
   echo hello | barge post demo
   barge watch demo --from 1`,
-		Version:       version(),
+		Version:       version.String(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -120,12 +121,4 @@ func markFailures(cmd *cobra.Command) {
 		}
 		return exitError{exitFailure, err}
 	}
-}
-
-// version is the module's version, which for a build from a checkout names the commit.
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "unknown"
 }

@@ -32,10 +32,10 @@ func statusCommand() *cobra.Command {
 			if err := flags.resolveNodes(); err != nil {
 				return err
 			}
-			statuses, failures := askStatuses(cmd.Context(), flags.nodes)
+			statuses, failures := askEach(cmd.Context(), flags.nodes, client.Node.Status)
 			for i, s := range statuses {
 				if failures[i] != nil {
-					failures[i] = fmt.Errorf("no status; check that the node runs, and that --node ($BARGE_NODE) is its api.listen: %w", failures[i])
+					failures[i] = fmt.Errorf("no status; %s: %w", checkTheNode, failures[i])
 					continue
 				}
 				if err := flags.printLine(cmd, s, describeStatus(s)); err != nil {
@@ -51,21 +51,29 @@ func statusCommand() *cobra.Command {
 			return nil
 		},
 	}
-	flags.add(cmd)
-	cmd.Flag("genesis").Usage = "a test network's genesis `file`, to look up the names of its nodes ($BARGE_GENESIS)"
+	flags.addUnverified(cmd)
 	return cmd
 }
 
-func askStatuses(ctx context.Context, nodes []string) ([]client.Status, []error) {
+const checkTheNode = "check that the node runs, and that --node ($BARGE_NODE) is its api.listen"
+
+// addUnverified adds the flags of a command that shows what nodes say of themselves.
+func (f *clientFlags) addUnverified(cmd *cobra.Command) {
+	f.add(cmd)
+	cmd.Flag("genesis").Usage = "a test network's genesis `file`, to look up the names of its nodes ($BARGE_GENESIS)"
+}
+
+// askEach asks all nodes at once.
+func askEach[T any](ctx context.Context, nodes []string, ask func(client.Node, context.Context) (T, error)) ([]T, []error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	statuses, failures := make([]client.Status, len(nodes)), make([]error, len(nodes))
+	answers, failures := make([]T, len(nodes)), make([]error, len(nodes))
 	var wg sync.WaitGroup
 	for i, node := range nodes {
-		wg.Go(func() { statuses[i], failures[i] = client.Node{URL: node}.Status(ctx) })
+		wg.Go(func() { answers[i], failures[i] = ask(client.Node{URL: node}, ctx) })
 	}
 	wg.Wait()
-	return statuses, failures
+	return answers, failures
 }
 
 func describeStatus(s client.Status) string {
@@ -76,6 +84,9 @@ func describeStatus(s client.Status) string {
 	fmt.Fprintf(&b, "%s (%s) is %s", s.Name, s.Role, s.State)
 	if s.Reason != "" {
 		line("reason", "%s", s.Reason)
+	}
+	if len(s.Down) > 0 {
+		line("down", "%s", strings.Join(s.Down, ", "))
 	}
 	if s.CannotCommit != "" {
 		line("posts", "get 503, since %s", s.CannotCommit)
@@ -97,11 +108,15 @@ func describeStatus(s client.Status) string {
 		line("older", "lacks %d of the blocks from %d to %d; %s", o.Missing, o.From, o.Through, cmp.Or(o.Search, "no contact has them"))
 	}
 	line("round", "%d, proposed by %s", s.Round, s.Proposer)
+	if s.RoundsPerSkip > 0 && s.Round >= s.RoundsPerSkip {
+		fmt.Fprintf(&b, "; %d failed, and the rest were skipped, as is normal after many validators have started", s.Round%s.RoundsPerSkip)
+	}
 	if s.Role == "validator" {
 		line("voting", "%t", s.Voting)
 	} else if s.Upstream != "" {
 		line("upstream", "%s", s.Upstream)
 	}
+	line("version", "%s", s.Version)
 	line("key", "%s", s.Key)
 	line("peers", "%d", s.Peers)
 	line("waiting", "%d blobs posted here", s.PendingBlobs)

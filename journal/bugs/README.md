@@ -358,3 +358,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [489](a-key-that-its-group-could-read-was-refused.md) | A key that its group could read was refused | fixed |
 | [490](a-token-that-root-added-got-503.md) | A token that root had added got 503 | fixed |
 | [520](a-client-stayed-on-a-dead-http2-connection.md) | A client stayed on a dead HTTP/2 connection | fixed |
+| [570](a-stalled-node-named-nobody.md) | A stalled node did not say who was down | fixed |
+| [571](sighup-killed-a-node.md) | SIGHUP killed a node silently | fixed |
+| [572](other-sites-could-not-read-blobs.md) | Other sites' pages could not read blobs | fixed |
+| [573](skipped-rounds-looked-like-failures.md) | The rounds that a launch skips looked like failures | fixed |
+| [574](the-unit-did-not-wait-for-the-clock.md) | The unit did not wait for the clock | fixed |

@@ -165,7 +165,11 @@ func TestItIsHonestAboutFailures(t *testing.T) {
 
 	n.Kill(n.Validators[2])
 	b.sees("#state, #notice", "^stalled This node has seen no new block .*only 2 of 4 validators can be reached")
-	b.sees("#quorum", "Who is up now is not known")
+	b.sees("#notice, #quorum, #validators .down .name", "Down: v002, v003 .* 2 are down now. v002 v003$")
+	b.sees("#absent", `^v002 down for .* last at \d+ · \S+ v003 down for`)
+	b.sees("#node", "Version %s", regexp.QuoteMeta(n.Status(own).Version))
+	b.yields(`['#validators', '.wide .legend'].map(e => getComputedStyle(document.querySelector(e)).filter)`, "^none,none$")
+	b.screenshot("stalled")
 	b.sees("#figures", "Block time – Throughput – Post to saved –")
 	b.search(chain.Sum([]byte("never posted")))
 	b.sees("#page", "^This node cannot know yet")
@@ -174,6 +178,7 @@ func TestItIsHonestAboutFailures(t *testing.T) {
 	// A frozen node refuses nothing and closes nothing: only a timeout can tell.
 	own.Pause()
 	b.sees("#state, #notice", "^unreachable This node does not answer")
+	b.sees("#quorum", "Who is up now is not known")
 	own.Resume()
 	b.sees("#state", "stalled")
 	n.Kill(own)
@@ -210,6 +215,8 @@ func TestManyValidatorsFitAPhoneInLightAndDark(t *testing.T) {
 	b.do(chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile))
 	const overflow = "document.documentElement.scrollWidth - 360"
 	b.sees("#quorum", "120 of 120 heard")
+	b.sees("#absent dt", `^v001 (v\d\d\d ){117}v119$`)
+	b.screenshot("phone")
 	b.sees("#validators .name", `^(v\d\d\d ){119}v119$`)
 	b.yields(`[...document.querySelectorAll('#validators .name')].some(e => e.scrollWidth > e.clientWidth)`, "false")
 	b.yields(overflow, "^0$")

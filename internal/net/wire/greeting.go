@@ -11,6 +11,8 @@ import (
 // Protocol names this version of the messages. Nodes that differ in it do not talk.
 const Protocol = "/barge/7"
 
+const maxVersion = 64
+
 // Greeting is what nodes exchange before any frame: a hello or a refusal.
 type Greeting struct {
 	Protocol string
@@ -20,6 +22,8 @@ type Greeting struct {
 	Ticket chain.Signature
 	// Epoch changes when the sender restarts, or loses a session with the receiver.
 	Epoch uint64
+	// Version is the sender's release, to show to operators. It is cut to [maxVersion] characters.
+	Version string
 	// Refusal, if set, says why the sender hangs up. The fields above are then unset.
 	Refusal string
 	// Referral is a follower to call instead, if the sender refuses for lack of room.
@@ -37,6 +41,7 @@ func EncodeGreeting(g Greeting) []byte {
 	}
 	return marshal(&pb.Greeting{
 		Protocol: g.Protocol, Genesis: g.Genesis[:], Contact: encodeContact(g.Contact), Ticket: g.Ticket[:], Epoch: g.Epoch,
+		Version: g.Version[:min(len(g.Version), maxVersion)],
 	})
 }
 
@@ -52,6 +57,10 @@ func DecodeGreeting(data []byte) (Greeting, error) {
 	case m.Refusal == "":
 		g = Greeting{
 			Protocol: m.Protocol, Genesis: d.hash(m.Genesis), Contact: d.contact(m.Contact), Ticket: d.signature(m.Ticket), Epoch: m.Epoch,
+			Version: m.Version,
+		}
+		if !isShowable(m.Version, maxVersion) {
+			d.fault = "version"
 		}
 	case m.Contact != nil:
 		g.Referral = new(d.contact(m.Contact))
@@ -68,9 +77,13 @@ func (c Contact) Validate() error {
 		what, text string
 		most       int
 	}{{"name", c.Name, chain.MaxNamespaceLength}, {"region", c.Region, maxRegion}, {"address", c.Address, maxAddress}} {
-		if len(field.text) > field.most || strings.ContainsFunc(field.text, func(r rune) bool { return r < ' ' || r > '~' }) {
+		if !isShowable(field.text, field.most) {
 			return fmt.Errorf("a node's %s is at most %d characters of printable ASCII, not %q", field.what, field.most, field.text)
 		}
 	}
 	return nil
+}
+
+func isShowable(text string, most int) bool {
+	return len(text) <= most && !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' })
 }

@@ -31,6 +31,9 @@ type Backend interface {
 	// Hash, Time and Blobs from the store.
 	Status() client.Status
 
+	// Peers returns who is up. The caller may change the lists.
+	Peers() client.Peers
+
 	// IsOnChosenBranch is false while the store may hold blocks that the operator has given up. Once true, it stays so.
 	IsOnChosenBranch() bool
 

@@ -68,6 +68,9 @@ func describe(routes []route) ([]byte, error) {
 			"basic":  {Type: "http", Scheme: "basic", Description: "The token is the password"},
 		}},
 	}
+	for _, h := range headings {
+		doc.Tags = append(doc.Tags, &huma.Tag{Name: h.name})
+	}
 	for _, r := range routes {
 		doc.AddOperation(r.operation(schemas))
 	}
@@ -80,7 +83,7 @@ func describe(routes []route) ([]byte, error) {
 func (r route) operation(schemas huma.Registry) *huma.Operation {
 	method, path, _ := strings.Cut(r.pattern, " ")
 	op := &huma.Operation{
-		Method: method, Path: path, OperationID: r.id, Summary: r.summary,
+		Method: method, Path: path, OperationID: r.id, Summary: r.summary, Tags: []string{headingOf(path)},
 		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: r.returns.describe(schemas)}},
 	}
 	for _, match := range wildcard.FindAllStringSubmatch(path, -1) {
@@ -104,6 +107,27 @@ func (r route) operation(schemas huma.Registry) *huma.Operation {
 		}
 	}
 	return op
+}
+
+// headings divide the routes for a viewer. The first whose pattern matches a path applies.
+var headings = []struct {
+	name    string
+	pattern *regexp.Regexp
+}{
+	{"Blobs", regexp.MustCompile(`^/v1/.*(blobs|batches|payloads)`)},
+	{"Blocks", regexp.MustCompile(`^/v1/(blocks|events|testimony|genesis)`)},
+	{"Namespaces", regexp.MustCompile(`^/v1/(namespaces|registry)`)},
+	{"Rollups", regexp.MustCompile(`^/\w+/{namespace}`)},
+	{"Node", regexp.MustCompile(``)},
+}
+
+func headingOf(path string) (name string) {
+	for _, h := range slices.Backward(headings) {
+		if h.pattern.MatchString(path) {
+			name = h.name
+		}
+	}
+	return name
 }
 
 func parameter(name, in string) *huma.Param {

@@ -115,6 +115,10 @@ func (s *server) routes() []route {
 		id: "getStatus", summary: "See what this node is doing",
 		returns: content{typeJSON, client.Status{}},
 	}, {
+		pattern: "GET /v1/peers", serve: s.getPeers,
+		id: "getPeers", summary: "See which validators are up and which followers are connected, as far as this node knows",
+		returns: content{typeJSON, client.Peers{}},
+	}, {
 		pattern: "GET /v1/genesis", serve: s.getGenesis,
 		id: "getGenesis", summary: "Get the genesis that this node follows",
 		returns: content{typeJSON, chain.Params{}},

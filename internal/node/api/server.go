@@ -15,6 +15,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -25,6 +26,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/apidocs"
 	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/node/connector/rollups"
 	"github.com/barge-chain/barge/internal/node/explorer"
@@ -134,9 +136,12 @@ func (s *server) handler() http.Handler {
 	for pattern, serve := range rollups.Routes(s.host) {
 		mux.Handle(pattern, s.adapt(handler(serve)))
 	}
-	for pattern, file := range explorer.Routes() {
+	pages := explorer.Routes()
+	maps.Copy(pages, apidocs.Routes())
+	for pattern, file := range pages {
 		mux.Handle(pattern, s.adapt(func(w http.ResponseWriter, r *http.Request) error { file(w, r); return nil }))
 	}
+	mux.Handle("OPTIONS /", s.adapt(preflight))
 	mux.Handle("/", s.adapt(unknownRoute))
 	return s.metered(mux)
 }
@@ -155,6 +160,7 @@ func (s *server) metered(mux http.Handler) http.Handler {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set(client.HeaderKeeps, keeps)
+		allowOtherSites(w, r.Method)
 		// Otherwise the first write of an answer would wait for a body that may never come.
 		_ = http.NewResponseController(w).EnableFullDuplex()
 		w, r, end := exchange(w, r)

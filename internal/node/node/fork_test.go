@@ -16,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/roster"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
@@ -92,7 +93,7 @@ func TestARebuildLastsUntilTheLoopHasSeenItEnd(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer whole.Close()
-	n := &node{home: &home.Home{Genesis: g.Genesis, Key: g.Keys[0]}, store: whole, clock: newSharedClock(g.Genesis)}
+	n := &node{home: &home.Home{Genesis: g.Genesis, Key: g.Keys[0]}, store: whole, clock: newSharedClock(g.Genesis), roster: roster.New(roster.Config{Genesis: g.Genesis, Now: time.Now})}
 	for _, rebuilding := range []bool{true, false} {
 		n.view.set(replica.Status{Blocks: replica.Blocks{Rebuilding: rebuilding}}, time.Now())
 		if status := n.Status(); (status.Rebuild != nil) != rebuilding {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/usage"
+	"github.com/barge-chain/barge/internal/node/version"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -30,7 +31,7 @@ func newMetrics(n *node) *metrics {
 	all := prometheus.NewRegistry()
 	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	ours, meter := prometheus.WrapRegistererWithPrefix("barge_", all), usage.New(n.home.Genesis, n.Registry)
-	ours.MustRegister(meter)
+	ours.MustRegister(meter, rosterMetrics{n})
 	r := registry{promauto.With(ours)}
 	r.addChain(n)
 	r.addStatus(n)
@@ -66,7 +67,7 @@ type registry struct{ promauto.Factory }
 func (r registry) addChain(n *node) {
 	g := n.home.Genesis
 	r.gauge("info", "Always 1; the labels say which node this is.", func() int { return 1 },
-		"name", n.home.Config.Name, "role", string(n.home.Role()), "region", n.home.Config.Region, "chain_id", g.ChainID)
+		"name", n.home.Config.Name, "role", string(n.home.Role()), "region", n.home.Config.Region, "chain_id", g.ChainID, "version", version.String())
 	r.gauge("validators", "Validators in the genesis.", func() int { return len(g.Validators) })
 	r.gauge("height", "The last committed height.", func() int { return int(n.store.Bounds().Tip.Height) })
 	r.gauge("earliest_height", "The first height inside this node's window.", func() int { return int(n.store.Bounds().Earliest) })

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/barge-chain/barge/internal/protocol/consensus"
@@ -52,8 +53,17 @@ func (n *node) observeCommit(event replica.Event) {
 		n.metrics.sealToCommit.Observe(age.Seconds())
 		n.metrics.failedRounds.Add(float64(consensus.SinceSkip(n.home.Genesis, event.Round)))
 	}
-	n.log.Log(context.Background(), level, "committed", "height", h.Height, "hash", event.Hash, "round", event.Round,
+	n.log.Log(context.Background(), level, "committed", "height", h.Height, "hash", event.Hash, n.round(event.Round),
 		"proposer", n.home.Genesis.Validators[h.Proposer].Name, "blobs", len(h.Blobs), "bytes", bytes, "age", age.Round(time.Millisecond))
+}
+
+// round logs a round's number, and explains one that is large only because of a skip.
+func (n *node) round(number int) slog.Attr {
+	failed := consensus.SinceSkip(n.home.Genesis, number)
+	if failed == number {
+		return slog.Int("round", number)
+	}
+	return slog.Group("", "round", number, "failed_rounds", failed, "note", "skipping rounds is normal after many validators have started")
 }
 
 // recent is the age up to which a block is news, even to a node that is syncing.
@@ -84,9 +94,11 @@ func (n *node) publish(status replica.Status, wake time.Time) {
 	n.log.Log(context.Background(), level, status.State.String(), "height", status.Height, "voting", status.Voting, "reason", status.Reason)
 }
 
+const reportEvery = 5 * time.Second
+
 // report keeps saying why a node is not live, how far it has come, and what is wrong with its clock.
 func (n *node) report(ctx context.Context) error {
-	for sleep(ctx, 5*time.Second) {
+	for sleep(ctx, reportEvery) {
 		if fault := n.clockFault(); fault != "" {
 			n.log.Warn("check the clocks", "reason", fault)
 		}
@@ -100,7 +112,7 @@ func (n *node) report(ctx context.Context) error {
 			n.log.Info("still syncing", "height", s.Height, "target", s.Sync.Target, "blocks_per_second", int(s.Sync.Rate),
 				"remaining", s.Sync.Remaining.Round(time.Second), "reason", s.Reason)
 		case s.State == replica.Stalled:
-			n.log.Warn("still stalled", "height", s.Height, "round", s.Round, "peers", s.Peers, "reason", s.Reason)
+			n.log.Warn("still stalled", "height", s.Height, n.round(s.Round), "peers", s.Peers, "down", strings.Join(n.roster.Down(), ","), "reason", s.Reason)
 		}
 	}
 	return nil

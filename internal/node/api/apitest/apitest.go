@@ -353,6 +353,11 @@ func (b backend) Status() client.Status {
 	return client.Status{Name: "f000", Role: "follower", State: b.state, CannotCommit: b.stall, Older: b.older}
 }
 
+func (backend) Peers() client.Peers {
+	down := client.Peer{Name: "v000", State: client.Down, Session: "none", Region: "europe", Address: "10.0.0.1:7000"}
+	return client.Peers{Name: "f000", Validators: []client.Peer{down}, Followers: []client.Peer{{Name: "f001", State: client.Up, Session: "inbound", Address: "10.0.0.2:7000"}}}
+}
+
 func (backend) IsOnChosenBranch() bool { return true }
 
 func (b backend) Registry() *chain.Registry {

@@ -51,11 +51,14 @@ function drawState() {
 
 const sentence = text => (text ? `${text[0].toUpperCase()}${text.slice(1)}. ` : '');
 
+const some = names => names.slice(0, 12).join(', ') + (names.length > 12 ? ` and ${count(names.length - 12)} more` : '');
+
 const notices = {
   live: status => status.reason && [h('p', sentence(status.reason))],
   stalled: status => [
     h('b', status.height ? `This node has seen no new block since ${count(status.height)}, sealed ${span(now() - Date.parse(status.time))} ago` : 'This node has seen no block yet'),
     h('p', sentence(status.reason), 'Other nodes may be further on.'),
+    ...status.down ? [h('p', h('b', 'Down: '), some(status.down))] : [],
   ],
   syncing: ({height, reason, sync}) => [
     h('b', sync?.target > height ? `This node is catching up: block ${count(height)} of ${count(sync.target)}` : 'This node is catching up'),

@@ -13,6 +13,7 @@ export const node = {
   answeredAt: 0,
   genesis: null,
   status: null,
+  peers: null, // as of the last change in who is down; null while nobody is
   blocks: [], // consecutive, oldest first
   samples: [], // of /metrics, oldest first
 };
@@ -21,6 +22,9 @@ let skew = 0; // of the node's clock against the browser's, if that is enough to
 let events = null;
 
 export const now = () => Date.now() + skew;
+
+// failedRounds leaves out the rounds that validators skip when many of them start together.
+export const failedRounds = round => round % node.status.rounds_per_skip;
 
 // get returns a successful response. A refusal is thrown, with its code and the node's own words.
 export async function get(path, timeout = READ_TIMEOUT) {
@@ -55,7 +59,9 @@ async function poll(changed) {
   const offset = Date.parse(response.headers.get('Date')) + 500 - Date.now();
   skew = Math.abs(offset) > 2000 ? offset : 0;
   if (!events) await loadGenesis();
-  Object.assign(node, {status, state: status.state, answeredAt: now()});
+  let peers = events && String(status.down) === String(node.status?.down) ? node.peers : null;
+  if (status.down) peers ??= await getJSON('v1/peers', STATUS_TIMEOUT).catch(() => null); // A proxy may hide it.
+  Object.assign(node, {status, peers, state: status.state, answeredAt: now()});
   if (status.state === 'syncing') {
     unfollow(); // It commits thousands of old blocks a second.
     node.blocks = [];

@@ -3,10 +3,10 @@
 import {drawThroughput, drawWait} from './charts.js';
 import {$, facts, h, showNewestFirst} from './dom.js';
 import {count, plural, size, span, sum} from './format.js';
-import {histogram, node} from './node.js';
+import {failedRounds, histogram, node} from './node.js';
 import {MAX_BLOB, blobRow, colour, nameRows, receiptsOf} from './parts.js';
 import {payloadsAmong} from './payloads.js';
-import {drawValidators} from './validators.js';
+import {drawAbsent, drawValidators} from './validators.js';
 
 const BARGES = 14; // enough to fill the widest river
 const LATEST_BLOBS = 10;
@@ -17,6 +17,7 @@ export function drawOverview() {
   drawWait($('wait'));
   drawThroughput($('throughput'));
   drawValidators($('validators'), $('quorum'));
+  drawAbsent($('absent'));
   drawNode();
   drawBlobs();
 }
@@ -49,14 +50,14 @@ function drawRiver() {
 }
 
 function nextBlock() {
-  const {round} = node.status;
+  const round = failedRounds(node.status.round);
   const current = node.status.height === height(); // The status may be a second older than the blocks.
-  const captions = {live: current && round ? `round ${round}` : 'deciding', stalled: `stuck in round ${round}`, syncing: 'catching up'};
+  const captions = {live: current && round ? `round ${node.status.round}` : 'deciding', stalled: `stuck in round ${node.status.round}`, syncing: 'catching up'};
   return captions[node.state] ?? 'unknown';
 }
 
 function barge(block) {
-  const late = block.certificate.round > 0;
+  const late = failedRounds(block.certificate.round) > 0;
   return h(late ? 'a.barge.late' : 'a.barge', {href: `#/block/${block.height}`, 'aria-label': `Block ${block.height}, ${plural(block.blobs.length, 'blob')}`},
     hold(block.blobs), h('span.hull', count(block.height)),
     h('small', late ? `round ${block.certificate.round} · ` : '', block.proposer));
@@ -73,10 +74,11 @@ function hold(blobs) {
 function drawNode() {
   const {status, samples} = node;
   const validator = status.role === 'validator';
-  const failed = sum(node.blocks, block => block.certificate.round);
+  const failed = sum(node.blocks, block => failedRounds(block.certificate.round));
   const free = samples.at(-1)?.values.get('disk_free_bytes');
   $('node').replaceChildren(...facts({
     Role: validator ? `validator, ${status.voting ? 'voting' : 'not voting'}` : `follower${status.upstream ? ` of ${status.upstream}` : ''}`,
+    Version: status.version,
     Peers: count(status.peers),
     Round: `${status.round}, proposed by ${status.proposer}`,
     'Failed rounds': `${failed} in ${plural(node.blocks.length, 'block')}`,

@@ -1,0 +1,59 @@
+package api_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+func TestOnlyProgramsOnTheMachineAreShownAddresses(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		for _, c := range []struct {
+			from, headers string
+			addresses     int
+		}{
+			{"127.0.0.1", "Host: localhost:7001", 2},
+			{"198.51.100.1", "Host: localhost:7001", 0},
+			{"127.0.0.1", "Host: edge.example.org", 0},
+			{"127.0.0.1", "Host: 127.0.0.1:7001\r\nX-Forwarded-For: 198.51.100.1", 0},
+			{"127.0.0.1", "Host: 127.0.0.1:7001\r\nOrigin: https://example.org", 0},
+		} {
+			conn := must(node.Dial(c.from))
+			must(fmt.Fprintf(conn, "GET /v1/peers HTTP/1.1\r\n%s\r\n\r\n", c.headers))
+			body := string(must(io.ReadAll(must(http.ReadResponse(bufio.NewReader(conn), nil)).Body)))
+			conn.Close()
+			if strings.Count(body, ":7000") != c.addresses || !strings.Contains(body, "europe") {
+				t.Errorf("%+v: %s", c, body)
+			}
+		}
+	})
+}
+
+func TestOtherSitesMayReadAndNotPost(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		blob := "/v1/blobs/" + must(node.Post(t.Context(), "a", []byte("x"))).Commitment.String()
+		for _, c := range []struct {
+			request, asks string
+			status        int
+			allowed       string
+		}{
+			{"GET " + blob, "", http.StatusOK, "*"},
+			{"GET /v1/blobs/nonsense", "", http.StatusBadRequest, "*"},
+			{"OPTIONS " + blob, "GET", http.StatusNoContent, "*"},
+			{"OPTIONS /v1/namespaces/a/blobs", "POST", http.StatusNoContent, ""},
+			{"POST /v1/namespaces/a/blobs", "", http.StatusForbidden, ""},
+		} {
+			a := ask(node, c.request, nil, "Origin", "https://example.org", "Access-Control-Request-Method", c.asks).want(t, c.status)
+			if got := a.Header.Get("Access-Control-Allow-Origin"); got != c.allowed {
+				t.Errorf("%s allows the origin %q, want %q", c.request, got, c.allowed)
+			}
+		}
+	})
+}
