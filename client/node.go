@@ -103,6 +103,11 @@ func (n Node) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt
 	return decode[chain.Receipt](n.get(ctx, "/v1/blobs/"+commitment.String()+"/receipt"))
 }
 
+// ReceiptIn is [Node.Receipt] among the copies in one namespace.
+func (n Node) ReceiptIn(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (chain.Receipt, error) {
+	return decode[chain.Receipt](n.get(ctx, "/v1/blobs/"+commitment.String()+"/receipt?namespace="+url.QueryEscape(string(ns))))
+}
+
 // PostPayload has the node cut data into blobs, and waits until all of them are committed.
 func (n Node) PostPayload(ctx context.Context, ns chain.Namespace, data []byte) (chain.PayloadReceipt, error) {
 	return decode[chain.PayloadReceipt](n.do(ctx, http.MethodPost, namespacePath(ns, "payloads"), rawBytes(), bytes.Clone(data)))

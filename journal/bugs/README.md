@@ -363,3 +363,6 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [572](other-sites-could-not-read-blobs.md) | Other sites' pages could not read blobs | fixed |
 | [573](skipped-rounds-looked-like-failures.md) | The rounds that a launch skips looked like failures | fixed |
 | [574](the-unit-did-not-wait-for-the-clock.md) | The unit did not wait for the clock | fixed |
+| [550](an-issued-pointer-got-404.md) | A pointer that had been issued got 404 | fixed |
+| [551](a-given-up-frame-could-not-be-restored.md) | A rollup had no way back after blocks were given up | fixed |
+| [552](the-guides-frame-size-stopped-an-op-chain.md) | The guide's frame size stopped an OP chain | fixed |

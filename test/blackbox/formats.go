@@ -194,17 +194,27 @@ func pieces(payload []byte) (commitments []string) {
 	return commitments
 }
 
-func pointer(height uint64, commitment string, payload bool) []byte {
-	if payload {
-		return encode("\x01\x62\x70", height, unhex(commitment))
+// pointer returns the one that a read has been given, or else a short one.
+func (l *Line) pointer() []byte {
+	switch {
+	case l.Pointer != "":
+		return unhex(l.Pointer)
+	case l.Sum != "":
+		return encode("\x01\x62\x70", l.Height, unhex(l.Key))
 	}
-	return encode("\x01\x62", height, unhex(commitment))
+	return encode("\x01\x62", l.Height, unhex(l.Key))
+}
+
+// blobPointer is what a node would issue if a block had that blob.
+func blobPointer(genesis, ns, block string, height uint64, commitment string) string {
+	scope := sha256.Sum256(encode("barge/1/pointer\x00", unhex(genesis), ns))
+	return hex.EncodeToString(encode("\x01\x62\x42", scope[:4], unhex(block)[:8], height, unhex(commitment)))
 }
 
 func parsePointer(p []byte, ns string) []Receipt {
 	if len(p) < 42 {
 		return nil
 	}
-	p = p[len(p)-40:]
-	return []Receipt{{Height: binary.BigEndian.Uint64(p), Namespace: ns, Commitment: hex.EncodeToString(p[8:])}}
+	end := p[len(p)-40:]
+	return []Receipt{{Height: binary.BigEndian.Uint64(end), Namespace: ns, Commitment: hex.EncodeToString(end[8:]), Pointer: hex.EncodeToString(p)}}
 }

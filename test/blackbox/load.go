@@ -246,13 +246,20 @@ func (r *run) readSomething(n *node) {
 	} else if c.sum != "" {
 		l.What = oneOf("payload", "payload", "altda", "nitro")
 	}
-	switch dice := rand.IntN(100); {
+	dice := rand.IntN(100)
+	if dice >= 50 {
+		l.Pointer = c.Pointer
+	}
+	switch {
 	case dice < 6:
 		l = &Line{What: "receipt", Key: c.Commitment}
 	case dice < 12:
 		l = &Line{What: oneOf("hash", "receipt", "payload"), Key: sum(fresh(8))}
 	case dice < 18: // a pointer that is false, or is to a height still to come
 		l.What, l.NS, l.Height = oneOf("altda", "nitro"), oneOf("alpha", "cargo"), oneOf(c.Height, c.Height+1, r.tip.Load().Height+100)
+		if tip := r.tip.Load(); l.Sum == "" && tip.Height > 0 && rand.IntN(2) == 0 { // Only one that names its block can get 404.
+			l.Height, l.Pointer = tip.Height, blobPointer(r.GenesisHash, l.NS, tip.Hash, tip.Height, l.Key)
+		}
 	case dice < 26:
 		l = &Line{What: "list", NS: oneOf("cargo", "alpha", "acme"), Height: c.Height, To: c.Height + rand.Uint64N(20)}
 	case dice < 34:

@@ -55,6 +55,7 @@ type Line struct {
 	Sum      string   `json:"sum,omitempty"`      // the SHA-256 of a post's whole body
 	Key      string   `json:"key,omitempty"`      // the commitment that a read names
 	Height   uint64   `json:"height,omitempty"`   // that a read names, or starts from
+	Pointer  string   `json:"pointer,omitempty"`  // of a rollup's read, in hex; if empty, the short one
 	Index    int      `json:"index,omitempty"`    // in that block
 	To       uint64   `json:"to,omitempty"`       // of a list
 	Client   int      `json:"client,omitempty"`   // the same for all tries of a post, and for a command and its yardstick
@@ -102,6 +103,7 @@ type Receipt struct {
 	Size       int       `json:"size"`
 	BlockHash  string    `json:"block_hash,omitempty"`
 	ExpiresAt  time.Time `json:"expires_at,omitzero"`
+	Pointer    string    `json:"pointer,omitempty"` // as it was issued, in hex
 }
 
 // Status is the part of /v1/status that is judged.

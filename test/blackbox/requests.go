@@ -193,10 +193,10 @@ func (r *run) read(n *node, l *Line) *Line {
 	case "payload":
 		data = get("/v1/payloads/%s", l.Key)
 	case "altda":
-		data = get("/altda/%s/get/0x%x", l.NS, pointer(l.Height, l.Key, l.Sum != ""))
+		data = get("/altda/%s/get/0x%x", l.NS, l.pointer())
 	case "nitro":
 		var result struct{ Payload []byte }
-		r.callNitro(l, n, "/nitro/"+l.NS, "recoverPayload", fmt.Sprintf(`"0x1","0x%064d","0x%080d%x"`, 0, 0, pointer(l.Height, l.Key, l.Sum != "")), patience, &result)
+		r.callNitro(l, n, "/nitro/"+l.NS, "recoverPayload", fmt.Sprintf(`"0x1","0x%064d","0x%080d%x"`, 0, 0, l.pointer()), patience, &result)
 		data = result.Payload
 	case "receipt":
 		l.noteReceipt(get("/v1/%s/%s/receipt", map[bool]string{false: "blobs", true: "payloads"}[l.Sum != ""], l.Key))

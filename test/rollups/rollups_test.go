@@ -106,7 +106,7 @@ func TestAFrameOfMegabytesIsReadAtAnotherNode(t *testing.T) {
 		if again := r.save(t, n, other, data); !bytes.Equal(again, commitment) {
 			t.Errorf("a retry gave %x, not %x", again, commitment)
 		}
-		if _, err := r.get(n.Context(), r.url(other)+"-other", commitment); !errors.Is(err, client.ErrNotFound) {
+		if _, err := r.get(n.Context(), r.url(other)+"-other", commitment); !errors.Is(err, client.ErrInvalid) || r.givesUp(err) {
 			t.Errorf("in another namespace: %v", err)
 		}
 	})
@@ -125,13 +125,13 @@ func TestUnknownData(t *testing.T) {
 		}
 		// A pointer that meant nothing still does once somebody has posted its bytes.
 		later := r.save(t, n, node, []byte("later"))
-		if _, err := r.await(n, node, slices.Concat(real[:10], later[10:])); !errors.Is(err, client.ErrNotFound) {
+		if _, err := r.await(n, node, slices.Concat(real[:len(real)-32], later[len(later)-32:])); !errors.Is(err, client.ErrNotFound) {
 			t.Errorf("what was posted at a later height: %v", err)
 		}
-		if _, err := r.get(n.Context(), r.url(node)+"-other", real); !errors.Is(err, client.ErrNotFound) {
+		if _, err := r.get(n.Context(), r.url(node)+"-other", real); !errors.Is(err, client.ErrInvalid) || r.givesUp(err) {
 			t.Errorf("what was posted in another namespace: %v", err)
 		}
-		future[2] = 1 // The height's highest byte.
+		future[len(future)-40] = 1 // The height's highest byte.
 		if _, err := r.get(n.Context(), r.url(node), future); !errors.Is(err, client.ErrUnavailable) || r.givesUp(err) {
 			t.Errorf("a height still to come: %v", err)
 		}

@@ -25,7 +25,7 @@ var (
 		"commitment": {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "The SHA-256 of the blob, or of the payload's manifest"},
 		"key":        {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "An Ed25519 public key"},
 		"nonce":      {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9a-f]{64}$"}, Description: "32 random bytes, drawn for this request"},
-		"pointer":    {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^0x0162(70)?[0-9a-f]{80}$"}, Description: "What put returned, in hex"},
+		"pointer":    {Schema: &huma.Schema{Type: huma.TypeString, Pattern: "^0x0162(70|42[0-9a-f]{24}|50[0-9a-f]{88})?[0-9a-f]{80}$"}, Description: "What put returned, in hex"},
 		"height":     {Schema: numberSchema, Description: "Heights start at 1"},
 		"index":      {Schema: numberSchema, Description: "Indexes start at 0"},
 		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block. Headers go no lower than this"},

@@ -245,17 +245,18 @@ func TestAFalseManifestMeansNothingForAllTime(t *testing.T) {
 			"a piece in block 0":       func(m *chain.Manifest) { m.Pieces[0].Height = 0 },
 			"another last block":       func(m *chain.Manifest) { m.LastBlock[0]++ },
 		}
-		var receipts []chain.Receipt
+		firstPieces := map[chain.Receipt]chain.Hash{}
 		postLies := func() {
 			for _, lie := range lies {
 				m := chain.NewManifest(pieces)
 				lie(&m)
-				receipts = append(receipts, must(node.Post(ctx, "a", m.Blob().Bytes())))
+				firstPieces[must(node.Post(ctx, "a", m.Blob().Bytes()))] = m.Pieces[0].Commitment
 			}
 		}
 		wantNothing := func() {
-			for _, r := range receipts {
-				wantMeaning(t, node, "a", payloadPointer(r.Height, r.Commitment), nil, client.ErrNotFound)
+			for r, first := range firstPieces {
+				wantMeaning(t, node, "a", pointerTo(n, "a", r.Height, r.Commitment, first), nil, client.ErrNotFound)
+				wantMeaning(t, node, "a", payloadPointer(r.Height, r.Commitment), nil, client.ErrUnavailable)
 				wantCode(t, "by its commitment", errOf(node.Payload(ctx, r.Commitment)), client.ErrNotFound)
 			}
 		}
@@ -279,7 +280,8 @@ func TestOnlyTheRouteOrThePointerSaysWhatIsAPayload(t *testing.T) {
 		pointer := fmt.Sprintf("%#x", ask(node, "POST /altda/a/put", data).want(t, http.StatusOK).body)
 		r := must(node.PostPayload(ctx, "a", data))
 		stored := nitro(node, call("store", fmt.Sprintf("%#x", data), "0x0"))
-		if want := payloadPointer(r.Height, r.Commitment); pointer != want || stored.ID != 7 || stored.Result.Certificate != want {
+		first := masked(data)[0].Commitment()
+		if want := pointerTo(n, "a", r.Height, r.Commitment, first); pointer != want || stored.ID != 7 || stored.Result.Certificate != want {
 			t.Errorf("put gave %s and store %+v, not %s", pointer, stored, want)
 		}
 		wantMeaning(t, node, "a", pointer, data, "")
@@ -289,7 +291,8 @@ func TestOnlyTheRouteOrThePointerSaysWhatIsAPayload(t *testing.T) {
 		for _, ns := range []string{"a", "b"} {
 			wantMeaning(t, node, ns, fmt.Sprintf("%#x", ask(node, "POST /altda/"+ns+"/put", manifest).body), manifest, "")
 		}
-		wantMeaning(t, node, "b", payloadPointer(must(node.Receipt(ctx, r.Commitment)).Height, r.Commitment), nil, client.ErrNotFound)
+		wantMeaning(t, node, "b", pointerTo(n, "b", must(node.Receipt(ctx, r.Commitment)).Height, r.Commitment, first), nil, client.ErrNotFound)
+		wantMeaning(t, node, "a", pointerTo(n, "a", r.Height, r.Commitment, unknown), nil, client.ErrNotFound)
 		wantPayload(t, node, r, data)
 		wantCode(t, "a piece", errOf(node.Payload(ctx, masked(data)[0].Commitment())), client.ErrNotFound)
 		ask(node, "GET /v1/payloads/"+r.Commitment.String(), nil, "If-None-Match", `"`+r.Commitment.String()+`"`).want(t, http.StatusNotModified)

@@ -62,7 +62,11 @@ func (s *server) getReceipt(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := s.newestReceipt(r.Context(), commitment)
+	ns, err := parseNamespaceQuery(r)
+	if err != nil {
+		return err
+	}
+	receipt, err := s.newestReceipt(r.Context(), ns, commitment)
 	if err != nil {
 		return err
 	}

@@ -49,6 +49,23 @@ func recoverCall(method, pointer string) []byte {
 	return call(method, "0x1", "0x"+unknown.String(), "0x"+strings.Repeat("00", 40)+pointer[2:])
 }
 
+// pointerTo spells out a pointer as docs/rollups.md does. With a first piece it is a payload's. A block that is still to come gets any hash.
+func pointerTo(n *apitest.Network, namespace string, height uint64, commitment chain.Hash, firstPiece ...chain.Hash) string {
+	genesis, block, form, piece := n.Genesis.Hash(), unknown, 0x42, ""
+	if blocks := n.Blocks(); height >= 1 && height <= uint64(len(blocks)) {
+		block = blocks[height-1].Header().Hash()
+	}
+	if len(firstPiece) > 0 {
+		form, piece = 0x50, firstPiece[0].String()
+	}
+	scope := chain.Sum([]byte("barge/1/pointer\x00" + string(genesis[:]) + namespace))
+	return fmt.Sprintf("0x0162%x%x%x%s%016x%s", form, scope[:4], block[:8], piece, height, commitment)
+}
+
+func shortPointer(height uint64, commitment chain.Hash) string {
+	return fmt.Sprintf("0x0162%016x%s", height, commitment)
+}
+
 func TestRollupsHearAbsentOnlyForWhatNeverExisted(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, behind := n.Add(), n.Add()
@@ -70,7 +87,8 @@ func TestRollupsHearAbsentOnlyForWhatNeverExisted(t *testing.T) {
 			t.Error("other bytes came back")
 		}
 		want(behind, pointer, client.ErrUnavailable)
-		want(node, fmt.Sprintf("0x0162%016x%s", 1, unknown), client.ErrNotFound)
+		want(node, pointerTo(n, "a", 1, unknown), client.ErrNotFound)
+		want(node, shortPointer(1, unknown), client.ErrUnavailable)
 		want(node, fmt.Sprintf("0x0162%016x%s", uint64(1<<64-1), unknown), client.ErrUnavailable)
 		want(node, fmt.Sprintf("%#x", "certificate validation failed"), client.ErrInvalid)
 		time.Sleep(retention)
@@ -99,7 +117,7 @@ func wantMeaning(t *testing.T, node *apitest.Node, namespace, pointer string, da
 			gotCode = reply.Error.Data.Code
 		}
 		if !bytes.Equal(got, data) || gotCode != code {
-			t.Errorf("%.22s in %s: %s got %q and %q, want %q and %q", pointer, namespace, method, got, gotCode, data, code)
+			t.Errorf("%.22s in %s: %s got %.40q and %q, want %.40q and %q", pointer, namespace, method, got, gotCode, data, code)
 		}
 	}
 }
@@ -108,7 +126,8 @@ func TestAPointerHasOneMeaningForAllTime(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node, archive := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Archive = true })
 		data := []byte("a frame")
-		at := func(height uint64) string { return fmt.Sprintf("0x0162%016x%s", height, chain.Sum(data)) }
+		at := func(height uint64) string { return pointerTo(n, "a", height, chain.Sum(data)) }
+		short := func(height uint64) string { return shortPointer(height, chain.Sum(data)) }
 
 		must(node.Post(ctx, "a", []byte("something else")))
 		wantMeaning(t, node, "a", at(1), nil, client.ErrNotFound)
@@ -116,20 +135,26 @@ func TestAPointerHasOneMeaningForAllTime(t *testing.T) {
 		posted := must(node.Post(ctx, "a", data)).Height
 		future := posted + 20
 		wantMeaning(t, node, "a", at(posted), data, "")
+		wantMeaning(t, node, "a", short(posted), data, "")
 		wantMeaning(t, node, "a", at(future), nil, client.ErrUnavailable)
 		wantNothingElse := func(node *apitest.Node) {
 			t.Helper()
-			for _, height := range []uint64{0, 1, elsewhere, posted + 1} {
+			wantMeaning(t, node, "a", at(0), nil, client.ErrNotFound)
+			for _, height := range []uint64{1, elsewhere, posted + 1} {
 				wantMeaning(t, node, "a", at(height), nil, client.ErrNotFound)
+				wantMeaning(t, node, "a", short(height), nil, client.ErrUnavailable)
 			}
-			wantMeaning(t, node, "b", at(posted), nil, client.ErrNotFound)
+			wantMeaning(t, node, "b", pointerTo(n, "b", posted, chain.Sum(data)), nil, client.ErrNotFound)
+			wantMeaning(t, node, "b", short(posted), nil, client.ErrUnavailable)
 		}
+		time.Sleep(time.Second)
 		wantNothingElse(node)
 
 		// Expiry hides the bytes, and a later copy does not bring them back. What was nothing stays nothing.
 		time.Sleep(2 * retention)
 		must(node.Post(ctx, "c", data))
 		wantMeaning(t, node, "a", at(posted), nil, client.ErrExpired)
+		wantMeaning(t, node, "a", short(posted), nil, client.ErrExpired)
 		wantMeaning(t, archive, "a", at(posted), data, "")
 		for _, node := range []*apitest.Node{node, archive} {
 			wantNothingElse(node)
@@ -141,11 +166,11 @@ func TestAPointerHasOneMeaningForAllTime(t *testing.T) {
 func TestAPointerToAHeightStillToComeIsDecidedByThatBlock(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node, data := n.Add(), []byte("a frame")
-		at := func(height uint64) string { return fmt.Sprintf("0x0162%016x%s", height, chain.Sum(data)) }
+		at := func(height uint64) string { return shortPointer(height, chain.Sum(data)) }
 		var readers sync.WaitGroup
-		readers.Go(func() { wantMeaning(t, node, "a", at(1), nil, client.ErrNotFound) })
+		readers.Go(func() { wantMeaning(t, node, "a", at(1), nil, client.ErrUnavailable) })
 		readers.Go(func() { wantMeaning(t, node, "a", at(2), data, "") })
-		readers.Go(func() { wantMeaning(t, node, "a", at(3), nil, client.ErrNotFound) })
+		readers.Go(func() { wantMeaning(t, node, "a", at(3), nil, client.ErrUnavailable) })
 		time.Sleep(time.Second)
 		must(node.Post(t.Context(), "a", data))
 		readers.Wait()

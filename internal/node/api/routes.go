@@ -77,7 +77,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/blobs/{commitment}/receipt", serve: s.getReceipt,
 		id: "getReceipt", summary: "Get a blob's newest receipt, to settle a post that timed out",
-		returns: content{typeJSON, chain.Receipt{}}, refusals: blobs,
+		query: []string{"namespace"}, returns: content{typeJSON, chain.Receipt{}}, refusals: blobs,
 	}, {
 		pattern: "GET /v1/payloads/{commitment}", serve: s.getPayload,
 		id: "getPayload", summary: "Read a payload by its manifest's commitment; a read that fails on the way is cut off short of its Content-Length",

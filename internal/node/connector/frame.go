@@ -53,27 +53,44 @@ func DecodeManifest(data []byte) (chain.Manifest, error) {
 	return m, nil
 }
 
+// MayBeManifest reports whether a blob has a size that a manifest of its namespace can have, in either format.
+func MayBeManifest(ref chain.BlobRef) bool {
+	const pieceSize = 8 + len(chain.Hash{})
+	return slices.ContainsFunc([]chain.Hash{{}, {1}}, func(mask chain.Hash) bool {
+		list := ref.Size - chain.Manifest{Namespace: ref.Namespace, Mask: mask}.Blob().Size()
+		return list > 0 && list%pieceSize == 0 && list/pieceSize <= chain.MaxPayloadSize/chain.MaxBlobSize
+	})
+}
+
 // Payload returns the frame whose manifest has a receipt. It fails with [client.ErrNotFound] if that blob is not a true manifest.
 func (h *Host) Payload(ctx context.Context, at chain.Receipt) (Frame, error) {
-	var m chain.Manifest
-	var malformed error
-	err := h.Read(ctx, []chain.Receipt{at}, func(_ int, data []byte) error {
-		m, malformed = DecodeManifest(data)
-		return nil
-	})
-	if err := cmp.Or(h.failure(err), malformed); err != nil {
+	m, err := h.manifest(ctx, at)
+	if err != nil {
 		return Frame{}, err
 	}
 	return h.Locate(ctx, m, at)
 }
 
+func (h *Host) manifest(ctx context.Context, at chain.Receipt) (m chain.Manifest, malformed error) {
+	err := h.Read(ctx, []chain.Receipt{at}, func(_ int, data []byte) error {
+		m, malformed = DecodeManifest(data)
+		return nil
+	})
+	return m, cmp.Or(h.failure(err), malformed)
+}
+
 // Locate is [Host.Payload] for a manifest that has been read.
 func (h *Host) Locate(ctx context.Context, m chain.Manifest, at chain.Receipt) (Frame, error) {
 	pieces, err := h.Genesis.LocatePieces(m, at.Namespace, at.Height, func(height uint64) (*chain.Header, error) { return h.Header(ctx, height) })
-	if errors.Is(err, chain.ErrFalseManifest) {
-		return Frame{}, reply.Refuse(client.ErrNotFound, "There is no such payload, and never will be, because %v.", err)
+	if !errors.Is(err, chain.ErrFalseManifest) {
+		return Frame{at.Commitment, m, pieces}, h.failure(err)
 	}
-	return Frame{at.Commitment, m, pieces}, h.failure(err)
+	if own, err := h.Header(ctx, at.Height); err != nil {
+		return Frame{}, h.failure(err)
+	} else if own.Hash() != at.BlockHash { // The pieces may have been sought on another branch.
+		return Frame{}, reply.Refuse(client.ErrUnavailable, "Block %d has just been given up. Ask again.", at.Height)
+	}
+	return Frame{}, reply.Refuse(client.ErrNotFound, "There is no such payload, and never will be, because %v.", err)
 }
 
 // Copy writes a frame's bytes one blob at a time.

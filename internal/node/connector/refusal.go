@@ -19,11 +19,13 @@ func (h *Host) failure(err error) error {
 	switch {
 	case !ok:
 		return err
-	case code == client.ErrNotFound:
+	case code == client.ErrNotFound, code.Status() == 0:
 		return reply.Refuse(client.ErrUnavailable, "The data cannot be had here now. Ask again.")
 	}
 	if p, ok := errors.AsType[*client.Problem](err); ok && p.Code == code {
-		return p
+		tidy := *p // A proxy has it from a node, which may lie.
+		tidy.Status, tidy.Title = code.Status(), http.StatusText(code.Status())
+		return &tidy
 	}
 	return reply.Refuse(code, "%v", err)
 }

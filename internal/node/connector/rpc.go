@@ -112,7 +112,7 @@ func (e *Exchange) Refuse(p *client.Problem, signal string) error {
 	} else if p.Code == client.ErrInvalid {
 		code = rpcInvalidParams
 	}
-	text := strings.ToLower(p.Title + " " + p.Error())
+	text := strings.ToLower(p.Detail)
 	if slices.ContainsFunc(e.Signals, func(s string) bool { return strings.Contains(text, strings.ToLower(s)) }) {
 		p = reply.Refuse(p.Code, "The reason is left out, because the rollup would act on its words.")
 	}

@@ -1,0 +1,152 @@
+package api_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+)
+
+// issued is a frame, with its pointer in the form that is issued and in the short one.
+type issued struct {
+	data           []byte
+	pointer, short string
+}
+
+// putFrames puts a blob and a payload in the namespace a.
+func putFrames(t *testing.T, node *apitest.Node) (frames []issued) {
+	for size, prefix := range map[int]string{999: "0x0162", 300_000: "0x016270"} {
+		data := randomBytes(size)
+		pointer := ask(node, "POST /altda/a/put", data).want(t, http.StatusOK).body
+		frames = append(frames, issued{data, fmt.Sprintf("%#x", pointer), fmt.Sprintf("%s%x", prefix, pointer[len(pointer)-40:])})
+	}
+	return frames
+}
+
+// branch starts n's chain anew under an order that keeps no block.
+func branch(n *apitest.Network) *apitest.Network {
+	b := apitest.New(func(p *chain.Params) { *p = n.Params })
+	b.Enter(1)
+	return b
+}
+
+func TestAnIssuedPointerGetsNo404UnderAnotherNamespaceOrChain(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		other := apitest.New(func(p *chain.Params) { p.ChainID = "other" })
+		defer other.Close()
+		node, stranger := n.Add(), other.Add()
+		for _, f := range putFrames(t, node) {
+			wantMeaning(t, node, "a", f.pointer, f.data, "")
+			wantMeaning(t, node, "a", f.short, f.data, "")
+			wantMeaning(t, node, "b", f.pointer, nil, client.ErrInvalid)
+			wantMeaning(t, node, "b", f.short, nil, client.ErrUnavailable)
+			wantMeaning(t, stranger, "a", f.pointer, nil, client.ErrInvalid)
+			wantMeaning(t, stranger, "a", f.short, nil, client.ErrUnavailable)
+		}
+	})
+}
+
+func TestAnIssuedPointerGetsNo404OnAnotherBranch(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		chosen := branch(n)
+		defer chosen.Close()
+		stale, current := n.Add(), chosen.Add()
+		lost, fresh := putFrames(t, stale), putFrames(t, current)
+		time.Sleep(time.Second)
+		stale.CutOff(client.Stalled)
+		for node, frames := range map[*apitest.Node][]issued{stale: fresh, current: lost} {
+			for _, f := range frames {
+				wantMeaning(t, node, "a", f.pointer, nil, client.ErrUnavailable)
+				wantMeaning(t, node, "a", f.short, nil, client.ErrUnavailable)
+			}
+		}
+	})
+}
+
+func TestAFrameThatIsPostedAgainServesThePointerOfItsGivenUpBlock(t *testing.T) {
+	for name, lostAfter := range map[string]time.Duration{"below the tip": 0, "far above the tip": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, n *apitest.Network) {
+				time.Sleep(lostAfter)
+				lost := putFrames(t, n.Add())
+				chosen := branch(n)
+				defer chosen.Close()
+				entry, other := chosen.Add(), chosen.Add()
+				time.Sleep(5 * time.Second)
+				for _, f := range lost {
+					ask(entry, "POST /altda/b/put", f.data).want(t, http.StatusOK)
+					wantMeaning(t, other, "a", f.pointer, nil, client.ErrUnavailable)
+					ask(entry, "POST /altda/a/put", f.data).want(t, http.StatusOK)
+					wantMeaning(t, other, "a", f.pointer, f.data, "")
+					if len(f.data) <= chain.MaxBlobSize {
+						wantMeaning(t, other, "a", f.short, f.data, "")
+					} else { // It names nothing but a manifest of the lost blocks.
+						wantMeaning(t, other, "a", f.short, nil, client.ErrUnavailable)
+					}
+				}
+				time.Sleep(2 * retention)
+				for _, f := range lost {
+					wantMeaning(t, other, "a", f.pointer, nil, client.ErrExpired)
+				}
+			})
+		})
+	}
+}
+
+func TestNoOtherPayloadServesThePointerOfAGivenUpOne(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		data := randomBytes(chain.MaxBlobSize + 100)
+		pointer := fmt.Sprintf("%#x", ask(n.Add(), "POST /altda/a/put", data).want(t, http.StatusOK).body)
+		chosen := branch(n)
+		defer chosen.Close()
+		node := chosen.Add()
+
+		// A true manifest with the same first piece and mask, and another end.
+		pieces := must(node.PostBatch(t.Context(), "a", masked(data)[0].Bytes(), bytes.Repeat([]byte{1}, 100)))
+		forged := chain.Payload{Size: len(data), Mask: chain.Sum(data)}.Manifest(pieces)
+		must(node.Payload(t.Context(), must(node.Post(t.Context(), "a", forged.Blob().Bytes())).Commitment))
+		wantMeaning(t, node, "a", pointer, nil, client.ErrUnavailable)
+
+		ask(node, "POST /altda/a/put", data).want(t, http.StatusOK)
+		wantMeaning(t, node, "a", pointer, data, "")
+	})
+}
+
+func TestAltDAAsksForAFallbackOnlyAfterTheStallThatItsPathNames(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, base := n.Add(), " /altda/a/fallback_after/1m"
+		pointer := ask(node, "POST"+base+"/put", []byte("x")).want(t, http.StatusOK).body
+		ask(node, fmt.Sprintf("GET%s/get/%#x?l1_inclusion_block_number=7", base, pointer), nil).want(t, http.StatusOK)
+		ask(node, "POST"+strings.TrimSuffix(base, "m")+"/put", []byte("x")).want(t, http.StatusBadRequest)
+
+		node.Stall()
+		time.Sleep(58 * time.Second)
+		began := time.Now()
+		ask(node, "POST"+base+"/put", []byte("y")).want(t, http.StatusGatewayTimeout)
+		ask(node, "POST /altda/a/put", []byte("y")).want(t, http.StatusServiceUnavailable)
+		if took := time.Since(began); took > 0 {
+			t.Errorf("a node took %v to refuse", took)
+		}
+		time.Sleep(2 * time.Second)
+		ask(node, "POST"+base+"/put", []byte("y")).want(t, http.StatusServiceUnavailable)
+	})
+}
+
+func TestAReceiptCanBeSoughtInOneNamespace(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node := t.Context(), n.Add()
+		first := must(node.Post(ctx, "a", []byte("x")))
+		must(node.Post(ctx, "b", []byte("x")))
+		if got, err := node.ReceiptIn(ctx, "a", first.Commitment); got != first {
+			t.Errorf("got %+v and %v, not %+v", got, err, first)
+		}
+		wantCode(t, "another namespace", errOf(node.ReceiptIn(ctx, "c", first.Commitment)), client.ErrNotFound)
+		wantCode(t, "a malformed one", errOf(node.ReceiptIn(ctx, "A", first.Commitment)), client.ErrInvalid)
+	})
+}
