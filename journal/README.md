@@ -12,6 +12,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [timeouts.md](timeouts.md) | How long does a round wait when the machines are too slow? |
 | [eager.md](eager.md) | Can the wait be shorter than a block? |
 | [recovery.md](recovery.md) | How does a validator with an old or empty disk avoid signing twice? |
+| [signing-copies.md](signing-copies.md) | Why has the signing record two copies, and what does the second cost? |
 | [clocks.md](clocks.md) | What may a wrong clock cost, even on every machine at once? |
 | [forks.md](forks.md) | What keeps a restored quorum from forking the chain, and who notices if it does? |
 | **Moving blobs** | |

@@ -36,7 +36,7 @@ func restoreAQuorum(t *testing.T, n *harness.Network) (restored devnet.Fleet, sa
 	n.WaitBlocks(2, n.All...)
 	n.Kill(n.Validators...)
 	for i, p := range restored {
-		n.Must(p.Restore(backups[i]))
+		n.Must(p.RestoreHome(backups[i]))
 	}
 	n.WaitStatus(n.Followers[0], "stalls", func(s client.Status) bool { return s.State == client.Stalled })
 	return restored, saved
@@ -51,7 +51,7 @@ func TestARestoredQuorumCatchesUpFromAFollowerAndDoesNotFork(t *testing.T) {
 	n.Eventually("the chain goes on", func() error {
 		for _, p := range restored {
 			if !recovered[p] && strings.Contains(n.Status(p).Reason, "barge recover") {
-				_, err := harness.Barge(t, "recover", "--home", string(p.Dir))
+				_, err := harness.Barge(t, "recover", "--home", string(p.Dir), "--lost", n.Validators[3].Name)
 				n.Must(err)
 				recovered[p] = true
 			}
@@ -251,7 +251,7 @@ func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 	n.WaitBlocks(5, n.All...)
 	n.Kill(n.All...)
 	for p, backup := range backups {
-		n.Must(p.Restore(backup))
+		n.Must(p.RestoreHome(backup))
 	}
 	for _, path := range filesOf(n, follower, segments) {
 		n.Must(os.Truncate(path, 0))
@@ -318,7 +318,7 @@ func TestOneDamagedBlobInTheOnlyCopyCostsNoOther(t *testing.T) {
 			}
 			aside := t.TempDir()
 			for p, backup := range backups { // Step 2
-				n.Must(errors.Join(p.Restore(backup), os.Rename(p.Dir.Store(), filepath.Join(aside, p.Name)), os.CopyFS(p.Dir.Store(), os.DirFS(survivor.Dir.Store()))))
+				n.Must(errors.Join(p.RestoreHome(backup), os.Rename(p.Dir.Store(), filepath.Join(aside, p.Name)), os.CopyFS(p.Dir.Store(), os.DirFS(survivor.Dir.Store()))))
 			}
 			n.Must(os.CopyFS(spare.Dir.Store(), os.DirFS(filepath.Join(aside, archives[0].Name)))) // Step 3
 			n.Configure(spare, func(c *home.Config) { c.Storage.Archive = true })
@@ -377,7 +377,7 @@ func TestNoRegistryOfGivenUpBlocksIsCommittedAgain(t *testing.T) {
 	lost := n.Status(n.All[0]).Height
 	n.Kill(n.All...)
 	for p, backup := range backups {
-		n.Must(p.Restore(backup))
+		n.Must(p.RestoreHome(backup))
 	}
 	giveOrder(t, n, lost, n.All, n.All)
 	n.Start(n.All...)
@@ -411,7 +411,7 @@ func TestNoBlockThatWasGivenUpIsServedOrWaitedFor(t *testing.T) {
 	lost := n.Post(holder, "a", harness.RandomBytes(999))[0]
 	n.Kill(harness.Without(n.All, stranger)...)
 	for p, backup := range backups {
-		n.Must(p.Restore(backup))
+		n.Must(p.RestoreHome(backup))
 	}
 	giveOrder(t, n, kept[0].Height+2, n.Validators, harness.Without(n.All, stranger)) // The operator knows of no lost block.
 
@@ -488,7 +488,7 @@ func jumpBeforeALostBlock(t *testing.T) (n *harness.Network, damaged, lost uint6
 	lost = n.Status(follower).Height + 20 // It goes on until it is killed.
 	n.Kill(n.All...)
 	for p, backup := range backups {
-		n.Must(p.Restore(backup))
+		n.Must(p.RestoreHome(backup))
 	}
 	for _, path := range filesOf(n, follower, segments) {
 		n.Must(os.Truncate(path, 0))

@@ -3,6 +3,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/trace"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/test/harness"
@@ -70,7 +72,7 @@ func forgetMidHeight(t *testing.T, n *harness.Network, changeDisk func() error) 
 // disks are the ways to lose a signing record. Each prepares on the running
 // validator, and returns what to do once it is down.
 var disks = map[string]func(*testing.T, *harness.Network, *devnet.Process) func() error{
-	"wiped": func(_ *testing.T, _ *harness.Network, p *devnet.Process) func() error { return p.Wipe },
+	"wiped": func(_ *testing.T, _ *harness.Network, p *devnet.Process) func() error { return p.WipeHome },
 	"restored": func(t *testing.T, n *harness.Network, p *devnet.Process) func() error {
 		backup := t.TempDir()
 		n.Kill(p)
@@ -78,10 +80,12 @@ var disks = map[string]func(*testing.T, *harness.Network, *devnet.Process) func(
 		n.Start(p)
 		n.WaitReady(p)
 		n.WaitBlocks(10, p)
-		return func() error { return p.Restore(backup) }
+		return func() error { return p.RestoreHome(backup) }
 	},
 	"flipped bytes in the log": func(_ *testing.T, n *harness.Network, p *devnet.Process) func() error {
-		return func() error { return flipBytes(p.Dir.SigningLog()) }
+		return func() error {
+			return errors.Join(flipBytes(p.Dir.SigningLog()), flipBytes(p.Dir.Path(home.SigningCopyFile)))
+		}
 	},
 }
 
@@ -120,7 +124,7 @@ func TestAQuorumThatNeedsAForgetfulValidatorWaitsForTheOperator(t *testing.T) {
 			up := harness.Without(n.All, n.Validators[1])
 			expectStall(t, n, up)
 
-			out, err := harness.Barge(t, "recover", "--home", string(p.Dir))
+			out, err := harness.Barge(t, "recover", "--home", string(p.Dir), "--lost", n.Validators[1].Name)
 			if n.Must(err); !strings.Contains(out, "risk") {
 				t.Errorf("barge recover does not state the risk:\n%s", out)
 			}
@@ -140,10 +144,35 @@ func TestAValidatorIsWipedAgainAndAgainWhileTheChainRuns(t *testing.T) {
 	for _, p := range slices.Concat(n.Validators, n.Validators) {
 		anyInstant(n)
 		n.Kill(p)
-		n.Must(p.Wipe())
+		n.Must(p.WipeHome())
 		n.Start(p)
 		n.WaitStatus(p, "votes again", func(s client.Status) bool { return s.State == client.Live && s.Voting })
 		load.WaitSaved(8)
 	}
 	n.Check(load.Stop(), n.All...)
+}
+
+// Only v003 has the saved blob, and it is away when the others return.
+func TestAQuorumThatLosesItsDataWaitsForTheBlocksAndNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Size(4, 0))
+	lost, holder, backup := n.Validators[:3], n.Validators[3], t.TempDir()
+	n.Kill(lost[0])
+	n.Must(lost[0].Snapshot(backup))
+	n.Start(lost[0])
+	n.WaitBlocks(5, n.All...)
+	saved := n.Post(holder, "a", harness.RandomBytes(999))[0]
+	n.WaitBlocks(3, n.All...)
+	n.Kill(n.All...)
+	n.Must(errors.Join(lost[0].Restore(backup), lost[1].Wipe(), lost[2].Wipe()))
+	n.Start(lost...)
+	n.WaitStatus(lost[1], "explains the stall", func(s client.Status) bool { return strings.Contains(s.Reason, "above its chain") })
+	if out, err := harness.Barge(t, "recover", "--home", string(lost[1].Dir), "--lost", holder.Name); err == nil || !strings.Contains(out+err.Error(), "intact") {
+		t.Errorf("the recovery of an intact record ends with %v:\n%s", err, out)
+	}
+	expectStall(t, n, lost)
+	n.Start(holder)
+	n.WaitReady(n.All...)
+	n.Check([]chain.Receipt{saved}, n.All...)
+	expectNoLostRecord(t, n)
 }

@@ -48,7 +48,7 @@ func TestARevocationOnGivenUpBlocksKeepsNoLaterOneOut(t *testing.T) {
 }
 
 func wipeToTheKey(p *devnet.Process) error {
-	return errors.Join(p.Wipe(), os.RemoveAll(p.Dir.Path(home.RevokedFile)))
+	return errors.Join(p.WipeHome(), os.RemoveAll(p.Dir.Path(home.RevokedFile)))
 }
 
 func expectNoSessionWithTheRevoked(t *testing.T, wipe func(*devnet.Process) error) {

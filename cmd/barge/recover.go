@@ -18,25 +18,30 @@ remember, and votes again at once. If none of them remembers its lock, or has th
 block on which it was locked, it gives that lock up, and if many have lost their
 disks it may sign a second time. Until the chain has moved on it then counts
 as one of the faulty. The chain is safe while those hold less than a third of the
-power. So first start every validator that can be started, make sure that no
-other machine runs with this key, and recover no more than the quorum needs.`
+power. So name a validator as lost only if it cannot be started, make sure that
+no other machine runs with this key, and recover no more than the quorum needs.`
 
 func recoverCommand() *cobra.Command {
 	var dir home.Dir
+	var lost []string
 	cmd := &cobra.Command{
 		Use:     "recover",
 		GroupID: groupRun,
 		Short:   "Let a validator that lost its signing record vote again",
-		Long: `A validator with an empty, old or damaged disk sits out the next two heights, and
-needs no help while the others hold a quorum. If they do not, the chain stalls
-and 'barge status' says so. Recover is the way out. It works on a running node,
-or on one that is started within ten minutes. If the node runs and the order has
+		Long: `A validator that has lost both copies of its signing record sits out the next two
+heights, and needs no help while the others hold a quorum. If they do not, the
+chain stalls and 'barge status' says so. Recover is the way out. It waits for the
+answer of every other validator, except those that --lost names, and refuses a
+record that is intact.
+
+It works on a running node, or on one that is started within ten minutes.
+If the node runs and the order has
 no effect, the command says why, and exits with 1. Exit code 5 means that the
 node has not said, and that the order may still stand. Ctrl-C withdraws an
 order that the node has not taken yet.
 
 ` + recoveryRisk,
-		Example: "  barge recover --home devnet/v003",
+		Example: "  barge recover --home devnet/v003\n  barge recover --home devnet/v003 --lost v001",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			h, err := home.Load(dir)
@@ -46,7 +51,10 @@ order that the node has not taken yet.
 			if h.Role() != home.Validator {
 				return fmt.Errorf("%s is a follower, which signs nothing and needs no recovery: just start it", h.Config.Name)
 			}
-			if err := dir.OrderRecovery(time.Now()); err != nil {
+			if _, err := h.Others(lost); err != nil {
+				return fmt.Errorf("--lost: %w", err)
+			}
+			if err := dir.OrderRecovery(time.Now(), lost...); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", recoveryRisk)
@@ -61,6 +69,7 @@ order that the node has not taken yet.
 		},
 	}
 	addHomeFlag(cmd, &dir)
+	cmd.Flags().StringSliceVar(&lost, "lost", nil, "the `names` of validators that are lost for good, whose answers are not awaited")
 	return cmd
 }
 

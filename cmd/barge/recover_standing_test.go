@@ -16,7 +16,7 @@ func TestAnOrderToRecoverThatStillStandsIsNotReportedAsFailed(t *testing.T) {
 		if err := dir.OrderRecovery(time.Now()); err != nil {
 			t.Fatal(err)
 		}
-		if taken, err := dir.TakeRecovery(time.Now()); !taken {
+		if taken, _, err := dir.TakeRecovery(time.Now()); !taken {
 			t.Fatal("the order was not taken:", err)
 		}
 		if result, err := awaitRecovery(t.Context(), dir); !errors.Is(err, errOrderStands) {

@@ -141,19 +141,22 @@ func (r *diskReport) checkLog(h *home.Home) error {
 		r.SigningLog = "unused"
 		return nil
 	}
-	// The format comes first, as at a start, since a log of another release is refused even if it is damaged.
-	frames, err := wal.Read(vfs.Default, h.Dir.SigningLog())
-	switch err := cmp.Or(err, signer.CheckFormat(frames), wal.Verify(vfs.Default, h.Dir.SigningLog())); {
-	case errors.Is(err, fs.ErrNotExist):
-		r.SigningLog = "absent"
-	case errors.Is(err, wal.ErrDamaged):
-		r.SigningLog = "damaged"
-		return errors.New("the signing log is damaged: leave it in place and start the node, which then sits out the heights that it may have signed")
-	case err != nil:
-		r.SigningLog = "unreadable"
-		return err
-	default:
-		r.SigningLog = "sound"
+	r.SigningLog = "absent"
+	for _, path := range h.SigningLogs() {
+		// The format comes first, as at a start, since a log of another release is refused even if it is damaged.
+		frames, err := wal.Read(vfs.Default, path)
+		switch err := cmp.Or(err, signer.CheckFormat(frames), wal.Verify(vfs.Default, path)); {
+		case errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, wal.ErrDamaged):
+			r.SigningLog = "damaged"
+			return fmt.Errorf("the signing log is damaged in %s: leave it in place and start the node, "+
+				"which goes on from the other copy, or else sits out the heights that it may have signed", path)
+		case err != nil:
+			r.SigningLog = "unreadable"
+			return err
+		default:
+			r.SigningLog = "sound"
+		}
 	}
 	return nil
 }

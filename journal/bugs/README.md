@@ -357,6 +357,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [488](pasted-values-were-refused.md) | Values as people paste them were refused | fixed |
 | [489](a-key-that-its-group-could-read-was-refused.md) | A key that its group could read was refused | fixed |
 | [490](a-token-that-root-added-got-503.md) | A token that root had added got 503 | fixed |
+| [500](a-read-only-home-could-not-keep-its-revocations.md) | A read-only home could not keep its revocations | fixed |
 | [520](a-client-stayed-on-a-dead-http2-connection.md) | A client stayed on a dead HTTP/2 connection | fixed |
 | [570](a-stalled-node-named-nobody.md) | A stalled node did not say who was down | fixed |
 | [571](sighup-killed-a-node.md) | SIGHUP killed a node silently | fixed |

@@ -318,7 +318,7 @@ func (r *run) fork(dice *rand.Rand) {
 	}
 	meet := r.failAll("apart", holders...)
 	for _, n := range astray {
-		r.alter("restore", n)
+		r.restoreHome(n)
 	}
 	staged.T0 = r.now()
 	b := r.branchOff(astray, 2+dice.IntN(10))

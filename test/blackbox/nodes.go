@@ -181,6 +181,19 @@ func flip(path string) {
 // snapshot copies the disk of a node that is down or paused.
 func (n *node) snapshot() {
 	must(errors.Join(os.RemoveAll(n.backup()), os.CopyFS(n.backup(), os.DirFS(n.data()))))
+	if record, err := os.ReadFile(filepath.Join(n.Home, signingCopy)); err == nil {
+		must(os.WriteFile(filepath.Join(n.backup(), signingCopy), record, 0o600))
+	}
+}
+
+// signingCopy is the second copy of a validator's signing record, in its home.
+const signingCopy = "signing-copy.log"
+
+// restoreHome puts back all that a node has written since its snapshot, and not only data/.
+func (r *run) restoreHome(n *node) {
+	if r.alter("restore", n); strings.HasPrefix(n.Name, "v") {
+		must(os.Rename(n.data(signingCopy), filepath.Join(n.Home, signingCopy)))
+	}
 }
 
 // settle waits until nodes are live, have committed a new block, and vote if they are validators.

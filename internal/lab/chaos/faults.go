@@ -211,7 +211,12 @@ func (f *fault) impair(i impairment, d time.Duration, how string) {
 }
 
 func (f *fault) wipe() {
-	f.replaceDisk(f.anyone(), audit.EmptyDisk, func(m *member) (string, error) { return "an empty disk", m.Wipe() })
+	f.replaceDisk(f.anyone(), audit.EmptyDisk, func(m *member) (string, error) {
+		if f.random.IntN(2) == 0 {
+			return "an empty data/", m.Wipe()
+		}
+		return "an empty disk", m.WipeHome()
+	})
 }
 
 func (f *fault) restore() {
@@ -225,7 +230,10 @@ func (f *fault) restore() {
 	})
 	f.last(age)
 	f.replaceDisk(victim, audit.OldDisk, func(m *member) (string, error) {
-		return fmt.Sprintf("its disk of %s ago", time.Since(taken).Round(time.Millisecond)), m.Restore(backup)
+		if age = time.Since(taken).Round(time.Millisecond); f.random.IntN(2) == 0 {
+			return fmt.Sprintf("its data/ of %s ago", age), m.Restore(backup)
+		}
+		return fmt.Sprintf("its disk of %s ago", age), m.RestoreHome(backup)
 	})
 }
 

@@ -41,9 +41,19 @@ func (t *turn) loseAndRecover() {
 		t.boot()
 		t.shakeHands()
 	}
-	if !t.done && t.voter.Recover(t) {
+	if !t.done && t.voter.Recover(t, t.runner.namedLost()) {
 		t.shakeHands()
 	}
+}
+
+// namedLost returns whose answers a recovery does without: the liar's, or else those of whoever is silent.
+func (r *runner) namedLost() (lost chain.Set) {
+	for v := range validators {
+		if r.Liar == Nobody || v == r.Liar {
+			lost.Add(v)
+		}
+	}
+	return lost
 }
 
 // shakeHands gives the Voter the answers in the batch.

@@ -322,7 +322,7 @@ func (t *turn) carryOut(effect voter.Effect) {
 			t.changed, t.done = false, true
 			return
 		}
-	case voter.AwaitAnswers:
+	case voter.AwaitBlobs:
 		// The wait is long enough for the blobs of those who have answered.
 		for t.fetch() {
 		}

@@ -27,7 +27,6 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
-	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
 // member is the replica's host.
@@ -74,7 +73,7 @@ func Run(ctx context.Context, dir home.Dir, targets []wire.Contact, options Opti
 		return sent, err
 	}
 	defer func() { err = errors.Join(err, m.store.Close()) }()
-	log, frames, err := wal.Open(vfs.Default, dir.SigningLog())
+	log, frames, err := h.OpenSigningLog(vfs.Default)
 	if err != nil {
 		return sent, err
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/store"
-	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
 // Options describe a history.
@@ -128,7 +127,7 @@ func fill(m *mint, alike map[home.Storage][]string) (err error) {
 
 // writeRecord leaves a validator remembering the last precommits, its own among them.
 func writeRecord(h *home.Home, precommits []chain.Verified) (err error) {
-	log, frames, err := wal.Open(vfs.Default, h.Dir.SigningLog())
+	log, frames, err := h.OpenSigningLog(vfs.Default)
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func TestAStatementThatIsAdoptedAfterARecoveryFencesItsRound(t *testing.T) {
 		}
 		w.run(10 * time.Second)
 		for _, id := range lost {
-			w.machines[id].do((*replica.Replica).Recover)
+			w.recover(id)
 		}
 		w.await("the recoveries", func() bool {
 			return w.machines[lost[0]].has(replica.Recovered) && w.machines[lost[1]].has(replica.Recovered)
@@ -141,7 +141,7 @@ func TestAPowerCutInARecoveryLosesNoLock(t *testing.T) {
 		w.connect(v, a)
 		w.connect(v, b)
 		w.run(5 * time.Second)
-		w.machines[v].do((*replica.Replica).Recover)
+		w.recover(v)
 		var disk *vfs.MemFS // as it was a millisecond before the recovery
 		w.await("the recovery", func() bool {
 			if !w.machines[v].has(replica.Recovered) {

@@ -13,7 +13,6 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
-	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -62,7 +61,7 @@ func (w *mesh) recoverUntil(height uint64, ids ...int) {
 			if n := w.machines[id]; n.err != nil || tries == 6 {
 				w.t.Fatalf("validator %d is at height %d: %v %s", id, w.tip(id), n.err, n.Status().Reason)
 			}
-			w.machines[id].do((*replica.Replica).Recover)
+			w.recover(id)
 		}
 	}
 }
@@ -114,7 +113,7 @@ func TestTheChainGoesOnOnceLostBlocksAreGivenUp(t *testing.T) {
 	w.connect(0, 1, 2, 3)
 	w.run(5 * time.Second)
 	for _, n := range w.machines {
-		n.do((*replica.Replica).Recover)
+		w.recover(n.id)
 	}
 	if w.run(10 * time.Second); w.tip(0) > 4 {
 		t.Fatal("a plain recovery has disowned signatures")
@@ -218,7 +217,7 @@ func TestAValidatorWhoseStoreIsOlderThanItsRecordNamesTheHeightToGiveUp(t *testi
 	w.await("more blocks", func() bool { return w.tip(0) == 12 })
 	for id, backup := range backups {
 		w.stop(id)
-		w.must(vfs.CopyAcrossFS(w.machines[id].disk, "signing.log", backup, "signing.log"))
+		w.copyRecord(w.machines[id].disk, backup)
 		w.restore(id, backup)
 	}
 	w.connect(0, 1, 2, 3)
@@ -269,7 +268,7 @@ func TestAnOrderToDisownIsSpentWithTheFirstLock(t *testing.T) {
 	w.recoverUntil(12, 0, 1, 2, 3)
 	for id, backup := range backups {
 		w.stop(id)
-		w.must(vfs.CopyAcrossFS(w.machines[id].disk, "signing.log", backup, "signing.log"))
+		w.copyRecord(w.machines[id].disk, backup)
 		w.restore(id, backup)
 	}
 	w.connect(0, 1, 2, 3)
@@ -346,7 +345,7 @@ func putBackAgain(t *testing.T, afterTheOrder bool) {
 	for id := range 4 {
 		w.stop(id)
 	}
-	w.must(vfs.CopyAcrossFS(w.machines[3].disk, "signing.log", backups[3], "signing.log"))
+	w.copyRecord(w.machines[3].disk, backups[3])
 	for id, backup := range backups {
 		w.restore(id, backup)
 	}

@@ -84,7 +84,7 @@ func TestAQuorumThatIsPutBackWithoutTheOrderStops(t *testing.T) {
 	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
 	w.recoverUntil(12, 0, 1, 2, 3)
 	w.stop(3)
-	w.must(vfs.CopyAcrossFS(w.machines[3].disk, "signing.log", backups[3], "signing.log"))
+	w.copyRecord(w.machines[3].disk, backups[3])
 	w.restore(3, backups[3])
 	w.settled, w.chosen = 0, chain.Certified{}
 	for id := range 3 {
@@ -321,7 +321,7 @@ func TestAQuorumThatSeesAnOrderWhichItLacksCommitsNothing(t *testing.T) {
 		w.stop(id)
 	}
 	holder := w.backup(3)
-	w.must(vfs.CopyAcrossFS(backups[3], "signing.log", holder, "signing.log"))
+	w.copyRecord(backups[3], holder)
 	backups[3], w.settled, w.chosen = holder, 0, chain.Certified{}
 	for id := range 4 {
 		w.restore(id, backups[id])

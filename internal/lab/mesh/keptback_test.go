@@ -45,7 +45,7 @@ func TestAKeptBackStatementDoesNotStallTheChainAgain(t *testing.T) {
 	w.restore(recovered, vfs.NewCrashableMem())
 	w.connect(a, b, recovered)
 	w.run(5 * time.Second)
-	w.machines[recovered].do((*replica.Replica).Recover)
+	w.recover(recovered)
 	w.await("two blocks after the recovery", func() bool { return w.tip(recovered) == height+1 })
 
 	w.connect(liar, recovered)

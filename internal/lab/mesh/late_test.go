@@ -181,7 +181,7 @@ func TestARecoveryThatIsShownThePolkaHelpsNoLiarToFork(t *testing.T) {
 		w.connect(v, a)
 		w.connect(v, b)
 		w.run(5 * time.Second)
-		w.machines[v].do((*replica.Replica).Recover)
+		w.recover(v)
 		w.await("the recovery", func() bool { return w.machines[v].has(replica.Recovered) })
 		t.Log("shown the polka:", shown)
 		w.restore(liar, liarsPast)

@@ -14,9 +14,13 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
+
+// copyFile is the second copy of the signing record. All else on a disk is what data/ holds.
+const copyFile = "signing-copy.log"
 
 // mesh is validators whose messages take 5 ms. One that is not started is played by the test.
 type mesh struct {
@@ -46,7 +50,7 @@ type machine struct {
 	lead time.Duration // of its clock
 	*replica.Replica
 	store  *store.Store
-	log    *wal.Log
+	log    *wal.Mirror
 	wake   chain.Time
 	work   []func() func()
 	isBusy bool // it does none of that work
@@ -80,7 +84,7 @@ func (w *mesh) start(ids ...int) {
 		var err error
 		n.store, err = store.Open(n.disk, "store", w.Genesis, store.Options{})
 		w.must(err)
-		n.log, frames, err = wal.Open(n.disk, "signing.log")
+		n.log, frames, err = wal.OpenMirror(wal.MirrorConfig{FS: n.disk, Paths: [2]string{"signing.log", copyFile}, Choose: signer.Newer(w.Genesis, w.Keys[id])})
 		w.must(err)
 		w.starts++
 		n.Replica, err = replica.New(replica.Config{
@@ -106,11 +110,41 @@ func (w *mesh) backup(id int) *vfs.MemFS {
 	return w.machines[id].disk.CrashClone(vfs.CrashCloneCfg{})
 }
 
-// restore starts a validator again on another disk, with no sessions.
+// restore starts a validator again on another disk, which replaces its whole home. It has no sessions.
 func (w *mesh) restore(id int, disk *vfs.MemFS) {
 	w.stop(id)
 	w.machines[id].disk = disk
 	w.start(id)
+}
+
+// restoreData is [mesh.restore] for data/ alone.
+func (w *mesh) restoreData(id int, disk *vfs.MemFS) {
+	w.stop(id)
+	w.must(vfs.CopyAcrossFS(w.machines[id].disk, copyFile, disk, copyFile))
+	w.machines[id].disk = disk
+	w.start(id)
+}
+
+// copyRecord gives a disk both copies of the signing record on another.
+func (w *mesh) copyRecord(from, to *vfs.MemFS) {
+	for _, file := range []string{"signing.log", copyFile} {
+		w.must(vfs.CopyAcrossFS(from, file, to, file))
+	}
+}
+
+// recover orders a validator to recover. The operator names as lost all that it has no session with, or that the test plays.
+func (w *mesh) recover(id int) {
+	var lost chain.Set
+	for other, n := range w.machines {
+		if w.sessions[pairOf(id, other)] == 0 || n.Replica == nil {
+			lost.Add(other)
+		}
+	}
+	w.recoverWithout(id, lost)
+}
+
+func (w *mesh) recoverWithout(id int, lost chain.Set) {
+	w.machines[id].do(func(r *replica.Replica) { r.Recover(lost) })
 }
 
 func pairOf(a, b int) [2]int { return [2]int{min(a, b), max(a, b)} }

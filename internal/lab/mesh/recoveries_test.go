@@ -30,7 +30,7 @@ func TestRecoveriesOneAtATimeSignNothingAgain(t *testing.T) {
 		w.connect(order...)
 		w.run(10 * time.Second)
 		for _, id := range lost {
-			w.machines[id].do((*replica.Replica).Recover)
+			w.recover(id)
 			if !control {
 				w.run(5 * time.Second)
 			}
@@ -68,7 +68,7 @@ func TestARecoveredValidatorSignsNothingAgainInRoundZeroOfTheNextHeight(t *testi
 			w.connect(order...)
 			w.run(10 * time.Second)
 			for i, id := range lost {
-				w.machines[id].do((*replica.Replica).Recover)
+				w.recover(id)
 				if mode == "one at a time" || mode == "restart" && i == 0 {
 					w.run(5 * time.Second)
 				}
@@ -143,13 +143,13 @@ func TestARecoveryOrderedBeforeCatchingUpTakesThePolka(t *testing.T) {
 			return m
 		}
 		if !control {
-			w.machines[v].do((*replica.Replica).Recover)
+			w.recover(v)
 		}
 		w.connect(v, a)
 		w.connect(v, b)
 		w.run(5 * time.Second)
 		if control {
-			w.machines[v].do((*replica.Replica).Recover)
+			w.recover(v)
 		}
 		w.await("the recovery", func() bool { return w.machines[v].has(replica.Recovered) })
 		w.restore(liar, liarsPast)

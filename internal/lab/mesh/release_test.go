@@ -107,7 +107,7 @@ func TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer(t *testing.T) 
 	w.run(10 * time.Second)
 	t.Logf("before the recovery: %s", w.machines[recovered].Status().Reason)
 
-	w.machines[recovered].do((*replica.Replica).Recover)
+	w.recover(recovered)
 	w.await("a recovery, and round 1", func() bool { s := w.machines[recovered].Status(); return s.Voting && s.Round == 1 })
 	w.run(20 * time.Millisecond)
 	second := propose(1, honest)

@@ -13,7 +13,6 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
-	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 // These tests show what lost disks can still do. journal/recovery.md says why.
@@ -72,7 +71,7 @@ func TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork(t *testing.T) 
 	w.restore(liar, liarsPast)
 	w.connect(behind, wiped, liar)
 	w.run(10 * time.Second)
-	w.machines[wiped].do((*replica.Replica).Recover)
+	w.recover(wiped)
 	w.expectOneBlockAt(5, ahead, behind)
 }
 
@@ -106,7 +105,7 @@ func (w *mesh) loseDisksTwice(clocksGoBack bool) {
 		return m
 	}
 	for _, id := range lost {
-		w.machines[id].do((*replica.Replica).Recover)
+		w.recover(id)
 	}
 	w.run(30 * time.Second)
 	w.tap = passAll

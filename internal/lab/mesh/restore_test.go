@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 // Three validators of four are put back to a snapshot that is one block old. The fourth has that block, and dials again within a second.
@@ -55,10 +54,27 @@ func TestARestoreInTwoGroupsForksOnlyIfTheFirstHoldsUnderAThird(t *testing.T) {
 		w.connect(all[first:]...)
 		w.run(5 * time.Second)
 		for _, id := range all[first:] {
-			w.machines[id].do((*replica.Replica).Recover)
+			w.recover(id)
 		}
 		if forked := w.until(30*time.Second, func() bool { return w.tip(6) >= 6 }); forked != forks {
 			t.Errorf("with %d in the first group, the rest are at height %d", first, w.tip(6))
 		}
 	}
+}
+
+func TestValidatorsThatLoseOnlyTheirDataWaitForTheBlocksAndNeedNoOperator(t *testing.T) {
+	w := running(t)
+	disks := []*vfs.MemFS{w.backup(0), w.backup(1), vfs.NewCrashableMem()}
+	w.await("more blocks", func() bool { return w.tip(3) == 8 })
+	for id, disk := range disks {
+		w.restoreData(id, disk)
+	}
+	w.connect(0, 1, 2)
+	w.run(10 * time.Second)
+	for id := range disks {
+		w.recover(id) // It is premature, and must do no harm.
+	}
+	w.expectOneBlockAt(4, 3, 0)
+	w.connect(0, 1, 2, 3)
+	w.expectBlock(2, 12)
 }

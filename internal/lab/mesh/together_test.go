@@ -14,7 +14,6 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
-	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
 // wipe stops some validators and empties their disks.
@@ -54,7 +53,7 @@ func TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain(t *testing.T) {
 			w.start(lost...)
 			w.connect(order...)
 			w.run(10 * time.Second)
-			w.machines[lost[0]].do((*replica.Replica).Recover)
+			w.recover(lost[0])
 			if mode != "at once" {
 				w.run(10 * time.Second)
 			}
@@ -62,7 +61,7 @@ func TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain(t *testing.T) {
 				w.restore(lost[0], w.backup(lost[0]))
 				w.connect(order...)
 			}
-			w.machines[lost[1]].do((*replica.Replica).Recover)
+			w.recover(lost[1])
 			w.await("the chain goes on", func() bool { return w.tip(behind) >= 7 })
 			w.expectNoSecondSignature()
 		})
@@ -104,7 +103,7 @@ func TestALiarThatCallsItselfForgetfulDelaysNoRecovery(t *testing.T) {
 	w.restore(wiped, vfs.NewCrashableMem())
 	w.connect(0, 1, 2, 3)
 	w.run(5 * time.Second)
-	w.machines[wiped].do((*replica.Replica).Recover)
+	w.recover(wiped)
 	if !w.until(15*time.Second, func() bool { return w.tip(wiped) >= 6 }) {
 		t.Errorf("it is in round %d of height %d", w.machines[wiped].Status().Round, w.tip(wiped)+1)
 	}
@@ -113,7 +112,7 @@ func TestALiarThatCallsItselfForgetfulDelaysNoRecovery(t *testing.T) {
 func (w *mesh) expectAQuickRecovery(t *testing.T, ids ...int) {
 	w.run(5 * time.Second)
 	for _, id := range ids {
-		w.machines[id].do((*replica.Replica).Recover)
+		w.recover(id)
 		w.run(3 * time.Second)
 	}
 	seconds := 0
@@ -178,7 +177,7 @@ func TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain(t *testing.
 			w.connect(order...)
 			w.run(10 * time.Second)
 			for _, id := range lost[:recovered] {
-				w.machines[id].do((*replica.Replica).Recover)
+				w.recover(id)
 			}
 			w.await("the chain goes on", func() bool { return w.tip(behind) >= 7 })
 			w.twice = slices.DeleteFunc(w.twice, func(s string) bool { return strings.HasPrefix(s, fmt.Sprint("validator ", liar)) })

@@ -70,7 +70,7 @@ func TestAnOrderToRecoverThatIsWithdrawnIsNotCarriedOutLater(t *testing.T) {
 	w := running(t)
 	w.restore(0, vfs.NewCrashableMem())
 	w.connect(0, 1)
-	w.machines[0].do((*replica.Replica).Recover)
+	w.recover(0)
 	w.run(time.Second)
 	w.machines[0].do((*replica.Replica).WithdrawRecovery)
 	w.connect(0, 1, 2, 3)

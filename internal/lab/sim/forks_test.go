@@ -57,7 +57,7 @@ func TestAQuorumRestoredFromBackupsBelievesAFollower(t *testing.T) {
 					w.fail("no validator tells the operator what to do\n%s", w.statuses())
 				}
 				for _, n := range w.nodes[:restored] {
-					n.process.do(n.process.replica.Recover)
+					n.process.recoverWithout(w.down())
 				}
 				goal := follower.tip() + 3
 				w.until("the chain goes on", func() bool { return follower.tip() >= goal })

@@ -160,9 +160,17 @@ func (w *world) followRunbook(p *process) {
 		return
 	}
 	w.note("operator recovers", "%s", p.node)
-	p.do(p.replica.Recover)
+	lost := w.plot.members()
+	for _, n := range w.validators() {
+		if n.left {
+			lost.Add(n.id)
+		}
+	}
+	p.recoverWithout(lost)
 	if w.stormy && w.outage.isPlanned() && w.fate.chance(0.15) {
 		w.note("crash in a recovery", "%s", p.node)
 		p.fuse = &fuse{writes: w.fate.IntN(4), late: w.fate.chance(0.5), effect: oneOf(w.fate, killAt, cutAt, blackoutAt)}
 	}
 }
+
+func (p *process) recoverWithout(lost chain.Set) { p.do(func() { p.replica.Recover(lost) }) }

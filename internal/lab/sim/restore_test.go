@@ -39,7 +39,7 @@ func TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice(t *testing.T) {
 			goal := follower.tip() + 3
 			for _, n := range w.nodes[:3] {
 				w.run(10 * time.Second)
-				n.process.do(n.process.replica.Recover)
+				n.process.recoverWithout(w.down())
 			}
 			w.until("the chain goes on", func() bool { return follower.tip() >= goal })
 		})

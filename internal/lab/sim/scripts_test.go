@@ -65,7 +65,7 @@ func TestAQuorumOfLostRecordsStallsUntilTheOperatorRecovers(t *testing.T) {
 			if w.witness.height != stuck || s.State != replica.Stalled || !strings.Contains(s.Reason, "barge recover") {
 				t.Errorf("the chain went from %d to %d, and %s says %+v", stuck, w.witness.height, n, s)
 			}
-			n.process.do(n.process.replica.Recover)
+			n.process.recoverWithout(w.down())
 		}
 		w.calm()
 	}, replica.Recovered.String())
@@ -413,4 +413,14 @@ func TestAClockJumpDoesNotStrandARepeatedPost(t *testing.T) {
 		w.clients.sendTo(entry, p)
 		w.calm()
 	})
+}
+
+// down returns the validators that do not run.
+func (w *world) down() (down chain.Set) {
+	for _, n := range w.validators() {
+		if !n.up() {
+			down.Add(n.id)
+		}
+	}
+	return down
 }

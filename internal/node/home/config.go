@@ -64,13 +64,15 @@ type Admin struct {
 	Listen string `toml:"listen" comment:"Serves /debug/pprof and /debug/trace. Loopback only; empty turns it off."`
 }
 
-// Storage says how long blobs are kept.
+// Storage says how long blobs are kept, and where the rest is.
 type Storage struct {
 	// Keep and Archive let a node serve blobs, and refill its peers, after the chain's window. They gain no speed, and nothing was measured.
 	// They are off because each further day of full blocks takes 66 GB. Turn one on where old blobs must stay readable, on two nodes
 	// at least, since nobody else can then repair them. See journal/retention.md and journal/rebuild.md.
 	Keep    chain.Duration `toml:"keep" comment:"Keep blobs this long, if that is longer than the chain's retention."`
 	Archive bool           `toml:"archive" comment:"Keep blobs for good."`
+	// StateDir is for a read-only home. A validator waits for an fsync there at each signature. See journal/signing-copies.md.
+	StateDir string `toml:"state_dir,omitempty" comment:"For signing-copy.log and revoked.bin, which must outlast data/. The default is the home."`
 }
 
 // Fork holds the operator's decision after a fork.

@@ -4,9 +4,11 @@
 //	genesis.json   its chain
 //	node.key       its private key
 //	ticket.json    a follower's permission to join
-//	revoked.bin    the last registry that it has seen change whose tickets are void
 //	tokens/        who may post, if not everybody
-//	data/          all else that it writes while running
+//	data/          its blocks, and all else that it writes while running, except:
+//
+//	signing-copy.log  the second copy of a validator's signing record
+//	revoked.bin       the last registry that it has seen change whose tickets are void
 //
 // A home names nothing outside itself, so it can be copied to another machine.
 package home
@@ -35,7 +37,10 @@ const (
 	GenesisFile = "genesis.json"
 	KeyFile     = "node.key"
 	TicketFile  = "ticket.json"
-	RevokedFile = "revoked.bin"
+
+	// These two are in [Home.StateDir].
+	SigningCopyFile = "signing-copy.log"
+	RevokedFile     = "revoked.bin"
 )
 
 // Role says whether a node votes.
@@ -67,7 +72,7 @@ func (d Dir) Path(file string) string {
 	return filepath.Join(string(d), file)
 }
 
-// Data returns the folder of everything that a running node writes, except [RevokedFile].
+// Data returns the folder of everything that a running node writes, except what is in [Home.StateDir].
 func (d Dir) Data() string { return d.Path("data") }
 
 // Tokens returns the folder of the sequencers' tokens.

@@ -124,10 +124,10 @@ func TestAnOrderToRecoverActsOnceAndOnlySoon(t *testing.T) {
 		if err := dir.OrderRecovery(given); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := dir.TakeRecovery(given.Add(delay)); got != stands || errors.Is(err, home.ErrStaleRecovery) == stands {
+		if got, _, err := dir.TakeRecovery(given.Add(delay)); got != stands || errors.Is(err, home.ErrStaleRecovery) == stands {
 			t.Errorf("after %s: %t, %v", delay, got, err)
 		}
-		if again, err := dir.TakeRecovery(given); again || err != nil {
+		if again, _, err := dir.TakeRecovery(given); again || err != nil {
 			t.Errorf("the order was still there: %t, %v", again, err)
 		}
 	}

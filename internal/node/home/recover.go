@@ -6,7 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/barge-chain/barge/chain"
 )
 
 // RecoveryLifetime is how long an operator's order to recover stands. It is
@@ -25,14 +29,15 @@ func (d Dir) recoveryOutcome() string { return d.recovery() + ".outcome" }
 
 // OrderRecovery leaves the operator's order for the node, running or next started.
 // The time is in the file because copying a file may change its modification time.
-func (d Dir) OrderRecovery(now time.Time) error {
+// The names of the validators that are lost for good follow it.
+func (d Dir) OrderRecovery(now time.Time, lost ...string) error {
 	if err := os.MkdirAll(d.Data(), 0o755); err != nil {
 		return err
 	}
 	if err := os.Remove(d.recoveryOutcome()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return leave(d.recovery(), now.UTC().Format(time.RFC3339))
+	return leave(d.recovery(), strings.Join(append([]string{now.UTC().Format(time.RFC3339)}, lost...), "\n"))
 }
 
 // leave writes a file for another process, which must not see half of it.
@@ -72,18 +77,31 @@ func (d Dir) WithdrawRecovery() (bool, error) {
 }
 
 // TakeRecovery removes the order, if there is one, and reports whether it stands.
-func (d Dir) TakeRecovery(now time.Time) (bool, error) {
+func (d Dir) TakeRecovery(now time.Time) (stands bool, lost []string, err error) {
 	text, err := os.ReadFile(d.recovery())
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return false, nil, nil
 	} else if err != nil {
-		return false, err
+		return false, nil, err
 	}
 	if ours, err := d.WithdrawRecovery(); !ours {
-		return false, err
+		return false, nil, err
 	}
-	if given, err := time.Parse(time.RFC3339, string(text)); err != nil || now.Sub(given).Abs() > RecoveryLifetime {
-		return false, fmt.Errorf("%w that is dated %.40q: run 'barge recover' again if you mean it", ErrStaleRecovery, text)
+	lines := strings.Split(string(text), "\n")
+	if given, err := time.Parse(time.RFC3339, lines[0]); err != nil || now.Sub(given).Abs() > RecoveryLifetime {
+		return false, nil, fmt.Errorf("%w that is dated %.40q: run 'barge recover' again if you mean it", ErrStaleRecovery, lines[0])
 	}
-	return true, nil
+	return true, lines[1:], nil
+}
+
+// Others returns the validators that have some names. None may be this node's own.
+func (h *Home) Others(names []string) (validators chain.Set, err error) {
+	for _, name := range names {
+		i := slices.IndexFunc(h.Genesis.Validators, func(v chain.Validator) bool { return v.Name == name })
+		if i < 0 || name == h.Config.Name {
+			return nil, fmt.Errorf("%q is not the name of another validator in %s", name, GenesisFile)
+		}
+		validators.Add(i)
+	}
+	return validators, nil
 }

@@ -5,19 +5,30 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
 )
 
-// KeepRevocations writes a registry beside the node's key, where it outlasts an empty or restored data/.
+// KeepRevocations writes a registry where it outlasts an empty or restored data/.
 func (h *Home) KeepRevocations(r *chain.Registry) error {
-	return writeWhole(h.Dir.Path(RevokedFile), r.Append(nil))
+	if err := durable.MkdirAll(vfs.Default, h.StateDir()); err != nil {
+		return err
+	}
+	return writeWhole(filepath.Join(h.StateDir(), RevokedFile), r.Append(nil))
 }
 
 // Revocations returns the registry that was last kept, or nil if there is none.
 func (h *Home) Revocations() (*chain.Registry, error) {
-	path := h.Dir.Path(RevokedFile)
+	path := filepath.Join(h.StateDir(), RevokedFile)
 	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) { // It may have been kept before the folder was set, or the home made read-only.
+		path = h.Dir.Path(RevokedFile)
+		data, err = os.ReadFile(path)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

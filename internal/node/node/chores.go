@@ -58,14 +58,14 @@ func (n *node) repeat(ctx context.Context, what string, chore func() error) erro
 }
 
 func (n *node) obeyRecovery(ctx context.Context, patience time.Duration) error {
-	ordered, err := n.home.Dir.TakeRecovery(time.Now().UTC())
+	ordered, names, err := n.home.Dir.TakeRecovery(time.Now().UTC())
 	if errors.Is(err, home.ErrStaleRecovery) {
 		n.log.Warn(err.Error())
 		return nil
 	}
 	if ordered {
-		n.log.Warn("the operator has ordered this validator to recover")
-		if failure := n.recoverAndWait(ctx, patience); !n.home.Dir.IsRecoveryWaiting() { // A later order gets its own report.
+		n.log.Warn("the operator has ordered this validator to recover", "lost", names)
+		if failure := n.recoverAndWait(ctx, names, patience); !n.home.Dir.IsRecoveryWaiting() { // A later order gets its own report.
 			err = n.home.Dir.ReportRecovery(failure)
 		}
 	}
@@ -74,11 +74,22 @@ func (n *node) obeyRecovery(ctx context.Context, patience time.Duration) error {
 
 // recoverAndWait returns why the order has had no effect, or "" once the validator votes again.
 // An order that fails is withdrawn, since the operator goes on to the next validator.
-func (n *node) recoverAndWait(ctx context.Context, patience time.Duration) (failure string) {
+func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience time.Duration) (failure string) {
+	lost, err := n.home.Others(lostNames)
+	if err != nil {
+		return err.Error()
+	}
 	isSound := func() bool { s := n.Status(); return s.Voting && !strings.Contains(s.Reason, "barge recover") }
-	sound := isSound()
-	if n.call(n.replica.Recover); sound {
-		return "it votes, and has nothing to recover from"
+	needed := make(chan bool, 1)
+	n.call(func() { needed <- n.replica.Recover(lost) })
+	select {
+	case <-ctx.Done():
+	case isNeeded := <-needed:
+		if s := n.Status(); !isNeeded && s.Voting {
+			return "it votes, and has nothing to recover from"
+		} else if !isNeeded {
+			return "its signing record is intact, so it has nothing to recover from: " + s.Reason + ". " + givingUp
+		}
 	}
 	for began := monotonic.Now(); !isSound(); {
 		if monotonic.Now().Sub(began) > patience || n.home.Dir.IsRecoveryWaiting() || !sleep(ctx, 50*time.Millisecond) {
@@ -89,9 +100,11 @@ func (n *node) recoverAndWait(ctx context.Context, patience time.Duration) (fail
 	if n.call(n.replica.WithdrawRecovery); isSound() || sleep(ctx, choreInterval/2) && isSound() {
 		return ""
 	}
-	return "it still does not vote, and the order is withdrawn: " + reason + ". It needs the answers of a quorum, and every block that was committed. " +
-		"If no node has those any more, see \"Giving up blocks\" in the runbook"
+	return "it still does not vote, and the order is withdrawn: " + reason +
+		". It needs the answers of a quorum and of every validator that is not named as lost, and every block that was committed. " + givingUp
 }
+
+const givingUp = `If it waits for blocks that no node has any more, see "Giving up blocks" in the runbook`
 
 // scrub reads every block that is held, again and again, so that damage is
 // found and mended while peers still have the bytes. A pass over an archive can take

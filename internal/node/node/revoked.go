@@ -11,7 +11,7 @@ import (
 func (n *node) recallRevocations() {
 	kept, err := n.home.Revocations()
 	if err != nil {
-		n.log.Warn("cannot read the revoked tickets, so their followers are admitted until this node learns of them again", "error", err)
+		n.log.Warn("cannot read the revoked tickets, so their followers are admitted until this node learns of them again", "error", err.Error())
 	}
 	if n.revocations = &n.home.Genesis.FirstRegistry; kept != nil {
 		n.revocations = kept
@@ -33,7 +33,7 @@ func (n *node) admitBy(r *chain.Registry, live bool) {
 		return
 	}
 	if err := n.home.KeepRevocations(r); err != nil {
-		n.log.Warn("cannot keep the revoked tickets, so this node would forget them with its data", "error", err)
+		n.log.Warn("cannot keep the revoked tickets, so this node would forget them with its data", "error", err.Error())
 	}
 	n.revocations = r
 }

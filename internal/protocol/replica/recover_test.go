@@ -59,7 +59,9 @@ func (r *recovery) answerFor(d time.Duration, own []chain.Statement, polka *chai
 // That is round 1, unless it had precommitted in round 0. It may then have voted in round 1 as well, and must not do so again.
 func (r *recovery) prevotesAFreshBlock(own []chain.Statement, polka *chain.Proof) bool {
 	r.answerFor(time.Second, own, polka)
-	r.Recover()
+	var lost chain.Set
+	lost.Add(r.dead)
+	r.Recover(lost)
 	r.answerFor(3*time.Second, own, polka)
 
 	round := 1

@@ -16,7 +16,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
-// Log is where a Signer keeps its record. *wal.Log is one.
+// Log is where a Signer keeps its record. *wal.Mirror is one.
 type Log interface {
 	Append(frame []byte) error
 	Rewrite(frame []byte) error
@@ -41,19 +41,23 @@ type Signer struct {
 
 // Open restores a Signer from the frames of its log.
 func Open(g *chain.Genesis, key chain.PrivateKey, log Log, frames [][]byte) (*Signer, error) {
-	s := &Signer{genesis: g, key: key, self: g.IndexOf(key.Public()), log: log}
-	s.witnessed = make([]Memory, len(g.Validators))
-	entries, err := decodeFrames(frames)
+	r, err := readRecord(g, key, frames)
 	if err != nil {
 		return nil, err
 	}
+	return &Signer{genesis: g, key: key, self: g.IndexOf(key.Public()), log: log, record: r}, nil
+}
+
+func readRecord(g *chain.Genesis, key chain.PrivateKey, frames [][]byte) (record, error) {
+	r := record{witnessed: make([]Memory, len(g.Validators))}
+	entries, err := decodeFrames(frames)
 	for _, e := range entries {
-		s.apply(e)
+		r.apply(e)
 	}
-	if last := s.at(s.Height()).last; last.Step != 0 && (last.Signer != s.self || g.VerifyStatement(last) != nil) {
-		return nil, errors.New("the signing record belongs to another key or chain: put back this node's own signing.log, or move that one file away and keep the store")
+	if last := r.at(r.Height()).last; last.Step != 0 && (last.Signer != g.IndexOf(key.Public()) || g.VerifyStatement(last) != nil) {
+		err = errors.New("the signing record belongs to another key or chain: put back this node's own, or move that one file away and keep the store")
 	}
-	return s, nil
+	return r, err
 }
 
 // CheckFormat returns the error with which [Open] would refuse the frames of another release.
@@ -275,7 +279,7 @@ func (s *Signer) Enter(era chain.Era) error {
 // LacksOrder returns the error of a validator that has signed in an era, and has been started without its order.
 func LacksOrder(era chain.Era) error {
 	return fmt.Errorf("this validator has run under the order fork.settled_through = %d, and now lacks it: "+
-		"put the [fork] settings back; only if no other node was given that order, move signing.log away instead", era)
+		"put the [fork] settings back; only if no other node was given that order, move signing.log and signing-copy.log away instead", era)
 }
 
 // Strip takes a bare lock on a polka's block and round, in place of the lock at its height.

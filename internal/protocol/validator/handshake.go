@@ -32,14 +32,14 @@ type handshake struct {
 	firstNonces map[int]uint64 // of each validator's questions in this run
 	ofOtherEra  map[int]bool   // who has sent a lapse of its own in another era, in its session
 
-	silences   map[int]int // for how many retries each validator has sent no answer in its session
-	retryAt    time.Time
-	answersDue time.Time // when a recovery stops waiting for more than a quorum; zero if none waits
-	saveAt     time.Time // of the others' statements; zero if they are saved
+	silences map[int]int // for how many retries each validator has sent no answer in its session
+	retryAt  time.Time
+	blobsDue time.Time // when a recovery stops waiting for the blobs of its lock; zero if none waits
+	saveAt   time.Time // of the others' statements; zero if they are saved
 }
 
 func (h *handshake) begin() {
-	h.retryAt, h.answersDue = time.Time{}, time.Time{}
+	h.retryAt, h.blobsDue = time.Time{}, time.Time{}
 	clear(h.silences)
 }
 
@@ -50,18 +50,18 @@ func (h *handshake) connected(p *peers.Peer) {
 	h.ask(p)
 }
 
-func (h *handshake) awaitAnswers() { h.answersDue = h.env.Now().Add(timing.RecoverWait) }
+func (h *handshake) awaitBlobs() { h.blobsDue = h.env.Now().Add(timing.RecoverWait) }
 
 // advance asks those again who have not answered, for as long as the voter needs answers.
 func (h *handshake) advance() {
 	if !h.voter.Asking() {
 		return
 	}
-	if !h.answersDue.IsZero() {
+	if !h.blobsDue.IsZero() {
 		if h.canvass() {
-			h.awaitAnswers()
+			h.awaitBlobs()
 		}
-		if h.env.DueOrWake(h.answersDue) {
+		if h.env.DueOrWake(h.blobsDue) {
 			h.voter.StopAwaiting()
 		}
 	}

@@ -34,7 +34,7 @@ func TestThoseWhoHaveNotAnsweredAreAskedAgainAfterAPause(t *testing.T) {
 		t.Error("it did not ask exactly the other five")
 	}
 	r.wantReasons(false, "until a quorum has confirmed")
-	if r.confirm(r.others[1:4]...); !r.Status(false).Voting || r.Recover() {
+	if r.confirm(r.others[1:4]...); !r.Status(false).Voting || r.Recover(nil) {
 		t.Error("it does not vote, or has something to recover from")
 	}
 	r.wantReasons(true)
@@ -79,24 +79,29 @@ func TestAValidatorThatMeetsItsOwnForgottenVoteSetsAFloorUntilItIsRecovered(t *t
 	r.wantReasons(true, "signs nothing through height 3", "run barge recover")
 }
 
-func TestARecoveryAsksAtOnceAndGivesThoseBeyondAQuorumTheirTime(t *testing.T) {
+func TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost(t *testing.T) {
 	self := bystander()
 	r := startRig(t, self)
 	forgotten := []chain.Statement{sign(self, 1, 0, chain.Prevote, chain.Hash{})}
 	r.hear(r.others[0], &wire.Recollection{Nonce: r.voter.Question(r.others[0]).Nonce, Own: forgotten})
 	r.confirm(r.others...)
 	clear(r.host.Sent)
-	if !r.Recover() {
+	if !r.Recover(nil) {
 		t.Fatal("it sees nothing to recover from")
 	}
 	if r.wait(0); len(sentTo[*wire.Recall](r, r.others...)) != 6 {
 		t.Fatal("it did not ask everybody at once")
 	}
 	r.confirm(r.others[:4]...)
-	if r.wait(timing.RecoverWait - ms); len(r.events(host.Recovered)) != 0 {
+	var lost chain.Set
+	lost.Add(r.others[4])
+	r.Recover(lost)
+	if r.wait(time.Minute); len(r.events(host.Recovered)) != 0 {
 		t.Error("it did not wait")
 	}
-	if r.wait(ms); len(r.events(host.Recovered)) != 1 || !r.Status(false).Voting {
+	r.wantReasons(false, "run barge recover --lost "+r.env.Genesis.Validators[r.others[5]].Name)
+	r.confirm(r.others[5])
+	if r.wait(0); len(r.events(host.Recovered)) != 1 || !r.Status(false).Voting {
 		t.Error("it has not recovered")
 	}
 }

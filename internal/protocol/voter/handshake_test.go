@@ -80,7 +80,7 @@ func relocking(t *testing.T) (node, *chain.Header) {
 	block := n.g.Header(n.g.Anchor(), "demo")
 	precommit := wire.Recollection{Own: []chain.Statement{n.sign(self, 0, chain.Precommit, block.Hash())}}
 	n.answer(precommit, 0, 1, 2)
-	n.Recover(n)
+	n.Recover(n, nil)
 	n.answer(precommit, 0, 1, 2)
 	n.open(1, 2)
 	n.Current().Expire(consensus.Reports)

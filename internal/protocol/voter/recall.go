@@ -126,8 +126,19 @@ func (v *Voter) Confirmed() bool { return v.handshake.confirmed(&v.seat) }
 
 // Recover is the operator's way out when the quorum needs a validator that has
 // lost its record, or the blobs of its lock. It trusts the peers' memory in their
-// place, and reports whether there is anything to recover from.
-func (v *Voter) Recover(w World) bool { return v.handshake.beginRecovery(&v.seat, w) }
+// place, and reports whether there is anything to recover from. It waits for the
+// answer of every validator but those that the operator has named as lost for good.
+func (v *Voter) Recover(w World, lost chain.Set) bool {
+	return v.handshake.beginRecovery(&v.seat, w, lost)
+}
+
+// Unheard returns the validators for whose answers a recovery waits, or nil.
+func Unheard(v *Voter) chain.Set {
+	if h := &v.handshake; h.purpose == recovering || h.purpose == relocking {
+		return everybodyBut(v.genesis, h.answered, h.lost)
+	}
+	return nil
+}
 
 // Withdraw takes back an order to recover that has not been carried out.
 func (v *Voter) Withdraw() {
@@ -136,5 +147,5 @@ func (v *Voter) Withdraw() {
 	}
 }
 
-// StopAwaiting ends the time that [AwaitAnswers] began.
+// StopAwaiting ends the time that [AwaitBlobs] began.
 func (v *Voter) StopAwaiting() { v.handshake.stopAwaiting() }

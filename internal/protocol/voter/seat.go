@@ -23,6 +23,16 @@ type seat struct {
 
 func (s *seat) emit(e Effect) { s.effects = append(s.effects, e) }
 
+// everybodyBut returns the validators that are in neither set, or nil.
+func everybodyBut(g *chain.Genesis, some, others chain.Set) (rest chain.Set) {
+	for validator := range g.Validators {
+		if !some.Has(validator) && !others.Has(validator) {
+			rest.Add(validator)
+		}
+	}
+	return rest
+}
+
 // hasForgotten reports whether a statement by our key, if it is genuine, shows that the record is lost.
 // One of a height that a recovery has covered, and that is over, shows only the loss that was recovered from.
 func (s *seat) hasForgotten(own chain.Statement) bool {

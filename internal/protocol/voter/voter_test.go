@@ -149,7 +149,7 @@ func (r *rig) lock() *rig {
 
 // recoverFrom has it find out that its record is lost, and recover from what all the others remember.
 func (r *rig) recoverFrom(own ...chain.Statement) *rig {
-	r.answers(remembering(own...), 0, 1).run().Recover(r)
+	r.answers(remembering(own...), 0, 1).run().Recover(r, nil)
 	return r.answers(remembering(own...), 0, 1, 2)
 }
 
@@ -166,7 +166,7 @@ func TestVotingBeginsOnlyWithAQuorumOfAnswersAndAtTheChainsTip(t *testing.T) {
 	if r.answers(wire.Recollection{}, 1); !r.Confirmed() || r.run().Asking() || r.Current().Voting() {
 		t.Fatal("a quorum was not enough, or it votes while it is behind")
 	}
-	if r.behind = false; !r.run().Current().Voting() || r.Recover(r) || !r.run().Current().Voting() {
+	if r.behind = false; !r.run().Current().Voting() || r.Recover(r, nil) || !r.run().Current().Voting() {
 		t.Fatal("it does not vote, or finds something to recover from")
 	}
 }
@@ -219,7 +219,7 @@ func TestTheFloorIsTheLastHeightThatALostRecordCouldHaveSignedIn(t *testing.T) {
 func TestARecoveryTakesOnlyNewAnswersAndFirstCatchesUpWithThem(t *testing.T) {
 	r := newRig(t)
 	old := wire.Recollection{Nonce: r.Question(2).Nonce}
-	if !r.answers(remembering(ownAt(1)), 0, 1).run().Recover(r) {
+	if !r.answers(remembering(ownAt(1)), 0, 1).run().Recover(r, nil) {
 		t.Fatal("it found nothing to recover from")
 	}
 	if must(r.Recollect(2, &old)); r.Question(2) == nil {
@@ -235,8 +235,8 @@ func TestARecoveryTakesOnlyNewAnswersAndFirstCatchesUpWithThem(t *testing.T) {
 
 func TestAnOrderToRecoverChangesNoSoundRecord(t *testing.T) {
 	r := newRig(t)
-	r.Recover(r)
-	if r.answers(wire.Recollection{}, 0, 1, 2).run(); len(did[voter.Recovered](r)) > 0 || len(did[voter.AwaitAnswers](r)) > 0 || len(r.frames) > 0 || !r.Current().Voting() {
+	r.Recover(r, nil)
+	if r.answers(wire.Recollection{}, 0, 1, 2).run(); len(did[voter.Recovered](r)) > 0 || len(did[voter.AwaitBlobs](r)) > 0 || len(r.frames) > 0 || !r.Current().Voting() {
 		t.Error("it recovered from nothing, or waited although all had answered")
 	}
 }
@@ -333,10 +333,10 @@ func TestAPolkaOfAnyHeightShowsAForgottenVoteAndIsRemembered(t *testing.T) {
 
 func TestALockWhoseBlobsAreLostIsRecoveredAsABareOne(t *testing.T) {
 	r := newRig(t).confirm().lock().run()
-	if r.LacksLockedBlobs(r) || r.Recover(r) {
+	if r.LacksLockedBlobs(r) || r.Recover(r, nil) {
 		t.Fatal("it lacks blobs that are here")
 	}
-	if r.lacks = true; !r.Recover(r) || r.Current().Voting() {
+	if r.lacks = true; !r.Recover(r, nil) || r.Current().Voting() {
 		t.Fatal("it found nothing to recover from, or votes meanwhile")
 	}
 	if r.answers(wire.Recollection{}, 0, 1, 2).run(); !r.Current().Lock().IsBare() {
@@ -573,7 +573,7 @@ func TestAProposerBuildsOnlyOnItsOwnOpenAndWithNothingToProposeAgain(t *testing.
 
 // recoverAfter has a statement that it has forgotten turn up, and then recovers.
 func (r *rig) recoverAfter(own chain.Statement) *rig {
-	r.add(own).run().Recover(r)
+	r.add(own).run().Recover(r, nil)
 	return r.answers(remembering(own), 0, 1, 2).run()
 }
 

@@ -1,0 +1,31 @@
+package home
+
+import (
+	"cmp"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/wal"
+)
+
+// StateDir returns the folder of what must outlast an empty or restored data/: [SigningCopyFile] and [RevokedFile].
+// Without a setting that is the home, or data/ after all if the home is read-only.
+func (h *Home) StateDir() string {
+	if h.Config.Storage.StateDir == "" && unix.Access(string(h.Dir), unix.W_OK) != nil {
+		return h.Dir.Data()
+	}
+	return h.Dir.Path(cmp.Or(h.Config.Storage.StateDir, "."))
+}
+
+// SigningLogs returns the paths of the two copies of a validator's signing record.
+func (h *Home) SigningLogs() [2]string {
+	return [2]string{h.Dir.SigningLog(), filepath.Join(h.StateDir(), SigningCopyFile)}
+}
+
+// OpenSigningLog opens a validator's signing record, and returns the frames of its newer copy.
+func (h *Home) OpenSigningLog(disk vfs.FS) (*wal.Mirror, [][]byte, error) {
+	return wal.OpenMirror(wal.MirrorConfig{FS: disk, Paths: h.SigningLogs(), Choose: signer.Newer(h.Genesis, h.Key)})
+}

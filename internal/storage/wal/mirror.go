@@ -1,0 +1,111 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Copy is what was read from one file of a [Mirror].
+type Copy struct {
+	Path    string
+	Frames  [][]byte
+	Damaged bool
+}
+
+// MirrorConfig says where the two copies of a log are.
+type MirrorConfig struct {
+	FS    vfs.FS
+	Paths [2]string
+	// Choose returns the index of the copy to go on from. Only the log's owner can tell which is newer.
+	Choose func([2]Copy) (int, error)
+	// Serial writes one copy after the other, so that a simulation can be replayed. It doubles the wait for the disk.
+	Serial bool
+}
+
+// Mirror is one log in two files, so that it outlasts the loss of either. A write returns once both have it.
+// A power cut may leave the last write in only one, and nobody was told that it is durable, so either will do then.
+type Mirror struct {
+	logs    [2]*Log
+	serial  bool
+	damaged bool
+}
+
+// OpenMirror returns the log and the frames of the chosen copy, which replace those of the other.
+// If the chosen copy is damaged, neither is replaced until [Mirror.Rewrite].
+func OpenMirror(c MirrorConfig) (_ *Mirror, frames [][]byte, err error) {
+	m := &Mirror{serial: c.Serial}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, m.Close())
+		}
+	}()
+	var copies [2]Copy
+	for i, path := range c.Paths {
+		if m.logs[i], frames, err = Open(c.FS, path); err != nil {
+			return nil, nil, err
+		}
+		copies[i] = Copy{path, frames, m.logs[i].Damaged()}
+	}
+	i, err := c.Choose(copies)
+	if err != nil {
+		return nil, nil, err
+	}
+	chosen, other := copies[i], copies[1-i]
+	if m.damaged = chosen.Damaged; !m.damaged && (other.Damaged || !slices.EqualFunc(chosen.Frames, other.Frames, slices.Equal)) {
+		if err := m.logs[1-i].replace(chosen.Frames); err != nil {
+			return nil, nil, err
+		}
+	}
+	return m, chosen.Frames, nil
+}
+
+// Damaged reports whether the chosen copy has lost frames that were once durable.
+func (m *Mirror) Damaged() bool { return m.damaged }
+
+// Created reports whether [OpenMirror] found neither file.
+func (m *Mirror) Created() bool { return m.logs[0].Created() && m.logs[1].Created() }
+
+// Size returns the length of one copy in bytes.
+func (m *Mirror) Size() int64 { return m.logs[0].Size() }
+
+// Append is [Log.Append] for both copies.
+func (m *Mirror) Append(frame []byte) error {
+	if m.damaged {
+		return ErrDamaged
+	}
+	return m.write((*Log).Append, frame)
+}
+
+// Rewrite is [Log.Rewrite] for both copies.
+func (m *Mirror) Rewrite(frame []byte) error {
+	err := m.write((*Log).Rewrite, frame)
+	m.damaged = m.damaged && err != nil
+	return err
+}
+
+func (m *Mirror) write(do func(*Log, []byte) error, frame []byte) error {
+	var errs [2]error
+	var second sync.WaitGroup
+	if m.serial {
+		errs[1] = do(m.logs[1], frame)
+	} else {
+		second.Go(func() { errs[1] = do(m.logs[1], frame) })
+	}
+	errs[0] = do(m.logs[0], frame)
+	second.Wait()
+	return cmp.Or(errs[0], errs[1])
+}
+
+// Close releases the files. It writes nothing.
+func (m *Mirror) Close() (err error) {
+	for _, log := range m.logs {
+		if log != nil {
+			err = errors.Join(err, log.Close())
+		}
+	}
+	return err
+}
