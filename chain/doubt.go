@@ -5,12 +5,12 @@ import "time"
 // Doubt is how a header shows that its date may be wrong. It is zero in nearly all.
 //
 // When block time leaps ahead, the chain has had an outage, or a quorum's clocks are wrong, and nobody can tell which.
-// The pause makes up for wrong clocks only up to a tenth of the retention. So after a longer leap, receipts are dated
-// as if it had not been, until it is set back or has stood for a tenth of the retention in uptime.
+// A receipt with a wrong date pauses expiry for as long as it is ahead. So after a leap of over a tenth of the retention, receipts
+// are dated as if it had not been, until it is set back or the chain has run for a tenth of the retention.
 // That bound is for an outage, which would otherwise shorten every later receipt. No block expires any sooner for a doubt.
 type Doubt struct {
-	Date Time          // the last one before the leap, and the uptime since
-	Left time.Duration // of uptime, until the leap is believed
+	Date Time          // the last one before the leap, and the time that blocks have been credited with since
+	Left time.Duration // of such time, until the leap is believed
 }
 
 // believedLeap is believed however short the retention is: a restart of a quorum may take so long, and its receipts are to have a whole window.
@@ -27,11 +27,11 @@ func (d Doubt) dateOr(blockTime Time) Time {
 // ReceiptDate returns the date that h's receipts count their window from. It is h's own, unless that is in [Doubt].
 func (h *Header) ReceiptDate() Time { return h.Doubt.dateOr(h.Time) }
 
-// doubtAt returns [Header.Doubt] for a child of parent that is dated at, and has an uptime.
+// doubtAt returns [Header.Doubt] for a child of parent that is dated at, and is credited with some time.
 // The first block has none, since a genesis may be written at any time before its chain starts.
-func (g *Genesis) doubtAt(parent Anchor, at Time, uptime time.Duration) Doubt {
-	gain, believed := uptime-parent.Uptime, max(g.tenth(), believedLeap, slackIntervals*g.BlockInterval.Duration)
-	d := Doubt{parent.Doubt.dateOr(parent.Time).Add(gain), parent.Doubt.Left - gain}
+func (g *Genesis) doubtAt(parent Anchor, at Time, credited time.Duration) Doubt {
+	believed := max(g.tenth(), believedLeap, slackIntervals*g.BlockInterval.Duration)
+	d := Doubt{parent.Doubt.dateOr(parent.Time).Add(credited), parent.Doubt.Left - credited}
 	if at.Sub(parent.Time) > believed {
 		d.Left = g.tenth()
 	}

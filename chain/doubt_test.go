@@ -2,12 +2,12 @@ package chain_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // dated makes a block with a blob at a date.
@@ -108,11 +108,69 @@ func TestNoLeapThatIsCorrectedInATenthOfTheWindowExpiresAnythingBeforeItsDate(t 
 
 // A doubt ends after a tenth of the window, does not add small leaps up, and lets five minutes pass in any window.
 func TestNoFaultOfTheClocksThatIsCorrectedExpiresAnythingBeforeItsDate(t *testing.T) {
-	if known.Open(t, 13, "before its receipt's date") {
-		return
-	}
 	wantNothingEarly(t, time.Hour, aheadBetween(0, 10*time.Minute, time.Hour))
 	first, second := aheadBetween(0, time.Minute, 5*time.Minute), aheadBetween(30*time.Second, time.Minute, 5*time.Minute)
 	wantNothingEarly(t, time.Hour, func(age time.Duration) time.Duration { return first(age) + second(age) })
 	wantNothingEarly(t, 10*time.Minute, aheadBetween(0, 10*time.Second, 4*time.Minute))
+}
+
+func TestAFirstBlockFromTheFutureOutlastsItsReceipt(t *testing.T) {
+	const window, ahead = time.Hour, 5 * time.Hour
+	s := newSchedule(chain.Steady, func(p *chain.Params) { p.Retention.Duration = window })
+	s.tip = s.Anchor()
+	now := s.Time.Add(time.Second)
+	receipt := s.Receipt(s.dated(now.Add(ahead)), 0)
+	for next := s.dated(now.Add(time.Second)).Anchor(); !s.Expired(next, s.tip); {
+		s.dated(s.tip.Time.Add(time.Second))
+	}
+	if late := s.tip.Time.Sub(receipt.ExpiresAt); late <= 0 || late > time.Minute {
+		t.Errorf("the block expired %s after its receipt's date", late)
+	}
+}
+
+// Whatever the clocks do, the uptime never carries a block out of its window before the chain's date has passed its receipt's.
+// And a fault that comes again and again holds expiry up by its lead, not by their sum.
+func TestUptimeNeverOutrunsTheDatesOnReceipts(t *testing.T) {
+	const window, most = 10 * time.Minute, 20 * time.Minute
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 13))
+		s := newSchedule(chain.Steady, func(p *chain.Params) { p.Retention.Duration = window })
+		now, ahead, held := s.tip.Time, time.Duration(0), []*chain.Header{}
+		for range 5000 {
+			if now = now.Add(time.Second); random.IntN(200) == 0 {
+				ahead = time.Duration(random.IntN(2)) * time.Duration(random.Int64N(int64(most)))
+			} else if random.IntN(1000) == 0 {
+				now = now.Add(time.Duration(random.Int64N(int64(most)))) // an outage
+			}
+			h := s.dated(now.Add(ahead))
+			for held = append(held, h); h.Uptime-held[0].Uptime > window; held = held[1:] {
+				if date := s.Receipt(held[0], 0).ExpiresAt; h.Time <= date {
+					t.Fatalf("seed %d: the window of block %d ends on %s, and its receipt says %s", seed, held[0].Height, h.Time, date)
+				}
+			}
+			if h.Pause > most {
+				t.Fatalf("seed %d: a pause of %s", seed, h.Pause)
+			}
+		}
+	}
+}
+
+func TestOnlyABlockThatChangesTheRegistryCanEndAPause(t *testing.T) {
+	n := chaintest.New(1)
+	paused := child(t, n, child(t, n, n.Anchor(), 2*time.Hour), -time.Hour)
+	order := n.SignRegistry(n.OperatorKey, chain.Registry{EndsPause: true})
+	if got, err := chain.DecodeRegistry(order.Append(nil)); err != nil || !got.EndsPause || got.Sequence != 1 || n.VerifyRegistry(got) != nil {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	forged := n.SignRegistry(n.OperatorKey, chain.Registry{})
+	if forged.EndsPause = true; n.VerifyRegistry(forged) == nil {
+		t.Error("the operator's signature does not cover the end of the pause")
+	}
+	for ns, valid := range map[chain.Namespace]bool{chain.RegistryNamespace: true, "a": false} {
+		draft := chain.Header{Time: paused.Time.Add(time.Second), Heard: chain.Set{1}, Blobs: []chain.BlobRef{chaintest.Blob(order.Append(nil)).Ref(ns)}}
+		h := n.Extend(paused, draft)
+		if err := n.ValidateHeader(paused, h.WithChange(order)); h.Pause != time.Hour-time.Second || (err == nil) != valid {
+			t.Errorf("ending a pause of %s with a blob in %s: %v", h.Pause, ns, err)
+		}
+	}
 }

@@ -76,8 +76,9 @@ func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
 	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
 	draft.Elapsed = g.ElapsedAt(parent, draft.Time)
-	draft.Uptime, draft.Pause = g.uptimeAt(parent, draft.Time, draft.Round)
-	draft.Doubt = g.doubtAt(parent, draft.Time, draft.Uptime)
+	credited := g.credited(parent, draft.Time, draft.Round)
+	draft.Doubt = g.doubtAt(parent, draft.Time, credited)
+	draft.Uptime, draft.Pause = uptimeAt(parent, draft.ReceiptDate(), credited)
 	draft.Registry = registryAfter(parent, &draft)
 	return &draft
 }
@@ -113,7 +114,7 @@ func (g *Genesis) validateLink(parent Anchor, h *Header) error {
 		return g.validateUnversioned(parent, h)
 	case h.Time < g.Earliest(parent, len(h.Blobs)) && !g.SetsBack(parent, h.Time):
 		return errors.New("the header's time is ahead of the schedule")
-	case !bytes.Equal(h.Append(nil), g.Extend(parent, *h).Append(nil)):
+	case !bytes.Equal(h.Append(nil), g.expected(parent, h).Append(nil)):
 		return fmt.Errorf("the header does not follow from block %d", parent.Height)
 	}
 	return nil

@@ -33,6 +33,9 @@ type Registry struct {
 	Commons    Commons        `json:"commons"`
 	Namespaces []Registration `json:"namespaces,omitempty"` // ordered by name
 	Revoked    []PublicKey    `json:"revoked,omitempty"`    // followers whose tickets are void, in order
+	// EndsPause has the block that carries this registry end a pause of expiry: see [Header.Pause]. Blobs whose
+	// receipts were dated ahead then expire before that date. Clear it in a copy that is to become the next registry.
+	EndsPause bool `json:"ends_pause,omitempty"`
 	// Signature is the operator's. The first registry has none, since the genesis vouches for it.
 	Signature Signature `json:"signature,omitzero"`
 }
@@ -183,17 +186,24 @@ func (r *Registry) Hash() Hash { return Sum(r.Append(nil)) }
 //	sequence u64 | era | commons u64 | count u16 | namespaces | count u16 | revoked keys | signature 64
 //	namespace:  length u8 | name | share u64 | count u16 | writers' keys
 //
-// Era 0 takes no bytes. Any other is a u64, and the top bit of the sequence is then set.
+// Era 0 takes no bytes. Any other is a u64, and the top bit of the sequence is then set. Its next bit is EndsPause.
 func (r *Registry) Append(b []byte) []byte { return append(r.appendContent(b), r.Signature[:]...) }
 
-// sequenceHasEra is the bit of an encoded sequence number that announces an era.
-const sequenceHasEra = 1 << 63
+// The bits of an encoded sequence number that are not part of it.
+const (
+	sequenceHasEra    = 1 << 63
+	sequenceEndsPause = 1 << 62
+)
 
 func (r *Registry) appendContent(b []byte) []byte {
+	sequence := r.Sequence
+	if r.EndsPause {
+		sequence |= sequenceEndsPause
+	}
 	if r.Era == 0 {
-		b = binary.BigEndian.AppendUint64(b, r.Sequence)
+		b = binary.BigEndian.AppendUint64(b, sequence)
 	} else {
-		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, r.Sequence|sequenceHasEra), uint64(r.Era))
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, sequence|sequenceHasEra), uint64(r.Era))
 	}
 	b = binary.BigEndian.AppendUint64(b, uint64(r.Commons))
 	b = binary.BigEndian.AppendUint16(b, uint16(len(r.Namespaces)))
@@ -213,7 +223,7 @@ func DecodeRegistry(data []byte) (*Registry, error) {
 			r.require(era > 0)
 		}
 		return &Registry{
-			Sequence: sequence, Era: era, Commons: Commons(r.uint64()),
+			Sequence: sequence &^ sequenceEndsPause, EndsPause: sequence&sequenceEndsPause != 0, Era: era, Commons: Commons(r.uint64()),
 			Namespaces: readList(r, int(r.uint16()), readRegistration), Revoked: readKeys(r), Signature: r.signature(),
 		}
 	})

@@ -25,28 +25,51 @@ func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
 	return parent.Elapsed + min(max(0, at.Sub(parent.Time)), max(g.RetryWindow(), 2*g.PostLifetime()))
 }
 
-// uptimeAt returns [Header.Uptime] and [Header.Pause] for a child of parent that is dated at, and built in a round.
+// credited returns how much time a child of parent, dated at and built in a round, counts as having passed.
 //
-// Uptime advances like elapsed time, but a block adds two intervals at most, since no header can tell a slow round
+// That is the step of block time, but two intervals at most, since no header can tell a slow round
 // from a jump of the clocks. One that comes more than ten intervals after its parent, as after an outage or
-// a large jump, adds only one. With a short retention that limit is one interval and a tenth of the retention.
+// a large jump, counts only one. With a short retention that limit is one interval and a tenth of the retention.
 //
-// From its third round on a block adds a second at most. Validators vouch only for the uptime that they have
+// From its third round on a block counts a second at most. Validators vouch only for the uptime that they have
 // seen pass, so those that have just started would otherwise hold the chain up for two intervals, however long.
-//
-// When block time is set back, uptime stands still for as long, because the blocks before carry dates that are that
-// far ahead, and so do their receipts. Blocks expire in order, so all wait. The pause is therefore at most a tenth
-// of the retention: one block from the next century would otherwise fill every disk. [Doubt] is for dates that are further ahead.
-func (g *Genesis) uptimeAt(parent Anchor, at Time, round int) (uptime, pause time.Duration) {
-	interval, step, tenth := g.BlockInterval.Duration, at.Sub(parent.Time), g.tenth()
-	if step > min(slackIntervals*interval, interval+tenth) {
+func (g *Genesis) credited(parent Anchor, at Time, round int) time.Duration {
+	interval, step := g.BlockInterval.Duration, at.Sub(parent.Time)
+	if step > min(slackIntervals*interval, interval+g.tenth()) {
 		step = interval
 	}
 	if round >= 2 {
 		step = min(step, time.Second)
 	}
-	gain := min(max(step, -tenth), 2*interval) - parent.Pause
-	return parent.Uptime + max(0, gain), min(max(0, -gain), tenth)
+	return min(max(0, step), 2*interval)
+}
+
+// uptimeAt returns [Header.Uptime] and [Header.Pause] for a child of parent that has a receipt date and is credited with some time.
+//
+// Uptime grows only while the receipt date passes the latest one that the chain has had, and by no more than that does.
+// So after block time was set back, it stands still until the dates on earlier receipts are no longer ahead, and no
+// block expires before its receipt's date. All blocks wait, since they expire in order.
+//
+// The pause has no limit. Validators refuse posts before their disks fill, and the operator can end it: see [Registry.EndsPause].
+func uptimeAt(parent Anchor, receiptDate Time, credited time.Duration) (uptime, pause time.Duration) {
+	lead := parent.Doubt.dateOr(parent.Time).Add(parent.Pause).Sub(receiptDate).Truncate(time.Millisecond)
+	return parent.Uptime + min(max(0, -lead), credited), max(0, lead)
+}
+
+// WithChange returns a header of [Genesis.Extend] as it must be if the change to the registry that it carries is r.
+// [Genesis.ValidateHeader] does not have those bytes, so validators check this before they prevote.
+func (h *Header) WithChange(r *Registry) *Header {
+	changed := *h
+	if r.EndsPause {
+		changed.Pause = 0
+	}
+	return &changed
+}
+
+// expected returns what h must be, as far as its parent can tell.
+func (g *Genesis) expected(parent Anchor, h *Header) *Header {
+	_, changes := h.RegistryChange()
+	return g.Extend(parent, *h).WithChange(&Registry{EndsPause: changes && h.Pause == 0})
 }
 
 // tenth is that of the retention, in whole milliseconds.

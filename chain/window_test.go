@@ -28,10 +28,10 @@ func TestHowManyBlocksAWindowLasts(t *testing.T) {
 	}{
 		"right clocks":                     {nil, 1013},
 		"one jump takes nothing":           {[]time.Duration{year}, 1013},
-		"setting it back adds a tenth":     {[]time.Duration{year, -year}, 1013 + 1 + 100},
+		"nor does setting it back add any": {[]time.Duration{year, -year}, 1013 + 2},
 		"nor do many jumps":                {[]time.Duration{year, year, year, year}, 1013},
 		"a small one takes an interval":    {[]time.Duration{10 * time.Minute}, 1012},
-		"a block from the future goes too": {[]time.Duration{-year}, 1013 + 1 + 100},
+		"a block from the future goes too": {[]time.Duration{-500 * time.Minute}, 1013 + 1 + 500},
 	} {
 		next := child(t, net, net.Anchor(), 2*year)
 		blocks := 0
@@ -193,17 +193,19 @@ func TestBlocksFromTheFutureOutlastTheirDatesOnceTheClocksAreRight(t *testing.T)
 	}
 }
 
-// No design can pass this whose receipts promise a whole window after an outage: the validators cannot tell that from a jump of their clocks.
-func TestAReceiptIsDatedRightWhileAQuorumsClocksAreAhead(t *testing.T) {
-	if known.Open(t, 13, "the receipt promises") {
-		return
+// The limit in the fault model. A chain whose clocks are an hour ahead for good has the same headers as one that is launched an hour
+// later, so it ends a window as soon. That is after a whole window of real time, and an hour before the receipt's date.
+func TestClocksThatStayAheadMisdateAReceiptAndTakeNothingFromItsWindow(t *testing.T) {
+	const window, ahead = 100 * time.Second, time.Hour
+	s := newSchedule(chain.Steady, func(p *chain.Params) { p.Retention.Duration = window })
+	s.tip = s.Anchor()
+	saved := s.Time.Add(time.Second)
+	receipt, now := s.Receipt(s.dated(saved.Add(ahead)), 0), saved.Add(time.Second)
+	for next := s.dated(now.Add(ahead)).Anchor(); !s.Expired(next, s.tip); s.dated(now.Add(ahead)) {
+		now = now.Add(time.Second)
 	}
-	const window = 100 * time.Second
-	net := chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = window })
-	now := net.Time.Add(time.Second)
-	h := net.Extend(net.Anchor(), chain.Header{Time: now.Add(time.Hour), Blobs: []chain.BlobRef{chaintest.Blob([]byte("x")).Ref("a")}})
-	if promised, held := net.Receipt(h, 0).ExpiresAt.Sub(now), heldFor(window, 0, 0); held < promised {
-		t.Errorf("the receipt promises %v, and the block is held for %v", promised, held)
+	if now.Sub(saved) < window || now >= receipt.ExpiresAt || s.tip.Time <= receipt.ExpiresAt {
+		t.Errorf("the block is held until %s, which is %s by the chain's clocks, and its receipt says %s", now, s.tip.Time, receipt.ExpiresAt)
 	}
 }
 

@@ -30,6 +30,7 @@ type Status struct {
 	Reason  string          `json:"reason,omitempty" doc:"Why the node is not live or not voting, and what is wrong with its clock"`
 	// CannotCommit is narrower than [Stalled], which one slow round can cause.
 	CannotCommit string   `json:"cannot_commit,omitempty" doc:"Present while the node is cut off or its chain has stopped, and says why. It then answers posts with 503 at once"`
+	NoRoom       string   `json:"no_room,omitempty" doc:"Present while the chain takes no posts because its validators' disks are nearly full. Posts then get 503 at once. Blocks and reads go on"`
 	Down         []string `json:"down,omitempty" doc:"The validators that are down as far as this node knows, by name. /v1/peers says more"`
 
 	GenesisHash    chain.Hash `json:"genesis_hash" doc:"Identifies the chain. A signed post covers it"`

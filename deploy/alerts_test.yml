@@ -207,6 +207,20 @@ tests:
           - exp_labels: {severity: page, instance: full}
             exp_annotations: {summary: full is running out of disk}
 
+  - name: a chain without room pages once
+    interval: 1m
+    input_series:
+      - {series: 'barge_no_room{instance="a"}', values: 0x4 1x5}
+      - {series: 'barge_no_room{instance="b"}', values: 0x4 1x5}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: BargeNoRoom
+      - eval_time: 8m
+        alertname: BargeNoRoom
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The chain refuses posts, because validators' disks are nearly full"}
+
   - name: damage is reported for an hour, or until it is repaired
     interval: 1m
     input_series:

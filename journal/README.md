@@ -37,6 +37,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [store.md](store.md) | How are 66 GB a day written? |
 | [retention.md](retention.md) | How are they deleted, under readers and crashes? |
 | [disk-errors.md](disk-errors.md) | What does it do when its disk fails or fills, or its files run out? |
+| [full-disks.md](full-disks.md) | When does the chain stop taking posts, so that its disks do not fill? |
 | [rebuild.md](rebuild.md) | How does it get a lost index back? |
 | [reads.md](reads.md) | When may it say 404? |
 | [orders.md](orders.md) | How is no block believed that the operator has given up? |

@@ -71,6 +71,24 @@ A quorum that starts with wrong clocks cannot know it, and commits blocks from t
 - *A header may be dated before its parent,* if that is more than ten seconds and two clock bounds ahead. It is judged by each validator's clock like any other, so it takes a quorum.
   The schedule starts anew with no credit. It may not go back before the genesis, so machines that boot in 1970 stall and misdate nothing.
 
+### A pause for the whole lead
+
+2027-01-08. The pause after a step back was at most a tenth of the window, so receipts that were further ahead and not doubted expired early ([bug 13](bugs/clock-jump-deleted-blobs-early.md)).
+The limit was there because one minute with a wrong month would fill every disk. Since the doubt, the receipts of such a minute are not ahead, so the pause can go by the receipts and not by block time.
+
+| Rule | Result |
+|---|---|
+| No header rule: each node also compares a block's receipt date with the tip's | Not built. Blocks would stop expiring in order, and a node that syncs could not tell that an older block than its peer's edge is still owed |
+| On a step back, add the lead of the parent's receipt date to the pause. Five lines | Passes the marked test. But leads add up: clocks that are an hour ahead for a moment in each minute would earn an hour of pause each time. And a doubted leap still cost a tenth |
+| **`pause` is the distance to the latest receipt date so far, and uptime grows only beyond that date** | Passes it too. The pause never exceeds the largest lead, in 50 random runs of 5,000 blocks. A doubted leap of a year that is set back costs 2 blocks, where it cost 101 |
+
+The last rule gives an invariant that needs no right clock: the uptime since a block never exceeds the advance of the receipt date since it. So a window ends only at a block that is dated after its receipts' `expires_at`.
+A doubt now ages by the credited time and not by the uptime, or an outage during a pause would never have ended either.
+
+A first block is never doubted, since a genesis may be old. To doubt it would give a chain that is launched 18 days after its genesis was written receipts that have already run out. So a launch with a wrong year pauses expiry for a year,
+and so does a leap that stands for more than a tenth of the window. The chain then [refuses posts](full-disks.md) once its disks are nearly full. To break those receipts is the operator's decision: `barge end-pause` signs a registry with `ends_pause`.
+A registry was chosen over a new kind of order because it already has a sequence number against replay, first place in a block, and a check of its bytes before the prevote. A header alone cannot show the flag, so `ValidateHeader` lets any block with a change drop the pause, and validators check the rest.
+
 ## What it costs in time
 
 These are the longest waits for a block after the correction, in the simulator, with four validators.

@@ -185,16 +185,24 @@ func TestAFullDiskStopsTheNodeUntilThereIsRoom(t *testing.T) {
 	compareDisks(t, n, load, n.All...)
 }
 
+// mountVolume mounts a file system of some size on a folder. It returns nil without the right to.
+func mountVolume(t *testing.T, folder, size string) (makeRoom func() error) {
+	if exec.Command("mount", "-t", "tmpfs", "-o", "size="+size, "tmpfs", folder).Run() != nil {
+		return nil
+	}
+	t.Cleanup(func() {
+		if out, err := exec.Command("umount", "--lazy", folder).CombinedOutput(); err != nil {
+			t.Errorf("umount: %v: %s", err, out)
+		}
+	})
+	return exec.Command("mount", "-o", "remount,size=1g", folder).Run
+}
+
 // limitDisk gives a node a tiny file system or, without the right to mount one,
 // a limit on the size of its files.
 func limitDisk(t *testing.T, p *devnet.Process) (makeRoom func() error) {
-	if exec.Command("mount", "-t", "tmpfs", "-o", "size=12m", "tmpfs", p.Dir.Data()).Run() == nil {
-		t.Cleanup(func() {
-			if out, err := exec.Command("umount", "--lazy", p.Dir.Data()).CombinedOutput(); err != nil {
-				t.Errorf("umount: %v: %s", err, out)
-			}
-		})
-		return exec.Command("mount", "-o", "remount,size=1g", p.Dir.Data()).Run
+	if makeRoom := mountVolume(t, p.Dir.Data(), "12m"); makeRoom != nil {
+		return makeRoom
 	}
 	t.Log("cannot mount a tmpfs; limiting the size of files instead")
 	unlimited := p.Command

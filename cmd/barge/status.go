@@ -91,6 +91,9 @@ func describeStatus(s client.Status) string {
 	if s.CannotCommit != "" {
 		line("posts", "get 503, since %s", s.CannotCommit)
 	}
+	if s.NoRoom != "" {
+		line("posts", "get 503, since %s", s.NoRoom)
+	}
 	if s.Height == 0 {
 		line("height", "0: no block yet")
 	} else {

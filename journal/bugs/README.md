@@ -17,7 +17,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [10](stale-registry-refused-a-valid-post.md) | A node refused a valid post for good, by a registry that had been replaced | fixed |
 | [11](post-read-the-callers-slice-after-it-returned.md) | `Client.Post` read the caller's slice after it had returned | fixed |
 | [12](nitro-fell-back-from-a-healthy-chain.md) | Nitro was told to fall back from a healthy chain | fixed |
-| [13](clock-jump-deleted-blobs-early.md) | After a jump of the clocks, blobs were deleted before their expires_at | partly fixed |
+| [13](clock-jump-deleted-blobs-early.md) | After a jump of the clocks, blobs were deleted before their expires_at | fixed |
 | [14](old-damage-shut-out-new-repairs.md) | An archive with old damage that nobody could mend stopped repairing | fixed |
 | [15](a-follower-never-dialed-its-archive.md) | A follower never dialed an archive among its contacts | fixed |
 | [16](a-keeper-dropped-its-blobs-in-a-second-jump.md) | A node with storage.keep dropped what it was to keep in a second jump | fixed |

@@ -184,3 +184,5 @@ func (m *member) Background(work func() (then func())) {
 		}
 	})
 }
+
+func (*member) HasLowDisk() bool { return false }

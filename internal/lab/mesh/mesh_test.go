@@ -288,6 +288,7 @@ func (n *machine) Clock() chain.Time                   { return n.mesh.now.Add(n
 func (n *machine) Background(work func() func())       { n.work = append(n.work, work) }
 func (n *machine) Notify(e replica.Event)              { n.events = append(n.events, e) }
 func (*machine) SyncRoomAt() (at time.Time)            { return at }
+func (*machine) HasLowDisk() bool                      { return false }
 func (*machine) IsThrottled(chain.PublicKey) bool      { return false }
 func (*machine) Silence(chain.PublicKey) time.Duration { return 0 }
 func (*machine) Dial(wire.Contact)                     {}

@@ -361,6 +361,8 @@ func (s *seat) Dial(wire.Contact) {} // All are connected from the start.
 // SyncRoomAt matters although nobody is far behind, since liars can show a commit to only some.
 func (s *seat) SyncRoomAt() time.Time { return s.Now().Add(s.syncRoom - s.arena.now) }
 
+func (*seat) HasLowDisk() bool { return false }
+
 // IsThrottled is true only of liars. See [Arena.Throttle].
 func (s *seat) IsThrottled(key chain.PublicKey) bool {
 	return s.arena.now < s.throttled[s.arena.config.Network.IndexOf(key)]

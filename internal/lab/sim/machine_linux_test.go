@@ -178,6 +178,7 @@ func (m *machine) Clock() chain.Time                     { return chain.TimeOf(m
 func (m *machine) Notify(e replica.Event)                { m.reports = append(m.reports, e) }
 func (m *machine) Dial(wire.Contact)                     {} // All are connected from the start.
 func (m *machine) SyncRoomAt() (at time.Time)            { return at }
+func (*machine) HasLowDisk() bool                        { return false }
 func (m *machine) IsThrottled(chain.PublicKey) bool      { return false }
 func (m *machine) Silence(chain.PublicKey) time.Duration { return 0 }
 func (m *machine) Hangup(chain.PublicKey)                { panic("a validator hung up on another") }

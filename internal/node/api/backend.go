@@ -14,6 +14,9 @@ import (
 // ErrStalled is a [Backend]'s answer to a post while its status has a CannotCommit. The post keeps its place in the queue for a retry.
 var ErrStalled = fmt.Errorf("%w: it is cut off, or its chain has stopped", client.ErrUnavailable)
 
+// ErrNoRoom is a [Backend]'s answer to a post while its status has a NoRoom.
+var ErrNoRoom = fmt.Errorf("%w: the validators' disks are nearly full", client.ErrUnavailable)
+
 // Backend is the running node, as the API sees it. Its methods are called from
 // many goroutines at once, and only those that take a context may block.
 type Backend interface {

@@ -55,6 +55,9 @@ func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, er
 	case errors.Is(err, replica.ErrStalled):
 		outcome = "unavailable"
 		err = api.ErrStalled
+	case errors.Is(err, replica.ErrNoRoom):
+		outcome = "unavailable"
+		err = api.ErrNoRoom
 	case errors.Is(err, replica.ErrForbidden), errors.Is(err, replica.ErrMisdated):
 		outcome = "refused"
 	case errors.Is(err, replica.ErrOverloaded):
@@ -153,7 +156,7 @@ func (n *node) Status() client.Status {
 		Name: n.home.Config.Name, Role: string(n.home.Role()), Key: n.home.Key.Public(), State: client.State(s.State), Reason: s.Reason,
 		Round: s.Round, Proposer: n.home.Genesis.Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
 		GenesisHash: n.home.Genesis.Hash(), Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
-		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(), CannotCommit: s.CannotCommit,
+		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(), CannotCommit: s.CannotCommit, NoRoom: s.NoRoom,
 		Version: version.String(), Down: n.roster.Down(), RoundsPerSkip: consensus.UsualRounds(n.home.Genesis),
 	}
 	if fault := n.clockFault(); fault != "" {

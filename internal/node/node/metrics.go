@@ -115,11 +115,12 @@ func (r registry) addResources(n *node) {
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
 		return uint64(usage.Oublock) * 512
 	})
-	r.gauge("disk_free_bytes", "Room left on the file system of data/.", func() int {
-		var disk syscall.Statfs_t
-		_ = syscall.Statfs(n.home.Dir.Data(), &disk) // A disk that cannot be asked counts as full.
-		return int(disk.Bavail) * int(disk.Bsize)
+	r.gauge("disk_free_bytes", "Room left on the fullest file system under data/.", func() int {
+		disk, _ := n.fullestDisk() // A disk that cannot be asked counts as full.
+		return int(disk.AvailBytes)
 	})
+	r.gauge("expiry_pause_seconds", "For how much longer no blob expires, because block time was set back.", func() int { return int(n.store.Bounds().Tip.Pause.Seconds()) })
+	r.gauge("no_room", "1 while the chain takes no posts because its validators' disks are nearly full.", func() int { return min(1, len(n.Status().NoRoom)) })
 }
 
 // gauge takes its labels as pairs of name and value.

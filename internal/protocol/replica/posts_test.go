@@ -24,6 +24,7 @@ func (h deafHost) Clock() chain.Time                   { return h.at }
 func (deafHost) Send(wire.Message, ...chain.PublicKey) {}
 func (deafHost) Dial(wire.Contact)                     {}
 func (deafHost) SyncRoomAt() (at time.Time)            { return at }
+func (deafHost) HasLowDisk() bool                      { return false }
 func (deafHost) IsThrottled(chain.PublicKey) bool      { return false }
 func (deafHost) Silence(chain.PublicKey) time.Duration { return 0 }
 func (deafHost) Hangup(chain.PublicKey)                {}

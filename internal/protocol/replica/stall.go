@@ -14,6 +14,7 @@ type stallWatch struct {
 	r         *Replica
 	startedAt time.Time
 	reason    string // why it cannot, or ""
+	room      roomWatch
 
 	round     chain.Position // the height and round that a validator last saw
 	excusedAt time.Time      // when a round of that height last failed that may have been a liar's

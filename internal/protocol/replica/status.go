@@ -28,10 +28,10 @@ const LacksRegistry = "fetching the registry from its peers"
 
 // Status is a snapshot of a replica.
 type Status struct {
-	State        State
-	Reason       string // why it is not live, or not voting
-	CannotCommit string // why posts are answered with [ErrStalled], if they are
-	Height       uint64
+	State  State
+	Reason string // why it is not live, or not voting
+	Height uint64
+	Refusals
 	Blocks
 	// Round and Proposer are those of the height being decided.
 	Round, Proposer int
@@ -43,6 +43,12 @@ type Status struct {
 	Sync      catchup.Progress
 	Registry  *chain.Registry // in force at the height being decided
 	Admitting *chain.Registry // says whose tickets are void: that one, or a later one while the node is behind
+}
+
+// Refusals says why posts are refused at once, if they are.
+type Refusals struct {
+	CannotCommit string // with [ErrStalled]
+	NoRoom       string // with [ErrNoRoom]
 }
 
 // Blocks says what keeps a replica from standing by the blocks that it holds.
@@ -66,7 +72,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Height: r.heights.Tip().Height, Round: current.Round(), Proposer: current.Proposer(), Peers: len(r.peers.All()),
 		Memory: Memory{Streams: current.Streams().Len() + next.Streams().Len(), StreamBytes: r.inventory.Bytes(), PendingBlobs: r.intake.Blobs()},
-		Sync:   r.syncProgress(), Registry: r.heights.Registry(), CannotCommit: r.stall.reason,
+		Sync:   r.syncProgress(), Registry: r.heights.Registry(), Refusals: Refusals{CannotCommit: r.stall.reason, NoRoom: r.stall.room.reason},
 		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch()},
 	}
 	s.Admitting = r.heights.Registries().Latest()

@@ -158,3 +158,8 @@ func (s *Store) unlinkExpired(bounds Bounds, first layout) (freed bool, err erro
 	s.options.Logger.Warn("deleting the blobs that have expired, to make room for the index", "below_height", bounds.Kept)
 	return true, s.segments.remove(numbers[0], first.Floor)
 }
+
+// Folders returns the folders of the store in dir that grow with the chain. Each may be on a file system of its own.
+func Folders(fs vfs.FS, dir string) []string {
+	return []string{dir, fs.PathJoin(dir, "blobs"), fs.PathJoin(dir, "index"), fs.PathJoin(dir, headersDir)}
+}

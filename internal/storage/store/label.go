@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -147,7 +148,7 @@ func (s *Store) admit(fs vfs.FS, dir string) error {
 	switch {
 	case err != nil && !errors.Is(err, os.ErrNotExist):
 		return s.fuse.readFailed(err)
-	case len(names) == 0 && !s.mayBeUnmounted(fs, dir, l):
+	case !slices.ContainsFunc(names, isNumbered) && !s.mayBeUnmounted(fs, dir, l):
 		return nil
 	case l == nil:
 		return s.admitUnlabelled(fs, dir)

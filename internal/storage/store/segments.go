@@ -107,6 +107,13 @@ func (s *segments) bytesFrom(from location) (int64, error) {
 	return bytes, err
 }
 
+// isNumbered reports whether a name is that of a store's file, of any format. A volume may hold others, such as lost+found.
+func isNumbered(name string) bool {
+	digits, _, _ := strings.Cut(name, ".")
+	_, err := strconv.ParseUint(digits, 10, 63)
+	return err == nil
+}
+
 // listNumbered is the inverse of [numberedPath] for all the files of a folder, in order.
 func listNumbered(fs vfs.FS, dir, suffix string) ([]uint64, error) {
 	names, err := fs.List(dir)

@@ -103,5 +103,8 @@ func (h *Host) FinishBackground() {
 // Notify adds to Events.
 func (h *Host) Notify(e host.Event) { h.Events = append(h.Events, e) }
 
+// HasLowDisk is false: the disk always has room.
+func (*Host) HasLowDisk() bool { return false }
+
 // SyncRoomAt returns the zero time: the uplink always has room.
 func (*Host) SyncRoomAt() (at time.Time) { return at }

@@ -107,6 +107,9 @@ func (w *World) Earlier(ref chain.BlobRef, signed time.Duration) (receipt chain.
 	return receipt, repeats
 }
 
+// NoRoom is false: the disks always have room.
+func (*World) NoRoom() bool { return false }
+
 // CheckChange looks a change up in Verdicts.
 func (w *World) CheckChange(change chain.Blob, _ chain.Receipt) error {
 	w.Checks++
