@@ -108,6 +108,9 @@ func TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer(t *testing.T) 
 	t.Logf("before the recovery: %s", w.machines[recovered].Status().Reason)
 
 	w.recover(recovered)
+	for after := time.Millisecond; after < 5*time.Second; after += time.Millisecond { // So they are heard last before the first request too.
+		w.after(after, func() { all(func(int) wire.Message { return &wire.Heartbeat{} }, recovered) })
+	}
 	w.await("a recovery, and round 1", func() bool { s := w.machines[recovered].Status(); return s.Voting && s.Round == 1 })
 	w.run(20 * time.Millisecond)
 	second := propose(1, honest)
