@@ -53,6 +53,8 @@ type Status struct {
 	PendingBlobs int    `json:"pending_blobs" doc:"Posted here and not yet committed"`
 	Offers       int    `json:"offers" doc:"Offers of posts that this validator keeps for its turns to propose, one for each post and origin; 0 on a follower"`
 
+	Order chain.Order `json:"order,omitzero" doc:"The operator's last order to settle a fork or give up blocks, if this node has one"`
+
 	Sync    *Sync    `json:"sync,omitempty" doc:"Present while the node is catching up"`
 	Rebuild *Rebuild `json:"rebuild,omitempty" doc:"Present while the node rebuilds its index; until it has, height is 0"`
 	Repair  *Repair  `json:"repair,omitempty" doc:"Present while the node knows of committed blocks that lack their certificate or a blob"`

@@ -21,3 +21,22 @@ With inquiries of 1 s, 40 reads a second apart and then 40 blocks of a stream, o
 **Cost.** A client's first read by height, and the first after 10 s of rest, waits for an inquiry: a round trip to a quorum, and up to a second more if the node has just made one. So does each `barge get HEIGHT/INDEX`.
 
 `GetPayload` reads by commitment, so it keeps the old rule and works in a stall. Its bytes are right on any branch. Its place is not vouched for, so `barge get --json` looks that up apart, as it does for a blob.
+
+## Signed orders
+
+An order was three settings and a file, typed into every node while all were stopped. A node that was missed stopped others ([295](bugs/an-overlooked-node-stopped-followers-that-lacked-the-order.md)), one that was behind withheld sound blocks ([448](bugs/a-node-with-an-order-withholds-sound-blocks.md)),
+and [its wait](bugs/the-wait-after-an-order-was-only-advice.md) and [its earliest height](bugs/an-orders-earliest-height-was-believed-as-typed.md) rested on the operator's care. `chain.Order` is now 88 signed bytes, which a contract can check too.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does a running node enter the era? | The replica stops, the node stores the order, and a new replica starts in the same process. Every rule for a start under an order then holds unchanged | Switching in place: the signer, the guard, the syncer and the pending heights all hold the era |
+| When is it sent? | First in each session. A node changes its order only by starting again, which renews all sessions, so it spreads with no gossip of its own | A request when a commit of an unknown era is seen: the commit may show a fork, and stop the node first |
+| Where is it stored? | Outside `data/`, since a restored `data/` must not take it back | In the store |
+| What is its number? | The date in seconds, or one more than the last if that is higher | The last plus one: two orders that are made from one backup would share an era. The abandoned branch's height, as before: no store need know it |
+| How does a node that is behind know that its blocks are kept? | The file lists ancestors' hashes, and the order has their hash. 131,072 are 9 MB | The last shared block: it is the operator's claim, a third branch makes it false, and it does not help a node above it. All hashes of 18 days: 100 MB for each node. Headers: larger still |
+| Does a follower believe a quorum's era? | No, only an order's, or that of its own last block, which keeps the followers of older chains going | Yes, as before. Once validators can change, a retired quorum could invent an era |
+| Does a client? | Yes: a quorum's signature includes an honest validator, which had the order. That must change together with the validators | Asking for the order now, which would cut clients off from chains with an unsigned one |
+| What if the operator's key is lost? | The same file, unsigned, installed on every node | |
+
+**Cost.** An order that leaves one node reaches all, so a mistaken one stops a healthy chain. It deletes nothing, and a later order that keeps more undoes it while the new era has no block. Each session of a chain with an order begins with one more certificate, 8 KB with 120 validators.
+A node that has heard of a later era and lacks its order now answers 503, where it used to follow the chain.

@@ -66,24 +66,19 @@ func TestARestoredQuorumCatchesUpFromAFollowerAndDoesNotFork(t *testing.T) {
 	n.Check([]chain.Receipt{saved}, n.All...)
 }
 
-// giveOrder has some nodes keep the highest last block of the holders, which are stopped.
-func giveOrder(t *testing.T, n *harness.Network, settled uint64, holders, to devnet.Fleet) {
-	var last client.Block
+// giveOrder signs an order that keeps the blocks of the holders, which are stopped, and copies it to some nodes.
+func giveOrder(t *testing.T, n *harness.Network, holders, to devnet.Fleet) {
+	file := filepath.Join(t.TempDir(), "order.json")
+	args := []string{"order", "--operator-key", filepath.Join(n.Dir, devnet.OperatorKeyFile), "--output", file, "--keep-nothing"}
 	for _, p := range holders {
-		out, err := harness.Barge(t, "last-block", "--home", string(p.Dir))
-		if err != nil && strings.Contains(out+err.Error(), "has no block") {
-			continue
-		}
-		var block client.Block
-		if n.Must(errors.Join(err, json.Unmarshal([]byte(out), &block))); block.Height > last.Height {
-			last = block
-		}
+		args = append(args, "--home", string(p.Dir))
 	}
-	text, err := json.Marshal(last)
+	_, err := harness.Barge(t, args...)
+	n.Must(err)
+	text, err := os.ReadFile(file)
 	n.Must(err)
 	for _, p := range to {
-		n.Must(os.WriteFile(p.Dir.Path("chosen.json"), text, 0o600))
-		n.Configure(p, func(c *home.Config) { c.Fork = home.Fork{SettledThrough: settled, ChosenBlock: "chosen.json"} })
+		n.Must(os.WriteFile(p.Dir.Path(home.OrderFile), text, 0o600))
 	}
 }
 
@@ -127,10 +122,11 @@ func TestAForkStopsEveryNodeUntilTheOperatorChoosesABranch(t *testing.T) {
 		expectExitForAFork(t, p)
 	}
 
-	// The new branch is kept. v003 is overlooked at first, and must not stop the others again.
+	// The new branch is kept. Only v000 is given the order, and the others get it from a peer when they show their evidence. v003 must not stop them again.
 	n.Must(os.RemoveAll(follower.Dir.Store()))
-	giveOrder(t, n, abandoned, restored, n.All)
-	n.Start(harness.Without(n.All, n.Validators[3])...)
+	giveOrder(t, n, restored, restored[:1])
+	n.Start(restored[0])
+	n.Start(harness.Without(n.All, restored[0], n.Validators[3])...)
 	n.WaitReady(harness.Without(n.All, n.Validators[3])...)
 	n.Must(n.Validators[3].Start())
 	expectExitForAFork(t, n.Validators[3])
@@ -161,7 +157,7 @@ func TestANodeWithAnotherBlockThanTheNamedOneDoesNotStart(t *testing.T) {
 	n.Must(follower.Start())
 	expectExitForAFork(t, follower)
 
-	giveOrder(t, n, 1000, restored, n.All)
+	giveOrder(t, n, restored, n.All)
 	n.Must(os.RemoveAll(follower.Dir.Store()))
 	running := harness.Without(n.All, n.Validators[3])
 	n.Start(running...)
@@ -223,7 +219,7 @@ func TestTheOperatorCanChooseTheShorterBranch(t *testing.T) {
 	abandoned := n.Status(restored[0]).Height + 2 // The others may have had more.
 	n.Kill(restored[0])
 
-	giveOrder(t, n, abandoned, devnet.Fleet{n.Validators[3], n.Followers[0]}, n.All)
+	giveOrder(t, n, devnet.Fleet{n.Validators[3], n.Followers[0]}, n.All)
 	for _, p := range restored {
 		n.Must(os.RemoveAll(p.Dir.Store()))
 	}
@@ -265,7 +261,7 @@ func TestTheOperatorCanGiveUpBlocksThatNoNodeCanSupply(t *testing.T) {
 
 	n.Kill(n.All...)
 	n.Must(os.RemoveAll(follower.Dir.Store()))
-	giveOrder(t, n, lost, n.Validators, n.All)
+	giveOrder(t, n, n.Validators, n.All)
 	n.Start(n.All...)
 	recoverUntil(t, n, lost+3)
 }
@@ -379,7 +375,7 @@ func TestNoRegistryOfGivenUpBlocksIsCommittedAgain(t *testing.T) {
 	for p, backup := range backups {
 		n.Must(p.RestoreHome(backup))
 	}
-	giveOrder(t, n, lost, n.All, n.All)
+	giveOrder(t, n, n.All, n.All)
 	n.Start(n.All...)
 	recoverUntil(t, n, lost)
 	n.WaitReady(n.All...)
@@ -392,7 +388,7 @@ func TestNoRegistryOfGivenUpBlocksIsCommittedAgain(t *testing.T) {
 	}
 }
 
-// This follows "Giving up blocks" to the letter. The first follower turns up later with the lost blocks, and the second never gets the order.
+// This follows "Giving up blocks" to the letter. The first follower turns up later with the lost blocks, and the second gets the order only from a peer.
 func TestNoBlockThatWasGivenUpIsServedOrWaitedFor(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, harness.Size(4, 2))
@@ -413,7 +409,7 @@ func TestNoBlockThatWasGivenUpIsServedOrWaitedFor(t *testing.T) {
 	for p, backup := range backups {
 		n.Must(p.RestoreHome(backup))
 	}
-	giveOrder(t, n, kept[0].Height+2, n.Validators, harness.Without(n.All, stranger)) // The operator knows of no lost block.
+	giveOrder(t, n, n.Validators, devnet.Fleet{holder, n.Validators[0]})
 
 	n.Start(holder)
 	for _, path := range []string{"/v1/blobs/" + lost.Commitment.String(), fmt.Sprint("/v1/blocks/", lost.Height)} {
@@ -435,11 +431,11 @@ func TestNoBlockThatWasGivenUpIsServedOrWaitedFor(t *testing.T) {
 // blocks that the follower had. Without the blocks that are given up, nothing shows the others that they may jump too.
 func TestBlocksCanBeGivenUpAfterSomeValidatorsHaveJumped(t *testing.T) {
 	t.Parallel()
-	n, damaged, lost := jumpBeforeALostBlock(t)
+	n, damaged, _ := jumpBeforeALostBlock(t)
 	follower, jumped, left := n.Followers[0], n.Validators[:2], n.Validators[2:]
 	n.Kill(follower, jumped[0], jumped[1])
 	n.Must(os.RemoveAll(follower.Dir.Store()))
-	giveOrder(t, n, lost, jumped, n.All)
+	giveOrder(t, n, jumped, n.All)
 	for _, p := range left {
 		n.Must(os.RemoveAll(p.Dir.Store()))
 		n.Must(os.CopyFS(p.Dir.Store(), os.DirFS(jumped[0].Dir.Store())))
@@ -448,7 +444,24 @@ func TestBlocksCanBeGivenUpAfterSomeValidatorsHaveJumped(t *testing.T) {
 	recoverUntil(t, n, damaged+3)
 }
 
-// No store is copied, so two validators and the follower jump by the operator's word alone.
+// The order's earliest height is derived, and the nodes that need it get the order from their peers.
+func TestAnEmptyNodeJumpsByASignedOrder(t *testing.T) {
+	t.Parallel()
+	n, damaged, _ := jumpBeforeALostBlock(t)
+	follower, jumped := n.Followers[0], n.Validators[:2]
+	n.Kill(follower, jumped[0], jumped[1])
+	n.Must(os.RemoveAll(follower.Dir.Store()))
+	giveOrder(t, n, jumped, jumped)
+	n.Start(n.All...)
+	n.WaitStatus(n.Validators[3], "has the order", func(s client.Status) bool { return s.Order.IsSigned() })
+	n.Eventually("the others have it too", func() error {
+		return errors.Join(n.Logged(n.Validators[2], "going by the operator's order"), n.Logged(follower, "going by the operator's order"))
+	})
+	n.WaitStatus(follower, "has started again", func(s client.Status) bool { return s.Order.IsSigned() })
+	recoverUntil(t, n, damaged+3)
+}
+
+// The order is unsigned, in the settings of earlier releases. No store is copied, so two validators and the follower jump by the operator's word alone.
 func TestANodeWithAnEmptyDiskJoinsAfterBlocksWereGivenUp(t *testing.T) {
 	t.Parallel()
 	n, damaged, lost := jumpBeforeALostBlock(t)

@@ -91,7 +91,7 @@ func checkFork(out io.Writer, g *chain.Genesis, fork node.Fork) error {
 	fmt.Fprintf(out, "Proven: they cannot be in one chain. Both were signed by %s.\n", strings.Join(both, ", "))
 	// The operator does not sign an order, so a quorum can make one up.
 	if a, b := known.Certificate().Era, other.Certificate().Era; a != b {
-		fmt.Fprintf(out, "One claims the order fork.settled_through = %d. Unless you gave that order, they have signed twice.\n", max(a, b))
+		fmt.Fprintf(out, "One claims order %d. Unless you gave that order, they have signed twice.\n", max(a, b))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -20,33 +21,41 @@ func lastBlockCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "last-block",
 		GroupID: groupRun,
-		Short:   "Print a stopped node's last block, for fork.chosen_block",
+		Short:   "Print a stopped node's last block",
 		Long: `Last-block prints the highest block that a stopped node has committed, with its
-certificate. An order that settles a fork names the last block to keep that way.`,
+certificate. Use it to see how far a branch goes.`,
 		Example: "  barge last-block --home devnet/f000",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			h, err := home.Load(dir)
 			if err != nil {
 				return err
 			}
-			unlock, err := dir.Lock()
-			if err != nil {
-				return err
-			}
-			defer unlock()
-			s, err := store.Open(vfs.Default, dir.Store(), h.Genesis, store.Options{Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive})
-			if err != nil {
-				return err
-			}
-			defer func() { err = errors.Join(err, s.Close()) }()
-			last, err := s.LastCommit()
-			if last == nil {
-				return cmp.Or(err, errors.New(`this node has no block: if no node has one, set fork.chosen_block = "genesis.json"`))
-			}
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(client.NewBlock(h.Genesis, *last))
+			return withStore(h, func(s *store.Store) error {
+				last, err := s.LastCommit()
+				if last == nil {
+					return cmp.Or(err, errors.New("this node has no block"))
+				}
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(client.NewBlock(h.Genesis, *last))
+			})
 		},
 	}
 	addHomeFlag(cmd, &dir)
 	return cmd
+}
+
+var errRebuilding = fmt.Errorf("%w: start the node with no peer in reach, and let it finish", store.ErrRebuilding)
+
+// withStore gives work the store of a stopped node.
+func withStore(h *home.Home, work func(*store.Store) error) error {
+	unlock, err := h.Dir.Lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	s, err := store.Open(vfs.Default, h.Dir.Store(), h.Genesis, store.Options{Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive})
+	if err != nil {
+		return err
+	}
+	return errors.Join(work(s), s.Close())
 }

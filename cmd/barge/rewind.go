@@ -11,6 +11,8 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/node"
+	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -27,64 +29,77 @@ func rewindCommand() *cobra.Command {
 		Short:   "Take a stopped node off the abandoned branch of a fork",
 		Long: `Rewind gives up the blocks above a height that both branches share, and keeps
 all older ones. So an archive keeps its history. The blobs of the blocks that
-it gives up are saved in data/abandoned. Set fork.settled_through first.
+it gives up are saved in data/abandoned. The node must have the order.
 If the node has skipped that block, it goes back to the last one that it holds.`,
-		Example: "  barge rewind --home devnet/f000 --to 1200",
+		Example: "  barge rewind --home devnet/f000",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			h, err := home.Load(dir)
 			if err != nil {
 				return err
 			}
-			unlock, err := dir.Lock()
+			order, err := node.LastOrder(h)
 			if err != nil {
 				return err
 			}
-			defer unlock()
-			s, err := store.Open(vfs.Default, dir.Store(), h.Genesis, store.Options{Keep: h.Config.Storage.Keep.Duration, Archive: h.Config.Storage.Archive})
-			if err != nil {
-				return err
-			}
-			defer func() { err = errors.Join(err, s.Close()) }()
-			last, err := s.LastCommit()
-			if err != nil {
-				return err
-			}
-			held, saved := s.Bounds(), filepath.Join(dir.Data(), "abandoned")
-			switch _, rebuilding := s.Rebuilding(); {
-			case rebuilding:
-				return fmt.Errorf("%w: start the node with no peer in reach, and let it finish", store.ErrRebuilding)
-			case last == nil || last.Certificate.Era >= chain.Era(h.Config.Fork.SettledThrough):
-				return fmt.Errorf("block %d of this node is not from before the order fork.settled_through = %d: only an abandoned branch may be given up", held.Tip.Height, h.Config.Fork.SettledThrough)
-			case height < held.Kept || height > held.Tip.Height:
-				return fmt.Errorf("this node holds the blocks from %d to %d: choose one of those, or move its store away", held.Kept, held.Tip.Height)
-			}
-			if height, err = lastToKeep(s, height); err != nil {
-				return err
-			}
-			if !expired {
-				if err := refuseExpired(s, h.Genesis, height); err != nil {
+			return withStore(h, func(s *store.Store) error {
+				last, err := s.LastCommit()
+				if err != nil {
 					return err
 				}
-			}
-			if err := saveBlobsAbove(cmd.Context(), s, height, saved); err != nil {
-				return err
-			}
-			if cmd.Context().Err() != nil {
-				return errInterrupted
-			}
-			if err := s.Rewind(height); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The node is back at block %d. The blobs of the later ones are in %s.\n", height, saved)
-			return nil
+				if !cmd.Flags().Changed("to") {
+					height = lastKeptBy(order, s)
+				}
+				held, saved := s.Bounds(), filepath.Join(dir.Data(), "abandoned")
+				switch _, rebuilding := s.Rebuilding(); {
+				case rebuilding:
+					return errRebuilding
+				case last == nil || last.Certificate.Era >= order.Era:
+					return fmt.Errorf("block %d of this node is not from before an order that it has: only an abandoned branch may be given up", held.Tip.Height)
+				case height == 0 && !cmd.Flags().Changed("to"):
+					return errors.New("the order does not show which of this node's blocks are kept: name the last with --to, or move its store away")
+				case height < held.Kept || height > held.Tip.Height:
+					return fmt.Errorf("this node holds the blocks from %d to %d: choose one of those, or move its store away", held.Kept, held.Tip.Height)
+				}
+				if height, err = lastToKeep(s, height); err != nil {
+					return err
+				}
+				if !expired {
+					if err := refuseExpired(s, h.Genesis, height); err != nil {
+						return err
+					}
+				}
+				if err := saveBlobsAbove(cmd.Context(), s, height, saved); err != nil {
+					return err
+				}
+				if cmd.Context().Err() != nil {
+					return errInterrupted
+				}
+				if err := s.Rewind(height); err != nil {
+					return err
+				}
+				fmt.Fprintf(cmd.OutOrStdout(), "The node is back at block %d. The blobs of the later ones are in %s.\n", height, saved)
+				return nil
+			})
 		},
 	}
 	addHomeFlag(cmd, &dir)
-	cmd.Flags().Uint64Var(&height, "to", 0, "the last block to keep")
+	cmd.Flags().Uint64Var(&height, "to", 0, "the last block to keep; by default the last that the order keeps")
 	cmd.Flags().BoolVar(&expired, "expired", false, "give up blocks that have left the chain's window too")
-	requireFlags(cmd, "to")
 	return cmd
+}
+
+// lastKeptBy returns the highest of a store's blocks that an order shows to be kept, or zero.
+func lastKeptBy(order forks.Order, s *store.Store) uint64 {
+	for height := min(order.Height, s.Bounds().Tip.Height); height > 0; height-- {
+		kept, known := order.KeptAt(height)
+		if !known {
+			break
+		} else if h, err := s.Header(height); err == nil && h.Hash() == kept {
+			return height
+		}
+	}
+	return 0
 }
 
 // errInterrupted ends a command that destroys data, if a signal came before it began to.

@@ -242,7 +242,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [292](a-node-that-missed-a-fork-ran-on.md) | A node that had missed a fork ran on | fixed |
 | [293](a-lying-upstream-sent-a-late-followers-clients-away.md) | A lying upstream sent a late follower's clients away for good | fixed |
 | [294](lying-stand-ins-displaced-an-honest-contact.md) | Lying stand-ins displaced an honest contact | fixed |
-| [295](an-overlooked-node-stopped-followers-that-lacked-the-order.md) | An overlooked node stopped followers that lacked the order, and they did not say so | partly fixed |
+| [295](an-overlooked-node-stopped-followers-that-lacked-the-order.md) | An overlooked node stopped followers that lacked the order, and they did not say so | fixed |
 | [296](a-forged-count-of-hops-hid-a-ring.md) | A forged count of hops hid a ring | fixed |
 | [297](a-follower-with-nobody-to-post-to-stayed-ready.md) | A follower that got blocks, but could hand its posts to nobody, stayed ready | fixed |
 | [300](a-node-unsure-of-its-branch-called-no-request-malformed.md) | A node that was unsure of its branch called no request malformed | fixed |
@@ -325,7 +325,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [439](a-change-that-had-lost-waited-for-the-new-branch.md) | A change to the registry that had lost before an order waited until the new branch was as long | fixed |
 | [446](a-slow-round-sends-a-followers-clients-away.md) | A slow round can send a follower's clients away | open |
 | [447](a-lying-upstream-causes-a-moment-of-503.md) | A lying upstream causes a moment of 503 at a late follower | open |
-| [448](a-node-with-an-order-withholds-sound-blocks.md) | A node with an order withholds sound blocks while it is cut off | open |
+| [448](a-node-with-an-order-withholds-sound-blocks.md) | A node with an order withholds sound blocks while it is cut off | fixed |
 | [449](an-archive-waits-four-minutes-for-its-twin.md) | An archive stands still for four minutes while its twin is down | open |
 | [450](a-node-that-had-jumped-withheld-its-blocks.md) | A node that had jumped withheld its blocks until it reached the newest registry | fixed |
 | [451](a-lapse-of-an-earlier-run-made-an-answer-count.md) | A lapse of an earlier run made an answer count, and a validator signed twice | fixed |
@@ -359,6 +359,8 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [490](a-token-that-root-added-got-503.md) | A token that root had added got 503 | fixed |
 | [500](a-read-only-home-could-not-keep-its-revocations.md) | A read-only home could not keep its revocations | fixed |
 | [520](a-client-stayed-on-a-dead-http2-connection.md) | A client stayed on a dead HTTP/2 connection | fixed |
+| [521](the-wait-after-an-order-was-only-advice.md) | The wait after an order was only advice | fixed |
+| [522](an-orders-earliest-height-was-believed-as-typed.md) | An order's earliest height was believed as typed | fixed |
 | [570](a-stalled-node-named-nobody.md) | A stalled node did not say who was down | fixed |
 | [571](sighup-killed-a-node.md) | SIGHUP killed a node silently | fixed |
 | [572](other-sites-could-not-read-blobs.md) | Other sites' pages could not read blobs | fixed |

@@ -3,7 +3,7 @@
 - **Bug:** 222
 - **State:** fixed
 - **Found by:** a tester who attacked the eras
-- **Tests:** `TestAnEraClearsNoSignerOfAFork`, `TestAFollowerHeedsOnlyAnEraInWhichAQuorumHasCommitted`
+- **Tests:** `TestAnEraClearsNoSignerOfAFork`, `TestAFollowerHeedsOnlyTheEraOfItsOrderOrOfItsOwnBlocks`
 
 **How it showed.** Copies of three validators forked under an order that the operator never gave. `barge evidence` said that nobody had signed twice, and named nobody. By reading, one proposer could also have followers take streams of two eras for one round, which are no evidence.
 

@@ -312,11 +312,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 	if held := newest(t.heights, node.height); held > 0 && (t.sum != "" || l.What == "block") {
 		from := cmp.Or(t.oldest, held)
 		excused := v.damaged(l.Node, from, l.T1) || v.during(l.Node, l.T0, l.T1, "kill", "stop") != nil || v.during(l.Node, node.line.T0, l.T1, "unindex") != nil
-		switch {
-		case excused || l.T1 >= v.date(from)+v.Retention:
-		case v.unsure(l, node):
-			v.expect(false, withheld, "a node with an order does not serve a chosen block that it has reported (open bug 448)", l, node.line)
-		default:
+		if !excused && l.T1 < v.date(from)+v.Retention {
 			v.answer(l.Code == 200, "B2 B3 B5", "a node does not serve a block or a blob that it has reported as committed", l, node.line)
 		}
 	}

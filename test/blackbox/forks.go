@@ -116,27 +116,22 @@ func (r *run) disown(b *branch) {
 	}
 }
 
-// order gives every node the order that keeps the highest block of some stopped nodes. It returns that block's height.
-func (r *run) order(holders []*node, abandoned uint64, settings string) (height uint64) {
-	var last string
+// order gives every node a signed order that keeps the highest block of some stopped nodes. It returns that block's height.
+func (r *run) order(holders []*node) uint64 {
+	args := []string{"order", "--operator-key", r.file("operator.key"), "--output", r.file("order.json")}
 	for _, n := range holders {
-		var block Block
-		text := r.mustRun("last-block", "--home", n.Home)
-		if must(json.Unmarshal([]byte(text), &block)); block.Height > height {
-			last, height = text, block.Height
-		}
+		args = append(args, "--home", n.Home)
 	}
-	r.era = max(r.era+1, abandoned)
-	r.add(&Line{Kind: "order", Height: height})
+	r.mustRun(args...)
+	var order struct{ Era, Height uint64 }
+	text := []byte(readFile(r.file("order.json")))
+	must(json.Unmarshal(text, &order))
+	r.era = order.Era
+	r.add(&Line{Kind: "order", Height: order.Height})
 	for _, n := range r.nodes {
-		must(os.WriteFile(filepath.Join(n.Home, "chosen.json"), []byte(last), 0o644))
-		n.configure(func(text string) string {
-			top, tables, _ := strings.Cut(text, "[p2p]")
-			top, _, _ = strings.Cut(top, "[fork]")
-			return fmt.Sprintf("%s[fork]\nsettled_through = %d\nchosen_block = 'chosen.json'\n%s\n[p2p]%s", top, r.era, settings, tables)
-		})
+		must(os.WriteFile(filepath.Join(n.Home, "order.json"), text, 0o644))
 	}
-	return height
+	return order.Height
 }
 
 // forkStop waits for a node to end, and records its exit code.
@@ -277,8 +272,7 @@ func (r *run) giveUpAfter(dice *rand.Rand, hidden func(*branch)) {
 			r.alter("restore", n)
 		}
 	}
-	most := slices.MaxFunc(others, func(a, b *node) int { return int(a.status.Load().Status.Height) - int(b.status.Load().Status.Height) })
-	height := r.order(others, b.height, fmt.Sprintf("earliest_height = %d\n", most.status.Load().Status.Earliest))
+	height := r.order(others)
 	l := &Line{Kind: "operator", What: "restore", Tag: "giveup", Height: height, T0: r.now()}
 	restart()
 	r.revive(l, r.nodes[:validators])
@@ -295,7 +289,7 @@ func (r *run) giveUpAfter(dice *rand.Rand, hidden func(*branch)) {
 }
 
 // fork restores a quorum where no holder of the chain reaches it, lets the branches meet, and follows the runbook's "A fork" back to the first.
-// Of the abandoned branch one validator is rewound, one follower keeps its store, and another does not even get the order at first.
+// Of the abandoned branch one validator is rewound, one follower keeps its store, and another gets the order only from its peers.
 func (r *run) fork(dice *rand.Rand) {
 	stop := r.mix()
 	restored, strays := shuffled(dice, r.nodes[:validators])[:quorum], shuffled(dice, r.nodes[validators:])[:2]
@@ -339,13 +333,13 @@ func (r *run) fork(dice *rand.Rand) {
 		r.endNode(n, syscall.SIGKILL)
 	}
 
-	unordered := readFile(filepath.Join(strays[1].Home, "config.toml"))
-	height := r.order(holders, b.height, "")
+	height := r.order(holders)
+	must(os.Remove(filepath.Join(strays[1].Home, "order.json")))
 	for _, n := range r.nodes {
 		must(os.RemoveAll(n.data("evidence.jsonl")))
 	}
 	r.add(staged)
-	r.mustRun("rewind", "--home", restored[0].Home, "--to", fmt.Sprint(staged.Height))
+	r.mustRun("rewind", "--home", restored[0].Home)
 	for _, n := range restored[1:] {
 		r.dropStore(n)
 	}
@@ -357,12 +351,9 @@ func (r *run) fork(dice *rand.Rand) {
 
 	defer r.mix()()
 	r.overlook(strays[0], b)
-	ordered := readFile(filepath.Join(strays[1].Home, "config.toml"))
-	strays[1].configure(func(string) string { return unordered })
 	end := r.startHidden(strays[1]) // If it stops or misleads another node, the usual checks say so.
 	sleep(5)
 	end()
-	strays[1].configure(func(string) string { return ordered })
 	for _, n := range strays {
 		r.dropStore(n)
 		starts[n]()
@@ -396,10 +387,4 @@ func (v *verdict) staged(at Position) bool {
 	return slices.ContainsFunc(v.of["fork"], func(l *Line) bool {
 		return at.Era == l.Era && at.Height > l.Height && slices.Contains(l.Astray, v.Nodes[at.Signer])
 	})
-}
-
-// unsure reports whether a node refused a read because it had an order, and had not yet reached the block that this names.
-func (v *verdict) unsure(l *Line, node claim) bool {
-	return l.Code == 503 && strings.Contains(l.Detail, "fork has been settled") &&
-		slices.ContainsFunc(v.of["order"], func(order *Line) bool { return order.T1 < l.T0 && node.height < order.Height })
 }

@@ -29,7 +29,7 @@ type run struct {
 	nodes            []*node
 	links            links
 	writer, operator ed25519.PrivateKey
-	era              uint64  // the last order's fork.settled_through
+	era              uint64  // that of the last order
 	kept             []*node // the keepers, once there are any
 	keptSince        uint64  // the height from which they have every blob
 

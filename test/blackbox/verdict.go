@@ -75,12 +75,9 @@ const lateExpiry = "B5/bug-157"
 // silentExpiry is C3 for a read of what has expired. That waits for a silent node, which is an open bug.
 const silentExpiry = "C3/bug-161"
 
-// withheld is W4, which is judged as B2, at a node that has an order and is below the named block. It serves nothing, which is an open bug.
-const withheld = "B2/bug-448"
-
 // shortfalls names, by promise, the part of it that an open bug breaks in ordinary runs.
 // That part is counted apart and fails no run, so that it hides no other breach. But the promise has then not held.
-var shortfalls = map[string]string{"B2": withheld, "B5": lateExpiry, "C3": silentExpiry}
+var shortfalls = map[string]string{"B5": lateExpiry, "C3": silentExpiry}
 
 // verdict is what the checks have found in a record.
 type verdict struct {

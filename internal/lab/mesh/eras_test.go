@@ -11,9 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -72,9 +74,9 @@ func TestValidatorsOfTwoErasAreNoQuorum(t *testing.T) {
 	w.stop(0)
 	w.start(0)
 	w.connect(0, 1, 2, 3)
-	w.await("the one with the older order follows", func() bool { return w.tip(1) > tip+3 })
-	if reason := w.machines[1].Status().Reason; !strings.Contains(reason, "settled_through = 41") {
-		t.Errorf("it says: %s", reason)
+	w.await("the three with the later order go on", func() bool { return w.tip(0) > tip+3 })
+	if s := w.machines[1].Status(); s.Height > tip || s.Voting || !strings.Contains(s.Reason, "order 41") {
+		t.Errorf("the one with the older order is at %d, voting: %t; %s", s.Height, s.Voting, s.Reason)
 	}
 }
 
@@ -93,7 +95,7 @@ func TestAQuorumThatIsPutBackWithoutTheOrderStops(t *testing.T) {
 	w.connect(0, 1, 2, 3)
 	w.run(10 * time.Second)
 	for id, n := range w.machines[:3] {
-		if n.err == nil || !strings.Contains(n.err.Error(), "settled_through = 40") {
+		if n.err == nil || !strings.Contains(n.err.Error(), "order 40") {
 			t.Errorf("validator %d is at height %d: %v", id, w.tip(id), n.err)
 		}
 	}
@@ -316,7 +318,6 @@ func TestAQuorumThatSeesAnOrderWhichItLacksCommitsNothing(t *testing.T) {
 	w, _ := givenUp(t)
 	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
 	w.recoverUntil(12, 0, 1, 2, 3)
-	tip := w.tip(3)
 	for id := range 4 {
 		w.stop(id)
 	}
@@ -326,11 +327,12 @@ func TestAQuorumThatSeesAnOrderWhichItLacksCommitsNothing(t *testing.T) {
 	for id := range 4 {
 		w.restore(id, backups[id])
 	}
+	tips := []uint64{w.tip(0), w.tip(1), w.tip(2), w.tip(3)}
 	w.connect(0, 1, 2, 3)
 	w.run(30 * time.Second)
 	for id, n := range w.machines[:4] {
-		if s := n.Status(); s.Height != tip || s.Voting || !strings.Contains(s.Reason, "settled_through = 40") {
-			t.Errorf("the chain was at %d, and validator %d is at %d, voting: %t; %s", tip, id, s.Height, s.Voting, s.Reason)
+		if s := n.Status(); s.Height != tips[id] || s.Voting || !strings.Contains(s.Reason, "order 40") {
+			t.Errorf("validator %d was at %d and is at %d, voting: %t; %s", id, tips[id], s.Height, s.Voting, s.Reason)
 		}
 	}
 }
@@ -349,8 +351,35 @@ func TestANodeThatLacksTheOrderDropsAnAbandonedCertificateAtTheFirstBlockOfTheEr
 	w.settled, w.chosen = settled, chosen
 	w.recoverUntil(8, 0, 1, 2)
 	w.connect(0, 1, 2, 3)
-	w.await("it knows of the order", func() bool { return strings.Contains(w.machines[3].Status().Reason, "settled_through = 40") })
+	w.await("it knows of the order", func() bool { return strings.Contains(w.machines[3].Status().Reason, "order 40") })
 	if w.tip(0) > 15 {
 		t.Errorf("it does only from height %d", w.tip(0))
+	}
+}
+
+// The operator gives the order to one validator, and stops none of the others.
+func TestASignedOrderReachesAllValidatorsAndTheyKeepItsWaitingTime(t *testing.T) {
+	w := newMesh(t, chaintest.New(4))
+	w.start(0, 1, 2, 3)
+	w.connect(0, 1, 2, 3)
+	w.await("some blocks", func() bool { return min(w.tip(0), w.tip(1), w.tip(2), w.tip(3)) == 5 })
+	w.stop(0)
+	w.nameTheLastBlockOf(0)
+	order, given := forks.NewOrder(w.Genesis, 40, w.chosen, 0, nil), w.now
+	order.Order = w.SignOrder(w.OperatorKey, order.Order)
+	w.machines[0].err = &forks.Superseded{By: order}
+	w.await("a block of the new era", func() bool {
+		for id, n := range w.machines {
+			if superseded, ok := errors.AsType[*forks.Superseded](n.err); ok {
+				n.order = superseded.By
+				w.restore(id, n.disk)
+				w.connect(0, 1, 2, 3)
+			}
+		}
+		return w.tip(3) > 5
+	})
+	last, err := w.machines[3].store.LastCommit()
+	if w.must(err); last.Certificate.Era != 40 || w.now.Sub(given) < timing.OrderWait || w.now.Sub(given) > timing.OrderWait+3*time.Second {
+		t.Errorf("a block of era %d came after %v", last.Certificate.Era, w.now.Sub(given))
 	}
 }

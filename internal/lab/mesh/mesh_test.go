@@ -44,10 +44,11 @@ type mesh struct {
 }
 
 type machine struct {
-	mesh *mesh
-	id   int
-	disk *vfs.MemFS
-	lead time.Duration // of its clock
+	mesh  *mesh
+	id    int
+	disk  *vfs.MemFS
+	lead  time.Duration // of its clock
+	order forks.Order   // a signed one, which it goes by in place of the mesh's
 	*replica.Replica
 	store  *store.Store
 	log    *wal.Mirror
@@ -87,9 +88,13 @@ func (w *mesh) start(ids ...int) {
 		n.log, frames, err = wal.OpenMirror(wal.MirrorConfig{FS: n.disk, Paths: [2]string{"signing.log", copyFile}, Choose: signer.Newer(w.Genesis, w.Keys[id])})
 		w.must(err)
 		w.starts++
+		order := n.order
+		if !order.IsSigned() {
+			order = forks.NewOrder(w.Genesis, chain.Era(w.settled), w.chosen, 0, nil)
+		}
 		n.Replica, err = replica.New(replica.Config{
 			Genesis: w.Genesis, Key: w.Keys[id], Self: wire.Contact{Key: w.Validators[id].Key}, Store: n.store, Log: n.log, Frames: frames,
-			Fork: forks.Order{Settled: w.settled, Chosen: w.chosen}, Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
+			Fork: order, Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
 		})
 		w.must(err)
 		n.wake, n.work, n.err = w.now, nil, nil

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/protocol/replica"
@@ -165,7 +166,7 @@ func TestAForkIsNoticedWhicheverBranchIsLonger(t *testing.T) {
 	}
 }
 
-// The validators have been told to keep their branch. So they go on, and the follower must find the fork in the headers that it crosses.
+// The validators have been told to keep their branch. So they go on, and the follower, to which they pass the order on, must find the fork in the headers that it crosses.
 func TestARebaseOntoAnotherBranchIsAFork(t *testing.T) {
 	t.Parallel()
 	s := plain(1, 4, 1)
@@ -183,8 +184,10 @@ func TestARebaseOntoAnotherBranchIsAFork(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		order := forks.NewOrder(w.chain.Genesis, chain.Era(follower.tip()), named, 0, nil)
+		order.Order = w.chain.SignOrder(w.chain.OperatorKey, order.Order)
 		for _, n := range w.nodes[:3] {
-			n.order = forks.Order{Settled: follower.tip(), Chosen: named}
+			n.order = order
 			n.process.kill(time.Millisecond)
 		}
 		w.runOn(time.Minute)

@@ -30,7 +30,7 @@ type item[T any] struct {
 }
 
 func goesFirst(kind wire.Kind) bool {
-	return kind == wire.KindVotes || kind == wire.KindQuorum || kind.IsStream()
+	return kind == wire.KindVotes || kind == wire.KindQuorum || kind == wire.KindOrder || kind.IsStream()
 }
 
 // IsEmpty reports whether nothing is waiting.

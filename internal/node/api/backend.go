@@ -37,7 +37,7 @@ type Backend interface {
 	// Peers returns who is up. The caller may change the lists.
 	Peers() client.Peers
 
-	// IsOnChosenBranch is false while the store may hold blocks that the operator has given up. Once true, it stays so.
+	// IsOnChosenBranch is false while the store may hold blocks that the operator has given up.
 	IsOnChosenBranch() bool
 
 	// Registry returns the registry that is in force at the height being decided. It is never nil.

@@ -75,16 +75,16 @@ type Storage struct {
 	StateDir string `toml:"state_dir,omitempty" comment:"For signing-copy.log and revoked.bin, which must outlast data/. The default is the home."`
 }
 
-// Fork holds the operator's decision after a fork.
+// Fork holds an unsigned order, for this node alone. 'barge order' derives these values, and writes them to the [OrderFile] instead.
 type Fork struct {
 	// SettledThrough lets a node run on after a fork; there is no gain to measure. It is off because it makes the node ignore
-	// proof of one. Set it only as the runbook's procedure for a fork says. See journal/forks.md.
+	// proof of one. Set it only on a chain whose last order was given this way. See journal/orders.md.
 	SettledThrough uint64 `toml:"settled_through" comment:"Numbers the order that settles a fork: the highest known height of the abandoned branch."`
 	// ChosenBlock lets a node tell which blocks from before the order are kept; there is no gain to measure. It is off because
-	// only a fork gives it a value. Set it with SettledThrough, as the runbook says. See journal/forks.md.
+	// only a fork gives it a value. Set it with SettledThrough. See journal/orders.md.
 	ChosenBlock string `toml:"chosen_block,omitempty" comment:"A file with the last block that is kept, relative to the home, or genesis.json."`
 	// EarliestHeight lets a node join a chain that has given up the blocks which proved the older ones expired; there is no gain to measure.
-	// It is off because it makes the node skip blocks without that proof. Set it only as the runbook says. See journal/forks.md.
+	// It is off because it makes the node skip blocks without that proof. Set it only as the other nodes have it. See journal/orders.md.
 	EarliestHeight uint64 `toml:"earliest_height,omitempty" comment:"After blocks were given up: the first block that the node with the chosen block had."`
 }
 

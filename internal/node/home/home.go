@@ -37,6 +37,7 @@ const (
 	GenesisFile = "genesis.json"
 	KeyFile     = "node.key"
 	TicketFile  = "ticket.json"
+	OrderFile   = "order.json" // One that a peer has passed on is in [Home.StateDir].
 
 	// These two are in [Home.StateDir].
 	SigningCopyFile = "signing-copy.log"

@@ -156,7 +156,7 @@ func (n *node) Status() client.Status {
 		Name: n.home.Config.Name, Role: string(n.home.Role()), Key: n.home.Key.Public(), State: client.State(s.State), Reason: s.Reason,
 		Round: s.Round, Proposer: n.home.Genesis.Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
 		GenesisHash: n.home.Genesis.Hash(), Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
-		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(), CannotCommit: s.CannotCommit, NoRoom: s.NoRoom,
+		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(), CannotCommit: s.CannotCommit, NoRoom: s.NoRoom, Order: n.order.Order,
 		Version: version.String(), Down: n.roster.Down(), RoundsPerSkip: consensus.UsualRounds(n.home.Genesis),
 	}
 	if fault := n.clockFault(); fault != "" {
@@ -178,7 +178,7 @@ func (n *node) Status() client.Status {
 }
 
 func (n *node) IsOnChosenBranch() bool {
-	return n.home.Config.Fork.SettledThrough == 0 || n.view.status().OnChosenBranch
+	return n.view.status().OnChosenBranch
 }
 
 func (n *node) Registry() *chain.Registry {

@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/net/p2p"
+	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/storage/durable"
@@ -96,7 +97,7 @@ func (n *node) keepIfFork(stopped error) error {
 	}
 	g, path := n.home.Genesis, n.home.Dir.Fork(e.Height())
 	fork := Fork{Height: e.Height(), LacksOrder: e.Lacks}
-	remedy := fork.remedy(chain.Era(n.home.Config.Fork.SettledThrough))
+	remedy := fork.remedy(n.order.Era)
 	fork.Known.Hash, fork.Other.Hash = e.Hashes()
 	fork.Known.Commit, fork.Other.Commit = client.NewBlock(g, e.Known.Commit), client.NewBlock(g, e.Other.Commit)
 	text, _ := json.Marshal(fork) // Numbers and strings cannot fail.
@@ -110,14 +111,20 @@ func (n *node) keepIfFork(stopped error) error {
 
 // spread keeps the network open for a moment after the replica has stopped. The replica has shown
 // the evidence to the peers that it knew of, and this shows it to each one that connects meanwhile.
-func (n *node) spread(evidence *forks.Evidence) {
+// If one of them passes on a later order, it returns that as a [*forks.Superseded].
+func (n *node) spread(evidence *forks.Evidence) error {
 	for end := time.After(forkLinger); ; {
 		select {
 		case <-end:
-			return
+			return nil
 		case <-n.network.Ready():
-			if event, ok := n.network.Next(); ok && event.Kind == p2p.Connected {
+			event, ok := n.network.Next()
+			if ok && event.Kind == p2p.Connected {
 				evidence.Show(host{n.network, n}, event.Peer.Key)
+			} else if m, ok := event.Message.(*wire.Order); ok && m.Order.Era > n.order.Era {
+				if later, err := forks.VerifyOrder(n.home.Genesis, m); err == nil {
+					return &forks.Superseded{By: later}
+				}
 			}
 		}
 	}
@@ -125,13 +132,13 @@ func (n *node) spread(evidence *forks.Evidence) {
 
 // spreadAgain shows the evidence from a file to whoever calls, and to a few contacts. A peer may have been down or cut off
 // when this node stopped, and would otherwise go on answering from a branch that may be given up.
-func spreadAgain(h *home.Home, fork Fork, log *slog.Logger) (err error) {
+func spreadAgain(h *home.Home, order forks.Order, fork Fork, log *slog.Logger) (err error) {
 	known, errKnown := fork.Known.Commit.Verify(h.Genesis)
 	other, errOther := fork.Other.Commit.Verify(h.Genesis)
 	if err := cmp.Or(errKnown, errOther); err != nil {
 		return err
 	}
-	n := &node{home: h, log: log}
+	n := &node{home: h, order: order, log: log}
 	if err := n.openNetwork(); err != nil {
 		return err
 	}
@@ -140,21 +147,22 @@ func spreadAgain(h *home.Home, fork Fork, log *slog.Logger) (err error) {
 	for _, i := range rand.Perm(len(contacts))[:min(len(contacts), forkCalls)] {
 		n.network.Dial(contacts[i])
 	}
-	n.spread(&forks.Evidence{Known: forks.Branch{Header: known.Header(), Commit: known.Proof()}, Other: forks.Branch{Header: other.Header(), Commit: other.Proof()}})
-	return nil
+	return n.spread(&forks.Evidence{Known: forks.Branch{Header: known.Header(), Commit: known.Proof()}, Other: forks.Branch{Header: other.Header(), Commit: other.Proof()}})
 }
 
 // refuseIfForked keeps a node down for as long as it has evidence of a fork that is not settled, but first shows that to its peers.
-func refuseIfForked(h *home.Home, log *slog.Logger) error {
+func refuseIfForked(h *home.Home, order forks.Order, log *slog.Logger) error {
 	paths, err := h.Dir.Forks()
-	era := chain.Era(h.Config.Fork.SettledThrough)
+	era := order.Era
 	var unreadable error
 	for _, path := range paths {
 		fork, err := ReadFork(path)
 		if err != nil {
 			unreadable = fmt.Errorf("fork: this node has seen a fork, but cannot read the evidence (%v), so no order settles it: move %s out of data/ once the node has the order; %w", err, path, ErrFork)
 		} else if !fork.isSettledBy(era) {
-			if err := spreadAgain(h, fork, log); err != nil {
+			if err := spreadAgain(h, order, fork, log); errors.As(err, new(*forks.Superseded)) {
+				return err
+			} else if err != nil {
 				log.Warn("cannot show peers the evidence of a fork", "error", err)
 			}
 			return fmt.Errorf("fork: quorums have committed two blocks at height %d; the evidence is in %s; %w", fork.Height, path, fork.remedy(era))

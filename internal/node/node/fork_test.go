@@ -24,10 +24,11 @@ import (
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
+func orderOf(era chain.Era) forks.Order { return forks.Order{Order: chain.Order{Era: era}} }
+
 func TestAnOrderSettlesNoForkThatCameAfterIt(t *testing.T) {
 	for eras, refused := range map[[2]chain.Era]bool{{0, 0}: false, {0, 40}: false, {30, 30}: false, {40, 40}: true} {
 		h := &home.Home{Genesis: chaintest.New(1).Genesis, Dir: home.Dir(t.TempDir())}
-		h.Config.Fork.SettledThrough = 40
 		fork := Fork{Height: 76}
 		fork.Known.Commit.Height, fork.Known.Commit.Certificate.Era = 76, eras[0]
 		fork.Other.Commit.Height, fork.Other.Commit.Certificate.Era = 76, eras[1]
@@ -35,7 +36,7 @@ func TestAnOrderSettlesNoForkThatCameAfterIt(t *testing.T) {
 		if err = errors.Join(err, os.MkdirAll(h.Dir.Data(), 0o755), os.WriteFile(h.Dir.Fork(76), text, 0o644)); err != nil {
 			t.Fatal(err)
 		}
-		if err := refuseIfForked(h, slog.New(slog.DiscardHandler)); errors.Is(err, ErrFork) != refused {
+		if err := refuseIfForked(h, orderOf(40), slog.New(slog.DiscardHandler)); errors.Is(err, ErrFork) != refused {
 			t.Errorf("with branches of the eras %v: %v", eras, err)
 		}
 	}
@@ -50,17 +51,16 @@ func TestADraftOfEvidenceKeepsANodeDownAndIsNamedWithItsRemedy(t *testing.T) {
 	if err = errors.Join(err, os.MkdirAll(h.Dir.Data(), 0o755), os.WriteFile(draft, whole[:9], 0o644)); err != nil {
 		t.Fatal(err)
 	}
-	if err := refuseIfForked(h, log); !errors.Is(err, ErrFork) || !strings.Contains(err.Error(), "move "+draft) {
+	if err := refuseIfForked(h, forks.Order{}, log); !errors.Is(err, ErrFork) || !strings.Contains(err.Error(), "move "+draft) {
 		t.Errorf("with a part of the evidence: %v", err)
 	}
 	if err := os.WriteFile(draft, whole, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if err := refuseIfForked(h, log); !errors.Is(err, ErrFork) {
+	if err := refuseIfForked(h, forks.Order{}, log); !errors.Is(err, ErrFork) {
 		t.Errorf("with all of the evidence, and no order: %v", err)
 	}
-	h.Config.Fork.SettledThrough = 80
-	if err := refuseIfForked(h, log); err != nil {
+	if err := refuseIfForked(h, orderOf(80), log); err != nil {
 		t.Errorf("with all of the evidence, and the order: %v", err)
 	}
 }
@@ -79,7 +79,7 @@ func TestASigningLogFromBeforeTheErasIsRefusedUnchanged(t *testing.T) {
 	if err = errors.Join(err, errRead); err != nil {
 		t.Fatal(err)
 	}
-	err = runOnce(t.Context(), h, slog.New(slog.DiscardHandler), newSharedClock(n.Genesis))
+	err = runOnce(t.Context(), h, forks.Order{}, slog.New(slog.DiscardHandler), newSharedClock(n.Genesis))
 	after, _ := os.ReadFile(h.Dir.SigningLog())
 	if files, _ := os.ReadDir(h.Dir.Data()); !errors.Is(err, diskerr.ErrFormat) || !bytes.Equal(before, after) || len(files) != 1 {
 		t.Errorf("it ends with %v, and leaves %v and the log %x, which was %x", err, files, after, before)
@@ -129,13 +129,12 @@ func TestANodeThatHasStoppedForAForkSaysWhichOrderItLacks(t *testing.T) {
 	n := &node{home: h, log: slog.New(slog.DiscardHandler)}
 	stopped := n.keepIfFork(&forks.Evidence{Known: branch("a"), Other: branch("b"), Lacks: 40})
 	h.Genesis = chaintest.New(1).Genesis // The evidence is then not spread, which would take 2 s.
-	for _, err := range []error{stopped, refuseIfForked(h, n.log)} {
+	for _, err := range []error{stopped, refuseIfForked(h, forks.Order{}, n.log)} {
 		if !errors.Is(err, ErrFork) || !strings.Contains(err.Error(), "order 40, which this node lacks") {
 			t.Errorf("it says: %v", err)
 		}
 	}
-	h.Config.Fork.SettledThrough = 40
-	if err := refuseIfForked(h, n.log); err != nil {
+	if err := refuseIfForked(h, orderOf(40), n.log); err != nil {
 		t.Errorf("with the order: %v", err)
 	}
 }

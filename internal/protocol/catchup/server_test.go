@@ -66,7 +66,7 @@ type serving struct {
 func newServing(t *testing.T, self chain.PublicKey) serving {
 	env, host := hosttest.New(t, tiny.Network, self, tiny.blocks[:3]...)
 	table, syncer := peers.NewTable(env), New(tiny.Genesis, false, 0, 0)
-	heights := pending.New(env, syncer, forks.NewGuard(env, table, 0))
+	heights := pending.New(env, syncer, forks.NewGuard(env, table, forks.Order{}))
 	heights.Restore()
 	return serving{NewServer(env, heights, table, syncer, func(key chain.PublicKey) bool { return key == chain.PublicKey{1} }), host, table}
 }

@@ -13,42 +13,40 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// Order is the operator's decision after a fork. It is zero if there has been none.
-type Order struct {
-	Settled uint64          // the order's number, which names its [chain.Era]
-	Chosen  chain.Certified // the last commit that is kept, or zero if only the genesis is
-	// Earliest is the first block of the store that has Chosen, if the tip that proved the others expired is given up.
-	Earliest uint64
-}
-
 // Guard stops a replica that sees a fork, and shows peers the commits by which they can see one.
 type Guard struct {
 	env   *host.Env
 	peers *peers.Table
 	watch *watch
 	gate  gate
+	order Order
+
+	believed  chain.Era // the order's era, or a later one in which this node's own store ends
+	claimed   chain.Era // the latest in which a quorum is known to have committed
+	signsFrom time.Time // when the order's waiting time ends
 
 	own    *chain.Verified // this validator's vote in the highest commit that has one, until it is taken
 	ownAt  uint64          // the height of that commit
 	showAt time.Time
-	named  *chain.Proof // the commit of [Guard.Choose], until it has been compared with the store
+	named  *chain.Proof // the commit that the order keeps, until it has been compared with the store
 	traced *chain.Proof // the last that TakeChosen has returned
 	shown  int          // counts the peers that were shown the highest commit in turn
 
 	onChosen bool // see [Guard.IsOnChosenBranch]
 }
 
-// NewGuard returns the Guard of a replica that starts now. Unless [Guard.Choose] follows, an order keeps only the genesis.
-func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
+// NewGuard returns the Guard of a replica that starts now. If the order keeps a block, [Guard.Choose] must follow.
+func NewGuard(env *host.Env, table *peers.Table, order Order) *Guard {
 	g := &Guard{
-		env: env, peers: table, watch: &watch{ledger: env.Store, era: chain.Era(settled)},
-		showAt: env.Now().Add(timing.ShowCommitEvery),
+		env: env, peers: table, watch: &watch{ledger: env.Store, era: order.Era}, order: order, believed: order.Era,
+		showAt: env.Now().Add(timing.ShowCommitEvery), signsFrom: env.Now().Add(timing.OrderWait),
 	}
 	if !env.IsAtLaunch() { // There is then no block to hear of.
 		g.gate = newGate(env.Now())
 	}
 	if last, err := env.Store.LastCommit(); env.Check(err) && last != nil {
 		g.watch.keep(*last)
+		g.believed, g.claimed = max(g.believed, last.Certificate.Era), last.Certificate.Era
 	}
 	return g
 }
@@ -56,8 +54,8 @@ func NewGuard(env *host.Env, table *peers.Table, settled uint64) *Guard {
 // Choose takes the commit that the operator has named as the last to be kept, and reports whether the replica may go on.
 // A node whose own blocks do not lead to that commit, or from it, stops with an [*Evidence]. If
 // its tip is further below than the parent, that shows only in the headers that [Guard.TakeChosen] has it fetch.
-func (g *Guard) Choose(named chain.Certified) bool {
-	g.named = new(named.Proof())
+func (g *Guard) Choose() bool {
+	g.named = new(g.order.Chosen.Proof())
 	g.watch.name(g.named)
 	return g.compareNamed()
 }
@@ -87,53 +85,80 @@ func (g *Guard) Highest() *chain.Proof {
 // Era returns that of the operator's last order.
 func (g *Guard) Era() chain.Era { return g.watch.era }
 
-// Heeded returns the era that this node goes by. A validator heeds that in which it signs. A follower that lacks the order goes by the highest commit.
+// Heeded returns the era that this node goes by. A validator heeds that in which it signs. A follower that lacks the order stays in the era of its own blocks.
 func (g *Guard) Heeded() chain.Era {
-	if later, lacks := g.LacksOrder(); lacks && !g.env.IsValidator() {
-		return later
+	if !g.env.IsValidator() {
+		return g.believed
 	}
 	return g.watch.era
+}
+
+// Believed returns the latest era whose commits this node takes. No peer's word moves it, and no quorum's.
+func (g *Guard) Believed() chain.Era { return g.believed }
+
+// OnOrder stops the replica with [Superseded] if a peer passes on a later order. An error means that it is forged.
+func (g *Guard) OnOrder(m *wire.Order) error {
+	if m.Order.Era <= g.order.Era || m.Order.Era < g.believed {
+		return nil
+	}
+	later, err := VerifyOrder(g.env.Genesis, m)
+	if err == nil {
+		g.env.Check(&Superseded{later})
+	}
+	return err
 }
 
 // Counts reports whether a statement or a polka of an era is of any concern. Only one era is, so that no quorum is of two and no liar
 // can sign twice by making one up.
 func (g *Guard) Counts(era chain.Era) bool { return era == g.Heeded() }
 
-// LacksOrder returns the era of the highest commit, if that is of an order which this node has not been given.
+// LacksOrder returns the latest era in which a quorum has committed, if that is of an order which this node has not been given.
 func (g *Guard) LacksOrder() (era chain.Era, lacks bool) {
-	if c := g.watch.highest.Certificate; c != nil && c.Era > g.watch.era {
-		return c.Era, true
+	if g.claimed > g.watch.era {
+		return g.claimed, true
 	}
 	return 0, false
 }
 
-// IsOnChosenBranch reports whether the order is known to keep all of this node's blocks. Once true, it
-// stays so, since [Guard.Accept] then lets no other block in. Until then the node must show its clients none.
+// IsOnChosenBranch reports whether the order is known to keep all of this node's blocks. Unless it is, the node must show its clients none.
+// Once true, it stays so, since [Guard.Accept] then lets no other block in, until a quorum commits under an order that this node lacks.
 func (g *Guard) IsOnChosenBranch() bool {
 	if !g.onChosen {
 		_, rebuilding := g.env.Store.Rebuilding()
-		g.onChosen = g.watch.era == 0 || !rebuilding && g.watch.vouchesForTip()
+		tip := g.env.Store.Bounds().Tip
+		kept, known := g.order.KeptAt(tip.Height)
+		g.onChosen = g.watch.era == 0 || !rebuilding && (known && kept == tip.Hash || g.watch.vouchesForTip())
 	}
-	return g.onChosen
+	return g.onChosen && g.claimed <= g.believed
 }
 
 // Height returns that of [Guard.Highest], or zero.
 func (g *Guard) Height() uint64 { return g.watch.height() }
 
-// Doubts reports whether a commit may be of an abandoned branch, so that [Guard.Accept] would refuse it if it is genuine.
-func (g *Guard) Doubts(commit chain.Proof) bool { return g.watch.doubts(commit) }
+// Doubts reports whether a commit may be of an abandoned branch, or is of an era whose order is lacking. [Guard.Accept] would refuse it.
+func (g *Guard) Doubts(commit chain.Proof) bool {
+	return commit.Certificate.Era > g.believed || g.watch.doubts(commit)
+}
 
-// IsNews reports whether a commit, if it is genuine, would show a fork, or which branch was chosen.
+// IsNews reports whether a commit, if it is genuine, would show a fork, an order, or which branch was chosen.
 // It spares verifying the many certificates that tell nothing new.
 func (g *Guard) IsNews(commit chain.Proof) bool {
+	if era := commit.Certificate.Era; era > g.believed {
+		return era > g.claimed || g.watch.disputes(commit)
+	}
 	return g.watch.disputes(commit) || g.watch.settles(commit)
 }
 
 // Accept must see every verified commit, by whichever path it came, and reports whether the
-// replica may act on it. It may not if the commit may be of a branch that the operator has abandoned,
+// replica may act on it. It may not if [Guard.Doubts] the commit,
 // or if the replica has stopped, as it does with an [*Evidence] if the commit shows a fork.
 func (g *Guard) Accept(c chain.Certified) bool {
 	if g.env.Err() != nil || g.watch.doubts(c.Proof()) {
+		return false
+	}
+	era := c.Certificate().Era
+	if g.claimed = max(g.claimed, era); era > g.believed { // A quorum can make an era up, so it excuses no fork.
+		g.check(g.watch.forkBy(c.Proof()))
 		return false
 	}
 	if cert := c.Certificate(); g.env.IsValidator() && cert.Height > g.ownAt && cert.Signers.Has(g.env.Index) && g.Counts(cert.Era) {
@@ -180,7 +205,15 @@ func (g *Guard) check(err error) bool {
 	return g.env.Check(err)
 }
 
-// Show sends a peer the highest commit that is known, as every session must begin. A peer that is
+// Greet begins a session. The order comes first, since a peer needs it to judge the commit.
+func (g *Guard) Greet(p *peers.Peer) {
+	if g.order.IsSigned() {
+		g.env.Send(g.order.Message(), p.Key)
+	}
+	g.Show(p)
+}
+
+// Show sends a peer the highest commit that is known. A peer that is
 // behind then knows so before it signs, and one on another branch finds the fork.
 func (g *Guard) Show(p *peers.Peer) {
 	if highest := g.Highest(); highest != nil {
@@ -211,9 +244,14 @@ func (g *Guard) TakeOwnVote() (vote *chain.Verified) {
 	return vote
 }
 
+// AwaitsOrder reports whether a validator is still in the waiting time of its order. That begins anew at each start, until the era has a commit.
+func (g *Guard) AwaitsOrder() bool {
+	return g.claimed < g.order.Era && !g.env.DueOrWake(g.signsFrom)
+}
+
 // MaySign reports whether a validator that has started may begin to sign. Once true, it stays so.
 func (g *Guard) MaySign() bool {
-	if !g.gate.passed && g.env.AwaitsEndOfLaunch() {
+	if !g.gate.passed && (g.env.AwaitsEndOfLaunch() || g.AwaitsOrder()) {
 		return false
 	}
 	passed, wake := g.gate.pass(g.env.Now(), g.env.Store.Bounds().Tip.Height, g.watch.height())

@@ -8,7 +8,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/peers"
@@ -30,7 +29,7 @@ func newGuarded(t *testing.T, index int) *guarded {
 	g.main = branch(g.n, 0)
 	env, h := hosttest.New(t, g.n, g.n.Validators[index].Key, g.main[1:6]...)
 	table := peers.NewTable(env)
-	g.Guard, g.host = NewGuard(env, table, 0), h
+	g.Guard, g.host = NewGuard(env, table, Order{}), h
 	g.validator, g.follower = table.Add(wire.Contact{Key: g.n.Validators[1].Key}), table.Add(wire.Contact{Key: chain.PublicKey{1}})
 	return g
 }
@@ -113,16 +112,23 @@ func TestAValidatorIsWokenWhenItMaySignAndIsNotStoppedAgain(t *testing.T) {
 }
 
 // Streams of two eras do not conflict, so a proposer could otherwise send a follower both and leave no evidence.
-func TestAFollowerHeedsOnlyAnEraInWhichAQuorumHasCommitted(t *testing.T) {
+func TestAFollowerHeedsOnlyTheEraOfItsOrderOrOfItsOwnBlocks(t *testing.T) {
 	n := chaintest.New(4)
 	env, _ := hosttest.New(t, n, chain.PublicKey{1})
-	g := NewGuard(env, peers.NewTable(env), 0)
+	g := NewGuard(env, peers.NewTable(env), Order{})
 	if !g.Counts(0) || g.Counts(40) {
 		t.Error("it heeds an era that it has only been told of")
 	}
 	n.Era = 40
-	if !g.Accept(n.Block(n.Anchor(), "a").Certified) || g.Counts(0) || !g.Counts(40) || g.Counts(41) {
-		t.Error("it does not go by the commit's era")
+	first := n.Block(n.Anchor(), "a")
+	if g.Accept(first.Certified) || !g.Counts(0) || g.Counts(40) || g.IsOnChosenBranch() || env.Err() != nil {
+		t.Error("it believes a quorum's word for an era, or stands by its blocks in spite of it")
+	}
+	// An earlier release followed a chain without its order.
+	env, _ = hosttest.New(t, n, chain.PublicKey{1}, first)
+	g = NewGuard(env, peers.NewTable(env), Order{})
+	if !g.Accept(n.Block(first.Header().Anchor(), "a").Certified) || g.Counts(0) || !g.Counts(40) || g.Counts(41) || !g.IsOnChosenBranch() {
+		t.Error("it does not go on in the era of its own blocks")
 	}
 }
 
@@ -131,7 +137,7 @@ func TestANodeThatLacksAnOrderStopsForAnOlderForkAndNamesTheOrder(t *testing.T) 
 	g := newGuarded(t, 0)
 	other := branch(g.n, 5)[5]
 	g.n.Era = 40
-	if !g.Accept(g.n.Block(g.main[5].Header().Anchor(), "a").Certified) || g.Accept(other.Certified) {
+	if g.Accept(g.n.Block(g.main[5].Header().Anchor(), "a").Certified) || g.env.Err() != nil || g.Accept(other.Certified) {
 		t.Fatal("it does not tell the later era's block from the fork")
 	}
 	if e, ok := errors.AsType[*Evidence](g.env.Err()); !ok || e.Lacks != 40 {
@@ -140,20 +146,81 @@ func TestANodeThatLacksAnOrderStopsForAnOlderForkAndNamesTheOrder(t *testing.T) 
 }
 
 // The operator has chosen the follower's branch, but has given the order neither to it nor to a node that still shows the old fork.
-// While nobody signs an order, the follower sees just the same if a quorum has made one up, and must then stop.
+// A peer passes the order on before any block of its era.
 func TestAnOverlookedNodeStopsNoFollowerOfTheChosenBranch(t *testing.T) {
-	if known.Open(t, 295, "the follower has stopped") {
-		return
-	}
 	n := chaintest.New(4)
 	chosen, abandoned := branch(n, 0), branch(n, 5)
 	env, _ := hosttest.New(t, n, chain.PublicKey{1}, chosen[1:6]...)
-	g := NewGuard(env, peers.NewTable(env), 0)
+	order := NewOrder(n.Genesis, 1, chosen[5].Certified, 0, nil)
+	order.Order = n.SignOrder(n.OperatorKey, order.Order)
+	err := NewGuard(env, peers.NewTable(env), Order{}).OnOrder(order.Message())
+	superseded, ok := errors.AsType[*Superseded](env.Err())
+	if err != nil || !ok {
+		t.Fatalf("it does not take the order: %v, %v", err, env.Err())
+	}
+
+	env, _ = hosttest.New(t, n, chain.PublicKey{1}, chosen[1:6]...)
+	g := NewGuard(env, peers.NewTable(env), superseded.By)
 	n.Era = 1
-	if !g.Accept(n.Block(chosen[5].Header().Anchor(), "a").Certified) {
+	if !g.Choose() || !g.Accept(n.Block(chosen[5].Header().Anchor(), "a").Certified) {
 		t.Fatal("it refuses the first block since the order")
 	}
 	if g.Accept(abandoned[5].Certified); env.Err() != nil {
 		t.Errorf("the follower has stopped: %v", env.Err())
+	}
+}
+
+func TestOnlyALaterOrderOfTheOperatorIsTaken(t *testing.T) {
+	n := chaintest.New(4)
+	blocks := branch(n, 0)
+	signed := func(key chain.PrivateKey, era chain.Era) *wire.Order {
+		m := NewOrder(n.Genesis, era, blocks[5].Certified, 3, nil).Message()
+		m.Order = n.SignOrder(key, m.Order)
+		return m
+	}
+	env, _ := hosttest.New(t, n, chain.PublicKey{1}, blocks[1:6]...)
+	g := NewGuard(env, peers.NewTable(env), NewOrder(n.Genesis, 40, blocks[5].Certified, 0, nil))
+	for name, forge := range map[string]func(*wire.Order){
+		"no signature":              func(m *wire.Order) { m.Order.Signature = chain.Signature{} },
+		"a validator's signature":   func(m *wire.Order) { *m = *signed(n.Keys[0], 41) },
+		"another era":               func(m *wire.Order) { m.Order.Era++ },
+		"a higher earliest height":  func(m *wire.Order) { m.Order.Earliest++ },
+		"other ancestors":           func(m *wire.Order) { m.Order.Ancestry[0]++ },
+		"another block":             func(m *wire.Order) { m.Kept = new(blocks[4].Proof()) },
+		"no block":                  func(m *wire.Order) { m.Kept = nil },
+		"a block without its votes": func(m *wire.Order) { m.Kept.Certificate = blocks[4].Certificate() },
+	} {
+		m := signed(n.OperatorKey, 41)
+		if forge(m); g.OnOrder(m) == nil || env.Err() != nil {
+			t.Fatalf("it takes an order with %s", name)
+		}
+	}
+	if err := errors.Join(g.OnOrder(signed(n.OperatorKey, 39)), g.OnOrder(signed(n.OperatorKey, 40)), env.Err()); err != nil {
+		t.Fatalf("an order that is not later has an effect: %v", err)
+	}
+	if err := g.OnOrder(signed(n.OperatorKey, 41)); err != nil || !errors.As(env.Err(), new(*Superseded)) {
+		t.Errorf("it does not take the true order: %v", err)
+	}
+}
+
+func TestAValidatorKeepsAnOrdersWaitingTimeUnlessTheEraHasACommit(t *testing.T) {
+	for _, hasCommit := range []bool{false, true} {
+		n := chaintest.New(4)
+		blocks := branch(n, 0)
+		env, h := hosttest.New(t, n, n.Validators[0].Key, blocks[1:6]...)
+		g := NewGuard(env, peers.NewTable(env), NewOrder(n.Genesis, 40, blocks[5].Certified, 0, nil))
+		if n.Era = 40; g.Choose() && hasCommit {
+			next := n.Block(blocks[5].Header().Anchor(), "a")
+			if !g.Accept(next.Certified) || env.Store.Commit(next) != nil {
+				t.Fatal("it refuses the era's first block")
+			}
+		}
+		h.Time = h.Time.Add(timing.OrderWait - time.Millisecond)
+		if env.ResetWake(); g.MaySign() != hasCommit || !hasCommit && env.NextWake().Sub(h.Now()) != time.Millisecond {
+			t.Errorf("the era has a commit: %t; it may sign: %t; it is woken after %v", hasCommit, g.MaySign(), env.NextWake().Sub(h.Now()))
+		}
+		if h.Time++; !g.MaySign() {
+			t.Error("it waits for longer")
+		}
 	}
 }

@@ -7,6 +7,7 @@
 //	guard.go     what a replica calls; it also shows peers the highest commit
 //	gate.go      a starting validator listens for higher commits before it signs
 //	watch.go     every verified commit is compared with what the node knows
+//	order.go     the operator's decision, which nodes pass on
 //	evidence.go  what a node keeps when two of them disagree
 package forks
 

@@ -41,7 +41,7 @@ const maxProxies = 3
 type Node interface {
 	// Reached returns the height through which the node has every block, and the registry that follows from them.
 	Reached() uint64
-	// Era returns the latest that the node knows of.
+	// Era returns the latest whose blocks the node takes.
 	Era() chain.Era
 	// Head returns a validator's head. It is unknown on a follower, and for as long as a validator may have forgotten a precommit.
 	Head() (height uint64, known bool)

@@ -49,7 +49,7 @@ func newNode(t *testing.T, key chain.PublicKey) *node {
 	n.env, n.host = hosttest.New(t, net, key, n.blocks[1:4]...)
 	table := peers.NewTable(n.env)
 	n.validator, n.follower = table.Add(wire.Contact{Key: net.Validators[1].Key}), table.Add(wire.Contact{Key: chain.PublicKey{1}})
-	if n.Heights = pending.New(n.env, &n.sync, forks.NewGuard(n.env, table, 0)); !n.Restore() {
+	if n.Heights = pending.New(n.env, &n.sync, forks.NewGuard(n.env, table, forks.Order{})); !n.Restore() {
 		t.Fatal(n.env.Err())
 	}
 	return n
@@ -217,7 +217,7 @@ func TestTheFirstPartStandsAndItsSignerIsAccusedOnceAndOnlyOnProof(t *testing.T)
 func TestARestartGivesTheSameProposersAsCommitting(t *testing.T) {
 	env, _ := hosttest.New(t, net, net.Validators[0].Key)
 	open := func() *pending.Heights {
-		hs := pending.New(env, &syncer{}, forks.NewGuard(env, peers.NewTable(env), 0))
+		hs := pending.New(env, &syncer{}, forks.NewGuard(env, peers.NewTable(env), forks.Order{}))
 		if !hs.Restore() {
 			t.Fatal(env.Err())
 		}

@@ -23,10 +23,7 @@ func (n inquiring) Reached() uint64 {
 	return n.r.heights.Tip().Height
 }
 
-func (n inquiring) Era() chain.Era {
-	later, _ := n.r.guard.LacksOrder()
-	return max(later, n.r.guard.Era())
-}
+func (n inquiring) Era() chain.Era { return n.r.guard.Believed() }
 
 func (n inquiring) Head() (uint64, bool) {
 	if n.r.validator == nil || n.r.heights.Rebuilding() {

@@ -129,12 +129,13 @@ func TestALyingUpstreamSendsNoClientAwayBesideAnHonestStandby(t *testing.T) {
 
 // The node has 15 blocks of the chosen branch, the order names the 20th, and no peer answers. The API serves no block unless the status says so.
 func TestACutOffNodeWithAnOrderServesTheChosenBlocksThatItHas(t *testing.T) {
-	if known.Open(t, 448, "it serves no block") {
-		return
-	}
 	f := newSettledFork(t)
 	f.goOnFrom20(t, 1000)
-	s := f.startNamed(t, f.chosen[:15], 1000)
+	order := f.signedOrder()
+	if s := f.startWith(t, f.abandoned[:15], order); s.Status().OnChosenBranch {
+		t.Error("it serves blocks of the abandoned branch too")
+	}
+	s := f.startWith(t, f.chosen[:15], order)
 	if s.wait(2 * time.Minute); !s.Status().OnChosenBranch {
 		t.Errorf("after two minutes at height %d it says: %s", s.Status().Height, s.Status().Reason)
 	}

@@ -38,10 +38,15 @@ func newSettledFork(t *testing.T, adjust ...func(*chain.Params)) *settledFork {
 	return f
 }
 
+// order returns an unsigned one that keeps a block of the chosen branch, and names none of its ancestors.
+func (f *settledFork) order(era, height uint64) forks.Order {
+	return forks.NewOrder(f.Genesis, chain.Era(era), f.chosen[height-1].Certified, 0, nil)
+}
+
 // start returns a follower that holds some blocks, and has been told of the fork.
 func (f *settledFork) start(t *testing.T, disk vfs.FS, held []chain.Block) *scene {
 	must(t, storeOf(t, disk, f.Network, held).Close())
-	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork.Settled, c.Fork.Chosen = 30, f.chosen[29].Certified })
+	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork = f.order(30, 30) })
 }
 
 func TestARepairThatIsAnsweredWithAnAbandonedBlockAsksAnotherPeer(t *testing.T) {
@@ -85,7 +90,7 @@ func TestANodeThatWasLeftOnTheAbandonedBranchStops(t *testing.T) {
 		disk := vfs.NewMem()
 		must(t, storeOf(t, disk, f.Network, f.abandoned[:held]).Close())
 		// The named block is one that both branches share, so only the peer can show the fork.
-		s := newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork.Settled, c.Fork.Chosen = 30, f.chosen[8].Certified })
+		s := newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork = f.order(30, 9) })
 		key := f.Validators[0].Key
 		s.Receive(key, &wire.Heartbeat{Height: 60})
 		s.Receive(key, &wire.Quorum{Proof: f.chosen[59].Proof()})
@@ -112,9 +117,24 @@ func (f *settledFork) goOnFrom20(t *testing.T, settled uint64) {
 
 // startNamed returns a follower under an order that names block 20 of the chosen branch.
 func (f *settledFork) startNamed(t *testing.T, held []chain.Block, settled uint64) *scene {
+	return f.startWith(t, held, f.order(settled, 20))
+}
+
+func (f *settledFork) startWith(t *testing.T, held []chain.Block, order forks.Order) *scene {
 	disk := vfs.NewMem()
 	must(t, storeOf(t, disk, f.Network, held).Close())
-	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork.Settled, c.Fork.Chosen = settled, f.chosen[19].Certified })
+	return newSceneOn(t, disk, f.Network, asFollower, 1, func(c *replica.Config) { c.Fork = order })
+}
+
+// signedOrder returns order 1000 as its file has it. It keeps block 20.
+func (f *settledFork) signedOrder() forks.Order {
+	var ancestors []chain.Hash
+	for _, b := range slices.Backward(f.chosen[:19]) {
+		ancestors = append(ancestors, b.Hash())
+	}
+	order := forks.NewOrder(f.Genesis, 1000, f.chosen[19].Certified, 0, ancestors)
+	order.Order = f.SignOrder(f.OperatorKey, order.Order)
+	return order
 }
 
 // Validator 0 has kept the abandoned branch. The chain has passed the settled height, or has not.
@@ -192,16 +212,36 @@ func TestANodeStandsByItsBlocksOnlyOnceTheyAreKnownToBeChosen(t *testing.T) {
 	}
 }
 
-func TestANodeThatLacksTheOrderFollowsTheChainAndSaysSo(t *testing.T) {
+func TestANodeThatLacksTheOrderTakesNoBlockOfItsEraAndSaysSo(t *testing.T) {
 	f := newSettledFork(t)
 	f.goOnFrom20(t, 1000)
 	s := newSceneOn(t, vfs.NewMem(), f.Network, asFollower, 1, func(*replica.Config) {})
 	s.hear(1, &wire.Quorum{Proof: f.chosen[59].Proof()})
 	s.hear(1, &wire.Heartbeat{Height: 60})
 	s.serve(10*time.Second, f.honest, f.honest, f.honest, f.honest)
-	if s.mustHoldWhole(f.chosen); !strings.Contains(s.Status().Reason, "settled_through = 1000") {
-		t.Errorf("it says: %s", s.Status().Reason)
+	if status := s.Status(); status.Height > 20 || status.OnChosenBranch || !strings.Contains(status.Reason, "order 1000, which this node lacks") {
+		t.Errorf("at height %d it says: %s", status.Height, status.Reason)
 	}
+}
+
+func TestANodeThatLacksTheOrderIsPassedItAndFollowsTheChain(t *testing.T) {
+	f := newSettledFork(t)
+	f.goOnFrom20(t, 1000)
+	key, informed := f.Validators[1].Key, f.startWith(t, f.chosen, f.signedOrder())
+	informed.sent[key] = nil
+	informed.Connected(wire.Contact{Key: key})
+	s := f.startWith(t, nil, forks.Order{})
+	s.Receive(key, informed.sent[key][0])
+	_, err := s.Advance()
+	superseded, ok := errors.AsType[*forks.Superseded](err)
+	if !ok {
+		t.Fatalf("after a session's first message it says: %v", err)
+	}
+	s = f.startWith(t, nil, superseded.By)
+	s.hear(1, &wire.Quorum{Proof: f.chosen[59].Proof()})
+	s.hear(1, &wire.Heartbeat{Height: 60})
+	s.serve(10*time.Second, f.honest, f.honest, f.honest, f.honest)
+	s.mustHoldWhole(f.chosen)
 }
 
 func TestANodeSetsOutForTheNamedBlockUnprompted(t *testing.T) {
@@ -225,7 +265,7 @@ func TestAnOrderCostsAnArchiveNoBlockThatFollowsItsReserve(t *testing.T) {
 		for _, v := range f.Validators {
 			c.Contacts = append(c.Contacts, wire.Contact{Key: v.Key})
 		}
-		c.Fork.Settled, c.Fork.Chosen = 30, f.chosen[29].Certified
+		c.Fork = f.order(30, 30)
 	})
 	peer := storeOf(t, vfs.NewMem(), f.Network, f.chosen[:54])
 	for _, b := range f.chosen[54:] {

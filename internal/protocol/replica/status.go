@@ -84,14 +84,17 @@ func (r *Replica) Status() Status {
 		s.addReasons("it serves no block until it knows that its own are on the chosen branch")
 	}
 	if era, lacks := r.guard.LacksOrder(); lacks {
-		s.addReasons(fmt.Sprintf("the chain runs under the order fork.settled_through = %d, which this node lacks", era))
+		s.addReasons(fmt.Sprintf("the chain runs under order %d, which this node lacks: if you gave it, copy order.json or the [fork] settings from a validator", era))
 	}
 	if named, holds := r.guard.HoldsGivenUp(); holds {
-		s.addReasons(fmt.Sprintf("the order gives up this node's blocks above %d: move data/store away or rewind it, or name a later block on every node", named))
+		s.addReasons(fmt.Sprintf("the order gives up this node's blocks above %d: move data/store away, run barge rewind, or give an order that keeps a later block", named))
 	}
 	if r.validator == nil {
 		r.follower.describe(&s)
 		return s
+	}
+	if r.guard.AwaitsOrder() {
+		s.addReasons(fmt.Sprintf("not voting until %s after its start under a new order", timing.OrderWait))
 	}
 	v := r.validator.Status(s.State == Stalled)
 	s.Voting, s.Offers, s.Floor = v.Voting, v.Offers, v.Floor

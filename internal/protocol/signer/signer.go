@@ -278,8 +278,8 @@ func (s *Signer) Enter(era chain.Era) error {
 
 // LacksOrder returns the error of a validator that has signed in an era, and has been started without its order.
 func LacksOrder(era chain.Era) error {
-	return fmt.Errorf("this validator has run under the order fork.settled_through = %d, and now lacks it: "+
-		"put the [fork] settings back; only if no other node was given that order, move signing.log and signing-copy.log away instead", era)
+	return fmt.Errorf("this validator has run under order %d, and now lacks it: "+
+		"put order.json or the [fork] settings back; only if no other node was given that order, move signing.log and signing-copy.log away instead", era)
 }
 
 // Strip takes a bare lock on a polka's block and round, in place of the lock at its height.

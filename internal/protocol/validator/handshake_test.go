@@ -140,7 +140,7 @@ func TestAStalledValidatorSaysIfItCannotReachAQuorum(t *testing.T) {
 func TestAValidatorThatStartsWithAnOldTipFirstListensForFollowers(t *testing.T) {
 	r := startRig(t, bystander())
 	r.host.Time = r.host.Time.Add(time.Hour)
-	r.guard = forks.NewGuard(r.env, r.table, 0) // as if it started now
+	r.guard = forks.NewGuard(r.env, r.table, forks.Order{}) // as if it started now
 	r.confirm(r.others[:4]...)
 	if r.wait(timing.ListenForFollowers - ms); r.Status(false).Voting {
 		t.Error("it votes at once")

@@ -63,7 +63,7 @@ type rig struct {
 func startRig(t *testing.T, self int) *rig {
 	env, h := hosttest.New(t, network, network.Validators[self].Key)
 	r := &rig{t: t, host: h, table: peers.NewTable(env), hints: map[chain.PublicKey]uint64{}}
-	guard := forks.NewGuard(env, r.table, 0)
+	guard := forks.NewGuard(env, r.table, forks.Order{})
 	heights := pending.New(env, r, guard)
 	heights.Restore()
 	intake := posts.NewIntake(env, heights, network.Keys[self], nil)

@@ -40,7 +40,7 @@ func New(t testing.TB, net *chaintest.Network, self int, region func(validator i
 			n.Table.Add(wire.Contact{Key: v.Key, Region: region(i)})
 		}
 	}
-	n.Heights = pending.New(n.Env, n, forks.NewGuard(n.Env, n.Table, 0))
+	n.Heights = pending.New(n.Env, n, forks.NewGuard(n.Env, n.Table, forks.Order{}))
 	n.Heights.Restore()
 	n.Validators = peers.NewValidators(n.Env, n.Table, func(int) bool { return true })
 	n.Validators.Refresh()

@@ -1,0 +1,191 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/node/node"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+func init() { register(orderCommand) }
+
+// maxAncestors bounds an order's file to 9 MB. It covers 36 hours at a block a second.
+const maxAncestors = 1 << 17
+
+type orderFlags struct {
+	homes, drafts            []string
+	genesis, keyFile, output string
+	keepNothing, inForce     bool
+}
+
+func orderCommand() *cobra.Command {
+	var f orderFlags
+	cmd := &cobra.Command{
+		Use:     "order",
+		GroupID: groupRun,
+		Short:   "Write an order that settles a fork or gives up blocks",
+		Long: `Order writes an order that keeps the blocks of some stopped nodes, through the
+highest one, and GIVES UP EVERY OTHER BLOCK. It derives the heights and the era
+from their stores. Read "A fork" or "Giving up blocks" in docs/runbook.md first.
+
+Copy the result to one node's home as order.json, and start that node. Nodes
+pass a signed order on, and store it. Without --operator-key the result is a
+draft: sign it on another machine with --draft or, if the key is lost, copy it
+to every node.`,
+		Example: `  barge order --home devnet/v000 --home devnet/v001 --operator-key devnet/operator.key --output devnet/v000/order.json
+  barge order --home /var/lib/barge --output draft.json
+  barge order --draft draft.json --genesis genesis.json --operator-key operator.key --output order.json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	cmd.Flags().StringArrayVar(&f.homes, "home", nil, "the `folder` of a stopped node whose blocks are kept; repeat it for more")
+	cmd.Flags().StringArrayVar(&f.drafts, "draft", nil, "a `file` that this command wrote for such a node; repeat it for more")
+	cmd.Flags().StringVar(&f.genesis, "genesis", os.Getenv("BARGE_GENESIS"), "the chain's genesis `file`, unless --home is given ($BARGE_GENESIS)")
+	cmd.Flags().StringVar(&f.keyFile, "operator-key", "", "the `file` of the operator's key")
+	cmd.Flags().StringVarP(&f.output, "output", "o", "", "write the order to this `file`, and not to standard output")
+	cmd.Flags().BoolVar(&f.keepNothing, "keep-nothing", false, "if none of those nodes has a block, give up all")
+	cmd.Flags().BoolVar(&f.inForce, "in-force", false, "make no new order, but write the one that --home goes by, to sign it")
+	cmd.MarkFlagsOneRequired("home", "draft")
+	cmd.MarkFlagsMutuallyExclusive("in-force", "draft")
+	return cmd
+}
+
+func (f *orderFlags) run(cmd *cobra.Command) error {
+	g, drafts, err := f.gather()
+	if err != nil {
+		return err
+	}
+	order, err := mergeDrafts(drafts)
+	if err != nil {
+		return err
+	}
+	if order.Height == 0 && !f.keepNothing && !f.inForce {
+		return errors.New("none of these nodes has a block: name one that has or, to give up the whole chain, add --keep-nothing")
+	}
+	remark := "It is not signed, so no node passes it on."
+	if f.keyFile != "" {
+		key, err := home.ReadKey(f.keyFile)
+		if err != nil {
+			return usageErrorf("--operator-key: %v", err)
+		} else if key.Public() != g.Operator {
+			return usageErrorf("%s is not the key of this chain's operator", f.keyFile)
+		}
+		order.Order, remark = g.SignOrder(key, order.Order), "It takes effect once a node starts with it as "+home.OrderFile+" in its home."
+	}
+	if err := order.Check(g); err != nil {
+		return err
+	}
+	if f.output == "" {
+		_, err = cmd.OutOrStdout().Write(node.EncodeOrder(g, order))
+	} else {
+		err = os.WriteFile(f.output, node.EncodeOrder(g, order), 0o644)
+	}
+	if err == nil {
+		cmd.PrintErrf("Order %d keeps the blocks through %d (%s), and gives up all others.\n%s\n", order.Era, order.Height, order.Hash, remark)
+	}
+	return err
+}
+
+// gather returns the chain, and a draft for each home and file.
+func (f *orderFlags) gather() (g *chain.Genesis, drafts []forks.Order, err error) {
+	if f.inForce && len(f.homes) > 1 {
+		return nil, nil, usageErrorf("--in-force takes one --home")
+	}
+	for _, dir := range f.homes {
+		h, err := home.Load(home.Dir(dir))
+		if err != nil {
+			return nil, nil, err
+		}
+		if g = cmp.Or(g, h.Genesis); g.Hash() != h.Genesis.Hash() {
+			return nil, nil, usageErrorf("%s and %s are of different chains", f.homes[0], dir)
+		}
+		draft, err := f.draftOf(h)
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", dir, err)
+		}
+		drafts = append(drafts, draft)
+	}
+	if g == nil && f.genesis == "" {
+		return nil, nil, usageErrorf("--draft needs --genesis")
+	} else if g == nil {
+		if g, err = home.ReadGenesis(f.genesis); err != nil {
+			return nil, nil, err
+		}
+	}
+	for _, path := range f.drafts {
+		draft, err := node.ReadOrder(g, path)
+		if err != nil {
+			return nil, nil, err
+		}
+		drafts = append(drafts, draft)
+	}
+	return g, drafts, nil
+}
+
+// draftOf returns an order that keeps all of a stopped node's blocks.
+func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
+	earlier, err := node.LastOrder(h)
+	switch {
+	case err != nil:
+		return draft, err
+	case f.inForce && earlier.Era == 0:
+		return draft, errors.New("this node has no order")
+	case f.inForce:
+		return earlier, nil
+	}
+	// The date makes the era later than that of any order which this node has missed.
+	era := max(earlier.Era+1, chain.Era(time.Now().Unix()))
+	err = withStore(h, func(s *store.Store) error {
+		if _, rebuilding := s.Rebuilding(); rebuilding {
+			return errRebuilding
+		}
+		last, err := s.LastCommit()
+		if draft = forks.NewOrder(h.Genesis, era, chain.Certified{}, 0, nil); last == nil {
+			return err
+		}
+		chosen, err := h.Genesis.CertifyCommit(*last)
+		if err != nil {
+			return err
+		}
+		earliest := min(s.Bounds().Earliest, last.Header.Height)
+		draft = forks.NewOrder(h.Genesis, max(era, last.Certificate.Era+1), chosen, earliest, ancestorsOf(s, chosen))
+		return nil
+	})
+	return draft, err
+}
+
+// ancestorsOf returns the hashes below a block, its parent first, as far as the store's headers link to it.
+func ancestorsOf(s *store.Store, block chain.Certified) (ancestors []chain.Hash) {
+	for h := block.Header(); h.Height > 1 && len(ancestors) < maxAncestors; {
+		ancestors = append(ancestors, h.Parent)
+		parent, err := s.Header(h.Height - 1)
+		if err != nil || parent.Hash() != h.Parent {
+			break
+		}
+		h = parent
+	}
+	return ancestors
+}
+
+// mergeDrafts returns an unsigned order that keeps the blocks of all drafts. It fails if they are seen to be of different branches.
+func mergeDrafts(drafts []forks.Order) (forks.Order, error) {
+	order := slices.MaxFunc(drafts, func(a, b forks.Order) int { return cmp.Compare(a.Height, b.Height) })
+	for _, d := range drafts {
+		if kept, known := order.KeptAt(d.Height); known && kept != d.Hash {
+			return forks.Order{}, fmt.Errorf("these nodes have different blocks at height %d: name only nodes of the branch that you keep", d.Height)
+		}
+		order.Era, order.Earliest = max(order.Era, d.Era), max(order.Earliest, d.Earliest)
+	}
+	order.Signature = chain.Signature{}
+	return order, nil
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/forks"
+)
+
+func TestAHomeGoesByTheLatestOfItsOrders(t *testing.T) {
+	n := chaintest.New(4)
+	h := &home.Home{Genesis: n.Genesis, Dir: home.Dir(t.TempDir())}
+	h.Config.Storage.StateDir = "state"
+	first := n.Block(n.Anchor(), "a")
+	order := func(era chain.Era) forks.Order {
+		o := forks.NewOrder(n.Genesis, era, n.Block(first.Header().Anchor(), "a").Certified, 1, []chain.Hash{first.Hash()})
+		o.Order = n.SignOrder(n.OperatorKey, o.Order)
+		return o
+	}
+	install := func(data []byte) error { return os.WriteFile(h.Dir.Path(home.OrderFile), data, 0o600) }
+	expect := func(era chain.Era, err error) {
+		t.Helper()
+		if got, errRead := LastOrder(h); err != nil || errRead != nil || got.Era != era {
+			t.Fatalf("it goes by order %d, and not %d: %v, %v", got.Era, era, err, errRead)
+		}
+	}
+	expect(0, nil)
+	h.Config.Fork = home.Fork{SettledThrough: 10, ChosenBlock: home.GenesisFile}
+	expect(10, install(EncodeOrder(n.Genesis, order(9))))
+	expect(11, keepOrder(h, order(11), slog.New(slog.DiscardHandler)))
+	file := EncodeOrder(n.Genesis, order(12))
+	expect(12, install(file))
+
+	ancestor := []byte(`"ancestors":["` + first.Hash().String())
+	for _, damaged := range [][]byte{nil, file[:len(file)/2], bytes.Replace(file, ancestor, []byte(`"ancestors":["`+n.Hash().String()), 1)} {
+		if err := install(damaged); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := LastOrder(h); err == nil {
+			t.Errorf("it takes %.60q", damaged)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package forks
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// Order is the operator's last decision to give up blocks, as a node goes by it. It is zero if there has been none.
+type Order struct {
+	chain.Order
+	Chosen chain.Certified // the last commit that is kept, or zero if only the genesis is
+	// Ancestors are the hashes of blocks below that one, its parent first. An order's file has them, and a peer sends none.
+	Ancestors []chain.Hash
+}
+
+// NewOrder returns an unsigned order that keeps a commit, or only the genesis if that is zero.
+func NewOrder(g *chain.Genesis, era chain.Era, chosen chain.Certified, earliest uint64, ancestors []chain.Hash) Order {
+	o := Order{chain.Order{Era: era, Hash: g.Hash(), Earliest: earliest, Ancestry: chain.Ancestry(ancestors)}, chosen, ancestors}
+	if !chosen.IsZero() {
+		o.Height, o.Hash = chosen.Header().Height, chosen.Hash()
+	}
+	return o
+}
+
+// Check fails unless the parts of an order fit each other, and any signature is the operator's.
+func (o Order) Check(g *chain.Genesis) error {
+	check := g.ValidateOrder
+	if o.IsSigned() {
+		check = g.VerifyOrder
+	}
+	switch err := check(o.Order); {
+	case err != nil:
+		return err
+	case o.Chosen.IsZero() != (o.Height == 0), o.Height > 0 && (o.Chosen.Hash() != o.Hash || o.Chosen.Header().Height != o.Height):
+		return errors.New("the order does not come with the block that it keeps")
+	case o.Height > 0 && o.Chosen.Certificate().Era >= o.Era:
+		return errors.New("the order's era is not later than that of the block that it keeps")
+	case len(o.Ancestors) > 0 && chain.Ancestry(o.Ancestors) != o.Ancestry:
+		return errors.New("the order's list of ancestors is damaged")
+	}
+	return nil
+}
+
+// KeptAt returns the hash of the kept block at a height, if the order has it.
+func (o Order) KeptAt(height uint64) (_ chain.Hash, known bool) {
+	switch {
+	case height == o.Height:
+		return o.Hash, true
+	case height > o.Height || o.Height-height > uint64(len(o.Ancestors)):
+		return chain.Hash{}, false
+	}
+	return o.Ancestors[o.Height-height-1], true
+}
+
+// Message returns what passes a signed order on.
+func (o Order) Message() *wire.Order {
+	if o.Chosen.IsZero() {
+		return &wire.Order{Order: o.Order}
+	}
+	return &wire.Order{Order: o.Order, Kept: new(o.Chosen.Proof())}
+}
+
+// VerifyOrder returns the order that a peer has passed on.
+func VerifyOrder(g *chain.Genesis, m *wire.Order) (o Order, err error) {
+	if o.Order = m.Order; !o.IsSigned() {
+		return Order{}, errors.New("an order lacks its signature")
+	}
+	if m.Kept != nil {
+		if o.Chosen, err = g.CertifyCommit(*m.Kept); err != nil {
+			return Order{}, err
+		}
+	}
+	return o, o.Check(g)
+}
+
+// Superseded is the error with which a replica stops when it learns of a later order.
+// Its node must store that order, and then start a new replica with it.
+type Superseded struct{ By Order }
+
+func (s *Superseded) Error() string {
+	return fmt.Sprintf("the operator's order %d gives up all blocks but those through %d", s.By.Era, s.By.Height)
+}
