@@ -361,6 +361,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [520](a-client-stayed-on-a-dead-http2-connection.md) | A client stayed on a dead HTTP/2 connection | fixed |
 | [521](the-wait-after-an-order-was-only-advice.md) | The wait after an order was only advice | fixed |
 | [522](an-orders-earliest-height-was-believed-as-typed.md) | An order's earliest height was believed as typed | fixed |
+| [523](a-registry-that-all-had-lost-halted-the-chain.md) | A registry that all nodes had lost halted the chain | fixed |
 | [570](a-stalled-node-named-nobody.md) | A stalled node did not say who was down | fixed |
 | [571](sighup-killed-a-node.md) | SIGHUP killed a node silently | fixed |
 | [572](other-sites-could-not-read-blobs.md) | Other sites' pages could not read blobs | fixed |

@@ -255,7 +255,7 @@ func (k *Keeper) OnWant(p *peers.Peer, m *wire.Want) bool {
 	return true
 }
 
-// OnBlob keeps a blob from any peer if it is a registry that is missing. Its hash is all the proof that it needs.
+// OnBlob keeps a blob from any peer or client if it is a registry that is missing. Its hash is all the proof that it needs.
 func (k *Keeper) OnBlob(blob chain.Blob) {
 	if slices.Contains(k.missing(), blob.Commitment()) && k.env.Check(k.env.Store.KeepDocument(blob)) {
 		k.hold(blob)
