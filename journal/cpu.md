@@ -98,3 +98,17 @@ A follower fetched 2,500 full blocks from six validators, all on five cores of a
 
 Setting the pace after each collection needs no ballast, but it comes too late: the pace for a small heap still holds when the heap has just grown.
 The lower peak has its price. A follower that catches up at the speed of its disk takes about a third more processor time, and on a quiet machine reaches 70% of the speed of a plain copy where it reached 84%.
+
+### No ballast
+
+2027-01-08. The ballast [could become resident](bugs/the-ballast-could-become-resident.md). In its place the collector's percentage is off, and after each collection the memory limit is set to the runtime's overhead, the live heap, a fifth of that and the same allowance as before.
+A late update makes the next collection come early, where a late percentage made it come too late. And a node cannot outgrow the limit for more than one collection, which was the objection to a fixed one.
+
+Four validators and a follower took full blocks for 20 s, and a second follower then fetched 270 full blocks, on three cores of a busy machine. The two builds alternated, and every run is listed.
+
+| | Validator: processor, ms | Peak, MiB | Follower: processor, ms | Peak, MiB | Catching up: processor, ms | Peak, MiB |
+|---|---|---|---|---|---|---|
+| Ballast | 716, 761, 630 | 69, 69, 70 | 600, 662, 565 | 48, 47, 47 | 1,174, 897, 885 | 65, 68, 74 |
+| **A limit that follows** | 717, 742, 692 | 67, 67, 66 | 617, 625, 602 | 45, 46, 45 | 1,002, 769, 939 | 63, 62, 69 |
+
+Processor time differs by less than the runs do. A validator collected 10 times with either, and a follower 28 times against 24 to 26. One run with Go's default had peaks of 51, 42 and 76 MiB, and 44 and 60 collections, at no visible cost with only four validators.

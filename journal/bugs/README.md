@@ -358,6 +358,11 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [489](a-key-that-its-group-could-read-was-refused.md) | A key that its group could read was refused | fixed |
 | [490](a-token-that-root-added-got-503.md) | A token that root had added got 503 | fixed |
 | [500](a-read-only-home-could-not-keep-its-revocations.md) | A read-only home could not keep its revocations | fixed |
+| [510](a-live-node-refused-a-fresh-receipt.md) | A live node with a slow disk refused fresh receipts | fixed |
+| [511](live-before-the-survey-had-ended.md) | A node was live before it had noticed its lost files | fixed |
+| [512](lost-and-found-stopped-a-first-start.md) | A folder lost+found stopped a first start | fixed |
+| [513](free-disk-was-counted-wrongly.md) | Free disk was counted in the wrong unit, and on one volume only | fixed |
+| [514](the-ballast-could-become-resident.md) | The collector's ballast could take 120 MB | fixed |
 | [520](a-client-stayed-on-a-dead-http2-connection.md) | A client stayed on a dead HTTP/2 connection | fixed |
 | [521](the-wait-after-an-order-was-only-advice.md) | The wait after an order was only advice | fixed |
 | [522](an-orders-earliest-height-was-believed-as-typed.md) | An order's earliest height was believed as typed | fixed |

@@ -183,6 +183,21 @@ func TestAReadWaitsForWhatIsAboutToArrive(t *testing.T) {
 	})
 }
 
+// An eager chain can make hundreds of blocks before a node that lags by a second knows that it does.
+func TestALiveNodeWaitsForAReceiptHoweverManyHeightsItLags(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, ahead, behind := t.Context(), n.Add(), n.Add()
+		must(ahead.Post(ctx, "a", []byte("first")))
+		behind.CutOff(client.Live)
+		time.Sleep(40 * time.Second)
+		r := must(ahead.Post(ctx, "a", []byte("fresh")))
+		time.AfterFunc(time.Second, behind.Heal)
+		if got, err := behind.BlobAt(ctx, r.Height, r.Index); string(got) != "fresh" {
+			t.Errorf("got %q, %v", got, err)
+		}
+	})
+}
+
 func TestAStalledNodeSaysOnlyWhatCannotBeStale(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node, archive := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Archive = true })

@@ -4,27 +4,43 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
 
 	"github.com/barge-chain/barge/internal/node/home"
 )
 
-// tuneCollector lets garbage grow to a fixed allowance plus a fifth of the live heap.
+// tuneCollector lets garbage grow to a fixed allowance plus a fifth of the live heap, unless GOGC or GOMEMLIMIT says otherwise.
 // Go's default, as much again as is live, collects about once a block while the
 // heap is small, and doubles the heap when a flood or a catch-up has filled it.
 // A large heap is mostly blobs, which hold no pointers, so it is cheap to collect often.
 //
-// The allowance is a fifth of the ballast, which the caller keeps alive. It is
-// never touched, so it takes no memory. A memory limit could do the same, but
-// makes the collector spin once a node outgrows it.
-func tuneCollector(role home.Role) (ballast []byte) {
-	if os.Getenv("GOGC") != "" {
-		return nil
+// A fixed memory limit would make the collector spin once a node outgrows it, so the limit is set again after each collection.
+func tuneCollector(role home.Role) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
 	}
-	debug.SetGCPercent(20)
+	allowance := uint64(8 << 20)
 	if role == home.Validator {
-		return make([]byte, 5*24<<20)
+		allowance = 24 << 20
 	}
-	return make([]byte, 5*8<<20)
+	followLiveHeap(allowance)
+	debug.SetGCPercent(-1)
+}
+
+// followLiveHeap sets the memory limit, now and after every collection.
+func followLiveHeap(allowance uint64) {
+	samples := []runtimemetrics.Sample{
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/gc/heap/live:bytes"},
+	}
+	runtimemetrics.Read(samples)
+	bytes := func(i int) uint64 { return samples[i].Value.Uint64() }
+	overhead, live := bytes(0)-bytes(1)-bytes(2)-bytes(3), bytes(4) // The limit also counts stacks and the runtime's own tables.
+	debug.SetMemoryLimit(int64(overhead + live + live/5 + allowance))
+	runtime.AddCleanup(new(*byte), followLiveHeap, allowance) // The next collection finds this object unreachable.
 }
 
 // maxThreads is twice the cores that the largest blocks need. Each further thread

@@ -22,7 +22,7 @@ type Mender struct {
 	syncer  *Syncer
 	started bool
 
-	looking bool      // The survey has yet to report on its first blocks.
+	looking bool      // The survey has yet to reach the tip.
 	lost    repairs   // what it has found, and has not come back since
 	hopeful time.Time // when it last found some, peers last completed a quota, or there was no peer to ask
 	quota   quota
@@ -140,7 +140,7 @@ func (m *Mender) survey(from uint64) {
 			if err != nil { // If the store has failed, the replica learns that from the store itself.
 				m.env.Logger.Warn("cannot survey some blocks, and leaves them to the scrub", "from", from, "error", err)
 			}
-			m.looking = false
+			m.looking = next > 0
 			for _, run := range damaged {
 				m.lost, m.hopeful = append(m.lost, repair{span: span{run.Low, run.High}}), m.env.Now()
 				m.syncer.RepairRun(run.Low, run.High)

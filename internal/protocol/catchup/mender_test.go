@@ -185,6 +185,18 @@ func TestOnlyLostBlocksThatComeBackAtAGoodPaceKeepANodeRefilling(t *testing.T) {
 	}
 }
 
+func TestANodeIsRefillingUntilItsSurveyHasReachedTheTip(t *testing.T) {
+	m, host, _ := newMending(t, strings.Repeat(".", 8<<10)+"xo") // The loss is beyond what the survey's first call covers.
+	m.Tend()
+	m.syncer.AddPeer(chain.PublicKey{2}, 0)
+	for calls := 1; host.RunBackground(); calls++ {
+		if !m.Refilling() {
+			t.Fatalf("after %d calls the node counts as whole", calls)
+		}
+	}
+	wantListed(t, m.syncer, span{8<<10 + 1, 8<<10 + 1})
+}
+
 // Blocks that repeat a blob can share its record, so the repair of one mends the others.
 func TestAListedBlockThatHasBecomeWholeIsTakenOffTheList(t *testing.T) {
 	m, host, _ := newMending(t, "oxo")
