@@ -19,6 +19,8 @@ After 5 s the client asks its preferred node for the next testimony, and after 7
 With inquiries of 1 s, 40 reads a second apart and then 40 blocks of a stream, only the first read waited, and the client asked for one testimony in 5 s (`TestOnlyAReadersFirstCallWaitsForATestimony`).
 
 **Cost.** A client's first read by height, and the first after 10 s of rest, waits for an inquiry: a round trip to a quorum, and up to a second more if the node has just made one. So does each `barge get HEIGHT/INDEX`.
+At a follower of four validators on one busy machine, five runs of that command took 48 to 56 ms when 1.2 s apart, 980 to 995 ms when back to back, and 17 to 21 ms with `--allow-stale`. A read by commitment took 14 to 17 ms.
+More inquiries a second would close that gap, but each costs every validator a signature, and their budgets assume one. That was not tried. A script that reads many places should use `barge watch`.
 
 `GetPayload` reads by commitment, so it keeps the old rule and works in a stall. Its bytes are right on any branch. Its place is not vouched for, so `barge get --json` looks that up apart, as it does for a blob.
 
@@ -39,4 +41,5 @@ and [its wait](bugs/the-wait-after-an-order-was-only-advice.md) and [its earlies
 | What if the operator's key is lost? | The same file, unsigned, installed on every node | |
 
 **Cost.** An order that leaves one node reaches all, so a mistaken one stops a healthy chain. It deletes nothing, and a later order that keeps more undoes it while the new era has no block. Each session of a chain with an order begins with one more certificate, 8 KB with 120 validators.
+`barge order` took 1.1 s on a store of 140,000 blocks, and reading its file of 8.8 MB takes 0.2 s at each start.
 A node that has heard of a later era and lacks its order now answers 503, where it used to follow the chain.
