@@ -35,6 +35,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [layout.md](layout.md) | How was the replica split into parts, with no change of behaviour? |
 | [node.md](node.md) | How is its one loop kept free? |
 | [store.md](store.md) | How are 66 GB a day written? |
+| [upgrades.md](upgrades.md) | How does a chain go on when its headers and its store change? |
 | [retention.md](retention.md) | How are they deleted, under readers and crashes? |
 | [disk-errors.md](disk-errors.md) | What does it do when its disk fails or fills, or its files run out? |
 | [full-disks.md](full-disks.md) | When does the chain stop taking posts, so that its disks do not fill? |

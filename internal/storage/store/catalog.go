@@ -30,14 +30,17 @@ const (
 // this node committed the block. It is durable before any reader sees that commit,
 // and [Open] writes it again if a crash came in between.
 //
-// Every height has a slot of the same size, so damage to one entry hides no
-// other, and an entry can be mended in place.
+// All heights of a file have slots of one size, so damage to one entry hides no
+// other, and an entry can be mended in place. See slots.go.
 type catalog struct {
 	fs       vfs.FS
 	dir      string
 	fuse     *fuse
 	seed     uint32 // of the checksums, so that another chain's entries fail them, and another format's
-	slotSize int
+	slotSize int    // of a file that has not been widened
+
+	naming  sync.RWMutex   // held across a read, so that its file is not replaced meanwhile
+	widened map[uint64]int // the slot sizes of the other files, by number; see [catalog.list]
 
 	// Only the store's writer uses these.
 	file   vfs.File
@@ -76,12 +79,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func newCatalog(fs vfs.FS, dir string, fuse *fuse, g *chain.Genesis) *catalog {
 	genesis := g.Hash()
-	return &catalog{fs: fs, dir: dir, fuse: fuse, seed: crc32.Checksum(append(genesis[:], recordsName...), castagnoli), slotSize: slotSize(g)}
-}
-
-// slotSize is part of the format. It allows for sets of 1,024 validators and for places of 20 bytes, which leaves a real entry some room.
-func slotSize(g *chain.Genesis) int {
-	return 739 + len(g.ChainID) + 64*len(g.Validators) + 89*g.MaxBlobs
+	return &catalog{fs: fs, dir: dir, fuse: fuse, seed: crc32.Checksum(append(genesis[:], recordsName...), castagnoli), slotSize: slotSize(g), widened: map[uint64]int{}}
 }
 
 // entryHead is the start of an entry. The header, the certificate and the layout follow it.
@@ -127,21 +125,16 @@ func (c *catalog) decode(slot []byte) *entry {
 	return &entry{chain.Proof{Header: header, Certificate: certificate}, places, head.Earliest, head.Kept, head.Older}
 }
 
-func (c *catalog) path(number uint64) string {
-	return numberedPath(c.fs, c.dir, number, catalogSuffix)
-}
-
-func (c *catalog) offset(height uint64) int64 {
-	return int64(height%entriesPerFile) * int64(c.slotSize)
-}
-
 // read returns the entry of a height, or nil if it is missing or damaged.
 func (c *catalog) read(height uint64) (*entry, error) {
-	slot := make([]byte, c.slotSize)
-	file, err := c.fs.Open(c.path(height / entriesPerFile))
+	c.naming.RLock()
+	defer c.naming.RUnlock()
+	size := cmp.Or(c.widened[height/entriesPerFile], c.slotSize)
+	slot := make([]byte, size)
+	file, err := c.fs.Open(c.pathWith(height/entriesPerFile, size))
 	if err == nil {
 		var n int
-		if n, err = file.ReadAt(slot, c.offset(height)); errors.Is(err, io.EOF) {
+		if n, err = file.ReadAt(slot, int64(height%entriesPerFile)*int64(size)); errors.Is(err, io.EOF) {
 			slot, err = slot[:n], nil // The last entry of a file does not fill its slot.
 		}
 		err = errors.Join(err, file.Close())
@@ -157,7 +150,7 @@ func (c *catalog) read(height uint64) (*entry, error) {
 
 // first returns the lowest intact entry from a height on, or nil if there is none. It goes by the files, since years of blocks may have been skipped.
 func (c *catalog) first(from uint64) (*entry, error) {
-	numbers, err := listNumbered(c.fs, c.dir, catalogSuffix)
+	numbers, err := c.list()
 	if err != nil {
 		return nil, c.fuse.readFailed(err)
 	}
@@ -173,7 +166,7 @@ func (c *catalog) first(from uint64) (*entry, error) {
 
 // last returns the highest intact entry above a height, or nil if there is none.
 func (c *catalog) last(above uint64) (*entry, error) {
-	numbers, err := listNumbered(c.fs, c.dir, catalogSuffix)
+	numbers, err := c.list()
 	if err != nil {
 		return nil, c.fuse.readFailed(err)
 	}
@@ -186,7 +179,7 @@ func (c *catalog) last(above uint64) (*entry, error) {
 			return nil, c.fuse.readFailed(err)
 		}
 		first := n * entriesPerFile
-		for height := first + min(uint64(info.Size())/uint64(c.slotSize), entriesPerFile-1); height >= first && height > above; height-- {
+		for height := first + min(uint64(info.Size())/uint64(c.slotOf(n)), entriesPerFile-1); height >= first && height > above; height-- {
 			if e, err := c.read(height); e != nil || err != nil {
 				return e, err
 			}
@@ -215,8 +208,10 @@ func (c *catalog) resume(synced uint64) {
 // write puts an entry in its slot, without an fsync.
 func (c *catalog) write(e *entry) (err error) {
 	height, data := e.Header.Height, c.encode(e)
-	if len(data) > c.slotSize {
-		return fmt.Errorf("the catalog has %d bytes for block %d, which needs %d", c.slotSize, height, len(data))
+	if len(data) > c.slotOf(height/entriesPerFile) {
+		if err := c.widen(height/entriesPerFile, len(data)); err != nil {
+			return c.fuse.writeFailed(err)
+		}
 	}
 	opened := c.file == nil || c.number != height/entriesPerFile
 	if opened {
@@ -298,7 +293,7 @@ func (c *catalog) prune(kept uint64) error {
 	if kept/entriesPerFile <= c.oldest {
 		return nil
 	}
-	numbers, err := listNumbered(c.fs, c.dir, catalogSuffix)
+	numbers, err := c.list()
 	if err != nil {
 		return c.fuse.readFailed(err)
 	}
@@ -376,7 +371,8 @@ func (c *catalog) end(number uint64) (uint64, error) {
 	} else if err != nil {
 		return 0, c.fuse.readFailed(err)
 	}
-	return number*entriesPerFile + uint64((info.Size()+int64(c.slotSize)-1)/int64(c.slotSize)), nil
+	size := int64(c.slotOf(number))
+	return number*entriesPerFile + uint64((info.Size()+size-1)/size), nil
 }
 
 // checkEntry fails with [ErrDamaged] if a block lacks an entry that was once durable.

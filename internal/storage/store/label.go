@@ -144,6 +144,11 @@ func (s *Store) admit(fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
+	if l == nil {
+		if err := s.checkIndexFormat(fs, dir); err != nil {
+			return err
+		}
+	}
 	names, err := fs.List(s.segments.dir)
 	switch {
 	case err != nil && !errors.Is(err, os.ErrNotExist):
@@ -160,6 +165,18 @@ func (s *Store) admit(fs vfs.FS, dir string) error {
 		return shorter("storage.archive")
 	}
 	return shorter(fmt.Sprintf("storage.keep = %q", l.Window))
+}
+
+// checkIndexFormat fails only if there is an index in a format that this release does not know.
+func (s *Store) checkIndexFormat(fs vfs.FS, dir string) error {
+	probe := newStore(fs, dir, s.genesis, Options{}) // It logs nothing.
+	switch err := probe.load(fs, dir, true); {
+	case err == nil:
+		return probe.Close()
+	case errors.Is(err, diskerr.ErrFormat):
+		return err
+	}
+	return nil
 }
 
 // mayBeUnmounted reports whether a store without files of blobs would get a shorter window

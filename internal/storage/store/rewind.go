@@ -71,7 +71,7 @@ func (s *Store) dropCopiesAbove(height uint64) error {
 	}
 	err := changeFile(fs, c.path(first), func(file vfs.File) error {
 		for later := height + 1; later/entriesPerFile == first && later <= s.Bounds().Tip.Height; later++ {
-			if _, err := file.WriteAt(make([]byte, c.slotSize), c.offset(later)); err != nil {
+			if _, err := file.WriteAt(make([]byte, c.slotOf(first)), c.offset(later)); err != nil {
 				return err
 			}
 		}

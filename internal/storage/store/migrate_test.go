@@ -1,0 +1,226 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/lab/oldhomes"
+	"github.com/barge-chain/barge/internal/storage/diskerr"
+)
+
+// oldStore is one that an earlier release wrote.
+type oldStore struct {
+	oldhomes.Record
+	genesis *chain.Genesis
+	options Options
+	disk    *vfs.MemFS
+}
+
+func loadOld(t *testing.T, release, node string) *oldStore {
+	t.Helper()
+	dir := t.TempDir()
+	record, err := oldhomes.Unpack(release, oldhomes.Locked, dir, 7000)
+	ok(t, err)
+	file, err := os.ReadFile(filepath.Join(dir, "genesis.json"))
+	ok(t, err)
+	g, err := chain.ParseGenesis(file)
+	ok(t, err)
+	disk, err := oldhomes.Load(filepath.Join(dir, node, testDir), testDir)
+	ok(t, err)
+	return &oldStore{record, g, Options{Archive: node == "f000"}, disk}
+}
+
+func (o *oldStore) copy() *vfs.MemFS { return o.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+// stride passes over most of an archive's writes, which are a validator's and then the hundreds of files of its tally.
+func (o *oldStore) stride() int {
+	if o.options.Archive {
+		return 29 * faultStride
+	}
+	return faultStride
+}
+
+// use opens the store, which migrates it, and closes it again.
+func (o *oldStore) use(fs vfs.FS) error {
+	s, err := Open(fs, testDir, o.genesis, o.options)
+	if err != nil {
+		return err
+	}
+	return s.Close()
+}
+
+// holdings returns a digest of all that a store answers, once it has rebuilt any index that is lost. It asks no peer.
+func (o *oldStore) holdings(t *testing.T, fs vfs.FS) chain.Hash {
+	t.Helper()
+	s, err := Open(fs, testDir, o.genesis, o.options)
+	ok(t, err)
+	defer s.Close()
+	for r, busy := s.Rebuilding(); busy; r, busy = s.Rebuilding() {
+		if r.Missing != (Link{}) {
+			t.Fatalf("header %d has no copy", r.Missing.Height)
+		}
+		ok(t, s.StepRebuild())
+	}
+	bounds := s.Bounds()
+	if bounds.Tip.Height != o.LastHeight-1 {
+		t.Fatalf("the tip is %d, and block %d was under way", bounds.Tip.Height, o.LastHeight)
+	}
+	all := fmt.Append(nil, bounds)
+	for height := uint64(1); height <= bounds.Tip.Height; height++ {
+		h, err := s.Header(height)
+		ok(t, err)
+		if all = h.Append(all); s.FirstHeld(max(height, bounds.Kept)) != height {
+			continue
+		}
+		e, err := s.catalog.read(height)
+		if e == nil {
+			t.Fatalf("block %d has no entry: %v", height, err)
+		}
+		proof, err := s.Proof(height)
+		ok(t, err)
+		all = proof.Certificate.Append(e.Certificate.Append(all))
+		for i, ref := range h.Blobs {
+			blob, err := s.Blob(height, i)
+			place, found, errLookup := s.NewestIn(ref.Namespace, ref.Commitment)
+			ok(t, errors.Join(err, errLookup))
+			all = fmt.Append(append(all, blob.Bytes()...), place, found)
+		}
+	}
+	return chain.Sum(all)
+}
+
+func eachOldStore(t *testing.T, test func(*testing.T, *oldStore)) {
+	t.Parallel()
+	for _, release := range oldhomes.Releases {
+		for _, node := range []string{"v001", "f000"} {
+			t.Run(release+"/"+node, func(t *testing.T) {
+				t.Parallel()
+				test(t, loadOld(t, release, node))
+			})
+		}
+	}
+}
+
+func TestAnOldStoreIsWholeAfterItsMigration(t *testing.T) {
+	eachOldStore(t, func(t *testing.T, o *oldStore) {
+		fs := o.copy()
+		before, size := fingerprint(t, fs), bytesIn(t, fs, testDir, segmentSuffix)
+		want := o.holdings(t, fs)
+		for path, sum := range fingerprint(t, fs) {
+			if was, existed := before[path]; existed && strings.HasSuffix(path, segmentSuffix) && was != sum {
+				t.Errorf("%s has changed", path)
+			}
+		}
+		// Every start copies what was staged.
+		if grown := bytesIn(t, fs, testDir, segmentSuffix) - size; grown < 0 || grown > int64(recordHeadSize+len(o.LastBlob)) {
+			t.Errorf("the segments have grown by %d bytes", grown)
+		}
+		ok(t, Verify(fs, testDir, o.genesis, func(_ uint64, _ Bounds, damage error) { ok(t, damage) }))
+		if label := contents(t, fs, testDir+"/"+labelFile); !bytes.HasPrefix(label, []byte(format)) {
+			t.Errorf("the label is %q, which an earlier release may take", label)
+		}
+		if lose(t, fs, losses["the index"]); o.holdings(t, fs) != want {
+			t.Error("the index was rebuilt differently")
+		}
+	})
+}
+
+func TestAPowerCutAtEveryWriteOfAMigration(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	eachOldStore(t, func(t *testing.T, o *oldStore) {
+		want := o.holdings(t, o.copy())
+		cuts, err := oldhomes.PowerCuts(o.copy(), o.use)
+		ok(t, err)
+		for i := 0; i < len(cuts); i += o.stride() {
+			if o.holdings(t, cuts[i]) != want {
+				t.Fatalf("cut %d has changed the store", i)
+			}
+		}
+		t.Log(len(cuts), "power cuts")
+	})
+}
+
+func TestAFullDiskAtEveryWriteOfAMigration(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	eachOldStore(t, func(t *testing.T, o *oldStore) {
+		want := o.holdings(t, o.copy())
+		for room := int32(0); ; room += int32(o.stride()) {
+			var writes atomic.Int32
+			fs := o.copy()
+			err := o.use(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if isWrite(op) && op.Kind != errorfs.OpFileWriteAt && writes.Add(1) > room {
+					return syscall.ENOSPC
+				}
+				return nil
+			})))
+			if err != nil && !errors.Is(err, diskerr.ErrFull) || o.holdings(t, fs) != want {
+				t.Fatalf("with room for %d writes: %v", room, err)
+			}
+			if writes.Load() <= room {
+				return
+			}
+		}
+	})
+}
+
+func TestAnOldStoreThatIsRefusedIsNotMigrated(t *testing.T) {
+	eachOldStore(t, func(t *testing.T, o *oldStore) {
+		refuses(t, o.disk, otherGenesis(), o.options, ErrOtherChain)
+		if o.options.Archive {
+			refuses(t, o.disk, o.genesis, Options{}, ErrShorter)
+		}
+	})
+}
+
+func TestAStoreOfFormat9ThatHasLostItsLabelOrItsIndexGoesOn(t *testing.T) {
+	o := loadOld(t, "b930fe78", "v001")
+	want := o.holdings(t, o.copy())
+	for name, lost := range losses {
+		fs := o.copy()
+		if lose(t, fs, lost); o.holdings(t, fs) != want {
+			t.Errorf("without %s it has changed", name)
+		}
+	}
+}
+
+// Formats before 5 had no label. The others may have lost theirs.
+func TestNoOtherFormatIsTouched(t *testing.T) {
+	g := newHistory(1).Genesis
+	for _, number := range []int{1, 2, 3, 5, 6, 7, 8, 11, 100} {
+		for _, labelled := range []bool{false, true} {
+			fs, name, other := vfs.NewMem(), fmt.Sprint("barge.store.", number), *comparer
+			if number < 9 {
+				other.Name = name
+			}
+			db, err := pebble.Open(testDir+"/index", &pebble.Options{FS: fs, Comparer: &other, Logger: pebbleLogger{newStore(fs, "", g, Options{}).fuse}})
+			ok(t, err)
+			ok(t, errors.Join(db.Set(key(tagState, 0), []byte(name), nil), db.Close(), fs.MkdirAll(testDir+"/blobs", 0o700)))
+			if labelled {
+				data, _ := binary.Append([]byte(name), binary.BigEndian, label{Genesis: g.Hash(), Window: testRetention})
+				rewrite(t, fs, testDir+"/"+labelFile, binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli)))
+			}
+			refuses(t, fs, g, Options{}, diskerr.ErrFormat)
+			rewrite(t, fs, testDir+"/blobs/0000000001.seg", []byte("a blob"))
+			refuses(t, fs, g, Options{}, diskerr.ErrFormat)
+			fails(t, Verify(fs, testDir, g, nil), diskerr.ErrFormat)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/lab/oldhomes"
+)
+
+// oversized returns a block's entry with so many more blobs that it does not fit the usual slot.
+func oversized(t *testing.T, s *Store, height uint64, blobs int) *entry {
+	e, err := s.entryOf(height)
+	ok(t, err)
+	e.layout.Blobs = append(e.layout.Blobs, slices.Repeat([]location{{1 << 62, 1 << 62}}, blobs)...)
+	return e
+}
+
+func TestAFileOfTheCatalogIsWidenedThroughAnyPowerCut(t *testing.T) {
+	c, disk := newHistory(1), vfs.NewCrashableMem()
+	s := c.open(t, disk, smallArchive)
+	c.commitTo(t, s, 20)
+	ok(t, s.Close())
+	cuts, err := oldhomes.PowerCuts(disk, func(fs vfs.FS) error {
+		s := c.open(t, fs, smallArchive)
+		return errors.Join(s.catalog.write(oversized(t, s, 5, 100)), s.catalog.write(oversized(t, s, 6, chain.MaxBlobsPerBlock-10)), s.Close())
+	})
+	ok(t, err)
+	for _, fs := range append(cuts, disk) {
+		s := c.open(t, fs, smallArchive)
+		c.commitTo(t, s, 22)
+		for height := uint64(1); height <= 22; height++ {
+			if e, err := s.catalog.read(height); e == nil && height != 5 && height != 6 || e != nil && e.Header.Hash() != c.anchor(height).Hash {
+				t.Fatalf("the entry of block %d is %+v, %v", height, e, err)
+			}
+		}
+		if names := files(t, fs, testDir, catalogSuffix); len(names) != 1 {
+			t.Fatalf("the files are %v", names)
+		}
+		ok(t, s.Close())
+	}
+	if e, err := c.open(t, disk, smallArchive).catalog.read(6); e == nil || len(e.layout.Blobs) < chain.MaxBlobsPerBlock-10 {
+		t.Errorf("the largest entry is %+v, %v", e, err)
+	}
+}
+
+func TestAWidenedFileIsRewoundRebuiltFromAndPruned(t *testing.T) {
+	c, fs := newHistory(1), vfs.NewMem()
+	s := c.open(t, fs, Options{})
+	c.commitTo(t, s, 10)
+	ok(t, errors.Join(s.catalog.write(oversized(t, s, 10, 100)), s.Rewind(8), s.Close()))
+	lose(t, fs, losses["the index"])
+	if s, _ = c.rebuilt(t, fs, Options{}); s.Bounds().Tip.Height != 8 {
+		t.Fatalf("the bounds are %+v", s.Bounds())
+	}
+	c.agrees(t, s)
+	ok(t, errors.Join(s.Commit(c.span(9, entriesPerFile+100)...), s.Prune()))
+	if names := files(t, fs, testDir, catalogSuffix); len(names) != 1 || names[testDir+"/blobs/0000000001.cat"] == 0 {
+		t.Errorf("the files are %v", names)
+	}
+}

@@ -1,0 +1,37 @@
+# Formats that can change without losing a chain
+
+## The problem
+
+No release could open its predecessor's data. `b930fe78` (store format 9) refuses a home of `6dca25a` (format 4), and five formats passed between them.
+Three were caused by a change to the rule for a header's uptime: stored headers are checked against their parents, and are signed, so they cannot be rewritten.
+New header fields had been flagged by top bits, of which few were left. The catalog's slots had one size, derived from the largest header, so any new field moved every entry.
+
+## Headers
+
+| Option | Result |
+|---|---|
+| A switch height in the settings | Every operator and client must be given it, and a wrong one stops a node. Rejected |
+| A version in each header, and each version's rules kept | The headers of both releases have one layout and different uptime rules, so nothing in them says which applies. Accepting either rule proves no more than the certificate does |
+| **A version in each header; old ones are checked by their links and certificates** | Chosen. No old rule is kept, and the current ones can change until a release |
+
+An old header begins with the length of the chain id, so a new one begins with a zero byte. A fresh header must have the current version: otherwise a proposer could claim any uptime in an old one.
+An old header with a polka was judged by a quorum of the old release, and may be locked, so it is prevoted. Versions only rise, which makes the switch visible in the chain.
+
+Plain fields cost 34 bytes a header, or about 1 GB a year in the files of headers.
+
+## Store format 9
+
+| Option | Cost with a full window (estimated from the sizes in docs/storage.md) |
+|---|---|
+| Rename Pebble's comparer, as each format did before | The name is in every table, so the index is copied: 9 GB and more. The catalog's checksums cover it too: 14 GB |
+| **Keep that name, and put the format in the label and the state** | One small file and one record. Measured: 2 ms |
+
+The price is that `barge verify` of `b930fe78`, which does not read the label, calls a migrated index corrupt. It changes nothing, and that release's `node`, `prune` and `rewind` refuse the home by its label.
+
+A file's size of slot is in its name. A preamble would be one place whose damage hides 1,024 entries. Files of the usual size keep their old names, so none is renamed.
+
+## The test data
+
+Package `oldhomes` has what the releases themselves wrote. The first recorder stopped the nodes when all four validators had locked, and in all four runs two of them had committed by then.
+It now holds all links when three have locked, checks that nobody has committed, and tries again otherwise. An archive's spare file is left out, since it is a megabyte of noise.
+The data does not age, because the window is counted in uptime, and a gap of any length adds one interval.
