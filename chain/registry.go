@@ -183,27 +183,25 @@ func (r *Registry) Hash() Hash { return Sum(r.Append(nil)) }
 
 // Append adds r's encoding to b:
 //
-//	sequence u64 | era | commons u64 | count u16 | namespaces | count u16 | revoked keys | signature 64
-//	namespace:  length u8 | name | share u64 | count u16 | writers' keys
+//	head | commons u64 | count u16 | namespaces | count u16 | revoked keys | signature 64
+//	namespace:          length u8 | name | share u64 | count u16 | writers' keys
+//	head of version 1:  1 u8 | sequence u64 | era u64 | ends pause u8
+//	head of version 0:  sequence u64 | era u64, unless it is 0, and then the top bit of the sequence is set
 //
-// Era 0 takes no bytes. Any other is a u64, and the top bit of the sequence is then set. Its next bit is EndsPause.
+// A registry has the lowest version that can hold it, so its hash does not change with the release.
 func (r *Registry) Append(b []byte) []byte { return append(r.appendContent(b), r.Signature[:]...) }
 
-// The bits of an encoded sequence number that are not part of it.
-const (
-	sequenceHasEra    = 1 << 63
-	sequenceEndsPause = 1 << 62
-)
+// sequenceHasEra is the bit of a sequence number that announces an era in version 0.
+const sequenceHasEra = 1 << 63
 
 func (r *Registry) appendContent(b []byte) []byte {
-	sequence := r.Sequence
-	if r.EndsPause {
-		sequence |= sequenceEndsPause
-	}
-	if r.Era == 0 {
-		b = binary.BigEndian.AppendUint64(b, sequence)
-	} else {
-		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, sequence|sequenceHasEra), uint64(r.Era))
+	switch {
+	case r.EndsPause:
+		b = append(appendInt64s(append(b, 1), int64(r.Sequence), int64(r.Era)), 1)
+	case r.Era == 0:
+		b = binary.BigEndian.AppendUint64(b, r.Sequence)
+	default:
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, r.Sequence|sequenceHasEra), uint64(r.Era))
 	}
 	b = binary.BigEndian.AppendUint64(b, uint64(r.Commons))
 	b = binary.BigEndian.AppendUint16(b, uint16(len(r.Namespaces)))
@@ -217,16 +215,27 @@ func (r *Registry) appendContent(b []byte) []byte {
 // DecodeRegistry is the inverse of [Registry.Append]. It does not check the content.
 func DecodeRegistry(data []byte) (*Registry, error) {
 	return decode(data, "registry", func(r *reader) *Registry {
-		sequence, era := r.uint64(), Era(0)
-		if sequence&sequenceHasEra != 0 {
-			sequence, era = sequence&^sequenceHasEra, Era(r.uint64())
-			r.require(era > 0)
-		}
-		return &Registry{
-			Sequence: sequence &^ sequenceEndsPause, EndsPause: sequence&sequenceEndsPause != 0, Era: era, Commons: Commons(r.uint64()),
-			Namespaces: readList(r, int(r.uint16()), readRegistration), Revoked: readKeys(r), Signature: r.signature(),
-		}
+		registry := readRegistryHead(r)
+		registry.Commons = Commons(r.uint64())
+		registry.Namespaces, registry.Revoked, registry.Signature = readList(r, int(r.uint16()), readRegistration), readKeys(r), r.signature()
+		return registry
 	})
+}
+
+// readRegistryHead tells the versions apart by the first byte. In version 0 that is the top of a number which counts changes, and so never 1.
+func readRegistryHead(r *reader) *Registry {
+	if bytes.HasPrefix(r.rest, []byte{1}) {
+		r.uint8()
+		head := &Registry{Sequence: r.uint64(), Era: Era(r.uint64()), EndsPause: r.uint8() == 1}
+		r.require(head.EndsPause)
+		return head
+	}
+	head := &Registry{Sequence: r.uint64()}
+	if head.Sequence&sequenceHasEra != 0 {
+		head.Sequence, head.Era = head.Sequence&^sequenceHasEra, Era(r.uint64())
+		r.require(head.Era > 0)
+	}
+	return head
 }
 
 func readRegistration(r *reader) Registration {
