@@ -19,7 +19,9 @@ That took unusual events while a window was at most a tenth too long. With [a pa
 
 The first four were weighed on paper. In the last, each validator judges by itself. It then refuses posts, leaves them out of its blocks, and rejects a fresh block that has any.
 So a lying proposer gets nothing in once a third of the power is low, and a false claim of a low disk does no more than its maker's silence would. Fewer low validators go on voting and storing, and stop when they are full, as before.
-Each that stops leaves the quorum less slack, so posts stop before the chain does. A follower believes its sources only if all of them say so. Its own disk stops nothing but itself.
+Each that stops leaves the quorum less slack, so posts stop before the chain does. A follower believes its sources only if all of them say so, and meanwhile replaces one standby after another, in case all are liars. Its own disk stops nothing but itself.
+
+One low disk stops posts only while f other validators are down. The quorum then needs that validator, so more posts would fill its disk within the hour and halt the chain, reads that need a quorum included. A liar could halt it then by silence.
 
 It needs no field in the header, and no regular message: a validator sends the others one heartbeat when its disk changes. Views differ for the time of that message, which can fail a round.
 

@@ -173,3 +173,38 @@ func TestOnlyTheOperatorEndsAPauseAlsoWhenTheDisksAreNearlyFull(t *testing.T) {
 		}
 	}, "block time set back", "lie: no pause")
 }
+
+// The follower's upstream and all its standbys are liars.
+func TestLiarsThatClaimFullDisksStopNoPost(t *testing.T) {
+	s := plain(1, 10, 1)
+	s.liars = map[int][]string{0: {}, 1: {}, 2: {}}
+	stage(t, s, func(w *world) {
+		follower := w.nodes[10]
+		follower.preferFirst(3)
+		w.clients.quiet = true
+		for _, n := range w.nodes[:3] {
+			n.liar.script = func(_ *liar, m wire.Message) wire.Message {
+				if beat, ok := m.(*wire.Heartbeat); ok {
+					lie := *beat
+					lie.LowDisk, lie.NoRoom = true, true
+					return &lie
+				}
+				return m
+			}
+		}
+		w.run(time.Second)
+		w.until("the follower believes them", func() bool { return follower.up() && follower.process.replica.Status().NoRoom != "" })
+		refusing := 0
+		for range 60 {
+			if w.run(time.Second); follower.process.replica.Status().NoRoom != "" {
+				refusing++
+			}
+		}
+		if t.Logf("the follower refused posts for %d s of a minute", refusing); refusing > 10 {
+			t.Error("that is too long")
+		}
+		for _, n := range []*node{follower, w.nodes[5]} {
+			w.save(n, chaintest.Blob([]byte(n.String())))
+		}
+	})
+}

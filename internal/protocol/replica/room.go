@@ -24,8 +24,8 @@ func (w *roomWatch) tend() {
 	r, had, lowDisk := w.r, w.reason != "", w.r.env.HasLowDisk()
 	if r.validator != nil {
 		w.reason = w.askValidators(lowDisk)
-	} else {
-		w.reason = w.askSources()
+	} else if w.reason = w.askSources(); w.reason != "" {
+		r.follower.seeker.Doubt(r.env.Now()) // They may all be liars, and only a new standby can show that.
 	}
 	noRoom := w.reason != ""
 	r.feeder.SetRoom(lowDisk, noRoom)
