@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/test/harness"
 )
 
@@ -50,7 +51,7 @@ func TestSystemdAcceptsTheUnit(t *testing.T) {
 func TestPrometheusFillsEveryPanelAndSeesAStall(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, harness.Size(4, 1))
-	query := startPrometheus(t, n)
+	query := startPrometheus(t, n, n.All, "")
 	load := n.Load(n.All...)
 
 	var dashboard struct {
@@ -74,17 +75,17 @@ func TestPrometheusFillsEveryPanelAndSeesAStall(t *testing.T) {
 	}
 }
 
-// startPrometheus runs deploy/prometheus.yml against a network. The function
+// startPrometheus runs deploy/prometheus.yml against some nodes, with more text at its end. The function
 // that it returns fails unless an expression yields numbers.
-func startPrometheus(t *testing.T, n *harness.Network) (query func(expr string) error) {
+func startPrometheus(t *testing.T, n *harness.Network, nodes devnet.Fleet, more string) (query func(expr string) error) {
 	var targets []string
-	for _, p := range n.All {
+	for _, p := range nodes {
 		targets = append(targets, strings.TrimPrefix(p.API, "http://"))
 	}
 	config := regexp.MustCompile(`targets: .*`).ReplaceAllString(checkedIn(t, "deploy/prometheus.yml"), "targets: ["+strings.Join(targets, ", ")+"]")
 	config = strings.NewReplacer("15s", "1s", "alerts.yml", filepath.Join(harness.Root(), "deploy", "alerts.yml")).Replace(config)
 	dir, address := t.TempDir(), fmt.Sprint("127.0.0.1:", harness.Ports(t, 1))
-	n.Must(os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o644))
+	n.Must(os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config+more), 0o644))
 
 	prometheus := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
 	prometheus.Dir = dir

@@ -1,0 +1,173 @@
+//go:build long
+
+package test
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/api/apitest"
+	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/test/harness"
+)
+
+// runbookCode returns the blocks of code under one of the runbook's headings.
+func runbookCode(t *testing.T, heading string) (blocks []string) {
+	t.Helper()
+	_, rest, _ := strings.Cut(checkedIn(t, "docs/runbook.md"), "# "+heading+"\n")
+	section, _, _ := strings.Cut(rest, "\n##")
+	for _, match := range regexp.MustCompile("(?s)```\\w+\n(.*?)```").FindAllStringSubmatch(section, -1) {
+		blocks = append(blocks, match[1])
+	}
+	if len(blocks) == 0 {
+		t.Fatalf("the runbook has no code under %q", heading)
+	}
+	return blocks
+}
+
+// followRunbook runs a section's commands on a node. It stands in for sudo and systemd, and has folders of its own.
+func followRunbook(t *testing.T, n *harness.Network, p *devnet.Process, heading, backups string) {
+	t.Helper()
+	local := strings.NewReplacer("sudo -u barge barge", harness.Binary(t), "sudo ", "", "/var/lib/barge", string(p.Dir), "/backup", backups,
+		"barge:barge", fmt.Sprint(os.Getuid(), ":", os.Getgid()))
+	for line := range strings.Lines(strings.Join(runbookCode(t, heading), "")) {
+		switch line {
+		case "sudo systemctl stop barge\n":
+			n.Must(p.Stop())
+		case "sudo systemctl start barge\n", "sudo systemctl enable --now barge\n":
+			n.Start(p)
+		default:
+			if out, err := exec.CommandContext(n.Context(), "sh", "-ec", local.Replace(line)).CombinedOutput(); err != nil {
+				t.Fatalf("%s%v\n%s", line, err, out)
+			}
+		}
+	}
+}
+
+func TestTheRunbooksBackupRestoresAValidatorAndSeedsAFollower(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(4, 1), func(o *devnet.Options) { o.History.Blocks, o.History.Behind = 500, []string{"f000"} })
+	validator, follower, backups := n.Validators[3], n.Followers[0], t.TempDir()
+	n.Start(n.Validators...)
+	n.WaitReady(n.Validators...)
+	load := n.Load(n.Validators[:3]...)
+	load.WaitSaved(10)
+	backedUp := n.Status(validator).Height
+	followRunbook(t, n, validator, "Backups", backups)
+	load.WaitSaved(10)
+
+	n.Kill(validator)
+	n.Must(os.RemoveAll(string(validator.Dir)))
+	n.Must(os.Mkdir(string(validator.Dir), 0o700))
+	followRunbook(t, n, validator, "Restoring a node", backups)
+	followRunbook(t, n, follower, "Seeding a new node from a copy", backups)
+	n.WaitStatus(validator, "votes again", func(s client.Status) bool { return s.State == client.Live && s.Voting })
+	n.WaitReady(follower)
+	n.Kill(n.Validators[0]) // The chain now needs the restored validator.
+	saved := load.Stop()
+	n.WaitBlocks(3, validator, follower)
+	n.Check(saved, validator, follower)
+	for _, p := range []*devnet.Process{validator, follower} {
+		if fetched, height := n.Metric(p, `barge_events_total{kind="committed"}`), n.Status(p).Height; fetched > float64(height-backedUp) {
+			t.Errorf("%s has committed %v of %d blocks itself, though the backup had %d", p.Name, fetched, height, backedUp)
+		}
+	}
+}
+
+func TestPrometheusScrapesANodeUnderTLSAsTheRunbookSays(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(1, 1))
+	p := n.Followers[0]
+	apitest.WriteCertificate(p.Dir.Path("cert.pem"), p.Dir.Path("key.pem"))
+	n.Configure(p, func(c *home.Config) { c.API.TLSCert, c.API.TLSKey = "cert.pem", "key.pem" })
+	n.Must(n.All.Start())
+	query := startPrometheus(t, n, n.Validators, strings.NewReplacer(
+		"edge-7.example.org:7001", strings.TrimPrefix(p.API, "http://"), "/etc/prometheus/barge-ca.pem", p.Dir.Path("cert.pem"),
+	).Replace(runbookCode(t, "Metrics under TLS")[0]))
+	n.Eventually("both nodes are scraped", func() error { return query(`count(barge_info{job="barge"}) == 2`) })
+}
+
+func TestNginxCarriesTheAPIAndLendsNobodyItsAddress(t *testing.T) {
+	t.Parallel()
+	n := harness.New(t, harness.Size(1, 0))
+	p := n.All[0]
+	n.Configure(p, func(c *home.Config) { c.API.ReadsPerSecond = 0 })
+	n.Start(p)
+	n.WaitReady(p)
+	proxy := startNginx(t, n, p)
+	ask := func(request, token string, body []byte, want int) io.Reader {
+		t.Helper()
+		method, path, _ := strings.Cut(request, " ")
+		r, err := http.NewRequestWithContext(n.Context(), method, proxy.URL+path, bytes.NewReader(body))
+		n.Must(err)
+		r.Host = "localhost" // as a client would claim who wants to pass for local
+		r.Header.Set("Authorization", "Bearer "+token)
+		answer, err := proxy.HTTP.Do(r)
+		n.Must(err)
+		t.Cleanup(func() { answer.Body.Close() })
+		if answer.StatusCode != want {
+			t.Fatalf("%s gets %s, want %d", request, answer.Status, want)
+		}
+		return answer.Body
+	}
+	read := func(r io.Reader) []byte { data, err := io.ReadAll(r); n.Must(err); return data }
+
+	ask("POST /v1/namespaces/acme/blobs", "", []byte("x"), http.StatusForbidden)
+	ask("GET /metrics", "", nil, http.StatusForbidden)
+	ask("GET /docs/swagger-ui-bundle.js", "", nil, http.StatusOK)
+	if peers := read(ask("GET /v1/peers", "", nil, http.StatusOK)); !bytes.Contains(peers, []byte("v000")) || bytes.Contains(peers, []byte("address")) {
+		t.Errorf("the public sees %s", peers)
+	}
+
+	token, err := exec.Command(harness.Binary(t), "token", "add", "acme", "--home", string(p.Dir), "--namespace", "acme").Output()
+	n.Must(err)
+	frame := harness.RandomBytes(3 << 20)
+	pointer := read(ask("POST /altda/acme/put", strings.TrimSpace(string(token)), frame, http.StatusOK))
+	if got := read(ask(fmt.Sprintf("GET /altda/acme/get/%#x", pointer), "", nil, http.StatusOK)); !bytes.Equal(got, frame) {
+		t.Errorf("a frame of %d bytes came back as %d others", len(frame), len(got))
+	}
+
+	from := n.Status(p).Height + 2
+	events := bufio.NewScanner(ask(fmt.Sprint("GET /v1/events?from=", from-1), "", nil, http.StatusOK))
+	for events.Scan() && !strings.HasPrefix(events.Text(), fmt.Sprint("id: ", from)) {
+	}
+	if !strings.HasPrefix(events.Text(), "id: ") {
+		t.Errorf("no event for block %d: %v", from, events.Err())
+	}
+}
+
+// startNginx runs deploy/nginx.conf in front of a node, with a port and a certificate of its own.
+func startNginx(t *testing.T, n *harness.Network, p *devnet.Process) client.Node {
+	dir, address := t.TempDir(), fmt.Sprint("127.0.0.1:", harness.Ports(t, 1))
+	roots := apitest.WriteCertificate(filepath.Join(dir, "fullchain.pem"), filepath.Join(dir, "privkey.pem"))
+	site := strings.NewReplacer("127.0.0.1:7001", strings.TrimPrefix(p.API, "http://"), "listen 443", "listen "+address,
+		"/etc/letsencrypt/live/edge-7.example.org", dir).Replace(checkedIn(t, "deploy/nginx.conf"))
+	config := "daemon off; master_process off; pid nginx.pid; events {}\nhttp { access_log off;\n"
+	for _, module := range strings.Fields("client_body proxy fastcgi uwsgi scgi") {
+		config += fmt.Sprintf("%s_temp_path %[1]s;\n", module)
+	}
+	n.Must(os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config+site+"}"), 0o644))
+
+	path, _ := exec.LookPath("nginx")
+	nginx := exec.CommandContext(t.Context(), cmp.Or(path, "/usr/sbin/nginx"), "-p", dir, "-c", "nginx.conf", "-e", "stderr")
+	nginx.Stderr, nginx.Cancel = t.Output(), func() error { return nginx.Process.Signal(syscall.SIGTERM) }
+	n.Must(nginx.Start())
+	t.Cleanup(func() { _ = nginx.Wait() }) // The test's end has stopped it.
+	proxy := client.Node{URL: "https://" + address, HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}}
+	n.Eventually("nginx answers", func() error { _, err := proxy.Status(t.Context()); return err })
+	return proxy
+}
