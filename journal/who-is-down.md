@@ -26,6 +26,8 @@ It has sessions with about three validators. Only the last option was built, and
 | The union of several validators' reports | In an even partition, a follower that reaches both sides would show everybody up |
 | One validator's set of the missing, in heartbeats | Chosen. It is 2 bytes while all are up, and 20 at most among 120. It carries its age, which grows at each follower, so a circle of followers cannot keep it alive |
 
+With 31 validators and 30 followers as processes on three cores, seven validators were killed and four frozen. All 50 other nodes named exactly those eleven at the poll after 3.2 s, and at each of the 21 polls in the next 31 s.
+
 A report is not signed, and a lying peer can name anybody. So the answer says whose report it is, and the alert goes by most nodes. A signature would add 64 bytes and a check to every heartbeat, and a lying validator could still sign a false report.
 
 ## What the public sees
