@@ -14,6 +14,12 @@ BESIDE := $(shell [ $(CORES) -lt 16 ] || echo GOMAXPROCS=$$(($(CORES) / 8)) nice
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
 
+# Archives, Debian packages and checksums, in out/release. See CONTRIBUTING.md.
+.PHONY: release
+release:
+	tools/release.sh
+	go test -tags release -count=1 ./test -run '^TestThePackageRunsANetworkOutsideTheCheckout$$'
+
 # The last steps are listed longest first.
 test:
 	$(MAKE) -j1 tools lint
