@@ -101,6 +101,8 @@ type Page struct {
 	Receipts []chain.Receipt `json:"receipts"`
 	Through  uint64          `json:"through" doc:"Nothing is left out from the first height asked for through this one"`
 	Next     uint64          `json:"next,omitempty" doc:"Pass it as from to get the next page; absent on the last"`
+	// Manifests is the node's word, which [Client.GetPayload] can check.
+	Manifests []chain.Hash `json:"manifests,omitempty" doc:"The commitments of those receipts that are true manifests of payloads"`
 }
 
 // Block is a committed header and its certificate, in JSON. Validators are

@@ -1,5 +1,5 @@
 // Package rollups drives real networks with the software that rollups run:
-// Optimism's op-alt-da client, and the JSON-RPC client that Nitro builds on.
+// Optimism's op-alt-da client, and the JSON-RPC clients that Nitro and ev-node build on.
 package rollups
 
 import (

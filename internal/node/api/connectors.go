@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -31,7 +32,15 @@ func (s *server) newHost() *connector.Host {
 }
 
 func (b connectorBackend) Post(w http.ResponseWriter, r *http.Request, how connector.Upload) (posted connector.Posted, err error) {
-	read := func(u *upload) ([]chain.Blob, error) { return u.readPieces(how.Decode(u.request.Body, u.atMost)) }
+	read := func(u *upload) ([]chain.Blob, error) {
+		var body io.Reader = u.request.Body
+		if how.Buffers {
+			held := &heldBody{from: body, atMost: u.atMost, charged: upload{conn: u.conn, releaseShare: func() {}}}
+			defer held.charged.release()
+			body = held
+		}
+		return u.readPieces(how.Decode(body, u.atMost))
+	}
 	err = b.s.receive(w, r, how.Limit, read, func(u *upload, pieces []chain.Blob) error {
 		if len(pieces) > 1 {
 			receipt, err := b.s.commitPayload(u, pieces) // It masks them in place.
@@ -45,6 +54,26 @@ func (b connectorBackend) Post(w http.ResponseWriter, r *http.Request, how conne
 		return err
 	})
 	return posted, err
+}
+
+// heldBody reserves memory for a body that its reader keeps, a blob's worth at a time.
+type heldBody struct {
+	from    io.Reader
+	atMost  int
+	charged upload
+	room    int // reserved and not yet read
+}
+
+func (b *heldBody) Read(p []byte) (int, error) {
+	if b.room == 0 {
+		b.room = min(b.atMost+1, chain.MaxBlobSize)
+		if err := b.charged.reserve(b.room); err != nil {
+			return 0, err
+		}
+	}
+	n, err := b.from.Read(p[:min(len(p), b.room)])
+	b.room -= n
+	return n, err
 }
 
 func (b connectorBackend) Header(ctx context.Context, height uint64) (*chain.Header, error) {

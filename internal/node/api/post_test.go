@@ -102,13 +102,16 @@ func TestTheBackendsRefusals(t *testing.T) {
 // postingRoutes has a valid body for every way to post to the namespace "a".
 func postingRoutes() map[string][]byte {
 	return map[string][]byte{
-		"POST /v1/namespaces/a/blobs":    []byte("one"),
-		"POST /v1/namespaces/a/batches":  form("two", "three"),
-		"POST /altda/a/put":              []byte("four"),
-		"POST /v1/namespaces/a/payloads": []byte("four"),
-		"POST /altda/a/put/":             []byte("five"),
-		"POST /nitro/a":                  call("store", "0x06", "0x0"),
-		"POST /nitro/a?large":            call("store", fmt.Sprintf("0x%x", full(7)), "0x0"),
+		"POST /v1/namespaces/a/blobs":         []byte("one"),
+		"POST /v1/namespaces/a/batches":       form("two", "three"),
+		"POST /altda/a/put":                   []byte("four"),
+		"POST /v1/namespaces/a/payloads":      []byte("four"),
+		"POST /altda/a/put/":                  []byte("five"),
+		"POST /nitro/a":                       call("store", "0x06", "0x0"),
+		"POST /nitro/a?large":                 call("store", fmt.Sprintf("0x%x", full(7)), "0x0"),
+		"POST /celestia/a":                    celestiaCall("blob.Submit", []celestiaBlob{{Namespace: celestiaNamespace(1), Data: []byte("eight")}}),
+		"POST /celestia/a?large":              celestiaCall("blob.Submit", []celestiaBlob{{Namespace: celestiaNamespace(1), Data: full(9)[:9999]}}),
+		"POST /altda/a/fallback_after/1m/put": []byte("four"),
 	}
 }
 

@@ -205,6 +205,9 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if page.Manifests, err = s.manifestsAmong(r.Context(), page.Receipts); err != nil {
+		return err
+	}
 	return writeJSON(w, page)
 }
 

@@ -136,6 +136,11 @@ func (s *server) routes() []route {
 		query: []string{"fallback_after"}, takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden, client.ErrUnavailable},
 	}, {
+		pattern: "POST /celestia/{namespace}",
+		id:      "celestia", summary: "Celestia: the blob and header JSON-RPC methods that ev-node calls",
+		takes: content{typeJSON, connector.RPCCall{}}, returns: content{typeJSON, connector.RPCReply{}},
+		refusals: []client.Code{client.ErrInvalid, client.ErrUnauthorized, client.ErrForbidden},
+	}, {
 		pattern: "GET /livez", serve: s.getLive,
 		id: "getLive", summary: "Succeeds while the node is up", returns: text,
 	}, {

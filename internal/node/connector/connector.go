@@ -31,7 +31,7 @@ type Backend interface {
 	Latest(ctx context.Context) (*chain.Header, error)
 
 	// Read calls use with each blob's bytes in turn, which use must not keep. The receipts were made from
-	// headers that Header gave. If any blob has expired, Read should fail before the first call.
+	// headers that Header gave. If any blob has expired, Read should fail before the first call. It returns the error of use.
 	Read(ctx context.Context, blobs []chain.Receipt, use func(i int, data []byte) error) error
 
 	// Reposted finds the newest copy of a blob in a namespace, and returns a page of the namespace's receipts from that block on.
@@ -49,6 +49,18 @@ type Upload struct {
 	// Decode takes the body and an upper bound of its size, and returns the same for the frame.
 	// If the frame's reader fails with a [client.Problem], that is the answer.
 	Decode func(body io.Reader, atMost int) (frame io.Reader, frameAtMost int)
+	// Buffers says that the frame's reader holds all of the body in memory before it gives any bytes.
+	Buffers bool
+}
+
+// Step is an empty reader that does something, and fails if that does. A Decode can so work before or after the frame's bytes.
+type Step func() error
+
+func (s Step) Read([]byte) (int, error) {
+	if err := s(); err != nil {
+		return 0, err
+	}
+	return 0, io.EOF
 }
 
 // Posted says where a frame was committed.

@@ -50,7 +50,7 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 		return Frame{}, reply.Refuse(client.ErrNotFound, "There is no block 0, and there never will be.")
 	}
 	header, miss := h.Header(ctx, p.height)
-	if miss = h.failure(miss); miss == nil {
+	if miss = h.Failure(miss); miss == nil {
 		frame, err := h.frameIn(ctx, header, ns, p)
 		if !errors.Is(err, client.ErrNotFound) || p.names(header) {
 			return frame, err
@@ -100,7 +100,7 @@ func (h *Host) repostOf(ctx context.Context, ns chain.Namespace, p pointer) (Fra
 	}
 	later, err := h.Reposted(ctx, ns, sought)
 	if err != nil {
-		return Frame{}, h.failure(err)
+		return Frame{}, h.Failure(err)
 	}
 	for _, blob := range later {
 		if blob.Commitment != p.commitment && !(byPiece && MayBeManifest(blob.BlobRef)) {

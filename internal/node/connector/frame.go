@@ -48,10 +48,12 @@ func Cut(frame io.Reader) iter.Seq2[chain.Blob, error] {
 func DecodeManifest(data []byte) (chain.Manifest, error) {
 	m, err := chain.DecodeManifest(data)
 	if err != nil {
-		return m, reply.Refuse(client.ErrNotFound, "There is no such payload, and never will be: the blob with that commitment is not a manifest.")
+		return m, errNoManifest
 	}
 	return m, nil
 }
+
+var errNoManifest = reply.Refuse(client.ErrNotFound, "There is no such payload, and never will be: the blob with that commitment is not a manifest.")
 
 // MayBeManifest reports whether a blob has a size that a manifest of its namespace can have, in either format.
 func MayBeManifest(ref chain.BlobRef) bool {
@@ -64,6 +66,9 @@ func MayBeManifest(ref chain.BlobRef) bool {
 
 // Payload returns the frame whose manifest has a receipt. It fails with [client.ErrNotFound] if that blob is not a true manifest.
 func (h *Host) Payload(ctx context.Context, at chain.Receipt) (Frame, error) {
+	if !MayBeManifest(at.BlobRef) {
+		return Frame{}, errNoManifest
+	}
 	m, err := h.manifest(ctx, at)
 	if err != nil {
 		return Frame{}, err
@@ -76,17 +81,17 @@ func (h *Host) manifest(ctx context.Context, at chain.Receipt) (m chain.Manifest
 		m, malformed = DecodeManifest(data)
 		return nil
 	})
-	return m, cmp.Or(h.failure(err), malformed)
+	return m, cmp.Or(h.Failure(err), malformed)
 }
 
 // Locate is [Host.Payload] for a manifest that has been read.
 func (h *Host) Locate(ctx context.Context, m chain.Manifest, at chain.Receipt) (Frame, error) {
 	pieces, err := h.Genesis.LocatePieces(m, at.Namespace, at.Height, func(height uint64) (*chain.Header, error) { return h.Header(ctx, height) })
 	if !errors.Is(err, chain.ErrFalseManifest) {
-		return Frame{at.Commitment, m, pieces}, h.failure(err)
+		return Frame{at.Commitment, m, pieces}, h.Failure(err)
 	}
 	if own, err := h.Header(ctx, at.Height); err != nil {
-		return Frame{}, h.failure(err)
+		return Frame{}, h.Failure(err)
 	} else if own.Hash() != at.BlockHash { // The pieces may have been sought on another branch.
 		return Frame{}, reply.Refuse(client.ErrUnavailable, "Block %d has just been given up. Ask again.", at.Height)
 	}
@@ -95,7 +100,7 @@ func (h *Host) Locate(ctx context.Context, m chain.Manifest, at chain.Receipt) (
 
 // Copy writes a frame's bytes one blob at a time.
 func (h *Host) Copy(ctx context.Context, out io.Writer, f Frame) error {
-	return h.failure(h.Read(ctx, f.Blobs, func(i int, data []byte) (err error) {
+	return h.Failure(h.Read(ctx, f.Blobs, func(i int, data []byte) (err error) {
 		if f.Layout.Mask != (chain.Hash{}) {
 			var head []byte
 			head, data = f.Layout.Unmask(i, data)
@@ -119,7 +124,7 @@ func (h *Host) Send(w http.ResponseWriter, r *http.Request, f Frame) error {
 	}
 	if r.Header.Get("If-None-Match") == tag {
 		if err := h.Read(r.Context(), f.Blobs, func(int, []byte) error { return errKept }); !errors.Is(err, errKept) {
-			return h.failure(err)
+			return h.Failure(err)
 		}
 		describe()
 		w.WriteHeader(http.StatusNotModified)

@@ -13,8 +13,8 @@ import (
 // failedPostTime is the least that a failed post takes at a [Host.Patient] host.
 const failedPostTime = time.Second
 
-// failure makes a [Backend]'s error into one that a rollup may be told. It is never [client.ErrNotFound].
-func (h *Host) failure(err error) error {
+// Failure makes a [Backend]'s error into one that a rollup may be told. It is never [client.ErrNotFound].
+func (h *Host) Failure(err error) error {
 	code, ok := errors.AsType[client.Code](err)
 	switch {
 	case !ok:
@@ -40,7 +40,7 @@ func (h *Host) Commit(w http.ResponseWriter, r *http.Request, u Upload) (Posted,
 	if err != nil && h.Patient {
 		await(r.Context(), held)
 	}
-	return posted, h.failure(err)
+	return posted, h.Failure(err)
 }
 
 func await(ctx context.Context, until <-chan time.Time) {

@@ -153,17 +153,7 @@ func (e *exchange) decodeStore(body *bufio.Reader, before []byte) io.Reader {
 		}
 		return nil
 	}
-	return io.MultiReader(step(skip), hex.NewDecoder(untilQuote{body}), step(checkRest))
-}
-
-// step is an empty reader that does something, and fails if that does.
-type step func() error
-
-func (s step) Read([]byte) (int, error) {
-	if err := s(); err != nil {
-		return 0, err
-	}
-	return 0, io.EOF
+	return io.MultiReader(connector.Step(skip), hex.NewDecoder(untilQuote{body}), connector.Step(checkRest))
 }
 
 // untilQuote reads the rest of a JSON string that has no escapes, and leaves its closing quote unread.

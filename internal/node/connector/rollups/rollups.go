@@ -6,6 +6,7 @@ import (
 
 	"github.com/barge-chain/barge/internal/node/connector"
 	"github.com/barge-chain/barge/internal/node/connector/altda"
+	"github.com/barge-chain/barge/internal/node/connector/celestia"
 	"github.com/barge-chain/barge/internal/node/connector/nitro"
 )
 
@@ -13,5 +14,6 @@ import (
 func Routes(h *connector.Host) connector.Routes {
 	routes := altda.Routes(h)
 	maps.Copy(routes, nitro.Routes(h))
+	maps.Copy(routes, celestia.Routes(h))
 	return routes
 }
