@@ -55,6 +55,9 @@ A blob is found by its hash. A payload is harder: its manifest names blocks, so 
 | A manifest without heights beside each payload | A slot for every frame |
 | Put the first piece's commitment into the pointer, and look for a manifest after that piece | Chosen. The piece has the payload's hash XORed into it, so it commits to all of the payload, provided that the reader checks the mask. The search reads one page of the namespace |
 
+With a whole OP Stack chain at 100 kB a second, 28 blocks were given up. Both op-nodes stayed up, and a new verifier stood at block 24 of 131. The 24 lost frames, two of them payloads, were read from an old follower's store and put again.
+25 s later the verifier had derived 174 blocks of 182, with the sequencer's hashes.
+
 ## Skipping, and falling back
 
 Nitro could skip a false certificate, if Barge said `certificate validation failed`. One proposal was to say it when the URL pins the genesis. Rejected: two nodes on either side of an order would disagree,
