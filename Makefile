@@ -1,95 +1,34 @@
-# `make test` is what CI runs. Plain `go test ./...` is the quick part of it.
+# `make test` runs every test, in lanes that have cores of their own. `make LANE` runs one lane. See docs/testing.md.
+SHELL := bash
+.SHELLFLAGS := -euo pipefail -c
 
+FILES := git ls-files --cached --others --exclude-standard
 # Modules of their own keep the dependencies of tests and comparisons out of the node.
-MODULES := $(filter-out ./ tools/,$(dir $(shell git ls-files '*go.mod')))
+MODULES := $(patsubst %/go.mod,%,$(shell $(FILES) '*/go.mod'))
 
-CORES := $(shell nproc)
-# How many of the steps that need no real clock run at once. Each can use every core, but none does throughout.
-JOBS := $(shell echo $$(($(CORES) / 8 + 1)))
-# The tests with real clocks mostly wait. With 16 cores or more, the simulator meanwhile gets an eighth of them, at the lowest priority.
-BESIDE := $(shell [ $(CORES) -lt 16 ] || echo GOMAXPROCS=$$(($(CORES) / 8)) nice -n 19)
+# Each lane with its cores, where 0 is all. They start in this order as cores become free.
+# Those that are most sensitive to load come first, while the machine is quiet, and then the longest.
+LANES := prepare:0 \
+	chaos:6 flood:3 sieges:4 serial:4 soak:3 processes:8 scripts:4 \
+	raced-processes:6 raced-sieges:4 raced-store:4 regions:2 $(MODULES:%=module/%:4) tagged:4 sockets:6 \
+	planted:8 seeds:6 raced:6 raced-seeds:6 store:4 checker:4 attacks-120:4 lint:4 short:2 smaller:2 attacks:2
 
-.PHONY: build test lint timed unit modules long simulated untagged exhaustive raced planted attacked checked blackbox mutants tools
+.PHONY: build release test blackbox mutants install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
 
 # Archives, Debian packages and checksums, in out/release. See CONTRIBUTING.md.
-.PHONY: release
 release:
 	tools/release.sh
 	go test -tags release -count=1 ./test -run '^TestThePackageRunsANetworkOutsideTheCheckout$$'
 
-# The last steps are listed longest first.
 test:
-	$(MAKE) -j1 tools lint
-	$(MAKE) -j$(if $(BESIDE),2,1) -O timed simulated SIMULATOR='$(BESIDE)'
-	$(MAKE) -j$(JOBS) -O raced checked untagged exhaustive planted attacked
+	go -C tools build -o ../bin/ ./lanes
+	rm -rf out/test
+	bin/lanes -logs out/test $(LANES)
 
-# The steps with real processes and clocks, one at a time.
-timed:
-	$(MAKE) unit
-	$(MAKE) modules
-	$(MAKE) long
-
-tools:
-	.ci/install
-
-bin/staticcheck: tools/go.mod
-	go -C tools build -o ../bin/ honnef.co/go/tools/cmd/staticcheck
-
-lint: bin/staticcheck
-	@unformatted=$$(git ls-files -z '*.go' | xargs -0 gofmt -l); \
-		[ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
-	go mod tidy -diff
-	go vet -tags long ./...
-	bin/staticcheck -tags long ./...
-	CGO_ENABLED=0 go build -o bin/ ./cmd/barge
-
-# With the race detector, which the nodes that test/ starts then have too. The sieges of the peer port time real sockets, so they run alone.
-unit:
-	go test -race -count=1 -timeout 30m $$(go list ./... | grep -vE '/internal/(lab/(sim|adversary|checker|hostile)|storage/store|net/p2p)$$')
-	go test -race -count=1 -timeout 30m ./internal/net/p2p
-
-# The store's share of that is slow, but needs no real clock. A simulation has one goroutine, so it can race only with
-# Pebble's and with other simulations. The seeds try both under every kind of fault, and the scripted tests would add nothing.
-raced:
-	go test -race -count=1 -timeout 60m ./internal/storage/store
-	go test -race -count=1 -timeout 60m ./internal/lab/sim -run '^TestSeeds'
-
-# The adversary's saved attacks and a short search, a few seeds of the hostile members, and then the attacks among 120 validators, with hashes for signatures.
-attacked:
-	go test -count=1 ./internal/lab/adversary ./internal/lab/hostile
-	mkdir -p bin && internal/lab/adversary/lean.sh bin/adversary
-	cd internal/lab/adversary && ../../../bin/adversary -test.run Among120 -large -test.parallel 4
-
-modules:
-	@set -ex; for module in $(MODULES); do go -C $$module vet ./...; go -C $$module test -count=1 ./...; done
-
-# The tests behind the tag, at full speed: first those with real processes or clocks.
-long:
-	go test -tags long -count=1 -timeout 60m ./test
-	go test -tags long -count=1 -timeout 60m ./internal/net/p2p
-
-simulated:
-	$(SIMULATOR) go test -tags long -count=1 -timeout 60m ./internal/lab/sim
-
-# The tag changes the sizes of the simulator's tests, so they run without it too.
-untagged:
-	go test -count=1 -timeout 60m ./internal/lab/sim
-
-exhaustive:
-	go test -tags long -count=1 -timeout 60m \
-		$$(git grep -l '^//go:build.*long' -- 'internal/*_test.go' ':!internal/lab/sim' ':!internal/lab/planted' ':!internal/net/p2p' | sed 's|^|./|; s|/[^/]*$$||' | sort -u)
-
-planted:
-	go test -tags long -count=1 -timeout 60m ./internal/lab/planted
-
-# The model checker's short run.
-checked:
-	go test -count=1 -timeout 30m ./internal/lab/checker -size short
-
-# A whole run of the black box, which wants six quiet cores. The step `modules` has its short run.
+# A whole run of the black box, which wants six quiet cores. Its module's tests have a short run.
 SEED ?= 0
 blackbox: build
 	go -C test/blackbox build -o ../../bin/ .
@@ -100,3 +39,120 @@ mutants:
 	go -C tools build -o ../bin/ ./mutants
 	mkdir -p out
 	bin/mutants $(MUTANTS) >out/mutants.tsv
+
+# The runner sets JSON to -json.
+TEST = go test $(JSON) -vet=off -count=1 -timeout 60m
+LONG = $(TEST) -tags long
+RACED = $(TEST) -race
+# These tests make garbage faster than a small machine could hold it.
+BOUNDED := GOMEMLIMIT=16GiB
+
+# Compiles everything into Go's cache, so that no two lanes compile the same package, and none does beside a timed test.
+prepare:
+	$(MAKE) -j install compile-raced compile/. $(MODULES:%=compile/%) bin/staticcheck
+install:
+	.ci/install
+compile-raced: $(if $(shell command -v gcc),,install)
+	go list -race -test -export ./... >/dev/null
+compile/%:
+	go -C $* list -tags long -test -export ./... >/dev/null
+bin/staticcheck: tools/go.mod
+	go -C tools build -o ../bin/ honnef.co/go/tools/cmd/staticcheck
+
+lint: lint-format lint-scripts lint-builds lint/. $(MODULES:%=lint/%)
+lint-format:
+	$(FILES) -z '*.go' | xargs -0 gofmt -l | { ! sed 's/^/Run gofmt -w /' | grep .; }
+	go mod tidy -diff
+lint-scripts:
+	$(FILES) -z '*.sh' .ci/run .ci/install | xargs -0 shellcheck --external-sources --source-path=SCRIPTDIR
+# The files that the tag or Linux leaves out, and the build without C.
+lint-builds:
+	GOOS=darwin go vet ./...
+	CGO_ENABLED=0 go build -o bin/ ./cmd/barge
+lint/%: bin/staticcheck
+	go -C $* vet -tags long,release ./...
+	cd $* && "$(CURDIR)/bin/staticcheck" -tags long,release ./...
+
+# The README's quick command.
+short:
+	go test $(JSON) -count=1 -short ./...
+
+## Lanes with real clocks
+
+# These tests of ./test are not parallel, since they load their cores or need them quiet.
+SERIAL := TestAClockThatIsAnEraAheadLeavesNoTrace|TestNodesReceiveFewCopiesOfABlob|TestNodesThatShareOneCoreSaveEveryPost
+SERIAL := $(SERIAL)|TestANodeThatConnectsToOneThatIsStoppingForAForkStopsToo|TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU
+chaos:
+	$(LONG) ./test -run '^TestChaos$$'
+soak:
+	$(LONG) ./test -run '^TestSoak$$'
+serial:
+	$(LONG) ./test -run '^($(SERIAL))$$'
+processes:
+	$(LONG) ./test -skip '^(TestChaos|TestSoak|$(SERIAL))$$'
+# The nodes that these tests start have the race detector too.
+raced-processes:
+	$(RACED) ./test
+
+# These measure the time of one core.
+FLOOD := ^(TestWhatAFloodCostsAValidator|TestLiarsThatNeverWaitCostNoMoreThanTheirBudgets)$$
+flood:
+	$(LONG) ./internal/net/p2p -run '$(FLOOD)'
+sieges:
+	$(LONG) ./internal/net/p2p -skip '$(FLOOD)'
+raced-sieges:
+	$(RACED) ./internal/net/p2p
+
+module/%:
+	go -C $* test $(JSON) -vet=off -count=1 -tags long ./...
+
+# The packages that no other lane names. The second lane has those whose tests the tag changes.
+OWN_LANES := ./test ./internal/net/p2p ./internal/storage/store ./internal/lab/sim
+LIST := go list -f '{{.ImportPath}} {{.TestGoFiles}} {{.XTestGoFiles}}'
+sockets:
+	$(RACED) -p 3 $$(go list ./... | grep -vxFf <(go list $(OWN_LANES) $(CLOCKLESS) ./internal/lab/{adversary,checker,hostile}))
+TAGGED = $(shell comm -23 <($(LIST) -tags long ./... | sort) <($(LIST) ./... | sort) | cut -d ' ' -f 1 | grep -vxFf <(go list $(OWN_LANES) ./internal/lab/planted))
+tagged:
+	$(if $(TAGGED),$(LONG) -p 1 $(TAGGED))
+
+## Lanes in virtual time
+
+CLOCKLESS := ./chain/... ./internal/protocol/... ./internal/net/budget ./internal/lab/mesh ./internal/lint
+raced:
+	$(RACED) $(CLOCKLESS)
+
+store:
+	$(BOUNDED) $(LONG) ./internal/storage/store
+raced-store:
+	$(BOUNDED) $(RACED) ./internal/storage/store
+
+SEEDS := ^TestSeeds|^TestASeedReplaysExactly$$
+REGIONS := ^TestARegionReturns
+# Without the tag these play a smaller scenario. Any other test then plays the same, or only the first of the same seeds.
+SMALLER := $(REGIONS)|^TestAValidatorFarBehindResumesFromTheRightAnchor$$|^TestNoStreamOutlivesItsHeight$$|^TestWrongClocksCostNoBlobAndNeedNoOperator$$
+seeds:
+	$(BOUNDED) $(LONG) ./internal/lab/sim -run '$(SEEDS)'
+regions:
+	$(BOUNDED) $(LONG) ./internal/lab/sim -run '$(REGIONS)'
+smaller:
+	$(TEST) ./internal/lab/sim -run '$(SMALLER)'
+scripts:
+	$(BOUNDED) $(LONG) ./internal/lab/sim -skip '$(SEEDS)|$(REGIONS)'
+# A simulation has one goroutine, so it can race only with Pebble's and with other simulations.
+# The seeds try both under every kind of fault, and the scripted tests would add nothing.
+raced-seeds:
+	$(RACED) ./internal/lab/sim -run '^TestSeeds'
+
+checker:
+	$(TEST) ./internal/lab/checker -size short
+
+# The adversary's saved attacks and a short search, and a few seeds of the hostile members.
+attacks:
+	$(TEST) ./internal/lab/adversary ./internal/lab/hostile
+# The saved attacks among 120 validators, with hashes for signatures.
+attacks-120:
+	mkdir -p bin && internal/lab/adversary/lean.sh bin/adversary
+	cd internal/lab/adversary && $(if $(JSON),go tool test2json -p among-120) ../../../bin/adversary -test.v -test.run Among120 -large -test.parallel 4
+
+planted:
+	$(LONG) ./internal/lab/planted

@@ -67,6 +67,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [checker.md](checker.md) | How is every state of the voting code visited? |
 | [adversary.md](adversary.md) | How are the attacks found that nobody has thought of? |
 | [mutants.md](mutants.md) | Which mistakes would no test notice? |
+| [lanes.md](lanes.md) | How does every test run in a quarter of an hour, and how do planted bugs survive code that moves? |
 | [audit.md](audit.md) | How are the promises checked, in the simulator and on real networks, and what did each run show? |
 | [limits.md](limits.md) | Which limits did the documents admit, which promises were narrowed, and what became of each? |
 | [price-of-the-fixes.md](price-of-the-fixes.md) | What do the fixes of the numbered bugs cost a healthy chain, all together? |

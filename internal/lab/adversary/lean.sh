@@ -13,7 +13,8 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 
 replace=
-for file in $(grep -lF "$library" "$root"/chain/*.go); do
+for file in "$root"/chain/*.go; do
+	grep -qF "$library" "$file" || continue
 	sed "s|$library|$standin|" "$file" >"$scratch/${file##*/}"
 	replace+="${replace:+,}\"$file\": \"$scratch/${file##*/}\""
 done

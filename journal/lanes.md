@@ -1,0 +1,54 @@
+# Lanes, and planted bugs that survive
+
+**Problem.** `make test` took 46 to 51 minutes on 32 cores at `b930fe78`. For about 28 of them, tests with real clocks ran one step after another and mostly waited.
+`go test ./...` took 17 minutes on two cores. Twenty-one commits since `6dca25a` had to edit the patches of planted bugs, and a patch that no longer applied showed only at the end of a full run.
+
+## What each step costs
+
+One run of each at `b930fe78`, on a machine with about twice as much work as cores. Tests with real clocks had six cores, and the others ten threads.
+
+| Step | Seconds | CPU seconds | Largest process |
+|---|---|---|---|
+| `./test` with the tag | 812, of which seven serial tests 351 and the soak 272 | 1,620 | |
+| `./test` raced | 215 | 615 | |
+| The peer port with the tag; raced | 285; 43 | 37; 47 | |
+| Four modules | 97 | 99 | |
+| All other packages raced | 128 | about 1,250 | 9 GB, the API |
+| The simulator with the tag | 1,035 | 2,835 | 34 GB |
+| The simulator without it; its seeds raced | 254; 250 | 600; 898 | 8 GB |
+| The store with the tag; raced | 177; 568 | 779; 944 | 42 GB |
+| The model checker | 352 | 623 | 3 GB |
+| The adversary, also among 120 | 100 | 334 | 7 GB |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Everything at once, with the simulator at the lowest priority | Rejected on an earlier trial: with a quarter of the cores shared like that, [eleven tests with real clocks failed](audit.md) |
+| Four fixed lanes of 8, 6, 4 and 14 cores | Not built. Cores that a lane has finished with stay idle, and every other size of machine needs a table of its own |
+| **A list of lanes, each of which takes free cores in turn** | Chosen. The same list serves 2 cores and 32. The tests that are most sensitive to load come first, when most cores hold other tests that wait |
+| Making the simulator's 84 serial tests parallel | Not needed. Three lanes divide the package by name, and no test changes |
+| Passing one `barge` binary to all tests | Not needed. A first lane fills Go's cache, and each test program then only links |
+
+The only tests that no longer run are repeats. Without the tag, all but six of the simulator's tests played what they play with it, or the first of the same seeds.
+
+The simulator and the store with the tag now have `GOMEMLIMIT=16GiB`, because their memory grows with the number of threads.
+
+## The quick command
+
+Of 1,912 tests outside the simulator and `./test`, the 160 that took over half a second had nine tenths of the time. Those are skipped under `-short`, with 87 of the simulator's and all that start processes.
+We first put the simulator's skip into its common helper. That broke a test which counts what its subtests did, so each test has its own.
+
+## Planted bugs
+
+| Option | Verdict |
+|---|---|
+| Patches, with a check that they apply | Any change to a neighbouring line still breaks one, and each needs a build of 10 to 40 CPU seconds |
+| A switch around each expression, as in `tools/mutants` | Needs the expression's type, and has no form for the bugs that add or drop statements |
+| **A copy of the function's body for each bug, behind a switch** | Chosen. It needs no types, and one build serves all 86. Two bugs in constants moved to the functions that use them |
+
+A bug names a function and quotes tokens in it. `internal/lint` finds each place and compiles the result in about 5 s.
+All 86 are caught as before. One had added a method, and we first planted a shorter variant of it, which no test caught; it now does what the patch did.
+
+Ten of the 39 seeds that patches named no longer caught their bugs, and nothing had said so. With their searches the run took 2,038 CPU seconds. The test now reports such a seed, and `-update` renews it.
+A named test is no longer run a second time without its bug, since its package's lane does that. A seed still is. A failure of `TestSeeds` that names no seed used to count as a catch, and no longer does.
