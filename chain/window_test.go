@@ -72,6 +72,9 @@ func TestTheCreditIsAtMostATenthOfTheWindow(t *testing.T) {
 // The clocks of a quorum jump ahead as soon as the credit of the last jump is spent, which an empty eager block
 // never does. Proposers seal as early as they can. Only the time between the jumps is real.
 func TestAJumpForEveryHundredIntervalsLeavesEightTenthsOfTheWindow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const window, quickest = 10 * time.Hour, 20 * time.Millisecond
 	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
 		for _, blobs := range []int{0, 1, 6} {

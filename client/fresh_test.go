@@ -16,6 +16,9 @@ import (
 
 // No node has the order, and all say that they are live.
 func TestNoReadByHeightRestsOnTheNodesAlone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, nodes := range []int{1, 3} {
 		runBranches(t, time.Hour, func(ctx context.Context, t *testing.T, b *branches) {
 			b.hosts = b.hosts[:nodes]

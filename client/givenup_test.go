@@ -82,6 +82,9 @@ func TestAFollowerReadsTheRestOfABlockThatAnOrderKeeps(t *testing.T) {
 }
 
 func TestAReadBeginsAgainIfItsBlockIsGivenUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	// orderAt has the order given just before the request for a blob that follows so many others.
 	orderAt := func(b *branches, others int32, order func()) {
 		var reads atomic.Int32
@@ -111,6 +114,9 @@ func TestAReadBeginsAgainIfItsBlockIsGivenUp(t *testing.T) {
 }
 
 func TestAPayloadThatWaitsThroughAnOrderIsPostedAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runGiveUps(t, func(ctx context.Context, t *testing.T, b *branches, order func()) {
 		var posts atomic.Int32
 		once, data := sync.OnceFunc(order), randomBytes(20*chain.MaxBlobSize)
@@ -154,6 +160,9 @@ func TestAReceiptThatIsHeldBackUntilAnOrderConfirmsNothing(t *testing.T) {
 }
 
 func TestAChangeThatWaitsThroughAnOrderDoesNotWaitForTheBranchToGrow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runGiveUps(t, func(ctx context.Context, t *testing.T, b *branches, order func()) {
 		must(b.nodes["a"][0].Post(ctx, "a", []byte("lost")))
 		once := sync.OnceFunc(order)
@@ -170,6 +179,9 @@ func TestAChangeThatWaitsThroughAnOrderDoesNotWaitForTheBranchToGrow(t *testing.
 
 // The first node gives a copy that has run out, so the others are asked too. They answer only after the order, which keeps an earlier copy.
 func TestALookupThatWaitsThroughAnOrderGivesNoCopyThatWasGivenUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	lookups := map[string]func(context.Context, *client.Client, chain.Hash) (uint64, error){
 		"a blob": func(ctx context.Context, c *client.Client, commitment chain.Hash) (uint64, error) {
 			r, err := c.Receipt(ctx, commitment)

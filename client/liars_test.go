@@ -38,6 +38,9 @@ func postSteadily(ctx context.Context, node *apitest.Node, ns chain.Namespace, p
 
 // The slow node gives true bytes, just before the client would ask another, or even look at the statuses.
 func TestOneSlowNodeOfThreeDoesNotCostFollowItsBlobs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for delay, perSecond := range map[time.Duration]int{2900 * time.Millisecond: 2, 400 * time.Millisecond: 6} {
 		run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 			liar, honest, other := n.Add(), n.Add(), n.Add()
@@ -204,6 +207,9 @@ func (p *pacedEvents) Read(into []byte) (n int, err error) {
 
 // Neither its events nor its blobs are late enough alone.
 func TestANodeThatIsALittleSlowInEverythingDoesNotCostFollowItsBlobs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		liar, honest, other := n.Add(), n.Add(), n.Add()
 		ctx, cancel := context.WithCancel(ctx)

@@ -222,6 +222,9 @@ func TestATokenThatIsUnknownAtOneNodeAndForbiddenAtTheOtherIsRefused(t *testing.
 
 // The manifest is posted again, and then to another namespace, where it does not count. The first node, an archive, gives the first copy's receipt.
 func TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const retention, between = 90 * time.Minute, 70 * time.Minute
 	for name, after := range map[string]time.Duration{"inside the window": 0, "the pieces have expired": retention / 2, "all has expired": retention + time.Minute} {
 		synctest.Test(t, func(t *testing.T) {

@@ -74,6 +74,9 @@ var faults = map[string]func(*trio){
 
 // A post usually takes up to a second here, and a read no time.
 func TestAFailedNodeCostsARequestTwoSecondsAndTheNextNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, fault := range faults {
 		for phase := time.Duration(0); phase < time.Second; phase += 230 * time.Millisecond {
 			t.Run(fmt.Sprint(name, "/", phase), func(t *testing.T) {
@@ -148,10 +151,16 @@ func TestANodeThatKeepsUpButWithholdsAPostIsLeft(t *testing.T) {
 
 // Each node is sent a post once, so that it keeps a place for it, and then one of them once more.
 func TestAnOutageIsWaitedOutWithoutSendingPostsAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	waitOutAnOutage(t, time.Minute-time.Second)
 }
 
 func TestNoPostIsSentAgainToNodesThatAreLiveBeforeTheFirstNewBlock(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	waitOutAnOutage(t, time.Minute)
 }
 

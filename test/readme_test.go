@@ -14,6 +14,9 @@ import (
 
 // TestTheReadmeWorks runs the README's commands as written, but in a folder and on ports of its own.
 func TestTheReadmeWorks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("this machine has no curl")
 	}

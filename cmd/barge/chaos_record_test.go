@@ -12,6 +12,9 @@ import (
 )
 
 func TestARecorderOfOnlySomeNodesMustBeAShare(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Chdir(t.TempDir())
 	barge := func(line string) error {
 		root := newRoot()

@@ -35,6 +35,9 @@ func TestWatchDoesNotTakeHeightZeroForTheLatest(t *testing.T) {
 }
 
 func TestNoPrivateKeyGetsIntoTheCharter(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Chdir(t.TempDir())
 	barge("keygen --home a --name a --address 127.0.0.1:7000")
 	for dir, line := range map[string]string{

@@ -85,6 +85,9 @@ func abandonedArchive(t *testing.T) (dir string, tip func() uint64) {
 }
 
 func TestARewindToASkippedBlockGoesToTheLastThatIsHeld(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	dir, tip := abandonedArchive(t)
 	err := execute(t.Context(), "rewind", "--home", dir, "--to", "5")
 	if err == nil || !strings.Contains(err.Error(), "is block 2") || tip() != 6 {

@@ -41,6 +41,9 @@ func judge(t *testing.T, bug int, symptom string, passed func(format string, arg
 	if os.Getenv(showBugs) != "" {
 		return false
 	}
+	if testing.Short() {
+		t.Skip("runs in a process of its own")
+	}
 	output := runApart(t)
 	switch ended := func(verdict string) bool {
 		return strings.Contains(output, fmt.Sprintf("--- %s: %s (", verdict, t.Name()))

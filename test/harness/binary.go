@@ -32,9 +32,12 @@ func Main(m *testing.M) {
 }
 
 // Binary returns the path of barge, built from this checkout. It has the race
-// detector if the test has.
+// detector if the test has. With -short it skips the test.
 func Binary(t testing.TB) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("starts real processes")
+	}
 	path, err := build()
 	if err != nil {
 		t.Fatal(err)

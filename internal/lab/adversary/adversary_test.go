@@ -36,6 +36,9 @@ func nameOf(path string) string { return strings.TrimSuffix(filepath.Base(path),
 
 // Each file in testdata is an attack that the search once found. Those that still work wait in testdata/open.
 func TestSavedAttacks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, path := range savedAttacks(t) {
 		for _, trial := range replays(t, load(t, path), "4,7,31") {
 			t.Run(fmt.Sprint(nameOf(path), "/", trial.Validators), func(t *testing.T) {
@@ -137,6 +140,9 @@ func TestSeatingGivesTheLiarsTheirTurns(t *testing.T) {
 
 // A liar that is banned is harmless, so a message that forge.go gets wrong would make every search come up empty.
 func TestEveryMoveIsMadeAndNoneGetsALiarBanned(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	b := breeder{rand.New(rand.NewPCG(1, 1)), allMoves}
 	for _, move := range slices.Compact(slices.Clone(allMoves)) {
@@ -190,6 +196,9 @@ func TestAGameIsTheSameOnStoresThatOthersHaveLeft(t *testing.T) {
 }
 
 func TestTheSearchClimbsAndItsFindingReplays(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	trial, goal := small(7, 0), Goals["length"]
 	s := NewSearch(1, goal, []Trial{trial})

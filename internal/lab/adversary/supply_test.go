@@ -10,6 +10,9 @@ import (
 // The liars propose like anybody, and never vote, so every honest validator is needed. They
 // hand each honest proposer, and nobody else, a block's worth of blobs just as it is due.
 func TestBlobsHandedToTheProposerAloneSpoilNoRound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	genome := Genome{Rules: []Rule{
 		{On: entered, Do: sendSeal},
 		{Turn: honestTurn, On: tick, Do: sendPost, Block: fullBlock, To: Audience{Role: proposer}},
@@ -25,6 +28,9 @@ func TestBlobsHandedToTheProposerAloneSpoilNoRound(t *testing.T) {
 // The liars relay nothing, answer every request with junk, and vote nil at
 // once, so that the round fails unless every honest validator has the blobs in time.
 func TestMuteRelaysAndFalseHoldersSpoilNoRound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	genome := load(t, "testdata/false-holders.json")
 	genome.Posts = true
@@ -33,6 +39,9 @@ func TestMuteRelaysAndFalseHoldersSpoilNoRound(t *testing.T) {
 
 // A lying proposer gets its block committed while the next proposers lack the blobs.
 func TestALyingProposerCostsNoRoundButItsOwn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, name := range []string{"block-for-just-enough", "disagreeing-shards", "two-streams"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,6 +51,9 @@ func TestALyingProposerCostsNoRoundButItsOwn(t *testing.T) {
 }
 
 func TestLiarsCannotHaveStripesSentToAnHonestRegion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	trial := loaded(31, 20)
 	trial.FullBlobs = true
@@ -50,6 +62,9 @@ func TestLiarsCannotHaveStripesSentToAnHonestRegion(t *testing.T) {
 
 // It takes a few of the liars' turns to use up what origins have saved.
 func TestLyingProposersCannotFillARegionWithStripes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	trial := loaded(31, 20)
 	trial.Heights, trial.FullBlobs = 25, true
@@ -58,6 +73,9 @@ func TestLyingProposersCannotFillARegionWithStripes(t *testing.T) {
 
 // The liars build no blocks here, so all that they add to a wait comes from their offers.
 func TestFalseOffersBuryNoPost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, name := range []string{"stolen-offers", "late-deliveries", "old-batches", "dated-ahead"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

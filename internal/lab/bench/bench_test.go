@@ -202,6 +202,9 @@ func measure(t *testing.T, network *devnet.Network, drain bench.Seconds, hosts .
 }
 
 func TestHostsPlayEachPostOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	r := measure(t, newToyNetwork(t, honest, honest), 30, "v000", "f000", "f001")
 	if len(r.Failures) > 0 || r.Wait.Count != posts || r.Unsaved > 0 || r.Reads.Count < posts {
@@ -210,6 +213,9 @@ func TestHostsPlayEachPostOnce(t *testing.T) {
 }
 
 func TestEveryLieFailsTheRun(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for want, lie := range map[string]lie{
 		"returned wrong bytes":       rewriting("/v1/blobs/", ""),
@@ -231,6 +237,9 @@ func TestEveryLieFailsTheRun(t *testing.T) {
 }
 
 func TestAMissingHostFailsTheRun(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	r := measure(t, newToyNetwork(t, honest, honest), 30, "v000", "f000")
 	if len(r.Failures) != 2 {
@@ -239,6 +248,9 @@ func TestAMissingHostFailsTheRun(t *testing.T) {
 }
 
 func TestAPostMovesOnFromANodeThatIsDown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	r := measure(t, newToyNetwork(t, honest, refusing("/v1/namespaces/", client.ErrUnavailable)), 30, "")
 	if len(r.Failures) > 0 || r.Unsaved > 0 || r.Retried == 0 {
@@ -247,6 +259,9 @@ func TestAPostMovesOnFromANodeThatIsDown(t *testing.T) {
 }
 
 func TestTheClockRunsThroughRefusals(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const outage = 2 * time.Second
 	var began atomic.Pointer[time.Time]
@@ -263,6 +278,9 @@ func TestTheClockRunsThroughRefusals(t *testing.T) {
 }
 
 func TestAnUnsavedPostWaitsForEver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	r := measure(t, newToyNetwork(t, honest, refusing("/v1/namespaces/", client.ErrOverloaded)), 1, "")
 	if r.Unsaved == 0 || r.Wait.P99 != bench.Never || !strings.Contains(r.JSON(), `"p99_above_ideal": null`) {

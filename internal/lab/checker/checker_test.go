@@ -75,6 +75,9 @@ func nameOf(c Config) string {
 }
 
 func TestEveryState(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	debug.SetGCPercent(200)
 	for _, c := range searches(t) {
 		c.Rounds += *more
@@ -92,6 +95,9 @@ func TestEveryState(t *testing.T) {
 // The search tries only small batches. Here validators get any mixture of what has been sent and what the liar
 // could sign, as one that forgets nothing would hold it, and must do nothing that the search has not found.
 func TestLargerBatchesCauseNothingNew(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	walks := 30
 	if *size != "quick" {

@@ -50,6 +50,9 @@ func postSearches() map[string]PostConfig {
 }
 
 func TestEveryLifeOfAPost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	searches := postSearches()
 	for _, name := range slices.Sorted(maps.Keys(searches)) {
 		t.Run(name, func(t *testing.T) {

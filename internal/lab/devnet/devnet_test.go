@@ -14,6 +14,9 @@ import (
 )
 
 func TestInitPlacesNodesOnTheirHosts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	hosts := filepath.Join(t.TempDir(), "hosts")
 	if err := os.WriteFile(hosts, []byte("# validators\n192.0.2.1 europe\n2001:db8::1 tokyo\n\n192.0.2.1 europe # a follower\n"), 0o644); err != nil {
 		t.Fatal(err)

@@ -42,6 +42,9 @@ func lastSigned(t *testing.T, dir home.Dir) uint64 {
 }
 
 func TestNodesHoldAValidChainThatEndsNow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	before := chain.TimeOf(time.Now())
 	n, err := create(t, history.Options{Blocks: 100, Blobs: 6, BlobSize: 1, Behind: []string{"v001", "f000"}})
 	check(t, err)

@@ -979,6 +979,9 @@ var (
 )
 
 func TestHostileMembersHarmNoHonestNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,9 @@ import (
 
 // One honest validator starts one block behind, so it lapses at heights 3 and 4. The liar steps at the two heights in turn.
 func TestALiarThatAlternatesHeightsLeavesASlowHeightItsTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, heights := range [][]uint64{{3, 4}, {4}, {3}} {
 		for _, lead := range []time.Duration{200 * time.Millisecond, 20 * time.Millisecond} {
 			t.Run(fmt.Sprint(heights, lead), func(t *testing.T) {

@@ -72,6 +72,9 @@ func TestTheChainGoesOnIfTheShorterBranchIsChosen(t *testing.T) {
 
 // The named block is as high as the abandoned branch, or nearly, but no block of the validators that signed there.
 func TestANamedBlockKeepsNoRecordOfTheAbandonedBranch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for original := uint64(6); original < 10; original++ {
 		for other := original; other < original+3; other++ {
 			t.Run(fmt.Sprint(original, " against ", other), func(t *testing.T) {

@@ -225,6 +225,9 @@ func TestReplayedStreamsOfTheAbandonedBranchCostNoRound(t *testing.T) {
 
 // The abandoned branch went on to 40, which the operator did not know.
 func TestAnOldCommitAboveTheSettledHeightHaltsNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, settled := range []uint64{39, 10} {
 		w, abandoned := givenUp(t)
 		w.settled = settled

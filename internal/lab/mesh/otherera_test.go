@@ -15,6 +15,9 @@ import (
 // V and A are put back together, and A's backup is from before the order, with its settings. X has opened
 // round 1 and seen no more of it, and Y has seen nothing of that height. In the control A keeps the order.
 func TestTheAnswerOfAValidatorOfAnotherEraDoesNotCount(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const height = 60
 	withControl(t, func(t *testing.T, control bool) {
 		w, _ := givenUp(t)
@@ -53,6 +56,9 @@ func TestTheAnswerOfAValidatorOfAnotherEraDoesNotCount(t *testing.T) {
 // A is overlooked when blocks are given up, and answers from the abandoned branch. It is given the order later, and the
 // quorum needs it. If it has run on for a while since its start, it shows no lapse. In the control it has the order in time.
 func TestTheChainGoesOnOnceAnOverlookedValidatorHasTheOrder(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const a = 2
 	for _, how := range []string{"control", "restarted without its store", "restarted", "still running"} {
 		t.Run(how, func(t *testing.T) {

@@ -10,6 +10,9 @@ import (
 
 // One validator has lost its disk and sits out. Another restarts at some height of that, and needs its answer, since one of its links stays down.
 func TestAValidatorThatSitsOutHoldsUpNoneThatRestartsBesideABrokenLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, restart := range []bool{true, false} {
 		for at := uint64(3); at < 9; at++ {
 			t.Run(fmt.Sprint(restart, at), func(t *testing.T) {

@@ -36,6 +36,9 @@ func TestRestartsOfAThirdLeaveRoundsToSkipForARestore(t *testing.T) {
 
 // The same beside a link that is down, so that some lapses arrive only through others, or beside one clock that is wrong.
 func TestRestartsBesideAnotherFaultLeaveRoundsToSkipForARestore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, c := range map[string]struct {
 		restarts [][]int // in turn, 11 s apart
 		linked   [][]int

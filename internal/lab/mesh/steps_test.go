@@ -70,6 +70,9 @@ func (s *staircase) climb(by, every int) bool {
 
 // One clock is 0.2 s ahead, so the lapses that answer a step just before a span ends leave room for the next.
 func TestALiarThatTimesItsLapsesLeavesASlowHeightItsTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, flaps := range []bool{false, true} {
 		for _, every := range []int{1, 2, 4} {
 			t.Run(fmt.Sprint("every ", every, " spans, with flaps: ", flaps), func(t *testing.T) {
@@ -96,6 +99,9 @@ func TestALiarThatOutrunsTheClocksLeavesASlowHeightItsTime(t *testing.T) {
 
 // The others see the same lapses as if an honest validator started every 10 s.
 func TestALiarThatKeepsPaceWithTheClocksBesideAWideLapseLeavesASlowHeightItsTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if known.Open(t, 362, "no block") {
 		return
 	}

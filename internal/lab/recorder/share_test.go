@@ -13,6 +13,9 @@ import (
 )
 
 func TestARecorderAsksForWhatAnotherPosts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
 	share := &Share{Start: time.Now(), All: []devnet.Node{{Name: "a", API: server.URL}, {Name: "b", API: server.URL}}}

@@ -24,6 +24,9 @@ func (w *world) worstBacklog(d time.Duration) (worst time.Duration) {
 }
 
 func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	s := plain(1, 16, 0)
 	s.codec = false
 	for id := range 5 {
@@ -83,6 +86,9 @@ func TestAFollowerThatKeepsAskingIsNotFedAgainAndAgain(t *testing.T) {
 
 // The liars ask every node for old blocks, far faster than a link can carry them.
 func TestFollowersThatSyncWithoutEndLeaveTheUplinkToTheChain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	s := plain(1, 4, 3)
 	s.load, s.blobSize, s.codec = 0.8, chain.MaxBlobSize, false
 	for id := 4; id < 7; id++ {

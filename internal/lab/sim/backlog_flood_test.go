@@ -11,6 +11,9 @@ import (
 // The lawful client retries, so its whole backlog outlives the outage. The flood may then have its bucket, and three blocks more.
 // A flood that is spread so evenly that no node sees it is not stopped; see docs/promises.md.
 func TestNoFloodPassesOverABacklogThatIsRetried(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const outage = 120 * time.Second
 	for seed := range uint64(2) {
 		for _, shape := range []string{"one", "usual", "mixed"} {

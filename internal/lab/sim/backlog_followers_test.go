@@ -7,6 +7,9 @@ import (
 
 // A lawful rollup posts full blobs through twelve followers, most of which have other followers for standbys. Each client returns to its own.
 func TestNoPostOfABacklogAtManyFollowersIsPassedOver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const outage = time.Minute
 	s := onLimitedMachines(4, 12)

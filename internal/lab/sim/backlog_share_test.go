@@ -45,6 +45,9 @@ func (b *backlogStage) flood(n *node, gap time.Duration) {
 }
 
 func TestNoPostOfABacklogIsPassedOver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const outage = 41 * time.Second
 	for name, c := range map[string]struct {
 		edit   func(*scenario)
@@ -146,6 +149,9 @@ func TestNoPostOfABacklogIsPassedOver(t *testing.T) {
 
 // A signature is valid for 30 s. Those of the second outage are dated by the block before it, so they end while its backlog drains.
 func TestNoPostIsPassedOverBecauseItsSignatureEndsWhileItWaits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := plain(1, 7, 3)
 	s.shares, s.latency, s.retention = true, 100*time.Millisecond, time.Minute

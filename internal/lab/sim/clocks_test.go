@@ -33,6 +33,9 @@ func (w *world) longestGap(d time.Duration) (longest time.Duration) {
 // A chain with the real retention runs for a minute. Then some of its five machines, the last of which is
 // a follower, get a wrong wall clock for a while. Nobody helps it, apart from setting the clocks right.
 func TestWrongClocksCostNoBlobAndNeedNoOperator(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const noStall = 2 * time.Second
 	for name, c := range map[string]struct {
 		machines  int
@@ -98,6 +101,9 @@ func TestWrongClocksCostNoBlobAndNeedNoOperator(t *testing.T) {
 
 // Left alone, the validators would keep the wrong time for as long again as they had run with it.
 func TestRestartingAThirdOfTheValidatorsEndsAWrongDateAtOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	stage(t, plain(1, 4, 1), func(w *world) {
 		for _, n := range w.nodes {
 			n.stepClock(19 * day)
@@ -123,6 +129,9 @@ func (w *world) dateError() time.Duration {
 // Each step ahead would earn the schedule's whole credit, and the blocks made with it count toward expiry.
 // Only full blocks can spend most of that credit, so the chain is tried both idle and flooded.
 func TestRacingWallClocksDoNotSpeedTheChainUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const seconds = 100
 	for _, flooded := range []bool{false, true} {
@@ -168,6 +177,9 @@ func TestTheCountOfBlocksKeepsAShortWindowThroughAJump(t *testing.T) {
 
 // The follower restarts while the uptime stands still, so its disk must have the pause too.
 func TestABlobSavedWhileTheClocksWereAheadOutlastsItsReceipt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := plain(1, 4, 1)
 	s.retention, s.load = 300*time.Second, 0.05
@@ -195,6 +207,9 @@ func TestABlobSavedWhileTheClocksWereAheadOutlastsItsReceipt(t *testing.T) {
 
 // The clocks are ahead by two windows. The follower restarts meanwhile, so its disk must have the doubt too.
 func TestABlobSavedAfterALeapOfTheClocksOutlastsItsReceipt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := plain(1, 4, 1)
 	s.retention, s.load = 300*time.Second, 0.05
@@ -222,6 +237,9 @@ func TestABlobSavedAfterALeapOfTheClocksOutlastsItsReceipt(t *testing.T) {
 
 // To a node whose clock is slow, each old block that it catches up on seems newer than the read.
 func TestANodeWithASlowClockDeniesNoBlobWhileItCatchesUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	stage(t, plain(1, 4, 1), func(w *world) {
 		const away = 2 * time.Minute
@@ -246,6 +264,9 @@ func TestANodeWithASlowClockDeniesNoBlobWhileItCatchesUp(t *testing.T) {
 
 // Each jump is too small to tell from a block that is a little late, and a node takes its wall clock's word when it starts.
 func TestRestartsWithClocksThatCreepAheadExpireNothingBeforeItsDate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := plain(1, 4, 0)
 	s.retention, s.load = 250*time.Second, 0.05
@@ -268,6 +289,9 @@ func TestRestartsWithClocksThatCreepAheadExpireNothingBeforeItsDate(t *testing.T
 
 // A validator cannot vouch for the uptime before its start, and with long intervals that can be more than it will ever have run.
 func TestValidatorsThatHaveJustStartedHoldUpNoLongInterval(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
 		s := plain(1, 4, 0)

@@ -14,6 +14,9 @@ import (
 // The next height's proposer fetches ahead for as long as a stall lasts. A liar offers it a post, sends all but
 // one of the stripes, withdraws the offer, and delivers the whole blob, so that it is never late.
 func TestUnfinishedStripesTakeBoundedMemoryInAStall(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	s := onLimitedMachines(16, 0)
 	s.retention, s.liars[15] = time.Hour, []string{}
 	play(s, nil, func(w *world) {

@@ -82,6 +82,9 @@ func (p *puppets) stream(height uint64, round int, blobs []chain.Blob) (proposer
 }
 
 func TestAFollowerOutlastsThousandsOfHalfFinishedStreams(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const heights, rounds = 9, 120
 	stage(t, plain(1, 120, 1), func(w *world) {
 		p, junk := newPuppets(w), smallBallast()
@@ -120,6 +123,9 @@ func TestAFollowerOutlastsThousandsOfHalfFinishedStreams(t *testing.T) {
 
 // The audit sees every commit, so a gap or a replay at any of the restarts breaks a promise.
 func TestAValidatorFarBehindResumesFromTheRightAnchor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := plain(1, 4, 0)
 	s.history, s.retention = farBehind, 432*time.Hour
@@ -145,6 +151,9 @@ func TestAValidatorFarBehindResumesFromTheRightAnchor(t *testing.T) {
 // A follower returns just as its next block is pruned, give or take. Whether
 // it syncs or rebases, it must end up with every blob of the window.
 func TestSyncAtThePruningEdge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	reached := map[string]int{}
 	for away := 14 * time.Second; away <= 20*time.Second; away += 500 * time.Millisecond {
 		s := plain(uint64(away), 4, 1)
@@ -169,6 +178,9 @@ func TestSyncAtThePruningEdge(t *testing.T) {
 // The power is cut at each write of a proposer's turn. It returns within its
 // round, to another queue and another clock, and the audit compares what it signs.
 func TestARestartedProposerStreamsTheSameProposal(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	resumed := 0
 	for cut := range 40 {
 		t.Run(fmt.Sprint(cut), func(t *testing.T) {

@@ -38,6 +38,9 @@ func restoreQuorum(w *world, restored int, lost, down time.Duration) {
 }
 
 func TestAQuorumRestoredFromBackupsBelievesAFollower(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
 			t.Parallel()
@@ -70,6 +73,9 @@ func TestAQuorumRestoredFromBackupsBelievesAFollower(t *testing.T) {
 
 // The one node that has the chain is rebuilding its index, and waits for headers that the backups lack.
 func TestAQuorumRestoredFromBackupsBelievesAFollowerThatIsRebuilding(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := plain(1, 4, 1)
 	s.retention = 5 * time.Second
@@ -135,6 +141,9 @@ func (w *world) runOn(d time.Duration) {
 
 // The follower is cut off while a restored quorum builds another branch, and returns at some height of it.
 func TestAForkIsNoticedWhicheverBranchIsLonger(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, c := range map[string]struct {
 		lead      int // of the new branch over the old
 		retention time.Duration
@@ -168,6 +177,9 @@ func TestAForkIsNoticedWhicheverBranchIsLonger(t *testing.T) {
 
 // The validators have been told to keep their branch. So they go on, and the follower, to which they pass the order on, must find the fork in the headers that it crosses.
 func TestARebaseOntoAnotherBranchIsAFork(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := plain(1, 4, 1)
 	s.retention = 5 * time.Second

@@ -11,6 +11,9 @@ import (
 
 // One origin has many batches of four, each of which leaves two slots of its block empty.
 func TestASinglePostFillsTheGapsThatBatchesLeave(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", 1+seed), func(t *testing.T) {
 			s := plain(1+seed, 7, 1)

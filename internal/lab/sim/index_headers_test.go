@@ -12,6 +12,9 @@ import (
 
 // Every node loses its index, and each of the first expired headers is intact on one node alone.
 func TestNodesThatAllRebuildGiveEachOtherTheirHeaders(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
 			t.Parallel()

@@ -208,6 +208,9 @@ func TestASlowCoreMakesItsNodeLate(t *testing.T) {
 }
 
 func TestTheMeterPassesAHealthyNetworkAndCatchesASenderThatRepeatsItself(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, repeats := range []bool{false, true} {
 		s := onLimitedMachines(7, 2)
 		s.boundsWork = true
@@ -264,6 +267,9 @@ func TestTheMeterAllowsOneCommitASessionAndOneRecollectionAStart(t *testing.T) {
 }
 
 func TestLimitedMachinesReplayExactly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	var traces [2]strings.Builder
 	for i := range traces {
 		s := onLimitedMachines(7, 2)

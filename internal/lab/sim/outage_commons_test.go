@@ -14,6 +14,9 @@ import (
 // Here some share is reserved, for rollups that post nothing. Nobody lies or floods,
 // the machines are endlessly fast, and every client returns to its own node 2 s after any error.
 func TestAnIdleShareDoesNotProlongTheBacklogOfTheCommons(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const outage, rate, seconds = time.Minute, 3, 120
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed ", 1+seed), func(t *testing.T) {

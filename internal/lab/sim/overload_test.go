@@ -47,12 +47,18 @@ func (w *world) judgeOverload(t *testing.T, posts []*post) (copies float64) {
 
 // The liars keep the rules of consensus, and flood as package flooder does.
 func TestAFloodByAThirdOfTheValidatorsDelaysNoRegisteredPost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	floodByAThird(t, 1)
 }
 
 // With this seed six liars have their turns in a row, before any has lost its place.
 func TestFloodersWhoseTurnsFollowEachOtherDelayNoRegisteredPost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	if known.Sometimes(t, 179, "that was saved: want") {
 		return
@@ -107,6 +113,9 @@ func (c *crowd) volley(l *liar) {
 
 // All nodes run on one core, on which a full block takes over two seconds. With fixed timeouts, three posts in four are never saved.
 func TestNodesThatShareACoreSaveEveryPost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const seconds, grace, mostCopies = 60, 60 * time.Second, 2.5
 	s := onLimitedMachines(*crowdedValidators, *crowdedValidators/5)

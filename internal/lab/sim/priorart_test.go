@@ -60,6 +60,9 @@ func (w *world) stream(h *chain.Header) (messages []wire.Message) {
 }
 
 func TestNoStreamOutlivesItsHeight(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := plain(1, 4, 1)
 	s.load, s.retention = 0.1, time.Minute
@@ -86,6 +89,9 @@ func (w *world) opened(n *node) bool {
 }
 
 func TestReplaysAndFloodsCostNoRound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for seed := range uint64(4) {
 		floodWithoutLosingARound(t, plain(seed+1, 7, 1))
@@ -194,6 +200,9 @@ func TestAPolkaThatOneValidatorSawIsProposedAgain(t *testing.T) {
 }
 
 func TestTheChainGoesOnAfterEveryMessageWasLost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for after := time.Duration(0); after < time.Second; after += 25 * time.Millisecond {
 		stage(t, plain(1, 4, 0), func(w *world) {
 			w.run(2*time.Second + after)
@@ -224,6 +233,9 @@ func TestForgedVotesGetTheirSenderBannedAndDisplaceNoRealOnes(t *testing.T) {
 }
 
 func TestOneBrokenLinkCostsNoRound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, c := range []struct{ validators, dead int }{{4, 0}, {4, 1}, {7, 2}, {16, 5}} {
 		for _, how := range []string{"closed", "silent", "one way"} {
 			t.Run(fmt.Sprintf("%d of %d alive, %s", c.validators-c.dead, c.validators, how), func(t *testing.T) {

@@ -44,6 +44,9 @@ func (y *tally) flood(w *world, length time.Duration) {
 // A follower hands a post to a second validator if the first is slow. The second may
 // then refuse what the first commits, so that refusal must not reach the client as final.
 func TestARefusedPostIsNotCommittedThoughValidatorsPause(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for seed := range uint64(3) {
 		stage(t, plain(seed+1, 4, 3), func(w *world) {
@@ -61,6 +64,9 @@ func TestARefusedPostIsNotCommittedThoughValidatorsPause(t *testing.T) {
 }
 
 func TestFollowersRefuseAFloodByThemselves(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	stage(t, plain(1, 4, 6), func(w *world) {
 		for _, n := range w.nodes[4:] {
@@ -103,6 +109,9 @@ func (y *tally) trickle(w *world, n *node) {
 }
 
 func TestOneLyingStandbyGetsNoPostRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	amidFalseRefusals(t, 1, func(w *world, follower *node) {
 		var y tally
 		if y.trickle(w, follower); y.saved != y.sent {
@@ -112,6 +121,9 @@ func TestOneLyingStandbyGetsNoPostRefused(t *testing.T) {
 }
 
 func TestTwoLyingStandbysGetNoPostRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	amidFalseRefusals(t, 2, func(w *world, follower *node) {
 		var y tally
 		if y.trickle(w, follower); y.saved != y.sent {
@@ -122,6 +134,9 @@ func TestTwoLyingStandbysGetNoPostRefused(t *testing.T) {
 
 // The checker fails this if the follower passes their refusal on as final, for they commit the post.
 func TestWhatAllStandbysRefuseIsOnlyUndecided(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := plain(1, 7, 1)
 	s.shares, s.liars[0], s.liars[1] = true, []string{"false refusals"}, []string{"false refusals"}

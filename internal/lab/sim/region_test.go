@@ -9,6 +9,9 @@ import (
 
 // Twelve validators, with under a third of the power, are cut off from the others. Their region's follower is not.
 func TestAFollowerLeavesARegionWhoseValidatorsAreBehind(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const near, far = 12, 4
 	s := plain(1, near+far, 1)
 	s.retention = time.Hour

@@ -53,6 +53,9 @@ func withRegistry(validators, followers int) scenario {
 }
 
 func TestEveryNodeHasTheRegistryAfterItsBlockIsGone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	documents := path.Join(storeDir, "documents")
 	for name, c := range map[string]struct {
@@ -89,6 +92,9 @@ func TestEveryNodeHasTheRegistryAfterItsBlockIsGone(t *testing.T) {
 
 // The restart falls on each height from the change's own to the first that it governs.
 func TestAPendingChangeOutlivesABlackout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for heights := range uint64(chain.RegistryDelay + 1) {
 		stage(t, withRegistry(4, 1), func(w *world) {
@@ -106,6 +112,9 @@ func TestAPendingChangeOutlivesABlackout(t *testing.T) {
 
 // A node returns at each moment at which the edge of the window, onto which it rebases, is near the change.
 func TestARebaseAcrossAChange(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for heights := range uint64(18) {
 		s := withRegistry(4, 1)
@@ -156,6 +165,9 @@ func TestOfTwoChangesAtOnceOneIsToldThatItLost(t *testing.T) {
 
 // The witness fails the run if an honest node ever keeps a session with a follower that it knows to be revoked.
 func TestARevokedFollowerIsDroppedAndTheOthersAreStillFed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := withRegistry(4, 4)
 	s.liars[4] = []string{"flood"}

@@ -10,6 +10,9 @@ import (
 
 // Three validators of four, the fewest that are a quorum, are restored. A follower has the chain, and the operator recovers them.
 func TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const seeds = 12
 	twice := 0
 	for seed := range uint64(seeds) {

@@ -132,6 +132,9 @@ func (h homecoming) check(t *testing.T, validators, all, wait time.Duration, oce
 
 // These tests do not run in parallel, because each takes gigabytes.
 func TestARegionReturns(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	cutOffRegion(t, *returnOthers, 0, nil).check(t, 6*time.Second, 10*time.Second, healthyWait+time.Second, 1.5)
 }
 
@@ -146,6 +149,9 @@ func TestARegionReturnsOverLossyLinks(t *testing.T) {
 
 // A frozen validator keeps its sessions, so its partners wait for the blocks that are its to fetch.
 func TestARegionReturnsWithAQuarterOfItsNodesFrozen(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	cutOffRegion(t, *returnOthers, 0, func(region []*node) {
 		for i := 0; i < len(region); i += 4 {
 			region[i].process.pause(time.Hour)

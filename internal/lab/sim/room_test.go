@@ -40,6 +40,9 @@ func (w *world) wantNoRoom(n *node) {
 }
 
 func TestPostsStopOnceAThirdOfTheDisksAreNearlyFullAndResumeWithRoom(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
 		s := plain(1, 7, 12)
 		s.pace = pace

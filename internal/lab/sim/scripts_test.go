@@ -137,6 +137,9 @@ func TestARepeatThatJoinsAWaitingPostHasItsOwnWindow(t *testing.T) {
 // Around the end of a blob's retry window, the node that has the client, the origin and
 // the proposer disagree on whether it is a repeat, for their clocks and tips differ.
 func TestABatchIsNotSplitAsTheWindowOfOneOfItsBlobsEnds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	blobs := []chain.Blob{chaintest.Blob([]byte("repeated")), chaintest.Blob([]byte("new"))}
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
@@ -205,6 +208,9 @@ func TestAFollowerHandsOnTheNewPartOfABatchOnce(t *testing.T) {
 // A node that is cut off lacks a block, and is posted its blob again inside the retry window. It returns after
 // the window, in time to fetch the block or too late for that. Either way the blob must not be committed anew.
 func TestARepeatThatWaitsAtACutOffNodeTakesNoSecondSlot(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	blobs := []chain.Blob{chaintest.Blob([]byte("repeated"))}
 	for _, away := range []time.Duration{21 * time.Second, time.Minute} {
 		for seed := range uint64(6) {
@@ -235,6 +241,9 @@ func TestARepeatThatWaitsAtACutOffNodeTakesNoSecondSlot(t *testing.T) {
 
 // The same, but the node first meets another that was cut off a little later. It commits that one's old blocks, and knows of no more.
 func TestARepeatIsStillHeldBackAfterOldBlocksFromAStalePeer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	blobs := []chain.Blob{chaintest.Blob([]byte("repeated"))}
 	for seed := range uint64(4) {
 		s := plain(seed+1, 7, 1)
@@ -306,6 +315,9 @@ func TestNoReceiptIsForABlockThatARebaseOnlyCrossed(t *testing.T) {
 // A follower is posted again the blobs of the last blocks that it has just crossed. By its slow clock they are still repeats.
 // The blocks are full, so that it is not at the tip at once, and the window is short, so that it is near enough to take posts.
 func TestARepeatAfterARebaseGetsNoReceiptForACrossedBlock(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := range uint64(2) {
 		s := plain(seed+1, 4, 1)
 		s.retention = 3 * time.Second // With its margin that is six blocks.
@@ -350,6 +362,9 @@ func TestARepeatAfterARebaseGetsNoReceiptForACrossedBlock(t *testing.T) {
 }
 
 func TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := range uint64(farSeeds) {
 		for _, c := range []struct {
 			down    time.Duration

@@ -16,6 +16,9 @@ import (
 var shardArrival = regexp.MustCompile(`(\w+) <- \w+  shard (\d+) of \S+ \d+ blobs under (\w+)`)
 
 func TestEachShardReachesEachValidatorOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, sizes := range map[string][]int{
 		"even regions":    {7, 7, 7},
 		"uneven regions":  {9, 3, 2, 1},

@@ -32,6 +32,9 @@ func (w *world) cutSilently(d time.Duration, side []*node) {
 
 // Nodes 0 to 6 are validators, and the other four followers.
 func TestANodeThatCannotCommitSaysSoWithinFourSeconds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const outage = 12 * time.Second
 	for name, fault := range map[string]func(*world) (stuck []*node){
 		"a follower is cut off": func(w *world) []*node {
@@ -125,6 +128,9 @@ func TestANodeThatHearsAQuorumOutwaitsSlowRounds(t *testing.T) {
 
 // A client tries its own node and two others, and then returns to its own until that takes the post.
 func TestPostsThatWereSentAwayInAnOutageAreServedOldestFirst(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, c := range []struct{ followers, namespaces int }{{12, 10}, {3, 1}, {1, 1}} { // One node has room for a third of the posts.
 		t.Run(fmt.Sprint(c.followers, " followers"), func(t *testing.T) { sitOutAnOutage(t, c.followers, c.namespaces) })
 	}
@@ -173,6 +179,9 @@ func sitOutAnOutage(t *testing.T, entries, namespaces int) {
 
 // The flood's client posts without pause at the node of a light user, and makes again each post that was not saved.
 func TestAFloodGainsLittleFromAShortStall(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const outage = 6 * time.Second
 	stage(t, plain(1, 4, 1), func(w *world) {
 		w.clients.quiet = true
@@ -237,6 +246,9 @@ func TestValidatorsThatAreFedOnlyByAFollowerSayThatTheyCannotCommit(t *testing.T
 
 // Each follower can reach only its two neighbours, and the first one the validators.
 func TestAFollowerAtTheEndOfALongLineTakesPosts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, hops := range []int{10, 20} {
 		postAtTheEndOfALine(t, hops)
 	}
@@ -302,6 +314,9 @@ func TestAValidatorTestifiesThroughTheOnlyOneThatReachesAQuorum(t *testing.T) {
 
 // They form a ring with three links across it, so none reaches more than three others.
 func TestAValidatorTestifiesThoughNoneHasSessionsWithAQuorum(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if known.Open(t, 373, "gives no testimony") {
 		return
 	}

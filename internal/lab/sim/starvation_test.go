@@ -139,6 +139,9 @@ func amidSquatters(t *testing.T, shares bool, script func(*testing.T, *world, sq
 }
 
 func TestSquattersKeepNoNamespaceFromItsShare(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	amidSquatters(t, true, func(t *testing.T, w *world, _ squat) {
 		var modest stopwatch
@@ -149,6 +152,9 @@ func TestSquattersKeepNoNamespaceFromItsShare(t *testing.T) {
 }
 
 func TestSquattersShutNobodyOutOfTheCommons(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	amidSquatters(t, false, func(t *testing.T, w *world, how squat) {
 		var rollup stopwatch
@@ -175,6 +181,9 @@ func (c *crowd) floodForGood(l *liar) {
 
 // The oldest posts of a long flood are those whose signatures are ending, and they come first in every order.
 func TestAFloodThatOutlastsItsSignaturesLeavesNoSlotEmpty(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	s := plain(1, 10, 4)
 	s.retention, s.latency = 20*time.Second, 80*time.Millisecond // A signature then lasts for 10 s.
@@ -208,6 +217,9 @@ func TestAFloodThatOutlastsItsSignaturesLeavesNoSlotEmpty(t *testing.T) {
 // Nobody lies. Sequencers within their shares post a blob every 500 ms between them, so no block is ever empty.
 // A rollup in the commons posts a block's worth every 8 s, which is 0.75 blobs a second where the commons has 0.5.
 func TestAFullBatchBeyondItsShareIsNotShutOutBySinglePosts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const length, clientsPatience = 3 * time.Minute, 30 * time.Second
 	for seed := range uint64(2) {
@@ -238,6 +250,9 @@ func TestAFullBatchBeyondItsShareIsNotShutOutBySinglePosts(t *testing.T) {
 // Every node is flooded in the commons, with three times the chain's rate between them, and no client tries again.
 // Ten seconds later three rollups begin to use their shares, which halves the pace at which the flood is served.
 func TestAPostThatIsTakenOnAmidAFloodIsSavedBeforeItsClientGivesUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const length, warmUp, politeGap, clientsPatience = time.Minute, 10 * time.Second, 970 * time.Millisecond, 30 * time.Second
 	for seed := range uint64(4) {
@@ -280,12 +295,18 @@ func TestAPostThatIsTakenOnAmidAFloodIsSavedBeforeItsClientGivesUp(t *testing.T)
 // Two validators are gone for good, and four more for a minute, while followers take three posts a second.
 // Blobs and links are both an eighth of their usual size, to spare memory.
 func TestTheBacklogOfAnOutageIsSoonGone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	drainAfterAnOutage(t, 1)
 }
 
 // With these seeds the four stop in the middle of a height, so they must pass in three rounds when they return.
 func TestTheBacklogIsAsSoonGoneIfTheOutageBeganAmidAVote(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	drainAfterAnOutage(t, 15)
 	drainAfterAnOutage(t, 13)
@@ -324,6 +345,9 @@ func drainAfterAnOutage(t *testing.T, seed uint64) {
 
 // A change to the registry goes before every post, and any member can offer junk as one.
 func TestJunkChangesAreReadOnlyAsFastAsTheirSenderPays(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	// A lone liar's budget, with all of the surplus, pays for about 150 checks a second once its savings are spent.
 	const length, mostPerSecond = 10 * time.Second, 200

@@ -126,6 +126,9 @@ func describeStages(posts []timedPost) string {
 
 // The limits are a little above what the test measures, so that a change which costs every post a hop shows.
 func TestTheWaitInFiveRegions(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
 		t.Run(string(pace), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,9 @@ import (
 
 // Blocks are full. A follower keeps up on a link with little room to spare, and is then frozen for three seconds.
 func TestAFollowerOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, percent := range []int{190, 220} {
 		t.Run(fmt.Sprint(percent, "% of the chain's rate"), func(t *testing.T) {
 			t.Parallel()
@@ -41,6 +44,9 @@ func TestAFollowerOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
 
 // Blocks are full. One of four validators keeps up on a link of two and a half times the chain's rate, and is then frozen for twenty seconds.
 func TestAValidatorOnATightLinkIsLiveAgainAfterAPause(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if known.Open(t, 455, "it has not caught up") {
 		return
 	}

@@ -44,6 +44,9 @@ const (
 
 // A follower's first choice of origin fails, or all three of its standbys do.
 func TestWhatAFailingOriginCostsAPost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, c := range map[string]struct {
 		fail func(*process) // or else it accepts posts and drops them
 		load float64
@@ -86,6 +89,9 @@ func TestWhatAFailingOriginCostsAPost(t *testing.T) {
 
 // A post that just misses a block waits a whole interval for the next, so the cost is judged by the mean.
 func TestAStandbyThatDropsPostsCostsLittleWhileAnotherIsHonest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const posts, cost = 20, 400 * time.Millisecond
 	var means [3]time.Duration
@@ -125,6 +131,9 @@ func (n *node) preferFirst(contacts int) {
 // Three validators of ten are as many as may be at fault. Each may cost a round
 // when its turn comes, and is then put last for four turns.
 func TestWrongClocksAndSlowLinksDoNotSetThePace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	skew := func(d time.Duration) func(*node) { return func(n *node) { n.misdate(d) } }
 	delay := func(d time.Duration) func(*node) { return func(n *node) { n.detour = d } }
 	for name, impair := range map[string]func(*node){
@@ -161,6 +170,9 @@ func TestWrongClocksAndSlowLinksDoNotSetThePace(t *testing.T) {
 
 // With a third of the validators dead, a single nil prevote would fail a round.
 func TestAStallCostsNoRoundWhileEveryValidatorIsNeeded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, c := range []struct{ validators, dead int }{{4, 1}, {16, 5}} {
 		t.Run(fmt.Sprintf("%d of %d alive", c.validators-c.dead, c.validators), func(t *testing.T) {
 			t.Parallel()
@@ -189,6 +201,9 @@ func TestAStallCostsNoRoundWhileEveryValidatorIsNeeded(t *testing.T) {
 
 // On a quiet eager chain, a burst whose bytes arrive one after another shares one block, well before any tick.
 func TestAnEagerProposerWaitsForTheRestOfABurst(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := range uint64(8) {
 		s := plain(seed, 7, 0)
 		s.pace = chain.Eager
@@ -214,6 +229,9 @@ func TestAnEagerProposerWaitsForTheRestOfABurst(t *testing.T) {
 
 // In a full queue an honest validator refuses posts, and takes over 20 s for others. Neither is a reason to leave it.
 func TestAFloodedFollowerKeepsAnHonestOrigin(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	stage(t, plain(1, 4, 1), func(w *world) {
 		w.clients.quiet = true
 		w.run(3 * time.Second)

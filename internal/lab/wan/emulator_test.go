@@ -100,6 +100,9 @@ func atLeast(t *testing.T, what string, took, want time.Duration) {
 }
 
 func TestDistanceDelayAndLossAddUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const ms = time.Millisecond
 	w := newWorld(t, 100, "us-east", "us-west")
 	began := time.Now()
@@ -136,6 +139,9 @@ func TestRoundTripsAreSymmetric(t *testing.T) {
 }
 
 func TestConnectionsShareTheUplinkAndTheDownlink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := newWorld(t, 100, "local", "local", "local", "local", "local")
 	for _, line := range []string{"the uplink", "the downlink"} {
 		var wg sync.WaitGroup
@@ -154,6 +160,9 @@ func TestConnectionsShareTheUplinkAndTheDownlink(t *testing.T) {
 
 // With a fair queue for each connection, the lone byte would pass in a few milliseconds.
 func TestABulkTransferDelaysTheNodesOtherConnections(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, line := range []string{"the uplink", "the downlink"} {
 		w := newWorld(t, 100, "local", "local", "local", "local")
 		connect := func(other int) (from, to net.Conn) {
@@ -194,6 +203,9 @@ func TestAFullQueueDropsAndTheWindowRegrows(t *testing.T) {
 }
 
 func TestAPartitionIsSilentAndHeals(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := newWorld(t, 100, "local", "local", "local")
 	a, b := w.connect(0, 1)
 	w.Partition([]string{"0"}, []string{"1"})
@@ -219,6 +231,9 @@ func TestAPartitionIsSilentAndHeals(t *testing.T) {
 }
 
 func TestASenderIsHeldBackByAReceiverThatDoesNotRead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := newWorld(t, 1000, "local", "local")
 	a, _ := w.connect(0, 1)
 	a.SetWriteDeadline(time.Now().Add(time.Second))

@@ -104,6 +104,9 @@ func (s *scene) takes(key chain.PublicKey, count int, f frame) bool {
 }
 
 func TestLiarsTogetherStayWithinTheBound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, f := range append([]frame{{}}, floods...) {
 		s := newScene().flood(f)
 		for range 60 {
@@ -136,6 +139,9 @@ func TestLiarsTogetherStayWithinTheBound(t *testing.T) {
 
 // One validator is the origin of every post, and each proposer asks it for a block's worth of stripes.
 func TestNoFloodMakesAnHonestValidatorWait(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const region = validators / 5
 	const loopback = 5 * time.Millisecond // No proposer is far, so there are no stripes.
 	for _, pace := range []time.Duration{time.Second, time.Second / 3, loopback} {

@@ -50,6 +50,9 @@ func knockOf(ticket chain.Ticket) func(net.Conn) {
 }
 
 func TestNobodyKeepsAMemberOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	knocking := func(t *testing.T, cfg Config) func(net.Conn) {
 		n := start(t, cfg)
@@ -162,6 +165,9 @@ func TestSessionsIgnoreTheWallClock(t *testing.T) {
 
 // A peer may send a node to any address and key, so a stranger can be on either side of a call.
 func TestStrangersWriteNothingInTheLog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const text = "graffiti"
 	n, outsider := start(t, validator(0)), chaintest.Key("stranger")

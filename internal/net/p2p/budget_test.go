@@ -27,6 +27,9 @@ func (n *node) drain() {
 }
 
 func TestAFloodIsNotReadAndANewSessionDoesNotHelpIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for name, c := range map[string]struct {
 		volley []byte

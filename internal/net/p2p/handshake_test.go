@@ -84,6 +84,9 @@ func TestListenSaysWhatIsWrong(t *testing.T) {
 }
 
 func TestCrossedCallsGiveOneSession(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	var nodes []*node
 	for i := range 12 {
@@ -127,6 +130,9 @@ func TestARestartedPeerReplacesItsSession(t *testing.T) {
 }
 
 func TestFollowersCannotLockValidatorsOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	v := start(t, validator(0))
 	var first *node
@@ -187,6 +193,9 @@ func TestIdleSocketsCannotLockValidatorsOut(t *testing.T) {
 }
 
 func TestABanDropsWaitingMessagesAndEnds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	a, b := start(t, validator(0)), start(t, validator(1))
 	connect(a, b)

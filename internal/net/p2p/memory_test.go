@@ -13,6 +13,9 @@ import (
 // Three times as many followers as the memory holds begin a frame each, and never finish it.
 // The test is not parallel, since its 96 nodes would slow the tests that race a timeout.
 func TestSlowLargeFramesDoNotDelayAPromptOne(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	n, honest := start(t, validator(0)), start(t, follower(0))
 	connect(honest, n)
 	post := wire.Encode(fullPost)

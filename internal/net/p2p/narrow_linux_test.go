@@ -59,6 +59,9 @@ func choke(from, to *node) {
 }
 
 func TestAPathThatDropsLargePacketsCostsOneSession(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	a, b, other := start(t, validator(0)), start(t, validator(1)), start(t, validator(2))
 	connect(b, a)
@@ -74,6 +77,9 @@ func TestAPathThatDropsLargePacketsCostsOneSession(t *testing.T) {
 }
 
 func TestAFollowerWhoseLargePacketsAreDroppedLosesNoSessionWithANewStandby(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	f, old, standby := start(t, follower(0)), start(t, validator(0)), start(t, validator(1))
 	connect(f, old)
@@ -85,6 +91,9 @@ func TestAFollowerWhoseLargePacketsAreDroppedLosesNoSessionWithANewStandby(t *te
 }
 
 func TestAPartitionLeavesSegmentsLarge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for name, bothWays := range map[string]bool{"both ways": true, "one way": false} {
 		t.Run(name, func(t *testing.T) {
@@ -106,6 +115,9 @@ func TestAPartitionLeavesSegmentsLarge(t *testing.T) {
 }
 
 func TestHangingUpEarlyInAPartitionLeavesSegmentsLarge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	a, b := start(t, validator(0)), start(t, validator(1))
 	connect(a, b)

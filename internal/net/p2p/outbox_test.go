@@ -63,6 +63,9 @@ func followerKeys(count int) (keys []chain.PublicKey) {
 }
 
 func TestSlowReadersGiveWayToAPeerThatHoldsMoreForAMoment(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const fit = outboxTotalBytes / (6*chain.MaxBlobSize + 1024)
 	followers := followerKeys(fit + 1)
 	for name, honest := range map[string]chain.PublicKey{"validator": testChain.Validators[1].Key, "follower": followers[fit]} {
@@ -83,6 +86,9 @@ func TestSlowReadersGiveWayToAPeerThatHoldsMoreForAMoment(t *testing.T) {
 }
 
 func TestANewSessionDoesNotClearAKeysUsage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	n, keys := start(t, validator(0)), followerKeys(3)
 	slow := keys[2]
 	silentSessions(n, keys...)

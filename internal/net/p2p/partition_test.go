@@ -19,6 +19,9 @@ func unusedAddress(t *testing.T) string {
 }
 
 func TestASilentPartitionEndsTheSessionAndAHealBringsOneBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	var nodes []*node
 	var hosts []wan.Node

@@ -15,6 +15,9 @@ const keptOut = 5 * time.Second
 
 // The peer ends each session at once, and forgets it as a restart would.
 func TestAKeyThatKeepsReconnectingWaitsButNotForLong(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for _, dialers := range []string{"the peer", "the node", "both"} {
 		for i := range 2 { // once as the arbiter, once not
@@ -68,6 +71,9 @@ func (n *node) knockAt(target *node, within time.Duration) bool {
 }
 
 func TestAKeyWaitsBeforeTLSAndReplaysSpendNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	n, peer := start(t, validator(0)), start(t, validator(1))
 	for range 3 * budget.SessionBurst {

@@ -102,6 +102,9 @@ func TestSyncGetsMoreOnlyWhileTheSettingIsShownToBeFalse(t *testing.T) {
 }
 
 func TestSyncRepliesShareTheUplinkAndOtherMessagesPassThem(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	cfg := validator(0)
 	cfg.UplinkMbit = 8

@@ -40,6 +40,9 @@ func isClosed(conn net.Conn) bool {
 }
 
 func TestSlowAndEndlessRequestsAreCutOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const chunked, form = "Transfer-Encoding: chunked", "Content-Type: " + formType
 	chunk := func(data string) string { return fmt.Sprintf("%x\r\n%s\r\n", len(data), data) }
 	lots := strings.Repeat("a", 4096)

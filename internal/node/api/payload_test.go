@@ -193,6 +193,9 @@ func TestAPayloadEndsWithItsConnectionAndIsResumedElsewhere(t *testing.T) {
 
 // The retention here is also the retry window, so the pieces that keep their receipts are about to expire.
 func TestARetryThatStraddlesTheWindowsEndGetsAWholePayload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for late := -time.Second; late <= 5*time.Second; late += time.Second {
 		run(t, func(t *testing.T, n *apitest.Network) {
 			node, data := n.Add(), randomBytes(3<<20)

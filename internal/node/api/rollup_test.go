@@ -193,6 +193,9 @@ func TestOtherTypesOfCommitmentNeverMeanBytes(t *testing.T) {
 }
 
 func TestNitroErrors(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()
 		for _, extra := range []int{1, 1 << 20} {

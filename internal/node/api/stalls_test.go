@@ -79,6 +79,9 @@ func provoke(t *testing.T, node *apitest.Node, config *tls.Config, request strin
 
 // These tests run in real time, because a fake clock stands still while anybody waits for a lock.
 func TestAClientThatBlocksItsTLSHoldsNoTurn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, record := range provocations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -200,6 +203,9 @@ func TestAHandshakeThatStallsAtAnyPointHoldsNoTurn(t *testing.T) {
 }
 
 func TestEachCostlyFlightOfAHandshakeTakesATurn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, adjust := range longHandshakes {
 		run(t, func(t *testing.T, n *apitest.Network) {
 			node, config := addWithTLS(t, n)

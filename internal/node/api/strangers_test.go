@@ -80,6 +80,9 @@ func hogs() map[string]string {
 }
 
 func TestStrangersWhoTakeEveryConnectionKeepNobodyOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, request := range hogs() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -107,6 +110,9 @@ func TestStrangersWhoTakeEveryConnectionKeepNobodyOut(t *testing.T) {
 
 // Behind a proxy, everybody has the same address.
 func TestAStrangerKeepsNoProbeAndNoTokenOutAtItsOwnAddress(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	run(t, func(t *testing.T, n *apitest.Network) {
 		tokens, option := withTokens(t)
 		node := n.Add(option, func(c *api.Config) { c.MaxConnections = 200 })
@@ -160,6 +166,9 @@ func TestManyAddressesTakeNothingFromATokenOrAnotherNetwork(t *testing.T) {
 
 // A sequencer's new connections and anonymous reads show no token, but come from an address that has.
 func TestAnAddressThatHasShownATokenOutweighsACrowdForAnHour(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	run(t, func(t *testing.T, n *apitest.Network) {
 		tokens, option := withTokens(t)
 		node := n.Add(option, func(c *api.Config) { c.MaxConnections = 128 })
@@ -224,6 +233,9 @@ func TestHogsAreBounded(t *testing.T) {
 
 // These hold nothing but a connection, so that is their bound.
 func TestWaitersAndListenersAreBoundedAndGoneInTheEnd(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, name := range []string{"waiting for a block", "a stream never read"} {
 		run(t, func(t *testing.T, n *apitest.Network) {
 			const most = 100

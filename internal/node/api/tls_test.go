@@ -90,6 +90,9 @@ func TestAFailedHandshakeWritesNothingInTheLog(t *testing.T) {
 }
 
 func TestHandshakesAreChargedToTheirAddress(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	run(t, func(t *testing.T, n *apitest.Network) {
 		certFile, keyFile := filepath.Join(t.TempDir(), "crt"), filepath.Join(t.TempDir(), "key")
 		roots := apitest.WriteCertificate(certFile, keyFile)

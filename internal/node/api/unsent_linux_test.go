@@ -42,6 +42,9 @@ func (s *spy) queuedBytes() (queued int) {
 }
 
 func TestTheKernelQueuesLittleForAClientThatDoesNotRead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	n := chaintest.New(4, func(p *chain.Params) { p.Time = chain.TimeOf(time.Now()) })
 	s := must(store.Open(vfs.NewMem(), "store", n.Genesis, store.Options{}))

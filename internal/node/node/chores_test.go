@@ -17,6 +17,9 @@ import (
 
 // A pass over the whole archive takes minutes, and only its last block is damaged.
 func TestAnArchiveScrubsWhatItsPeersStillHoldApart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	g, disk := chaintest.New(1, func(p *chain.Params) { p.Retention.Duration = 20 * time.Second }), vfs.NewMem()
 	var blocks []chain.Block
 	parent := g.Anchor()

@@ -101,6 +101,9 @@ func TestACertificateAloneIsReasonToAsk(t *testing.T) {
 }
 
 func TestPeersThatSendFalsehoodsAreBanned(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	h := small()
 	for name, tamper := range map[string]func(*wire.SyncReply) *wire.SyncReply{
 		"a gap":        onBlocks(func(b []wire.Block) []wire.Block { return slices.Delete(b, 1, 2) }),

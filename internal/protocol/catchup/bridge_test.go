@@ -132,6 +132,9 @@ func TestAJumpOntoLostCertificatesSkipsNothingInsideTheWindow(t *testing.T) {
 
 // The archive began late, and has lost the certificates of the first blocks that it has.
 func TestAKeeperFindsOlderBlocksWithoutCertificatesAtTheStartOfAnArchive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	twin := &server{name: "twin", archive: true, first: 7000, lost: span{7000, 7100}}
 	w := keeping(t, twin)
 	w.list(twin)

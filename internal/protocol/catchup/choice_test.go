@@ -90,6 +90,9 @@ func forEachTactic(t *testing.T, test func(t *testing.T, seed uint64, liarsAreNe
 }
 
 func TestNoCrowdOfLiarsKeepsANodeFromItsHonestPeers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	forEachTactic(t, func(t *testing.T, seed uint64, liarsAreNear bool, tactic func(*world, *server)) {
 		w := besieged(t, small(), 600, seed, liarsAreNear, tactic)
 		w.catchUp(20*time.Second, func() {})
@@ -103,6 +106,9 @@ func TestNoCrowdOfLiarsKeepsANodeFromItsHonestPeers(t *testing.T) {
 var shareable = sync.OnceValue(func() *history { return newHistory(200, time.Hour, 2, chain.MaxBlobSize) })
 
 func TestNoCrowdOfLiarsKeepsARegionBehind(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	forEachTactic(t, func(t *testing.T, seed uint64, liarsAreNear bool, tactic func(*world, *server)) {
 		w := besieged(t, shareable(), 100, seed, liarsAreNear, tactic)
 		partner := &server{history: w.history, name: "partner", tip: 1, tamper: silent}
@@ -141,6 +147,9 @@ func TestANodeSharesAgainIfFetchingAloneIsNoFaster(t *testing.T) {
 }
 
 func TestNoCrowdOfLiarsHoldsUpARebase(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	forEachTactic(t, func(t *testing.T, seed uint64, liarsAreNear bool, tactic func(*world, *server)) {
 		w := besieged(t, old(), oldTip-100, seed, liarsAreNear, tactic)
 		w.startAt(oldTip - 1500)

@@ -17,6 +17,9 @@ func (w *world) wantRepaired(first, last uint64, pending, unavailable int) {
 }
 
 func TestARunIsRepairedAsFarAsPeersHoldItAndTheRestWhenAnArchiveConnects(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := newWorld(t, old(), honest(4)...)
 	w.startAt(oldTip)
 	w.RepairRun(1, oldTip)

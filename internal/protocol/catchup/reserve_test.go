@@ -77,6 +77,9 @@ func TestARestartCostsAnArchiveNoBlockThatFollowsARottenOne(t *testing.T) {
 }
 
 func TestAnArchiveBehindARottenBlockMayRestartAtAnyTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, h := range map[string]*history{
 		"small blocks":       newHistory(160, 30*time.Second, 1, 100),
 		"more than it holds": newHistory(160, 30*time.Second, 6, chain.MaxBlobSize),

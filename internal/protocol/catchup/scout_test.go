@@ -61,6 +61,9 @@ func TestANodeFetchesItsOwnWindowFromAnArchiveAndNoMore(t *testing.T) {
 }
 
 func TestAnEmptyDiskGetsTheOldestBlocksThatAnyPeerHasWheneverThatComes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, set := range map[string]func(*rebase){
 		"an archive": func(r *rebase) { r.archive = true },
 		"a keeper":   func(r *rebase) { r.window = 24 * time.Hour },
@@ -100,6 +103,9 @@ func TestAnEmptyDiskGetsTheOldestBlocksThatAnyPeerHasWheneverThatComes(t *testin
 
 // Each has some of the blocks, one of them only with damage, and the first block of one leads to a gap.
 func TestANewArchiveGathersItsBlocksFromSeveralThatHaveGaps(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	a := &server{name: "a", archive: true, first: 11000, skipped: []span{{500, 4000}, {6000, 10999}}, damaged: 4500}
 	b := &server{name: "b", archive: true, first: 9000, skipped: []span{{1, 300}, {4400, 5000}, {8000, 8999}}}
 	w := newWorld(t, old(), a, b)
@@ -114,6 +120,9 @@ func TestANewArchiveGathersItsBlocksFromSeveralThatHaveGaps(t *testing.T) {
 }
 
 func TestPeersThatAreSilentOrSlowDoNotKeepOlderBlocksFromAKeeper(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := keeping(t, dripping())
 	for i := range 39 {
 		w.connect(&server{name: strings.Repeat("x", i+1), cost: 9, tamper: silent})
@@ -123,6 +132,9 @@ func TestPeersThatAreSilentOrSlowDoNotKeepOlderBlocksFromAKeeper(t *testing.T) {
 }
 
 func TestPeersThatKeepReconnectingDoNotKeepOlderBlocksFromAKeeper(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	twin, liars := &server{name: "twin", cost: 9, archive: true, tamper: silent}, honest(3 * backlogDepth)[3:]
 	w := keeping(t, twin)
 	w.reach(oldTip, 10*time.Second)
@@ -242,6 +254,9 @@ func TestAValidatorDoesNotWaitForItself(t *testing.T) {
 }
 
 func TestNoContactThatIsDownKeepsAValidatorFromCatchingUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	archive := amongValidators(t, 1)
 	archive.Syncer.rebase.archive = true
 	keeper := amongValidators(t, 0, wire.Contact{Key: chain.PublicKey{1}})
@@ -359,6 +374,9 @@ func TestANewArchiveIsNotStoppedByAStalePeerThatStillHasTheFirstBlock(t *testing
 }
 
 func TestABlockThatIsDamagedAtItsTwinDoesNotStopAKeeper(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	twin := &server{name: "twin", archive: true, damaged: 3}
 	w := keeping(t, twin)
 	w.list(twin)
@@ -366,6 +384,9 @@ func TestABlockThatIsDamagedAtItsTwinDoesNotStopAKeeper(t *testing.T) {
 }
 
 func TestABlockThatIsDamagedAtItsTwinDoesNotStopAnArchive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	twin := &server{name: "twin", archive: true, damaged: 3}
 	w := newWorld(t, old(), append(honest(3), twin)...)
 	w.Syncer.rebase.archive = true
@@ -374,6 +395,9 @@ func TestABlockThatIsDamagedAtItsTwinDoesNotStopAnArchive(t *testing.T) {
 }
 
 func TestABlockThatIsDamagedAtAKeeperDoesNotStopAnArchive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	keeper := &server{name: "keeper", archive: true, damaged: 3, tamper: func(r *wire.SyncReply) *wire.SyncReply {
 		r.Archive = false
 		return r
@@ -389,6 +413,9 @@ func TestABlockThatIsDamagedAtAKeeperDoesNotStopAnArchive(t *testing.T) {
 
 // The keeper holds blocks, its next one is the rotten one, and its twin is its only contact.
 func TestAKeeperThatMeetsARottenBlockCatchesUpAndLacksOnlyThat(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	twin := &server{name: "twin", archive: true, damaged: 3}
 	w := keeping(t, twin)
 	w.list(twin)
@@ -400,6 +427,9 @@ func TestAKeeperThatMeetsARottenBlockCatchesUpAndLacksOnlyThat(t *testing.T) {
 }
 
 func TestNoContactMakesAnArchiveJumpWhileItsTwinMayHaveTheBlock(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, excuse := range map[string]func(*wire.SyncReply) *wire.SyncReply{
 		"silent":     silent,
 		"rebuilding": func(r *wire.SyncReply) *wire.SyncReply { return &wire.SyncReply{ID: r.ID, Withholds: true} },
@@ -420,6 +450,9 @@ func TestNoContactMakesAnArchiveJumpWhileItsTwinMayHaveTheBlock(t *testing.T) {
 
 // Only the last validator of the tour has the blocks, and nothing marks it as a twin.
 func TestAnArchiveAsksEveryValidatorBeforeItJumps(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	liar, last := &server{name: "liar", archive: true, first: 11000}, &server{name: "last", archive: true, cost: 9}
 	w := newWorld(t, old(), append(honest(3), liar)...)
 	w.Syncer.rebase.archive = true
@@ -470,6 +503,9 @@ func TestAContactThatDripsExpiredBlocksDoesNotHoldAKeeperBack(t *testing.T) {
 }
 
 func TestAContactThatLackedTheOlderBlocksIsAskedAgainWhenItConnects(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	twin := &server{name: "twin"}
 	w := keeping(t, twin)
 	w.list(twin)
@@ -486,6 +522,9 @@ func TestAContactThatLackedTheOlderBlocksIsAskedAgainWhenItConnects(t *testing.T
 }
 
 func TestANewArchiveStartsFromAKeeperThatHasFilledInAllThatItSkipped(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	keeper := &server{name: "keeper", filled: 5000}
 	w := newWorld(t, old(), append(honest(3), keeper)...)
 	w.Syncer.rebase.archive = true
@@ -495,6 +534,9 @@ func TestANewArchiveStartsFromAKeeperThatHasFilledInAllThatItSkipped(t *testing.
 }
 
 func TestAKeeperCountsAsFilledOnlyWithoutAGap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := keeping(t)
 	if w.run(time.Minute); w.Syncer.rebase.backlog.filled() != 0 {
 		t.Error("it counts as filled, though it lacks every older block")
@@ -534,6 +576,9 @@ func keepers(t *testing.T, contacts map[string]string) (worlds map[string]*world
 }
 
 func TestASearchLastsAsLongAsThatOfAnyTwinAndNoLonger(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, contacts := range map[string]map[string]string{
 		"a pair": {"a": "b", "b": "a holder"},
 		"a line": {"a": "c", "c": "a d", "d": "c b", "b": "d holder"},
@@ -560,6 +605,9 @@ func TestASearchLastsAsLongAsThatOfAnyTwinAndNoLonger(t *testing.T) {
 }
 
 func TestTwinsEndTheirSearchWithinAMinuteOfTheLastAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, contacts := range map[string]map[string]string{
 		"a ring": {"a": "c", "c": "b", "b": "a holder"},
 		"a mesh": {"a": "b c d", "c": "a b d", "d": "a b c", "b": "a c d holder"},
@@ -593,6 +641,9 @@ func TestAKeeperThatHasNotJumpedYetCountsAsSearching(t *testing.T) {
 }
 
 func TestNoLiarKeepsOlderBlocksFromAKeeperOrEndsItsSearch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	newest := old().blocks[oldTip-1]
 	for name, lie := range map[string]func(*wire.SyncReply){
 		"it has nothing":  func(r *wire.SyncReply) { *r = wire.SyncReply{ID: r.ID} },
@@ -690,6 +741,9 @@ func TestAnArchiveCatchesUpWhileItsTwinIsDown(t *testing.T) {
 }
 
 func TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	if known.Open(t, 449, "an archive waits for it") {
 		return
 	}
@@ -702,6 +756,9 @@ func TestAnArchiveWhoseTwinIsDownCatchesUpWithinAMinute(t *testing.T) {
 }
 
 func TestAnArchiveThatJumpsWhileItsTwinIsDownDeniesAndLosesNoBlock(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	twin, contacts := &server{name: "twin", archive: true}, honest(3)
 	w := newWorld(t, old(), contacts...)
 	w.Syncer.rebase.archive = true
@@ -726,6 +783,9 @@ func TestANewArchiveCatchesUpThoughNoContactIsAnArchive(t *testing.T) {
 
 // One validator has said that it lacks the block. The other has it, and is reached only after the cut.
 func TestATourOnWhichAnArchiveIsCutOffDoesNotMakeItJump(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := newWorld(t, old())
 	w.Syncer.rebase.archive = true
 	plain, holder := honest(1)[0], &server{name: "holder", archive: true, cost: 9}

@@ -28,6 +28,9 @@ func settled(t *testing.T) *world {
 }
 
 func TestFollowersFormShallowTreesAndMoveWithoutMissingABlock(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := settled(t)
 	w.misses, w.dials = 0, 0
 	w.run(time.Minute)
@@ -48,6 +51,9 @@ func TestFollowersFormShallowTreesAndMoveWithoutMissingABlock(t *testing.T) {
 }
 
 func TestTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze, "withholding": withhold, "colluding": collude} {
 		t.Run(name, func(t *testing.T) {
 			w := settled(t)
@@ -65,6 +71,9 @@ func TestTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
 }
 
 func TestFollowersThatWithholdCannotKeepEveryPlaceOfARegion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, lie := range map[string]func(*node){"alone": withhold, "colluding": collude} {
 		t.Run(name, func(t *testing.T) {
 			w := settled(t)
@@ -132,6 +141,9 @@ func TestAStallOfTheChainDoesNotCostAChildItsPlace(t *testing.T) {
 }
 
 func TestARegionOutlivesItsValidatorsAndReturnsToThem(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze} {
 		t.Run(name, func(t *testing.T) {
 			w := settled(t)
@@ -153,6 +165,9 @@ func TestARegionOutlivesItsValidatorsAndReturnsToThem(t *testing.T) {
 // A restarted validator's tree hangs itself under another. Unless followers
 // climb back, the trees merge and deepen with each restart.
 func TestTreesStayShallowThroughRollingRestarts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := settled(t)
 	for _, n := range w.validators {
 		kill(n)
@@ -245,6 +260,9 @@ func TestTheUpstreamsNameComesFromItsHandshake(t *testing.T) {
 
 // 39 validators lie, among them all of one region. Each answers a request to feed just in time.
 func TestValidatorsThatMisleadKeepNoFollowerUnfed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, answer := range map[string]func(liar, asker *node){
 		"they name themselves": func(liar, asker *node) {
 			liar.Send(&wire.FollowReply{Others: slices.Repeat([]wire.Contact{liar.Contact}, 4)}, asker.Key)
@@ -284,6 +302,9 @@ func TestValidatorsThatMisleadKeepNoFollowerUnfed(t *testing.T) {
 
 // A lookup takes 5 s for each name server that is down.
 func TestFollowersConnectAndAreFedThoughEveryLookupIsSlow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, lookup := range []time.Duration{2 * time.Second, 5 * time.Second, 10 * time.Second} {
 		w := newWorld(t, 120, 400)
 		w.lookup = lookup

@@ -20,6 +20,9 @@ func crowded(t *testing.T, validators, followers int) *world {
 func allServed(s shape) bool { return allFed(s) && allCanPost(s) }
 
 func TestEarlyFollowersKeepNoLaterOneOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, validators := range []int{1, 3, 4} {
 		t.Run(fmt.Sprint(validators), func(t *testing.T) {
 			w := crowded(t, validators, 200)
@@ -37,6 +40,9 @@ func TestEarlyFollowersKeepNoLaterOneOut(t *testing.T) {
 }
 
 func TestStandInsThatFailAreReplaced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze, "withholding": withhold} {
 		t.Run(name, func(t *testing.T) {
 			w := crowded(t, 4, 200)
@@ -53,6 +59,9 @@ func TestStandInsThatFailAreReplaced(t *testing.T) {
 }
 
 func TestAFollowerReturnsToContactsThatHaveRoomAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w := crowded(t, 4, 200)
 	w.run(30 * time.Second)
 	w.places = 0
@@ -67,6 +76,9 @@ func TestAFollowerReturnsToContactsThatHaveRoomAgain(t *testing.T) {
 
 // The liar names another accomplice each time, and says that it is near.
 func TestALiarsNamesTakeNoPlaceButItsOwn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, lie := range map[string]func(*node){"dead": kill, "withholding": withhold} {
 		t.Run(name, func(t *testing.T) {
 			w := crowded(t, 4, 200)

@@ -208,6 +208,9 @@ func TestAFloodIsProvedAfterOutagesInARowIfItIsLargerThanTheirBacklog(t *testing
 // A rollup makes one blob a second, which is its share. None is saved between the outages or just after them:
 // the blocks there are liars', or its client has not returned yet.
 func TestABacklogThatAlsoGrewBetweenOutagesIsNoFlood(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, c := range []struct{ outages, length, between, after int }{{5, 100, 23, 0}, {2, 190, 30, 50}, {8, 60, 12, 0}, {4, 70, 23, 0}, {1, 290, 0, 50}} {
 		for _, restarts := range []bool{false, true} {
 			n := newOldNode(t, bystander)
@@ -321,6 +324,9 @@ func TestAProofFromTheLastOfSuchOutagesIsVoid(t *testing.T) {
 
 // The blocks are nearly empty, so nobody has a backlog.
 func TestSlowHeightsDoNotAddUpToAnOutage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, every := range []int{10, 50} {
 		n := newOldNode(t, bystander)
 		for range 10000 / every {

@@ -176,6 +176,9 @@ func TestAFollowerWhoseLineIsKilledNodeByNodeSaysSoWithinFourSeconds(t *testing.
 }
 
 func TestNoTwoKillsInALineDelayThe503(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const step = 300 * time.Millisecond
 	for first := step / 3 * 2; first < timing.CutOffAfter; first += step {
 		for second := first; second < 4*time.Second; second += step {
@@ -192,6 +195,9 @@ func TestNoTwoKillsInALineDelayThe503(t *testing.T) {
 }
 
 func TestAKillAndThenAFreezeInALineDelayNo503(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const step = 300 * time.Millisecond
 	for killed := step / 3 * 2; killed < timing.CutOffAfter; killed += step {
 		for frozen := killed + 100*time.Millisecond; frozen < 4*time.Second; frozen += step {

@@ -164,6 +164,9 @@ func TestFalsePiecesCostNoProposerItsRoundWhileOneHolderIsLeft(t *testing.T) {
 
 // A proposer needs the piece of nearly every honest signer of a polka, and liars can hide that polka from all of them.
 func TestWhoeverHasPrevotedForABlockServesItsPiecesAfterFailedRoundsAndPowerCuts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, c := range map[string]struct{ rounds, cutEvery int }{
 		"a power cut":         {0, 1},
 		"41 rounds":           {41, 100},

@@ -81,6 +81,9 @@ func (s *scene) mustHoldWhole(blocks []chain.Block) {
 
 // A scene has no scrub and no reader, so only the node itself can find what it lacks.
 func TestANodeFetchesWhatItsDiskHasLostWithoutBeingAsked(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	g := chaintest.New(4)
 	blocks := extend(g, nil, 1100, "main")
 	peer := storeOf(t, vfs.NewMem(), g, blocks)

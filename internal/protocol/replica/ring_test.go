@@ -266,6 +266,9 @@ func (r *ring) runFed(d time.Duration) {
 }
 
 func TestFollowersThatCanHandTheirPostsOnlyToEachOtherSaySoWithinFourSeconds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, size := range []int{2, 3, 5, wire.MaxHearsay + 2} {
 		for _, apart := range []time.Duration{0, time.Second / 2, 2 * time.Second, 5 * time.Second} {
 			r := newIsland(t, size)

@@ -139,6 +139,9 @@ func (f *settledFork) signedOrder() forks.Order {
 
 // Validator 0 has kept the abandoned branch. The chain has passed the settled height, or has not.
 func TestANodeFollowsTheBranchOfTheNamedBlock(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, retention := range []time.Duration{time.Hour, 20 * time.Second} {
 		for _, settled := range []uint64{30, 1000} {
 			f := newSettledFork(t, func(p *chain.Params) { p.Retention.Duration = retention })

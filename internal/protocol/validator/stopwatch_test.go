@@ -39,6 +39,9 @@ func heldFor(t *testing.T, window time.Duration, jumps int, restarts bool) time.
 }
 
 func TestMoreJumpsThanTheMarginHasIntervalsExpireNothingBeforeItsDate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, window := range []time.Duration{10 * time.Hour, 250 * time.Second} {
 		for _, restarts := range []bool{false, true} {
 			for _, jumps := range []int{1000, 100_000} {

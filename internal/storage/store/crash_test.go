@@ -212,6 +212,9 @@ func unlinksOnly(disk *vfs.MemFS) (after vfs.FS, differs bool) {
 }
 
 func TestAPowerCutAtEveryWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for seed := range uint64(crashSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -245,6 +248,9 @@ func TestAPowerCutAtEveryWrite(t *testing.T) {
 }
 
 func TestAFailureOfEveryWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := newHistory(1)
 	c.grow(workloadHeights)

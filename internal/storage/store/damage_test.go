@@ -113,6 +113,9 @@ func TestADamagedStagedBlobIsStagedAnew(t *testing.T) {
 // Whatever byte of whatever file is flipped, and whatever file is cut or lost,
 // the store gives exact answers or a clear error, and Verify knows which.
 func TestDamageToEveryKindOfFile(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c, fs := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, fs, smallSegments)

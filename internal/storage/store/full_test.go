@@ -248,6 +248,9 @@ func TestAFullDiskLosesNothingThatIsToBeKept(t *testing.T) {
 
 // Two jumps have left gaps among the blocks that are to go. Each window ends at one that is held, since the catalog dates no other.
 func TestAFullDiskWithGapsFreesAsMuchWithoutItsIndexAsWithIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, window := range []time.Duration{100 * time.Second, 190 * time.Second} {
 		var left [2]int64
 		for i := range left {

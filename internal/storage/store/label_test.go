@@ -47,6 +47,9 @@ func lose(t *testing.T, fs vfs.FS, names []string) {
 }
 
 func TestAShorterWindowDeletesNothingUntilItIsConfirmed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, lost := range losses {
 		t.Run(name, func(t *testing.T) {
 			for _, long := range []Options{smallArchive, {Keep: time.Hour, SegmentBytes: 1}} {

@@ -149,6 +149,9 @@ func TestARebuildReadsOnlyTheSegmentsOfAGapAndShelvesWhatItCannotFind(t *testing
 }
 
 func TestMakingRoomSaysWhetherItDidAndReportsEveryRefusal(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c, disk := newHistory(1), vfs.NewCrashableMem()
 	s := c.open(t, disk, Options{SegmentBytes: 1, Archive: true})
 	for range 37 {

@@ -55,6 +55,9 @@ func (c *history) lacks(t *testing.T, s *Store, want ...Span) {
 }
 
 func TestAKeeperLosesNothingInARebaseAndFillsInWhatItSkipped(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newHistory(1)
 	s, fs := c.jumped(t)
 	if got := s.Bounds(); got != (Bounds{c.anchor(520), 500, 1, Span{1, 499}}) {
@@ -87,6 +90,9 @@ func TestAKeeperLosesNothingInARebaseAndFillsInWhatItSkipped(t *testing.T) {
 }
 
 func TestOlderBlocksLeaveTheDiskWithTheirWindow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newHistory(1)
 	s, fs := c.jumped(t)
 	ok(t, s.Fill(c.span(200, 400)...))
@@ -239,6 +245,9 @@ func TestAFilledBlockHidesNoLostEntryFromTheSurvey(t *testing.T) {
 
 // The power fails at any write of a keeper that jumps again, fills in and prunes, and may take the index with it.
 func TestAPowerCutCostsAKeeperWithGapsNoBlockThatItHeld(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newHistory(1)
 	c.grow(800)
 	s, disk := c.jumped(t)

@@ -90,6 +90,9 @@ func isWrite(op errorfs.Op) bool {
 }
 
 func TestALostIndexIsRebuiltWithoutWritingABlob(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const tip = entriesPerFile + 100
 	for name, options := range map[string]Options{"archive": smallArchive, "pruned": smallSegments} {
@@ -338,6 +341,9 @@ func (r interrupted) resumes(t *testing.T, fs vfs.FS) {
 }
 
 func TestAPowerCutAtEveryWriteOfARebuild(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	r, random := newInterrupted(t), rand.New(rand.NewPCG(1, 2))
 	var mu sync.Mutex
@@ -357,6 +363,9 @@ func TestAPowerCutAtEveryWriteOfARebuild(t *testing.T) {
 }
 
 func TestAFailureOfEveryWriteOfARebuild(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	r := newInterrupted(t)
 	for failing := int32(1); ; failing++ {
@@ -431,6 +440,9 @@ func TestASecondRebuildKeepsWhatTheFirstHasMended(t *testing.T) {
 
 // The blobs that are repaired after a rebuild lie apart from all others, and the index may be lost again before the next commit.
 func TestMendedBlobsDoNotKeepASecondRebuildFromStarting(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const lost = 260 // full blocks, which are a little over maxUndescribed
 	c, fs, options := newHistory(1), vfs.NewMem(), Options{Archive: true, SegmentBytes: 1000}
 	var heights []uint64

@@ -116,6 +116,9 @@ func TestPruningBetweenTheCheckAndTheRead(t *testing.T) {
 }
 
 func TestReadsRaceThePruner(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := newHistory(1)
 	c.grow(1500)
 	s := c.open(t, vfs.NewMem(), Options{SegmentBytes: 1})

@@ -54,6 +54,9 @@ func TestASurveyReportsExactlyTheDamagedBlocksUntilTheyAreRepaired(t *testing.T)
 }
 
 func TestASurveyGoesOnWhereItStopped(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := newHistory(1)
 	for range heightsPerSurvey + 1 {

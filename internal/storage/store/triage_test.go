@@ -34,6 +34,9 @@ func soundStore(t *testing.T) (*history, *vfs.MemFS, chain.Blob) {
 // Whichever call the system refuses, once or from then on, the error names that
 // cause and is never damage, and afterwards the store has everything.
 func TestARefusedCallIsNeverDamage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for errno, kind := range map[syscall.Errno]error{
 		syscall.EIO: diskerr.ErrDevice, syscall.EMFILE: diskerr.ErrNoFiles, syscall.EACCES: diskerr.ErrAccess,

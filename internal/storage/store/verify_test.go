@@ -50,6 +50,9 @@ func expiredStore(t *testing.T, tip uint64) (*history, *vfs.MemFS) {
 
 // The records are wrong under good checksums, as bad memory would leave them.
 func TestVerifyNamesEachWrongRecordOfAnExpiredHeight(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c, sound := expiredStore(t, 40)
 	for _, h := range c.headers(1, 39) {
@@ -86,6 +89,9 @@ func TestVerifyNamesEachWrongRecordOfAnExpiredHeight(t *testing.T) {
 }
 
 func TestVerifyNoticesEveryFlippedBitThatALookupWould(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c, sound := expiredStore(t, 20)
 	noticed := 0
@@ -112,6 +118,9 @@ func TestVerifyNoticesEveryFlippedBitThatALookupWould(t *testing.T) {
 // Its speed on a long chain comes from reading an index that is larger than
 // the cache in order. Lookups would read most blocks many times.
 func TestVerifyReadsExpiredHeightsInOrder(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const heights = 30_000
 	p, fs := newProducer(), vfs.NewMem()

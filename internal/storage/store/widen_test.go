@@ -9,6 +9,9 @@ import (
 )
 
 func TestARaisedWindowCountsWhatWasGivenUpAsSkipped(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, options := range []Options{{Archive: true}, {Keep: 1100 * time.Second}} {
 		c, fs := newHistory(1), vfs.NewCrashableMem()
 		s := c.open(t, fs, Options{})
@@ -106,6 +109,9 @@ func TestAnIndexThatIsLostWhileARaisedWindowIsFilledCostsNoBlobAtTheNextStart(t 
 
 // Each store has bytes of blocks that it does not hold, and no entry that says so, or none for their shelf.
 func TestLeftoverBytesMakeNoSkippedBlockDamagedInARebuild(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	archive := Options{Archive: true}
 	widened := func(t *testing.T, c *history, fs vfs.FS, s *Store) *Store {
 		ok(t, errors.Join(s.Prune(), s.Close()))

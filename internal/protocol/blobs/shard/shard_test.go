@@ -63,6 +63,9 @@ func TestEnoughFragmentsInAnyOrderRebuildTheBlobs(t *testing.T) {
 
 // The library changes its code at 256 fragments, and at fewer if the parity is just over a power of two.
 func TestEveryNumberOfValidatorsHasACode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, validators := range []int{2, 3, 5, 143, 144, 145, 146, 192, 193, 194, 195, 233, 234, 235, 256, 257, 258, 290, chain.MaxValidators} {
 		for _, power := range []func(int) uint64{equal, func(i int) uint64 { return 1000 + uint64(min(i, 1)) }} {
 			g := withPowers(validators, power)
@@ -143,6 +146,9 @@ func checkLayouts(t *testing.T, g *chain.Genesis, order []int) {
 }
 
 func TestTheHonestValidatorsFragmentsAlwaysSuffice(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, validators := range []int{2, 3, 4, 5, 6, 7, 8, 9, 10, 31, 119, 120, 121, chain.MaxValidators} {
 		for _, power := range []func(int) uint64{

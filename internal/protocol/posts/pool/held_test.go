@@ -62,6 +62,9 @@ func TestAPostThatFoundNoRoomInAStallKeepsItsAgeToo(t *testing.T) {
 
 // A rollup's post that is not remembered loses its age, and counts toward its share once more each time that it is made.
 func TestNoFloodInAStallMakesANodeForgetTheAgeOfARollupsPost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, flood := range map[string]func(*node, chain.Blob){
 		"a client's": func(n *node, junk chain.Blob) { n.post("junk", junk) },
 		"a follower's": func(n *node, junk chain.Blob) {

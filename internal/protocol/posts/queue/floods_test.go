@@ -112,6 +112,9 @@ func TestAChangeGoesFirstAndThenPostsWithinTheirShare(t *testing.T) {
 }
 
 func TestFloodersGetTheirSharesAndEqualPartsOfTheRest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	f := newFixture(t, "large", "small")
 	f.register("large", 2*chain.BlobPerSecond)
 	got := map[chain.Namespace]int{}
