@@ -68,6 +68,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [adversary.md](adversary.md) | How are the attacks found that nobody has thought of? |
 | [mutants.md](mutants.md) | Which mistakes would no test notice? |
 | [lanes.md](lanes.md) | How does every test run in a quarter of an hour, and how do planted bugs survive code that moves? |
+| [long-runs.md](long-runs.md) | What did the longest runs of the simulator, of faults and of 2,000 nodes show? |
 | [audit.md](audit.md) | How are the promises checked, in the simulator and on real networks, and what did each run show? |
 | [limits.md](limits.md) | Which limits did the documents admit, which promises were narrowed, and what became of each? |
 | [price-of-the-fixes.md](price-of-the-fixes.md) | What do the fixes of the numbered bugs cost a healthy chain, all together? |

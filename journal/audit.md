@@ -163,7 +163,7 @@ The check used to pass without the record of a node; now it fails. Seven false l
 
 The rehearsal on ten VMs found that [a healed region and 1% loss together swamped cubic](transport.md#cubic-or-bbr).
 
-On 740 VMs, [two recorders ended their minute early](../docs/testing.md#two-thousand-nodes), and `5c7f33f` mended that for a share. A recorder with `--host` but no `--start-at`
+On 740 VMs, [two recorders ended their minute early](long-runs.md#two-thousand-nodes), and `5c7f33f` mended that for a share. A recorder with `--host` but no `--start-at`
 still had the defect, and is now refused. We could have let it wait like a share instead, but its load is one of the separate ones that were rejected above.
 
 ## A second independent check
