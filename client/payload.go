@@ -30,6 +30,11 @@ func (c *Client) PostPayload(ctx context.Context, ns chain.Namespace, data []byt
 		}
 		pieces = append(pieces, piece)
 	}
+	return c.PostMasked(ctx, ns, chain.MaskPayload(pieces))
+}
+
+// PostMasked is [Client.PostPayload] for a caller that has cut the bytes as they arrived, and so never held them in one slice.
+func (c *Client) PostMasked(ctx context.Context, ns chain.Namespace, payload chain.Payload) (chain.PayloadReceipt, error) {
 	send := func(ctx context.Context, batch []chain.Blob) ([]chain.Receipt, error) {
 		blobs := make([][]byte, len(batch))
 		for i, blob := range batch {
@@ -38,7 +43,7 @@ func (c *Client) PostPayload(ctx context.Context, ns chain.Namespace, data []byt
 		return c.PostBatch(context.WithValue(ctx, splitsKey{}, true), ns, blobs...)
 	}
 	var confirmed eras
-	return Feeder{Genesis: c.genesis, Send: send, spansEras: confirmed.differ}.Post(context.WithValue(ctx, erasKey{}, &confirmed), chain.MaskPayload(pieces))
+	return Feeder{Genesis: c.genesis, Send: send, spansEras: confirmed.differ}.Post(context.WithValue(ctx, erasKey{}, &confirmed), payload)
 }
 
 // erasKey has the [eras] of a payload, in the context of its batches.

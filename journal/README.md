@@ -44,6 +44,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [orders.md](orders.md) | How is no block believed that the operator has given up? |
 | [pointers.md](pointers.md) | What does a rollup's pointer mean? |
 | [celestia.md](celestia.md) | How do rollups' protocols share one interface, and how does Celestia's fit? |
+| [proxy.md](proxy.md) | How does a rollup do without a node, and keep its blobs for good? |
 | [payloads.md](payloads.md) | How do 8 MiB fit a chain of 128 KiB blobs? |
 | [api-limits.md](api-limits.md) | How is its API divided among strangers? |
 | [failover.md](failover.md) | When does a node give up on a post, and a client on a node? |

@@ -1,7 +1,6 @@
 package harness
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -100,12 +99,7 @@ func (n *Network) close() {
 		n.t.Error(err)
 	}
 	for _, p := range n.All {
-		log, _ := os.ReadFile(p.LogPath) // A node that never ran has none.
-		for _, alarm := range n.alarms {
-			if at := bytes.Index(log, []byte(alarm)); at >= 0 {
-				n.t.Errorf("the log of %s says:\n%.5000s", p.Name, log[at:])
-			}
-		}
+		n.checkLog(p)
 	}
 }
 

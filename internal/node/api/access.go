@@ -40,7 +40,7 @@ func (s *server) authorize(r *http.Request) (permit, error) {
 	case hasTokens && s.ExposesTokens:
 		return permit{}, refuse(client.ErrForbidden, "This node takes no token over plain HTTP at a public address. Its operator must set api.tls_cert and api.tls_key, or api.plain_tokens behind a proxy that ends TLS.")
 	case hasTokens:
-		return s.checkToken(secretOf(r), ns)
+		return s.checkToken(SecretOf(r), ns)
 	case s.OpenPosts, s.loopback && IsLoopbackHost(r.Host):
 		return permit{namespace: ns, share: math.MaxInt}, nil
 	case s.loopback:
@@ -59,7 +59,7 @@ func IsLoopbackHost(host string) bool {
 
 // callerOf says who is charged for a request: its token if that is valid, and otherwise its address.
 func (s *server) callerOf(r *http.Request) caller {
-	if secret := secretOf(r); secret != "" && !s.ExposesTokens {
+	if secret := SecretOf(r); secret != "" && !s.ExposesTokens {
 		if grant, err := s.Tokens.Check(secret); err == nil {
 			return holderOf(grant.Name)
 		}
@@ -80,8 +80,8 @@ func (s *server) checkToken(secret string, ns chain.Namespace) (permit, error) {
 	return permit{namespace: ns, holder: grant.Name, share: grant.Share}, nil
 }
 
-// secretOf takes Basic too, because credentials in the URL are all that OP's client can send.
-func secretOf(r *http.Request) string {
+// SecretOf returns the token that a request shows. It takes Basic too, because credentials in the URL are all that OP's client can send.
+func SecretOf(r *http.Request) string {
 	if user, password, ok := r.BasicAuth(); ok {
 		return text.Tidy(cmp.Or(password, user))
 	}

@@ -41,7 +41,7 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	} else if r.ContentLength >= 0 {
 		u.atMost = int(r.ContentLength)
 	}
-	if err := refuseEncoded(r.Header); err != nil {
+	if err := RefuseEncoded(r.Header); err != nil {
 		w.Header().Set("Accept-Encoding", "identity")
 		return nil, err
 	}
@@ -49,8 +49,8 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	return u, err
 }
 
-// refuseEncoded refuses a body, or a part of a form, whose header says that it is not the bytes which the sender means.
-func refuseEncoded(header map[string][]string) error {
+// RefuseEncoded refuses a body, or a part of a form, whose header says that it is not the bytes which the sender means.
+func RefuseEncoded(header map[string][]string) error {
 	for _, name := range []string{"Content-Encoding", "Content-Transfer-Encoding"} {
 		for _, encoding := range text.List(header[name]...) {
 			switch strings.ToLower(encoding) {

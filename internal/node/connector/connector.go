@@ -81,6 +81,9 @@ type Host struct {
 	// A node is not patient, since its 503 must come at once for a client to try another.
 	Patient bool
 
+	// Known, if not nil, returns the certified headers that the host has stored at a height, of any branch. It must be quick, and may return none.
+	// They are tried first, so a host that has kept a block which was given up still serves its pointers.
+	Known func(ctx context.Context, height uint64) []*chain.Header
 	// BeginRead, if not nil, is called when a JSON-RPC call has turned out to be a read. An error refuses the call.
 	BeginRead func(r *http.Request) error
 	// Unreadable, if not nil, gives the refusal for a body that could not be read outside of Post.

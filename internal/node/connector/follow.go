@@ -49,6 +49,11 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 	case p.height == 0:
 		return Frame{}, reply.Refuse(client.ErrNotFound, "There is no block 0, and there never will be.")
 	}
+	for _, header := range h.known(ctx, p.height) {
+		if frame, err := h.frameIn(ctx, header, ns, p); err == nil || errors.Is(err, client.ErrNotFound) && p.names(header) {
+			return frame, err
+		}
+	}
 	header, miss := h.Header(ctx, p.height)
 	if miss = h.Failure(miss); miss == nil {
 		frame, err := h.frameIn(ctx, header, ns, p)
@@ -62,6 +67,13 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 		return frame, err
 	}
 	return Frame{}, miss
+}
+
+func (h *Host) known(ctx context.Context, height uint64) []*chain.Header {
+	if h.Known == nil {
+		return nil
+	}
+	return h.Known(ctx, height)
 }
 
 var errNoSuchFrame = reply.Refuse(client.ErrNotFound, "The block that this commitment names has no such frame, so Barge did not issue it.")

@@ -86,6 +86,9 @@ func (h *Host) manifest(ctx context.Context, at chain.Receipt) (m chain.Manifest
 
 // Locate is [Host.Payload] for a manifest that has been read.
 func (h *Host) Locate(ctx context.Context, m chain.Manifest, at chain.Receipt) (Frame, error) {
+	if pieces, err := h.Genesis.LocatePieces(m, at.Namespace, at.Height, h.knownWithPieces(ctx, m)); err == nil {
+		return Frame{at.Commitment, m, pieces}, nil
+	}
 	pieces, err := h.Genesis.LocatePieces(m, at.Namespace, at.Height, func(height uint64) (*chain.Header, error) { return h.Header(ctx, height) })
 	if !errors.Is(err, chain.ErrFalseManifest) {
 		return Frame{at.Commitment, m, pieces}, h.Failure(err)
@@ -96,6 +99,19 @@ func (h *Host) Locate(ctx context.Context, m chain.Manifest, at chain.Receipt) (
 		return Frame{}, reply.Refuse(client.ErrUnavailable, "Block %d has just been given up. Ask again.", at.Height)
 	}
 	return Frame{}, reply.Refuse(client.ErrNotFound, "There is no such payload, and never will be, because %v.", err)
+}
+
+// knownWithPieces picks among the [Host.Known] headers at a height the one that has a manifest's pieces of that height.
+func (h *Host) knownWithPieces(ctx context.Context, m chain.Manifest) func(uint64) (*chain.Header, error) {
+	return func(height uint64) (*chain.Header, error) {
+		headers := slices.DeleteFunc(h.known(ctx, height), func(header *chain.Header) bool {
+			return slices.ContainsFunc(m.Pieces, func(p chain.Piece) bool { return p.Height == height && indexIn(header, m.Namespace, p.Commitment) < 0 })
+		})
+		if len(headers) == 0 {
+			return nil, errNoSuchFrame
+		}
+		return headers[max(0, slices.IndexFunc(headers, func(header *chain.Header) bool { return header.Hash() == m.LastBlock }))], nil
+	}
 }
 
 // Copy writes a frame's bytes one blob at a time.

@@ -9,13 +9,13 @@ import (
 	"github.com/barge-chain/barge/internal/node/home"
 )
 
-// tuneCollector lets garbage grow to a fixed allowance plus a fifth of the live heap, unless GOGC or GOMEMLIMIT says otherwise.
+// TuneCollector lets garbage grow to a fixed allowance plus a fifth of the live heap, unless GOGC or GOMEMLIMIT says otherwise.
 // Go's default, as much again as is live, collects about once a block while the
 // heap is small, and doubles the heap when a flood or a catch-up has filled it.
 // A large heap is mostly blobs, which hold no pointers, so it is cheap to collect often.
 //
 // A fixed memory limit would make the collector spin once a node outgrows it, so the limit is set again after each collection.
-func tuneCollector(role home.Role) {
+func TuneCollector(role home.Role) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// CheckKept returns nil if a block that the caller has stored is still on the chain, and [ErrGivenUp] if the operator has given it up.
+// It works for a block that has expired too. It needs a [Testimony], so it waits while the chain has no quorum.
+func (c *Client) CheckKept(ctx context.Context, block chain.Certified) error {
+	ctx, stop := c.hearValidators(ctx)
+	defer stop()
+	c.calendar.learn(block)
+	_, err := c.confirmInEra(ctx, func() error { return c.requireKept(ctx, block) })
+	return err
+}
+
+// IsOverruled reports whether the client knows of an order from after a block that the caller has stored, and learns the block's own era.
+// Such a block may have been given up. It makes no request.
+func (c *Client) IsOverruled(block chain.Certified) bool {
+	c.calendar.learn(block)
+	return c.calendar.isOverruled(block)
+}
+
+// ClaimedHeight returns the height at which a node says that a namespace last had a commitment, also if that copy has expired.
+// Nothing is verified, so look in that block.
+func (c *Client) ClaimedHeight(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (uint64, error) {
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (uint64, error) {
+		receipt, err := n.ReceiptIn(ctx, ns, commitment)
+		if p, ok := errors.AsType[*Problem](err); ok && p.Code == ErrExpired && p.Height > 0 {
+			return p.Height, nil
+		}
+		return receipt.Height, err
+	})
+}

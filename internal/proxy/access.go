@@ -1,0 +1,30 @@
+package proxy
+
+import (
+	"crypto/subtle"
+	"net"
+	"net/http"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/reply"
+)
+
+// listenerKey has the listener's address, in a request's context.
+type listenerKey struct{}
+
+// authorize guards the proxy's key or token, with which whoever may post spends the rollup's share.
+func (p *Proxy) authorize(r *http.Request) error {
+	if p.cfg.PostToken != "" {
+		given, wanted := chain.Sum([]byte(api.SecretOf(r))), chain.Sum([]byte(p.cfg.PostToken))
+		if subtle.ConstantTimeCompare(given[:], wanted[:]) != 1 {
+			return reply.Refuse(client.ErrUnauthorized, "Send the proxy's token, as a Bearer token or as the password of Basic authentication.")
+		}
+		return nil
+	}
+	if address, ok := r.Context().Value(listenerKey{}).(*net.TCPAddr); !ok || !address.IP.IsLoopback() || !api.IsLoopbackHost(r.Host) {
+		return reply.Refuse(client.ErrForbidden, "Without --post-token-file, a proxy takes posts only if it listens on a loopback address and is addressed by one.")
+	}
+	return nil
+}

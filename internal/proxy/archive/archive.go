@@ -1,0 +1,254 @@
+// Package archive keeps one namespace's blobs for good, with the headers and certificates that prove them.
+//
+// The store is not trusted: everything is checked against the genesis each time that it is read from there. Its objects are
+//
+//	CHAIN/NAMESPACE/blobs/abc/abc…    a blob, named by its SHA-256
+//	CHAIN/NAMESPACE/headers/…/HEIGHT  a [segment], named by its first height
+//	CHAIN/NAMESPACE/progress.json     the heights that are complete
+//
+// They are written in that order, so a crash costs only work. Nothing is ever deleted, not even a block that the operator has given up.
+// No read depends on the progress. It tells which heights to fetch, and where the gaps are.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/proxy/objects"
+)
+
+const (
+	// storeTimeout bounds one request to the store.
+	storeTimeout = 10 * time.Second
+	// cachedSegments is enough for a few readers that scan, each of which also looks back for a payload's pieces.
+	cachedSegments = 8
+)
+
+// ErrLacks says that the store works, and that the thing is absent from it or damaged.
+var ErrLacks = errors.New("the archive lacks it")
+
+// Archive is safe for concurrent use. Only one at a time may run on a namespace's objects.
+type Archive struct {
+	client    *client.Client
+	nodes     []client.Node
+	namespace chain.Namespace
+	store     objects.Store
+	root      string
+	log       *slog.Logger
+
+	writing sync.Mutex // is held while a segment or the progress is rewritten
+
+	mu       sync.Mutex
+	progress progress
+	newGap   chan struct{} // is closed and replaced when one appears
+	failure  error         // of the store, since the progress was last saved
+	damaged  int
+	cache    []cachedSegment // the newest last
+	rewrites int             // of segments, so that none is cached that was read before one
+}
+
+type cachedSegment struct {
+	heights Range
+	segment
+}
+
+// New makes no request. The nodes are those of c, and are asked only how far back they reach.
+func New(c *client.Client, nodes []client.Node, ns chain.Namespace, store objects.Store, log *slog.Logger) *Archive {
+	g := c.Genesis()
+	return &Archive{
+		client: c, nodes: nodes, namespace: ns, store: store, log: log.With("namespace", ns), newGap: make(chan struct{}),
+		root:    path.Join(fmt.Sprintf("%s-%.16s", g.ChainID, g.Hash().String()), string(ns)),
+		failure: errors.New("nothing has been written to it yet"),
+	}
+}
+
+// Report says how complete an archive is.
+type Report struct {
+	Through uint64  `json:"through"`           // the last height that it has stored
+	Gaps    []Range `json:"gaps"`              // the heights up to that which it lacks, wholly or in part
+	Damaged int     `json:"damaged"`           // how often a read has found a stored height missing or damaged, since the start
+	Failure string  `json:"failure,omitempty"` // why the store cannot be used
+}
+
+// Report makes no request.
+func (a *Archive) Report() Report {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r := Report{Through: a.progress.Through, Gaps: a.progress.gaps(), Damaged: a.damaged}
+	if a.failure != nil {
+		r.Failure = a.failure.Error()
+	}
+	return r
+}
+
+// Offers reports whether a read at a height is likely to succeed.
+func (a *Archive) Offers(height uint64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.failure == nil && a.progress.Held.has(height)
+}
+
+// Blocks returns at least one block that was once committed at a height, the latest era's first. Any of them may have been given up since.
+func (a *Archive) Blocks(ctx context.Context, height uint64) ([]chain.Certified, error) {
+	if blocks := a.cached(height); len(blocks) > 0 {
+		return blocks, nil
+	}
+	a.mu.Lock()
+	wasHeld, rewrites := a.progress.Held.has(height), a.rewrites
+	a.mu.Unlock()
+	s, err := a.loadSegment(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	blocks := s.at(height)
+	if len(blocks) == 0 {
+		if wasHeld {
+			a.noteDamage(s.lostAround(height), a.segmentKey(height))
+		}
+		return nil, ErrLacks
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.rewrites == rewrites {
+		a.cache = append(a.cache[max(0, len(a.cache)+1-cachedSegments):], cachedSegment{segmentOf(height), s})
+	}
+	return blocks, nil
+}
+
+// Block returns the block that the chain has at a height now. That takes a quorum's fresh word, so it waits in a stall.
+func (a *Archive) Block(ctx context.Context, height uint64) (chain.Certified, error) {
+	blocks, err := a.Blocks(ctx, height)
+	if err != nil {
+		return chain.Certified{}, err
+	}
+	block, err := a.keptAmong(ctx, blocks)
+	if errors.Is(err, ErrLacks) {
+		a.change(func(p *progress) { p.Held = p.Held.without(Range{height, height}) })
+	}
+	return block, err
+}
+
+// keptAmong tries each block, since both branches of a fork have one era, and an order can go back to an earlier era's.
+func (a *Archive) keptAmong(ctx context.Context, blocks []chain.Certified) (chain.Certified, error) {
+	for _, block := range blocks {
+		if err := a.client.CheckKept(ctx, block); err == nil {
+			return block, nil
+		} else if !errors.Is(err, client.ErrGivenUp) {
+			return chain.Certified{}, err
+		}
+	}
+	return chain.Certified{}, ErrLacks
+}
+
+func (a *Archive) cached(height uint64) []chain.Certified {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, c := range slices.Backward(a.cache) {
+		if c.heights == segmentOf(height) {
+			return c.at(height)
+		}
+	}
+	return nil
+}
+
+// Blob returns the bytes that have a commitment, which the block at a height names.
+func (a *Archive) Blob(ctx context.Context, height uint64, commitment chain.Hash) ([]byte, error) {
+	wasHeld := a.snapshot().Held.has(height)
+	data, err := a.loadBlob(ctx, commitment)
+	if errors.Is(err, ErrLacks) && wasHeld {
+		a.noteDamage(Range{height, height}, a.blobKey(commitment))
+	}
+	return data, err
+}
+
+func (a *Archive) loadBlob(ctx context.Context, commitment chain.Hash) ([]byte, error) {
+	data, err := a.get(ctx, a.blobKey(commitment), chain.MaxBlobSize+1)
+	if err != nil {
+		return nil, err
+	}
+	if chain.Sum(data) != commitment {
+		return nil, ErrLacks
+	}
+	return data, nil
+}
+
+func (a *Archive) loadSegment(ctx context.Context, height uint64) (segment, error) {
+	data, err := a.get(ctx, a.segmentKey(height), maxSegment)
+	return decodeSegment(a.client.Genesis(), data), err
+}
+
+// saveBlocks adds a block with its own certificate, and its ancestors, to their segments. It needs the mutex for writing.
+func (a *Archive) saveBlocks(ctx context.Context, blocks []chain.Certified) error {
+	for len(blocks) > 0 {
+		first := blocks[0].Header().Height
+		s, err := a.loadSegment(ctx, first)
+		if err != nil {
+			return err
+		}
+		// A segment whose last block has lost its certificate also takes the later blocks that prove it.
+		inside := min(len(blocks), int(segmentOf(first).To-first+1))
+		proved := inside + max(0, slices.IndexFunc(blocks[inside-1:], func(b chain.Certified) bool { return !b.IsIndirect() }))
+		if s.add(blocks[:proved]) {
+			if err := a.put(ctx, a.segmentKey(first), s.encode()); err != nil {
+				return err
+			}
+			a.mu.Lock()
+			a.rewrites++
+			a.cache = slices.DeleteFunc(a.cache, func(c cachedSegment) bool { return c.heights == segmentOf(first) })
+			a.mu.Unlock()
+		}
+		blocks = blocks[inside:]
+	}
+	return nil
+}
+
+func (a *Archive) blobKey(commitment chain.Hash) string {
+	return path.Join(a.root, "blobs", commitment.String()[:3], commitment.String())
+}
+
+func (a *Archive) segmentKey(height uint64) string {
+	from := segmentOf(height).From
+	return fmt.Sprintf("%s/headers/%07d/%012d", a.root, from/100_000, from)
+}
+
+// get returns no bytes for an object that is missing.
+func (a *Archive) get(ctx context.Context, key string, limit int) (data []byte, err error) {
+	err = a.request(ctx, func(ctx context.Context) (err error) {
+		if data, err = a.store.Get(ctx, key, limit); errors.Is(err, objects.ErrMissing) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (a *Archive) put(ctx context.Context, key string, data []byte) error {
+	return a.request(ctx, func(ctx context.Context) error { return a.store.Put(ctx, key, data) })
+}
+
+// request bounds a request to the store, and notes a failure unless the caller has cancelled it.
+func (a *Archive) request(ctx context.Context, do func(context.Context) error) error {
+	bounded, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	err := do(bounded)
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.failure = err
+	}
+	return fmt.Errorf("the archive cannot be used: %w", err)
+}

@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+)
+
+func branch(n *chaintest.Network, parent chain.Anchor, word string, length int) (blocks []chain.Certified) {
+	for range length {
+		block := n.Block(parent, "a", chaintest.Blob([]byte(word)))
+		blocks, parent = append(blocks, block.Certified), block.Header().Anchor()
+	}
+	return blocks
+}
+
+// forked has three blocks, two more that were given up, and one of a later era.
+func forked() (*chaintest.Network, segment) {
+	n, s := chaintest.New(4), segment{}
+	old := branch(n, n.Anchor(), "old", 5)
+	n.Era = 5
+	s.add(old)
+	s.add(branch(n, old[2].Header().Anchor(), "new", 1))
+	return n, s
+}
+
+func TestASegmentKeepsBothBranches(t *testing.T) {
+	n, s := forked()
+	read := decodeSegment(n.Genesis, s.encode())
+	for height, eras := range map[uint64][]chain.Era{1: {5}, 3: {5}, 4: {5, 0}, 5: {0}, 6: nil} {
+		blocks := read.at(height)
+		if len(blocks) != len(eras) {
+			t.Fatalf("height %d has %d blocks", height, len(blocks))
+		}
+		for i, b := range blocks {
+			if s[b.Hash()].IsZero() || b.Certificate().Era != eras[i] {
+				t.Errorf("block %d at height %d is of era %d", i, height, b.Certificate().Era)
+			}
+		}
+	}
+	if again := decodeSegment(n.Genesis, read.encode()); len(again) != len(s) {
+		t.Errorf("written again, it has %d blocks of %d", len(again), len(s))
+	}
+}
+
+func TestNoChangedByteMakesASegmentProveAnotherBlock(t *testing.T) {
+	n, s := forked()
+	data := s.encode()
+	for i := range data {
+		data[i] ^= 1 << (i % 8)
+		read := decodeSegment(n.Genesis, data)
+		for _, block := range read {
+			if s[block.Header().Hash()].IsZero() {
+				t.Fatalf("with byte %d changed it proves %+v", i, block.Header())
+			}
+		}
+		if len(read) == len(s) {
+			t.Errorf("a change of byte %d goes unnoticed", i)
+		}
+		data[i] ^= 1 << (i % 8)
+	}
+	if other := chaintest.New(4, func(p *chain.Params) { p.ChainID = "other" }); len(decodeSegment(other.Genesis, data)) > 0 {
+		t.Error("it proves blocks of another chain")
+	}
+}
+
+func TestHeightsAreASet(t *testing.T) {
+	const last = 40
+	var s heights
+	var model [last + 1]bool
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		from, adds := 1+random.Uint64N(last), random.IntN(2) == 0
+		r := Range{from, min(from+random.Uint64N(6), last)}
+		if adds {
+			s = s.with(r)
+		} else {
+			s = s.without(r)
+		}
+		for h := r.From; h <= r.To; h++ {
+			model[h] = adds
+		}
+		for h := uint64(1); h <= last; h++ {
+			if s.has(h) != model[h] || s.gaps(last).has(h) == model[h] {
+				t.Fatalf("%v is wrong about %d", s, h)
+			}
+		}
+		for i := 1; i < len(s); i++ {
+			if s[i].From <= s[i-1].To+1 {
+				t.Fatalf("the ranges of %v touch", s)
+			}
+		}
+	}
+}

@@ -1,0 +1,321 @@
+package proxy
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/proxy/objects"
+)
+
+// putElsewhere puts frames through a proxy that has another archive.
+func (w *world) putElsewhere() []frame {
+	p := w.start(func(c *Config) { c.Archive = must(objects.OpenFolder(vfs.NewMem(), "other")) })
+	defer p.stop()
+	return p.putSome()
+}
+
+func TestTheArchiveAnswersAfterPruningWithEveryNodeDead(t *testing.T) {
+	run(t, func(w *world) {
+		frames := w.putElsewhere() // before its first start
+		p := w.start()
+		frames = append(frames, p.putSome()...)
+		p.stop()
+		frames = append(frames, w.putElsewhere()...) // while it is down
+		p = w.start()
+		w.prune()
+		p.wantWhole(w.Network)
+		p.stop()
+		w.fail(dead, 0, 1, 2)
+		w.start().wantFrames(0, frames...)
+	})
+}
+
+// The client waits for a dead node before it believes that a block has expired, since that node may be an archive.
+func TestADeadNodeDoesNotHoldAnArchiveAtAnExpiredBlock(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		before := p.putSome()
+		p.stop()
+		lost := w.putElsewhere()
+		w.prune()
+		kept := w.putElsewhere()
+		w.fail(dead, 0)
+		p = w.start()
+		kept = append(kept, p.putSome()...)
+		w.prune()
+		p.wantFrames(0, slices.Concat(before, kept)...)
+		p.wantUnavailable("has a gap at the heights", lost...)
+		if gaps := p.report().Gaps; len(gaps) != 1 || gaps[0].From < 10 {
+			t.Errorf("the gaps are %v", gaps)
+		}
+	})
+}
+
+func TestAGapThatLiarsCausedIsFilled(t *testing.T) {
+	run(t, func(w *world) {
+		frames := w.putElsewhere()
+		w.fail(refusing(client.ErrExpired), 0, 1, 2)
+		p := w.start()
+		time.Sleep(10 * time.Second)
+		w.fail(nil, 0, 1, 2)
+		w.prune()
+		p.wantWhole(w.Network)
+		p.wantFrames(0, frames...)
+	})
+}
+
+func TestAnUnreachableArchiveCostsNothingInsideTheWindow(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		t.Run(map[bool]string{false: "down", true: "hanging"}[hangs], func(t *testing.T) {
+			run(t, func(w *world) {
+				p := w.start()
+				old := p.putSome()
+				w.prune()
+				recent := p.putSome()
+				w.store.isDown.Store(true)
+				w.store.hangs.Store(hangs)
+				p.wantFrames(3*time.Second, recent...)
+				recent = append(recent, p.putSome()...)
+				p.wantUnavailable("", old...)
+				time.Sleep(5 * time.Second)
+				p.want(503, "cannot be used", p.do("GET", "/readyz", nil))
+				w.store.isDown.Store(false)
+				w.store.hangs.Store(false)
+				w.prune()
+				p.wantWhole(w.Network)
+				p.wantFrames(0, slices.Concat(old, recent)...)
+			})
+		})
+	}
+}
+
+var damages = map[string]func(w *world, key string){
+	"a flipped bit": func(w *world, key string) {
+		data := w.load(key)
+		data[len(data)-1] ^= 1
+		w.overwrite(key, data)
+	},
+	"cut short": func(w *world, key string) { w.overwrite(key, w.load(key)[:20]) },
+	"removed":   func(w *world, key string) { must(0, w.disk.Remove("archive/"+key)) },
+}
+
+func TestDamageIsRefusedAndReportedUntilACopyMendsIt(t *testing.T) {
+	for name, damage := range damages {
+		for _, kind := range []string{"/a/blobs/", "/a/headers/"} {
+			t.Run(name+" in "+kind, func(t *testing.T) {
+				run(t, func(w *world) {
+					p := w.start()
+					frames := p.putSome()
+					w.prune()
+					p.stop()
+					copies := map[string][]byte{}
+					for _, key := range w.objects(kind) {
+						copies[key] = w.load(key)
+						damage(w, key)
+					}
+					p = w.start()
+					p.wantUnavailable("has a gap at the heights", frames...)
+					if r := p.report(); len(r.Gaps) == 0 || r.Damaged == 0 {
+						t.Errorf("the archive reports %+v", r)
+					}
+					for key, data := range copies {
+						w.overwrite(key, data)
+					}
+					time.Sleep(time.Minute)
+					p.wantFrames(0, frames...)
+					if gaps := p.report().Gaps; len(gaps) > 0 {
+						t.Errorf("the gaps are %v", gaps)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestOneDamagedPieceRefusesThePayloadBeforeItsFirstByte(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		f := p.put(3 * chain.MaxBlobSize)
+		w.prune()
+		for _, key := range w.objects("/a/blobs/") {
+			whole := w.load(key)
+			damages["a flipped bit"](w, key)
+			p.wantUnavailable("", f)
+			w.overwrite(key, whole)
+			p.wantFrames(time.Second, f)
+		}
+	})
+}
+
+func TestDamageInsideTheWindowIsMendedFromTheNodes(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		frames := p.putSome()
+		p.stop()
+		for _, key := range slices.Concat(w.objects("/a/blobs/"), w.objects("/a/headers/")) {
+			damages["a flipped bit"](w, key)
+		}
+		p = w.start()
+		p.wantFrames(time.Second, frames...)
+		w.prune()
+		p.wantWhole(w.Network)
+		p.wantFrames(0, frames...)
+	})
+}
+
+func TestLostProgressIsRebuiltByCheckingEverything(t *testing.T) {
+	all := map[string]func(*world, string){
+		"removed": damages["removed"],
+		"another number": func(w *world, key string) {
+			w.overwrite(key, bytes.Replace(w.load(key), []byte(`"through":`), []byte(`"through":9`), 1))
+		},
+	}
+	for name, damage := range all {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				p := w.start()
+				frames := p.putSome()
+				w.prune()
+				p.stop()
+				damage(w, w.objects("/a/progress")[0])
+				damages["removed"](w, w.objects(chain.Sum(frames[1].data).String())[0])
+				p = w.start()
+				if r := p.report(); len(r.Gaps) != 1 || r.Gaps[0].Len() != 1 || int(r.Through) > len(w.Blocks()) {
+					t.Errorf("the archive reports %+v", r)
+				}
+				p.wantFrames(0, frames[0], frames[2])
+			})
+		})
+	}
+}
+
+// The disk keeps a random part of what had not been synced.
+func TestAfterAPowerCutAtAnyWriteTheArchiveHasWhatItClaims(t *testing.T) {
+	run(t, func(w *world) {
+		var mu sync.Mutex
+		var disks []*vfs.MemFS
+		w.store.beforePut = func() {
+			mu.Lock()
+			defer mu.Unlock()
+			disks = append(disks, w.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(1, uint64(len(disks))))}))
+		}
+		p := w.start(func(c *Config) { c.Namespaces = c.Namespaces[:1] })
+		p.putSome()
+		p.stop()
+		w.fail(dead, 0, 1, 2)
+		blocks, blobs := w.Blocks(), 0
+		for _, disk := range disks {
+			p := w.start(func(c *Config) { c.Archive = must(objects.OpenFolder(disk, "archive")) })
+			a := p.archives["a"]
+			for _, block := range blocks {
+				if h := block.Header(); a.Offers(h.Height) {
+					must(a.Blocks(w.t.Context(), h.Height))
+					for _, ref := range h.Blobs {
+						must(a.Blob(w.t.Context(), h.Height, ref.Commitment))
+						blobs++
+					}
+				}
+			}
+			p.stop()
+		}
+		if blobs < 20 {
+			t.Errorf("%d disks have only %d blobs", len(disks), blobs)
+		}
+	})
+}
+
+// The two branches are the same until something is posted.
+func TestBlocksThatAreGivenUpStayBesideTheNewOnes(t *testing.T) {
+	for name, halt := range map[string]time.Duration{"longer": 0, "shorter": 45 * time.Second} {
+		for when, restarts := range map[string]bool{"running": false, "stopped": true} {
+			t.Run(name+", "+when, func(t *testing.T) {
+				run(t, func(w *world) {
+					kept := w.newChain()
+					p := w.start()
+					time.Sleep(35500 * time.Millisecond)
+					kept.Enter(1000)
+					kept.Halt(halt)
+					lost := p.putSome()
+					time.Sleep(40 * time.Second)
+					old := w.Blocks()[:p.report().Through]
+					if restarts {
+						p.stop()
+					}
+					w.Network = kept
+					w.connect(kept)
+					if time.Sleep(15 * time.Second); restarts {
+						p = w.start()
+					}
+					frames := p.putSome()
+					w.prune()
+					p.wantWhole(kept)
+					p.wantFrames(0, slices.Concat(frames, lost)...)
+					a, b := p.archives["a"], backend{p.Proxy, "a", p.archives["a"]}
+					for i, block := range old {
+						height := block.Header().Height
+						if got := must(b.Header(w.t.Context(), height)); got.Hash() != kept.Blocks()[i].Hash() {
+							t.Errorf("block %d is of the old branch", height)
+						}
+						if !slices.ContainsFunc(must(a.Blocks(w.t.Context(), height)), func(b chain.Certified) bool { return b.Hash() == block.Hash() }) {
+							t.Errorf("the old block %d has been dropped", height)
+						}
+						for _, ref := range block.Header().Blobs {
+							must(a.Blob(w.t.Context(), height, ref.Commitment))
+						}
+					}
+					w.fail(dead, 0, 1, 2)
+					p.stop()
+					w.start().wantFrames(0, lost...)
+				})
+			})
+		}
+	}
+}
+
+func TestAProxyThatNeverHadAGivenUpBlockServesItsFramesOnceTheyArePutAgain(t *testing.T) {
+	run(t, func(w *world) {
+		kept := w.newChain()
+		kept.Enter(1000)
+		lost := w.putElsewhere()
+		w.Network = kept
+		w.connect(kept)
+		p := w.start()
+		p.wantUnavailable("given blocks up", lost...)
+		for _, f := range lost {
+			p.want(200, "", p.do("POST", "/altda/a/put", f.data))
+		}
+		time.Sleep(3 * time.Second)
+		p.wantFrames(time.Second, lost...)
+		w.prune()
+		p.wantFrames(time.Second, lost...)
+	})
+}
+
+func TestASecondOrderCanGoBackToTheFirstBranch(t *testing.T) {
+	run(t, func(w *world) {
+		first, second := w.Network, w.newChain()
+		second.Enter(1000)
+		p := w.start()
+		p.putSome()
+		w.connect(second)
+		time.Sleep(30 * time.Second)
+		p.wantWhole(second)
+		first.Enter(2000)
+		w.connect(first)
+		w.prune()
+		p.wantWhole(first)
+		for _, block := range first.Blocks()[:40] {
+			if got, err := (backend{p.Proxy, "a", p.archives["a"]}).Header(w.t.Context(), block.Header().Height); err != nil || got.Hash() != block.Hash() {
+				t.Errorf("block %d is of the other branch: %v", block.Header().Height, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,199 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/reply"
+	"github.com/barge-chain/barge/internal/proxy/archive"
+)
+
+const (
+	// readTimeout bounds the read of one header or blob. It covers a move to another node, after a wait for the archive.
+	readTimeout = 4 * time.Second
+	// otherAfter is how long the archive or the nodes are waited for before the other is asked too.
+	otherAfter = 250 * time.Millisecond
+	// parallelReads is how many blobs of one frame are read at once.
+	parallelReads = 16
+	// repostedBlocks is how many blocks after a frame's first piece its manifest is looked for.
+	repostedBlocks = 256
+)
+
+// backend is the [connector.Backend] of one namespace.
+type backend struct {
+	*Proxy
+	namespace chain.Namespace
+	archive   *archive.Archive
+}
+
+func (b backend) host() *connector.Host {
+	return &connector.Host{Backend: b, Genesis: b.client.Genesis(), Logger: b.cfg.Logger, Patient: true, Known: b.known}
+}
+
+// known does not wait for a slow archive. The read goes on, so the next finds it cached.
+func (b backend) known(ctx context.Context, height uint64) (headers []*chain.Header) {
+	found := make(chan []chain.Certified, 1)
+	go func() {
+		blocks, _ := b.archive.Blocks(context.WithoutCancel(ctx), height) // Header tries again, and says why it fails.
+		found <- blocks
+	}()
+	select {
+	case blocks := <-found:
+		for _, block := range blocks {
+			b.client.IsOverruled(block) // The client learns its era, so Header gives no block of an earlier branch after it.
+			headers = append(headers, block.Header())
+		}
+	case <-time.After(otherAfter):
+	}
+	return headers
+}
+
+func (b backend) Header(ctx context.Context, height uint64) (*chain.Header, error) {
+	block, err := read(ctx, b, height,
+		func(ctx context.Context) (chain.Certified, error) { return b.archivedBlock(ctx, height) },
+		func(ctx context.Context) (chain.Certified, error) { return b.client.Block(ctx, height) })
+	return block.Header(), err
+}
+
+// archivedBlock needs the nodes only for a block from before the last order that the proxy knows of, which may have given it up.
+func (b backend) archivedBlock(ctx context.Context, height uint64) (chain.Certified, error) {
+	blocks, err := b.archive.Blocks(ctx, height)
+	if err != nil {
+		return chain.Certified{}, err
+	}
+	if !b.client.IsOverruled(blocks[0]) {
+		return blocks[0], nil
+	}
+	return b.archive.Block(ctx, height)
+}
+
+func (b backend) Latest(ctx context.Context) (*chain.Header, error) {
+	block, err := b.watch.fresh(ctx)
+	if err != nil {
+		return nil, reply.Refuse(client.ErrUnavailable, "No node has shown this proxy the chain's latest block. Ask again.")
+	}
+	return block.Header(), nil
+}
+
+// Read has all the blobs before it gives any, so a failure is a refusal and not a broken answer.
+func (b backend) Read(ctx context.Context, blobs []chain.Receipt, use func(int, []byte) error) error {
+	size := 0
+	for _, blob := range blobs {
+		size += blob.Size
+	}
+	release, err := b.reads.take(ctx, size)
+	if err != nil {
+		return err
+	}
+	defer release()
+	data := make([][]byte, len(blobs))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelReads)
+	for i, blob := range blobs {
+		reads.Go(func() (err error) {
+			data[i], err = read(ctx, b, blob.Height,
+				func(ctx context.Context) ([]byte, error) { return b.archive.Blob(ctx, blob.Height, blob.Commitment) },
+				func(ctx context.Context) ([]byte, error) { return b.client.Get(ctx, blob.Commitment) })
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for i := range data {
+		if err := use(i, data[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read returns the first answer of the archive or the nodes, each of which verifies it. It begins with the one that is likelier to have the height.
+// Neither can prove that there is no answer, so any failure is "unavailable".
+//
+// An attempt goes on if the caller leaves. Otherwise a rollup whose timeout is shorter than a move to another node would never let the client move.
+func read[T any](ctx context.Context, b backend, height uint64, fromArchive, fromNodes func(context.Context) (T, error)) (none T, _ error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	sources, outcomes := []func(context.Context) (T, error){fromNodes, fromArchive}, make(chan outcome, 2)
+	if b.archive.Offers(height) {
+		slices.Reverse(sources)
+	}
+	deadline, failures := time.Now().Add(readTimeout), []error{}
+	for late := time.After(readTimeout); len(failures) < 2 && ctx.Err() == nil; {
+		var other <-chan time.Time
+		if len(sources) > 0 {
+			go func(source func(context.Context) (T, error)) {
+				ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(-otherAfter)) // in time to say why it failed
+				defer cancel()
+				value, err := source(ctx)
+				outcomes <- outcome{value, err}
+			}(sources[0])
+			sources, other = sources[1:], time.After(otherAfter)
+		}
+		select {
+		case o := <-outcomes:
+			if o.err == nil {
+				return o.value, nil
+			}
+			failures = append(failures, o.err)
+		case <-late: // A disk that hangs heeds no context.
+			failures = append(failures, context.DeadlineExceeded, nil)
+		case <-other:
+		case <-ctx.Done():
+		}
+	}
+	if ctx.Err() == nil {
+		b.warn("a read has failed", fmt.Errorf("at height %d: %w", height, errors.Join(failures...)))
+	}
+	return none, b.readFailure(height)
+}
+
+func (b backend) readFailure(height uint64) error {
+	report, why := b.archive.Report(), "its archive does not have it yet"
+	if i := slices.IndexFunc(report.Gaps, func(gap archive.Range) bool { return gap.From <= height && height <= gap.To }); report.Failure != "" {
+		why = "its archive cannot be used"
+	} else if i >= 0 {
+		why = fmt.Sprintf("its archive has a gap at the heights %s", report.Gaps[i])
+	} else if height <= report.Through {
+		why = "neither has its archive"
+	}
+	return reply.Refuse(client.ErrUnavailable, "No node has given this proxy what it needs of block %d, and %s. Ask again, or ask another proxy.", height, why)
+}
+
+// Reposted takes the nodes' word for where the copy is, and reads the headers from there for as long as a read may take.
+// It gives what it has by then, since a miss is never final.
+func (b backend) Reposted(ctx context.Context, ns chain.Namespace, commitment chain.Hash) (receipts []chain.Receipt, _ error) {
+	tip, era := b.watch.last()
+	if era == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	from, err := b.client.ClaimedHeight(ctx, ns, commitment)
+	for height := from; err == nil && height > 0 && height <= min(tip, from+repostedBlocks); height++ {
+		var header *chain.Header
+		if header, err = b.Header(ctx, height); err != nil {
+			break
+		}
+		for i, ref := range header.Blobs {
+			if ref.Namespace != ns {
+				continue
+			}
+			if receipts = append(receipts, b.client.Genesis().Receipt(header, i)); ref.Commitment == commitment && ref.Size < chain.MaxBlobSize {
+				return receipts, nil // It is no first piece of several, so no manifest is sought.
+			}
+		}
+	}
+	return receipts, nil
+}

@@ -1,0 +1,40 @@
+// Package objects stores named byte strings in a folder or in an S3-compatible bucket.
+package objects
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrMissing says that the store works, and has no such object.
+var ErrMissing = errors.New("no such object")
+
+// Store is safe for concurrent use. Keys are paths with slashes.
+type Store interface {
+	// Get returns an object's first limit bytes.
+	Get(ctx context.Context, key string, limit int) ([]byte, error)
+	// Put replaces an object atomically, and returns once that is durable.
+	Put(ctx context.Context, key string, data []byte) error
+	// List yields in order the keys in a folder and below it that sort after a key of that folder, which need not exist, or after "".
+	// It is for folders whose names have the same length at each depth.
+	List(ctx context.Context, folder, after string) iter.Seq2[string, error]
+}
+
+// Open returns the store at a folder's path, or at an s3:// URL. It does not contact a bucket.
+func Open(location string) (Store, error) {
+	if strings.Contains(location, "://") {
+		return openBucket(location)
+	}
+	return OpenFolder(vfs.Default, location)
+}
+
+func readUpTo(r io.Reader, size int64, limit int) ([]byte, error) {
+	data := make([]byte, min(max(size, 0), int64(limit)))
+	_, err := io.ReadFull(r, data)
+	return data, err
+}

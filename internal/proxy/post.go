@@ -1,0 +1,118 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/reply"
+)
+
+const (
+	// postTimeout is how long a post may take on a chain that moves, besides a block interval for each of its blobs.
+	postTimeout = 30 * time.Second
+	// stallTimeout is how long one may take in a stall. A batcher that may fall back to its parent chain must get an answer.
+	stallTimeout = 5 * time.Second
+)
+
+func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload) (connector.Posted, error) {
+	pieces, release, err := b.receive(w, r, u)
+	if err != nil {
+		// Many clients look for the answer only after sending everything, and would see a reset instead.
+		_, _ = io.CopyN(io.Discard, r.Body, 2*int64(u.Limit))
+		return connector.Posted{}, err
+	}
+	defer release()
+	// The server's deadline for the body would otherwise end the request.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
+	ctx, cancel := context.WithTimeout(r.Context(), postTimeout+time.Duration(len(pieces))*b.watch.interval)
+	defer cancel()
+	go b.cancelInStall(ctx, cancel)
+	posted, err := b.commit(ctx, pieces)
+	if err != nil {
+		return connector.Posted{}, b.postFailure(err)
+	}
+	b.watch.noteCommitted(posted.Height)
+	return posted, nil
+}
+
+// receive reads a frame into memory that it has set aside.
+func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upload) (pieces []chain.Blob, release func(), _ error) {
+	if err := b.authorize(r); err != nil {
+		return nil, nil, err
+	}
+	if err := api.RefuseEncoded(r.Header); err != nil {
+		return nil, nil, err
+	}
+	tooLarge, length := reply.Refuse(client.ErrTooLarge, "Send at most %d bytes.", u.Limit), u.Limit
+	if r.ContentLength > int64(u.Limit) {
+		return nil, nil, tooLarge
+	} else if r.ContentLength >= 0 {
+		length = int(r.ContentLength)
+	}
+	frame, atMost := u.Decode(http.MaxBytesReader(w, r.Body, int64(u.Limit)), length)
+	if u.Buffers {
+		atMost += length
+	}
+	release, err := b.posts.take(r.Context(), atMost)
+	if err != nil {
+		return nil, nil, err
+	}
+	for piece, err := range connector.Cut(frame) {
+		if err == nil {
+			pieces = append(pieces, piece)
+			continue
+		}
+		release()
+		if _, isLarge := errors.AsType[*http.MaxBytesError](err); isLarge {
+			return nil, nil, tooLarge
+		} else if _, refused := errors.AsType[*client.Problem](err); refused {
+			return nil, nil, err
+		}
+		return nil, nil, reply.Refuse(client.ErrInvalid, "The body is malformed or cut short, or took over %v.", bodyTimeout)
+	}
+	return pieces, release, nil
+}
+
+func (b backend) commit(ctx context.Context, pieces []chain.Blob) (connector.Posted, error) {
+	if len(pieces) == 1 {
+		r, err := b.client.Post(ctx, b.namespace, pieces[0].Bytes())
+		return connector.Posted{Height: r.Height, Commitment: r.Commitment}, err
+	}
+	payload := chain.MaskPayload(pieces)
+	r, err := b.client.PostMasked(ctx, b.namespace, payload)
+	return connector.Posted{Height: r.Height, Commitment: r.Commitment, FirstPiece: payload.Pieces[0].Commitment()}, err
+}
+
+func (p *Proxy) cancelInStall(ctx context.Context, cancel context.CancelFunc) {
+	for wait := stallTimeout; ; wait = p.watch.interval {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+			if p.watch.stalledFor() > 0 {
+				cancel()
+			}
+		}
+	}
+}
+
+// postFailure says "unavailable" of all but a refusal of the proxy's own key or token, since that code allows that the frame may yet be committed.
+func (b backend) postFailure(err error) error {
+	b.warn("a post has failed", err)
+	switch isRefused := errors.Is(err, client.ErrUnauthorized) || errors.Is(err, client.ErrForbidden); {
+	case isRefused && b.cfg.Client.Key != nil:
+		return reply.Refuse(client.ErrForbidden, "The nodes refuse this proxy's key. Have %s registered as a writer of %s.", b.cfg.Client.Key.Public(), b.namespace)
+	case isRefused:
+		return reply.Refuse(client.ErrForbidden, "The nodes refuse this proxy's posts to %s. Start it with a writer's --key, or with their token in $BARGE_TOKEN.", b.namespace)
+	}
+	return reply.Refuse(client.ErrUnavailable, "The frame is not known to be committed, but it may yet be. Send the same bytes again. The proxy's log says what the nodes answered.")
+}
+
+func (b backend) StalledFor() time.Duration { return b.watch.stalledFor() }

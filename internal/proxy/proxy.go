@@ -1,0 +1,217 @@
+// Package proxy serves a rollup's protocols without a node. It is package client behind the node's own
+// connectors, with an [archive.Archive] for each namespace, and it trusts only the genesis.
+//
+// backend.go reads and post.go posts for the connectors, access.go says who may post, and watch.go knows whether the chain moves.
+package proxy
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/connector"
+	"github.com/barge-chain/barge/internal/node/connector/rollups"
+	"github.com/barge-chain/barge/internal/node/reply"
+	"github.com/barge-chain/barge/internal/proxy/archive"
+	"github.com/barge-chain/barge/internal/proxy/objects"
+)
+
+const (
+	maxConnections = 1024
+	headerTimeout  = 10 * time.Second
+	bodyTimeout    = time.Minute
+	idleTimeout    = 2 * time.Minute
+	shutdownGrace  = 3 * time.Second
+)
+
+// Config is what [New] needs.
+type Config struct {
+	Client     client.Config
+	Namespaces []chain.Namespace
+	Archive    objects.Store
+	Logger     *slog.Logger
+
+	// PostToken, if not empty, is what a post must show. Without it only programs on this machine may post.
+	PostToken string
+	// TLS, if not nil, is served instead of plain HTTP.
+	TLS *tls.Config
+}
+
+// Proxy is one process's state.
+type Proxy struct {
+	cfg      Config
+	client   *client.Client
+	watch    *watch
+	archives map[chain.Namespace]*archive.Archive
+	metrics  *metrics
+	// The frames in memory are at most these two budgets, or twice that for posts while they are masked.
+	posts, reads *budget
+
+	mu     sync.Mutex
+	warned map[string]time.Time
+}
+
+// New checks cfg. It makes no request.
+func New(cfg Config) (*Proxy, error) {
+	if cfg.Client.HTTP == nil {
+		transport := http.DefaultTransport.(*http.Transport).Clone()
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 128 // An archive's worker alone has 32 requests under way.
+		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second}
+		cfg.Client.HTTP = &http.Client{Transport: transport}
+	}
+	c, err := client.New(cfg.Client)
+	if err != nil {
+		return nil, err
+	}
+	p := &Proxy{
+		cfg: cfg, client: c, watch: newWatch(c), archives: map[chain.Namespace]*archive.Archive{},
+		posts: newBudget(c.Genesis()), reads: newBudget(c.Genesis()), warned: map[string]time.Time{},
+	}
+	var nodes []client.Node
+	for _, address := range cfg.Client.Nodes {
+		nodes = append(nodes, client.Node{URL: address, HTTP: cfg.Client.HTTP})
+	}
+	for _, ns := range cfg.Namespaces {
+		if err := ns.Validate(); err != nil {
+			return nil, err
+		}
+		p.archives[ns] = archive.New(c, nodes, ns, cfg.Archive, cfg.Logger)
+	}
+	if len(p.archives) == 0 {
+		return nil, errors.New("a proxy needs at least one namespace")
+	}
+	p.metrics = newMetrics(p)
+	return p, nil
+}
+
+// Serve answers requests on l and keeps the archives, until ctx ends. Requests that are under way then get a moment to finish.
+func (p *Proxy) Serve(ctx context.Context, l net.Listener) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	working, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	workers.Go(func() { p.watch.run(working, p.warn) })
+	for _, a := range p.archives {
+		workers.Go(func() { a.Run(working) })
+	}
+	server := &http.Server{
+		Handler:           p.handler(),
+		BaseContext:       func(net.Listener) context.Context { return context.WithValue(working, listenerKey{}, l.Addr()) },
+		ErrorLog:          slog.NewLogLogger(p.cfg.Logger.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
+	}
+	defer server.Close()
+	bounded, ended := netutil.LimitListener(l, maxConnections), make(chan error, 1)
+	if p.cfg.TLS != nil {
+		bounded = tls.NewListener(bounded, p.cfg.TLS)
+	}
+	go func() { ended <- server.Serve(bounded) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(working, shutdownGrace)
+	defer cancel()
+	_ = server.Shutdown(grace) // What is left is closed.
+	return nil
+}
+
+func (p *Proxy) handler() http.Handler {
+	hosts := map[string]connector.Routes{}
+	for ns, a := range p.archives {
+		hosts[string(ns)] = rollups.Routes(backend{p, ns, a}.host())
+	}
+	routes := connector.Routes{
+		"GET /livez":      getLive,
+		"GET /readyz":     p.getReady,
+		"GET /metrics":    p.metrics.serve,
+		"GET /v1/archive": p.getArchive,
+		"/":               unknownRoute,
+	}
+	for pattern := range hosts[string(p.cfg.Namespaces[0])] {
+		routes[pattern] = func(w http.ResponseWriter, r *http.Request) error {
+			if host := hosts[r.PathValue("namespace")]; host != nil {
+				return host[pattern](w, r)
+			}
+			return reply.Refuse(client.ErrInvalid, "This proxy does not serve that namespace. Correct the URL, or start the proxy with it as a --namespace.")
+		}
+	}
+	mux := http.NewServeMux()
+	for pattern, serve := range routes {
+		mux.Handle(pattern, p.metrics.count(pattern, p.adapt(serve)))
+	}
+	return mux
+}
+
+var browsers = http.NewCrossOriginProtection()
+
+// adapt applies what all routes share.
+func (p *Proxy) adapt(serve connector.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		_, err := url.ParseQuery(r.URL.RawQuery)
+		switch {
+		case err != nil:
+			err = reply.Refuse(client.ErrInvalid, "The query is malformed. Separate its parameters with &, and escape any %% or ; in them.")
+		case browsers.Check(r) != nil:
+			err = reply.Refuse(client.ErrForbidden, "A web page of another origin may not post here.")
+		default:
+			err = serve(w, r)
+		}
+		if err != nil {
+			reply.Problem(w, reply.ProblemOf(err, p.cfg.Logger))
+		}
+	}
+}
+
+// unknownRoute does not say 404, because a rollup with a mistyped URL would take that for missing data.
+func unknownRoute(http.ResponseWriter, *http.Request) error {
+	return reply.Refuse(client.ErrInvalid, "A proxy has no such route. It serves /altda/NAMESPACE, /nitro/NAMESPACE, /celestia/NAMESPACE, /v1/archive, /livez, /readyz and /metrics.")
+}
+
+func getLive(w http.ResponseWriter, _ *http.Request) error {
+	return reply.Bytes(w, "text/plain; charset=utf-8", []byte("ok\n"))
+}
+
+// getReady does not count gaps, since one from before the proxy's first start is there for good.
+func (p *Proxy) getReady(w http.ResponseWriter, r *http.Request) error {
+	if !p.watch.isMoving() {
+		return reply.Refuse(client.ErrUnavailable, "No node has shown this proxy a new block lately. Its log says why.")
+	}
+	for ns, a := range p.archives {
+		if report := a.Report(); report.Failure != "" {
+			return reply.Refuse(client.ErrUnavailable, "The archive of %s cannot be used: %s.", ns, report.Failure)
+		}
+	}
+	return getLive(w, r)
+}
+
+func (p *Proxy) getArchive(w http.ResponseWriter, _ *http.Request) error {
+	reports := map[chain.Namespace]archive.Report{}
+	for ns, a := range p.archives {
+		reports[ns] = a.Report()
+	}
+	return reply.JSON(w, reports)
+}
+
+// warn logs a kind of failure at most once in ten seconds. What nodes have said goes only here, and into no answer, since they may lie.
+func (p *Proxy) warn(message string, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.warned[message]) >= 10*time.Second {
+		p.warned[message] = time.Now()
+		p.cfg.Logger.Warn(message, "err", err)
+	}
+}

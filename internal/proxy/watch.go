@@ -1,0 +1,106 @@
+package proxy
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+// lookTimeout bounds one look at the chain. It covers a move to another node.
+const lookTimeout = 3 * time.Second
+
+// watch asks for the chain's latest block once in each block interval.
+type watch struct {
+	client   *client.Client
+	interval time.Duration
+
+	mu     sync.Mutex
+	latest chain.Certified
+	asOf   time.Time     // when the last look that succeeded began
+	posted uint64        // the height of the last post that was answered
+	still  time.Duration // for how long looks have shown no new block
+}
+
+func newWatch(c *client.Client) *watch {
+	return &watch{client: c, interval: c.Genesis().BlockInterval.Duration}
+}
+
+func (w *watch) run(ctx context.Context, warn func(string, error)) {
+	for tick := time.Tick(w.interval); ctx.Err() == nil; {
+		began := time.Now()
+		if _, err := w.look(ctx); err != nil && ctx.Err() == nil {
+			warn("cannot get the chain's latest block", err)
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+		w.mu.Lock()
+		w.still += min(time.Since(began), max(lookTimeout, w.interval)) // Time in which this process was frozen does not count.
+		w.mu.Unlock()
+	}
+}
+
+func (w *watch) look(ctx context.Context) (chain.Certified, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	began := time.Now()
+	block, err := w.client.Latest(ctx)
+	if err != nil {
+		return block, err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.latest.IsZero() || eraOf(block) > eraOf(w.latest) || eraOf(block) == eraOf(w.latest) && block.Header().Height > w.latest.Header().Height {
+		w.latest, w.still = block, 0
+	}
+	w.asOf = began
+	return w.latest, nil
+}
+
+func eraOf(b chain.Certified) chain.Era { return b.Certificate().Era }
+
+func (w *watch) noteCommitted(height uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.posted = height
+}
+
+// fresh returns a block that was the latest at most two intervals ago. It looks again if that is before the last post's.
+func (w *watch) fresh(ctx context.Context) (chain.Certified, error) {
+	w.mu.Lock()
+	latest, age, posted := w.latest, time.Since(w.asOf), w.posted
+	w.mu.Unlock()
+	if age < 2*w.interval && latest.Header().Height >= posted {
+		return latest, nil
+	}
+	return w.look(ctx)
+}
+
+// last returns the height and the era of the newest block that it has seen, or zeros.
+func (w *watch) last() (uint64, chain.Era) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.latest.IsZero() {
+		return 0, 0
+	}
+	return w.latest.Header().Height, eraOf(w.latest)
+}
+
+// stalledFor is zero until more time has passed than a lost round and a slow look explain.
+func (w *watch) stalledFor() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.still <= lookTimeout+2*w.interval {
+		return 0
+	}
+	return w.still
+}
+
+func (w *watch) isMoving() bool {
+	height, _ := w.last()
+	return height > 0 && w.stalledFor() == 0
+}

@@ -1,0 +1,57 @@
+# The proxy: a rollup without a node
+
+## The problem
+
+A trial with a whole OP Stack chain showed what a rollup had to run: a follower, with the operator's ticket and 1.5 TB, because no rollup checks bytes against its pointer.
+That follower was a single point of failure. Frozen, it hung the batcher's put for the whole 100 s of the trial, and with `--altda.get-timeout=30s` the sequencer made one block in that time.
+In 30 s without a quorum the batcher made 13,887 failed puts. And to sync from its genesis, a rollup had to archive every other rollup's data too, up to 25 TB a year.
+
+Package `client` already verified and moved among nodes. So the proxy is that client behind the node's own connectors, and the new part is the archive.
+
+## What the archive stores
+
+| Option | Verdict |
+|---|---|
+| Frames by their pointers, as a cache of what passed through | It has no proof, misses what other proxies posted, and cannot know that it has a gap |
+| Each block with blobs of the namespace as one object, with its certificate | One put a block, but an object can be a whole block in memory, and a certificate of 81 signatures is 5 kB a block. It cannot prove that an expired height was empty, which a reader by height needs |
+| **Each blob by its hash, and every header in segments of 32 with one certificate** | Chosen. The certificate is 160 bytes a block. A repeat costs nothing, two branches cannot collide, `sha256sum` checks a file, and copying files merges two archives. It costs a put for each blob |
+| An embedded database | It does not go in a bucket, and a running one cannot be copied with ordinary tools |
+
+Only the third was built. A segment is a set of headers and the certificates of its childless ones. That one rule covers appending, filling a gap inside a segment, and a second branch, where a first sketch with runs of heights needed a case for each.
+
+No read consults the progress, so a wrong or lost `progress.json` costs a false report and never a wrong answer. It has a checksum, and is rebuilt by checking every object.
+
+## Following without getting stuck
+
+The obvious follower resumes after its last height. It has a trap: the client believes "expired" only once every node that may be an archive has said so, and a dead node may be one.
+A proxy that came back after the window, with one dead node in its list, would wait at its next block for ever while newer blobs expired.
+
+So the follower always starts at the latest block, and every failure of any kind becomes a gap. Other workers fill gaps, each attempt with a time limit, starting where each node claims that its blocks do.
+The same path serves a first start, a restart, an outage of the store, damage that a read finds, and nodes that falsely say "expired". `TestADeadNodeDoesNotHoldAnArchiveAtAnExpiredBlock` has the trap.
+
+## Blocks that are given up
+
+Deleting them would be simplest, but they may be the last copy of frames whose pointers are on Ethereum for good. They stay, and their pointers are still served: a pointer names its block by hash, so that takes no fresh word.
+A read by height must give the present branch. A first draft trusted the progress for that, which says in which era its heights were checked. That was wrong: with one damaged certificate, the old branch's header is the only one left at a height that counts as complete.
+Now a header from before the last order is proved by the client, through the nodes' headers. That costs 32 bytes of memory for each height back, once after each start, and only for readers by height.
+
+## Reads
+
+The archive is asked first for a height that it holds, and the nodes for any other. The other is asked too after 250 ms. An attempt outlives its caller, because op-node's timeout of 1 s is shorter than a move to another node, and a cancelled move would be made again by every read.
+A payload is read whole before its first byte is sent. That costs memory, and turns a damaged piece into a 503 instead of a broken connection.
+
+## The S3 library
+
+minio-go was chosen over the AWS SDK because it is one module made for any S3-compatible server. Its reader of credential files can run a program or call a sign-on portal, and without a region it asks the server for one.
+So the proxy reads static keys itself, always sets a region, and has no default endpoint. The price is that it cannot use an instance's role.
+The test against SeaweedFS found one thing that a stub would not have: given a marker outside the prefix, it lists other folders too.
+
+## Figures
+
+One run on three cores of an AMD EPYC, which also ran the nodes: `go test -tags long ./test -run '^$' -bench ProxyLoad -benchtime 1x`. Each frame is put and read back.
+
+| Chain | Frames | Puts | Peak memory |
+|---|---|---|---|
+| 6 blobs a block | 128 KiB | 0.80 MB/s, all that the chain takes | 50 MB |
+| 6 blobs a block | 8 MiB | 0.74 MB/s | 92 MB |
+| 240 blobs a block | 8 MiB | 22.6 MB/s | 578 MB |
