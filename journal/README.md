@@ -71,6 +71,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [lanes.md](lanes.md) | How does every test run in a quarter of an hour, and how do planted bugs survive code that moves? |
 | [long-runs.md](long-runs.md) | What did the longest runs of the simulator, of faults and of 2,000 nodes show? |
 | [audit.md](audit.md) | How are the promises checked, in the simulator and on real networks, and what did each run show? |
+| [promise-checks.md](promise-checks.md) | Do the promises hold through restores, reboots, wrong clocks and orders, and at the proxy? |
 | [limits.md](limits.md) | Which limits did the documents admit, which promises were narrowed, and what became of each? |
 | [price-of-the-fixes.md](price-of-the-fixes.md) | What do the fixes of the numbered bugs cost a healthy chain, all together? |
 | [inputs.md](inputs.md) | Which files and values are tidied, and which are refused? |

@@ -41,7 +41,7 @@ func (v *verdict) inChain(receipt Receipt, l *Line) bool {
 	}
 	b := v.chain[receipt.Height]
 	return receipt.BlockHash == "" || receipt.Index < len(b.Blobs) && b.Blobs[receipt.Index] == Ref{receipt.Namespace, receipt.Commitment, receipt.Size} &&
-		v.at(receipt.ExpiresAt) > v.date(b.Height)+v.Retention-0.002
+		(v.at(receipt.ExpiresAt) > v.date(b.Height)+v.Retention-0.002 || b.Doubt.Left > 0 && v.misdated(b.Height) > 0)
 }
 
 func (v *verdict) retryWindow() int64 { return int64(1000 * min(3600, v.Retention)) }
@@ -135,7 +135,7 @@ func (v *verdict) receipts(l *Line, alone func(blob string) bool) {
 	}
 	for _, receipt := range l.Receipts {
 		age := v.chain[v.known(l.T0-stale)].Elapsed - v.chain[receipt.Height].Elapsed
-		v.answer(age <= v.retryWindow() || l.What == "registry", "P2", "a post after the retry window got the old receipt", l)
+		v.answer(age <= v.retryWindow() || l.What == "registry" || v.amidWrongClocks(l), "P2", "a post after the retry window got the old receipt", l)
 	}
 	if batch := filter(l.Receipts, func(r Receipt) bool { return alone(r.Commitment) }); len(batch) > 1 {
 		together := slices.IsSortedFunc(batch, func(a, b Receipt) int { return a.Index - b.Index }) && !slices.ContainsFunc(batch, func(r Receipt) bool { return r.Height != batch[0].Height })
@@ -282,6 +282,9 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 	if v.damaged(l.Node, cmp.Or(t.oldest, maybe), l.T1) && l.Code == 200 {
 		t.ids += " D2"
 	}
+	if wrong := v.wrongClocks(); wrong != nil && l.T0 > wrong.T0 && t.sum != "" && (l.Code == 200 || l.Code == 410) {
+		t.ids += " K2"
+	}
 	switch {
 	case l.Code == 200 && t.sum != "", l.Code == 200 && l.What == "place":
 		v.answer(maybe > 0 && l.Got == t.sum, "B5"+t.ids, "a read gave bytes that are not those committed", l)
@@ -293,7 +296,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		v.expect(!late || l.Command, lateExpiry, "a blob was served over 10 s after it had expired by W3 (open bug 157)", l, node.line)
 		if age := -1.0; (l.What == "place" || l.What == "altda") && maybe > 0 {
 			fmt.Sscanf(l.Cache, "public, max-age=%f", &age)
-			v.expect(age <= max(0, v.date(maybe)+v.Retention-l.T0+0.5), "W13", "a cache may keep a blob past its expires_at", l)
+			v.expect(age <= max(0, v.at(v.chain[maybe].Time)+v.Retention-l.T0+0.5), "W13", "a cache may keep a blob past its expires_at", l)
 			v.expect(age <= 15, "W13", "a cache may keep what a height or a pointer names for over 15 s (like bug 325 or 411)", l)
 		}
 	case l.Code == 404:
@@ -301,6 +304,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		v.answer(saved == 0, ids, "404 for what was saved before the read began", l, v.served[saved])
 		if l.What == "altda" || l.What == "nitro" {
 			v.answer(maybe == 0 && l.Height <= v.possible(l.T1), "L4 L5", "404 for a pointer whose block was still to come", l)
+			v.answer(v.namesBlock(l), "L5", "404 for a pointer that names no block of the chain", l)
 		}
 	case l.Code == 410:
 		at := cmp.Or(saved, maybe)
@@ -312,7 +316,10 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 	if held := newest(t.heights, node.height); held > 0 && (t.sum != "" || l.What == "block") {
 		from := cmp.Or(t.oldest, held)
 		excused := v.damaged(l.Node, from, l.T1) || v.during(l.Node, l.T0, l.T1, "kill", "stop") != nil || v.during(l.Node, node.line.T0, l.T1, "unindex") != nil
-		if !excused && l.T1 < v.date(from)+v.Retention {
+		if v.amidWrongClocks(l) { // A node whose clock is ahead may take a blob for expired, and not know.
+			excused = excused || l.Code == 503
+		}
+		if !excused && l.T1 < v.date(from)+v.Retention+v.promisedAhead(from, promised) {
 			v.answer(l.Code == 200, "B2 B3 B5", "a node does not serve a block or a blob that it has reported as committed", l, node.line)
 		}
 	}

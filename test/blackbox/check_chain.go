@@ -40,7 +40,7 @@ func (v *verdict) blocks() {
 		if v.Pace == "eager" {
 			step = step * int64(len(b.Blobs)) / maxBlobs
 		}
-		paced := height == 1 || b.Slot.Sub(parent.Slot).Milliseconds() >= step-1
+		paced := height == 1 || v.misdated(height) < v.misdated(height-1) || b.Slot.Sub(parent.Slot).Milliseconds() >= step-1
 		v.expect(paced && !b.Time.Before(b.Slot) && v.date(height) <= v.seen[height]+0.5 && len(b.Blobs) <= maxBlobs, "S8", "a block is too early or too large", lines...)
 	}
 }
@@ -178,7 +178,7 @@ func (v *verdict) durability() {
 	}
 	for _, l := range v.of["post"] {
 		for _, receipt := range l.Receipts {
-			if receipt.Height <= v.top() && v.date(receipt.Height)+v.Retention < v.end.T1 {
+			if receipt.Height <= v.top() && max(v.date(receipt.Height)+v.Retention, v.at(receipt.ExpiresAt)) < v.end.T1 {
 				continue
 			}
 			for _, node := range v.Nodes {

@@ -122,7 +122,7 @@ func (v *verdict) rebuilds() {
 
 // keeps reports whether a node had been set to keep blobs for longer by some time.
 func (h *history) keeps(node string, t float64) bool {
-	return slices.ContainsFunc(h.of["keeps"], func(l *Line) bool { return l.Node == node && l.T0 <= t })
+	return node == proxy || slices.ContainsFunc(h.of["keeps"], func(l *Line) bool { return l.Node == node && l.T0 <= t })
 }
 
 // keptFrom returns the height from which all keepers are to have every blob, and the time since when.

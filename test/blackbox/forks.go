@@ -78,6 +78,8 @@ func (r *run) askHidden(n *node, path string, body []byte) []byte {
 // branch is what hidden nodes have committed.
 type branch struct {
 	blobs  [][]byte
+	frames []frame
+	place  Receipt // of the last of the blobs
 	height uint64
 	ends   map[*node]func()
 }
@@ -89,20 +91,31 @@ func (r *run) branchOff(nodes []*node, blobs int) *branch {
 		b.ends[n] = r.startHidden(n)
 	}
 	if !until(deadline*time.Second, func() bool {
-		var receipt Receipt
-		if blob := fresh(1000); json.Unmarshal(r.askHidden(oneOf(nodes...), "/v1/namespaces/alpha/blobs", blob), &receipt) == nil {
-			b.blobs, b.height = append(b.blobs, blob), receipt.Height
+		if blob := fresh(1000); json.Unmarshal(r.askHidden(oneOf(nodes...), "/v1/namespaces/alpha/blobs", blob), &b.place) == nil {
+			b.blobs, b.height = append(b.blobs, blob), b.place.Height
+		} else {
+			r.resumeHidden(oneOf(nodes...))
 		}
 		return len(b.blobs) >= blobs
 	}) {
 		must(fmt.Errorf("the hidden nodes saved %d blobs of %d in a minute; see their logs", len(b.blobs), blobs))
 	}
+	r.putHidden(nodes, b)
 	sleep(1) // All have the last of those blocks.
 	return b
 }
 
-// disown asks every node for the blobs of a branch that was given up, and then posts every other one again.
+// resumeHidden is an operator who lets restored validators go on without those that have the chain.
+func (r *run) resumeHidden(n *node) {
+	var status Status
+	if json.Unmarshal(r.askHidden(n, "/v1/status", nil), &status); status.Wait != nil {
+		r.runResume(new(Line), n.hiddenAPI(), 5*time.Second)
+	}
+}
+
+// disown asks every node for the blobs and frames of a branch that was given up, and posts the frames and every other blob again.
 func (r *run) disown(b *branch) {
+	defer r.mendPointers(b.frames)
 	for i, blob := range b.blobs {
 		for _, n := range r.nodes {
 			r.busy.Go(func() { r.read(n, &Line{What: oneOf("hash", "receipt"), Key: sum(blob)}) })
@@ -164,6 +177,32 @@ func (r *run) overlook(n *node, b *branch) {
 	})
 	r.add(l)
 	r.forkStop(n, "overlooked", 0)
+}
+
+// mislead starts a node that has the blocks which were given up, cut off and without the order.
+// The commands and a proxy then read one of those blocks by its height, from that node alone and from it before two others.
+func (r *run) mislead(n *node, b *branch) {
+	order := filepath.Join(n.Home, "order.json")
+	must(os.Rename(order, order+".aside"))
+	heal, end := r.fail("cut", n), r.startHidden(n)
+	defer func() { end(); heal(); must(os.Rename(order+".aside", order)) }()
+	if !until(deadline*time.Second, func() bool { return r.askHidden(n, fmt.Sprint("/v1/blocks/", b.place.Height), nil) != nil }) {
+		must(fmt.Errorf("%s does not serve the blocks that were given up; see its log", n.Name))
+	}
+	var all sync.WaitGroup
+	stale := &node{Name: n.Name, API: n.hiddenAPI()}
+	for _, nodes := range [][]*node{{stale}, {stale, r.nodes[0], r.nodes[1]}} {
+		all.Go(func() {
+			r.commandGet(nodes, &Line{What: "place", Height: b.place.Height, Index: b.place.Index, Tag: "misled"}, "--timeout", "4s")
+		})
+		all.Go(func() { r.misleadProxy(nodes, b.place.Height) })
+		all.Go(func() {
+			l := &Line{Kind: "read", What: "block", Height: b.place.Height, Tag: "misled"}
+			l.noteBlock(r.command(l, nodes, nil, "watch", "--from", fmt.Sprint(l.Height), "--count", "1", "--json", "--timeout", "4s"))
+			r.add(l)
+		})
+	}
+	all.Wait()
 }
 
 // dropStore takes the blocks from a node that is down, and leaves it its signing log.
@@ -278,6 +317,7 @@ func (r *run) giveUpAfter(dice *rand.Rand, hidden func(*branch)) {
 	r.revive(l, r.nodes[:validators])
 	over()
 	defer r.mix()()
+	r.mislead(late, b)
 	r.overlook(late, b)
 	r.dropStore(late)
 	restartLate()
@@ -292,6 +332,7 @@ func (r *run) giveUpAfter(dice *rand.Rand, hidden func(*branch)) {
 // Of the abandoned branch one validator is rewound, one follower keeps its store, and another gets the order only from its peers.
 func (r *run) fork(dice *rand.Rand) {
 	stop := r.mix()
+	settled, _ := filepath.Glob(r.file("*/data/fork-*.json"))
 	restored, strays := shuffled(dice, r.nodes[:validators])[:quorum], shuffled(dice, r.nodes[validators:])[:2]
 	astray := slices.Concat(restored, strays)
 	holders := filter(r.nodes, func(n *node) bool { return !slices.Contains(astray, n) })
@@ -312,7 +353,7 @@ func (r *run) fork(dice *rand.Rand) {
 	}
 	meet := r.failAll("apart", holders...)
 	for _, n := range astray {
-		r.restoreHome(n)
+		r.alter("restore", n)
 	}
 	staged.T0 = r.now()
 	b := r.branchOff(astray, 2+dice.IntN(10))
@@ -325,7 +366,7 @@ func (r *run) fork(dice *rand.Rand) {
 		starts[n] = func() { r.add(down); r.startNode(n) }
 	}
 	meet()
-	r.noticeFork(slices.Concat(holders, restored))
+	r.noticeFork(slices.Concat(holders, restored), settled)
 	for _, n := range restored {
 		b.ends[n]()
 	}
@@ -363,7 +404,8 @@ func (r *run) fork(dice *rand.Rand) {
 }
 
 // noticeFork waits until one of some nodes has stopped. It checks the evidence of each that stops with it, and tries to start it again.
-func (r *run) noticeFork(nodes []*node) {
+// The evidence of earlier phases, which an order has settled, does not count.
+func (r *run) noticeFork(nodes []*node, settled []string) {
 	until(deadline*time.Second, func() bool { return slices.ContainsFunc(nodes, (*node).hasExited) })
 	sleep(3)
 	stopped := filter(nodes, (*node).hasExited)
@@ -373,7 +415,8 @@ func (r *run) noticeFork(nodes []*node) {
 	for _, n := range stopped {
 		r.forkStop(n, "met", 0)
 		l := &Line{Kind: "operator", What: "evidence", Node: n.Name, Code: -1, T0: r.now()}
-		if files, _ := filepath.Glob(n.data("fork-*.json")); len(files) > 0 {
+		files, _ := filepath.Glob(n.data("fork-*.json"))
+		if files = filter(files, func(path string) bool { return !slices.Contains(settled, path) }); len(files) > 0 {
 			r.runOperator(l, time.Minute, "evidence", files[0], "--genesis", r.file("genesis.json"))
 		}
 		r.add(l)

@@ -62,7 +62,7 @@ func newHistory(lines []*Line) *history {
 		for len(h.seen) <= int(min(height, h.top())) {
 			h.seen = append(h.seen, l.T1)
 		}
-		if disk := h.diskAt(l.Node, l.T0); height > 0 && !l.Command && disk == h.diskAt(l.Node, l.T1) {
+		if disk := h.diskAt(l.Node, l.T0); height > 0 && !l.Command && l.Node != proxy && disk == h.diskAt(l.Node, l.T1) {
 			before := h.claimed(l.Node, l.T1)
 			now := claim{l, disk, max(height, before.height), before.earliest}
 			if l.Status != nil {
@@ -92,7 +92,10 @@ func (h *history) top() uint64 { return uint64(len(h.chain) - 1) }
 
 func (h *history) at(date time.Time) float64 { return date.Sub(h.Start).Seconds() }
 
-func (h *history) date(height uint64) float64 { return h.at(h.chain[height].Time) }
+// date returns when a block was made, which for one that wrong clocks have dated is earlier than it says.
+func (h *history) date(height uint64) float64 {
+	return h.at(h.chain[height].Time) - h.misdated(height)
+}
 
 // known returns the highest height that some client had been told of before a time.
 func (h *history) known(t float64) uint64 {
@@ -114,8 +117,12 @@ func (h *history) expired(height, tip uint64) bool {
 }
 
 // overdue reports whether a block's blobs must be refused as of a later block, by the rule in docs/promises.md.
-// It counts the uptime itself, so that headers which understate it excuse nothing. The interval is a second, and no clock is set back.
+// It counts the uptime itself, so that headers which understate it excuse nothing. The interval is a second.
+// Nothing more is due once clocks have gone ahead, since the pause that follows outlasts the run.
 func (h *history) overdue(height, tip uint64) bool {
+	if wrong := h.wrongClocks(); wrong != nil {
+		tip = min(tip, h.known(wrong.T0))
+	}
 	if height+1 >= tip {
 		return false
 	}

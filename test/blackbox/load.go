@@ -125,6 +125,16 @@ func (r *run) signedPost(ns string, blobs int) *post {
 
 // mix is everyday traffic: uneven, over every route, with repeats, retries, clients that leave, and posts that must be refused.
 func (r *run) mix() (stop func()) {
+	stopNodes := r.mixAtNodes()
+	stopProxy := r.every(0.4, func() {
+		for p, tries := r.newFrame(), 3; tries > 0 && r.try(p, r.proxy, 8*time.Second).Code != 200; tries-- {
+			time.Sleep(time.Second)
+		}
+	})
+	return func() { stopNodes(); stopProxy() }
+}
+
+func (r *run) mixAtNodes() (stop func()) {
 	return r.every(2.5, func() {
 		ns := oneOf("cargo", "cargo", "cargo", "alpha", "alpha", "beta", "gamma")
 		if r.lateIsOpen.Load() && rand.IntN(5) == 0 {
@@ -264,9 +274,11 @@ func (r *run) readSomething(n *node) {
 		l = &Line{What: "list", NS: oneOf("cargo", "alpha", "acme"), Height: c.Height, To: c.Height + rand.Uint64N(20)}
 	case dice < 34:
 		l = &Line{What: oneOf("latest", "latest", "registry", "registry", "malformed"), Key: c.Commitment}
-	case dice < 37 && (l.What == "hash" || l.What == "payload"):
+	case dice < 37 && (l.What == "hash" || l.What == "payload" || l.What == "place"):
 		r.commandGet(r.pickThree(), l)
 		return
+	case dice >= 90 && l.Pointer != "":
+		l = misdirected(c)
 	}
 	r.read(n, l)
 }

@@ -71,9 +71,12 @@ func runCommand(args []string) error {
 	path := filepath.Join(*out, "record.jsonl")
 	fmt.Println("recording to", path)
 	homes := filepath.Join(*out, "homes") // in memory, so that a busy disk spoils no timing
-	must(errors.Join(os.MkdirAll(homes, 0o755), syscall.Mount("homes", homes, "tmpfs", 0, "")))
+	memory := filepath.Join(*out, "memory")
+	for _, dir := range []string{homes, memory} {
+		must(errors.Join(os.MkdirAll(dir, 0o755), syscall.Mount("tmpfs", dir, "tmpfs", 0, "mode=755")))
+	}
 	loopbackUp()
-	record(binary, *seed, strings.Split(*only, ","), true, homes, 7000, path)
+	record(binary, *seed, strings.Split(*only, ","), true, homes, memory, 7000, path)
 	return checkCommand(path)
 }
 

@@ -22,6 +22,10 @@ import (
 type node struct {
 	Name, Role, Region, Home, API, P2P string // as in network.json
 
+	args    []string // of its process, unless that is barge node
+	memory  string   // the folder that a reboot of its machine empties
+	ahead   int32    // by how many seconds its next process's clock is wrong
+	clock   *clock   // of its process, if that began with a wrong one
 	process *exec.Cmd
 	exited  chan struct{}
 	ending  atomic.Bool // whether its exit is the harness's doing
@@ -70,9 +74,22 @@ func (r *run) startNode(n *node) { r.startMortal(n, false) }
 
 // startMortal starts a node, and says whether that may end by itself.
 func (r *run) startMortal(n *node, mayEnd bool) {
-	process, exited := exec.Command(r.barge, "node", "--home", n.Home), make(chan struct{})
+	args := n.args
+	if args == nil {
+		args = []string{"node", "--home", n.Home}
+	}
+	process, exited := exec.Command(r.barge, args...), make(chan struct{})
 	process.Stderr, process.SysProcAttr = n.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(process.Start())
+	n.memory = filepath.Join(r.memory, n.Name)
+	must(os.MkdirAll(n.memory, 0o700))
+	process.Env = append(os.Environ(), "RUNTIME_DIRECTORY="+n.memory)
+	if n.clock = nil; n.ahead == 0 {
+		must(process.Start())
+	} else {
+		var err error
+		n.clock, err = startAhead(process, filepath.Join(r.memory, "proc"), n.ahead)
+		must(err)
+	}
 	n.process, n.exited = process, exited
 	n.ending.Store(mayEnd)
 	n.lives.Add(1)
@@ -143,13 +160,24 @@ func (r *run) failAll(what string, nodes ...*node) (heal func()) {
 }
 
 // alter changes the disk of a node that is not running. A flip may also strike one that is.
+// A wipe or a restore takes both copies of a validator's signing record.
 func (r *run) alter(what string, n *node) {
+	if r.alterData(what, n); what == "wipe" || what == "restore" {
+		must(os.RemoveAll(n.signingCopy()))
+	}
+	if what == "restore" {
+		n.restoreSigningCopy()
+	}
+}
+
+// alterData is alter for data/ alone.
+func (r *run) alterData(what string, n *node) {
 	r.add(&Line{Kind: "disk", What: what, Node: n.Name})
 	switch what {
 	case "wipe":
 		must(os.RemoveAll(n.data()))
 	case "restore":
-		must(errors.Join(os.RemoveAll(n.data()), os.CopyFS(n.data(), os.DirFS(n.backup()))))
+		must(errors.Join(os.RemoveAll(n.data()), os.CopyFS(n.data(), os.DirFS(n.backup())), os.RemoveAll(n.data(signingCopy))))
 	case "unindex":
 		must(os.RemoveAll(n.data("store", "index")))
 	case "unlabel":
@@ -181,7 +209,7 @@ func flip(path string) {
 // snapshot copies the disk of a node that is down or paused.
 func (n *node) snapshot() {
 	must(errors.Join(os.RemoveAll(n.backup()), os.CopyFS(n.backup(), os.DirFS(n.data()))))
-	if record, err := os.ReadFile(filepath.Join(n.Home, signingCopy)); err == nil {
+	if record, err := os.ReadFile(n.signingCopy()); err == nil {
 		must(os.WriteFile(filepath.Join(n.backup(), signingCopy), record, 0o600))
 	}
 }
@@ -189,11 +217,18 @@ func (n *node) snapshot() {
 // signingCopy is the second copy of a validator's signing record, in its home.
 const signingCopy = "signing-copy.log"
 
-// restoreHome puts back all that a node has written since its snapshot, and not only data/.
-func (r *run) restoreHome(n *node) {
-	if r.alter("restore", n); strings.HasPrefix(n.Name, "v") {
-		must(os.Rename(n.data(signingCopy), filepath.Join(n.Home, signingCopy)))
+func (n *node) signingCopy() string { return filepath.Join(n.Home, signingCopy) }
+
+func (n *node) restoreSigningCopy() {
+	if n.Role == "validator" {
+		must(os.WriteFile(n.signingCopy(), []byte(readFile(filepath.Join(n.backup(), signingCopy))), 0o600))
 	}
+}
+
+// reboot empties the memory of a machine whose node is down.
+func (r *run) reboot(n *node) {
+	r.add(&Line{Kind: "reboot", Node: n.Name})
+	must(os.RemoveAll(n.memory))
 }
 
 // settle waits until nodes are live, have committed a new block, and vote if they are validators.

@@ -40,10 +40,11 @@ var rots = []struct {
 	damage     bool // whether `barge verify` must find it
 	do         func(*node)
 }{
-	{"lost signing log", "unsign", false, func(n *node) { must(os.RemoveAll(n.data("signing.log"))) }},
-	{"damaged signing log", "unsign", false, func(n *node) { flip(n.data("signing.log")) }},
+	{"lost signing log", "unsign", false, func(n *node) { must(errors.Join(os.RemoveAll(n.data("signing.log")), os.RemoveAll(n.signingCopy()))) }},
+	{"damaged signing log", "unsign", false, func(n *node) { flip(n.data("signing.log")); flip(n.signingCopy()) }},
 	{"old signing log", "unsign", false, func(n *node) {
 		must(os.WriteFile(n.data("signing.log"), []byte(readFile(filepath.Join(n.backup(), "signing.log"))), 0o600))
+		n.restoreSigningCopy()
 	}},
 	{"lost store", "wipe", false, func(n *node) { must(os.RemoveAll(n.data("store"))) }},
 	{"old store", "restore", false, func(n *node) { n.restore("store") }},

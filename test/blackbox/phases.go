@@ -48,6 +48,12 @@ var phases = []struct {
 	{"full", 18, (*run).full},
 	{"restore", 19, (*run).restoreMany},
 	{"third", 22, (*run).third},
+	{"disks", 37, func(r *run, dice *rand.Rand) { r.holderAway(dice, false) }},
+	{"homes", 38, func(r *run, dice *rand.Rand) { r.holderAway(dice, true) }},
+	{"reboot", 39, (*run).rebootAll},
+	{"bare", 40, (*run).bare},
+	{"pointers", 41, (*run).pointers},
+	{"proxy", 43, (*run).proxyFaults},
 	{"revoke", 23, (*run).revocation},
 	{"giveup", 24, (*run).giveUp},
 	{"fork", 25, (*run).fork},
@@ -64,6 +70,7 @@ var phases = []struct {
 	{"keepers", 21, (*run).keepers},
 	{"raise", 30, (*run).raise},
 	{"recount", 36, (*run).recount},
+	{"clocks", 42, (*run).clocks},
 }
 
 func phaseNames() (names []string) {

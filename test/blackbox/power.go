@@ -46,6 +46,7 @@ func (r *run) cutPower(n *node) {
 	unmount(n.data())
 	must(n.mount(n.data()))
 	r.add(&Line{Kind: "disk", What: "power", Node: n.Name})
+	r.reboot(n)
 }
 
 // crash kills some nodes at one moment, does something to the disk of each, and starts them.
@@ -91,7 +92,7 @@ func (r *run) power(dice *rand.Rand) {
 		r.crash(some[:1], func(n *node) {
 			r.add(&Line{Kind: "disk", What: "wipe", Node: n.Name})
 			unmount(n.data())
-			must(errors.Join(n.format(), n.mount(n.data())))
+			must(errors.Join(n.format(), n.mount(n.data()), os.RemoveAll(n.signingCopy())))
 		})
 		r.crash(some[1:2], func(n *node) {
 			r.alter("unindex", n)

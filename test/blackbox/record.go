@@ -19,9 +19,14 @@ import (
 //	post       one try of a post: blob, batch, payload, altda, nitro or registry
 //	read       hash, place, receipt, payload, altda, nitro, block, latest, list, events, registry or malformed
 //	probe      ready, rest, all, name, writer, receipt, registry, follow, resume or foreign
+//	pointer    a read by altda or nitro of a pointer that was issued: mistyped, foreign, givenup or mended, as its Tag says
+//	height     a read of a block's date through Celestia's protocol
 //	status     of a node
 //	operator   a run of `barge verify` or `barge recover`, with its exit code; or the whole of a restore by the runbook
 //	           After a fork also `barge evidence`, a node's exit (forkstop), the end of `barge watch`, and what an overlooked node served
+//	           After reboots a run of `barge resume`, and a time in which validators must wait for the missing Node
+//	reboot     of a node's machine
+//	clocks     a time in which a quorum's clocks were Ahead, and the time after it until a block had the right date (corrected)
 //	fork       a time in which a restored quorum built a second branch, above a height and in an era
 //	order      every node is given the order that keeps the blocks through a height
 //	unaware    a time in which some node may not know of a ticket's revocation
@@ -38,6 +43,7 @@ import (
 //	statement  a signed statement that some validator's signing log holds
 //	trouble    exit, ban or evidence: what no node should do or find
 //	starved    a time in which the machine was short of CPU
+//	leap       a time in which the machine was suspended, or a jump of its own clock
 //	end        the last line
 type Line struct {
 	N       int     `json:"-"` // its number in the record
@@ -63,6 +69,8 @@ type Line struct {
 	SignedAt *int64   `json:"signed,omitempty"`   // the elapsed_ms of a writer's signature
 	Fallback float64  `json:"fallback,omitempty"` // the fallback_after of a Nitro URL
 	Stall    float64  `json:"stall,omitempty"`    // the seconds for which the upload stopped halfway
+
+	Ahead float64 `json:"ahead,omitempty"` // the seconds by which clocks were wrong
 
 	// A fork.
 	Era    uint64   `json:"era,omitempty"`
@@ -119,6 +127,9 @@ type Status struct {
 	Peers        int       `json:"peers,omitempty"`
 	Voting       bool      `json:"voting,omitempty"`
 	Rebuild      *struct{} `json:"rebuild,omitempty"`
+	Wait         *struct {
+		Missing []string `json:"missing"`
+	} `json:"wait,omitempty"`
 }
 
 func (l *Line) String() string {

@@ -180,7 +180,7 @@ func (r *run) sign(p *post, l *Line, header http.Header) {
 // read makes the request that a line describes. A line with a Sum asks for a payload.
 func (r *run) read(n *node, l *Line) *Line {
 	const patience = 8 * time.Second
-	l.Kind = "read"
+	l.Kind = cmp.Or(l.Kind, "read")
 	get := func(format string, args ...any) []byte {
 		return r.ask(l, n, fmt.Sprintf(format, args...), nil, nil, patience)
 	}
@@ -299,10 +299,11 @@ func (r *run) commandPost(p *post, nodes []*node, flags ...string) *Line {
 	return r.confirm(p, r.add(l))
 }
 
-// commandGet reads by hash, or a payload.
-func (r *run) commandGet(nodes []*node, l *Line) *Line {
+// commandGet reads by hash or by place, or a payload.
+func (r *run) commandGet(nodes []*node, l *Line, flags ...string) *Line {
 	l.Kind = "read"
-	if data := r.command(l, nodes, nil, "get", l.Key, map[string]string{"hash": "--blob", "payload": "--payload"}[l.What]); data != nil {
+	what := map[string][]string{"hash": {l.Key, "--blob"}, "payload": {l.Key, "--payload"}, "place": {fmt.Sprint(l.Height, "/", l.Index)}}[l.What]
+	if data := r.command(l, nodes, nil, slices.Concat([]string{"get"}, what, flags)...); data != nil {
 		l.Got = sum(data)
 	}
 	return r.add(l)

@@ -26,7 +26,10 @@ type run struct {
 	recorder
 	Setup
 	barge, dir, logs string
+	memory           string // a folder of a tmpfs
+	basePort         int
 	nodes            []*node
+	proxy            *node
 	links            links
 	writer, operator ed25519.PrivateKey
 	era              uint64  // that of the last order
@@ -45,12 +48,15 @@ type run struct {
 
 func (r *run) file(name string) string { return filepath.Join(r.dir, name) }
 
+// servers returns all that a rollup can ask: the nodes and the proxy.
+func (r *run) servers() []*node { return append(slices.Clone(r.nodes), r.proxy) }
+
 // record runs a network through some phases, with its homes in a folder and its ports from a base on.
-func record(barge string, seed uint64, only []string, probing bool, homes string, basePort int, path string) {
+func record(barge string, seed uint64, only []string, probing bool, homes, memory string, basePort int, path string) {
 	file, err := os.Create(path)
 	must(err)
 	defer file.Close()
-	r := &run{barge: barge, dir: homes, logs: filepath.Dir(path)}
+	r := &run{barge: barge, dir: homes, memory: memory, basePort: basePort, logs: filepath.Dir(path)}
 	r.start, r.out = time.Now(), bufio.NewWriter(file)
 	r.Setup = Setup{
 		Seed: seed, Start: r.start,
@@ -59,9 +65,9 @@ func record(barge string, seed uint64, only []string, probing bool, homes string
 		Flood:     []string{"single", "spread"}[seed/4%2],
 		Shares:    map[string]float64{"acme": 2, "bolt": 1, "probe": 1.5, "cargo": 1, "greedy": 0.25, "late": 0},
 	}
-	r.launch(basePort)
+	r.launch()
 	stopReading := r.every(readsPerSecond, func() { r.readSomething(r.pick()) })
-	stops := []func(){stopReading, r.follow()}
+	stops := []func(){stopReading, r.follow(), r.every(readsPerSecond/8, r.readProxied)}
 	if probing {
 		stops = append(stops, r.every(probesPerSecond, func() { r.probeSomething(r.pick()) }), r.followName())
 	}
@@ -75,13 +81,13 @@ func record(barge string, seed uint64, only []string, probing bool, homes string
 		stop()
 	}
 	r.finish()
-	for _, n := range r.nodes {
+	for _, n := range r.servers() {
 		r.endNode(n, syscall.SIGKILL)
 	}
 }
 
 // launch starts the nodes, and registers the namespaces.
-func (r *run) launch(basePort int) {
+func (r *run) launch() {
 	var hosts []byte
 	for i := range validators + followers {
 		hosts = fmt.Appendf(hosts, "127.0.0.1 region-%d\n", i%3)
@@ -89,7 +95,7 @@ func (r *run) launch(basePort int) {
 	must(os.WriteFile(r.file("hosts"), hosts, 0o644))
 	r.dir = r.file("net")
 	r.mustRun("init", "--dir", r.dir, "--hosts", r.file("../hosts"), "--open-posts", "--validators", fmt.Sprint(validators), "--followers", fmt.Sprint(followers),
-		"--base-port", fmt.Sprint(basePort), "--pace", r.Pace, "--retention", fmt.Sprintf("%.0fs", r.Retention), "--commons", "closed")
+		"--base-port", fmt.Sprint(r.basePort), "--pace", r.Pace, "--retention", fmt.Sprintf("%.0fs", r.Retention), "--commons", "closed")
 	writer := strings.TrimSpace(r.mustRun("namespace", "keygen", r.file("writer.key")))
 	r.writer, r.operator = readKey(r.file("writer.key")), readKey(r.file("operator.key"))
 	must(json.Unmarshal([]byte(readFile(r.file("network.json"))), &struct{ Nodes *[]*node }{&r.nodes}))
@@ -118,6 +124,7 @@ func (r *run) launch(basePort int) {
 		go r.sweep(n)
 	}
 	go r.watchMachine()
+	go r.watchClock()
 	go func() {
 		for range time.Tick(300 * time.Millisecond) {
 			r.readSigningLogs()
@@ -137,6 +144,7 @@ func (r *run) launch(basePort int) {
 	r.mustRun("namespace", "apply", r.file("registry.json"), "--operator-key", r.file("operator.key"), "--genesis", r.file("genesis.json"), "--node", r.nodes[0].API)
 	r.settle(r.nodes...)
 	r.settle(r.nodes...) // Every node now has the registry in force.
+	r.proxy = r.startProxy("127.0.0.4", r.upstreams()...)
 }
 
 func (r *run) mustRun(args ...string) string {
@@ -233,13 +241,38 @@ func (r *run) finish() {
 			}
 		})
 	}
+	r.readArchive(top, deadline*time.Second)
 	all.Wait()
 	top = r.tip.Load().Height
 	until(deadline*time.Second, func() bool { return r.tip.Load().Height > top+1 })
 	r.add(&Line{Kind: "end"})
 }
 
+// watchClock records that this machine's wall clock has jumped, or that the machine has stood still for 5 s.
+func (r *run) watchClock() {
+	for before := time.Now(); ; {
+		time.Sleep(100 * time.Millisecond)
+		now := time.Now()
+		if what := leap(now.Round(0).Sub(before.Round(0)), now.Sub(before)); what != "" {
+			r.add(&Line{Kind: "leap", What: what, T0: before.Sub(r.start).Seconds()})
+		}
+		before = now
+	}
+}
+
+// leap compares the times that the wall clock and the monotonic clock give for one short sleep.
+func leap(wall, monotonic time.Duration) string {
+	switch {
+	case (wall - monotonic).Abs() > 250*time.Millisecond:
+		return "jump"
+	case monotonic > 5*time.Second:
+		return "suspended"
+	}
+	return ""
+}
+
 // watchMachine records the times in which this process was kept waiting, or the cores that it may use had under a tenth to spare.
+// Work of a lower priority gives way, and so counts as spare.
 func (r *run) watchMachine() {
 	var cores [16]uint64
 	syscall.Syscall(syscall.SYS_SCHED_GETAFFINITY, 0, unsafe.Sizeof(cores), uintptr(unsafe.Pointer(&cores)))
@@ -247,7 +280,7 @@ func (r *run) watchMachine() {
 		for line := range strings.Lines(readFile("/proc/stat")) {
 			var core, user, nice, system, rest, wait, hard, soft, stolen int
 			if n, _ := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &user, &nice, &system, &rest, &wait, &hard, &soft, &stolen); n == 9 && line[3] != ' ' && cores[core/64]>>(core%64)&1 == 1 {
-				idle, all = idle+rest+wait, all+user+nice+system+rest+wait+hard+soft+stolen
+				idle, all = idle+rest+wait+nice, all+user+nice+system+rest+wait+hard+soft+stolen
 			}
 		}
 		return idle, all

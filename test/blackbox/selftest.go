@@ -310,6 +310,30 @@ var plants = []plant{
 	}},
 	{"W9", "a stream resumes after another branch's block", func(v *verdict, l *Line) bool { return l.What == "resume" && len(l.Blocks) > 0 && to(&l.Key, wrong) }},
 	{"W13", "a read for another chain gets 404", func(v *verdict, l *Line) bool { return l.What == "foreign" && l.Code == 400 && l.fails(404) }},
+	{"L5", "a pointer under a mistyped namespace gets 404", func(v *verdict, l *Line) bool { return l.Tag == "mistyped" && l.Code == 400 && l.fails(404) }},
+	{"L5", "a short pointer gets 404 at another chain", func(v *verdict, l *Line) bool { return l.Tag == "foreign" && l.Code == 503 && l.fails(404) }},
+	{"L5", "a pointer that was given up gets 404", func(v *verdict, l *Line) bool { return l.Tag == "givenup" && l.Code == 503 && l.fails(404) }},
+	{"L4", "a repost does not mend a pointer", func(v *verdict, l *Line) bool { return l.Tag == "mended" && l.Code == 200 && l.fails(503) }},
+	{"L4", "a copy serves a pointer to another height", func(v *verdict, l *Line) bool {
+		return l.is("read", "altda", 200) && l.Pointer == "" && v.young(l) && to(&l.Height, l.Height+1)
+	}},
+	{"C1", "barge get prints a blob that was given up", func(v *verdict, l *Line) bool {
+		return l.Tag == "misled" && l.What == "place" && to(&l.Code, 200) && to(&l.Got, wrong)
+	}},
+	{"U2", "rebooted validators do not wait", func(v *verdict, l *Line) bool { return l.What == "wait" && to(&l.T1, l.T1+20) }},
+	{"S6", "rebooted validators do not say who is missing", func(v *verdict, l *Line) bool { return l.What == "wait" && to(&l.Node, "nobody") }},
+	{"S6", "barge resume fails", func(v *verdict, l *Line) bool { return l.is("operator", "resume", 0) && to(&l.Code, 1) }},
+	{"K2", "a blob is refused before the date that wrong clocks gave it", func(v *verdict, l *Line) bool {
+		return l.is("read", "hash", 200) && l.Height <= v.top() && v.misdated(l.Height) > 0 && l.fails(410)
+	}},
+	{"B5", "the proxy serves a damaged frame", func(v *verdict, l *Line) bool {
+		return l.Node == proxy && l.Tag == "damaged" && to(&l.Code, 200) && to(&l.Got, wrong)
+	}},
+	{"L5", "the proxy denies a frame", func(v *verdict, l *Line) bool { return l.Node == proxy && l.is("read", "altda", 200) && l.fails(404) }},
+	{"B1", "a height has another block's date", func(v *verdict, l *Line) bool { return l.Kind == "height" && l.Got != "" && to(&l.Got, "1") }},
+	{"X1", "the archive lacks a frame", func(v *verdict, l *Line) bool { return l.Tag == "archived" && l.Code == 200 && l.fails(503) }},
+	{"X2", "the proxy waits for a frozen node", func(v *verdict, l *Line) bool { return l.Tag == "spared" && l.T1-l.T0 < 3 && to(&l.T1, l.T1+5) }},
+	{"K3", "the chain stays ahead", func(v *verdict, l *Line) bool { return l.What == "corrected" && to(&l.T1, l.T0+deadline+1) }},
 	{"D2", "damaged bytes are served", func(v *verdict, l *Line) bool {
 		return l.is("read", "place", 200) && v.damaged(l.Node, l.Height, l.T1) && to(&l.Got, wrong)
 	}},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -21,12 +22,20 @@ func TestNoAnswerIsFalseWhileNodesFail(t *testing.T) {
 	if out, err := exec.Command("go", "-C", "../..", "build", "-buildvcs=false", "-o", barge, "./cmd/barge").CombinedOutput(); err != nil {
 		t.Fatalf("build barge: %v\n%s", err, out)
 	}
-	record(barge, 0, []string{"blackout", "squall"}, false, t.TempDir(), reservePorts(t), path)
+	memory, err := os.MkdirTemp("/dev/shm", "blackbox-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(memory)
+	record(barge, 0, []string{"blackout", "squall"}, false, t.TempDir(), memory, reservePorts(t), path)
 	lines, err := readRecord(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	v := check(lines)
+	for _, l := range v.of["leap"] {
+		t.Log("This machine's time leapt, so not all is judged:", l)
+	}
 	for _, id := range untimed {
 		for _, b := range v.breaches[id] {
 			t.Errorf("%s, %d times: %s\n%v", id, b.count, b.why, b.lines)

@@ -38,6 +38,8 @@ var judged = []struct{ id, title string }{
 	{"W11", "a node that rebuilds states no range"},
 	{"W12", "a keeper gives up nothing that it is to keep"},
 	{"W13", "errors have stable codes, and caches end in time"},
+	{"K2", "clocks that were ahead cost a blob nothing of its window"},
+	{"K3", "the chain commits within a minute of the clocks' correction"},
 	{"P1", "a refused post is never committed"},
 	{"P2", "a post takes one slot"},
 	{"P3", "a batch shares one block, in order"},
@@ -60,6 +62,8 @@ var judged = []struct{ id, title string }{
 	{"L4", "a pointer has one meaning"},
 	{"L5", "a rollup hears absent only for what never existed"},
 	{"L6", "Nitro falls back only after the stall that it names"},
+	{"X1", "the proxy serves its namespaces for good"},
+	{"X2", "a failed node costs a request through the proxy under 3 s"},
 	{"C1", "the commands accept nothing false"},
 	{"C2", "no post is committed after an exit code other than 5"},
 	{"C3", "a failed node costs a command under 3 s"},
@@ -95,7 +99,7 @@ type breach struct {
 
 func check(lines []*Line) *verdict {
 	v := &verdict{newHistory(lines), map[string]int{}, map[string]int{}, map[string][]*breach{}}
-	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.lastWords, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators, v.mending} {
+	for _, check := range []func(){v.blocks, v.signatures, v.statuses, v.registry, v.posts, v.slots, v.revocations, v.tickets, v.reads, v.durability, v.lastWords, v.progress, v.outages, v.shares, v.failover, v.probes, v.rebuilds, v.keepers, v.operators, v.mending, v.reboots, v.pointers, v.clocks, v.proxy} {
 		check()
 	}
 	return v
@@ -107,12 +111,26 @@ func (v *verdict) expect(ok bool, ids, why string, lines ...*Line) {
 		if v.checks[id]++; ok {
 			continue
 		}
+		if v.leapt(id, lines) {
+			v.excused[id]++
+			continue
+		}
 		i := slices.IndexFunc(v.breaches[id], func(b *breach) bool { return b.why == why })
 		if i < 0 {
 			i, v.breaches[id] = len(v.breaches[id]), append(v.breaches[id], &breach{why: why, lines: filter(lines, func(l *Line) bool { return l != nil })})
 		}
 		v.breaches[id][i].count++
 	}
+}
+
+// leapt reports whether a check may have failed because this machine was suspended in the two minutes
+// before one of its lines, or because its clock had jumped. Hashes and signatures are judged regardless.
+func (v *verdict) leapt(id string, lines []*Line) bool {
+	return id != "B1" && id != "B4" && id != "W10" && slices.ContainsFunc(v.of["leap"], func(leap *Line) bool {
+		return slices.ContainsFunc(lines, func(l *Line) bool {
+			return l != nil && l.T1 >= leap.T0 && (leap.What == "jump" || l.T0 <= leap.T1+2*deadline)
+		})
+	})
 }
 
 // answer is expect for the truth of an answer, which is also the user's promise at a node that has lately failed, and package client's in a command.
@@ -185,7 +203,7 @@ func (v *verdict) report(out io.Writer) error {
 			note, open = note+fmt.Sprintf("; %d of %d fell short, as %s", v.count(short), v.checks[short], short), append(open, short)
 		}
 		if v.excused[p.id] > 0 {
-			note += fmt.Sprintf("; %d more were late while the machine was short of CPU", v.excused[p.id])
+			note += fmt.Sprintf("; %d more failed while the machine was short of CPU, or after its time had leapt", v.excused[p.id])
 		}
 		fmt.Fprintf(out, "%-4s %-13s %s (%s)\n", p.id, state, p.title, note)
 	}
@@ -193,6 +211,8 @@ func (v *verdict) report(out io.Writer) error {
 	switch {
 	case len(broken) > 0:
 		return errBreach
+	case len(v.of["leap"]) > 0:
+		return fmt.Errorf("the machine was suspended, or its clock jumped, so run this seed again: %v", v.of["leap"][0])
 	case len(unjudged) > 0:
 		return errors.New("the machine was short of CPU, so run this seed again on cores of its own")
 	}
