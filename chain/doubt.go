@@ -27,11 +27,13 @@ func (d Doubt) dateOr(blockTime Time) Time {
 // ReceiptDate returns the date that h's receipts count their window from. It is h's own, unless that is in [Doubt].
 func (h *Header) ReceiptDate() Time { return h.Doubt.dateOr(h.Time) }
 
+func (a Anchor) receiptDate() Time { return a.Doubt.dateOr(a.Time) }
+
 // doubtAt returns [Header.Doubt] for a child of parent that is dated at, and is credited with some time.
 // The first block has none, since a genesis may be written at any time before its chain starts.
 func (g *Genesis) doubtAt(parent Anchor, at Time, credited time.Duration) Doubt {
 	believed := max(g.tenth(), believedLeap, slackIntervals*g.BlockInterval.Duration)
-	d := Doubt{parent.Doubt.dateOr(parent.Time).Add(credited), parent.Doubt.Left - credited}
+	d := Doubt{parent.receiptDate().Add(credited), parent.Doubt.Left - credited}
 	if at.Sub(parent.Time) > believed {
 		d.Left = g.tenth()
 	}

@@ -52,7 +52,7 @@ func (g *Genesis) credited(parent Anchor, at Time, round int) time.Duration {
 //
 // The pause has no limit. Validators refuse posts before their disks fill, and the operator can end it: see [Registry.EndsPause].
 func uptimeAt(parent Anchor, receiptDate Time, credited time.Duration) (uptime, pause time.Duration) {
-	lead := parent.Doubt.dateOr(parent.Time).Add(parent.Pause).Sub(receiptDate).Truncate(time.Millisecond)
+	lead := parent.receiptDate().Add(parent.Pause).Sub(receiptDate).Truncate(time.Millisecond)
 	return parent.Uptime + min(max(0, -lead), credited), max(0, lead)
 }
 
@@ -115,4 +115,19 @@ func (g *Genesis) WindowLeft(window time.Duration, next, tip Anchor) time.Durati
 // takes each block after the height next for one interval.
 func (g *Genesis) BlocksLeft(window time.Duration, next, tip uint64) time.Duration {
 	return window - window/10 - time.Duration(tip-next)*g.BlockInterval.Duration
+}
+
+// IsPastDate reports whether the headers allow a node to refuse a block that has not yet [Genesis.Expired]. That rule must hold
+// with nine tenths of the window in uptime, and the chain's date must be past the receipts'. The node must also know that the block [Genesis.HasLasted].
+func (g *Genesis) IsPastDate(next, tip Anchor) bool {
+	window := g.Retention.Duration
+	return tip.Elapsed-next.Elapsed > window && tip.Uptime-next.Uptime > window-window/10 && g.BlocksLeft(window, next.Height, tip.Height) < 0 &&
+		tip.receiptDate().Sub(next.receiptDate().Add(next.Pause)) > window
+}
+
+// HasLasted reports whether a whole window of real time has passed since next, given that a monotonic
+// clock has run for some time since the commit of seen. The uptime between the two counts less its margin.
+func (g *Genesis) HasLasted(next, seen Anchor, age time.Duration) bool {
+	rest := g.Retention.Duration - age
+	return seen.Height >= next.Height && seen.Uptime-next.Uptime > rest+g.margin(rest)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 )
 
 // child returns a valid block that is dated so long after its parent.
@@ -94,27 +93,6 @@ func TestAJumpForEveryHundredIntervalsLeavesEightTenthsOfTheWindow(t *testing.T)
 					t.Errorf("%s, %d blobs a block, jumps of %s: a block expired after %s", pace, blobs, jump, passed)
 				}
 			}
-		}
-	}
-}
-
-// Outages that add up to less than a tenth of the window do not prolong it, although the blocks that make up for them take no time.
-func TestAChainThatMakesUpForOutagesEndsTheWindowOnTime(t *testing.T) {
-	if known.Open(t, 157, "a block expired after") {
-		return
-	}
-	const window = 10 * time.Hour
-	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
-		s := newSchedule(pace, func(p *chain.Params) { p.Retention.Duration = window })
-		next := s.tip
-		for range 11 {
-			s.rush(s.tip.Time.Add(5*time.Minute), time.Minute, s.MaxBlobs)
-		}
-		for !s.Expired(next, s.tip) {
-			s.seal(s.Due(s.tip, s.MaxBlobs), s.MaxBlobs)
-		}
-		if age, blocks := s.tip.Time.Sub(next.Time), s.tip.Height-next.Height; age != window+time.Second || blocks != uint64(age/time.Second) {
-			t.Errorf("%s: a block expired after %s and %d blocks", pace, age, blocks)
 		}
 	}
 }

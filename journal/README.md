@@ -14,6 +14,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [recovery.md](recovery.md) | How does a validator with an old or empty disk avoid signing twice? |
 | [signing-copies.md](signing-copies.md) | Why has the signing record two copies, and what does the second cost? |
 | [clocks.md](clocks.md) | What may a wrong clock cost, even on every machine at once? |
+| [on-time.md](on-time.md) | How can a blob be refused on time, and never early? |
 | [forks.md](forks.md) | What keeps a restored quorum from forking the chain, and who notices if it does? |
 | **Moving blobs** | |
 | [stream.md](stream.md) | How does a blob reach every validator before its block is due? |

@@ -176,6 +176,7 @@ at which it was down:
 func judgeRecords(out io.Writer, network *devnet.Network, files []string, skew time.Duration) (audit.Report, error) {
 	g := network.Genesis
 	checker := audit.New(g)
+	checker.OwnClocks = true
 	checker.Skew = skew
 	for _, n := range network.Nodes {
 		checker.Expected = append(checker.Expected, n.Name)

@@ -154,7 +154,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [154](a-floor-outlived-its-branch.md) | A floor of the abandoned branch kept validators out of the chosen one | fixed |
 | [155](an-order-to-disown-was-carried-out-again.md) | An order to disown dropped sound signing records, and the chain forked | fixed |
 | [156](a-node-on-the-abandoned-branch-said-nothing.md) | A node that was left on the abandoned branch served it, and did not say so | fixed |
-| [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | open |
+| [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | fixed |
 | [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | fixed |
 | [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer could split a writer's batch, or change its order | fixed |
 | [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | partly fixed |

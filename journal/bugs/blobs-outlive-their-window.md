@@ -1,16 +1,17 @@
 # Blobs outlive their window by hours, and by every outage
 
 - **Bug:** 157
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent check of the promises, and an independent review of the tests that were changed
-- **Tests:** `TestAChainThatMakesUpForOutagesEndsTheWindowOnTime`, and B5 of the black box, which FALLS SHORT
-- **Known issue:** Blobs are refused, and leave the disk, later than promised: by 4.4 hours of 18 days, by all outages, by what a slow round takes beyond two intervals and a height of three rounds beyond a second, and by up to a tenth of the window after block time was set back. The bytes are right. Liars who drag out their rounds can so take 10 to 15% more disk, and perhaps more. With both, a chain of full blocks can fill 1.5 TB.
+- **Tests:** `TestWithRightClocksABlockIsRefusedOnTime`, `TestAfterAnOutageABlobIsRefusedBeforeTheChainDeletesIt`, `TestNoRuleIsOnTimeAfterABlackoutAndNeverEarlyAfterAJump`, and B5 of the black box
 
 **How it showed.** With a minute of retention and faults, nodes served blobs over 10 s after they had expired by W3, in seeds 15, 19, 22 and 23 of the black box. The test of eleven outages in ten hours sees a block go an hour late.
 
 **Cause.** The fix of [bug 13](clock-jump-deleted-blobs-early.md), which stays, since blobs that go early are worse.
 
-**Fix.** None. For outages, and for the pause, none is possible that deletes nothing early. Take two runs in which all validators' machines restart eleven times. In one they are off for five minutes each time. In the other they are back at once, with clocks that are five minutes further ahead. Every validator sees the same in both, so a block expires at the same date. If that is its `expires_at` in the first, it is 55 minutes before it in the second, which breaks W2. The pause is just the time by which the receipts before it are dated ahead, and blocks can only go in order.
+**Fix.** Deletion still waits, but [a node refuses on time](../on-time.md) by its own monotonic clock. What it cannot know is in the fault model. The rest of this entry is the earlier argument that no rule on headers can do better.
+
+For outages, and for the pause, none is possible that deletes nothing early. Take two runs in which all validators' machines restart eleven times. In one they are off for five minutes each time. In the other they are back at once, with clocks that are five minutes further ahead. Every validator sees the same in both, so a block expires at the same date. If that is its `expires_at` in the first, it is 55 minutes before it in the second, which breaks W2. The pause is just the time by which the receipts before it are dated ahead, and blocks can only go in order.
 
 The margin has shrunk from 5.4 hours to 4.4, now that validators time the uptime. What is left of it is for the drift of 1% that a node follows (K1), and goes only with that.
 An outage or a slow round that a quorum runs through could be counted in full, if a header had the word of their monotonic clocks for it. That has not been tried.
@@ -27,4 +28,4 @@ This is by how much the liars of `wasted-turns` prolong a window, worked out fro
 | **As two** | 10% | 15% |
 | As one | 19% | 33% |
 
-**Cost.** None.
+**Cost.** One more file, which a node writes every 95 s. Nodes differ by some hours in when they refuse a blob, if one of them is new.

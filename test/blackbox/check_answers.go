@@ -293,7 +293,7 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		gone := ordinary && (from < node.earliest || v.overdue(from, v.known(l.T0-lingering)))
 		v.answer(!gone || l.Command, "B5", "a blob was served over 10 s after its window (like bug 19, if the node had restarted)", l, node.line)
 		late := ordinary && v.expired(from, v.known(l.T0-lingering))
-		v.expect(!late || l.Command, lateExpiry, "a blob was served over 10 s after it had expired by W3 (open bug 157)", l, node.line)
+		v.expect(!late || l.Command, lateExpiry, "a blob was served over 10 s after it had expired by W3 (like bug 157, unless the node could not know its age)", l, node.line)
 		if age := -1.0; (l.What == "place" || l.What == "altda") && maybe > 0 {
 			fmt.Sscanf(l.Cache, "public, max-age=%f", &age)
 			v.expect(age <= max(0, v.at(v.chain[maybe].Time)+v.Retention-l.T0+0.5), "W13", "a cache may keep a blob past its expires_at", l)

@@ -73,7 +73,7 @@ var judged = []struct{ id, title string }{
 	{"D4", "barge verify finds damage, and changes nothing"},
 }
 
-// lateExpiry is B5 as the list has it, where blobs go once they have expired by W3. The node keeps them for longer, which is an open bug.
+// lateExpiry is B5 as the list has it, where blobs go once they have expired by W3. A node that cannot know a blob's real age serves it for longer.
 const lateExpiry = "B5/bug-157"
 
 // silentExpiry is C3 for a read of what has expired. That waits for a silent node, which is an open bug.

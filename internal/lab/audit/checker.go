@@ -16,6 +16,9 @@ import (
 
 // Checker collects observations. It is not safe for concurrent use.
 type Checker struct {
+	// OwnClocks says that the record is of whole nodes, whose API also refuses a block once their own clocks have seen its window pass.
+	OwnClocks bool
+
 	// Skew is how far apart the observers' clocks may be. Set it before observing.
 	Skew time.Duration
 	// Expected are nodes that the record must follow to its end, so that a lost record does not pass for a clean one.

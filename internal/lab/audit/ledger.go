@@ -24,7 +24,8 @@ type ledger struct {
 	ordered []*entry
 	places  map[chain.Hash][]place // of each commitment, in chain order
 	// complete is set if the record has every header from the first on.
-	complete bool
+	complete  bool
+	ownClocks bool // see [Checker.OwnClocks]
 }
 
 type entry struct {
@@ -47,7 +48,7 @@ var never = moment{nanos: math.MaxInt64}
 
 // agreement builds the ledger from every claim and certificate, which must all fit one chain.
 func (j *judge) agreement() {
-	j.ledger = ledger{genesis: j.genesis, entries: map[uint64]*entry{}}
+	j.ledger = ledger{genesis: j.genesis, ownClocks: j.OwnClocks, entries: map[uint64]*entry{}}
 	for _, c := range j.claims {
 		if !c.by.byzantine {
 			j.enter(c.height, c.hash, c.by.name)
@@ -166,15 +167,22 @@ func (l *ledger) window(height, tip uint64) (expired, known bool) {
 	if next == nil || last == nil {
 		return false, false
 	}
-	// Expiry needs no hash, and computing two for each read would take most of a run with large blocks.
-	place := func(h *chain.Header) chain.Anchor {
-		return chain.Anchor{Height: h.Height, Elapsed: h.Elapsed, Uptime: h.Uptime}
-	}
-	return l.genesis.Expired(place(next), place(last)), true
+	return l.genesis.Expired(standing(next), standing(last)), true
 }
 
 // live reports whether the block at height had certainly not expired anywhere by a moment.
 func (l *ledger) live(height uint64, at moment) bool {
-	expired, known := l.window(height, l.highestBy(at))
-	return known && !expired
+	tip := l.highestBy(at)
+	expired, known := l.window(height, tip)
+	return known && !expired && !(l.ownClocks && tip > height && l.isPastDate(l.header(height+1), l.header(tip), at))
+}
+
+// isPastDate reports whether a node may refuse the block before next by its own clock: the headers allow it, and a whole window has really passed.
+func (l *ledger) isPastDate(next, tip *chain.Header, at moment) bool {
+	return l.genesis.IsPastDate(standing(next), standing(tip)) && at.clock().Sub(next.Time) > l.genesis.Retention.Duration
+}
+
+// standing returns what expiry needs of a header. Computing two hashes for each read would take most of a run with large blocks.
+func standing(h *chain.Header) chain.Anchor {
+	return chain.Anchor{Height: h.Height, Time: h.Time, Elapsed: h.Elapsed, Uptime: h.Uptime, Pause: h.Pause, Doubt: h.Doubt}
 }

@@ -40,6 +40,9 @@ type Backend interface {
 	// IsOnChosenBranch is false while the store may hold blocks that the operator has given up.
 	IsOnChosenBranch() bool
 
+	// FirstInWindow returns a height of the store below which the node knows every window to be over, although it may still hold those blocks. It may be zero.
+	FirstInWindow() uint64
+
 	// Registry returns the registry that is in force at the height being decided. It is never nil.
 	Registry() *chain.Registry
 

@@ -123,6 +123,8 @@ func TestAFastClockAloneDoesNotMakeANodeRefuseABlob(t *testing.T) {
 
 func (onlyAClock) IsOnChosenBranch() bool { return true }
 
+func (onlyAClock) FirstInWindow() uint64 { return 0 }
+
 func (onlyAClock) Status() client.Status { return client.Status{} }
 
 // counting counts posts as a node does for its metrics.

@@ -212,7 +212,7 @@ func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) getStatus(w http.ResponseWriter, _ *http.Request) error {
-	status, bounds := s.Backend.Status(), s.Store.Bounds()
+	status, bounds := s.Backend.Status(), s.bounds()
 	if status.Rebuild != nil { // The store has its range a moment before the rebuild ends.
 		bounds = store.Bounds{Tip: s.Genesis.Anchor(), Earliest: 1}
 	}

@@ -42,6 +42,7 @@ const (
 	// These two are in [Home.StateDir].
 	SigningCopyFile = "signing-copy.log"
 	RevokedFile     = "revoked.bin"
+	AgesFile        = "ages.json"
 )
 
 // Role says whether a node votes.

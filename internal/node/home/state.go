@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/durable"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
@@ -28,4 +29,15 @@ func (h *Home) SigningLogs() [2]string {
 // OpenSigningLog opens a validator's signing record, and returns the frames of its newer copy.
 func (h *Home) OpenSigningLog(disk vfs.FS) (*wal.Mirror, [][]byte, error) {
 	return wal.OpenMirror(wal.MirrorConfig{FS: disk, Paths: h.SigningLogs(), Choose: signer.Newer(h.Genesis, h.Key)})
+}
+
+// AgesPath returns the file in which the node notes when it had which block.
+func (h *Home) AgesPath() string { return filepath.Join(h.StateDir(), AgesFile) }
+
+// KeepAges durably replaces that file.
+func (h *Home) KeepAges(data []byte) error {
+	if err := durable.MkdirAll(vfs.Default, h.StateDir()); err != nil {
+		return err
+	}
+	return writeWhole(h.AgesPath(), data)
 }

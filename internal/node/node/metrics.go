@@ -70,7 +70,7 @@ func (r registry) addChain(n *node) {
 		"name", n.home.Config.Name, "role", string(n.home.Role()), "region", n.home.Config.Region, "chain_id", g.ChainID, "version", version.String())
 	r.gauge("validators", "Validators in the genesis.", func() int { return len(g.Validators) })
 	r.gauge("height", "The last committed height.", func() int { return int(n.store.Bounds().Tip.Height) })
-	r.gauge("earliest_height", "The first height inside this node's window.", func() int { return int(n.store.Bounds().Earliest) })
+	r.gauge("earliest_height", "The first height inside this node's window.", func() int { return int(max(n.store.Bounds().Earliest, n.FirstInWindow())) })
 	for _, stage := range []store.Stage{store.ReadingCatalog, store.FetchingHeaders, store.LocatingBlobs} {
 		r.gauge("rebuild_heights_left", "Heights that this stage of a rebuild of the index still has to pass; 0 unless it is under way.", func() int {
 			progress, _ := n.store.Rebuilding()

@@ -1,0 +1,161 @@
+// Package ages answers which blocks have outlived their window by this machine's own monotonic clock.
+//
+// The chain deletes a block only once its headers prove that the window has passed. They cannot tell an outage from a jump of the
+// validators' clocks, so that is late. A node that held a block a whole window ago needs no such proof, and refuses it on time.
+// It deletes nothing sooner, and peers can still sync those blocks from it. journal/on-time.md has the argument.
+package ages
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// How many times in a window a [Watch] notes the tip, and moves the start of the window, at most. Neither is done more than once a second.
+const (
+	sightingsPerWindow = 256
+	reviewsPerWindow   = 16 << 10
+)
+
+// Headers returns the header of a block that the node has committed.
+type Headers func(height uint64) (*chain.Header, error)
+
+// block names one on any branch.
+type block struct {
+	Height uint64     `json:"height"`
+	Hash   chain.Hash `json:"hash"`
+}
+
+// sighting says that a block had been committed at least so long ago.
+type sighting struct {
+	block
+	Age time.Duration `json:"age_ns"`
+}
+
+// record is what outlasts the process. It states facts about the chain, which hold whatever becomes of the store.
+type record struct {
+	Written   Reading    `json:"written"`
+	Earliest  block      `json:"earliest"`
+	Sightings []sighting `json:"sightings"`
+}
+
+// Watch follows a node's tip. Only [Watch.Earliest] is safe for concurrent use.
+type Watch struct {
+	genesis *chain.Genesis
+	headers Headers
+	keep    func([]byte) error
+
+	sightings []sighting // as of reviewed
+	reviewed  time.Time
+	lastTip   chain.Hash
+
+	earliest atomic.Pointer[block]
+	checked  atomic.Pointer[block] // the last earliest that was found in the store
+}
+
+// New returns a Watch that goes on from what an earlier one has kept. It starts afresh if that is missing or damaged. keep must be durable.
+func New(g *chain.Genesis, headers Headers, kept []byte, keep func([]byte) error, now Reading) *Watch {
+	var r record
+	if json.Unmarshal(kept, &r) != nil {
+		r = record{}
+	}
+	w := &Watch{genesis: g, headers: headers, keep: keep, sightings: aged(r.Sightings, now.since(r.Written)), reviewed: now.Monotonic}
+	w.earliest.Store(&r.Earliest)
+	return w
+}
+
+func aged(sightings []sighting, by time.Duration) []sighting {
+	sightings = slices.Clone(sightings)
+	for i := range sightings {
+		sightings[i].Age += by
+	}
+	return sightings
+}
+
+// Earliest returns the height below which every block has outlived its window, or zero.
+func (w *Watch) Earliest() uint64 {
+	earliest := w.earliest.Load()
+	if earliest != w.checked.Load() {
+		if _, ok := w.find(*earliest); !ok {
+			return 0
+		}
+		w.checked.Store(earliest)
+	}
+	return earliest.Height
+}
+
+// find reports whether the store has a block. It may be behind, or have another at that height.
+func (w *Watch) find(b block) (chain.Anchor, bool) {
+	if b.Height == 0 {
+		return chain.Anchor{}, false
+	}
+	h, err := w.headers(b.Height)
+	if err != nil {
+		return chain.Anchor{}, false
+	}
+	anchor := h.Anchor()
+	return anchor, anchor.Hash == b.Hash
+}
+
+// Tend must be called about once a second, with the store's tip and earliest height, which were read before now.
+// It acts only on a new tip, so nothing expires in a stall.
+func (w *Watch) Tend(tip chain.Anchor, earliest uint64, now Reading) error {
+	window, passed := w.genesis.Retention.Duration, now.Monotonic.Sub(w.reviewed)
+	moved := w.lastTip != tip.Hash && !w.lastTip.IsZero() && tip.Height > 0
+	if w.lastTip = tip.Hash; !moved || passed < window/reviewsPerWindow {
+		return nil
+	}
+	w.sightings, w.reviewed = aged(w.sightings, passed), now.Monotonic
+	if tip.Pause > 0 { // Some of those blocks have receipts from the future.
+		w.sightings = nil
+	} else if last := len(w.sightings) - 1; last < 0 || w.sightings[last].Age >= window/sightingsPerWindow {
+		w.sightings = append(w.sightings, sighting{block: block{tip.Height, tip.Hash}})
+	}
+	from := max(earliest, w.Earliest())
+	w.sightings = slices.DeleteFunc(w.sightings, func(s sighting) bool { return s.Height <= from })
+
+	edge := w.earliest.Load()
+	if first := w.firstInWindow(from, tip); first > from {
+		h, err := w.headers(first)
+		if err != nil {
+			return err
+		}
+		edge = &block{first, h.Hash()}
+	}
+	data, err := json.Marshal(record{Written: now, Earliest: *edge, Sightings: w.sightings})
+	if err == nil {
+		err = w.keep(data)
+	}
+	if err != nil {
+		return fmt.Errorf("blobs are served until the chain deletes them: %w", err)
+	}
+	w.earliest.Store(edge) // Only now, so that a restart does not take it back.
+	return nil
+}
+
+// firstInWindow returns the first height from some on whose block is not known to have outlived its window.
+func (w *Watch) firstInWindow(from uint64, tip chain.Anchor) uint64 {
+	type seen struct {
+		chain.Anchor
+		age time.Duration
+	}
+	var held []seen
+	for _, s := range w.sightings {
+		if anchor, ok := w.find(s.block); ok {
+			held = append(held, seen{anchor, s.Age})
+		}
+	}
+	return from + uint64(sort.Search(int(tip.Height-from), func(i int) bool {
+		h, err := w.headers(from + uint64(i) + 1)
+		if err != nil {
+			return true
+		}
+		next := h.Anchor()
+		return !w.genesis.IsPastDate(next, tip) || !slices.ContainsFunc(held, func(s seen) bool { return w.genesis.HasLasted(next, s.Anchor, s.age) })
+	}))
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"os"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/node/ages"
+	"github.com/barge-chain/barge/internal/storage/store"
+)
+
+// newAges returns nil on a node that keeps blobs for longer than the chain does.
+func (n *node) newAges() *ages.Watch {
+	h := n.home
+	if h.Config.Storage.Archive || h.Config.Storage.Keep.Duration > h.Genesis.Retention.Duration {
+		return nil
+	}
+	kept, _ := os.ReadFile(h.AgesPath()) // Without it, the node goes by the chain's rule for one window.
+	committed := func(height uint64) (*chain.Header, error) {
+		if height > n.store.Bounds().Tip.Height { // A node that catches up has later headers too.
+			return nil, store.ErrNotFound
+		}
+		return n.store.Header(height)
+	}
+	return ages.New(h.Genesis, committed, kept, h.KeepAges, ages.Now())
+}
+
+// watchAges moves the start of the window as blocks outlive it.
+func (n *node) watchAges(ctx context.Context) error {
+	if n.ages == nil {
+		return nil
+	}
+	return n.repeat(ctx, "record the age of its blocks", func() error {
+		bounds := n.store.Bounds()
+		return n.ages.Tend(bounds.Tip, bounds.Earliest, ages.Now())
+	})
+}
+
+func (n *node) FirstInWindow() uint64 {
+	if n.ages == nil {
+		return 0
+	}
+	return n.ages.Earliest()
+}
