@@ -46,6 +46,8 @@ The new fields come first, because the black box and a trial shim both read the 
 A miss that is not final may later turn into bytes without forking a rollup, since every reader has waited. So a frame that is posted again can serve its old pointer ([bug 551](bugs/a-given-up-frame-could-not-be-restored.md)).
 That is allowed only once the chain has had an order, so on any other chain the first rule holds unchanged.
 
+The first version did that after any miss, also for pointers of the old form, and so gave bytes for false pointers ([bug 553](bugs/after-an-order-a-false-pointer-got-bytes.md)).
+
 A blob is found by its hash. A payload is harder: its manifest names blocks, so the new one has another hash.
 
 | Option | What is wrong with it |

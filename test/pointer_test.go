@@ -53,13 +53,14 @@ func TestARollupComesBackAfterBlocksWereGivenUp(t *testing.T) {
 	frames := [][]byte{harness.RandomBytes(999), harness.RandomBytes(786_432)}
 	lost := [][]byte{putFrame(n, stale, frames[0]), putFrame(n, stale, frames[1])}
 	n.WaitBlocks(20, stale)
+	top := n.Status(stale).Height
 	n.Kill(n.All...)
 	for p, backup := range backups {
 		n.Must(p.Restore(backup))
 	}
 	giveOrder(t, n, n.Validators, n.Validators)
 	n.Start(n.Validators...)
-	recoverAt(t, n, n.Status(entry).Height+2, n.Validators)
+	recoverAt(t, n, top, n.Validators)
 	fresh := putFrame(n, entry, []byte("after the order"))
 	for i, pointer := range lost {
 		get(reader, pointer, http.StatusServiceUnavailable)

@@ -376,3 +376,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [550](an-issued-pointer-got-404.md) | A pointer that had been issued got 404 | fixed |
 | [551](a-given-up-frame-could-not-be-restored.md) | A rollup had no way back after blocks were given up | fixed |
 | [552](the-guides-frame-size-stopped-an-op-chain.md) | The guide's frame size stopped an OP chain | fixed |
+| [553](after-an-order-a-false-pointer-got-bytes.md) | After an order, a false pointer got bytes | fixed |

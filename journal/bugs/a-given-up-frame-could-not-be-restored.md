@@ -11,4 +11,4 @@
 
 **Fix.** After an order, a pointer whose block is not on the chain is served from a later copy in its namespace. See [pointers.md](../pointers.md#the-way-back), which has a run with a whole OP chain.
 
-**Cost.** 32 more bytes in a payload's pointer, and a restored payload is read twice for each get. An old pointer to a payload that lost a piece cannot be restored.
+**Cost.** 32 more bytes in a payload's pointer. A restored payload is read twice for each get. A pointer of the old form cannot be restored.

@@ -70,6 +70,7 @@ func TestAnIssuedPointerGetsNo404OnAnotherBranch(t *testing.T) {
 }
 
 func TestAFrameThatIsPostedAgainServesThePointerOfItsGivenUpBlock(t *testing.T) {
+	const window = 2 * time.Minute
 	for name, lostAfter := range map[string]time.Duration{"below the tip": 0, "far above the tip": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, n *apitest.Network) {
@@ -83,18 +84,22 @@ func TestAFrameThatIsPostedAgainServesThePointerOfItsGivenUpBlock(t *testing.T) 
 					ask(entry, "POST /altda/b/put", f.data).want(t, http.StatusOK)
 					wantMeaning(t, other, "a", f.pointer, nil, client.ErrUnavailable)
 					ask(entry, "POST /altda/a/put", f.data).want(t, http.StatusOK)
-					wantMeaning(t, other, "a", f.pointer, f.data, "")
-					if len(f.data) <= chain.MaxBlobSize {
-						wantMeaning(t, other, "a", f.short, f.data, "")
-					} else { // It names nothing but a manifest of the lost blocks.
-						wantMeaning(t, other, "a", f.short, nil, client.ErrUnavailable)
+				}
+				for _, f := range lost {
+					if lostAfter > 0 { // The chain must first be as high again.
+						wantMeaning(t, other, "a", f.pointer, nil, client.ErrUnavailable)
 					}
 				}
-				time.Sleep(2 * retention)
+				time.Sleep(lostAfter)
+				for _, f := range lost {
+					wantMeaning(t, other, "a", f.pointer, f.data, "")
+					wantMeaning(t, other, "a", f.short, nil, client.ErrUnavailable)
+				}
+				time.Sleep(2 * window)
 				for _, f := range lost {
 					wantMeaning(t, other, "a", f.pointer, nil, client.ErrExpired)
 				}
-			})
+			}, func(p *chain.Params) { p.Retention.Duration = window })
 		})
 	}
 }
@@ -115,6 +120,21 @@ func TestNoOtherPayloadServesThePointerOfAGivenUpOne(t *testing.T) {
 
 		ask(node, "POST /altda/a/put", data).want(t, http.StatusOK)
 		wantMeaning(t, node, "a", pointer, data, "")
+	})
+}
+
+func TestAnOrderGivesNoFalsePointerAMeaning(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		n.Enter(1)
+		node, behind := n.Add(), n.Add()
+		r := must(node.Post(t.Context(), "a", []byte("x")))
+		behind.CutOff(client.Live)
+		time.Sleep(3 * time.Second / 2)
+		pointer := pointerTo(n, "a", r.Height+1, r.Commitment)
+		wantMeaning(t, node, "a", pointer, nil, client.ErrNotFound)
+		wantMeaning(t, node, "a", shortPointer(r.Height+1, r.Commitment), nil, client.ErrUnavailable)
+		wantMeaning(t, behind, "a", pointer, nil, client.ErrUnavailable)
+		wantMeaning(t, node, "a", pointerTo(n, "a", r.Height+100, r.Commitment), nil, client.ErrUnavailable)
 	})
 }
 

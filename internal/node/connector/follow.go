@@ -38,7 +38,7 @@ func indexIn(h *chain.Header, ns chain.Namespace, commitment chain.Hash) int {
 //
 // A rollup's node exits on [client.ErrNotFound], so that takes a proof that nobody issued the pointer: the very block that it
 // names by hash lacks the frame. This needs no fresh view of the chain. Any other miss may be a stale node or a block that was
-// given up, and a short pointer may also be of another chain or namespace. Those are never final, so a later post may mend them.
+// given up, and a short pointer may also be of another chain or namespace. Those are never final.
 func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (Frame, error) {
 	p, err := parsePointer(encoded)
 	switch {
@@ -54,19 +54,22 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 			return frame, err
 		}
 	}
-	header, miss := h.Header(ctx, p.height)
-	if miss = h.Failure(miss); miss == nil {
-		frame, err := h.frameIn(ctx, header, ns, p)
-		if !errors.Is(err, client.ErrNotFound) || p.names(header) {
-			return frame, err
-		}
-		miss = reply.Refuse(client.ErrUnavailable, "Block %d here does not have this frame. Check that the URL names the chain and the namespace that it was posted to. "+
-			"If the operator has given blocks up, ask another node, or post the frame again.", p.height)
+	header, err := h.Header(ctx, p.height)
+	if err != nil {
+		return Frame{}, h.Failure(err)
 	}
-	if frame, err := h.repostOf(ctx, ns, p); !errors.Is(err, client.ErrNotFound) {
+	frame, err := h.frameIn(ctx, header, ns, p)
+	if p.names(header) {
 		return frame, err
 	}
-	return Frame{}, miss
+	if errors.Is(err, client.ErrNotFound) && !p.short { // Nothing tells a short pointer whose block was given up from a false one.
+		frame, err = h.repostOf(ctx, ns, p)
+	}
+	if errors.Is(err, client.ErrNotFound) {
+		err = reply.Refuse(client.ErrUnavailable, "Block %d here does not have this frame. Check that the URL names the chain and the namespace that it was posted to. "+
+			"If the operator has given blocks up, ask another node, or post the frame again.", p.height)
+	}
+	return frame, err
 }
 
 func (h *Host) known(ctx context.Context, height uint64) []*chain.Header {
@@ -106,8 +109,8 @@ func (h *Host) frameAt(ctx context.Context, blob chain.Receipt, p pointer) (Fram
 // A manifest names blocks, so the new one differs. But the first piece is the same, and commits to the whole
 // payload, whose hash is mixed into it. So any manifest will do that has this piece, and the hash of its payload as its mask.
 func (h *Host) repostOf(ctx context.Context, ns chain.Namespace, p pointer) (Frame, error) {
-	byPiece, sought := p.payload && !p.short, p.commitment
-	if byPiece {
+	sought := p.commitment
+	if p.payload {
 		sought = p.firstPiece
 	}
 	later, err := h.Reposted(ctx, ns, sought)
@@ -115,11 +118,11 @@ func (h *Host) repostOf(ctx context.Context, ns chain.Namespace, p pointer) (Fra
 		return Frame{}, h.Failure(err)
 	}
 	for _, blob := range later {
-		if blob.Commitment != p.commitment && !(byPiece && MayBeManifest(blob.BlobRef)) {
+		if blob.Commitment != p.commitment && !(p.payload && MayBeManifest(blob.BlobRef)) {
 			continue
 		}
 		frame, err := h.frameAt(ctx, blob, p)
-		if err == nil && byPiece {
+		if err == nil && p.payload {
 			err = h.checkMask(ctx, frame)
 		}
 		if !errors.Is(err, client.ErrNotFound) {
