@@ -377,3 +377,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [551](a-given-up-frame-could-not-be-restored.md) | A rollup had no way back after blocks were given up | fixed |
 | [552](the-guides-frame-size-stopped-an-op-chain.md) | The guide's frame size stopped an OP chain | fixed |
 | [553](after-an-order-a-false-pointer-got-bytes.md) | After an order, a false pointer got bytes | fixed |
+| [554](a-manifest-of-expired-pieces-stopped-celestia-readers.md) | A manifest of expired pieces stopped every Celestia reader | fixed |

@@ -99,7 +99,7 @@ func TestASubmitIsOnePostAndComesBackAtOneHeight(t *testing.T) {
 			if page := must(node.List(t.Context(), "a", 1, 0)); len(page.Receipts) != c.slots {
 				t.Errorf("%+v took %d slots", c, len(page.Receipts))
 			}
-		})
+		}, func(p *chain.Params) { p.Retention.Duration = time.Minute })
 	}
 }
 
@@ -134,6 +134,28 @@ func TestOtherPostsInItsNamespaceDoNotStopACelestiaReader(t *testing.T) {
 		others := must(node.PostBatch(ctx, "a", []byte("x"), lie, full(1), pack[:len(pack)-1], pack[:20], append(bytes.Clone(pack), "junk"...)))
 		wantBlobs(t, node, others[0].Height, []byte{1}, first, first, second)
 		wantBlobs(t, node, must(node.PostPayload(ctx, "a", randomBytes(200_000))).Height, []byte{1})
+	})
+}
+
+func TestAManifestOfExpiredPiecesDoesNotStopACelestiaReader(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, b := t.Context(), n.Add(), celestiaBlobOf(1, 100)
+		old := must(node.PostBatch(ctx, "a", []byte("junk")))
+		pack := must(node.BlobAt(ctx, must(submit(node, b)), 0))
+		time.Sleep(2 * retention)
+		fresh := must(node.PostBatch(ctx, "a", chain.NewManifest(old).Blob().Bytes(), pack))
+		wantBlobs(t, node, fresh[0].Height, []byte{1}, b)
+	})
+}
+
+func TestASubmitGetsNoHeightAtWhichReadersPassItOver(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node, b := n.Add(), celestiaBlobOf(1, 200_000)
+		time.AfterFunc(time.Second, func() { n.Halt(retention * 3 / 4) }) // Between the pieces and their manifest.
+		wantCode(t, "a slow submit", errOf(submit(node, b)), client.ErrUnavailable)
+		wantBlobs(t, node, uint64(len(n.Blocks())), []byte{1})
+		time.Sleep(retention)
+		wantBlobs(t, node, must(submit(node, b)), []byte{1}, b)
 	})
 }
 

@@ -2,6 +2,7 @@ package celestia
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -73,16 +74,33 @@ func (e *exchange) framesAt(height uint64) (frames []connector.Frame, _ error) {
 		if ref.Namespace != e.namespace || ref.Size == chain.MaxBlobSize {
 			continue
 		}
-		receipt := e.Host.Genesis.Receipt(h, i)
-		frame, err := e.Host.Payload(e.R.Context(), receipt)
-		if errors.Is(err, client.ErrNotFound) {
-			frame = connector.BlobFrame(receipt)
-		} else if err != nil {
+		frame, counts, err := e.frameOf(h, i)
+		if err != nil {
 			return nil, err
+		} else if counts {
+			frames = append(frames, frame)
 		}
-		frames = append(frames, frame)
 	}
 	return frames, nil
+}
+
+// frameOf returns a blob's frame, or its payload's if it is a true manifest.
+//
+// A payload with a piece that is far older does not count. Any writer can post such a manifest, and once that piece had expired no reader could pass the block.
+func (e *exchange) frameOf(h *chain.Header, index int) (_ connector.Frame, counts bool, _ error) {
+	g, receipt := e.Host.Genesis, e.Host.Genesis.Receipt(h, index)
+	frame, err := e.Host.Payload(e.R.Context(), receipt)
+	if errors.Is(err, client.ErrNotFound) {
+		return connector.BlobFrame(receipt), true, nil
+	} else if err != nil {
+		return frame, false, err
+	}
+	oldest, err := e.Host.Header(e.R.Context(), slices.MinFunc(frame.Blobs, func(a, b chain.Receipt) int { return cmp.Compare(a.Height, b.Height) }).Height)
+	if err != nil {
+		return frame, false, e.Host.Failure(err)
+	}
+	// A retry may reuse pieces for one retry window.
+	return frame, h.Elapsed-oldest.Elapsed <= min(2*g.RetryWindow(), g.Retention.Duration/2), nil
 }
 
 func (e *exchange) getAll(call connector.RPCCall) error {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -35,7 +36,24 @@ func (e *exchange) submit() error {
 	if err != nil {
 		return err
 	}
+	if posted.FirstPiece != (chain.Hash{}) && !e.willBeRead(posted) {
+		return reply.Refuse(client.ErrUnavailable, "The blobs were committed, but too far apart for readers to count them, or their block cannot be read now. Submit them again.")
+	}
 	return e.Send(posted.Height)
+}
+
+// willBeRead reports whether GetAll counts a payload.
+func (e *exchange) willBeRead(posted connector.Posted) bool {
+	h, err := e.Host.Header(e.R.Context(), posted.Height)
+	if err != nil {
+		return false
+	}
+	index := slices.IndexFunc(h.Blobs, chain.BlobRef{Namespace: e.namespace, Commitment: posted.Commitment}.Repeats)
+	if index < 0 {
+		return false
+	}
+	frame, counts, _ := e.frameOf(h, index)
+	return counts && len(frame.Blobs) > 1
 }
 
 // decodeSubmit returns a pack. It ignores the call's options, which are about Celestia's fees and accounts.
