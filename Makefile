@@ -13,7 +13,7 @@ LANES := prepare:0 \
 	raced-processes:6 raced-sieges:4 raced-store:4 regions:2 $(MODULES:%=module/%:4) tagged:4 sockets:6 \
 	planted:8 seeds:6 raced:6 raced-seeds:6 store:4 checker:4 attacks-120:4 lint:4 short:2 smaller:2 attacks:2
 
-.PHONY: build release test blackbox mutants install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
+.PHONY: build release test rollup blackbox mutants install $(filter-out module/%,$(foreach lane,$(LANES),$(firstword $(subst :, ,$(lane)))))
 
 build:
 	CGO_ENABLED=0 go build ./cmd/barge
@@ -27,6 +27,10 @@ test:
 	go -C tools build -o ../bin/ ./lanes
 	rm -rf out/test
 	bin/lanes -logs out/test $(LANES)
+
+# Runs a whole OP Stack chain on Barge through failures, and tells what happens. See docs/rollups.md.
+rollup:
+	go -C test/opstack test -count=1 -v .
 
 # A whole run of the black box, which wants six quiet cores. Its module's tests have a short run.
 SEED ?= 0
