@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 )
@@ -33,5 +34,26 @@ func (c *Client) ClaimedHeight(ctx context.Context, ns chain.Namespace, commitme
 			return p.Height, nil
 		}
 		return receipt.Height, err
+	})
+}
+
+// Ancestors returns the blocks from a height up to the parent of a block, in order, each proved by hashes.
+// Nodes keep headers for good, so it works for blocks that have expired.
+func (c *Client) Ancestors(ctx context.Context, block chain.Certified, from uint64) ([]chain.Certified, error) {
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (ancestors []chain.Certified, _ error) {
+		for lowest := block; lowest.Header().Height > from; {
+			headers, err := n.headers(ctx, lowest.Header().Height-1, from)
+			if err != nil {
+				return nil, err
+			}
+			for _, h := range headers {
+				if lowest, err = lowest.Parent(h); err != nil {
+					return nil, err
+				}
+				ancestors = append(ancestors, lowest)
+			}
+		}
+		slices.Reverse(ancestors)
+		return ancestors, nil
 	})
 }

@@ -29,11 +29,15 @@ A proxy that came back after the window, with one dead node in its list, would w
 So the follower always starts at the latest block, and every failure of any kind becomes a gap. Other workers fill gaps, each attempt with a time limit, starting where each node claims that its blocks do.
 The same path serves a first start, a restart, an outage of the store, damage that a read finds, and nodes that falsely say "expired". `TestADeadNodeDoesNotHoldAnArchiveAtAnExpiredBlock` has the trap.
 
+At first one flipped bit in an expired segment cost up to 32 heights whose blobs were whole. Nodes keep headers for good, so the headers of a short gap are now fetched again and proved by the block above.
+A long gap is left alone: its certificates have expired, so each segment would have to carry every header up to the next certificate.
+
 ## Blocks that are given up
 
 Deleting them would be simplest, but they may be the last copy of frames whose pointers are on Ethereum for good. They stay, and their pointers are still served: a pointer names its block by hash, so that takes no fresh word.
 A read by height must give the present branch. A first draft trusted the progress for that, which says in which era its heights were checked. That was wrong: with one damaged certificate, the old branch's header is the only one left at a height that counts as complete.
 Now a header from before the last order is proved by the client, through the nodes' headers. That costs 32 bytes of memory for each height back, once after each start, and only for readers by height.
+The first version asked that only of the latest era's header at a height. A review showed that a fork has two in one era, and that a second order can go back to the first branch. Each is now tried.
 
 ## Reads
 

@@ -53,7 +53,7 @@ func TestADeadNodeDoesNotHoldAnArchiveAtAnExpiredBlock(t *testing.T) {
 		w.prune()
 		p.wantFrames(0, slices.Concat(before, kept)...)
 		p.wantUnavailable("has a gap at the heights", lost...)
-		if gaps := p.report().Gaps; len(gaps) != 1 || gaps[0].From < 10 {
+		if gaps := p.report().Gaps; len(gaps) == 0 || gaps[0].From < 10 || gaps[len(gaps)-1].To > 40 { // It has the headers, so only heights with blobs are gaps.
 			t.Errorf("the gaps are %v", gaps)
 		}
 	})
@@ -121,6 +121,7 @@ func TestDamageIsRefusedAndReportedUntilACopyMendsIt(t *testing.T) {
 						copies[key] = w.load(key)
 						damage(w, key)
 					}
+					w.fail(dead, 0, 1, 2) // or they would supply the headers
 					p = w.start()
 					p.wantUnavailable("has a gap at the heights", frames...)
 					if r := p.report(); len(r.Gaps) == 0 || r.Damaged == 0 {
@@ -129,6 +130,7 @@ func TestDamageIsRefusedAndReportedUntilACopyMendsIt(t *testing.T) {
 					for key, data := range copies {
 						w.overwrite(key, data)
 					}
+					w.fail(nil, 0, 1, 2)
 					time.Sleep(time.Minute)
 					p.wantFrames(0, frames...)
 					if gaps := p.report().Gaps; len(gaps) > 0 {
@@ -317,5 +319,26 @@ func TestASecondOrderCanGoBackToTheFirstBranch(t *testing.T) {
 				t.Errorf("block %d is of the other branch: %v", block.Header().Height, err)
 			}
 		}
+	})
+}
+
+func TestDamagedHeadersAreFetchedAgainAfterTheirBlocksHaveExpired(t *testing.T) {
+	run(t, func(w *world) {
+		p := w.start()
+		frames := p.putSome()
+		w.prune()
+		w.prune()
+		p.stop()
+		for _, key := range w.objects("/a/headers/")[:2] {
+			damages["a flipped bit"](w, key)
+		}
+		w.fail(garbling, 0)
+		p = w.start()
+		p.wantUnavailable("gap", frames[0])
+		time.Sleep(time.Minute)
+		p.wantWhole(w.Network)
+		p.stop()
+		w.fail(dead, 0, 1, 2)
+		w.start().wantFrames(0, frames...)
 	})
 }

@@ -216,13 +216,13 @@ func TestPostsBeyondTheBudgetWaitOrAreRefused(t *testing.T) {
 
 func TestMetricsAndTheReportSayWhereTheGapsAre(t *testing.T) {
 	run(t, func(w *world) {
-		time.Sleep(2 * retention)
+		time.Sleep(6 * retention)
 		p := w.start()
 		p.put(10)
 		var reports map[string]struct{ Gaps []struct{ From, To int } }
 		must(0, json.Unmarshal(p.do("GET", "/v1/archive", nil).body, &reports))
 		gaps := reports["a"].Gaps
-		if len(gaps) != 1 || gaps[0].From != 1 || gaps[0].To < 50 || gaps[0].To > 62 {
+		if len(gaps) != 1 || gaps[0].From != 1 || gaps[0].To < 290 || gaps[0].To > 302 {
 			t.Fatalf("the gaps are %v", gaps)
 		}
 		page := p.do("GET", "/metrics", nil)

@@ -35,6 +35,13 @@ func (a *Archive) snapshot() progress {
 	return a.progress
 }
 
+// watchGaps also returns a channel that is closed when another appears.
+func (a *Archive) watchGaps() (heights, <-chan struct{}) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.progress.gaps(), a.newGap
+}
+
 // change wakes the workers that fill gaps, if it makes one.
 func (a *Archive) change(change func(*progress)) {
 	a.mu.Lock()

@@ -19,6 +19,8 @@ const (
 	firstPause, longestPause = time.Second, 10 * time.Minute
 	// statusTimeout is how long a node gets to say how far back it reaches.
 	statusTimeout = time.Second
+	// maxRelinked is the longest gap whose headers are fetched after they have expired. Each of its segments must hold all of them up to a certificate.
+	maxRelinked = 8 * segmentHeights
 )
 
 // Run keeps the archive up to date until ctx ends. One worker follows the chain from its latest block, so no failure ever holds
@@ -51,9 +53,7 @@ func (a *Archive) persist(ctx context.Context, work func(context.Context) error)
 func (a *Archive) whileGaps(ctx context.Context, attempt func(context.Context)) {
 	var pauses limit.Backoff
 	for ctx.Err() == nil {
-		a.mu.Lock()
-		before, newGap := a.progress.gaps(), a.newGap
-		a.mu.Unlock()
+		before, newGap := a.watchGaps()
 		if len(before) > 0 {
 			attempt(ctx)
 		}
@@ -100,43 +100,87 @@ func (a *Archive) checkBlob(ctx context.Context, commitment chain.Hash) error {
 }
 
 // fetchGaps fills gaps from the nodes, oldest blocks first, since those expire first. A gap may begin before the window, so it
-// starts where each node says that its blocks do, and at last from height 1. A false claim costs only one attempt.
+// starts where each node says that its blocks do, and at last from the gap's own start. A false claim costs only one attempt.
 func (a *Archive) fetchGaps(ctx context.Context) {
+	_, newGap := a.watchGaps()
 	for _, node := range a.nodes {
 		bounded, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := node.Status(bounded)
 		if cancel(); err == nil {
-			a.fetchFrom(ctx, status.EarliestHeight)
+			for _, gap := range a.snapshot().gaps() {
+				a.fetchRange(ctx, Range{max(gap.From, status.EarliestHeight), gap.To})
+			}
 		}
 	}
-	a.fetchFrom(ctx, 1)
+	for _, gap := range a.snapshot().gaps() {
+		select {
+		case <-newGap: // It can still be filled, and these have most likely expired.
+			return
+		default:
+			a.fetchRange(ctx, gap)
+			a.relink(ctx, gap)
+		}
+	}
 	if gaps := a.snapshot().gaps(); len(gaps) > 0 && ctx.Err() == nil {
 		a.log.Warn("the archive has gaps that no node has filled so far", "gaps", len(gaps), "first", gaps[0], "last", gaps[len(gaps)-1])
 	}
 }
 
-func (a *Archive) fetchFrom(ctx context.Context, earliest uint64) {
-	for _, gap := range a.snapshot().gaps() {
-		if gap.To < earliest || ctx.Err() != nil {
-			continue
-		}
-		blocks := func(ctx context.Context) iter.Seq2[chain.Certified, error] {
-			return func(yield func(chain.Certified, error) bool) {
-				for block, err := range a.client.Blocks(ctx, max(gap.From, earliest)) {
-					if !yield(block, err) || err != nil || block.Header().Height >= gap.To && !block.IsIndirect() {
-						return
-					}
+func (a *Archive) fetchRange(ctx context.Context, r Range) {
+	if r.From > r.To || ctx.Err() != nil {
+		return
+	}
+	blocks := func(ctx context.Context) iter.Seq2[chain.Certified, error] {
+		return func(yield func(chain.Certified, error) bool) {
+			for block, err := range a.client.Blocks(ctx, r.From) {
+				if !yield(block, err) || err != nil || block.Header().Height >= r.To && !block.IsIndirect() {
+					return
 				}
 			}
 		}
-		blob := func(ctx context.Context, commitment chain.Hash) error {
-			if err := a.checkBlob(ctx, commitment); !errors.Is(err, ErrLacks) {
-				return err
-			}
-			return a.fetchBlob(ctx, commitment)
-		}
-		_ = a.keep(ctx, source{blocks: blocks, blob: blob}) // What fails stays a gap.
 	}
+	blob := func(ctx context.Context, commitment chain.Hash) error {
+		if err := a.checkBlob(ctx, commitment); !errors.Is(err, ErrLacks) {
+			return err
+		}
+		return a.fetchBlob(ctx, commitment)
+	}
+	_ = a.keep(ctx, source{blocks: blocks, blob: blob}) // What fails stays a gap.
+}
+
+// relink fetches the headers of a short gap that has expired, and proves them by the stored block above it.
+// So a damaged segment does not cost the blobs of its heights.
+func (a *Archive) relink(ctx context.Context, gap Range) {
+	if gap.Len() > maxRelinked || !a.lacksHeader(ctx, gap) {
+		return
+	}
+	blocks := func(ctx context.Context) iter.Seq2[chain.Certified, error] {
+		return func(yield func(chain.Certified, error) bool) {
+			block, err := a.Block(ctx, gap.To+1)
+			var below []chain.Certified
+			if err == nil {
+				below, err = a.client.Ancestors(ctx, block, gap.From)
+			}
+			for _, ancestor := range below {
+				if !yield(ancestor, nil) {
+					return
+				}
+			}
+			for yield(block, err) && err == nil && block.IsIndirect() {
+				block, err = a.Block(ctx, block.Header().Height+1)
+			}
+		}
+	}
+	_ = a.keep(ctx, source{blocks: blocks, blob: a.checkBlob}) // What fails stays a gap.
+}
+
+func (a *Archive) lacksHeader(ctx context.Context, r Range) bool {
+	for height := r.From; height <= r.To; height++ {
+		if _, err := a.Blocks(ctx, height); err != nil {
+			return errors.Is(err, ErrLacks)
+		}
+	}
+	return false
 }
 
 // recheckGaps finds the heights that the store has after all: the progress was lost, or an operator has copied objects from another archive.
