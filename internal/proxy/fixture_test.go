@@ -279,8 +279,7 @@ type frame struct{ data, pointer []byte }
 
 func (p *running) put(size int) frame {
 	p.t.Helper()
-	data := make([]byte, size)
-	rand.Read(data)
+	data := randomBytes(size)
 	a := p.do("POST", "/altda/a/put", data)
 	if a.code != http.StatusOK {
 		p.t.Fatalf("put: %v", a)
@@ -333,6 +332,12 @@ func (w *world) prune() {
 	if _, err := w.links[2].node.Load().Block(w.t.Context(), height); !errors.Is(err, client.ErrExpired) {
 		w.t.Fatalf("block %d: %v", height, err)
 	}
+}
+
+func randomBytes(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
 }
 
 func must[T any](value T, err error) T {

@@ -203,12 +203,11 @@ func TestPostsBeyondTheBudgetWaitOrAreRefused(t *testing.T) {
 		var puts sync.WaitGroup
 		for i := range codes {
 			puts.Go(func() {
-				codes[i] = p.do("POST", "/altda/a/put", bytes.Repeat(fmt.Append(nil, i, "..."), chain.MaxPayloadSize)[:chain.MaxPayloadSize]).code
+				codes[i] = p.do("POST", "/altda/a/put", randomBytes(chain.MaxPayloadSize)).code
 			})
 		}
-		w.Halt(7 * time.Second)
 		puts.Wait()
-		if !slices.Contains(codes, http.StatusTooManyRequests) {
+		if slices.Sort(codes); !slices.Equal(codes, []int{200, 200, 429}) {
 			t.Errorf("three of the largest payloads get %v", codes)
 		}
 	})
