@@ -364,6 +364,7 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [513](free-disk-was-counted-wrongly.md) | Free disk was counted in the wrong unit, and on one volume only | fixed |
 | [514](the-ballast-could-become-resident.md) | The collector's ballast could take 120 MB | fixed |
 | [515](liars-kept-a-follower-without-room.md) | Lying standbys could keep a follower refusing posts | fixed |
+| [516](given-up-blocks-still-ended-a-window.md) | Blocks that were given up still ended a window | fixed |
 | [520](a-client-stayed-on-a-dead-http2-connection.md) | A client stayed on a dead HTTP/2 connection | fixed |
 | [521](the-wait-after-an-order-was-only-advice.md) | The wait after an order was only advice | fixed |
 | [522](an-orders-earliest-height-was-believed-as-typed.md) | An order's earliest height was believed as typed | fixed |

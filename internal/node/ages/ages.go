@@ -37,10 +37,16 @@ type sighting struct {
 	Age time.Duration `json:"age_ns"`
 }
 
+// edge is the start of the window. It holds only on a chain that has the tip by which it was judged, since blocks can be given up.
+type edge struct {
+	Height uint64 `json:"height"`
+	AsOf   block  `json:"as_of"`
+}
+
 // record is what outlasts the process. It states facts about the chain, which hold whatever becomes of the store.
 type record struct {
 	Written   Reading    `json:"written"`
-	Earliest  block      `json:"earliest"`
+	Earliest  edge       `json:"earliest"`
 	Sightings []sighting `json:"sightings"`
 }
 
@@ -54,8 +60,8 @@ type Watch struct {
 	reviewed  time.Time
 	lastTip   chain.Hash
 
-	earliest atomic.Pointer[block]
-	checked  atomic.Pointer[block] // the last earliest that was found in the store
+	earliest atomic.Pointer[edge]
+	checked  atomic.Pointer[edge] // the last earliest whose tip was found in the store
 }
 
 // New returns a Watch that goes on from what an earlier one has kept. It starts afresh if that is missing or damaged. keep must be durable.
@@ -81,7 +87,7 @@ func aged(sightings []sighting, by time.Duration) []sighting {
 func (w *Watch) Earliest() uint64 {
 	earliest := w.earliest.Load()
 	if earliest != w.checked.Load() {
-		if _, ok := w.find(*earliest); !ok {
+		if _, ok := w.find(earliest.AsOf); !ok {
 			return 0
 		}
 		w.checked.Store(earliest)
@@ -119,22 +125,18 @@ func (w *Watch) Tend(tip chain.Anchor, earliest uint64, now Reading) error {
 	from := max(earliest, w.Earliest())
 	w.sightings = slices.DeleteFunc(w.sightings, func(s sighting) bool { return s.Height <= from })
 
-	edge := w.earliest.Load()
+	start := w.earliest.Load()
 	if first := w.firstInWindow(from, tip); first > from {
-		h, err := w.headers(first)
-		if err != nil {
-			return err
-		}
-		edge = &block{first, h.Hash()}
+		start = &edge{first, block{tip.Height, tip.Hash}}
 	}
-	data, err := json.Marshal(record{Written: now, Earliest: *edge, Sightings: w.sightings})
+	data, err := json.Marshal(record{Written: now, Earliest: *start, Sightings: w.sightings})
 	if err == nil {
 		err = w.keep(data)
 	}
 	if err != nil {
 		return fmt.Errorf("blobs are served until the chain deletes them: %w", err)
 	}
-	w.earliest.Store(edge) // Only now, so that a restart does not take it back.
+	w.earliest.Store(start) // Only now, so that a restart does not take it back.
 	return nil
 }
 

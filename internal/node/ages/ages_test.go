@@ -213,3 +213,13 @@ func TestWhatWasKeptCountsOnlyForTheSameBlocks(t *testing.T) {
 		t.Errorf("a new block was held for %s", held)
 	}
 }
+
+func TestGivingBlocksUpTakesBackWhatOnlyTheyHadEnded(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.heldFor(10)
+	m.headers = m.headers[:len(m.headers)/2]
+	if m.restart(); m.Earliest() != 0 {
+		t.Errorf("a chain of half a window starts at %d", m.Earliest())
+	}
+}
