@@ -28,6 +28,7 @@ A reader must tell packs from pieces and manifests. It reads only blobs of a man
 Lists mark manifests by the same test, for shims in other languages. That is a list beside the receipts, since clients compare receipts whole.
 
 Any writer can post any bytes, and an error would stop every reader at that height for good. So a frame means the blobs before its first malformed one. Each blob's label comes before its data and the frame's size is known, so that takes one pass and holds no data.
+That overlooked manifests of expired pieces ([bug 554](bugs/a-manifest-of-expired-pieces-stopped-celestia-readers.md)).
 
 ## What was left out, and wrong guesses
 
@@ -43,6 +44,7 @@ One run each, on three shared cores, with four validators and two followers.
 
 ev-node v1.2.3's `testapp` ran unpatched, with a registered namespace and a token. A full node without peers followed through another follower: 382 of 399 blocks when healthy, and 1,634 of 1,666 at the end.
 In between came a transaction of 200 kB, the loss of a validator, 30 s without a quorum, and the death of all six nodes. The signed headers matched at each of six checks.
+Through a proxy the full node had 464 of 502 blocks while one of its two nodes was frozen, and 1,149 of 1,174 after 40 s without a quorum.
 
 | Bytes | `blob.Submit` | Alt-DA put | `blob.GetAll` | Alt-DA get |
 |---|---|---|---|---|

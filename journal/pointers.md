@@ -65,5 +65,5 @@ With a whole OP Stack chain at 100 kB a second, 28 blocks were given up. Both op
 Nitro could skip a false certificate, if Barge said `certificate validation failed`. One proposal was to say it when the URL pins the genesis. Rejected: two nodes on either side of an order would disagree,
 and that forks the rollup. It needs a certificate whose own bytes decide. A proxy repeats the refusals of nodes that may lie, so the phrase is also removed from every error.
 
-op-batcher made 13,887 failed puts in 30 s without a quorum. Holding each 503 for a second would break the promise that a node refuses at once, on which a client's failover rests. So only a proxy holds it.
+op-batcher made 13,887 failed puts in 30 s without a quorum. Holding each 503 for a second would break the promise that a node refuses at once, on which a client's failover rests. So only a proxy holds it. A loop of puts through one made 6 in such an outage.
 A proxy also says 504 for a put, because Celo's batcher, by its source, takes 503 as the order to pay for Ethereum.
