@@ -146,10 +146,12 @@ func TestADamagedIndexGivesNoWrongAnswer(t *testing.T) {
 
 func TestATornSigningLogNeedsNoFloor(t *testing.T) {
 	t.Parallel()
-	n, load, p := damaged(t, "signing.log", func(path string) error {
+	tear := func(path string) error {
 		data, err := os.ReadFile(path)
 		return errors.Join(err, os.WriteFile(path, append(data, harness.RandomBytes(100)...), 0o644))
-	})
+	}
+	n, load, p := damaged(t, "signing.log", tear)
+	n.Must(tear(p.Dir.Path(home.SigningCopyFile)))
 	n.Start(p)
 	needVoteOf(n, load, p)
 	expectNoLostRecord(t, n)

@@ -14,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/lab/wan"
+	"github.com/barge-chain/barge/internal/node/home"
 )
 
 type card struct {
@@ -211,12 +212,7 @@ func (f *fault) impair(i impairment, d time.Duration, how string) {
 }
 
 func (f *fault) wipe() {
-	f.replaceDisk(f.anyone(), audit.EmptyDisk, func(m *member) (string, error) {
-		if f.random.IntN(2) == 0 {
-			return "an empty data/", m.Wipe()
-		}
-		return "an empty disk", m.WipeHome()
-	})
+	f.replaceDisk(f.anyone(), audit.EmptyDisk, func(m *member) (string, error) { return "an empty disk", m.WipeHome() })
 }
 
 func (f *fault) restore() {
@@ -230,15 +226,18 @@ func (f *fault) restore() {
 	})
 	f.last(age)
 	f.replaceDisk(victim, audit.OldDisk, func(m *member) (string, error) {
-		if age = time.Since(taken).Round(time.Millisecond); f.random.IntN(2) == 0 {
-			return fmt.Sprintf("its data/ of %s ago", age), m.Restore(backup)
-		}
-		return fmt.Sprintf("its disk of %s ago", age), m.RestoreHome(backup)
+		return fmt.Sprintf("its disk of %s ago", time.Since(taken).Round(time.Millisecond)), m.RestoreHome(backup)
 	})
 }
 
 func (f *fault) corrupt() {
-	f.replaceDisk(f.anyone(), audit.DamagedDisk, func(m *member) (string, error) { return damage(m.Dir.Data(), f.random) })
+	f.replaceDisk(f.anyone(), audit.DamagedDisk, func(m *member) (string, error) {
+		what, err := damage(m.Dir.Data(), f.random)
+		if err == nil && strings.Contains(what, filepath.Base(m.Dir.SigningLog())) { // Its copy would only mend it.
+			what, err = what+", and no second copy", os.RemoveAll(m.Dir.Path(home.SigningCopyFile))
+		}
+		return what, err
+	})
 }
 
 // loseIndex removes the index, or damages one of its files.

@@ -159,6 +159,7 @@ func TestAPowerCutInARecoveryLosesNoLock(t *testing.T) {
 			w.must(log.Append(frame))
 		}
 		log.Close()
+		w.must(vfs.Copy(disk, "signing.log", copyFile))
 
 		w.restore(v, disk)
 		w.restore(liar, liarsPast)

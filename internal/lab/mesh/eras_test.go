@@ -290,9 +290,11 @@ func TestBlocksThatWereGivenUpSetNoFloor(t *testing.T) {
 		w.stop(id)
 		w.machines[id].disk = backup
 	}
-	log, err := durable.Replace(w.machines[3].disk, "signing.log", make([]byte, 100))
-	w.must(err)
-	w.must(log.Close())
+	for _, file := range []string{"signing.log", copyFile} {
+		log, err := durable.Replace(w.machines[3].disk, file, make([]byte, 100))
+		w.must(err)
+		w.must(log.Close())
+	}
 	w.settled = 41
 	w.nameTheLastBlockOf(0, 1, 2)
 	w.tap = func(_, _ int, m wire.Message) wire.Message {
