@@ -186,6 +186,9 @@ func mergeDrafts(drafts []forks.Order) (forks.Order, error) {
 		}
 		order.Era, order.Earliest = max(order.Era, d.Era), max(order.Earliest, d.Earliest)
 	}
+	if len(drafts) > 1 { // An order may have been made from some of them, and nodes ignore a second one of its era.
+		order.Era = max(order.Era, chain.Era(time.Now().Unix()))
+	}
 	order.Signature = chain.Signature{}
 	return order, nil
 }
