@@ -47,7 +47,7 @@ func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upl
 	if err := b.authorize(r); err != nil {
 		return nil, nil, err
 	}
-	if err := api.RefuseEncoded(r.Header); err != nil {
+	if err := api.RefuseWrapped(r); err != nil {
 		return nil, nil, err
 	}
 	tooLarge, length := reply.Refuse(client.ErrTooLarge, "Send at most %d bytes.", u.Limit), u.Limit

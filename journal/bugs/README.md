@@ -379,3 +379,5 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [552](the-guides-frame-size-stopped-an-op-chain.md) | The guide's frame size stopped an OP chain | fixed |
 | [553](after-an-order-a-false-pointer-got-bytes.md) | After an order, a false pointer got bytes | fixed |
 | [554](a-manifest-of-expired-pieces-stopped-celestia-readers.md) | A manifest of expired pieces stopped every Celestia reader | fixed |
+| [590](a-form-was-saved-with-its-wrapping.md) | A form was saved with its wrapping | fixed |
+| [591](an-order-that-was-made-again-was-ignored.md) | An order that was made again with one more draft was ignored | fixed |

@@ -3,7 +3,7 @@
 - **Bug:** 483
 - **State:** fixed
 - **Found by:** a model-written review of `b930fe78`
-- **Tests:** `TestAHomeLoadsHoweverItsFilesWereSaved`, `TestAHostsFileIsReadHoweverItWasSaved`, `TestReadFile`
+- **Tests:** `TestAHomeLoadsHoweverItsFilesWereSaved`, `TestAHostsFileIsReadHoweverItWasSaved`, `TestReadFile`, `TestAChosenBlockMayBeginWithAByteOrderMark`
 
 **How it showed.** The mark at the start of a hosts file ended up in the first node's address. Seven other kinds of file were refused for another reason: a sound key got "restore it from your backup".
 

@@ -19,7 +19,7 @@ func TestALoopbackNodeWithoutTokensTakesNoPostFromAWebPage(t *testing.T) {
 			for route, body := range postingRoutes() {
 				req := must(http.NewRequest(http.MethodPost, node.URL+strings.TrimPrefix(route, "POST "), strings.NewReader(string(body))))
 				req.Host = host
-				req.Header.Set("Content-Type", formType)
+				req.Header.Set("Content-Type", typeFor(route))
 				for i := 0; i < len(headers); i += 2 {
 					req.Header.Set(headers[i], headers[i+1])
 				}

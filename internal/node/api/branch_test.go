@@ -49,7 +49,7 @@ func TestANodeThatMayBeOnAnAbandonedBranchSaysNothingOfTheChain(t *testing.T) {
 		for path, methods := range doc.Paths {
 			for method, op := range methods {
 				if op.Responses["503"] != nil && op.OperationID != "nitro" {
-					ask(node, strings.ToUpper(method)+" "+fill.Replace(path), bodies[op.OperationID], "Content-Type", "multipart/form-data; boundary=b").want(t, http.StatusServiceUnavailable)
+					ask(node, strings.ToUpper(method)+" "+fill.Replace(path), bodies[op.OperationID], "Content-Type", typeFor(path)).want(t, http.StatusServiceUnavailable)
 				}
 			}
 		}

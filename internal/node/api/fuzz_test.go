@@ -33,7 +33,7 @@ func FuzzRequests(f *testing.F) {
 	}
 	for request, body := range postingRoutes() {
 		if len(body) < 1000 {
-			f.Add(head(request, "Content-Type: "+formType, "Authorization: "+basic("a:seq.x"), "Content-Length: LENGTH"), body)
+			f.Add(head(request, "Content-Type: "+typeFor(request), "Authorization: "+basic("a:seq.x"), "Content-Length: LENGTH"), body)
 		}
 	}
 	f.Add(head("POST /nitro/a", "Content-Length: LENGTH"), recoverCall("recoverPayloadAndPreimages", pointer))

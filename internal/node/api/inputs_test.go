@@ -14,7 +14,7 @@ func TestAnEncodedBodyIsRefused(t *testing.T) {
 		node := n.Add()
 		for request, body := range postingRoutes() {
 			for _, encoding := range []string{"gzip", "identity, BR"} {
-				a := ask(node, request, body, "Content-Type", formType, "Content-Encoding", encoding)
+				a := ask(node, request, body, "Content-Type", typeFor(request), "Content-Encoding", encoding)
 				if !strings.Contains(string(a.body), "does not undo Content-Encoding") {
 					t.Errorf("%s with %s: %s", request, encoding, a.body)
 				}
@@ -27,6 +27,20 @@ func TestAnEncodedBodyIsRefused(t *testing.T) {
 		}
 		wantNoBlobs(t, n)
 		ask(node, "POST /v1/namespaces/a/blobs", []byte("x"), "Content-Encoding", "identity").want(t, 200)
+	})
+}
+
+func TestAFormIsNotSavedAsABlob(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		node := n.Add()
+		for _, request := range []string{"POST /v1/namespaces/a/blobs", "POST /v1/namespaces/batches/blobs", "POST /v1/namespaces/a/payloads", "POST /altda/a/put"} {
+			for _, contentType := range []string{formType, "Multipart/Form-Data;boundary=b"} {
+				if a := ask(node, request, form("cargo"), "Content-Type", contentType).want(t, 400); !strings.Contains(string(a.body), "--data-binary") {
+					t.Errorf("%s: %s", request, a.body)
+				}
+			}
+		}
+		wantNoBlobs(t, n)
 	})
 }
 

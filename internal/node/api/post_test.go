@@ -100,6 +100,14 @@ func TestTheBackendsRefusals(t *testing.T) {
 }
 
 // postingRoutes has a valid body for every way to post to the namespace "a".
+// typeFor returns the Content-Type that curl sends to a route.
+func typeFor(request string) string {
+	if strings.HasSuffix(request, "/batches") {
+		return formType
+	}
+	return "application/x-www-form-urlencoded"
+}
+
 func postingRoutes() map[string][]byte {
 	return map[string][]byte{
 		"POST /v1/namespaces/a/blobs":         []byte("one"),
@@ -118,7 +126,7 @@ func postingRoutes() map[string][]byte {
 func postEverywhere(t *testing.T, node *apitest.Node, authorization string, status int) {
 	t.Helper()
 	for request, body := range postingRoutes() {
-		a := ask(node, request, body, "Content-Type", formType, "Authorization", authorization).want(t, status)
+		a := ask(node, request, body, "Content-Type", typeFor(request), "Authorization", authorization).want(t, status)
 		if strings.Contains(string(a.body), `"error"`) {
 			t.Errorf("%s: %s", request, a.body)
 		}

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"io"
+	"mime"
 	"net/http"
 	"strings"
 
@@ -41,7 +42,7 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	} else if r.ContentLength >= 0 {
 		u.atMost = int(r.ContentLength)
 	}
-	if err := RefuseEncoded(r.Header); err != nil {
+	if err := RefuseWrapped(r); err != nil {
 		w.Header().Set("Accept-Encoding", "identity")
 		return nil, err
 	}
@@ -49,8 +50,16 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	return u, err
 }
 
-// RefuseEncoded refuses a body, or a part of a form, whose header says that it is not the bytes which the sender means.
-func RefuseEncoded(header map[string][]string) error {
+// RefuseWrapped refuses a post whose headers say that its body is not the bytes which the sender means. Only a batch is a form.
+func RefuseWrapped(r *http.Request) error {
+	if contentType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); contentType == typeForm && !strings.HasSuffix(r.URL.Path, "/batches") {
+		return refuse(client.ErrInvalid, "This route saves the whole body, and does not unpack a form. Send the bytes alone, as curl does with --data-binary @FILE.")
+	}
+	return refuseEncoded(r.Header)
+}
+
+// refuseEncoded takes the header of a body, or of a part of a form.
+func refuseEncoded(header map[string][]string) error {
 	for _, name := range []string{"Content-Encoding", "Content-Transfer-Encoding"} {
 		for _, encoding := range text.List(header[name]...) {
 			switch strings.ToLower(encoding) {

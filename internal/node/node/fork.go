@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 	"github.com/barge-chain/barge/internal/storage/durable"
+	"github.com/barge-chain/barge/internal/text"
 )
 
 // ErrFork is why a node stops, and does not start again, once it has seen that the chain has forked.
@@ -56,11 +56,11 @@ type ForkBranch struct {
 
 // ReadFork reads the evidence of a fork, without verifying it.
 func ReadFork(path string) (fork Fork, err error) {
-	text, err := os.ReadFile(path)
+	data, err := text.ReadFile(path)
 	if err != nil {
 		return fork, err
 	}
-	if json.Unmarshal(text, &fork) != nil || fork.Known.Commit.Height == 0 {
+	if json.Unmarshal(data, &fork) != nil || fork.Known.Commit.Height == 0 {
 		return fork, fmt.Errorf("%s is not the evidence of a fork", path)
 	}
 	return fork, nil
@@ -72,12 +72,12 @@ func readChosen(h *home.Home) (chosen chain.Certified, err error) {
 		return chosen, nil
 	}
 	path := h.Dir.Path(h.Config.Fork.ChosenBlock)
-	text, err := os.ReadFile(path)
+	data, err := text.ReadFile(path)
 	if err != nil {
 		return chosen, fmt.Errorf("fork.chosen_block: %w", err)
 	}
 	var block client.Block
-	if err = json.Unmarshal(text, &block); err == nil {
+	if err = json.Unmarshal(data, &block); err == nil {
 		chosen, err = block.Verify(h.Genesis)
 	}
 	if err != nil {
@@ -100,10 +100,10 @@ func (n *node) keepIfFork(stopped error) error {
 	remedy := fork.remedy(n.order.Era)
 	fork.Known.Hash, fork.Other.Hash = e.Hashes()
 	fork.Known.Commit, fork.Other.Commit = client.NewBlock(g, e.Known.Commit), client.NewBlock(g, e.Other.Commit)
-	text, _ := json.Marshal(fork) // Numbers and strings cannot fail.
-	file, err := durable.Replace(vfs.Default, path, append(text, '\n'))
+	data, _ := json.Marshal(fork) // Numbers and strings cannot fail.
+	file, err := durable.Replace(vfs.Default, path, append(data, '\n'))
 	if err != nil {
-		n.log.Error("cannot keep the evidence of a fork, so here it is", "error", err, "evidence", string(text))
+		n.log.Error("cannot keep the evidence of a fork, so here it is", "error", err, "evidence", string(data))
 		return fmt.Errorf("%w; %w", e, remedy)
 	}
 	return errors.Join(fmt.Errorf("%w; the evidence is in %s; %w", e, path, remedy), file.Close())

@@ -2,12 +2,14 @@ package node
 
 import (
 	"bytes"
+	"encoding/json"
 	"log/slog"
 	"os"
 	"testing"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/forks"
 )
@@ -44,5 +46,18 @@ func TestAHomeGoesByTheLatestOfItsOrders(t *testing.T) {
 		if _, err := LastOrder(h); err == nil {
 			t.Errorf("it takes %.60q", damaged)
 		}
+	}
+}
+
+func TestAChosenBlockMayBeginWithAByteOrderMark(t *testing.T) {
+	n := chaintest.New(1)
+	h, block := &home.Home{Genesis: n.Genesis, Dir: home.Dir(t.TempDir())}, n.Block(n.Anchor(), "a")
+	h.Config.Fork = home.Fork{SettledThrough: 10, ChosenBlock: "chosen.json"}
+	data, _ := json.Marshal(client.NewBlock(n.Genesis, block.Proof()))
+	if err := os.WriteFile(h.Dir.Path("chosen.json"), append([]byte("\ufeff"), data...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if order, err := LastOrder(h); err != nil || order.Hash != block.Hash() {
+		t.Errorf("it goes by %+v: %v", order.Order, err)
 	}
 }
