@@ -220,8 +220,8 @@ const signingCopy = "signing-copy.log"
 func (n *node) signingCopy() string { return filepath.Join(n.Home, signingCopy) }
 
 func (n *node) restoreSigningCopy() {
-	if n.Role == "validator" {
-		must(os.WriteFile(n.signingCopy(), []byte(readFile(filepath.Join(n.backup(), signingCopy))), 0o600))
+	if record, err := os.ReadFile(filepath.Join(n.backup(), signingCopy)); err == nil { // A follower has none, nor has an empty backup.
+		must(os.WriteFile(n.signingCopy(), record, 0o600))
 	}
 }
 
