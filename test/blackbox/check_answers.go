@@ -293,7 +293,11 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 		gone := ordinary && (from < node.earliest || v.overdue(from, v.known(l.T0-lingering)))
 		v.answer(!gone || l.Command, "B5", "a blob was served over 10 s after its window (like bug 19, if the node had restarted)", l, node.line)
 		late := ordinary && v.expired(from, v.known(l.T0-lingering))
-		v.expect(!late || l.Command, lateExpiry, "a blob was served over 10 s after it had expired by W3 (like bug 157, unless the node could not know its age)", l, node.line)
+		if ordinary && v.knowsAge(l, from) {
+			v.expect(!late || l.Command, "B5", "a blob was served over 10 s after it had expired by W3, at a node that knew its age (like bug 157)", l, node.line)
+		} else {
+			v.expect(!late || l.Command, lateExpiry, "a blob was served over 10 s after it had expired by W3, at a node that could not know its age", l, node.line)
+		}
 		if age := -1.0; (l.What == "place" || l.What == "altda") && maybe > 0 {
 			fmt.Sscanf(l.Cache, "public, max-age=%f", &age)
 			v.expect(age <= max(0, v.at(v.chain[maybe].Time)+v.Retention-l.T0+0.5), "W13", "a cache may keep a blob past its expires_at", l)
@@ -323,6 +327,14 @@ func (v *verdict) lookup(l *Line, t target, promised map[uint64]float64) {
 			v.answer(l.Code == 200, "B2 B3 B5", "a node does not serve a block or a blob that it has reported as committed", l, node.line)
 		}
 	}
+}
+
+// knowsAge reports whether a node's machine can vouch for a block's age at a read: it had not lately failed when the
+// next block was made, it has not been rebooted since, and no clock has been wrong.
+func (v *verdict) knowsAge(l *Line, height uint64) bool {
+	from, wrong := v.date(height)-lingering, v.wrongClocks()
+	rebooted := slices.ContainsFunc(v.of["reboot"], func(r *Line) bool { return r.Node == l.Node && from <= r.T1 && r.T1 <= l.T1 })
+	return !rebooted && (wrong == nil || l.T1 < wrong.T0) && v.during(l.Node, from, v.date(min(height+1, v.top()))+lingering) == nil
 }
 
 // freshness judges the answers that are true only for now.

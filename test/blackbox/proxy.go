@@ -175,8 +175,8 @@ func (v *verdict) proxy() {
 		}
 	}
 	for _, l := range v.of["height"] {
-		if l.Got != "" && v.possible(l.T1) < v.top() {
-			v.answer(l.Height <= v.possible(l.T1) && l.Got == fmt.Sprint(v.chain[l.Height].Time.UnixMilli()), "B1", "a read by height gave the date of a block that the chain does not have", l)
+		if l.Got != "" && l.Height <= v.top() {
+			v.answer(l.Got == fmt.Sprint(v.chain[l.Height].Time.UnixMilli()), "B1", "a read by height gave the date of a block that the chain does not have", l)
 		}
 	}
 }

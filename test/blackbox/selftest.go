@@ -95,8 +95,12 @@ var plants = []plant{
 	{"B5", "a blob is served long after its window", func(v *verdict, l *Line) bool {
 		return l.is("read", "hash", 410) && len(v.copies[l.Key]) == 1 && v.overdue(l.Height, v.known(l.T0-20)) && to(&l.Code, 200) && to(&l.Got, l.Key)
 	}},
+	{"B5", "a node that knows its age serves a blob long after it has expired by W3", func(v *verdict, l *Line) bool {
+		return l.is("read", "hash", 410) && v.knowsAge(l, l.Height) && v.expired(l.Height, v.known(l.T0-20)) && !v.overdue(l.Height, v.known(l.T0)) &&
+			len(v.copies[l.Key]) == 1 && to(&l.Code, 200) && to(&l.Got, l.Key)
+	}},
 	{lateExpiry, "a blob is served long after it has expired by W3", func(v *verdict, l *Line) bool {
-		return l.is("read", "hash", 410) && len(v.copies[l.Key]) == 1 && v.expired(l.Height, v.known(l.T0-20)) && to(&l.Code, 200) && to(&l.Got, l.Key)
+		return l.is("read", "hash", 410) && !v.knowsAge(l, l.Height) && len(v.copies[l.Key]) == 1 && v.expired(l.Height, v.known(l.T0-20)) && to(&l.Code, 200) && to(&l.Got, l.Key)
 	}},
 	{"B5", "a node that does not know it serves a blob just over 10 s after its window", func(v *verdict, l *Line) bool {
 		return l.is("read", "hash", 503) && !v.keeps(l.Node, l.T1) && len(v.copies[l.Key]) == 1 && l.Height >= max(1, v.claimed(l.Node, l.T0).earliest) && v.possible(l.T1) < v.top() &&

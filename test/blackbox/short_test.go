@@ -33,10 +33,10 @@ func TestNoAnswerIsFalseWhileNodesFail(t *testing.T) {
 		t.Fatal(err)
 	}
 	v := check(lines)
-	for _, l := range v.of["leap"] {
-		t.Log("This machine's time leapt, so not all is judged:", l)
-	}
 	for _, id := range untimed {
+		if v.excused[id] > 0 && v.of["leap"] != nil {
+			t.Errorf("%s could not be judged, since this machine was suspended or its clock jumped: %v", id, v.of["leap"])
+		}
 		for _, b := range v.breaches[id] {
 			t.Errorf("%s, %d times: %s\n%v", id, b.count, b.why, b.lines)
 		}

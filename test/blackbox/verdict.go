@@ -74,7 +74,7 @@ var judged = []struct{ id, title string }{
 }
 
 // lateExpiry is B5 as the list has it, where blobs go once they have expired by W3. A node that cannot know a blob's real age serves it for longer.
-const lateExpiry = "B5/bug-157"
+const lateExpiry = "B5/age-unknown"
 
 // silentExpiry is C3 for a read of what has expired. That waits for a silent node, which is an open bug.
 const silentExpiry = "C3/bug-161"
