@@ -10,6 +10,7 @@ import (
 
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/test/harness"
 )
@@ -43,4 +44,13 @@ func TestAfterAnOutageABlobIsRefusedBeforeTheChainDeletesIt(t *testing.T) {
 	if again := n.Status(follower); again.EarliestHeight < status.EarliestHeight {
 		t.Errorf("the window started at %d, and after a restart at %d", status.EarliestHeight, again.EarliestHeight)
 	}
+
+	n.Kill(follower)
+	n.Configure(follower, func(c *home.Config) { c.Storage.Archive = true })
+	n.Start(n.All...)
+	if archive := n.Status(follower); archive.EarliestHeight < status.EarliestHeight {
+		t.Errorf("the window started at %d, and as an archive's at %d", status.EarliestHeight, archive.EarliestHeight)
+	}
+	n.WaitReady(follower)
+	expectServed(t, follower, saved, nil)
 }

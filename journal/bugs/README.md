@@ -381,3 +381,4 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | [554](a-manifest-of-expired-pieces-stopped-celestia-readers.md) | A manifest of expired pieces stopped every Celestia reader | fixed |
 | [590](a-form-was-saved-with-its-wrapping.md) | A form was saved with its wrapping | fixed |
 | [591](an-order-that-was-made-again-was-ignored.md) | An order that was made again with one more draft was ignored | fixed |
+| [580](a-new-keepers-range-went-back.md) | The range of a node that became a keeper went back | fixed |

@@ -9,12 +9,8 @@ import (
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// newAges returns nil on a node that keeps blobs for longer than the chain does.
 func (n *node) newAges() *ages.Watch {
 	h := n.home
-	if h.Config.Storage.Archive || h.Config.Storage.Keep.Duration > h.Genesis.Retention.Duration {
-		return nil
-	}
 	kept, _ := os.ReadFile(h.AgesPath()) // Without it, the node goes by the chain's rule for one window.
 	committed := func(height uint64) (*chain.Header, error) {
 		if height > n.store.Bounds().Tip.Height { // A node that catches up has later headers too.
@@ -25,9 +21,9 @@ func (n *node) newAges() *ages.Watch {
 	return ages.New(h.Genesis, committed, kept, h.KeepAges, ages.Now())
 }
 
-// watchAges moves the start of the window as blocks outlive it.
+// watchAges moves the start of the window as blocks outlive it. A node that keeps blobs for longer leaves it where an earlier run has put it.
 func (n *node) watchAges(ctx context.Context) error {
-	if n.ages == nil {
+	if s := n.home.Config.Storage; s.Archive || s.Keep.Duration > n.home.Genesis.Retention.Duration {
 		return nil
 	}
 	return n.repeat(ctx, "record the age of its blocks", func() error {
@@ -36,9 +32,4 @@ func (n *node) watchAges(ctx context.Context) error {
 	})
 }
 
-func (n *node) FirstInWindow() uint64 {
-	if n.ages == nil {
-		return 0
-	}
-	return n.ages.Earliest()
-}
+func (n *node) FirstInWindow() uint64 { return n.ages.Earliest() }
