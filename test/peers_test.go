@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
@@ -64,7 +65,8 @@ func TestAStalledNodeNamesWhoIsDown(t *testing.T) {
 
 func TestANodeOutlivesSIGHUPAndExplainsTheRoundsOfALaunch(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, harness.Size(4, 0))
+	// Validators that start right at the genesis time skip no rounds.
+	n := harness.Start(t, harness.Size(4, 0), func(o *devnet.Options) { o.GenesisTime = time.Now().UTC().Add(-time.Second) })
 	p := n.Validators[0]
 	n.Must(syscall.Kill(p.PID(), syscall.SIGHUP))
 	n.WaitLog(p, "ignoring SIGHUP")
