@@ -135,6 +135,7 @@ func (r *run) order(holders []*node) uint64 {
 	for _, n := range holders {
 		args = append(args, "--home", n.Home)
 	}
+	r.earlierOrder, _ = os.ReadFile(r.file("order.json"))
 	r.mustRun(args...)
 	var order struct{ Era, Height uint64 }
 	text := []byte(readFile(r.file("order.json")))
@@ -179,11 +180,13 @@ func (r *run) overlook(n *node, b *branch) {
 	r.forkStop(n, "overlooked", 0)
 }
 
-// mislead starts a node that has the blocks which were given up, cut off and without the order.
+// mislead starts a node that has the blocks which were given up, cut off and without the last order.
 // The commands and a proxy then read one of those blocks by its height, from that node alone and from it before two others.
 func (r *run) mislead(n *node, b *branch) {
 	order := filepath.Join(n.Home, "order.json")
-	must(os.Rename(order, order+".aside"))
+	if must(os.Rename(order, order+".aside")); r.earlierOrder != nil {
+		must(os.WriteFile(order, r.earlierOrder, 0o644))
+	}
 	heal, end := r.fail("cut", n), r.startHidden(n)
 	defer func() { end(); heal(); must(os.Rename(order+".aside", order)) }()
 	if !until(deadline*time.Second, func() bool { return r.askHidden(n, fmt.Sprint("/v1/blocks/", b.place.Height), nil) != nil }) {

@@ -33,6 +33,7 @@ type run struct {
 	links            links
 	writer, operator ed25519.PrivateKey
 	era              uint64  // that of the last order
+	earlierOrder     []byte  // the file of the one before it
 	kept             []*node // the keepers, once there are any
 	keptSince        uint64  // the height from which they have every blob
 
