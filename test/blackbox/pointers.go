@@ -97,7 +97,7 @@ func (r *run) mendPointers(frames []frame) {
 			everywhere("givenup", func(n *node, l Line) { r.read(n, &l) })
 			p := &post{route: "altda", ns: f.Namespace, blobs: [][]byte{f.data}, client: int(r.clients.Add(1))}
 			until(deadline*time.Second, func() bool { return r.try(p, r.pick(), 8*time.Second).Code == 200 })
-			everywhere("reposted", func(n *node, l Line) {
+			everywhere("mending", func(n *node, l Line) {
 				until(deadline*time.Second, func() bool { sleep(0.2); return r.read(n, new(l)).Code == 200 })
 				l.Tag = "mended"
 				r.read(n, &l)
@@ -116,7 +116,7 @@ func (v *verdict) pointers() {
 			v.answer(l.Code == 503 || l.Code == 400 && (l.Pointer != "" || l.Node == proxy), "L4", "a pointer of another namespace or chain was served, or a short one refused for good", l)
 		case "givenup":
 			v.answer(l.Code == 503, "L4", "a pointer whose block was given up did not get 503", l)
-		case "reposted", "mended":
+		case "mending", "mended":
 			v.answer(l.Code == 503 || l.Code == 200 && l.Got == l.Sum, "L4", "a pointer whose frame was put again gives other bytes, or is refused for good", l)
 			v.timing(l.Code == 200 || l.Tag != "mended", l.T0-deadline, l.T1, "L4", "a minute after its frame was put again, a pointer is not served", l)
 		}

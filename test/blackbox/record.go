@@ -19,7 +19,7 @@ import (
 //	post       one try of a post: blob, batch, payload, altda, nitro or registry
 //	read       hash, place, receipt, payload, altda, nitro, block, latest, list, events, registry or malformed
 //	probe      ready, rest, all, name, writer, receipt, registry, follow, resume or foreign
-//	pointer    a read by altda or nitro of a pointer that was issued: mistyped, foreign, givenup or mended, as its Tag says
+//	pointer    a read by altda or nitro of a pointer that was issued: mistyped, foreign, givenup, mending or mended, as its Tag says
 //	height     a read of a block's date through Celestia's protocol
 //	status     of a node
 //	operator   a run of `barge verify` or `barge recover`, with its exit code; or the whole of a restore by the runbook
