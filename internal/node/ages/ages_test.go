@@ -150,6 +150,22 @@ func TestABlockFromTheFutureIsNotRefusedBeforeItsDate(t *testing.T) {
 	}
 }
 
+// It is cut off, and then syncs past the pause. So it keeps its note of the block.
+func TestANodeThatMissesThePauseRefusesNoBlockBeforeItsDate(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.stepClocks(4 * time.Minute)
+	m.run(time.Minute)
+	misdated := m.tip().Height - 30
+	m.stepClocks(-4 * time.Minute)
+	for m.seal(); m.tip().Pause > 0; {
+		m.seal()
+	}
+	if held := m.heldFor(misdated); held <= window+4*time.Minute {
+		t.Errorf("the block was held for %s", held)
+	}
+}
+
 // The limit in the fault model. In one run every machine is off for five minutes, and in the other it is back at once with a clock that is
 // five minutes ahead. Headers, disks and clocks are then the same, so any rule answers alike. To be on time in the first is to be early in the second.
 func TestNoRuleIsOnTimeAfterABlackoutAndNeverEarlyAfterAJump(t *testing.T) {

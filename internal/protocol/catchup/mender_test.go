@@ -21,9 +21,13 @@ import (
 // newMending returns a Mender and the blocks of its store, which a picture describes:
 // a dot is an empty block, an o one with a blob, and an x one whose blob has been lost.
 func newMending(t *testing.T, picture string) (*Mender, *hosttest.Host, []chain.Block) {
+	return newMendingWith(t, picture, store.Options{SegmentBytes: 1})
+}
+
+func newMendingWith(t *testing.T, picture string, options store.Options) (*Mender, *hosttest.Host, []chain.Block) {
 	env, host := hosttest.New(t, tiny.Network, chain.PublicKey{1})
 	disk := vfs.NewMem()
-	s, err := store.Open(disk, "store", tiny.Genesis, store.Options{SegmentBytes: 1})
+	s, err := store.Open(disk, "store", tiny.Genesis, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -186,7 +190,8 @@ func TestOnlyLostBlocksThatComeBackAtAGoodPaceKeepANodeRefilling(t *testing.T) {
 }
 
 func TestANodeIsRefillingUntilItsSurveyHasReachedTheTip(t *testing.T) {
-	m, host, _ := newMending(t, strings.Repeat(".", 8<<10)+"xo") // The loss is beyond what the survey's first call covers.
+	// Nothing expires, so the loss is beyond what the survey's first call covers.
+	m, host, _ := newMendingWith(t, strings.Repeat(".", 8<<10)+"xo", store.Options{SegmentBytes: 1, Archive: true})
 	m.Tend()
 	m.syncer.AddPeer(chain.PublicKey{2}, 0)
 	for calls := 1; host.RunBackground(); calls++ {
