@@ -12,3 +12,5 @@
 **Fix.** Every file that a person may edit is read through `internal/text`.
 
 **Cost.** None.
+
+**Checked.** A model-written second reading looked for every file that a node or a command reads, and found two that were still read as they are: `fork.chosen_block` and the evidence of a fork. Both are mended. The tests fail without the fix.

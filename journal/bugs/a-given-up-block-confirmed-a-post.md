@@ -35,3 +35,5 @@ A node that hears no quorum cannot tell an outage from having been overlooked. H
 One more field in a 410, and one more setting. A read of a block, a receipt or a payload takes one more round trip if the client has been idle for 10 s. Bugs 315 and 317 have the other costs.
 While the chain has no quorum, a client reads no receipt, and no block unless it allows stale reads. Those, and a read of a payload, need more than half of its nodes to answer. `Get` of a blob by its commitment is not affected.
 With a quorum and half of its nodes down, it waits for an inquiry every 10 s. Bug 242 has the other costs of a testimony.
+
+**Checked.** A model-written second reading went through streams, `Latest`, the registry and testimonies around an order, and found no block that was given up believed by height. `GetPayload` can still name such a block as its place, as its comment says. The test fails if stale reads are the default.

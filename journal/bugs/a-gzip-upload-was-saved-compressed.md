@@ -12,3 +12,5 @@
 **Fix.** Every route that takes a post refuses an encoded body or part with 400, and says `Accept-Encoding: identity`. [inputs.md](../inputs.md) says why it does not decode.
 
 **Cost.** A client that meant to save the encoded bytes must drop the header.
+
+**Checked.** A model-written second reading sent other spellings, transfer encodings and encoded parts to a real node, and all were refused. A form was not, which is [bug 590](a-form-was-saved-with-its-wrapping.md). The test fails without the fix.

@@ -12,3 +12,5 @@
 **Fix.** It refuses only permissions for others.
 
 **Cost.** None.
+
+**Checked.** A model-written second reading noted that a key which its group can write is accepted too. The test fails without the fix.

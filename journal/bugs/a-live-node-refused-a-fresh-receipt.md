@@ -12,3 +12,5 @@
 **Fix.** A node refuses a farther height early only once a quorum has confirmed that it is current. Until then it waits, as for a near one. A larger constant would have needed the pace, `max_blobs` and the credit of an outage.
 
 **Cost.** The 503 for a height that does not exist yet takes an inquiry, as a 404 does.
+
+**Checked.** A model-written second reading found no wait without a bound. The test fails without the fix.

@@ -12,3 +12,5 @@
 **Fix.** A payload counts only if its oldest piece is at most two retry windows older, and half the retention. The headers alone decide that. Submit checks its own payload by the same rule.
 
 **Cost.** Such a manifest can still make its height expire two hours early. A Submit that takes longer than the bound fails, and must be made again.
+
+**Checked.** A model-written second reading ran the case that had found it, which fails without the fix.

@@ -12,3 +12,5 @@
 **Fix.** It is off unless `--open-posts` is given.
 
 **Cost.** A benchmark on several machines needs that flag.
+
+**Checked.** A model-written second reading found no way to open posts without the flag. The test fails with the old default.

@@ -12,3 +12,5 @@
 **Fix.** It reads that, and does not move it. It serves the blocks before it as older ones.
 
 **Cost.** None.
+
+**Checked.** A model-written second reading found nothing, by reading alone.

@@ -12,3 +12,5 @@
 **Fix.** It goes to `storage.state_dir`, and to `data/` if that is not set and the home is read-only. A file that is already in the home is still read. The warning has only the error's text.
 
 **Cost.** None.
+
+**Checked.** A model-written second reading found nothing. The test fails if `storage.state_dir` is ignored.

@@ -12,3 +12,5 @@
 **Fix.** A node also takes it from `POST /v1/registry`. The tip names its hash, so it needs no other proof. `barge namespace restore` rebuilds the bytes from the JSON that each change prints, and sends nothing that the last block does not name.
 
 **Cost.** None. Somebody must have kept that JSON or the bytes, since signatures are salted.
+
+**Checked.** A model-written second reading found that a node takes only bytes that a certified header names. The test fails without the fix.

@@ -12,3 +12,5 @@
 **Fix.** Root gives the file and its folder to the owner of the home.
 
 **Cost.** None.
+
+**Checked.** A model-written second reading found nothing. The test fails without the fix.

@@ -12,3 +12,5 @@
 **Fix.** Only a pointer that names its block is served from another copy, and only by a node that has another block at that height. A version that served a height still to come, after asking a quorum, was dropped: such a height is promised 503.
 
 **Cost.** Old pointers have no way back. A restored frame waits until the chain is as high as its lost block was.
+
+**Checked.** A model-written second reading found nothing more. The test fails without the fix.

@@ -12,3 +12,5 @@
 **Fix.** A pointer names its chain, namespace and block by hash, and only that block can deny it. The old form never gets 404. See [pointers.md](../pointers.md#naming-the-block).
 
 **Cost.** 13 more bytes on the parent chain. A false pointer of the old form now gets 503 for good.
+
+**Checked.** A model-written second reading went through mixed branches at a node and at a proxy, manifests whose pieces were given up, and short pointers, and found no 404 for an issued one. The tests fail without the block's hash, and without the scope.

@@ -12,3 +12,5 @@
 **Fix.** `barge order` reads it from the stores whose blocks it keeps, and the signature covers it.
 
 **Cost.** None. The setting is still read, for chains that have such an order.
+
+**Checked.** A model-written second reading found no way to change the height under the signature. The test fails if the signature leaves it out.

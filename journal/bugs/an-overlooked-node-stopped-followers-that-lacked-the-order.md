@@ -22,3 +22,5 @@ The one thing that the operator signs and that names an era is a registry, and i
 The marked test gave the follower no order, and so could not pass beside the test that a made-up era excuses no fork. It now gives it the signed one first.
 
 **Cost.** The operator's key is needed in a recovery. With an unsigned order the stop remains. The file of evidence has one more field, `lacks_order`, which older files simply lack.
+
+**Checked.** A model-written second reading tried forged, unsigned, repeated and older orders, and found [bug 591](an-order-that-was-made-again-was-ignored.md). A chain of `b930fe78` with an unsigned order was upgraded with real processes: an empty follower stalled, and caught up once that order was signed. The test fails if a node ignores a peer's order.

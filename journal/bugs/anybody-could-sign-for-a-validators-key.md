@@ -12,3 +12,5 @@
 **Fix.** `genesis`, `join` and `ticket` refuse such a key, and no node honours a ticket for one. A chain that already has one still opens, since its certificates must stay valid. Its nodes log an error, and that validator counts as faulty.
 
 **Cost.** None.
+
+**Checked.** A model-written second reading went through non-canonical encodings, points of mixed order, tickets and the operator's key, and found no key that passes and for which a stranger can sign. The test fails without the fix.

@@ -29,3 +29,5 @@ This is by how much the liars of `wasted-turns` prolong a window, worked out fro
 | As one | 19% | 33% |
 
 **Cost.** One more file, which a node writes every 95 s. Nodes differ by some hours in when they refuse a blob, if one of them is new.
+
+**Checked.** A model-written second reading tried given-up branches, pauses, a copied `ages.json`, suspended machines and repeated posts, and found no early 410. It missed [bug 516](given-up-blocks-still-ended-a-window.md). The tests fail without the fix, but none needed the rule that the receipt's date must have passed: `TestANodeThatMissesThePauseRefusesNoBlockBeforeItsDate` now does.

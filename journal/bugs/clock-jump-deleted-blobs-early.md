@@ -53,3 +53,5 @@ The correction of clocks that were as far behind has the same effect, for up to 
 
 The second and third of those are fixed by [a pause for the whole lead of the receipts](../clocks.md#a-pause-for-the-whole-lead), with [a chain that refuses posts](../full-disks.md) before its disks fill.
 The first, clocks that stay ahead for a blob's whole window, is in the fault model. Its test now asserts what does hold: a whole window of real time.
+
+**Checked.** A model-written second reading followed the pause through repeated jumps, a doubt, a forged `ends_pause` and false claims of a full disk, and found no early expiry and no halt. The tests fail with a cap on the pause, and without the refusal of posts or either check by the validators.

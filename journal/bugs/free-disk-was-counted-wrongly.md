@@ -10,3 +10,5 @@
 **Fix.** It uses Pebble's `GetDiskUsage`, on each folder that grows. The test has such a volume. No test has a file system whose two sizes differ.
 
 **Cost.** None.
+
+**Checked.** A model-written second reading found nothing, by reading alone.

@@ -12,3 +12,5 @@
 **Fix.** It counts only while the store has that tip.
 
 **Cost.** None.
+
+**Checked.** A model-written second reading found nothing more. The test fails without the fix.

@@ -12,3 +12,5 @@
 **Fix.** It also replaces them, one every 5 s, while they make that claim. In the test it then refuses for under a second.
 
 **Cost.** Followers keep changing standbys while the disks are really full, as they do under overload.
+
+**Checked.** A model-written second reading found that a false claim of a full disk does no more than silence. The test fails without the fix.

@@ -12,3 +12,5 @@
 **Fix.** A node is `syncing` until the survey has reached the tip.
 
 **Cost.** With 300,000 blocks a lone validator was ready after 1.67 and 1.65 s, against 1.76 and 1.74 s before, with about 1 s of processor time in all. The survey's time grows with the blocks that are held, so an archive of some years may be ready minutes later. It votes and serves blobs meanwhile.
+
+**Checked.** A model-written second reading found that the test passed without the fix: its first blocks had expired, so one call of the survey covered the rest. Its store now keeps them, and it fails without the fix.

@@ -12,3 +12,5 @@
 **Fix.** Only numbered files count, as the store's are in every format. The test puts such entries in the home and in every folder of the store.
 
 **Cost.** None.
+
+**Checked.** A model-written second reading found nothing. The test fails without the fix.

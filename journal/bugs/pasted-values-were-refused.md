@@ -12,3 +12,5 @@
 **Fix.** One step tidies every flag and argument that is no path. The hex decoder, and the client's URL and token, take the usual forms.
 
 **Cost.** None.
+
+**Checked.** A model-written second reading gave a real node quoted and padded addresses, and hashes in capitals with `0x`. All meant what clean ones do. The test fails without the fix.

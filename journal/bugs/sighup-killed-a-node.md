@@ -12,3 +12,5 @@
 **Fix.** A node logs the signal and goes on.
 
 **Cost.** A node that was started from a terminal outlives it.
+
+**Checked.** A model-written second reading sent the signal to a real node, which went on. The test fails without the fix.

@@ -12,3 +12,5 @@
 **Fix.** There is no ballast. [A memory limit follows the live heap](../cpu.md#no-ballast).
 
 **Cost.** None that was measured.
+
+**Checked.** A model-written second reading found no way for the limit to stay behind the heap. The test fails if the limit is set only once.

@@ -12,3 +12,5 @@
 **Fix.** A validator signs nothing for 15 s after it starts under an order, unless it knows a commit of that era. The quorums of an old testimony and of the era's first commit share an honest validator, which signed the first before it entered the era. So the wait holds even if the operator stops no node.
 
 **Cost.** 15 s for each order, and again for a validator that restarts before the era's first block. Nothing is stored, since only a wall clock could carry the wait across a restart.
+
+**Checked.** A model-written second reading followed the wait through restarts and restores of validators: each wait begins after its validator has signed its last head of the old era. The test fails without the fix.

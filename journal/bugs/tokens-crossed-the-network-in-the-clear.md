@@ -12,3 +12,5 @@
 **Fix.** There `barge token add` refuses, and the node answers 403, until TLS or `api.plain_tokens` is set.
 
 **Cost.** A node behind a proxy on another machine needs one more setting.
+
+**Checked.** A model-written second reading found no route that honours a token without the setting. The test fails without the fix.

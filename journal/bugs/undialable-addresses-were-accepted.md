@@ -12,3 +12,5 @@
 **Fix.** A host must be a unicast IP address or a DNS name. White space is removed first, and a comma separates.
 
 **Cost.** A home that has such an address, and lived on the calls of others, does not start until it is corrected.
+
+**Checked.** A model-written second reading found no mistyped address that passes. A link-local IPv6 address without its zone does, and cannot be dialed. The test fails without the fix.

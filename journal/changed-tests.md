@@ -1,0 +1,48 @@
+# Are the changed tests as strict as before?
+
+2027-01-08
+
+A fault test may be replaced only by one as strict, and somebody who did not write the change must check that. This is a model-written second reading of every test that was changed or removed since `b930fe78`.
+It covers the tests, their helpers and data, the lanes of `make test`, the checks of the black box and the planted bugs. Renamed calls and added cases are not listed.
+
+## What had become weaker
+
+Most of these had the same text as before. They damaged `data/signing.log`, and the [second copy](signing-copies.md) quietly mended it. A diff does not show that, so we searched for every use of the file.
+
+| Test | How | Now |
+|---|---|---|
+| `TestBlocksThatWereGivenUpSetNoFloor`, `TestATornSigningLogNeedsNoFloor` | They damaged one copy | Both |
+| `TestAPowerCutInARecoveryLosesNoLock` | Its cut write reached one copy, so the start could choose the other | Both |
+| `TestChaos` | Half of its wipes and restores kept the record, and so did all damage to it. The coin also shifted the seed's later draws | As before. Damage to the record takes the copy away |
+| The black box's wipes, restores and three kinds of rot | They touched only `data/` | Both copies, and a new phase loses `data/` alone |
+| `TestNoAnswerIsFalseWhileNodesFail` | It passed a wrong answer within two minutes after the machine had stood still | It fails then |
+| B5 of the black box | A late refusal still failed no run, although bug 157 counted as fixed | It fails at a node that knows the blob's age |
+
+Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the-survey-had-ended.md) and [157](bugs/blobs-outlive-their-window.md).
+
+## What changed with a promise
+
+| Tests | Change | Verdict |
+|---|---|---|
+| `TestInAStallAReadWaitsOnlyForANodeThatIsSilent`, `TestAReadDoesNotWaitForASlowRound`, `TestInAStallAFrozenNodeCostsAllStepsOfAGetLessThanThreeSeconds`, three tests of what nodes said in a stall, and those that use `stalledClient` | They allow stale reads | The accepted price of bug 311. Their limits are the same |
+| Tests of `barge recover` in the mesh, the simulator, the model checker and with real processes | The operator names the absent validators as lost | The step that the fix of bug 2 adds |
+| `TestRollupsHearAbsentOnlyForWhatNeverExisted`, `TestAPointerHasOneMeaningForAllTime`, `TestAFalseManifestMeansNothingForAllTime`, `TestUnknownData` and others of pointers | A short pointer's miss is 503, and a wrong namespace 400 | As bug 550 demands. Each 404 is still asked of a pointer that names its block, but for a height still to come, where none can |
+| `TestValidatorsOfTwoErasAreNoQuorum`, `TestAQuorumThatSeesAnOrderWhichItLacksCommitsNothing`, `TestANodeThatLacksTheOrderTakesNoBlockOfItsEraAndSaysSo`, `TestAFollowerHeedsOnlyTheEraOfItsOrderOrOfItsOwnBlocks` | A node without the order no longer follows its era | Stricter on answers. A new test has such a node follow once a peer has passed the order on |
+| `TestHowManyBlocksAWindowLasts` | A first block is 500 minutes ahead, not a year, and pauses expiry for all of that | The cap on the pause was bug 13 |
+| The record's checker for real nodes | It allows a 410 by W3 once the window has really passed | The fix of bug 157. The simulator's is unchanged |
+
+## Tests of open bugs
+
+| Bug | Change | Verdict |
+|---|---|---|
+| 13, 311 | The mark is gone from a test that is otherwise the same | As strict |
+| 13 | The test that no design could pass is now `TestClocksThatStayAheadMisdateAReceiptAndTakeNothingFromItsWindow` | It shows a limit of the fault model |
+| 157 | The test demanded deletion on the second, by the headers. `TestWithRightClocksABlockIsRefusedOnTime` demands a refusal within 6 s | A weaker demand, and the old one cannot be met together with bug 13. Deletion is as late as before |
+| 295, 448 | The order is now signed, and comes from a peer or from its file | That is the fix. A node that has only a peer's copy is left out of 448's |
+
+## The rest
+
+- **Planted bugs.** All 86 are there under the same names. In 71 the tokens that are removed and added are the same, and the other 15 were read, and make the same mistake. Some have a new seed, which is only tried first. The test of a released lock gained liars' heartbeats, without which it had stopped catching its bug.
+- **Lanes.** Only the lane `short` passes `-short`. Every test that ran with the race detector or the tag `long` still does. Of the simulator's runs without the tag only those remain that play another scenario then.
+- **Formats.** The vectors of a header changed with its version, and the tests of the old layout now set version 0.
+- **The black box's excuses for wrong clocks** apply only in and after its new last phase. Work of a lower priority now counts as spare CPU, which excuses less.
