@@ -52,10 +52,23 @@ The test against SeaweedFS found one thing that a stub would not have: given a m
 
 ## Figures
 
-One run on three cores of an AMD EPYC, which also ran the nodes: `go test -tags long ./test -run '^$' -bench ProxyLoad -benchtime 1x`. Each frame is put and read back.
+At `07fc5b8b`, on three shared cores, in three runs each. [The proxy's page](../docs/proxy.md#measured) has the commands.
 
-| Chain | Frames | Puts | Peak memory |
+| Load | Puts | Peak memory | With Go's default collector, one run |
 |---|---|---|---|
-| 6 blobs a block | 128 KiB | 0.80 MB/s, all that the chain takes | 50 MB |
-| 6 blobs a block | 8 MiB | 0.74 MB/s | 92 MB |
-| 240 blobs a block | 8 MiB | 22.6 MB/s | 578 MB |
+| 6 blobs a block, frames of 128 KiB | 0.79 to 0.80 MB/s | 51 to 52 MB | 50 MB |
+| 6 blobs a block, payloads of 8 MiB | 0.74 MB/s | 75 to 76 MB | 92 MB |
+| 240 blobs a block, payloads of 8 MiB | 20.1 to 23.4 MB/s | 392 to 408 MB | 578 MB |
+
+The node's tuning of the collector, used as it is, gave that saving. At 240 blobs it cost about a tenth more processor time in the folder's case (19 s against 21 to 23 s) and two fifths more in the bucket's (14 s against 20 to 22 s).
+That chain could carry 31 MB/s. We think that the rest is lost to packing, since a payload's 64 pieces travel as one batch and only three of those fit a block, which gives 25 MB/s. That was not shown.
+
+A frozen first node cost a put 2.3 s at most and a get 1.3 s, and a dead one nothing that we could measure.
+
+## A whole OP Stack chain
+
+`test/opstack` reads its flags from the guide, since the guide once recommended a frame size that stopped a real chain. Each step waits for a transaction that was sent after the fault began, so it needs no sleep but the outage's own.
+Its first version relied on the outage's backlog to make a frame larger than a blob, and got just one, so the load now has bursts. Six runs with those, three at a time on three cores, took 97 to 110 s.
+In 15 s without a quorum the sequencer made 15 blocks and 2 puts failed, against 13,887 in 30 s at a node.
+
+One module can hold only one release of Optimism, and v1.19.6 lacks a generated file that op-node needs. So the batcher is v1.19.0 too, and `test/rollups` keeps the later release's client.

@@ -20,9 +20,11 @@ func (r Range) Len() uint64 { return r.To - r.From + 1 }
 // heights is a set, as ranges in rising order that do not touch. No method changes its receiver.
 type heights []Range
 
-func (s heights) has(height uint64) bool {
-	i, _ := slices.BinarySearchFunc(s, height, func(r Range, height uint64) int { return cmp.Compare(r.To, height) })
-	return i < len(s) && s[i].From <= height
+func (s heights) has(height uint64) bool { return s.hasAll(Range{height, height}) }
+
+func (s heights) hasAll(r Range) bool {
+	i, _ := slices.BinarySearchFunc(s, r.To, func(r Range, height uint64) int { return cmp.Compare(r.To, height) })
+	return i < len(s) && s[i].From <= r.From
 }
 
 // top returns the highest, or zero.

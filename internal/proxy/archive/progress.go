@@ -48,10 +48,7 @@ func (a *Archive) change(change func(*progress)) {
 	defer a.mu.Unlock()
 	before := a.progress.gaps()
 	change(&a.progress)
-	isNew := func(gap Range) bool {
-		return !slices.ContainsFunc(before, func(old Range) bool { return old.From <= gap.From && gap.To <= old.To })
-	}
-	if slices.ContainsFunc(a.progress.gaps(), isNew) {
+	if slices.ContainsFunc(a.progress.gaps(), func(gap Range) bool { return !before.hasAll(gap) }) {
 		close(a.newGap)
 		a.newGap = make(chan struct{})
 	}
