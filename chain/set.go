@@ -1,8 +1,10 @@
 package chain
 
 import (
+	"fmt"
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Set is a set of validators, one bit for each index. The zero Set is empty.
@@ -55,4 +57,26 @@ func (r *reader) set() Set {
 	s := append(Set(nil), r.bytes(int(r.uint8()))...)
 	r.require(len(s) <= MaxValidators/8 && (len(s) == 0 || s[len(s)-1] != 0))
 	return s
+}
+
+// Names returns the names of some validators, in the genesis's order. It leaves out any that the chain does not have.
+func (g *Genesis) Names(validators Set) (names []string) {
+	for i, v := range g.Validators {
+		if validators.Has(i) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
+// Named is the inverse of [Genesis.Names].
+func (g *Genesis) Named(names ...string) (validators Set, err error) {
+	for _, name := range names {
+		i := slices.IndexFunc(g.Validators, func(v Validator) bool { return v.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("no validator has the name %q", name)
+		}
+		validators.Add(i)
+	}
+	return validators, nil
 }

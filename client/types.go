@@ -56,6 +56,7 @@ type Status struct {
 	Order chain.Order `json:"order,omitzero" doc:"The operator's last order to settle a fork or give up blocks, if this node has one"`
 
 	Sync    *Sync    `json:"sync,omitempty" doc:"Present while the node is catching up"`
+	Wait    *Wait    `json:"wait,omitempty" doc:"Present on a validator while rebooted validators wait for others that are missing"`
 	Rebuild *Rebuild `json:"rebuild,omitempty" doc:"Present while the node rebuilds its index; until it has, height is 0"`
 	Repair  *Repair  `json:"repair,omitempty" doc:"Present while the node knows of committed blocks that lack their certificate or a blob"`
 	Older   *Older   `json:"older,omitempty" doc:"Present while the node lacks blocks before earliest_height that storage.keep or storage.archive has it keep"`

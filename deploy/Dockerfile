@@ -1,6 +1,7 @@
 # From the top of the repository:
 #   docker build -f deploy/Dockerfile -t barge .
 #   docker run -d --restart always --network host --user "$(id -u)" -v "$PWD/alice:/barge" barge
+# For a validator, make /run/barge, owned by that user, and add: -v /run/barge:/run/barge -e RUNTIME_DIRECTORY=/run/barge
 
 FROM golang:1.26 AS build
 WORKDIR /src

@@ -25,6 +25,20 @@ tests:
             exp_annotations: {summary: No node is committing blocks}
       - {eval_time: 35m, alertname: BargeNodeBehind}
 
+  - name: rebooted validators wait for one that is missing
+    interval: 1m
+    input_series:
+      - {series: 'barge_awaited{instance="a",validator="v003"}', values: 1x5 0x5}
+      - {series: 'barge_awaited{instance="b",validator="v003"}', values: 1x5 0x5}
+      - {series: 'barge_awaited{instance="a",validator="v002"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: BargeAwaitsValidator
+        exp_alerts:
+          - exp_labels: {severity: page, validator: v003}
+            exp_annotations: {summary: "Rebooted validators wait for v003, or for barge resume"}
+      - {eval_time: 8m, alertname: BargeAwaitsValidator}
+
   - name: a chain whose nodes are all down has stalled
     interval: 1m
     input_series:

@@ -13,6 +13,7 @@ Why Barge is as it is: each problem, what was tried, and what lost. Figures are 
 | [eager.md](eager.md) | Can the wait be shorter than a block? |
 | [recovery.md](recovery.md) | How does a validator with an old or empty disk avoid signing twice? |
 | [signing-copies.md](signing-copies.md) | Why has the signing record two copies, and what does the second cost? |
+| [proved-starts.md](proved-starts.md) | How is a restart told from a restore of the whole machine, and whom does a rebooted validator wait for? |
 | [clocks.md](clocks.md) | What may a wrong clock cost, even on every machine at once? |
 | [on-time.md](on-time.md) | How can a blob be refused on time, and never early? |
 | [forks.md](forks.md) | What keeps a restored quorum from forking the chain, and who notices if it does? |

@@ -37,6 +37,8 @@ would have answered.
 
 ## What remains
 
+This section is as of `b930fe78`. Its arguments assume that the record is lost with the blocks, and that a blackout must never need the operator. [A second copy](signing-copies.md) and [proved starts](proved-starts.md) gave those assumptions up.
+
 We once wrote here that a lost signature which no honest answerer holds cannot be detected, and left it at that. It cannot be detected, but it can be avoided:
 [the protocol](../docs/protocol.md#what-a-validator-may-sign-after-a-start) has the argument. Four cases are left, each with tests in `internal/lab/mesh` that are expected to fail.
 The first three take validators A, B, V and a fourth, L. In each, somebody must act alike in two worlds that it cannot tell apart.

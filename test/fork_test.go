@@ -32,14 +32,24 @@ func restoreAQuorum(t *testing.T, n *harness.Network) (restored devnet.Fleet, sa
 	}
 	n.Start(restored...)
 	n.WaitBlocks(15, n.All...)
-	saved = n.Post(n.Followers[0], "a", harness.RandomBytes(999))[0]
+	saved = n.Post(n.All[len(n.All)-1], "a", harness.RandomBytes(999))[0]
 	n.WaitBlocks(2, n.All...)
 	n.Kill(n.Validators...)
 	for i, p := range restored {
 		n.Must(p.RestoreHome(backups[i]))
 	}
-	n.WaitStatus(n.Followers[0], "stalls", func(s client.Status) bool { return s.State == client.Stalled })
+	for _, p := range n.Followers {
+		n.WaitStatus(p, "stalls", func(s client.Status) bool { return s.State == client.Stalled })
+	}
 	return restored, saved
+}
+
+// startWithoutTheFourth has the operator order the restored validators on, although v003 has later blocks.
+func startWithoutTheFourth(t *testing.T, n *harness.Network, restored devnet.Fleet) {
+	n.Start(restored...)
+	expectAWaitFor(t, n, n.Validators[3], restored...)
+	_, err := resume(t, n, restored[0])
+	n.Must(err)
 }
 
 func TestARestoredQuorumCatchesUpFromAFollowerAndDoesNotFork(t *testing.T) {
@@ -47,8 +57,17 @@ func TestARestoredQuorumCatchesUpFromAFollowerAndDoesNotFork(t *testing.T) {
 	n := harness.Start(t, harness.Size(4, 1))
 	restored, saved := restoreAQuorum(t, n)
 	n.Start(restored...)
+	operator, err := home.ReadKey(filepath.Join(n.Dir, devnet.OperatorKeyFile))
+	n.Must(err)
 	recovered := map[*devnet.Process]bool{}
 	n.Eventually("the chain goes on", func() error {
+		for _, p := range restored {
+			if s := n.Status(p); s.Wait != nil && s.Height >= saved.Height {
+				order, err := s.Wait.Order(n.Genesis)
+				n.Must(err)
+				n.Must(client.Node{URL: p.API}.Resume(t.Context(), n.Genesis.SignResume(operator, order)))
+			}
+		}
 		for _, p := range restored {
 			if !recovered[p] && strings.Contains(n.Status(p).Reason, "barge recover") {
 				_, err := harness.Barge(t, "recover", "--home", string(p.Dir), "--lost", n.Validators[3].Name)
@@ -103,7 +122,7 @@ func TestAForkStopsEveryNodeUntilTheOperatorChoosesABranch(t *testing.T) {
 	restored, _ := restoreAQuorum(t, n)
 	abandoned := n.Status(follower).Height + 1 // v003 may have one more.
 	n.Kill(follower)
-	n.Start(restored...)
+	startWithoutTheFourth(t, n, restored)
 	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > abandoned+2 })
 	saved := n.Post(restored[0], "a", harness.RandomBytes(999))
 	n.Must(follower.Start())
@@ -145,7 +164,7 @@ func TestANodeWithAnotherBlockThanTheNamedOneDoesNotStart(t *testing.T) {
 	restored, _ := restoreAQuorum(t, n)
 	abandoned := n.Status(follower).Height
 	n.Kill(follower)
-	n.Start(restored...)
+	startWithoutTheFourth(t, n, restored)
 	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > abandoned+2 })
 	block, err := harness.Client(restored[0]).Block(t.Context(), abandoned)
 	n.Must(err)
@@ -172,7 +191,7 @@ func TestANodeThatConnectsToOneThatIsStoppingForAForkStopsToo(t *testing.T) {
 	restored, _ := restoreAQuorum(t, n)
 	abandoned := n.Status(n.Followers[0]).Height
 	n.Kill(n.Followers...)
-	n.Start(restored...)
+	startWithoutTheFourth(t, n, restored)
 	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > abandoned+2 })
 	n.Must(n.Followers[0].Start())
 	for _, p := range restored {
@@ -213,7 +232,7 @@ func TestTheOperatorCanChooseTheShorterBranch(t *testing.T) {
 	restored, saved := restoreAQuorum(t, n)
 	original := n.Status(n.Followers[0]).Height
 	n.Kill(n.Followers...)
-	n.Start(restored...)
+	startWithoutTheFourth(t, n, restored)
 	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > original+5 })
 	n.Kill(restored[1:]...)
 	abandoned := n.Status(restored[0]).Height + 2 // The others may have had more.
@@ -522,7 +541,7 @@ func TestANodeThatMissedAForkIsShownItWhenAStoppedOneIsStartedAgain(t *testing.T
 	witness, late := n.Followers[0], n.Followers[1]
 	abandoned := n.Status(witness).Height
 	n.Kill(n.Followers...)
-	n.Start(restored...)
+	startWithoutTheFourth(t, n, restored)
 	n.WaitStatus(restored[0], "outgrows the old branch", func(s client.Status) bool { return s.Height > abandoned+2 })
 	n.Must(witness.Start())
 	for _, p := range append(devnet.Fleet{witness}, restored...) {

@@ -110,6 +110,9 @@ func describeStatus(s client.Status) string {
 	if o := s.Older; o != nil {
 		line("older", "lacks %d of the blocks from %d to %d; %s", o.Missing, o.From, o.Through, cmp.Or(o.Search, "no contact has them"))
 	}
+	if s.Wait != nil {
+		line("missing", "%s, for whom %d validators wait", strings.Join(s.Wait.Missing, ", "), len(s.Wait.Starts))
+	}
 	line("round", "%d, proposed by %s", s.Round, s.Proposer)
 	if s.RoundsPerSkip > 0 && s.Round >= s.RoundsPerSkip {
 		fmt.Fprintf(&b, "; %d failed, and the rest were skipped, as is normal after many validators have started", s.Round%s.RoundsPerSkip)

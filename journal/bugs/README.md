@@ -6,11 +6,11 @@ Those that are not fixed are also in the [known issues](../../README.md#known-is
 | Bug | What went wrong | State |
 |---|---|---|
 | [1](a-wiped-validator-was-its-own-witness.md) | A wiped validator was its own witness, and the chain forked | fixed |
-| [2](liars-used-up-a-recoverys-wait.md) | Liars used up the wait of a recovery, and the chain forked | partly fixed |
-| [3](a-fresh-snapshot-skipped-the-listening.md) | A quorum on fresh snapshots did not listen, and forked beside a follower | partly fixed |
+| [2](liars-used-up-a-recoverys-wait.md) | Liars used up the wait of a recovery, and the chain forked | fixed |
+| [3](a-fresh-snapshot-skipped-the-listening.md) | A quorum on fresh snapshots did not listen, and forked beside a follower | fixed |
 | [4](a-forgotten-vote-in-a-polka-was-overlooked.md) | A validator overlooked its own forgotten vote in a polka | fixed |
-| [5](an-old-disk-made-two-proposals.md) | One old disk made two proposals for one round | partly fixed |
-| [6](a-restore-by-the-runbook-signed-twice.md) | A restore by the runbook signed twice | partly fixed |
+| [5](an-old-disk-made-two-proposals.md) | One old disk made two proposals for one round | fixed |
+| [6](a-restore-by-the-runbook-signed-twice.md) | A restore by the runbook signed twice | fixed |
 | [7](paused-node-denied-a-saved-blob.md) | A paused node said 404 for a saved blob | fixed |
 | [8](slow-clock-and-lag-denied-a-saved-blob.md) | A node with a slow clock that lagged by as much said 404 for a saved blob | fixed |
 | [9](one-liar-passed-off-an-old-registry.md) | One lying node of three passed off an old registry | fixed |

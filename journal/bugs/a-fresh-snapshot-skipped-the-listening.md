@@ -1,10 +1,9 @@
 # A quorum on fresh snapshots did not listen, and forked beside a follower
 
 - **Bug:** 3
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent review of voting and recovery
-- **Tests:** `TestAQuorumThatIsPutBackAtOnceStillListens`, `TestWhenAStartingValidatorMaySign`, `TestARestoredQuorumThatNoHolderOfTheChainReachesDoesNotFork`
-- **Known issue:** A quorum that is restored from backups, and that no node with the later blocks reaches within 1.2 s, builds a second chain. No fix is possible, since it sees just what it would after a blackout: see `journal/recovery.md`.
+- **Tests:** `TestAQuorumThatIsPutBackAtOnceStillListens`, `TestWhenAStartingValidatorMaySign`, `TestARestoredQuorumThatNoHolderOfTheChainReachesDoesNotFork`, `TestAQuorumThatLosesItsDataWaitsForTheBlocksAndNeedsNoOperator`, `TestRestoredHomesWaitForTheValidatorThatHasTheChain`
 
 **How it showed.** Validators that held a quorum were put back to snapshots and started 1.2 s later. They committed another block before the running follower had dialed again, and a receipt was false.
 
@@ -13,3 +12,5 @@
 **Fix.** It always listens. Only a validator with no block that starts within a second of the genesis time does not.
 
 **Cost.** A quick restart signs 1.2 s later.
+
+**What was left, and its fix.** A restored quorum that no holder reached within 1.2 s built a second chain. With an old `data/` it now has [the second copy of its record](../signing-copies.md), and waits for its blocks. With whole homes put back its [starts are not proved](../proved-starts.md), and it waits for the holder.

@@ -1,10 +1,9 @@
 # A restore by the runbook signed twice
 
 - **Bug:** 6
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent review of voting and recovery
-- **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain`, `TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain`, `TestWhoeverAnswersAfterAStartHasSignedItsLapse`, `TestAValidatorThatCatchesUpAfterAStartSignsALapseWhereItBeginsToVote`, `TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain`, `TestAValidatorShowsItsLapseUntilItVotes`, `TestAnAnswerCountsOnceItsSenderHasCaughtUp`, `TestAnAnswerCountsOnceItsSenderVotesAtTheHeight`, `TestAValidatorThatBeginsToVoteBelowAnotherThatWasRestoredSignsNothingAgain`, `TestAnAnswerDoesNotCountOnceItsSenderHasCaughtUpBeyondTheHeight`, `TestAStartIsFollowedByFewLapses`, `TestAValidatorWhoseClockIsPutBackWithItsDiskSignsNothingAgainAtALaterHeight`, `TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain`, `TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain`
-- **Known issue:** If validators with a third of the power lose their disks at once, they can still sign twice in a round after the first: if some of them do not reach the others, if they begin to vote at different heights and one's clock takes an old block for one made since its start, if their clocks show less than 20 s since rounds were last skipped in that height, or if wrong clocks, of a third or of one honest validator beside liars, have made that height or the one before skip further than the clocks now reach. `journal/recovery.md` says why.
+- **Tests:** `TestValidatorsThatAreRestoredByTheRunbookSignNothingTwice`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound`, `TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight`, `TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain`, `TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain`, `TestALiarThatCallsItselfForgetfulDelaysNoRecovery`, `TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain`, `TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain`, `TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain`, `TestWhoeverAnswersAfterAStartHasSignedItsLapse`, `TestAValidatorThatCatchesUpAfterAStartSignsALapseWhereItBeginsToVote`, `TestAValidatorThatIsRestoredBesideTwoThatAreCatchingUpSignsNothingAgain`, `TestAValidatorShowsItsLapseUntilItVotes`, `TestAnAnswerCountsOnceItsSenderHasCaughtUp`, `TestAnAnswerCountsOnceItsSenderVotesAtTheHeight`, `TestAValidatorThatBeginsToVoteBelowAnotherThatWasRestoredSignsNothingAgain`, `TestAnAnswerDoesNotCountOnceItsSenderHasCaughtUpBeyondTheHeight`, `TestAStartIsFollowedByFewLapses`, `TestAValidatorWhoseClockIsPutBackWithItsDiskSignsNothingAgainAtALaterHeight`, `TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain`, `TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain`, `TestValidatorsThatLoseOnlyTheirDataWaitForTheBlocksAndNeedNoOperator`
 
 **How it showed.** Three validators of four were restored and recovered as the runbook says. In 12 runs of 12 one of them signed a second time at the height that had been open.
 
@@ -30,3 +29,5 @@ Rounds that failed before a skip are not counted in `barge_failed_rounds_total`,
 A validator that starts passes for as long as its quorum of answers needs one that is catching up.
 A validator whose clock is ahead lapses at one more height after a start. If it is also too far away to prevote, it goes on for as long as that clock's lead, and liars can make a third with each.
 `Recollection` has one more field, and `Lapses` is a new message. The order of proposers after a skip has changed, in protocol `/barge/4`.
+
+**What was left, and its fix.** A third that lost its disks could sign twice just after a skip, or with wrong clocks. With [the second copy of the record](../signing-copies.md) a lost `data/` forgets nothing, so no clock has a part in it. Whole machines [wait for those who can say how far the rounds have come](../proved-starts.md). If every trace of the first signature is lost, only the skip is left, and that case is in the [fault model](../../docs/promises.md#the-fault-model).

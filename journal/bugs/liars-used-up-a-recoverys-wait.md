@@ -1,10 +1,9 @@
 # Liars used up the wait of a recovery, and the chain forked
 
 - **Bug:** 2
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent review of voting and recovery
-- **Tests:** `TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer`, `TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork`
-- **Known issue:** If the operator runs `barge recover` while every honest validator that holds the lock or the later blocks is silent, the recovered validator counts as faulty, and beside f liars the chain can fork. No fix is possible: see `journal/recovery.md`.
+- **Tests:** `TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer`, `TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork`, `TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost`
 
 **How it showed.** After `barge recover` a validator released its lock, although seven honest validators had shown it the polka and had the blob. Another block was committed, and the liars then showed the commit of the first.
 
@@ -13,3 +12,5 @@
 **Fix.** Every validator that has shown the polka is asked at once for the first blob that is missing, and the 2 s begin again with each such request. So a lock is released only after each of them has been asked, and has had its time.
 
 **Cost.** Up to one copy of a blob from each holder, in a recovery only. Each liar can put a release off by 2 s for each blob of the block, once.
+
+**What was left, and its fix.** A recovery still went on 2 s after a quorum had answered, so beside f liars it forked the chain if every honest holder was silent. It now [waits for everybody](../signing-copies.md#barge-recover) whom the operator has not named as lost. To name the holder is in the [fault model](../../docs/promises.md#the-fault-model).

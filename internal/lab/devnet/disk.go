@@ -64,3 +64,12 @@ func copyRecord(from, to string) error {
 	}
 	return os.WriteFile(filepath.Join(to, home.SigningCopyFile), record, 0o600)
 }
+
+// Reboot takes a stopped validator's mark, as a restart of its machine would.
+func (p *Process) Reboot() error {
+	h, err := home.Load(p.Dir)
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(h.MarkPath())
+}

@@ -73,7 +73,8 @@ func Run(ctx context.Context, dir home.Dir, targets []wire.Contact, options Opti
 		return sent, err
 	}
 	defer func() { err = errors.Join(err, m.store.Close()) }()
-	log, frames, err := h.OpenSigningLog(vfs.Default)
+	mark, _ := h.Mark() // It can do without.
+	log, frames, err := h.OpenSigningLog(vfs.Default, mark)
 	if err != nil {
 		return sent, err
 	}

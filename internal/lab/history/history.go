@@ -127,7 +127,8 @@ func fill(m *mint, alike map[home.Storage][]string) (err error) {
 
 // writeRecord leaves a validator remembering the last precommits, its own among them.
 func writeRecord(h *home.Home, precommits []chain.Verified) (err error) {
-	log, frames, err := h.OpenSigningLog(vfs.Default)
+	mark, _ := h.Mark() // Without one, the first start waits for every validator.
+	log, frames, err := h.OpenSigningLog(vfs.Default, mark)
 	if err != nil {
 		return err
 	}
@@ -143,5 +144,5 @@ func writeRecord(h *home.Home, precommits []chain.Verified) (err error) {
 			return err
 		}
 	}
-	return s.SaveWitnessed()
+	return errors.Join(s.SaveWitnessed(), log.Prove())
 }

@@ -32,6 +32,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -712,7 +713,7 @@ var kinds = []func() wire.Message{
 	fresh[wire.Open], fresh[wire.Part], fresh[wire.Seal], fresh[wire.Votes], fresh[wire.Quorum], fresh[wire.Progress], fresh[wire.Post], fresh[wire.Refusal],
 	fresh[wire.Offer], fresh[wire.Shard], fresh[wire.Want], fresh[wire.Blob], fresh[wire.Piece], fresh[wire.Stripe], fresh[wire.Heartbeat], fresh[wire.Follow],
 	fresh[wire.FollowReply], fresh[wire.Recall], fresh[wire.Recollection], fresh[wire.SyncRequest], fresh[wire.SyncReply],
-	fresh[wire.Inquiry], fresh[wire.Testimony], fresh[wire.Floods], fresh[wire.FloodQuery], fresh[wire.FloodProof], fresh[wire.Lapses],
+	fresh[wire.Inquiry], fresh[wire.Testimony], fresh[wire.Floods], fresh[wire.FloodQuery], fresh[wire.FloodProof], fresh[wire.Lapses], fresh[wire.Resume],
 }
 
 func fresh[T any]() wire.Message { return any(new(T)).(wire.Message) }
@@ -791,7 +792,7 @@ func (n *node) start() {
 	}
 	n.dials, n.wake, n.budgets = map[chain.PublicKey]bool{}, time.Time{}, budget.New(w.g.Genesis)
 	if n.rep, err = replica.New(replica.Config{
-		Genesis: w.g.Genesis, Key: n.key, Ticket: n.ticket, Self: n.self, Contacts: contacts, Store: n.store, Log: log, Frames: frames,
+		Genesis: w.g.Genesis, Key: n.key, Ticket: n.ticket, Self: n.self, Contacts: contacts, Store: n.store, Log: hosttest.ProvedLog{Log: log}, Frames: frames,
 		Host: n, Logger: quiet, Rand: rand.New(rand.NewPCG(w.r.Uint64(), 1)),
 	}); err != nil {
 		w.fault("CANNOT START "+err.Error(), n.self.Name)

@@ -57,6 +57,7 @@ func TestAStatementThatIsAdoptedAfterARecoveryFencesItsRound(t *testing.T) {
 func TestALateAnswerFromANewStoreLiftsNoFence(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
+		w.resumesAtOnce = true
 		order := proposers.New(w.Genesis).Order(4)
 		late, v, a, b := order[0], order[1], order[2], order[3]
 		w.isolate(b)

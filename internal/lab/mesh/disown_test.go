@@ -19,6 +19,7 @@ import (
 // forked has three validators build a second branch from their backups, while the fourth keeps the original. All are then stopped.
 func forked(t *testing.T, original, other uint64) *mesh {
 	w := running(t)
+	w.resumesAtOnce = true
 	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
 	w.await("the original branch", func() bool { return w.tip(3) == original })
 	w.stop(3)
@@ -132,6 +133,7 @@ func TestTheChainGoesOnOnceLostBlocksAreGivenUp(t *testing.T) {
 // givenUp returns four validators, all stopped and back at height 3, and the last commit of the 40 blocks that the operator has given up.
 func givenUp(t *testing.T) (*mesh, *wire.Quorum) {
 	w := running(t)
+	w.resumesAtOnce = true
 	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
 	w.await("more blocks", func() bool { return w.tip(0) == 40 })
 	last, err := w.machines[0].store.Proof(40)

@@ -180,6 +180,7 @@ func TestANodeThatRebuildsItsIndexStandsByChosenBlocksOnly(t *testing.T) {
 func TestReplayedStreamsOfTheAbandonedBranchCostNoRound(t *testing.T) {
 	rounds := func(replay bool) (sum int) {
 		w := running(t)
+		w.resumesAtOnce = true
 		backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
 		old := map[uint64][]wire.Message{}
 		w.tap = func(from, to int, m wire.Message) wire.Message {
@@ -244,6 +245,7 @@ func TestAnOldCommitAboveTheSettledHeightHaltsNothing(t *testing.T) {
 // The fourth validator has kept the blocks that were given up, and starts with two others, which need it for a quorum.
 func TestAValidatorWithBlocksThatWereGivenUpVotesOnceItsStoreIsMoved(t *testing.T) {
 	w := running(t)
+	w.resumesAtOnce = true
 	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
 	w.await("more blocks", func() bool { return w.tip(3) == 40 })
 	w.stop(3)

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // These tests put validators back together, and have them begin to vote at different heights.
@@ -26,20 +26,20 @@ func bringsCommits(m wire.Message) bool {
 }
 
 func TestAValidatorThatBeginsToVoteBelowAnotherThatWasRestoredSignsNothingAgain(t *testing.T) {
-	running(t).restoreBelowAnother(0)
+	w := running(t)
+	w.resumesAtOnce = true
+	w.restoreBelowAnother(0, w.restore)
 }
 
 // By its clock block 5 was made after its start.
 func TestAValidatorWhoseClockIsPutBackWithItsDiskSignsNothingAgainAtALaterHeight(t *testing.T) {
-	if known.Open(t, 6, "signed 6/1/") {
-		return
-	}
-	running(t).restoreBelowAnother(-10 * time.Second)
+	w := running(t)
+	w.restoreBelowAnother(-10*time.Second, w.restoreData)
 }
 
 // restoreBelowAnother has V begin to vote at height 5, whose certificate lacks its vote, and the other that was put back at height 6.
 // V had prevoted in round 1 there. The only one who remembers that does not get its answer through.
-func (w *mesh) restoreBelowAnother(lead time.Duration) {
+func (w *mesh) restoreBelowAnother(lead time.Duration, restore func(int, *vfs.MemFS)) {
 	order := proposers.New(w.Genesis).Order(6)
 	a, proposer, v, behind := order[0], order[1], order[2], order[3]
 	older := w.backup(a)
@@ -55,9 +55,9 @@ func (w *mesh) restoreBelowAnother(lead time.Duration) {
 	}
 	w.await("its prevote", func() bool { return w.hasSigned(v, 6, 1, chain.Prevote) })
 	w.isolate(behind)
-	w.restore(a, older)
+	restore(a, older)
 	w.machines[v].lead = lead
-	w.restore(v, newer)
+	restore(v, newer)
 	w.tap = func(_, to int, m wire.Message) wire.Message {
 		if _, asks := m.(*wire.Recall); to == a && !asks {
 			return nil

@@ -33,6 +33,7 @@ func withControl(t *testing.T, f func(t *testing.T, control bool)) {
 func TestALateAnswerFromFurtherOnLiftsNoFence(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
+		w.resumesAtOnce = true
 		order := proposers.New(w.Genesis).Order(4)
 		late, v, a, b := order[0], order[1], order[2], order[3]
 		w.isolate(b)
@@ -113,6 +114,7 @@ func (w *mesh) expectNoOtherBlock(id int, first chain.Hash) {
 func TestAForgottenLockIsNoticedInALaterRound(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
+		w.resumesAtOnce = true
 		order := proposers.New(w.Genesis).Order(4)
 		a, b, liar, v := order[0], order[1], order[2], order[3]
 		w.isolate(b)

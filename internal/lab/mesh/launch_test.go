@@ -15,6 +15,7 @@ func TestTwoDisksThatAreEmptiedAtTheLaunchSignNothingAgain(t *testing.T) {
 	for _, after := range []time.Duration{-time.Second, 490 * time.Millisecond, 800 * time.Millisecond, 1300 * time.Millisecond, 3 * time.Second} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			w := newMesh(t, chaintest.New(4))
+			w.resumesAtOnce = true
 			order := proposers.New(w.Genesis).Order(1)
 			emptied, witness := order[1:3], order[3]
 			w.now = w.now.Add(-5 * time.Second)

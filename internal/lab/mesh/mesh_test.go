@@ -35,6 +35,9 @@ type mesh struct {
 	settled  uint64          // fork.settled_through, for the validators that start from now on
 	chosen   chain.Certified // fork.chosen_block, likewise
 
+	// resumesAtOnce has the operator run barge resume as soon as any validator waits, whoever is missing.
+	resumesAtOnce bool
+
 	// tap returns what is delivered in place of a replica's message, or nil. It also sees those for validators that are not started.
 	tap func(from, to int, m wire.Message) wire.Message
 
@@ -44,11 +47,12 @@ type mesh struct {
 }
 
 type machine struct {
-	mesh  *mesh
-	id    int
-	disk  *vfs.MemFS
-	lead  time.Duration // of its clock
-	order forks.Order   // a signed one, which it goes by in place of the mesh's
+	mesh   *mesh
+	id     int
+	disk   *vfs.MemFS
+	memory *vfs.MemFS    // holds the mark
+	lead   time.Duration // of its clock
+	order  forks.Order   // a signed one, which it goes by in place of the mesh's
 	*replica.Replica
 	store  *store.Store
 	log    *wal.Mirror
@@ -64,7 +68,7 @@ func newMesh(t *testing.T, g *chaintest.Network) *mesh {
 	w := &mesh{Network: g, t: t, now: g.Time, mail: map[chain.Time][]func(){}, sessions: map[[2]int]int{}, signed: map[[2]any]chain.Statement{}, inEra: map[[3]any]chain.Statement{}}
 	w.tap = passAll
 	for id := range g.Validators {
-		w.machines = append(w.machines, &machine{mesh: w, id: id, disk: vfs.NewCrashableMem()})
+		w.machines = append(w.machines, &machine{mesh: w, id: id, disk: vfs.NewCrashableMem(), memory: vfs.NewMem()})
 		t.Cleanup(func() { w.stop(id) })
 	}
 	return w
@@ -85,7 +89,9 @@ func (w *mesh) start(ids ...int) {
 		var err error
 		n.store, err = store.Open(n.disk, "store", w.Genesis, store.Options{})
 		w.must(err)
-		n.log, frames, err = wal.OpenMirror(wal.MirrorConfig{FS: n.disk, Paths: [2]string{"signing.log", copyFile}, Choose: signer.Newer(w.Genesis, w.Keys[id])})
+		n.log, frames, err = wal.OpenMirror(wal.MirrorConfig{
+			FS: n.disk, Paths: [2]string{"signing.log", copyFile}, Choose: signer.Newer(w.Genesis, w.Keys[id]), Mark: wal.Mark{FS: n.memory, Path: "mark"},
+		})
 		w.must(err)
 		w.starts++
 		order := n.order
@@ -116,17 +122,58 @@ func (w *mesh) backup(id int) *vfs.MemFS {
 }
 
 // restore starts a validator again on another disk, which replaces its whole home. It has no sessions.
+// Its start is proved only if that disk lacks nothing.
 func (w *mesh) restore(id int, disk *vfs.MemFS) {
 	w.stop(id)
 	w.machines[id].disk = disk
 	w.start(id)
 }
 
+// powerOff stops some validators, and takes their marks.
+func (w *mesh) powerOff(ids ...int) {
+	for _, id := range ids {
+		w.stop(id)
+		w.machines[id].memory = vfs.NewMem()
+	}
+}
+
+// resume has the operator sign the order that a validator's status calls for, and returns it.
+func (w *mesh) resume(id int) chain.Resume {
+	w.t.Helper()
+	w.await("a wait", func() bool { return w.machines[id].Status().Resume != nil })
+	order := w.SignResume(w.OperatorKey, *w.machines[id].Status().Resume)
+	w.give(id, order)
+	return order
+}
+
+func (w *mesh) give(id int, order chain.Resume) {
+	w.machines[id].do(func(r *replica.Replica) { r.Operator().Resume(order) })
+}
+
 // restoreData is [mesh.restore] for data/ alone.
 func (w *mesh) restoreData(id int, disk *vfs.MemFS) {
+	w.replaceData(id, disk)
+	w.start(id)
+}
+
+// wipeData stops some validators and empties their data/.
+func (w *mesh) wipeData(ids ...int) {
+	for _, id := range ids {
+		w.replaceData(id, vfs.NewCrashableMem())
+	}
+}
+
+func (w *mesh) replaceData(id int, disk *vfs.MemFS) {
 	w.stop(id)
 	w.must(vfs.CopyAcrossFS(w.machines[id].disk, copyFile, disk, copyFile))
 	w.machines[id].disk = disk
+}
+
+// restoreWithMemory is [mesh.restore] with a mark that matches, as a liar would claim and a snapshot of memory would have.
+func (w *mesh) restoreWithMemory(id int, disk *vfs.MemFS) {
+	w.restore(id, disk)
+	w.must(w.machines[id].log.Prove())
+	w.stop(id)
 	w.start(id)
 }
 
@@ -211,7 +258,9 @@ func (w *mesh) until(limit time.Duration, holds func() bool) bool {
 		}
 		delete(w.mail, w.now)
 		for _, n := range w.machines {
-			n.advance()
+			if n.advance(); w.resumesAtOnce && n.Replica != nil && n.err == nil && !n.log.Proved() && n.Status().Resume != nil {
+				w.give(n.id, w.SignResume(w.OperatorKey, *n.Status().Resume))
+			}
 		}
 	}
 	return holds()

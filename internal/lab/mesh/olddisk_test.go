@@ -116,7 +116,7 @@ func TestAnOldDiskSignsNothingAgainInALaterRound(t *testing.T) {
 	}
 	w.tap = func(from, _ int, m wire.Message) wire.Message {
 		if answer, ok := m.(*wire.Recollection); ok {
-			return &wire.Recollection{Nonce: answer.Nonce, Tip: answer.Tip, Reach: answer.Reach}
+			return &wire.Recollection{Nonce: answer.Nonce, Tip: answer.Tip, Reach: answer.Reach, Proved: answer.Proved}
 		}
 		if from != restored && slices.ContainsFunc(wire.Statements(m), func(s chain.Statement) bool { return s.Signer == restored }) {
 			return nil // A repair would show it a vote of its own.

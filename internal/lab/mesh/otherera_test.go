@@ -63,6 +63,7 @@ func TestTheChainGoesOnOnceAnOverlookedValidatorHasTheOrder(t *testing.T) {
 	for _, how := range []string{"control", "restarted without its store", "restarted", "still running"} {
 		t.Run(how, func(t *testing.T) {
 			w := running(t)
+			w.resumesAtOnce = true
 			backups := []*vfs.MemFS{w.backup(0), w.backup(1)}
 			w.await("more blocks", func() bool { return w.tip(a) == 40 })
 			w.stop(3)

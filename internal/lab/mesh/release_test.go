@@ -102,7 +102,7 @@ func TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer(t *testing.T) 
 	w.send(order[1], &wire.Open{Statement: w.sign(order[1], 1, 1, chain.Open, chain.Hash{})}, honest...)
 	w.run(time.Second)
 	w.isolate(recovered)
-	w.restore(recovered, vfs.NewCrashableMem())
+	w.restoreWithMemory(recovered, vfs.NewCrashableMem()) // The wait of a start that is not proved would give it the whole lock.
 	w.connect(order...)
 	w.run(10 * time.Second)
 	t.Logf("before the recovery: %s", w.machines[recovered].Status().Reason)

@@ -9,13 +9,12 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 )
 
-// These tests show what lost disks can still do. journal/recovery.md says why.
+// These tests lose the disks of a third of the power or more, counting liars. faultmodel_test.go has what cannot be survived.
 
 func (w *mesh) expectOneBlockAt(height uint64, a, b int) {
 	w.t.Helper()
@@ -29,9 +28,6 @@ func (w *mesh) expectOneBlockAt(height uint64, a, b int) {
 }
 
 func TestARestoredQuorumThatNoHolderOfTheChainReachesDoesNotFork(t *testing.T) {
-	if known.Open(t, 3, "have different blocks") {
-		return
-	}
 	w := running(t)
 	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
 	w.await("more blocks", func() bool { return w.tip(3) == 6 })
@@ -39,61 +35,66 @@ func TestARestoredQuorumThatNoHolderOfTheChainReachesDoesNotFork(t *testing.T) {
 		w.restore(id, backup)
 	}
 	w.connect(0, 1, 2)
+	w.run(time.Hour)
 	w.expectOneBlockAt(4, 3, 0)
+	w.recoverAndReach(10)
 }
 
 // The liar is a validator that forgets what suits it. The one that is cut off has seen nothing since the snapshot.
 func TestAnOldDiskThatNobodyCanNoticeHelpsNoLiarToFork(t *testing.T) {
-	if known.Open(t, 5, "have different blocks") {
-		return
-	}
-	const ahead, behind, restored, liar = 0, 1, 2, 3
 	w := running(t)
+	w.restoreBesideALiar(w.restoreData)
+	w.expectOneBlockAt(5, 0, 1)
+}
+
+func (w *mesh) restoreBesideALiar(restore func(int, *vfs.MemFS)) {
+	const ahead, behind, restored, liar = 0, 1, 2, 3
 	w.isolate(behind)
 	snapshot, liarsPast := w.backup(restored), w.backup(liar)
 	w.await("more blocks", func() bool { return w.tip(ahead) == 6 })
-	w.restore(restored, snapshot)
-	w.restore(liar, liarsPast)
+	restore(restored, snapshot)
+	w.restoreWithMemory(liar, liarsPast)
 	w.connect(behind, restored, liar)
-	w.expectOneBlockAt(5, ahead, behind)
 }
 
 func TestARecoveryWhileEveryHonestHolderIsSilentHelpsNoLiarToFork(t *testing.T) {
-	if known.Open(t, 2, "have different blocks") {
-		return
-	}
-	const ahead, behind, wiped, liar = 0, 1, 2, 3
 	w := running(t)
+	w.recoverBesideALiar(nil)
+	w.expectOneBlockAt(5, 0, 1)
+}
+
+func (w *mesh) recoverBesideALiar(lost chain.Set) {
+	const ahead, behind, wiped, liar = 0, 1, 2, 3
 	w.isolate(behind)
 	liarsPast := w.backup(liar)
 	w.await("more blocks", func() bool { return w.tip(ahead) == 6 })
 	w.restore(wiped, vfs.NewCrashableMem())
-	w.restore(liar, liarsPast)
+	w.restoreWithMemory(liar, liarsPast)
 	w.connect(behind, wiped, liar)
 	w.run(10 * time.Second)
-	w.recover(wiped)
-	w.expectOneBlockAt(5, ahead, behind)
+	w.recoverWithout(wiped, lost)
 }
 
 // Three validators are recovered together, and skip the usual rounds. They lose their disks again in the next one.
 func TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain(t *testing.T) {
-	running(t).loseDisksTwice(false)
+	w := running(t)
+	w.loseDisksTwice(false, w.wipe)
+	w.expectNoSecondSignature()
 }
 
 // The second time they see just what they saw the first.
 func TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain(t *testing.T) {
-	if known.Open(t, 6, "signed 4/68/") {
-		return
-	}
-	running(t).loseDisksTwice(true)
+	w := running(t)
+	w.loseDisksTwice(true, w.wipeData)
+	w.expectNoSecondSignature()
 }
 
-func (w *mesh) loseDisksTwice(clocksGoBack bool) {
+func (w *mesh) loseDisksTwice(clocksGoBack bool, wipe func(...int)) {
 	began := w.now
 	round := consensus.UsualRounds(w.Genesis)
 	down := proposers.New(w.Genesis).Order(4)[1]
 	lost := slices.DeleteFunc([]int{0, 1, 2, 3}, func(id int) bool { return id == down })
-	w.wipe(lost...)
+	wipe(lost...)
 	w.start(lost...)
 	w.connect(0, 1, 2, 3)
 	w.run(5 * time.Second)
@@ -109,12 +110,11 @@ func (w *mesh) loseDisksTwice(clocksGoBack bool) {
 	}
 	w.run(30 * time.Second)
 	w.tap = passAll
-	w.wipe(lost...)
+	wipe(lost...)
 	if clocksGoBack {
 		w.lag = w.now.Sub(began) - time.Second
 	}
 	w.recoverUntil(5, append(lost, down)...)
-	w.expectNoSecondSignature()
 }
 
 // The snapshots are from the open height, so all three see what they would after a blackout.
@@ -136,6 +136,7 @@ func TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain(t *testing.T
 // All three see what a new network sees.
 func TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain(t *testing.T) {
 	w := newMesh(t, chaintest.New(4))
+	w.resumesAtOnce = true
 	lost := proposers.New(w.Genesis).Order(1)[1:]
 	w.start(lost...)
 	w.connect(lost...)
@@ -149,9 +150,6 @@ func TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain(t *
 
 // Three skip after a blackout, and vote for nil. They are put back before their clocks show another span.
 func TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain(t *testing.T) {
-	if known.Open(t, 6, "signed 4/68/") {
-		return
-	}
 	w := running(t)
 	w.tap = dropSeals
 	snapshots := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
@@ -159,7 +157,7 @@ func TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain(t *testing.T) {
 	w.run(5 * time.Second)
 	w.tap = passAll
 	for id, snapshot := range snapshots {
-		w.restore(id, snapshot)
+		w.restoreData(id, snapshot)
 	}
 	w.start(3)
 	w.connect(0, 1, 2, 3)
@@ -168,9 +166,6 @@ func TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain(t *testing.T) {
 
 // One honest lapse is far too wide, and the liar steps towards it until nothing is left to skip.
 func TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain(t *testing.T) {
-	if known.Open(t, 6, "signed 4/356515") {
-		return
-	}
 	const wide, liar = 0, 3
 	w := running(t)
 	w.tap = dropSeals
@@ -179,5 +174,5 @@ func TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain(t 
 		w.lapse(liar, 4, spans, 1)
 		w.run(100 * time.Millisecond)
 	}
-	w.restoreThreeAfterFailedRounds()
+	w.restoreThreeAfterFailedRounds(w.restoreData)
 }

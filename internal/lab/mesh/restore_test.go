@@ -40,6 +40,7 @@ func TestARestoreInTwoGroupsForksOnlyIfTheFirstHoldsUnderAThird(t *testing.T) {
 	all := []int{0, 1, 2, 3, 4, 5, 6}
 	for first, forks := range map[int]bool{2: true, 3: false} {
 		w := newMesh(t, chaintest.New(len(all)))
+		w.resumesAtOnce = true
 		w.start(all...)
 		w.connect(all...)
 		w.await("three blocks", func() bool { return w.tip(0) == 3 })

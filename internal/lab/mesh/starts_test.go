@@ -31,7 +31,7 @@ func TestRestartsOfAThirdLeaveRoundsToSkipForARestore(t *testing.T) {
 		w.connect(0, 1, 2, 3)
 		w.run(11 * time.Second)
 	}
-	w.restoreThreeAfterFailedRounds()
+	w.restoreThreeAfterFailedRounds(w.restore)
 }
 
 // The same beside a link that is down, so that some lapses arrive only through others, or beside one clock that is wrong.
@@ -67,19 +67,19 @@ func TestRestartsBesideAnotherFaultLeaveRoundsToSkipForARestore(t *testing.T) {
 				w.run(11 * time.Second)
 			}
 			w.machines[3].lead = 0
-			w.restoreThreeAfterFailedRounds()
+			w.restoreThreeAfterFailedRounds(w.restore)
 		})
 	}
 }
 
 // restoreThreeAfterFailedRounds stops the fourth validator, and puts the others back by 30 s, in which they voted for nil.
-func (w *mesh) restoreThreeAfterFailedRounds() {
+func (w *mesh) restoreThreeAfterFailedRounds(restore func(int, *vfs.MemFS)) {
 	w.stop(3)
 	snapshots := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
 	w.run(30 * time.Second)
 	w.tap = passAll
 	for id, snapshot := range snapshots {
-		w.restore(id, snapshot)
+		restore(id, snapshot)
 	}
 	w.start(3)
 	w.connect(0, 1, 2, 3)

@@ -72,7 +72,7 @@ func TestAnOrderToRecoverThatIsWithdrawnIsNotCarriedOutLater(t *testing.T) {
 	w.connect(0, 1)
 	w.recover(0)
 	w.run(time.Second)
-	w.machines[0].do((*replica.Replica).WithdrawRecovery)
+	w.machines[0].do(func(r *replica.Replica) { r.Operator().WithdrawRecovery() })
 	w.connect(0, 1, 2, 3)
 	if w.await("it votes", func() bool { return w.machines[0].Status().Voting }); w.machines[0].has(replica.Recovered) {
 		t.Error("it has given up its floor")

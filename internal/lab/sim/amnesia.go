@@ -7,7 +7,6 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/signer"
-	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
 // amnesia decides from the record what promise 4 excuses in a validator that has lost
@@ -15,13 +14,14 @@ import (
 type amnesia struct {
 	world *world
 
-	signed     map[claim]bool         // without their digests
-	precommits map[ballot]chain.Set   // for blocks, with the round left out
-	holders    map[claim][]*process   // that a precommit for a block has reached
-	handshakes map[*node]*questioning // the latest of each validator
-	released   map[*node]uint64       // the height of the last lock that it released
-	relocked   map[*process]ballot    // the last bare lock for which it got the polka and the blobs
-	charged    chain.Set
+	signed        map[claim]bool         // without their digests
+	precommits    map[ballot]chain.Set   // for blocks, with the round left out
+	holders       map[claim][]*process   // that a precommit for a block has reached
+	handshakes    map[*node]*questioning // the latest of each validator
+	released      map[*node]uint64       // the height of the last lock that it released
+	relocked      map[*process]ballot    // the last bare lock for which it got the polka and the blobs
+	lockedAtStart map[*process]uint64    // the height at which its wait ended, where it may take any lock that it was shown
+	charged       chain.Set
 }
 
 // questioning is one round of a validator's questions.
@@ -35,7 +35,7 @@ type questioning struct {
 func newAmnesia(w *world) *amnesia {
 	return &amnesia{
 		world: w, signed: map[claim]bool{}, precommits: map[ballot]chain.Set{}, holders: map[claim][]*process{},
-		handshakes: map[*node]*questioning{}, released: map[*node]uint64{}, relocked: map[*process]ballot{},
+		handshakes: map[*node]*questioning{}, released: map[*node]uint64{}, relocked: map[*process]ballot{}, lockedAtStart: map[*process]uint64{},
 	}
 }
 
@@ -57,7 +57,7 @@ func (a *amnesia) sent(p *process, m wire.Message) {
 			lock = &m.Proof
 		}
 	}
-	if lock == nil || !p.blank {
+	if lock == nil || !p.blank || a.lockedAtStart[p] == lock.Header.Height {
 		return
 	}
 	if block := (ballot{height: lock.Header.Height, digest: lock.Certificate.Digest}); !a.precommits[block].Has(p.id) && a.relocked[p] != block {
@@ -131,15 +131,19 @@ func (a *amnesia) excusesLostLock(n *node, lock chain.Statement) bool {
 // excusesFloor reports whether a floor may be below a height that the validator had signed in. That takes
 // liars and lost disks beyond f, and answers in which no honest peer showed how far the chain had come.
 // Even so it must be one that the validator does not yet rely on, unless the operator has recovered somebody.
+// After machines were restored beyond f, only such a floor is excused.
 func (a *amnesia) excusesFloor(n *node, signed uint64) bool {
 	w := a.world
+	if w.restoredMachines {
+		return a.awaitsItsFloor(n)
+	}
 	return w.outage.isPlanned() && w.plot.members().Len() > 0 && a.isBeyondF() && a.handshakes[n].tip+2 < signed &&
 		(w.coverage[replica.Recovered.String()] > 0 || a.awaitsItsFloor(n))
 }
 
 // awaitsItsFloor reports whether a validator's disk says that it signs nothing, at any height, until more have answered.
 func (a *amnesia) awaitsItsFloor(n *node) bool {
-	log, frames, err := wal.Open(synced(n.disk), logPath)
+	log, frames, err := n.openLog(synced(n.disk), nil)
 	check(err)
 	defer log.Close()
 	return must(signer.Open(a.world.chain.Genesis, n.key, log, frames)).Loss().Unbounded

@@ -14,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -272,7 +273,7 @@ func (s *seat) boot() {
 		logger = slog.New(slog.NewTextHandler(a.config.Trace, &slog.HandlerOptions{Level: slog.LevelWarn, ReplaceAttr: untimed})).With("node", s.contact.Name)
 	}
 	s.replica = must(replica.New(replica.Config{
-		Genesis: g.Genesis, Key: g.Keys[s.index], Self: s.contact, Store: s.store.Store, Log: log, Host: s,
+		Genesis: g.Genesis, Key: g.Keys[s.index], Self: s.contact, Store: s.store.Store, Log: hosttest.ProvedLog{Log: log}, Host: s,
 		Logger: logger, Rand: newDice(a.dice.Uint64(), 0).Rand,
 	}))
 	a.after(0, func() {

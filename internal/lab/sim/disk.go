@@ -15,6 +15,8 @@ const (
 	indexDir   = storeDir + "/index"
 	segmentDir = storeDir + "/blobs"
 	logPath    = "data/wal/log"
+	copyPath   = "home/log" // the second copy
+	markPath   = "mark"     // in memory
 )
 
 // errDisk is what a failed write or fsync returns.
@@ -126,13 +128,15 @@ func synced(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneC
 // folders, and bits of the files in them. It spoils the old disk.
 func torn(d dice, disk *vfs.MemFS) *vfs.MemFS {
 	var lucky []string
-	walk(disk, "data", func(dir string, files []string) {
-		if d.chance(0.7) {
-			f := must(disk.OpenDir(dir))
-			check(errors.Join(f.Sync(), f.Close()))
-			lucky = append(lucky, files...)
-		}
-	})
+	for _, root := range []string{"data", path.Dir(copyPath)} {
+		walk(disk, root, func(dir string, files []string) {
+			if d.chance(0.7) {
+				f := must(disk.OpenDir(dir))
+				check(errors.Join(f.Sync(), f.Close()))
+				lucky = append(lucky, files...)
+			}
+		})
+	}
 	left := synced(disk)
 	for _, name := range lucky {
 		if _, err := left.Stat(name); err == nil {

@@ -55,7 +55,7 @@ func (w *world) storm() {
 	if len(w.shortages) > 0 {
 		w.startShortages()
 	}
-	all := append(slices.Clone(faults), ambush)
+	all := slices.Concat(faults, massFaults, []fault{ambush})
 	w.every(w.fate, w.faultGap, func() bool {
 		if running := w.running(); w.stormy && len(running) > 0 {
 			name, victim := oneOf(w.fate, w.faults...), oneOf(w.fate, running...)
@@ -66,7 +66,7 @@ func (w *world) storm() {
 	})
 	w.every(w.fate, w.interval, func() bool {
 		w.operate()
-		return w.stormy || w.outage.isPlanned()
+		return true
 	})
 	if w.outage.isPlanned() {
 		w.after(w.fate.between(0, w.stormLength/3), w.planOutage)
@@ -165,7 +165,7 @@ func (p *process) write(name string, do func() error) (err error) {
 	switch {
 	case p.fenced:
 		return errDisk
-	case f == nil || p.dead:
+	case f == nil || p.dead || name == markPath && f.effect == failAt: // A node can do without its mark.
 		return do()
 	case f.writes > 0:
 		f.writes--
@@ -234,6 +234,7 @@ func (w *world) loseDisk(p *process, kind audit.Disk) {
 		n.disk = synced(n.backup)
 	case audit.DamagedDisk:
 		rot(w.fate, n.disk, path.Dir(logPath))
+		rot(w.fate, n.disk, path.Dir(copyPath))
 	}
 	n.found, n.forgot = kind, true
 	// Its floor may lie two above a block that it alone has committed.
@@ -265,11 +266,12 @@ func (n *node) tip() uint64 { return n.process.store.Bounds().Tip.Height }
 // operate does what an operator would: back up disks, and follow the runbook.
 func (w *world) operate() {
 	for _, n := range w.running() {
-		if (slices.Contains(w.faults, "old disk") || w.outage.victims.Has(n.id)) && w.fate.chance(0.15) {
-			n.backup = synced(n.disk)
+		if (slices.Contains(w.faults, "old disk") || w.massFaults || w.outage.victims.Has(n.id)) && w.fate.chance(0.15) {
+			n.backup, n.backupHeight = synced(n.disk), n.tip()
 		}
-		if w.stormy || w.outage.isPlanned() {
+		if w.stormy || w.outage.isPlanned() || w.restoredMachines {
 			w.followRunbook(n.process)
 		}
+		w.resumeIfNeeded(n.process)
 	}
 }

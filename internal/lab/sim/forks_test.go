@@ -23,6 +23,7 @@ func restoreQuorum(w *world, restored int, lost, down time.Duration) {
 	for _, n := range w.nodes[:restored] {
 		n.backup = synced(n.disk)
 	}
+	w.resumeAtOnce()
 	backedUp := w.witness.height
 	w.run(lost)
 	w.until("the backups lack a block", func() bool { return w.witness.height > backedUp })

@@ -7,7 +7,6 @@ import (
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/audit"
 	"github.com/barge-chain/barge/internal/protocol/signer"
-	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
 // invent gives the chain a past that ends at the present. The validators
@@ -29,13 +28,13 @@ func (w *world) invent() {
 	for _, n := range w.nodes {
 		held := blocks
 		if last.Signers.Has(n.id) {
-			log, _, err := wal.Open(n.disk, logPath)
+			log, _, err := n.openLog(n.disk, n.memory)
 			check(err)
 			record := must(signer.Open(w.chain.Genesis, n.key, log, nil))
 			for _, b := range blocks[max(0, len(blocks)-2):] { // A record covers two heights.
 				must(record.Vote(b.Certificate().Position, b.Hash()))
 			}
-			check(log.Close())
+			check(errors.Join(log.Prove(), log.Close()))
 		} else if w.absent.Has(n.id) {
 			continue
 		} else if w.absent == nil && w.fate.chance(0.7) {

@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/wan"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
@@ -57,7 +58,7 @@ func (m *machine) boot(key chain.PrivateKey) {
 	log, _, err := wal.Open(disk, logPath)
 	check(err)
 	m.replica = must(replica.New(replica.Config{
-		Genesis: m.genesis, Key: key, Self: m.contact, Store: m.store, Log: log, Host: m,
+		Genesis: m.genesis, Key: key, Self: m.contact, Store: m.store, Log: hosttest.ProvedLog{Log: log}, Host: m,
 		Logger: slog.New(slog.DiscardHandler), Rand: newDice(m.dice.Uint64(), 0).Rand,
 	}))
 	m.turnAt = never

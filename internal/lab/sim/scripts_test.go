@@ -439,3 +439,17 @@ func (w *world) down() (down chain.Set) {
 	}
 	return down
 }
+
+// resumeAtOnce has the operator run barge resume as soon as any validator waits, whoever is missing.
+func (w *world) resumeAtOnce() {
+	w.every(newDice(w.seed, 1), 20*time.Millisecond, func() bool {
+		for _, n := range w.running() {
+			if n.validates() && !n.process.log.Proved() {
+				if order := n.process.replica.Status().Resume; order != nil {
+					n.process.resume(*order)
+				}
+			}
+		}
+		return true
+	})
+}

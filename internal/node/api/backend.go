@@ -62,6 +62,9 @@ type Backend interface {
 	// StalledFor returns for how long the node has been watching the chain without learning of a new block. Time in which it did not run, or rebuilt its index, does not count.
 	StalledFor() time.Duration
 
+	// Resume passes an order, whose signature has been checked, to the validators that it names. A follower refuses it.
+	Resume(chain.Resume) error
+
 	// Repair asks for a damaged block to be fetched again.
 	Repair(height uint64)
 

@@ -162,6 +162,7 @@ func TestNoRouteTakesAPostWithoutTheRightToken(t *testing.T) {
 		var doc struct{ Paths map[string]map[string]any }
 		must(0, json.Unmarshal(ask(node, "GET /openapi.json", nil).body, &doc))
 		delete(doc.Paths, "/v1/registry") // See TestOnlyTheOperatorsSignatureChangesTheRegistry.
+		delete(doc.Paths, "/v1/resume")   // See TestOnlyTheOperatorsSignatureResumes.
 		for path, methods := range doc.Paths {
 			if methods["post"] != nil && postingRoutes()["POST "+strings.Replace(path, "{namespace}", "a", 1)] == nil {
 				t.Errorf("this test does not cover %s", path)

@@ -71,6 +71,10 @@ func (s *server) routes() []route {
 		takes: blob, returns: content{typeJSON, chain.Receipt{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrForbidden, client.ErrStale, client.ErrTooLarge, client.ErrUnavailable, client.ErrPending},
 	}, {
+		pattern: "POST /v1/resume", serve: s.postResume,
+		id: "postResume", summary: "Give a validator the operator's signed order that rebooted validators go on without the missing ones",
+		takes: blob, returns: content{typeJSON, client.Status{}}, refusals: []client.Code{client.ErrInvalid, client.ErrTooLarge},
+	}, {
 		pattern: "GET /v1/blobs/{commitment}", serve: s.getBlob,
 		id: "getBlob", summary: "Read a blob by its commitment",
 		returns: blob, refusals: blobs,

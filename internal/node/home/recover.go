@@ -96,12 +96,8 @@ func (d Dir) TakeRecovery(now time.Time) (stands bool, lost []string, err error)
 
 // Others returns the validators that have some names. None may be this node's own.
 func (h *Home) Others(names []string) (validators chain.Set, err error) {
-	for _, name := range names {
-		i := slices.IndexFunc(h.Genesis.Validators, func(v chain.Validator) bool { return v.Name == name })
-		if i < 0 || name == h.Config.Name {
-			return nil, fmt.Errorf("%q is not the name of another validator in %s", name, GenesisFile)
-		}
-		validators.Add(i)
+	if slices.Contains(names, h.Config.Name) {
+		return nil, fmt.Errorf("%s is this validator itself", h.Config.Name)
 	}
-	return validators, nil
+	return h.Genesis.Named(names...)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/api"
+	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/version"
 	"github.com/barge-chain/barge/internal/protocol/clock"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
@@ -171,10 +172,21 @@ func (n *node) Status() client.Status {
 	if s.Sync.Repairs+s.Sync.Unavailable > 0 {
 		status.Repair = &client.Repair{Pending: s.Sync.Repairs, Unavailable: s.Sync.Unavailable}
 	}
+	if s.Resume != nil {
+		status.Wait = client.NewWait(n.home.Genesis, *s.Resume)
+	}
 	if s.Sync.Older.Missing > 0 {
 		status.Older = new(client.Older(s.Sync.Older))
 	}
 	return status
+}
+
+func (n *node) Resume(order chain.Resume) error {
+	if n.home.Role() != home.Validator {
+		return errors.New("this node is a follower, and only validators take it")
+	}
+	n.call(func() { n.replica.Operator().Resume(order) })
+	return nil
 }
 
 func (n *node) IsOnChosenBranch() bool {

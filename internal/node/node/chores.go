@@ -84,6 +84,7 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 	n.call(func() { needed <- n.replica.Recover(lost) })
 	select {
 	case <-ctx.Done():
+		return "the node is stopping"
 	case isNeeded := <-needed:
 		if s := n.Status(); !isNeeded && s.Voting {
 			return "it votes, and has nothing to recover from"
@@ -97,7 +98,7 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 		}
 	}
 	reason := n.Status().Reason
-	if n.call(n.replica.WithdrawRecovery); isSound() || sleep(ctx, choreInterval/2) && isSound() {
+	if n.call(func() { n.replica.Operator().WithdrawRecovery() }); isSound() || sleep(ctx, choreInterval/2) && isSound() {
 		return ""
 	}
 	return "it still does not vote, and the order is withdrawn: " + reason +

@@ -32,5 +32,15 @@ func openRecord(h *home.Home, disk vfs.FS, log *slog.Logger) (*wal.Mirror, [][]b
 	if h.StateDir() == h.Dir.Data() {
 		log.Warn("both copies of the signing record are in data/, and would be lost with it: set storage.state_dir to a writable folder on another disk")
 	}
-	return h.OpenSigningLog(disk)
+	mark, err := h.Mark()
+	if err != nil {
+		log.Warn("no start of this validator can be proved, so each counts as a reboot: set RUNTIME_DIRECTORY to a folder of its own on a tmpfs", "error", err)
+	} else {
+		mark.FS = disk
+	}
+	record, frames, err := h.OpenSigningLog(disk, mark)
+	if err == nil && !record.Proved() && !record.Created() {
+		log.Info("nothing proves the signing record current, as after a reboot: this validator first hears a third of the others that can prove theirs, or else all")
+	}
+	return record, frames, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
@@ -43,7 +44,7 @@ func TestALoneValidatorThatIsAlwaysLateStillYields(t *testing.T) {
 	host, key := &slowHost{deafHost: deafHost{network.Time}}, network.Keys[0]
 	r, err := replica.New(replica.Config{
 		Genesis: network.Genesis, Key: key, Self: wire.Contact{Key: key.Public()},
-		Store: s, Log: log, Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
+		Store: s, Log: hosttest.ProvedLog{Log: log}, Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
+	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
@@ -67,7 +68,7 @@ func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed
 	}
 	config := replica.Config{
 		Genesis: g.Genesis, Key: key, Self: wire.Contact{Key: key.Public()},
-		Log: log, Frames: frames, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
+		Log: hosttest.ProvedLog{Log: log}, Frames: frames, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
 	}
 	for _, change := range adjust {
 		change(&config)

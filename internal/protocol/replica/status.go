@@ -37,12 +37,18 @@ type Status struct {
 	Round, Proposer int
 	Peers           int
 	Memory
-	Voting    bool
-	Floor     uint64 // if it is still ahead: the height through which nothing is signed
+	Signing
 	Upstream  string
 	Sync      catchup.Progress
 	Registry  *chain.Registry // in force at the height being decided
 	Admitting *chain.Registry // says whose tickets are void: that one, or a later one while the node is behind
+}
+
+// Signing says whether a validator signs, and what holds it back.
+type Signing struct {
+	Voting bool
+	Floor  uint64        // if it is still ahead: the height through which nothing is signed
+	Resume *chain.Resume // the order that would end the wait of starts that are not proved, if it knows of any
 }
 
 // Refusals says why posts are refused at once, if they are.
@@ -97,7 +103,7 @@ func (r *Replica) Status() Status {
 		s.addReasons(fmt.Sprintf("not voting until %s after its start under a new order", timing.OrderWait))
 	}
 	v := r.validator.Status(s.State == Stalled)
-	s.Voting, s.Offers, s.Floor = v.Voting, v.Offers, v.Floor
+	s.Signing, s.Offers = Signing{v.Voting, v.Floor, v.Resume}, v.Offers
 	s.StreamBytes += v.Bytes
 	s.addReasons(v.Reasons...)
 	return s

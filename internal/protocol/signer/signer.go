@@ -282,6 +282,21 @@ func LacksOrder(era chain.Era) error {
 		"put order.json or the [fork] settings back; only if no other node was given that order, move signing.log and signing-copy.log away instead", era)
 }
 
+// LockOnLater takes the lock that each polka allows, unless one as late is held at its height, and reports whether it has taken any.
+// Their blobs need not be here: the polkas' signers keep them.
+func LockOnLater(s *Signer, polkas []chain.Polka) (changed bool, err error) {
+	var entries []entry
+	for _, polka := range polkas {
+		if lock := lockOn(polka.Proof()); lock.At.Compare(s.at(lock.At.Height).locked) > 0 {
+			entries = append(entries, entry{lock: lock})
+		}
+	}
+	if entries == nil {
+		return false, nil
+	}
+	return true, s.save(entries...)
+}
+
 // Strip takes a bare lock on a polka's block and round, in place of the lock at its height.
 func (s *Signer) Strip(polka chain.Proof) error {
 	lock := lockOn(polka)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/forks"
@@ -24,27 +25,43 @@ type handshake struct {
 	heights    *pending.Heights
 	validators *peers.Validators
 	signer     *signer.Signer
+	log        Log
 	voter      *voter.Voter
 	puller     *blobs.Puller
 	echoes     echoes
+	operator   *Operator
 
-	ranBefore   bool           // on this disk, so that we may have given answers which we do not remember
 	firstNonces map[int]uint64 // of each validator's questions in this run
 	ofOtherEra  map[int]bool   // who has sent a lapse of its own in another era, in its session
 
-	silences map[int]int // for how many retries each validator has sent no answer in its session
-	retryAt  time.Time
+	retry    retry
 	blobsDue time.Time // when a recovery stops waiting for the blobs of its lock; zero if none waits
 	saveAt   time.Time // of the others' statements; zero if they are saved
 }
 
+// retry says when the questions are repeated.
+type retry struct {
+	at       time.Time
+	silences map[int]int // for how many retries each validator has sent no answer in its session
+	hurried  limit.Bucket
+}
+
 func (h *handshake) begin() {
-	h.retryAt, h.blobsDue = time.Time{}, time.Time{}
-	clear(h.silences)
+	h.retry.at, h.blobsDue = time.Time{}, time.Time{}
+	clear(h.retry.silences)
+}
+
+// hurry repeats the questions at once, unless that is asked for too often: a liar can call for it with each answer.
+func (h *handshake) hurry() {
+	const every = 4 * timing.RecallRetry
+	if h.retry.hurried.Take(h.env.Now(), every, 4*every) {
+		h.retry.at = time.Time{}
+		clear(h.retry.silences)
+	}
 }
 
 func (h *handshake) connected(p *peers.Peer) {
-	delete(h.silences, p.Index())
+	delete(h.retry.silences, p.Index())
 	delete(h.ofOtherEra, p.Index())
 	voter.NoteSession(h.voter, p.Index())
 	h.ask(p)
@@ -65,19 +82,22 @@ func (h *handshake) advance() {
 			h.voter.StopAwaiting()
 		}
 	}
-	if h.env.DueOrWake(h.retryAt) {
-		h.retryAt = h.env.Now().Add(timing.RecallRetry)
+	if h.env.DueOrWake(h.retry.at) {
+		h.retry.at = h.env.Now().Add(timing.RecallRetry)
 		for _, p := range h.validators.All() {
-			if h.silences[p.Index()]++; isWorthAsking(h.silences[p.Index()]) {
+			if h.retry.silences[p.Index()]++; isWorthAsking(h.retry.silences[p.Index()]) {
 				h.ask(p)
 			}
 		}
 	}
 }
 
-// isWorthAsking doubles the pause for a validator that stays silent, up to eight retries.
+// maxRetries is the longest pause between two questions to one validator, in [timing.RecallRetry].
+const maxRetries = 8
+
+// isWorthAsking doubles the pause for a validator that stays silent, up to [maxRetries].
 // Its answer may only be waiting on a slow link, where each repeat adds one more with a whole certificate.
-func isWorthAsking(silence int) bool { return silence&(silence-1) == 0 || silence%8 == 0 }
+func isWorthAsking(silence int) bool { return silence&(silence-1) == 0 || silence%maxRetries == 0 }
 
 // canvass asks those who have shown the polka of a bare lock for a missing blob, and reports whether any of
 // them had not been asked yet. The wait then begins again, so that the lock is not released before each has had its time.
@@ -107,13 +127,15 @@ func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 	}
 	if p.TakeAnswer(h.env.Now()) {
 		answer := h.voter.Answer(p.Index(), m, h.guard.Highest())
-		answer.Again = h.ranBefore || h.firstNonces[p.Index()] != m.Nonce
+		answer.Again = !h.log.Created() || h.firstNonces[p.Index()] != m.Nonce
 		h.env.Send(answer, p.Key)
 	}
 }
 
 func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
-	delete(h.silences, p.Index())
+	if voter.WaitOf(h.voter).Missing == nil { // A wait asks everybody again, and may last for hours.
+		delete(h.retry.silences, p.Index())
+	}
 	answer := *m
 	if m.Polka != nil && !h.guard.Counts(m.Polka.Certificate.Era) {
 		answer.Polka = nil

@@ -34,7 +34,7 @@ func newCrowd(t *testing.T) *crowd {
 		t.Fatal(err)
 	}
 	c := &crowd{network: n, host: h, table: peers.NewTable(env)}
-	c.verifier = &verifier{env: env, voter: voter.New(n.Genesis, record, 1, 0), receive: func(_ *peers.Peer, v chain.Verified) {
+	c.verifier = &verifier{env: env, voter: voter.New(n.Genesis, record, 1, voter.Start{}), receive: func(_ *peers.Peer, v chain.Verified) {
 		if c.voter.Add(v) != nil {
 			c.conflicts++
 		}

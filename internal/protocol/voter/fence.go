@@ -38,16 +38,20 @@ type claim struct {
 // The first names the lowest height that the record still speaks of, even if nothing was signed there.
 func reachOf(record *signer.Signer) (reach []wire.Reach) {
 	for height := max(record.Height(), 2) - 1; height <= record.Height(); height++ {
-		if last := record.Last(height); last.Step >= chain.Precommit {
-			reach = append(reach, wire.Reach{Height: height, Round: min(last.Round+1, chain.MaxRound)})
-		} else {
-			reach = append(reach, wire.Reach{Height: height, Round: last.Round})
-		}
+		reach = append(reach, wire.Reach{Height: height, Round: roundReached(record.Last(height))})
 		if record.Lock(height) != nil {
 			reach = append(reach, wire.Reach{Height: height + 1})
 		}
 	}
 	return reach
+}
+
+// roundReached returns the first round that a validator has not finished, given its last signature at a height.
+func roundReached(last chain.Position) int {
+	if last.Step >= chain.Precommit {
+		return min(last.Round+1, chain.MaxRound)
+	}
+	return last.Round
 }
 
 func (f *fence) hear(from int, answer *wire.Recollection) {

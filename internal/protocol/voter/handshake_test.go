@@ -76,7 +76,7 @@ func relocking(t *testing.T) (node, *chain.Header) {
 	n := node{t: t, g: chaintest.New(4)}
 	record, err := signer.Open(n.g.Genesis, n.g.Keys[self], n, nil)
 	n.check(err)
-	n.Voter = voter.New(n.g.Genesis, record, 1, 7)
+	n.Voter = voter.New(n.g.Genesis, record, 1, voter.Start{Nonce: 7, Proved: true})
 	block := n.g.Header(n.g.Anchor(), "demo")
 	precommit := wire.Recollection{Own: []chain.Statement{n.sign(self, 0, chain.Precommit, block.Hash())}}
 	n.answer(precommit, 0, 1, 2)

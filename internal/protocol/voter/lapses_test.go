@@ -31,7 +31,7 @@ func (r *restored) IsCurrent() bool { return !r.isBehind }
 func restore(t *testing.T, id int, height uint64) *restored {
 	r := &restored{node: node{t: t, g: chaintest.New(4)}}
 	r.record = r.recordOf(id)
-	r.Voter = voter.New(r.g.Genesis, r.record, height, 7)
+	r.Voter = voter.New(r.g.Genesis, r.record, height, voter.Start{Nonce: 7, Proved: true})
 	r.Launched = true
 	r.run()
 	return r

@@ -11,7 +11,7 @@ import (
 
 // Asking reports whether answers are still needed.
 func (v *Voter) Asking() bool {
-	return v.handshake.purpose != settled || v.signer.Loss().Unbounded || v.handshake.fence.mayHaveBegun(&v.seat)
+	return v.handshake.purpose != settled || v.signer.Loss().Unbounded || v.handshake.fence.mayHaveBegun(&v.seat) || lacksAnswers(&v.handshake, &v.seat)
 }
 
 // Question returns what to ask a validator, or nil if it has answered.
@@ -24,10 +24,18 @@ func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *
 	if tip != nil {
 		highest = tip.Header.Height
 	}
-	return &wire.Recollection{
+	answer := &wire.Recollection{
 		Nonce: question.Nonce, Own: v.signer.Witnessed(validator).Statements(), Tip: tip, Polka: v.LockProof(),
 		Unsure: v.handshake.isUnsure(&v.seat, highest), Reach: reachOf(v.signer), Forgetful: v.handshake.isForgetful(&v.seat),
 	}
+	if question.Start != 0 {
+		answer.Run, answer.Sweep = v.handshake.run, question.Sweep
+		answer.Polka, answer.Proved = latestPolka(&v.seat), vouch(&v.handshake, &v.seat, highest)
+	}
+	if question.Lacks != nil {
+		shorten(answer, *question.Lacks)
+	}
+	return answer
 }
 
 // Recollect takes a validator's answer. It returns the answer's commit if that
@@ -47,9 +55,9 @@ func (v *Voter) Recollect(from int, answer *wire.Recollection) (tip chain.Certif
 	return v.handshake.hear(&v.seat, from, answer)
 }
 
-// keepIfEarly keeps the polka of an answer to a recovery, if its height is not open yet.
+// keepIfEarly keeps the polka of an answer to a recovery or a wait, if its height is not open yet.
 func keepIfEarly(v *Voter, from int, answer *wire.Recollection) error {
-	if h := &v.handshake; h.purpose != recovering || !h.awaits(from, answer) || answer.Polka.Header.Height <= v.next.Height() {
+	if h := &v.handshake; h.purpose != recovering && !h.wait.isOn() || !h.awaits(from, answer) || answer.Polka.Header.Height <= v.next.Height() {
 		return nil
 	}
 	polka, err := v.genesis.CertifyPolka(*answer.Polka)

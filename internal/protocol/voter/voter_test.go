@@ -37,7 +37,7 @@ func newRig(t *testing.T) *rig { return (&rig{t: t}).restart(1) }
 
 func (r *rig) restart(height uint64) *rig {
 	r.record = must(signer.Open(net.Genesis, net.Keys[self], r, r.frames))
-	r.Voter, r.effects = voter.New(net.Genesis, r.record, height, 7), nil
+	r.Voter, r.effects = voter.New(net.Genesis, r.record, height, voter.Start{Nonce: 7, Proved: true}), nil
 	return r.run()
 }
 

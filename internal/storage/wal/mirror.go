@@ -22,6 +22,7 @@ type MirrorConfig struct {
 	Paths [2]string
 	// Choose returns the index of the copy to go on from. Only the log's owner can tell which is newer.
 	Choose func([2]Copy) (int, error)
+	Mark   Mark
 	// Serial writes one copy after the other, so that a simulation can be replayed. It doubles the wait for the disk.
 	Serial bool
 }
@@ -32,12 +33,16 @@ type Mirror struct {
 	logs    [2]*Log
 	serial  bool
 	damaged bool
+
+	mark            Mark
+	digest          digest // of the frames
+	proved, putBack bool
 }
 
 // OpenMirror returns the log and the frames of the chosen copy, which replace those of the other.
 // If the chosen copy is damaged, neither is replaced until [Mirror.Rewrite].
 func OpenMirror(c MirrorConfig) (_ *Mirror, frames [][]byte, err error) {
-	m := &Mirror{serial: c.Serial}
+	m := &Mirror{serial: c.Serial, mark: c.Mark}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.Close())
@@ -54,13 +59,35 @@ func OpenMirror(c MirrorConfig) (_ *Mirror, frames [][]byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	marked, err := c.Mark.read()
+	if err != nil {
+		return nil, nil, err
+	}
+	matches := func(c Copy) bool { return !c.Damaged && slices.Contains(marked, digest{}.with(c.Frames...)) }
 	chosen, other := copies[i], copies[1-i]
 	if m.damaged = chosen.Damaged; !m.damaged && (other.Damaged || !slices.EqualFunc(chosen.Frames, other.Frames, slices.Equal)) {
 		if err := m.logs[1-i].replace(chosen.Frames); err != nil {
 			return nil, nil, err
 		}
 	}
-	return m, chosen.Frames, nil
+	if m.digest = m.digest.with(chosen.Frames...); matches(chosen) {
+		err = m.Prove()
+	} else if m.putBack = marked != nil; m.putBack {
+		err = c.Mark.write(void, void) // The log that it matched would lack what is written from now on.
+	}
+	return m, chosen.Frames, err
+}
+
+// Proved reports whether the log is known to have all that was ever written to it: it has matched its [Mark], or [Mirror.Prove] was called.
+func (m *Mirror) Proved() bool { return m.proved }
+
+// WasPutBack reports whether there was a [Mark], and the log did not match it.
+func (m *Mirror) WasPutBack() bool { return m.putBack }
+
+// Prove keeps the mark from now on. Until then no log matches it.
+func (m *Mirror) Prove() error {
+	m.proved = true
+	return m.mark.write(m.digest, m.digest)
 }
 
 // Damaged reports whether the chosen copy has lost frames that were once durable.
@@ -77,17 +104,33 @@ func (m *Mirror) Append(frame []byte) error {
 	if m.damaged {
 		return ErrDamaged
 	}
-	return m.write((*Log).Append, frame)
+	return m.write((*Log).Append, frame, m.digest.with(frame))
 }
 
 // Rewrite is [Log.Rewrite] for both copies.
 func (m *Mirror) Rewrite(frame []byte) error {
-	err := m.write((*Log).Rewrite, frame)
+	err := m.write((*Log).Rewrite, frame, digest{}.with(frame))
 	m.damaged = m.damaged && err != nil
 	return err
 }
 
-func (m *Mirror) write(do func(*Log, []byte) error, frame []byte) error {
+// write changes the log, and the mark before and after. So the mark matches at every moment, and no older log does once the frame is relied on.
+func (m *Mirror) write(do func(*Log, []byte) error, frame []byte, after digest) error {
+	if m.proved {
+		if err := m.mark.write(m.digest, after); err != nil {
+			return err
+		}
+	}
+	if err := m.writeBoth(do, frame); err != nil {
+		return err
+	}
+	if m.digest = after; m.proved {
+		return m.Prove()
+	}
+	return nil
+}
+
+func (m *Mirror) writeBoth(do func(*Log, []byte) error, frame []byte) error {
 	var errs [2]error
 	var second sync.WaitGroup
 	if m.serial {

@@ -419,6 +419,8 @@ func (b backend) Repair(height uint64) {
 	b.repairs = append(b.repairs, height)
 }
 
+func (backend) Resume(chain.Resume) error { return nil }
+
 func (b backend) CountNoRoom(client.Code) { b.Overloads.Add(1) }
 
 func (b backend) Metrics() http.Handler {

@@ -15,6 +15,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
+	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
 // Host records what it is asked to do. Its time moves only when the test sets it.
@@ -108,3 +109,15 @@ func (*Host) HasLowDisk() bool { return false }
 
 // SyncRoomAt returns the zero time: the uplink always has room.
 func (*Host) SyncRoomAt() (at time.Time) { return at }
+
+// ProvedLog is a signing log in one file, on a machine that is never rebooted or put back.
+type ProvedLog struct{ *wal.Log }
+
+// Proved reports true.
+func (ProvedLog) Proved() bool { return true }
+
+// Prove does nothing.
+func (ProvedLog) Prove() error { return nil }
+
+// WasPutBack reports false.
+func (ProvedLog) WasPutBack() bool { return false }

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/node/home"
+)
+
+func init() { register(resumeCommand) }
+
+func resumeCommand() *cobra.Command {
+	var flags clientFlags
+	cmd := &cobra.Command{
+		Use:     "resume",
+		GroupID: groupRun,
+		Short:   "Let rebooted validators go on without those that are missing",
+		Long: `After nearly all validators' machines have restarted, none can tell that it was not
+put back from a backup. They then wait until every validator has answered, and
+'barge status' names those that are missing. Resume lets them go on without those.
+Give it a validator as --node. The order is for the starts that wait now, so it
+works once.
+
+The risk: if the machines were restored, and only a missing validator has the later
+blocks, the chain forks. After a mere reboot or power cut there is no risk.
+
+It returns once the chain has made a block. Exit codes: 0 done, 1 failed, 2 refused
+with no effect, 5 no block in time (see barge status; running it again is safe).`,
+		Example: "  barge resume --operator-key operator.key --node http://10.0.0.1:7001",
+		Args:    cobra.NoArgs,
+	}
+	flags.add(cmd)
+	flags.addTimeout(cmd, time.Minute)
+	keyFile := cmd.Flags().String("operator-key", "", "the operator's key `file`")
+	requireFlags(cmd, "operator-key")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		operator, err := home.ReadKey(*keyFile)
+		if err != nil {
+			return usageErrorf("--operator-key: %w", err)
+		}
+		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+			if operator.Public() != c.Genesis().Operator {
+				return usageErrorf("--operator-key: %s is not the key of this chain's operator", *keyFile)
+			}
+			node, before, err := findWait(ctx, c.Genesis(), flags.nodes)
+			if err != nil {
+				return err
+			}
+			if err := resume(ctx, c.Genesis(), operator, node, before); err != nil {
+				return err
+			}
+			return printEffect(func() error {
+				return flags.printLine(cmd, before.Wait, fmt.Sprintf("The chain goes on without %s.", strings.Join(before.Wait.Missing, ", ")))
+			})
+		})
+	}
+	return cmd
+}
+
+// findWait returns the first node that knows of validators that wait. It gives one that has just started the time to find out.
+func findWait(ctx context.Context, g *chain.Genesis, nodes []string) (client.Node, client.Status, error) {
+	for began := time.Now(); ; time.Sleep(resumePoll) {
+		statuses, failures := askEach(ctx, nodes, client.Node.Status)
+		if i := slices.IndexFunc(statuses, func(s client.Status) bool { return s.Wait != nil && s.GenesisHash == g.Hash() }); i >= 0 {
+			return client.Node{URL: nodes[i]}, statuses[i], nil
+		}
+		isStarting := func(s client.Status) bool { return s.Role == string(home.Validator) && s.State == client.Syncing }
+		if time.Since(began) < 2*askTimeout && ctx.Err() == nil && slices.ContainsFunc(statuses, isStarting) {
+			continue
+		}
+		if !slices.Contains(failures, nil) {
+			return client.Node{}, client.Status{}, exitError{exitTryAgain, errors.Join(failures...)}
+		}
+		s := statuses[slices.Index(failures, nil)]
+		if s.Role != string(home.Validator) && s.State != client.Live {
+			return client.Node{}, s, usageErrorf("%s is a follower, and cannot tell who waits: name a validator with --node", s.Name)
+		}
+		return client.Node{}, s, usageErrorf("there is nothing to resume: %s", strings.TrimSuffix(fmt.Sprintf("%s is %s: %s", s.Name, s.State, s.Reason), ": "))
+	}
+}
+
+const resumePoll = 100 * time.Millisecond
+
+// resume sends the order for a node's wait, and returns once that node has a new block.
+func resume(ctx context.Context, g *chain.Genesis, operator chain.PrivateKey, node client.Node, before client.Status) error {
+	order, err := before.Wait.Order(g)
+	if err != nil {
+		return err
+	}
+	if err := node.Resume(ctx, g.SignResume(operator, order)); err != nil {
+		return err
+	}
+	for last := before; last.Height == before.Height || last.State != client.Live; time.Sleep(resumePoll) {
+		if s, err := node.Status(ctx); err == nil {
+			last = s
+		} else if ctx.Err() != nil {
+			return fmt.Errorf("%s has the order, but no new block (%w): %s", last.Name, ctx.Err(), last.Reason)
+		}
+	}
+	return nil
+}

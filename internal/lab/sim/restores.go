@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/lab/audit"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+// massFaults strike any number of validators at once, and not only as many as may be faulty.
+var massFaults = []fault{
+	{"reboots", (*world).rebootMany},
+	{"lost data", func(w *world, p *process) { w.restoreMany(p.node, w.loseData) }},
+	{"restored machines", func(w *world, p *process) { w.restoreMany(p.node, w.restoreMachine) }},
+}
+
+// drawMassFaults adds some to a storm. Beside liars a restored machine counts as faulty, so it is left to the usual faults there.
+func (s *scenario) drawMassFaults(d dice) {
+	kinds := massFaults
+	if len(s.liars) > 0 {
+		kinds = kinds[:2]
+	}
+	for range 1 + d.IntN(3) {
+		s.faults = append(s.faults, oneOf(d, kinds...).name)
+	}
+	s.massFaults, s.lengthened = true, true
+}
+
+// some draws any number of the running honest validators, except one.
+func (w *world) some(except *node) (nodes []*node) {
+	share := oneOf(w.fate, 0.5, 0.8, 1)
+	for _, n := range w.running() {
+		if n.validates() && n != except && w.fate.chance(share) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func (w *world) rebootMany(*process) {
+	for _, n := range w.some(nil) {
+		n.process.cutPower(w.downtime())
+	}
+}
+
+// restoreMany takes the blocks of any number of validators but a keeper, and may cut that one off. It waits for
+// a moment at which no block is lost for good, since only the operator's order to give it up could mend that.
+func (w *world) restoreMany(keeper *node, lose func(*node)) {
+	end := w.now + 2*w.interval
+	w.every(w.fate, w.interval/10, func() bool {
+		if !w.stormy || w.now > end || !keeper.up() || !keeper.validates() {
+			return false
+		}
+		victims := w.some(keeper)
+		if !w.outlasts(keeper, victims) {
+			return true
+		}
+		var lost chain.Set
+		for _, n := range victims {
+			n.process.cutPower(w.downtime())
+			lose(n)
+			n.suspectBelow = max(n.suspectBelow, w.witness.height+4)
+			lost.Add(n.id)
+		}
+		if w.chain.IsQuorum(w.chain.Power(lost)) {
+			w.note("a quorum has lost its blocks", "%v", members(lost))
+		}
+		if w.fate.chance(0.7) {
+			w.block(4*w.downtime(), func(from, to *node) bool { return from == keeper || to == keeper })
+		}
+		return false
+	})
+}
+
+// outlasts reports whether the blobs of every block that is or may yet be decided stay with a validator that is not among the victims.
+func (w *world) outlasts(keeper *node, victims []*node) bool {
+	isWhole := func(n *node) bool {
+		return n.liar == nil && n.up() && !n.rotted && !n.indexHarmed && n.tip() >= n.suspectBelow && !slices.Contains(victims, n)
+	}
+	var whole chain.Set
+	for _, n := range w.validators() {
+		if isWhole(n) {
+			whole.Add(n.id)
+		}
+	}
+	for b := range w.witness.prevotes {
+		if b.height > w.witness.height && !b.digest.IsZero() && w.witness.outbid(chain.Statement{Position: chain.Position{Height: b.height}}, b.digest, b.round) {
+			return w.chain.IncludesHonest(w.chain.Power(whole))
+		}
+	}
+	return isWhole(keeper) && keeper.tip() == w.witness.height
+}
+
+// olderDisk gives a stopped node its backup, or an empty disk.
+func (w *world) olderDisk(n *node) {
+	if n.disk, n.found = vfs.NewCrashableMem(), audit.EmptyDisk; n.backup != nil && w.fate.chance(0.7) {
+		n.disk, n.found = synced(n.backup), audit.OldDisk
+	}
+}
+
+// loseData leaves the second copy of the signing record, so the validator has no excuse for forgetting anything.
+func (w *world) loseData(n *node) {
+	record, err := durable.ReadFile(n.disk, copyPath)
+	if err != nil {
+		return // It died in its first start.
+	}
+	w.olderDisk(n)
+	check(durable.MkdirAll(n.disk, path.Dir(copyPath)))
+	check(must(durable.Replace(n.disk, copyPath, record)).Close())
+	n.lostData = true
+}
+
+func (w *world) restoreMachine(n *node) {
+	if n.backup == nil || n.backupHeight == 0 { // A quorum that is rebuilt without a block on the chain's first day counts as faulty.
+		w.loseData(n)
+		return
+	}
+	n.disk, n.found = synced(n.backup), audit.OldDisk
+	n.forgot, w.restoredMachines = true, true
+}
+
+// resumeIfNeeded runs barge resume if a status says so, and all that are missing lie or have left.
+// It does not if a third of the power is honest and proved, since the promise is that no operator is needed then.
+func (w *world) resumeIfNeeded(p *process) {
+	s := p.replica.Status()
+	if s.Resume == nil || !strings.Contains(s.Reason, "run barge resume") {
+		return
+	}
+	var proved chain.Set
+	for _, n := range w.validators() {
+		if s.Resume.Without.Has(n.id) && !n.isFaulty() {
+			return
+		}
+		if !n.isFaulty() && n.up() && n.process.log.Proved() && !n.forgot && !n.lostData {
+			proved.Add(n.id)
+		}
+	}
+	if !w.chain.IncludesHonest(w.chain.Power(proved)) {
+		w.note("operator resumes", "%s", p.node)
+		p.resume(*s.Resume)
+	}
+}
+
+func (p *process) resume(order chain.Resume) {
+	signed := p.world.chain.SignResume(p.world.chain.OperatorKey, order)
+	p.do(func() { p.replica.Operator().Resume(signed) })
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package home
+
+func isInMemory(string) bool { return false }

@@ -1,0 +1,118 @@
+package validator
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/voter"
+)
+
+// Operator takes what the operator tells a validator that is held back. For barge resume it keeps track of who else waits.
+type Operator struct {
+	env        *host.Env
+	validators *peers.Validators
+	voter      *voter.Voter
+	starts     map[int]askedStart // by validator
+}
+
+// askedStart is what a validator's last question said.
+type askedStart struct {
+	nonce uint64
+	at    time.Time
+}
+
+func (o *Operator) onRecall(p *peers.Peer, m *wire.Recall) {
+	o.starts[p.Index()] = askedStart{m.Start, o.env.Now()}
+}
+
+// others returns the starts of the connected validators that still ask because they are not proved.
+func (o *Operator) others() (starts []chain.Start) {
+	for _, p := range o.validators.All() {
+		if s := o.starts[p.Index()]; s.nonce != 0 && o.env.Now().Sub(s.at) <= 2*maxRetries*timing.RecallRetry {
+			starts = append(starts, chain.Start{Validator: p.Index(), Nonce: s.nonce})
+		}
+	}
+	return starts
+}
+
+// draft returns the order that would end the waits of which this validator knows, or nil if none would.
+// One that does not wait itself speaks for the others only in a stall, and takes those for missing that it has no session with.
+func (o *Operator) draft(stalled bool) *chain.Resume {
+	own := voter.WaitOf(o.voter)
+	if own.Missing != nil {
+		return &chain.Resume{Starts: append(o.others(), chain.Start{Validator: o.env.Index, Nonce: own.Nonce}), Without: own.Missing}
+	}
+	if !stalled {
+		return nil
+	}
+	var connected, missing chain.Set
+	connected.Add(o.env.Index)
+	for _, p := range o.validators.All() {
+		connected.Add(p.Index())
+	}
+	for validator := range o.env.Genesis.Validators {
+		if !connected.Has(validator) {
+			missing.Add(validator)
+		}
+	}
+	if starts := o.others(); starts != nil && missing != nil && o.env.Genesis.IsQuorum(o.env.Genesis.Power(connected)) {
+		return &chain.Resume{Starts: starts, Without: missing}
+	}
+	return nil
+}
+
+// reason says why this validator's start holds it back, if it does.
+func (o *Operator) reason(stalled bool) string {
+	own := voter.WaitOf(o.voter)
+	if own.Missing == nil {
+		return ""
+	}
+	reason := fmt.Sprintf("nothing proves this validator's signing record current, as after a reboot, so it waits for the answers of %s",
+		strings.Join(o.env.Genesis.Names(own.Missing), ","))
+	if stalled {
+		reason += "; start them, or if that cannot be done, run barge resume"
+	}
+	return reason
+}
+
+// WithdrawRecovery takes back an order to recover that has not been carried out.
+func (o *Operator) WithdrawRecovery() { o.voter.Withdraw() }
+
+// Resume carries out an order whose signature has been checked, and passes it on.
+func (o *Operator) Resume(order chain.Resume) {
+	o.obey(order)
+	o.passOn(order)
+}
+
+// onResume takes an order from a peer. It passes it on once, since the node that the operator has asked may not reach everybody.
+func (o *Operator) onResume(m *wire.Resume) error {
+	if err := o.env.Genesis.VerifyResume(m.Order); err != nil {
+		return err
+	}
+	if o.obey(m.Order) {
+		o.passOn(m.Order)
+	}
+	return nil
+}
+
+func (o *Operator) obey(order chain.Resume) bool {
+	if !voter.Resume(o.voter, order) {
+		return false
+	}
+	o.env.Logger.Warn("the operator has ordered this validator to go on without some answers", "without", o.env.Genesis.Names(order.Without))
+	return true
+}
+
+func (o *Operator) passOn(order chain.Resume) {
+	for _, start := range o.others() {
+		if order.Names(start) {
+			o.env.Send(&wire.Resume{Order: order}, o.env.Genesis.Validators[start.Validator].Key)
+		}
+	}
+}

@@ -1,0 +1,275 @@
+package voter
+
+import (
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+)
+
+// Start is what a validator knows of itself when it starts.
+type Start struct {
+	// Nonce must be fresh, so that no old answer or order counts.
+	Nonce uint64
+	// Proved says that the record is the one that this machine last wrote. After a reboot nothing shows that.
+	Proved bool
+	// NearLaunch says that the chain is so young that it may have no block, and that nothing shows this home to have been put back.
+	NearLaunch bool
+}
+
+// wait holds back a validator whose start is not proved. Its whole machine may have been put back, and so may any
+// number of others, so a quorum's answers are not enough. Until the wait ends it signs only opens and passes.
+// docs/protocol.md has the argument.
+type wait struct {
+	nonce      uint64 // of the start; zero if nothing is awaited
+	nearLaunch bool
+	excused    chain.Set // by the operator
+	vouchers   []voucher
+
+	// To hear everybody once is not enough. Between two answers a block may pass from a validator that is
+	// then put back to one that has already answered. So all must answer again, each from the run that it was first heard in.
+	runs         map[int]run
+	sweep, swept uint64    // the number of the questions since the last new run, and that of the last that were sent at once
+	steady       chain.Set // who has answered one of those
+}
+
+// run is the start from which a validator last answered.
+type run struct {
+	nonce    uint64
+	restless int // for how many more answers it is blamed for having changed
+}
+
+// restlessAnswers is how long a validator that has changed its run is blamed. It matters only to whom the status names.
+const restlessAnswers = 2
+
+// voucher is a validator that has answered as a proved one.
+type voucher struct {
+	validator     int
+	first, latest wire.Reach // from its answers: it had not prevoted after the first, and will not precommit before the latest
+}
+
+func newWait(start Start, record *signer.Signer) wait {
+	if start.Proved {
+		return wait{}
+	}
+	return wait{nonce: max(start.Nonce, 1), nearLaunch: start.NearLaunch && record.Height() == 0, runs: map[int]run{}}
+}
+
+func (u *wait) isOn() bool { return u.nonce != 0 }
+
+func (u *wait) hear(from int, answer *wire.Recollection) {
+	if !u.isOn() {
+		return
+	}
+	switch last, heard := u.runs[from]; {
+	case u.excused.Has(from):
+	case !heard:
+		u.runs[from], u.sweep, u.steady = run{nonce: answer.Run}, u.sweep+1, nil
+	case last.nonce != answer.Run:
+		u.runs[from], u.sweep, u.steady = run{answer.Run, restlessAnswers}, u.sweep+1, nil
+	default:
+		if u.runs[from] = (run{last.nonce, max(0, last.restless-1)}); answer.Sweep == u.sweep {
+			u.steady.Add(from)
+		}
+	}
+	if answer.Proved == nil {
+		return
+	}
+	reach := *answer.Proved
+	if i := slices.IndexFunc(u.vouchers, func(v voucher) bool { return v.validator == from }); i >= 0 {
+		u.vouchers[i].latest = reach
+	} else {
+		u.vouchers = append(u.vouchers, voucher{from, reach, reach})
+	}
+}
+
+// unheard returns those that have not answered at all and are not excused, or nil.
+func (u *wait) unheard(s *seat) chain.Set {
+	var heard chain.Set
+	heard.Add(s.signer.Self())
+	for validator := range u.runs {
+		heard.Add(validator)
+	}
+	return everybodyBut(s.genesis, heard, u.excused)
+}
+
+// missing returns those that hold the wait up. One that keeps changing its run, as a key in two places does, leaves nobody steady.
+func (u *wait) missing(s *seat) chain.Set {
+	missing := u.unheard(s)
+	for validator, r := range u.runs {
+		if r.restless > 0 && !u.excused.Has(validator) {
+			missing.Add(validator)
+		}
+	}
+	if missing == nil {
+		return u.unsteady(s)
+	}
+	return missing
+}
+
+// unsteady returns those that have not answered since the last new run and are not excused, or nil.
+func (u *wait) unsteady(s *seat) chain.Set {
+	steady := slices.Clone(u.steady)
+	steady.Add(s.signer.Self())
+	return everybodyBut(s.genesis, steady, u.excused)
+}
+
+// areThird reports whether the vouchers that meet a condition share a member with every quorum.
+func (u *wait) areThird(s *seat, meets func(voucher) bool) bool {
+	var power uint64
+	for _, v := range u.vouchers {
+		if meets(v) {
+			power += s.genesis.Validators[v.validator].Power
+		}
+	}
+	return s.genesis.IncludesHonest(power)
+}
+
+// mayPass reports whether the validator takes part in the rounds, so that the vouchers can finish theirs.
+func (u *wait) mayPass(s *seat) bool {
+	return !u.isOn() || u.areThird(s, func(voucher) bool { return true })
+}
+
+// firstNewRound returns a round of the current height in which no earlier run of ours has precommitted
+// a block, nor in a later one, and before which the vouchers can no longer lock without having told us.
+//
+// One answer of each is not enough. A voucher could show no lock and then take one, which with
+// our forgotten precommit decides a block. So each must have finished the round of its first answer.
+func (u *wait) firstNewRound(s *seat) (round int, found bool) {
+	height := s.current.Height()
+	if u.areThird(s, func(v voucher) bool { return v.first.Height < height }) {
+		return 0, true
+	}
+	for _, candidate := range u.vouchers {
+		round = candidate.latest.Round
+		if u.areThird(s, func(v voucher) bool {
+			return v.first.Height < height || v.first.Height == height && v.latest.Height == height && v.first.Round < round && round <= v.latest.Round
+		}) {
+			return round, true
+		}
+	}
+	return 0, false
+}
+
+// lacksAnswers reports whether the wait is on, and what has been heard does not allow it to end.
+func lacksAnswers(h *handshake, s *seat) bool {
+	u := &h.wait
+	if !u.isOn() || h.echoed || u.unsteady(s) == nil || u.nearLaunch && h.tip == 0 && s.current.Height() == 1 {
+		return false
+	}
+	_, found := u.firstNewRound(s)
+	return !found
+}
+
+// repeatedQuestion returns what a wait asks a validator. One that has answered before need not send the same certificates again.
+func repeatedQuestion(h *handshake, s *seat, validator int) *wire.Recall {
+	question := &wire.Recall{Nonce: h.nonce, Echo: true, Start: h.wait.nonce, Sweep: h.wait.sweep}
+	if h.fence.told.Has(validator) {
+		question.Lacks = &wire.Reach{Height: h.tip + 1}
+		if shown := s.current.Reports().Distinct(); len(shown) > 0 && s.current.Height() == h.tip+1 {
+			question.Lacks.Round = min(shown[0].Round()+1, chain.MaxRound)
+		}
+	}
+	return question
+}
+
+// shorten leaves out of an answer the certificates that the asker has no need of.
+func shorten(answer *wire.Recollection, lacks wire.Reach) {
+	if answer.Tip != nil && answer.Tip.Header.Height < lacks.Height {
+		answer.Tip = nil
+	}
+	if p := answer.Polka; p != nil && (p.Header.Height < lacks.Height || p.Header.Height == lacks.Height && p.Certificate.Round < lacks.Round) {
+		answer.Polka = nil
+	}
+}
+
+// endWait ends the wait once the answers allow it and the validator has all the blocks that they show, and reports whether it has.
+//
+// If a block was decided with a precommit that we have forgotten, every polka since is for that block. So we lock on the latest.
+func endWait(v *Voter, w World) (bool, error) {
+	h, s := &v.handshake, &v.seat
+	if u := &h.wait; u.swept != u.sweep && h.purpose == settled && u.unheard(s) == nil && lacksAnswers(h, s) {
+		u.swept = u.sweep
+		s.emit(AskAgain{})
+	}
+	if !h.wait.isOn() || h.purpose != settled || h.isLost(s) || lacksAnswers(h, s) || !w.IsCurrent() || h.tip >= s.current.Height() || len(v.early) > 0 {
+		return false, nil
+	}
+	var polkas []chain.Polka
+	for _, m := range []*consensus.Machine{v.current, v.next} {
+		if shown := m.Reports().Distinct(); len(shown) > 0 && m.Height()+1 >= s.signer.Height() {
+			polkas = append(polkas, shown[0])
+		}
+	}
+	if changed, err := signer.LockOnLater(s.signer, polkas); err != nil {
+		return false, err
+	} else if changed {
+		s.current.Stop()
+	}
+	// The pass keeps us out of the rounds in which the vouchers say that we may have signed, also after a restart.
+	round, _ := h.wait.firstNewRound(s)
+	if last := (chain.Position{Height: s.current.Height(), Round: round - 1, Step: chain.Pass}); round > 0 && roundReached(s.signer.Last(last.Height)) < round && s.signer.Allows(last) {
+		s.current.Stop()
+		if err := v.publish(s.signer.Vote(last, chain.Hash{})); err != nil {
+			return false, err
+		}
+	}
+	h.wait = wait{}
+	s.emit(Proved{})
+	return true, nil
+}
+
+// vouch returns what [wire.Recollection.Proved] says, given the highest commit that is known.
+// A validator that sits out vouches too, since its own wait has given it the locks that it may have lost.
+func vouch(h *handshake, s *seat, highest uint64) *wire.Reach {
+	at, lock := wire.Reach{Height: highest + 1}, s.signer.Lock(highest+1)
+	if h.wait.isOn() || h.isLost(s) || s.signer.Loss().Unbounded || s.signer.Height() > at.Height || s.signer.Floor() > at.Height+1 || lock != nil && lock.Polka == nil {
+		return nil
+	}
+	at.Round = roundReached(s.signer.Last(at.Height))
+	if s.signer.Floor() >= at.Height && s.current.Height() == at.Height {
+		at.Round = max(at.Round, s.current.Round())
+	}
+	return &at
+}
+
+// latestPolka returns that of the record's latest lock, also if the store is behind it, or nil.
+func latestPolka(s *seat) *chain.Proof {
+	for height := s.signer.Height(); height >= s.current.Height() && height+1 >= s.signer.Height(); height-- {
+		if lock := s.signer.Lock(height); lock != nil && lock.Polka != nil {
+			return lock.Polka
+		}
+	}
+	return nil
+}
+
+// IsProved reports whether the start was proved, or its wait has ended.
+func IsProved(v *Voter) bool { return !v.handshake.wait.isOn() }
+
+// Waiting describes a validator whose start is not proved yet.
+type Waiting struct {
+	Nonce   uint64    // of the start; zero if it is proved
+	Missing chain.Set // whose answers would end the wait; nil if it needs none, or lacks even a quorum's
+}
+
+// WaitOf returns what a validator waits for.
+func WaitOf(v *Voter) Waiting {
+	h := &v.handshake
+	if h.confirmed(&v.seat) && lacksAnswers(h, &v.seat) {
+		return Waiting{h.wait.nonce, h.wait.missing(&v.seat)}
+	}
+	return Waiting{Nonce: h.wait.nonce}
+}
+
+// Resume takes an order that the operator has signed, and reports whether it changes anything for this start.
+func Resume(v *Voter, order chain.Resume) bool {
+	u := &v.handshake.wait
+	if !u.isOn() || !order.Names(chain.Start{Validator: v.signer.Self(), Nonce: u.nonce}) {
+		return false
+	}
+	before := u.excused.Len()
+	u.excused.Join(order.Without)
+	return u.excused.Len() > before
+}
