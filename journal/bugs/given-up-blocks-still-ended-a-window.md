@@ -9,7 +9,7 @@
 
 **Cause.** [The start of the window](../on-time.md) that a node keeps was checked against its own block, and not against the tip that had allowed it.
 
-**Fix.** It counts only while the store has that tip.
+**Fix.** It counts only while the store has that tip. A node that starts on another works it out again: without that, seed 1010 saw a restored store's range begin before it had at the backup.
 
 **Cost.** None.
 

@@ -65,13 +65,16 @@ type Watch struct {
 }
 
 // New returns a Watch that goes on from what an earlier one has kept. It starts afresh if that is missing or damaged. keep must be durable.
-func New(g *chain.Genesis, headers Headers, kept []byte, keep func([]byte) error, now Reading) *Watch {
+func New(g *chain.Genesis, headers Headers, tip chain.Anchor, kept []byte, keep func([]byte) error, now Reading) *Watch {
 	var r record
 	if json.Unmarshal(kept, &r) != nil {
 		r = record{}
 	}
 	w := &Watch{genesis: g, headers: headers, keep: keep, sightings: aged(r.Sightings, now.since(r.Written)), reviewed: now.Monotonic}
-	w.earliest.Store(&r.Earliest)
+	if w.earliest.Store(&r.Earliest); r.Earliest.Height > 0 && w.Earliest() == 0 && tip.Height > 0 {
+		// The store is an older one, or has given blocks up. It starts with what its own tip allows, as it did then.
+		w.earliest.Store(&edge{w.firstInWindow(1, tip), block{tip.Height, tip.Hash}})
+	}
 	return w
 }
 

@@ -41,7 +41,7 @@ func (m *machine) restart() {
 		}
 		return m.headers[height-1], nil
 	}
-	m.Watch = New(m.Genesis, header, m.disk, func(data []byte) error {
+	m.Watch = New(m.Genesis, header, m.tip(), m.disk, func(data []byte) error {
 		if m.failure == nil {
 			m.disk = data
 		}
@@ -234,8 +234,14 @@ func TestGivingBlocksUpTakesBackWhatOnlyTheyHadEnded(t *testing.T) {
 	t.Parallel()
 	m := newMachine(t)
 	m.heldFor(10)
+	earliest, backup := m.Earliest(), m.headers
+	m.run(10 * time.Second)
+	m.headers = backup
+	if m.restart(); m.Earliest() < earliest {
+		t.Errorf("a store that started at %d starts at %d once it is put back", earliest, m.Earliest())
+	}
 	m.headers = m.headers[:len(m.headers)/2]
-	if m.restart(); m.Earliest() != 0 {
+	if m.restart(); m.Earliest() > 1 {
 		t.Errorf("a chain of half a window starts at %d", m.Earliest())
 	}
 }

@@ -18,7 +18,7 @@ func (n *node) newAges() *ages.Watch {
 		}
 		return n.store.Header(height)
 	}
-	return ages.New(h.Genesis, committed, kept, h.KeepAges, ages.Now())
+	return ages.New(h.Genesis, committed, n.store.Bounds().Tip, kept, h.KeepAges, ages.Now())
 }
 
 // watchAges moves the start of the window as blocks outlive it. A node that keeps blobs for longer leaves it where an earlier run has put it.
