@@ -30,6 +30,18 @@ The price is that `barge verify` of `b930fe78`, which does not read the label, c
 
 A file's size of slot is in its name. A preamble would be one place whose damage hides 1,024 entries. Files of the usual size keep their old names, so none is renamed.
 
+## Store format 4
+
+It has two traps. Its headers break the later rule for uptime after any restart, which checking by links avoids. And its index has the only copy of expired headers.
+
+| Option | Result |
+|---|---|
+| Rewrite the catalog, drop the index and rebuild | In an earlier trial with 3,000 blocks the rebuild waited for ever for header 2047, which no node had any more. It works if the headers are exported first, but needs a reader for the old catalog |
+| Keep the index in place, under its old name | That release has no label, so it would open the migrated store, call it corrupt and rebuild it to an empty chain. Rejected |
+| **Copy the index under today's name, and write the catalog and the headers from it** | Chosen. 7 s and 133 MB of memory for 200,000 heights of six blobs, half of them expired: 0.5 s to check, 2 s to copy, 2.9 s for the catalog and 1.7 s for the headers |
+
+The old catalog is deleted before the copy, once the whole index has been read, because it is usually the larger of the two. Until the label is written the old release can still use the store, and writes that catalog again.
+
 ## The test data
 
 Package `oldhomes` has what the releases themselves wrote. The first recorder stopped the nodes when all four validators had locked, and in all four runs two of them had committed by then.

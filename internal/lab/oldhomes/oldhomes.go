@@ -26,7 +26,7 @@ import (
 )
 
 // Releases are the commits whose chains go on under this release.
-var Releases = []string{"b930fe78"}
+var Releases = []string{"b930fe78", "6dca25a"}
 
 // Nodes is how many each network has.
 const Nodes = 6

@@ -14,7 +14,11 @@ const format9 = "barge.store.9"
 // migrate9 comes before any other write, since the new label is what makes that release refuse the store.
 func (s *Store) migrate9(l *label) error {
 	s.options.Logger.Info("migrating the store", "from", format9, "to", format)
-	if err := s.replaceLabel(*l); err != nil {
+	return s.finishMigration(*l)
+}
+
+func (s *Store) finishMigration(l label) error {
+	if err := s.replaceLabel(format, l); err != nil {
 		return err
 	}
 	s.options.Logger.Info("migrated the store; earlier releases now refuse it", "format", format)

@@ -43,10 +43,15 @@ var comparer = func() *pebble.Comparer {
 
 // index is Pebble, with its failures turned into errors.
 type index struct {
-	db      *pebble.DB
-	fuse    *fuse
-	witness *witness
-	flushed atomic.Bool // since the last commit
+	db          *pebble.DB
+	fuse        *fuse
+	witness     *witness
+	decodeState func([]byte) (*state, error)
+	flushed     atomic.Bool // since the last commit
+}
+
+func newIndex(fs vfs.FS, dir string, fuse *fuse) *index {
+	return &index{fuse: fuse, witness: &witness{fs: fs, path: fs.PathJoin(dir, "witness")}, decodeState: decodeState}
 }
 
 func openIndex(fs vfs.FS, dir string, fuse *fuse, readOnly bool) (*index, error) {
@@ -56,7 +61,7 @@ func openIndex(fs vfs.FS, dir string, fuse *fuse, readOnly bool) (*index, error)
 			return nil, fuse.writeFailed(err)
 		}
 	}
-	x := &index{fuse: fuse, witness: &witness{fs: fs, path: fs.PathJoin(dir, "witness")}}
+	x := newIndex(fs, dir, fuse)
 	var err error
 	if !readOnly {
 		err = flushLog(path, x.options(fs, readOnly))
@@ -247,7 +252,7 @@ func (x *index) loadState() (st *state, err error) {
 	var records []uint64
 	for iter.First(); iter.Valid() && err == nil; iter.Next() {
 		records = append(records, binary.BigEndian.Uint64(iter.Key()[1:]))
-		st, err = decodeState(iter.Value())
+		st, err = x.decodeState(iter.Value())
 	}
 	switch err = errors.Join(err, iter.Close()); {
 	case err != nil:

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -52,14 +53,17 @@ func (s *Store) ownLabel() label {
 	return label{Genesis: s.genesis.Hash(), Window: s.window()}
 }
 
-func (l label) encode() []byte {
+func (l label) encode(format string) []byte {
 	data, _ := binary.Append([]byte(format), binary.BigEndian, l) // It fails only for types of no fixed size.
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 }
 
 // readLabel returns nil if the label is missing or damaged.
 func (s *Store) readLabel() (*label, error) {
-	l, _, err := s.readLabelAndFormat()
+	l, itsFormat, err := s.readLabelAndFormat()
+	if itsFormat == leaving4 {
+		return nil, errLeaving4
+	}
 	return l, err
 }
 
@@ -72,7 +76,7 @@ func (s *Store) readLabelAndFormat() (l *label, itsFormat string, err error) {
 	if end <= 0 || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
 		return nil, "", nil
 	}
-	for _, name := range []string{format, format9} {
+	for _, name := range []string{format, format9, leaving4} {
 		if l = new(label); decodeNamed(data[:end], name, l) {
 			return l, name, nil
 		}
@@ -97,11 +101,11 @@ func (s *Store) writeLabel() error {
 	if l, err := s.readLabel(); err != nil || l != nil && *l == own {
 		return err
 	}
-	return s.replaceLabel(own)
+	return s.replaceLabel(format, own)
 }
 
-func (s *Store) replaceLabel(l label) error {
-	file, err := durable.Replace(s.fuse.fs, s.fuse.fs.PathJoin(s.fuse.dir, labelFile), l.encode())
+func (s *Store) replaceLabel(format string, l label) error {
+	file, err := durable.Replace(s.fuse.fs, s.fuse.fs.PathJoin(s.fuse.dir, labelFile), l.encode(format))
 	if err == nil {
 		err = file.Close()
 	}
@@ -126,7 +130,7 @@ func (s *Store) noteCut(tip chain.Hash) error {
 	s.cut = l.Cut
 	file, err := s.fuse.fs.OpenReadWrite(s.fuse.fs.PathJoin(s.fuse.dir, labelFile), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if _, err = file.WriteAt(l.encode(), 0); err == nil {
+		if _, err = file.WriteAt(l.encode(format), 0); err == nil {
 			err = file.Sync()
 		}
 		err = errors.Join(err, file.Close())
@@ -207,10 +211,15 @@ func (s *Store) admitUnlabelled(fs vfs.FS, dir string) error {
 		held, left = s.Bounds(), s.Bounds()
 		err = errors.Join(s.expire(&left, s.index.header), s.Close())
 	}
-	if err == nil && left.Oldest() > held.Oldest() && !s.options.Shorten {
+	return cmp.Or(err, s.checkWindow(held, left))
+}
+
+// checkWindow refuses a start that would leave less than a store without a label holds.
+func (s *Store) checkWindow(held, left Bounds) error {
+	if left.Oldest() > held.Oldest() && !s.options.Shorten {
 		return shorter("storage.archive or storage.keep")
 	}
-	return err
+	return nil
 }
 
 func shorter(setting string) error {

@@ -224,3 +224,28 @@ func TestNoOtherFormatIsTouched(t *testing.T) {
 		}
 	}
 }
+
+// Its index has the only copy of the expired headers, so this release must not set it aside.
+func TestAStoreOfFormat4WhoseIndexIsNotWholeIsLeftToItsRelease(t *testing.T) {
+	o := loadOld(t, "6dca25a", "v001")
+	for name, harm := range map[string]func(vfs.FS){
+		"lost": func(fs vfs.FS) { lose(t, fs, losses["the index"]) },
+		"damaged": func(fs vfs.FS) {
+			for path := range files(t, fs, testDir, ".sst") {
+				data := contents(t, fs, path)
+				data[len(data)/3] ^= 1
+				rewrite(t, fs, path, data)
+			}
+		},
+		"older than the catalog": func(fs vfs.FS) {
+			const path = testDir + "/blobs/0000000001.cat"
+			rewrite(t, fs, path, append(contents(t, fs, path), make([]byte, slotSize(o.genesis)-slotGrowth4)...))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := o.copy()
+			harm(fs)
+			refuses(t, fs, o.genesis, o.options, nil)
+		})
+	}
+}

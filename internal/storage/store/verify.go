@@ -30,7 +30,7 @@ func Verify(fs vfs.FS, dir string, g *chain.Genesis, report func(height uint64, 
 		return fmt.Errorf("there is no store to verify: %w", err)
 	}
 	s := newStore(fs, dir, g, Options{})
-	if _, err := s.readLabel(); errors.Is(err, diskerr.ErrFormat) {
+	if _, err := s.readLabel(); errors.Is(err, diskerr.ErrFormat) || errors.Is(err, errLeaving4) {
 		return err
 	}
 	if err := s.load(fs, dir, true); err != nil {
