@@ -23,10 +23,10 @@ func TestGoldenVectors(t *testing.T) {
 	net, b := sample()
 	for name, pair := range map[string][2]string{
 		"genesis hash": {net.Hash().String(), "42f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b"},
-		"header":       {hex.EncodeToString(b.Header().Append(nil)), "000104746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c534000000000000000142f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b000001a2ce8bd7e8000001a2ce8bd7e8000000003b9aca00000000003b9aca00000000000000000000000000000000000000000000000000df89656972ed13ca50c7339a778c96be94c5468e088520035a4843dceabed45c000000000000000000000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
-		"header hash":  {b.Hash().String(), "63e4a8fa5656259fccae1b28bf35727ccdfa25e8239af68f51cbb10ba01105dc"},
+		"header":       {hex.EncodeToString(b.Header().Append(nil)), "000104746573749c6aa5aaa16911dcf04fd4665393f17fea5ab231cb0931afee779bab3718c53442f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b00000000000000000142f0c85fa12f9106be105b047acddc0e364d9a335482ae8799bbc85c0c9a0f9b000001a2ce8bd7e8000001a2ce8bd7e8000000003b9aca00000000003b9aca00000000000000000000000000000000000000000000000000df89656972ed13ca50c7339a778c96be94c5468e088520035a4843dceabed45c000000000000000000000000000000010f000206726f6c6c75707692c3ad3540bb803c020b3aee66cd8887123234ea0c6e7143c0add73ff431ed0000000306726f6c6c75703fc4ccfe745870e2c0d99f71f30ff0656c8dedd41cc1d7d3d376b0dbe685e2f300000003"},
+		"header hash":  {b.Hash().String(), "d9253b9ce99cdf6eb56f3593c6800ae981d63adf7e40b55b45594ae85d4f8b9a"},
 		"part digest":  {b.Header().Blobs[0].Hash().String(), "53fdf7b46b241d40c5e8242ee2feed6e130573602e76108faa464e02e7a10dbb"},
-		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "000000000000000100000000050063e4a8fa5656259fccae1b28bf35727ccdfa25e8239af68f51cbb10ba01105dc00001d67c69e6a722199371d8fb254d2223e30c548db58d438eeb440ed6f5170f004c56324b477ab60242412e8a4c2199dcfb8d636a63ff1ea48633094edf8c25003"},
+		"precommit":    {hex.EncodeToString(b.Certificate().Votes()[0].Append(nil)), "0000000000000001000000000500d9253b9ce99cdf6eb56f3593c6800ae981d63adf7e40b55b45594ae85d4f8b9a00005e03d1a4463c73fd9ca27cffcbed5871031673b295fb25ebbf70ece613bfe249efa2a489c822ed63f13f60be964c9921b5a6ea3bec2acaedc0e9b468ee22a702"},
 	} {
 		if pair[0] != pair[1] {
 			t.Errorf("%s is %s", name, pair[0])
@@ -101,6 +101,7 @@ func TestInvalidHeaders(t *testing.T) {
 		"elapsed":   func(h *chain.Header) { h.Elapsed += time.Second },
 		"height":    func(h *chain.Header) { h.Height++ },
 		"parent":    func(h *chain.Header) { h.Parent[0]++ },
+		"charter":   func(h *chain.Header) { h.Charter.InForce[0]++ },
 		"chain":     func(h *chain.Header) { h.ChainID = "other" },
 		"proposer":  func(h *chain.Header) { h.Proposer = 4 },
 		"unheard":   func(h *chain.Header) { h.Heard = chain.Set{0b11110011} },

@@ -23,7 +23,8 @@ var ErrNewerVersion = errors.New("the header's version needs a newer release of 
 type Header struct {
 	Version    Version
 	ChainID    string
-	Validators Hash // of the validator set
+	Validators Hash       // of the validator set
+	Charter    Succession // the one that governs this block, and any that is pending
 	Height     uint64
 	Parent     Hash
 	Time       Time
@@ -73,6 +74,7 @@ func (h *Header) Hash() Hash {
 // Proposer, Echo, Heard, Missed and Blobs), with the fields that follow from its parent.
 func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 	draft.Version, draft.ChainID, draft.Validators = CurrentVersion, g.ChainID, g.validatorsHash
+	draft.Charter = Succession{InForce: g.hash} // The first charter is named by the genesis that holds it.
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
 	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
 	draft.Elapsed = g.ElapsedAt(parent, draft.Time)
@@ -122,7 +124,7 @@ func (g *Genesis) validateLink(parent Anchor, h *Header) error {
 
 // Append adds h's encoding to b. That of the current version is:
 //
-//	0 u8 | version u8 | length u8 | chain id | validators 32 | height u64 | parent 32 |
+//	0 u8 | version u8 | length u8 | chain id | validators 32 | charter | height u64 | parent 32 |
 //	time i64 | slot i64 | elapsed i64 | uptime i64 | pause i64 | doubt's date i64 | doubt's left i64 |
 //	registry | round u32 | proposer u16 | echo u64 | length u8 | heard | length u8 | missed | count u8 | blob references
 func (h *Header) Append(b []byte) []byte {
@@ -130,7 +132,7 @@ func (h *Header) Append(b []byte) []byte {
 		return h.appendUnversioned(b)
 	}
 	b = append(b, 0, byte(h.Version))
-	b = append(appendName(b, h.ChainID), h.Validators[:]...)
+	b = h.Charter.append(append(appendName(b, h.ChainID), h.Validators[:]...))
 	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
 	b = appendInt64s(b, int64(h.Time), int64(h.Slot), int64(h.Elapsed), int64(h.Uptime), int64(h.Pause), int64(h.Doubt.Date), int64(h.Doubt.Left))
 	b = h.Registry.append(b)
@@ -143,7 +145,7 @@ func (h *Header) Append(b []byte) []byte {
 func readHeader(r *reader) *Header {
 	r.require(r.uint8() == 0 && Version(r.uint8()) == CurrentVersion)
 	return &Header{
-		Version: CurrentVersion, ChainID: r.name(), Validators: r.hash(), Height: r.uint64(), Parent: r.hash(),
+		Version: CurrentVersion, ChainID: r.name(), Validators: r.hash(), Charter: r.succession(), Height: r.uint64(), Parent: r.hash(),
 		Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: r.duration(), Uptime: r.duration(), Pause: r.duration(),
 		Doubt: r.doubt(), Registry: r.succession(), Round: r.round(), Proposer: r.validator(), Echo: r.uint64(),
 		Heard: r.set(), Missed: r.set(), Blobs: r.blobRefs(),

@@ -11,8 +11,8 @@ const RegistryDelay = 3
 
 // Succession names, by their hashes, the version of a document that is in force
 // at one height and the version that is to replace it. Every header has one for
-// the registry, which follows from its parent's and its own blobs. So each height
-// has exactly one registry, and a single header tells a node which ones it needs.
+// the charter, and one for the registry, which follows from its parent's and its own blobs. So each height
+// has exactly one of each, and a single header tells a node which ones it needs.
 type Succession struct {
 	InForce Hash  `json:"in_force"`
 	Next    Hash  `json:"next,omitzero"`  // committed, and not in force yet

@@ -120,6 +120,7 @@ type Block struct {
 	Pause          int64            `json:"pause_ms,omitempty" doc:"For how much longer the uptime stands still, after block time was set back"`
 	Doubt          Doubt            `json:"doubt,omitzero" doc:"Present for a while after block time has leapt ahead"`
 	Registry       chain.Succession `json:"registry" doc:"The hashes of the registry that governs this block, and of one that is pending"`
+	Charter        chain.Succession `json:"charter,omitzero" doc:"The same for the charter, of which the first is named by the genesis hash; absent in version 0"`
 	ChainID        string           `json:"chain_id"`
 	ValidatorsHash chain.Hash       `json:"validators_hash"`
 	Proposer       string           `json:"proposer"`
@@ -202,7 +203,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 		Version: h.Version, Height: h.Height, Hash: h.Hash(), ParentHash: h.Parent, Time: h.Time, Slot: h.Slot,
 		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(), Pause: h.Pause.Milliseconds(),
 		Doubt:   Doubt{h.Doubt.Date, h.Doubt.Left.Milliseconds()},
-		ChainID: h.ChainID, ValidatorsHash: h.Validators, Registry: h.Registry,
+		ChainID: h.ChainID, ValidatorsHash: h.Validators, Charter: h.Charter, Registry: h.Registry,
 		Proposer: g.Validators[h.Proposer].Name, Round: h.Round, Echo: h.Echo,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
 	}
@@ -229,7 +230,7 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 	missed, errMissed := setOf(b.Missed)
 	signers, errSigners := setOf(b.Certificate.Signers)
 	h := &chain.Header{
-		Version: b.Version, ChainID: b.ChainID, Validators: b.ValidatorsHash, Height: b.Height, Parent: b.ParentHash,
+		Version: b.Version, ChainID: b.ChainID, Validators: b.ValidatorsHash, Charter: b.Charter, Height: b.Height, Parent: b.ParentHash,
 		Time: b.Time, Slot: b.Slot, Doubt: chain.Doubt{Date: b.Doubt.Date, Left: time.Duration(b.Doubt.Left) * time.Millisecond},
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
 		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed,

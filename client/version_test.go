@@ -27,3 +27,14 @@ func TestABlockVerifiesInItsOwnVersionOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockCannotClaimACharterThatItsSignaturesDoNotCover(t *testing.T) {
+	n := chaintest.New(4)
+	for version := range chain.CurrentVersion + 1 {
+		b := client.NewBlock(n.Genesis, n.Commit(chaintest.InVersion(version, n.Header(n.Anchor(), "a"))).Proof())
+		b.Charter.InForce[0]++
+		if _, err := b.Verify(n.Genesis); err == nil {
+			t.Errorf("it can in version %d", version)
+		}
+	}
+}

@@ -47,3 +47,9 @@ The old catalog is deleted before the copy, once the whole index has been read, 
 Package `oldhomes` has what the releases themselves wrote. The first recorder stopped the nodes when all four validators had locked, and in all four runs two of them had committed by then.
 It now holds all links when three have locked, checks that nobody has committed, and tries again otherwise. An archive's spare file is left out, since it is a megabyte of noise.
 The data does not age, because the window is counted in uptime, and a gap of any length adds one interval.
+
+## The proposers' lag stays 2
+
+Dealing two heights ahead needs a lag of 3. Committed blocks would stay valid, since nothing checks their turns. With that lag the simulator's 2,000 seeds passed, and only the unit test that pins the lag failed.
+But the order would change at the height that is under way at an upgrade. A validator checks the stream in its own signing record against that order, and stops if it fails (read, not run).
+So the lag must depend on the version of the headers that it reads, and should be raised together with the work that needs it.

@@ -77,7 +77,9 @@ func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain
 // InVersion returns a copy of h that has another version.
 func InVersion(version chain.Version, h *chain.Header) *chain.Header {
 	other := *h
-	other.Version = version
+	if other.Version = version; version == 0 {
+		other.Charter = chain.Succession{}
+	}
 	return &other
 }
 

@@ -38,19 +38,16 @@ type Block struct {
 		Date time.Time `json:"date"`
 		Left int64     `json:"left_ms"`
 	} `json:"doubt,omitzero"`
-	Registry struct {
-		InForce string `json:"in_force"`
-		Next    string `json:"next,omitempty"`
-		Wait    uint8  `json:"wait,omitempty"`
-	} `json:"registry"`
-	ChainID     string `json:"chain_id"`
-	Validators  string `json:"validators_hash"`
-	Proposer    string `json:"proposer"`
-	Round       uint32 `json:"round"`
-	Echo        uint64 `json:"echo,omitempty,string"`
-	Heard       []int  `json:"heard"`
-	Missed      []int  `json:"missed"`
-	Blobs       []Ref  `json:"blobs"`
+	Registry    succession `json:"registry"`
+	Charter     succession `json:"charter"`
+	ChainID     string     `json:"chain_id"`
+	Validators  string     `json:"validators_hash"`
+	Proposer    string     `json:"proposer"`
+	Round       uint32     `json:"round"`
+	Echo        uint64     `json:"echo,omitempty,string"`
+	Heard       []int      `json:"heard"`
+	Missed      []int      `json:"missed"`
+	Blobs       []Ref      `json:"blobs"`
 	Certificate struct {
 		Round      uint32   `json:"round"`
 		Era        uint64   `json:"era,omitempty"`
@@ -58,6 +55,14 @@ type Block struct {
 		Signatures []string `json:"signatures"`
 	} `json:"certificate"`
 }
+
+type succession struct {
+	InForce string `json:"in_force"`
+	Next    string `json:"next,omitempty"`
+	Wait    uint8  `json:"wait,omitempty"`
+}
+
+func (s succession) bytes() []byte { return encode(unhex(s.InForce), s.Wait, unhex(s.Next)) }
 
 // Ref is one blob of a block.
 type Ref struct {
@@ -116,8 +121,8 @@ func (s *Setup) hash(b *Block) string {
 	if !b.Doubt.Date.IsZero() {
 		doubted = b.Doubt.Date.UnixMilli()
 	}
-	header := encode("barge/1/header\x00", uint8(0), b.Version, name(b.ChainID), unhex(b.Validators), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
-		b.Elapsed*1e6, b.Uptime*1e6, b.Pause*1e6, doubted, b.Doubt.Left*1e6, unhex(b.Registry.InForce), b.Registry.Wait, unhex(b.Registry.Next),
+	header := encode("barge/1/header\x00", uint8(0), b.Version, name(b.ChainID), unhex(b.Validators), b.Charter.bytes(), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
+		b.Elapsed*1e6, b.Uptime*1e6, b.Pause*1e6, doubted, b.Doubt.Left*1e6, b.Registry.bytes(),
 		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), b.Echo, set(b.Heard), set(b.Missed), uint8(len(b.Blobs)))
 	for _, ref := range b.Blobs {
 		header = encode(header, name(ref.Namespace), unhex(ref.Commitment), uint32(ref.Size))
