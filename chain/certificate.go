@@ -61,35 +61,35 @@ type Proof struct {
 // Certified is a [Proof] that has been verified. The zero value holds nothing.
 type Certified struct{ proof Proof }
 
-// Certify checks that a quorum voted for p's header. Every signature must
+// Certify checks that a quorum of its height's charter voted for p's header. Every signature must
 // verify, needed or not, so a certificate cannot carry junk.
 func (g *Genesis) Certify(p Proof) (Certified, error) {
-	if err := g.checkShape(p); err != nil {
+	if err := p.checkShape(); err != nil {
 		return Certified{}, err
 	}
-	if err := g.checkSignatures(p.Certificate); err != nil {
+	if err := g.CharterAt(p.Header.Height).checkSignatures(p.Certificate); err != nil {
 		return Certified{}, err
 	}
 	return Certified{p}, nil
 }
 
 // checkSignatures checks that c is a quorum of valid signatures.
-func (g *Genesis) checkSignatures(c *Certificate) error {
-	if c.Signers.Len() != len(c.Signatures) || !g.IsQuorum(g.Power(c.Signers)) {
+func (ch *Charter) checkSignatures(c *Certificate) error {
+	if c.Signers.Len() != len(c.Signatures) || !ch.IsQuorum(ch.Power(c.Signers)) {
 		return fmt.Errorf("the certificate for %s lacks a quorum", c.Position)
 	}
 	votes := c.Votes()
-	if votes[len(votes)-1].Signer >= len(g.keys) {
+	if votes[len(votes)-1].Signer >= len(ch.keys) {
 		return fmt.Errorf("the certificate for %s names a stranger", c.Position)
 	}
-	if !g.verifyTogether(votes) {
+	if !ch.verifyTogether(votes) {
 		return fmt.Errorf("%w in the certificate for %s", ErrSignature, c.Position)
 	}
 	return nil
 }
 
 // checkShape checks that a proof's certificate is about its header.
-func (g *Genesis) checkShape(p Proof) error {
+func (p Proof) checkShape() error {
 	switch h, c := p.Header, p.Certificate; {
 	case h == nil || c == nil:
 		return errors.New("a proof needs a header and a certificate")

@@ -1,6 +1,7 @@
 // Package chain defines what a Barge chain is made of, and how anyone who holds
 // its genesis can check it.
 //
+// A [Charter] names the validators and the limits of a run of heights.
 // A [Header] lists blobs by commitment. Validators sign [Statement]s about its
 // hash, and a quorum of equal statements is a [Certificate]. Three types can
 // only be made by checking something, so holding one is the proof:

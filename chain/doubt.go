@@ -31,11 +31,11 @@ func (a Anchor) receiptDate() Time { return a.Doubt.dateOr(a.Time) }
 
 // doubtAt returns [Header.Doubt] for a child of parent that is dated at, and is credited with some time.
 // The first block has none, since a genesis may be written at any time before its chain starts.
-func (g *Genesis) doubtAt(parent Anchor, at Time, credited time.Duration) Doubt {
-	believed := max(g.tenth(), believedLeap, slackIntervals*g.BlockInterval.Duration)
+func (ch *Charter) doubtAt(parent Anchor, at Time, credited time.Duration) Doubt {
+	believed := max(ch.tenth(), believedLeap, slackIntervals*ch.BlockInterval.Duration)
 	d := Doubt{parent.receiptDate().Add(credited), parent.Doubt.Left - credited}
 	if at.Sub(parent.Time) > believed {
-		d.Left = g.tenth()
+		d.Left = ch.tenth()
 	}
 	if parent.Height == 0 || d.Left <= 0 || at.Sub(d.Date) <= believed {
 		return Doubt{}

@@ -72,14 +72,14 @@ func (h *Header) Hash() Hash {
 
 // Extend completes a draft, which holds the proposer's own choices (Time, Round,
 // Proposer, Echo, Heard, Missed and Blobs), with the fields that follow from its parent.
-func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
-	draft.Version, draft.ChainID, draft.Validators = CurrentVersion, g.ChainID, g.validatorsHash
-	draft.Charter = Succession{InForce: g.hash} // The first charter is named by the genesis that holds it.
+func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
+	draft.Version, draft.ChainID, draft.Validators = CurrentVersion, ch.ChainID, ch.validatorsHash
+	draft.Charter = Succession{InForce: ch.ID}
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
-	draft.Slot = g.slot(parent, draft.Time, len(draft.Blobs))
-	draft.Elapsed = g.ElapsedAt(parent, draft.Time)
-	credited := g.credited(parent, draft.Time, draft.Round)
-	draft.Doubt = g.doubtAt(parent, draft.Time, credited)
+	draft.Slot = ch.slot(parent, draft.Time, len(draft.Blobs))
+	draft.Elapsed = ch.ElapsedAt(parent, draft.Time)
+	credited := ch.credited(parent, draft.Time, draft.Round)
+	draft.Doubt = ch.doubtAt(parent, draft.Time, credited)
 	draft.Uptime, draft.Pause = uptimeAt(parent, draft.ReceiptDate(), credited)
 	draft.Registry = registryAfter(parent, &draft)
 	return &draft
@@ -88,13 +88,14 @@ func (g *Genesis) Extend(parent Anchor, draft Header) *Header {
 // ValidateHeader applies the rules that need only the parent. The rules that need more history (whose turn it was,
 // repeated blobs) are the validators'. A header of an earlier version is valid only if a quorum has voted for it.
 func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
-	if err := g.validateLink(parent, h); err != nil {
+	ch := g.CharterAt(parent.Height + 1)
+	if err := ch.validateLink(parent, h); err != nil {
 		return err
 	}
 	switch {
-	case h.Proposer >= len(g.Validators):
+	case h.Proposer >= len(ch.Validators):
 		return errors.New("the header's proposer is not a validator")
-	case !g.IsQuorum(g.Power(h.Heard)):
+	case !ch.IsQuorum(ch.Power(h.Heard)):
 		return errors.New("the header shows less than a quorum as heard")
 	}
 	for i, ref := range h.Blobs {
@@ -106,17 +107,17 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 }
 
 // validateLink checks the fields that follow from the parent.
-func (g *Genesis) validateLink(parent Anchor, h *Header) error {
+func (ch *Charter) validateLink(parent Anchor, h *Header) error {
 	switch {
-	case len(h.Blobs) > g.MaxBlobs:
-		return fmt.Errorf("the header lists %d blobs; the limit is %d", len(h.Blobs), g.MaxBlobs)
+	case len(h.Blobs) > ch.MaxBlobs:
+		return fmt.Errorf("the header lists %d blobs; the limit is %d", len(h.Blobs), ch.MaxBlobs)
 	case h.Version < parent.Version:
 		return fmt.Errorf("the header has version %d, and its parent %d", h.Version, parent.Version)
 	case h.Version == 0:
-		return g.validateUnversioned(parent, h)
-	case h.Time < g.Earliest(parent, len(h.Blobs)) && !g.SetsBack(parent, h.Time):
+		return ch.validateUnversioned(parent, h)
+	case h.Time < ch.Earliest(parent, len(h.Blobs)) && !ch.SetsBack(parent, h.Time):
 		return errors.New("the header's time is ahead of the schedule")
-	case !bytes.Equal(h.Append(nil), g.expected(parent, h).Append(nil)):
+	case !bytes.Equal(h.Append(nil), ch.expected(parent, h).Append(nil)):
 		return fmt.Errorf("the header does not follow from block %d", parent.Height)
 	}
 	return nil

@@ -41,13 +41,13 @@ func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], te
 
 // ValidateKeys checks the keys of the operator and the validators. It is for a chain that is being
 // launched or joined. One that already runs must still open, and such a validator is one of its faulty ones.
-func (g *Genesis) ValidateKeys() error {
-	for _, v := range g.Validators {
+func (ch *Charter) ValidateKeys() error {
+	for _, v := range ch.Validators {
 		if err := v.Key.Validate(); err != nil {
 			return fmt.Errorf("the validator %s: %w", v.Name, err)
 		}
 	}
-	if err := g.Operator.Validate(); err != nil {
+	if err := ch.Operator.Validate(); err != nil {
 		return fmt.Errorf("the operator: %w", err)
 	}
 	return nil
@@ -79,10 +79,19 @@ func (g *Genesis) Sign(key PrivateKey, purpose string, payload []byte) Signature
 	return Signature(ed25519.Sign(key.key, g.signedBytes(purpose, payload)))
 }
 
-// Verify checks what a validator signed with [Genesis.Sign].
-func (g *Genesis) Verify(validator int, purpose string, payload []byte, sig Signature) error {
-	if validator < 0 || validator >= len(g.keys) ||
-		!ed25519.VerifyExpandedWithOptions(g.keys[validator], g.signedBytes(purpose, payload), sig[:], zip215) {
+// Verify checks what a validator signed with [Genesis.Sign] and its voting key.
+func (ch *Charter) Verify(validator int, purpose string, payload []byte, sig Signature) error {
+	if validator < 0 || validator >= len(ch.keys) ||
+		!ed25519.VerifyExpandedWithOptions(ch.keys[validator], ch.signedBytes(purpose, payload), sig[:], zip215) {
+		return ErrSignature
+	}
+	return nil
+}
+
+// VerifyByNetworkKey is [Charter.Verify] for what a validator signs with its network key.
+func (ch *Charter) VerifyByNetworkKey(validator int, purpose string, payload []byte, sig Signature) error {
+	if validator < 0 || validator >= len(ch.Validators) ||
+		!ed25519.VerifyWithOptions(ch.Validators[validator].Key[:], ch.signedBytes(purpose, payload), sig[:], zip215) {
 		return ErrSignature
 	}
 	return nil
@@ -111,12 +120,12 @@ func (g *Genesis) IssueTicket(operator PrivateKey, name string, key PublicKey) T
 }
 
 // VerifyTicket checks that this chain's operator issued t, and that t does not have a validator's name.
-func (g *Genesis) VerifyTicket(t Ticket) error {
+func (ch *Charter) VerifyTicket(t Ticket) error {
 	if !isName(t.Name) ||
-		!ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes("ticket", t.payload()), t.Signature[:], zip215) {
+		!ed25519.VerifyWithOptions(ch.Operator[:], ch.signedBytes("ticket", t.payload()), t.Signature[:], zip215) {
 		return errors.New("the ticket was not issued by this chain's operator")
 	}
-	if slices.ContainsFunc(g.Validators, func(v Validator) bool { return v.Name == t.Name }) {
+	if slices.ContainsFunc(ch.Validators, func(v Member) bool { return v.Name == t.Name }) {
 		return fmt.Errorf("the ticket's name, %s, is a validator's", t.Name)
 	}
 	return t.Key.Validate()

@@ -73,9 +73,9 @@ func (g *Genesis) ValidateOrder(o Order) error {
 }
 
 // VerifyOrder checks that an order is valid, and that this chain's operator has signed it.
-func (g *Genesis) VerifyOrder(o Order) error {
-	if !ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes(orderPurpose, o.appendClaim(nil)), o.Signature[:], zip215) {
+func (ch *Charter) VerifyOrder(o Order) error {
+	if !ed25519.VerifyWithOptions(ch.Operator[:], ch.signedBytes(orderPurpose, o.appendClaim(nil)), o.Signature[:], zip215) {
 		return errors.New("the order was not signed by this chain's operator")
 	}
-	return g.ValidateOrder(o)
+	return ch.ValidateOrder(o)
 }

@@ -81,8 +81,8 @@ func (g *Genesis) SignTry(key PrivateKey, ticket *Ticket, refs []BlobRef, at tim
 var ErrNotAPost = errors.New("a post is one block's worth of different blobs at most, in one namespace")
 
 // CheckPost returns [ErrNotAPost] unless some blobs could share a block as one post.
-func (g *Genesis) CheckPost(refs []BlobRef) error {
-	if len(refs) == 0 || len(refs) > g.MaxBlobs {
+func (ch *Charter) CheckPost(refs []BlobRef) error {
+	if len(refs) == 0 || len(refs) > ch.MaxBlobs {
 		return ErrNotAPost
 	}
 	if ns := refs[0].Namespace; !ns.CanHoldBlobs() || ns == RegistryNamespace && len(refs) > 1 {
@@ -108,25 +108,25 @@ type VerifiedPost struct {
 const latestPostTime = 200 * 365 * 24 * time.Hour
 
 // VerifyPost checks that p was signed by the author that it names.
-func (g *Genesis) VerifyPost(p SignedPost) (VerifiedPost, error) {
-	verified, err := g.acceptPost(p, map[Ticket]bool{})
-	if err == nil && !ed25519.VerifyWithOptions(p.Author[:], g.signedBytes("post", p.claim()), p.Signature[:], zip215) {
+func (ch *Charter) VerifyPost(p SignedPost) (VerifiedPost, error) {
+	verified, err := ch.acceptPost(p, map[Ticket]bool{})
+	if err == nil && !ed25519.VerifyWithOptions(p.Author[:], ch.signedBytes("post", p.claim()), p.Signature[:], zip215) {
 		return VerifiedPost{}, errPostSignature
 	}
 	return verified, err
 }
 
-// VerifyPosts is [Genesis.VerifyPost] for many posts, all of which must be good. It checks
+// VerifyPosts is [Charter.VerifyPost] for many posts, all of which must be good. It checks
 // their signatures together and each ticket once, which for a large block takes under half the time.
-func (g *Genesis) VerifyPosts(posts []SignedPost) ([]VerifiedPost, error) {
+func (ch *Charter) VerifyPosts(posts []SignedPost) ([]VerifiedPost, error) {
 	batch, tickets := ed25519.NewBatchVerifierWithCapacity(len(posts)), map[Ticket]bool{}
 	verified := make([]VerifiedPost, len(posts))
 	for i, p := range posts {
 		var err error
-		if verified[i], err = g.acceptPost(p, tickets); err != nil {
+		if verified[i], err = ch.acceptPost(p, tickets); err != nil {
 			return nil, err
 		}
-		batch.AddWithOptions(p.Author[:], g.signedBytes("post", p.claim()), posts[i].Signature[:], zip215)
+		batch.AddWithOptions(p.Author[:], ch.signedBytes("post", p.claim()), posts[i].Signature[:], zip215)
 	}
 	if len(posts) > 0 && !batch.VerifyBatchOnly(nil) {
 		return nil, errPostSignature
@@ -137,20 +137,20 @@ func (g *Genesis) VerifyPosts(posts []SignedPost) ([]VerifiedPost, error) {
 var errPostSignature = fmt.Errorf("%w on a post", ErrSignature)
 
 // acceptPost checks all of a post but its own signature. genuine is the tickets that have been checked already.
-func (g *Genesis) acceptPost(p SignedPost, genuine map[Ticket]bool) (VerifiedPost, error) {
-	if err := g.CheckPost(p.Refs); err != nil {
+func (ch *Charter) acceptPost(p SignedPost, genuine map[Ticket]bool) (VerifiedPost, error) {
+	if err := ch.CheckPost(p.Refs); err != nil {
 		return VerifiedPost{}, err
 	}
 	if p.Time < 0 || p.Time > latestPostTime || p.Time%time.Millisecond != 0 || !p.FirstTry.Stated && p.FirstTry.Millis != 0 {
 		return VerifiedPost{}, errPostSignature
 	}
 	if t := p.Ticket; t != nil {
-		if t.Key != p.Author || !genuine[*t] && g.VerifyTicket(*t) != nil {
+		if t.Key != p.Author || !genuine[*t] && ch.VerifyTicket(*t) != nil {
 			return VerifiedPost{}, fmt.Errorf("%w on the ticket of a post's author", ErrSignature)
 		}
 		genuine[*t] = true
 	}
-	return VerifiedPost{p, p.Time + g.PostLifetime(), p.Ticket != nil || g.IndexOf(p.Author) >= 0}, nil
+	return VerifiedPost{p, p.Time + ch.PostLifetime(), p.Ticket != nil || ch.IndexOf(p.Author) >= 0}, nil
 }
 
 // IsZero reports whether p holds nothing.

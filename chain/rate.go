@@ -22,6 +22,11 @@ func (p Params) Rate() Rate {
 	return Rate(p.MaxBlobs) * BlobPerSecond * 1000 / Rate(p.BlockInterval.Milliseconds())
 }
 
+// Rate is [Params.Rate] under the charter's limit.
+func (ch *Charter) Rate() Rate {
+	return Params{MaxBlobs: ch.MaxBlobs, BlockInterval: ch.BlockInterval}.Rate()
+}
+
 // Period returns the time that one blob takes at a rate, which must not be zero.
 func (r Rate) Period() time.Duration {
 	return time.Second * time.Duration(BlobPerSecond) / time.Duration(r)

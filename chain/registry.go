@@ -75,9 +75,9 @@ func (r *Registry) Reserved() (sum Rate) {
 
 // CommonsShare returns the rate that a valid registry reserves for all other names together.
 // It can be 0 although the commons is open.
-func (g *Genesis) CommonsShare(r *Registry) Rate {
+func (ch *Charter) CommonsShare(r *Registry) Rate {
 	if r.Commons == CommonsOpen {
-		return g.Rate() - r.Reserved()
+		return ch.Rate() - r.Reserved()
 	}
 	return Rate(r.Commons)
 }
@@ -122,38 +122,38 @@ func (g *Genesis) SignRegistryWithSalt(operator PrivateKey, edited Registry, sal
 
 // VerifyRegistry checks that the operator signed r, and that its content is valid
 // on this chain. Whether it is the next in sequence, and of the present era, is for the caller to say.
-func (g *Genesis) VerifyRegistry(r *Registry) error {
-	if !ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes("registry", r.appendContent(nil)), r.Signature[:], zip215) {
+func (ch *Charter) VerifyRegistry(r *Registry) error {
+	if !ed25519.VerifyWithOptions(ch.Operator[:], ch.signedBytes("registry", r.appendContent(nil)), r.Signature[:], zip215) {
 		return fmt.Errorf("%w: the registry was not signed by this chain's operator", ErrSignature)
 	}
-	return g.ValidateRegistry(r)
+	return ch.ValidateRegistry(r)
 }
 
 // ValidateRegistry checks that the content of r is valid on this chain, whoever signed it.
-func (g *Genesis) ValidateRegistry(r *Registry) error {
+func (ch *Charter) ValidateRegistry(r *Registry) error {
 	if size := len(r.Append(nil)); size > MaxBlobSize {
 		return fmt.Errorf("the registry is too large: it takes %d bytes, and %w", size, ErrBlobTooLarge)
 	}
 	for i, n := range r.Namespaces {
-		if err := n.validate(g.Rate()); err != nil {
+		if err := n.validate(ch.Rate()); err != nil {
 			return fmt.Errorf("namespace %q: %w", n.Name, err)
 		}
 		if i > 0 && r.Namespaces[i-1].Name >= n.Name {
 			return errors.New("the namespaces must be listed in order, each once")
 		}
 	}
-	if r.Reserved() > g.Rate() {
-		return fmt.Errorf("the shares add up to %s blobs a second, and the chain carries %s", r.Reserved(), g.Rate())
+	if r.Reserved() > ch.Rate() {
+		return fmt.Errorf("the shares add up to %s blobs a second, and the chain carries %s", r.Reserved(), ch.Rate())
 	}
-	if g.CommonsShare(r) > g.Rate()-r.Reserved() {
-		return fmt.Errorf("the shares add up to %s blobs a second and the commons has %s more, but the chain carries %s", r.Reserved(), r.Commons, g.Rate())
+	if ch.CommonsShare(r) > ch.Rate()-r.Reserved() {
+		return fmt.Errorf("the shares add up to %s blobs a second and the commons has %s more, but the chain carries %s", r.Reserved(), r.Commons, ch.Rate())
 	}
 	if !slices.Equal(r.Revoked, SortKeys(r.Revoked)) {
 		return errors.New("the revoked keys must be listed in order, each once")
 	}
 	for _, key := range r.Revoked {
-		if i := g.IndexOf(key); i >= 0 {
-			return fmt.Errorf("%s is the key of the validator %s, which has no ticket to revoke", key, g.Validators[i].Name)
+		if i := ch.IndexOf(key); i >= 0 {
+			return fmt.Errorf("%s is the key of the validator %s, which has no ticket to revoke", key, ch.Validators[i].Name)
 		}
 	}
 	return nil

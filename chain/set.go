@@ -60,8 +60,8 @@ func (r *reader) set() Set {
 }
 
 // Names returns the names of some validators, in the genesis's order. It leaves out any that the chain does not have.
-func (g *Genesis) Names(validators Set) (names []string) {
-	for i, v := range g.Validators {
+func (ch *Charter) Names(validators Set) (names []string) {
+	for i, v := range ch.Validators {
 		if validators.Has(i) {
 			names = append(names, v.Name)
 		}
@@ -69,10 +69,10 @@ func (g *Genesis) Names(validators Set) (names []string) {
 	return names
 }
 
-// Named is the inverse of [Genesis.Names].
-func (g *Genesis) Named(names ...string) (validators Set, err error) {
+// Named is the inverse of [Charter.Names].
+func (ch *Charter) Named(names ...string) (validators Set, err error) {
 	for _, name := range names {
-		i := slices.IndexFunc(g.Validators, func(v Validator) bool { return v.Name == name })
+		i := slices.IndexFunc(ch.Validators, func(v Member) bool { return v.Name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("no validator has the name %q", name)
 		}

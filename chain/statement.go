@@ -66,19 +66,19 @@ type Statement struct {
 	Signature Signature
 }
 
-// SignStatement is [Genesis.SignInEra] for a chain that has had no order.
-func (g *Genesis) SignStatement(key PrivateKey, at Position, digest Hash) Statement {
-	return g.SignInEra(key, at, 0, digest)
+// SignStatement is [Charter.SignInEra] for a chain that has had no order.
+func (ch *Charter) SignStatement(key PrivateKey, at Position, digest Hash) Statement {
+	return ch.SignInEra(key, at, 0, digest)
 }
 
 // SignInEra signs without any guard. A node signs through its signer.
-func (g *Genesis) SignInEra(key PrivateKey, at Position, era Era, digest Hash) Statement {
-	return Statement{at, era, digest, g.IndexOf(key.Public()), g.Sign(key, "statement", appendClaim(nil, at, era, digest))}
+func (ch *Charter) SignInEra(key PrivateKey, at Position, era Era, digest Hash) Statement {
+	return Statement{at, era, digest, ch.IndexOfVoter(key.Public()), ch.Sign(key, "statement", appendClaim(nil, at, era, digest))}
 }
 
 // VerifyStatement checks that s was signed by the validator that it names.
-func (g *Genesis) VerifyStatement(s Statement) error {
-	if err := g.Verify(s.Signer, "statement", appendClaim(nil, s.Position, s.Era, s.Digest), s.Signature); err != nil {
+func (ch *Charter) VerifyStatement(s Statement) error {
+	if err := ch.Verify(s.Signer, "statement", appendClaim(nil, s.Position, s.Era, s.Digest), s.Signature); err != nil {
 		return fmt.Errorf("%w on %s", err, s.Position)
 	}
 	return nil
@@ -86,17 +86,17 @@ func (g *Genesis) VerifyStatement(s Statement) error {
 
 // verifyTogether reports whether each of some statements was signed by the validator that it names.
 // From a dozen statements on, it takes under half the time of checking them one by one.
-func (g *Genesis) verifyTogether(statements []Statement) bool {
+func (ch *Charter) verifyTogether(statements []Statement) bool {
 	batch := ed25519.NewBatchVerifierWithCapacity(len(statements))
 	var signed []byte
 	for i, s := range statements {
-		if s.Signer < 0 || s.Signer >= len(g.keys) {
+		if s.Signer < 0 || s.Signer >= len(ch.keys) {
 			return false
 		}
 		if i == 0 || s.Position != statements[i-1].Position || s.Era != statements[i-1].Era || s.Digest != statements[i-1].Digest {
-			signed = g.signedBytes("statement", appendClaim(nil, s.Position, s.Era, s.Digest))
+			signed = ch.signedBytes("statement", appendClaim(nil, s.Position, s.Era, s.Digest))
 		}
-		batch.AddExpandedWithOptions(g.keys[s.Signer], signed, statements[i].Signature[:], zip215)
+		batch.AddExpandedWithOptions(ch.keys[s.Signer], signed, statements[i].Signature[:], zip215)
 	}
 	return batch.VerifyBatchOnly(nil)
 }

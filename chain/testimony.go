@@ -46,13 +46,13 @@ type Testimony struct {
 }
 
 // VerifyHeads checks the signatures of a testimony, however few.
-func (g *Genesis) VerifyHeads(nonce Hash, t Testimony) error {
+func (ch *Charter) VerifyHeads(nonce Hash, t Testimony) error {
 	root := nonce
 	for _, sibling := range t.Path {
 		root = Join(root, sibling)
 	}
 	for _, h := range t.Heads {
-		if err := g.Verify(h.Signer, headPurpose, h.AppendClaim(root[:]), h.Signature); err != nil {
+		if err := ch.Verify(h.Signer, headPurpose, h.AppendClaim(root[:]), h.Signature); err != nil {
 			return err
 		}
 	}
@@ -60,27 +60,28 @@ func (g *Genesis) VerifyHeads(nonce Hash, t Testimony) error {
 }
 
 // AreQuorum reports whether some heads name a quorum as their signers, and each only once.
-func (g *Genesis) AreQuorum(heads []Head) bool {
+func (ch *Charter) AreQuorum(heads []Head) bool {
 	var signers Set
 	for _, h := range heads {
-		if h.Signer < 0 || h.Signer >= len(g.Validators) || signers.Has(h.Signer) {
+		if h.Signer < 0 || h.Signer >= len(ch.Validators) || signers.Has(h.Signer) {
 			return false
 		}
 		signers.Add(h.Signer)
 	}
-	return g.IsQuorum(g.Power(signers))
+	return ch.IsQuorum(ch.Power(signers))
 }
 
 // VerifyLatest checks that nothing beyond a block had been committed when a nonce was drawn, and nothing in a later era.
 // Any such commit has an honest signer in the testimony's quorum, whose head would show it.
 func (g *Genesis) VerifyLatest(b Certified, nonce Hash, t Testimony) error {
-	if !g.AreQuorum(t.Heads) {
+	ch := g.CharterAt(b.Header().Height + 1) // Its members would have made the next block.
+	if !ch.AreQuorum(t.Heads) {
 		return errors.New("the testimony lacks a quorum")
 	}
 	if slices.ContainsFunc(t.Heads, func(h Head) bool { return !h.IsReachedAt(b.Certificate().Era, b.Header().Height) }) {
 		return errors.New("the validators are beyond that block")
 	}
-	return g.VerifyHeads(nonce, t)
+	return ch.VerifyHeads(nonce, t)
 }
 
 // Tree is a Merkle tree over nonces, so that one signature serves them all. It holds its levels, the leaves first.

@@ -22,8 +22,8 @@ func isUnversioned(data []byte) bool { return len(data) > 0 && data[0] != 0 }
 
 // validateUnversioned checks the header's place in the chain. Its times followed rules that differed among releases,
 // and nothing in a header says which. The quorum that signed it has applied them: it never counts without a certificate.
-func (g *Genesis) validateUnversioned(parent Anchor, h *Header) error {
-	if h.ChainID != g.ChainID || h.Validators != g.validatorsHash || h.Height != parent.Height+1 || h.Parent != parent.Hash ||
+func (ch *Charter) validateUnversioned(parent Anchor, h *Header) error {
+	if h.ChainID != ch.ChainID || h.Validators != ch.validatorsHash || h.Height != parent.Height+1 || h.Parent != parent.Hash ||
 		h.Registry != registryAfter(parent, h) {
 		return fmt.Errorf("the header does not follow from block %d", parent.Height)
 	}

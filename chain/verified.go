@@ -14,20 +14,20 @@ import (
 type Verified struct{ statement Statement }
 
 // Authenticate checks that s was signed by the validator that it names.
-func (g *Genesis) Authenticate(s Statement) (Verified, error) {
-	if err := g.VerifyStatement(s); err != nil {
+func (ch *Charter) Authenticate(s Statement) (Verified, error) {
+	if err := ch.VerifyStatement(s); err != nil {
 		return Verified{}, err
 	}
 	return Verified{s}, nil
 }
 
-// AuthenticateAll is [Genesis.Authenticate] for many statements, and much faster while all are genuine.
+// AuthenticateAll is [Charter.Authenticate] for many statements, and much faster while all are genuine.
 // The result has the zero Verified in the place of each that is not.
-func (g *Genesis) AuthenticateAll(statements []Statement) []Verified {
+func (ch *Charter) AuthenticateAll(statements []Statement) []Verified {
 	verified := make([]Verified, len(statements))
-	genuine := len(statements) > 1 && g.verifyTogether(statements)
+	genuine := len(statements) > 1 && ch.verifyTogether(statements)
 	for i, s := range statements {
-		if genuine || g.VerifyStatement(s) == nil {
+		if genuine || ch.VerifyStatement(s) == nil {
 			verified[i] = Verified{s}
 		}
 	}
@@ -51,7 +51,7 @@ func (c Certified) Votes() []Verified {
 
 // Assemble certifies a header with votes that were verified one by one, so it
 // checks no signature again. They must be in the order of their signers.
-func (g *Genesis) Assemble(h *Header, votes []Verified) (Certified, error) {
+func (ch *Charter) Assemble(h *Header, votes []Verified) (Certified, error) {
 	if len(votes) == 0 {
 		return Certified{}, errors.New("a certificate needs votes")
 	}
@@ -64,11 +64,11 @@ func (g *Genesis) Assemble(h *Header, votes []Verified) (Certified, error) {
 		c.Signers.Add(vote.Signer)
 		c.Signatures = append(c.Signatures, vote.Signature)
 	}
-	if !g.IsQuorum(g.Power(c.Signers)) {
+	if !ch.IsQuorum(ch.Power(c.Signers)) {
 		return Certified{}, fmt.Errorf("the votes for %s are no quorum", c.Position)
 	}
 	proof := Proof{h, c}
-	if err := g.checkShape(proof); err != nil {
+	if err := proof.checkShape(); err != nil {
 		return Certified{}, err
 	}
 	return Certified{proof}, nil
@@ -153,7 +153,7 @@ type Proposal struct {
 
 // VerifyProposal checks a seal against the validator whose turn its round is. It does not judge the header's contents.
 // The attached certificate is the polka of an older header, or the commit of a fresh header's parent, or nil.
-func (g *Genesis) VerifyProposal(proposer int, seal Statement, h *Header, attached *Certificate, posts ...SignedPost) (Proposal, error) {
+func (ch *Charter) VerifyProposal(proposer int, seal Statement, h *Header, attached *Certificate, posts ...SignedPost) (Proposal, error) {
 	again := attached != nil && attached.Step == Prevote
 	switch {
 	case seal.Step != Seal || seal.Signer != proposer:
@@ -171,12 +171,12 @@ func (g *Genesis) VerifyProposal(proposer int, seal Statement, h *Header, attach
 	}
 	p := Proposal{header: h, hash: h.Hash(), parentRound: NoRound, posts: posts}
 	var err error
-	switch p.seal, err = g.Authenticate(seal); {
+	switch p.seal, err = ch.Authenticate(seal); {
 	case err != nil:
 	case again:
-		p.polka, err = g.CertifyPolka(Proof{h, attached})
+		p.polka, err = ch.CertifyPolka(Proof{h, attached})
 	case attached != nil:
-		p.parentRound, err = attached.Round, g.checkSignatures(attached)
+		p.parentRound, err = attached.Round, ch.CharterAt(attached.Height).checkSignatures(attached)
 	}
 	if err != nil {
 		return Proposal{}, err

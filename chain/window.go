@@ -7,7 +7,7 @@ import "time"
 // a quorum whose clocks are wrong can give a block any date.
 
 // RetryWindow is the span of elapsed time in which a repeated post gets its
-// first receipt back, and in which a block may not repeat a blob.
+// first receipt back, and in which a block may not repeat a blob. It goes by the first retention, and so never changes.
 func (g *Genesis) RetryWindow() time.Duration { return min(time.Hour, g.Retention.Duration) }
 
 // IsRepeat reports whether a blob repeats a commit of it, as of a time. Both are on the scale of [Header.Elapsed].
@@ -33,9 +33,9 @@ func (g *Genesis) ElapsedAt(parent Anchor, at Time) time.Duration {
 //
 // From its third round on a block counts a second at most. Validators vouch only for the uptime that they have
 // seen pass, so those that have just started would otherwise hold the chain up for two intervals, however long.
-func (g *Genesis) credited(parent Anchor, at Time, round int) time.Duration {
-	interval, step := g.BlockInterval.Duration, at.Sub(parent.Time)
-	if step > min(slackIntervals*interval, interval+g.tenth()) {
+func (ch *Charter) credited(parent Anchor, at Time, round int) time.Duration {
+	interval, step := ch.BlockInterval.Duration, at.Sub(parent.Time)
+	if step > min(slackIntervals*interval, interval+ch.tenth()) {
 		step = interval
 	}
 	if round >= 2 {
@@ -56,7 +56,7 @@ func uptimeAt(parent Anchor, receiptDate Time, credited time.Duration) (uptime, 
 	return parent.Uptime + min(max(0, -lead), credited), max(0, lead)
 }
 
-// WithChange returns a header of [Genesis.Extend] as it must be if the change to the registry that it carries is r.
+// WithChange returns a header of [Charter.Extend] as it must be if the change to the registry that it carries is r.
 // [Genesis.ValidateHeader] does not have those bytes, so validators check this before they prevote.
 func (h *Header) WithChange(r *Registry) *Header {
 	changed := *h
@@ -67,14 +67,14 @@ func (h *Header) WithChange(r *Registry) *Header {
 }
 
 // expected returns what h must be, as far as its parent can tell.
-func (g *Genesis) expected(parent Anchor, h *Header) *Header {
+func (ch *Charter) expected(parent Anchor, h *Header) *Header {
 	_, changes := h.RegistryChange()
-	return g.Extend(parent, *h).WithChange(&Registry{EndsPause: changes && h.Pause == 0})
+	return ch.Extend(parent, *h).WithChange(&Registry{EndsPause: changes && h.Pause == 0})
 }
 
 // tenth is that of the retention, in whole milliseconds.
-func (g *Genesis) tenth() time.Duration {
-	return (g.Retention.Duration / 10).Truncate(time.Millisecond)
+func (ch *Charter) tenth() time.Duration {
+	return (ch.Retention.Duration / 10).Truncate(time.Millisecond)
 }
 
 // UptimeLead is the most time that a validator keeps in hand when it checks uptime against its monotonic
@@ -97,7 +97,7 @@ func (g *Genesis) margin(window time.Duration) time.Duration {
 // All are measured from next, the block after it, because a locked header may
 // commit long after it was built. tip is any committed block.
 func (g *Genesis) Expired(next, tip Anchor) bool {
-	return g.WindowLeft(g.Retention.Duration, next, tip) < 0
+	return g.WindowLeft(g.CharterAt(next.Height-1).Retention.Duration, next, tip) < 0
 }
 
 // WindowLeft is the rule of [Genesis.Expired] for a window of any length. It

@@ -157,7 +157,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 	}
 	var taken atomic.Int32 // attempts that are under way, or that a node may have taken
 	if c.key != nil {
-		if err := c.genesis.CheckPost(refs); err != nil {
+		if err := c.genesis.NewestCharter().CheckPost(refs); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 		send = func(ctx context.Context, n Node, blobs [][]byte) ([]chain.Receipt, error) {

@@ -222,7 +222,7 @@ func (c *call) verdict(ctx context.Context) error {
 
 // isAboutToken reports whether a refusal may rest on a node's own tokens or key. A batch that fits a block is too large only for a token's share.
 func (c *call) isAboutToken(ctx context.Context, refusal error) bool {
-	overShare := errors.Is(refusal, ErrTooLarge) && c.blobs > 1 && c.blobs <= c.client.genesis.MaxBlobs && ctx.Value(splitsKey{}) == nil
+	overShare := errors.Is(refusal, ErrTooLarge) && c.blobs > 1 && c.blobs <= c.client.genesis.NewestCharter().MaxBlobs && ctx.Value(splitsKey{}) == nil
 	return c.blobs > 0 && c.client.key == nil && (overShare || errors.Is(refusal, ErrUnauthorized) || errors.Is(refusal, ErrForbidden))
 }
 

@@ -81,13 +81,13 @@ func (f *feeding) post(ctx context.Context, payload chain.Payload) (chain.Payloa
 			continue
 		}
 		isStale := func(piece chain.Receipt) bool {
-			return manifest[0].WindowEnd().Sub(piece.WindowEnd()) >= f.Genesis.Retention.Duration
+			return manifest[0].WindowEnd().Sub(piece.WindowEnd()) >= f.Genesis.NewestCharter().Retention.Duration
 		}
 		if !slices.ContainsFunc(receipts, isStale) {
 			return m.Receipt(manifest[0], receipts), nil
 		}
 	}
-	return chain.PayloadReceipt{}, fmt.Errorf("its first pieces expire before its last are committed, since this chain keeps blobs for only %v", f.Genesis.Retention)
+	return chain.PayloadReceipt{}, fmt.Errorf("its first pieces expire before its last are committed, since this chain keeps blobs for only %v", f.Genesis.NewestCharter().Retention)
 }
 
 // postPieces returns a receipt for each piece. Pieces with the same bytes are posted once.
@@ -99,11 +99,11 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob) ([]chain.
 			indexes[piece.Commitment()], distinct = len(distinct), append(distinct, piece)
 		}
 	}
-	waiting := feedBlocks * f.Genesis.MaxBlobs
+	waiting := feedBlocks * f.Genesis.NewestCharter().MaxBlobs
 	if f.Share > 0 {
 		waiting = min(waiting, f.Share)
 	}
-	size := max(1, min(f.Genesis.MaxBlobs, waiting)/batchesPerBlock)
+	size := max(1, min(f.Genesis.NewestCharter().MaxBlobs, waiting)/batchesPerBlock)
 
 	committed := make([]chain.Receipt, len(distinct))
 	batches, wanted := errgroup.WithContext(ctx)

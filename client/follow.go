@@ -113,7 +113,7 @@ func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) it
 func (c *Client) followedBlob(ctx context.Context, block chain.Certified, index int, lost []time.Duration) (Blob, error) {
 	h, began, node := block.Header(), time.Now(), c.preferred.Load()
 	blob, err := c.blob(ctx, block, c.genesis.Receipt(h, index))
-	took, enough := time.Since(began), c.genesis.BlockInterval.Duration/time.Duration(2*c.genesis.MaxBlobs)
+	took, enough := time.Since(began), c.genesis.BlockInterval.Duration/time.Duration(2*c.genesis.NewestCharter().MaxBlobs)
 	if err == nil && took > enough && c.calendar.at(began).Sub(h.Time) > c.hedgeAfter {
 		lost[node] += took
 		c.preferred.CompareAndSwap(node, int32(slices.Index(lost, slices.Min(lost))))

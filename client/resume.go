@@ -23,7 +23,7 @@ type WaitingStart struct {
 
 // NewWait describes the wait that an order would end.
 func NewWait(g *chain.Genesis, order chain.Resume) *Wait {
-	w := &Wait{Missing: g.Names(order.Without)}
+	w := &Wait{Missing: g.NewestCharter().Names(order.Without)}
 	for _, s := range order.Starts {
 		w.Starts = append(w.Starts, WaitingStart{g.Validators[s.Validator].Name, fmt.Sprintf("%016x", s.Nonce)})
 	}
@@ -32,11 +32,11 @@ func NewWait(g *chain.Genesis, order chain.Resume) *Wait {
 
 // Order is the inverse of [NewWait]. The order has no signature yet.
 func (w *Wait) Order(g *chain.Genesis) (order chain.Resume, err error) {
-	if order.Without, err = g.Named(w.Missing...); err != nil {
+	if order.Without, err = g.NewestCharter().Named(w.Missing...); err != nil {
 		return order, err
 	}
 	for _, s := range w.Starts {
-		named, err := g.Named(s.Name)
+		named, err := g.NewestCharter().Named(s.Name)
 		if err != nil {
 			return order, err
 		}

@@ -204,7 +204,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 		Elapsed: h.Elapsed.Milliseconds(), Uptime: h.Uptime.Milliseconds(), Pause: h.Pause.Milliseconds(),
 		Doubt:   Doubt{h.Doubt.Date, h.Doubt.Left.Milliseconds()},
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Charter: h.Charter, Registry: h.Registry,
-		Proposer: g.Validators[h.Proposer].Name, Round: h.Round, Echo: h.Echo,
+		Proposer: g.CharterAt(h.Height).Validators[h.Proposer].Name, Round: h.Round, Echo: h.Echo,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
 	}
 	if c != nil && c.Height == h.Height {
@@ -234,7 +234,7 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 		Time: b.Time, Slot: b.Slot, Doubt: chain.Doubt{Date: b.Doubt.Date, Left: time.Duration(b.Doubt.Left) * time.Millisecond},
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
 		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed,
-		Proposer: slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == b.Proposer }),
+		Proposer: slices.IndexFunc(g.CharterAt(b.Height).Validators, func(v chain.Member) bool { return v.Name == b.Proposer }),
 	}
 	if h.Elapsed.Milliseconds() != b.Elapsed || h.Uptime.Milliseconds() != b.Uptime || h.Pause.Milliseconds() != b.Pause ||
 		h.Doubt.Left.Milliseconds() != b.Doubt.Left || b.Elapsed < 0 || b.Uptime < 0 {

@@ -42,6 +42,18 @@ It has two traps. Its headers break the later rule for uptime after any restart,
 
 The old catalog is deleted before the copy, once the whole index has been read, because it is usually the larger of the two. Until the label is written the old release can still use the store, and writes that catalog again.
 
+## The charter apart from the genesis
+
+`chain.Genesis` was at once the chain's identity, its validators and its limits. A review counted 279 uses of the set of validators in 29 packages, and 360 of the parameters.
+
+| Option | Result |
+|---|---|
+| Look up the charter at every use | About 400 sites would need a height, and every argument about a start would have to cover two sets |
+| **A replica holds one charter, and only what verifies history looks one up** | Chosen. `Certify`, `ValidateHeader`, `Receipt`, `Expired` and `VerifyLatest` stay on the genesis and look up by height. The rest was renamed by a script that goes by types |
+
+A charter embeds its genesis, so that code which takes part needs one value. The genesis keeps its fields, because programs read them and its file must keep its hash.
+The first charter is named by the genesis hash and not by a digest of its own, so charters can gain fields without voiding a header. A header keeps the hash of the validators too, since the API shows it. The succession costs 33 bytes a header.
+
 ## The test data
 
 Package `oldhomes` has what the releases themselves wrote. The first recorder stopped the nodes when all four validators had locked, and in all four runs two of them had committed by then.

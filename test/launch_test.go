@@ -47,7 +47,7 @@ func TestARealLaunchAndALaterFollower(t *testing.T) {
 		barge("join", "--home", string(network.Home(v)), "--dir", charter, "--api", address(i, 1))
 	}
 	var err error
-	if network.Charter, err = launch.Read(charter); err != nil {
+	if network.Kit, err = launch.Read(charter); err != nil {
 		t.Fatal(err)
 	}
 	n := harness.Adopt(t, network)

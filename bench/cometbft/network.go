@@ -149,7 +149,7 @@ func libp2pID(key chain.PublicKey) (string, error) {
 // genesisDoc translates a genesis. A transaction costs one unit of gas, so that gas limits the blobs in a block.
 func genesisDoc(g *chain.Genesis) (*types.GenesisDoc, error) {
 	doc := &types.GenesisDoc{ChainID: g.ChainID, GenesisTime: g.Time.Std(), ConsensusParams: types.DefaultConsensusParams()}
-	doc.ConsensusParams.Block = types.BlockParams{MaxBytes: int64(g.MaxBlockBytes()) + 2<<20, MaxGas: int64(g.MaxBlobs)}
+	doc.ConsensusParams.Block = types.BlockParams{MaxBytes: int64(g.NewestCharter().MaxBlockBytes()) + 2<<20, MaxGas: int64(g.MaxBlobs)}
 	for _, v := range g.Validators {
 		doc.Validators = append(doc.Validators, types.GenesisValidator{Name: v.Name, PubKey: ed25519.PubKey(v.Key[:]), Power: int64(v.Power)})
 	}

@@ -10,10 +10,10 @@ import (
 
 // Network is a genesis together with the private keys that normally nobody holds at once.
 type Network struct {
-	*chain.Genesis
-	Keys        []chain.PrivateKey // of the validators
-	OperatorKey chain.PrivateKey
-	Era         chain.Era // of the order under which certificates are made
+	*chain.Charter                    // the first, which has the genesis
+	Keys           []chain.PrivateKey // of the validators
+	OperatorKey    chain.PrivateKey
+	Era            chain.Era // of the order under which certificates are made
 }
 
 // Key derives a key from a name. Anyone can do the same, so it is for tests only.
@@ -42,7 +42,7 @@ func New(validators int, adjust ...func(*chain.Params)) *Network {
 	for _, change := range adjust {
 		change(&p)
 	}
-	n.Genesis = must(chain.NewGenesis(p))
+	n.Charter = must(chain.NewGenesis(p)).CharterAt(1)
 	return n
 }
 

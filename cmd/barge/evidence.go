@@ -52,7 +52,7 @@ names the validators that signed both.`,
 				if err := checkCase(g, pair[0], pair[1]); err != nil {
 					failures = append(failures, fmt.Errorf("the case at %s proves nothing: %w", pair[0].Position, err))
 				} else {
-					fmt.Fprintf(cmd.OutOrStdout(), "Proven: %s signed twice at %s.\n", g.Validators[pair[0].Signer].Name, pair[0].Position)
+					fmt.Fprintf(cmd.OutOrStdout(), "Proven: %s signed twice at %s.\n", g.CharterAt(pair[0].Height).Validators[pair[0].Signer].Name, pair[0].Position)
 				}
 			}
 			return errors.Join(failures...)
@@ -67,7 +67,7 @@ func checkCase(g *chain.Genesis, a, b chain.Statement) error {
 	if !a.Conflicts(b) {
 		return errors.New("its two statements do not conflict")
 	}
-	return cmp.Or(g.VerifyStatement(a), g.VerifyStatement(b))
+	return cmp.Or(g.CharterAt(a.Height).VerifyStatement(a), g.CharterAt(b.Height).VerifyStatement(b))
 }
 
 func checkFork(out io.Writer, g *chain.Genesis, fork node.Fork) error {
@@ -85,7 +85,7 @@ func checkFork(out io.Writer, g *chain.Genesis, fork node.Fork) error {
 	var both []string
 	for i := range known.Certificate().Signers.All() {
 		if other.Certificate().Signers.Has(i) {
-			both = append(both, g.Validators[i].Name)
+			both = append(both, g.CharterAt(known.Header().Height).Validators[i].Name)
 		}
 	}
 	fmt.Fprintf(out, "Proven: they cannot be in one chain. Both were signed by %s.\n", strings.Join(both, ", "))

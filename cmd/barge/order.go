@@ -77,12 +77,12 @@ func (f *orderFlags) run(cmd *cobra.Command) error {
 		key, err := home.ReadKey(f.keyFile)
 		if err != nil {
 			return usageErrorf("--operator-key: %v", err)
-		} else if key.Public() != g.Operator {
+		} else if key.Public() != g.NewestCharter().Operator {
 			return usageErrorf("%s is not the key of this chain's operator", f.keyFile)
 		}
 		order.Order, remark = g.SignOrder(key, order.Order), "It takes effect once a node starts with it as "+home.OrderFile+" in its home."
 	}
-	if err := order.Check(g); err != nil {
+	if err := order.Check(g.NewestCharter()); err != nil {
 		return err
 	}
 	if f.output == "" {
@@ -150,7 +150,7 @@ func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
 			return errRebuilding
 		}
 		last, err := s.LastCommit()
-		if draft = forks.NewOrder(h.Genesis, era, chain.Certified{}, 0, nil); last == nil {
+		if draft = forks.NewOrder(h.Charter(), era, chain.Certified{}, 0, nil); last == nil {
 			return err
 		}
 		chosen, err := h.Genesis.CertifyCommit(*last)
@@ -158,7 +158,7 @@ func (f *orderFlags) draftOf(h *home.Home) (draft forks.Order, _ error) {
 			return err
 		}
 		earliest := min(s.Bounds().Earliest, last.Header.Height)
-		draft = forks.NewOrder(h.Genesis, max(era, last.Certificate.Era+1), chosen, earliest, ancestorsOf(s, chosen))
+		draft = forks.NewOrder(h.Charter(), max(era, last.Certificate.Era+1), chosen, earliest, ancestorsOf(s, chosen))
 		return nil
 	})
 	return draft, err

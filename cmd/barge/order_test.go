@@ -12,7 +12,7 @@ func TestAnOrderThatIsMadeAgainWithAForgottenDraftIsALaterOne(t *testing.T) {
 	n := chaintest.New(1)
 	first := n.Block(n.Anchor(), "a")
 	second := n.Block(first.Header().Anchor(), "a")
-	short, forgotten := forks.NewOrder(n.Genesis, 100, first.Certified, 0, nil), forks.NewOrder(n.Genesis, 90, second.Certified, 0, nil)
+	short, forgotten := forks.NewOrder(n.Charter, 100, first.Certified, 0, nil), forks.NewOrder(n.Charter, 90, second.Certified, 0, nil)
 	given, err := mergeDrafts([]forks.Order{short})
 	if err != nil || given.Era != short.Era {
 		t.Fatalf("one draft, which may be of the order in force, gives era %d: %v", given.Era, err)

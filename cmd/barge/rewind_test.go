@@ -57,7 +57,7 @@ func abandonedArchive(t *testing.T) (dir string, tip func() uint64) {
 	own := home.Dir(filepath.Join(net, "v000"))
 	h, err := home.Load(own)
 	check(err)
-	n := &chaintest.Network{Genesis: h.Genesis, Keys: []chain.PrivateKey{h.Key}}
+	n := &chaintest.Network{Charter: h.Genesis.CharterAt(1), Keys: []chain.PrivateKey{h.Key}}
 	config, err := os.ReadFile(own.Path("config.toml"))
 	text := strings.Replace(string(config), "archive = false", "archive = true", 1) + "\n[fork]\nsettled_through = 9\nchosen_block = \"genesis.json\"\n"
 	check(err, os.WriteFile(own.Path("config.toml"), []byte(text), 0o644))

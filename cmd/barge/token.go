@@ -68,7 +68,7 @@ func tokenAddCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			grant.Share = 4 * g.MaxBlobs
+			grant.Share = 4 * g.NewestCharter().MaxBlobs
 		}
 		for _, ns := range *namespaces {
 			grant.Namespaces = append(grant.Namespaces, chain.Namespace(ns))

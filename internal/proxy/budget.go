@@ -22,7 +22,7 @@ type budget struct {
 
 // newBudget has room for two of the largest payloads, or for four full blocks if that is more.
 func newBudget(g *chain.Genesis) *budget {
-	size := max(2*chain.MaxPayloadSize, 4*g.MaxBlockBytes())
+	size := max(2*chain.MaxPayloadSize, 4*g.NewestCharter().MaxBlockBytes())
 	return &budget{size, semaphore.NewWeighted(int64(size))}
 }
 

@@ -129,7 +129,7 @@ func TestSeatingGivesTheLiarsTheirTurns(t *testing.T) {
 		"HHHHHHHLLL": {}, "LLHHHHHHHL": {Opening: "LL"}, "HLHLHLHHHH": {Opening: "H", Cycle: "LH"}, "LLLHHHHHHH": {Opening: "LLLL"},
 	} {
 		c, got := newCast(genome, small(10, 1)), ""
-		for _, v := range proposers.New(c.Genesis).Order(1) {
+		for _, v := range proposers.New(c.Charter).Order(1) {
 			got += map[bool]string{true: "L", false: "H"}[c.lying.Has(v)]
 		}
 		if got != want {

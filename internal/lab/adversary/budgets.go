@@ -24,7 +24,7 @@ type frame struct {
 func newBudgets(g *game) *budgets {
 	b := &budgets{game: g, of: make([]*budget.Budgets, len(g.Validators)), frames: map[wire.Message]frame{}}
 	for _, v := range g.honest {
-		b.of[v] = budget.New(g.Genesis)
+		b.of[v] = budget.New(g.Charter)
 	}
 	return b
 }

@@ -201,14 +201,14 @@ func (c *cargo) shards(block Block, r *round, from, to int) (messages []wire.Mes
 		}
 		return r.dealt[from]
 	}
-	layout, owner := shard.ForProposer(c.Genesis, r.proposer()), from
+	layout, owner := shard.ForProposer(c.Charter, r.proposer()), from
 	if from == r.proposer() {
 		owner = to
 	}
 	refs := c.refs(block, r)
 	key := fmt.Sprint(refs)
 	if r.coded[key] == nil {
-		for batch := range slices.Chunk(refs, min(blobs.BatchOf(c.Genesis.MaxBlobs), layout.Needed)) {
+		for batch := range slices.Chunk(refs, min(blobs.BatchOf(c.Charter.MaxBlobs), layout.Needed)) {
 			r.coded[key] = append(r.coded[key], c.code(batch, r, layout))
 		}
 	}
@@ -237,7 +237,7 @@ func (c *cargo) code(refs []chain.BlobRef, r *round, layout shard.Layout) (shard
 		root, fragments = shard.Code{Needed: layout.Total, Total: layout.Total}.Split(parts...)
 	}
 	manifest.Root = root
-	manifest.Signature = c.Genesis.Sign(c.Keys[r.proposer()], "manifest", blobs.Claim(manifest))
+	manifest.Signature = c.Charter.Sign(c.Keys[r.proposer()], "manifest", blobs.Claim(manifest))
 	for _, f := range fragments {
 		shards = append(shards, &wire.Shard{Manifest: manifest, Fragment: f})
 	}
@@ -257,7 +257,7 @@ func (c *cargo) junk(move Move, r *round, from, to int) wire.Message {
 	m := &wire.Piece{Commitment: c.lastWants[to].Commitment, Form: wire.Relayed, Root: root, Fragment: fragment}
 	if c.lastWants[to].Form == wire.Coded {
 		m.Form = wire.Coded
-		m.Index, _ = shard.ForRepair(c.Genesis).Owned(from)
+		m.Index, _ = shard.ForRepair(c.Charter).Owned(from)
 	}
 	return m
 }

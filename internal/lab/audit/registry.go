@@ -76,7 +76,7 @@ func (j *judge) governor(height, delay uint64) (hash chain.Hash, known bool) {
 }
 
 func (j *judge) change(height uint64, next *chain.Registry) {
-	if err := j.genesis.VerifyRegistry(next); !j.holds(OneRegistry, err == nil) {
+	if err := j.genesis.CharterAt(height).VerifyRegistry(next); !j.holds(OneRegistry, err == nil) {
 		j.breach(OneRegistry, "block %d changes the registry, but %v", height, err)
 	}
 	if current, known := j.registryAt(height); known && !j.holds(OneRegistry, next.Sequence == current.Sequence+1) {

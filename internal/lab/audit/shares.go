@@ -108,7 +108,7 @@ func (j *judge) unclaimedSlots() map[uint64][]chain.BlobRef {
 		for _, ref := range e.header.Blobs {
 			registration, registered := registry.Lookup(ref.Namespace)
 			if !registered {
-				registration.Share = j.genesis.CommonsShare(registry)
+				registration.Share = j.genesis.NewestCharter().CommonsShare(registry)
 			}
 			if ref.IsRegistry() {
 				continue

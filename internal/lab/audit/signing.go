@@ -76,7 +76,7 @@ func (j *judge) signing() {
 			faulty.Add(i)
 		}
 	}
-	j.report.TooManyFaulty = j.genesis.IncludesHonest(j.genesis.Power(faulty))
+	j.report.TooManyFaulty = j.genesis.NewestCharter().IncludesHonest(j.genesis.NewestCharter().Power(faulty))
 }
 
 // contest judges the statements that claim one slot.
@@ -102,7 +102,9 @@ func (j *judge) contest(s *signature, charged *chain.Set) {
 	}
 }
 
-func (j *judge) genuine(s *signature) bool { return j.genesis.VerifyStatement(s.Statement) == nil }
+func (j *judge) genuine(s *signature) bool {
+	return j.genesis.CharterAt(s.Statement.Height).VerifyStatement(s.Statement) == nil
+}
 
 // undetectable establishes the one excuse for signing twice: between the two
 // signatures the validator lost its disk, and then a quorum answered its
@@ -135,7 +137,7 @@ func (j *judge) blindHandshake(s *signature, run span) bool {
 		if index < 0 || r.at.before(run.began) {
 			continue
 		}
-		if j.genesis.IsQuorum(j.genesis.Power(quorum)) || run.ended.before(r.at) {
+		if j.genesis.NewestCharter().IsQuorum(j.genesis.NewestCharter().Power(quorum)) || run.ended.before(r.at) {
 			break
 		}
 		if !r.peer.byzantine && j.remembers(index, s, span{run.began, r.at}) {
@@ -143,7 +145,7 @@ func (j *judge) blindHandshake(s *signature, run span) bool {
 		}
 		quorum.Add(index)
 	}
-	return j.genesis.IsQuorum(j.genesis.Power(quorum))
+	return j.genesis.NewestCharter().IsQuorum(j.genesis.NewestCharter().Power(quorum))
 }
 
 // remembers reports whether a peer held s, or a later statement by its signer,

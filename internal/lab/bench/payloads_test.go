@@ -39,7 +39,7 @@ func TestAPayloadIsAskedForAgainOnlyAfterA503(t *testing.T) {
 			}
 		}))
 		s := PayloadSeries{Size: 1, CutBy: "node"}
-		err := s.measure(ctx, Site{Network: &devnet.Network{Charter: launch.Charter{Genesis: chaintest.New(4).Genesis}}}, node.URL, node.URL)
+		err := s.measure(ctx, Site{Network: &devnet.Network{Kit: launch.Kit{Genesis: chaintest.New(4).Genesis}}}, node.URL, node.URL)
 		if s.Refusals != c.refusals || len(s.Waits) != c.saved {
 			t.Errorf("after %s it asked again %d times and timed %d payloads: %v", c.refusal.Code, s.Refusals, len(s.Waits), err)
 		}

@@ -32,7 +32,7 @@ func (q *quorum) survives(victim int) bool {
 			rest.Add(i)
 		}
 	}
-	return q.genesis.IsQuorum(q.genesis.Power(rest))
+	return q.genesis.NewestCharter().IsQuorum(q.genesis.NewestCharter().Power(rest))
 }
 
 // take reports whether a member is now the caller's to harm.

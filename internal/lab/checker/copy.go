@@ -114,7 +114,7 @@ func addressable(v reflect.Value) reflect.Value {
 // Certificates for the same block and round count as equal, whoever has signed them.
 func forgetAndDescribe(b []byte, v reflect.Value) []byte {
 	switch x := v.Addr().Interface().(type) {
-	case *chain.Genesis, *chain.PrivateKey, *disk:
+	case *chain.Charter, *chain.PrivateKey, *disk:
 		return b
 	case *voter.Voter:
 		if !x.Asking() {

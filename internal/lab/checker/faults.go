@@ -12,7 +12,7 @@ import (
 func (t *turn) boot() {
 	record, err := t.runner.openSigner(t.self)
 	if t.fail(err); err == nil {
-		t.voter, t.asked = voter.New(t.runner.forge.Genesis, record, height, voter.Start{Proved: true}), 0
+		t.voter, t.asked = voter.New(t.runner.forge.Charter, record, height, voter.Start{Proved: true}), 0
 	}
 }
 

@@ -149,7 +149,7 @@ func (r *runner) start(self int8) *move {
 }
 
 func (r *runner) openSigner(self int8) (*signer.Signer, error) {
-	return signer.Open(r.forge.Genesis, r.forge.Keys[self], r.disk, r.disk.frames)
+	return signer.Open(r.forge.Charter, r.forge.Keys[self], r.disk, r.disk.frames)
 }
 
 // intern returns the number of the state in which a turn has left its validator.

@@ -165,14 +165,14 @@ func (p *pools) first() life {
 func (p *pools) empty(node int, tip *link) *poolState {
 	name := poolState{node: node, tip: tip}
 	if p.empties[name] == nil {
-		p.empties[name] = p.intern(poolState{node, pool.New(p.net.Genesis, p.net.Validators[node].Key), tip})
+		p.empties[name] = p.intern(poolState{node, pool.New(p.net.Charter, p.net.Validators[node].Key), tip})
 	}
 	return p.empties[name]
 }
 
 // crowded fills the follower's room, but for one blob, with posts that are dated ahead and so stay where they are.
 func (p *pools) crowded(tip *link) *poolState {
-	w, full := poststest.New(p.net), pool.New(p.net.Genesis, p.net.Validators[0].Key)
+	w, full := poststest.New(p.net), pool.New(p.net.Charter, p.net.Validators[0].Key)
 	var before, last *pool.Pool
 	for full.Answers() == nil {
 		blobs := w.NewBlobs(1)

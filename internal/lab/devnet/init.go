@@ -58,7 +58,7 @@ func DefaultOptions() Options {
 	}
 }
 
-// Init writes a new network into dir: its charter, network.json, the
+// Init writes a new network into dir: its kit, network.json, the
 // operator's key and a home for each node.
 func Init(dir string, o Options) (*Network, error) {
 	if err := o.validate(); err != nil {
@@ -83,7 +83,7 @@ func Init(dir string, o Options) (*Network, error) {
 	if err := home.WriteKey(filepath.Join(dir, OperatorKeyFile), operator); err != nil {
 		return nil, err
 	}
-	if err := n.Charter.Write(dir); err != nil {
+	if err := n.Kit.Write(dir); err != nil {
 		return nil, err
 	}
 	return n, home.WriteJSON(filepath.Join(dir, NetworkFile), n)
@@ -125,11 +125,11 @@ func (o Options) plan(dir string, operator chain.PrivateKey) (*Network, []*home.
 			return nil, nil, err
 		}
 	}
-	charter, err := launch.Assemble("devnet-"+strings.ToLower(rand.Text()[:6]), o.Rules, operator.Public(), contacts)
+	kit, err := launch.Assemble("devnet-"+strings.ToLower(rand.Text()[:6]), o.Rules, operator.Public(), contacts)
 	if err != nil {
 		return nil, nil, err
 	}
-	n.Charter = charter
+	n.Kit = kit
 	for _, h := range homes {
 		h.Genesis, h.Config.Contacts = n.Genesis, contacts
 		if h.Role() == home.Follower {

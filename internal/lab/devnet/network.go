@@ -28,10 +28,10 @@ var ErrNoNetwork = errors.New("holds no network")
 
 // Network is what [Init] wrote.
 type Network struct {
-	Dir            string `json:"-"`
-	launch.Charter `json:"-"`
-	Nodes          []Node `json:"nodes"`         // validators first
-	Mbit           uint   `json:"mbit,omitzero"` // see [Options]
+	Dir        string `json:"-"`
+	launch.Kit `json:"-"`
+	Nodes      []Node `json:"nodes"`         // validators first
+	Mbit       uint   `json:"mbit,omitzero"` // see [Options]
 	// MbitOf gives the emulated links of some nodes, by name, another speed.
 	MbitOf map[string]float64 `json:"-"`
 
@@ -65,7 +65,7 @@ func Load(dir string) (*Network, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if n.Charter, err = launch.Read(dir); err != nil {
+	if n.Kit, err = launch.Read(dir); err != nil {
 		return nil, err
 	}
 	return n, nil

@@ -67,7 +67,7 @@ func Run(ctx context.Context, dir home.Dir, targets []wire.Contact, options Opti
 		return sent, err
 	}
 	h.Config.Region = cmp.Or(options.Region, h.Config.Region)
-	m := &member{Options: options, home: h, turns: proposers.New(h.Genesis), index: h.Genesis.IndexOf(h.Key.Public()), results: make(chan func())}
+	m := &member{Options: options, home: h, turns: proposers.New(h.Charter()), index: h.Charter().IndexOf(h.Key.Public()), results: make(chan func())}
 	quiet := slog.New(slog.DiscardHandler)
 	if m.store, err = store.Open(vfs.Default, dir.Store(), h.Genesis, store.Options{Logger: quiet}); err != nil {
 		return sent, err
@@ -80,14 +80,14 @@ func Run(ctx context.Context, dir home.Dir, targets []wire.Contact, options Opti
 	}
 	defer log.Close()
 	if m.Network, err = p2p.Listen(p2p.Config{
-		Genesis: h.Genesis, Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Logger: quiet, Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy,
+		Charter: h.Charter(), Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Logger: quiet, Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy,
 	}); err != nil {
 		return sent, err
 	}
 	defer m.Close()
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	if m.replica, err = replica.New(replica.Config{
-		Genesis: h.Genesis, Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Contacts: h.Contacts(),
+		Charter: h.Charter(), Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Contacts: h.Contacts(),
 		Store: m.store, Log: log, Frames: frames, Host: m, Logger: quiet, Rand: random,
 	}); err != nil {
 		return sent, err

@@ -42,7 +42,7 @@ func (f *flood) overhear(from chain.PublicKey, m wire.Message) {
 		f.deliverTo(from, m)
 	}
 	for _, post := range posts {
-		if post.Ticket == nil && f.home.Genesis.IndexOf(post.Author) < 0 {
+		if post.Ticket == nil && f.home.Charter().IndexOf(post.Author) < 0 {
 			f.overheard = remember(f.overheard, post)
 		}
 	}
@@ -108,7 +108,7 @@ func (f *flood) deliverTo(proposer chain.PublicKey, m *wire.Want) {
 func (f *flood) stripe(piece wire.Piece, proposer chain.PublicKey) *wire.Stripe {
 	m := &wire.Stripe{Piece: piece}
 	m.Form = wire.Relayed
-	m.For = f.home.Genesis.IndexOf(proposer)
+	m.For = f.home.Charter().IndexOf(proposer)
 	return m
 }
 

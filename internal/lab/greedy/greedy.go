@@ -24,7 +24,7 @@ const (
 // the targets for the chain's first blocks until ctx ends. It returns how many bytes came.
 func Sync(ctx context.Context, h *home.Home, targets []wire.Contact) (received uint64, err error) {
 	network, err := p2p.Listen(p2p.Config{
-		Genesis: h.Genesis, Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Logger: slog.New(slog.DiscardHandler),
+		Charter: h.Charter(), Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Logger: slog.New(slog.DiscardHandler),
 		Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy,
 	})
 	if err != nil {

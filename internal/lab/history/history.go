@@ -84,7 +84,7 @@ func Write(homes []*home.Home, o Options) error {
 	}
 	var last []chain.Verified
 	for _, vote := range votes {
-		verified, err := homes[0].Genesis.Authenticate(vote)
+		verified, err := homes[0].Charter().Authenticate(vote)
 		if err != nil {
 			return err
 		}
@@ -133,7 +133,7 @@ func writeRecord(h *home.Home, precommits []chain.Verified) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	s, err := signer.Open(h.Genesis, h.Key, log, frames)
+	s, err := signer.Open(h.Charter(), h.Key, log, frames)
 	if err != nil {
 		return err
 	}

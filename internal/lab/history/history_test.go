@@ -36,7 +36,7 @@ func lastSigned(t *testing.T, dir home.Dir) uint64 {
 	log, frames, err := wal.Open(vfs.Default, dir.SigningLog())
 	check(t, err)
 	defer log.Close()
-	s, err := signer.Open(h.Genesis, h.Key, log, frames)
+	s, err := signer.Open(h.Charter(), h.Key, log, frames)
 	check(t, err)
 	return s.Height()
 }

@@ -29,10 +29,10 @@ type mint struct {
 // off, unless the quorum needs them.
 func newMint(homes []*home.Home, o Options) *mint {
 	g := homes[0].Genesis
-	m := &mint{Options: o, g: g, homes: homes, schedule: proposers.New(g), tip: g.Anchor()}
+	m := &mint{Options: o, g: g, homes: homes, schedule: proposers.New(g.NewestCharter()), tip: g.Anchor()}
 	for _, current := range []bool{true, false} {
 		for i, h := range homes[:len(g.Validators)] {
-			needed := !g.IsQuorum(g.Power(m.signers))
+			needed := !g.NewestCharter().IsQuorum(g.NewestCharter().Power(m.signers))
 			if o.current(h) == current && needed {
 				m.signers.Add(i)
 			}
@@ -53,7 +53,7 @@ func (m *mint) next() []chain.Block {
 	inParallel(n, func(i int) { blobs[i], refs[i] = m.contents(m.tip.Height + uint64(i)) })
 	headers := make([]*chain.Header, n)
 	for i := range headers {
-		headers[i] = m.g.Extend(m.tip, chain.Header{
+		headers[i] = m.g.NewestCharter().Extend(m.tip, chain.Header{
 			Time:     m.tip.Time.Add(m.g.BlockInterval.Duration),
 			Proposer: m.schedule.Order(m.tip.Height + 1).Proposer(0),
 			Heard:    m.heard,
@@ -97,7 +97,7 @@ func (m *mint) commit(h *chain.Header, blobs []chain.Blob) chain.Block {
 func (m *mint) precommits(block chain.Anchor, by chain.Set) (votes []chain.Statement) {
 	at := chain.Position{Height: block.Height, Step: chain.Precommit}
 	for validator := range by.All() {
-		votes = append(votes, m.g.SignStatement(m.homes[validator].Key, at, block.Hash))
+		votes = append(votes, m.g.NewestCharter().SignStatement(m.homes[validator].Key, at, block.Hash))
 	}
 	return votes
 }

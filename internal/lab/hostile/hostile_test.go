@@ -303,7 +303,7 @@ func (n *node) Send(m wire.Message, to ...chain.PublicKey) {
 }
 
 func (w *world) decode(frame []byte) (wire.Message, error) {
-	limits := wire.LimitsOf(w.g.Genesis)
+	limits := wire.LimitsOf(w.g.Charter)
 	if kind, size, err := wire.Peek(frame); err != nil || size > limits.Size(kind) {
 		return nil, fmt.Errorf("a %v frame of %d bytes (%v)", kind, size, err)
 	}
@@ -576,7 +576,7 @@ func (w *world) clone(m wire.Message) wire.Message {
 }
 
 func (w *world) proposer(height uint64, round int) int {
-	s := proposers.New(w.g.Genesis)
+	s := proposers.New(w.g.Charter)
 	for h := w.top - min(w.top, uint64(s.Depth())) + 1; h <= w.top; h++ {
 		s.Add(w.headers[h])
 	}
@@ -728,7 +728,7 @@ func (n *node) attack() {
 	case 0: // Shards of a round of its own, well or badly coded.
 		m := wire.Manifest{Height: w.top + 1 + uint64(r.IntN(2)), Round: w.round * r.IntN(2)}
 		liar := w.liar(m.Height, &m.Round)
-		layout, batch, size := shard.ForProposer(w.g.Genesis, liar.id), []chain.Blob{}, 0
+		layout, batch, size := shard.ForProposer(w.g.Charter, liar.id), []chain.Blob{}, 0
 		for range 1 + r.IntN(w.g.MaxBlobs) {
 			b := w.blob()
 			batch, m.Sizes, size = append(batch, b), append(m.Sizes, b.Size()), size+b.Size()
@@ -750,7 +750,7 @@ func (n *node) attack() {
 		}
 		code := shard.ForStripes(b.Size())
 		if form == wire.Coded {
-			code = shard.ForRepair(w.g.Genesis).Code
+			code = shard.ForRepair(w.g.Charter).Code
 		}
 		root, fragments := w.junk(code, b.Size())
 		if r.IntN(2) == 0 {
@@ -790,9 +790,9 @@ func (n *node) start() {
 	for _, v := range w.nodes[:len(w.g.Validators)] {
 		contacts = append(contacts, v.self)
 	}
-	n.dials, n.wake, n.budgets = map[chain.PublicKey]bool{}, time.Time{}, budget.New(w.g.Genesis)
+	n.dials, n.wake, n.budgets = map[chain.PublicKey]bool{}, time.Time{}, budget.New(w.g.Charter)
 	if n.rep, err = replica.New(replica.Config{
-		Genesis: w.g.Genesis, Key: n.key, Ticket: n.ticket, Self: n.self, Contacts: contacts, Store: n.store, Log: hosttest.ProvedLog{Log: log}, Frames: frames,
+		Charter: w.g.Charter, Key: n.key, Ticket: n.ticket, Self: n.self, Contacts: contacts, Store: n.store, Log: hosttest.ProvedLog{Log: log}, Frames: frames,
 		Host: n, Logger: quiet, Rand: rand.New(rand.NewPCG(w.r.Uint64(), 1)),
 	}); err != nil {
 		w.fault("CANNOT START "+err.Error(), n.self.Name)

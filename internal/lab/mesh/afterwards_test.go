@@ -17,7 +17,7 @@ import (
 func TestAStatementThatIsAdoptedAfterARecoveryFencesItsRound(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
-		order := proposers.New(w.Genesis).Order(4)
+		order := proposers.New(w.Charter).Order(4)
 		behind, late, lost := order[0], order[1], order[2:]
 		w.isolate(behind)
 		w.failRounds(2)
@@ -58,7 +58,7 @@ func TestALateAnswerFromANewStoreLiftsNoFence(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
 		w.resumesAtOnce = true
-		order := proposers.New(w.Genesis).Order(4)
+		order := proposers.New(w.Charter).Order(4)
 		late, v, a, b := order[0], order[1], order[2], order[3]
 		w.isolate(b)
 		var snapshot *vfs.MemFS
@@ -117,7 +117,7 @@ func (w *mesh) framesOf(disk *vfs.MemFS) [][]byte {
 func TestAPowerCutInARecoveryLosesNoLock(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
-		order := proposers.New(w.Genesis).Order(4)
+		order := proposers.New(w.Charter).Order(4)
 		a, liar, b, v := order[0], order[1], order[2], order[3]
 		w.isolate(b)
 		liarsPast := w.backup(liar)

@@ -88,7 +88,7 @@ func TestANamedBlockKeepsNoRecordOfTheAbandonedBranch(t *testing.T) {
 
 // The fourth validator is silent on the abandoned branch alone, so a turn that is its own on the original is another's there.
 func TestAStreamOfTheAbandonedBranchIsNotSentAgain(t *testing.T) {
-	turns, end := proposers.New(running(t).Genesis), uint64(30)
+	turns, end := proposers.New(running(t).Charter), uint64(30)
 	for turns.Order(end + 1)[0] != 3 {
 		end++
 	}

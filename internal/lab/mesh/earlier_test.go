@@ -16,7 +16,7 @@ import (
 
 // toRoundOne lets V prevote in round 1 of height 6, which the survivor never enters. Of that round it sees only A's open, if it is to see any.
 func (w *mesh) toRoundOne(survivorSeesOpen bool, inRoundZero func(a, v int)) (a, v, survivor int, pastOfV *vfs.MemFS) {
-	order := proposers.New(w.Genesis).Order(6)
+	order := proposers.New(w.Charter).Order(6)
 	a, v, survivor = order[0], order[1], order[3]
 	w.tap = func(_, to int, m wire.Message) wire.Message {
 		if carries(m, func(s chain.Statement) bool {

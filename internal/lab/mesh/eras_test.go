@@ -372,7 +372,7 @@ func TestASignedOrderReachesAllValidatorsAndTheyKeepItsWaitingTime(t *testing.T)
 	w.await("some blocks", func() bool { return min(w.tip(0), w.tip(1), w.tip(2), w.tip(3)) == 5 })
 	w.stop(0)
 	w.nameTheLastBlockOf(0)
-	order, given := forks.NewOrder(w.Genesis, 40, w.chosen, 0, nil), w.now
+	order, given := forks.NewOrder(w.Charter, 40, w.chosen, 0, nil), w.now
 	order.Order = w.SignOrder(w.OperatorKey, order.Order)
 	w.machines[0].err = &forks.Superseded{By: order}
 	w.await("a block of the new era", func() bool {

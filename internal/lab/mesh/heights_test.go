@@ -40,7 +40,7 @@ func TestAValidatorWhoseClockIsPutBackWithItsDiskSignsNothingAgainAtALaterHeight
 // restoreBelowAnother has V begin to vote at height 5, whose certificate lacks its vote, and the other that was put back at height 6.
 // V had prevoted in round 1 there. The only one who remembers that does not get its answer through.
 func (w *mesh) restoreBelowAnother(lead time.Duration, restore func(int, *vfs.MemFS)) {
-	order := proposers.New(w.Genesis).Order(6)
+	order := proposers.New(w.Charter).Order(6)
 	a, proposer, v, behind := order[0], order[1], order[2], order[3]
 	older := w.backup(a)
 	w.await("four blocks", func() bool { return min(w.tip(0), w.tip(1), w.tip(2), w.tip(3)) == 4 })
@@ -84,7 +84,7 @@ func (w *mesh) restoreBelowAnother(lead time.Duration, restore func(int, *vfs.Me
 // Two answer while they are behind V, and are beyond its height before it begins to vote. Only the seal for which it had prevoted reaches it.
 func TestAnAnswerDoesNotCountOnceItsSenderHasCaughtUpBeyondTheHeight(t *testing.T) {
 	w := running(t)
-	order := proposers.New(w.Genesis).Order(6)
+	order := proposers.New(w.Charter).Order(6)
 	a, proposer, v, b := order[0], order[1], order[2], order[3]
 	pastOfA, pastOfB := w.backup(a), w.backup(b)
 	var seal wire.Message

@@ -17,7 +17,7 @@ import (
 func TestAKeptBackStatementDoesNotStallTheChainAgain(t *testing.T) {
 	const height = 4
 	w := newMesh(t, chaintest.New(4))
-	order := proposers.New(w.Genesis).Order(height)
+	order := proposers.New(w.Charter).Order(height)
 	a, b, liar, recovered := order[0], order[1], order[2], order[3]
 	w.start(0, 1, 2, 3)
 	w.connect(0, 1, 2, 3)

@@ -34,7 +34,7 @@ func TestALateAnswerFromFurtherOnLiftsNoFence(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
 		w.resumesAtOnce = true
-		order := proposers.New(w.Genesis).Order(4)
+		order := proposers.New(w.Charter).Order(4)
 		late, v, a, b := order[0], order[1], order[2], order[3]
 		w.isolate(b)
 		var snapshot *vfs.MemFS
@@ -115,7 +115,7 @@ func TestAForgottenLockIsNoticedInALaterRound(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
 		w.resumesAtOnce = true
-		order := proposers.New(w.Genesis).Order(4)
+		order := proposers.New(w.Charter).Order(4)
 		a, b, liar, v := order[0], order[1], order[2], order[3]
 		w.isolate(b)
 		snapshot, liarsPast := w.backup(v), w.backup(liar)
@@ -156,7 +156,7 @@ func TestAForgottenLockIsNoticedInALaterRound(t *testing.T) {
 func TestARecoveryThatIsShownThePolkaHelpsNoLiarToFork(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
-		order := proposers.New(w.Genesis).Order(4)
+		order := proposers.New(w.Charter).Order(4)
 		a, liar, b, v := order[0], order[1], order[2], order[3]
 		w.isolate(b)
 		liarsPast := w.backup(liar)
@@ -196,7 +196,7 @@ func TestARecoveryThatIsShownThePolkaHelpsNoLiarToFork(t *testing.T) {
 func TestARoundThatASurvivorSawBeginIsNotSignedAgain(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
-		order := proposers.New(w.Genesis).Order(4)
+		order := proposers.New(w.Charter).Order(4)
 		survivor, lost := order[0], slices.Clone(order[1:])
 		if control {
 			lost = lost[:2]

@@ -16,7 +16,7 @@ func TestTwoDisksThatAreEmptiedAtTheLaunchSignNothingAgain(t *testing.T) {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			w := newMesh(t, chaintest.New(4))
 			w.resumesAtOnce = true
-			order := proposers.New(w.Genesis).Order(1)
+			order := proposers.New(w.Charter).Order(1)
 			emptied, witness := order[1:3], order[3]
 			w.now = w.now.Add(-5 * time.Second)
 			w.start(order[1:]...)

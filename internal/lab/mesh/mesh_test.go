@@ -90,16 +90,16 @@ func (w *mesh) start(ids ...int) {
 		n.store, err = store.Open(n.disk, "store", w.Genesis, store.Options{})
 		w.must(err)
 		n.log, frames, err = wal.OpenMirror(wal.MirrorConfig{
-			FS: n.disk, Paths: [2]string{"signing.log", copyFile}, Choose: signer.Newer(w.Genesis, w.Keys[id]), Mark: wal.Mark{FS: n.memory, Path: "mark"},
+			FS: n.disk, Paths: [2]string{"signing.log", copyFile}, Choose: signer.Newer(w.Charter, w.Keys[id]), Mark: wal.Mark{FS: n.memory, Path: "mark"},
 		})
 		w.must(err)
 		w.starts++
 		order := n.order
 		if !order.IsSigned() {
-			order = forks.NewOrder(w.Genesis, chain.Era(w.settled), w.chosen, 0, nil)
+			order = forks.NewOrder(w.Charter, chain.Era(w.settled), w.chosen, 0, nil)
 		}
 		n.Replica, err = replica.New(replica.Config{
-			Genesis: w.Genesis, Key: w.Keys[id], Self: wire.Contact{Key: w.Validators[id].Key}, Store: n.store, Log: n.log, Frames: frames,
+			Charter: w.Charter, Key: w.Keys[id], Self: wire.Contact{Key: w.Validators[id].Key}, Store: n.store, Log: n.log, Frames: frames,
 			Fork: order, Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
 		})
 		w.must(err)
@@ -231,7 +231,7 @@ func (w *mesh) isolate(id int) {
 
 // send carries a message through the codec and a session, if there is one.
 func (w *mesh) send(from int, m wire.Message, to ...int) {
-	m, err := wire.LimitsOf(w.Genesis).Decode(wire.Encode(m))
+	m, err := wire.LimitsOf(w.Charter).Decode(wire.Encode(m))
 	w.must(err)
 	for _, id := range to {
 		session := w.sessions[pairOf(from, id)]

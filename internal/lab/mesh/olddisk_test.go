@@ -39,7 +39,7 @@ func TestAnOldDiskMakesNoSecondProposal(t *testing.T) {
 // An honest peer holds the forgotten vote only in the polka of its lock, and sends that in its answer. The blob takes 2 s to come.
 func TestAnOldDiskIsNoticedInThePolkaOfAnAnswer(t *testing.T) {
 	w := newMesh(t, chaintest.New(4))
-	order := proposers.New(w.Genesis).Order(1)
+	order := proposers.New(w.Charter).Order(1)
 	proposer, locked, other, restored := order[0], order[1], order[2], order[3]
 	draft := *w.Header(w.Anchor(), "demo", chaintest.Blob([]byte("blob")))
 	draft.Proposer = proposer
@@ -106,7 +106,7 @@ func (w *mesh) expectNoSecondSignature() {
 // Nobody remembers anything of the restored validator. The others' own records show which rounds may have begun.
 func TestAnOldDiskSignsNothingAgainInALaterRound(t *testing.T) {
 	w := running(t)
-	order := proposers.New(w.Genesis).Order(4)
+	order := proposers.New(w.Charter).Order(4)
 	restored, down := order[2], order[0]
 	snapshot := w.backup(restored)
 	w.stop(down)
@@ -131,7 +131,7 @@ func TestAnOldDiskSignsNothingAgainInALaterRound(t *testing.T) {
 
 func TestADiskThatIsEmptiedBeforeTheFirstBlockMakesNoSecondProposal(t *testing.T) {
 	w := newMesh(t, chaintest.New(4))
-	order := proposers.New(w.Genesis).Order(1)
+	order := proposers.New(w.Charter).Order(1)
 	w.start(order[:3]...) // The others cannot go on without it.
 	w.connect(order...)
 	w.tap = func(_, _ int, m wire.Message) wire.Message {
@@ -172,7 +172,7 @@ func TestADiskThatIsEmptiedAtTheLaunchSignsNothingAgain(t *testing.T) {
 	for _, mode := range []string{"within a second", "with a slow clock", "beside a restart"} {
 		t.Run(mode, func(t *testing.T) {
 			w := newMesh(t, chaintest.New(4))
-			order := proposers.New(w.Genesis).Order(1)
+			order := proposers.New(w.Charter).Order(1)
 			proposer, emptied, witness, down := order[0], order[1], order[2], order[3]
 			w.tap = func(from, _ int, m wire.Message) wire.Message {
 				if from == emptied && len(wire.Statements(m)) > 0 {

@@ -23,7 +23,7 @@ func TestTheAnswerOfAValidatorOfAnotherEraDoesNotCount(t *testing.T) {
 		w, _ := givenUp(t)
 		before := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
 		w.recoverUntil(12, 0, 1, 2, 3)
-		order := proposers.New(w.Genesis).Order(height)
+		order := proposers.New(w.Charter).Order(height)
 		a, v, x, y := order[0], order[1], order[2], order[3]
 		w.tap = func(_, to int, m wire.Message) wire.Message {
 			if carries(m, func(s chain.Statement) bool {
@@ -105,7 +105,7 @@ func TestTheAnswerOfAValidatorOfAnotherEraDoesNotCountAtTheFirstHeight(t *testin
 		}
 		clear(w.signed)
 		w.settled, w.chosen = 40, chain.Certified{}
-		order, first := proposers.New(w.Genesis).Order(1), consensus.UsualRounds(w.Genesis)
+		order, first := proposers.New(w.Charter).Order(1), consensus.UsualRounds(w.Charter)
 		a, v, x, y := order[0], order[1], order[2], order[3]
 		w.tap = func(_, to int, m wire.Message) wire.Message {
 			if carries(m, func(s chain.Statement) bool {

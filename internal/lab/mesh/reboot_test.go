@@ -62,7 +62,7 @@ func TestRebootedValidatorsGoOnBesideAProvedThird(t *testing.T) {
 		for after := time.Duration(0); after < time.Second; after += 247 * time.Millisecond {
 			t.Run(fmt.Sprint(c, after), func(t *testing.T) {
 				w := newMesh(t, chaintest.New(c.validators))
-				all := proposers.New(w.Genesis).Order(3)
+				all := proposers.New(w.Charter).Order(3)
 				w.start(all...)
 				w.connect(all...)
 				w.await("two blocks", func() bool { return w.tip(0) == 2 })

@@ -17,7 +17,7 @@ import (
 func TestRecoveriesOneAtATimeSignNothingAgain(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
-		order := proposers.New(w.Genesis).Order(4)
+		order := proposers.New(w.Charter).Order(4)
 		lost := slices.Clone(order[1:])
 		w.failRounds(2)
 		for _, id := range order {
@@ -45,7 +45,7 @@ func TestARecoveredValidatorSignsNothingAgainInRoundZeroOfTheNextHeight(t *testi
 	for _, mode := range []string{"one at a time", "restart", "control"} {
 		t.Run(mode, func(t *testing.T) {
 			w := running(t)
-			order := proposers.New(w.Genesis).Order(5)
+			order := proposers.New(w.Charter).Order(5)
 			survivor, lost := order[3], []int{order[1], order[0], order[2]}
 			w.tap = func(from, to int, m wire.Message) wire.Message {
 				if to == survivor && (w.tip(from) >= 4 || carries(m, func(s chain.Statement) bool { return s.Height == 4 && s.Step == chain.Precommit })) ||
@@ -120,7 +120,7 @@ func TestARecalledVoteOfTheAbandonedBranchHaltsNothing(t *testing.T) {
 func TestARecoveryOrderedBeforeCatchingUpTakesThePolka(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
-		order := proposers.New(w.Genesis).Order(4)
+		order := proposers.New(w.Charter).Order(4)
 		a, liar, b, v := order[0], order[1], order[2], order[3]
 		w.isolate(b)
 		liarsPast := w.backup(liar)

@@ -22,7 +22,7 @@ import (
 func TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer(t *testing.T) {
 	const f = 7
 	w := newMesh(t, chaintest.New(3*f+1))
-	order := proposers.New(w.Genesis).Order(1)
+	order := proposers.New(w.Charter).Order(1)
 	liars, honest := order[:f], order[f:]
 	recovered, lockers, unaware := honest[0], honest[:f+1], honest[f+1:]
 	all := func(m func(liar int) wire.Message, to ...int) {
@@ -51,14 +51,14 @@ func TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer(t *testing.T) 
 		if want != nil && from == recovered && want.Form == wire.Whole {
 			wholes[slices.Contains(liars, to)]++
 			// The holder that was heard last is asked next, so the liars speak up just before this request times out.
-			w.after(timing.Transfer(w.Genesis)-6*time.Millisecond, func() { all(func(int) wire.Message { return &wire.Heartbeat{} }, from) })
+			w.after(timing.Transfer(w.Charter)-6*time.Millisecond, func() { all(func(int) wire.Message { return &wire.Heartbeat{} }, from) })
 		}
 		switch question, _ := m.(*wire.Recall); {
 		case !slices.Contains(liars, to):
 		case question != nil:
 			w.after(20*time.Millisecond, func() { w.send(to, &wire.Recollection{Nonce: question.Nonce}, from) })
 		case want != nil && want.Form == wire.Coded: // A false piece, a little later than the true ones.
-			root, fragments := shard.ForRepair(w.Genesis).Split(chaintest.Blob(bytes.Repeat([]byte{1}, 1000))) // It fits a root of their own.
+			root, fragments := shard.ForRepair(w.Charter).Split(chaintest.Blob(bytes.Repeat([]byte{1}, 1000))) // It fits a root of their own.
 			piece := &wire.Piece{Commitment: want.Commitment, Form: wire.Coded, Root: root, Fragment: fragments[to]}
 			w.after(10*time.Millisecond, func() { w.send(to, piece, from) })
 		}

@@ -91,8 +91,8 @@ func TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain(t *t
 
 func (w *mesh) loseDisksTwice(clocksGoBack bool, wipe func(...int)) {
 	began := w.now
-	round := consensus.UsualRounds(w.Genesis)
-	down := proposers.New(w.Genesis).Order(4)[1]
+	round := consensus.UsualRounds(w.Charter)
+	down := proposers.New(w.Charter).Order(4)[1]
 	lost := slices.DeleteFunc([]int{0, 1, 2, 3}, func(id int) bool { return id == down })
 	wipe(lost...)
 	w.start(lost...)
@@ -120,7 +120,7 @@ func (w *mesh) loseDisksTwice(clocksGoBack bool, wipe func(...int)) {
 // The snapshots are from the open height, so all three see what they would after a blackout.
 func TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain(t *testing.T) {
 	w := running(t)
-	order := proposers.New(w.Genesis).Order(4)
+	order := proposers.New(w.Charter).Order(4)
 	w.stop(order[0])
 	snapshots := []*vfs.MemFS{w.backup(order[1]), w.backup(order[2]), w.backup(order[3])}
 	w.failRounds(2)
@@ -137,7 +137,7 @@ func TestValidatorsThatAreRestoredTogetherUnnoticedSignNothingAgain(t *testing.T
 func TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain(t *testing.T) {
 	w := newMesh(t, chaintest.New(4))
 	w.resumesAtOnce = true
-	lost := proposers.New(w.Genesis).Order(1)[1:]
+	lost := proposers.New(w.Charter).Order(1)[1:]
 	w.start(lost...)
 	w.connect(lost...)
 	w.failRounds(2)

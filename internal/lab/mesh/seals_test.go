@@ -21,7 +21,7 @@ func TestASealsCertificateIsCheckedOnlyIfTheSealIsKept(t *testing.T) {
 		"another of its round is in": {1, true, false},
 	} {
 		w := newMesh(t, chaintest.New(4))
-		parent, turns := w.Block(w.Anchor(), ""), proposers.New(w.Genesis)
+		parent, turns := w.Block(w.Anchor(), ""), proposers.New(w.Charter)
 		turns.Add(parent.Header())
 		liar := turns.Order(2).Proposer(c.round)
 		victim := (liar + 1) % 4

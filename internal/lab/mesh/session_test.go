@@ -16,7 +16,7 @@ import (
 func TestAVoteInAnEarlierSessionDoesNotMakeAnAnswerCount(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
-		order := proposers.New(w.Genesis).Order(6)
+		order := proposers.New(w.Charter).Order(6)
 		a, v, survivor := order[0], order[1], order[3]
 		w.await("block 4", func() bool { return w.tip(a) == 4 })
 		w.restore(a, w.backup(a))

@@ -36,7 +36,7 @@ func (w *mesh) showAnOldThird(to ...int) {
 // hasSkipped reports whether a validator has signed a step of a height after so many spans, or in the skip round that ends them.
 func (w *mesh) hasSkipped(id int, height uint64, spans int, step chain.Step) bool {
 	for _, s := range w.signed {
-		if s.Signer == id && s.Height == height && s.Step == step && s.Round >= spans*consensus.UsualRounds(w.Genesis)-1 {
+		if s.Signer == id && s.Height == height && s.Step == step && s.Round >= spans*consensus.UsualRounds(w.Charter)-1 {
 			return true
 		}
 	}
@@ -96,7 +96,7 @@ func TestDisksThatAreLostAtTheSecondHeightAfterASkipSignNothingAgain(t *testing.
 	for _, after := range []time.Duration{2 * time.Second, 12 * time.Second, 22 * time.Second, 32 * time.Second} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			w := running(t)
-			order := proposers.New(w.Genesis).Order(5)
+			order := proposers.New(w.Charter).Order(5)
 			lost, hung, down := order[:2], order[2], order[3]
 			w.tap = func(_, _ int, m wire.Message) wire.Message {
 				if carries(m, func(s chain.Statement) bool { return s.Height == 5 && s.Step == chain.Seal }) {
@@ -135,7 +135,7 @@ func TestDisksThatAreLostAtTheSecondHeightAfterASkipSignNothingAgain(t *testing.
 // The chain stands for 20 minutes first, and the validators come back at the given times after that.
 func (w *mesh) stepUp(starts [3]time.Duration, tooWide bool) {
 	const outage, steps = 120, 20
-	order := proposers.New(w.Genesis).Order(4)
+	order := proposers.New(w.Charter).Order(4)
 	liar, honest := order[0], order[1:]
 	parent, err := w.machines[liar].store.Header(3)
 	w.must(err)
@@ -209,7 +209,7 @@ func TestALiarThatEndsEveryRoundWithASkipRunsOutOfSteps(t *testing.T) {
 				w.blackout(time.Second, 1, 2, 3)
 				w.connect(0, 1, 2, 3)
 				w.run(time.Second)
-				skipped := func() int { return (w.machines[late].Status().Round + 1) / consensus.UsualRounds(w.Genesis) }
+				skipped := func() int { return (w.machines[late].Status().Round + 1) / consensus.UsualRounds(w.Charter) }
 				widest := 400
 				if cause == "a start after many skips" {
 					for i := range 6 {
@@ -231,7 +231,7 @@ func TestALiarThatEndsEveryRoundWithASkipRunsOutOfSteps(t *testing.T) {
 				w.tap = func(_, _ int, m wire.Message) wire.Message {
 					for _, s := range wire.Statements(m) {
 						if s.Step == trigger && s.Height == 4 {
-							step((s.Round+1)/consensus.UsualRounds(w.Genesis) + 1)
+							step((s.Round+1)/consensus.UsualRounds(w.Charter) + 1)
 						}
 					}
 					return m

@@ -97,7 +97,7 @@ func TestALiarThatOpensNewSessionsStillRunsOutOfSteps(t *testing.T) {
 	for ; steps < 20 && w.tip(wide) == 3; steps++ {
 		w.isolate(liar)
 		w.connect(0, 1, 2, 3)
-		spans := (w.machines[wide].Status().Round+1)/consensus.UsualRounds(w.Genesis) + 1
+		spans := (w.machines[wide].Status().Round+1)/consensus.UsualRounds(w.Charter) + 1
 		w.lapse(liar, 4, spans, 2)
 		w.run(100 * time.Millisecond)
 		if w.hasSkipped(wide, 4, wire.MaxSpans, chain.Pass) {
@@ -121,7 +121,7 @@ func TestALiarBesideALinkThatFlapsStillRunsOutOfSteps(t *testing.T) {
 		w.isolate(liar)
 		w.cut(2, 3)
 		w.connect(0, 1, 2, 3)
-		w.lapse(liar, 4, (w.machines[wide].Status().Round+1)/consensus.UsualRounds(w.Genesis)+1, 2)
+		w.lapse(liar, 4, (w.machines[wide].Status().Round+1)/consensus.UsualRounds(w.Charter)+1, 2)
 		if w.run(100 * time.Millisecond); w.hasSkipped(wide, 4, wire.MaxSpans, chain.Pass) {
 			w.expectBlock(wide, 4)
 		}
@@ -131,7 +131,7 @@ func TestALiarBesideALinkThatFlapsStillRunsOutOfSteps(t *testing.T) {
 // restoreBesideTwo has a validator prevote for the block of round 1, which reaches nobody, and puts it back to just before. Two others are put back
 // as well, to that moment or two heights further. They reach only that validator, and get no blocks. The fourth shows it that block again when it is too old.
 func (w *mesh) restoreBesideTwo(behind bool) {
-	order := proposers.New(w.Genesis).Order(6)
+	order := proposers.New(w.Charter).Order(6)
 	a, proposer, v, b := order[0], order[1], order[2], order[3]
 	snapshots := map[int]*vfs.MemFS{a: w.backup(a), b: w.backup(b)}
 	w.await("five blocks", func() bool { return min(w.tip(0), w.tip(1), w.tip(2), w.tip(3)) == 5 })

@@ -37,7 +37,7 @@ func newStaircase(t *testing.T) *staircase {
 			}
 		}
 		for _, signed := range wire.Statements(m) {
-			if spans := (signed.Round + 1) / consensus.UsualRounds(s.Genesis); signed.Height == 4 && spans > s.skipped {
+			if spans := (signed.Round + 1) / consensus.UsualRounds(s.Charter); signed.Height == 4 && spans > s.skipped {
 				s.skipped, s.skippedAt = spans, s.now
 			}
 		}

@@ -27,7 +27,7 @@ func (w *mesh) wipe(ids ...int) {
 // Three validators have come to round 2 without the fourth, and all three lose that.
 func TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainInALaterRound(t *testing.T) {
 	w := running(t)
-	down := proposers.New(w.Genesis).Order(4)[0]
+	down := proposers.New(w.Charter).Order(4)[0]
 	lost := slices.DeleteFunc([]int{0, 1, 2, 3}, func(id int) bool { return id == down })
 	w.stop(down)
 	w.failRounds(2)
@@ -44,7 +44,7 @@ func TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain(t *testing.T) {
 	for _, mode := range []string{"at once", "one at a time", "with a restart"} {
 		t.Run(mode, func(t *testing.T) {
 			w := running(t)
-			order := proposers.New(w.Genesis).Order(4)
+			order := proposers.New(w.Charter).Order(4)
 			behind, down, lost := order[0], order[1], order[2:]
 			w.isolate(behind)
 			w.failRounds(2)
@@ -71,7 +71,7 @@ func TestRecoveriesBesideASurvivorThatSawNothingSignNothingAgain(t *testing.T) {
 // Three have committed 4 and come to round 2 of 5. The survivor is only locked at 4, so that block is committed again.
 func TestValidatorsThatLoseTheirDisksTogetherSignNothingAgainAtTheNextHeight(t *testing.T) {
 	w := running(t)
-	order := proposers.New(w.Genesis).Order(5)
+	order := proposers.New(w.Charter).Order(5)
 	survivor, lost := order[0], order[1:]
 	w.tap = func(from, to int, m wire.Message) wire.Message {
 		if to == survivor && (w.tip(from) >= 4 || carries(m, func(s chain.Statement) bool { return s.Height == 4 && s.Step == chain.Precommit })) {
@@ -164,7 +164,7 @@ func TestALiarThatDeniesARoundHasNobodyThatRecoversTogetherSignAgain(t *testing.
 	for name, recovered := range map[string]int{"both are recovered": 2, "one is enough for a quorum": 1} {
 		t.Run(name, func(t *testing.T) {
 			w := running(t)
-			order := proposers.New(w.Genesis).Order(4)
+			order := proposers.New(w.Charter).Order(4)
 			behind, liar, lost := order[0], order[1], order[2:]
 			w.isolate(behind)
 			liarsPast := w.backup(liar)
@@ -206,7 +206,7 @@ func TestALapseThatALiarShowsToOnlyOneDelaysNoRecovery(t *testing.T) {
 			w.restore(wiped, vfs.NewCrashableMem())
 			w.connect(0, 1, 2, 3)
 			w.lapse(liar, 4, wire.MaxSpans, told)
-			if w.expectAQuickRecovery(t, wiped); !w.hasSigned(0, 4, consensus.UsualRounds(w.Genesis)-1, chain.Pass) {
+			if w.expectAQuickRecovery(t, wiped); !w.hasSigned(0, 4, consensus.UsualRounds(w.Charter)-1, chain.Pass) {
 				t.Error("the third was not shown to the others")
 			}
 		})
@@ -221,7 +221,7 @@ func TestAThirdThatOnesOwnLapseWidensIsOneSkip(t *testing.T) {
 	w.stop(3)
 	w.run(time.Minute)
 	w.connect(0, 3)
-	height, usual := w.tip(0)+1, consensus.UsualRounds(w.Genesis)
+	height, usual := w.tip(0)+1, consensus.UsualRounds(w.Charter)
 	w.send(3, &wire.Lapses{Lapses: []wire.Lapse{w.signLapse(2, height, 1), w.signLapse(3, height, 3)}}, 0)
 	w.run(time.Second)
 	if first, third := w.hasSigned(0, height, usual-1, chain.Pass), w.hasSigned(0, height, 3*usual-1, chain.Pass); first || !third {
@@ -255,7 +255,7 @@ func TestAValidatorThatHasSkippedHelpsNoLiarToBeginAnEarlierRound(t *testing.T) 
 	w.stop(skipped)
 	w.stop(liar)
 	w.connect(honest, liar)
-	pass := w.sign(skipped, 4, consensus.UsualRounds(w.Genesis)-1, chain.Pass, chain.Hash{})
+	pass := w.sign(skipped, 4, consensus.UsualRounds(w.Charter)-1, chain.Pass, chain.Hash{})
 	w.send(liar, &wire.Votes{Votes: []chain.Statement{pass, w.sign(liar, 4, 5, chain.Open, chain.Hash{})}}, honest)
 	if w.run(20 * time.Millisecond); w.machines[honest].Status().Round > 1 {
 		t.Errorf("it is in round %d", w.machines[honest].Status().Round)
@@ -296,7 +296,7 @@ func TestNobodyIsBlamedForRoundsThatWereSkipped(t *testing.T) {
 	w.stop(0)
 	w.stop(1)
 	w.recoverUntil(6, 2, 3, 0, 1)
-	if h, _ := w.machines[0].store.Header(5); h.Round < consensus.UsualRounds(w.Genesis) || h.Missed.Len() > 1 {
+	if h, _ := w.machines[0].store.Header(5); h.Round < consensus.UsualRounds(w.Charter) || h.Missed.Len() > 1 {
 		t.Errorf("block 5 is of round %d, and blames %d", h.Round, h.Missed.Len())
 	}
 }

@@ -16,7 +16,7 @@ import (
 func TestAnAnswerFromBeforeTheGenesisTimeComesWithALapse(t *testing.T) {
 	withControl(t, func(t *testing.T, control bool) {
 		w := running(t)
-		order := proposers.New(w.Genesis).Order(6)
+		order := proposers.New(w.Charter).Order(6)
 		a, v, x, y := order[0], order[1], order[2], order[3]
 		w.tap = func(_, to int, m wire.Message) wire.Message {
 			if carries(m, func(s chain.Statement) bool {

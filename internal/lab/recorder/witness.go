@@ -28,7 +28,7 @@ func Witness(dir home.Dir, observe func(audit.Observation)) (stop func() error, 
 		return nil, err
 	}
 	network, err := p2p.Listen(p2p.Config{
-		Genesis: h.Genesis, Key: h.Key, Self: h.Self(), Logger: slog.New(slog.DiscardHandler),
+		Charter: h.Charter(), Key: h.Key, Self: h.Self(), Logger: slog.New(slog.DiscardHandler),
 		Listen: h.Config.P2P.Listen, Proxy: h.Config.P2P.Proxy,
 	})
 	if err != nil {

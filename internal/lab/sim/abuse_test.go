@@ -40,7 +40,7 @@ func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
 			stripe := &wire.Stripe{Piece: wire.Piece{Commitment: blob.Commitment(), Form: wire.Relayed, Root: root, Fragment: stripes[0]}, For: i}
 			forNext := &wire.Stripe{Piece: stripe.Piece, For: (i + 1) % len(w.plot.liars)}
 			previous := (i + len(w.plot.liars) - 1) % len(w.plot.liars)
-			layout := shard.ForProposer(w.chain.Genesis, l.node.id)
+			layout := shard.ForProposer(w.chain.Charter, l.node.id)
 			shardRoot, shards := layout.Split(blob)
 			l.broadcast(l.offer(blob.Ref("junk")))
 			w.every(w.fate, 40*time.Millisecond, func() bool {

@@ -146,7 +146,7 @@ func (a *amnesia) awaitsItsFloor(n *node) bool {
 	log, frames, err := n.openLog(synced(n.disk), nil)
 	check(err)
 	defer log.Close()
-	return must(signer.Open(a.world.chain.Genesis, n.key, log, frames)).Loss().Unbounded
+	return must(signer.Open(a.world.chain.Charter, n.key, log, frames)).Loss().Unbounded
 }
 
 // isBeyondF reports whether the liars and the validators that have lost a disk hold a third of the power.

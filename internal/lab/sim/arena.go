@@ -115,7 +115,7 @@ func (a *Arena) Run() (err error) {
 		}
 		for _, s := range a.seats {
 			if s.store != nil {
-				a.err = errors.Join(a.err, a.config.Spares.giveBack(a.config.Network.Genesis, s.store))
+				a.err = errors.Join(a.err, a.config.Spares.giveBack(a.config.Network.Charter, s.store))
 			}
 		}
 		err = a.err
@@ -259,7 +259,7 @@ func (s *seat) sees(other *seat) wire.Contact {
 
 func (s *seat) boot() {
 	a, g := s.arena, s.arena.config.Network
-	s.store = a.config.Spares.take(g.Genesis)
+	s.store = a.config.Spares.take(g.Charter)
 	log, _, err := wal.Open(vfs.NewMem(), logPath)
 	check(err)
 	logger := slog.New(slog.DiscardHandler)
@@ -273,7 +273,7 @@ func (s *seat) boot() {
 		logger = slog.New(slog.NewTextHandler(a.config.Trace, &slog.HandlerOptions{Level: slog.LevelWarn, ReplaceAttr: untimed})).With("node", s.contact.Name)
 	}
 	s.replica = must(replica.New(replica.Config{
-		Genesis: g.Genesis, Key: g.Keys[s.index], Self: s.contact, Store: s.store.Store, Log: hosttest.ProvedLog{Log: log}, Host: s,
+		Charter: g.Charter, Key: g.Keys[s.index], Self: s.contact, Store: s.store.Store, Log: hosttest.ProvedLog{Log: log}, Host: s,
 		Logger: logger, Rand: newDice(a.dice.Uint64(), 0).Rand,
 	}))
 	a.after(0, func() {

@@ -81,7 +81,7 @@ func (w *world) isTimely(height uint64, round int) bool {
 		upload := p.backlog() + time.Duration(w.maxBlobs*w.blobSize*len(w.powers))*time.Second/time.Duration(w.bandwidth)
 		for _, peer := range honest {
 			delay := w.distance(n, peer)*5/4 + w.lag
-			if grade := consensus.Grade(w.chain.Genesis, round); delay > timing.Delay(grade) || upload+3*delay > timing.SealTimeout(grade) {
+			if grade := consensus.Grade(w.chain.Charter, round); delay > timing.Delay(grade) || upload+3*delay > timing.SealTimeout(grade) {
 				return false
 			}
 		}

@@ -197,7 +197,7 @@ func TestARebaseOntoAnotherBranchIsAFork(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		order := forks.NewOrder(w.chain.Genesis, chain.Era(follower.tip()), named, 0, nil)
+		order := forks.NewOrder(w.chain.Charter, chain.Era(follower.tip()), named, 0, nil)
 		order.Order = w.chain.SignOrder(w.chain.OperatorKey, order.Order)
 		for _, n := range w.nodes[:3] {
 			n.order = order

@@ -30,7 +30,7 @@ func (w *world) invent() {
 		if last.Signers.Has(n.id) {
 			log, _, err := n.openLog(n.disk, n.memory)
 			check(err)
-			record := must(signer.Open(w.chain.Genesis, n.key, log, nil))
+			record := must(signer.Open(w.chain.Charter, n.key, log, nil))
 			for _, b := range blocks[max(0, len(blocks)-2):] { // A record covers two heights.
 				must(record.Vote(b.Certificate().Position, b.Hash()))
 			}

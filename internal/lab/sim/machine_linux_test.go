@@ -54,11 +54,11 @@ type packet struct {
 
 func (m *machine) boot(key chain.PrivateKey) {
 	disk := vfs.NewMem()
-	m.store = must(store.Open(disk, storeDir, m.genesis, store.Options{SegmentBytes: 1 << 20}))
+	m.store = must(store.Open(disk, storeDir, m.charter.Genesis, store.Options{SegmentBytes: 1 << 20}))
 	log, _, err := wal.Open(disk, logPath)
 	check(err)
 	m.replica = must(replica.New(replica.Config{
-		Genesis: m.genesis, Key: key, Self: m.contact, Store: m.store, Log: hosttest.ProvedLog{Log: log}, Host: m,
+		Charter: m.charter, Key: key, Self: m.contact, Store: m.store, Log: hosttest.ProvedLog{Log: log}, Host: m,
 		Logger: slog.New(slog.DiscardHandler), Rand: newDice(m.dice.Uint64(), 0).Rand,
 	}))
 	m.turnAt = never
@@ -147,7 +147,7 @@ func (m *machine) Send(message wire.Message, to ...chain.PublicKey) {
 	}
 	m.noteProposer(message, len(frame)*len(to))
 	for _, key := range to {
-		m.outbox = append(m.outbox, packet{account, frame, m.machines[m.genesis.IndexOf(key)]})
+		m.outbox = append(m.outbox, packet{account, frame, m.machines[m.charter.IndexOf(key)]})
 	}
 }
 
@@ -174,7 +174,7 @@ func (m *machine) Background(work func() (then func())) {
 	}})
 }
 
-func (m *machine) Now() time.Time                        { return m.genesis.Time.Std().Add(m.now) }
+func (m *machine) Now() time.Time                        { return m.charter.Time.Std().Add(m.now) }
 func (m *machine) Clock() chain.Time                     { return chain.TimeOf(m.Now()) }
 func (m *machine) Notify(e replica.Event)                { m.reports = append(m.reports, e) }
 func (m *machine) Dial(wire.Contact)                     {} // All are connected from the start.

@@ -83,7 +83,7 @@ func (c *clients) readPayload(p *process, m manifest) {
 		return
 	}
 	read := audit.PayloadRead{Began: w.clock(), Ended: w.clock(), Node: p.String(), Commitment: m.Commitment, Forged: m.forged, Answer: audit.Unclear}
-	switch data, err := assemble(p.store, w.chain.Genesis, m.Receipt); {
+	switch data, err := assemble(p.store, w.chain.Charter, m.Receipt); {
 	case err == nil:
 		read.Answer, read.Got = audit.OK, chain.Sum(data)
 		w.coverage["payload read"]++
@@ -98,7 +98,7 @@ func (c *clients) readPayload(p *process, m manifest) {
 	w.witness.audit.Observe(read)
 }
 
-func assemble(s *store.Store, g *chain.Genesis, at chain.Receipt) (data []byte, err error) {
+func assemble(s *store.Store, charter *chain.Charter, at chain.Receipt) (data []byte, err error) {
 	blob, err := s.Blob(at.Height, at.Index)
 	if err != nil {
 		return nil, err
@@ -107,7 +107,7 @@ func assemble(s *store.Store, g *chain.Genesis, at chain.Receipt) (data []byte, 
 	if err != nil {
 		return nil, err
 	}
-	pieces, err := g.LocatePieces(m, at.Namespace, at.Height, s.Header)
+	pieces, err := charter.LocatePieces(m, at.Namespace, at.Height, s.Header)
 	for i, piece := range pieces {
 		if piece.Height < s.Bounds().Earliest {
 			return nil, store.ErrPruned

@@ -308,7 +308,7 @@ func TestALockTakenThroughACertificateSurvivesAPowerCut(t *testing.T) {
 
 		log, frames, err := wal.Open(synced(n.disk), logPath)
 		check(err)
-		if lock := must(signer.Open(w.chain.Genesis, n.key, log, frames)).Lock(1); lock == nil || lock.Digest != h.Hash() || lock.Polka == nil {
+		if lock := must(signer.Open(w.chain.Charter, n.key, log, frames)).Lock(1); lock == nil || lock.Digest != h.Hash() || lock.Polka == nil {
 			t.Errorf("after a power cut its record would have the lock %+v", lock)
 		}
 	})

@@ -14,7 +14,7 @@ import (
 // a store takes longer than a short run does. It is safe for concurrent use. A nil one keeps nothing.
 type Spares struct {
 	mu     sync.Mutex
-	stores map[*chain.Genesis][]*arenaStore
+	stores map[*chain.Charter][]*arenaStore
 }
 
 type arenaStore struct {
@@ -22,8 +22,8 @@ type arenaStore struct {
 	written bool
 }
 
-func (s *Spares) take(g *chain.Genesis) *arenaStore {
-	if spare := s.pop(g); spare != nil {
+func (s *Spares) take(charter *chain.Charter) *arenaStore {
+	if spare := s.pop(charter); spare != nil {
 		return spare
 	}
 	fresh := &arenaStore{}
@@ -31,33 +31,33 @@ func (s *Spares) take(g *chain.Genesis) *arenaStore {
 		fresh.written = true
 		return write()
 	}}
-	fresh.Store = must(store.Open(disk, storeDir, g, store.Options{}))
+	fresh.Store = must(store.Open(disk, storeDir, charter.Genesis, store.Options{}))
 	fresh.written = false
 	return fresh
 }
 
-func (s *Spares) pop(g *chain.Genesis) (spare *arenaStore) {
+func (s *Spares) pop(charter *chain.Charter) (spare *arenaStore) {
 	if s == nil {
 		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if last := len(s.stores[g]) - 1; last >= 0 {
-		spare, s.stores[g] = s.stores[g][last], s.stores[g][:last]
+	if last := len(s.stores[charter]) - 1; last >= 0 {
+		spare, s.stores[charter] = s.stores[charter][last], s.stores[charter][:last]
 	}
 	return spare
 }
 
-func (s *Spares) giveBack(g *chain.Genesis, used *arenaStore) error {
+func (s *Spares) giveBack(charter *chain.Charter, used *arenaStore) error {
 	if s == nil || used.written {
 		return used.Close()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stores == nil {
-		s.stores = map[*chain.Genesis][]*arenaStore{}
+		s.stores = map[*chain.Charter][]*arenaStore{}
 	}
-	s.stores[g] = append(s.stores[g], used)
+	s.stores[charter] = append(s.stores[charter], used)
 	return nil
 }
 

@@ -43,7 +43,7 @@ type fleet struct {
 	agenda
 	b        *testing.B
 	dice     dice
-	genesis  *chain.Genesis
+	charter  *chain.Charter
 	limits   wire.Limits
 	machines []*machine
 
@@ -60,7 +60,7 @@ func newFleet(b *testing.B, size int) *fleet {
 		p.MaxBlobs, p.Retention.Duration = *blockBlobs, 5*time.Second // Disks are in memory.
 	})
 	f := &fleet{
-		b: b, dice: newDice(1, 0), genesis: network.Genesis, limits: wire.LimitsOf(network.Genesis),
+		b: b, dice: newDice(1, 0), charter: network.Charter, limits: wire.LimitsOf(network.Charter),
 		totals: map[string]float64{}, sealed: map[chain.Hash]time.Duration{}, blocks: map[uint64]chain.Hash{},
 		spreadBy: map[chain.Hash]*machine{},
 	}

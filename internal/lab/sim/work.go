@@ -108,15 +108,15 @@ func greetingOf(s *socket, f *frame) (g greeting, ok bool) {
 }
 
 // largestGreetings returns the sizes of those two frames, with full blocks that every validator has signed.
-func largestGreetings(g *chain.Genesis) map[wire.Kind]int {
+func largestGreetings(charter *chain.Charter) map[wire.Kind]int {
 	var all chain.Set
-	for i := range g.Validators {
+	for i := range charter.Validators {
 		all.Add(i)
 	}
 	ref := chain.BlobRef{Namespace: chain.Namespace(strings.Repeat("n", chain.MaxNamespaceLength))}
 	proof := chain.Proof{
-		Header:      g.Extend(g.Anchor(), chain.Header{Heard: all, Missed: all, Blobs: slices.Repeat([]chain.BlobRef{ref}, g.MaxBlobs)}),
-		Certificate: &chain.Certificate{Signers: all, Signatures: make([]chain.Signature, len(g.Validators))},
+		Header:      charter.Extend(charter.Genesis.Anchor(), chain.Header{Heard: all, Missed: all, Blobs: slices.Repeat([]chain.BlobRef{ref}, charter.MaxBlobs)}),
+		Certificate: &chain.Certificate{Signers: all, Signatures: make([]chain.Signature, len(charter.Validators))},
 	}
 	return map[wire.Kind]int{
 		wire.KindQuorum:       len(wire.Encode(&wire.Quorum{Proof: proof})),
@@ -141,7 +141,7 @@ type handover struct {
 }
 
 func newMeter(w *world) *meter {
-	m := &meter{world: w, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Genesis)}
+	m := &meter{world: w, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Charter)}
 	for range w.powers {
 		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handover]bool{}, greeted: map[greeting]bool{}, firstLife: map[chain.Hash]*process{}})
 	}

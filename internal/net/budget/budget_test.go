@@ -52,7 +52,7 @@ type liar struct {
 	retryAt time.Time // zero unless a frame has been charged
 }
 
-func newScene() *scene { return &scene{Budgets: New(network.Genesis), now: time.Unix(1e9, 0)} }
+func newScene() *scene { return &scene{Budgets: New(network.Charter), now: time.Unix(1e9, 0)} }
 
 func followerKey(i int) chain.PublicKey { return chain.PublicKey{1, byte(i)} }
 
@@ -211,7 +211,7 @@ func TestAFollowerWhosePostsAreCommittedSoonKeepsBlocksFull(t *testing.T) {
 }
 
 func TestAValidatorMaySendShardsInProportionToItsPower(t *testing.T) {
-	g := chaintest.New(validators, func(p *chain.Params) { p.Validators[1].Power = 30 }).Genesis
+	g := chaintest.New(validators, func(p *chain.Params) { p.Validators[1].Power = 30 }).Charter
 	s := &scene{Budgets: New(g), now: time.Unix(1e9, 0)}
 	for s.flood(fullBlob); s.height < 100; s.nextHeight(time.Second / 3) {
 		if !s.takes(g.Validators[1].Key, 25*4, frame{wire.KindShard, 3400}) {

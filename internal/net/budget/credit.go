@@ -35,12 +35,12 @@ type claims struct {
 func (b *Budgets) Sent(now time.Time, m wire.Message, size int, to ...chain.PublicKey) {
 	switch m.(type) {
 	case *wire.Votes, *wire.Quorum, *wire.Seal, *wire.Recollection:
-		if len(to) == 1 && b.genesis.IndexOf(to[0]) >= 0 {
+		if len(to) == 1 && b.charter.IndexOf(to[0]) >= 0 {
 			b.account(now, to[0]).charge(now, amount{link: float64(size)})
 		}
 	case *wire.Want, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.Recall, *wire.Post, *wire.Inquiry, *wire.Floods, *wire.FloodQuery:
 		for _, key := range to {
-			if b.accounts[key] != nil || b.genesis.IndexOf(key) >= 0 { // Any other key has had no session, and may be made up.
+			if b.accounts[key] != nil || b.charter.IndexOf(key) >= 0 { // Any other key has had no session, and may be made up.
 				b.expectAnswer(now, b.account(now, key), m)
 			}
 		}
@@ -53,7 +53,7 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 			a.grant(now, kind, priceOf(kind, b.limits.Size(kind)).times(margin))
 		}
 	}
-	n := len(b.genesis.Validators)
+	n := len(b.charter.Validators)
 	switch m := request.(type) {
 	case *wire.Want:
 		switch m.Form {
@@ -86,7 +86,7 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 		// A validator that is ahead answers with the commit alone. Any liar can get itself asked by claiming to be.
 		if a.signedAt <= m.Height {
 			expect(wire.KindOpen, wire.KindSeal)
-			a.grant(now, wire.KindPart, priceOf(wire.KindPart, b.limits.Size(wire.KindPart)).times(float64(b.genesis.MaxBlobs)))
+			a.grant(now, wire.KindPart, priceOf(wire.KindPart, b.limits.Size(wire.KindPart)).times(float64(b.charter.MaxBlobs)))
 			lacking := max(0, 2*n-m.Prevotes.Len()-m.Precommits.Len())
 			a.grant(now, wire.KindVotes, priceOf(wire.KindVotes, lacking*statementBytes).times(margin))
 		}
@@ -97,12 +97,12 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 func (b *Budgets) Decoded(now time.Time, key chain.PublicKey, m wire.Message) {
 	a := b.account(now, key)
 	for _, s := range wire.Statements(m) {
-		if s.Signer < len(b.genesis.Validators) && b.genesis.Validators[s.Signer].Key == key {
+		if s.Signer < len(b.charter.Validators) && b.charter.Validators[s.Signer].Key == key {
 			a.signedAt = max(a.signedAt, s.Height)
 		}
 	}
 	// A quorum's heads are far larger than the question, and may be sent twice. A validator pays for them before they are gathered.
-	if q, ok := m.(*wire.Inquiry); ok && q.Waits > 0 && b.genesis.IndexOf(key) >= 0 {
+	if q, ok := m.(*wire.Inquiry); ok && q.Waits > 0 && b.charter.IndexOf(key) >= 0 {
 		a.charge(now, amount{link: 2 * float64(b.limits.Size(wire.KindTestimony))})
 	}
 	if post, ok := m.(*wire.Post); ok {
@@ -117,7 +117,7 @@ func (b *Budgets) notePoster(a *account, blob chain.Hash) {
 		return
 	}
 	b.posters[blob], a.posted = a, append(a.posted, blob)
-	if len(a.posted) > rememberedBlocks*b.genesis.MaxBlobs {
+	if len(a.posted) > rememberedBlocks*b.charter.MaxBlobs {
 		if b.posters[a.posted[0]] == a {
 			delete(b.posters, a.posted[0])
 		}

@@ -45,7 +45,7 @@ func besiege(t *testing.T, target *node, sockets int, open func(net.Conn)) {
 }
 
 func knockOf(ticket chain.Ticket) func(net.Conn) {
-	data := wire.EncodeKnock(wire.Knock{Protocol: wire.Protocol, Genesis: testChain.Genesis.Hash(), Ticket: ticket})
+	data := wire.EncodeKnock(wire.Knock{Protocol: wire.Protocol, Genesis: testChain.Charter.Hash(), Ticket: ticket})
 	return func(socket net.Conn) { socket.Write(data) }
 }
 

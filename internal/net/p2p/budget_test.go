@@ -18,7 +18,7 @@ import (
 var realChain = chaintest.New(120)
 
 func onRealChain(t *testing.T, index int) *node {
-	return start(t, Config{Genesis: realChain.Genesis, Key: realChain.Keys[index]})
+	return start(t, Config{Charter: realChain.Charter, Key: realChain.Keys[index]})
 }
 
 func (n *node) drain() {
@@ -160,7 +160,7 @@ func TestADialerWaitsForNoTick(t *testing.T) {
 
 // budgetsOnly returns a network without sockets, which a test can run on a false clock.
 func budgetsOnly() *Network {
-	n := &Network{budgets: budgets{all: budget.New(realChain.Genesis)}, log: newQuietLogger(nil)}
+	n := &Network{budgets: budgets{all: budget.New(realChain.Charter)}, log: newQuietLogger(nil)}
 	n.registry.Store(&chain.Registry{})
 	return n
 }

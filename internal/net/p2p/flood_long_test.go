@@ -100,7 +100,7 @@ func flood(t *testing.T, address string, volley []byte, reconnects bool) {
 	target := realChain.Validators[0].Key
 	for i := range 39 + maxFollowers {
 		name := fmt.Sprint("f", i)
-		cfg := Config{Genesis: realChain.Genesis, Key: chaintest.Key(name), Ticket: realChain.Ticket(name)}
+		cfg := Config{Charter: realChain.Charter, Key: chaintest.Key(name), Ticket: realChain.Ticket(name)}
 		if i < 39 {
 			cfg.Key, cfg.Ticket = realChain.Keys[1+i], nil
 		}

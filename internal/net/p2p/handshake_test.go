@@ -76,7 +76,7 @@ func TestListenSaysWhatIsWrong(t *testing.T) {
 		{"no valid ticket", Config{Key: chaintest.Key("stranger"), Ticket: follower(0).Ticket}},
 		{"printable ASCII", Config{Key: key, Self: wire.Contact{Region: "\xff"}}},
 	} {
-		c.cfg.Genesis = testChain.Genesis
+		c.cfg.Charter = testChain.Charter
 		if _, err := Listen(c.cfg); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v; want an error with %q", err, c.want)
 		}

@@ -46,8 +46,8 @@ func follower(index int) Config {
 func start(t testing.TB, cfg Config) *node {
 	t.Helper()
 	logs := &logBuffer{}
-	if cfg.Genesis == nil {
-		cfg.Genesis = testChain.Genesis
+	if cfg.Charter == nil {
+		cfg.Charter = testChain.Charter
 	}
 	cfg.Listen, cfg.Logger = "127.0.0.1:0", slog.New(slog.NewTextHandler(logs, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	n, err := Listen(cfg)

@@ -31,7 +31,7 @@ func TestOutboxesGrowWithTheBlock(t *testing.T) {
 
 // countWaiting sends m to some peers in turn, and counts how often it can before a session ends.
 func countWaiting(t *testing.T, network *chaintest.Network, peers int, m wire.Message, most int) (sent int) {
-	n := start(t, Config{Genesis: network.Genesis, Key: network.Keys[0]})
+	n := start(t, Config{Charter: network.Charter, Key: network.Keys[0]})
 	defer n.Close()
 	others := network.Validators[1 : 1+peers]
 	for _, v := range others {
@@ -39,7 +39,7 @@ func countWaiting(t *testing.T, network *chaintest.Network, peers int, m wire.Me
 	}
 	for ; sent < most; sent++ {
 		n.Send(m, others[sent%peers].Key)
-		if slices.ContainsFunc(others, func(v chain.Validator) bool { return n.session(v.Key) == nil }) {
+		if slices.ContainsFunc(others, func(v chain.Member) bool { return n.session(v.Key) == nil }) {
 			break
 		}
 	}

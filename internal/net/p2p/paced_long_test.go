@@ -46,7 +46,7 @@ func TestLiarsThatNeverWaitCostNoMoreThanTheirBudgets(t *testing.T) {
 func trickle(t *testing.T, address string) {
 	for i := range 39 + maxFollowers {
 		name, every := fmt.Sprint("f", i), 30*time.Millisecond
-		cfg := Config{Genesis: realChain.Genesis, Key: chaintest.Key(name), Ticket: realChain.Ticket(name)}
+		cfg := Config{Charter: realChain.Charter, Key: chaintest.Key(name), Ticket: realChain.Ticket(name)}
 		if i < 39 {
 			cfg.Key, cfg.Ticket, every = realChain.Keys[1+i], nil, 5*time.Millisecond
 		}

@@ -42,7 +42,7 @@ func TestAKeyThatKeepsReconnectingWaitsButNotForLong(t *testing.T) {
 					}
 					peer.expect(Connected, n)
 					peer.mu.Lock()
-					peer.budgets.use(func(all *budget.Budgets, _ time.Time) { *all = *budget.New(testChain.Genesis) })
+					peer.budgets.use(func(all *budget.Budgets, _ time.Time) { *all = *budget.New(testChain.Charter) })
 					peer.end(peer.sessions[n.key], errHangup)
 					peer.mu.Unlock()
 					n.expect(Disconnected, peer)

@@ -37,7 +37,7 @@ const cacheByHeight = 15 * time.Second
 // Only a commitment alone names the same bytes on every branch, so every other route gets [cacheByHeight].
 func (s *server) cacheUntilExpiry(w http.ResponseWriter, r *http.Request, receiptDate chain.Time) {
 	// A block from the future has a whole window at most.
-	left := max(0, s.Genesis.Retention.Duration-max(0, s.Backend.Clock().Latest().Sub(receiptDate)))
+	left := max(0, s.Genesis.NewestCharter().Retention.Duration-max(0, s.Backend.Clock().Latest().Sub(receiptDate)))
 	rules := "must-revalidate, immutable"
 	if r.PathValue("commitment") == "" {
 		left, rules = min(left, cacheByHeight), "must-revalidate"

@@ -149,7 +149,7 @@ func (s *server) handler() http.Handler {
 // metered makes every request wait for its turn, even one that the mux or the handler will refuse.
 func (s *server) metered(mux http.Handler) http.Handler {
 	keeps := client.KeepsWindow
-	if s.Archive || s.Keep > s.Genesis.Retention.Duration {
+	if s.Archive || s.Keep > s.Genesis.NewestCharter().Retention.Duration {
 		keeps = client.KeepsMore
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

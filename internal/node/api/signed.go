@@ -58,7 +58,7 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 	if err != nil {
 		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "Correct the headers of the signature: %v.", err)
 	}
-	post, err := s.Genesis.VerifyPost(signed)
+	post, err := s.Genesis.NewestCharter().VerifyPost(signed)
 	switch {
 	case errors.Is(err, chain.ErrSignature):
 		return post, refuse(client.ErrUnauthorized, "The signature does not verify. Check that it is by %s, and for the chain whose genesis has the hash %s.", signed.Author, s.Genesis.Hash())
@@ -97,7 +97,7 @@ func (s *server) getWriter(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	authorise := func(registry *chain.Registry) error {
-		return registry.AuthoriseKey(ns, key, s.Genesis.IndexOf(key) >= 0)
+		return registry.AuthoriseKey(ns, key, s.Genesis.NewestCharter().IndexOf(key) >= 0)
 	}
 	if authorise(s.Backend.Registry()) != nil {
 		registry, err := s.registryInForce(r.Context())

@@ -158,13 +158,16 @@ func Load(dir Dir) (*Home, error) {
 	return h, nil
 }
 
+// Charter returns the one under which the node takes part.
+func (h *Home) Charter() *chain.Charter { return h.Genesis.NewestCharter() }
+
 // check compares the name, the key and the contacts with the genesis and the ticket.
 func (h *Home) check() error {
 	var name string
 	if h.Role() == Validator {
-		name = h.Genesis.Validators[h.Genesis.IndexOf(h.Key.Public())].Name
+		name = h.Charter().Validators[h.Charter().IndexOf(h.Key.Public())].Name
 	} else {
-		if err := h.Genesis.VerifyTicket(*h.Ticket); err != nil {
+		if err := h.Charter().VerifyTicket(*h.Ticket); err != nil {
 			return fmt.Errorf("%w: check that %s is this network's, or ask the operator for a new ticket", err, GenesisFile)
 		}
 		if h.Ticket.Key != h.Key.Public() {
@@ -189,7 +192,7 @@ func (h *Home) checkContacts() error {
 		}
 		return nil
 	}
-	for _, v := range h.Genesis.Validators {
+	for _, v := range h.Charter().Validators {
 		if !listed[v.Key] {
 			return fmt.Errorf("a validator needs the address of every other: add %s, with key %s, to the contacts in %s", v.Name, v.Key, ConfigFile)
 		}
@@ -226,7 +229,7 @@ func (h *Home) Create() error {
 
 // Role follows from whether the genesis lists the node's key.
 func (h *Home) Role() Role {
-	if h.Genesis.IndexOf(h.Key.Public()) >= 0 {
+	if h.Charter().IndexOf(h.Key.Public()) >= 0 {
 		return Validator
 	}
 	return Follower

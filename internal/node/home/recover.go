@@ -99,5 +99,5 @@ func (h *Home) Others(names []string) (validators chain.Set, err error) {
 	if slices.Contains(names, h.Config.Name) {
 		return nil, fmt.Errorf("%s is this validator itself", h.Config.Name)
 	}
-	return h.Genesis.Named(names...)
+	return h.Charter().Named(names...)
 }

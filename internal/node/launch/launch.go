@@ -1,11 +1,11 @@
 // Package launch sets up a real network, in which nobody sees another's key:
 //
 //  1. Each validator runs [Enrol], and sends the operator its contact.json.
-//  2. The operator assembles a [Charter] from those, and publishes it.
-//  3. Each validator completes its home with [Charter.Join].
+//  2. The operator assembles a [Kit] from those, and publishes it.
+//  3. Each validator completes its home with [Kit.Join].
 //
 // A follower can come at any later time. It enrols in the same way, the operator
-// signs its public key with [Charter.Admit], and it joins with that ticket.
+// signs its public key with [Kit.Admit], and it joins with that ticket.
 package launch
 
 import (
@@ -49,8 +49,8 @@ func DefaultRules() Rules {
 	}
 }
 
-// Charter is all that is public about a network.
-type Charter struct {
+// Kit is all that is public about a network.
+type Kit struct {
 	Genesis  *chain.Genesis
 	Contacts []home.Contact // of the validators
 }
@@ -75,7 +75,7 @@ func Enrol(dir home.Dir, self home.Contact) (home.Contact, error) {
 }
 
 // Assemble makes the charter of a chain whose validators have equal power.
-func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []home.Contact) (Charter, error) {
+func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []home.Contact) (Kit, error) {
 	if r.GenesisTime.IsZero() {
 		r.GenesisTime = time.Now().UTC()
 	}
@@ -88,19 +88,19 @@ func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []ho
 	}
 	for _, v := range validators {
 		if err := v.Validate(); err != nil {
-			return Charter{}, err
+			return Kit{}, err
 		}
 		params.Validators = append(params.Validators, chain.Validator{Name: v.Name, Key: v.Key, Power: 1})
 	}
 	g, err := chain.NewGenesis(params)
 	if err != nil {
-		return Charter{}, err
+		return Kit{}, err
 	}
-	return Charter{g, validators}, g.ValidateKeys()
+	return Kit{g, validators}, g.CharterAt(1).ValidateKeys()
 }
 
 // Write puts genesis.json and contacts.json into a folder that has no genesis yet.
-func (c Charter) Write(dir string) error {
+func (c Kit) Write(dir string) error {
 	genesis := filepath.Join(dir, home.GenesisFile)
 	if _, err := os.Stat(genesis); err == nil {
 		return fmt.Errorf("%s already exists: choose another folder", genesis)
@@ -114,8 +114,8 @@ func (c Charter) Write(dir string) error {
 	return home.WriteJSON(genesis, c.Genesis) // Last, since it marks the folder as done.
 }
 
-// Read is the inverse of [Charter.Write].
-func Read(dir string) (c Charter, err error) {
+// Read is the inverse of [Kit.Write].
+func Read(dir string) (c Kit, err error) {
 	if c.Genesis, err = home.ReadGenesis(filepath.Join(dir, home.GenesisFile)); err == nil {
 		err = home.ReadJSON(filepath.Join(dir, ContactsFile), &c.Contacts)
 	}
@@ -127,7 +127,7 @@ func Read(dir string) (c Charter, err error) {
 
 // Join completes the home of a node that has enrolled. A follower's ticket must be
 // in the charter's folder. api is where the node will serve HTTP.
-func (c Charter) Join(dir home.Dir, folder, api string) (*home.Home, error) {
+func (c Kit) Join(dir home.Dir, folder, api string) (*home.Home, error) {
 	key, err := home.ReadKey(dir.Path(home.KeyFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no key: name the folder that 'barge keygen' wrote", dir)
@@ -136,7 +136,7 @@ func (c Charter) Join(dir home.Dir, folder, api string) (*home.Home, error) {
 	}
 	for _, self := range c.Contacts {
 		if self.Key == key.Public() {
-			if err := c.Genesis.ValidateKeys(); err != nil {
+			if err := c.Genesis.CharterAt(1).ValidateKeys(); err != nil {
 				return nil, fmt.Errorf("%w; ask the operator for another genesis", err)
 			}
 			h := c.home(dir, key, self, api)
@@ -162,7 +162,7 @@ func (c Charter) Join(dir home.Dir, folder, api string) (*home.Home, error) {
 // Admit signs a ticket for a follower that has enrolled, and returns its path in
 // the charter's folder. A name that has a ticket there gets no second one. The
 // ticket is all that other nodes need, so none of them has to be told.
-func (c Charter) Admit(folder string, operator chain.PrivateKey, follower home.Contact) (path string, err error) {
+func (c Kit) Admit(folder string, operator chain.PrivateKey, follower home.Contact) (path string, err error) {
 	g := c.Genesis
 	if operator.Public() != g.Operator {
 		return "", fmt.Errorf("that is not the operator key of %s: use the one that the genesis was made with", g.ChainID)
@@ -170,11 +170,11 @@ func (c Charter) Admit(folder string, operator chain.PrivateKey, follower home.C
 	if err := follower.Validate(); err != nil {
 		return "", err
 	}
-	if g.IndexOf(follower.Key) >= 0 {
+	if g.NewestCharter().IndexOf(follower.Key) >= 0 {
 		return "", fmt.Errorf("the key of %s is a validator's, which needs no ticket", follower.Name)
 	}
 	ticket := g.IssueTicket(operator, follower.Name, follower.Key)
-	if err := g.VerifyTicket(ticket); err != nil {
+	if err := g.NewestCharter().VerifyTicket(ticket); err != nil {
 		return "", fmt.Errorf("%w: have the follower choose another", err)
 	}
 	path = ticketPath(folder, follower.Name)
@@ -193,7 +193,7 @@ func (c Charter) Admit(folder string, operator chain.PrivateKey, follower home.C
 
 func ticketPath(folder, name string) string { return filepath.Join(folder, ticketsDir, name+".json") }
 
-func (c Charter) home(dir home.Dir, key chain.PrivateKey, self home.Contact, api string) *home.Home {
+func (c Kit) home(dir home.Dir, key chain.PrivateKey, self home.Contact, api string) *home.Home {
 	config := home.DefaultConfig()
 	config.Name, config.Region, config.Contacts = self.Name, self.Region, c.Contacts
 	config.P2P.Listen, config.P2P.Advertise = home.ListenAddress(self.Address), self.Address

@@ -155,10 +155,10 @@ func (n *node) Status() client.Status {
 	s := n.view.status()
 	status := client.Status{
 		Name: n.home.Config.Name, Role: string(n.home.Role()), Key: n.home.Key.Public(), State: client.State(s.State), Reason: s.Reason,
-		Round: s.Round, Proposer: n.home.Genesis.Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
+		Round: s.Round, Proposer: n.home.Charter().Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
 		GenesisHash: n.home.Genesis.Hash(), Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
 		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(), CannotCommit: s.CannotCommit, NoRoom: s.NoRoom, Order: n.order.Order,
-		Version: version.String(), Down: n.roster.Down(), RoundsPerSkip: consensus.UsualRounds(n.home.Genesis),
+		Version: version.String(), Down: n.roster.Down(), RoundsPerSkip: consensus.UsualRounds(n.home.Charter()),
 	}
 	if fault := n.clockFault(); fault != "" {
 		status.Reason = strings.TrimPrefix(status.Reason+"; "+fault, "; ")

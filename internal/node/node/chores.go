@@ -119,8 +119,10 @@ func (n *node) scrub(ctx context.Context) error {
 	passes, ctx := errgroup.WithContext(ctx)
 	passes.Go(func() error { return n.scrubNewest(ctx, math.MaxUint64) })
 	passes.Go(func() error { return n.scrubHeaders(ctx) })
-	if g, storage := n.home.Genesis, n.home.Config.Storage; storage.Archive || storage.Keep.Duration > g.Retention.Duration {
-		passes.Go(func() error { return n.scrubNewest(ctx, uint64(g.Retention.Duration/g.BlockInterval.Duration)) })
+	if g, storage := n.home.Genesis, n.home.Config.Storage; storage.Archive || storage.Keep.Duration > g.NewestCharter().Retention.Duration {
+		passes.Go(func() error {
+			return n.scrubNewest(ctx, uint64(g.NewestCharter().Retention.Duration/g.BlockInterval.Duration))
+		})
 	}
 	return passes.Wait()
 }

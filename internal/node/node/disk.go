@@ -24,8 +24,8 @@ const (
 
 // diskReserve returns the free room below which a disk of some size is nearly full. A small disk reserves a tenth of itself.
 func diskReserve(g *chain.Genesis, total uint64) uint64 {
-	emptyBlock := uint64(emptyBlockBytes + len(g.Validators)*len(chain.Signature{}))
-	return min(total/10, spareFullBlocks*uint64(g.MaxBlockBytes())+uint64(spareTime/max(time.Second, g.BlockInterval.Duration))*emptyBlock)
+	emptyBlock := uint64(emptyBlockBytes + len(g.NewestCharter().Validators)*len(chain.Signature{}))
+	return min(total/10, spareFullBlocks*uint64(g.NewestCharter().MaxBlockBytes())+uint64(spareTime/max(time.Second, g.BlockInterval.Duration))*emptyBlock)
 }
 
 // isLow reports whether a disk is nearly full. One that was must gain an eighth more, so that posts do not start and stop with each block.

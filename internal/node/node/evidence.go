@@ -32,7 +32,7 @@ type evidence struct {
 
 func newEvidence(g *chain.Genesis, a, b chain.Statement) evidence {
 	return evidence{
-		g.Validators[a.Signer].Name, a.Height, a.Round, a.Step.String(), a.Index, a.Era,
+		g.CharterAt(a.Height).Validators[a.Signer].Name, a.Height, a.Round, a.Step.String(), a.Index, a.Era,
 		[2]chain.Hash{a.Digest, b.Digest}, [2]chain.Signature{a.Signature, b.Signature},
 	}
 }
@@ -46,7 +46,7 @@ func ReadEvidence(g *chain.Genesis, path string) (statements []chain.Statement, 
 		if json.Unmarshal(line, &e) != nil {
 			continue
 		}
-		signer := slices.IndexFunc(g.Validators, func(v chain.Validator) bool { return v.Name == e.Validator })
+		signer := slices.IndexFunc(g.CharterAt(e.Height).Validators, func(v chain.Member) bool { return v.Name == e.Validator })
 		at := chain.Position{Height: e.Height, Round: e.Round, Step: chain.Open, Index: e.Index}
 		for at.Step < chain.Pass && at.Step.String() != e.Step {
 			at.Step++

@@ -122,7 +122,7 @@ func (n *node) spread(evidence *forks.Evidence) error {
 			if ok && event.Kind == p2p.Connected {
 				evidence.Show(host{n.network, n}, event.Peer.Key)
 			} else if m, ok := event.Message.(*wire.Order); ok && m.Order.Era > n.order.Era {
-				if later, err := forks.VerifyOrder(n.home.Genesis, m); err == nil {
+				if later, err := forks.VerifyOrder(n.home.Charter(), m); err == nil {
 					return &forks.Superseded{By: later}
 				}
 			}

@@ -40,7 +40,7 @@ func newMetrics(n *node) *metrics {
 	r.addResources(n)
 
 	var validators []string
-	for _, v := range n.home.Genesis.Validators {
+	for _, v := range n.home.Charter().Validators {
 		validators = append(validators, v.Name)
 	}
 	return &metrics{
@@ -69,7 +69,7 @@ func (r registry) addChain(n *node) {
 	g := n.home.Genesis
 	r.gauge("info", "Always 1; the labels say which node this is.", func() int { return 1 },
 		"name", n.home.Config.Name, "role", string(n.home.Role()), "region", n.home.Config.Region, "chain_id", g.ChainID, "version", version.String())
-	r.gauge("validators", "Validators in the genesis.", func() int { return len(g.Validators) })
+	r.gauge("validators", "Validators in the genesis.", func() int { return len(g.NewestCharter().Validators) })
 	r.gauge("height", "The last committed height.", func() int { return int(n.store.Bounds().Tip.Height) })
 	r.gauge("earliest_height", "The first height inside this node's window.", func() int { return int(max(n.store.Bounds().Earliest, n.FirstInWindow())) })
 	for _, stage := range []store.Stage{store.ReadingCatalog, store.FetchingHeaders, store.LocatingBlobs} {

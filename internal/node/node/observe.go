@@ -51,15 +51,15 @@ func (n *node) observeCommit(event replica.Event) {
 	if n.view.status().State != replica.Syncing || age < recent {
 		level = slog.LevelInfo
 		n.metrics.sealToCommit.Observe(age.Seconds())
-		n.metrics.failedRounds.Add(float64(consensus.SinceSkip(n.home.Genesis, event.Round)))
+		n.metrics.failedRounds.Add(float64(consensus.SinceSkip(n.home.Charter(), event.Round)))
 	}
 	n.log.Log(context.Background(), level, "committed", "height", h.Height, "hash", event.Hash, n.round(event.Round),
-		"proposer", n.home.Genesis.Validators[h.Proposer].Name, "blobs", len(h.Blobs), "bytes", bytes, "age", age.Round(time.Millisecond))
+		"proposer", n.home.Genesis.CharterAt(h.Height).Validators[h.Proposer].Name, "blobs", len(h.Blobs), "bytes", bytes, "age", age.Round(time.Millisecond))
 }
 
 // round logs a round's number, and explains one that is large only because of a skip.
 func (n *node) round(number int) slog.Attr {
-	failed := consensus.SinceSkip(n.home.Genesis, number)
+	failed := consensus.SinceSkip(n.home.Charter(), number)
 	if failed == number {
 		return slog.Int("round", number)
 	}

@@ -49,7 +49,7 @@ func ReadOrder(g *chain.Genesis, path string) (forks.Order, error) {
 		o.Chosen, err = file.Block.Verify(g)
 	}
 	if err == nil {
-		err = o.Check(g)
+		err = o.Check(g.NewestCharter())
 	}
 	if err != nil {
 		return forks.Order{}, fmt.Errorf("%s is not an order for this chain, as 'barge order' writes one: %w", path, err)
@@ -71,7 +71,7 @@ func LastOrder(h *home.Home) (filed forks.Order, _ error) {
 		return filed, nil
 	}
 	chosen, err := readChosen(h)
-	return forks.NewOrder(h.Genesis, chain.Era(settings.SettledThrough), chosen, settings.EarliestHeight, nil), err
+	return forks.NewOrder(h.Charter(), chain.Era(settings.SettledThrough), chosen, settings.EarliestHeight, nil), err
 }
 
 // keepOrder stores an order that a peer has passed on. It lies where it outlasts an empty or restored data/.

@@ -20,7 +20,7 @@ func TestAHomeGoesByTheLatestOfItsOrders(t *testing.T) {
 	h.Config.Storage.StateDir = "state"
 	first := n.Block(n.Anchor(), "a")
 	order := func(era chain.Era) forks.Order {
-		o := forks.NewOrder(n.Genesis, era, n.Block(first.Header().Anchor(), "a").Certified, 1, []chain.Hash{first.Hash()})
+		o := forks.NewOrder(n.Charter, era, n.Block(first.Header().Anchor(), "a").Certified, 1, []chain.Hash{first.Hash()})
 		o.Order = n.SignOrder(n.OperatorKey, o.Order)
 		return o
 	}

@@ -29,7 +29,7 @@ import (
 const maxSize = 16 << 20
 
 // File is what a file asks of the registry. Whether that suits a chain, whose
-// rate bounds the shares, is for [chain.Genesis.ValidateRegistry] to say.
+// rate bounds the shares, is for [chain.Charter.ValidateRegistry] to say.
 type File struct {
 	namespaces []chain.Registration // in the registry's order
 	commons    *chain.Commons       // nil if the file does not say

@@ -64,7 +64,7 @@ const self, inbound, outbound, none = "self", "inbound", "outbound", "none"
 // New returns the roster of a node that has just started.
 func New(c Config) *Roster {
 	r := &Roster{config: c, began: c.Now(), members: map[chain.PublicKey]*member{}}
-	for index, v := range c.Genesis.Validators {
+	for index, v := range c.Genesis.NewestCharter().Validators {
 		m := &member{Contact: wire.Contact{Key: v.Key, Name: v.Name}, index: index, session: none, state: client.Unknown, since: r.began}
 		r.validators, r.members[v.Key] = append(r.validators, m), m
 	}
@@ -228,7 +228,7 @@ func (r *Roster) Peers(clock chain.Time, height uint64) client.Peers {
 	}
 	for _, m := range r.validators {
 		p := describe(m)
-		if p.Power = r.config.Genesis.Validators[m.index].Power; m.session == self {
+		if p.Power = r.config.Genesis.NewestCharter().Validators[m.index].Power; m.session == self {
 			p.Height = height
 		}
 		peers.Validators = append(peers.Validators, p)

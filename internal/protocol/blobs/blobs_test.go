@@ -27,7 +27,7 @@ const ms = time.Millisecond
 var (
 	// net has seven validators, of which two may lie. Four are in one region, and the rest in another.
 	net      = chaintest.New(7)
-	transfer = timing.Transfer(net.Genesis)
+	transfer = timing.Transfer(net.Charter)
 	blob     = chaintest.Blob([]byte("the bytes of a rollup"))
 	refs     = refsOf(blob)
 )

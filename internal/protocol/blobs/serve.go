@@ -49,39 +49,39 @@ type request struct {
 func NewServer(inventory *Inventory, validators *peers.Validators) *Server {
 	env := inventory.env
 	return &Server{
-		env: env, validators: validators, inventory: inventory, layout: shard.ForRepair(env.Genesis),
-		asked:   make([]limit.Bucket, len(env.Genesis.Validators)),
-		waiting: make([][]request, len(env.Genesis.Validators)), pieces: map[chain.Hash][]*wire.Piece{},
+		env: env, validators: validators, inventory: inventory, layout: shard.ForRepair(env.Charter),
+		asked:   make([]limit.Bucket, len(env.Charter.Validators)),
+		waiting: make([][]request, len(env.Charter.Validators)), pieces: map[chain.Hash][]*wire.Piece{},
 	}
 }
 
 // OnWant queues a request, in place of an earlier one for the same, and answers what it can.
 func (s *Server) OnWant(asker int, m *wire.Want) {
-	g := s.env.Genesis
-	if cost := g.BlockInterval.Duration / time.Duration(askedBlocks*g.MaxBlobs); !s.asked[asker].Take(s.env.Now(), cost, cost*time.Duration(waitingBlocks*g.MaxBlobs)) {
+	charter := s.env.Charter
+	if cost := charter.BlockInterval.Duration / time.Duration(askedBlocks*charter.MaxBlobs); !s.asked[asker].Take(s.env.Now(), cost, cost*time.Duration(waitingBlocks*charter.MaxBlobs)) {
 		return
 	}
 	if len(s.waiting[asker]) == 0 {
 		s.askers = append(s.askers, asker)
 	}
 	waiting := slices.DeleteFunc(s.waiting[asker], func(r request) bool { return r.Want == *m })
-	s.waiting[asker] = appendBounded(waiting, request{*m, s.env.Now()}, waitingBlocks*g.MaxBlobs)
+	s.waiting[asker] = appendBounded(waiting, request{*m, s.env.Now()}, waitingBlocks*charter.MaxBlobs)
 	s.Answer()
 }
 
 // Answer sends as much of what was asked for as the budget allows.
 func (s *Server) Answer() {
-	g := s.env.Genesis
+	charter := s.env.Charter
 	cost := func(bytes int) time.Duration {
-		return time.Duration(float64(g.BlockInterval.Duration) * float64(bytes) / float64(servedBlocks*g.MaxBlockBytes()))
+		return time.Duration(float64(charter.BlockInterval.Duration) * float64(bytes) / float64(servedBlocks*charter.MaxBlockBytes()))
 	}
-	for len(s.askers) > 0 && s.env.DueOrWake(s.budget.ReadyAt(cost(chain.MaxBlobSize), g.BlockInterval.Duration)) {
+	for len(s.askers) > 0 && s.env.DueOrWake(s.budget.ReadyAt(cost(chain.MaxBlobSize), charter.BlockInterval.Duration)) {
 		asker, now := slices.MinFunc(s.askers, s.turns.Compare), s.env.Now()
 		r, p := s.waiting[asker][0], s.validators.Get(asker)
 		if s.waiting[asker] = s.waiting[asker][1:]; len(s.waiting[asker]) == 0 {
 			s.askers = slices.DeleteFunc(s.askers, func(other int) bool { return other == asker })
 		}
-		if p != nil && now.Sub(r.at) <= s.env.Stretch(2*timing.Transfer(g)) { // By then the asker has turned to others.
+		if p != nil && now.Sub(r.at) <= s.env.Stretch(2*timing.Transfer(charter)) { // By then the asker has turned to others.
 			bytes := s.send(p, r.Want)
 			if r.Form == wire.Coded || bytes == 0 {
 				bytes = max(bytes, leastPiece)

@@ -17,7 +17,7 @@ import (
 )
 
 func proposerOf(height uint64, round int) int {
-	return proposers.New(net.Genesis).Order(height).Proposer(round)
+	return proposers.New(net.Charter).Order(height).Proposer(round)
 }
 
 // except returns the validators without some.
@@ -34,7 +34,7 @@ var (
 
 // shardsOf returns each validator's shard of some blobs, as the proposer of a round signs them.
 func shardsOf(height uint64, round int, batch ...chain.Blob) map[int]*wire.Shard {
-	layout := shard.ForProposer(net.Genesis, proposerOf(height, round))
+	layout := shard.ForProposer(net.Charter, proposerOf(height, round))
 	root, fragments := layout.Split(batch...)
 	m := wire.Manifest{Height: height, Round: round, Root: root}
 	for _, blob := range batch {
@@ -412,7 +412,7 @@ var wideNet = chaintest.New(7, func(p *chain.Params) { p.MaxBlobs = 60 })
 
 func TestOnlyALargeBlockIsCodedInTheBackground(t *testing.T) {
 	for net, inPlace := range map[*chaintest.Network]int{net: net.MaxBlobs, wideNet: 0} {
-		self := proposers.New(net.Genesis).Order(1).Proposer(0)
+		self := proposers.New(net.Charter).Order(1).Proposer(0)
 		n := newNodeOf(t, net, self)
 		n.spreader.Spread(n.Heights.Current(), several(net.MaxBlobs, 5000))
 		atOnce := n.Events(host.Spread)
@@ -423,7 +423,7 @@ func TestOnlyALargeBlockIsCodedInTheBackground(t *testing.T) {
 }
 
 func TestBatchesAreRebuiltInTheBackgroundOneAtATime(t *testing.T) {
-	self := proposers.New(wideNet.Genesis).Order(1).Proposer(0)
+	self := proposers.New(wideNet.Charter).Order(1).Proposer(0)
 	source, n, batches := newNodeOf(t, wideNet, self), newNodeOf(t, wideNet, except(self)[0]), several(3, chain.MaxBlobSize)
 	for _, batch := range batches {
 		source.spread(batch)
@@ -447,7 +447,7 @@ func TestBatchesAreRebuiltInTheBackgroundOneAtATime(t *testing.T) {
 }
 
 func TestManyTinyBatchesShareTheirWayToTheBackground(t *testing.T) {
-	n := newNodeOf(t, wideNet, proposers.New(wideNet.Genesis).Order(1).Proposer(0))
+	n := newNodeOf(t, wideNet, proposers.New(wideNet.Charter).Order(1).Proposer(0))
 	n.spreader.Spread(n.Heights.Current(), several(wideNet.MaxBlobs, 40))
 	trips := 0
 	for n.Host.RunBackground() {

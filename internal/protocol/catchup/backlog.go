@@ -248,7 +248,7 @@ func (b *backlog) shelved(height uint64) {
 // What the node waits for from the asker, or through it, does not count, or two twins would keep each other waiting.
 func (b *backlog) search(asker chain.PublicKey, from uint64) (hops uint32) {
 	s := b.syncer
-	if !s.rebase.keepsMore(s.g) {
+	if !s.rebase.keepsMore(s.charter) {
 		return 0
 	}
 	others := slices.DeleteFunc(slices.Clone(s.rebase.scout.contacts), func(c *contact) bool { return c.Key == asker })

@@ -130,7 +130,7 @@ func (b *bridge) ask() {
 	case v.top.IsZero():
 		height = max(v.first+1, min(v.first+v.reach, a.peer.claim))
 	default:
-		count := min(v.want.Height-v.first+1, fitting(headerSize(s.g.MaxBlobs), maxHeaders))
+		count := min(v.want.Height-v.first+1, fitting(headerSize(s.charter.MaxBlobs), maxHeaders))
 		a.asked = s.send(a.peer, forBridgeHeaders, span{v.want.Height - count + 1, v.want.Height}, timing.SyncTimeout)
 		return
 	}
@@ -146,7 +146,7 @@ func (b *bridge) handOver(tip chain.Anchor) {
 	switch jumps := v.first > b.height; {
 	case lowest.Height > v.first:
 		return
-	case jumps && s.rebase.followsExpired(s.g, lowest.Anchor(), s.target):
+	case jumps && s.rebase.followsExpired(s.charter, lowest.Anchor(), s.target):
 		traceBelow(s, lowest, new(v.top.Proof()))
 	case jumps || lowest.Parent != tip.Hash:
 		b.giveUp()

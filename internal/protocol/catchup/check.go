@@ -47,7 +47,7 @@ func (c *Checked) chunk(from *peer) chunk {
 
 // Check verifies all that a reply can prove by itself. This is where the time
 // goes, so it shares nothing with a [Syncer] and may run on any goroutine.
-func Check(g *chain.Genesis, reply *wire.SyncReply) Checked {
+func Check(charter *chain.Charter, reply *wire.SyncReply) Checked {
 	c := Checked{id: reply.ID, height: reply.Height, pruned: reply.Pruned, archive: reply.Archive, withholds: reply.Withholds, search: reply.Search, intact: reply.Intact}
 	headers := reply.Headers
 	if reply.Pruned && len(reply.Blocks) == 0 && len(headers) == 1 {
@@ -56,21 +56,21 @@ func Check(g *chain.Genesis, reply *wire.SyncReply) Checked {
 	if len(reply.Blocks) > maxBlocks || len(reply.Headers) > maxHeaders {
 		c.err = errors.New("too many heights")
 	} else {
-		c.err = errors.Join(c.addTip(g, reply.Tip), c.addBlocks(g, reply.Blocks), c.addHeaders(headers))
+		c.err = errors.Join(c.addTip(charter, reply.Tip), c.addBlocks(charter, reply.Blocks), c.addHeaders(headers))
 	}
 	return c
 }
 
-func (c *Checked) addTip(g *chain.Genesis, tip *chain.Proof) (err error) {
+func (c *Checked) addTip(charter *chain.Charter, tip *chain.Proof) (err error) {
 	if tip != nil {
-		c.tip, err = g.CertifyCommit(*tip)
+		c.tip, err = charter.CertifyCommit(*tip)
 	}
 	return err
 }
 
-func (c *Checked) addBlocks(g *chain.Genesis, claimed []wire.Block) error {
+func (c *Checked) addBlocks(charter *chain.Charter, claimed []wire.Block) error {
 	for _, b := range claimed {
-		certified, err := g.CertifyCommit(b.Proof)
+		certified, err := charter.CertifyCommit(b.Proof)
 		if err != nil {
 			return err
 		}

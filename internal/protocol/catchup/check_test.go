@@ -48,7 +48,7 @@ func TestAReplyMustProveItselfAndKeepToItsLimits(t *testing.T) {
 		"a broken link":       {wire.SyncReply{Headers: []*chain.Header{headers[0], &unlinked}}, "does not follow"},
 		"a skipped height":    {wire.SyncReply{Headers: []*chain.Header{headers[0], &skipping}}, "stands where"},
 	} {
-		if err := Check(n.Genesis, &c.reply).err; (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+		if err := Check(n.Charter, &c.reply).err; (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -59,7 +59,7 @@ func TestEveryCommitOfAReplyIsReported(t *testing.T) {
 	n := chaintest.New(1)
 	first := n.Block(n.Anchor(), "a")
 	tip := n.Block(first.Header().Anchor(), "a")
-	checked := Check(n.Genesis, &wire.SyncReply{Blocks: []wire.Block{{Proof: first.Proof()}}, Tip: new(tip.Proof())})
+	checked := Check(n.Charter, &wire.SyncReply{Blocks: []wire.Block{{Proof: first.Proof()}}, Tip: new(tip.Proof())})
 	var commits []chain.Certified
 	checked.Screen(func(c chain.Certified) bool { commits = append(commits, c); return true })
 	if !slices.Equal(commits, []chain.Certified{first.Certified, tip.Certified}) || checked.count() != 1 {

@@ -191,7 +191,7 @@ func (c *Chooser) liveHadItsChance(p *peer, height uint64) bool {
 
 // graceEnds lets a large block take longer, for as long as its blobs keep coming.
 func (c *Chooser) graceEnds(decided time.Time) time.Time {
-	return decided.Add(timing.SyncGrace + c.syncer.Patience + min(max(0, c.fedAt.Sub(decided)), transit(c.syncer.g.MaxBlockBytes())))
+	return decided.Add(timing.SyncGrace + c.syncer.Patience + min(max(0, c.fedAt.Sub(decided)), transit(c.syncer.charter.MaxBlockBytes())))
 }
 
 // Crawls reports whether the node has lately been behind, and has gained little or nothing on the chain.
@@ -202,7 +202,7 @@ func (c *Chooser) watchPace() {
 	if s.target.height <= s.tip+1 || s.descent != nil {
 		c.pace, c.crawls = stint{}, false
 	} else if risen, over := c.pace.ends(&s.clock, s.tip, timing.SyncTrial); over {
-		c.crawls = !outruns(s.g, risen, timing.SyncTrial)
+		c.crawls = !outruns(s.charter, risen, timing.SyncTrial)
 		waitedFor := slices.IndexFunc(s.pipeline.requests, func(r *request) bool {
 			return r.has(s.tip+1) && !r.shared && !r.overdue && !r.purpose.isAside()
 		})
@@ -225,7 +225,7 @@ func (c *Chooser) doubt(p *peer) {
 // LinkDelay returns how long the last replies say that a block takes over this node's link, or zero if that is too short to matter.
 func (c *Chooser) LinkDelay() time.Duration {
 	if quickest := slices.Min(c.syncer.pipeline.replyTimes[:]); quickest > timing.SyncHedge {
-		return min(quickest, c.syncer.g.BlockInterval.Duration)
+		return min(quickest, c.syncer.charter.BlockInterval.Duration)
 	}
 	return 0
 }

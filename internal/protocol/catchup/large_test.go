@@ -27,7 +27,7 @@ func TestALargeBlockIsNotAskedForWhileItIsUnderWay(t *testing.T) {
 		for i := range c.blobs {
 			blobs = append(blobs, chaintest.Blob(slices.Repeat([]byte{byte(i)}, chain.MaxBlobSize)))
 		}
-		s, began := New(n.Genesis, false, 0, 0), time.Unix(1, 0)
+		s, began := New(n.Charter, false, 0, 0), time.Unix(1, 0)
 		s.Certified(n.Block(n.Anchor(), "test", blobs...).Certified)
 		for _, key := range []chain.PublicKey{{1}, {2}} {
 			s.AddPeer(key, 0)

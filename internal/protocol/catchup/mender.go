@@ -113,7 +113,7 @@ func (m *Mender) regained(h *chain.Header) {
 	}
 	m.lost.remove(span{h.Height, h.Height})
 	m.quota = quota{m.quota.blocks + 1, m.quota.bytes + chain.SizeOf(h.Blobs)}
-	if outruns(m.env.Genesis, m.quota.blocks, timing.SyncTrial) || m.quota.bytes >= windowBytes {
+	if outruns(m.env.Charter, m.quota.blocks, timing.SyncTrial) || m.quota.bytes >= windowBytes {
 		m.hopeful, m.quota = m.env.Now(), quota{}
 	}
 }

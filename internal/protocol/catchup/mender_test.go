@@ -48,7 +48,7 @@ func newMendingWith(t *testing.T, picture string, options store.Options) (*Mende
 		}
 	}
 	env.Store = s
-	return NewMender(env, New(tiny.Genesis, false, 0, 0)), host, blocks
+	return NewMender(env, New(tiny.Charter, false, 0, 0)), host, blocks
 }
 
 func wantListed(t *testing.T, s *Syncer, want ...span) {
@@ -103,7 +103,7 @@ func TestAServerThatCannotReadABlockRepairsIt(t *testing.T) {
 }
 
 func TestEachDamagedBlockIsCountedOnceAndReadersCanListOnlySoMany(t *testing.T) {
-	s := New(tiny.Genesis, false, 0, 0)
+	s := New(tiny.Charter, false, 0, 0)
 	s.Repair(0)
 	s.RepairRun(3, 6)
 	s.Repair(4)
@@ -150,7 +150,7 @@ func TestANodeThatBecomesAnArchiveSeeksWhatItHadPruned(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer env.Store.Close()
-	m := NewMender(env, New(h.Genesis, true, 0, 0))
+	m := NewMender(env, New(h.Charter, true, 0, 0))
 	NewScout(m.syncer, chain.PublicKey{}, []wire.Contact{{Key: chain.PublicKey{2}, Name: "twin"}}, nil)
 	for m.Tend(); host.RunBackground(); {
 	}
@@ -160,7 +160,7 @@ func TestANodeThatBecomesAnArchiveSeeksWhatItHadPruned(t *testing.T) {
 }
 
 func TestTheSearchForSpareCopiesGoesRoundAllRunsAndTakesEverySingleBlockEachTime(t *testing.T) {
-	s := New(tiny.Genesis, false, 0, 0)
+	s := New(tiny.Charter, false, 0, 0)
 	s.RepairRun(7, 9)
 	s.RepairRun(2, 3)
 	s.Repair(20)

@@ -58,8 +58,8 @@ func (s *Syncer) obstacle() string {
 const goodPace = 4
 
 // outruns reports whether so many heights in some time are a [goodPace].
-func outruns(g *chain.Genesis, heights uint64, took time.Duration) bool {
-	return float64(heights) >= goodPace*took.Seconds()/g.BlockInterval.Seconds()
+func outruns(charter *chain.Charter, heights uint64, took time.Duration) bool {
+	return float64(heights) >= goodPace*took.Seconds()/charter.BlockInterval.Seconds()
 }
 
 // stint is a stretch of time over which the tip's rise is measured. The zero value begins at its first use.

@@ -67,7 +67,7 @@ func (s *Syncer) send(p *peer, why purpose, heights span, timeout time.Duration)
 	var window time.Duration
 	switch {
 	case why == forBlocks && !s.rebase.archive, why == forBridge && s.rebase.mayJump(s.tip):
-		window = s.g.Retention.Duration
+		window = s.charter.Retention.Duration
 	case why == forOlder && !s.rebase.archive:
 		window = s.rebase.window
 	case why == forOlder:

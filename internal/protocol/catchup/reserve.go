@@ -51,9 +51,9 @@ func (v *reserve) add(b wire.Block) bool {
 // noteRefusal takes a reply to a request for blocks. A next block that is past the grace is pruned, not damaged,
 // unless a reserve has been begun behind it, as before a restart.
 func (v *reserve) noteRefusal(r *request, reply Checked) {
-	s, window := v.syncer, v.syncer.g.Retention.Duration
-	if s.rebase.keepsMore(s.g) && r.first == s.tip+1 && (reply.pruned || len(reply.blocks) == 0) &&
-		(len(v.blocks) > 0 || s.g.WindowLeft(window+store.Grace(s.g, window), v.tip, s.target.anchor()) >= 0) {
+	s, window := v.syncer, v.syncer.charter.Retention.Duration
+	if s.rebase.keepsMore(s.charter) && r.first == s.tip+1 && (reply.pruned || len(reply.blocks) == 0) &&
+		(len(v.blocks) > 0 || s.charter.WindowLeft(window+store.Grace(s.charter.Genesis, window), v.tip, s.target.anchor()) >= 0) {
 		v.ask(r.peer, r.first+1, reply)
 	}
 }
@@ -104,7 +104,7 @@ func (v *reserve) runsOut() bool {
 	if len(v.blocks) == 0 {
 		return false
 	}
-	left := s.g.WindowLeft(s.g.Retention.Duration, v.top(), s.target.anchor())
+	left := s.charter.WindowLeft(s.charter.Retention.Duration, v.top(), s.target.anchor())
 	return s.clock.due(s.target.since.Add(left-timing.SyncTrial)) && s.meter.isStuck(s.clock.now)
 }
 

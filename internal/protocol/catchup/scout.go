@@ -52,7 +52,7 @@ func NewScout(s *Syncer, self chain.PublicKey, contacts []wire.Contact, twins []
 		if listed.Key == self {
 			continue
 		}
-		c := &contact{Contact: listed, always: s.g.IndexOf(listed.Key) < 0 || slices.Contains(twins, listed.Key)}
+		c := &contact{Contact: listed, always: s.charter.IndexOf(listed.Key) < 0 || slices.Contains(twins, listed.Key)}
 		if s.rebase.scout.contacts = append(s.rebase.scout.contacts, c); !c.always {
 			s.rebase.scout.validators = append(s.rebase.scout.validators, c)
 		}

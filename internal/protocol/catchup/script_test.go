@@ -28,7 +28,7 @@ var tiny = newHistory(100, time.Hour, 1, 10)
 
 func newScript(t *testing.T, h *history) *script {
 	return &script{
-		Syncer: New(h.Genesis, false, 0, 0), t: t, history: h, now: time.Unix(1e9, 0), anchor: h.Anchor(),
+		Syncer: New(h.Charter, false, 0, 0), t: t, history: h, now: time.Unix(1e9, 0), anchor: h.Anchor(),
 		servers: map[chain.PublicKey]*server{}, open: map[string]Request{},
 	}
 }
@@ -99,7 +99,7 @@ func (s *script) arrive(name string, changes ...func(*wire.SyncReply)) (checked 
 	if !s.Expects(r.To, reply) {
 		return nil
 	}
-	return func() { s.Receive(r.To, Check(s.history.Genesis, reply), s.now) }
+	return func() { s.Receive(r.To, Check(s.history.Charter, reply), s.now) }
 }
 
 // answer has the reply to a request arrive and be checked.

@@ -25,17 +25,17 @@ type Ledger interface {
 //
 // A new archive could not jump over a gap among the older blocks, so it is shown them only if all have
 // been filled in; see [backlog.filled]. Otherwise it asks for them after its jump.
-func within(g *chain.Genesis, ledger Ledger, filled uint64, req *wire.SyncRequest) Ledger {
+func within(charter *chain.Charter, ledger Ledger, filled uint64, req *wire.SyncRequest) Ledger {
 	bounds := ledger.Bounds()
 	if req.Window == 0 && !req.Partial && req.From == 1 && bounds.Older.High > filled {
 		return narrowed{ledger, bounds.Earliest}
 	}
 	isPast := func(window time.Duration, height uint64) bool {
 		next, err := ledger.Header(height + 1)
-		return err == nil && g.WindowLeft(window, next.Anchor(), bounds.Tip) < 0
+		return err == nil && charter.WindowLeft(window, next.Anchor(), bounds.Tip) < 0
 	}
-	if req.Window < g.Retention.Duration || req.From == 0 || req.From >= bounds.Tip.Height ||
-		req.Window > bounds.Tip.Elapsed || !isPast(req.Window+store.Grace(g, req.Window), req.From) {
+	if req.Window < charter.Retention.Duration || req.From == 0 || req.From >= bounds.Tip.Height ||
+		req.Window > bounds.Tip.Elapsed || !isPast(req.Window+store.Grace(charter.Genesis, req.Window), req.From) {
 		return ledger
 	}
 	edge := req.From + uint64(sort.Search(int(bounds.Tip.Height-req.From), func(i int) bool { return !isPast(req.Window, req.From+uint64(i)) }))

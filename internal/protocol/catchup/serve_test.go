@@ -31,7 +31,7 @@ func TestAReplyOfLargeBlocksFitsItsFrame(t *testing.T) {
 	}
 	for _, from := range []uint64{1, 2} {
 		reply := Serve(s, &wire.SyncRequest{From: from, Count: 2, WantTip: true})
-		if size, limit := len(wire.Encode(reply)), wire.LimitsOf(n.Genesis).Largest(); size > limit || len(reply.Blocks) == 0 {
+		if size, limit := len(wire.Encode(reply)), wire.LimitsOf(n.Charter).Largest(); size > limit || len(reply.Blocks) == 0 {
 			t.Errorf("the reply from %d has %d blocks in %d bytes; the limit is %d", from, len(reply.Blocks), size, limit)
 		}
 	}

@@ -50,7 +50,7 @@ func TestAReplyEndsWithWhatReachesItsSize(t *testing.T) {
 	blocks, headers := newHistory(12, time.Hour, 1, chain.MaxBlobSize), newHistory(80, time.Hour, 255, 1)
 	for h, want := range map[*history]int{blocks: 10, headers: 71} {
 		reply := Serve(&server{history: h, tip: uint64(len(h.blocks))}, &wire.SyncRequest{From: 1, Count: 100, HeadersOnly: h == headers})
-		if checked := Check(h.Genesis, reply); checked.err != nil || checked.count() != want {
+		if checked := Check(h.Charter, reply); checked.err != nil || checked.count() != want {
 			t.Errorf("the reply has %d items, not %d: %v", checked.count(), want, checked.err)
 		}
 	}
@@ -65,7 +65,7 @@ type serving struct {
 
 func newServing(t *testing.T, self chain.PublicKey) serving {
 	env, host := hosttest.New(t, tiny.Network, self, tiny.blocks[:3]...)
-	table, syncer := peers.NewTable(env), New(tiny.Genesis, false, 0, 0)
+	table, syncer := peers.NewTable(env), New(tiny.Charter, false, 0, 0)
 	heights := pending.New(env, syncer, forks.NewGuard(env, table, forks.Order{}))
 	heights.Restore()
 	return serving{NewServer(env, heights, table, syncer, func(key chain.PublicKey) bool { return key == chain.PublicKey{1} }), host, table}
@@ -170,7 +170,7 @@ func TestABlockThatIsHeldAndCannotBeServedIsRepaired(t *testing.T) {
 		{wire.SyncRequest{From: 5, Count: 1, HeadersOnly: true}, wire.SyncReply{}, 0},
 		{wire.SyncRequest{From: 5, Count: 1}, wire.SyncReply{Blocks: make([]wire.Block, 1)}, 0},
 	} {
-		s := Server{syncer: New(tiny.Genesis, false, 0, 0)}
+		s := Server{syncer: New(tiny.Charter, false, 0, 0)}
 		if s.repairUnserved(held, &c.request, &c.reply); s.syncer.Progress().Repairs != c.repairs {
 			t.Errorf("%+v: wrong", c)
 		}

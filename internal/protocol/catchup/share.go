@@ -104,7 +104,7 @@ func (h *Sharer) pays() bool {
 	case !over:
 	case h.alone:
 		h.alone = risen > h.toBeat
-	case !outruns(s.g, risen, timing.SyncTrial):
+	case !outruns(s.charter, risen, timing.SyncTrial):
 		h.alone, h.toBeat = true, risen
 		for _, r := range s.pipeline.requests {
 			r.overdue = r.overdue || r.shared
@@ -152,7 +152,9 @@ func (h *Sharer) window() int {
 func (h *Sharer) lookahead() uint64 { return h.syncer.tip + uint64(h.window()/h.blockBytes) }
 
 // mostUnderWay returns how many blocks may be asked for at once. If all turn out to be full, they take twice windowBytes.
-func (h *Sharer) mostUnderWay() int { return max(2*windowBytes/h.syncer.g.MaxBlockBytes(), peerDepth) }
+func (h *Sharer) mostUnderWay() int {
+	return max(2*windowBytes/h.syncer.charter.MaxBlockBytes(), peerDepth)
+}
 
 // swap asks each peer of this region that is free for the lowest missing block that it has. It returns the heights for which
 // it relies on none. A peer that has lately declined may have been busy, so it still gets first requests.

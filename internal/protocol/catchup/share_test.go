@@ -189,7 +189,7 @@ func TestBlocksThatWaitForAGapAreAnnouncedAndServed(t *testing.T) {
 		t.Errorf("the peer that is behind was sent %+v, or the other one anything", told)
 	}
 	s.OnRequest(behind, &wire.SyncRequest{From: 6, Count: 5})
-	if reply := s.replies(behind)[0]; len(reply.Blocks) != 2 || reply.Height != 3 || Check(tiny.Genesis, reply).err != nil {
+	if reply := s.replies(behind)[0]; len(reply.Blocks) != 2 || reply.Height != 3 || Check(tiny.Charter, reply).err != nil {
 		t.Errorf("it serves %+v", reply)
 	}
 }

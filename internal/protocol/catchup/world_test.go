@@ -158,7 +158,7 @@ const tick = 10 * time.Millisecond
 
 func newWorld(t *testing.T, h *history, servers ...*server) *world {
 	w := &world{
-		Syncer: New(h.Genesis, false, 0, 0), t: t, history: h,
+		Syncer: New(h.Charter, false, 0, 0), t: t, history: h,
 		clock: time.Unix(1e9, 0), anchor: h.Anchor(), backfilled: map[uint64]bool{}, shelved: map[uint64]bool{}, held: map[uint64]bool{},
 		reserved: map[uint64]store.WholeBlock{},
 	}
@@ -266,7 +266,7 @@ func (w *world) deliver(m *delivery) bool {
 	if m.at.After(w.clock) {
 		return false
 	}
-	w.Receive(m.from.key(), Check(w.history.Genesis, m.reply), w.clock)
+	w.Receive(m.from.key(), Check(w.history.Charter, m.reply), w.clock)
 	return true
 }
 
@@ -367,7 +367,7 @@ func (w *world) serve(s *server, req *wire.SyncRequest) {
 		w.t.Fatalf("a senseless request: %+v", req)
 	}
 	s.asked++
-	reply := Serve(within(s.Genesis, s, s.filled, req), req)
+	reply := Serve(within(s.Charter, s, s.filled, req), req)
 	if reply.Archive = s.archive; s.search != nil {
 		reply.Search = s.search(req.From)
 	}

@@ -114,7 +114,7 @@ func (p *player) apply(command string, args []string) {
 				g.Validators[i].Power = uint64(number(power))
 			}
 		})
-		p.machine = consensus.New(p.net.Genesis, 0, 1)
+		p.machine = consensus.New(p.net.Charter, 0, 1)
 		p.turns, p.blocks, p.lacks, p.said = map[int]bool{}, map[string]*chain.Header{}, map[string]bool{}, map[string]bool{}
 	case "turn":
 		p.turns[number(args[0])] = true
@@ -217,7 +217,7 @@ func (p *player) sayOnce(format string, args ...any) {
 
 func TestEightyOf120IsNoQuorum(t *testing.T) {
 	p := player{net: chaintest.New(120)}
-	m := consensus.New(p.net.Genesis, 0, 1)
+	m := consensus.New(p.net.Charter, 0, 1)
 	for signer := range 81 {
 		if m.Decision() != nil {
 			t.Fatalf("decided with %d precommits", signer)
@@ -231,7 +231,7 @@ func TestEightyOf120IsNoQuorum(t *testing.T) {
 
 func TestAFloodOfRoundsTakesNoMemory(t *testing.T) {
 	p := &player{net: chaintest.New(4)}
-	m := consensus.New(p.net.Genesis, 0, 1)
+	m := consensus.New(p.net.Charter, 0, 1)
 	var flood []chain.Verified
 	for round := 11; round <= 1011; round++ {
 		flood = append(flood, p.sign(3, chain.Position{Height: 1, Round: round, Step: chain.Prevote}, chain.Hash{}))

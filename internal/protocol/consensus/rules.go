@@ -54,7 +54,7 @@ func roundIsOver(m *Machine) bool {
 
 // Skip is the one way to leave a round that is not over. It leaves out the usual rounds so many times, up to a skip round.
 func Skip(m *Machine, spans int) {
-	if round := spans*UsualRounds(m.genesis) - 1; m.round < round && m.decision == nil {
+	if round := spans*UsualRounds(m.charter) - 1; m.round < round && m.decision == nil {
 		m.enter(round)
 	}
 }
@@ -62,7 +62,7 @@ func Skip(m *Machine, spans int) {
 // polkaOfRound returns the current round's polka, if there is one and its header is known.
 func polkaOfRound(m *Machine) chain.Polka {
 	if digest, ok := m.votes.winner(m.at(chain.Prevote)); ok {
-		if certified, err := m.genesis.Assemble(m.Header(digest), m.votes.quorum(m.at(chain.Prevote))); err == nil {
+		if certified, err := m.charter.Assemble(m.Header(digest), m.votes.quorum(m.at(chain.Prevote))); err == nil {
 			polka, _ := certified.Polka()
 			return polka
 		}

@@ -16,7 +16,7 @@ const (
 
 // tally counts the votes of one height, and notes how far each validator has come.
 type tally struct {
-	genesis *chain.Genesis
+	charter *chain.Charter
 	round   int
 	ballots map[chain.Position]*ballot
 	latest  []chain.Verified // by signer
@@ -39,8 +39,8 @@ type ballot struct {
 	best  chain.Hash // the block with the most power, or zero if all votes are nil
 }
 
-func newTally(g *chain.Genesis) *tally {
-	return &tally{genesis: g, ballots: map[chain.Position]*ballot{}, latest: make([]chain.Verified, len(g.Validators))}
+func newTally(charter *chain.Charter) *tally {
+	return &tally{charter: charter, ballots: map[chain.Position]*ballot{}, latest: make([]chain.Verified, len(charter.Validators))}
 }
 
 func (t *tally) counts(at chain.Position) bool {
@@ -84,7 +84,7 @@ func (t *tally) add(v chain.Verified) (conflict *chain.Statement) {
 		}
 		return nil
 	}
-	power := t.genesis.Validators[vote.Signer].Power
+	power := t.charter.Validators[vote.Signer].Power
 	b.votes[vote.Signer] = v
 	b.voters.Add(vote.Signer)
 	b.power[vote.Digest] += power
@@ -127,11 +127,11 @@ func (t *tally) findHonestRound() int {
 	slices.SortFunc(ahead, func(a, b chain.Statement) int { return b.Round - a.Round })
 	var all, walking uint64
 	for _, s := range ahead {
-		skips := IsSkipRound(t.genesis, s.Round)
-		if all += t.genesis.Validators[s.Signer].Power; !skips {
-			walking += t.genesis.Validators[s.Signer].Power
+		skips := IsSkipRound(t.charter, s.Round)
+		if all += t.charter.Validators[s.Signer].Power; !skips {
+			walking += t.charter.Validators[s.Signer].Power
 		}
-		if t.genesis.IncludesHonest(walking) || skips && t.genesis.IncludesHonest(all) {
+		if t.charter.IncludesHonest(walking) || skips && t.charter.IncludesHonest(all) {
 			return s.Round
 		}
 	}
@@ -163,14 +163,14 @@ const nobody = -1
 func (t *tally) noteReached(from, to chain.Statement) {
 	for step := chain.Open; step <= chain.Precommit; step++ {
 		if at := (chain.Position{Round: t.round, Step: step}); isAtOrPast(to, at) && !isAtOrPast(from, at) {
-			t.reachedBy[step] += t.genesis.Validators[to.Signer].Power
+			t.reachedBy[step] += t.charter.Validators[to.Signer].Power
 		}
 	}
 	if from.Step == chain.Pass && from.Round >= t.round {
-		t.passed -= t.genesis.Validators[to.Signer].Power
+		t.passed -= t.charter.Validators[to.Signer].Power
 	}
 	if to.Step == chain.Pass && to.Round >= t.round {
-		t.passed += t.genesis.Validators[to.Signer].Power
+		t.passed += t.charter.Validators[to.Signer].Power
 	}
 }
 
@@ -178,24 +178,24 @@ func (t *tally) noteReached(from, to chain.Statement) {
 func (t *tally) quorumReached(step chain.Step, except int) bool {
 	power := t.reachedBy[step]
 	if except != nobody && t.hasReached(except, chain.Position{Round: t.round, Step: step}) {
-		power -= t.genesis.Validators[except].Power
+		power -= t.charter.Validators[except].Power
 	}
-	return t.genesis.IsQuorum(power)
+	return t.charter.IsQuorum(power)
 }
 
 // wouldReachQuorum reports whether the further votes of a height may take a quorum to a step that none has reached.
 func (t *tally) wouldReachQuorum(height uint64, further []chain.Statement) bool {
 	for step := chain.Open; step <= chain.Precommit; step++ {
 		power := t.reachedBy[step]
-		if t.genesis.IsQuorum(power) {
+		if t.charter.IsQuorum(power) {
 			continue
 		}
 		for i := range further {
 			if s := &further[i]; s.Height == height && s.Step >= step {
-				power += t.genesis.Validators[s.Signer].Power
+				power += t.charter.Validators[s.Signer].Power
 			}
 		}
-		if t.genesis.IsQuorum(power) {
+		if t.charter.IsQuorum(power) {
 			return true
 		}
 	}
@@ -204,7 +204,7 @@ func (t *tally) wouldReachQuorum(height uint64, further []chain.Statement) bool 
 
 // winner returns the block that has a quorum at a position, if one has.
 func (t *tally) winner(at chain.Position) (chain.Hash, bool) {
-	if b := t.ballots[at]; b != nil && t.genesis.IsQuorum(b.bestPower()) {
+	if b := t.ballots[at]; b != nil && t.charter.IsQuorum(b.bestPower()) {
 		return b.best, true
 	}
 	return chain.Hash{}, false
@@ -214,16 +214,16 @@ func (t *tally) winner(at chain.Position) (chain.Hash, bool) {
 func (t *tally) wouldWin(vote chain.Statement, further []chain.Statement) bool {
 	var power uint64
 	if b := t.ballots[vote.Position]; b != nil {
-		if power = b.power[vote.Digest]; t.genesis.IsQuorum(power) {
+		if power = b.power[vote.Digest]; t.charter.IsQuorum(power) {
 			return false
 		}
 	}
 	for i := range further {
 		if s := &further[i]; s.Position == vote.Position && s.Digest == vote.Digest {
-			power += t.genesis.Validators[s.Signer].Power
+			power += t.charter.Validators[s.Signer].Power
 		}
 	}
-	return t.genesis.IsQuorum(power)
+	return t.charter.IsQuorum(power)
 }
 
 // quorum returns the votes for the winner, in the order of their signers, or nil.
@@ -242,30 +242,30 @@ func (t *tally) quorum(at chain.Position) (votes []chain.Verified) {
 // all the votes that are still to come. That takes a third of the power, so liars cannot do it alone.
 func (t *tally) failed(at chain.Position) bool {
 	b := t.ballots[at]
-	return b != nil && t.genesis.IncludesHonest(b.cast-b.bestPower()) || t.isPassed()
+	return b != nil && t.charter.IncludesHonest(b.cast-b.bestPower()) || t.isPassed()
 }
 
 // UsualRounds is how many rounds a height is taken never to need: a turn for every validator, and many minutes of timeouts more.
 // Validators that have lost their records together pass in all of them.
-func UsualRounds(g *chain.Genesis) int { return len(g.Validators) + SpareRounds }
+func UsualRounds(charter *chain.Charter) int { return len(charter.Validators) + SpareRounds }
 
 // SpareRounds is how many more usual rounds there are than validators.
 const SpareRounds = 64
 
 // IsSkipRound reports whether a round is the last of the usual ones, or of a multiple of them.
 // Everybody passes in such a round, so it alone may be entered before a quorum has finished the one before.
-func IsSkipRound(g *chain.Genesis, round int) bool { return (round+1)%UsualRounds(g) == 0 }
+func IsSkipRound(charter *chain.Charter, round int) bool { return (round+1)%UsualRounds(charter) == 0 }
 
 // SinceSkip returns how many rounds lie between a round and the last skip round, or the height's start. Only those can have failed.
-func SinceSkip(g *chain.Genesis, round int) int { return round % UsualRounds(g) }
+func SinceSkip(charter *chain.Charter, round int) int { return round % UsualRounds(charter) }
 
 // freshRounds is how many rounds after a skip round wait as if that had been round 0.
 const freshRounds = 16
 
 // Grade returns the number by which a round's waits grow. A skip is no sign of a slow network, so the first rounds after
 // a skip round count from it. The rest keep their own number, so that some round is long enough for any network.
-func Grade(g *chain.Genesis, round int) int {
-	if since := SinceSkip(g, round); since < min(round, freshRounds) {
+func Grade(charter *chain.Charter, round int) int {
+	if since := SinceSkip(charter, round); since < min(round, freshRounds) {
 		return since + 1
 	}
 	return round
@@ -274,12 +274,12 @@ func Grade(g *chain.Genesis, round int) int {
 // isPassed reports whether a third of the power has passed in the current round, or in a later one.
 // Beyond the usual rounds it counts only in a skip round and the first after it, so that passes cannot drive the rounds on at the network's speed for ever.
 func (t *tally) isPassed() bool {
-	return t.genesis.IncludesHonest(t.passed) && (Grade(t.genesis, t.round) < UsualRounds(t.genesis) || IsSkipRound(t.genesis, t.round))
+	return t.charter.IncludesHonest(t.passed) && (Grade(t.charter, t.round) < UsualRounds(t.charter) || IsSkipRound(t.charter, t.round))
 }
 
 func (t *tally) nilQuorum(at chain.Position) bool {
 	b := t.ballots[at]
-	return b != nil && t.genesis.IsQuorum(b.power[chain.Hash{}])
+	return b != nil && t.charter.IsQuorum(b.power[chain.Hash{}])
 }
 
 func (t *tally) voters(at chain.Position) chain.Set {

@@ -36,7 +36,7 @@ func newFeeding(t *testing.T, isValidator bool) feeding {
 	}
 	env, host := hosttest.New(t, network, lineage[len(lineage)-1])
 	table := peers.NewTable(env)
-	heights := pending.New(env, catchup.New(network.Genesis, false, 0, 0), forks.NewGuard(env, table, forks.Order{}))
+	heights := pending.New(env, catchup.New(network.Charter, false, 0, 0), forks.NewGuard(env, table, forks.Order{}))
 	heights.Restore()
 	intake := posts.NewIntake(env, heights, network.Keys[0], nil)
 	inventory := blobs.NewInventory(env, heights, intake, func(time.Time) {})

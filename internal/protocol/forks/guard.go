@@ -101,7 +101,7 @@ func (g *Guard) OnOrder(m *wire.Order) error {
 	if m.Order.Era <= g.order.Era || m.Order.Era < g.believed {
 		return nil
 	}
-	later, err := VerifyOrder(g.env.Genesis, m)
+	later, err := VerifyOrder(g.env.Charter, m)
 	if err == nil {
 		g.env.Check(&Superseded{later})
 	}

@@ -151,7 +151,7 @@ func TestAnOverlookedNodeStopsNoFollowerOfTheChosenBranch(t *testing.T) {
 	n := chaintest.New(4)
 	chosen, abandoned := branch(n, 0), branch(n, 5)
 	env, _ := hosttest.New(t, n, chain.PublicKey{1}, chosen[1:6]...)
-	order := NewOrder(n.Genesis, 1, chosen[5].Certified, 0, nil)
+	order := NewOrder(n.Charter, 1, chosen[5].Certified, 0, nil)
 	order.Order = n.SignOrder(n.OperatorKey, order.Order)
 	err := NewGuard(env, peers.NewTable(env), Order{}).OnOrder(order.Message())
 	superseded, ok := errors.AsType[*Superseded](env.Err())
@@ -174,12 +174,12 @@ func TestOnlyALaterOrderOfTheOperatorIsTaken(t *testing.T) {
 	n := chaintest.New(4)
 	blocks := branch(n, 0)
 	signed := func(key chain.PrivateKey, era chain.Era) *wire.Order {
-		m := NewOrder(n.Genesis, era, blocks[5].Certified, 3, nil).Message()
+		m := NewOrder(n.Charter, era, blocks[5].Certified, 3, nil).Message()
 		m.Order = n.SignOrder(key, m.Order)
 		return m
 	}
 	env, _ := hosttest.New(t, n, chain.PublicKey{1}, blocks[1:6]...)
-	g := NewGuard(env, peers.NewTable(env), NewOrder(n.Genesis, 40, blocks[5].Certified, 0, nil))
+	g := NewGuard(env, peers.NewTable(env), NewOrder(n.Charter, 40, blocks[5].Certified, 0, nil))
 	for name, forge := range map[string]func(*wire.Order){
 		"no signature":              func(m *wire.Order) { m.Order.Signature = chain.Signature{} },
 		"a validator's signature":   func(m *wire.Order) { *m = *signed(n.Keys[0], 41) },
@@ -208,7 +208,7 @@ func TestAValidatorKeepsAnOrdersWaitingTimeUnlessTheEraHasACommit(t *testing.T) 
 		n := chaintest.New(4)
 		blocks := branch(n, 0)
 		env, h := hosttest.New(t, n, n.Validators[0].Key, blocks[1:6]...)
-		g := NewGuard(env, peers.NewTable(env), NewOrder(n.Genesis, 40, blocks[5].Certified, 0, nil))
+		g := NewGuard(env, peers.NewTable(env), NewOrder(n.Charter, 40, blocks[5].Certified, 0, nil))
 		if n.Era = 40; g.Choose() && hasCommit {
 			next := n.Block(blocks[5].Header().Anchor(), "a")
 			if !g.Accept(next.Certified) || env.Store.Commit(next) != nil {

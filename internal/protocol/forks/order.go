@@ -17,8 +17,8 @@ type Order struct {
 }
 
 // NewOrder returns an unsigned order that keeps a commit, or only the genesis if that is zero.
-func NewOrder(g *chain.Genesis, era chain.Era, chosen chain.Certified, earliest uint64, ancestors []chain.Hash) Order {
-	o := Order{chain.Order{Era: era, Hash: g.Hash(), Earliest: earliest, Ancestry: chain.Ancestry(ancestors)}, chosen, ancestors}
+func NewOrder(charter *chain.Charter, era chain.Era, chosen chain.Certified, earliest uint64, ancestors []chain.Hash) Order {
+	o := Order{chain.Order{Era: era, Hash: charter.Genesis.Hash(), Earliest: earliest, Ancestry: chain.Ancestry(ancestors)}, chosen, ancestors}
 	if !chosen.IsZero() {
 		o.Height, o.Hash = chosen.Header().Height, chosen.Hash()
 	}
@@ -26,10 +26,10 @@ func NewOrder(g *chain.Genesis, era chain.Era, chosen chain.Certified, earliest 
 }
 
 // Check fails unless the parts of an order fit each other, and any signature is the operator's.
-func (o Order) Check(g *chain.Genesis) error {
-	check := g.ValidateOrder
+func (o Order) Check(charter *chain.Charter) error {
+	check := charter.ValidateOrder
 	if o.IsSigned() {
-		check = g.VerifyOrder
+		check = charter.VerifyOrder
 	}
 	switch err := check(o.Order); {
 	case err != nil:
@@ -64,16 +64,16 @@ func (o Order) Message() *wire.Order {
 }
 
 // VerifyOrder returns the order that a peer has passed on.
-func VerifyOrder(g *chain.Genesis, m *wire.Order) (o Order, err error) {
+func VerifyOrder(charter *chain.Charter, m *wire.Order) (o Order, err error) {
 	if o.Order = m.Order; !o.IsSigned() {
 		return Order{}, errors.New("an order lacks its signature")
 	}
 	if m.Kept != nil {
-		if o.Chosen, err = g.CertifyCommit(*m.Kept); err != nil {
+		if o.Chosen, err = charter.CertifyCommit(*m.Kept); err != nil {
 			return Order{}, err
 		}
 	}
-	return o, o.Check(g)
+	return o, o.Check(charter)
 }
 
 // Superseded is the error with which a replica stops when it learns of a later order.

@@ -18,7 +18,7 @@ type Env struct {
 	// Slowness is measured by a validator, at each commit. On a follower it stretches nothing.
 	timing.Slowness
 
-	Genesis *chain.Genesis
+	Charter *chain.Charter
 	Self    wire.Contact
 	Index   int // of this node among the validators, or -1 on a follower
 	Store   *store.Store

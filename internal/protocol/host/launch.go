@@ -14,4 +14,4 @@ func (e *Env) IsAtLaunch() bool {
 // AwaitsEndOfLaunch is [Env.IsAtLaunch], and wakes the node when that ends.
 func (e *Env) AwaitsEndOfLaunch() bool { return e.IsAtLaunch() && !e.ClockDueOrWake(e.endOfLaunch()) }
 
-func (e *Env) endOfLaunch() chain.Time { return e.Genesis.Time.Add(timing.Launch) }
+func (e *Env) endOfLaunch() chain.Time { return e.Charter.Time.Add(timing.Launch) }

@@ -116,7 +116,7 @@ func New(env *host.Env, key chain.PrivateKey, node Node) *Inquirer {
 	// Each node and run begins with another secret, so that no two inquiries have one digest by accident: the answers to the second would go to the first.
 	// It can be guessed until a client has asked, so a liar can still cause that. The second inquiry then loses its answers, and nobody is banned.
 	secret := chain.Sum(fmt.Append(nil, key.Public(), env.Now().UnixNano()))
-	return &Inquirer{env: env, key: key, node: node, secret: secret, signing: make([]limit.Bucket, len(env.Genesis.Validators))}
+	return &Inquirer{env: env, key: key, node: node, secret: secret, signing: make([]limit.Bucket, len(env.Charter.Validators))}
 }
 
 // Confirm calls done once the node holds every block that has been committed by now, or never if that is not shown
@@ -128,7 +128,7 @@ func (in *Inquirer) Confirm(nonce chain.Hash, patience time.Duration, done func(
 }
 
 func (in *Inquirer) readPatience() time.Duration {
-	return timing.ReadPatience(in.env.Genesis.BlockInterval.Duration)
+	return timing.ReadPatience(in.env.Charter.BlockInterval.Duration)
 }
 
 // AskPatience has a follower's inquiries go on, or not, whether or not a client waits. While they do, they move [Inquirer.PatientUntil].
@@ -145,7 +145,7 @@ func (in *Inquirer) patienceOf(q *inquiry, heads []wire.Head) time.Time {
 		if h.Tip != q.tip {
 			continue
 		}
-		if signers.Add(h.Signer); in.env.Genesis.IncludesHonest(in.env.Genesis.Power(signers)) {
+		if signers.Add(h.Signer); in.env.Charter.IncludesHonest(in.env.Charter.Power(signers)) {
 			return q.began.Add(h.Patience)
 		}
 	}
@@ -176,7 +176,7 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 	if i < 0 {
 		return nil
 	}
-	q, g := in.open[i], in.env.Genesis
+	q, charter := in.open[i], in.env.Charter
 	// A proxy's answer always has a path, since its own secret is in the digest too.
 	if len(m.Path) == 0 && in.env.IsValidator() {
 		if !strikeOff(&q.signers, p.Key) {
@@ -185,7 +185,7 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 		if len(m.Heads) != 1 || m.Heads[0].Signer != p.Index() {
 			return errors.New("a validator's testimony has more than its own head")
 		}
-		err := verify(g, m)
+		err := verify(charter, m)
 		if err == nil {
 			q.direct = append(q.direct, m.Heads[0])
 		}
@@ -194,7 +194,7 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 	if !strikeOff(&q.proxies, p.Key) {
 		return nil // One answer too many may be a copy of an honest one.
 	}
-	if !g.AreQuorum(m.Heads) {
+	if !charter.AreQuorum(m.Heads) {
 		return errors.New("a testimony lacks a quorum")
 	}
 	until := in.patienceOf(q, m.Heads)
@@ -202,7 +202,7 @@ func (in *Inquirer) OnTestimony(p *peers.Peer, m *wire.Testimony) error {
 	if !isLower && !isLonger {
 		return nil
 	}
-	if err := verify(g, m); err != nil {
+	if err := verify(charter, m); err != nil {
 		return err
 	}
 	if isLower {
@@ -280,9 +280,9 @@ func (in *Inquirer) makeQuorum(validators []chain.PublicKey) bool {
 	var set chain.Set
 	set.Add(in.env.Index)
 	for _, key := range validators {
-		set.Add(in.env.Genesis.IndexOf(key))
+		set.Add(in.env.Charter.IndexOf(key))
 	}
-	return in.env.Genesis.IsQuorum(in.env.Genesis.Power(set))
+	return in.env.Charter.IsQuorum(in.env.Charter.Power(set))
 }
 
 // takeTurns picks a validator's proxies. They change with each inquiry, so that no liars keep the place.
@@ -331,12 +331,12 @@ func (in *Inquirer) settle(q *inquiry) bool {
 
 // settleBy is [Inquirer.settle] for one set of heads. Two cannot be mixed, since they are signed with different digests.
 func (in *Inquirer) settleBy(q *inquiry, t chain.Testimony) bool {
-	if !in.env.Genesis.AreQuorum(t.Heads) {
+	if !in.env.Charter.AreQuorum(t.Heads) {
 		return false
 	}
 	era, tip := in.node.Era(), in.node.Reached()
 	reached := slices.DeleteFunc(slices.Clone(t.Heads), func(h wire.Head) bool { return !h.IsReachedAt(era, tip) })
-	if !in.env.Genesis.AreQuorum(reached) {
+	if !in.env.Charter.AreQuorum(reached) {
 		// In a long height they may not be reached in time, and the followers need the patience in them all the same.
 		if last, _ := in.node.Patience(); last == q.tip && !q.passedOn && len(q.covers) > 0 && in.env.DueOrWake(q.began.Add(timing.InquireEvery)) {
 			q.passedOn = true
@@ -366,7 +366,7 @@ func (in *Inquirer) passOn(q *inquiry, toSigned []chain.Hash, heads []wire.Head)
 func (in *Inquirer) testify(q question) (answered bool) {
 	const cost, capacity = timing.InquireEvery, 2 * timing.InquireEvery
 	head, known := in.node.Head()
-	bucket := &in.signing[in.env.Genesis.IndexOf(q.from)]
+	bucket := &in.signing[in.env.Charter.IndexOf(q.from)]
 	if !known || !in.env.DueOrWake(bucket.ReadyAt(cost, capacity)) {
 		return false
 	}
@@ -377,11 +377,11 @@ func (in *Inquirer) testify(q question) (answered bool) {
 
 func (in *Inquirer) sign(digest chain.Hash, height uint64) wire.Head {
 	tip, left := in.node.Patience()
-	return in.env.Genesis.SignHead(in.key, digest, wire.Head{Signer: in.env.Index, Height: height, Tip: tip, Patience: left.Truncate(time.Millisecond), Era: in.node.Era()})
+	return in.env.Charter.SignHead(in.key, digest, wire.Head{Signer: in.env.Index, Height: height, Tip: tip, Patience: left.Truncate(time.Millisecond), Era: in.node.Era()})
 }
 
-func verify(g *chain.Genesis, m *wire.Testimony) error {
-	return g.VerifyHeads(m.Digest, chain.Testimony{Path: m.Path, Heads: m.Heads})
+func verify(charter *chain.Charter, m *wire.Testimony) error {
+	return charter.VerifyHeads(m.Digest, chain.Testimony{Path: m.Path, Heads: m.Heads})
 }
 
 // compareReach orders sets of heads by how far a node must be to have reached all of them.

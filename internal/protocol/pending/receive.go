@@ -15,7 +15,7 @@ import (
 //
 // A frame pays for one signature, so a seal's certificate is checked only if the seal is then kept. Otherwise every copy would be new.
 func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message, leads bool) (*Height, stream.Verified, error) {
-	s, err := stream.Claim(hs.env.Genesis, m)
+	s, err := stream.Claim(hs.env.Charter, m)
 	if err != nil {
 		return nil, stream.Verified{}, err
 	}
@@ -38,7 +38,7 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message, leads bool) (*Heig
 	if kept := h.streams.Covers(s.Round) || leads && s.Round > h.Round(); !kept && s.Step == chain.Seal {
 		return nil, stream.Verified{}, nil
 	}
-	verified, err := stream.Verify(hs.env.Genesis, h.Order(), m)
+	verified, err := stream.Verify(hs.env.Charter, h.Order(), m)
 	if err != nil {
 		return nil, verified, err
 	}
@@ -50,7 +50,7 @@ func (hs *Heights) accuseIfSigned(held, s chain.Statement) error {
 	if !hs.IsNewEvidence(held, s) {
 		return nil
 	}
-	err := hs.env.Genesis.VerifyStatement(s)
+	err := hs.env.Charter.VerifyStatement(s)
 	if err == nil {
 		hs.Accuse(held, s)
 	}
@@ -64,7 +64,7 @@ func (hs *Heights) placesOf(seal *wire.Seal) int {
 	for _, post := range seal.Posts {
 		signed += len(post.Refs)
 	}
-	return 1 + max(signed-1, 0)/hs.env.Genesis.MaxBlobs
+	return 1 + max(signed-1, 0)/hs.env.Charter.MaxBlobs
 }
 
 // OnCommit takes a certificate that another node gathered. It overrides
@@ -76,7 +76,7 @@ func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
 	if !highest && (h == nil || h.decision != nil) && !hs.guard.IsNews(proof) {
 		return nil
 	}
-	c, err := hs.env.Genesis.CertifyCommit(proof)
+	c, err := hs.env.Charter.CertifyCommit(proof)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (hs *Heights) OnCommit(p *peers.Peer, proof chain.Proof) error {
 	hs.Learn(c)
 	// A follower that is ahead of a validator which commits nothing is the sign of a restore.
 	// The other validators may have been restored too, and have no follower to tell them.
-	stalled := hs.env.Now().Sub(hs.committedAt) > timing.StaleAfter(hs.env.Genesis.BlockInterval.Duration)
+	stalled := hs.env.Now().Sub(hs.committedAt) > timing.StaleAfter(hs.env.Charter.BlockInterval.Duration)
 	if highest && stalled && hs.env.IsValidator() && !p.IsValidator() {
 		hs.guard.ShowValidators()
 	}

@@ -62,7 +62,7 @@ func TestAHeaderNeedsAWritersValidAndUnusedSignatureForEachBlob(t *testing.T) {
 		"one that has not begun":             {open, end, refs{fresh}, sign(end+time.Millisecond, fresh), false},
 		"one that has been used":             {open, end, refs{used}, sign(0, used), false},
 	} {
-		authors, err := posts.CheckAuthors(&host.Env{Genesis: n.Genesis, Store: s}, &c.registry, &chain.Header{Elapsed: c.elapsed, Blobs: c.blobs}, c.posts)
+		authors, err := posts.CheckAuthors(&host.Env{Charter: n.Charter, Store: s}, &c.registry, &chain.Header{Elapsed: c.elapsed, Blobs: c.blobs}, c.posts)
 		if (err == nil) != c.valid {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -83,7 +83,7 @@ func TestNoProposerCanSplitAWritersBatch(t *testing.T) {
 	first, second := chaintest.Blob([]byte("first")).Ref("a"), chaintest.Blob([]byte("second")).Ref("a")
 	batch := []chain.SignedPost{n.SignPost(writer, nil, []chain.BlobRef{first, second}, 0)}
 	for name, blobs := range map[string][]chain.BlobRef{"the start": {first}, "a part": {second}, "another order": {second, first}} {
-		if _, err := posts.CheckAuthors(&host.Env{Genesis: n.Genesis, Store: s}, &registry, &chain.Header{Blobs: blobs}, batch); err == nil {
+		if _, err := posts.CheckAuthors(&host.Env{Charter: n.Charter, Store: s}, &registry, &chain.Header{Blobs: blobs}, batch); err == nil {
 			t.Errorf("a header with %s of a batch was accepted", name)
 		}
 	}

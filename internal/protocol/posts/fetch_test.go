@@ -70,7 +70,7 @@ func TestAProposerCollectsAFarOriginsStripesAndAsksForTheWholeOnceTheyAreOverdue
 	n.offered(bystander, func(*wire.Offered) {})
 	n.expectPicks(blob)
 	clear(n.Host.Sent)
-	left := timing.Transfer(net.Genesis)
+	left := timing.Transfer(net.Charter)
 	for _, wait := range []time.Duration{left.Truncate(ms) - 10*ms, 5 * ms} {
 		n.Wait(wait)
 		n.expectPicks(blob)

@@ -91,14 +91,14 @@ func (f *floods) tell(key chain.PublicKey, proved []chain.Namespace) {
 
 // canProve reports whether this node could convince a listener that has a block more.
 func (f *floods) canProve(name chain.Namespace) bool {
-	return f.unsaved.exceeds(f.world, name, f.env.Genesis.MaxBlobs)
+	return f.unsaved.exceeds(f.world, name, f.env.Charter.MaxBlobs)
 }
 
 // wants reports whether a proof would be of use. One is wanted for a known flood too, so that it lasts and can be passed on.
 func (f *floods) wants(flood wire.Flood) bool {
 	name := flood.Namespace
 	r, _ := f.Registry().Lookup(name)
-	return r.Share > 0 && flood.Blobs >= f.unsaved.blobs(name)+f.env.Genesis.MaxBlobs && !f.unsaved.exceeds(f.world, name, slack(f.world, name)/2)
+	return r.Share > 0 && flood.Blobs >= f.unsaved.blobs(name)+f.env.Charter.MaxBlobs && !f.unsaved.exceeds(f.world, name, slack(f.world, name)/2)
 }
 
 func (f *floods) receive(from chain.PublicKey, m wire.Message) error {
@@ -170,7 +170,7 @@ func (f *floods) take(c *claim, m *wire.FloodProof) error {
 		if !slices.ContainsFunc(post.Refs, func(ref chain.BlobRef) bool { _, repeats := Repeats(f.env, ref, post.Time); return !repeats }) {
 			continue // Anybody has any number of committed posts, so they must cost no check of a signature.
 		}
-		verified, err := f.env.Genesis.VerifyPost(post)
+		verified, err := f.env.Charter.VerifyPost(post)
 		if err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ var net = chaintest.New(16, func(p *chain.Params) {
 })
 
 func proposerOf(height uint64, round int) int {
-	return proposers.New(net.Genesis).Order(height).Proposer(round)
+	return proposers.New(net.Charter).Order(height).Proposer(round)
 }
 
 // bystander has no turn in the first rounds and heights.

@@ -31,9 +31,9 @@ type exhibit struct {
 // isRecent reports whether a post was signed so lately that it counts, and that a commit of it would still be known.
 // It may be dated as far ahead as a node accepts.
 func isRecent(w *world, post chain.SignedPost) bool {
-	g := w.env.Genesis
-	age := g.ElapsedAt(w.Tip(), w.Clock()) - post.Time
-	return age >= -g.PostLead() && age <= min(timing.LongestBacklog, g.RetryWindow())
+	charter := w.env.Charter
+	age := charter.ElapsedAt(w.Tip(), w.Clock()) - post.Time
+	return age >= -charter.PostLead() && age <= min(timing.LongestBacklog, charter.RetryWindow())
 }
 
 // counts reports whether a post is recent, and by a writer of a namespace with a share.
@@ -46,7 +46,7 @@ func counts(w *world, post chain.SignedPost) bool {
 // between two claims, while blocks take some of it, and while the largest backlog of a young chain grows.
 func slack(w *world, name chain.Namespace) int {
 	r, _ := w.Registry().Lookup(name)
-	return 4*w.env.Genesis.MaxBlobs + int(4*timing.ClaimFloodsEvery/r.Share.Period())
+	return 4*w.env.Charter.MaxBlobs + int(4*timing.ClaimFloodsEvery/r.Share.Period())
 }
 
 // adds reports whether a post that counts would add to a backlog.
@@ -55,7 +55,7 @@ func (u unsaved) adds(w *world, post chain.SignedPost) bool {
 	b, most := u[name], w.shares.LargestBacklog(name, w.Clock())+slack(w, name)
 	return b == nil || b.signed < signedPerBlob*most && slices.ContainsFunc(post.Refs, func(ref chain.BlobRef) bool {
 		known := b.blobs[ref.Commitment]
-		return known == nil && len(b.blobs) < most || known != nil && known.Time < post.Time-w.env.Genesis.PostLifetime()
+		return known == nil && len(b.blobs) < most || known != nil && known.Time < post.Time-w.env.Charter.PostLifetime()
 	})
 }
 

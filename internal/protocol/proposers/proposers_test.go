@@ -17,7 +17,7 @@ func span(from, to int) (s chain.Set) {
 }
 
 func TestTheSilentGoLastButAtMostF(t *testing.T) {
-	r := proposers.New(chaintest.New(120).Genesis)
+	r := proposers.New(chaintest.New(120).Charter)
 	for height := uint64(1); height <= 20; height++ {
 		// 39 are dead, and five more have missed a turn.
 		r.Add(&chain.Header{Height: height, Heard: span(0, 81), Missed: span(0, 5)})
@@ -29,7 +29,7 @@ func TestTheSilentGoLastButAtMostF(t *testing.T) {
 }
 
 func TestAMissedTurnIsForgiven(t *testing.T) {
-	r := proposers.New(chaintest.New(4).Genesis)
+	r := proposers.New(chaintest.New(4).Charter)
 	r.Add(&chain.Header{Height: 1, Heard: span(0, 4), Missed: span(2, 3)})
 	var led []uint64
 	for height := uint64(2); height < 60; height++ {
@@ -44,7 +44,7 @@ func TestAMissedTurnIsForgiven(t *testing.T) {
 
 // A node that looks a height ahead, or that has just restarted, must get the same order.
 func TestEveryNodeGetsTheSameOrder(t *testing.T) {
-	g := chaintest.New(7).Genesis
+	g := chaintest.New(7).Charter
 	running := proposers.New(g)
 	var headers []*chain.Header
 	for height := uint64(1); height < 100; height++ {
@@ -66,7 +66,7 @@ func TestEveryNodeGetsTheSameOrder(t *testing.T) {
 }
 
 func TestAValidatorIsSilentOnceThreeHeadersInARowOmitIt(t *testing.T) {
-	s := proposers.New(chaintest.New(7).Genesis)
+	s := proposers.New(chaintest.New(7).Charter)
 	for i, c := range []struct {
 		firstHeard int
 		silent     bool

@@ -58,7 +58,7 @@ type Keeper struct {
 
 // NewKeeper returns a Keeper that must be given the tip before any other use.
 func NewKeeper(env *host.Env, era func() chain.Era) *Keeper {
-	return &Keeper{env: env, era: era, inForce: &env.Genesis.FirstRegistry}
+	return &Keeper{env: env, era: era, inForce: &env.Charter.FirstRegistry}
 }
 
 // Follow turns to the height above a new tip.
@@ -70,7 +70,7 @@ func (k *Keeper) Follow(tip chain.Anchor) {
 	k.named, k.passed = named, chain.Hash{}
 	k.held = slices.DeleteFunc(k.held, func(v version) bool { return !slices.Contains(k.named.Hashes(), v.blob.Commitment()) })
 	for _, hash := range k.missing() {
-		if first := &k.env.Genesis.FirstRegistry; hash == first.Hash() {
+		if first := &k.env.Charter.FirstRegistry; hash == first.Hash() {
 			blob, _ := chain.NewBlob(first.Append(nil)) // The genesis has checked its size.
 			k.held = append(k.held, version{first, blob})
 		} else if blob, ok := k.env.Store.Document(hash); ok {
@@ -151,7 +151,7 @@ func (k *Keeper) Named(hash chain.Hash) *chain.Registry {
 			return v.Registry
 		}
 	}
-	if first := &k.env.Genesis.FirstRegistry; hash == first.Hash() {
+	if first := &k.env.Charter.FirstRegistry; hash == first.Hash() {
 		return first
 	}
 	blob, found := k.env.Store.Document(hash)
@@ -197,7 +197,7 @@ func (k *Keeper) Check(blob chain.Blob) error {
 	}
 	next, err := chain.DecodeRegistry(blob.Bytes())
 	if err == nil {
-		err = k.env.Genesis.VerifyRegistry(next)
+		err = k.env.Charter.VerifyRegistry(next)
 	}
 	taken := k.inForce.Sequence
 	if k.named.IsPending() {

@@ -35,7 +35,7 @@ func (h *askedHost) Send(m wire.Message, to ...chain.PublicKey) {
 	}
 }
 
-func askedValidator(t *testing.T) (*replica.Replica, *askedHost, *chain.Genesis) {
+func askedValidator(t *testing.T) (*replica.Replica, *askedHost, *chain.Charter) {
 	network, fs := chaintest.New(4), vfs.NewMem()
 	s, err := store.Open(fs, "store", network.Genesis, store.Options{})
 	if err != nil {
@@ -48,13 +48,13 @@ func askedValidator(t *testing.T) (*replica.Replica, *askedHost, *chain.Genesis)
 	}
 	host := &askedHost{servingHost: servingHost{deafHost: deafHost{network.Time}}}
 	r, err := replica.New(replica.Config{
-		Genesis: network.Genesis, Key: network.Keys[0], Self: wire.Contact{Key: network.Keys[0].Public()},
+		Charter: network.Charter, Key: network.Keys[0], Self: wire.Contact{Key: network.Keys[0].Public()},
 		Store: s, Log: hosttest.ProvedLog{Log: log}, Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return r, host, network.Genesis
+	return r, host, network.Charter
 }
 
 func followerKey(i int) chain.PublicKey { return chaintest.Key(fmt.Sprint("f", i)).Public() }

@@ -24,7 +24,7 @@ func TestLiarsWithEveryOtherTurnCannotHaltTheChain(t *testing.T) {
 				p.Validators[i].Power = []uint64{2, 5}[i/5]
 			}
 		})
-		if order := proposers.New(g.Genesis).Order(1); max(order[0], order[2], order[4], order[6], order[8]) < 5 {
+		if order := proposers.New(g.Charter).Order(1); max(order[0], order[2], order[4], order[6], order[8]) < 5 {
 			newPlot(t, g, liars, chain.Precommit).mustCommitBy(1) // The round is over by then, and nobody locks.
 			newPlot(t, g, liars, chain.Prevote).mustCommitDespiteALoneLock()
 			return
@@ -35,7 +35,7 @@ func TestLiarsWithEveryOtherTurnCannotHaltTheChain(t *testing.T) {
 // Among many, asking two others now and then does not find the one that has locked.
 func TestTheNextProposerHearsOfALateLock(t *testing.T) {
 	g := chaintest.New(31)
-	order := proposers.New(g.Genesis).Order(1)
+	order := proposers.New(g.Charter).Order(1)
 	newPlot(t, g, append(order[:1:1], order[22:]...), chain.Prevote).mustCommitDespiteALoneLock()
 }
 
@@ -66,7 +66,7 @@ const plotDelay, plotMargin = 10, 3 // milliseconds
 
 func newPlot(t *testing.T, g *chaintest.Network, liars []int, lateIn chain.Step) *plot {
 	p := &plot{
-		Network: g, t: t, order: proposers.New(g.Genesis).Order(1), liars: liars, lateIn: lateIn, now: g.Time,
+		Network: g, t: t, order: proposers.New(g.Charter).Order(1), liars: liars, lateIn: lateIn, now: g.Time,
 		nodes: map[int]*scene{}, mail: map[chain.Time][]letter{}, headers: map[chain.Hash]*chain.Header{},
 		votes: map[chain.Position]map[int]chain.Statement{}, polkas: map[int]*wire.Quorum{},
 	}

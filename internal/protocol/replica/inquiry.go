@@ -48,10 +48,10 @@ func (n inquiring) Sources(overdue bool) (keys []chain.PublicKey) {
 	if r.follower == nil {
 		return keys
 	}
-	if upstream, ok := r.follower.seeker.Upstream(); ok && (overdue || keys == nil) && r.env.Genesis.IndexOf(upstream.Key) < 0 {
+	if upstream, ok := r.follower.seeker.Upstream(); ok && (overdue || keys == nil) && r.env.Charter.IndexOf(upstream.Key) < 0 {
 		keys = append(keys, upstream.Key)
 	}
-	if now := r.env.Now(); overdue && !r.heights.Behind() && now.Sub(r.heights.CommittedAt()) < timing.StaleAfter(r.env.Genesis.BlockInterval.Duration) {
+	if now := r.env.Now(); overdue && !r.heights.Behind() && now.Sub(r.heights.CommittedAt()) < timing.StaleAfter(r.env.Charter.BlockInterval.Duration) {
 		r.follower.seeker.Doubt(now)
 	}
 	return keys

@@ -15,7 +15,7 @@ import (
 // liar's nil precommit ends the round before the next proposer can hear of the lock.
 func TestALiarCannotHideAPolkaInEveryRound(t *testing.T) {
 	const delay, margin = 10, 3 // milliseconds
-	g, order := wideNetwork, proposers.New(wideNetwork.Genesis).Order(1)
+	g, order := wideNetwork, proposers.New(wideNetwork.Charter).Order(1)
 	liar, honest := order[0], order[1:]
 	nodes := map[int]*scene{}
 	for _, i := range honest {

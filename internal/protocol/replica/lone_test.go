@@ -56,7 +56,7 @@ func (l *lone) start() {
 	key := chaintest.Key("f000")
 	l.own, l.host.Work = own, nil
 	l.Replica, err = replica.New(replica.Config{
-		Genesis: soloNetwork.Genesis, Key: key, Self: wire.Contact{Key: key.Public()}, Contacts: []wire.Contact{l.upstream},
+		Charter: soloNetwork.Charter, Key: key, Self: wire.Contact{Key: key.Public()}, Contacts: []wire.Contact{l.upstream},
 		Store: own, Host: l.host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 	})
 	l.must(err)

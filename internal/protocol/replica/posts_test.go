@@ -41,7 +41,7 @@ func TestOnlyANodeThatIsFarBehindRefusesPosts(t *testing.T) {
 	defer s.Close()
 	upstream := wire.Contact{Key: network.Keys[0].Public(), Name: "v000"}
 	r, err := replica.New(replica.Config{
-		Genesis: network.Genesis, Key: self, Ticket: network.Ticket("f000"), Self: wire.Contact{Key: self.Public()}, Contacts: []wire.Contact{upstream},
+		Charter: network.Charter, Key: self, Ticket: network.Ticket("f000"), Self: wire.Contact{Key: self.Public()}, Contacts: []wire.Contact{upstream},
 		Store: s, Host: deafHost{network.Time}, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 	})
 	if err != nil {

@@ -22,7 +22,7 @@ func newFirstProposer(t *testing.T, pace chain.Pace) *seated {
 // spread returns the blobs of each batch that the validator has spread since the last call,
 // as they are rebuilt without the shards of as many validators as may be liars.
 func (s *seated) spread(round int) (batches [][]chain.Blob) {
-	layout, assemblies := shard.ForProposer(s.g.Genesis, s.self), map[chain.Hash]*shard.Assembly{}
+	layout, assemblies := shard.ForProposer(s.g.Charter, s.self), map[chain.Hash]*shard.Assembly{}
 	for _, other := range s.others[(len(s.g.Validators)-1)/3:] {
 		for _, m := range take[*wire.Shard](s.scene, s.g.Validators[other].Key) {
 			if assemblies[m.Manifest.Root] == nil {

@@ -68,7 +68,7 @@ func newAmongHolders(t *testing.T, seat int) *amongHolders {
 // serveUntil has some holders answer each request after a round trip, and some liars answer only with
 // false pieces, until the validator has reported an event. It returns how long that took, or a minute.
 func (s *amongHolders) serveUntil(event host.EventKind, honest, liars []int) time.Duration {
-	layout, began, mail := shard.ForRepair(s.g.Genesis), s.at, map[chain.Time][]letter{}
+	layout, began, mail := shard.ForRepair(s.g.Charter), s.at, map[chain.Time][]letter{}
 	pieces := map[chain.Hash][]wire.Piece{}
 	for _, blob := range s.blobs {
 		root, fragments := layout.Split(blob)
@@ -117,7 +117,7 @@ func TestEveryHolderIsAskedSoonAndOnlyOnceForItsPiece(t *testing.T) {
 	for _, c := range []struct {
 		after  time.Duration
 		pieces int
-	}{{2*timing.Delay(0) + 2*timing.Spreading(s.g.Genesis, s.g.MaxBlockBytes()) + time.Millisecond, len(s.blobs)}, {seconds * time.Second, 0}} {
+	}{{2*timing.Delay(0) + 2*timing.Spreading(s.g.Charter, s.g.MaxBlockBytes()) + time.Millisecond, len(s.blobs)}, {seconds * time.Second, 0}} {
 		s.wait(c.after)
 		for _, holder := range holders {
 			wants := take[*wire.Want](s.scene, s.g.Validators[holder].Key)

@@ -23,7 +23,7 @@ type recovery struct {
 }
 
 func newRecovery(t *testing.T) *recovery {
-	order := proposers.New(wideNetwork.Genesis).Order(1)
+	order := proposers.New(wideNetwork.Charter).Order(1)
 	r := &recovery{scene: newScene(t, order[3]), self: order[3], dead: order[0], alive: order[1:3]}
 	r.block, r.blobs, _ = propose(wideNetwork.Anchor(), 1)
 	r.Disconnected(r.g.Validators[r.dead].Key)

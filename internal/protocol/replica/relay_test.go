@@ -12,7 +12,7 @@ import (
 // The validator has locked in round 1. Another block has polkas in rounds 0 and 2, and is proposed again in round 3.
 // A liar overtakes the proposer with its seal and the older polka, which the lock would refuse.
 func TestASwappedPolkaDoesNotCostTheProposerAPrevote(t *testing.T) {
-	g, order := wideNetwork, proposers.New(wideNetwork.Genesis).Order(1)
+	g, order := wideNetwork, proposers.New(wideNetwork.Charter).Order(1)
 	self, liar, proposer := order[0], order[1], order[3]
 	s := newScene(t, self)
 	sent := func() []wire.Message { return s.sent[g.Validators[proposer].Key] }

@@ -43,7 +43,7 @@ func TestALoneValidatorThatIsAlwaysLateStillYields(t *testing.T) {
 	}
 	host, key := &slowHost{deafHost: deafHost{network.Time}}, network.Keys[0]
 	r, err := replica.New(replica.Config{
-		Genesis: network.Genesis, Key: key, Self: wire.Contact{Key: key.Public()},
+		Charter: network.Charter, Key: key, Self: wire.Contact{Key: key.Public()},
 		Store: s, Log: hosttest.ProvedLog{Log: log}, Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 	})
 	if err != nil {

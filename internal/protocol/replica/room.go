@@ -52,7 +52,7 @@ func (w *roomWatch) askValidators(ownLowDisk bool) string {
 	var low []string
 	count := func(index int, lowDisk bool) {
 		if lowDisk {
-			low = append(low, env.Genesis.Validators[index].Name)
+			low = append(low, env.Charter.Validators[index].Name)
 		} else {
 			roomy.Add(index)
 		}
@@ -63,7 +63,7 @@ func (w *roomWatch) askValidators(ownLowDisk bool) string {
 			count(p.Index(), p.HasLowDisk())
 		}
 	}
-	if len(low) == 0 || env.Genesis.IsQuorum(env.Genesis.Power(roomy)) {
+	if len(low) == 0 || env.Charter.IsQuorum(env.Charter.Power(roomy)) {
 		return ""
 	}
 	slices.Sort(low)

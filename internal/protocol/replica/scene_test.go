@@ -67,7 +67,7 @@ func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed
 		t.Fatal(err)
 	}
 	config := replica.Config{
-		Genesis: g.Genesis, Key: key, Self: wire.Contact{Key: key.Public()},
+		Charter: g.Charter, Key: key, Self: wire.Contact{Key: key.Public()},
 		Log: hosttest.ProvedLog{Log: log}, Frames: frames, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
 	}
 	for _, change := range adjust {
@@ -168,7 +168,7 @@ func (s *scene) wait(d time.Duration) {
 func proposerOf(height uint64) int { return proposerIn(height, 0) }
 
 func proposerIn(height uint64, round int) int {
-	return proposers.New(wideNetwork.Genesis).Order(height).Proposer(round)
+	return proposers.New(wideNetwork.Charter).Order(height).Proposer(round)
 }
 
 // bystander returns a validator that proposes at neither a height nor the next.
@@ -256,7 +256,7 @@ func fullBlobs(count int, label string) (blobs []chain.Blob) {
 }
 
 // order returns who proposes in each round of the first height.
-func (s *scene) order() proposers.Order { return proposers.New(s.g.Genesis).Order(1) }
+func (s *scene) order() proposers.Order { return proposers.New(s.g.Charter).Order(1) }
 
 // statement is a validator's, about the first height.
 func (s *scene) statement(signer, round int, step chain.Step, digest chain.Hash) chain.Statement {
@@ -302,7 +302,7 @@ func (s *scene) proofBy(signers []int, h *chain.Header, step chain.Step) *wire.Q
 
 // shardOf returns one validator's shard of some blobs, as a proposer would spread them in a round.
 func (s *scene) shardOf(owner, proposer int, at chain.Position, batch ...chain.Blob) *wire.Shard {
-	layout := shard.ForProposer(s.g.Genesis, proposer)
+	layout := shard.ForProposer(s.g.Charter, proposer)
 	root, fragments := layout.Split(batch...)
 	m := wire.Manifest{Height: at.Height, Round: at.Round, Root: root}
 	for _, blob := range batch {

@@ -40,7 +40,7 @@ func newSettledFork(t *testing.T, adjust ...func(*chain.Params)) *settledFork {
 
 // order returns an unsigned one that keeps a block of the chosen branch, and names none of its ancestors.
 func (f *settledFork) order(era, height uint64) forks.Order {
-	return forks.NewOrder(f.Genesis, chain.Era(era), f.chosen[height-1].Certified, 0, nil)
+	return forks.NewOrder(f.Charter, chain.Era(era), f.chosen[height-1].Certified, 0, nil)
 }
 
 // start returns a follower that holds some blocks, and has been told of the fork.
@@ -132,7 +132,7 @@ func (f *settledFork) signedOrder() forks.Order {
 	for _, b := range slices.Backward(f.chosen[:19]) {
 		ancestors = append(ancestors, b.Hash())
 	}
-	order := forks.NewOrder(f.Genesis, 1000, f.chosen[19].Certified, 0, ancestors)
+	order := forks.NewOrder(f.Charter, 1000, f.chosen[19].Certified, 0, ancestors)
 	order.Order = f.SignOrder(f.OperatorKey, order.Order)
 	return order
 }

@@ -46,7 +46,7 @@ func (w *stallWatch) tend() {
 	r.feeder.SetEnd(w.end(wavers))
 	r.inquirer.AskPatience(r.follower != nil && w.reason == "" && r.env.DueOrWake(w.givesUpAt().Add(-timing.AskPatienceAhead)))
 	if w.reason == "" && r.env.DueOrWake(w.givesUpAt()) {
-		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", timing.LongestHeight(r.env.Genesis.BlockInterval.Duration))
+		w.reason = fmt.Sprintf("a quorum can be reached, but no block has come in %v", timing.LongestHeight(r.env.Charter.BlockInterval.Duration))
 	}
 	if w.reason != "" {
 		r.intake.Dismiss()
@@ -72,7 +72,7 @@ func (w *stallWatch) listen() (linkedAt time.Time) {
 	r := w.r
 	if r.validator != nil {
 		if w.watchRounds(); w.linkedAt.Before(r.heights.CommittedAt()) {
-			w.linkedAt = later(w.linkedAt, r.validator.HeardAt(r.env.Genesis.IncludesHonest))
+			w.linkedAt = later(w.linkedAt, r.validator.HeardAt(r.env.Charter.IncludesHonest))
 		}
 		return w.linkedAt
 	}
@@ -92,7 +92,7 @@ func (w *stallWatch) listen() (linkedAt time.Time) {
 func (w *stallWatch) givesUpAt() time.Time {
 	r := w.r
 	began := later(later(w.startedAt, r.heights.CommittedAt()), w.excusedAt)
-	return later(began.Add(timing.LongestHeight(r.env.Genesis.BlockInterval.Duration)), r.inquirer.PatientUntil())
+	return later(began.Add(timing.LongestHeight(r.env.Charter.BlockInterval.Duration)), r.inquirer.PatientUntil())
 }
 
 // patience returns how much longer this validator will let its clients wait because a round has failed.
@@ -101,12 +101,12 @@ func (w *stallWatch) patience() time.Duration {
 	if w.reason != "" || w.round.Height != w.r.heights.Current().Number() {
 		return 0
 	}
-	return max(0, w.excusedAt.Add(timing.LongestHeight(w.r.env.Genesis.BlockInterval.Duration)).Sub(w.r.env.Now()))
+	return max(0, w.excusedAt.Add(timing.LongestHeight(w.r.env.Charter.BlockInterval.Duration)).Sub(w.r.env.Now()))
 }
 
 // watchRounds excuses the time of a validator's failed rounds for as long as all their proposers together can be liars, since any number of those may come in a row.
 func (w *stallWatch) watchRounds() {
-	h, g := w.r.heights.Current(), w.r.env.Genesis
+	h, charter := w.r.heights.Current(), w.r.env.Charter
 	if h.Number() != w.round.Height {
 		w.round, w.excusedAt = chain.Position{Height: h.Number()}, time.Time{}
 	}
@@ -116,9 +116,9 @@ func (w *stallWatch) watchRounds() {
 	w.round.Round = h.Round()
 	failed := h.Round()
 	if w.reason == "" { // A skip round that a stalled height comes to by itself excuses nothing.
-		failed = consensus.SinceSkip(g, failed)
+		failed = consensus.SinceSkip(charter, failed)
 	}
-	if !g.IncludesHonest(g.Power(h.Order().Before(failed))) {
+	if !charter.IncludesHonest(charter.Power(h.Order().Before(failed))) {
 		w.excusedAt = w.r.env.Now()
 	}
 }
@@ -133,7 +133,7 @@ func later(a, b time.Time) time.Time {
 // sureAt returns when this node last heard a quorum, or as a follower a peer that does and has no doubt of it.
 func (w *stallWatch) sureAt() time.Time {
 	if w.r.validator != nil {
-		return w.r.validator.HeardAt(w.r.env.Genesis.IsQuorum)
+		return w.r.validator.HeardAt(w.r.env.Charter.IsQuorum)
 	}
 	return w.r.follower.sources.sureAt
 }

@@ -110,7 +110,7 @@ func (r *Replica) Status() Status {
 }
 
 func (r *Replica) state(sync catchup.Progress) (State, string) {
-	stale := timing.StaleAfter(r.env.Genesis.BlockInterval.Duration)
+	stale := timing.StaleAfter(r.env.Charter.BlockInterval.Duration)
 	now, tip, committedAt := r.env.Now(), r.heights.Tip(), r.heights.CommittedAt()
 	switch age := r.env.Clock().Sub(tip.Time); {
 	case r.heights.Rebuilding():
@@ -125,7 +125,7 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 		return Syncing, "just started, and waiting for a first block"
 	case committedAt.IsZero() || now.Sub(committedAt) > stale:
 		return Stalled, fmt.Sprintf("no block has been committed lately; the last is dated %s, and this machine's clock says %s", tip.Time, r.env.Clock())
-	case age > stale+r.env.Genesis.ClockBound.Duration:
+	case age > stale+r.env.Charter.ClockBound.Duration:
 		return Stalled, fmt.Sprintf("the latest block is %s old by this machine's clock", age.Round(time.Second))
 	case r.mender.Refilling():
 		return Syncing, "fetching again any blocks that its disk has lost"

@@ -39,7 +39,7 @@ func TestAGreedyPeerGetsNoMoreRepliesThanAnother(t *testing.T) {
 	defer s.Close()
 	host := &servingHost{deafHost: deafHost{network.Time}}
 	r, err := replica.New(replica.Config{
-		Genesis: network.Genesis, Key: self, Self: wire.Contact{Key: self.Public()},
+		Charter: network.Charter, Key: self, Self: wire.Contact{Key: self.Public()},
 		Store: s, Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 	})
 	if err != nil {

@@ -12,12 +12,12 @@ import (
 //
 // It compares what was signed, and not a count of writes, which would begin again whenever both copies are lost.
 // Between equals it prefers the one that forbids more, and then the second, which a backup of the blocks does not hold.
-func Newer(g *chain.Genesis, key chain.PrivateKey) func([2]wal.Copy) (int, error) {
+func Newer(charter *chain.Charter, key chain.PrivateKey) func([2]wal.Copy) (int, error) {
 	return func(copies [2]wal.Copy) (int, error) {
 		var records [2]record
 		for i, c := range copies {
 			var err error
-			if records[i], err = readRecord(g, key, c.Frames); err != nil {
+			if records[i], err = readRecord(charter, key, c.Frames); err != nil {
 				return 0, fmt.Errorf("%s: %w", c.Path, err)
 			}
 		}

@@ -17,11 +17,11 @@ import (
 var copies = [2]string{"data/signing.log", "signing-copy.log"}
 
 func openCopies(disk vfs.FS, key int) (*signer.Signer, error) {
-	log, frames, err := wal.OpenMirror(wal.MirrorConfig{FS: disk, Paths: copies, Choose: signer.Newer(net.Genesis, net.Keys[key]), Serial: true})
+	log, frames, err := wal.OpenMirror(wal.MirrorConfig{FS: disk, Paths: copies, Choose: signer.Newer(net.Charter, net.Keys[key]), Serial: true})
 	if err != nil {
 		return nil, err
 	}
-	return signer.Open(net.Genesis, net.Keys[key], log, frames)
+	return signer.Open(net.Charter, net.Keys[key], log, frames)
 }
 
 func voteAt(s *signer.Signer, height uint64) {
@@ -131,9 +131,9 @@ func BenchmarkASignature(b *testing.B) {
 			if mode == "one" {
 				log, _, err = wal.Open(vfs.Default, paths[0])
 			} else {
-				log, _, err = wal.OpenMirror(wal.MirrorConfig{FS: vfs.Default, Paths: paths, Choose: signer.Newer(net.Genesis, net.Keys[0]), Serial: mode == "serial"})
+				log, _, err = wal.OpenMirror(wal.MirrorConfig{FS: vfs.Default, Paths: paths, Choose: signer.Newer(net.Charter, net.Keys[0]), Serial: mode == "serial"})
 			}
-			s := must(signer.Open(net.Genesis, net.Keys[0], must(log, err), nil))
+			s := must(signer.Open(net.Charter, net.Keys[0], must(log, err), nil))
 			for b.Loop() {
 				voteAt(s, s.Height()+1)
 			}

@@ -10,13 +10,13 @@ import (
 // SignLapse signs a [wire.Lapse]. That can conflict with nothing, so it is neither guarded nor recorded.
 func SignLapse(s *Signer, height uint64, spans int) wire.Lapse {
 	l := wire.Lapse{Signer: s.self, Height: height, Spans: spans, Era: s.era}
-	l.Signature = s.genesis.Sign(s.key, "lapse", claimOf(l))
+	l.Signature = s.charter.Sign(s.key, "lapse", claimOf(l))
 	return l
 }
 
 // VerifyLapse checks that a lapse was signed by the validator that it names.
-func VerifyLapse(g *chain.Genesis, l wire.Lapse) error {
-	return g.Verify(l.Signer, "lapse", claimOf(l), l.Signature)
+func VerifyLapse(charter *chain.Charter, l wire.Lapse) error {
+	return charter.Verify(l.Signer, "lapse", claimOf(l), l.Signature)
 }
 
 // KeepThird has the lapses for which rounds are skipped written with the next signature.

@@ -42,7 +42,7 @@ func TestWhichOfItsOwnStatementsARecordExplains(t *testing.T) {
 func TestTheRecordOfAnotherChainIsRefused(t *testing.T) {
 	log, other := &memoryLog{}, chaintest.New(5)
 	must(open(log).Vote(at(1, 0, chain.Open), chain.Hash{}))
-	if _, err := signer.Open(other.Genesis, other.Keys[0], log, log.frames); err == nil {
+	if _, err := signer.Open(other.Charter, other.Keys[0], log, log.frames); err == nil {
 		t.Error("it was taken")
 	}
 }
@@ -94,13 +94,13 @@ func TestAMemoryWantsOnlyALaterStatementOrALaterLock(t *testing.T) {
 
 func TestWhatIsWitnessedIsSavedOnceAndAConflictIsEvidence(t *testing.T) {
 	log := &memoryLog{}
-	s := must(signer.Open(net.Genesis, net.Keys[1], log, nil))
+	s := must(signer.Open(net.Charter, net.Keys[1], log, nil))
 	must(s.Vote(at(9, 0, chain.Open), chain.Hash{}))
 	first, second := signed(1, 0, chain.Prevote, 1), signed(1, 0, chain.Prevote, 2)
 	if s.Unsaved() || s.Witness(must(net.Authenticate(first))) != nil || !s.Unsaved() || s.SaveWitnessed() != nil || s.Unsaved() {
 		t.Fatal("it does not know when there is something to save")
 	}
-	s = must(signer.Open(net.Genesis, net.Keys[1], log, log.frames))
+	s = must(signer.Open(net.Charter, net.Keys[1], log, log.frames))
 	if conflict := s.Witness(must(net.Authenticate(second))); conflict == nil || *conflict != first {
 		t.Errorf("the conflict is with %v", conflict)
 	}
@@ -120,7 +120,7 @@ func TestAFrameThatIsCutOrHoldsNoStatementIsRefused(t *testing.T) {
 		frames = append(frames, whole[:size:size])
 	}
 	for _, frame := range frames {
-		if _, err := signer.Open(net.Genesis, net.Keys[0], &memoryLog{}, [][]byte{frame}); !errors.Is(err, diskerr.ErrFormat) {
+		if _, err := signer.Open(net.Charter, net.Keys[0], &memoryLog{}, [][]byte{frame}); !errors.Is(err, diskerr.ErrFormat) {
 			t.Errorf("%x: %v", frame, err)
 		}
 	}
@@ -128,7 +128,7 @@ func TestAFrameThatIsCutOrHoldsNoStatementIsRefused(t *testing.T) {
 
 func TestAStatementOfAValidatorThatTheGenesisLacksIsSkipped(t *testing.T) {
 	log, larger := &memoryLog{}, chaintest.New(5)
-	s := must(signer.Open(larger.Genesis, larger.Keys[0], log, nil))
+	s := must(signer.Open(larger.Charter, larger.Keys[0], log, nil))
 	s.Witness(must(larger.Authenticate(larger.SignStatement(larger.Keys[4], at(1, 0, chain.Open), chain.Hash{}))))
 	if _ = s.SaveWitnessed(); len(open(log).Witnessed(3).Statements()) > 0 {
 		t.Error("it was given to another")

@@ -30,7 +30,7 @@ const rewriteAt = 1 << 20
 
 // Signer signs for one validator.
 type Signer struct {
-	genesis *chain.Genesis
+	charter *chain.Charter
 	key     chain.PrivateKey
 	self    int
 	log     Log
@@ -40,21 +40,21 @@ type Signer struct {
 }
 
 // Open restores a Signer from the frames of its log.
-func Open(g *chain.Genesis, key chain.PrivateKey, log Log, frames [][]byte) (*Signer, error) {
-	r, err := readRecord(g, key, frames)
+func Open(charter *chain.Charter, key chain.PrivateKey, log Log, frames [][]byte) (*Signer, error) {
+	r, err := readRecord(charter, key, frames)
 	if err != nil {
 		return nil, err
 	}
-	return &Signer{genesis: g, key: key, self: g.IndexOf(key.Public()), log: log, record: r}, nil
+	return &Signer{charter: charter, key: key, self: charter.IndexOfVoter(key.Public()), log: log, record: r}, nil
 }
 
-func readRecord(g *chain.Genesis, key chain.PrivateKey, frames [][]byte) (record, error) {
-	r := record{witnessed: make([]Memory, len(g.Validators))}
+func readRecord(charter *chain.Charter, key chain.PrivateKey, frames [][]byte) (record, error) {
+	r := record{witnessed: make([]Memory, len(charter.Validators))}
 	entries, err := decodeFrames(frames)
 	for _, e := range entries {
 		r.apply(e)
 	}
-	if last := r.at(r.Height()).last; last.Step != 0 && (last.Signer != g.IndexOf(key.Public()) || g.VerifyStatement(last) != nil) {
+	if last := r.at(r.Height()).last; last.Step != 0 && (last.Signer != charter.IndexOfVoter(key.Public()) || charter.VerifyStatement(last) != nil) {
 		err = errors.New("the signing record belongs to another key or chain: put back this node's own, or move that one file away and keep the store")
 	}
 	return r, err
@@ -162,7 +162,7 @@ func (s *Signer) sign(at chain.Position, digest chain.Hash) (chain.Statement, er
 	if !s.Allows(at) {
 		return chain.Statement{}, fmt.Errorf("refusing to sign %s after %s, with a floor at height %d", at, s.Last(s.Height()), s.floor)
 	}
-	return s.genesis.SignInEra(s.key, at, s.era, digest), nil
+	return s.charter.SignInEra(s.key, at, s.era, digest), nil
 }
 
 // Witness remembers another validator's statement. If it conflicts with that

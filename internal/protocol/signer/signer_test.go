@@ -40,7 +40,7 @@ func must[T any](value T, err error) T {
 }
 
 func open(log *memoryLog) *signer.Signer {
-	return must(signer.Open(net.Genesis, net.Keys[0], log, log.frames))
+	return must(signer.Open(net.Charter, net.Keys[0], log, log.frames))
 }
 
 func at(height uint64, round int, step chain.Step) chain.Position {
@@ -90,13 +90,13 @@ func TestTheRecordStaysSmallAndWholeThroughManyRounds(t *testing.T) {
 	if len(log.frames) > rounds/2 || s.Last(1).Round != rounds || s.Lock(1).Polka == nil || s.Witnessed(2).Latest() != theirs {
 		t.Fatalf("%d frames, last %s, lock %+v", len(log.frames), s.Last(1), s.Lock(1))
 	}
-	if _, err := signer.Open(net.Genesis, net.Keys[1], log, log.frames); err == nil {
+	if _, err := signer.Open(net.Charter, net.Keys[1], log, log.frames); err == nil {
 		t.Fatal("another validator took the record for its own")
 	}
 }
 
 func TestAnEntryOfAnUnknownKindIsAnotherFormat(t *testing.T) {
-	if _, err := signer.Open(net.Genesis, net.Keys[0], &memoryLog{}, [][]byte{{0xff, 0, 0, 0, 0}}); !errors.Is(err, diskerr.ErrFormat) {
+	if _, err := signer.Open(net.Charter, net.Keys[0], &memoryLog{}, [][]byte{{0xff, 0, 0, 0, 0}}); !errors.Is(err, diskerr.ErrFormat) {
 		t.Error(err)
 	}
 }
@@ -128,13 +128,13 @@ func TestAMemoryKeepsTheLastStatementAndLockOfTwoHeightsInAnyOrder(t *testing.T)
 
 func TestAnotherValidatorsLockIsRememberedAcrossARestart(t *testing.T) {
 	log := &memoryLog{}
-	s := must(signer.Open(net.Genesis, net.Keys[1], log, nil))
+	s := must(signer.Open(net.Charter, net.Keys[1], log, nil))
 	theirs := []chain.Statement{signed(1, 0, chain.Precommit, 1), signed(1, 1, chain.Open, 0)}
 	for _, statement := range theirs {
 		s.Witness(must(net.Authenticate(statement)))
 	}
 	must(s.Vote(at(1, 1, chain.Open), chain.Hash{}))
-	if got := must(signer.Open(net.Genesis, net.Keys[1], log, log.frames)).Witnessed(0).Statements(); !slices.Equal(got, theirs) {
+	if got := must(signer.Open(net.Charter, net.Keys[1], log, log.frames)).Witnessed(0).Statements(); !slices.Equal(got, theirs) {
 		t.Fatalf("it remembers %v", got)
 	}
 }
@@ -177,9 +177,9 @@ func FuzzRecord(f *testing.F) {
 	must(open(log).Precommit(polka(0)))
 	f.Add(log.frames[0])
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		chaintest.CapAllocation(t, 64<<10+64*len(frame), func() { signer.Open(net.Genesis, net.Keys[0], &memoryLog{}, [][]byte{frame}) })
+		chaintest.CapAllocation(t, 64<<10+64*len(frame), func() { signer.Open(net.Charter, net.Keys[0], &memoryLog{}, [][]byte{frame}) })
 		damaged := &memoryLog{damaged: true} // So that the next write is a summary.
-		if s, err := signer.Open(net.Genesis, net.Keys[0], damaged, [][]byte{frame}); err == nil {
+		if s, err := signer.Open(net.Charter, net.Keys[0], damaged, [][]byte{frame}); err == nil {
 			if _ = s.RaiseFloor(1); open(damaged).Last(s.Height()) != s.Last(s.Height()) {
 				t.Fatal("the summary lost the last position")
 			}

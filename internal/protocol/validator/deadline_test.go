@@ -107,7 +107,7 @@ func TestAProposerIsGoneOnlyIfTheLastBlockWasCommittedWithoutIt(t *testing.T) {
 
 func TestAThrottledProposerIsGivenUpAsSoonAsOneThatIsGone(t *testing.T) {
 	r := newRig(t, bystander())
-	r.host.Throttled = map[chain.PublicKey]bool{r.env.Genesis.Validators[proposerOf(1, 0)].Key: true}
+	r.host.Throttled = map[chain.PublicKey]bool{r.env.Charter.Validators[proposerOf(1, 0)].Key: true}
 	if end, known := r.deadline.forProposal(); !known || !end.Equal(r.deadline.round.began.Add(timing.GoneTimeout(0))) {
 		t.Errorf("the wait ends %v into the round (known: %t)", end.Sub(r.deadline.round.began), known)
 	}
@@ -118,7 +118,7 @@ func TestAThrottledProposerIsGivenUpAfterItsSealToo(t *testing.T) {
 	r := newRig(t, bystander())
 	r.open()
 	r.seal(r.header(), nil)
-	r.host.Throttled = map[chain.PublicKey]bool{r.env.Genesis.Validators[proposerOf(1, 0)].Key: true}
+	r.host.Throttled = map[chain.PublicKey]bool{r.env.Charter.Validators[proposerOf(1, 0)].Key: true}
 	if end, known := r.deadline.forProposal(); !known || !end.Equal(r.deadline.round.began.Add(timing.GoneTimeout(0))) {
 		t.Errorf("the wait ends %v into the round (known: %t)", end.Sub(r.deadline.round.began), known)
 	}
@@ -222,7 +222,7 @@ func TestTheSealIsAwaitedLongerWhileItsShardsComeButOnlyAsLongAsTheyMayTake(t *t
 	for at, want := range map[time.Duration]time.Duration{
 		1000 * ms: 2000 * ms,
 		1760 * ms: 2010 * ms,
-		1990 * ms: 2000*ms + 2*timing.Spreading(network.Genesis, blob.Size()),
+		1990 * ms: 2000*ms + 2*timing.Spreading(network.Charter, blob.Size()),
 	} {
 		proposer, r := newRig(t, proposerOf(1, 0)), newRig(t, bystander())
 		proposer.supply.spreader.Spread(proposer.heights.Current(), []chain.Blob{blob})

@@ -160,7 +160,7 @@ func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
 func (h *handshake) stopIfOrderIsLost(recalled []chain.Statement) error {
 	for _, s := range recalled {
 		if s.Signer == h.env.Index && s.Era > h.guard.Era() && s.Height > h.heights.Target() {
-			if err := h.env.Genesis.VerifyStatement(s); err != nil {
+			if err := h.env.Charter.VerifyStatement(s); err != nil {
 				return err
 			}
 			h.env.Check(signer.LacksOrder(s.Era))

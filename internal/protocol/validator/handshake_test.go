@@ -99,7 +99,7 @@ func TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost(t *testing.T) {
 	if r.wait(time.Minute); len(r.events(host.Recovered)) != 0 {
 		t.Error("it did not wait")
 	}
-	r.wantReasons(false, "run barge recover --lost "+r.env.Genesis.Validators[r.others[5]].Name)
+	r.wantReasons(false, "run barge recover --lost "+r.env.Charter.Validators[r.others[5]].Name)
 	r.confirm(r.others[5])
 	if r.wait(0); len(r.events(host.Recovered)) != 1 || !r.Status(false).Voting {
 		t.Error("it has not recovered")

@@ -56,12 +56,12 @@ func (o *Operator) draft(stalled bool) *chain.Resume {
 	for _, p := range o.validators.All() {
 		connected.Add(p.Index())
 	}
-	for validator := range o.env.Genesis.Validators {
+	for validator := range o.env.Charter.Validators {
 		if !connected.Has(validator) {
 			missing.Add(validator)
 		}
 	}
-	if starts := o.others(); starts != nil && missing != nil && o.env.Genesis.IsQuorum(o.env.Genesis.Power(connected)) {
+	if starts := o.others(); starts != nil && missing != nil && o.env.Charter.IsQuorum(o.env.Charter.Power(connected)) {
 		return &chain.Resume{Starts: starts, Without: missing}
 	}
 	return nil
@@ -74,7 +74,7 @@ func (o *Operator) reason(stalled bool) string {
 		return ""
 	}
 	reason := fmt.Sprintf("nothing proves this validator's signing record current, as after a reboot, so it waits for the answers of %s",
-		strings.Join(o.env.Genesis.Names(own.Missing), ","))
+		strings.Join(o.env.Charter.Names(own.Missing), ","))
 	if stalled {
 		reason += "; start them, or if that cannot be done, run barge resume"
 	}
@@ -92,7 +92,7 @@ func (o *Operator) Resume(order chain.Resume) {
 
 // onResume takes an order from a peer. It passes it on once, since the node that the operator has asked may not reach everybody.
 func (o *Operator) onResume(m *wire.Resume) error {
-	if err := o.env.Genesis.VerifyResume(m.Order); err != nil {
+	if err := o.env.Charter.VerifyResume(m.Order); err != nil {
 		return err
 	}
 	if o.obey(m.Order) {
@@ -105,14 +105,14 @@ func (o *Operator) obey(order chain.Resume) bool {
 	if !voter.Resume(o.voter, order) {
 		return false
 	}
-	o.env.Logger.Warn("the operator has ordered this validator to go on without some answers", "without", o.env.Genesis.Names(order.Without))
+	o.env.Logger.Warn("the operator has ordered this validator to go on without some answers", "without", o.env.Charter.Names(order.Without))
 	return true
 }
 
 func (o *Operator) passOn(order chain.Resume) {
 	for _, start := range o.others() {
 		if order.Names(start) {
-			o.env.Send(&wire.Resume{Order: order}, o.env.Genesis.Validators[start.Validator].Key)
+			o.env.Send(&wire.Resume{Order: order}, o.env.Charter.Validators[start.Validator].Key)
 		}
 	}
 }

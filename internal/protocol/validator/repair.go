@@ -78,7 +78,7 @@ func (r *repair) lacks() (lack, time.Time) {
 		return lacksPrecommits, r.deadline.after(now, timing.VotesGrace)
 	case b.Awaits() == chain.Prevote || s.Seal != nil:
 		return lacksPrevotes, r.deadline.after(now, timing.VotesGrace)
-	case r.env.Genesis.IncludesHonest(r.env.Genesis.Power(b.Voters(chain.Prevote))):
+	case r.env.Charter.IncludesHonest(r.env.Charter.Power(b.Voters(chain.Prevote))):
 		return lacksHeader, r.deadline.after(now, timing.HeaderGrace) // Others are voting on a seal that we lack.
 	case s.Opened():
 		return lacksSeal, r.deadline.after(latest(now, r.deadline.sealDue()), timing.StreamGrace)

@@ -34,7 +34,7 @@ var (
 
 // proposerOf holds while nobody has missed a turn.
 func proposerOf(height uint64, round int) int {
-	return proposers.New(network.Genesis).Order(height).Proposer(round)
+	return proposers.New(network.Charter).Order(height).Proposer(round)
 }
 
 // bystander returns a validator that has no turn in the first rounds of the first two heights.

@@ -21,7 +21,7 @@ type stopwatch struct {
 func newStopwatch(env *host.Env, tip chain.Anchor) *stopwatch {
 	s := &stopwatch{env: env, uptime: tip.Uptime, spent: env.Now()}
 	if tip.Height == 0 { // A chain is launched only once, and the first sync of an older one uses this up.
-		s.spent = s.spent.Add(-env.Genesis.UptimeLead())
+		s.spent = s.spent.Add(-env.Charter.UptimeLead())
 	}
 	return s
 }
@@ -35,7 +35,7 @@ func (s *stopwatch) reaches(uptime time.Duration) time.Time {
 // tipMoved counts the new blocks. They leave no debt, since others have vouched for them.
 func (s *stopwatch) tipMoved(tip chain.Anchor) {
 	now := s.env.Now()
-	inHand := min(max(0, now.Sub(s.reaches(tip.Uptime))), s.env.Genesis.UptimeLead())
+	inHand := min(max(0, now.Sub(s.reaches(tip.Uptime))), s.env.Charter.UptimeLead())
 	s.uptime, s.spent = tip.Uptime, now.Add(-inHand)
 }
 

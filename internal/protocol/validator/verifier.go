@@ -38,7 +38,7 @@ func (v *verifier) add(from *peers.Peer, vote chain.Statement) {
 	}
 	v.votes, v.senders = append(v.votes, vote), append(v.senders, from)
 	// Among few validators, a batch that is worth waiting for would never fill.
-	if len(v.votes) >= min(batchVotes, len(v.env.Genesis.Validators)/4) {
+	if len(v.votes) >= min(batchVotes, len(v.env.Charter.Validators)/4) {
 		v.verify()
 	}
 }
@@ -57,7 +57,7 @@ func (v *verifier) verifyIfDue() {
 
 // verify passes on the waiting votes, in the order of their arrival, and bans the senders of forged ones.
 func (v *verifier) verify() {
-	for i, vote := range v.env.Genesis.AuthenticateAll(v.votes) {
+	for i, vote := range v.env.Charter.AuthenticateAll(v.votes) {
 		if vote.IsZero() {
 			v.env.Ban(v.senders[i].Key, fmt.Errorf("%w on %s", chain.ErrSignature, v.votes[i].Position))
 		} else {

@@ -29,12 +29,12 @@ func newCrowd(t *testing.T) *crowd {
 	n := chaintest.New(64)
 	env, h := hosttest.New(t, n, n.Validators[63].Key)
 	log, _, _ := wal.Open(vfs.NewMem(), "signing.log")
-	record, err := signer.Open(n.Genesis, n.Keys[63], log, nil)
+	record, err := signer.Open(n.Charter, n.Keys[63], log, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	c := &crowd{network: n, host: h, table: peers.NewTable(env)}
-	c.verifier = &verifier{env: env, voter: voter.New(n.Genesis, record, 1, voter.Start{}), receive: func(_ *peers.Peer, v chain.Verified) {
+	c.verifier = &verifier{env: env, voter: voter.New(n.Charter, record, 1, voter.Start{}), receive: func(_ *peers.Peer, v chain.Verified) {
 		if c.voter.Add(v) != nil {
 			c.conflicts++
 		}

@@ -104,7 +104,7 @@ func (f *fence) mustPass(s *seat) bool {
 	if height >= f.opening {
 		f.opening = 0
 	}
-	opens = opens || consensus.IsSkipRound(s.genesis, round)
+	opens = opens || consensus.IsSkipRound(s.charter, round)
 	return (opens || f.mayHaveBegun(s)) && s.signer.Allows(chain.Position{Height: height, Round: round, Step: chain.Precommit})
 }
 
@@ -123,7 +123,7 @@ func (f *fence) mayHaveBegun(s *seat) bool {
 			claimers.Add(validator)
 		}
 	}
-	claimed := claimers != nil && (height > 1 || round > 0) && !s.genesis.IsQuorum(s.genesis.Power(f.told)-s.genesis.Power(claimers))
+	claimed := claimers != nil && (height > 1 || round > 0) && !s.charter.IsQuorum(s.charter.Power(f.told)-s.charter.Power(claimers))
 	return claimed || f.isForgottenByAll(s, claimers)
 }
 
@@ -131,7 +131,7 @@ func (f *fence) mayHaveBegun(s *seat) bool {
 // a third of the power that has lost its records with us. It is ruled out once another third has kept them and does not claim the round.
 // Until then we take every round that a height can be expected to reach for used. This covers those whose [lapses] we lack, as when they are still catching up.
 func (f *fence) isForgottenByAll(s *seat, claimers chain.Set) bool {
-	if s.signer.Loss().Recovered < s.current.Height() || s.current.Round() >= consensus.UsualRounds(s.genesis) {
+	if s.signer.Loss().Recovered < s.current.Height() || s.current.Round() >= consensus.UsualRounds(s.charter) {
 		return false
 	}
 	var lost chain.Set
@@ -140,5 +140,5 @@ func (f *fence) isForgottenByAll(s *seat, claimers chain.Set) bool {
 		lost.Add(validator)
 	}
 	claimers.Join(lost)
-	return s.genesis.IncludesHonest(s.genesis.Power(lost)) && !s.genesis.IncludesHonest(s.genesis.Power(f.told)-s.genesis.Power(claimers))
+	return s.charter.IncludesHonest(s.charter.Power(lost)) && !s.charter.IncludesHonest(s.charter.Power(f.told)-s.charter.Power(claimers))
 }

@@ -74,9 +74,9 @@ func (n node) answer(with wire.Recollection, peers ...int) {
 // for its polka in round 1. Validators 1 and 2 have answered without one. Validator 0 is still in round 0.
 func relocking(t *testing.T) (node, *chain.Header) {
 	n := node{t: t, g: chaintest.New(4)}
-	record, err := signer.Open(n.g.Genesis, n.g.Keys[self], n, nil)
+	record, err := signer.Open(n.g.Charter, n.g.Keys[self], n, nil)
 	n.check(err)
-	n.Voter = voter.New(n.g.Genesis, record, 1, voter.Start{Nonce: 7, Proved: true})
+	n.Voter = voter.New(n.g.Charter, record, 1, voter.Start{Nonce: 7, Proved: true})
 	block := n.g.Header(n.g.Anchor(), "demo")
 	precommit := wire.Recollection{Own: []chain.Statement{n.sign(self, 0, chain.Precommit, block.Hash())}}
 	n.answer(precommit, 0, 1, 2)

@@ -50,7 +50,7 @@ func (l *lapses) moveTo(s *seat, hasVoted bool) {
 // noteSender takes the height of a lapse that has come from its own signer.
 func (l *lapses) noteSender(s *seat, validator int, height uint64) {
 	if l.reached == nil {
-		l.reached, l.met = make([]uint64, len(s.genesis.Validators)), make([]uint64, len(s.genesis.Validators))
+		l.reached, l.met = make([]uint64, len(s.charter.Validators)), make([]uint64, len(s.charter.Validators))
 	}
 	l.reached[validator] = max(l.reached[validator], height)
 	if l.met[validator] == 0 || height <= s.current.Height() {
@@ -135,7 +135,7 @@ func (l *lapses) add(s *seat, lapse wire.Lapse) error {
 	if !l.wants(s, lapse) {
 		return nil
 	}
-	err := signer.VerifyLapse(s.genesis, lapse)
+	err := signer.VerifyLapse(s.charter, lapse)
 	if err == nil {
 		l.keep(s, lapse)
 	}
@@ -172,7 +172,7 @@ func (l *lapses) thirdAt(s *seat, height uint64) (third []wire.Lapse) {
 		if held.Height != height {
 			continue
 		}
-		if third, power = append(third, held), power+s.genesis.Validators[held.Signer].Power; s.genesis.IncludesHonest(power) {
+		if third, power = append(third, held), power+s.charter.Validators[held.Signer].Power; s.charter.IncludesHonest(power) {
 			return third
 		}
 	}
@@ -225,7 +225,7 @@ func (l *lapses) skip(s *seat, w World) {
 // Nor does it help if the widest is beyond our clock. So after [maxSteps] thirds that are, we name all the spans that there are. Nothing
 // within the clocks may lead to that: it leaves nothing to skip for a later loss, and honest starts look like any other step.
 func (l *lapses) second(s *seat, w World, narrowest wire.Lapse, skipped int) {
-	spans, stride := w.Spans(narrowest.Height), len(s.genesis.Validators)
+	spans, stride := w.Spans(narrowest.Height), len(s.charter.Validators)
 	if l.steps++; narrowest.Spans > spans+1 {
 		l.early++
 	}

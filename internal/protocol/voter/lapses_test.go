@@ -31,14 +31,14 @@ func (r *restored) IsCurrent() bool { return !r.isBehind }
 func restore(t *testing.T, id int, height uint64) *restored {
 	r := &restored{node: node{t: t, g: chaintest.New(4)}}
 	r.record = r.recordOf(id)
-	r.Voter = voter.New(r.g.Genesis, r.record, height, voter.Start{Nonce: 7, Proved: true})
+	r.Voter = voter.New(r.g.Charter, r.record, height, voter.Start{Nonce: 7, Proved: true})
 	r.Launched = true
 	r.run()
 	return r
 }
 
 func (r *restored) recordOf(id int) *signer.Signer {
-	record, err := signer.Open(r.g.Genesis, r.g.Keys[id], r, nil)
+	record, err := signer.Open(r.g.Charter, r.g.Keys[id], r, nil)
 	r.check(err)
 	return record
 }
@@ -81,7 +81,7 @@ func (r *restored) hearAnswers() {
 // expectNoVoteAfterTheOldSkip shows the passes that ended the old skip round.
 func (r *restored) expectNoVoteAfterTheOldSkip() {
 	r.t.Helper()
-	used := consensus.UsualRounds(r.g.Genesis)
+	used := consensus.UsualRounds(r.g.Charter)
 	for _, peer := range []int{other, survivor} {
 		pass, err := r.g.Authenticate(r.g.SignStatement(r.g.Keys[peer], chain.Position{Height: r.Current().Height(), Round: used - 1, Step: chain.Pass}, chain.Hash{}))
 		r.check(err)

@@ -60,7 +60,7 @@ func keepIfEarly(v *Voter, from int, answer *wire.Recollection) error {
 	if h := &v.handshake; h.purpose != recovering && !h.wait.isOn() || !h.awaits(from, answer) || answer.Polka.Header.Height <= v.next.Height() {
 		return nil
 	}
-	polka, err := v.genesis.CertifyPolka(*answer.Polka)
+	polka, err := v.charter.CertifyPolka(*answer.Polka)
 	if err == nil {
 		v.early = append(slices.DeleteFunc(v.early, func(e earlyPolka) bool { return e.from == from }), earlyPolka{from, polka})
 	}
@@ -143,7 +143,7 @@ func (v *Voter) Recover(w World, lost chain.Set) bool {
 // Unheard returns the validators for whose answers a recovery waits, or nil.
 func Unheard(v *Voter) chain.Set {
 	if h := &v.handshake; h.purpose == recovering || h.purpose == relocking {
-		return everybodyBut(v.genesis, h.answered, h.lost)
+		return everybodyBut(v.charter, h.answered, h.lost)
 	}
 	return nil
 }

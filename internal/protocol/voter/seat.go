@@ -12,7 +12,7 @@ import (
 // seat is one validator's signing record beside the machine of the height being decided.
 // It answers what takes both, and holds the effects that the caller has yet to take.
 type seat struct {
-	genesis *chain.Genesis
+	charter *chain.Charter
 	signer  *signer.Signer
 	current *consensus.Machine
 	effects []Effect
@@ -24,8 +24,8 @@ type seat struct {
 func (s *seat) emit(e Effect) { s.effects = append(s.effects, e) }
 
 // everybodyBut returns the validators that are in neither set, or nil.
-func everybodyBut(g *chain.Genesis, some, others chain.Set) (rest chain.Set) {
-	for validator := range g.Validators {
+func everybodyBut(charter *chain.Charter, some, others chain.Set) (rest chain.Set) {
+	for validator := range charter.Validators {
 		if !some.Has(validator) && !others.Has(validator) {
 			rest.Add(validator)
 		}
@@ -63,7 +63,7 @@ func (s *seat) startVoting() error {
 		lock = consensus.Lock{Round: held.At.Round, Digest: held.Digest}
 		if held.Polka != nil {
 			var err error
-			if lock.Polka, err = s.genesis.CertifyPolka(*held.Polka); err != nil {
+			if lock.Polka, err = s.charter.CertifyPolka(*held.Polka); err != nil {
 				return fmt.Errorf("the lock in the signing record: %w", err)
 			}
 		}

@@ -36,8 +36,8 @@ type rig struct {
 func newRig(t *testing.T) *rig { return (&rig{t: t}).restart(1) }
 
 func (r *rig) restart(height uint64) *rig {
-	r.record = must(signer.Open(net.Genesis, net.Keys[self], r, r.frames))
-	r.Voter, r.effects = voter.New(net.Genesis, r.record, height, voter.Start{Nonce: 7, Proved: true}), nil
+	r.record = must(signer.Open(net.Charter, net.Keys[self], r, r.frames))
+	r.Voter, r.effects = voter.New(net.Charter, r.record, height, voter.Start{Nonce: 7, Proved: true}), nil
 	return r.run()
 }
 

@@ -92,7 +92,7 @@ func (u *wait) unheard(s *seat) chain.Set {
 	for validator := range u.runs {
 		heard.Add(validator)
 	}
-	return everybodyBut(s.genesis, heard, u.excused)
+	return everybodyBut(s.charter, heard, u.excused)
 }
 
 // missing returns those that hold the wait up. One that keeps changing its run, as a key in two places does, leaves nobody steady.
@@ -113,7 +113,7 @@ func (u *wait) missing(s *seat) chain.Set {
 func (u *wait) unsteady(s *seat) chain.Set {
 	steady := slices.Clone(u.steady)
 	steady.Add(s.signer.Self())
-	return everybodyBut(s.genesis, steady, u.excused)
+	return everybodyBut(s.charter, steady, u.excused)
 }
 
 // areThird reports whether the vouchers that meet a condition share a member with every quorum.
@@ -121,10 +121,10 @@ func (u *wait) areThird(s *seat, meets func(voucher) bool) bool {
 	var power uint64
 	for _, v := range u.vouchers {
 		if meets(v) {
-			power += s.genesis.Validators[v.validator].Power
+			power += s.charter.Validators[v.validator].Power
 		}
 	}
-	return s.genesis.IncludesHonest(power)
+	return s.charter.IncludesHonest(power)
 }
 
 // mayPass reports whether the validator takes part in the rounds, so that the vouchers can finish theirs.

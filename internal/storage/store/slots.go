@@ -19,7 +19,8 @@ import (
 
 // slotSize is the usual size, and part of the format. It allows for sets of 1,024 validators and for places of 20 bytes, so real entries have room to spare.
 func slotSize(g *chain.Genesis) int {
-	return 739 + len(g.ChainID) + 64*len(g.Validators) + 89*g.MaxBlobs
+	first := g.CharterAt(1)
+	return 739 + len(g.ChainID) + 64*len(first.Validators) + 89*first.MaxBlobs
 }
 
 func (c *catalog) slotOf(number uint64) int {

@@ -22,8 +22,8 @@ const MostVouched = 256
 // that has committed ones, which stays, and again in later ones. A crash in [Store.restage] leaves one more copy of the kept ones.
 func mostStaged(g *chain.Genesis) int64 {
 	const roundBlocks = 4 // a lock, a later polka, and the streams of the round that ends and of the next
-	kept := MostVouched + roundBlocks*g.MaxBlobs
-	return int64(2*garbageBlocks*g.MaxBlobs+3*kept) * (recordHeadSize + chain.MaxBlobSize)
+	kept := MostVouched + roundBlocks*g.NewestCharter().MaxBlobs
+	return int64(2*garbageBlocks*g.NewestCharter().MaxBlobs+3*kept) * (recordHeadSize + chain.MaxBlobSize)
 }
 
 // staged is the blobs on disk that no committed block refers to yet.
@@ -201,7 +201,7 @@ func (s *Store) AllStaged() (commitments []chain.Hash) {
 func (s *Store) Unstage(keep []chain.Hash) error {
 	return s.write(&s.writing, func() error {
 		kept := slices.DeleteFunc(s.staged.all(), func(b stagedBlob) bool { return !slices.Contains(keep, b.ref.Commitment) })
-		if s.staged.records-len(kept) <= garbageBlocks*s.genesis.MaxBlobs {
+		if s.staged.records-len(kept) <= garbageBlocks*s.genesis.NewestCharter().MaxBlobs {
 			return nil
 		}
 		return s.restage(kept)

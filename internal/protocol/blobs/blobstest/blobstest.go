@@ -87,7 +87,7 @@ func (n *Node) Disconnect(validator int) {
 func (n *Node) Name(h *pending.Height, refs ...chain.BlobRef) {
 	for _, ref := range refs {
 		at := chain.Position{Height: h.Number(), Round: h.Round(), Step: chain.Part, Index: len(h.Stream().Parts)}
-		part, err := stream.Verify(n.Net.Genesis, h.Order(), &wire.Part{Statement: n.Net.SignStatement(n.Net.Keys[h.Proposer()], at, ref.Hash()), Ref: ref})
+		part, err := stream.Verify(n.Net.Charter, h.Order(), &wire.Part{Statement: n.Net.SignStatement(n.Net.Keys[h.Proposer()], at, ref.Hash()), Ref: ref})
 		n.Must(err)
 		h.Streams().Add(part)
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/blobs/cache"
 )
 
-var g = chaintest.New(4).Genesis
+var g = chaintest.New(4).Charter
 
 func full(n int) chain.Blob {
 	data := make([]byte, chain.MaxBlobSize)
@@ -74,7 +74,7 @@ func TestAFloodOfTinyBlobsSeldomSortsTheHold(t *testing.T) {
 }
 
 func TestABlobThatIsRenewedOutlastsOneMoreSweep(t *testing.T) {
-	c, blob := cache.New(chaintest.New(4).Genesis), chaintest.Blob([]byte("spread twice"))
+	c, blob := cache.New(chaintest.New(4).Charter), chaintest.Blob([]byte("spread twice"))
 	c.Put(blob, nil)
 	c.Sweep(nil, nil)
 	c.Renew(blob.Commitment())

@@ -19,12 +19,12 @@ func randomBlob(size int) chain.Blob {
 }
 
 // withPowers returns a genesis with so many validators, and a power for each.
-func withPowers(validators int, power func(i int) uint64) *chain.Genesis {
+func withPowers(validators int, power func(i int) uint64) *chain.Charter {
 	return chaintest.New(validators, func(p *chain.Params) {
 		for i := range p.Validators {
 			p.Validators[i].Power = power(i)
 		}
-	}).Genesis
+	}).Charter
 }
 
 func equal(int) uint64 { return 1 }
@@ -105,7 +105,7 @@ func fragmentsOf(l shard.Layout, owners chain.Set) (count int) {
 }
 
 // checkLayouts has the liars stay silent, and with them, in a repair, as many honest validators as a quorum can do without.
-func checkLayouts(t *testing.T, g *chain.Genesis, order []int) {
+func checkLayouts(t *testing.T, g *chain.Charter, order []int) {
 	t.Helper()
 	proposer, all := order[len(order)-1], chain.Set{}
 	for i := range g.Validators {

@@ -40,7 +40,7 @@ func New(t testing.TB, n *chaintest.Network, key chain.PublicKey, blocks ...chai
 	}
 	h := &Host{Time: n.Time, Sent: map[chain.PublicKey][]wire.Message{}}
 	return &host.Env{
-		Host: h, Alarm: timing.NewAlarm(h), Genesis: n.Genesis, Self: wire.Contact{Key: key}, Index: n.IndexOf(key),
+		Host: h, Alarm: timing.NewAlarm(h), Charter: n.Charter, Self: wire.Contact{Key: key}, Index: n.IndexOf(key),
 		Store: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 	}, h
 }

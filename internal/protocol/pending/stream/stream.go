@@ -77,7 +77,7 @@ func (s *Stream) At(at chain.Position) *chain.Statement {
 
 // Claim returns the statement of a stream's message, unverified, after checking
 // that the message is of its kind and of a size that can be kept.
-func Claim(g *chain.Genesis, m wire.Message) (s chain.Statement, err error) {
+func Claim(charter *chain.Charter, m wire.Message) (s chain.Statement, err error) {
 	var ok bool
 	switch m := m.(type) {
 	case *wire.Open:
@@ -85,12 +85,12 @@ func Claim(g *chain.Genesis, m wire.Message) (s chain.Statement, err error) {
 		ok = s.Step == chain.Open && s.Digest.IsZero()
 	case *wire.Part:
 		s = m.Statement
-		ok = s.Step == chain.Part && s.Index < g.MaxBlobs && s.Digest == m.Ref.Hash()
+		ok = s.Step == chain.Part && s.Index < charter.MaxBlobs && s.Digest == m.Ref.Hash()
 	case *wire.Seal:
 		s = m.Statement
-		ok = s.Step == chain.Seal && len(m.Header.Blobs) <= g.MaxBlobs && (m.Polka == nil || m.Polka.Step == chain.Prevote)
+		ok = s.Step == chain.Seal && len(m.Header.Blobs) <= charter.MaxBlobs && (m.Polka == nil || m.Polka.Step == chain.Prevote)
 	}
-	if !ok || s.Signer >= len(g.Validators) {
+	if !ok || s.Signer >= len(charter.Validators) {
 		return s, errors.New("a stream message does not match its statement")
 	}
 	return s, nil
@@ -104,19 +104,19 @@ type Verified struct {
 }
 
 // Verify checks a stream's message against the proposers of its height, a seal's certificate included.
-func Verify(g *chain.Genesis, order proposers.Order, m wire.Message) (Verified, error) {
-	s, err := Claim(g, m)
+func Verify(charter *chain.Charter, order proposers.Order, m wire.Message) (Verified, error) {
+	s, err := Claim(charter, m)
 	if err != nil {
 		return Verified{}, err
 	}
 	v := Verified{message: m}
 	if seal, ok := m.(*wire.Seal); ok {
-		v.proposal, err = g.VerifyProposal(order.Proposer(s.Round), s, seal.Header, seal.Attached(), seal.Posts...)
+		v.proposal, err = charter.VerifyProposal(order.Proposer(s.Round), s, seal.Header, seal.Attached(), seal.Posts...)
 		v.signed = v.proposal.Seal()
 	} else if s.Signer != order.Proposer(s.Round) {
 		err = errors.New("a stream message is not from its round's proposer")
 	} else {
-		v.signed, err = g.Authenticate(s)
+		v.signed, err = charter.Authenticate(s)
 	}
 	if err != nil {
 		return Verified{}, err

@@ -41,7 +41,7 @@ func TestPartsKeepTheirOrderAndRoundsTheirWindow(t *testing.T) {
 	var b stream.Buffer
 	for round := range 1000 {
 		for _, index := range []int{2, 0, 2, 1} {
-			verified, err := stream.Verify(net.Genesis, order, part(round, index))
+			verified, err := stream.Verify(net.Charter, order, part(round, index))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -75,11 +75,11 @@ func TestAFreshSealMayComeWithItsParentsCommitAndNoOther(t *testing.T) {
 		"stripped": seal(late, nil), "added": seal(nil, late), "swapped": seal(late, net.Certificate(parent, 0, chain.Precommit)),
 		"forged": seal(forged, forged), "no quorum": seal(short, short), "another block's": seal(other, other), "no commit": seal(opens, opens),
 	} {
-		if _, err := stream.Verify(net.Genesis, proposers.Order{child.Proposer}, m); err == nil {
+		if _, err := stream.Verify(net.Charter, proposers.Order{child.Proposer}, m); err == nil {
 			t.Errorf("%s: it was taken", name)
 		}
 	}
-	if _, err := stream.Verify(net.Genesis, proposers.Order{child.Proposer}, seal(late, late)); err != nil {
+	if _, err := stream.Verify(net.Charter, proposers.Order{child.Proposer}, seal(late, late)); err != nil {
 		t.Error(err)
 	}
 }
@@ -116,14 +116,14 @@ func TestAStatementMustCoverItsMessage(t *testing.T) {
 		"part out of turn":         {outOfTurn, false},
 		"seal out of turn":         {sealOutOfTurn, false},
 	} {
-		if _, err := stream.Verify(net.Genesis, order, c.m); (err == nil) != c.ok {
+		if _, err := stream.Verify(net.Charter, order, c.m); (err == nil) != c.ok {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
 
 func add(t *testing.T, b *stream.Buffer, m wire.Message) {
-	verified, err := stream.Verify(net.Genesis, order, m)
+	verified, err := stream.Verify(net.Charter, order, m)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -167,7 +167,7 @@ func TestAClaimMustBeOfAShapeThatCanBeKept(t *testing.T) {
 		"too many blobs":       {Statement: sign(0, chain.Seal, 0, large.Hash()), Header: &large},
 		"a commit for a polka": {Statement: sign(1, chain.Seal, 0, small.Hash()), Header: &small, Polka: net.Certificate(&small, 0, chain.Precommit)},
 	} {
-		if _, err := stream.Claim(net.Genesis, m); err == nil {
+		if _, err := stream.Claim(net.Charter, m); err == nil {
 			t.Errorf("%s: it was taken", name)
 		}
 	}

@@ -33,7 +33,7 @@ func (s *Shares) IntervalsWorth() int { return max(s.Capacity()/2, leastCapacity
 // IsFull reports whether the next block has no room to speak of: it has all the blobs that it may, or was large and nearly late.
 func (s *Shares) IsFull(h *chain.Header) bool {
 	took, allowed := s.timeOf(h)
-	return len(h.Blobs) == s.genesis.MaxBlobs || chain.SizeOf(h.Blobs) >= leastCapacity && took > allowed*3/4
+	return len(h.Blobs) == s.charter.MaxBlobs || chain.SizeOf(h.Blobs) >= leastCapacity && took > allowed*3/4
 }
 
 // timeOf returns how long after its parent the next block was sealed, and how long is in good time.
@@ -41,7 +41,7 @@ func (s *Shares) timeOf(h *chain.Header) (took, allowed time.Duration) {
 	if s.last != nil {
 		took = h.Elapsed - s.last.Elapsed
 	}
-	return took, 2 * max(s.genesis.BlockInterval.Duration, time.Second)
+	return took, 2 * max(s.charter.BlockInterval.Duration, time.Second)
 }
 
 // noteCarried takes the next block. The time since its parent's seal went into that one's votes and this one's shards, so both sizes count.

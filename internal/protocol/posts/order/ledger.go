@@ -74,22 +74,22 @@ func newArrears(date chain.Time) arrears {
 }
 
 // begin takes the date of the next block. A node that has just started may have sent clients away, as a gap does.
-func (a *arrears) begin(g *chain.Genesis, h *chain.Header, isFirst bool) {
+func (a *arrears) begin(charter *chain.Charter, h *chain.Header, isFirst bool) {
 	if h.Time < a.date { // The clocks were set back.
 		*a = newArrears(h.Time)
 	}
 	gap := h.Time.Sub(a.date)
-	if isFirst || isOutage(g, gap) {
+	if isFirst || isOutage(charter, gap) {
 		a.patientUntil = h.Time.Add(timing.RememberAgesFor)
 	}
-	if a.dated && isOutage(g, gap) {
-		a.resumed = resumption{h.Time, a.sinceOutages(g)}
-		if a.overflows(g, h.Time) {
+	if a.dated && isOutage(charter, gap) {
+		a.resumed = resumption{h.Time, a.sinceOutages(charter)}
+		if a.overflows(charter, h.Time) {
 			a.wide, a.wideUntil = a.lost()+gap, h.Time.Add(2*timing.LongestBacklog)
 			clear(a.floods) // A backlog may have been taken for one meanwhile.
 		}
 		// A client stays away for no longer than it was turned away.
-		a.outages, a.drainsFrom = a.outagesAt(g, h.Time), max(a.drainsFrom, h.Time.Add(min(gap, timing.RememberAgesFor)))
+		a.outages, a.drainsFrom = a.outagesAt(charter, h.Time), max(a.drainsFrom, h.Time.Add(min(gap, timing.RememberAgesFor)))
 	}
 	a.date, a.dated = h.Time, true
 	for name := range a.floods {
@@ -108,7 +108,7 @@ func (s *Shares) Recall(headers []*chain.Header) {
 	if len(headers) == 0 {
 		return
 	}
-	past, inForce := NewShares(s.genesis, s.registry), s.registry().Hash()
+	past, inForce := NewShares(s.charter, s.registry), s.registry().Hash()
 	for _, h := range headers {
 		if past.Commit(h, nil); h.Registry.InForce != inForce {
 			clear(past.buckets) // Its blobs were judged by other shares, and would empty a smaller bucket.
@@ -120,22 +120,22 @@ func (s *Shares) Recall(headers []*chain.Header) {
 	a.outages, a.drainsFrom, a.doubted, a.wide, a.wideUntil = was.outages, was.drainsFrom, was.doubted, was.wide, was.wideUntil
 }
 
-func isOutage(g *chain.Genesis, gap time.Duration) bool {
-	return gap > g.BlockInterval.Duration+timing.CutOffAfter
+func isOutage(charter *chain.Charter, gap time.Duration) bool {
+	return gap > charter.BlockInterval.Duration+timing.CutOffAfter
 }
 
 // outagesAt returns [arrears.outages] if no block comes until some date. No one outage counts for more than a share covers.
-func (a *arrears) outagesAt(g *chain.Genesis, at chain.Time) time.Duration {
-	if gap := at.Sub(a.date); isOutage(g, gap) {
+func (a *arrears) outagesAt(charter *chain.Charter, at chain.Time) time.Duration {
+	if gap := at.Sub(a.date); isOutage(charter, gap) {
 		return a.outages + min(gap, timing.LongestBacklog)
 	}
 	return a.outages
 }
 
 // overflows reports whether the outages may have left a backlog of over [timing.LongestBacklog], if no block comes until some date.
-func (a *arrears) overflows(g *chain.Genesis, at chain.Time) bool {
+func (a *arrears) overflows(charter *chain.Charter, at chain.Time) bool {
 	gap := at.Sub(a.date)
-	return isOutage(g, gap) && a.outages+gap > timing.LongestBacklog+timing.LongestHeight(g.BlockInterval.Duration)
+	return isOutage(charter, gap) && a.outages+gap > timing.LongestBacklog+timing.LongestHeight(charter.BlockInterval.Duration)
 }
 
 // lost returns how much time the outages have taken whose backlog may still be there.
@@ -148,29 +148,29 @@ func (a *arrears) lost() time.Duration {
 
 // sinceOutages returns for how long a backlog may have gone on growing after each of those outages, in all: until its client returned, and through liars' blocks.
 // That is no more than the outages took, since a client stays away for no longer than it was turned away, and honest blocks make up for liars'.
-func (a *arrears) sinceOutages(g *chain.Genesis) time.Duration {
-	return min(a.resumed.since+min(a.date.Sub(a.resumed.at), timing.RememberAgesFor+mostDoubted*g.BlockInterval.Duration), a.lost())
+func (a *arrears) sinceOutages(charter *chain.Charter) time.Duration {
+	return min(a.resumed.since+min(a.date.Sub(a.resumed.at), timing.RememberAgesFor+mostDoubted*charter.BlockInterval.Duration), a.lost())
 }
 
 // longestWait returns from how long a time a namespace that keeps within its share may have posts waiting, if no block comes until some date.
 // That is the outages and the time after each. If they add up to more than a ledger covers, the time that clients have to return counts in advance.
-func (a *arrears) longestWait(g *chain.Genesis, name chain.Namespace, at chain.Time) time.Duration {
-	since := a.sinceOutages(g)
+func (a *arrears) longestWait(charter *chain.Charter, name chain.Namespace, at chain.Time) time.Duration {
+	since := a.sinceOutages(charter)
 	switch {
 	case !a.dated:
 		return timing.LongestBacklog
-	case a.overflows(g, at):
+	case a.overflows(charter, at):
 		return a.lost() + since + at.Sub(a.date) + timing.RememberAgesFor
 	case a.date < a.wideUntil:
 		return a.lost() + since + timing.RememberAgesFor
-	case a.ledger(g, name, a.date).older > 0:
+	case a.ledger(charter, name, a.date).older > 0:
 		return max(a.wide, a.outages, timing.LongestBacklog) + since + timing.RememberAgesFor
 	}
-	return max(timing.LongestBacklog, a.outagesAt(g, at)+since)
+	return max(timing.LongestBacklog, a.outagesAt(charter, at)+since)
 }
 
 // end takes the rest of that block. drawn is the turns of its blobs that only a ledger has paid for.
-func (a *arrears) end(g *chain.Genesis, h *chain.Header, hadSlack bool, drawn []time.Duration) {
+func (a *arrears) end(charter *chain.Charter, h *chain.Header, hadSlack bool, drawn []time.Duration) {
 	switch {
 	case !hadSlack || len(drawn) > 0:
 		a.doubted = min(a.doubted+1, mostDoubted)
@@ -178,7 +178,7 @@ func (a *arrears) end(g *chain.Genesis, h *chain.Header, hadSlack bool, drawn []
 	case a.doubted > 0:
 		a.doubted--
 	default:
-		a.makeUp(g.BlockInterval.Duration)
+		a.makeUp(charter.BlockInterval.Duration)
 	}
 	switch {
 	case len(drawn) > 0:
@@ -189,8 +189,8 @@ func (a *arrears) end(g *chain.Genesis, h *chain.Header, hadSlack bool, drawn []
 		if a.lull == nil {
 			a.lullBegan = h.Time
 		}
-		if a.lull.Add(h.Proposer); g.IncludesHonest(g.Power(a.lull)) {
-			a.settled, a.lull = max(a.settled, a.lullBegan.Add(-travelTime-travelBlocks*g.BlockInterval.Duration)), nil
+		if a.lull.Add(h.Proposer); charter.IncludesHonest(charter.Power(a.lull)) {
+			a.settled, a.lull = max(a.settled, a.lullBegan.Add(-travelTime-travelBlocks*charter.BlockInterval.Duration)), nil
 			a.makeUp(a.outages)
 		}
 	}
@@ -207,10 +207,10 @@ func (a *arrears) makeUp(d time.Duration) {
 }
 
 // ledger returns a share's as of some date, without the tokens that it has forgotten.
-func (a *arrears) ledger(g *chain.Genesis, name chain.Namespace, at chain.Time) ledger {
+func (a *arrears) ledger(charter *chain.Charter, name chain.Namespace, at chain.Time) ledger {
 	l := a.ledgers[name]
 	if earliest := max(a.settled, at.Add(-timing.LongestBacklog)); l.paidTo < earliest {
-		l.older = max(l.older, min(l.older+earliest.Sub(max(l.paidTo, a.settled)), a.outagesAt(g, at)-timing.LongestBacklog))
+		l.older = max(l.older, min(l.older+earliest.Sub(max(l.paidTo, a.settled)), a.outagesAt(charter, at)-timing.LongestBacklog))
 		l.paidTo, l.rest = earliest, 0
 	}
 	l.turn = max(l.turn, a.turn)
@@ -218,9 +218,9 @@ func (a *arrears) ledger(g *chain.Genesis, name chain.Namespace, at chain.Time) 
 }
 
 // pay charges a ledger for one blob. If the bucket has not paid too, that takes a turn, which it returns.
-func (a *arrears) pay(g *chain.Genesis, name chain.Namespace, period time.Duration, alone bool) (turn time.Duration) {
-	l, cost := a.ledger(g, name, a.date), period
-	if lacking := l.lacks(g, period, 0, a.date); lacking > 0 {
+func (a *arrears) pay(charter *chain.Charter, name chain.Namespace, period time.Duration, alone bool) (turn time.Duration) {
+	l, cost := a.ledger(charter, name, a.date), period
+	if lacking := l.lacks(charter, period, 0, a.date); lacking > 0 {
 		old := min(lacking, l.older, cost)
 		l.older, cost = l.older-old, cost-old
 	}
@@ -233,8 +233,8 @@ func (a *arrears) pay(g *chain.Genesis, name chain.Namespace, period time.Durati
 }
 
 // lacks returns how much a ledger is short of a token after so many blobs, at some date, without its older tokens.
-func (l ledger) lacks(g *chain.Genesis, period time.Duration, ahead int, at chain.Time) time.Duration {
-	return time.Duration(ahead+1-burstBlocks*g.MaxBlobs)*period - (at.Sub(l.paidTo) - l.rest)
+func (l ledger) lacks(charter *chain.Charter, period time.Duration, ahead int, at chain.Time) time.Duration {
+	return time.Duration(ahead+1-burstBlocks*charter.MaxBlobs)*period - (at.Sub(l.paidTo) - l.rest)
 }
 
 // owes reports whether a registered namespace's ledger has a token left after so many blobs, at some date.
@@ -242,8 +242,8 @@ func (s *Shares) owes(name chain.Namespace, ahead int, at chain.Time) bool {
 	if name == "" || s.rate(name) == 0 {
 		return false
 	}
-	l := s.arrears.ledger(s.genesis, name, at)
-	return l.lacks(s.genesis, s.rate(name).Period(), ahead, at) <= l.older
+	l := s.arrears.ledger(s.charter, name, at)
+	return l.lacks(s.charter, s.rate(name).Period(), ahead, at) <= l.older
 }
 
 // Has reports whether a namespace has a token left after so many blobs, as of the last block.
@@ -254,15 +254,15 @@ func (s *Shares) Has(name chain.Namespace, ahead int) bool {
 // HasAt is [Shares.Has] at a later date. That is so for every post within its share that has waited through no outage of over [timing.LongestBacklog].
 func (s *Shares) HasAt(name chain.Namespace, ahead int, at chain.Time) bool {
 	_, inBucket := s.within(name, ahead, 0)
-	return inBucket || (!s.IsFlood(name) || s.arrears.overflows(s.genesis, at)) && s.owes(name, ahead, max(at, s.arrears.date))
+	return inBucket || (!s.IsFlood(name) || s.arrears.overflows(s.charter, at)) && s.owes(name, ahead, max(at, s.arrears.date))
 }
 
 // LargestBacklog returns how many blobs a registered namespace that keeps within its share may
 // have waiting at some date. It does not go by the tokens, on which a node that has restarted would differ.
 func (s *Shares) LargestBacklog(name chain.Namespace, at chain.Time) int {
-	g, at := s.genesis, max(at, s.arrears.date)
-	age := min(max(0, at.Sub(g.Time)), s.arrears.longestWait(g, name, at), s.longestProved()) + 2*g.ClockBound.Duration
-	return burstBlocks*g.MaxBlobs + int(age/s.rate(name).Period())
+	charter, at := s.charter, max(at, s.arrears.date)
+	age := min(max(0, at.Sub(charter.Time)), s.arrears.longestWait(charter, name, at), s.longestProved()) + 2*charter.ClockBound.Duration
+	return burstBlocks*charter.MaxBlobs + int(age/s.rate(name).Period())
 }
 
 // longestProved returns for how long a backlog a proof has room: the time in which all shares together earn [provedBlobs],
@@ -275,7 +275,7 @@ func (s *Shares) longestProved() time.Duration {
 // NoteFlood takes the proof that a registered namespace has more waiting than that. For [floodBlocks] it then has only its bucket.
 // The proof is void while the namespace's own backlog may be from outages that add up to more than [Shares.longestProved].
 func (s *Shares) NoteFlood(name chain.Namespace) {
-	if a := &s.arrears; a.longestWait(s.genesis, name, a.date) <= s.longestProved() {
+	if a := &s.arrears; a.longestWait(s.charter, name, a.date) <= s.longestProved() {
 		a.floods[name] = floodBlocks
 	}
 }

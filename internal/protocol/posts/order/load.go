@@ -28,7 +28,7 @@ const (
 
 // Load counts waiting blobs by account, and says who may add to them.
 type Load struct {
-	genesis  *chain.Genesis
+	charter  *chain.Charter
 	registry *chain.Registry
 	blobs    map[Account]int
 	excess   map[Account]int // only of those that have some
@@ -36,8 +36,8 @@ type Load struct {
 }
 
 // NewLoad returns a Load of nothing.
-func NewLoad(g *chain.Genesis, r *chain.Registry) *Load {
-	return &Load{genesis: g, registry: r, blobs: map[Account]int{}, excess: map[Account]int{}}
+func NewLoad(charter *chain.Charter, r *chain.Registry) *Load {
+	return &Load{charter: charter, registry: r, blobs: map[Account]int{}, excess: map[Account]int{}}
 }
 
 // Add counts blobs in.
@@ -59,9 +59,9 @@ func (l *Load) reserved(a Account) int {
 	if a.IsRegistry() {
 		return reservedChanges
 	}
-	g := l.genesis
+	charter := l.charter
 	if registration, _ := l.registry.Lookup(a.Namespace); registration.Share > 0 {
-		return burstBlocks*g.MaxBlobs + int(earnedBlocks*g.BlockInterval.Duration/registration.Share.Period())
+		return burstBlocks*charter.MaxBlobs + int(earnedBlocks*charter.BlockInterval.Duration/registration.Share.Period())
 	}
 	return 0
 }
@@ -78,14 +78,14 @@ func (l *Load) Fits(a Account, blobs int, leeway Leeway) bool {
 	if l.blobs[a] == 0 {
 		return true
 	}
-	g, mine := l.genesis, l.Beyond(a, blobs)
+	charter, mine := l.charter, l.Beyond(a, blobs)
 	levelled := mine
 	for other, excess := range l.excess {
 		if other != a {
 			levelled += min(excess, mine)
 		}
 	}
-	own, extra := ownBlocks*g.MaxBlobs, int(leeway)*g.MaxBlobs
-	shared := int(int64(sharedBlocks*g.MaxBlobs) * int64(g.Rate()-l.registry.Reserved()) / int64(g.Rate()))
+	own, extra := ownBlocks*charter.MaxBlobs, int(leeway)*charter.MaxBlobs
+	shared := int(int64(sharedBlocks*charter.MaxBlobs) * int64(charter.Rate()-l.registry.Reserved()) / int64(charter.Rate()))
 	return mine <= own+extra && levelled <= max(shared, own)+extra
 }

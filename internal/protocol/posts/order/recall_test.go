@@ -32,7 +32,7 @@ func TestARestartAmidALongFloodAgreesOnItsTokens(t *testing.T) {
 			for range older + order.RecalledBlocks {
 				headers = append(headers, commit(time.Second, net.MaxBlobs))
 			}
-			started := order.NewShares(net.Genesis, func() *chain.Registry { return &w.InForce })
+			started := order.NewShares(net.Charter, func() *chain.Registry { return &w.InForce })
 			started.Recall(headers[older:])
 			var ran, restarted []int
 			for range 6 {

@@ -176,7 +176,7 @@ func TestBlocksThatPassAPostOverHaveItsStandbysDoubted(t *testing.T) {
 		"blocks that have no room": {net.MaxBlobs - 1, 4},
 	} {
 		n, _ := handed(t)
-		n.blockAfter(2*timing.Transfer(net.Genesis) - timing.BackupAfter - ms) // The post could not have reached this one.
+		n.blockAfter(2*timing.Transfer(net.Charter) - timing.BackupAfter - ms) // The post could not have reached this one.
 		for i := 1; i <= 2*c.blocks; i++ {
 			if n.block(pool.Refs("b", n.NewBlobs(c.others))...); n.Buried() != (i%c.blocks == 0) {
 				t.Errorf("%s: wrong after %d of them", name, i)
@@ -236,7 +236,7 @@ func newLargeNode(t *testing.T) (n *node, full []chain.Blob) {
 	large := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = 60 })
 	n = newNode(t)
 	n.World = poststest.New(large)
-	n.Pool = pool.New(large.Genesis, n.Key.Public())
+	n.Pool = pool.New(large.Charter, n.Key.Public())
 	for i := range byte(30) {
 		full = append(full, chaintest.Blob(slices.Repeat([]byte{i}, chain.MaxBlobSize)))
 	}

@@ -135,7 +135,7 @@ func (p *Pool) keepsHold(post *Post, now time.Time) bool {
 		return false
 	}
 	if post.heldUntil.IsZero() {
-		post.heldUntil = now.Add(timing.StaleAfter(p.genesis.BlockInterval.Duration))
+		post.heldUntil = now.Add(timing.StaleAfter(p.charter.BlockInterval.Duration))
 	}
 	if now.Before(post.heldUntil) {
 		return true

@@ -40,7 +40,7 @@ type node struct {
 
 func newNode(t *testing.T) *node {
 	w := poststest.New(net)
-	return &node{Pool: pool.New(net.Genesis, w.Key.Public()), World: w, t: t, answers: map[pool.Client]pool.Answer{}}
+	return &node{Pool: pool.New(net.Charter, w.Key.Public()), World: w, t: t, answers: map[pool.Client]pool.Answer{}}
 }
 
 func (n *node) post(ns chain.Namespace, blobs ...chain.Blob) pool.Client {
@@ -341,7 +341,7 @@ func TestAPostInABacklogAlwaysHasASignatureThatLasts(t *testing.T) {
 			if sent, _ := n.HandOver(n, standbys[:1], 1, 0); len(sent) > 0 {
 				handed, handovers = sent[0].Message.Signed.Time, handovers+1
 			}
-			if waited := n.only().Waited; waited != time.Duration(block)*time.Second || !timing.Outlasts(net.Genesis, handed, n.Tip().Elapsed) {
+			if waited := n.only().Waited; waited != time.Duration(block)*time.Second || !timing.Outlasts(net.Charter, handed, n.Tip().Elapsed) {
 				t.Fatalf("by its writer: %t; after %d blocks it has waited %v, and its standby has a signature of %v", byWriter, block, waited, handed)
 			}
 			n.fullBlock()

@@ -32,7 +32,7 @@ type World struct {
 // New returns the world of the first validator, at the genesis.
 func New(n *chaintest.Network) *World {
 	w := &World{Net: n, Key: n.Keys[0], Time: n.Time, InForce: n.FirstRegistry, Verdicts: map[chain.Hash]error{}}
-	w.shares = order.NewShares(n.Genesis, w.Registry)
+	w.shares = order.NewShares(n.Charter, w.Registry)
 	return w
 }
 

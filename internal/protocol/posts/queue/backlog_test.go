@@ -19,7 +19,7 @@ func BenchmarkPlan(b *testing.B) {
 	for _, size := range []int{6, 60, 240} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			net := chaintest.New(40, func(p *chain.Params) { p.MaxBlobs = size })
-			f := &fixture{Queue: queue.New(net.Genesis), World: poststest.New(net)}
+			f := &fixture{Queue: queue.New(net.Charter), World: poststest.New(net)}
 			refs := pool.Refs("a", f.NewBlobs(6*size))
 			for i := range refs {
 				signed := net.SignPost(net.Keys[i%40], nil, refs[i:i+1], 0)
@@ -37,7 +37,7 @@ func BenchmarkPlan(b *testing.B) {
 
 func TestALargeBlockOfPostsWithManyOriginsIsNotFetchedSeveralTimes(t *testing.T) {
 	net := chaintest.New(40, func(p *chain.Params) { p.MaxBlobs = 240 })
-	f := &fixture{Queue: queue.New(net.Genesis), World: poststest.New(net)}
+	f := &fixture{Queue: queue.New(net.Charter), World: poststest.New(net)}
 	f.register("rollup", 200*chain.BlobPerSecond)
 	for _, ref := range pool.Refs("rollup", f.NewBlobs(net.MaxBlobs)) {
 		signed := net.SignPost(net.Keys[0], nil, []chain.BlobRef{ref}, 0)

@@ -27,7 +27,7 @@ func draw(p *planner, w *window, lacking []*order.Post) {
 				owing.Add(r.origin)
 			}
 		}
-		places := drawSize(p.genesis, origins) - owing.Len()
+		places := drawSize(p.charter, origins) - owing.Len()
 		slices.SortFunc(origins, func(a, b int) int { return cmp.Compare(placeBy(p.lot, a), placeBy(p.lot, b)) })
 		for _, origin := range origins {
 			if places > 0 && w.owed[origin] == 0 && askDrawn(p, w, choices[origin]) {
@@ -63,15 +63,15 @@ func choicesAmong(p *planner, posts []*order.Post, reserved bool) (origins []int
 }
 
 // drawSize returns how many of some origins to ask at once. The most that can lie are those with the least power.
-func drawSize(g *chain.Genesis, origins []int) int {
+func drawSize(charter *chain.Charter, origins []int) int {
 	var powers []uint64
 	for _, origin := range origins {
-		powers = append(powers, g.Validators[origin].Power)
+		powers = append(powers, charter.Validators[origin].Power)
 	}
 	slices.Sort(powers)
 	var power uint64
 	for liars := range powers {
-		if power += powers[liars]; g.IncludesHonest(power) {
+		if power += powers[liars]; charter.IncludesHonest(power) {
 			honest := len(origins) - liars
 			return (honestDrawn*len(origins) + honest - 1) / honest
 		}
@@ -89,7 +89,7 @@ func askDrawn(p *planner, w *window, choices []choice) bool {
 	bytes := 0
 	for _, c := range choices {
 		post, o := c.post, c.offer
-		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > chain.MaxBlobSize || w.owed[o.origin]+len(post.Refs) > p.genesis.MaxBlobs) {
+		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > chain.MaxBlobSize || w.owed[o.origin]+len(post.Refs) > p.charter.MaxBlobs) {
 			break
 		}
 		wasAsked := slices.ContainsFunc(p.requestsFor(post), func(r *request) bool { return r.origin == o.origin })

@@ -20,7 +20,7 @@ const ms = time.Millisecond
 
 var (
 	net      = chaintest.New(40)
-	transfer = timing.Transfer(net.Genesis)
+	transfer = timing.Transfer(net.Charter)
 )
 
 // fixture is one proposer's queue. Each origin is also the author of its posts.
@@ -37,13 +37,13 @@ type fixture struct {
 
 // newFixture registers namespaces with half a blob a second each, and gives the commons as much.
 func newFixture(t *testing.T, registered ...chain.Namespace) *fixture {
-	f := &fixture{Queue: queue.New(net.Genesis), World: poststest.New(net), t: t, bytes: map[chain.BlobRef]chain.Blob{}, own: map[chain.Hash]chain.Blob{}}
+	f := &fixture{Queue: queue.New(net.Charter), World: poststest.New(net), t: t, bytes: map[chain.BlobRef]chain.Blob{}, own: map[chain.Hash]chain.Blob{}}
 	for _, ns := range registered {
 		f.register(ns, chain.BlobPerSecond/2)
 		f.InForce.Commons = chain.Commons(chain.BlobPerSecond / 2)
 	}
 	for _, v := range net.Validators {
-		f.pools = append(f.pools, pool.New(net.Genesis, v.Key))
+		f.pools = append(f.pools, pool.New(net.Charter, v.Key))
 	}
 	return f
 }

@@ -1,0 +1,125 @@
+package chain
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// Charter is what governs a run of heights: who votes, and within what limits. The genesis holds the first, and no release
+// changes it yet. Code that takes part in the chain holds one charter. Code that verifies history holds the [Genesis],
+// whose methods look up the charter of each height. A Charter must not be changed, and is safe for concurrent use.
+type Charter struct {
+	// Genesis has what is fixed for the chain's life. The fields below hide its first values.
+	*Genesis
+
+	// ID is how headers name the charter. That of the first is the hash of the genesis.
+	ID         Hash
+	Validators []Member
+	MaxBlobs   int
+	Retention  Duration
+	Operator   PublicKey
+
+	validatorsHash Hash
+	totalPower     uint64
+	keys           []*ed25519.ExpandedPublicKey // the voting keys
+	indexes        map[PublicKey]int            // by network key
+	voters         map[PublicKey]int            // by voting key
+}
+
+// Member is a validator under a charter. In the first, its one key of the genesis is both its network key and its voting key.
+type Member struct {
+	Name string
+	// Key is the network key. It names the member, and signs its sessions, its posts and the shards that it deals.
+	Key PublicKey
+	// VotingKey signs statements, lapses and heads.
+	VotingKey PublicKey
+	// BLSKey is a compressed point of BLS12-381, for attestations. It is zero in the first charter.
+	BLSKey [48]byte
+	Power  uint64
+}
+
+// CharterAt returns the charter that governs a height.
+func (g *Genesis) CharterAt(height uint64) *Charter { return g.first }
+
+// NewestCharter returns the latest charter that is known. It is for limits and names that belong to no particular block.
+func (g *Genesis) NewestCharter() *Charter { return g.first }
+
+// firstCharter checks the validators of a genesis. The result has no ID yet.
+func (g *Genesis) firstCharter() (*Charter, error) {
+	ch := &Charter{Genesis: g, MaxBlobs: g.MaxBlobs, Retention: g.Retention, Operator: g.Operator}
+	for _, v := range g.Validators {
+		ch.Validators = append(ch.Validators, Member{Name: v.Name, Key: v.Key, VotingKey: v.Key, Power: v.Power})
+	}
+	return ch, ch.indexMembers()
+}
+
+// indexMembers checks the members, and sets the fields that follow from them.
+func (ch *Charter) indexMembers() error {
+	ch.indexes, ch.voters = map[PublicKey]int{}, map[PublicKey]int{}
+	names := map[string]bool{}
+	set := []byte("barge/1/validators\x00")
+	for i, v := range ch.Validators {
+		key, err := ed25519.NewExpandedPublicKey(v.VotingKey[:])
+		switch {
+		case !isName(v.Name):
+			return fmt.Errorf("validator name %q is not 1 to 32 characters of a-z, 0-9 and -", v.Name)
+		case err != nil:
+			return fmt.Errorf("the key of %s is not an Ed25519 key", v.Name)
+		case names[v.Name] || ch.IndexOf(v.Key) >= 0 || ch.IndexOfVoter(v.VotingKey) >= 0:
+			return fmt.Errorf("the name or the key of %s is listed twice", v.Name)
+		case v.Power == 0 || v.Power > maxPower:
+			return fmt.Errorf("the power of %s must be 1 to %d", v.Name, uint64(maxPower))
+		}
+		names[v.Name], ch.indexes[v.Key], ch.voters[v.VotingKey] = true, i, i
+		ch.keys = append(ch.keys, key)
+		ch.totalPower += v.Power
+		set = binary.BigEndian.AppendUint64(append(appendName(set, v.Name), v.Key[:]...), v.Power)
+	}
+	ch.validatorsHash = Sum(set)
+	return nil
+}
+
+// IndexOf returns the index of the validator that has a network key, or -1.
+func (ch *Charter) IndexOf(key PublicKey) int { return indexIn(ch.indexes, key) }
+
+// IndexOfVoter returns the index of the validator that has a voting key, or -1.
+func (ch *Charter) IndexOfVoter(key PublicKey) int { return indexIn(ch.voters, key) }
+
+func indexIn(indexes map[PublicKey]int, key PublicKey) int {
+	if i, ok := indexes[key]; ok {
+		return i
+	}
+	return -1
+}
+
+// Power adds up the voting power of s. Indexes that name nobody count for nothing.
+func (ch *Charter) Power(s Set) uint64 {
+	var power uint64
+	for i, v := range ch.Validators {
+		if s.Has(i) {
+			power += v.Power
+		}
+	}
+	return power
+}
+
+// PowerShare returns a validator's part of the total power.
+func (ch *Charter) PowerShare(validator int) float64 {
+	return float64(ch.Validators[validator].Power) / float64(ch.totalPower)
+}
+
+// MaxFaultyPower returns the most power that the faulty validators may have.
+func (ch *Charter) MaxFaultyPower() uint64 { return (ch.totalPower - 1) / 3 }
+
+// IsQuorum reports whether power is more than two thirds of the total. That is
+// 81 of 120 equal validators: two sets of 2f+1 = 79 could share only liars.
+func (ch *Charter) IsQuorum(power uint64) bool { return 3*power > 2*ch.totalPower }
+
+// IncludesHonest reports whether power is more than the faulty validators can
+// have, which is less than a third of the total.
+func (ch *Charter) IncludesHonest(power uint64) bool { return 3*power >= ch.totalPower }
+
+// MaxBlockBytes is the most blob data that one block can carry.
+func (ch *Charter) MaxBlockBytes() int { return ch.MaxBlobs * MaxBlobSize }
