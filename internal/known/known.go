@@ -1,5 +1,5 @@
 // Package known marks the tests that show a bug which is still open. Such a test runs, and is expected to fail.
-// The README's known issues describe each bug, under the same number.
+// docs/known-issues.md describes each bug, under the same number.
 //
 // A failure cannot be taken back, so the test runs once more in a process of its own, and this one judges how that ended:
 //
@@ -55,7 +55,7 @@ func judge(t *testing.T, bug int, symptom string, passed func(format string, arg
 	case ended("FAIL"):
 		t.Logf("bug %d is open, as expected:\n%s", bug, quoted(output))
 	case ended("PASS"):
-		passed("bug %d did not show. If it is fixed, take this mark away, and its line from the README's known issues", bug)
+		passed("bug %d did not show. If it is fixed, take this mark away, and its line from docs/known-issues.md", bug)
 	default:
 		t.Errorf("the test of bug %d neither passed nor failed:\n%s", bug, output)
 	}

@@ -12,7 +12,7 @@ import (
 
 var (
 	journalState = regexp.MustCompile(`(?m)^- \*\*Bug:\*\* (\d+)\n- \*\*State:\*\* (fixed|partly fixed|open)$`)
-	knownIssue   = regexp.MustCompile(`(?m)^\| \[(\d+)\]\(journal/bugs/`)
+	knownIssue   = regexp.MustCompile(`(?m)^\| \[(\d+)\]\(\.\./journal/bugs/`)
 	knownMark    = regexp.MustCompile(`(?m)^\t+if known\.(?:Open|Sometimes)\(t, (\d+),`)
 )
 
@@ -37,7 +37,7 @@ func TestEveryOpenBugIsInTheJournalTheReadmeAndATest(t *testing.T) {
 	}
 	want := slices.Sorted(maps.Keys(open))
 	tests := strings.Join(slices.Collect(maps.Values(filesEndingIn(t, repository, "_test.go"))), "\n")
-	for what, got := range map[string][]string{"the README lists": numbers(knownIssue, documents["README.md"]), "tests are marked for": numbers(knownMark, tests)} {
+	for what, got := range map[string][]string{"the known issues are": numbers(knownIssue, documents["docs/known-issues.md"]), "tests are marked for": numbers(knownMark, tests)} {
 		if !slices.Equal(got, want) {
 			t.Errorf("the journal's open bugs are %v, and %s %v", want, what, got)
 		}

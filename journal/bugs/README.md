@@ -1,7 +1,7 @@
 # The numbered bugs
 
 Independent reviews of `6dca25a` found bugs 1 to 91, and testers found the rest while those were being fixed. Each file says how the bug showed, who found it, its cause, its fix, its tests and what the fix cost.
-Those that are not fixed are also in the [known issues](../../README.md#known-issues). [bugs.md](../bugs.md) has the earlier ones.
+Those that are not fixed are also in the [known issues](../../docs/known-issues.md). [bugs.md](../bugs.md) has the earlier ones.
 
 | Bug | What went wrong | State |
 |---|---|---|
