@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/barge-chain/barge/client"
-	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/node/usage"
 	"github.com/barge-chain/barge/internal/node/version"
 	"github.com/barge-chain/barge/internal/storage/store"
@@ -90,12 +89,10 @@ func (r registry) addStatus(n *node) {
 	r.gauge("round", "The round of the height being decided.", func() int { return status().Round })
 	r.gauge("voting", "1 if this node is a validator that may sign.", func() int { return one(status().Voting) })
 	for i, v := range n.home.Genesis.Validators {
-		if n.home.Role() == home.Validator {
-			r.gauge("awaited", "1 while validators whose starts are not proved wait for this one's answer, or for barge resume.", func() int {
-				order := status().Resume
-				return one(order != nil && order.Without.Has(i))
-			}, "validator", v.Name)
-		}
+		r.gauge("awaited", "1 while validators whose starts are not proved wait for this one's answer, or for barge resume.", func() int {
+			order := status().Resume
+			return one(order != nil && order.Without.Has(i))
+		}, "validator", v.Name)
 	}
 	r.gauge("peers", "Connected peers.", func() int { return status().Peers })
 	r.gauge("streams", "Proposal streams held in memory.", func() int { return status().Streams })
