@@ -29,6 +29,7 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | `TestRollupsHearAbsentOnlyForWhatNeverExisted`, `TestAPointerHasOneMeaningForAllTime`, `TestAFalseManifestMeansNothingForAllTime`, `TestUnknownData` and others of pointers | A short pointer's miss is 503, and a wrong namespace 400 | As bug 550 demands. Each 404 is still asked of a pointer that names its block, but for a height still to come, where none can |
 | `TestValidatorsOfTwoErasAreNoQuorum`, `TestAQuorumThatSeesAnOrderWhichItLacksCommitsNothing`, `TestANodeThatLacksTheOrderTakesNoBlockOfItsEraAndSaysSo`, `TestAFollowerHeedsOnlyTheEraOfItsOrderOrOfItsOwnBlocks` | A node without the order no longer follows its era | Stricter on answers. A new test has such a node follow once a peer has passed the order on |
 | `TestHowManyBlocksAWindowLasts` | A first block is 500 minutes ahead, not a year, and pauses expiry for all of that | The cap on the pause was bug 13 |
+| The harness, `TestChaos`, the scripts, and the tests of `barge bench`, `barge devnet` and a launch | They name the steady pace, which was the default. `TestChaos` also runs at the eager one | Not yet read |
 | The record's checker for real nodes | It allows a 410 by W3 once the window has really passed | The fix of bug 157. The simulator's is unchanged |
 
 ## Tests of open bugs

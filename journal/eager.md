@@ -42,4 +42,21 @@ On the whole Tidewater network three runs gave medians of 0.56 to 0.61 s and p99
 Of the mean 0.61 s, 0.27 are the votes, 0.24 the way to the proposer and the wait for the height before, and 0.09 the hops from and to the follower.
 We did not run it there without the wait, or again with loss.
 
-Steady stays the default, because a rollup's readers may count on a block a second, and headers are kept for good.
+Steady stayed the default at first, because a rollup's readers may count on a block a second, and headers are kept for good.
+
+## Eager becomes the default
+
+The p99 of the wait is the number that matters, and no change of the protocol gains as much as this one of a default. At `b930fe78`, one run each, on one machine with emulated regions:
+
+| | Steady | Eager |
+|---|---|---|
+| 40 validators, healthy: mean; p99 | 1.01; 2.59 s | 0.57; 0.99 s |
+| 10 of 31 flood: p99 | 3.82 s | 1.33 s |
+| 8 MiB on a rested chain | 11.5 to 12.0 s | 5.1 to 5.8 s |
+| Blocks a second | 1.00 | 1.95 |
+
+At one block a second the ideal queue alone has a p99 of about 2 s. The price is twice the headers and certificates, for the same blobs.
+We kept the steady pace, although dropping it would delete the hold past the tick, the credit for full blocks and the gathering of batches: chains that exist have it in their genesis.
+
+Every test that ran at the steady pace names it, most through the harness. The simulator's seeds, the hostile members and the black box already drew either pace, and `TestChaos` now runs its storm at both.
+The tests of the README and of the package follow the default, since that is what they test.

@@ -17,7 +17,7 @@ import (
 func runBench(t *testing.T, args ...string) (r report.Report) {
 	t.Helper()
 	out := t.TempDir()
-	text, err := harness.Barge(t, append([]string{"bench", "--block-interval=250ms", "--duration=4s", "--reads=20", "--out", out}, args...)...)
+	text, err := harness.Barge(t, append([]string{"bench", "--pace=steady", "--block-interval=250ms", "--duration=4s", "--reads=20", "--out", out}, args...)...)
 	if err != nil {
 		t.Fatalf("%v\n%s", err, text)
 	}
@@ -53,7 +53,7 @@ func TestBenchSignsPosts(t *testing.T) {
 
 func TestBenchTimesPayloads(t *testing.T) {
 	t.Parallel()
-	text, err := harness.Barge(t, "bench", "--block-interval=100ms", "--payloads=1", "--public")
+	text, err := harness.Barge(t, "bench", "--pace=steady", "--block-interval=100ms", "--payloads=1", "--public")
 	if err != nil || strings.Count(text, "saved in") != 4 {
 		t.Fatalf("%v\n%s", err, text)
 	}
@@ -61,7 +61,7 @@ func TestBenchTimesPayloads(t *testing.T) {
 
 func TestBenchTimesSignedPayloads(t *testing.T) {
 	t.Parallel()
-	text, err := harness.Barge(t, "bench", "--block-interval=100ms", "--payloads=1", "--signed", "--commons=closed")
+	text, err := harness.Barge(t, "bench", "--pace=steady", "--block-interval=100ms", "--payloads=1", "--signed", "--commons=closed")
 	if err != nil || strings.Count(text, "saved in") != 2 {
 		t.Fatalf("%v\n%s", err, text)
 	}
@@ -107,7 +107,7 @@ func TestBenchPostsThroughClientsThatFailOver(t *testing.T) {
 func TestBenchRunsFlooders(t *testing.T) {
 	t.Parallel()
 	for stay, reconnects := range map[string]string{"true": "0", "false": "[1-9][0-9]*"} {
-		text, err := harness.Barge(t, "bench", "--seed=1", "--duration=4s", "--reads=0", "--signed",
+		text, err := harness.Barge(t, "bench", "--pace=steady", "--seed=1", "--duration=4s", "--reads=0", "--signed",
 			"--flooding-validators=1", "--flooding-followers=1", "--flooders-stay="+stay)
 		for _, want := range []string{`on 4 nodes`, `v003 sent ([1-9][0-9]* [a-z ]+,? (and )?){8}withheld [1-9]`, `f000 sent [1-9].* reconnected ` + reconnects + ` times`} {
 			if err != nil || !regexp.MustCompile(want).MatchString(text) {

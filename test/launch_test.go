@@ -33,7 +33,7 @@ func TestARealLaunchAndALaterFollower(t *testing.T) {
 	}
 
 	// All that reaches the operator's desk is each validator's contact.json.
-	assemble := []string{"genesis", "--dir", charter, "--chain-id", "launch", "--operator-key", operatorKey, "--block-interval", "250ms", "--commons", "open"}
+	assemble := []string{"genesis", "--dir", charter, "--chain-id", "launch", "--operator-key", operatorKey, "--pace", "steady", "--block-interval", "250ms", "--commons", "open"}
 	for _, v := range network.Nodes[:4] {
 		barge("keygen", "--home", string(network.Home(v)), "--name", v.Name, "--address", v.P2P)
 		sent := filepath.Join(desk, v.Name+".json")

@@ -35,7 +35,7 @@ func TestStrangersDelayNoTokenHolderAtNodesWithLittleCPU(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The bench fails if a post is not saved, and reports that too.
-	text, _ := exec.CommandContext(t.Context(), binary, "bench", "--binary", pinned, "--validators=5", "--followers=0", "--public", "--tls",
+	text, _ := exec.CommandContext(t.Context(), binary, "bench", "--pace=steady", "--binary", pinned, "--validators=5", "--followers=0", "--public", "--tls",
 		"--seed=1", "--duration=70s", "--drain=90s", "--reads=20", "--json", "--strangers=64").Output()
 	var r report.Report
 	if err := json.Unmarshal(text, &r); err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/node/home"
 )
@@ -31,6 +32,7 @@ func main() {
 func initCommand() *cobra.Command {
 	var dir, hosts string
 	options, t := devnet.DefaultOptions(), defaultTuning
+	options.Pace = chain.Steady // CometBFT waits for its interval.
 	cmd := &cobra.Command{
 		Use: "init", Short: "Write a network, as 'barge init' does", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) (err error) {

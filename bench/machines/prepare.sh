@@ -25,7 +25,7 @@ trap 'rm -rf "$scratch"' EXIT
 paces=steady choice=()
 [[ $("$program" init --help) != *--pace* ]] || paces='steady eager'
 for pace in $paces; do
-	[ "$pace" = steady ] || choice=(--pace "$pace")
+	[ "$paces" = steady ] || choice=(--pace "$pace")
 	"$program" init --dir "$scratch/net" --hosts "$hosts" --open-posts --validators "$validators" \
 		--followers $(($(grep -c '^[^#]' "$hosts") - validators)) "${choice[@]}" "$@" >/dev/null
 	tar -C "$scratch" -c net | xz -1 >"$kit/nets/$build-$layout-$pace.txz"

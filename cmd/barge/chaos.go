@@ -67,7 +67,7 @@ For a network on several machines, see 'barge chaos record'.`,
 	flags.DurationVar(&f.Gap, "gap", 3*time.Second, "mean time between the faults of a storm; their lengths scale with it")
 	flags.DurationVar(&f.BlockInterval, "block-interval", f.BlockInterval, "time between blocks")
 	flags.DurationVar(&f.Retention, "retention", 45*time.Second, "how long blobs are served; keep it short, so that they expire")
-	flags.StringVar((*string)(&f.Pace), "pace", string(f.Pace), "steady or eager")
+	flags.StringVar((*string)(&f.Pace), "pace", string(f.Pace), "eager or steady")
 	addLoadFlags(flags, &f.Load)
 	flags.StringVar(&f.dir, "dir", "", "a new `folder` for the network, its logs and the record (default a temporary one, kept on failure)")
 	flags.IntVar(&f.BasePort, "base-port", 0, "first port; each node takes four (default any that are free)")

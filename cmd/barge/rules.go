@@ -15,7 +15,7 @@ func addRuleFlags(flags *pflag.FlagSet, r *launch.Rules) {
 	flags.DurationVar(&r.BlockInterval, "block-interval", r.BlockInterval, "time between blocks")
 	flags.IntVar(&r.MaxBlobs, "max-blobs", r.MaxBlobs, "most blobs in a block")
 	flags.DurationVar(&r.Retention, "retention", r.Retention, "how long blobs are served")
-	flags.StringVar((*string)(&r.Pace), "pace", string(r.Pace), "steady (a block each interval) or eager (a block as soon as there are blobs)")
+	flags.StringVar((*string)(&r.Pace), "pace", string(r.Pace), "eager (a block as soon as there are blobs, and at least one each interval) or steady (exactly one each interval)")
 	flags.TextVar(&r.Registry.Commons, "commons", r.Registry.Commons, "the `rule` for names that are not registered: open, closed, or a share in blobs a second")
 	flags.Func("registry", "start with the namespaces in this `file`, as 'barge namespace list --json' prints them, and with its commons unless --commons is given", func(path string) error {
 		file, err := readRegistryFile(path)

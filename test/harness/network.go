@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/wan"
@@ -37,11 +38,11 @@ func Size(validators, followers int) func(*devnet.Options) {
 	return func(o *devnet.Options) { o.Validators, o.Followers = validators, followers }
 }
 
-// New writes a network with four blocks a second on free ports, and starts nothing.
+// New writes a network with a steady four blocks a second on free ports, and starts nothing.
 func New(t testing.TB, adjust ...func(*devnet.Options)) *Network {
 	t.Helper()
 	o := devnet.DefaultOptions()
-	o.BlockInterval = 250 * time.Millisecond
+	o.Pace, o.BlockInterval = chain.Steady, 250*time.Millisecond
 	for _, change := range adjust {
 		change(&o)
 	}

@@ -19,7 +19,7 @@ import (
 
 func create(t *testing.T, h history.Options) (*devnet.Network, error) {
 	o := devnet.DefaultOptions()
-	o.History = h
+	o.History, o.Pace = h, chain.Steady
 	return devnet.Init(t.TempDir(), o)
 }
 

@@ -41,11 +41,11 @@ type Rules struct {
 	GenesisTime time.Time
 }
 
-// DefaultRules are a block of up to 6 blobs each second, kept for 18 days, and an open commons.
+// DefaultRules are the eager pace with up to 6 blobs a second, kept for 18 days, and an open commons.
 func DefaultRules() Rules {
 	return Rules{
 		BlockInterval: time.Second, MaxBlobs: 6, Retention: 432 * time.Hour,
-		Pace: chain.Steady, ClockBound: 500 * time.Millisecond, Registry: chain.Registry{Commons: chain.CommonsOpen},
+		Pace: chain.Eager, ClockBound: 500 * time.Millisecond, Registry: chain.Registry{Commons: chain.CommonsOpen},
 	}
 }
 
