@@ -5,9 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/bench"
 	"github.com/barge-chain/barge/internal/lab/bench/report"
 	"github.com/barge-chain/barge/test/harness"
@@ -49,6 +51,24 @@ func TestBenchExplainsTheWaitAndTheCost(t *testing.T) {
 func TestBenchSignsPosts(t *testing.T) {
 	t.Parallel()
 	runBench(t, "--seed=1", "--signed", "--public", "--commons=closed")
+}
+
+// A closed commons shows that the signed run's posts are all signed, the payloads' pieces too.
+func TestBenchPlaysHarbor(t *testing.T) {
+	t.Parallel()
+	for name, args := range map[string][]string{
+		"commons": {"--public"},
+		"shares":  {"--signed", "--commons=closed", "--binary", harness.Binary(t)},
+		"clients": {"--signed", "--clients"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := runBench(t, append(args, "--seed=1", "--traffic=harbor", "--load=6", "--warmup=0s", "--validators=1", "--retention=1h")...)
+			unread := slices.ContainsFunc(r.Harbor.Classes, func(s report.Score) bool { return s.Unread > 0 || s.Read.Count != s.Wait.Count })
+			if len(r.Harbor.Classes) != 3 || unread || r.Harbor.Scanned == 0 || r.Rules.Pace != chain.Eager || r.Usage[0].CPUPerByte.Mean == 0 {
+				t.Errorf("a part of the report is missing:\n%s", r.Text())
+			}
+		})
+	}
 }
 
 func TestBenchTimesPayloads(t *testing.T) {

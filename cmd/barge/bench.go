@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/bench"
@@ -27,6 +28,7 @@ type benchFlags struct {
 	reportFlags
 	plan                                  bench.Plan
 	network, binary, host, startAt, token string
+	traffic                               string
 	public, tls, signed                   bool
 	strangers                             int
 	attacked                              []string
@@ -39,15 +41,19 @@ func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "bench",
 		GroupID: groupTest,
-		Short:   "Measure a network under Tidewater's traffic, checking every answer",
+		Short:   "Measure a network under Tidewater's or Harbor's traffic, checking every answer",
 		Long: `Bench posts and reads blobs on a schedule that does not wait for answers, and
-reports how long posts took to be saved, against an ideal chain. A wrong answer
-fails the run. docs/benchmarking.md explains every figure.
+reports how long posts took to be saved. A wrong answer fails the run.
+docs/benchmarking.md explains every figure.
+
+With --traffic harbor a new network is eager, with large blocks, 1 Gbit/s links
+and a retention of 30 s, unless flags say otherwise, and --reads is 0.
 
 It starts a network of its own, from the flags of 'barge init' or from --dir,
 unless --network names one that is running. On several machines, run it on each
 with its --host and the same other flags, then 'barge bench report'.`,
 		Example: `  barge bench --validators 16 --followers 16 --posts 1000
+  barge bench --traffic harbor --wan --validators 16 --followers 10 --signed --burst double
   barge bench --saturate --duration 10m
   barge bench --proposer-fault freeze --posts 1000
   barge bench --public --tls --strangers 64 --restarts 3 --posts 1000
@@ -82,9 +88,9 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	flags, p := cmd.Flags(), &f.plan
 	flags.SortFlags = false
 	seconds := func(s *bench.Seconds, name string, value time.Duration, usage string) {
-		*s = bench.Seconds(value.Seconds())
-		flags.Var(secondsFlag{s}, name, usage)
+		secondsVar(flags, s, name, value, usage)
 	}
+	f.addHarbor(flags)
 	flags.Float64Var(&p.Rate, "rate", 3, "mean posts a second")
 	flags.BoolVar(&p.Saturate, "saturate", false, "keep every block full, to measure throughput")
 	flags.IntVar(&p.Posts, "posts", 0, "end after this many posts; a p99 needs 1000")
@@ -114,7 +120,7 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 	flags.StringSliceVar(&f.attacked, "attacked", nil, "the `names` of the only nodes that the strangers can reach")
 	flags.UintVar(&f.syncers, "syncers", 0, "the last so many followers run no node, and fetch the first blocks from every node without end")
 	flags.StringVar(&f.network, "network", "", "the network.json `file` of a running network, beside its genesis.json")
-	flags.StringVar(&f.binary, "binary", "", "the `program` that runs the nodes and the flooders, such as an older barge (default this one)")
+	flags.StringVar(&f.binary, "binary", "", "the `program` that writes the network and runs the nodes and the flooders, such as an older barge (default this one)")
 	flags.StringVar(&f.token, "token", "", "for posting to other machines; it must allow every namespace")
 	flags.StringVar(&f.host, "host", "", "play only the share of this `host` of the hosts file, and write its record to --out")
 	flags.StringVar(&f.startAt, "start-at", "", "when the load begins, as RFC 3339 or Unix seconds (default at once)")
@@ -139,6 +145,9 @@ func (f *benchFlags) add(cmd *cobra.Command) {
 
 // complete checks the flags against each other, and fills in the plan.
 func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
+	if err := f.chooseTraffic(cmd.Flags()); err != nil {
+		return err
+	}
 	seeded := cmd.Flags().Changed("seed")
 	switch {
 	case f.host != "" && (!seeded || f.startAt == "" || f.out == "" || f.network == "" && f.dir == ""):
@@ -188,13 +197,20 @@ func (f *benchFlags) startAndMeasure(cmd *cobra.Command) (err error) {
 			}
 			defer release()
 		}
-		network, err = f.create()
+		if f.binary == "" {
+			network, err = f.create()
+		} else {
+			network, err = f.createWithBinary(cmd)
+		}
 	}
 	if err != nil {
 		return err
 	}
+	if f.plan.IsHarbor() {
+		network.Threads = harborThreads
+	}
 	if f.public {
-		if f.token, err = makePublic(network, f.tls); err != nil {
+		if f.token, err = makePublic(network, f.plan.Senders(), f.tls); err != nil {
 			return fmt.Errorf("--public: %w", err)
 		}
 	}
@@ -268,7 +284,7 @@ func (f *benchFlags) measure(cmd *cobra.Command, site bench.Site) error {
 		registering, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 		defer cancel()
 		var err error
-		if site.Writers, err = bench.RegisterWriters(registering, site); err != nil {
+		if site.Writers, err = bench.RegisterWriters(registering, site, f.plan.Senders()); err != nil {
 			return fmt.Errorf("--signed: %w", err)
 		}
 	}
@@ -276,7 +292,7 @@ func (f *benchFlags) measure(cmd *cobra.Command, site bench.Site) error {
 		return f.measurePayloads(cmd, site)
 	}
 	if f.plan.Start == 0 {
-		f.plan.Start = chain.TimeOf(time.Now().Add(bench.LeadIn(network.Genesis)))
+		f.plan.Start = chain.TimeOf(time.Now().Add(f.plan.LeadIn(network.Genesis)))
 	}
 	cmd.PrintErrf("Measuring %d validators and %d followers for %.0f s from %s, which is in %.1f s.\n",
 		len(network.Validators()), len(network.Followers()), f.plan.Length(), f.plan.Start, time.Until(f.plan.Start.Std()).Seconds())
@@ -303,9 +319,14 @@ func (f *benchFlags) play(cmd *cobra.Command, site bench.Site) (record *bench.Re
 		return bench.Run(cmd.Context(), f.plan, site)
 	}
 	// They come once the run is watching the nodes, which they might otherwise prevent.
-	from := f.plan.Start.Std().Add(time.Second - bench.LeadIn(site.Genesis))
+	from := f.plan.Start.Std().Add(time.Second - f.plan.LeadIn(site.Genesis))
 	attackErr := amidStrangers(cmd, site.Network, f.attacked, f.strangers, from, func() { record, err = bench.Run(cmd.Context(), f.plan, site) })
 	return record, cmp.Or(err, attackErr)
+}
+
+func secondsVar(flags *pflag.FlagSet, s *bench.Seconds, name string, value time.Duration, usage string) {
+	*s = bench.Seconds(value.Seconds())
+	flags.Var(secondsFlag{s}, name, usage)
 }
 
 // secondsFlag reads a duration into [bench.Seconds].

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/traffic"
 	"github.com/barge-chain/barge/internal/node/home"
@@ -21,14 +22,17 @@ import (
 
 // makePublic gives every node the settings of one on a public address: the API's
 // default limits, posts only with a token, and perhaps TLS. It returns a token for all of them.
-func makePublic(network *devnet.Network, withTLS bool) (secret string, err error) {
+func makePublic(network *devnet.Network, senders []traffic.Sender, withTLS bool) (secret string, err error) {
 	settings := home.DefaultConfig().API
 	if withTLS {
 		if settings.TLSCert, settings.TLSKey, err = trustNewCertificate(network.Dir); err != nil {
 			return "", err
 		}
 	}
-	grant := token.Grant{Name: "bench", Namespaces: traffic.Namespaces(), Share: 1 << 20}
+	grant := token.Grant{Name: "bench", Namespaces: []chain.Namespace{traffic.FloodNamespace}, Share: 1 << 20}
+	for _, sender := range senders {
+		grant.Namespaces = append(grant.Namespaces, sender.Namespace)
+	}
 	tokens := network.Home(network.Nodes[0]).Tokens()
 	if secret, err = tokens.Add(grant); err != nil {
 		return "", err

@@ -64,7 +64,7 @@ func benchCurveCommand() *cobra.Command {
 		Use:   "curve BUILD=FOLDER...",
 		Short: "Show the blobs that were saved against those that were offered",
 		Long: `Curve finds the records of each build in and below its folder, and lists the runs
-by their --rate. A build may be named with several folders.`,
+by their --rate, or by their --load in MB a second. A build may be named with several folders.`,
 		Example: "  barge bench curve --out curve.svg new=collected/new old=collected/old",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

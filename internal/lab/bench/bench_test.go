@@ -40,15 +40,22 @@ type toyChain struct {
 type lie func(w http.ResponseWriter, r *http.Request, honest http.Handler)
 
 // newToyNetwork starts a validator, and two followers that tell a lie, on a host each.
-func newToyNetwork(t *testing.T, first, second lie) *devnet.Network {
+func newToyNetwork(t testing.TB, first, second lie, rules ...func(*chain.Params)) *devnet.Network {
 	c := &toyChain{blobs: map[string][]byte{}, receipts: map[chain.BlobRef]chain.Receipt{}}
 	c.changed = sync.NewCond(&c.mu)
 	c.Network = chaintest.New(1, func(p *chain.Params) {
 		p.Time, p.BlockInterval.Duration = chain.TimeOf(time.Now()), interval
+		for _, rule := range rules {
+			rule(p)
+		}
 	})
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /v1/namespaces/{ns}/blobs", c.post)
 	mux.HandleFunc("GET /v1/blobs/{commitment}", c.get)
+	mux.HandleFunc("POST /v1/namespaces/{ns}/batches", c.postBatch)
+	mux.HandleFunc("POST /v1/namespaces/{ns}/payloads", c.postPayload)
+	mux.HandleFunc("GET /v1/payloads/{commitment}", c.getPayload)
+	mux.HandleFunc("GET /v1/blocks/{height}/blobs/{index}", c.getAt)
 	mux.HandleFunc("GET /v1/events", c.events)
 	stop := make(chan struct{})
 	t.Cleanup(func() { close(stop) })
@@ -92,21 +99,36 @@ func (c *toyChain) post(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
-	ref := chaintest.Blob(data).Ref(chain.Namespace(r.PathValue("ns")))
-	c.mu.Lock()
-	c.blobs[ref.Commitment.String()], c.queue = data, append(c.queue, ref)
-	for c.receipts[ref].Height == 0 {
-		c.changed.Wait()
-	}
-	receipt := c.receipts[ref]
-	c.mu.Unlock()
-	_ = json.NewEncoder(w).Encode(receipt)
+	_ = json.NewEncoder(w).Encode(c.commit(r, data)[0])
 }
 
-func (c *toyChain) get(w http.ResponseWriter, r *http.Request) {
+// commit waits for the receipts of some blobs in the namespace of a request.
+func (c *toyChain) commit(r *http.Request, blobs ...[]byte) (receipts []chain.Receipt) {
+	var refs []chain.BlobRef
+	for _, data := range blobs {
+		refs = append(refs, chaintest.Blob(data).Ref(chain.Namespace(r.PathValue("ns"))))
+	}
 	c.mu.Lock()
-	data := c.blobs[r.PathValue("commitment")]
+	defer c.mu.Unlock()
+	for i, ref := range refs {
+		c.blobs[ref.Commitment.String()], c.queue = blobs[i], append(c.queue, ref)
+	}
+	for _, ref := range refs {
+		for c.receipts[ref].Height == 0 {
+			c.changed.Wait()
+		}
+		receipts = append(receipts, c.receipts[ref])
+	}
+	return receipts
+}
+
+func (c *toyChain) get(w http.ResponseWriter, r *http.Request) { c.serve(w, r.PathValue("commitment")) }
+
+func (c *toyChain) serve(w http.ResponseWriter, name string) {
+	c.mu.Lock()
+	data := c.blobs[name]
 	c.mu.Unlock()
+	w.Header().Set("Content-Length", fmt.Sprint(len(data)))
 	_, _ = w.Write(data)
 }
 
@@ -169,11 +191,17 @@ func (w rewriter) Write(data []byte) (int, error) {
 
 const posts = 30
 
-// measure plays a short plan on the hosts at once, and merges their records by way of files.
+// measure plays a short plan.
 func measure(t *testing.T, network *devnet.Network, drain bench.Seconds, hosts ...string) *report.Report {
 	t.Helper()
-	plan := bench.Plan{Seed: 1, Rate: 40, Posts: posts, Reads: 100, Drain: drain}
-	plan.Start = chain.TimeOf(time.Now().Add(bench.LeadIn(network.Genesis)))
+	r, _ := play(t, bench.Plan{Seed: 1, Rate: 40, Posts: posts, Reads: 100, Drain: drain}, network, hosts...)
+	return r
+}
+
+// play runs a plan on the hosts at once, and merges their records by way of files.
+func play(t testing.TB, plan bench.Plan, network *devnet.Network, hosts ...string) (*report.Report, []*bench.Record) {
+	t.Helper()
+	plan.Start = chain.TimeOf(time.Now().Add(plan.LeadIn(network.Genesis)))
 	records := make([]*bench.Record, len(hosts))
 	var all sync.WaitGroup
 	for i, host := range hosts {
@@ -198,7 +226,7 @@ func measure(t *testing.T, network *devnet.Network, drain bench.Seconds, hosts .
 	if err != nil {
 		t.Fatal(err)
 	}
-	return r
+	return r, records
 }
 
 func TestHostsPlayEachPostOnce(t *testing.T) {

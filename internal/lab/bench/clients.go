@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
 	"github.com/barge-chain/barge/internal/lab/traffic"
@@ -20,23 +19,16 @@ const clientNodes = 3
 // clientKey names one of a sequencer's clients.
 type clientKey struct{ sequencer, generation int }
 
-// postThroughClient leaves retries and failing over to package client, which also has the receipt proved.
-func (r *run) postThroughClient(ctx context.Context, post traffic.Post, blob chain.Blob, fate *Post) {
-	c, err := r.clientOf(post)
+// throughClient leaves retries and failing over to package client, which also has the receipt proved.
+func (s *sending) throughClient(ctx context.Context, call func(context.Context, *client.Client) error) error {
+	c, err := s.clientOf(s.post)
 	if err != nil {
-		r.failf("%v", err)
-		return
+		return s.wrongf("%v", err)
 	}
-	tries := new(attempts)
-	receipt, err := c.Post(context.WithValue(ctx, attemptsKey{}, tries), post.Namespace, blob.Bytes())
-	fate.Answered = r.now()
-	fate.Attempts, fate.Node = tries.read()
-	if err == nil {
-		fate.Height = receipt.Height
-		r.saved(ctx, blob.Ref(post.Namespace), receipt, r.entryOf[post.Sequencer])
-	} else if fate.Error = reason(err); ctx.Err() == nil {
-		r.failf("the client gave up on a valid post: %v", err)
+	if err = call(context.WithValue(ctx, attemptsKey{}, &s.tries), c); err != nil && ctx.Err() == nil {
+		s.failf("the client gave up on a valid post: %v", err)
 	}
+	return err
 }
 
 // clientOf returns the client that sends a post. A client stays with the last node that served it, and so would
@@ -44,7 +36,7 @@ func (r *run) postThroughClient(ctx context.Context, post traffic.Post, blob cha
 func (r *run) clientOf(post traffic.Post) (_ *client.Client, err error) {
 	key := clientKey{sequencer: post.Sequencer}
 	if r.plan.EntryFault != "" {
-		key.generation = int(secondsOf(post.At)/r.plan.FaultEvery + 0.75)
+		key.generation = int(max(0, secondsOf(post.At))/r.plan.FaultEvery + 0.75)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -81,19 +73,29 @@ func (r *run) fallbacks(own devnet.Node) []devnet.Node {
 	return others[:min(clientNodes-1, len(others))]
 }
 
-// attempts are the requests that a client made for one post. They travel in the post's context.
+// attempts are the requests for one post. Those of a client travel in the post's context.
 type attempts struct {
-	mu    sync.Mutex
-	count int
-	saved string // the first node to say so
+	mu      sync.Mutex
+	count   int    // a client's requests, or else the most tries that any part of the post took
+	node    string // the first that told a client of a success, or else the last that was tried
+	failure string // the last one
 }
 
 type attemptsKey struct{}
 
-func (a *attempts) read() (count int, saved string) {
+// note takes the outcome of a try that did not go through a client.
+func (a *attempts) note(node string, try int, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.count, a.saved
+	if a.count, a.node = max(a.count, try), node; err != nil {
+		a.failure = reason(err)
+	}
+}
+
+func (a *attempts) read() (count int, node, failure string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.count, a.node, a.failure
 }
 
 // attemptCounter is a transport that fills in each post's [attempts].
@@ -114,7 +116,7 @@ func (c attemptCounter) RoundTrip(request *http.Request) (*http.Response, error)
 	if err == nil && response.StatusCode < http.StatusMultipleChoices {
 		url, _, _ := strings.Cut(request.URL.String(), "/v1/")
 		tries.mu.Lock()
-		tries.saved = cmp.Or(tries.saved, c.names[url])
+		tries.node = cmp.Or(tries.node, c.names[url])
 		tries.mu.Unlock()
 	}
 	return response, err

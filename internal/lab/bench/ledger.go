@@ -45,10 +45,15 @@ type ledger struct {
 	placed map[chain.BlobRef]chain.Time
 }
 
-// stored is a committed blob, and until when it must be served.
+// stored is a committed blob or payload, and until when it must be served.
 type stored struct {
-	commitment chain.Hash
-	expires    chain.Time
+	commitment  chain.Hash
+	expires     chain.Time
+	height      uint64
+	index, size int    // known only for what the ledger lists
+	data        []byte // known only for what this host has posted
+	// Either of these makes it no read of a blob by its commitment.
+	isPayload, byPlace bool
 }
 
 // add takes a block from any node, and returns an error if it contradicts what is known.
@@ -75,7 +80,9 @@ func (l *ledger) add(b client.Block) error {
 			return fmt.Errorf("block %d gives %s a second slot", b.Height, blob.Commitment)
 		}
 		l.placed[blob.BlobRef] = b.Time
-		l.blobs = append(l.blobs, stored{blob.Commitment, b.Time.Add(l.genesis.Retention.Duration)})
+		l.blobs = append(l.blobs, stored{
+			commitment: blob.Commitment, expires: b.Time.Add(l.genesis.Retention.Duration), height: b.Height, index: blob.Index, size: blob.Size,
+		})
 	}
 	return nil
 }
@@ -86,22 +93,37 @@ func (l *ledger) last() client.Block {
 	return l.blocks[l.tip]
 }
 
-func (l *ledger) confirms(r chain.Receipt) bool {
+func (l *ledger) at(height uint64) client.Block {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	b := l.blocks[r.Height]
-	return b.Hash == r.BlockHash && slices.Contains(b.Blobs, client.Entry{Index: r.Index, BlobRef: r.BlobRef})
+	return l.blocks[height]
+}
+
+// expiringAfter returns the blobs that must be served for some time yet. The caller holds the lock.
+func (l *ledger) expiringAfter(d time.Duration) []stored {
+	limit := chain.TimeOf(time.Now().Add(d))
+	return l.blobs[sort.Search(len(l.blobs), func(i int) bool { return l.blobs[i].expires > limit }):]
+}
+
+// liveFrom returns the first blob from a place in the chain's order on that is not about to expire, and its place. Past the last it begins again.
+func (l *ledger) liveFrom(place int) (stored, int, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	oldest := len(l.blobs) - len(l.expiringAfter(time.Second))
+	if place < oldest || place >= len(l.blobs) {
+		place = oldest
+	}
+	if place == len(l.blobs) {
+		return stored{}, 0, false
+	}
+	return l.blobs[place], place, true
 }
 
 // pick has a reader choose among the blobs that are not about to expire.
 func (l *ledger) pick(reader *traffic.Reader) (stored, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	expiringAfter := func(d time.Duration) []stored {
-		limit := chain.TimeOf(time.Now().Add(d))
-		return l.blobs[sort.Search(len(l.blobs), func(i int) bool { return l.blobs[i].expires > limit }):]
-	}
-	live, recent := expiringAfter(time.Second), expiringAfter(l.genesis.Retention.Duration-traffic.HotWindow)
+	live, recent := l.expiringAfter(time.Second), l.expiringAfter(l.genesis.Retention.Duration-traffic.HotWindow)
 	if len(live) == 0 {
 		return stored{}, false
 	}

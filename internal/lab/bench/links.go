@@ -10,7 +10,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
 	"github.com/barge-chain/barge/internal/lab/devnet"
-	"github.com/barge-chain/barge/internal/lab/traffic"
 )
 
 // Refusal is how a node that was cut off answered posts.
@@ -71,7 +70,7 @@ func (r *run) probe(ctx context.Context, node *local, cutAt Seconds) Refusal {
 	refusal := Refusal{Never, Never}
 	for ok := true; ok; ok = sleep(ctx, retryPause) {
 		sent := r.now()
-		_, err := r.send(ctx, node, traffic.Namespaces()[0], blob)
+		_, err := r.send(ctx, node, r.plan.Senders()[0].Namespace, blob)
 		code, _ := errors.AsType[client.Code](err)
 		switch refused := code.Status() == http.StatusServiceUnavailable; {
 		case refusal.First == Never && refused:

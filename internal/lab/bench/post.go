@@ -1,12 +1,17 @@
 package bench
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -18,6 +23,10 @@ const (
 	patience = 15 * time.Second
 	// saturatingBlocks is how many blocks' worth of posts a saturated run keeps waiting.
 	saturatingBlocks = 6
+	// preparation is how long before a post is due its bytes are made.
+	preparation Seconds = 0.25
+	// unversionedPayloadSize is the largest payload of the releases whose headers have no version.
+	unversionedPayloadSize = 8 << 20
 )
 
 func (r *run) startPosts(ctx context.Context) {
@@ -34,7 +43,7 @@ func (r *run) startPosts(ctx context.Context) {
 					return
 				}
 				post.At = r.now().Duration()
-				r.post(ctx, post, post.Blob(uint64(r.plan.Start)))
+				r.post(ctx, post)
 			}
 		})
 	}
@@ -46,56 +55,185 @@ func (r *run) play(ctx context.Context, schedule iter.Seq[traffic.Post]) {
 		if r.entryOf[post.Sequencer] < 0 {
 			continue
 		}
-		blob := post.Blob(uint64(r.plan.Start))
-		if !r.sleepUntil(ctx, secondsOf(post.At)) {
+		if !r.sleepUntil(ctx, secondsOf(post.At)-preparation) {
 			return
 		}
-		r.load.Go(func() { r.post(ctx, post, blob) })
+		r.load.Go(func() { r.post(ctx, post) })
 	}
 }
 
-// post does what a sequencer would: it insists until the blob is saved, and
-// moves to the next node when one is down. Only the flood takes no for an answer.
-func (r *run) post(ctx context.Context, post traffic.Post, blob chain.Blob) {
-	fate := Post{Blob: idOf(blob.Commitment()), Namespace: post.Namespace, Due: secondsOf(post.At), Sent: r.now()}
+// sending is a post on its way.
+type sending struct {
+	*run
+	post  traffic.Post
+	tries attempts
+}
+
+// post makes a post's bytes, sends them when they are due, and reads them back once they are saved.
+func (r *run) post(ctx context.Context, post traffic.Post) {
+	s := &sending{run: r, post: post}
+	fate := Post{Namespace: post.Namespace, Class: post.Class, Size: post.Size, Due: secondsOf(post.At)}
 	defer r.notePost(&fate)
-	flooding, timeout := post.Namespace == traffic.FloodNamespace, patience
-	if r.plan.Clients && !flooding {
-		r.postThroughClient(ctx, post, blob, &fate)
+	var send func() ([]stored, error)
+	if salt := uint64(r.plan.Start); post.Class == traffic.Payload {
+		data := post.Bytes(salt)
+		send = func() ([]stored, error) { return s.payloads(ctx, data) }
+	} else {
+		blobs := post.Blobs(salt)
+		fate.Blob, send = idOf(blobs[0].Commitment()), func() ([]stored, error) { return s.blobs(ctx, blobs) }
+	}
+	r.sleepUntil(ctx, fate.Due)
+	fate.Sent = r.now()
+	saved, err := send()
+	fate.Answered = r.now()
+	if fate.Attempts, fate.Node, fate.Error = s.tries.read(); err != nil {
+		fate.Error = cmp.Or(fate.Error, reason(err))
 		return
 	}
-	if flooding { // To hang up would free its place in the node's queue, and so hide how deep that is.
-		timeout = time.Until(r.end)
+	fate.Blob = idOf(saved[len(saved)-1].commitment)
+	for _, part := range saved {
+		fate.Height = max(fate.Height, part.height)
 	}
-	for place := r.entryOf[post.Sequencer]; ; {
-		node := r.entries[place%len(r.entries)]
-		attempt, cancel := context.WithTimeout(ctx, timeout)
-		receipt, err := r.send(attempt, node, post.Namespace, blob)
-		cancel()
-		fate.Answered, fate.Attempts, fate.Node = r.now(), fate.Attempts+1, node.log.Name
-		if err == nil {
-			fate.Height = receipt.Height
-			r.saved(ctx, blob.Ref(post.Namespace), receipt, place)
-			return
+	if post.Class != "" {
+		fate.Read = r.readBack(ctx, fate.Node, saved)
+		return
+	}
+	place := slices.IndexFunc(r.entries, func(l *local) bool { return l.log.Name == fate.Node })
+	other := place + 1 + rand.IntN(max(len(r.entries)-1, 1))
+	r.startRead(ctx, r.entries[other%len(r.entries)], saved[0])
+}
+
+func (s *sending) isFlood() bool { return s.post.Namespace == traffic.FloodNamespace }
+
+func (s *sending) blobs(ctx context.Context, blobs []chain.Blob) (saved []stored, _ error) {
+	receipts, err := s.batch(ctx, blobs)
+	for i, receipt := range receipts {
+		saved = append(saved, stored{commitment: receipt.Commitment, expires: receipt.ExpiresAt, height: receipt.Height, data: blobs[i].Bytes()})
+	}
+	return saved, err
+}
+
+// batch returns a receipt for each blob, and keeps them for [run.checkReceipts].
+func (s *sending) batch(ctx context.Context, blobs []chain.Blob) (receipts []chain.Receipt, err error) {
+	name := s.post.Namespace
+	if s.plan.Clients && !s.isFlood() {
+		err = s.throughClient(ctx, func(ctx context.Context, c *client.Client) (err error) {
+			receipts, err = postBlobs(ctx, c, name, blobs)
+			return err
+		})
+	} else {
+		err = s.insist(ctx, patience, func(ctx context.Context, node *local) (err error) {
+			receipts, err = s.send(ctx, node, name, blobs...)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(receipts, blobs, func(r chain.Receipt, b chain.Blob) bool { return r.BlobRef == b.Ref(name) }) {
+		return nil, s.wrongf("the answer to %d blobs, from %v on, is about %v", len(blobs), blobs[0].Ref(name), receipts)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.receipts = append(s.receipts, receipts...)
+	return receipts, nil
+}
+
+// payloads sends data as one payload, or if the chain takes none so large as several at once.
+func (s *sending) payloads(ctx context.Context, data []byte) ([]stored, error) {
+	parts := slices.Collect(slices.Chunk(data, s.maxPayload()))
+	saved := make([]stored, len(parts))
+	var all errgroup.Group
+	for i, part := range parts {
+		all.Go(func() error {
+			receipt, err := s.payload(ctx, part)
+			if err != nil {
+				return err
+			}
+			if receipt.Namespace != s.post.Namespace || receipt.Size != len(part) {
+				return s.wrongf("the answer to a payload of %d bytes in %s is about %v", len(part), s.post.Namespace, receipt)
+			}
+			saved[i] = stored{commitment: receipt.Commitment, expires: receipt.ExpiresAt, height: receipt.Height, data: part, isPayload: true}
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.manifests = append(s.manifests, receipt)
+			return nil
+		})
+	}
+	return saved, all.Wait()
+}
+
+// maxPayload returns the size of the largest payload that the nodes take, which may be of an earlier release.
+func (r *run) maxPayload() int {
+	if r.ledger.last().Version < 1 {
+		return unversionedPayloadSize
+	}
+	return chain.MaxPayloadSize
+}
+
+// payload has the node cut the bytes, unless the sender signs, which a node cannot do for it.
+func (s *sending) payload(ctx context.Context, data []byte) (receipt chain.PayloadReceipt, err error) {
+	name := s.post.Namespace
+	switch _, signs := s.Writers[name]; {
+	case s.plan.Clients:
+		err = s.throughClient(ctx, func(ctx context.Context, c *client.Client) (err error) {
+			receipt, err = c.PostPayload(ctx, name, data)
+			return err
+		})
+	case signs:
+		var pieces []chain.Blob
+		for piece, err := range chain.CutPayload(bytes.NewReader(data)) {
+			if err != nil {
+				return receipt, err
+			}
+			pieces = append(pieces, piece)
 		}
-		fate.Error = reason(err)
+		return client.Feeder{Genesis: s.Genesis, Send: s.batch}.Post(ctx, chain.MaskPayload(pieces))
+	default:
+		err = s.insist(ctx, payloadTimeout, func(ctx context.Context, node *local) (err error) {
+			receipt, err = node.PostPayload(ctx, name, data)
+			return err
+		})
+	}
+	return receipt, err
+}
+
+// insist does what a sequencer would: it repeats a request until it succeeds, and
+// moves to the next node when one is down. Only the flood takes no for an answer.
+func (s *sending) insist(ctx context.Context, timeout time.Duration, request func(context.Context, *local) error) error {
+	if s.isFlood() { // To hang up would free its place in the node's queue, and so hide how deep that is.
+		timeout = time.Until(s.end)
+	}
+	for place, tries := s.entryOf[s.post.Sequencer], 1; ; tries++ {
+		node := s.entries[place%len(s.entries)]
+		attempt, cancel := context.WithTimeout(ctx, timeout)
+		err := request(attempt, node)
+		cancel()
+		if s.tries.note(node.log.Name, tries, err); err == nil {
+			return nil
+		}
 		pause := retryPause
 		switch refusal, _ := errors.AsType[*client.Problem](err); {
 		case refusal == nil || refusal.Code == client.ErrUnavailable:
 			// After a few nodes it is the chain that is down, and to send the blob ten times a second would only load them.
-			if place++; refusal != nil && fate.Attempts >= clientNodes {
+			if place++; refusal != nil && tries >= clientNodes {
 				pause = max(pause, refusal.RetryAfter)
 			}
 		case refusal.Code == client.ErrOverloaded || refusal.Code == client.ErrPending:
 			pause = max(pause, refusal.RetryAfter)
 		default:
-			r.failf("%s refused a valid post: %v", node.log.Name, err)
-			return
+			return s.wrongf("%s refused a valid post: %v", node.log.Name, err)
 		}
-		if flooding || !sleep(ctx, pause) {
-			return
+		if s.isFlood() || !sleep(ctx, pause) {
+			return err
 		}
 	}
+}
+
+// wrongf records a wrong answer, and returns it as an error.
+func (r *run) wrongf(format string, args ...any) error {
+	r.failf(format, args...)
+	return fmt.Errorf(format, args...)
 }
 
 func (r *run) notePost(fate *Post) {
@@ -108,29 +246,27 @@ func (r *run) notePost(fate *Post) {
 	}
 }
 
-// saved checks a receipt from the entry at a place, and at once reads the blob back at another.
-func (r *run) saved(ctx context.Context, posted chain.BlobRef, receipt chain.Receipt, place int) {
-	if receipt.BlobRef != posted {
-		r.failf("the receipt for %v is about %v", posted, receipt.BlobRef)
-		return
-	}
-	r.mu.Lock()
-	r.receipts = append(r.receipts, receipt)
-	r.mu.Unlock()
-	other := place + 1 + rand.IntN(max(len(r.entries)-1, 1))
-	r.startRead(ctx, r.entries[other%len(r.entries)], stored{posted.Commitment, receipt.ExpiresAt})
-}
-
 // checkReceipts compares every receipt with the block that it names.
 func (r *run) checkReceipts(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	check := func(height uint64, commitment chain.Hash, isBorneOut func(client.Block) bool) {
+		for r.ledger.last().Height < height && sleep(ctx, retryPause) {
+		}
+		if !isBorneOut(r.ledger.at(height)) {
+			r.failf("block %d does not bear out the receipt for %s", height, commitment)
+		}
+	}
 	for _, receipt := range r.receipts {
-		for r.ledger.last().Height < receipt.Height && sleep(ctx, retryPause) {
-		}
-		if !r.ledger.confirms(receipt) {
-			r.failf("block %d does not bear out the receipt for %s", receipt.Height, receipt.Commitment)
-		}
+		check(receipt.Height, receipt.Commitment, func(b client.Block) bool {
+			return b.Hash == receipt.BlockHash && slices.Contains(b.Blobs, client.Entry{Index: receipt.Index, BlobRef: receipt.BlobRef})
+		})
+	}
+	for _, receipt := range r.manifests {
+		check(receipt.Height, receipt.Commitment, func(b client.Block) bool {
+			manifest := chain.BlobRef{Namespace: receipt.Namespace, Commitment: receipt.Commitment}
+			return slices.ContainsFunc(b.Blobs, func(e client.Entry) bool { return e.Repeats(manifest) })
+		})
 	}
 }
 

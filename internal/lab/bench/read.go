@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -34,7 +35,7 @@ func (r *run) startRead(ctx context.Context, node *local, blob stored) {
 	select {
 	case r.reading <- struct{}{}:
 		r.load.Go(func() {
-			r.read(ctx, node, blob)
+			r.read(ctx, node, blob, patience)
 			<-r.reading
 		})
 	default:
@@ -42,13 +43,13 @@ func (r *run) startRead(ctx context.Context, node *local, blob stored) {
 	}
 }
 
-// read asks for a blob that is known to be committed. A node may say that it
-// cannot answer, but not that there is no such blob.
-func (r *run) read(ctx context.Context, node *local, blob stored) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// read asks for a blob or a payload that is known to be committed, and reports whether it got the
+// right bytes. A node may say that it cannot answer, but not that there is no such thing.
+func (r *run) read(ctx context.Context, node *local, blob stored, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	began := time.Now()
-	data, err := node.Blob(ctx, blob.commitment)
+	data, err := blob.get(ctx, node.Node)
 	took := time.Since(began)
 	mayHaveExpired := chain.TimeOf(time.Now().Add(r.Genesis.ClockBound.Duration)) >= blob.expires
 	switch {
@@ -56,13 +57,32 @@ func (r *run) read(ctx context.Context, node *local, blob stored) {
 		r.failf("%s denied the saved blob %s: %v", node.log.Name, blob.commitment, err)
 	case err != nil:
 		r.noteUnanswered(reason(err))
-	case chain.Sum(data) != blob.commitment:
+	case !blob.is(data):
 		r.failf("%s returned wrong bytes for %s", node.log.Name, blob.commitment)
 	default:
 		r.mu.Lock()
 		r.record.Reads.Micros[twoDigits(took.Microseconds())]++
 		r.mu.Unlock()
+		return true
 	}
+	return false
+}
+
+func (s stored) get(ctx context.Context, node client.Node) ([]byte, error) {
+	switch {
+	case s.isPayload:
+		return node.Payload(ctx, s.commitment)
+	case s.byPlace:
+		return node.BlobAt(ctx, s.height, s.index)
+	}
+	return node.Blob(ctx, s.commitment)
+}
+
+func (s stored) is(data []byte) bool {
+	if s.data != nil {
+		return bytes.Equal(data, s.data)
+	}
+	return chain.Sum(data) == s.commitment
 }
 
 func (r *run) noteUnanswered(why string) {

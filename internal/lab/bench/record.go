@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/lab/traffic"
 	"github.com/barge-chain/barge/internal/node/home"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
@@ -22,12 +23,15 @@ const RecordSuffix = ".record.json.gz"
 // Record is what one host saw of a run. It is kept small, because hundreds of
 // them have to be copied to one place.
 type Record struct {
-	Plan     Plan       `json:"plan"`
-	Host     string     `json:"host"`
-	Pace     chain.Pace `json:"pace"`
-	Interval Seconds    `json:"interval"`  // of the chain's blocks
-	MaxBlobs int        `json:"max_blobs"` // in a block
-	AllNodes int        `json:"all_nodes"` // on all hosts
+	Plan       Plan       `json:"plan"`
+	Host       string     `json:"host"`
+	Pace       chain.Pace `json:"pace"`
+	Interval   Seconds    `json:"interval"`  // of the chain's blocks
+	MaxBlobs   int        `json:"max_blobs"` // in a block
+	AllNodes   int        `json:"all_nodes"` // on all hosts
+	Retention  Seconds    `json:"retention"`
+	MaxPayload int        `json:"max_payload"` // in bytes
+	Signed     bool       `json:"signed"`      // the senders had keys and shares of their own
 
 	Posts    []Post    `json:"posts"`
 	Flood    []Post    `json:"flood"`
@@ -37,13 +41,18 @@ type Record struct {
 	Faults   []Fault   `json:"faults"`
 	Restarts []Restart `json:"restarts"`
 	Refusals []Refusal `json:"refusals"`
+	Scanned  int       `json:"scanned"` // bytes that the scanners read and checked
+	// DriverCores is how many cores the run's own process took while the load lasted, with any emulated links.
+	DriverCores float64 `json:"driver_cores"`
 	// Failures are the first wrong answers. Any one fails the run.
 	Failures []string `json:"failures"`
 }
 
-// Post is the fate of one blob.
+// Post is the fate of one post.
 type Post struct {
-	Blob      ID              `json:"blob"`
+	Blob      ID              `json:"blob"` // its last, which for a payload is a manifest
+	Class     traffic.Class   `json:"class,omitempty"`
+	Size      int             `json:"size"`
 	Namespace chain.Namespace `json:"namespace"`
 	Due       Seconds         `json:"due"`
 	Sent      Seconds         `json:"sent"`     // the first attempt, which a busy host makes late
@@ -51,6 +60,8 @@ type Post struct {
 	Attempts  int             `json:"attempts"`
 	Node      string          `json:"node"`   // that saved it, or else that of the last attempt
 	Height    uint64          `json:"height"` // zero if it was not saved
+	// Read is how long after the receipt a post with a class had been read back and checked.
+	Read Seconds `json:"read,omitzero"`
 	// Error is why the last attempt that failed did so.
 	Error string `json:"error,omitempty"`
 }

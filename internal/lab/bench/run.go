@@ -19,6 +19,8 @@ import (
 
 const (
 	maxFailures = 20
+	// One application in neighbourEvery shares the large rollup's node, however many nodes there are.
+	neighbourEvery = 20
 	// retryPause follows a request that reached no node, or one that could not help.
 	retryPause = 100 * time.Millisecond
 )
@@ -61,18 +63,22 @@ type run struct {
 	nodes   []*local
 	entries []*local // those of nodes that take posts and reads
 	// seats has each sequencer's node. entryOf has its place in entries, or -1 if it is at another host.
-	seats     [traffic.Sequencers]devnet.Node
-	entryOf   [traffic.Sequencers]int
+	seats     []devnet.Node
+	entryOf   []int
 	readShare float64
+	// readers are the entry nodes of all hosts at which posts are read back.
+	readers  []*local
+	regionOf map[string]string // every node's, by its name
 
 	ledger  ledger
 	load    sync.WaitGroup // posts, reads and faults
 	reading chan struct{}  // holds a token for each read in flight
 
-	mu       sync.Mutex
-	record   Record
-	receipts []chain.Receipt
-	clients  map[clientKey]*client.Client
+	mu        sync.Mutex
+	record    Record
+	receipts  []chain.Receipt
+	manifests []chain.PayloadReceipt
+	clients   map[clientKey]*client.Client
 }
 
 // Run plays this host's share of a valid plan. Wrong answers are not errors:
@@ -81,10 +87,10 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	transport := &http.Transport{MaxIdleConnsPerHost: maxReadsInFlight, DisableCompression: true}
 	defer transport.CloseIdleConnections()
 	r := newRun(plan, site, &http.Client{Transport: transport})
-	if r.now() > 0 {
+	if r.now() > -plan.Harbor.Warmup {
 		return nil, fmt.Errorf("the start, %s, has passed; choose a later --start-at", plan.Start)
 	}
-	r.sleepUntil(ctx, -secondsOf(LeadIn(site.Genesis)))
+	r.sleepUntil(ctx, -secondsOf(plan.LeadIn(site.Genesis)))
 	r.lose(plan.Loss)
 	defer r.lose(0)
 
@@ -99,6 +105,8 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	loading, stopLoading := context.WithDeadline(ctx, r.end)
 	defer stopLoading()
 	r.startPosts(loading)
+	r.startScanners(loading)
+	r.load.Go(func() { r.measureDriver(loading) })
 	r.load.Go(func() { r.readAll(loading) })
 	r.load.Go(func() { r.killForGood(loading) })
 	r.load.Go(func() { r.causeOutage(loading) })
@@ -114,7 +122,7 @@ func Run(ctx context.Context, plan Plan, site Site) (*Record, error) {
 	}
 	r.restartValidators(ctx)
 
-	r.record.Blocks = r.ledger.summary(plan.Start)
+	r.record.Blocks, r.record.MaxPayload = r.ledger.summary(plan.Start), r.maxPayload()
 	return &r.record, ctx.Err()
 }
 
@@ -124,10 +132,11 @@ func newRun(plan Plan, site Site, httpClient *http.Client) *run {
 		start:   time.Now().Add(time.Until(plan.Start.Std())),
 		ledger:  ledger{genesis: site.Genesis, blocks: map[uint64]client.Block{}, placed: map[chain.BlobRef]chain.Time{}},
 		reading: make(chan struct{}, maxReadsInFlight),
-		clients: map[clientKey]*client.Client{},
+		clients: map[clientKey]*client.Client{}, regionOf: map[string]string{},
 		record: Record{
 			Plan: plan, Host: site.Host, AllNodes: len(site.Nodes), Pace: site.Genesis.Pace,
 			Interval: secondsOf(site.Genesis.BlockInterval.Duration), MaxBlobs: site.Genesis.MaxBlobs,
+			Retention: secondsOf(site.Genesis.Retention.Duration), Signed: len(site.Writers) > 0,
 			Reads: Reads{Micros: map[int64]int{}, Unanswered: map[string]int{}},
 		},
 	}
@@ -144,7 +153,10 @@ func newRun(plan Plan, site Site, httpClient *http.Client) *run {
 		}
 		r.nodes, r.record.Nodes = append(r.nodes, l), append(r.record.Nodes, l.log)
 	}
-	r.seatSequencers()
+	for _, node := range site.Nodes {
+		r.regionOf[node.Name] = node.Region
+	}
+	r.seatSequencers(httpClient)
 	return r
 }
 
@@ -158,7 +170,7 @@ func (r *run) entryNodes() []devnet.Node {
 
 // seatSequencers deals the sequencers to the entry nodes. If the chain can go on without the regions that
 // will be cut off, none sits there, so that the chain carries the whole load and those regions miss all of it.
-func (r *run) seatSequencers() {
+func (r *run) seatSequencers(httpClient *http.Client) {
 	all := r.entryNodes()
 	r.entries = slices.DeleteFunc(slices.Clone(r.nodes), func(l *local) bool { return l.log.Role != all[0].Role })
 	r.readShare = float64(len(r.entries)) / float64(len(all))
@@ -166,10 +178,22 @@ func (r *run) seatSequencers() {
 	if cut := r.plan.inCut(all); len(r.plan.inCut(r.Validators())) < r.third() && len(cut) < len(all) {
 		order = slices.DeleteFunc(order, func(n devnet.Node) bool { return slices.Contains(cut, n) })
 	}
-	for sequencer := range r.seats {
-		seat := order[sequencer%len(order)]
-		r.seats[sequencer] = seat
-		r.entryOf[sequencer] = slices.IndexFunc(r.entries, func(l *local) bool { return l.log.Name == seat.Name })
+	placeOf := func(node devnet.Node) int {
+		return slices.IndexFunc(r.entries, func(l *local) bool { return l.log.Name == node.Name })
+	}
+	for i, sender := range r.plan.Senders() {
+		seat := order[i%len(order)]
+		if sender.Class == traffic.Small && i%neighbourEvery == 0 {
+			seat = order[0]
+		}
+		r.seats, r.entryOf = append(r.seats, seat), append(r.entryOf, placeOf(seat))
+	}
+	for _, node := range order {
+		reader := &local{Node: client.Node{URL: node.API, HTTP: httpClient}, log: &Log{Name: node.Name, Region: node.Region}}
+		if place := placeOf(node); place >= 0 {
+			reader = r.entries[place]
+		}
+		r.readers = append(r.readers, reader)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/barge-chain/barge/internal/node/home"
@@ -19,15 +20,21 @@ import (
 
 const (
 	// samplePeriod is long enough to cost a node little, and short enough that its trace is still there.
-	samplePeriod  Seconds = 15
-	sampleTimeout         = 3 * time.Second
+	samplePeriod Seconds = 15
+	// harborSamplePeriod is the same amid thousands of events a second.
+	harborSamplePeriod Seconds = 3
+	sampleTimeout              = 3 * time.Second
 )
 
 // sample reads a node's metrics and trace from the start of the load to its
 // end, and the rest of the trace when ctx ends. A node that is down just leaves a gap.
 func (r *run) sample(ctx context.Context, node *local) {
 	early := Seconds(rand.Float64()) // so that a host's nodes are not all asked at once
-	periods := math.Ceil(float64(r.length / samplePeriod))
+	period := samplePeriod
+	if r.plan.IsHarbor() {
+		period = harborSamplePeriod
+	}
+	periods := math.Ceil(float64(r.length / period))
 	traced := time.Now().UnixNano()
 	for i := 0.0; i <= periods && r.sleepUntil(ctx, r.length*Seconds(i/periods)-early); i++ {
 		if text, ok := node.fetch(node.URL + "/metrics"); ok {
@@ -40,6 +47,18 @@ func (r *run) sample(ctx context.Context, node *local) {
 	if process := r.Fleet.Get(node.log.Name); process != nil {
 		node.log.PeakRSS = process.PeakMemory()
 	}
+}
+
+// measureDriver notes what this process costs from the start of the load to its end.
+func (r *run) measureDriver(ctx context.Context) {
+	cpuAt := func(at Seconds) time.Duration {
+		r.sleepUntil(ctx, at)
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	before := cpuAt(0)
+	r.record.DriverCores = (cpuAt(r.length) - before).Seconds() / max(float64(r.length), 1e-3)
 }
 
 // collectTrace keeps the events after a time that end a stage of a wait, and returns the time of the last.

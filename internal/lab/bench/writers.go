@@ -24,16 +24,25 @@ type Writers map[chain.Namespace]chain.PrivateKey
 // RegisterWriters gives each sequencer a key, and registers its namespace with a share in
 // proportion to its mean rate. It returns once the change is in force at every node of the site.
 // The keys follow from the operator's, so all hosts agree on them, and only the first node's host sends the change.
-func RegisterWriters(ctx context.Context, site Site) (Writers, error) {
+func RegisterWriters(ctx context.Context, site Site, senders []traffic.Sender) (Writers, error) {
 	operator, err := home.ReadKey(filepath.Join(site.Dir, devnet.OperatorKeyFile))
 	if err != nil {
 		return nil, err
 	}
 	writers, seed := Writers{}, operator.Seed()
+	// A blob counts as its size, and at least as its part of a full block.
+	cost := func(s traffic.Sender) float64 {
+		return s.Posts * float64(max(s.Size, site.Genesis.NewestCharter().MaxBlockBytes()/site.Genesis.MaxBlobs))
+	}
+	var total float64
+	for _, sender := range senders {
+		total += cost(sender)
+	}
 	var wanted []chain.Registration
-	for sequencer, name := range traffic.Namespaces()[:traffic.Sequencers] {
+	for _, sender := range senders {
+		name := sender.Namespace
 		writers[name] = chain.NewPrivateKey(chain.Sum(append(seed[:], name...)))
-		share := chain.Rate(reservedPart * float64(site.Genesis.Rate()) * traffic.PartOf(sequencer))
+		share := chain.Rate(reservedPart * float64(site.Genesis.Rate()) * cost(sender) / total)
 		wanted = append(wanted, chain.Registration{Name: name, Writers: []chain.PublicKey{writers[name].Public()}, Share: share})
 	}
 	if site.Local()[0] == site.Nodes[0] {
@@ -50,23 +59,34 @@ func RegisterWriters(ctx context.Context, site Site) (Writers, error) {
 	return writers, nil
 }
 
+// register takes the first node's word, since this release's client may not be able to verify that of another.
 func register(ctx context.Context, network *devnet.Network, operator chain.PrivateKey, wanted []chain.Registration) error {
-	c, err := client.New(client.Config{Genesis: network.Genesis, Nodes: []string{network.Nodes[0].API}})
+	node := client.Node{URL: network.Nodes[0].API}
+	inForce, err := untilAvailable(ctx, new(int), func() (client.Namespaces, error) { return node.Namespaces(ctx) })
 	if err != nil {
 		return err
 	}
-	_, err = c.ChangeRegistry(ctx, operator, func(r chain.Registry) (chain.Registry, error) {
-		for _, registration := range wanted {
-			r = r.With(registration)
-		}
-		return r, nil
-	})
+	current, err := inForce.Registry()
+	if err != nil {
+		return err
+	}
+	edited := *current
+	for _, registration := range wanted {
+		edited = edited.With(registration)
+	}
+	latest, err := untilAvailable(ctx, new(int), func() (client.Block, error) { return node.Latest(ctx) })
+	if err != nil {
+		return err
+	}
+	edited.Era, edited.EndsPause = latest.Certificate.Era, false
+	next := network.Genesis.SignRegistry(operator, edited)
+	_, err = untilAvailable(ctx, new(int), func() (chain.Receipt, error) { return node.PostRegistry(ctx, next) })
 	return err
 }
 
 func awaitRegistration(ctx context.Context, node devnet.Node, wanted chain.Registration) error {
 	for {
-		inForce, err := client.Node{URL: node.API}.Namespaces(ctx)
+		inForce, err := untilAvailable(ctx, new(int), func() (client.Namespaces, error) { return client.Node{URL: node.API}.Namespaces(ctx) })
 		if err != nil {
 			return fmt.Errorf("waiting for the registry at %s: %w", node.Name, err)
 		}
@@ -81,23 +101,49 @@ func awaitRegistration(ctx context.Context, node devnet.Node, wanted chain.Regis
 
 // send makes one attempt at a post. A sequencer that has a key signs it, with
 // the time of the latest block. Any other has its node sign, and shows the token.
-func (r *run) send(ctx context.Context, node *local, name chain.Namespace, blob chain.Blob) (chain.Receipt, error) {
+func (r *run) send(ctx context.Context, node *local, name chain.Namespace, blobs ...chain.Blob) ([]chain.Receipt, error) {
 	key, ok := r.Writers[name]
 	if !ok {
-		return node.Post(ctx, name, blob.Bytes())
+		return postBlobs(ctx, node, name, blobs)
 	}
 	for r.ledger.last().Height == 0 && sleep(ctx, retryPause) {
 	}
+	refs := make([]chain.BlobRef, len(blobs))
+	for i, blob := range blobs {
+		refs[i] = blob.Ref(name)
+	}
+	sendAt := func(chainTime time.Duration) ([]chain.Receipt, error) {
+		return node.PostSigned(ctx, r.Genesis.SignPost(key, nil, refs, chainTime), bytesOf(blobs)...)
+	}
 	chainTime := time.Duration(r.ledger.last().Elapsed) * time.Millisecond
-	receipts, err := node.PostSigned(ctx, r.Genesis.SignPost(key, nil, []chain.BlobRef{blob.Ref(name)}, chainTime), blob.Bytes())
+	receipts, err := sendAt(chainTime)
 	// The first block after a long outage ends every signature, and may reach the node before it reaches the ledger.
 	if p, ok := errors.AsType[*client.Problem](err); ok && p.ChainTime != nil {
 		if nodeTime := time.Duration(*p.ChainTime) * time.Millisecond; nodeTime >= chainTime+r.Genesis.PostLifetime() {
-			receipts, err = node.PostSigned(ctx, r.Genesis.SignPost(key, nil, []chain.BlobRef{blob.Ref(name)}, nodeTime), blob.Bytes())
+			return sendAt(nodeTime)
 		}
 	}
-	if err != nil || len(receipts) != 1 {
-		return chain.Receipt{}, err // The check of the receipt reports an empty one.
+	return receipts, err
+}
+
+// poster is a node or a client.
+type poster interface {
+	Post(context.Context, chain.Namespace, []byte) (chain.Receipt, error)
+	PostBatch(context.Context, chain.Namespace, ...[]byte) ([]chain.Receipt, error)
+}
+
+// postBlobs takes the route of single blobs if it can.
+func postBlobs(ctx context.Context, to poster, name chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+	if len(blobs) > 1 {
+		return to.PostBatch(ctx, name, bytesOf(blobs)...)
 	}
-	return receipts[0], nil
+	receipt, err := to.Post(ctx, name, blobs[0].Bytes())
+	return []chain.Receipt{receipt}, err
+}
+
+func bytesOf(blobs []chain.Blob) (all [][]byte) {
+	for _, blob := range blobs {
+		all = append(all, blob.Bytes())
+	}
+	return all
 }

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ func (n *Network) Fleet(binary string, nodes []Node) Fleet {
 	for i, node := range nodes {
 		fleet[i] = &Process{
 			Node: node, Dir: n.Home(node), LogPath: filepath.Join(n.Dir, "logs", node.Name+".log"),
-			Command: slices.Concat(launcher, []string{binary, "node", "--home", string(n.Home(node))}), Env: threadLimit(len(nodes)),
+			Command: slices.Concat(launcher, []string{binary, "node", "--home", string(n.Home(node))}), Env: threadLimit(len(nodes), n.Threads),
 		}
 	}
 	return fleet
@@ -78,7 +79,7 @@ func crowded(nodes int) bool { return nodes > 8*runtime.NumCPU() }
 
 // threadLimit shares the cores among many nodes. Each would otherwise spin, and
 // collect garbage, with a thread for every core of the machine.
-func threadLimit(nodes int) []string {
+func threadLimit(nodes, wanted int) []string {
 	cores := runtime.GOMAXPROCS(0)
 	if _, set := os.LookupEnv("GOMAXPROCS"); set {
 		return nil
@@ -86,7 +87,7 @@ func threadLimit(nodes int) []string {
 	if crowded(nodes) {
 		return []string{"GOMAXPROCS=1"} // A second thread would be woken for each message, and find no core.
 	}
-	return []string{fmt.Sprint("GOMAXPROCS=", min(cores, max(2, 2*cores/nodes)))}
+	return []string{fmt.Sprint("GOMAXPROCS=", min(cores, cmp.Or(wanted, max(2, 2*cores/nodes))))}
 }
 
 // Get returns the process of the named node, or nil.

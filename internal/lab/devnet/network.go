@@ -34,6 +34,8 @@ type Network struct {
 	Mbit       uint   `json:"mbit,omitzero"` // see [Options]
 	// MbitOf gives the emulated links of some nodes, by name, another speed.
 	MbitOf map[string]float64 `json:"-"`
+	// Threads, if not zero, is how many threads each node may run at once, in place of its part of the machine's cores.
+	Threads int `json:"-"`
 
 	emulator *wan.Emulator // while Run has one
 }

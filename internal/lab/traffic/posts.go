@@ -1,4 +1,4 @@
-// Package traffic says what Tidewater's rollups ask of the chain, and when.
+// Package traffic says what the rollups of Tidewater and of Harbor ask of the chain, and when.
 //
 // It only draws numbers from a seed, so many machines can each play their share
 // of one schedule without talking to each other.
@@ -9,12 +9,13 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
 )
 
-// Sequencers is how many rollups post.
+// Sequencers is how many rollups post in Tidewater's traffic.
 const Sequencers = 40
 
 const (
@@ -24,25 +25,50 @@ const (
 	postsPerArrival    = 1 - burstShare + burstShare*(minBurst+maxBurst)/2
 )
 
-// Post is one blob that a sequencer sends.
+// Post is what a sequencer sends at once: one blob, unless its class says otherwise.
 type Post struct {
 	At        time.Duration // since the run began
 	Sequencer int           // 0 is the busiest
 	Namespace chain.Namespace
-	Size      int
+	Size      int // of all its bytes
+	Class     Class
 	content   uint64
 }
 
-// Blob makes the post's bytes. A new salt gives the same schedule new bytes, so
+// Bytes makes the post's bytes. A new salt gives the same schedule new bytes, so
 // that a chain does not take a second run for retries of the first.
-func (p Post) Blob(salt uint64) chain.Blob {
+func (p Post) Bytes(salt uint64) []byte {
 	data := make([]byte, p.Size)
 	_, _ = rand.NewChaCha8(chain.Sum(fmt.Append(nil, salt, p.content))).Read(data) // It cannot fail.
-	blob, err := chain.NewBlob(data)
-	if err != nil {
-		panic(err) // This package draws only valid sizes.
+	return data
+}
+
+// Blobs is [Post.Bytes], cut into blobs.
+func (p Post) Blobs(salt uint64) (blobs []chain.Blob) {
+	for data := range slices.Chunk(p.Bytes(salt), chain.MaxBlobSize) {
+		blob, _ := chain.NewBlob(data) // Its size is valid.
+		blobs = append(blobs, blob)
 	}
-	return blob
+	return blobs
+}
+
+// Blob is [Post.Bytes] for a post of one blob.
+func (p Post) Blob(salt uint64) chain.Blob { return p.Blobs(salt)[0] }
+
+// Sender is a sequencer or an application, and what it sends on average.
+type Sender struct {
+	Namespace chain.Namespace
+	Class     Class
+	Posts     float64 // in proportion to the other senders'
+	Size      int     // of a post
+}
+
+// TidewaterSenders lists Tidewater's sequencers, in the order of [Post.Sequencer].
+func TidewaterSenders() (all []Sender) {
+	for sequencer := range Sequencers {
+		all = append(all, Sender{Namespace: namespaceOf(sequencer), Posts: PartOf(sequencer), Size: chain.MaxBlobSize})
+	}
+	return all
 }
 
 // Tidewater is the endless schedule of a mean rate of posts a second: Poisson
@@ -63,7 +89,7 @@ func Tidewater(seed uint64, rate float64) iter.Seq[Post] {
 				if random.Float64() >= fullShare {
 					size = 1 + random.IntN(chain.MaxBlobSize)
 				}
-				if !yield(Post{at, sequencer, namespaceOf(sequencer), size, random.Uint64()}) {
+				if !yield(Post{at, sequencer, namespaceOf(sequencer), size, "", random.Uint64()}) {
 					return
 				}
 			}
@@ -80,7 +106,7 @@ func Flood(seed uint64, rate float64) iter.Seq[Post] {
 	return func(yield func(Post) bool) {
 		random := rand.New(rand.NewPCG(seed, floodStream))
 		for at := pause(random, rate); ; at += pause(random, rate) {
-			if !yield(Post{at, random.IntN(Sequencers), FloodNamespace, chain.MaxBlobSize, random.Uint64()}) {
+			if !yield(Post{at, random.IntN(Sequencers), FloodNamespace, chain.MaxBlobSize, "", random.Uint64()}) {
 				return
 			}
 		}
@@ -92,7 +118,7 @@ func Flood(seed uint64, rate float64) iter.Seq[Post] {
 func Backlog(seed uint64, lane int) iter.Seq[Post] {
 	return func(yield func(Post) bool) {
 		random, sequencer := rand.New(rand.NewPCG(seed, backlogStreams+uint64(lane))), lane%Sequencers
-		for yield(Post{0, sequencer, namespaceOf(sequencer), chain.MaxBlobSize, random.Uint64()}) {
+		for yield(Post{0, sequencer, namespaceOf(sequencer), chain.MaxBlobSize, "", random.Uint64()}) {
 		}
 	}
 }
@@ -106,12 +132,15 @@ func Namespaces() (all []chain.Namespace) {
 }
 
 // PartOf returns the mean part of all posts that one sequencer makes.
-func PartOf(sequencer int) float64 {
+func PartOf(sequencer int) float64 { return zipfPart(sequencer, Sequencers) }
+
+// zipfPart returns how often [zipf] draws a rank.
+func zipfPart(rank, n int) float64 {
 	var total float64
-	for rank := range Sequencers {
-		total += 1 / float64(rank+1)
+	for other := range n {
+		total += 1 / float64(other+1)
 	}
-	return 1 / float64(sequencer+1) / total
+	return 1 / float64(rank+1) / total
 }
 
 func namespaceOf(sequencer int) chain.Namespace {
@@ -124,6 +153,7 @@ const (
 	floodStream
 	readStream
 	backlogStreams
+	harborStreams = 1 << 32
 )
 
 // pause draws the time between two Poisson arrivals.

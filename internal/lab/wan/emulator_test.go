@@ -24,12 +24,12 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 type world struct {
 	*Emulator
-	t         *testing.T
+	t         testing.TB
 	nodes     []Node
 	listeners []net.Listener
 }
 
-func listen(t *testing.T) net.Listener {
+func listen(t testing.TB) net.Listener {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -40,7 +40,7 @@ func listen(t *testing.T) net.Listener {
 }
 
 // newWorld has a node in each of the regions, named "0", "1" and so on.
-func newWorld(t *testing.T, mbit float64, regions ...string) *world {
+func newWorld(t testing.TB, mbit float64, regions ...string) *world {
 	t.Helper()
 	w := &world{t: t}
 	var reserved []net.Listener

@@ -30,9 +30,19 @@ func (c *Curve) Add(name string, records []*bench.Record) error {
 	case len(c.builds) == len(palette)-1:
 		return fmt.Errorf("a plot has room for %d builds", len(c.builds))
 	}
-	slices.SortStableFunc(runs, func(a, b *Report) int { return cmp.Compare(a.Plan.Rate, b.Plan.Rate) })
+	slices.SortStableFunc(runs, func(a, b *Report) int { return cmp.Compare(a.offered(), b.offered()) })
 	c.builds = append(c.builds, build{name, runs})
 	return nil
+}
+
+// offered and saved count blobs a second, or with Harbor's traffic MB a second.
+func (r *Report) offered() float64 { return cmp.Or(r.Plan.Harbor.Load, r.Plan.Rate) }
+
+func (r *Report) saved() float64 {
+	if r.Harbor != nil {
+		return r.Harbor.Saved
+	}
+	return r.BlobsPerSecond
 }
 
 // reportsOf sorts records into their runs, and returns those in the order made.
@@ -56,7 +66,7 @@ func (c *Curve) Failures() (failures []string) {
 	for _, b := range c.builds {
 		for _, run := range b.runs {
 			for _, failure := range run.Failures {
-				failures = append(failures, fmt.Sprintf("%s at %g a second, seed %d: %s", b.name, run.Plan.Rate, run.Plan.Seed, failure))
+				failures = append(failures, fmt.Sprintf("%s at %g a second, seed %d: %s", b.name, run.offered(), run.Plan.Seed, failure))
 			}
 		}
 	}
@@ -72,7 +82,7 @@ func (c *Curve) Text() string {
 			if i := slices.IndexFunc(run.Usage, func(u Usage) bool { return u.Role == home.Validator }); i >= 0 {
 				received = fmt.Sprintf("%.2f", run.Usage[i].Received.Mean)
 			}
-			t.add(b.name, run.Plan.Rate, run.Plan.Seed, fmt.Sprintf("%.1f", run.BlobsPerSecond), fmt.Sprintf("%.2f", run.BlocksPerSecond), run.LostRounds, run.Wait.P50, received)
+			t.add(b.name, run.offered(), run.Plan.Seed, fmt.Sprintf("%.1f", run.saved()), fmt.Sprintf("%.2f", run.BlocksPerSecond), run.LostRounds, run.Wait.P50, received)
 		}
 	}
 	return t.String()
@@ -83,15 +93,19 @@ func (c *Curve) Plot() string {
 	var most point
 	for _, b := range c.builds {
 		for _, run := range b.runs {
-			most = point{max(most.x, run.Plan.Rate), max(most.y, run.BlobsPerSecond)}
+			most = point{max(most.x, run.offered()), max(most.y, run.saved())}
 		}
 	}
-	p := newPlot("Blobs saved against blobs offered", linear("offered a second", 1.05*most.x), linear("saved a second", 1.1*most.y))
+	title := "Blobs saved against blobs offered"
+	if len(c.builds) > 0 && c.builds[0].runs[0].Harbor != nil {
+		title = "MB saved against MB offered"
+	}
+	p := newPlot(title, linear("offered a second", 1.05*most.x), linear("saved a second", 1.1*most.y))
 	for i, b := range c.builds {
 		colour, saved := p.series(html.EscapeString(b.name)), map[float64][]float64{}
 		for _, run := range b.runs {
-			saved[run.Plan.Rate] = append(saved[run.Plan.Rate], run.BlobsPerSecond)
-			p.dot(colour, point{run.Plan.Rate, run.BlobsPerSecond})
+			saved[run.offered()] = append(saved[run.offered()], run.saved())
+			p.dot(colour, point{run.offered(), run.saved()})
 		}
 		var means []point
 		for _, rate := range slices.Sorted(maps.Keys(saved)) {

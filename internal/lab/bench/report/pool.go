@@ -28,7 +28,8 @@ func NewPool(records []*bench.Record) (*Pool, error) {
 	for _, record := range records {
 		plan := record.Plan
 		plan.Seed, plan.Start = first.Plan.Seed, first.Plan.Start
-		if plan != first.Plan || record.AllNodes != first.AllNodes || record.Pace != first.Pace || record.Interval != first.Interval || record.MaxBlobs != first.MaxBlobs {
+		if plan != first.Plan || record.AllNodes != first.AllNodes || record.Pace != first.Pace || record.Interval != first.Interval || record.MaxBlobs != first.MaxBlobs ||
+			record.Signed != first.Signed {
 			return nil, fmt.Errorf("the runs of %s and %s had different flags: pool only runs that differ in their seeds", first.Plan.Start, record.Plan.Start)
 		}
 	}
@@ -44,6 +45,10 @@ func NewPool(records []*bench.Record) (*Pool, error) {
 		}
 	}
 	p.pooled.Waits, p.pooled.Stages, p.pooled.SealToCommit = waitsOf(p.pooled.posts), stageSplits(p.pooled.posts), spreadOf(p.pooled.commitSpans)
+	if first.Plan.IsHarbor() {
+		longest := slices.MaxFunc(runs, func(a, b *Report) int { return cmp.Compare(len(a.Harbor.Windows), len(b.Harbor.Windows)) })
+		p.pooled.Harbor = harborOf(p.pooled.posts, longest.Harbor.Windows)
+	}
 	return p, nil
 }
 
@@ -81,6 +86,9 @@ func (p *Pool) Text() string {
 	var text strings.Builder
 	if len(p.pooled.Stages) > 0 && !p.pooled.Plan.Saturate {
 		text.WriteString(p.pooled.stageTable().String() + "\n")
+	}
+	if h := p.pooled.Harbor; h != nil {
+		text.WriteString(h.windowTable().String() + "\n")
 	}
 	for _, failure := range p.Failures {
 		fmt.Fprintln(&text, "FAILED:", failure)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/lab/bench"
 )
 
@@ -26,6 +27,12 @@ type Report struct {
 	// Failures are wrong answers, disagreements and missing records. With any, the run has failed.
 	Failures []string `json:"failures"`
 
+	Rules  Rules   `json:"rules"`
+	Signed bool    `json:"signed"` // the senders had keys and shares of their own
+	Harbor *Harbor `json:"harbor,omitempty"`
+	// DriverCores is how many cores the load generator and the emulated links took, on the host where that was most.
+	DriverCores float64 `json:"driver_cores"`
+
 	Waits
 	Chain
 	Reads    Reads           `json:"reads"`
@@ -40,6 +47,15 @@ type Report struct {
 
 	posts       []post    // by when they were due
 	commitSpans []Seconds // from seal to commit
+}
+
+// Rules are the limits of the chain that was measured.
+type Rules struct {
+	Pace       chain.Pace `json:"pace"`
+	Interval   Seconds    `json:"interval"`
+	MaxBlobs   int        `json:"max_blobs"`
+	MaxPayload int        `json:"max_payload"`
+	Retention  Seconds    `json:"retention"`
 }
 
 // Reads is how the reads fared.
@@ -64,7 +80,13 @@ func New(records []*bench.Record) (*Report, error) {
 	report := &Report{
 		Plan: r.Plan, Hosts: len(records), Nodes: len(r.Nodes), Length: r.length, Faults: r.Faults, Restarts: r.Restarts, Refusals: r.Refusals,
 		Failures: slices.Concat(r.Failures, r.omissions(), r.forks()),
-		Chain:    r.chain(), Reads: r.reads(), posts: r.againstIdeal(),
+		Chain:    r.chain(), Reads: r.reads(), Signed: r.Signed, DriverCores: r.DriverCores,
+		Rules: Rules{r.Pace, r.Interval, r.MaxBlobs, r.MaxPayload, r.Retention},
+	}
+	if r.Plan.IsHarbor() {
+		report.posts, report.Harbor = r.harbor()
+	} else {
+		report.posts = r.againstIdeal()
 	}
 	milestones := r.milestones()
 	for i := range report.posts {
@@ -89,6 +111,7 @@ func merge(records []*bench.Record) (*run, error) {
 	r := &run{
 		Record: bench.Record{
 			Plan: first.Plan, Interval: first.Interval, MaxBlobs: first.MaxBlobs, AllNodes: first.AllNodes,
+			Pace: first.Pace, Retention: first.Retention, MaxPayload: first.MaxPayload, Signed: first.Signed,
 			Reads: bench.Reads{Micros: map[int64]int{}, Unanswered: map[string]int{}},
 		},
 		length: first.Plan.Length(), blocks: map[uint64]bench.Block{},
@@ -113,7 +136,8 @@ func (r *run) add(record *bench.Record) {
 	r.Posts, r.Flood = append(r.Posts, record.Posts...), append(r.Flood, record.Flood...)
 	r.Nodes, r.Faults = append(r.Nodes, record.Nodes...), append(r.Faults, record.Faults...)
 	r.Restarts, r.Failures = append(r.Restarts, record.Restarts...), append(r.Failures, record.Failures...)
-	r.Refusals = append(r.Refusals, record.Refusals...)
+	r.Refusals, r.Scanned = append(r.Refusals, record.Refusals...), r.Scanned+record.Scanned
+	r.DriverCores = max(r.DriverCores, record.DriverCores)
 	for micros, n := range record.Reads.Micros {
 		r.Reads.Micros[micros] += n
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/internal/lab/bench"
+	"github.com/barge-chain/barge/internal/lab/traffic"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 )
 
@@ -132,15 +133,25 @@ func (m milestones) sealToCommit() (spans []Seconds) {
 }
 
 func stageSplits(posts []post) (splits []StageSplit) {
-	posts = slowestFirst(posts)
+	for _, class := range append([]traffic.Class{""}, traffic.Classes...) {
+		splits = append(splits, stageSplitsOf(class, slowestFirst(only(posts, func(p post) bool { return p.Class == class })))...)
+	}
+	return splits
+}
+
+// stageSplitsOf takes the posts of one class, slowest first.
+func stageSplitsOf(class traffic.Class, posts []post) (splits []StageSplit) {
 	for _, percent := range []int{100, 10, 2} {
-		group := slices.DeleteFunc(slices.Clone(posts[:(len(posts)*percent+99)/100]), func(p post) bool { return p.Stages == nil })
+		group := only(posts[:(len(posts)*percent+99)/100], func(p post) bool { return p.Stages != nil })
 		if len(group) == 0 {
 			continue
 		}
 		split := StageSplit{Group: fmt.Sprintf("slowest %d%%", percent), Posts: len(group), Stages: make([]Seconds, len(StageNames))}
 		if percent == 100 {
 			split.Group = "all"
+		}
+		if class != "" {
+			split.Group = string(class) + ", " + split.Group
 		}
 		for _, p := range group {
 			split.Ideal += p.Ideal / Seconds(len(group))

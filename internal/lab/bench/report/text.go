@@ -22,6 +22,10 @@ func (r *Report) Text() string {
 	if !r.Plan.Saturate {
 		tables = append(tables, r.stageTable(), r.slowestTable())
 	}
+	if r.Harbor != nil {
+		text.WriteString(r.harborHeading())
+		tables = append(tables, r.Harbor.windowTable())
+	}
 	for _, t := range tables {
 		if len(t) > 1 {
 			text.WriteString("\n" + t.String())
@@ -38,7 +42,10 @@ func (r *Report) Text() string {
 // poolableFigures are those that can be taken over several runs at once.
 func (r *Report) poolableFigures() table {
 	t := table{{"posts", r.Wait.Count}, {"unsaved", r.Unsaved}, {"retried", r.Retried}}
-	if !r.Plan.Saturate { // At the ceiling, a wait only measures the queue that the run itself keeps.
+	if r.Harbor != nil {
+		t = append(t, r.Harbor.figures()...)
+		t = append(t, table{{"longest_wait", r.Wait.Max}, {"sent_late_p99", r.Lateness.P99}, {"sent_late_max", r.Lateness.Max}}...)
+	} else if !r.Plan.Saturate { // At the ceiling, a wait only measures the queue that the run itself keeps.
 		t = append(t, table{
 			{"mean", r.Mean}, {"p50", r.Wait.P50}, {"p99", r.Wait.P99}, {"longest_wait", r.Wait.Max}, {"ideal_p99", r.Ideal.P99},
 			{"mean_above_ideal", r.MeanAboveIdeal}, {"p99_above_ideal", r.AboveIdeal}, {"longest_above_ideal", r.LongestAboveIdeal},
@@ -52,7 +59,12 @@ func (r *Report) poolableFigures() table {
 
 func (r *Report) figures() table {
 	t := r.poolableFigures()
-	if !r.Plan.Saturate {
+	if h := r.Harbor; h != nil {
+		t.add("driver_cores", fmt.Sprintf("%.2f", r.DriverCores))
+		t.add("offered_mb_per_second", fmt.Sprintf("%.1f", h.Offered))
+		t.add("saved_mb_per_second", fmt.Sprintf("%.1f", h.Saved))
+		t.add("scanned_mb_per_second", fmt.Sprintf("%.1f", h.Scanned))
+	} else if !r.Plan.Saturate {
 		t.add("empty_slots", r.EmptySlots)
 	}
 	t.add("blocks_per_second", fmt.Sprintf("%.3f", r.BlocksPerSecond))
@@ -75,6 +87,7 @@ func (r *Report) figures() table {
 	}
 	for _, u := range r.Usage {
 		t.add(u.Role+"_cpu_ms_per_block", fmt.Sprintf("%.1f", u.CPUPerBlock.Mean))
+		t.add(u.Role+"_cpu_ns_per_byte", fmt.Sprintf("%.1f", u.CPUPerByte.Mean))
 		t.add(u.Role+"_received_per_byte", fmt.Sprintf("%.2f", u.Received.Mean))
 		t.add(u.Role+"_peak_mb", fmt.Sprintf("%.0f", u.MemoryPeak.Max))
 	}
@@ -89,7 +102,9 @@ func (r *Report) spreadTable() table {
 	t := spreads("")
 	if !r.Plan.Saturate {
 		t.addSpread("post to saved", r.Wait)
-		t.addSpread("  in an ideal chain", r.Ideal)
+		if r.Harbor == nil {
+			t.addSpread("  in an ideal chain", r.Ideal)
+		}
 		t.addSpread("  of it, sent late", r.Lateness)
 	}
 	for _, answer := range slices.Sorted(maps.Keys(r.Flood)) {
@@ -114,9 +129,9 @@ func (r *Report) namespaceTable() table {
 }
 
 func (r *Report) usageTable() table {
-	t := table{{"mean (worst)", "nodes", "CPU ms/block", "MB at start", "at end", "peak", "received/byte", "sent/byte", "written/byte"}}
+	t := table{{"mean (worst)", "nodes", "CPU ms/block", "CPU ns/byte", "MB at start", "at end", "peak", "received/byte", "sent/byte", "written/byte"}}
 	for _, u := range r.Usage {
-		t.add(u.Role, u.Nodes, u.CPUPerBlock.text(1), u.MemoryFirst.text(0), u.MemoryLast.text(0), u.MemoryPeak.text(0),
+		t.add(u.Role, u.Nodes, u.CPUPerBlock.text(1), u.CPUPerByte.text(1), u.MemoryFirst.text(0), u.MemoryLast.text(0), u.MemoryPeak.text(0),
 			u.Received.text(2), u.Sent.text(2), u.Written.text(2))
 	}
 	return t

@@ -13,6 +13,7 @@ type Usage struct {
 	Nodes int       `json:"nodes"`
 
 	CPUPerBlock Range `json:"cpu_ms_per_block"`
+	CPUPerByte  Range `json:"cpu_ns_per_blob_byte"`
 	// Resident memory in MB: at the run's start, at its end, and the most ever. For a node that the run did not start, that is the most in any sample.
 	MemoryFirst Range `json:"rss_mb_first"`
 	MemoryLast  Range `json:"rss_mb_last"`
@@ -69,6 +70,7 @@ func (u *Usage) add(node *bench.Log, chain map[uint64]bench.Block) {
 		peak = max(peak, s.RSS)
 	}
 	note(&u.CPUPerBlock, 1000*per(last.CPU-first.CPU, blocks))
+	note(&u.CPUPerByte, 1e9*per(last.CPU-first.CPU, bytes))
 	note(&u.MemoryFirst, first.RSS/1e6)
 	note(&u.MemoryLast, last.RSS/1e6)
 	note(&u.MemoryPeak, peak/1e6)

@@ -37,11 +37,13 @@ type Waits struct {
 	Flood map[string]Spread `json:"flood"`
 }
 
-// post is the fate of a blob, explained.
+// post is the fate of a post, explained. Harbor's have no ideal wait, and a window instead.
 type post struct {
 	bench.Post
 	Ideal  Seconds   `json:"ideal"`
 	Stages []Seconds `json:"stages"` // nil if a trace is missing
+
+	window string
 }
 
 // againstIdeal gives each post its wait in a perfect chain: first in, first out,

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/barge-chain/barge/internal/lab/devnet"
+)
+
+// createWithBinary has the init of --binary write the network, since another release may refuse this one's homes.
+func (f *benchFlags) createWithBinary(cmd *cobra.Command) (*devnet.Network, error) {
+	// These are passed even if they were not given, so that a comparison does not depend on either release's defaults.
+	args := []string{"init", "--dir=" + f.dir}
+	for _, name := range []string{"base-port", "pace", "max-blobs", "block-interval", "retention", "mbit"} {
+		args = append(args, fmt.Sprintf("--%s=%s", name, cmd.Flags().Lookup(name).Value))
+	}
+	ofInit := initCommand().Flags()
+	if err := cmd.Flags().ParseAll(os.Args[1:], func(flag *pflag.Flag, value string) error {
+		if ofInit.Lookup(flag.Name) != nil && flag.Name != "retention" { // An older release may not know days.
+			args = append(args, fmt.Sprintf("--%s=%s", flag.Name, value))
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	if output, err := exec.CommandContext(cmd.Context(), f.binary, args...).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("--binary: %s init: %w\n%s", f.binary, err, output)
+	}
+	return devnet.Load(f.dir)
+}
