@@ -49,6 +49,7 @@ func isName(s string) bool {
 type Blob struct {
 	data       []byte
 	commitment Hash
+	manifest   bool // it is to be posted with the mark
 }
 
 // NewBlob checks the size of data and hashes it. The Blob takes ownership.
@@ -59,7 +60,7 @@ func NewBlob(data []byte) (Blob, error) {
 	case len(data) > MaxBlobSize:
 		return Blob{}, ErrBlobTooLarge
 	}
-	return Blob{data, Sum(data)}, nil
+	return Blob{data: data, commitment: Sum(data)}, nil
 }
 
 // Bytes returns the blob's contents, which must not be changed.
@@ -73,7 +74,7 @@ func (b Blob) Commitment() Hash { return b.commitment }
 
 // Ref describes b as posted to a namespace.
 func (b Blob) Ref(ns Namespace) BlobRef {
-	return BlobRef{Namespace: ns, Commitment: b.commitment, Size: len(b.data)}
+	return BlobRef{Namespace: ns, Commitment: b.commitment, Size: len(b.data), Manifest: b.manifest}
 }
 
 // BlobRef is what a header says about one blob.
@@ -81,6 +82,8 @@ type BlobRef struct {
 	Namespace  Namespace `json:"namespace"`
 	Commitment Hash      `json:"commitment"`
 	Size       int       `json:"size"`
+	// Manifest is the mark of a payload's [Manifest]. A marked blob and a plain one are different posts, even with the same bytes.
+	Manifest bool `json:"manifest,omitempty" doc:"Present if the blob is the manifest of a payload, all of whose pieces the validators have checked"`
 }
 
 // Matches reports whether b is the blob that r describes.
@@ -98,7 +101,7 @@ func SizeOf(refs []BlobRef) (bytes int) {
 
 // Repeats reports whether r and other are the same post.
 func (r BlobRef) Repeats(other BlobRef) bool {
-	return r.Commitment == other.Commitment && r.Namespace == other.Namespace
+	return r.Commitment == other.Commitment && r.Namespace == other.Namespace && r.Manifest == other.Manifest
 }
 
 // Hash is the digest that a proposer signs to make r a part of its stream.
@@ -106,11 +109,18 @@ func (r BlobRef) Hash() Hash { return Sum(r.Append([]byte("barge/1/part\x00"))) 
 
 // Append adds r's encoding to b:
 //
-//	length u8 | namespace | commitment 32 | size u32
-func (r BlobRef) Append(b []byte) []byte {
-	b = appendName(b, string(r.Namespace))
-	b = append(b, r.Commitment[:]...)
-	return binary.BigEndian.AppendUint32(b, uint32(r.Size))
+//	length u8 | namespace | commitment 32 | size u32, with the mark as its top bit
+func (r BlobRef) Append(b []byte) []byte { return r.appendBlob(appendName(b, string(r.Namespace))) }
+
+const manifestMark = 1 << 31
+
+// appendBlob adds what follows the namespace.
+func (r BlobRef) appendBlob(b []byte) []byte {
+	size := uint32(r.Size)
+	if r.Manifest {
+		size |= manifestMark
+	}
+	return binary.BigEndian.AppendUint32(append(b, r.Commitment[:]...), size)
 }
 
 // DecodeBlobRef is the inverse of [BlobRef.Append].
@@ -119,7 +129,8 @@ func DecodeBlobRef(data []byte) (BlobRef, error) { return decode(data, "blob ref
 func readBlobRef(r *reader) BlobRef { return readBlobIn(r, r.namespace()) }
 
 func readBlobIn(r *reader, ns Namespace) BlobRef {
-	ref := BlobRef{Namespace: ns, Commitment: r.hash(), Size: int(r.uint32())}
+	commitment, size := r.hash(), r.uint32()
+	ref := BlobRef{Namespace: ns, Commitment: commitment, Size: int(size &^ manifestMark), Manifest: size&manifestMark != 0}
 	r.require(ref.Size >= 1 && ref.Size <= MaxBlobSize)
 	return ref
 }

@@ -80,3 +80,35 @@ func TestAPayloadExpiresWithItsOldestPiece(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAMarkedManifestCountsOnlyWithEveryPieceInItsNamespace(t *testing.T) {
+	p := chain.MaskPayload([]chain.Blob{chaintest.Blob(make([]byte, chain.MaxBlobSize)), chaintest.Blob([]byte("rest"))})
+	manifest, pieces := p.ManifestIn("demo").Blob(), []chain.BlobRef{p.Pieces[0].Ref("demo"), p.Pieces[1].Ref("demo")}
+	check := func(ref chain.BlobRef, blob chain.Blob, committed ...chain.BlobRef) error {
+		return chain.CheckManifest(ref, blob.Bytes(), func(r chain.BlobRef) bool { return slices.Contains(committed, r) })
+	}
+	ref := manifest.Ref("demo")
+	if decoded, _ := chain.DecodeBlobRef(ref.Append(nil)); !ref.Manifest || decoded != ref || check(ref, manifest, pieces...) != nil {
+		t.Fatalf("%+v is decoded as %+v, or does not count", ref, decoded)
+	}
+	plain, longer := chaintest.Blob(manifest.Bytes()).Ref("demo"), p.ManifestIn("demo")
+	longer.Size += 100
+	older := chain.Manifest{Namespace: "demo", Size: 32, Pieces: []chain.Piece{{Commitment: pieces[1].Commitment}}}.Blob()
+	for name, err := range map[string]error{
+		"no first piece":      check(ref, manifest, pieces[1]),
+		"no last piece":       check(ref, manifest, pieces[0]),
+		"a piece elsewhere":   check(ref, manifest, pieces[0], p.Pieces[1].Ref("other")),
+		"another namespace":   check(manifest.Ref("other"), manifest, append(pieces, p.Pieces[0].Ref("other"), p.Pieces[1].Ref("other"))...),
+		"another size":        check(ref, longer.Blob(), pieces...),
+		"no mark":             check(plain, manifest, pieces...),
+		"an older format":     check(ref, older, pieces...),
+		"bytes of no meaning": check(ref, p.Pieces[1], pieces...),
+	} {
+		if !errors.Is(err, chain.ErrFalseManifest) {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+	if plain.Repeats(ref) || chaintest.New(1).CheckPost([]chain.BlobRef{pieces[1], ref}) == nil {
+		t.Error("a plain copy repeats the manifest, or the manifest shares a post")
+	}
+}

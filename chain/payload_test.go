@@ -82,6 +82,7 @@ func TestAManifestHasOneEncodingInOneFormat(t *testing.T) {
 		"barge/2/manifest" + front + strings.Repeat("\x00", 32) + piece: false,
 		"barge/2/manifest" + front + piece:                              false,
 		"barge/1/manifest" + front + strings.Repeat("m", 32) + piece:    false,
+		"barge/3/manifest" + front + strings.Repeat("p", 32):            true,
 		"barge/3/manifest" + front + strings.Repeat("m", 32) + piece:    false,
 	} {
 		if m, err := chain.DecodeManifest([]byte(encoded)); (err == nil) != valid || valid && string(m.Blob().Bytes()) != encoded {

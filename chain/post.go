@@ -88,6 +88,9 @@ func (ch *Charter) CheckPost(refs []BlobRef) error {
 	if ns := refs[0].Namespace; !ns.CanHoldBlobs() || ns == RegistryNamespace && len(refs) > 1 {
 		return ErrNotAPost
 	}
+	if slices.ContainsFunc(refs, func(r BlobRef) bool { return r.Manifest }) && (len(refs) > 1 || refs[0].Namespace == RegistryNamespace) {
+		return ErrNotAPost // A manifest is a post of its own.
+	}
 	for i, ref := range refs {
 		if ref.Size < 1 || ref.Size > MaxBlobSize || ref.Namespace != refs[0].Namespace || slices.ContainsFunc(refs[:i], ref.Repeats) {
 			return ErrNotAPost
@@ -230,7 +233,7 @@ const hasTicket, hasFirstTry = 1, 2
 
 // Append adds p's encoding to b. The signature covers the fields before the author, and then the first try.
 //
-//	time in milliseconds u64 | length u8 | namespace | count u8 | for each blob: commitment 32, size u32 |
+//	time in milliseconds u64 | length u8 | namespace | count u8 | for each blob: commitment 32, size and mark u32 |
 //	author 32 | signature 64 | flags u8 | with flag 2: milliseconds from the first try to that time i32 | with flag 1, a ticket: length u8, name, signature 64
 func (p SignedPost) Append(b []byte) []byte {
 	var flags byte
@@ -261,7 +264,7 @@ func (p SignedPost) appendBlobs(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(p.Time.Milliseconds()))
 	b = append(appendName(b, string(p.Refs[0].Namespace)), byte(len(p.Refs)))
 	for _, ref := range p.Refs {
-		b = binary.BigEndian.AppendUint32(append(b, ref.Commitment[:]...), uint32(ref.Size))
+		b = ref.appendBlob(b)
 	}
 	return b
 }

@@ -22,7 +22,7 @@ func TestPostsAreSignedAsDocumented(t *testing.T) {
 	for at, blobs := range map[time.Duration][]string{24 * time.Hour: {"hello"}, 0: {"one", "two"}} {
 		var refs []BlobRef
 		for _, blob := range blobs {
-			refs = append(refs, BlobRef{"acme", Sum([]byte(blob)), len(blob)})
+			refs = append(refs, BlobRef{Namespace: "acme", Commitment: Sum([]byte(blob)), Size: len(blob)})
 		}
 		p := g.SignPost(NewPrivateKey(seed), nil, refs, at)
 		for _, value := range [][]byte{p.Author[:], p.Signature[:]} {

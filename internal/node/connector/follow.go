@@ -118,7 +118,7 @@ func (h *Host) repostOf(ctx context.Context, ns chain.Namespace, p pointer) (Fra
 		return Frame{}, h.Failure(err)
 	}
 	for _, blob := range later {
-		if blob.Commitment != p.commitment && !(p.payload && MayBeManifest(blob.BlobRef)) {
+		if blob.Commitment != p.commitment && !(p.payload && blob.MayBeManifest()) {
 			continue
 		}
 		frame, err := h.frameAt(ctx, blob, p)

@@ -55,18 +55,9 @@ func DecodeManifest(data []byte) (chain.Manifest, error) {
 
 var errNoManifest = reply.Refuse(client.ErrNotFound, "There is no such payload, and never will be: the blob with that commitment is not a manifest.")
 
-// MayBeManifest reports whether a blob has a size that a manifest of its namespace can have, in either format.
-func MayBeManifest(ref chain.BlobRef) bool {
-	const pieceSize = 8 + len(chain.Hash{})
-	return slices.ContainsFunc([]chain.Hash{{}, {1}}, func(mask chain.Hash) bool {
-		list := ref.Size - chain.Manifest{Namespace: ref.Namespace, Mask: mask}.Blob().Size()
-		return list > 0 && list%pieceSize == 0 && list/pieceSize <= chain.MaxPayloadSize/chain.MaxBlobSize
-	})
-}
-
 // Payload returns the frame whose manifest has a receipt. It fails with [client.ErrNotFound] if that blob is not a true manifest.
 func (h *Host) Payload(ctx context.Context, at chain.Receipt) (Frame, error) {
-	if !MayBeManifest(at.BlobRef) {
+	if !at.MayBeManifest() {
 		return Frame{}, errNoManifest
 	}
 	m, err := h.manifest(ctx, at)

@@ -1,0 +1,139 @@
+package chain
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrFalseManifest is wrapped by every error that says how a manifest contradicts the chain.
+var ErrFalseManifest = errors.New("the manifest is false")
+
+// Manifest says which blobs make up a payload. Its commitment is the payload's.
+//
+// It is posted with a mark ([BlobRef.Manifest]), beside its pieces, and validators skip it until [CheckManifest] passes.
+// So a marked blob that counts in a block is a whole payload, and nothing that is committed later completes one.
+//
+// Rollups have published pointers to manifests of two older formats, which are plain blobs and name their pieces'
+// heights. Those are in placed.go.
+type Manifest struct {
+	Namespace Namespace
+	Size      int // of the payload; it also gives the number of pieces and their sizes
+	// Mask is what [MaskPayload] has XORed into the pieces. Any value is true: a reader only removes it.
+	// It is zero in the first format, whose pieces are the payload's bytes as they are.
+	Mask   Hash
+	Pieces []Piece
+
+	Marked    bool // false in the older formats
+	LastBlock Hash // in those, the hash of the highest block that a piece names
+}
+
+// Piece is one blob of a payload. Pieces with the same bytes name the same blob.
+type Piece struct {
+	Height     uint64 // only in the older formats
+	Commitment Hash
+}
+
+// PieceSize returns how many of the payload's bytes piece i holds.
+func (m Manifest) PieceSize(i int) int { return min(MaxBlobSize, m.Size-i*MaxBlobSize) }
+
+// PieceRef describes piece i as it is posted.
+func (m Manifest) PieceRef(i int) BlobRef {
+	ref := BlobRef{Namespace: m.Namespace, Commitment: m.Pieces[i].Commitment, Size: m.PieceSize(i)}
+	if !m.Mask.IsZero() {
+		ref.Size = max(ref.Size, len(m.Mask))
+	}
+	return ref
+}
+
+// Unmask returns the payload's bytes that a blob holds, which matches [Manifest.PieceRef] of i.
+// They come in two parts, so that the blob is neither changed nor copied.
+func (m Manifest) Unmask(i int, blob []byte) (head, rest []byte) {
+	blob, head = blob[:m.PieceSize(i)], m.Mask[:]
+	n := subtle.XORBytes(head, head, blob)
+	return head[:n], blob[n:]
+}
+
+const manifestTag = "barge/3/manifest\x00"
+
+// Blob returns m as the blob that is posted, whose [Blob.Ref] has the mark:
+//
+//	"barge/3/manifest" 0x00 | length u8 | namespace | size u32 | mask 32 | commitment 32...
+func (m Manifest) Blob() Blob {
+	if !m.Marked {
+		return m.placedBlob()
+	}
+	b := appendName([]byte(manifestTag), string(m.Namespace))
+	b = append(binary.BigEndian.AppendUint32(b, uint32(m.Size)), m.Mask[:]...)
+	for _, p := range m.Pieces {
+		b = append(b, p.Commitment[:]...)
+	}
+	return Blob{data: b, commitment: Sum(b), manifest: true}
+}
+
+// DecodeManifest is the inverse of [Manifest.Blob]. The result does not refer to data.
+func DecodeManifest(data []byte) (Manifest, error) {
+	return decode(data, "manifest", func(r *reader) Manifest {
+		tag := string(r.bytes(len(manifestTag)))
+		m := Manifest{Namespace: Namespace(r.name()), Size: int(r.uint32())}
+		if tag != manifestTag {
+			return readPlaced(r, tag, m)
+		}
+		m.Marked, m.Mask = true, r.hash()
+		r.require(m.Size >= 1 && m.Size <= MaxPayloadSize && !m.Mask.IsZero())
+		m.Pieces = readList(r, piecesOf(m.Size), func(r *reader) Piece { return Piece{Commitment: r.hash()} })
+		return m
+	})
+}
+
+func piecesOf(size int) int { return (size + MaxBlobSize - 1) / MaxBlobSize }
+
+// ManifestAt decodes the bytes of a blob, and checks that they can be a manifest where that was posted: in
+// the namespace that they name, and with the mark unless their format is older. An error wraps [ErrFalseManifest].
+func ManifestAt(ref BlobRef, data []byte) (Manifest, error) {
+	m, err := DecodeManifest(data)
+	switch {
+	case err != nil:
+		return Manifest{}, fmt.Errorf("%w: it is malformed", ErrFalseManifest)
+	case ref.Namespace != m.Namespace:
+		return Manifest{}, fmt.Errorf("%w: it is in the namespace %s, and counts only in %s", ErrFalseManifest, ref.Namespace, m.Namespace)
+	case ref.Manifest != m.Marked:
+		return Manifest{}, fmt.Errorf("%w: its mark does not fit its format", ErrFalseManifest)
+	}
+	return m, nil
+}
+
+// CheckManifest says whether a marked blob with these bytes may count in a block. has reports whether a blob
+// counts in that same block, or was committed in the retry window before it. An error wraps [ErrFalseManifest].
+func CheckManifest(ref BlobRef, data []byte, has func(BlobRef) bool) error {
+	m, err := ManifestAt(ref, data)
+	if err != nil {
+		return err
+	}
+	for i := range slices.Backward(m.Pieces) { // The last are the likeliest to be missing.
+		if piece := m.PieceRef(i); !has(piece) {
+			return fmt.Errorf("%w: the namespace %s lacks piece %d, of %d bytes", ErrFalseManifest, m.Namespace, i, piece.Size)
+		}
+	}
+	return nil
+}
+
+// PayloadReceipt says where a payload was committed.
+type PayloadReceipt struct {
+	Height     uint64    `json:"height" doc:"Of the manifest"`
+	Namespace  Namespace `json:"namespace"`
+	Commitment Hash      `json:"commitment" doc:"Of the manifest"`
+	Size       int       `json:"size" doc:"Of the payload"`
+	ExpiresAt  Time      `json:"expires_at" doc:"That of the oldest piece"`
+}
+
+// Receipt combines the receipts of m and of its pieces.
+func (m Manifest) Receipt(own Receipt, pieces []Receipt) PayloadReceipt {
+	p := PayloadReceipt{Height: own.Height, Namespace: own.Namespace, Commitment: own.Commitment, Size: m.Size, ExpiresAt: own.ExpiresAt}
+	for _, r := range pieces {
+		p.ExpiresAt = min(p.ExpiresAt, r.ExpiresAt)
+	}
+	return p
+}
