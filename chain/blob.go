@@ -31,8 +31,8 @@ func (n Namespace) Validate() error {
 	return nil
 }
 
-// CanHoldBlobs reports whether a block may name n: it is well formed, or it is [RegistryNamespace].
-func (n Namespace) CanHoldBlobs() bool { return n.Validate() == nil || n == RegistryNamespace }
+// CanHoldBlobs reports whether a block may name n: it is well formed, or it holds documents.
+func (n Namespace) CanHoldBlobs() bool { return n.Validate() == nil || n.HoldsDocuments() }
 
 // isName is the rule for namespaces, chain ids and the names of nodes.
 func isName(s string) bool {

@@ -85,7 +85,7 @@ func (ch *Charter) CheckPost(refs []BlobRef) error {
 	if len(refs) == 0 || len(refs) > ch.MaxBlobs {
 		return ErrNotAPost
 	}
-	if ns := refs[0].Namespace; !ns.CanHoldBlobs() || ns == RegistryNamespace && len(refs) > 1 {
+	if ns := refs[0].Namespace; !ns.CanHoldBlobs() || ns.HoldsDocuments() && len(refs) > 1 {
 		return ErrNotAPost
 	}
 	if slices.ContainsFunc(refs, func(r BlobRef) bool { return r.Manifest }) && (len(refs) > 1 || refs[0].Namespace == RegistryNamespace) {
@@ -205,7 +205,7 @@ func (r *Registry) AuthoriseKey(ns Namespace, author PublicKey, isMember bool) e
 		return fmt.Errorf("%w: the key %s is not a writer of the namespace %s", ErrNotAuthorised, author, ns)
 	case registered:
 		return nil
-	case !r.Commons.IsOpen() && ns != RegistryNamespace:
+	case !r.Commons.IsOpen() && !ns.HoldsDocuments():
 		return fmt.Errorf("%w: the namespace %s is not registered, and the commons is closed", ErrNotAuthorised, ns)
 	case !isMember:
 		return fmt.Errorf("%w: the namespace %s is not registered, so only a node's key can post to it", ErrNotAuthorised, ns)

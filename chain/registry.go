@@ -15,6 +15,9 @@ import (
 // [Namespace.Validate], so no client can post to it and nobody can register it.
 const RegistryNamespace Namespace = "_registry"
 
+// CharterNamespace is where a [Change] travels. It is reserved in the same way.
+const CharterNamespace Namespace = "_charter"
+
 // MaxWriters is the most writers that one namespace can have.
 const MaxWriters = 64
 

@@ -42,13 +42,25 @@ func (s Succession) Following() Succession {
 	return s
 }
 
-// IsRegistry reports whether the blob is a change to the registry.
-func (r BlobRef) IsRegistry() bool { return r.Namespace == RegistryNamespace }
+// HoldsDocuments reports whether n is one of the two namespaces in which the chain's own documents travel.
+// A block carries one such blob at most. It has the first place, and is judged by its bytes and not by its author.
+func (n Namespace) HoldsDocuments() bool { return n == RegistryNamespace || n == CharterNamespace }
+
+// IsDocument reports whether the blob is a change to the registry or to the charter.
+func (r BlobRef) IsDocument() bool { return r.Namespace.HoldsDocuments() }
+
+// Document returns the blob of h that is one, if it has any.
+func (h *Header) Document() (BlobRef, bool) {
+	if i := slices.IndexFunc(h.Blobs, BlobRef.IsDocument); i >= 0 {
+		return h.Blobs[i], true
+	}
+	return BlobRef{}, false
+}
 
 // RegistryChange returns the blob with which h changes the registry, if it does.
 func (h *Header) RegistryChange() (BlobRef, bool) {
-	if i := slices.IndexFunc(h.Blobs, BlobRef.IsRegistry); i >= 0 {
-		return h.Blobs[i], true
+	if ref, ok := h.Document(); ok && ref.Namespace == RegistryNamespace {
+		return ref, true
 	}
 	return BlobRef{}, false
 }
@@ -64,12 +76,15 @@ func registryAfter(parent Anchor, child *Header) Succession {
 
 // validateChanges allows one change at a time, so that each is judged against the registry in force.
 func validateChanges(parent Anchor, child *Header) error {
-	taken := parent.Registry.Following().IsPending()
+	if _, changes := child.RegistryChange(); changes && parent.Registry.Following().IsPending() {
+		return errors.New("the header changes the registry while another change is pending")
+	}
+	taken := false
 	for _, ref := range child.Blobs {
-		if ref.IsRegistry() && taken {
-			return errors.New("the header changes the registry while another change is pending")
+		if ref.IsDocument() && taken {
+			return errors.New("the header carries a document while another change is pending in it")
 		}
-		taken = taken || ref.IsRegistry()
+		taken = taken || ref.IsDocument()
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (j *judge) authorship() {
 		registry, known := j.registryAt(e.height)
 		for _, ref := range e.header.Blobs {
 			before := last[ref]
-			if last[ref] = e.header; !known || ref.IsRegistry() {
+			if last[ref] = e.header; !known || ref.IsDocument() {
 				continue
 			}
 			switch registration, registered := registry.Lookup(ref.Namespace); {

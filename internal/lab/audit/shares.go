@@ -110,7 +110,7 @@ func (j *judge) unclaimedSlots() map[uint64][]chain.BlobRef {
 			if !registered {
 				registration.Share = j.genesis.NewestCharter().CommonsShare(registry)
 			}
-			if ref.IsRegistry() {
+			if ref.IsDocument() {
 				continue
 			}
 			if registration.Share > 0 {

@@ -224,7 +224,7 @@ func (n *node) Notify(e replica.Event) {
 	}
 	n.budgets.Committed(w.now, e.Header.Blobs)
 	for _, ref := range e.Header.Blobs {
-		if (ref.Namespace == "own" || ref.IsRegistry()) && !w.lawful[ref] {
+		if (ref.Namespace == "own" || ref.IsDocument()) && !w.lawful[ref] {
 			w.fault("FORGED POST IN "+string(ref.Namespace), "")
 		}
 	}

@@ -145,7 +145,7 @@ func (r *rollup) promised(timely time.Duration, floods ...*rollup) (v passes) {
 				paidAt = max(start, fullAt[r.name]) + owed(r, from)
 			}
 			slots := w.maxBlobs - len(h.Blobs)
-			for _, ref := range slices.DeleteFunc(slices.Clone(h.Blobs), chain.BlobRef.IsRegistry) {
+			for _, ref := range slices.DeleteFunc(slices.Clone(h.Blobs), chain.BlobRef.IsDocument) {
 				name, rate := share(ref.Namespace)
 				if rate == 0 {
 					slots++

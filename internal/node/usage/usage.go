@@ -78,7 +78,7 @@ func (m *Meter) Committed(h *chain.Header) {
 		m.first, m.counting = max(0, h.Elapsed-m.genesis.BlockInterval.Duration), true
 	}
 	for _, ref := range h.Blobs {
-		if !ref.IsRegistry() {
+		if !ref.IsDocument() {
 			a := m.accounts[m.nameOf(ref.Namespace)]
 			a.blobs, a.bytes = a.blobs+1, a.bytes+uint64(ref.Size)
 			a.committed = append(m.withinWindow(a.committed), h.Elapsed)

@@ -76,7 +76,7 @@ func (s *Store) readDocument(hash chain.Hash) (chain.Blob, error) {
 
 // spareDocument returns the bytes of a registry that is damaged in its block, if its file has them.
 func (s *Store) spareDocument(ref chain.BlobRef, own Placement) (chain.Blob, bool) {
-	if !ref.IsRegistry() {
+	if ref.Namespace != chain.RegistryNamespace {
 		return chain.Blob{}, false
 	}
 	if _, err := s.placed(own); !Repairable(err) {
@@ -105,7 +105,7 @@ func (s *Store) KeepDocument(document chain.Blob) error {
 // keepDocumentsOf must come before the block's commit, so that no crash leaves a tip without its documents.
 func (s *Store) keepDocumentsOf(h *chain.Header, blobs []chain.Blob) error {
 	for i, ref := range h.Blobs {
-		if ref.IsRegistry() {
+		if ref.Namespace == chain.RegistryNamespace {
 			return s.keepDocument(blobs[i])
 		}
 	}

@@ -56,7 +56,7 @@ func (l *Load) Blobs(a Account) int { return l.blobs[a] }
 func (l *Load) Excess() int { return l.total }
 
 func (l *Load) reserved(a Account) int {
-	if a.IsRegistry() {
+	if a.IsDocument() {
 		return reservedChanges
 	}
 	charter := l.charter

@@ -47,7 +47,7 @@ type choice struct {
 func choicesAmong(p *planner, posts []*order.Post, reserved bool) (origins []int, choices map[int][]choice) {
 	choices, shares := map[int][]choice{}, p.world.Shares()
 	for _, post := range posts {
-		if post.Reserved() != reserved || post.Account.IsRegistry() || !shares.HadRoom(reserved) && !shares.IsStarved(post.Account) {
+		if post.Reserved() != reserved || post.Account.IsDocument() || !shares.HadRoom(reserved) && !shares.IsStarved(post.Account) {
 			continue
 		}
 		for _, o := range p.offers[post.Index] {
