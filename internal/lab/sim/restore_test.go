@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -70,6 +71,9 @@ func TestAWipedValidatorReliesOnNoFloorFromALiarAndALaggard(t *testing.T) {
 		cutOff, w.plot.camps[wiped.id] = ahead, true
 		w.outage.victims.Add(wiped.id)
 		w.loseDisk(wiped.process, audit.EmptyDisk)
+		log, _, err := wiped.openLog(wiped.disk, wiped.memory) // It gets a mark, since the wait of its start would hide a wrong count of witnesses.
+		check(err)
+		check(errors.Join(log.Prove(), log.Close()))
 		w.until("it has a floor", func() bool { return w.coverage[replica.FloorRaised.String()] > 0 })
 		if floor := wiped.process.replica.Status().Floor; floor >= ahead.tip() {
 			t.Errorf("the scenario did not hide the chain: the floor is at %d", floor)
