@@ -13,11 +13,14 @@ One of the two has to give way. A stall costs time and a fork costs receipts, so
 | Every start waits for every validator | Tried. It stopped the forks of bugs 2, 3 and 5, but not every double signature of 6. Four validators stalled when one was dead and another restarted |
 | The kernel's boot id in the record | It tells a reboot, but not a home that was put back on a running machine |
 | A third copy of the record in memory | It would undo a restore on a running machine. But a log that an operator has moved aside on purpose would come back |
-| The last position in the mark, taken as a sign of loss | Not built. It would also stop all validators that are put back together without a reboot. But a saved test network, started twice on one machine, would then need its blocks given up |
+| The last position in the mark, taken as a sign of loss | It would send every such validator to a floor and to `barge recover`. The position is used in another way, below |
 | **The digest of the log, in memory** | Chosen. It needs no change to the log's format, and any other content fails to match |
 
 The mark is written before and after each frame. With only the write after, a kill in between would look like a restore. With only the one before, a backup that lacks one signature would match.
 Its name has the validator and the chain, but not the home's path, so a home whose copy has run on the same machine does not match.
+
+At first the mark had nothing else. Two tests of bug 6 then still signed twice with whole homes, although no machine had been rebooted and each mark showed the restore. So the mark also has the last positions, and the validator passes through them.
+They show lost blocks too: validators that were all put back used to answer each other and begin a second chain. They now wait for those blocks. The price is that a saved test network, started twice on one machine, needs its marks deleted.
 
 ## Whom they wait for
 
@@ -41,5 +44,10 @@ And a key that ran twice changed its run with each answer, so the status blamed 
 
 ## What it costs
 
-Two writes of 64 bytes to memory for each signature. A reboot beside a running chain ends its wait within the 1.2 s in which a start listens anyway. If the quorum needs the rebooted validator, it passes in the open round, as it did before.
+Two writes of 512 bytes to memory for each signature. A reboot beside a running chain ends its wait within the 1.2 s in which a start listens anyway. If the quorum needs the rebooted validator, it passes in the open round, as it did before.
 After a power cut of all, one dead or lying validator needs `barge resume`.
+
+## What it does not replace
+
+A proved start needs no lapse, so we looked at leaving that out to close [bug 362](bugs/a-liar-climbs-a-wide-lapse-with-the-clocks.md). It would only narrow it: the bug needs a start with a clock that is far ahead, and that is most likely after a reboot, which is not proved. We did not build it.
+Floors, passes and skips all stay too. They are what protects a validator after `barge resume`, and when everybody has answered and nobody is proved.

@@ -55,10 +55,10 @@ func TestRestoredMachinesCountAsFaultyIfTheyAreResumedWithoutTheHolderOrKeepThei
 	}
 }
 
-// All answer, and none has seen the first signatures. Even the clocks show no time since.
+// The machines are rebooted too. All answer, and none has seen the first signatures. Even the clocks show no time since.
 func TestValidatorsCountAsFaultyIfEveryTraceOfWhatTheySignedIsLost(t *testing.T) {
 	w := running(t)
-	w.loseDisksTwice(true, w.wipe)
+	w.loseDisksTwice(true, func(ids ...int) { w.wipe(ids...); w.powerOff(ids...) })
 	if w.run(time.Second); len(w.twice) == 0 {
 		t.Error("nobody has signed twice, so the fault model can be narrowed")
 	}

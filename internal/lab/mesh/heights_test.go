@@ -33,8 +33,10 @@ func TestAValidatorThatBeginsToVoteBelowAnotherThatWasRestoredSignsNothingAgain(
 
 // By its clock block 5 was made after its start.
 func TestAValidatorWhoseClockIsPutBackWithItsDiskSignsNothingAgainAtALaterHeight(t *testing.T) {
-	w := running(t)
-	w.restoreBelowAnother(-10*time.Second, w.restoreData)
+	eachLoss(t, func(w *mesh, restore func(int, *vfs.MemFS)) {
+		w.resumesAtOnce = true
+		w.restoreBelowAnother(-10*time.Second, restore)
+	})
 }
 
 // restoreBelowAnother has V begin to vote at height 5, whose certificate lacks its vote, and the other that was put back at height 6.

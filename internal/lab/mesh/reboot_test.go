@@ -205,3 +205,25 @@ func TestHomesThatArePutBackEmptyOnTheFirstDayForkNothing(t *testing.T) {
 	w.blackout(0, 0, 1, 2)
 	w.expectAWaitFor(3, 0, 1, 2)
 }
+
+// All answer, and none has the later blocks. But the machines were not rebooted, so their marks show that there were some.
+func TestHomesThatAreAllPutBackWaitForTheBlocksThatTheirMarksShow(t *testing.T) {
+	w := running(t)
+	backups := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2), w.backup(3)}
+	w.await("more blocks", func() bool { return w.tip(0) == 9 })
+	for id, backup := range backups {
+		w.restore(id, backup)
+	}
+	for range 2 {
+		w.connect(0, 1, 2, 3)
+		if w.run(30 * time.Second); w.tip(0) > 3 || !strings.Contains(w.machines[0].Status().Reason, "Giving up blocks") {
+			t.Fatalf("it does not wait: %+v", w.machines[0].Status())
+		}
+		w.blackout(0, 0, 1, 2, 3)
+	}
+	w.blackout(0)
+	w.settled = 10
+	w.nameTheLastBlockOf(0, 1, 2, 3)
+	w.blackout(0, 0, 1, 2, 3)
+	w.expectBlock(0, 6)
+}

@@ -16,6 +16,12 @@ import (
 
 // These tests lose the disks of a third of the power or more, counting liars. faultmodel_test.go has what cannot be survived.
 
+// eachLoss plays a scenario once with data/ put back, and once with the whole home, on machines that are not rebooted.
+func eachLoss(t *testing.T, play func(w *mesh, restore func(int, *vfs.MemFS))) {
+	t.Run("data", func(t *testing.T) { w := running(t); play(w, w.restoreData) })
+	t.Run("home", func(t *testing.T) { w := running(t); play(w, w.restore) })
+}
+
 func (w *mesh) expectOneBlockAt(height uint64, a, b int) {
 	w.t.Helper()
 	first, err := w.machines[a].store.Header(height)
@@ -84,9 +90,15 @@ func TestValidatorsThatLoseTheirDisksTogetherTwiceInOneHeightSignNothingAgain(t 
 
 // The second time they see just what they saw the first.
 func TestValidatorsThatLoseTheirDisksTwiceAndTheTimeBetweenSignNothingAgain(t *testing.T) {
-	w := running(t)
-	w.loseDisksTwice(true, w.wipeData)
-	w.expectNoSecondSignature()
+	eachLoss(t, func(w *mesh, restore func(int, *vfs.MemFS)) {
+		w.loseDisksTwice(true, func(ids ...int) {
+			for _, id := range ids {
+				restore(id, vfs.NewCrashableMem())
+				w.stop(id)
+			}
+		})
+		w.expectNoSecondSignature()
+	})
 }
 
 func (w *mesh) loseDisksTwice(clocksGoBack bool, wipe func(...int)) {
@@ -150,29 +162,31 @@ func TestValidatorsThatAreEmptiedTogetherBeforeTheFirstBlockSignNothingAgain(t *
 
 // Three skip after a blackout, and vote for nil. They are put back before their clocks show another span.
 func TestValidatorsThatAreRestoredJustAfterASkipSignNothingAgain(t *testing.T) {
-	w := running(t)
-	w.tap = dropSeals
-	snapshots := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
-	w.blackout(0, 0, 1, 2)
-	w.run(5 * time.Second)
-	w.tap = passAll
-	for id, snapshot := range snapshots {
-		w.restoreData(id, snapshot)
-	}
-	w.start(3)
-	w.connect(0, 1, 2, 3)
-	w.expectBlock(3, 4)
+	eachLoss(t, func(w *mesh, restore func(int, *vfs.MemFS)) {
+		w.tap = dropSeals
+		snapshots := []*vfs.MemFS{w.backup(0), w.backup(1), w.backup(2)}
+		w.blackout(0, 0, 1, 2)
+		w.run(5 * time.Second)
+		w.tap = passAll
+		for id, snapshot := range snapshots {
+			restore(id, snapshot)
+		}
+		w.start(3)
+		w.connect(0, 1, 2, 3)
+		w.expectBlock(3, 4)
+	})
 }
 
 // One honest lapse is far too wide, and the liar steps towards it until nothing is left to skip.
 func TestValidatorsThatAreRestoredAfterALiarHasUsedUpTheSpansSignNothingAgain(t *testing.T) {
 	const wide, liar = 0, 3
-	w := running(t)
-	w.tap = dropSeals
-	w.lapse(wide, 4, 400, 1)
-	for spans := 1; spans <= 8; spans++ {
-		w.lapse(liar, 4, spans, 1)
-		w.run(100 * time.Millisecond)
-	}
-	w.restoreThreeAfterFailedRounds(w.restoreData)
+	eachLoss(t, func(w *mesh, restore func(int, *vfs.MemFS)) {
+		w.tap = dropSeals
+		w.lapse(wide, 4, 400, 1)
+		for spans := 1; spans <= 8; spans++ {
+			w.lapse(liar, 4, spans, 1)
+			w.run(100 * time.Millisecond)
+		}
+		w.restoreThreeAfterFailedRounds(restore)
+	})
 }

@@ -133,7 +133,7 @@ func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 }
 
 func (h *handshake) onRecollection(p *peers.Peer, m *wire.Recollection) error {
-	if voter.WaitOf(h.voter).Missing == nil { // A wait asks everybody again, and may last for hours.
+	if voter.IsProved(h.voter) || !h.voter.Confirmed() { // A wait asks everybody again, and may last for hours.
 		delete(h.retry.silences, p.Index())
 	}
 	answer := *m

@@ -45,10 +45,10 @@ func (o *Operator) others() (starts []chain.Start) {
 // One that does not wait itself speaks for the others only in a stall, and takes those for missing that it has no session with.
 func (o *Operator) draft(stalled bool) *chain.Resume {
 	own := voter.WaitOf(o.voter)
-	if own.Missing != nil {
+	if own != nil && own.Missing != nil {
 		return &chain.Resume{Starts: append(o.others(), chain.Start{Validator: o.env.Index, Nonce: own.Nonce}), Without: own.Missing}
 	}
-	if !stalled {
+	if own != nil || !stalled {
 		return nil
 	}
 	var connected, missing chain.Set
@@ -70,11 +70,18 @@ func (o *Operator) draft(stalled bool) *chain.Resume {
 // reason says why this validator's start holds it back, if it does.
 func (o *Operator) reason(stalled bool) string {
 	own := voter.WaitOf(o.voter)
-	if own.Missing == nil {
+	if own == nil {
 		return ""
+	}
+	if own.Missing == nil {
+		return fmt.Sprintf("this validator's home was put back after it had committed block %d, and no peer shows that block; "+
+			"start a node that has it, or if none has, see 'Giving up blocks' in the runbook", own.Lacks)
 	}
 	reason := fmt.Sprintf("nothing proves this validator's signing record current, as after a reboot, so it waits for the answers of %s",
 		strings.Join(o.env.Charter.Names(own.Missing), ","))
+	if own.Lacks > 0 {
+		reason += fmt.Sprintf("; its home was put back after it had committed block %d, so to go on without that block would fork the chain", own.Lacks)
+	}
 	if stalled {
 		reason += "; start them, or if that cannot be done, run barge resume"
 	}

@@ -17,6 +17,8 @@ type Start struct {
 	Proved bool
 	// NearLaunch says that the chain is so young that it may have no block, and that nothing shows this home to have been put back.
 	NearLaunch bool
+	// Marked is what [Furthest] last returned on this machine, unless that has been rebooted.
+	Marked []chain.Position
 }
 
 // wait holds back a validator whose start is not proved. Its whole machine may have been put back, and so may any
@@ -26,6 +28,7 @@ type wait struct {
 	nonce      uint64 // of the start; zero if nothing is awaited
 	nearLaunch bool
 	excused    chain.Set // by the operator
+	owes       uint64    // the height of a block that this validator has had, by its mark, unless the operator has excused that too
 	vouchers   []voucher
 
 	// To hear everybody once is not enough. Between two answers a block may pass from a validator that is
@@ -54,10 +57,16 @@ func newWait(start Start, record *signer.Signer) wait {
 	if start.Proved {
 		return wait{}
 	}
-	return wait{nonce: max(start.Nonce, 1), nearLaunch: start.NearLaunch && record.Height() == 0, runs: map[int]run{}}
+	return wait{nonce: max(start.Nonce, 1), nearLaunch: start.NearLaunch && record.Height() == 0, runs: map[int]run{}, owes: marked(start.Marked).committed()}
 }
 
 func (u *wait) isOn() bool { return u.nonce != 0 }
+
+// excuse takes the operator's word to go on without some validators, and without any blocks that nobody else shows.
+func (u *wait) excuse(validators chain.Set) {
+	u.excused.Join(validators)
+	u.owes = 0
+}
 
 func (u *wait) hear(from int, answer *wire.Recollection) {
 	if !u.isOn() {
@@ -156,6 +165,9 @@ func (u *wait) firstNewRound(s *seat) (round int, found bool) {
 // lacksAnswers reports whether the wait is on, and what has been heard does not allow it to end.
 func lacksAnswers(h *handshake, s *seat) bool {
 	u := &h.wait
+	if u.isOn() && !h.echoed && u.owes > max(h.tip, s.current.Height()-1) {
+		return true
+	}
 	if !u.isOn() || h.echoed || u.unsteady(s) == nil || u.nearLaunch && h.tip == 0 && s.current.Height() == 1 {
 		return false
 	}
@@ -217,6 +229,7 @@ func endWait(v *Voter, w World) (bool, error) {
 		}
 	}
 	h.wait = wait{}
+	h.marked = slices.DeleteFunc(h.marked, func(at chain.Position) bool { return at.Height > s.current.Height()+1 }) // The operator has given those up.
 	s.emit(Proved{})
 	return true, nil
 }
@@ -248,19 +261,24 @@ func latestPolka(s *seat) *chain.Proof {
 // IsProved reports whether the start was proved, or its wait has ended.
 func IsProved(v *Voter) bool { return !v.handshake.wait.isOn() }
 
-// Waiting describes a validator whose start is not proved yet.
+// Waiting describes a validator whose start is not proved, and that only more answers or the operator can help.
 type Waiting struct {
-	Nonce   uint64    // of the start; zero if it is proved
-	Missing chain.Set // whose answers would end the wait; nil if it needs none, or lacks even a quorum's
+	Nonce   uint64    // of the start
+	Missing chain.Set // whose answers it lacks
+	Lacks   uint64    // a block that it has had before its home was put back, and that nobody shows; or zero
 }
 
-// WaitOf returns what a validator waits for.
-func WaitOf(v *Voter) Waiting {
-	h := &v.handshake
-	if h.confirmed(&v.seat) && lacksAnswers(h, &v.seat) {
-		return Waiting{h.wait.nonce, h.wait.missing(&v.seat)}
+// WaitOf returns what a validator waits for, or nil. One that lacks even a quorum's answers, or is catching up, cannot tell yet.
+func WaitOf(v *Voter) *Waiting {
+	h, height := &v.handshake, v.current.Height()
+	if !h.confirmed(&v.seat) || h.tip >= height || !lacksAnswers(h, &v.seat) {
+		return nil
 	}
-	return Waiting{Nonce: h.wait.nonce}
+	waiting := &Waiting{Nonce: h.wait.nonce, Missing: h.wait.missing(&v.seat)}
+	if h.wait.owes >= height {
+		waiting.Lacks = h.wait.owes
+	}
+	return waiting
 }
 
 // Resume takes an order that the operator has signed, and reports whether it changes anything for this start.
@@ -269,7 +287,7 @@ func Resume(v *Voter, order chain.Resume) bool {
 	if !u.isOn() || !order.Names(chain.Start{Validator: v.signer.Self(), Nonce: u.nonce}) {
 		return false
 	}
-	before := u.excused.Len()
-	u.excused.Join(order.Without)
-	return u.excused.Len() > before
+	excused, owed := u.excused.Len(), u.owes
+	u.excuse(order.Without)
+	return u.excused.Len() > excused || owed > 0
 }

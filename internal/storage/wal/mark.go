@@ -16,10 +16,14 @@ import (
 // leaves it, so a log that matches it has not been put back. The zero Mark matches nothing.
 //
 // It has two digests. They differ only during a write of the log, when a killed process may leave either.
+// A short note of the log's owner follows them, padded with zeros.
 type Mark struct {
 	FS   vfs.FS
 	Path string
 }
+
+// MaxNote is the size of the longest note.
+const MaxNote = 448
 
 type digest [sha256.Size]byte
 
@@ -35,26 +39,26 @@ func (d digest) with(frames ...[]byte) digest {
 	return d
 }
 
-// read returns the digests in the mark, if there is one.
-func (m Mark) read() ([]digest, error) {
+// read returns the digests and the note in the mark, if there is one.
+func (m Mark) read() (_ []digest, note []byte, _ error) {
 	if m.FS == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	data, err := durable.ReadFile(m.FS, m.Path)
-	if errors.Is(err, os.ErrNotExist) || err == nil && len(data) != 2*sha256.Size {
-		return nil, nil
+	if errors.Is(err, os.ErrNotExist) || err == nil && len(data) < 2*sha256.Size {
+		return nil, nil, nil
 	} else if err != nil {
-		return nil, m.explain(err)
+		return nil, nil, m.explain(err)
 	}
-	return []digest{digest(data[:sha256.Size]), digest(data[sha256.Size:])}, nil
+	return []digest{digest(data[:sha256.Size]), digest(data[sha256.Size:])}, data[2*sha256.Size : min(len(data), 2*sha256.Size+MaxNote)], nil
 }
 
 // write changes the mark, or else removes it. A missing mark only costs time at the next start, but a stale one would prove an old log.
-func (m Mark) write(before, after digest) error {
+func (m Mark) write(before, after digest, note []byte) error {
 	if m.FS == nil {
 		return nil
 	}
-	data := slices.Concat(before[:], after[:])
+	data := slices.Concat(before[:], after[:], note, make([]byte, MaxNote-len(note)))
 	err := m.overwrite(data)
 	if errors.Is(err, os.ErrNotExist) && m.FS.MkdirAll(m.FS.PathDir(m.Path), 0o700) == nil { // A logout can empty /dev/shm.
 		err = m.overwrite(data)

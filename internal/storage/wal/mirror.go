@@ -36,6 +36,7 @@ type Mirror struct {
 
 	mark            Mark
 	digest          digest // of the frames
+	note            []byte
 	proved, putBack bool
 }
 
@@ -59,10 +60,11 @@ func OpenMirror(c MirrorConfig) (_ *Mirror, frames [][]byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	marked, err := c.Mark.read()
+	marked, note, err := c.Mark.read()
 	if err != nil {
 		return nil, nil, err
 	}
+	m.note = note
 	matches := func(c Copy) bool { return !c.Damaged && slices.Contains(marked, digest{}.with(c.Frames...)) }
 	chosen, other := copies[i], copies[1-i]
 	if m.damaged = chosen.Damaged; !m.damaged && (other.Damaged || !slices.EqualFunc(chosen.Frames, other.Frames, slices.Equal)) {
@@ -73,7 +75,7 @@ func OpenMirror(c MirrorConfig) (_ *Mirror, frames [][]byte, err error) {
 	if m.digest = m.digest.with(chosen.Frames...); matches(chosen) {
 		err = m.Prove()
 	} else if m.putBack = marked != nil; m.putBack {
-		err = c.Mark.write(void, void) // The log that it matched would lack what is written from now on.
+		err = c.Mark.write(void, void, note) // The log that it matched would lack what is written from now on.
 	}
 	return m, chosen.Frames, err
 }
@@ -84,10 +86,16 @@ func (m *Mirror) Proved() bool { return m.proved }
 // WasPutBack reports whether there was a [Mark], and the log did not match it.
 func (m *Mirror) WasPutBack() bool { return m.putBack }
 
+// Note returns the note of the [Mark], whether or not the log has matched it.
+func (m *Mirror) Note() []byte { return m.note }
+
+// SetNote replaces the note, of at most [MaxNote] bytes. It is written before the next frame, once the log is proved.
+func (m *Mirror) SetNote(note []byte) { m.note = note }
+
 // Prove keeps the mark from now on. Until then no log matches it.
 func (m *Mirror) Prove() error {
 	m.proved = true
-	return m.mark.write(m.digest, m.digest)
+	return m.mark.write(m.digest, m.digest, m.note)
 }
 
 // Damaged reports whether the chosen copy has lost frames that were once durable.
@@ -117,7 +125,7 @@ func (m *Mirror) Rewrite(frame []byte) error {
 // write changes the log, and the mark before and after. So the mark matches at every moment, and no older log does once the frame is relied on.
 func (m *Mirror) write(do func(*Log, []byte) error, frame []byte, after digest) error {
 	if m.proved {
-		if err := m.mark.write(m.digest, after); err != nil {
+		if err := m.mark.write(m.digest, after, m.note); err != nil {
 			return err
 		}
 	}

@@ -121,3 +121,9 @@ func (ProvedLog) Prove() error { return nil }
 
 // WasPutBack reports false.
 func (ProvedLog) WasPutBack() bool { return false }
+
+// Note returns nil.
+func (ProvedLog) Note() []byte { return nil }
+
+// SetNote does nothing.
+func (ProvedLog) SetNote([]byte) {}

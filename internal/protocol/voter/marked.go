@@ -1,0 +1,41 @@
+package voter
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// marked is the last positions that this machine's mark shows to have been signed, one for each height.
+// They are beyond the record if the home was put back without a reboot.
+type marked []chain.Position
+
+// committed returns a height that the validator must have committed to sign there, less one that it may have been alone in committing.
+func (m marked) committed() (height uint64) {
+	for _, at := range m {
+		height = max(height, max(at.Height, 2)-2)
+	}
+	return height
+}
+
+// owedPass returns the pass that takes the record as far as the mark at the current height, if it falls short.
+func (m marked) owedPass(s *seat) (pass chain.Position, owed bool) {
+	for _, at := range m {
+		pass = chain.Position{Height: at.Height, Round: at.Round, Step: chain.Pass}
+		if at.Height == s.current.Height() && at.Compare(s.signer.Last(at.Height)) > 0 && s.signer.Allows(pass) {
+			return pass, true
+		}
+	}
+	return pass, false
+}
+
+// Furthest returns what the mark is to hold: the last position that was signed at each of the two latest heights.
+func Furthest(v *Voter) []chain.Position {
+	height := v.signer.Height()
+	all := append(slices.Clone(v.handshake.marked), v.signer.Last(height), v.signer.Last(height-1))
+	all = slices.DeleteFunc(all, func(at chain.Position) bool { return at.Step == 0 })
+	slices.SortFunc(all, func(a, b chain.Position) int { return cmp.Or(cmp.Compare(b.Height, a.Height), b.Compare(a)) })
+	all = slices.CompactFunc(all, func(a, b chain.Position) bool { return a.Height == b.Height })
+	return all[:min(len(all), 2)]
+}
