@@ -110,14 +110,14 @@ func (m *move) rejects() bool {
 }
 
 // statementsOf returns a peer's statement for a step of our round, or else one that
-// shows it past that step. For the open, it adds those of the later rounds.
+// shows it past that step. For the open, it adds those of the later rounds. A restored peer may have both voted and passed.
 func (b *batcher) statementsOf(peer int8, step chain.Step) (choices []message) {
 	if int(peer) == b.Liar {
 		return b.lies(step)
 	}
 	for _, m := range b.sent { // They are in the order of their positions.
 		if m.kind == statement && m.from == peer && (m.round > b.round || m.step >= step) &&
-			(choices == nil || step == chain.Open && m.step == chain.Open) {
+			(choices == nil || step == chain.Open && m.step == chain.Open || b.Restored != nil && step != chain.Open && m.step == chain.Pass && m.round == b.round) {
 			choices = append(choices, m)
 		}
 	}

@@ -15,6 +15,7 @@
 //	batches.go  the messages that it may be given, the liar's among them
 //	timely.go   what is sure to happen once the network is timely
 //	faults.go   restarts, lost disks and handshakes
+//	restores.go whole machines that are put back
 //	message.go  small names for messages, and the real ones behind them
 //	trace.go    a failure in words
 //	copy.go     copying and comparing Voters and pools
@@ -52,6 +53,8 @@ type Config struct {
 	Restarts bool
 	// Wiped may lose its disk, or the blobs of its lock, once. Its operator then runs barge recover.
 	Wiped int
+	// Restored may be put back from backups, beside no liar. Only agreement and single signing are checked then.
+	Restored []Restore
 	// Mortal dies for good, at any time before the network turns timely.
 	Mortal int
 	// SpareRounds is how many honest proposers' rounds that begin on a timely network may fail.
@@ -156,13 +159,15 @@ func (s *search) expand(at state, visit visitor) (failure string) {
 	if at.isTimely() {
 		return s.expandTimely(at, visit)
 	}
-	if s.Wiped == Nobody || at.recovered { // Progress without a recovery is left to the other searches.
+	if s.Wiped == Nobody && s.Restored == nil || at.recovered { // Progress without a recovery is left to the other searches.
 		visit(step{validator: s.Mortal}, s.turnTimely(at), "")
 	}
 	for self := range s.living(at) {
 		id := at.locals[self]
 		moves := slices.Clip(s.possibleMoves(id, at.sent))
-		if s.locals[id].voter.Asking() {
+		if s.Restored != nil {
+			moves = append(moves, s.restores(at, self)...)
+		} else if s.locals[id].voter.Asking() {
 			moves = append(moves, s.handshakes(at, self, handshake)...)
 		}
 		if s.Restarts {
@@ -229,7 +234,7 @@ func (s *search) catchUp(at state, visit visitor) bool {
 //
 // Once two validators have left a round, a third follows them before anything else happens. Whatever it might do
 // there it could have done before the second left, and the search tries that order too. With a recovery and a
-// liar the order matters, because a validator can answer first and lock afterwards, so there the slowest sets the horizon.
+// liar the order matters, because a validator can answer first and lock afterwards, so there the slowest sets the horizon. So it does after a restore.
 func (s *search) horizon(at state) int8 {
 	rounds := make([]int8, 0, validators)
 	for self := range s.living(at) {
@@ -238,7 +243,7 @@ func (s *search) horizon(at state) int8 {
 		}
 	}
 	slices.Sort(rounds)
-	if s.Wiped != Nobody && s.Liar != Nobody && !at.isTimely() {
+	if s.Wiped != Nobody && s.Liar != Nobody && !at.isTimely() || s.hasRestored(at) {
 		return rounds[0]
 	}
 	return rounds[len(rounds)-2]

@@ -33,6 +33,10 @@ func withRecovery(rounds, wiped, liar, mortal int) Config {
 	return Config{Proposers: inTurn, Rounds: rounds, Liar: liar, Wiped: wiped, Mortal: mortal, SpareRounds: 1}
 }
 
+func withRestores(rounds int, restored ...Restore) Config {
+	return Config{Proposers: inTurn, Rounds: rounds, Liar: Nobody, Wiped: Nobody, Mortal: Nobody, Restored: restored}
+}
+
 func searches(t *testing.T) []Config {
 	switch *size {
 	case "quick":
@@ -40,10 +44,12 @@ func searches(t *testing.T) []Config {
 	case "short":
 		return []Config{
 			withRecovery(2, 0, 2, Nobody), withRecovery(2, 2, 1, Nobody), withLiar(3, 1, inTurn), withLiar(3, 2, inTurn), withRestarts(2, 0), withRestarts(2, 1),
-			withRecovery(1, 2, 0, Nobody), withRecovery(1, 2, Nobody, 0),
+			withRecovery(1, 2, 0, Nobody), withRecovery(1, 2, Nobody, 0), withRestores(2, Restore{0, 1}, Restore{1, 0}),
 		}
 	case "long":
 		all := []Config{withLiar(3, 0, []int{0, 1, 0, 2, 0, 3}), withLiar(3, 0, []int{1, 0, 2, 0, 3, 0})}
+		// In the last, the second that is put back relies on the word of the first.
+		all = append(all, withRestores(2, Restore{0, 1}, Restore{1, 0}), withRestores(2, Restore{2, 3}, Restore{3, 2}), withRestores(2, Restore{0, 1}, Restore{1, 2}))
 		for faulty := range validators {
 			all = append(all, withLiar(3, faulty, inTurn), withRestarts(2, faulty))
 			for wiped := range validators {
@@ -64,6 +70,9 @@ func nameOf(c Config) string {
 		if seat != Nobody {
 			name += fmt.Sprintf("-%s-%d", [...]string{"liar", "wiped", "mortal"}[i], seat)
 		}
+	}
+	if r := c.Restored; r != nil {
+		name += fmt.Sprintf("-restored-%d-%d-without-%d-%d", r[0].Validator, r[1].Validator, r[0].Unheard, r[1].Unheard)
 	}
 	if c.Restarts {
 		name += "-restarts"

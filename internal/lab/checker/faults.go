@@ -9,10 +9,12 @@ import (
 )
 
 // boot makes a new Voter from what is on the disk.
-func (t *turn) boot() {
+func (t *turn) boot() { t.bootWith(voter.Start{Proved: true}) }
+
+func (t *turn) bootWith(start voter.Start) {
 	record, err := t.runner.openSigner(t.self)
 	if t.fail(err); err == nil {
-		t.voter, t.asked = voter.New(t.runner.forge.Charter, record, height, voter.Start{Proved: true}), 0
+		t.voter, t.asked = voter.New(t.runner.forge.Charter, record, height, start), 0
 	}
 }
 
@@ -77,6 +79,8 @@ func (t *turn) shakeHands() {
 			switch {
 			case m.kind == recalled && m.to == a.from:
 				reply.Own = append(reply.Own, f.statement(m.from, m.round, m.step, m.block).Statement())
+			case m.kind == vouch && m.from == a.from:
+				reply.Proved = &wire.Reach{Height: height, Round: int(m.round)}
 			case m.kind == report && m.from == a.from:
 				reply.Polka = new(f.polka(t.notIn(m.since), m.since, m.block).Proof())
 				t.offerBlobs(m)
@@ -96,7 +100,7 @@ func (t *turn) shakeHands() {
 func (t *turn) notIn(round int8) int8 {
 	for _, a := range t.batch {
 		opened := func(m message) bool { return m.kind == statement && m.from == a.from && m.round >= round }
-		if a.kind == answer && int(a.from) != t.runner.Liar && round > 0 && !slices.ContainsFunc(t.batch, opened) {
+		if a.kind == answer && int(a.from) != t.runner.Liar && round > 0 && !t.restored && !slices.ContainsFunc(t.batch, opened) {
 			return a.from
 		}
 	}

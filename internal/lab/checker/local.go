@@ -15,12 +15,13 @@ import (
 
 // local is a state of one honest validator between two moves.
 type local struct {
-	self   int8
-	voter  *voter.Voter
-	frames [][]byte      // its signing log
-	keeps  block         // its lock's block, if it has the blobs
-	signed signer.Memory // what it has really signed, whatever its disk says
-	asked  int8          // handshakes begun since its last signature
+	self     int8
+	voter    *voter.Voter
+	frames   [][]byte      // its signing log
+	keeps    block         // its lock's block, if it has the blobs
+	signed   signer.Memory // what it has really signed, whatever its disk says
+	asked    int8          // handshakes begun since its last signature
+	restored bool          // its whole machine has been put back
 }
 
 func (l *local) round() int8 { return int8(l.voter.Current().Round()) }
@@ -52,6 +53,7 @@ const (
 	giveUpEarly // the wait for the proposal ends before a quorum has opened, as it does when a session is lost
 	handshake
 	restart
+	putBack
 	wipe
 	loseBlobs
 )
@@ -63,7 +65,7 @@ func (e event) String() string {
 		return fmt.Sprintf("its %s timer fires", consensus.Timer(e))
 	}
 	return [...]string{
-		"", "gives up on the proposer", "ends its handshake", "restarts",
+		"", "gives up on the proposer", "ends its handshake", "restarts", "is put back from a backup",
 		"loses its disk and is recovered", "loses the blobs of its lock and is recovered",
 	}[e-nothing]
 }
@@ -119,6 +121,8 @@ func (r *runner) move(from localID, batch []message, e event) *move {
 		t.shakeHands()
 	case restart:
 		t.restart()
+	case putBack:
+		t.putBack()
 	case wipe, loseBlobs:
 		t.loseAndRecover()
 	default:
@@ -159,7 +163,7 @@ func (r *runner) intern(t *turn) localID {
 	if lock := l.voter.LockProof(); lock != nil && t.Holds(lock.Header) {
 		l.keeps = r.forge.block(lock.Certificate.Digest)
 	}
-	parts := []any{l.voter, &l.signed}
+	parts := []any{l.voter, &l.signed, &l.restored}
 	if r.Restarts {
 		parts = append(parts, must(r.openSigner(l.self))) // The log counts for what a restart would make of it.
 	}
@@ -336,7 +340,7 @@ func (t *turn) carryOut(effect voter.Effect) {
 // publish checks single signing: a new statement is past all earlier ones, and one that is sent again is not new.
 func (t *turn) publish(e voter.Publish) {
 	s, latest := wire.Statements(e.Message)[0], t.signed.Latest()
-	if order := s.Compare(latest.Position); e.Again && (order > 0 || s.Conflicts(latest)) || !e.Again && order <= 0 {
+	if order := s.Compare(latest.Position); e.Again && (order > 0 || s.Conflicts(latest)) || !e.Again && order <= 0 && !t.isHarmless(s) {
 		t.fault = fmt.Sprintf("single signing is broken: %s is signed after %s", t.runner.forge.name(s), t.runner.forge.name(latest))
 	}
 	m := t.runner.forge.name(s)

@@ -28,6 +28,7 @@ const (
 	// The parts of an answer in a handshake, besides a report.
 	answer
 	recalled // a statement by the one who asks
+	vouch    // its sender is proved, and has reached a round
 )
 
 // block numbers a digest. Zero is nil, and then come two fresh headers for each round.
@@ -99,6 +100,8 @@ func (m message) String() string {
 		return fmt.Sprintf("a quorum of nil prevotes in round %d", m.round)
 	case shortNils:
 		return fmt.Sprintf("nil prevotes in round %d, one short of a quorum", m.round)
+	case vouch:
+		return fmt.Sprintf("v%d's word that it is proved, and in round %d", m.from, m.round)
 	case answer:
 		return fmt.Sprintf("v%d's answer", m.from)
 	}
