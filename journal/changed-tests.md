@@ -41,6 +41,13 @@ Two new tests proved less than they claimed. See bugs [511](bugs/live-before-the
 | 157 | The test demanded deletion on the second, by the headers. `TestWithRightClocksABlockIsRefusedOnTime` demands a refusal within 6 s | A weaker demand, and the old one cannot be met together with bug 13. Deletion is as late as before |
 | 295, 448 | The order is now signed, and comes from a peer or from its file | That is the fix. A node that has only a peer's copy is left out of 448's |
 
+## Awaiting a second reader
+
+| Test | Change | Why |
+|---|---|---|
+| `TestARestoredMachineBesideALiarCountsAsFaulty`, `TestValidatorsCountAsFaultyIfEveryTraceOfWhatTheySignedIsLost` | The restored machines are rebooted too | They show forks that the fault model allows. Without a reboot the mark now prevents these |
+| `TestAWipedValidatorReliesOnNoFloorFromALiarAndALaggard` | The wiped validator gets a mark | The wait of its start hid the planted bug that this test must catch |
+
 ## The rest
 
 - **Planted bugs.** All 86 are there under the same names. In 71 the tokens that are removed and added are the same, and the other 15 were read, and make the same mistake. Some have a new seed, which is only tried first. The test of a released lock gained liars' heartbeats, without which it had stopped catching its bug.

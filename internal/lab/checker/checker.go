@@ -153,7 +153,7 @@ func Check(c Config) (r Result) {
 
 // expand visits all that can follow a state. It returns a failure if the height has halted there.
 func (s *search) expand(at state, visit visitor) (failure string) {
-	if s.catchUp(at, visit) {
+	if s.putBack(at, visit) || s.catchUp(at, visit) {
 		return ""
 	}
 	if at.isTimely() {
@@ -166,7 +166,7 @@ func (s *search) expand(at state, visit visitor) (failure string) {
 		id := at.locals[self]
 		moves := slices.Clip(s.possibleMoves(id, at.sent))
 		if s.Restored != nil {
-			moves = append(moves, s.restores(at, self)...)
+			moves = append(moves, s.vouchings(at, self)...)
 		} else if s.locals[id].voter.Asking() {
 			moves = append(moves, s.handshakes(at, self, handshake)...)
 		}
@@ -204,7 +204,7 @@ func (s *search) apply(at state, self int8, m *move, visit visitor) {
 		visit(by, at, m.fault)
 	case m.decided != 0 && !slices.Contains(s.sets.members[at.sent], message{kind: commit, block: m.decided}):
 		visit(by, at, fmt.Sprintf("v%d decides %s without a quorum", self, m.decided))
-	case m.to == 0:
+	case m.to == 0 || s.isBesideRestores(s.locals[m.to]):
 	case at.isTimely() && s.locals[m.to].round() > at.target:
 		visit(by, at, fmt.Sprintf("progress is broken: round %d had to decide, and has ended", at.target))
 	case !at.isTimely() && int(s.locals[m.to].round()) >= s.Rounds:

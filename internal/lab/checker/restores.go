@@ -8,7 +8,8 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
-// Restore lets a validator's whole machine be put back, once, to before the height. That happens after it has precommitted a block.
+// Restore lets a validator's whole machine be put back, once, to before the height. That happens as soon as it has precommitted a block in round 0, and
+// runs in which it does not are left out: it would then forget no lock, and the search would be far larger.
 // The others remember nothing that it has signed, and all of that may still arrive.
 type Restore struct {
 	Validator int
@@ -24,24 +25,50 @@ func (t *turn) putBack() {
 	t.run()
 }
 
-// restores returns the moves of a validator that may be put back: that itself, and afterwards the answers to its wait.
-func (s *search) restores(at state, self int8) []*move {
-	i := slices.IndexFunc(s.Restored, func(r Restore) bool { return r.Validator == int(self) })
-	id := at.locals[self]
-	switch l := s.locals[id]; {
-	case i < 0:
-	case !l.restored && l.voter.LockProof() != nil:
-		return []*move{s.move(id, nil, putBack)}
-	case !voter.IsProved(l.voter):
-		var answers []message
-		for peer := range s.living(at) {
-			if peer != self && int(peer) != s.Restored[i].Unheard {
-				answers = append(answers, s.vouchOf(at.locals[peer], self)...)
-			}
-		}
-		return []*move{s.move(id, answers, handshake)}
+func (c Config) restoreOf(self int8) *Restore {
+	if i := slices.IndexFunc(c.Restored, func(r Restore) bool { return r.Validator == int(self) }); i >= 0 {
+		return &c.Restored[i]
 	}
 	return nil
+}
+
+func (s *search) awaitsRestore(l *local) bool { return s.restoreOf(l.self) != nil && !l.restored }
+
+// isBesideRestores reports whether a search with restores leaves out a validator's state. It does if that is to be put back and can no
+// longer lock in round 0. It also leaves out nil prevotes and nil precommits of the last round, which add to no quorum for a block.
+func (s *search) isBesideRestores(l *local) bool {
+	last := l.signed.Latest()
+	isNil := last.Step.IsVote() && last.Digest.IsZero()
+	if s.awaitsRestore(l) {
+		return l.round() > 0 || isNil
+	}
+	return s.Restored != nil && isNil && (last.Step == chain.Prevote || last.Round == s.Rounds-1)
+}
+
+// putBack restores a validator whose time has come, and reports whether there is one.
+func (s *search) putBack(at state, visit visitor) bool {
+	for self := range s.living(at) {
+		if id := at.locals[self]; s.awaitsRestore(s.locals[id]) && s.locals[id].voter.LockProof() != nil {
+			s.apply(at, self, s.move(id, nil, putBack), visit)
+			return true
+		}
+	}
+	return false
+}
+
+// vouchings returns the move in which a validator that waits gets the others' answers.
+func (s *search) vouchings(at state, self int8) []*move {
+	id := at.locals[self]
+	if voter.IsProved(s.locals[id].voter) {
+		return nil
+	}
+	var answers []message
+	for peer := range s.living(at) {
+		if peer != self && int(peer) != s.restoreOf(self).Unheard {
+			answers = append(answers, s.vouchOf(at.locals[peer], self)...)
+		}
+	}
+	return []*move{s.move(id, answers, handshake)}
 }
 
 // vouchOf returns a peer's real answer to a start that is not proved.

@@ -24,7 +24,7 @@ func (w *mesh) expectAForkAt(height uint64, a, b int) {
 // It sees what it would after a reboot, beside one dead validator and two honest ones.
 func TestARestoredMachineBesideALiarCountsAsFaulty(t *testing.T) {
 	w := running(t)
-	w.restoreBesideALiar(w.restore)
+	w.restoreBesideALiar(func(id int, disk *vfs.MemFS) { w.powerOff(id); w.restore(id, disk) })
 	w.expectAForkAt(5, 0, 1)
 }
 

@@ -171,6 +171,7 @@ func (w *mesh) replaceData(id int, disk *vfs.MemFS) {
 
 // restoreWithMemory is [mesh.restore] with a mark that matches, as a liar would claim and a snapshot of memory would have.
 func (w *mesh) restoreWithMemory(id int, disk *vfs.MemFS) {
+	w.powerOff(id)
 	w.restore(id, disk)
 	w.must(w.machines[id].log.Prove())
 	w.stop(id)
