@@ -156,13 +156,6 @@ func (w *mesh) restoreData(id int, disk *vfs.MemFS) {
 	w.start(id)
 }
 
-// wipeData stops some validators and empties their data/.
-func (w *mesh) wipeData(ids ...int) {
-	for _, id := range ids {
-		w.replaceData(id, vfs.NewCrashableMem())
-	}
-}
-
 func (w *mesh) replaceData(id int, disk *vfs.MemFS) {
 	w.stop(id)
 	w.must(vfs.CopyAcrossFS(w.machines[id].disk, copyFile, disk, copyFile))
