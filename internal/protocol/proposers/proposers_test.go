@@ -49,7 +49,7 @@ func TestEveryNodeGetsTheSameOrder(t *testing.T) {
 	var headers []*chain.Header
 	for height := uint64(1); height < 100; height++ {
 		early := running.Order(height + 1)
-		h := &chain.Header{Height: height, Heard: span(int(height/9%3), 7)}
+		h := &chain.Header{Version: chain.CurrentVersion, Height: height, Heard: span(int(height/9%3), 7)}
 		if height%28 == 1 {
 			h.Missed = span(int(height%5), int(height%5)+1)
 		}
@@ -73,6 +73,37 @@ func TestAValidatorIsSilentOnceThreeHeadersInARowOmitIt(t *testing.T) {
 	}{{0, false}, {1, false}, {1, false}, {1, true}, {0, false}} {
 		if s.Add(&chain.Header{Height: uint64(i + 1), Heard: span(c.firstHeard, 7)}); s.IsSilent(0) != c.silent || s.IsSilent(1) {
 			t.Errorf("after header %d, want validator 0 silent (%t), and 1 not", i+1, c.silent)
+		}
+	}
+}
+
+// A header that was locked when an earlier release stopped must keep its proposer, so the lag grows only three heights after the switch.
+func TestTurnsAreFixedThreeHeightsAheadExceptWhereAnEarlierReleaseMayHaveBeen(t *testing.T) {
+	const firstNew = 10
+	g := chaintest.New(7).Charter
+	for missedAt := uint64(1); missedAt < 20; missedAt++ {
+		s, want := proposers.New(g), missedAt+3
+		if missedAt <= firstNew {
+			want--
+		}
+		late := proposers.New(g).Order(want)[0]
+		for height := uint64(1); height < want; height++ {
+			h := &chain.Header{Height: height, Heard: span(0, 7)}
+			if height >= firstNew {
+				h.Version = chain.CurrentVersion
+			}
+			if height == missedAt {
+				h.Missed = span(late, late+1)
+			}
+			if s.Add(h); s.Knows(height+3) != (height >= firstNew) || !s.Knows(height+2) {
+				t.Fatalf("after header %d it knows the third height: %t", height, s.Knows(height+3))
+			}
+			if height+2 == want && s.Order(want - 1)[0] != proposers.New(g).Order(want - 1)[0] {
+				t.Errorf("a turn that was missed at height %d counts before height %d", missedAt, want)
+			}
+		}
+		if s.Order(want)[6] != late {
+			t.Errorf("a turn that was missed at height %d does not count at height %d", missedAt, want)
 		}
 	}
 }
