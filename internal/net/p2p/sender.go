@@ -14,6 +14,9 @@ type sender struct {
 	line []*session // that may have something to write
 }
 
+// buffers holds a batch before and after TLS.
+type buffers struct{ plain, sealed []byte }
+
 func newSender() *sender { return &sender{wake: make(chan struct{}, 1)} }
 
 func (w *sender) enlist(s *session) {
@@ -25,7 +28,7 @@ func (w *sender) enlist(s *session) {
 }
 
 func (w *sender) run(ctx context.Context) {
-	buffer := make([]byte, 0, batchBytes)
+	buffer := &buffers{make([]byte, 0, largestBatch), make([]byte, 0, 2*largestBatch)}
 	for turns := []*session(nil); ; clear(turns) {
 		select {
 		case <-ctx.Done():

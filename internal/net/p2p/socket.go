@@ -11,7 +11,7 @@ import (
 
 // maxUnwritten bounds what a socket keeps for a peer that does not read. The sender leaves a
 // batch at most, so the rest is what TLS has answered by itself, to requests for new keys.
-const maxUnwritten = 2 * batchBytes
+const maxUnwritten = largestBatch + batchBytes
 
 var errUnwritten = errors.New("the peer asks for more than it reads")
 
@@ -24,6 +24,7 @@ type socket struct {
 	mu         sync.Mutex
 	neverWaits bool
 	unwritten  []byte
+	gathered   []byte // nil unless writes wait for [socket.flush]
 }
 
 // directIO is the cheapest way to a connection that the system has. Only one goroutine at a time may read, and one write.
@@ -49,9 +50,33 @@ func (s *socket) stopWaiting() {
 	s.neverWaits = true
 }
 
-func (s *socket) Write(data []byte) (written int, err error) {
+// gather has writes pile up in an empty buffer until [socket.flush].
+func (s *socket) gather(buffer []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.gathered = buffer
+}
+
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	data := s.gathered
+	s.gathered = nil
+	_, err := s.write(data)
+	return err
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.gathered == nil {
+		return s.write(data)
+	}
+	s.gathered = append(s.gathered, data...)
+	return len(data), nil
+}
+
+func (s *socket) write(data []byte) (written int, err error) {
 	switch {
 	case !s.neverWaits:
 		return s.Conn.Write(data)

@@ -35,7 +35,7 @@ type P2P struct {
 	// Proxy lets a node reach its peers where it cannot dial them itself, and lets a test network emulate distance. Its cost was not
 	// measured. It is off because it adds a hop that can fail. Set it if the machine's only way out is a proxy. See journal/transport.md.
 	Proxy      string `toml:"proxy,omitempty" comment:"Every connection to a peer is made through this SOCKS5 proxy."`
-	UplinkMbit int    `toml:"uplink_mbit" comment:"The speed at which this machine can send. Peers that catch up get what other messages leave of it. 0 is no limit."`
+	UplinkMbit int    `toml:"uplink_mbit" comment:"The least speed at which this machine can send. The node measures whether its link is faster. Blobs wait inside the node for the link, so that votes pass them. 0 is no limit."`
 }
 
 // API configures the HTTP server.

@@ -1,0 +1,99 @@
+package p2p
+
+import (
+	"sync/atomic"
+
+	pool "github.com/libp2p/go-buffer-pool"
+
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// class says what a frame waits for. Frames of one class reach a peer in order.
+type class byte
+
+const (
+	passing  class = iota // nothing: votes, and all else that is small
+	relaying              // the link: a shard that all validators wait for
+	dealing               // what relaying leaves of it: all other bulk that a round needs
+	syncing               // what those two leave
+	classes
+)
+
+func classOf(kind wire.Kind, receivers int) class {
+	switch {
+	case kind.IsSync():
+		return syncing
+	case kind == wire.KindShard && receivers > 1:
+		return relaying
+	case kind.IsBulk():
+		return dealing
+	}
+	return passing
+}
+
+func (c class) lane() lane {
+	if c == passing {
+		return urgent
+	}
+	return bulk
+}
+
+// shares divides a line among the classes of bulk. While both wait, relaying gets three bytes for each one
+// of dealing, and so neither can starve. It holds how far each class is ahead of its share.
+type shares [classes]int
+
+var bytePrices = [classes]int{relaying: 1, dealing: 3, syncing: 12}
+
+// next returns the class that is furthest behind among those that wait, or [passing] if none does.
+func (s *shares) next(waits func(class) bool) class {
+	next := passing
+	for c := relaying; c < classes; c++ {
+		if waits(c) && (next == passing || s[c] < s[next]) {
+			next = c
+		}
+	}
+	lead := s[next]
+	for c := range s {
+		s[c] = max(0, s[c]-lead) // A class that has not been waiting saves nothing up.
+	}
+	return next
+}
+
+func (s *shares) charge(c class, bytes int) { s[c] += bytes * bytePrices[c] }
+
+// frame is a message that is shared by the outboxes of all its receivers.
+// It counts toward a total until the last of them lets go.
+type frame struct {
+	class   class
+	size    int
+	draft   wire.Draft
+	data    []byte // from the pool; nil until the first receiver's turn
+	holders atomic.Int32
+	total   *atomic.Int64
+}
+
+// newFrame returns a frame that the caller holds.
+func newFrame(m wire.Message, receivers int, total *atomic.Int64) *frame {
+	draft := wire.NewDraft(m)
+	f := &frame{class: classOf(draft.Kind, receivers), size: draft.Size, draft: draft, total: total}
+	f.holders.Store(1)
+	total.Add(int64(f.cost()))
+	return f
+}
+
+// bytes encodes the frame when it is first needed. Only the sender calls it, so whoever sends a message copies none of it.
+func (f *frame) bytes() []byte {
+	if f.data == nil {
+		f.data, f.draft = f.draft.Append(pool.Get(f.size)[:0]), wire.Draft{}
+	}
+	return f.data
+}
+
+func (f *frame) cost() int { return f.size + 64 }
+
+func (f *frame) release() {
+	if f.holders.Add(-1) == 0 {
+		f.total.Add(-int64(f.cost()))
+		pool.Put(f.data)
+	}
+}

@@ -1,0 +1,166 @@
+package p2p
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/monotonic"
+)
+
+const (
+	// A trial lets through as many bytes as the link is thought to carry in trialBurst. At worst they delay a vote by that much.
+	trialBurst = 40 * time.Millisecond
+	// witnesses is how many peers are asked to time a trial.
+	witnesses = 8
+	// A trial that shows over surprisePercent of the speed is followed by another at once, and any other
+	// after trialTime. Less than that much of the setting is put down to noise.
+	surprisePercent = 125
+)
+
+// gauge finds out whether the uplink is faster than its setting. While bulk waits it now and then lets
+// a burst through between two marks, and some of the receivers say how far apart those have arrived.
+//
+// It never goes below the setting, so false or late answers cannot slow a node below that.
+// Answers that are too good only move the queue from the node into the link.
+type gauge struct {
+	setting int    // in bytes of payload a second; 0 for no limit
+	shown   [3]int // by the latest trials, likewise
+	due     time.Time
+
+	number  byte      // of the latest trial
+	asked   []*outbox // those of its witnesses that have not answered
+	size    int       // of its burst, or zero once that has left
+	written int       // since its first marks, up to its last
+	took    []time.Duration
+}
+
+// speed returns the bytes of payload that the link carries in a second, or 0 for any number.
+func (g *gauge) speed() int {
+	if best := slices.Max(g.shown[:]); best > g.setting*surprisePercent/100 {
+		return best
+	}
+	return g.setting
+}
+
+func (g *gauge) timeFor(bytes int) time.Duration {
+	if g.setting == 0 {
+		return 0
+	}
+	return time.Duration(bytes) * time.Second / time.Duration(g.speed())
+}
+
+// lead returns how much further ahead of the link than usual bulk may be.
+func (g *gauge) lead() time.Duration {
+	if g.size > 0 {
+		return trialBurst
+	}
+	return 0
+}
+
+// beginIfDue begins a trial if the outboxes in some lines have enough for its burst.
+func (g *gauge) beginIfDue(now time.Time, backlog int, lines ...fifo[*outbox]) {
+	if now.Before(g.due) || g.timeFor(backlog) < trialBurst {
+		return
+	}
+	all := slices.Concat(lines...)
+	g.asked, g.took, g.written = all[:min(len(all), witnesses)], nil, 0
+	g.number, g.due = g.number+1, now.Add(trialTime/10) // in case they do not answer
+	g.size = int(float64(g.speed()) * trialBurst.Seconds())
+	g.send(beginning)
+}
+
+// count is told of all bytes as they are written, and ends the burst.
+func (g *gauge) count(bytes int) {
+	if g.size == 0 {
+		return
+	}
+	if g.written += bytes; g.written >= g.size {
+		g.size = 0
+		g.send(ending)
+	}
+}
+
+func (g *gauge) send(kind markKind) {
+	for _, o := range g.asked {
+		o.marks.own.Store(&mark{kind: kind, trial: g.number})
+		o.wake()
+	}
+}
+
+// echo takes an answer. The median of the first half decides: those are the nearest peers, whose own links and windows add the least.
+func (g *gauge) echo(now time.Time, from *outbox, m mark) {
+	i := slices.Index(g.asked, from)
+	if i < 0 || m.trial != g.number || g.size > 0 {
+		return
+	}
+	if g.asked, g.took = slices.Delete(g.asked, i, i+1), append(g.took, m.took); len(g.took) < len(g.asked) {
+		return
+	}
+	slices.Sort(g.took)
+	shown := int(float64(g.written) / max(g.took[len(g.took)/2], time.Millisecond).Seconds())
+	if g.asked, g.due = nil, now; shown <= g.speed()*surprisePercent/100 {
+		g.due = now.Add(trialTime)
+	}
+	g.shown = [...]int{shown, g.shown[0], g.shown[1]}
+}
+
+// A mark is a chunk that belongs to no frame:
+//
+//	markLane u8 | markBytes u16 | kind u8 | trial u8 | took u32, in microseconds
+type mark struct {
+	kind  markKind
+	trial byte
+	took  time.Duration // in an echo: from the beginning's arrival to the ending's
+}
+
+type markKind byte
+
+const (
+	beginning markKind = iota
+	ending
+	echoing
+
+	markLane, markBytes = lanes, 6
+)
+
+// marks holds those that wait for one peer. A later one takes the place of an earlier.
+type marks struct{ own, echo atomic.Pointer[mark] }
+
+func (ms *marks) appendDue(chunks []byte) []byte {
+	for _, m := range [...]*mark{ms.own.Swap(nil), ms.echo.Swap(nil)} {
+		if m != nil {
+			chunks = append(appendChunkHeader(chunks, markLane, markBytes), byte(m.kind), m.trial)
+			chunks = binary.BigEndian.AppendUint32(chunks, uint32(min(m.took.Microseconds(), math.MaxUint32)))
+		}
+	}
+	return chunks
+}
+
+func (r *reader) readMark() error {
+	data := r.scratch[:markBytes]
+	if err := r.read(data); err != nil {
+		return err
+	}
+	m, now := mark{markKind(data[0]), data[1], time.Duration(binary.BigEndian.Uint32(data[2:])) * time.Microsecond}, monotonic.Now()
+	switch m.kind {
+	case beginning:
+		r.began.trial, r.began.at = m.trial, now
+	case ending:
+		if r.began.trial == m.trial && !r.began.at.IsZero() {
+			r.outbox.marks.echo.Store(&mark{echoing, m.trial, now.Sub(r.began.at)})
+			r.outbox.wake()
+		}
+		r.began.at = time.Time{}
+		r.readsLeft = 0 // The echo costs as much as a frame.
+	case echoing:
+		r.network.pacer.noteEcho(r.outbox, m)
+	default:
+		return fmt.Errorf("%w mark: there is no kind %d", chain.ErrMalformed, m.kind)
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package p2p
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
+	"github.com/barge-chain/barge/internal/monotonic"
+)
+
+// payloadPercent of a link is left by the headers of packets, and the acknowledgements for the other direction.
+const payloadPercent = 94
+
+// pacer keeps bulk inside the node until the uplink has room for it, so that votes can pass it. Sessions take turns, a batch each.
+// It works where bytes leave, because a peer can stop reading and then take all that is queued at once.
+type pacer struct {
+	asked chan struct{}
+
+	mu              sync.Mutex
+	gauge           gauge
+	link            limit.Bucket // is full when all that has been allowed has left
+	queued, written Uplink       // pace sync; they are told of the bytes as those enter the outboxes, and as they leave
+	waiting         [classes]fifo[*outbox]
+	backlog         int // of the outboxes that wait to relay or deal
+	shares          shares
+}
+
+// turn is an outbox's place at the pacer, and is under the pacer's lock.
+type turn struct {
+	wanted  int // zero if it has no place
+	backlog int // of relaying and dealing, when it asked
+	granted int
+}
+
+// newPacer returns the pacer of a link that carries at least so many bytes a second, or any number if that is 0.
+func newPacer(setting int) *pacer {
+	link := NewUplink(setting)
+	return &pacer{asked: make(chan struct{}, 1), gauge: gauge{setting: setting * payloadPercent / 100}, queued: link, written: link}
+}
+
+func (p *pacer) noteQueued(bytes int, isSync bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queued.Add(monotonic.Now(), bytes, isSync)
+}
+
+// noteWritten is told of each batch: its urgent bytes, and those that had been granted.
+func (p *pacer) noteWritten(urgent, granted int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.gauge.count(urgent + granted); urgent > 0 {
+		p.charge(monotonic.Now(), passing, urgent)
+	}
+}
+
+func (p *pacer) noteCommitted(blobs []chain.BlobRef) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queued.Committed(blobs)
+	p.written.Committed(blobs)
+}
+
+// noteEcho takes a peer's word on how long a trial's bytes took.
+func (p *pacer) noteEcho(from *outbox, m mark) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	before := p.gauge.speed()
+	p.gauge.echo(monotonic.Now(), from, m)
+	if speed := p.gauge.speed(); speed != before {
+		perByte := NewUplink(speed * 100 / payloadPercent).nanosPerByte
+		p.link, p.queued.nanosPerByte, p.written.nanosPerByte = limit.Bucket{}, perByte, perByte
+		signal(p.asked)
+	}
+}
+
+func (p *pacer) queuedUntil() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queued.FreeAt()
+}
+
+// admit returns how many of the bytes that it wants of a class an outbox may write now.
+// If that is none, it is woken when its turn has come, and asks again.
+func (p *pacer) admit(o *outbox, c class, wanted, backlog int) (granted int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if o.turn != (turn{}) {
+		granted, o.turn.granted = o.turn.granted, 0
+		return granted
+	}
+	now := monotonic.Now()
+	if p.backlog == 0 && len(p.waiting[c]) == 0 && p.waitFor(now, c) <= 0 {
+		return p.grant(now, c, wanted)
+	}
+	if o.turn.wanted = wanted; c != syncing {
+		o.turn.backlog, p.backlog = backlog, p.backlog+backlog
+	}
+	if p.waiting[c].push(o); len(p.waiting[c]) == 1 {
+		signal(p.asked)
+	}
+	return 0
+}
+
+func (p *pacer) grant(now time.Time, c class, wanted int) int {
+	most := largestBatch
+	if speed := p.gauge.speed(); speed > 0 {
+		most = min(max(batchBytes, speed/1000), largestBatch)
+	}
+	bytes := min(wanted, most-2*chunkHeader)
+	p.charge(now, c, bytes)
+	return bytes
+}
+
+func (p *pacer) charge(now time.Time, c class, bytes int) {
+	p.written.Add(now, bytes, c == syncing)
+	// Urgent frames never wait, so they must not run up a debt that shuts out bulk for long.
+	p.link.Charge(now, min(p.gauge.timeFor(bytes), otherMemory-p.link.Spent(now)))
+}
+
+// waitFor returns how long it is until the link has room for a class.
+func (p *pacer) waitFor(now time.Time, c class) time.Duration {
+	if c == syncing {
+		return p.written.FreeAt().Sub(now.Add(pacingLead))
+	}
+	return p.link.Spent(now) - pacingLead - p.gauge.lead()
+}
+
+// run hands out the turns until ctx ends.
+func (p *pacer) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.asked:
+		case <-p.giveTurns():
+		}
+	}
+}
+
+// giveTurns returns a channel that fires when there is room for some more turns, or nil if nobody waits.
+func (p *pacer) giveTurns() <-chan time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := monotonic.Now()
+	p.gauge.beginIfDue(now, p.backlog, p.waiting[relaying], p.waiting[dealing])
+	for c := p.next(now); c != passing; c = p.next(now) {
+		if wait := p.waitFor(now, c); wait > 0 {
+			return time.After(wait + pacingLead/4)
+		}
+		o := p.waiting[c].pop()
+		bytes := p.grant(now, c, o.turn.wanted)
+		if c != syncing {
+			p.backlog -= o.turn.backlog
+			p.shares.charge(c, bytes)
+		}
+		o.turn = turn{granted: bytes}
+		o.wake()
+	}
+	return nil
+}
+
+// next returns the class whose turn comes first, or [passing] if nobody waits. Sync's comes only with room to spare, or for its minimum.
+func (p *pacer) next(now time.Time) class {
+	c := p.shares.next(func(c class) bool { return c != syncing && len(p.waiting[c]) > 0 })
+	if len(p.waiting[syncing]) > 0 && (c == passing || p.waitFor(now, syncing) <= max(0, p.waitFor(now, c))) {
+		return syncing
+	}
+	return c
+}

@@ -1,0 +1,114 @@
+package p2p
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+)
+
+// The setting would allow these bytes in two minutes.
+func TestASettingThatIsFarTooLowHoldsNoBulkBack(t *testing.T) {
+	t.Parallel()
+	cfg := validator(0)
+	cfg.UplinkMbit = 1
+	a, b := start(t, cfg), start(t, validator(1))
+	connect(a, b)
+	const posts = 20
+	for range posts {
+		a.Send(fullPost, b.key)
+	}
+	for began, got := time.Now(), 0; got < posts; got++ {
+		if b.expect(Message, a); time.Since(began) > patience {
+			t.Fatalf("only %d have come", got)
+		}
+	}
+}
+
+// The peer never answers a mark, so the setting stands.
+func TestBulkWaitsInsideTheNodeAndAVoteDoesNot(t *testing.T) {
+	p := newPacer(1_000_000)
+	o := newOutbox(wire.LimitsOf(testChain.Charter), p, func() {})
+	write := func() (b batch) {
+		b.chunks = make([]byte, 0, largestBatch)
+		o.fill(&b)
+		return b
+	}
+	enqueue(o, fullPost, 1)
+	began, written := time.Now(), 0
+	for range 100 {
+		written += len(write().chunks)
+		p.giveTurns()
+	}
+	if most := int((time.Since(began) + pacingLead + trialBurst).Microseconds()) + 2*batchBytes; written == 0 || written > most {
+		t.Errorf("it has written %d bytes, and the link has room for %d", written, most)
+	}
+	if enqueue(o, &wire.Recall{}, 1); write().frames != 1 {
+		t.Error("the urgent frame waits")
+	}
+}
+
+func enqueue(o *outbox, m wire.Message, receivers int) {
+	f := newFrame(m, receivers, &new(Network).queued)
+	o.push(f)
+	f.release()
+}
+
+func TestRelayingGoesFirstAndTheOtherClassesKeepAMinimum(t *testing.T) {
+	o := newOutbox(wire.LimitsOf(testChain.Charter), newPacer(0), func() {})
+	shard := &wire.Shard{Fragment: wire.Fragment{Data: fullBlob.Bytes()}}
+	for range 30 {
+		enqueue(o, &wire.SyncReply{Intact: []chain.Blob{fullBlob}}, 1)
+		enqueue(o, shard, 1)
+		enqueue(o, shard, 2)
+	}
+	var order []class
+	for b := (batch{chunks: make([]byte, 0, largestBatch)}); len(order) < 34; b = (batch{chunks: b.chunks[:0]}) {
+		if o.fill(&b); b.frames > 0 {
+			order = append(order, o.sending)
+		}
+	}
+	var sent [classes]int
+	for _, c := range order {
+		sent[c]++
+	}
+	if order[0] != relaying || sent[relaying] < 2*sent[dealing] || sent[dealing] < 2*sent[syncing] || sent[syncing] == 0 {
+		t.Errorf("the frames left in the order %v", order)
+	}
+}
+
+func TestTheGaugeFollowsItsNearestWitnessesAndNeverGoesBelowTheSetting(t *testing.T) {
+	g, now := gauge{setting: setting}, time.Unix(1, 0)
+	var line fifo[*outbox]
+	for range 2 * witnesses {
+		line.push(&outbox{wake: func() {}})
+	}
+	// trial has the witnesses answer in order, each with the time that a link of so many times the setting needs.
+	trial := func(factors ...float64) float64 {
+		now = now.Add(trialTime)
+		g.beginIfDue(now, 1<<30, line)
+		bytes := g.size
+		g.count(bytes)
+		for i, factor := range factors {
+			m := mark{echoing, g.number, time.Duration(float64(bytes) / factor / setting * float64(time.Second))}
+			g.echo(now, line[i], m)
+			g.echo(now, line[i], m)
+			g.echo(now, line[witnesses+i], m)
+		}
+		return float64(g.speed()) / setting
+	}
+	all := func(factor float64) []float64 { return slices.Repeat([]float64{factor}, witnesses) }
+	for i, c := range []struct {
+		answers []float64
+		want    float64
+	}{
+		{all(1.2), 1}, {all(0.01), 1}, {[]float64{30, 30, 30}, 1}, {[]float64{30, 30, 1, 1, 30}, 1},
+		{[]float64{10, 10, 10, 0.1, 0.1}, 10}, {all(2), 10}, {all(2), 10}, {all(2), 2},
+	} {
+		if got := trial(c.answers...); got < 0.99*c.want || got > 1.01*c.want {
+			t.Errorf("after trial %d the speed is %.2f times the setting, want %v", i, got, c.want)
+		}
+	}
+}
