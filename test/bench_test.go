@@ -62,10 +62,24 @@ func TestBenchPlaysHarbor(t *testing.T) {
 		"clients": {"--signed", "--clients"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := runBench(t, append(args, "--seed=1", "--traffic=harbor", "--load=6", "--warmup=0s", "--validators=1", "--retention=1h")...)
+			r := runBench(t, append(args, "--seed=1", "--traffic=harbor", "--pace=eager", "--load=6", "--warmup=0s", "--validators=1", "--retention=1h")...)
 			unread := slices.ContainsFunc(r.Harbor.Classes, func(s report.Score) bool { return s.Unread > 0 || s.Read.Count != s.Wait.Count })
 			if len(r.Harbor.Classes) != 3 || unread || r.Harbor.Scanned == 0 || r.Rules.Pace != chain.Eager || r.Usage[0].CPUPerByte.Mean == 0 {
 				t.Errorf("a part of the report is missing:\n%s", r.Text())
+			}
+		})
+	}
+}
+
+func TestBenchRestartsAndRefillsNodesUnderLoad(t *testing.T) {
+	t.Parallel()
+	for kind, args := range map[bench.FaultKind][]string{
+		bench.Stop: {"--rolling=1500ms", "--followers=2"},
+		bench.Kill: {"--wipe-validators=1", "--kill-at=1s"},
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			if r := runBench(t, append(args, "--seed=1")...); len(r.Faults) == 0 || r.Faults[0].Kind != kind {
+				t.Errorf("the faults are %v", r.Faults)
 			}
 		})
 	}

@@ -4,7 +4,7 @@
 # shellcheck disable=SC2034,SC2154
 parse_job() {
 	IFS=: read -r build scenario seed seconds <<<"$1"
-	local usual=105 faulty=$(((validators - 1) / 3)) loss='--loss 0.01'
+	local usual=105 faulty=$(((validators - 1) / 3)) loss='--loss 0.01' harbor='--traffic harbor --warmup 5s'
 	local region='--cut tokyo --outage 90s --outage-at 2s' outage='--outage 60s --outage-at 5s'
 	local americas="$outage --cut us-east,us-west"
 	local gone="--kill-validators $((validators / 10)) --kill-followers $((followers / 10)) --kill-at 0s"
@@ -28,6 +28,13 @@ parse_job() {
 	stay) drain=12 flags="--flooding-validators $faulty --flooders-stay" ;;
 	h1) usual=300 drain=30 flags="--flooding-validators $faulty --flooding-followers 5" ;;
 	h1stay) usual=300 drain=30 flags="--flooding-validators $faulty --flooding-followers 5 --flooders-stay" ;;
+	a1) pace=eager usual=45 drain=12 flags=$harbor ;;
+	a2) pace=eager usual=70 drain=12 flags="$harbor --burst double,small,spike --burst-at 10s" ;;
+	a3) pace=eager usual=45 drain=12 flags="$harbor --rolling 2s --clients" ;;
+	a3dead) pace=eager usual=45 drain=12 flags="$harbor --kill-validators $faulty --kill-at 5s" ;;
+	a4) pace=eager usual=45 drain=12 flags="$harbor --proposer-fault freeze --fault-every 15s" ;;
+	a4entry) pace=eager usual=45 drain=12 flags="$harbor --entry-fault freeze --fault-every 15s --clients" ;;
+	a5) pace=eager usual=60 drain=12 flags="$harbor --cut tokyo --outage 15s --outage-at 10s" ;;
 	*)
 		echo "there is no scenario '$scenario': see ${BASH_SOURCE[0]}" >&2
 		return 2

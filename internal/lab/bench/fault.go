@@ -18,6 +18,8 @@ const (
 	Kill   FaultKind = "kill"
 	Freeze FaultKind = "freeze"
 	Cut    FaultKind = "cut"
+	// A node that is stopped is told to, and may finish its work.
+	Stop FaultKind = "stop"
 )
 
 // Fault is a failure that the run caused.

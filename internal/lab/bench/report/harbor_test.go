@@ -38,7 +38,9 @@ func TestEachBurstAndFaultHasAWindowOfItsOwn(t *testing.T) {
 		"A1 0-10, A4 10-16, A3 16-30, A4 30-33, A4 33-39, A3 39-60": func(r *bench.Record) {
 			r.Plan.ProposerFault, r.Faults = bench.Freeze, []bench.Fault{{At: 10}, {At: 10.1}, {At: 30}, {At: 33}}
 		},
-		"A4 0-6, A3 6-60": func(r *bench.Record) { r.Plan.KillValidators = 1 },
+		"A1 0-2, A3 2-60":           func(r *bench.Record) { r.Plan.Rolling = 2 },
+		"A1 0-9, A4 9-15, A3 15-60": func(r *bench.Record) { r.Plan.WipeValidators, r.Plan.KillAt = 1, 9 },
+		"A4 0-6, A3 6-60":           func(r *bench.Record) { r.Plan.KillValidators = 1 },
 		"A1 0-5, A5 5-15, A3 15-60": func(r *bench.Record) {
 			r.Plan.Cut, r.Plan.OutageAt, r.Plan.Outage, r.Faults = "tokyo", 5, 20, []bench.Fault{{Kind: bench.Cut, Node: "v001"}}
 		},

@@ -80,6 +80,12 @@ func (r *run) events() (all []Window) {
 			add(fmt.Sprint(fault.Kind, " ", len(all)+1), fault.At, nodeFailsFor, NodeFails, Degraded)
 		}
 	}
+	if p.Rolling > 0 {
+		add("rolling restart", p.Rolling, r.length, Degraded, Degraded)
+	}
+	if p.WipeValidators > 0 {
+		add("wipe", p.KillAt, nodeFailsFor, NodeFails, Degraded)
+	}
 	healed := Healthy
 	if p.KillValidators+p.KillFollowers > 0 {
 		healed = Degraded
