@@ -100,8 +100,31 @@ func SizeOf(refs []BlobRef) (bytes int) {
 }
 
 // Repeats reports whether r and other are the same post.
-func (r BlobRef) Repeats(other BlobRef) bool {
-	return r.Commitment == other.Commitment && r.Namespace == other.Namespace && r.Manifest == other.Manifest
+func (r BlobRef) Repeats(other BlobRef) bool { return r.Identity() == other.Identity() }
+
+// Identity returns r without its size, which is equal for references that repeat each other.
+func (r BlobRef) Identity() BlobRef {
+	r.Size = 0
+	return r
+}
+
+// firstRepeat returns the first of some references that repeats an earlier one.
+func firstRepeat(refs []BlobRef) (repeat BlobRef, found bool) {
+	if len(refs) < 2 {
+		return BlobRef{}, false
+	}
+	seen := make(map[BlobRef]bool, len(refs))
+	for _, ref := range refs {
+		if seen[ref.Identity()] {
+			return ref, true
+		}
+		seen[ref.Identity()] = true
+	}
+	return BlobRef{}, false
+}
+
+func (r BlobRef) isWellFormed() bool {
+	return r.Namespace.CanHoldBlobs() && r.Size >= 1 && r.Size <= MaxBlobSize
 }
 
 // Hash is the digest that a proposer signs to make r a part of its stream.
@@ -131,7 +154,7 @@ func readBlobRef(r *reader) BlobRef { return readBlobIn(r, r.namespace()) }
 func readBlobIn(r *reader, ns Namespace) BlobRef {
 	commitment, size := r.hash(), r.uint32()
 	ref := BlobRef{Namespace: ns, Commitment: commitment, Size: int(size &^ manifestMark), Manifest: size&manifestMark != 0}
-	r.require(ref.Size >= 1 && ref.Size <= MaxBlobSize)
+	r.require(ref.isWellFormed())
 	return ref
 }
 

@@ -157,6 +157,9 @@ func (c Certified) Fill(blobs []Blob) (Block, error) {
 		return Block{}, errNotCommitted
 	}
 	h := c.Header()
+	if h.IsBrief() {
+		return Block{}, fmt.Errorf("header %d does not list its blobs", h.Height)
+	}
 	if len(blobs) != len(h.Blobs) {
 		return Block{}, fmt.Errorf("block %d has %d blobs, not %d", h.Height, len(h.Blobs), len(blobs))
 	}

@@ -18,6 +18,7 @@ type Charter struct {
 	ID         Hash
 	Validators []Member
 	MaxBlobs   int
+	BlockBytes int // never zero
 	Retention  Duration
 	Operator   PublicKey
 
@@ -48,7 +49,7 @@ func (g *Genesis) NewestCharter() *Charter { return g.first }
 
 // firstCharter checks the validators of a genesis. The result has no ID yet.
 func (g *Genesis) firstCharter() (*Charter, error) {
-	ch := &Charter{Genesis: g, MaxBlobs: g.MaxBlobs, Retention: g.Retention, Operator: g.Operator}
+	ch := &Charter{Genesis: g, MaxBlobs: g.MaxBlobs, BlockBytes: g.blockBytes(), Retention: g.Retention, Operator: g.Operator}
 	for _, v := range g.Validators {
 		ch.Validators = append(ch.Validators, Member{Name: v.Name, Key: v.Key, VotingKey: v.Key, Power: v.Power})
 	}
@@ -120,6 +121,3 @@ func (ch *Charter) IsQuorum(power uint64) bool { return 3*power > 2*ch.totalPowe
 // IncludesHonest reports whether power is more than the faulty validators can
 // have, which is less than a third of the total.
 func (ch *Charter) IncludesHonest(power uint64) bool { return 3*power >= ch.totalPower }
-
-// MaxBlockBytes is the most blob data that one block can carry.
-func (ch *Charter) MaxBlockBytes() int { return ch.MaxBlobs * MaxBlobSize }

@@ -38,6 +38,8 @@ func TestAHeaderIsDecodedUpToEachLimit(t *testing.T) {
 	} {
 		h := n.Header(n.Anchor(), "demo", chaintest.Blob([]byte("a")))
 		c.change(h)
+		h.Rows = n.Extend(n.Anchor(), *h).Rows
+		h.Sections, h.Traces = chain.SectionsRoot(h.Blobs), n.Extend(n.Anchor(), *h).Traces
 		if _, err := chain.DecodeHeader(h.Append(nil)); (err == nil) != c.valid {
 			t.Errorf("%s: %v", name, err)
 		}

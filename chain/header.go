@@ -1,11 +1,8 @@
 package chain
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -39,7 +36,15 @@ type Header struct {
 	Echo       uint64 // the nonce of a validator that has lost its record, or zero; it shows that one that the block is newer than its start
 	Heard      Set    // validators that the proposer had lately heard from
 	Missed     Set    // proposers of this height's earlier rounds, and the parent's if its round failed
-	Blobs      []BlobRef
+
+	Rows     []RowRef
+	Skips    Set  // the positions, counted through all the rows, of the blobs that are not in the block
+	Sections Hash // the [SectionsRoot] of Blobs
+	Traces   Hash // the SHA-256 of the [Trace] of each of Blobs
+
+	// The hash covers these two lists by way of the rows' roots. See [Brief].
+	Blobs   []BlobRef // that the block commits
+	Skipped []BlobRef // that it does not, for any purpose; they are needed only to compute the roots
 }
 
 // Anchor is what a new block builds on: the last header, or at height 0 the genesis.
@@ -66,17 +71,20 @@ func (h *Header) Anchor() Anchor {
 }
 
 // Hash is the digest that votes sign.
-func (h *Header) Hash() Hash {
-	return Sum(h.Append(append(make([]byte, 0, 1024), "barge/1/header\x00"...)))
-}
+func (h *Header) Hash() Hash { return (*Brief)(h).Hash() }
 
 // Extend completes a draft, which holds the proposer's own choices (Time, Round,
-// Proposer, Echo, Heard, Missed and Blobs), with the fields that follow from its parent.
+// Proposer, Echo, Heard, Missed and [Header.SetRows]), with the fields that follow from its parent.
+// A draft whose Blobs are not those of its rows gets rows without posts for them.
 func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
+	if !draft.matchesRows() {
+		draft.Rows, draft.Skips, draft.Skipped = ch.bareRows(draft.Blobs), nil, nil
+	}
+	draft.summarise()
 	draft.Version, draft.ChainID, draft.Validators = CurrentVersion, ch.ChainID, ch.validatorsHash
 	draft.Charter = Succession{InForce: ch.ID}
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
-	draft.Slot = ch.slot(parent, draft.Time, len(draft.Blobs))
+	draft.Slot = ch.slot(parent, draft.Time, ch.WeightOf(draft.Blobs))
 	draft.Elapsed = ch.ElapsedAt(parent, draft.Time)
 	credited := ch.credited(parent, draft.Time, draft.Round)
 	draft.Doubt = ch.doubtAt(parent, draft.Time, credited)
@@ -98,70 +106,61 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 	case !ch.IsQuorum(ch.Power(h.Heard)):
 		return errors.New("the header shows less than a quorum as heard")
 	}
-	for i, ref := range h.Blobs {
-		if slices.ContainsFunc(h.Blobs[:i], ref.Repeats) {
-			return fmt.Errorf("the header lists blob %s twice", ref.Commitment)
-		}
+	if ref, found := firstRepeat(h.Blobs); found {
+		return fmt.Errorf("the header lists blob %s twice", ref.Commitment)
 	}
 	return validateChanges(parent, h)
 }
 
 // validateLink checks the fields that follow from the parent.
 func (ch *Charter) validateLink(parent Anchor, h *Header) error {
-	switch {
-	case len(h.Blobs) > ch.MaxBlobs:
-		return fmt.Errorf("the header lists %d blobs; the limit is %d", len(h.Blobs), ch.MaxBlobs)
+	switch listed := h.Listed(); {
+	case len(listed) > ch.MaxBlobs:
+		return fmt.Errorf("the header lists %d blobs; the limit is %d", len(listed), ch.MaxBlobs)
+	case SizeOf(listed) > ch.BlockBytes:
+		return fmt.Errorf("the header lists %d bytes; the limit is %d", SizeOf(listed), ch.BlockBytes)
+	case !ch.AllowsRows(h.Rows...):
+		return errors.New("the header's rows are too many or too large")
 	case h.Version < parent.Version:
 		return fmt.Errorf("the header has version %d, and its parent %d", h.Version, parent.Version)
 	case h.Version == 0:
 		return ch.validateUnversioned(parent, h)
-	case h.Time < ch.Earliest(parent, len(h.Blobs)) && !ch.SetsBack(parent, h.Time):
+	case h.Time < ch.Earliest(parent, ch.WeightOf(h.Blobs)) && !ch.SetsBack(parent, h.Time):
 		return errors.New("the header's time is ahead of the schedule")
-	case !bytes.Equal(h.Append(nil), ch.expected(parent, h).Append(nil)):
+	case h.Hash() != ch.expected(parent, h).Hash():
 		return fmt.Errorf("the header does not follow from block %d", parent.Height)
 	}
 	return nil
 }
 
-// Append adds h's encoding to b. That of the current version is:
-//
-//	0 u8 | version u8 | length u8 | chain id | validators 32 | charter | height u64 | parent 32 |
-//	time i64 | slot i64 | elapsed i64 | uptime i64 | pause i64 | doubt's date i64 | doubt's left i64 |
-//	registry | round u32 | proposer u16 | echo u64 | length u8 | heard | length u8 | missed | count u8 | blob references
+// Append adds h's encoding to b: that of its [Brief], and then the references of all its rows.
 func (h *Header) Append(b []byte) []byte {
-	if h.Version == 0 {
-		return h.appendUnversioned(b)
+	if b = appendBrief(b, h); h.Version > 0 {
+		b = appendBlobRefs(b, h.Listed())
 	}
-	b = append(b, 0, byte(h.Version))
-	b = h.Charter.append(append(appendName(b, h.ChainID), h.Validators[:]...))
-	b = append(binary.BigEndian.AppendUint64(b, h.Height), h.Parent[:]...)
-	b = appendInt64s(b, int64(h.Time), int64(h.Slot), int64(h.Elapsed), int64(h.Uptime), int64(h.Pause), int64(h.Doubt.Date), int64(h.Doubt.Left))
-	b = h.Registry.append(b)
-	b = binary.BigEndian.AppendUint32(b, uint32(h.Round))
-	b = binary.BigEndian.AppendUint16(b, uint16(h.Proposer))
-	b = binary.BigEndian.AppendUint64(b, h.Echo)
-	return appendBlobRefs(h.Missed.append(h.Heard.append(b)), h.Blobs)
+	return b
 }
 
-func readHeader(r *reader) *Header {
-	r.require(r.uint8() == 0 && Version(r.uint8()) == CurrentVersion)
-	return &Header{
-		Version: CurrentVersion, ChainID: r.name(), Validators: r.hash(), Charter: r.succession(), Height: r.uint64(), Parent: r.hash(),
-		Time: Time(r.uint64()), Slot: Time(r.uint64()), Elapsed: r.duration(), Uptime: r.duration(), Pause: r.duration(),
-		Doubt: r.doubt(), Registry: r.succession(), Round: r.round(), Proposer: r.validator(), Echo: r.uint64(),
-		Heard: r.set(), Missed: r.set(), Blobs: r.blobRefs(),
-	}
-}
-
-// DecodeHeader is the inverse of [Header.Append]. The result does not refer to data.
+// DecodeHeader is the inverse of [Header.Append]. It checks the references against the roots. The result does not refer to data.
 func DecodeHeader(data []byte) (*Header, error) {
+	return decodeVersion(data, func(r *reader) *Header {
+		brief := readBrief(r)
+		_, count := SizeOfRows(brief.Rows)
+		h, err := brief.Complete(readList(r, count, readBlobRef))
+		r.require(err == nil)
+		return h
+	})
+}
+
+// decodeVersion decodes a header of any version. The function reads the current one.
+func decodeVersion(data []byte, read func(*reader) *Header) (*Header, error) {
 	switch {
 	case isUnversioned(data):
 		return decode(data, "header", readUnversioned)
 	case len(data) >= 2 && Version(data[1]) > CurrentVersion:
 		return nil, fmt.Errorf("%w header: %w", ErrMalformed, ErrNewerVersion)
 	}
-	return decode(data, "header", readHeader)
+	return decode(data, "header", read)
 }
 
 func (r *reader) doubt() Doubt {
@@ -171,11 +170,8 @@ func (r *reader) doubt() Doubt {
 }
 
 func appendBlobRefs(b []byte, refs []BlobRef) []byte {
-	b = append(b, byte(len(refs)))
 	for _, ref := range refs {
 		b = ref.Append(b)
 	}
 	return b
 }
-
-func (r *reader) blobRefs() []BlobRef { return readList(r, int(r.uint8()), readBlobRef) }

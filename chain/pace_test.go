@@ -24,7 +24,7 @@ func TestWhenABlockIsDue(t *testing.T) {
 		n := chaintest.New(1, func(p *chain.Params) { p.Pace = c.pace })
 		parent := n.Anchor()
 		parent.Slot = parent.Time - chain.Time(c.credit)
-		if got := n.Due(parent, c.blobs) - parent.Time; got != c.want {
+		if got := n.Due(parent, c.blobs*chain.MaxBlobSize) - parent.Time; got != c.want {
 			t.Errorf("%+v: it is due %d ms after its parent", c, got)
 		}
 	}
@@ -61,7 +61,7 @@ func (s *schedule) seal(at chain.Time, blobs int) {
 
 // rush seals blocks of some size as early as the rules allow, from one time until another, and returns how many.
 func (s *schedule) rush(from chain.Time, length time.Duration, blobs int) (blocks int) {
-	for at := max(from, s.Earliest(s.tip, blobs)); at.Sub(from) < length; at = s.Earliest(s.tip, blobs) {
+	for at := max(from, s.Earliest(s.tip, blobs*chain.MaxBlobSize)); at.Sub(from) < length; at = s.Earliest(s.tip, blobs*chain.MaxBlobSize) {
 		s.seal(at, blobs)
 		blocks++
 	}
@@ -89,8 +89,8 @@ func TestNoProposerCanOutrunTheSchedule(t *testing.T) {
 
 func TestABlockWithRoomNeitherSpendsNorForfeitsTheCreditOfAnOutage(t *testing.T) {
 	for name, next := range map[string]func(*schedule, int) chain.Time{
-		"as early as allowed": func(s *schedule, blobs int) chain.Time { return s.Earliest(s.tip, blobs) },
-		"when due":            func(s *schedule, blobs int) chain.Time { return s.Due(s.tip, blobs) },
+		"as early as allowed": func(s *schedule, blobs int) chain.Time { return s.Earliest(s.tip, blobs*chain.MaxBlobSize) },
+		"when due":            func(s *schedule, blobs int) chain.Time { return s.Due(s.tip, blobs*chain.MaxBlobSize) },
 	} {
 		s := newSchedule(chain.Steady)
 		s.seal(s.tip.Time.Add(101*time.Second), 0)
@@ -138,7 +138,7 @@ func TestTheLongRunRateHolds(t *testing.T) {
 		began, spent, mostUnspent := s.tip.Time, time.Duration(0), time.Duration(0)
 		for range 50_000 {
 			blobs := min(random.IntN(3*s.MaxBlobs), s.MaxBlobs)
-			at := s.Earliest(s.tip, blobs)
+			at := s.Earliest(s.tip, blobs*chain.MaxBlobSize)
 			if random.IntN(1000) == 0 {
 				at = at.Add(time.Duration(random.IntN(600_000)) * time.Millisecond)
 			}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -80,21 +79,19 @@ func (g *Genesis) SignTry(key PrivateKey, ticket *Ticket, refs []BlobRef, at tim
 // ErrNotAPost is returned for blobs that could never share a block as one post.
 var ErrNotAPost = errors.New("a post is one block's worth of different blobs at most, in one namespace")
 
-// CheckPost returns [ErrNotAPost] unless some blobs could share a block as one post.
+// CheckPost returns [ErrNotAPost] unless some blobs could share a block as one post. A registry or a manifest is posted alone.
 func (ch *Charter) CheckPost(refs []BlobRef) error {
-	if len(refs) == 0 || len(refs) > ch.MaxBlobs {
+	if len(refs) == 0 || !ch.Fits(refs) {
 		return ErrNotAPost
 	}
-	if ns := refs[0].Namespace; !ns.CanHoldBlobs() || ns.HoldsDocuments() && len(refs) > 1 {
-		return ErrNotAPost
-	}
-	if slices.ContainsFunc(refs, func(r BlobRef) bool { return r.Manifest }) && (len(refs) > 1 || refs[0].Namespace == RegistryNamespace) {
-		return ErrNotAPost // A manifest is a post of its own.
-	}
-	for i, ref := range refs {
-		if ref.Size < 1 || ref.Size > MaxBlobSize || ref.Namespace != refs[0].Namespace || slices.ContainsFunc(refs[:i], ref.Repeats) {
+	for _, ref := range refs {
+		isDocument := ref.Namespace.HoldsDocuments()
+		if !ref.isWellFormed() || ref.Namespace != refs[0].Namespace || (isDocument || ref.Manifest) && len(refs) > 1 || isDocument && ref.Manifest {
 			return ErrNotAPost
 		}
+	}
+	if _, found := firstRepeat(refs); found {
+		return ErrNotAPost
 	}
 	return nil
 }
@@ -235,6 +232,8 @@ const hasTicket, hasFirstTry = 1, 2
 //
 //	time in milliseconds u64 | length u8 | namespace | count u8 | for each blob: commitment 32, size and mark u32 |
 //	author 32 | signature 64 | flags u8 | with flag 2: milliseconds from the first try to that time i32 | with flag 1, a ticket: length u8, name, signature 64
+//
+// A count above 255 is a zero byte and a u16.
 func (p SignedPost) Append(b []byte) []byte {
 	var flags byte
 	if p.Ticket != nil {
@@ -262,7 +261,11 @@ func (f FirstTry) append(b []byte) []byte {
 
 func (p SignedPost) appendBlobs(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(p.Time.Milliseconds()))
-	b = append(appendName(b, string(p.Refs[0].Namespace)), byte(len(p.Refs)))
+	if b = appendName(b, string(p.Refs[0].Namespace)); len(p.Refs) <= math.MaxUint8 {
+		b = append(b, byte(len(p.Refs)))
+	} else {
+		b = binary.BigEndian.AppendUint16(append(b, 0), uint16(len(p.Refs)))
+	}
 	for _, ref := range p.Refs {
 		b = ref.appendBlob(b)
 	}
@@ -271,19 +274,25 @@ func (p SignedPost) appendBlobs(b []byte) []byte {
 
 // DecodeSignedPost is the inverse of [SignedPost.Append].
 func DecodeSignedPost(data []byte) (SignedPost, error) {
-	return decode(data, "signed post", func(r *reader) SignedPost {
-		millis, ns := r.uint64(), r.namespace()
-		r.require(millis <= uint64(latestPostTime.Milliseconds()))
-		p := SignedPost{Time: time.Duration(millis) * time.Millisecond}
-		p.Refs = readList(r, int(r.uint8()), func(r *reader) BlobRef { return readBlobIn(r, ns) })
-		p.Author, p.Signature = PublicKey(r.hash()), r.signature()
-		flags := r.uint8()
-		if r.require(len(p.Refs) > 0 && flags <= hasTicket|hasFirstTry); flags&hasFirstTry != 0 {
-			p.FirstTry = FirstTry{true, int32(r.uint32())}
-		}
-		if flags&hasTicket != 0 {
-			p.Ticket = &Ticket{Name: r.name(), Key: p.Author, Signature: r.signature()}
-		}
-		return p
-	})
+	return decode(data, "signed post", readSignedPost)
+}
+
+func readSignedPost(r *reader) SignedPost {
+	millis, ns, count := r.uint64(), r.namespace(), int(r.uint8())
+	if count == 0 {
+		count = int(r.uint16())
+		r.require(count > math.MaxUint8 && count <= MaxBlobsPerBlock)
+	}
+	r.require(millis <= uint64(latestPostTime.Milliseconds()))
+	p := SignedPost{Time: time.Duration(millis) * time.Millisecond}
+	p.Refs = readList(r, count, func(r *reader) BlobRef { return readBlobIn(r, ns) })
+	p.Author, p.Signature = PublicKey(r.hash()), r.signature()
+	flags := r.uint8()
+	if r.require(flags <= hasTicket|hasFirstTry); flags&hasFirstTry != 0 {
+		p.FirstTry = FirstTry{true, int32(r.uint32())}
+	}
+	if flags&hasTicket != 0 {
+		p.Ticket = &Ticket{Name: r.name(), Key: p.Author, Signature: r.signature()}
+	}
+	return p
 }

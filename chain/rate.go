@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Rate is a number of blobs a second, in millionths. It is an integer so that
+// Rate is a number of full blobs a second, in millionths. It is an integer so that
 // every node adds up the same shares to the same sum.
 type Rate uint64
 
@@ -17,14 +17,14 @@ const BlobPerSecond Rate = 1_000_000
 
 const rateDecimals = 6
 
-// Rate returns how many blobs a second the chain carries in the long run.
+// Rate returns how many full blobs a second the chain carries in the long run.
 func (p Params) Rate() Rate {
-	return Rate(p.MaxBlobs) * BlobPerSecond * 1000 / Rate(p.BlockInterval.Milliseconds())
+	return Rate(p.blockBytes()) * BlobPerSecond * 1000 / MaxBlobSize / Rate(p.BlockInterval.Milliseconds())
 }
 
 // Rate is [Params.Rate] under the charter's limit.
 func (ch *Charter) Rate() Rate {
-	return Params{MaxBlobs: ch.MaxBlobs, BlockInterval: ch.BlockInterval}.Rate()
+	return Params{BlockBytes: ch.BlockBytes, BlockInterval: ch.BlockInterval}.Rate()
 }
 
 // Period returns the time that one blob takes at a rate, which must not be zero.
@@ -40,7 +40,7 @@ func ParseRate(s string) (Rate, error) {
 			return Rate(n), nil
 		}
 	}
-	return 0, fmt.Errorf("a rate is a number of blobs a second with at most %d decimals, such as 0.5, not %q", rateDecimals, s)
+	return 0, fmt.Errorf("a rate is a number of full blobs a second with at most %d decimals, such as 0.5, not %q", rateDecimals, s)
 }
 
 func (r Rate) String() string {

@@ -51,6 +51,19 @@ func (s Set) All() iter.Seq[int] {
 	}
 }
 
+// countBelow returns the number of members that are less than n.
+func (s Set) countBelow(n int) int {
+	if n/8 >= len(s) {
+		return s.Len()
+	}
+	return s[:n/8].Len() + bits.OnesCount8(s[n/8]&(1<<(n%8)-1))
+}
+
+// isBelow reports whether all members are less than n, and the set has its shortest form.
+func (s Set) isBelow(n int) bool {
+	return len(s) == 0 || s[len(s)-1] != 0 && s.countBelow(n) == s.Len()
+}
+
 func (s Set) append(b []byte) []byte { return append(append(b, byte(len(s))), s...) }
 
 func (r *reader) set() Set {

@@ -111,6 +111,7 @@ func (s Statement) Conflicts(other Statement) bool {
 //	height u64 | round u32 | step u8 | index u8 | era | digest 32 | signer u16 | signature 64
 //
 // Era 0 takes no bytes. Any other is a u64, and the top bit of the step is then set.
+// An index above 255 sets the next bit, and its high byte follows the low one.
 func (s Statement) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint16(appendClaim(b, s.Position, s.Era, s.Digest), uint16(s.Signer))
 	return append(b, s.Signature[:]...)
@@ -124,22 +125,30 @@ func DecodeStatement(data []byte) (Statement, error) {
 	})
 }
 
-// hasEra is the bit of an encoded step that announces an era.
-const hasEra = 1 << 7
+// The bits of an encoded step that announce an era, and the high byte of an index.
+const hasEra, isWide = 1 << 7, 1 << 6
 
 func appendClaim(b []byte, at Position, era Era, digest Hash) []byte {
 	b = binary.BigEndian.AppendUint64(b, at.Height)
 	b = binary.BigEndian.AppendUint32(b, uint32(at.Round))
-	if era == 0 {
-		b = append(b, byte(at.Step), byte(at.Index))
-	} else {
-		b = binary.BigEndian.AppendUint64(append(b, byte(at.Step)|hasEra, byte(at.Index)), uint64(era))
+	step := len(b)
+	if b = append(b, byte(at.Step), byte(at.Index)); at.Index>>8 != 0 {
+		b[step] |= isWide
+		b = append(b, byte(at.Index>>8))
+	}
+	if era != 0 {
+		b[step] |= hasEra
+		b = binary.BigEndian.AppendUint64(b, uint64(era))
 	}
 	return append(b, digest[:]...)
 }
 
 func (r *reader) position() (p Position, era Era) {
 	p = Position{r.uint64(), r.round(), Step(r.uint8()), int(r.uint8())}
+	if p.Step&isWide != 0 {
+		p.Step, p.Index = p.Step&^isWide, p.Index|int(r.uint8())<<8
+		r.require(p.Index>>8 != 0)
+	}
 	if p.Step&hasEra != 0 {
 		p.Step, era = p.Step&^hasEra, Era(r.uint64())
 		r.require(era > 0)

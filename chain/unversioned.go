@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -16,6 +17,9 @@ const (
 	paused  = 1 << 63 // in uptime i64: the pause follows, as another
 	echoed  = 1 << 15 // in proposer u16: the echo follows, as a u64
 )
+
+// unversionedRow is how many of such a header's blobs make a row. The header does not list its rows, but its blobs travel in them like any others.
+const unversionedRow = minRowBytes / MaxBlobSize
 
 // isUnversioned tells the layouts apart. This one begins with the length of a name, which is never zero.
 func isUnversioned(data []byte) bool { return len(data) > 0 && data[0] != 0 }
@@ -50,7 +54,7 @@ func (h *Header) appendUnversioned(b []byte) []byte {
 	} else {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(b, uint16(h.Proposer)|echoed), h.Echo)
 	}
-	return appendBlobRefs(h.Missed.append(h.Heard.append(b)), h.Blobs)
+	return appendBlobRefs(append(h.Missed.append(h.Heard.append(b)), byte(len(h.Blobs))), h.Blobs)
 }
 
 func readUnversioned(r *reader) *Header {
@@ -75,6 +79,11 @@ func readUnversioned(r *reader) *Header {
 		r.require(h.Echo != 0)
 	}
 	r.require(h.Proposer < MaxValidators)
-	h.Heard, h.Missed, h.Blobs = r.set(), r.set(), r.blobRefs()
+	h.Heard, h.Missed, h.Blobs = r.set(), r.set(), readList(r, int(r.uint8()), readBlobRef)
+	for refs := range slices.Chunk(h.Blobs, unversionedRow) {
+		r.require(!slices.ContainsFunc(refs, func(ref BlobRef) bool { return ref.Manifest }))
+		row, _ := describeRow(refs, nil)
+		h.Rows = append(h.Rows, row)
+	}
 	return h
 }

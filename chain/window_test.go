@@ -81,7 +81,7 @@ func TestAJumpForEveryHundredIntervalsLeavesEightTenthsOfTheWindow(t *testing.T)
 				s := newSchedule(pace, func(p *chain.Params) { p.Retention.Duration = window })
 				next, jumps, passed := s.tip, window/(100*time.Second), time.Duration(0)
 				for !s.Expired(next, s.tip) {
-					at := max(s.Earliest(s.tip, blobs), s.tip.Time.Add(quickest))
+					at := max(s.Earliest(s.tip, blobs*chain.MaxBlobSize), s.tip.Time.Add(quickest))
 					if wait := at.Sub(s.tip.Time); jumps > 0 && (wait > quickest || blobs == 0 && pace == chain.Eager) {
 						at, jumps = s.tip.Time.Add(jump), jumps-1
 					} else {
@@ -107,7 +107,7 @@ func TestOutagesProlongTheWindowByTheirLength(t *testing.T) {
 			s.rush(s.tip.Time.Add(5*time.Minute), time.Minute, s.MaxBlobs)
 		}
 		for !s.Expired(next, s.tip) {
-			s.seal(s.Due(s.tip, s.MaxBlobs), s.MaxBlobs)
+			s.seal(s.Due(s.tip, s.MaxBlobs*chain.MaxBlobSize), s.MaxBlobs)
 		}
 		if age, blocks := s.tip.Time.Sub(next.Time), s.tip.Height-next.Height; age != window+margin+outages+time.Second || blocks != uint64(age/time.Second) {
 			t.Errorf("%s: a block expired after %s and %d blocks", pace, age, blocks)
@@ -119,7 +119,7 @@ func TestOutagesProlongTheWindowByTheirLength(t *testing.T) {
 func heldFor(window, jump time.Duration, jumps int) (passed time.Duration) {
 	s := newSchedule(chain.Steady, func(p *chain.Params) { p.Retention.Duration = window })
 	for next := s.tip; !s.Expired(next, s.tip); jumps-- {
-		at := s.Due(s.tip, s.MaxBlobs)
+		at := s.Due(s.tip, s.MaxBlobs*chain.MaxBlobSize)
 		if jumps > 0 {
 			passed, at = passed+time.Second, s.tip.Time.Add(time.Second+jump)
 		} else {

@@ -129,6 +129,10 @@ type Block struct {
 	Heard          []int            `json:"heard" doc:"Validators that the proposer had lately heard from"`
 	Missed         []int            `json:"missed" doc:"Proposers of this height's earlier rounds, and the parent's if its own round failed"`
 	Blobs          []Entry          `json:"blobs"`
+	Rows           []chain.RowRef   `json:"rows,omitempty" doc:"The runs of blobs that the hash covers by their Merkle roots"`
+	Skipped        []Entry          `json:"skipped,omitempty" doc:"Blobs that the rows list and that are not in the block, each with its position among all that they list"`
+	Sections       chain.Hash       `json:"sections,omitzero" doc:"The root of the tree of the block's namespaces"`
+	Traces         chain.Hash       `json:"traces,omitzero" doc:"The hash of what nodes keep for good of the block's blobs"`
 	Certificate    Certificate      `json:"certificate,omitzero" doc:"Absent only with lost=link, from a block whose certificate the node has lost"`
 }
 
@@ -206,12 +210,16 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Charter: h.Charter, Registry: h.Registry,
 		Proposer: g.CharterAt(h.Height).Validators[h.Proposer].Name, Round: h.Round, Echo: h.Echo,
 		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
+		Rows: h.Rows, Sections: h.Sections, Traces: h.Traces,
 	}
 	if c != nil && c.Height == h.Height {
 		b.Certificate = Certificate{c.Round, c.Era, members(c.Signers), c.Signatures}
 	}
 	for i, ref := range h.Blobs {
 		b.Blobs[i] = Entry{i, ref}
+	}
+	for i, position := range members(h.Skips)[:len(h.Skipped)] {
+		b.Skipped = append(b.Skipped, Entry{position, h.Skipped[i]})
 	}
 	return b
 }
@@ -234,6 +242,7 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 		Time: b.Time, Slot: b.Slot, Doubt: chain.Doubt{Date: b.Doubt.Date, Left: time.Duration(b.Doubt.Left) * time.Millisecond},
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
 		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed,
+		Rows: append([]chain.RowRef(nil), b.Rows...), Sections: b.Sections, Traces: b.Traces,
 		Proposer: slices.IndexFunc(g.CharterAt(b.Height).Validators, func(v chain.Member) bool { return v.Name == b.Proposer }),
 	}
 	if h.Elapsed.Milliseconds() != b.Elapsed || h.Uptime.Milliseconds() != b.Uptime || h.Pause.Milliseconds() != b.Pause ||
@@ -245,6 +254,13 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 			return chain.Proof{}, errors.New("its blobs are not all listed in order")
 		}
 		h.Blobs = append(h.Blobs, entry.BlobRef)
+	}
+	for i, entry := range b.Skipped {
+		if entry.Index < 0 || entry.Index >= chain.MaxBlobsPerBlock || i > 0 && entry.Index <= b.Skipped[i-1].Index {
+			return chain.Proof{}, errors.New("its skipped blobs are out of range or out of order")
+		}
+		h.Skips.Add(entry.Index)
+		h.Skipped = append(h.Skipped, entry.BlobRef)
 	}
 	c := &chain.Certificate{
 		Position: chain.Position{Height: b.Height, Round: b.Certificate.Round, Step: chain.Precommit},

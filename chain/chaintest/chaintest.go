@@ -78,7 +78,7 @@ func (n *Network) Header(parent chain.Anchor, ns chain.Namespace, blobs ...chain
 func InVersion(version chain.Version, h *chain.Header) *chain.Header {
 	other := *h
 	if other.Version = version; version == 0 {
-		other.Charter = chain.Succession{}
+		return must(chain.DecodeHeader(other.Append(nil)))
 	}
 	return &other
 }

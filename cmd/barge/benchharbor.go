@@ -13,9 +13,10 @@ import (
 
 // The network that bench makes for Harbor's traffic, unless flags say otherwise.
 const (
-	harborMaxBlobs = min(4096, chain.MaxBlobsPerBlock)
-	harborMbit     = 1000
-	harborThreads  = 8
+	harborMaxBlobs   = 4096
+	harborBlockBytes = 64 << 20
+	harborMbit       = 1000
+	harborThreads    = 8
 	// harborRetention lets one machine hold every node's copy: about 1 GB each.
 	harborRetention = 30 * time.Second
 )
@@ -47,6 +48,7 @@ func (f *benchFlags) chooseTraffic(flags *pflag.FlagSet) error {
 		setDefault(flags, "reads", &f.plan.Reads, 0)
 		setDefault(flags, "pace", &f.Pace, chain.Eager)
 		setDefault(flags, "max-blobs", &f.MaxBlobs, harborMaxBlobs)
+		setDefault(flags, "block-bytes", &f.BlockBytes, min(harborBlockBytes, f.MaxBlobs*chain.MaxBlobSize))
 		setDefault(flags, "retention", &f.Retention, harborRetention)
 		if f.Proxied || f.hosts != "" {
 			setDefault(flags, "mbit", &f.Mbit, harborMbit)

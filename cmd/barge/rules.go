@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"os"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"github.com/barge-chain/barge/chain"
@@ -13,7 +15,15 @@ import (
 // addRuleFlags adds the flags of every command that makes a genesis.
 func addRuleFlags(flags *pflag.FlagSet, r *launch.Rules) {
 	flags.DurationVar(&r.BlockInterval, "block-interval", r.BlockInterval, "time between blocks")
-	flags.IntVar(&r.MaxBlobs, "max-blobs", r.MaxBlobs, "most blobs in a block")
+	flags.IntVar(&r.MaxBlobs, "max-blobs", r.MaxBlobs, "most blobs in a block, up to 16384")
+	flags.Func("block-bytes", "most `bytes` of blobs in a block, such as 32MiB, up to 512MiB (default: max-blobs full blobs)", func(text string) error {
+		bytes, err := humanize.ParseBytes(text)
+		if err != nil || bytes < chain.MaxBlobSize || bytes > chain.MaxBytesPerBlock {
+			return errors.New("give a size from 128KiB to 512MiB")
+		}
+		r.BlockBytes = int(bytes)
+		return nil
+	})
 	flags.DurationVar(&r.Retention, "retention", r.Retention, "how long blobs are served")
 	flags.StringVar((*string)(&r.Pace), "pace", string(r.Pace), "eager (a block as soon as there are blobs, and at least one each interval) or steady (exactly one each interval)")
 	flags.TextVar(&r.Registry.Commons, "commons", r.Registry.Commons, "the `rule` for names that are not registered: open, closed, or a share in blobs a second")

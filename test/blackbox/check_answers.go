@@ -40,7 +40,7 @@ func (v *verdict) inChain(receipt Receipt, l *Line) bool {
 		return false
 	}
 	b := v.chain[receipt.Height]
-	return receipt.BlockHash == "" || receipt.Index < len(b.Blobs) && b.Blobs[receipt.Index] == Ref{receipt.Namespace, receipt.Commitment, receipt.Size} &&
+	return receipt.BlockHash == "" || receipt.Index < len(b.Blobs) && b.Blobs[receipt.Index] == Ref{Namespace: receipt.Namespace, Commitment: receipt.Commitment, Size: receipt.Size} &&
 		(v.at(receipt.ExpiresAt) > v.date(b.Height)+v.Retention-0.002 || b.Doubt.Left > 0 && v.misdated(b.Height) > 0)
 }
 

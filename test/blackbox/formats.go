@@ -6,13 +6,16 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math/bits"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -38,16 +41,28 @@ type Block struct {
 		Date time.Time `json:"date"`
 		Left int64     `json:"left_ms"`
 	} `json:"doubt,omitzero"`
-	Registry    succession `json:"registry"`
-	Charter     succession `json:"charter"`
-	ChainID     string     `json:"chain_id"`
-	Validators  string     `json:"validators_hash"`
-	Proposer    string     `json:"proposer"`
-	Round       uint32     `json:"round"`
-	Echo        uint64     `json:"echo,omitempty,string"`
-	Heard       []int      `json:"heard"`
-	Missed      []int      `json:"missed"`
-	Blobs       []Ref      `json:"blobs"`
+	Registry   succession `json:"registry"`
+	Charter    succession `json:"charter"`
+	ChainID    string     `json:"chain_id"`
+	Validators string     `json:"validators_hash"`
+	Proposer   string     `json:"proposer"`
+	Round      uint32     `json:"round"`
+	Echo       uint64     `json:"echo,omitempty,string"`
+	Heard      []int      `json:"heard"`
+	Missed     []int      `json:"missed"`
+	Blobs      []Ref      `json:"blobs"`
+	Rows       []struct {
+		Root  string `json:"root"`
+		Posts string `json:"posts"`
+		Blobs uint16 `json:"blobs"`
+		Size  uint32 `json:"size"`
+	} `json:"rows,omitempty"`
+	Skipped []struct {
+		Index int `json:"index"`
+		Ref
+	} `json:"skipped,omitempty"`
+	Sections    string `json:"sections,omitempty"`
+	Traces      string `json:"traces"`
 	Certificate struct {
 		Round      uint32   `json:"round"`
 		Era        uint64   `json:"era,omitempty"`
@@ -69,6 +84,39 @@ type Ref struct {
 	Namespace  string `json:"namespace"`
 	Commitment string `json:"commitment"`
 	Size       int    `json:"size"`
+	Manifest   bool   `json:"manifest,omitempty"`
+}
+
+// root returns that of the Merkle tree over some blobs, by the recursion of RFC 6962.
+func root(refs []Ref) []byte {
+	if len(refs) == 0 {
+		return nil
+	}
+	if len(refs) > 1 {
+		left := 1 << (bits.Len(uint(len(refs)-1)) - 1)
+		return unhex(sum(encode(uint8(1), root(refs[:left]), root(refs[left:]))))
+	}
+	size := uint32(refs[0].Size)
+	if refs[0].Manifest {
+		size |= 1 << 31
+	}
+	return unhex(sum(encode(uint8(0), name(refs[0].Namespace), unhex(refs[0].Commitment), size)))
+}
+
+// rows encodes the end of a header. It computes the roots from the blobs, so that the hash covers those.
+func (b *Block) rows() []byte {
+	listed, skips := slices.Clone(b.Blobs), []byte{}
+	for _, s := range b.Skipped {
+		position := min(max(0, s.Index), len(listed))
+		listed, skips = slices.Insert(listed, position, s.Ref), append(skips, make([]byte, max(0, position/8+1-len(skips)))...)
+		skips[position/8] |= 1 << (position % 8)
+	}
+	rows := encode(unhex(cmp.Or(b.Sections, strings.Repeat("0", 64))), unhex(b.Traces), uint16(len(b.Rows)))
+	for _, row := range b.Rows {
+		count := min(int(row.Blobs), len(listed))
+		rows, listed = encode(rows, root(listed[:count]), unhex(row.Posts), row.Blobs, row.Size), listed[count:]
+	}
+	return encode(rows, uint16(len(skips)), skips, root(listed)) // A blob that is in no row spoils the hash.
 }
 
 // Position is where a validator may sign one digest.
@@ -123,10 +171,7 @@ func (s *Setup) hash(b *Block) string {
 	}
 	header := encode("barge/1/header\x00", uint8(0), b.Version, name(b.ChainID), unhex(b.Validators), b.Charter.bytes(), b.Height, unhex(b.Parent), b.Time.UnixMilli(), b.Slot.UnixMilli(),
 		b.Elapsed*1e6, b.Uptime*1e6, b.Pause*1e6, doubted, b.Doubt.Left*1e6, b.Registry.bytes(),
-		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), b.Echo, set(b.Heard), set(b.Missed), uint8(len(b.Blobs)))
-	for _, ref := range b.Blobs {
-		header = encode(header, name(ref.Namespace), unhex(ref.Commitment), uint32(ref.Size))
-	}
+		b.Round, uint16(slices.Index(s.Nodes, b.Proposer)), b.Echo, set(b.Heard), set(b.Missed), b.rows())
 	return sum(header)
 }
 

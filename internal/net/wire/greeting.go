@@ -48,7 +48,7 @@ func EncodeGreeting(g Greeting) []byte {
 // DecodeGreeting is the inverse of [EncodeGreeting].
 func DecodeGreeting(data []byte) (Greeting, error) {
 	var m pb.Greeting
-	if !unmarshal(data, &m) {
+	if !unmarshal(data, &m, 0) {
 		return Greeting{}, fmt.Errorf("%w greeting", chain.ErrMalformed)
 	}
 	var d decoder

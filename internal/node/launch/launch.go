@@ -33,6 +33,7 @@ const (
 type Rules struct {
 	BlockInterval time.Duration
 	MaxBlobs      int
+	BlockBytes    int // zero for MaxBlobs full blobs
 	Retention     time.Duration
 	Pace          chain.Pace
 	ClockBound    time.Duration
@@ -80,7 +81,7 @@ func Assemble(chainID string, r Rules, operator chain.PublicKey, validators []ho
 		r.GenesisTime = time.Now().UTC()
 	}
 	params := chain.Params{
-		ChainID: chainID, Time: chain.TimeOf(r.GenesisTime), Pace: r.Pace, MaxBlobs: r.MaxBlobs, Operator: operator,
+		ChainID: chainID, Time: chain.TimeOf(r.GenesisTime), Pace: r.Pace, MaxBlobs: r.MaxBlobs, BlockBytes: r.BlockBytes, Operator: operator,
 		BlockInterval: chain.Duration{Duration: r.BlockInterval},
 		Retention:     chain.Duration{Duration: r.Retention},
 		ClockBound:    chain.Duration{Duration: r.ClockBound},

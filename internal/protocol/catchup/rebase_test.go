@@ -80,7 +80,7 @@ func TestForgedHeadersAreNeverStored(t *testing.T) {
 			liar := &server{name: "liar", tamper: func(r *wire.SyncReply) *wire.SyncReply {
 				for i, header := range r.Headers {
 					forged := *header
-					if forged.Blobs = []chain.BlobRef{{Namespace: "forged", Size: 1}}; relink && i > 0 {
+					if forged.Traces = chain.Sum([]byte("forged")); relink && i > 0 {
 						forged.Parent = r.Headers[i-1].Hash()
 					}
 					r.Headers[i] = &forged

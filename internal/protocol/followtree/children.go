@@ -28,7 +28,7 @@ const (
 	// maxLineage is how many nodes a lineage names. Of a longer line it names the validator and the last followers.
 	maxLineage = 10
 	// maxSent bounds what is remembered of a height that has very many rounds.
-	maxSent = 8 * chain.MaxBlobsPerBlock
+	maxSent = 8 * 255
 )
 
 // child is a follower that this node feeds.

@@ -131,7 +131,7 @@ func (l layout) encode() []byte {
 }
 
 func decodeLayout(data []byte) (layout, error) {
-	var numbers []uint64
+	numbers := make([]uint64, 0, min(len(data), 5+2*chain.MaxBlobsPerBlock))
 	for rest := data; len(rest) > 0 && len(numbers) <= 4+2*chain.MaxBlobsPerBlock; {
 		n, size := binary.Uvarint(rest)
 		if size <= 0 {

@@ -96,7 +96,7 @@ func (n *Node) Name(h *pending.Height, refs ...chain.BlobRef) {
 // Commit moves the tip over a block that is dated now, or as early as the pace allows.
 func (n *Node) Commit(ns chain.Namespace, blobs ...chain.Blob) *chain.Header {
 	draft := n.Net.Header(n.Heights.Tip(), ns, blobs...)
-	draft.Time = max(n.Host.Time, n.Net.Earliest(n.Heights.Tip(), len(blobs)))
+	draft.Time = max(n.Host.Time, n.Net.Earliest(n.Heights.Tip(), n.Net.WeightOf(draft.Blobs)))
 	block := n.Net.Commit(n.Net.Extend(n.Heights.Tip(), *draft), blobs...)
 	n.Must(n.Env.Store.Commit(block))
 	n.Heights.Extend([]chain.Block{block})

@@ -62,6 +62,9 @@ func (s *Stream) Refs() []chain.BlobRef {
 	return s.named
 }
 
+// Named returns the blobs that the parts name.
+func (s *Stream) Named() []chain.BlobRef { return s.named }
+
 // At returns the statement that is held for a position of this stream, or nil.
 func (s *Stream) At(at chain.Position) *chain.Statement {
 	switch {
