@@ -21,6 +21,8 @@ type Charter struct {
 	BlockBytes int // never zero
 	Retention  Duration
 	Operator   PublicKey
+	// Number counts the charters before this one. From is its first height. Both are 0 in the first.
+	Number, From uint64
 
 	validatorsHash Hash
 	totalPower     uint64
@@ -43,6 +45,14 @@ type Member struct {
 
 // CharterAt returns the charter that governs a height.
 func (g *Genesis) CharterAt(height uint64) *Charter { return g.first }
+
+// CharterNumbered returns the charter that has a number, or nil if that is not known.
+func (g *Genesis) CharterNumbered(number uint64) *Charter {
+	if number > 0 {
+		return nil
+	}
+	return g.first
+}
 
 // NewestCharter returns the latest charter that is known. It is for limits and names that belong to no particular block.
 func (g *Genesis) NewestCharter() *Charter { return g.first }

@@ -20,14 +20,13 @@ var received = map[string][]string{
 	"consensus.tally":      {"ballots", "latest", "reachedBy", "passed", "honestRound"},
 	"consensus.Machine":    {"reports", "nilRounds", "decision"},
 	"consensus.roundState": {"proposal", "verdict", "polka", "waiting", "expired"},
-	"signer.record":        {"witnessed"},
-	"signer.Signer":        {"unsaved"},
+	"signer.Witnesses":     {"memories", "unsaved"},
 	"voter.handshake":      {"nonce", "own"},
 	"voter.fence":          {"told", "lapses"},
 }
 
 // byValidator lists those of them that have a place for each validator, and so keep their length.
-var byValidator = []string{"latest", "reports", "witnessed"}
+var byValidator = []string{"latest", "reports", "memories"}
 
 // answers lists the fields of the handshake that are cleared too, once it has ended.
 var answers = []string{"answered", "awaiting", "awaited", "witnesses"}

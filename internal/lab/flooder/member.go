@@ -26,6 +26,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -88,7 +89,7 @@ func Run(ctx context.Context, dir home.Dir, targets []wire.Contact, options Opti
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	if m.replica, err = replica.New(replica.Config{
 		Charter: h.Charter(), Key: h.Key, Ticket: h.Ticket, Self: h.Self(), Contacts: h.Contacts(),
-		Store: m.store, Log: log, Frames: frames, Host: m, Logger: quiet, Rand: random,
+		Store: m.store, Vault: signer.Keep(log, frames, h.Key), Host: m, Logger: quiet, Rand: random,
 	}); err != nil {
 		return sent, err
 	}

@@ -139,7 +139,7 @@ func writeRecord(h *home.Home, precommits []chain.Verified) (err error) {
 	}
 	for _, verified := range precommits {
 		if vote := verified.Statement(); vote.Signer != s.Self() {
-			s.Witness(verified)
+			s.Witnesses.Add(verified)
 		} else if _, err := s.Vote(vote.Position, vote.Digest); err != nil {
 			return err
 		}

@@ -35,6 +35,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
@@ -792,7 +793,7 @@ func (n *node) start() {
 	}
 	n.dials, n.wake, n.budgets = map[chain.PublicKey]bool{}, time.Time{}, budget.New(w.g.Charter)
 	if n.rep, err = replica.New(replica.Config{
-		Charter: w.g.Charter, Key: n.key, Ticket: n.ticket, Self: n.self, Contacts: contacts, Store: n.store, Log: hosttest.ProvedLog{Log: log}, Frames: frames,
+		Charter: w.g.Charter, Key: n.key, Ticket: n.ticket, Self: n.self, Contacts: contacts, Store: n.store, Vault: signer.Keep(hosttest.ProvedLog{Log: log}, frames, n.key),
 		Host: n, Logger: quiet, Rand: rand.New(rand.NewPCG(w.r.Uint64(), 1)),
 	}); err != nil {
 		w.fault("CANNOT START "+err.Error(), n.self.Name)

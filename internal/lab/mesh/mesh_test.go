@@ -90,7 +90,7 @@ func (w *mesh) start(ids ...int) {
 		n.store, err = store.Open(n.disk, "store", w.Genesis, store.Options{})
 		w.must(err)
 		n.log, frames, err = wal.OpenMirror(wal.MirrorConfig{
-			FS: n.disk, Paths: [2]string{"signing.log", copyFile}, Choose: signer.Newer(w.Charter, w.Keys[id]), Mark: wal.Mark{FS: n.memory, Path: "mark"},
+			FS: n.disk, Paths: [2]string{"signing.log", copyFile}, Choose: signer.Newer(w.Genesis, w.Validators[id].Name), Mark: wal.Mark{FS: n.memory, Path: "mark"},
 		})
 		w.must(err)
 		w.starts++
@@ -99,7 +99,7 @@ func (w *mesh) start(ids ...int) {
 			order = forks.NewOrder(w.Charter, chain.Era(w.settled), w.chosen, 0, nil)
 		}
 		n.Replica, err = replica.New(replica.Config{
-			Charter: w.Charter, Key: w.Keys[id], Self: wire.Contact{Key: w.Validators[id].Key}, Store: n.store, Log: n.log, Frames: frames,
+			Charter: w.Charter, Key: w.Keys[id], Self: wire.Contact{Key: w.Validators[id].Key}, Store: n.store, Vault: signer.Keep(n.log, frames, w.Keys[id]),
 			Fork: order, Host: n, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, uint64(w.starts))),
 		})
 		w.must(err)

@@ -16,6 +16,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
 
@@ -273,7 +274,7 @@ func (s *seat) boot() {
 		logger = slog.New(slog.NewTextHandler(a.config.Trace, &slog.HandlerOptions{Level: slog.LevelWarn, ReplaceAttr: untimed})).With("node", s.contact.Name)
 	}
 	s.replica = must(replica.New(replica.Config{
-		Charter: g.Charter, Key: g.Keys[s.index], Self: s.contact, Store: s.store.Store, Log: hosttest.ProvedLog{Log: log}, Host: s,
+		Charter: g.Charter, Key: g.Keys[s.index], Self: s.contact, Store: s.store.Store, Vault: signer.Keep(hosttest.ProvedLog{Log: log}, nil, g.Keys[s.index]), Host: s,
 		Logger: logger, Rand: newDice(a.dice.Uint64(), 0).Rand,
 	}))
 	a.after(0, func() {

@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -58,7 +59,7 @@ func (m *machine) boot(key chain.PrivateKey) {
 	log, _, err := wal.Open(disk, logPath)
 	check(err)
 	m.replica = must(replica.New(replica.Config{
-		Charter: m.charter, Key: key, Self: m.contact, Store: m.store, Log: hosttest.ProvedLog{Log: log}, Host: m,
+		Charter: m.charter, Key: key, Self: m.contact, Store: m.store, Vault: signer.Keep(hosttest.ProvedLog{Log: log}, nil, key), Host: m,
 		Logger: slog.New(slog.DiscardHandler), Rand: newDice(m.dice.Uint64(), 0).Rand,
 	}))
 	m.turnAt = never

@@ -12,9 +12,6 @@ import (
 
 // checkRecordFormat refuses a validator's signing record that another release has written, and changes nothing.
 func checkRecordFormat(h *home.Home, disk vfs.FS) error {
-	if h.Role() != home.Validator {
-		return nil
-	}
 	for _, path := range h.SigningLogs() {
 		frames, err := wal.Read(disk, path)
 		if err != nil {
@@ -25,6 +22,28 @@ func checkRecordFormat(h *home.Home, disk vfs.FS) error {
 		}
 	}
 	return nil
+}
+
+// vault has the voting keys and the signing record of a home. It opens the record when the node first is a validator.
+type vault struct {
+	*signer.Keeper
+	record *wal.Mirror // nil until then
+}
+
+func newVault(h *home.Home, disk vfs.FS, log *slog.Logger) *vault {
+	v := &vault{}
+	v.Keeper = signer.NewKeeper(h.VotingKey, func() (_ signer.MarkedLog, frames [][]byte, err error) {
+		v.record, frames, err = openRecord(h, disk, log)
+		return v.record, frames, err
+	})
+	return v
+}
+
+func (v *vault) Close() error {
+	if v.record == nil {
+		return nil
+	}
+	return v.record.Close()
 }
 
 // openRecord opens a validator's signing record, and warns of what weakens it.

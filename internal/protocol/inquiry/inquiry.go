@@ -45,6 +45,8 @@ type Node interface {
 	Era() chain.Era
 	// Head returns a validator's head. It is unknown on a follower, and for as long as a validator may have forgotten a precommit.
 	Head() (height uint64, known bool)
+	// SignHeads signs a head together with each digest. It returns nothing if the voting key is out of reach.
+	SignHeads(head wire.Head, digests ...chain.Hash) []wire.Head
 	// Patience returns the node's tip, and how much longer it will let its clients wait for the next block because a round has failed.
 	Patience() (tip uint64, left time.Duration)
 	// Sources returns whom to ask. overdue says that the usual ones have not settled an inquiry in time.
@@ -54,7 +56,6 @@ type Node interface {
 // Inquirer makes one node's inquiries, and answers those of its peers.
 type Inquirer struct {
 	env  *host.Env
-	key  chain.PrivateKey
 	node Node
 
 	secret  chain.Hash // depends on the nonce of every client so far
@@ -112,11 +113,11 @@ type inquiry struct {
 }
 
 // New returns an Inquirer that nobody waits for.
-func New(env *host.Env, key chain.PrivateKey, node Node) *Inquirer {
+func New(env *host.Env, node Node) *Inquirer {
 	// Each node and run begins with another secret, so that no two inquiries have one digest by accident: the answers to the second would go to the first.
 	// It can be guessed until a client has asked, so a liar can still cause that. The second inquiry then loses its answers, and nobody is banned.
-	secret := chain.Sum(fmt.Append(nil, key.Public(), env.Now().UnixNano()))
-	return &Inquirer{env: env, key: key, node: node, secret: secret, signing: make([]limit.Bucket, len(env.Charter.Validators))}
+	secret := chain.Sum(fmt.Append(nil, env.Self.Key, env.Now().UnixNano()))
+	return &Inquirer{env: env, node: node, secret: secret, signing: make([]limit.Bucket, len(env.Charter.Validators))}
 }
 
 // Confirm calls done once the node holds every block that has been committed by now, or never if that is not shown
@@ -231,7 +232,7 @@ func (in *Inquirer) Tend() {
 	if (in.asksPatience || len(in.clients)+len(in.relayed) > 0) && in.env.DueOrWake(in.nextAt) {
 		in.begin()
 	}
-	in.asked = slices.DeleteFunc(in.asked, in.testify)
+	in.testify()
 }
 
 // begin asks for all who wait, also if they were asked for before: a message may have been lost.
@@ -324,7 +325,7 @@ func (q *inquiry) gather(clients []client, secret chain.Hash) {
 func (in *Inquirer) settle(q *inquiry) bool {
 	isOwn := func(h wire.Head) bool { return h.Signer == in.env.Index }
 	if head, known := in.node.Head(); known && !slices.ContainsFunc(q.direct, isOwn) {
-		q.direct = append(q.direct, in.sign(q.digest, head))
+		q.direct = append(q.direct, in.sign(head, q.digest)...)
 	}
 	return in.settleBy(q, chain.Testimony{Heads: q.direct}) || in.settleBy(q, q.byProxy)
 }
@@ -362,22 +363,35 @@ func (in *Inquirer) passOn(q *inquiry, toSigned []chain.Hash, heads []wire.Head)
 	}
 }
 
-// testify answers a validator, unless that must wait. None gets more signatures than an honest one asks for.
-func (in *Inquirer) testify(q question) (answered bool) {
+// testify answers the validators, all with one call for signatures. None gets more than an honest one asks for.
+func (in *Inquirer) testify() {
 	const cost, capacity = timing.InquireEvery, 2 * timing.InquireEvery
-	head, known := in.node.Head()
-	bucket := &in.signing[in.env.Charter.IndexOf(q.from)]
-	if !known || !in.env.DueOrWake(bucket.ReadyAt(cost, capacity)) {
-		return false
+	if len(in.asked) == 0 {
+		return
 	}
-	bucket.Charge(in.env.Now(), cost)
-	in.env.Send(&wire.Testimony{Digest: q.digest, Heads: []wire.Head{in.sign(q.digest, head)}}, q.from)
-	return true
+	head, known := in.node.Head()
+	var askers []chain.PublicKey
+	var digests []chain.Hash
+	in.asked = slices.DeleteFunc(in.asked, func(q question) bool {
+		bucket := &in.signing[in.env.Charter.IndexOf(q.from)]
+		if !known || !in.env.DueOrWake(bucket.ReadyAt(cost, capacity)) {
+			return false
+		}
+		bucket.Charge(in.env.Now(), cost)
+		askers, digests = append(askers, q.from), append(digests, q.digest)
+		return true
+	})
+	if digests == nil {
+		return
+	}
+	for i, signed := range in.sign(head, digests...) {
+		in.env.Send(&wire.Testimony{Digest: digests[i], Heads: []wire.Head{signed}}, askers[i])
+	}
 }
 
-func (in *Inquirer) sign(digest chain.Hash, height uint64) wire.Head {
+func (in *Inquirer) sign(height uint64, digests ...chain.Hash) []wire.Head {
 	tip, left := in.node.Patience()
-	return in.env.Charter.SignHead(in.key, digest, wire.Head{Signer: in.env.Index, Height: height, Tip: tip, Patience: left.Truncate(time.Millisecond), Era: in.node.Era()})
+	return in.node.SignHeads(wire.Head{Signer: in.env.Index, Height: height, Tip: tip, Patience: left.Truncate(time.Millisecond), Era: in.node.Era()}, digests...)
 }
 
 func verify(charter *chain.Charter, m *wire.Testimony) error {

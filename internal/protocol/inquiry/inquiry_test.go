@@ -20,6 +20,7 @@ var network = chaintest.New(4)
 type node struct {
 	*Inquirer
 	*hosttest.Host
+	key       chain.PrivateKey
 	table     *peers.Table
 	tip, head uint64
 	era       chain.Era
@@ -33,6 +34,13 @@ type node struct {
 func (n *node) Reached() uint64      { return n.tip }
 func (n *node) Era() chain.Era       { return n.era }
 func (n *node) Head() (uint64, bool) { return n.head, n.votes }
+
+func (n *node) SignHeads(head wire.Head, digests ...chain.Hash) (heads []wire.Head) {
+	for _, digest := range digests {
+		heads = append(heads, network.SignHead(n.key, digest, head))
+	}
+	return heads
+}
 
 func (n *node) Patience() (uint64, time.Duration) { return n.tip, n.patience }
 
@@ -65,8 +73,8 @@ type mesh []*node
 func newMesh(t *testing.T) (m mesh) {
 	for i, key := range append(slices.Clone(network.Keys), chaintest.Key("f0"), chaintest.Key("f1"), chaintest.Key("f2")) {
 		env, h := hosttest.New(t, network, key.Public())
-		n := &node{Host: h, table: peers.NewTable(env), tip: 9, head: 9, votes: i < 4}
-		n.Inquirer, m = New(env, key, n), append(m, n)
+		n := &node{Host: h, key: key, table: peers.NewTable(env), tip: 9, head: 9, votes: i < 4}
+		n.Inquirer, m = New(env, n), append(m, n)
 	}
 	for i, sources := range [][]int{{1, 2, 3}, {0, 2, 3}, {0, 1, 3}, {0, 1, 2}, {0}, {0}, {5}} {
 		for _, source := range sources {
@@ -154,7 +162,7 @@ func TestAFollowerNeedsTheHeadsOfAQuorum(t *testing.T) {
 		m[4].Tend()
 		forged := &wire.Testimony{Digest: m[4].open[0].digest}
 		for _, signer := range signers {
-			forged.Heads = append(forged.Heads, m[signer].sign(forged.Digest, 0))
+			forged.Heads = append(forged.Heads, m[signer].sign(0, forged.Digest)[0])
 		}
 		if m[4].receive(m[0], forged) == nil {
 			t.Errorf("it takes the heads of %v", signers)
@@ -218,7 +226,7 @@ func TestASecondTestimonyLengthensThePatienceOnlyIfItIsSigned(t *testing.T) {
 			answer := &wire.Testimony{Digest: follower.open[0].digest}
 			for _, n := range m[:3] {
 				n.patience = patience
-				answer.Heads = append(answer.Heads, n.sign(answer.Digest, 10))
+				answer.Heads = append(answer.Heads, n.sign(10, answer.Digest)[0])
 			}
 			return answer
 		}
@@ -417,10 +425,10 @@ func TestAValidatorTakesOnlyTheAnswersThatItHasAskedFor(t *testing.T) {
 		done = m[0].confirm()
 		m[0].Tend()
 		digest := m[0].open[0].digest
-		own = &wire.Testimony{Digest: digest, Heads: []wire.Head{m[1].sign(digest, 9)}}
+		own = &wire.Testimony{Digest: digest, Heads: []wire.Head{m[1].sign(9, digest)[0]}}
 		quorum = &wire.Testimony{Digest: digest, Path: []chain.Hash{{1}}}
 		for _, n := range m[1:4] {
-			quorum.Heads = append(quorum.Heads, n.sign(chain.Join(digest, quorum.Path[0]), 9))
+			quorum.Heads = append(quorum.Heads, n.sign(9, chain.Join(digest, quorum.Path[0]))[0])
 		}
 		return m, own, quorum, done
 	}
@@ -456,7 +464,7 @@ func TestAProxyHasTwoAnswersAndIsNotBannedForMore(t *testing.T) {
 	answer := func(height uint64) *wire.Testimony {
 		quorum := &wire.Testimony{Digest: q.digest, Path: []chain.Hash{{1}}}
 		for _, n := range m[1:4] {
-			quorum.Heads = append(quorum.Heads, n.sign(chain.Join(q.digest, quorum.Path[0]), height))
+			quorum.Heads = append(quorum.Heads, n.sign(height, chain.Join(q.digest, quorum.Path[0]))[0])
 		}
 		return quorum
 	}
@@ -470,7 +478,7 @@ func TestAProxyHasTwoAnswersAndIsNotBannedForMore(t *testing.T) {
 			t.Fatalf("after answer %d it waits for block %d, not %d", i+1, got, want)
 		}
 	}
-	if err := m[0].receive(m[1], &wire.Testimony{Digest: q.digest, Heads: []wire.Head{m[1].sign(q.digest, 9)}}); err != nil || len(q.direct) != 2 {
+	if err := m[0].receive(m[1], &wire.Testimony{Digest: q.digest, Heads: []wire.Head{m[1].sign(9, q.digest)[0]}}); err != nil || len(q.direct) != 2 {
 		t.Errorf("with the proxy's own head it holds %d, and the error is %v", len(q.direct), err)
 	}
 }
@@ -483,7 +491,7 @@ func TestAValidatorThatIsAskedForItsHeadMayGiveOnlyItsOwn(t *testing.T) {
 		q := m[0].open[0]
 		forged := &wire.Testimony{Digest: q.digest}
 		for _, signer := range signers {
-			forged.Heads = append(forged.Heads, m[signer].sign(q.digest, 9))
+			forged.Heads = append(forged.Heads, m[signer].sign(9, q.digest)[0])
 		}
 		if m[0].receive(m[1], forged) == nil || len(q.direct) != 1 {
 			t.Errorf("the heads of %v pass for that of validator 1", signers)
@@ -496,7 +504,7 @@ func TestNoTwoNodesOrRunsMakeTheSameDigestThoughNoClientHasAsked(t *testing.T) {
 	m := newMesh(t)
 	m[4].Time = m[4].Time.Add(time.Second)
 	again := *m[4]
-	again.Inquirer = New(m[4].env, m[4].key, &again)
+	again.Inquirer = New(m[4].env, &again)
 	seen := map[chain.Hash]bool{}
 	for _, n := range []*node{m[4], m[5], &again} {
 		n.AskPatience(true)

@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -49,7 +50,7 @@ func askedValidator(t *testing.T) (*replica.Replica, *askedHost, *chain.Charter)
 	host := &askedHost{servingHost: servingHost{deafHost: deafHost{network.Time}}}
 	r, err := replica.New(replica.Config{
 		Charter: network.Charter, Key: network.Keys[0], Self: wire.Contact{Key: network.Keys[0].Public()},
-		Store: s, Log: hosttest.ProvedLog{Log: log}, Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
+		Store: s, Vault: signer.Keep(hosttest.ProvedLog{Log: log}, nil, network.Keys[0]), Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -32,6 +32,10 @@ func (n inquiring) Head() (uint64, bool) {
 	return n.r.validator.Head()
 }
 
+func (n inquiring) SignHeads(head chain.Head, digests ...chain.Hash) []chain.Head {
+	return n.r.validator.SignHeads(head, digests...)
+}
+
 func (n inquiring) Patience() (uint64, time.Duration) {
 	return n.r.heights.Tip().Height, n.r.stall.patience()
 }

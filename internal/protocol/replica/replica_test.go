@@ -13,6 +13,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -44,7 +45,7 @@ func TestALoneValidatorThatIsAlwaysLateStillYields(t *testing.T) {
 	host, key := &slowHost{deafHost: deafHost{network.Time}}, network.Keys[0]
 	r, err := replica.New(replica.Config{
 		Charter: network.Charter, Key: key, Self: wire.Contact{Key: key.Public()},
-		Store: s, Log: hosttest.ProvedLog{Log: log}, Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
+		Store: s, Vault: signer.Keep(hosttest.ProvedLog{Log: log}, nil, key), Host: host, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 	})
 	if err != nil {
 		t.Fatal(err)

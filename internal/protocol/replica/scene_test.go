@@ -18,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/host/hosttest"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
 	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
@@ -68,7 +69,7 @@ func newSceneOn(t *testing.T, disk vfs.FS, g *chaintest.Network, index int, seed
 	}
 	config := replica.Config{
 		Charter: g.Charter, Key: key, Self: wire.Contact{Key: key.Public()},
-		Log: hosttest.ProvedLog{Log: log}, Frames: frames, Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
+		Vault: signer.Keep(hosttest.ProvedLog{Log: log}, frames, key), Host: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, seed)),
 	}
 	for _, change := range adjust {
 		change(&config)

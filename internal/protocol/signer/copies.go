@@ -12,18 +12,19 @@ import (
 //
 // It compares what was signed, and not a count of writes, which would begin again whenever both copies are lost.
 // Between equals it prefers the one that forbids more, and then the second, which a backup of the blocks does not hold.
-func Newer(charter *chain.Charter, key chain.PrivateKey) func([2]wal.Copy) (int, error) {
+func Newer(g *chain.Genesis, validator string) func([2]wal.Copy) (int, error) {
 	return func(copies [2]wal.Copy) (int, error) {
 		var records [2]record
 		for i, c := range copies {
 			var err error
-			if records[i], err = readRecord(charter, key, c.Frames); err != nil {
+			if records[i], err = readRecord(g, validator, 0, c.Frames); err != nil {
 				return 0, fmt.Errorf("%s: %w", c.Path, err)
 			}
 		}
 		a, b, height := &records[0], &records[1], records[0].Height()
 		order := cmp.Or(
 			cmp.Compare(a.era, b.era),
+			cmp.Compare(a.under.number, b.under.number),
 			cmp.Compare(height, b.Height()),
 			a.at(height).last.Compare(b.at(height).last.Position),
 			a.at(height-1).last.Compare(b.at(height-1).last.Position),

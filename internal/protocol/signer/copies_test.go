@@ -17,7 +17,7 @@ import (
 var copies = [2]string{"data/signing.log", "signing-copy.log"}
 
 func openCopies(disk vfs.FS, key int) (*signer.Signer, error) {
-	log, frames, err := wal.OpenMirror(wal.MirrorConfig{FS: disk, Paths: copies, Choose: signer.Newer(net.Charter, net.Keys[key]), Serial: true})
+	log, frames, err := wal.OpenMirror(wal.MirrorConfig{FS: disk, Paths: copies, Choose: signer.Newer(net.Genesis, net.Validators[key].Name), Serial: true})
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func BenchmarkASignature(b *testing.B) {
 			if mode == "one" {
 				log, _, err = wal.Open(vfs.Default, paths[0])
 			} else {
-				log, _, err = wal.OpenMirror(wal.MirrorConfig{FS: vfs.Default, Paths: paths, Choose: signer.Newer(net.Charter, net.Keys[0]), Serial: mode == "serial"})
+				log, _, err = wal.OpenMirror(wal.MirrorConfig{FS: vfs.Default, Paths: paths, Choose: signer.Newer(net.Genesis, net.Validators[0].Name), Serial: mode == "serial"})
 			}
 			s := must(signer.Open(net.Charter, net.Keys[0], must(log, err), nil))
 			for b.Loop() {

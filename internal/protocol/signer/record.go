@@ -1,13 +1,10 @@
 package signer
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/storage/diskerr"
 )
 
 // Lock is the latest precommit for a block.
@@ -24,10 +21,33 @@ type record struct {
 	own       [2]standing
 	floor     uint64
 	loss      Loss
-	era       chain.Era    // of the operator's last order; see [Signer.Enter]
-	witnessed []Memory     // by signer
-	third     []wire.Lapse // see [Signer.KeepThird]
+	era       chain.Era // of the operator's last order; see [Signer.Enter]
+	under     charterName
+	Witnesses Witnesses
+	Third     Third
 	Vouched   Vouched
+
+	replacesLog bool // the log's entries no longer add up to this, so the next write is a summary
+}
+
+func blankRecord(charter *chain.Charter) record {
+	return record{under: nameOf(charter), Witnesses: Witnesses{memories: make([]Memory, len(charter.Validators))}}
+}
+
+// readRecord adds up the frames of a validator's log. It keeps what that remembers of so many others.
+func readRecord(g *chain.Genesis, validator string, witnesses int, frames [][]byte) (record, error) {
+	r := record{Witnesses: Witnesses{memories: make([]Memory, witnesses)}}
+	entries, err := decodeFrames(frames)
+	for _, e := range entries {
+		r.apply(e)
+	}
+	// Nothing can be said of a charter that is not known yet, and nothing is signed until it is.
+	last := r.at(r.Height()).last
+	if signedUnder := g.CharterAt(last.Height); last.Step != 0 && r.under.isKnown(g) && signedUnder.Number <= r.under.number &&
+		(signedUnder.VerifyStatement(last) != nil || signedUnder.Validators[last.Signer].Name != validator) {
+		err = errors.New("the signing record belongs to another key or chain: put back this node's own, or move that one file away and keep the store")
+	}
+	return r, err
 }
 
 // Loss is what is known of the last time that the record was found to have forgotten something.
@@ -52,8 +72,8 @@ func (s standing) known() chain.Statement {
 	}
 	known := chain.Statement{Position: chain.Position{Height: s.height, Round: s.last.Round}}
 	for _, m := range s.round {
-		if signed, _ := statementOf(m); signed.Step != chain.Pass {
-			known = signed
+		if signed := statementIn(m); signed.Step != chain.Pass {
+			known = *signed
 		}
 	}
 	return known
@@ -67,8 +87,11 @@ func (r *record) at(height uint64) standing {
 	return standing{height: height}
 }
 
-// edit returns the standing at a height for a change. It replaces that of an older height.
+// edit returns the standing at a height for a change. It replaces that of an older height, and never that of a later one.
 func (r *record) edit(height uint64) *standing {
+	if r.own[height%2].height > height {
+		return &standing{}
+	}
 	r.own[height%2] = r.at(height)
 	return &r.own[height%2]
 }
@@ -83,15 +106,27 @@ type entry struct {
 	floor     *uint64
 	loss      *Loss
 	era       *chain.Era
+	under     *charterName
 	witnessed *chain.Statement
 	third     []wire.Lapse
 	vouched   *Vouched
 }
 
+// height returns the one whose standing an entry changes, or zero.
+func (e entry) height() uint64 {
+	switch {
+	case e.message != nil:
+		return statementIn(e.message).Height
+	case e.lock != nil:
+		return e.lock.At.Height
+	}
+	return 0
+}
+
 func (r *record) apply(e entry) {
 	switch {
 	case e.message != nil:
-		signed, _ := statementOf(e.message)
+		signed := *statementIn(e.message)
 		s := r.edit(signed.Height)
 		if signed.Round != s.last.Round {
 			s.round = nil
@@ -113,20 +148,25 @@ func (r *record) apply(e entry) {
 		r.loss = *e.loss
 	case e.era != nil:
 		r.era = *e.era
+	case e.under != nil:
+		r.under = *e.under
 	case e.third != nil:
-		r.third = e.third
+		r.Third = Third{lapses: e.third}
 	case e.vouched != nil:
 		r.Vouched = Vouched{height: e.vouched.height, commitments: e.vouched.commitments}
-	case e.witnessed.Signer < len(r.witnessed):
-		r.witnessed[e.witnessed.Signer].add(*e.witnessed)
+	case e.witnessed.Signer < len(r.Witnesses.memories):
+		r.Witnesses.memories[e.witnessed.Signer].add(*e.witnessed)
 	}
 }
 
 // summary returns entries that add up to the whole record.
 func (r *record) summary() []entry {
 	entries := []entry{{floor: &r.floor}, {loss: &r.loss}, {era: &r.era}}
-	if r.third != nil {
-		entries = append(entries, entry{third: r.third})
+	if r.under.number > 0 {
+		entries = append(entries, entry{under: &r.under})
+	}
+	if r.Third.lapses != nil {
+		entries = append(entries, entry{third: r.Third.lapses})
 	}
 	if r.Vouched.commitments != nil {
 		entries = append(entries, entry{vouched: &r.Vouched})
@@ -142,141 +182,29 @@ func (r *record) summary() []entry {
 			entries = append(entries, entry{lock: s.lock})
 		}
 	}
-	for i := range r.witnessed {
-		for _, statement := range r.witnessed[i].Statements() {
+	for i := range r.Witnesses.memories {
+		for _, statement := range r.Witnesses.Of(i).Statements() {
 			entries = append(entries, entry{witnessed: &statement})
 		}
 	}
 	return entries
 }
 
-func statementOf(m wire.Message) (chain.Statement, bool) {
-	if statements := wire.Statements(m); len(statements) == 1 {
-		return statements[0], true
+// statementIn returns the one statement of a message that a Signer makes, or nil if it is no such message.
+func statementIn(m wire.Message) *chain.Statement {
+	switch m := m.(type) {
+	case *wire.Open:
+		return &m.Statement
+	case *wire.Part:
+		return &m.Statement
+	case *wire.Seal:
+		return &m.Statement
+	case *wire.Votes:
+		if len(m.Votes) == 1 {
+			return &m.Votes[0]
+		}
 	}
-	return chain.Statement{}, false
-}
-
-// A frame of the log is a run of entries, each
-//
-//	kind u8 | length u32 | body
-const (
-	kindMessage   = iota + 1 // a message as on the wire
-	kindLock                 // a Quorum message with the polka
-	kindBareLock             // a statement, unsigned; one for nil releases the lock
-	kindFloor                // u64
-	kindWitnessed            // a statement
-	kindLoss                 // recovered u64 | unbounded u8
-	kindEra                  // u64
-	_                        // Logs from before there were eras have this kind wherever they have an order, and so are refused.
-	kindThird                // a Lapses message
-	kindVouched              // height u64 | commitments
-)
-
-var errEntry = errors.New("an entry of a kind or shape that this version does not know")
-
-func encodeFrame(entries []entry) (frame []byte) {
-	for _, e := range entries {
-		kind, body := e.encode()
-		frame = append(binary.BigEndian.AppendUint32(append(frame, kind), uint32(len(body))), body...)
-	}
-	return frame
-}
-
-func (e entry) encode() (kind byte, body []byte) {
-	switch {
-	case e.message != nil:
-		return kindMessage, wire.Encode(e.message)
-	case e.lock != nil && e.lock.Polka != nil:
-		return kindLock, wire.Encode(&wire.Quorum{Proof: *e.lock.Polka})
-	case e.lock != nil:
-		return kindBareLock, chain.Statement{Position: e.lock.At, Digest: e.lock.Digest}.Append(nil)
-	case e.third != nil:
-		return kindThird, wire.Encode(&wire.Lapses{Lapses: e.third})
-	case e.vouched != nil:
-		return kindVouched, e.vouched.encode()
-	case e.floor != nil:
-		return kindFloor, binary.BigEndian.AppendUint64(nil, *e.floor)
-	case e.era != nil:
-		return kindEra, binary.BigEndian.AppendUint64(nil, uint64(*e.era))
-	case e.loss != nil:
-		body = append(binary.BigEndian.AppendUint64(nil, e.loss.Recovered), 0)
-		if e.loss.Unbounded {
-			body[8] = 1
-		}
-		return kindLoss, body
-	}
-	return kindWitnessed, e.witnessed.Append(nil)
-}
-
-func decodeFrames(frames [][]byte) (all []entry, err error) {
-	for _, frame := range frames {
-		entries, err := decodeFrame(frame)
-		if err != nil {
-			// The log has checked the frame, so these are the bytes that were written.
-			return nil, diskerr.Explain(fmt.Errorf("%w of the signing record: %w", diskerr.ErrFormat, err))
-		}
-		all = append(all, entries...)
-	}
-	return all, nil
-}
-
-func decodeFrame(frame []byte) (entries []entry, err error) {
-	for len(frame) > 0 {
-		if len(frame) < 5 || uint64(binary.BigEndian.Uint32(frame[1:])) > uint64(len(frame)-5) {
-			return nil, errEntry
-		}
-		end := 5 + int(binary.BigEndian.Uint32(frame[1:]))
-		e, err := decodeEntry(frame[0], frame[5:end])
-		if err != nil {
-			return nil, err
-		}
-		entries, frame = append(entries, e), frame[end:]
-	}
-	return entries, nil
-}
-
-func decodeEntry(kind byte, body []byte) (entry, error) {
-	switch kind {
-	case kindMessage:
-		m, _ := wire.Decode(body)
-		if _, ok := statementOf(m); ok {
-			return entry{message: m}, nil
-		}
-	case kindLock:
-		m, _ := wire.Decode(body)
-		if q, ok := m.(*wire.Quorum); ok {
-			return entry{lock: lockOn(q.Proof)}, nil
-		}
-	case kindThird:
-		m, _ := wire.Decode(body)
-		if l, ok := m.(*wire.Lapses); ok {
-			return entry{third: l.Lapses}, nil
-		}
-	case kindVouched:
-		if v, ok := decodeVouched(body); ok {
-			return entry{vouched: v}, nil
-		}
-	case kindFloor:
-		if len(body) == 8 {
-			return entry{floor: new(binary.BigEndian.Uint64(body))}, nil
-		}
-	case kindEra:
-		if len(body) == 8 {
-			return entry{era: new(chain.Era(binary.BigEndian.Uint64(body)))}, nil
-		}
-	case kindLoss:
-		if len(body) == 9 && body[8] <= 1 {
-			return entry{loss: &Loss{Recovered: binary.BigEndian.Uint64(body), Unbounded: body[8] == 1}}, nil
-		}
-	case kindBareLock:
-		s, err := chain.DecodeStatement(body)
-		return entry{lock: &Lock{At: s.Position, Digest: s.Digest}}, err
-	case kindWitnessed:
-		s, err := chain.DecodeStatement(body)
-		return entry{witnessed: &s}, err
-	}
-	return entry{}, errEntry
+	return nil
 }
 
 // lockOn returns the lock that precommitting in a polka's round takes.

@@ -5,6 +5,9 @@
 // durable, so a crash cannot make it sign twice. A disk that was wiped or
 // restored could, so it also keeps a [Memory] of every other validator for them.
 // Package voter has the handshake in which they ask for it.
+//
+// A node gets its Signer from a [Vault], once for each charter. The keys and the record are either in the node's
+// own process, with a [Keeper], or in that of barge signer, whose [Server] checks all that a [Remote] asks of it.
 package signer
 
 import (
@@ -16,49 +19,43 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 )
 
-// Log is where a Signer keeps its record. *wal.Mirror is one.
-type Log interface {
-	Append(frame []byte) error
-	Rewrite(frame []byte) error
-	Size() int64
-	Damaged() bool
-}
-
-// rewriteAt is the size at which the log is replaced by a summary, so that a
-// restart takes no longer in round 1,000 than in round 0.
-const rewriteAt = 1 << 20
-
-// Signer signs for one validator.
+// Signer signs for one validator under one charter.
 type Signer struct {
 	charter *chain.Charter
-	key     chain.PrivateKey
 	self    int
-	log     Log
+	custody custody
 	record
-	unsaved  chain.Set    // validators whose Memory has changed since it was last written
-	newThird []wire.Lapse // to be written with whatever comes next
+	mute error
 }
 
 // Open restores a Signer from the frames of its log.
 func Open(charter *chain.Charter, key chain.PrivateKey, log Log, frames [][]byte) (*Signer, error) {
-	r, err := readRecord(charter, key, frames)
+	return open(charter, charter.IndexOfVoter(key.Public()), &local{charter: charter, key: key, log: log}, frames)
+}
+
+func open(charter *chain.Charter, self int, custody custody, frames [][]byte) (*Signer, error) {
+	if self < 0 {
+		return nil, errors.New("the key is no validator's voting key")
+	}
+	r, err := readRecord(charter.Genesis, charter.Validators[self].Name, len(charter.Validators), frames)
 	if err != nil {
 		return nil, err
 	}
-	return &Signer{charter: charter, key: key, self: charter.IndexOfVoter(key.Public()), log: log, record: r}, nil
+	s := &Signer{charter: charter, self: self, custody: custody, record: r}
+	s.mute = carryOver(&s.record, charter)
+	return s, nil
 }
 
-func readRecord(charter *chain.Charter, key chain.PrivateKey, frames [][]byte) (record, error) {
-	r := record{witnessed: make([]Memory, len(charter.Validators))}
-	entries, err := decodeFrames(frames)
-	for _, e := range entries {
-		r.apply(e)
-	}
-	if last := r.at(r.Height()).last; last.Step != 0 && (last.Signer != charter.IndexOfVoter(key.Public()) || charter.VerifyStatement(last) != nil) {
-		err = errors.New("the signing record belongs to another key or chain: put back this node's own, or move that one file away and keep the store")
-	}
-	return r, err
+// muted returns a Signer that signs nothing, for a reason.
+func muted(charter *chain.Charter, self int, reason error) *Signer {
+	return &Signer{charter: charter, self: self, record: blankRecord(charter), mute: fmt.Errorf("%w: %w", ErrMute, reason)}
 }
+
+// ErrMute is wrapped by the error of a Signer that signs and records nothing. Its validator goes on as a reader.
+var ErrMute = errors.New("not voting")
+
+// Mute returns why nothing can be signed, or nil. Once there is a reason, it stays.
+func (s *Signer) Mute() error { return s.mute }
 
 // CheckFormat returns the error with which [Open] would refuse the frames of another release.
 func CheckFormat(frames [][]byte) error {
@@ -80,11 +77,11 @@ func (s *Signer) Floor() uint64 { return s.floor }
 func (s *Signer) Loss() Loss { return s.loss }
 
 // Damaged reports whether the log has lost entries and no floor is set yet.
-func (s *Signer) Damaged() bool { return s.log.Damaged() }
+func (s *Signer) Damaged() bool { return s.mute == nil && s.custody.damaged() }
 
 // Covers reports whether the record knows all that was signed at a height, so that signing can go on there.
 func (s *Signer) Covers(height uint64) bool {
-	return !s.log.Damaged() && !s.loss.Unbounded && height > s.floor && height+1 >= s.Height()
+	return s.mute == nil && !s.Damaged() && !s.loss.Unbounded && height > s.floor && height+1 >= s.Height() && s.charter.CharterAt(height) == s.charter
 }
 
 // Allows reports whether a position may still be signed.
@@ -159,35 +156,46 @@ func (s *Signer) vote(at chain.Position, digest chain.Hash, with ...entry) (*wir
 
 // sign is the guard.
 func (s *Signer) sign(at chain.Position, digest chain.Hash) (chain.Statement, error) {
+	if s.mute != nil {
+		return chain.Statement{}, s.mute
+	}
 	if !s.Allows(at) {
 		return chain.Statement{}, fmt.Errorf("refusing to sign %s after %s, with a floor at height %d", at, s.Last(s.Height()), s.floor)
 	}
-	return s.charter.SignInEra(s.key, at, s.era, digest), nil
+	return s.custody.sign(chain.Statement{Position: at, Era: s.era, Digest: digest, Signer: s.self}), nil
 }
 
-// Witness remembers another validator's statement. If it conflicts with that
-// validator's latest, that one is returned as evidence.
-func (s *Signer) Witness(v chain.Verified) (conflict *chain.Statement) {
-	statement := v.Statement()
-	memory := &s.witnessed[statement.Signer]
-	if memory.Wants(statement) {
-		memory.add(statement)
-		s.unsaved.Add(statement.Signer)
+// Head returns the highest height at which the record shows a block to have been committed or precommitted.
+func (s *Signer) Head() uint64 {
+	if height := s.Height(); height == 0 || s.at(height).locked.Step != 0 {
+		return height
 	}
-	if known := memory.Latest(); known.Conflicts(statement) {
-		return &known
+	return s.Height() - 1
+}
+
+// SignHeads signs a head together with each digest. It returns none if the Signer is mute.
+func (s *Signer) SignHeads(head chain.Head, digests ...chain.Hash) (heads []chain.Head) {
+	if head.Signer = s.self; s.mute != nil {
+		return nil
+	}
+	signatures, err := s.custody.signHeads(head, digests)
+	s.mute = err
+	for _, head.Signature = range signatures {
+		heads = append(heads, head)
+	}
+	return heads
+}
+
+// SaveWitnessed makes durable what has been witnessed. So does every signature, for free. It leaves a damaged log as it is, which would else look sound.
+func (s *Signer) SaveWitnessed() error {
+	if s.Damaged() {
+		return nil
+	}
+	if err := s.save(); s.mute == nil {
+		return err
 	}
 	return nil
 }
-
-// Witnessed returns what is remembered of a validator. The caller must not change it.
-func (s *Signer) Witnessed(validator int) *Memory { return &s.witnessed[validator] }
-
-// Unsaved reports whether [Signer.SaveWitnessed] has anything to do.
-func (s *Signer) Unsaved() bool { return len(s.unsaved) > 0 && !s.log.Damaged() }
-
-// SaveWitnessed makes durable what has been witnessed. So does every signature, for free.
-func (s *Signer) SaveWitnessed() error { return s.save() }
 
 // Explains reports whether the record accounts for a verified statement by its
 // own key. If not, the disk has forgotten something.
@@ -252,7 +260,7 @@ func (s *Signer) Adopt(own *Memory, shown chain.Polka, tip uint64) (changed bool
 	recovered := s.loss.Recovered
 	if recovered <= tip || s.floor > tip { // The last recovery is behind us, or was of a store that has been lost since.
 		recovered = tip + 2
-	} else if len(entries) == 0 && !s.log.Damaged() {
+	} else if len(entries) == 0 && !s.Damaged() {
 		return false, nil
 	}
 	return len(entries) > 0, s.save(append(entries, entry{floor: &tip}, entry{loss: &Loss{Recovered: recovered}})...)
@@ -271,9 +279,10 @@ func (s *Signer) Enter(era chain.Era) error {
 	if era == s.era {
 		return nil
 	}
-	loss := Loss{Unbounded: s.loss.Unbounded || s.log.Damaged()} // The new log must not hide damage.
-	s.record = record{era: era, loss: loss, witnessed: make([]Memory, len(s.witnessed))}
-	return s.log.Rewrite(encodeFrame(s.summary()))
+	loss := Loss{Unbounded: s.loss.Unbounded || s.custody.damaged()} // The new log must not hide damage.
+	s.record, s.mute = blankRecord(s.charter), nil
+	s.era, s.loss, s.replacesLog = era, loss, true
+	return s.save()
 }
 
 // LacksOrder returns the error of a validator that has signed in an era, and has been started without its order.
@@ -284,7 +293,7 @@ func LacksOrder(era chain.Era) error {
 
 // LockOnLater takes the lock that each polka allows, unless one as late is held at its height, and reports whether it has taken any.
 // Their blobs need not be here: the polkas' signers keep them.
-func LockOnLater(s *Signer, polkas []chain.Polka) (changed bool, err error) {
+func (s *Signer) LockOnLater(polkas []chain.Polka) (changed bool, err error) {
 	var entries []entry
 	for _, polka := range polkas {
 		if lock := lockOn(polka.Proof()); lock.At.Compare(s.at(lock.At.Height).locked) > 0 {
@@ -313,27 +322,22 @@ func (s *Signer) Relock(height uint64, polka chain.Polka) error {
 
 // save is the one place where the record changes.
 func (s *Signer) save(entries ...entry) error {
-	if s.newThird != nil {
-		entries, s.newThird = append(entries, entry{third: s.newThird}), nil
+	if s.mute != nil {
+		return s.mute
+	}
+	height := s.Height()
+	for _, e := range entries {
+		height = max(height, e.height())
+	}
+	if s.Third.unsaved {
+		entries = append(entries, entry{third: s.Third.lapses})
 	}
 	if s.Vouched.unsaved {
 		entries = append(entries, entry{vouched: &s.Vouched})
 	}
-	for _, e := range entries {
-		s.apply(e)
+	err := s.custody.keep(&s.record, append(entries, s.Witnesses.takeUnsaved(height)...))
+	if errors.Is(err, ErrMute) {
+		s.mute = err
 	}
-	for validator := range s.unsaved.All() {
-		memory := &s.witnessed[validator]
-		for _, statement := range memory.Statements() {
-			// Below the height at which we sign, we can show the commit instead.
-			if statement.Height >= s.Height() || statement == memory.Latest() {
-				entries = append(entries, entry{witnessed: &statement})
-			}
-		}
-	}
-	s.unsaved = nil
-	if s.log.Damaged() || s.log.Size() > rewriteAt {
-		return s.log.Rewrite(encodeFrame(s.summary()))
-	}
-	return s.log.Append(encodeFrame(entries))
+	return err
 }

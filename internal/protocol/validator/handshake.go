@@ -25,18 +25,24 @@ type handshake struct {
 	heights    *pending.Heights
 	validators *peers.Validators
 	signer     *signer.Signer
-	log        Log
+	vault      signer.Vault
 	voter      *voter.Voter
 	puller     *blobs.Puller
 	echoes     echoes
 	operator   *Operator
 
-	firstNonces map[int]uint64 // of each validator's questions in this run
-	ofOtherEra  map[int]bool   // who has sent a lapse of its own in another era, in its session
+	asked      firstQuestions
+	ofOtherEra map[int]bool // who has sent a lapse of its own in another era, in its session
 
 	retry    retry
 	blobsDue time.Time // when a recovery stops waiting for the blobs of its lock; zero if none waits
 	saveAt   time.Time // of the others' statements; zero if they are saved
+}
+
+// firstQuestions tells whether an earlier run of a validator may have had an answer from us.
+type firstQuestions struct {
+	isFirstRun bool           // of ours, on the disk that has the record
+	nonces     map[int]uint64 // of each validator's first question in this run
 }
 
 // retry says when the questions are repeated.
@@ -122,12 +128,12 @@ func (h *handshake) onRecall(p *peers.Peer, m *wire.Recall) {
 	if m.Echo {
 		h.echoes.ask(p.Index(), m.Nonce)
 	}
-	if _, asked := h.firstNonces[p.Index()]; !asked {
-		h.firstNonces[p.Index()] = m.Nonce
+	if _, asked := h.asked.nonces[p.Index()]; !asked {
+		h.asked.nonces[p.Index()] = m.Nonce
 	}
 	if p.TakeAnswer(h.env.Now()) {
 		answer := h.voter.Answer(p.Index(), m, h.guard.Highest())
-		answer.Again = !h.log.Created() || h.firstNonces[p.Index()] != m.Nonce
+		answer.Again = !h.asked.isFirstRun || h.asked.nonces[p.Index()] != m.Nonce
 		h.env.Send(answer, p.Key)
 	}
 }
@@ -172,7 +178,7 @@ func (h *handshake) stopIfOrderIsLost(recalled []chain.Statement) error {
 // saveRemembered makes the others' statements durable, if no signature of ours has done so in time.
 func (h *handshake) saveRemembered() {
 	switch {
-	case !h.signer.Unsaved():
+	case !h.signer.Witnesses.Unsaved() || h.signer.Mute() != nil:
 		h.saveAt = time.Time{}
 	case h.saveAt.IsZero():
 		h.saveAt = h.env.Now().Add(timing.SaveStatementsAfter)

@@ -34,7 +34,7 @@ func TestThoseWhoHaveNotAnsweredAreAskedAgainAfterAPause(t *testing.T) {
 		t.Error("it did not ask exactly the other five")
 	}
 	r.wantReasons(false, "until a quorum has confirmed")
-	if r.confirm(r.others[1:4]...); !r.Status(false).Voting || r.Recover(nil) {
+	if r.confirm(r.others[1:4]...); !r.Status(false).Voting || r.Operator().Recover(nil) {
 		t.Error("it does not vote, or has something to recover from")
 	}
 	r.wantReasons(true)
@@ -86,7 +86,7 @@ func TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost(t *testing.T) {
 	r.hear(r.others[0], &wire.Recollection{Nonce: r.voter.Question(r.others[0]).Nonce, Own: forgotten})
 	r.confirm(r.others...)
 	clear(r.host.Sent)
-	if !r.Recover(nil) {
+	if !r.Operator().Recover(nil) {
 		t.Fatal("it sees nothing to recover from")
 	}
 	if r.wait(0); len(sentTo[*wire.Recall](r, r.others...)) != 6 {
@@ -95,7 +95,7 @@ func TestARecoveryAsksAtOnceAndWaitsForAllThatAreNotNamedAsLost(t *testing.T) {
 	r.confirm(r.others[:4]...)
 	var lost chain.Set
 	lost.Add(r.others[4])
-	r.Recover(lost)
+	r.Operator().Recover(lost)
 	if r.wait(time.Minute); len(r.events(host.Recovered)) != 0 {
 		t.Error("it did not wait")
 	}
@@ -122,7 +122,7 @@ func TestOthersStatementsAreSavedAfterAWhileIfNoSignatureHasSavedThem(t *testing
 	r.must(r.handshake.signer.SaveWitnessed()) // as a signature does
 	r.wait(timing.SaveStatementsAfter / 2)
 	r.vote(3, chain.Prevote, chain.Hash{}, r.others[0])
-	if r.wait(timing.SaveStatementsAfter - ms); !r.handshake.signer.Unsaved() {
+	if r.wait(timing.SaveStatementsAfter - ms); !r.handshake.signer.Witnesses.Unsaved() {
 		t.Error("the wait did not begin again")
 	}
 }

@@ -18,6 +18,7 @@ type Operator struct {
 	env        *host.Env
 	validators *peers.Validators
 	voter      *voter.Voter
+	world      world
 	starts     map[int]askedStart // by validator
 }
 
@@ -26,6 +27,10 @@ type askedStart struct {
 	nonce uint64
 	at    time.Time
 }
+
+// Recover starts the recovery of a lost signing record, and reports whether one holds this validator back.
+// The recovery waits for the answer of every validator but those that are lost for good.
+func (o *Operator) Recover(lost chain.Set) bool { return o.voter.Recover(o.world, lost) }
 
 func (o *Operator) onRecall(p *peers.Peer, m *wire.Recall) {
 	o.starts[p.Index()] = askedStart{m.Start, o.env.Now()}

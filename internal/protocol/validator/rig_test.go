@@ -18,6 +18,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/signer"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -69,7 +70,7 @@ func startRig(t *testing.T, self int) *rig {
 	intake := posts.NewIntake(env, heights, network.Keys[self], nil)
 	r.log, _, _ = wal.Open(vfs.NewMem(), "signing.log")
 	v, err := New(Config{
-		Key: network.Keys[self], Log: hosttest.ProvedLog{Log: r.log}, Env: env, Guard: guard, Heights: heights, Peers: r.table, Intake: intake,
+		Key: network.Keys[self], Vault: signer.Keep(hosttest.ProvedLog{Log: r.log}, nil, network.Keys[self]), Env: env, Guard: guard, Heights: heights, Peers: r.table, Intake: intake,
 		Inventory: blobs.NewInventory(env, heights, intake, func(time.Time) {}), Heartbeat: func() *wire.Heartbeat { return &wire.Heartbeat{} },
 	})
 	r.must(err)

@@ -77,9 +77,9 @@ func (f *fence) adopt(record *signer.Signer, through uint64) {
 }
 
 // mayHaveSigned reports whether an earlier run may have signed anything, given the highest commit that is known.
-// Only a validator that starts with the launch has nothing to fear.
+// Only a validator that starts with the launch, or before its charter, has nothing to fear.
 func mayHaveSigned(s *seat, highest uint64) bool {
-	return s.Launched || highest > 0 || s.signer.Height() > 0
+	return !s.fresh && (s.Launched || highest > 0 || s.signer.Height() > 0)
 }
 
 // place is called whenever voting begins, with the highest commit that is known.
@@ -123,7 +123,7 @@ func (f *fence) mayHaveBegun(s *seat) bool {
 			claimers.Add(validator)
 		}
 	}
-	claimed := claimers != nil && (height > 1 || round > 0) && !s.charter.IsQuorum(s.charter.Power(f.told)-s.charter.Power(claimers))
+	claimed := claimers != nil && !s.fresh && (height > 1 || round > 0) && !s.charter.IsQuorum(s.charter.Power(f.told)-s.charter.Power(claimers))
 	return claimed || f.isForgottenByAll(s, claimers)
 }
 

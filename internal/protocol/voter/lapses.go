@@ -152,7 +152,10 @@ func (l *lapses) admit(s *seat, w World) {
 
 // sign lapses at a height, and announces our widest lapse there unless we have already.
 func (l *lapses) sign(s *seat, height uint64, spans int) {
-	own := signer.SignLapse(s.signer, height, spans)
+	own := s.signer.SignLapse(height, spans)
+	if s.signer.Mute() != nil {
+		return
+	}
 	isWider, isFirst := l.wants(s, own), !slices.Contains(l.signed, height)
 	if isWider {
 		l.keep(s, own)
@@ -209,7 +212,7 @@ func (l *lapses) skip(s *seat, w World) {
 			consensus.Skip(s.current, spans)
 			return
 		}
-		s.signer.KeepThird(third)
+		s.signer.Third.Keep(third)
 		l.second(s, w, narrowest, spans) // This goes first, since the third may have a lapse of our earlier run.
 		s.emit(Announce{&wire.Lapses{Lapses: third}})
 		l.shown, l.skipped = narrowest, spans

@@ -67,7 +67,7 @@ func (r *restored) hear(from int, messages ...wire.Message) {
 
 // hearOldThird has the survivor show the lapses that it and the other signed for the old skip.
 func (r *restored) hearOldThird(height uint64) {
-	r.hear(survivor, &wire.Lapses{Lapses: []wire.Lapse{signer.SignLapse(r.recordOf(other), height, 1), signer.SignLapse(r.recordOf(survivor), height, 1)}})
+	r.hear(survivor, &wire.Lapses{Lapses: []wire.Lapse{r.recordOf(other).SignLapse(height, 1), r.recordOf(survivor).SignLapse(height, 1)}})
 }
 
 func (r *restored) hearAnswers() {
@@ -137,7 +137,7 @@ func TestAnOldThirdOfTheHeightBelowDoesNotCoverAStart(t *testing.T) {
 // It was held back while its signer was behind, and no new one is wider.
 func TestAnOldLapseIsSentOnceItsSignerLapsesAtThatHeight(t *testing.T) {
 	a, v := restore(t, other, 1), restore(t, self, 6)
-	a.hear(survivor, &wire.Lapses{Lapses: []wire.Lapse{signer.SignLapse(a.record, 6, 4)}})
+	a.hear(survivor, &wire.Lapses{Lapses: []wire.Lapse{a.record.SignLapse(6, 4)}})
 	a.MoveTo(6)
 	a.run()
 	v.hear(other, a.sent...)

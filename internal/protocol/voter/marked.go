@@ -1,11 +1,6 @@
 package voter
 
-import (
-	"cmp"
-	"slices"
-
-	"github.com/barge-chain/barge/chain"
-)
+import "github.com/barge-chain/barge/chain"
 
 // marked is the last positions that this machine's mark shows to have been signed, one for each height.
 // They are beyond the record if the home was put back without a reboot.
@@ -28,14 +23,4 @@ func (m marked) owedPass(s *seat) (pass chain.Position, owed bool) {
 		}
 	}
 	return pass, false
-}
-
-// Furthest returns what the mark is to hold: the last position that was signed at each of the two latest heights.
-func Furthest(v *Voter) []chain.Position {
-	height := v.signer.Height()
-	all := append(slices.Clone(v.handshake.marked), v.signer.Last(height), v.signer.Last(height-1))
-	all = slices.DeleteFunc(all, func(at chain.Position) bool { return at.Step == 0 })
-	slices.SortFunc(all, func(a, b chain.Position) int { return cmp.Or(cmp.Compare(b.Height, a.Height), b.Compare(a)) })
-	all = slices.CompactFunc(all, func(a, b chain.Position) bool { return a.Height == b.Height })
-	return all[:min(len(all), 2)]
 }

@@ -11,11 +11,19 @@ import (
 
 // Asking reports whether answers are still needed.
 func (v *Voter) Asking() bool {
+	if v.signer.Mute() != nil {
+		return false
+	}
 	return v.handshake.purpose != settled || v.signer.Loss().Unbounded || v.handshake.fence.mayHaveBegun(&v.seat) || lacksAnswers(&v.handshake, &v.seat)
 }
 
 // Question returns what to ask a validator, or nil if it has answered.
-func (v *Voter) Question(validator int) *wire.Recall { return v.handshake.question(&v.seat, validator) }
+func (v *Voter) Question(validator int) *wire.Recall {
+	if v.signer.Mute() != nil {
+		return nil
+	}
+	return v.handshake.question(&v.seat, validator)
+}
 
 // Answer answers a validator's question, whatever our own state: syncing and
 // silent validators remember too. The tip is the highest commit that we know, or nil.
@@ -25,7 +33,7 @@ func (v *Voter) Answer(validator int, question *wire.Recall, tip *chain.Proof) *
 		highest = tip.Header.Height
 	}
 	answer := &wire.Recollection{
-		Nonce: question.Nonce, Own: v.signer.Witnessed(validator).Statements(), Tip: tip, Polka: v.LockProof(),
+		Nonce: question.Nonce, Own: v.signer.Witnesses.Of(validator).Statements(), Tip: tip, Polka: v.LockProof(),
 		Unsure: v.handshake.isUnsure(&v.seat, highest), Reach: reachOf(v.signer), Forgetful: v.handshake.isForgetful(&v.seat),
 	}
 	if question.Start != 0 {
@@ -137,7 +145,7 @@ func (v *Voter) Confirmed() bool { return v.handshake.confirmed(&v.seat) }
 // place, and reports whether there is anything to recover from. It waits for the
 // answer of every validator but those that the operator has named as lost for good.
 func (v *Voter) Recover(w World, lost chain.Set) bool {
-	return v.handshake.beginRecovery(&v.seat, w, lost)
+	return v.signer.Mute() == nil && v.handshake.beginRecovery(&v.seat, w, lost)
 }
 
 // Unheard returns the validators for whose answers a recovery waits, or nil.

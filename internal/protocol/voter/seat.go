@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/barge-chain/barge/chain"
@@ -16,12 +17,21 @@ type seat struct {
 	signer  *signer.Signer
 	current *consensus.Machine
 	effects []Effect
+	fresh   bool // see [Start.Fresh]
 
 	// Launched must be set if the validator starts after the launch, when even an empty record may have lost something.
 	Launched bool
 }
 
 func (s *seat) emit(e Effect) { s.effects = append(s.effects, e) }
+
+// unlessMute drops the error of a signer that is out of reach, which does not stop the node.
+func unlessMute(err error) error {
+	if errors.Is(err, signer.ErrMute) {
+		return nil
+	}
+	return err
+}
 
 // everybodyBut returns the validators that are in neither set, or nil.
 func everybodyBut(charter *chain.Charter, some, others chain.Set) (rest chain.Set) {

@@ -17,8 +17,10 @@ type Start struct {
 	Proved bool
 	// NearLaunch says that the chain is so young that it may have no block, and that nothing shows this home to have been put back.
 	NearLaunch bool
-	// Marked is what [Furthest] last returned on this machine, unless that has been rebooted.
+	// Marked is the last positions that were signed on this machine, unless that has been rebooted.
 	Marked []chain.Position
+	// Fresh says that the charter had not begun when this run did, so that no earlier run has signed under it.
+	Fresh bool
 }
 
 // wait holds back a validator whose start is not proved. Its whole machine may have been put back, and so may any
@@ -54,7 +56,7 @@ type voucher struct {
 }
 
 func newWait(start Start, record *signer.Signer) wait {
-	if start.Proved {
+	if start.Proved || start.Fresh {
 		return wait{}
 	}
 	return wait{nonce: max(start.Nonce, 1), nearLaunch: start.NearLaunch && record.Height() == 0, runs: map[int]run{}, owes: marked(start.Marked).committed()}
@@ -215,7 +217,7 @@ func endWait(v *Voter, w World) (bool, error) {
 			polkas = append(polkas, shown[0])
 		}
 	}
-	if changed, err := signer.LockOnLater(s.signer, polkas); err != nil {
+	if changed, err := s.signer.LockOnLater(polkas); err != nil {
 		return false, err
 	} else if changed {
 		s.current.Stop()
@@ -230,7 +232,10 @@ func endWait(v *Voter, w World) (bool, error) {
 	}
 	h.wait = wait{}
 	h.marked = slices.DeleteFunc(h.marked, func(at chain.Position) bool { return at.Height > s.current.Height()+1 }) // The operator has given those up.
-	s.emit(Proved{})
+	// At a charter's last height, its members cannot say how far the next have come. The next replica must then wait too.
+	if h.echoed || s.charter.CharterAt(s.current.Height()+1) == s.charter {
+		s.emit(Proved{})
+	}
 	return true, nil
 }
 

@@ -1,0 +1,102 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Vault has a node's voting keys and its signing record, for as long as the process runs.
+type Vault interface {
+	// Open returns the Signer of a charter's member, in the era of an order. Any earlier Signer is mute from then on.
+	// If the key or the record is out of reach, so is this one. An error must stop the node.
+	Open(charter *chain.Charter, member int, order chain.Order) (*Signer, Start, error)
+	// Prove has the record marked as current from now on, since the wait of the start has ended at a height.
+	Prove(height uint64) error
+}
+
+// Start is what the machine that has a record knows of its past.
+type Start struct {
+	Created bool // no earlier run has had a record there
+	Proved  bool // it is the one that the machine last wrote
+	PutBack bool // it is known not to be
+	// Marked is the last position that was signed at each of two heights, unless the machine has been rebooted.
+	Marked []chain.Position
+}
+
+// Keys finds the private key for a public one.
+type Keys func(chain.PublicKey) (chain.PrivateKey, error)
+
+// Keeper is a [Vault] in this process.
+type Keeper struct {
+	keys    Keys
+	openLog func() (MarkedLog, [][]byte, error)
+
+	mark   *mark    // nil until the log is open
+	frames [][]byte // of the record, while no Signer has it
+	signer *Signer
+}
+
+// NewKeeper returns a Keeper that opens its log when that is first needed.
+func NewKeeper(keys Keys, openLog func() (MarkedLog, [][]byte, error)) *Keeper {
+	return &Keeper{keys: keys, openLog: openLog}
+}
+
+// Keep returns the Keeper of an open log and some keys.
+func Keep(log MarkedLog, frames [][]byte, keys ...chain.PrivateKey) *Keeper {
+	return NewKeeper(func(public chain.PublicKey) (chain.PrivateKey, error) {
+		if i := slices.IndexFunc(keys, func(key chain.PrivateKey) bool { return key.Public() == public }); i >= 0 {
+			return keys[i], nil
+		}
+		return chain.PrivateKey{}, fmt.Errorf("it lacks the voting key %s", public)
+	}, func() (MarkedLog, [][]byte, error) { return log, frames, nil })
+}
+
+// Open implements [Vault]. The caller has checked the order.
+func (k *Keeper) Open(charter *chain.Charter, member int, order chain.Order) (_ *Signer, start Start, err error) {
+	if s := k.signer; s != nil {
+		k.frames, k.signer, s.mute = [][]byte{encodeFrame(s.summary())}, nil, fmt.Errorf("%w: its record has been opened anew", ErrMute)
+	}
+	key, err := k.keys(charter.Validators[member].VotingKey)
+	if err != nil {
+		return muted(charter, member, err), start, nil
+	}
+	isFirst := k.mark == nil
+	if isFirst {
+		log, frames, err := k.openLog()
+		if err != nil {
+			return nil, start, err
+		}
+		k.mark, k.frames = readMark(log), frames
+	}
+	log := k.mark.log
+	s, err := open(charter, member, &local{charter, key, log, k.mark}, k.frames)
+	if err != nil {
+		return nil, start, err
+	}
+	s.replacesLog = s.replacesLog || !isFirst // The last Signer may have left something unwritten.
+	if err := s.Enter(order.Era); err != nil {
+		return nil, start, err
+	}
+	if s.mute != nil {
+		s.record = blankRecord(charter)
+		return s, start, nil
+	}
+	k.frames, k.signer = nil, s
+	return s, Start{Created: isFirst && log.Created(), Proved: log.Proved(), PutBack: log.WasPutBack(), Marked: k.mark.positions(s.era)}, nil
+}
+
+// Prove implements [Vault]. The log first names the charter, since nothing has been proved for an earlier one.
+func (k *Keeper) Prove(height uint64) error {
+	s := k.signer
+	if s == nil {
+		return nil
+	}
+	if s.replacesLog && !s.Damaged() {
+		if err := s.save(); err != nil {
+			return err
+		}
+	}
+	return k.mark.prove(height)
+}
