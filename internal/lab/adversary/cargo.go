@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/lab/traffic"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
@@ -208,7 +207,7 @@ func (c *cargo) shards(block Block, r *round, from, to int) (messages []wire.Mes
 	refs := c.refs(block, r)
 	key := fmt.Sprint(refs)
 	if r.coded[key] == nil {
-		for batch := range slices.Chunk(refs, min(blobs.BatchOf(c.Charter.MaxBlobs), layout.Needed)) {
+		for batch := range slices.Chunk(refs, c.Charter.RowBytes()/chain.MaxBlobSize) {
 			r.coded[key] = append(r.coded[key], c.code(batch, r, layout))
 		}
 	}
@@ -222,24 +221,26 @@ func (c *cargo) shards(block Block, r *round, from, to int) (messages []wire.Mes
 // code makes a lying proposer's shards. If it miscodes, one honest validator's shard is junk that has
 // its place under the root all the same, so that what a validator rebuilds depends on which shards came first.
 func (c *cargo) code(refs []chain.BlobRef, r *round, layout shard.Layout) (shards []wire.Message) {
-	manifest, batch := wire.Manifest{Height: r.number, Round: r.index}, []chain.Blob(nil)
+	var batch []chain.Blob
 	for _, ref := range refs {
-		manifest.Sizes, batch = append(manifest.Sizes, ref.Size), append(batch, c.blobs[ref.Commitment])
+		batch = append(batch, c.blobs[ref.Commitment])
 	}
-	root, fragments := layout.Split(batch...)
+	row := blobs.BareRow(batch...)
+	label := wire.Label{Height: r.number, Round: r.index, Row: row.Ref()}
+	root, fragments := layout.ForRow(c.Charter, r.index, row.Ref()).SplitRow(row)
 	if c.miscodes {
 		victim, _ := layout.Owned(c.honest[len(c.honest)/2])
 		fragments[victim].Data[0]++
-		var parts []chain.Blob
+		var pieces [][]byte
 		for _, f := range fragments {
-			parts = append(parts, chaintest.Blob(f.Data))
+			pieces = append(pieces, f.Data)
 		}
-		root, fragments = shard.Code{Needed: layout.Total, Total: layout.Total}.Split(parts...)
+		root, fragments = shard.Commit(pieces)
 	}
-	manifest.Root = root
-	manifest.Signature = c.Charter.Sign(c.Keys[r.proposer()], "manifest", blobs.Claim(manifest))
+	label.Root = root
+	label.Signature = c.Charter.Sign(c.Keys[r.proposer()], "label", blobs.Claim(label))
 	for _, f := range fragments {
-		shards = append(shards, &wire.Shard{Manifest: manifest, Fragment: f})
+		shards = append(shards, &wire.Shard{Label: label, Fragment: f})
 	}
 	return shards
 }
@@ -249,7 +250,7 @@ func (c *cargo) junk(move Move, r *round, from, to int) wire.Message {
 	fragment, root := wire.Fragment{Data: c.noise}, chain.Sum(fmt.Append(nil, from))
 	switch move {
 	case sendEarlyShards:
-		return &wire.Shard{Manifest: wire.Manifest{Height: r.number + 1<<40, Sizes: []int{len(c.noise)}, Root: root}, Fragment: fragment}
+		return &wire.Shard{Label: wire.Label{Height: r.number + 1<<40, Row: chain.RowRef{Blobs: 1, Size: len(c.noise)}, Root: root}, Fragment: fragment}
 	case sendStripes:
 		proposer := []int{r.proposer(), r.next}[(from+to)%2] // Each relay gets junk for both.
 		return &wire.Stripe{Piece: wire.Piece{Commitment: c.lastWants[proposer].Commitment, Form: wire.Relayed, Root: root, Fragment: fragment}, For: proposer}

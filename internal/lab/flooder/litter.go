@@ -30,7 +30,7 @@ func (f *flood) litter(s replica.Status, proposers []chain.PublicKey) {
 	// A shard of an open round would be checked at once. One that is early takes room, and one that is late is only read.
 	at := pick(f.random, []chain.Position{{Height: s.Height + never}, {Height: s.Height + 1, Round: min(never, chain.MaxRound)}, {}})
 	junk := &wire.Shard{
-		Manifest: wire.Manifest{Height: at.Height, Round: at.Round, Sizes: []int{chain.MaxBlobSize}, Root: f.hash()},
+		Label:    wire.Label{Height: at.Height, Round: at.Round, Row: chain.RowRef{Blobs: 1, Size: chain.MaxBlobSize}, Root: f.hash()},
 		Fragment: f.fragment(shard.StripeSize, len(f.home.Genesis.Validators)),
 	}
 	f.sent.Shards += f.send(junk, len(junk.Data), 0, proposer, anybody)

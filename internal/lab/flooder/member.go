@@ -165,7 +165,7 @@ func (m *member) Send(message wire.Message, to ...chain.PublicKey) {
 	relayed := false
 	switch message := message.(type) {
 	case *wire.Shard:
-		relayed = !m.proposes(chain.Position{Height: message.Manifest.Height, Round: message.Manifest.Round})
+		relayed = !m.proposes(chain.Position{Height: message.Label.Height, Round: message.Label.Round})
 	case *wire.Piece:
 		relayed = true
 	}

@@ -666,7 +666,7 @@ func (n *node) sign(m wire.Message) {
 			post(&m.Posts[i].Signed)
 		}
 	case *wire.Shard:
-		m.Manifest.Signature = g.Sign(w.liar(m.Manifest.Height, &m.Manifest.Round).key, "manifest", blobs.Claim(m.Manifest))
+		m.Label.Signature = g.Sign(w.liar(m.Label.Height, &m.Label.Round).key, "label", blobs.Claim(m.Label))
 	}
 }
 
@@ -727,22 +727,26 @@ func (n *node) attack() {
 	}
 	switch r.IntN(40) {
 	case 0: // Shards of a round of its own, well or badly coded.
-		m := wire.Manifest{Height: w.top + 1 + uint64(r.IntN(2)), Round: w.round * r.IntN(2)}
+		m := wire.Label{Height: w.top + 1 + uint64(r.IntN(2)), Round: w.round * r.IntN(2)}
 		liar := w.liar(m.Height, &m.Round)
-		layout, batch, size := shard.ForProposer(w.g.Charter, liar.id), []chain.Blob{}, 0
+		var batch []chain.Blob
 		for range 1 + r.IntN(w.g.MaxBlobs) {
-			b := w.blob()
-			batch, m.Sizes, size = append(batch, b), append(m.Sizes, b.Size()), size+b.Size()
+			batch = append(batch, w.blob())
 		}
-		root, fragments := layout.Split(batch...)
+		row := blobs.BareRow(batch...)
+		m.Row = row.Ref()
+		layout := shard.ForProposer(w.g.Charter, liar.id).ForRow(w.g.Charter, m.Round, m.Row)
+		root, fragments := layout.SplitRow(row)
 		if r.IntN(2) == 0 {
-			root, fragments = w.junk(layout.Code, size)
+			root, fragments = w.junk(layout.Code, m.Row.Size)
 		}
-		r.Shuffle(len(m.Sizes), func(i, j int) { m.Sizes[i], m.Sizes[j] = m.Sizes[j], m.Sizes[i] })
+		if r.IntN(2) == 0 {
+			m.Row.Size += r.IntN(5) - 2
+		}
 		m.Root = root
-		m.Signature = w.g.Sign(liar.key, "manifest", blobs.Claim(m))
+		m.Signature = w.g.Sign(liar.key, "label", blobs.Claim(m))
 		for _, f := range fragments {
-			liar.transmit(wire.Encode(&wire.Shard{Manifest: m, Fragment: f}), w.nodes[layout.Owner(f.Index)])
+			liar.transmit(wire.Encode(&wire.Shard{Label: m, Fragment: f}), w.nodes[layout.Owner(f.Index)])
 		}
 	case 1, 2: // Stripes and pieces, well or badly coded.
 		b, form := pick(r, w.blobs...), pick(r, wire.Relayed, wire.Coded)

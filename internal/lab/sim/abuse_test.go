@@ -41,7 +41,8 @@ func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
 			forNext := &wire.Stripe{Piece: stripe.Piece, For: (i + 1) % len(w.plot.liars)}
 			previous := (i + len(w.plot.liars) - 1) % len(w.plot.liars)
 			layout := shard.ForProposer(w.chain.Charter, l.node.id)
-			shardRoot, shards := layout.Split(blob)
+			row := blobs.BareRow(blob)
+			shardRoot, shards := layout.SplitRow(row)
 			l.broadcast(l.offer(blob.Ref("junk")))
 			w.every(w.fate, 40*time.Millisecond, func() bool {
 				// It does no relaying itself, so its link has room for this.
@@ -52,10 +53,10 @@ func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
 					s.far.deliver(&wire.Want{Commitment: smallBallast()[previous].Commitment(), Form: wire.Relayed, Origin: previous})
 					// It spreads for the first round that is its own, whether or not that will ever be open.
 					height := w.witness.height + 1
-					m := wire.Manifest{Height: height, Round: slices.Index(w.witness.order(height), i), Sizes: []int{blob.Size()}, Root: shardRoot}
-					m.Signature = w.chain.Sign(l.node.key, "manifest", blobs.Claim(m))
+					m := wire.Label{Height: height, Round: slices.Index(w.witness.order(height), i), Row: row.Ref(), Root: shardRoot}
+					m.Signature = w.chain.Sign(l.node.key, "label", blobs.Claim(m))
 					if first, end := layout.Owned(s.far.owner.node.id); first < end {
-						s.far.deliver(&wire.Shard{Manifest: m, Fragment: shards[first]})
+						s.far.deliver(&wire.Shard{Label: m, Fragment: shards[first]})
 					}
 				}
 				return true

@@ -160,7 +160,7 @@ func (m *machine) noteProposer(message wire.Message, bytes int) {
 	case *wire.Piece, *wire.Blob:
 		m.totals["proposer-in-kB"] += kB
 	case *wire.Shard:
-		root := message.Manifest.Root
+		root := message.Label.Root
 		if m.spreadBy[root] = cmp.Or(m.spreadBy[root], m); m.spreadBy[root] == m {
 			m.totals["proposer-out-kB"] += kB
 		}

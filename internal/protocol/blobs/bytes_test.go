@@ -26,8 +26,6 @@ func TestASpreaderCountsWhatItKeepsUntilItsRoundIsOver(t *testing.T) {
 	n.Must(n.onShard(other, shardsOf(9, 0, blob)[other]))
 	expectBytes(t, "an early shard", n.spreader, 2*size)
 	n.Commit("a", blob)
-	n.Inventory.Sweep()
-	expectBytes(t, "a blob that the inventory has dropped", n.spreader, 2*size+blob.Size())
 	n.tend()
 	expectBytes(t, "the height committed", n.spreader, size)
 }

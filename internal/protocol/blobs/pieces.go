@@ -44,6 +44,6 @@ func (p *pieces) add(from int, m *wire.Piece) (chain.Blob, bool) {
 	if rebuild == nil {
 		return chain.Blob{}, false
 	}
-	blob := rebuild()[0]
-	return blob, p.ref.Matches(blob)
+	blob, err := chain.NewBlob(rebuild())
+	return blob, err == nil && p.ref.Matches(blob)
 }

@@ -32,18 +32,29 @@ var (
 	other = except(proposer, relay)[0]
 )
 
-// shardsOf returns each validator's shard of some blobs, as the proposer of a round signs them.
+func rowOf(batch ...chain.Blob) *chain.Row { return chain.NewRow(refsOf(batch...), batch, nil) }
+
+// shardsOf returns each validator's shard of a row of some blobs, as the proposer of a round signs them.
 func shardsOf(height uint64, round int, batch ...chain.Blob) map[int]*wire.Shard {
-	layout := shard.ForProposer(net.Charter, proposerOf(height, round))
-	root, fragments := layout.Split(batch...)
-	m := wire.Manifest{Height: height, Round: round, Root: root}
-	for _, blob := range batch {
-		m.Sizes = append(m.Sizes, blob.Size())
+	return dealtOn(net, height, round, rowOf(batch...), func([][]byte) {})
+}
+
+// dealtOn is shardsOf for any network, and a proposer that may spoil the fragments before it makes their root.
+func dealtOn(net *chaintest.Network, height uint64, round int, row *chain.Row, spoil func(pieces [][]byte)) map[int]*wire.Shard {
+	proposer := proposers.New(net.Charter).Order(height).Proposer(round)
+	layout := shard.ForProposer(net.Charter, proposer).ForRow(net.Charter, round, row.Ref())
+	_, fragments := layout.SplitRow(row)
+	var pieces [][]byte
+	for _, f := range fragments {
+		pieces = append(pieces, f.Data)
 	}
-	m.Signature = net.Sign(net.Keys[proposerOf(height, round)], "manifest", blobs.Claim(m))
+	spoil(pieces)
+	l := wire.Label{Height: height, Round: round, Row: row.Ref()}
+	l.Root, fragments = shard.Commit(pieces)
+	l.Signature = net.Sign(net.Keys[proposer], "label", blobs.Claim(l))
 	shards := map[int]*wire.Shard{}
 	for _, f := range fragments {
-		shards[layout.Owner(f.Index)] = &wire.Shard{Manifest: m, Fragment: f}
+		shards[layout.Owner(f.Index)] = &wire.Shard{Label: l, Fragment: f}
 	}
 	return shards
 }
@@ -69,8 +80,9 @@ func (n *node) tend() {
 	n.Host.FinishBackground()
 }
 
+// spread deals a row of some blobs.
 func (n *node) spread(blobs ...chain.Blob) {
-	n.spreader.Spread(n.Heights.Current(), blobs)
+	n.spreader.Deal(n.Heights.Current(), rowOf(blobs...))
 	n.Host.FinishBackground()
 }
 
@@ -106,23 +118,18 @@ func TestAProposersBlobsReachEveryHonestValidatorPastMuteRelays(t *testing.T) {
 	}
 }
 
-func TestAProposerSpreadsEachBlobOnceInARoundAndNoShardIsLargerThanABlob(t *testing.T) {
-	block := several(net.MaxBlobs, chain.MaxBlobSize)
-	n := newNode(t, proposer)
-	for _, step := range []struct {
-		named  int
-		shards []int
-	}{{0, nil}, {5, slices.Repeat(except(proposer), 2)}, {5, nil}} {
-		n.spread(block[:step.named]...)
-		for _, m := range blobstest.ExpectSent[*wire.Shard](n.Node, slices.Sorted(slices.Values(step.shards))...) {
-			if len(m.Data) > chain.MaxBlobSize {
-				t.Fatalf("a shard has %d bytes", len(m.Data))
+func TestAProposerDealsEachRowOnceInARoundAndEveryShardFitsItsFrame(t *testing.T) {
+	for _, validators := range []int{2, 3, 4, 5, 7, 8} {
+		for _, maxBlobs := range []int{6, 512} {
+			net := chaintest.New(validators, func(p *chain.Params) { p.MaxBlobs = maxBlobs })
+			n, row := newNodeOf(t, net, proposers.New(net.Charter).Order(1).Proposer(0)), several(net.RowBytes()/chain.MaxBlobSize, chain.MaxBlobSize)
+			n.spread(row...)
+			n.spread(row...)
+			shards, _ := blobstest.Take[*wire.Shard](n.Node)
+			if len(shards) != validators-1 || n.Events(host.Spread) != len(row) || len(wire.Encode(shards[0])) > wire.LimitsOf(net.Charter).Size(wire.KindShard) {
+				t.Errorf("among %d it has sent %d shards of %d bytes", validators, len(shards), len(shards[0].Data))
 			}
 		}
-	}
-	n.spread(block...)
-	if blobstest.ExpectSent[*wire.Shard](n.Node, except(proposer)...); n.Events(host.Spread) != 6 {
-		t.Errorf("it has spread %d blobs", n.Events(host.Spread))
 	}
 }
 
@@ -140,14 +147,14 @@ func TestAShardIsRelayedOnlyByItsOwnerAndOnlyOnce(t *testing.T) {
 	if blobstest.ExpectSent[*wire.Shard](n.Node); n.has(blob) {
 		t.Fatal("three of six shards were enough")
 	}
-	// The proposer's own copy of a manifest that is known already is not verified, and so must not be passed on.
+	// The proposer's own copy of a label that is known already is not verified, and so must not be passed on.
 	forged := *shards[relay]
-	forged.Manifest.Signature[0]++
+	forged.Label.Signature[0]++
 	n.hear(4, shards)
 	n.Must(n.onShard(proposer, &forged))
 	n.Must(n.onShard(proposer, shards[relay]))
-	if m := blobstest.ExpectSent[*wire.Shard](n.Node, except(relay, proposer)...)[0]; m.Manifest.Signature != shards[relay].Manifest.Signature || !n.has(blob) {
-		t.Error("it relayed a forged manifest, or lacks the blob")
+	if m := blobstest.ExpectSent[*wire.Shard](n.Node, except(relay, proposer)...)[0]; m.Label.Signature != shards[relay].Label.Signature || !n.has(blob) {
+		t.Error("it relayed a forged label, or lacks the blob")
 	}
 }
 
@@ -175,9 +182,9 @@ func TestMisroutedShardsAreIgnoredAndForgedOnesAreErrors(t *testing.T) {
 		"its own, from a relay":        {relay, other, shards[relay]},
 		"to the proposer":              {proposer, other, shards[other]},
 		"with other bytes":             {relay, other, spoilt(func(m *wire.Shard) { m.Data = shards[third].Data[:1] })},
-		"with other sizes":             {relay, other, spoilt(func(m *wire.Shard) { m.Manifest.Sizes = []int{blob.Size() + 1} })},
+		"with another size":            {relay, other, spoilt(func(m *wire.Shard) { m.Label.Row.Size++ })},
 		"signed by its sender": {relay, other, spoilt(func(m *wire.Shard) {
-			m.Manifest.Signature = net.Sign(net.Keys[other], "manifest", blobs.Claim(m.Manifest))
+			m.Label.Signature = net.Sign(net.Keys[other], "label", blobs.Claim(m.Label))
 		})},
 	} {
 		n := newNode(t, c.to)
@@ -211,12 +218,12 @@ func TestLiarsWhoUseUpTheirOwnRoomSpoilNoBatchOfTheOthers(t *testing.T) {
 	}
 }
 
-// The proposer signs one root with two lists of sizes, and gives the false one to some.
-func TestBatchesThatDifferOnlyInTheirSizesAreKeptApart(t *testing.T) {
+// The proposer signs one root with two sizes, and gives the false one to some.
+func TestLabelsThatDifferOnlyInTheirSizesAreKeptApart(t *testing.T) {
 	n, honest := newNode(t, relay), shardsOf(1, 0, blob)
 	lie := *honest[other]
-	lie.Manifest.Sizes = []int{blob.Size() + 1}
-	lie.Manifest.Signature = net.Sign(net.Keys[proposer], "manifest", blobs.Claim(lie.Manifest))
+	lie.Label.Row.Size++
+	lie.Label.Signature = net.Sign(net.Keys[proposer], "label", blobs.Claim(lie.Label))
 	n.Must(n.onShard(other, &lie))
 	if n.hear(4, honest); !n.has(blob) {
 		t.Error("it lacks the blob")
@@ -268,7 +275,7 @@ func TestAnEarlyShardThatIsForgedHasItsSenderBanned(t *testing.T) {
 	n := newNode(t, relay)
 	sender := except(relay, proposerOf(1, 1))[0]
 	forged := *shardsOf(1, 1, blob)[sender]
-	forged.Manifest.Signature[0]++
+	forged.Label.Signature[0]++
 	n.Must(n.onShard(sender, &forged))
 	n.Must(n.onShard(sender, &forged))
 	if n.enter(1); !slices.Equal(n.Host.Banned, []chain.PublicKey{net.Validators[sender].Key}) {
@@ -285,7 +292,7 @@ func TestASenderHasBoundedRoomForEarlyShardsAndCannotTakeAnothers(t *testing.T) 
 		n, shards := newNode(t, relay), shardsOf(1, 1, blob)
 		n.hear(4, shards)
 		for range c.junk {
-			n.Must(n.onShard(except(relay, proposerOf(1, 1))[0], &wire.Shard{Manifest: wire.Manifest{Height: 100}, Fragment: wire.Fragment{Data: make([]byte, c.size)}}))
+			n.Must(n.onShard(except(relay, proposerOf(1, 1))[0], &wire.Shard{Label: wire.Label{Height: 100}, Fragment: wire.Fragment{Data: make([]byte, c.size)}}))
 		}
 		if n.enter(1); n.has(blob) != c.kept {
 			t.Errorf("%+v: it has the blob: %t", c, n.has(blob))
@@ -308,7 +315,7 @@ func TestANewSessionIsSentTheShardsOfTheOpenRounds(t *testing.T) {
 	}
 	want := slices.Concat(except(relay, proposerOf(1, 1)), except(relay, proposerOf(2, 0)))
 	for _, m := range blobstest.ExpectSent[*wire.Shard](n.Node, slices.Sorted(slices.Values(want))...) {
-		if m.Manifest.Height == 1 && m.Manifest.Round == 0 {
+		if m.Label.Height == 1 && m.Label.Round == 0 {
 			t.Error("it sent the shard of a round that is over")
 		}
 	}
@@ -321,12 +328,14 @@ func TestANewSessionIsSentTheShardsOfTheOpenRounds(t *testing.T) {
 
 func TestABlobIsSpreadAgainUnlessAnEarlierRoundHasSurelyBroughtItToAll(t *testing.T) {
 	second := proposerOf(1, 1)
-	// These rebuild the blob too, but their proposer has coded bytes after it that it has not declared.
-	padded := shardsOf(1, 0, blob, sized(1, 4))
-	for _, m := range padded {
-		m.Manifest.Sizes = []int{blob.Size()}
-		m.Manifest.Signature = net.Sign(net.Keys[proposer], "manifest", blobs.Claim(m.Manifest))
-	}
+	// These rebuild the row too, but their proposer has coded bytes after it that it has not declared.
+	padded := dealtOn(net, 1, 0, rowOf(blob), func(pieces [][]byte) {
+		code, bytes := shard.ForProposer(net.Charter, proposer).Code, append(rowOf(blob).Append(nil), 1)
+		_, fragments := code.Split(chaintest.Blob(bytes))
+		for i, f := range fragments {
+			pieces[i] = f.Data
+		}
+	})
 	for name, c := range map[string]struct {
 		shards  map[int]*wire.Shard
 		relays  int
@@ -340,7 +349,8 @@ func TestABlobIsSpreadAgainUnlessAnEarlierRoundHasSurelyBroughtItToAll(t *testin
 		n.Must(n.onShard(proposer, c.shards[second]))
 		n.hear(c.relays, c.shards)
 		n.enter(1)
-		if n.give(fresh...).spread(append(fresh, blob)...); !n.has(blob) || n.Events(host.Spread) != c.spreads {
+		n.spread(fresh...)
+		if n.spread(blob); !n.has(blob) || n.Events(host.Spread) != c.spreads {
 			t.Errorf("%s: it has spread %d blobs", name, n.Events(host.Spread))
 		}
 	}
@@ -411,12 +421,12 @@ func TestABlobThatWasRelayedAtTheLastHeightIsSpreadAgain(t *testing.T) {
 var wideNet = chaintest.New(7, func(p *chain.Params) { p.MaxBlobs = 60 })
 
 func TestOnlyALargeBlockIsCodedInTheBackground(t *testing.T) {
-	for net, inPlace := range map[*chaintest.Network]int{net: net.MaxBlobs, wideNet: 0} {
+	for net, inPlace := range map[*chaintest.Network]int{net: 6, wideNet: 0} {
 		self := proposers.New(net.Charter).Order(1).Proposer(0)
 		n := newNodeOf(t, net, self)
-		n.spreader.Spread(n.Heights.Current(), several(net.MaxBlobs, 5000))
+		n.spreader.Deal(n.Heights.Current(), rowOf(several(6, 5000)...))
 		atOnce := n.Events(host.Spread)
-		if n.Host.FinishBackground(); atOnce != inPlace || n.Events(host.Spread) != net.MaxBlobs {
+		if n.Host.FinishBackground(); atOnce != inPlace || n.Events(host.Spread) != 6 {
 			t.Errorf("of %d blobs it spread %d at once, and %d in all", net.MaxBlobs, atOnce, n.Events(host.Spread))
 		}
 	}
@@ -429,7 +439,9 @@ func TestBatchesAreRebuiltInTheBackgroundOneAtATime(t *testing.T) {
 		source.spread(batch)
 		shards, owners := blobstest.Take[*wire.Shard](source.Node)
 		for i, m := range shards {
-			n.Must(n.spreader.OnShard(owners[i], m))
+			if owners[i] != n.Env.Index {
+				n.Must(n.spreader.OnShard(owners[i], m))
+			}
 		}
 	}
 	if n.Wait(time.Second); !n.spreader.LastShard().Equal(n.Env.Now()) {
@@ -448,7 +460,9 @@ func TestBatchesAreRebuiltInTheBackgroundOneAtATime(t *testing.T) {
 
 func TestManyTinyBatchesShareTheirWayToTheBackground(t *testing.T) {
 	n := newNodeOf(t, wideNet, proposers.New(wideNet.Charter).Order(1).Proposer(0))
-	n.spreader.Spread(n.Heights.Current(), several(wideNet.MaxBlobs, 40))
+	for _, blob := range several(wideNet.MaxBlobs, 40) {
+		n.spreader.Deal(n.Heights.Current(), rowOf(blob))
+	}
 	trips := 0
 	for n.Host.RunBackground() {
 		trips++

@@ -4,12 +4,16 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/host"
 )
 
 // tripBytes is how many bytes of small jobs go to the background together. The way there and back waits twice for a busy core,
 // however little there is to do, so a block of many tiny batches would otherwise outlast its round.
 const tripBytes = chain.MaxBlobSize
+
+// inPlaceBytes is the size of a job that takes less time than the way to another goroutine and back.
+const inPlaceBytes = 16 << 10
 
 // worker runs jobs in the background, one at a time and in order. So a large block
 // takes one more core and one job's memory, and its first batch is not held up by its last.
@@ -24,6 +28,21 @@ type job struct {
 }
 
 func (w *worker) isIdle() bool { return len(w.jobs) == 0 }
+
+// isWorthATrip reports whether a job on so many bytes should go to the background. All
+// the work on a small block takes about 2 ms, and on a busy core the way there and back can take longer.
+func (w *worker) isWorthATrip(bytes int) bool {
+	return bytes > inPlaceBytes && w.env.Charter.BlockBytes > shard.SmallBlock
+}
+
+// do is [worker.add], but runs a job at once unless it is worth a trip or others are ahead of it.
+func (w *worker) do(bytes int, run func() (then func())) {
+	if w.isWorthATrip(bytes) || !w.isIdle() {
+		w.add(bytes, run)
+	} else {
+		run()()
+	}
+}
 
 // add queues a job on so many bytes. It must touch nothing that the replica changes, and leave that to what it returns.
 func (w *worker) add(bytes int, run func() (then func())) {

@@ -25,15 +25,19 @@ func (s *seated) spread(round int) (batches [][]chain.Blob) {
 	layout, assemblies := shard.ForProposer(s.g.Charter, s.self), map[chain.Hash]*shard.Assembly{}
 	for _, other := range s.others[(len(s.g.Validators)-1)/3:] {
 		for _, m := range take[*wire.Shard](s.scene, s.g.Validators[other].Key) {
-			if assemblies[m.Manifest.Root] == nil {
-				assemblies[m.Manifest.Root] = layout.Assemble(m.Manifest.Root, m.Manifest.Sizes...)
+			if assemblies[m.Label.Root] == nil {
+				assemblies[m.Label.Root] = layout.ForRow(s.g.Charter, round, m.Label.Row).Assemble(m.Label.Root, m.Label.Row.Size)
 			}
-			batch, err := assemblies[m.Manifest.Root].Add(m.Fragment)
-			if err != nil || layout.Owner(m.Index) != other || m.Manifest.Round != round {
-				s.t.Fatalf("validator %d was sent shard %d of round %d: %v", other, m.Index, m.Manifest.Round, err)
+			batch, err := assemblies[m.Label.Root].Add(m.Fragment)
+			if err != nil || layout.Owner(m.Index) != other || m.Label.Round != round {
+				s.t.Fatalf("validator %d was sent shard %d of round %d: %v", other, m.Index, m.Label.Round, err)
 			}
 			if batch != nil {
-				batches = append(batches, batch())
+				row, err := chain.DecodeRow(batch())
+				if err != nil {
+					s.t.Fatal(err)
+				}
+				batches = append(batches, row.Blobs())
 			}
 		}
 	}

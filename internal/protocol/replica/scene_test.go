@@ -303,15 +303,13 @@ func (s *scene) proofBy(signers []int, h *chain.Header, step chain.Step) *wire.Q
 
 // shardOf returns one validator's shard of some blobs, as a proposer would spread them in a round.
 func (s *scene) shardOf(owner, proposer int, at chain.Position, batch ...chain.Blob) *wire.Shard {
-	layout := shard.ForProposer(s.g.Charter, proposer)
-	root, fragments := layout.Split(batch...)
-	m := wire.Manifest{Height: at.Height, Round: at.Round, Root: root}
-	for _, blob := range batch {
-		m.Sizes = append(m.Sizes, blob.Size())
-	}
-	m.Signature = s.g.Sign(s.g.Keys[proposer], "manifest", blobs.Claim(m))
+	row := blobs.BareRow(batch...)
+	layout := shard.ForProposer(s.g.Charter, proposer).ForRow(s.g.Charter, at.Round, row.Ref())
+	root, fragments := layout.SplitRow(row)
+	m := wire.Label{Height: at.Height, Round: at.Round, Row: row.Ref(), Root: root}
+	m.Signature = s.g.Sign(s.g.Keys[proposer], "label", blobs.Claim(m))
 	first, _ := layout.Owned(owner)
-	return &wire.Shard{Manifest: m, Fragment: fragments[first]}
+	return &wire.Shard{Label: m, Fragment: fragments[first]}
 }
 
 // offerOf offers each of some blobs as a post of its own.

@@ -7,6 +7,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -222,7 +223,7 @@ func TestTheSealIsAwaitedLongerWhileItsShardsComeButOnlyAsLongAsTheyMayTake(t *t
 	for at, want := range map[time.Duration]time.Duration{
 		1000 * ms: 2000 * ms,
 		1760 * ms: 2010 * ms,
-		1990 * ms: 2000*ms + 2*timing.Spreading(network.Charter, blob.Size()),
+		1990 * ms: 2000*ms + 2*timing.Spreading(network.Charter, blobs.BareRow(blob).Ref().Size),
 	} {
 		proposer, r := newRig(t, proposerOf(1, 0)), newRig(t, bystander())
 		proposer.supply.spreader.Spread(proposer.heights.Current(), []chain.Blob{blob})

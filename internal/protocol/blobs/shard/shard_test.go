@@ -32,11 +32,17 @@ func equal(int) uint64 { return 1 }
 func checkRebuilds(t *testing.T, code shard.Code, sizes ...int) {
 	t.Helper()
 	var blobs []chain.Blob
+	var refs []chain.BlobRef
 	for _, size := range sizes {
-		blobs = append(blobs, randomBlob(size))
+		blobs, refs = append(blobs, randomBlob(size)), append(refs, randomBlob(size).Ref("a"))
 	}
-	root, fragments := code.Split(blobs...)
-	a := code.Assemble(root, sizes...)
+	want := blobs[0].Bytes()
+	root, fragments := code.Split(blobs[0])
+	if row := chain.NewRow(refs, blobs, nil); len(sizes) > 1 {
+		want = row.Append(nil)
+		root, fragments = code.SplitRow(row)
+	}
+	a := code.Assemble(root, len(want))
 	for n, i := range rand.New(rand.NewPCG(1, uint64(sizes[0]))).Perm(code.Total) {
 		lacked := a.Lacks(i)
 		got, err := a.Add(fragments[i])
@@ -44,7 +50,7 @@ func checkRebuilds(t *testing.T, code shard.Code, sizes ...int) {
 		if err != nil || again != nil || lacked != (n < code.Needed) || (got != nil) != (n+1 == code.Needed) {
 			t.Fatalf("%+v: wrong about having enough after %d: %v", code, n+1, err)
 		}
-		if got != nil && !slices.EqualFunc(got(), blobs, func(a, b chain.Blob) bool { return bytes.Equal(a.Bytes(), b.Bytes()) }) {
+		if got != nil && !bytes.Equal(got(), want) {
 			t.Fatalf("%+v: other blobs of the sizes %v were rebuilt", code, sizes)
 		}
 	}
@@ -96,6 +102,18 @@ func TestEqualValidatorsHaveOneFragmentEach(t *testing.T) {
 	}
 }
 
+func TestOnlyAFullRowOfALargeBlockInRoundZeroIsCodedThinly(t *testing.T) {
+	for _, c := range []struct{ maxBlobs, round, size, needed int }{
+		{6, 0, 6 * chain.MaxBlobSize, 66}, {48, 0, 6 * chain.MaxBlobSize, 80}, {48, 0, chain.MaxBlobSize, 66},
+		{512, 0, 2 << 20, 80}, {512, 0, 1 << 20, 66}, {512, 1, 2 << 20, 66},
+	} {
+		g := chaintest.New(120, func(p *chain.Params) { p.MaxBlobs = c.maxBlobs }).Charter
+		if got := shard.ForProposer(g, 0).ForRow(g, c.round, chain.RowRef{Size: c.size}).Code; got != (shard.Code{Needed: c.needed, Total: 119}) {
+			t.Errorf("%+v has the code %+v", c, got)
+		}
+	}
+}
+
 func fragmentsOf(l shard.Layout, owners chain.Set) (count int) {
 	for owner := range owners.All() {
 		first, end := l.Owned(owner)
@@ -127,6 +145,11 @@ func checkLayouts(t *testing.T, g *chain.Charter, order []int) {
 		}
 	}
 	spread, repair := shard.ForProposer(g, proposer), shard.ForRepair(g)
+	large := *g
+	large.BlockBytes = 64 << 20
+	if thin := spread.ForRow(&large, 0, chain.RowRef{Size: large.RowBytes()}); thin.Needed > max(spread.Needed, fragmentsOf(spread, honest)) {
+		t.Fatalf("the liars %v stop %+v among %v", slices.Collect(liars.All()), thin.Code, g.Validators)
+	}
 	if g.PowerShare(proposer) <= 0.5 && fragmentsOf(spread, honest) < spread.Needed || fragmentsOf(repair, honestHolders) < repair.Needed {
 		t.Fatalf("the liars %v stop %+v or %+v among %v", slices.Collect(liars.All()), spread.Code, repair.Code, g.Validators)
 	}
@@ -179,7 +202,7 @@ func TestForgeriesAreRefused(t *testing.T) {
 	if _, err := code.Assemble(chain.Hash{1}, 5000).Add(fragments[3]); err == nil {
 		t.Error("a fragment was accepted under another root")
 	}
-	if _, err := code.Assemble(root, 5000, 5000).Add(fragments[3]); err == nil {
+	if _, err := code.Assemble(root, 10000).Add(fragments[3]); err == nil {
 		t.Error("a fragment was accepted for more bytes than it can stand for")
 	}
 }
@@ -202,7 +225,7 @@ func FuzzAssembly(f *testing.F) {
 			if err == nil && (index != 2 || !bytes.Equal(data, honest[2].Data)) {
 				t.Fatal("a forged fragment was accepted")
 			}
-			if got != nil && (got()[0].Commitment() == blob.Commitment()) != (size == blob.Size()) {
+			if got != nil && bytes.Equal(got(), blob.Bytes()) != (size == blob.Size()) {
 				t.Fatal("another blob was rebuilt")
 			}
 		})
