@@ -18,6 +18,8 @@ const (
 	rememberedBlocks = 24
 	// pieceShare is what a validator holds of a blob for a neighbour, times the number of validators, if there are five regions.
 	pieceShare = 12
+	// pieceOverhead covers the names, the path and the padding in a frame.
+	pieceOverhead = 512
 	// furtherStripes is how many more a relay may pass on for one request, unless that allows more. It cannot tell that they are a liar's junk.
 	furtherStripes = 2
 )
@@ -38,7 +40,7 @@ func (b *Budgets) Sent(now time.Time, m wire.Message, size int, to ...chain.Publ
 		if len(to) == 1 && b.charter.IndexOf(to[0]) >= 0 {
 			b.account(now, to[0]).charge(now, amount{link: float64(size)})
 		}
-	case *wire.Want, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.Recall, *wire.Post, *wire.Inquiry, *wire.Floods, *wire.FloodQuery:
+	case *wire.Want, *wire.WantRow, *wire.SyncRequest, *wire.Follow, *wire.Progress, *wire.Recall, *wire.Post, *wire.Inquiry, *wire.Floods, *wire.FloodQuery:
 		for _, key := range to {
 			if b.accounts[key] != nil || b.charter.IndexOf(key) >= 0 { // Any other key has had no session, and may be made up.
 				b.expectAnswer(now, b.account(now, key), m)
@@ -64,6 +66,12 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 			fallthrough
 		default:
 			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, b.limits.Size(wire.KindPiece)*pieceShare/max(n, pieceShare/2)).times(a.fragments))
+		}
+	case *wire.WantRow:
+		if m.Pieces == nil {
+			a.grant(now, wire.KindRow, priceOf(wire.KindRow, m.Row.Size+4*m.Row.Blobs+pieceOverhead).times(margin))
+		} else { // A third of the validators' pieces make the row.
+			a.grant(now, wire.KindPiece, priceOf(wire.KindPiece, m.Row.Size/(n/3+1)+pieceOverhead).times(margin*float64(m.Pieces.Len())))
 		}
 	case *wire.SyncRequest:
 		expect(wire.KindSyncReply)
@@ -165,5 +173,5 @@ func (c *claims) redeem(now time.Time, kind wire.Kind, r int, price float64) flo
 
 // isFed reports whether an upstream sends frames of a kind to the followers that it feeds.
 func isFed(kind wire.Kind) bool {
-	return kind.IsStream() || kind == wire.KindQuorum || kind == wire.KindBlob
+	return kind.IsStream() || kind == wire.KindQuorum || kind == wire.KindBlob || kind == wire.KindRow
 }
