@@ -78,7 +78,7 @@ func (f *proxyFlags) serve(cmd *cobra.Command) error {
 	if err != nil {
 		return exitError{exitUsage, err}
 	}
-	node.TuneCollector(home.Follower)
+	node.TuneCollector(home.Follower, 0)
 	l, err := net.Listen("tcp", f.listen)
 	if err != nil {
 		return err

@@ -15,15 +15,16 @@ import (
 // A large heap is mostly blobs, which hold no pointers, so it is cheap to collect often.
 //
 // A fixed memory limit would make the collector spin once a node outgrows it, so the limit is set again after each collection.
-func TuneCollector(role home.Role) {
+// With large blocks the allowance is a few of them, since each block makes several times its size in garbage.
+func TuneCollector(role home.Role, blockBytes int) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	allowance := uint64(8 << 20)
+	allowance := min(max(8<<20, 2*blockBytes), 96<<20)
 	if role == home.Validator {
-		allowance = 24 << 20
+		allowance *= 3
 	}
-	followLiveHeap(allowance)
+	followLiveHeap(uint64(allowance))
 	debug.SetGCPercent(-1)
 }
 

@@ -33,7 +33,7 @@ func TestTheCollectorFollowsTheLiveHeap(t *testing.T) {
 			}
 		}
 	}
-	TuneCollector(home.Validator)
+	TuneCollector(home.Validator, 1*mib)
 	awaitLimit(24, 60)
 	large := make([]byte, 200*mib)
 	awaitLimit(240+24, 240+70)
