@@ -137,3 +137,9 @@ func (m Manifest) Receipt(own Receipt, pieces []Receipt) PayloadReceipt {
 	}
 	return p
 }
+
+// AsManifest returns the same bytes with the mark, which they lose on the wire.
+func (b Blob) AsManifest() Blob {
+	b.manifest = true
+	return b
+}

@@ -52,6 +52,15 @@ func (f Feeder) Post(ctx context.Context, payload chain.Payload) (chain.PayloadR
 	return receipt, err
 }
 
+type piecesKey struct{}
+
+// AsPieces returns a context whose posts are pieces of a payload. On a chain with large blocks a follower
+// uploads those once, where it uploads other posts three times. A faulty validator can then delay them for a few blocks.
+func AsPieces(ctx context.Context) context.Context { return context.WithValue(ctx, piecesKey{}, true) }
+
+// ArePieces reports whether a context comes from [AsPieces].
+func ArePieces(ctx context.Context) bool { return ctx.Value(piecesKey{}) != nil }
+
 func hasLeft(err error) bool {
 	return err == nil || errors.Is(err, ErrPending) || errors.Is(err, ErrUnavailable)
 }
@@ -110,7 +119,7 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob) ([]chain.
 	batches.SetLimit(waiting / size)
 	for i, batch := range slices.Collect(slices.Chunk(distinct, size)) {
 		batches.Go(func() error {
-			receipts, err := f.sendPieces(ctx, wanted, batch)
+			receipts, err := f.sendPieces(AsPieces(ctx), wanted, batch)
 			copy(committed[i*size:], receipts)
 			return err
 		})

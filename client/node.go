@@ -53,6 +53,9 @@ const HeaderGenesis = "Barge-Genesis"
 // HeaderWaited says how many milliseconds ago a post was first made, so that it keeps its place at another node.
 const HeaderWaited = "Barge-Waited"
 
+// HeaderPieces, with the value "true", says that a batch is pieces of a payload.
+const HeaderPieces = "Barge-Pieces"
+
 // Post sends a blob and waits until it is committed.
 func (n Node) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
 	return decode[chain.Receipt](n.do(ctx, http.MethodPost, namespacePath(ns, "blobs"), rawBytes(), bytes.Clone(data)))
@@ -251,6 +254,9 @@ func (n Node) do(ctx context.Context, method, path string, header http.Header, b
 	}
 	if began, ok := ctx.Value(beganKey{}).(time.Time); ok && method == http.MethodPost {
 		req.Header.Set(HeaderWaited, strconv.FormatInt(time.Since(began).Milliseconds(), 10))
+	}
+	if ArePieces(ctx) && method == http.MethodPost {
+		req.Header.Set(HeaderPieces, "true")
 	}
 	t, _ := ctx.Value(transferKey{}).(*transfer)
 	if t != nil && len(body) > 0 {

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/voter"
 )
 
@@ -39,8 +40,14 @@ func settable(field reflect.Value) reflect.Value {
 // copier makes deep copies. It remembers which types can be shared between a copy and its original.
 type copier map[reflect.Type]bool
 
+// copying is one copy. A pool has each post in several indexes, which must go on sharing it.
+type copying struct {
+	copier
+	posts map[*pool.Post]reflect.Value
+}
+
 func copyWith[T any](c copier, v *T) *T {
-	c.detach(reflect.ValueOf(&v).Elem())
+	(&copying{copier: c}).detach(reflect.ValueOf(&v).Elem())
 	return v
 }
 
@@ -69,7 +76,7 @@ func (c copier) isShared(t reflect.Type) bool {
 }
 
 // detach replaces all that an addressable value points to by copies.
-func (c copier) detach(v reflect.Value) {
+func (c *copying) detach(v reflect.Value) {
 	switch kind := v.Kind(); {
 	case c.isShared(v.Type()):
 	case kind == reflect.Struct:
@@ -79,6 +86,15 @@ func (c copier) detach(v reflect.Value) {
 			}
 		}
 	case kind != reflect.Array && v.IsNil():
+	case v.Type() == reflect.TypeFor[*pool.Post]():
+		if c.posts == nil {
+			c.posts = map[*pool.Post]reflect.Value{}
+		}
+		post := v.Interface().(*pool.Post)
+		if !c.posts[post].IsValid() {
+			c.posts[post] = c.copyOf(v.Elem()).Addr()
+		}
+		v.Set(c.posts[post])
 	case kind == reflect.Pointer:
 		v.Set(c.copyOf(v.Elem()).Addr())
 	case kind == reflect.Map:
@@ -97,7 +113,7 @@ func (c copier) detach(v reflect.Value) {
 	}
 }
 
-func (c copier) copyOf(v reflect.Value) reflect.Value {
+func (c *copying) copyOf(v reflect.Value) reflect.Value {
 	copied := addressable(v)
 	c.detach(copied)
 	return copied

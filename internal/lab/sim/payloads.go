@@ -51,7 +51,7 @@ func (c *clients) postPayload() {
 	receipts, missing := make([]chain.Receipt, len(pieces)), len(pieces)
 	for i, piece := range pieces {
 		data = append(data, piece.Bytes()...)
-		c.postThen(piece, func(_ *process, r chain.Receipt) {
+		c.postThen(piece, true, func(_ *process, r chain.Receipt) {
 			if receipts[i], missing = r, missing-1; missing > 0 || c.quiet {
 				return
 			}
@@ -59,7 +59,7 @@ func (c *clients) postPayload() {
 			if forged {
 				oneOf(c.dice, func() { m.Size++ }, func() { m.Namespace = "alpha" }, func() { m.Pieces[0].Height += 3 }, func() { m.LastBlock[0]++ })()
 			}
-			c.postThen(m.Blob(), func(entry *process, r chain.Receipt) {
+			c.postThen(m.Blob(), false, func(entry *process, r chain.Receipt) {
 				if c.manifests = append(c.manifests, manifest{r, forged}); !forged {
 					w.witness.audit.Observe(audit.PayloadPost{
 						Began: began, Ended: w.clock(), Node: entry.String(), Pieces: pool.Refs(payloadNamespace, pieces), Size: len(data), Sum: chain.Sum(data),
@@ -71,8 +71,8 @@ func (c *clients) postPayload() {
 	}
 }
 
-func (c *clients) postThen(blob chain.Blob, then func(*process, chain.Receipt)) {
-	p := &post{namespace: payloadNamespace, blobs: []chain.Blob{blob}, then: then}
+func (c *clients) postThen(blob chain.Blob, isPiece bool, then func(*process, chain.Receipt)) {
+	p := &post{namespace: payloadNamespace, blobs: []chain.Blob{blob}, pieces: isPiece, then: then}
 	c.posts = append(c.posts, p)
 	c.send(p)
 }

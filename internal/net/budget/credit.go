@@ -113,6 +113,13 @@ func (b *Budgets) Decoded(now time.Time, key chain.PublicKey, m wire.Message) {
 	if q, ok := m.(*wire.Inquiry); ok && q.Waits > 0 && b.charter.IndexOf(key) >= 0 {
 		a.charge(now, amount{link: 2 * float64(b.limits.Size(wire.KindTestimony))})
 	}
+	if offer, ok := m.(*wire.Offer); ok {
+		for _, post := range offer.Posts {
+			for _, blob := range post.Blobs { // Its bytes were taken for signatures.
+				a.grant(now, wire.KindOffer, checkPrice.times(float64(blob.Size()/offeredBytes)))
+			}
+		}
+	}
 	if post, ok := m.(*wire.Post); ok {
 		for _, blob := range post.Blobs {
 			b.notePoster(a, blob.Commitment())

@@ -15,8 +15,11 @@ const oldestClaim = 4 * time.Second
 
 type ageKey struct{}
 
-// withAge notes in a request's context how long its client says that the post has waited elsewhere.
+// withAge notes in a request's context how long its client says that the post has waited elsewhere, and whether it is pieces of a payload.
 func withAge(r *http.Request) (*http.Request, error) {
+	if r.Header.Get(client.HeaderPieces) == "true" {
+		r = r.WithContext(client.AsPieces(r.Context()))
+	}
 	text := r.Header.Get(client.HeaderWaited)
 	if text == "" {
 		return r, nil

@@ -22,3 +22,13 @@ func TestAClientsWordAgesAPostByOneFailoverAtMost(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPostThatSaysSoIsTakenForPieces(t *testing.T) {
+	for value, want := range map[string]bool{"": false, "false": false, "true": true} {
+		r := httptest.NewRequest(http.MethodPost, "/", nil)
+		r.Header.Set(client.HeaderPieces, value)
+		if r, err := withAge(r); err != nil || client.ArePieces(r.Context()) != want {
+			t.Errorf("wrong for %q: %v", value, err)
+		}
+	}
+}

@@ -43,7 +43,7 @@ func (n *node) post(ctx context.Context, submit submission) ([]chain.Receipt, er
 	began := monotonic.Now()
 	receipts, err := n.await(ctx, func(done func([]chain.Receipt, error)) func() {
 		forget := submit(done)
-		n.replica.Backdate(api.Waited(ctx))
+		n.replica.Annotate(api.Waited(ctx), client.ArePieces(ctx))
 		return forget
 	})
 	var outcome string

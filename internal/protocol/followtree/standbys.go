@@ -73,11 +73,11 @@ func (s *Seeker) Doubt(now time.Time) {
 	}
 }
 
-// Disfavour has those standbys replaced that the chain does not hear. They may answer us, but they can offer no post to a proposer.
+// Disfavour has those standbys replaced that the chain does not hear, or that withhold pieces. They may answer us, but they get no post to a proposer.
 // A new standby is given time, since a validator that has just come back is not yet in the headers.
-func (s *Seeker) Disfavour(isSilent func(chain.PublicKey) bool, now time.Time) {
+func (s *Seeker) Disfavour(hasFailed func(chain.PublicKey) bool, now time.Time) {
 	for _, l := range s.links.answering(now) {
-		if isSilent(l.Key) && now.Sub(l.dialed) > timing.RoamEvery {
+		if hasFailed(l.Key) && now.Sub(l.dialed) > timing.RoamEvery {
 			l.failed = now
 		}
 	}

@@ -61,7 +61,7 @@ func (f *floods) tend(listeners func() []chain.PublicKey) {
 		return
 	}
 	f.tendedAt = f.Now()
-	proved := slices.DeleteFunc(slices.Sorted(maps.Keys(f.unsaved)), func(name chain.Namespace) bool {
+	proved := slices.DeleteFunc(slices.Sorted(maps.Keys(f.unsaved.of)), func(name chain.Namespace) bool {
 		return !f.shares.IsFlood(name) || !f.canProve(name)
 	})
 	if len(proved) == 0 {
@@ -80,7 +80,7 @@ func (f *floods) tell(key chain.PublicKey, proved []chain.Namespace) {
 	f.env.Rand.Shuffle(len(proved), func(i, j int) { proved[i], proved[j] = proved[j], proved[i] })
 	m, l := &wire.Floods{}, &listener{f.Now(), map[chain.Namespace]int{}}
 	for _, name := range proved[:min(len(proved), wire.MaxFloods)] {
-		m.Floods = append(m.Floods, wire.Flood{Namespace: name, Blobs: f.unsaved.blobs(name)})
+		m.Floods = append(m.Floods, wire.Flood{Namespace: name, Blobs: f.unsaved.weight(name) / chain.MaxBlobSize})
 		if l.sent[name] = 0; f.told[key] != nil {
 			l.sent[name] = f.told[key].sent[name]
 		}
@@ -91,14 +91,14 @@ func (f *floods) tell(key chain.PublicKey, proved []chain.Namespace) {
 
 // canProve reports whether this node could convince a listener that has a block more.
 func (f *floods) canProve(name chain.Namespace) bool {
-	return f.unsaved.exceeds(f.world, name, f.env.Charter.MaxBlobs)
+	return f.unsaved.exceeds(f.world, name, f.env.Charter.MaxBlockBytes())
 }
 
 // wants reports whether a proof would be of use. One is wanted for a known flood too, so that it lasts and can be passed on.
 func (f *floods) wants(flood wire.Flood) bool {
 	name := flood.Namespace
 	r, _ := f.Registry().Lookup(name)
-	return r.Share > 0 && flood.Blobs >= f.unsaved.blobs(name)+f.env.Charter.MaxBlobs && !f.unsaved.exceeds(f.world, name, slack(f.world, name)/2)
+	return r.Share > 0 && flood.Blobs >= (f.unsaved.weight(name)+f.env.Charter.MaxBlockBytes())/chain.MaxBlobSize && !f.unsaved.exceeds(f.world, name, slack(f.world, name)/2)
 }
 
 func (f *floods) receive(from chain.PublicKey, m wire.Message) error {
@@ -132,7 +132,7 @@ func (c *claim) update(later []wire.Flood) {
 
 // answer sends the next part of a proof.
 func (f *floods) answer(to chain.PublicKey, name chain.Namespace) {
-	l, b := f.told[to], f.unsaved[name]
+	l, b := f.told[to], f.unsaved.of[name]
 	if l == nil || b == nil {
 		return
 	}

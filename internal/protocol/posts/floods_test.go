@@ -182,7 +182,7 @@ func TestOutagesAddUpAcrossARestart(t *testing.T) {
 			n.commit(step.gap, "a")
 		}
 		backlog, _ := n.signMany(380)
-		if n.Must(n.isShown(proposerOf(1, 0), backlog)); !n.Shares().Has("rollup", 380) {
+		if n.Must(n.isShown(proposerOf(1, 0), backlog)); !n.Shares().Has("rollup", 380*chain.MaxBlobSize) {
 			t.Errorf("after restart %d, the backlog of two outages has no room", restart)
 		}
 	}
@@ -251,9 +251,9 @@ func TestTheTimeAfterEachOutageCountsAlikeAfterARestart(t *testing.T) {
 			n.commit(time.Second, "a")
 		}
 	}
-	before := n.Shares().LargestBacklog("rollup", n.Heights.Tip().Time)
+	before := n.Shares().LargestBacklog("rollup", n.Heights.Tip().Time) / chain.MaxBlobSize
 	n.restart()
-	if after := n.Shares().LargestBacklog("rollup", n.Heights.Tip().Time); after != before {
+	if after := n.Shares().LargestBacklog("rollup", n.Heights.Tip().Time) / chain.MaxBlobSize; after != before {
 		t.Errorf("a backlog could have %d blobs before the restart, and %d after it", before, after)
 	}
 }
@@ -299,7 +299,7 @@ func TestNoOutageMakesAProofTakeMoreMemoryOrABacklogAFlood(t *testing.T) {
 	for range 3 {
 		n.commit(24*time.Hour, "a")
 	}
-	if blobs := n.Shares().LargestBacklog("rollup", n.Heights.Tip().Time); blobs > 33000 {
+	if blobs := n.Shares().LargestBacklog("rollup", n.Heights.Tip().Time) / chain.MaxBlobSize; blobs > 33000 {
 		t.Errorf("the node would keep %d blobs for a proof", blobs)
 	}
 	if n.Shares().NoteFlood("rollup"); n.Shares().IsFlood("rollup") {
@@ -314,7 +314,7 @@ func TestAProofFromTheLastOfSuchOutagesIsVoid(t *testing.T) {
 	}
 	n.commit(190*time.Second, "a")
 	n.Shares().NoteFlood("rollup")
-	if !n.Shares().HasAt("rollup", 100, n.Heights.Tip().Time.Add(190*time.Second)) {
+	if !n.Shares().HasAt("rollup", 100*chain.MaxBlobSize, n.Heights.Tip().Time.Add(190*time.Second)) {
 		t.Error("the backlog has no room during the second outage")
 	}
 	if n.commit(190*time.Second, "a"); n.Shares().IsFlood("rollup") {
@@ -348,7 +348,7 @@ func TestARestartRefillsNoBucket(t *testing.T) {
 		n.commit(time.Second, "junk", n.newBlobs(net.MaxBlobs)...)
 	}
 	tokens := func() (left int) {
-		for n.Shares().Has("", left) {
+		for n.Shares().Has("", left*chain.MaxBlobSize) {
 			left++
 		}
 		return left

@@ -38,7 +38,7 @@ func TestAPostIsOfferedToEachComingProposerOnceInATurn(t *testing.T) {
 	if second := n.expectOffers(coming...)[0]; !first.First || second.First || len(second.Posts) != 1 || n.Events(host.Offered) != 3 {
 		t.Fatalf("it offered %+v and then %+v", first, second)
 	}
-	n.offerer.Connected(n.Validators.Get(proposerOf(1, 1)))
+	n.offerer.SessionChanged(n.Validators.Get(proposerOf(1, 1)))
 	if again := n.expectOffers(proposerOf(1, 1))[0]; !again.First || len(again.Posts) != 2 || again.Posts[0].Waited != 5*time.Second {
 		t.Fatalf("a new session was offered %+v", again)
 	}
@@ -328,7 +328,7 @@ func TestAPostThatHasWaitedAtAnotherNodeKeepsItsAge(t *testing.T) {
 	n.post("rollup", n.newBlobs(1)...)
 	n.Wait(time.Second)
 	moved := n.post("rollup", n.newBlobs(1)...)
-	n.Backdate(5 * time.Second)
+	n.Annotate(5*time.Second, false)
 	if first := n.expectOffers(coming...)[0].Posts[0]; !first.Signed.Refs[0].Matches(moved.blobs[0]) || first.Waited != 5*time.Second {
 		t.Errorf("the foremost post has waited %v", first.Waited)
 	}
@@ -337,7 +337,7 @@ func TestAPostThatHasWaitedAtAnotherNodeKeepsItsAge(t *testing.T) {
 func TestANodeSignsTheFirstTryOfItsClientsPosts(t *testing.T) {
 	for want, try := range map[time.Duration]func(*node, []chain.Blob){
 		0:               func(*node, []chain.Blob) {},
-		3 * time.Second: func(n *node, _ []chain.Blob) { n.Backdate(3 * time.Second) },
+		3 * time.Second: func(n *node, _ []chain.Blob) { n.Annotate(3*time.Second, false) },
 		10 * time.Second: func(n *node, blobs []chain.Blob) {
 			n.Dismiss()
 			n.commit(10*time.Second, "a")
@@ -378,7 +378,7 @@ func TestANodeDoesNotReplaceAnAuthorsSignatureToStateAnAge(t *testing.T) {
 	blobs := n.newBlobs(1)
 	post := net.Post(n.Heights.Tip().Elapsed, blobs[0].Ref("rollup"))
 	n.PostSigned(post, blobs, func([]chain.Receipt, error) {})
-	n.Backdate(3 * time.Second)
+	n.Annotate(3*time.Second, false)
 	if offered := n.expectOffers(coming...)[0].Posts[0]; offered.Signed.Signature != post.Signed().Signature || offered.Waited != 3*time.Second {
 		t.Errorf("it offers %+v", offered)
 	}

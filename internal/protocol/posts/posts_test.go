@@ -244,6 +244,11 @@ type standbys struct {
 	lag    int
 	keys   []chain.PublicKey
 	doubts int
+	failed []chain.PublicKey
+}
+
+func (s *standbys) Disfavour(hasFailed func(chain.PublicKey) bool, _ time.Time) {
+	s.failed = slices.DeleteFunc(slices.Clone(s.keys), func(key chain.PublicKey) bool { return !hasFailed(key) })
 }
 
 func (s *standbys) Lag(time.Time, uint64) int                  { return s.lag }

@@ -7,8 +7,8 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-// Sorting costs about a tenth of this for each blob of a pool, or each offer, beyond the first few.
-const freePosts, restPerBlob, restPerOffer = 64, 25 * time.Microsecond, 10 * time.Microsecond
+// Sorting costs about a tenth of this for each post of a pool, or each offer, beyond the first few.
+const freePosts, restPerPost, restPerOffer = 64, 25 * time.Microsecond, 10 * time.Microsecond
 
 func rest(posts int, each time.Duration) time.Duration { return time.Duration(posts-freePosts) * each }
 

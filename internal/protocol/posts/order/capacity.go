@@ -8,13 +8,22 @@ import (
 )
 
 const (
-	// firstCapacity is assumed until blocks have shown otherwise. Its shards leave a link of 100 Mbit/s in a second.
-	firstCapacity = 48 * chain.MaxBlobSize
+	// slowCapacity is what leaves a link of 100 Mbit/s in a second as shards, and fastCapacity what a gigabit link carries in two.
+	slowCapacity, fastCapacity = 48 * chain.MaxBlobSize, 1024 * chain.MaxBlobSize
 	// leastCapacity keeps a block worth its votes, which cost the same whatever it holds.
 	leastCapacity = 6 * chain.MaxBlobSize
 	// lateBlocks is how many blocks in a row must be late for the capacity to fall, since a liar can delay its own.
 	lateBlocks = 3
 )
+
+// firstCapacity is assumed until blocks have shown otherwise. Blocks of over 32 MiB are chosen only for gigabit
+// links, and for bursts that could not wait for the capacity to grow.
+func firstCapacity(charter *chain.Charter) int {
+	if charter.MaxBlockBytes() > fastCapacity/4 {
+		return min(charter.MaxBlockBytes(), fastCapacity)
+	}
+	return slowCapacity
+}
 
 // Capacity returns how many bytes of blobs the network commits in good time, which is two intervals, or two seconds if that is more.
 // The genesis may allow far more than the machines carry, and such a block would be lost in round after round.
@@ -25,15 +34,18 @@ const (
 func (s *Shares) Capacity() int { return slices.Max(s.carried[:]) }
 
 // CapacityIn returns how many bytes a round's proposer should put into its block. Each lost round halves that, so that a height which began too boldly ends.
-func (s *Shares) CapacityIn(round int) int { return max(s.Capacity()>>round, leastCapacity) }
+func (s *Shares) CapacityIn(round int) int {
+	return min(max(s.Capacity()>>round, leastCapacity), TurnBytes(s.charter))
+}
 
 // IntervalsWorth returns how many bytes of blobs the network commits in one interval. Posts that move further ahead of their blocks than a few of those only take its time.
 func (s *Shares) IntervalsWorth() int { return max(s.Capacity()/2, leastCapacity) }
 
-// IsFull reports whether the next block has no room to speak of: it has all the blobs that it may, or was large and nearly late.
+// IsFull reports whether the next block has no room to speak of: it weighs all that it may, has filled its turn up to the reserve, or was large and nearly late.
 func (s *Shares) IsFull(h *chain.Header) bool {
 	took, allowed := s.timeOf(h)
-	return len(h.Blobs) == s.charter.MaxBlobs || chain.SizeOf(h.Blobs) >= leastCapacity && took > allowed*3/4
+	size := chain.SizeOf(h.Blobs)
+	return s.charter.IsFull(s.charter.WeightOf(h.Blobs)) || IsWide(s.charter) && size >= TurnBytes(s.charter)-Reserve(s.charter) || size >= leastCapacity && took > allowed*3/4
 }
 
 // timeOf returns how long after its parent the next block was sealed, and how long is in good time.

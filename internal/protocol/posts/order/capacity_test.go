@@ -19,7 +19,7 @@ type carried struct {
 // carry commits some blocks on a chain that allows 255 blobs. It returns the capacity after each, in blobs, and which were full.
 func carry(blocks ...carried) (shares *order.Shares, capacities []int, full []bool) {
 	g, h := *net.Charter, chain.Header{}
-	g.MaxBlobs = 255
+	g.MaxBlobs, g.BlockBytes = 255, 255*chain.MaxBlobSize
 	shares = order.NewShares(&g, newWorld().Registry)
 	shares.Commit(&chain.Header{}, nil)
 	for _, b := range blocks {

@@ -218,26 +218,26 @@ func (a *arrears) ledger(charter *chain.Charter, name chain.Namespace, at chain.
 }
 
 // pay charges a ledger for one blob. If the bucket has not paid too, that takes a turn, which it returns.
-func (a *arrears) pay(charter *chain.Charter, name chain.Namespace, period time.Duration, alone bool) (turn time.Duration) {
-	l, cost := a.ledger(charter, name, a.date), period
+func (a *arrears) pay(charter *chain.Charter, name chain.Namespace, period time.Duration, weight int, alone bool) (turn time.Duration) {
+	l, cost := a.ledger(charter, name, a.date), costOf(weight, period)
 	if lacking := l.lacks(charter, period, 0, a.date); lacking > 0 {
 		old := min(lacking, l.older, cost)
 		l.older, cost = l.older-old, cost-old
 	}
 	l.paidTo, l.rest = l.paidTo.Add((l.rest + cost).Truncate(time.Millisecond)), (l.rest+cost)%time.Millisecond
 	if turn = l.turn; alone {
-		l.turn += period
+		l.turn += costOf(weight, period)
 	}
 	a.ledgers[name] = l
 	return turn
 }
 
-// lacks returns how much a ledger is short of a token after so many blobs, at some date, without its older tokens.
+// lacks returns how much a ledger is short of a token after some weight, at some date, without its older tokens.
 func (l ledger) lacks(charter *chain.Charter, period time.Duration, ahead int, at chain.Time) time.Duration {
-	return time.Duration(ahead+1-burstBlocks*charter.MaxBlobs)*period - (at.Sub(l.paidTo) - l.rest)
+	return costOf(ahead+charter.Weight(1)-burstBlocks*charter.MaxBlockBytes(), period) - (at.Sub(l.paidTo) - l.rest)
 }
 
-// owes reports whether a registered namespace's ledger has a token left after so many blobs, at some date.
+// owes reports whether a registered namespace's ledger has a token left after some weight, at some date.
 func (s *Shares) owes(name chain.Namespace, ahead int, at chain.Time) bool {
 	if name == "" || s.rate(name) == 0 {
 		return false
@@ -246,7 +246,7 @@ func (s *Shares) owes(name chain.Namespace, ahead int, at chain.Time) bool {
 	return l.lacks(s.charter, s.rate(name).Period(), ahead, at) <= l.older
 }
 
-// Has reports whether a namespace has a token left after so many blobs, as of the last block.
+// Has reports whether a namespace has a token left after some weight, as of the last block.
 func (s *Shares) Has(name chain.Namespace, ahead int) bool {
 	return s.HasAt(name, ahead, s.arrears.date)
 }
@@ -257,12 +257,12 @@ func (s *Shares) HasAt(name chain.Namespace, ahead int, at chain.Time) bool {
 	return inBucket || (!s.IsFlood(name) || s.arrears.overflows(s.charter, at)) && s.owes(name, ahead, max(at, s.arrears.date))
 }
 
-// LargestBacklog returns how many blobs a registered namespace that keeps within its share may
+// LargestBacklog returns how much weight a registered namespace that keeps within its share may
 // have waiting at some date. It does not go by the tokens, on which a node that has restarted would differ.
 func (s *Shares) LargestBacklog(name chain.Namespace, at chain.Time) int {
 	charter, at := s.charter, max(at, s.arrears.date)
 	age := min(max(0, at.Sub(charter.Time)), s.arrears.longestWait(charter, name, at), s.longestProved()) + 2*charter.ClockBound.Duration
-	return burstBlocks*charter.MaxBlobs + int(age/s.rate(name).Period())
+	return burstBlocks*charter.MaxBlockBytes() + Earned(charter, s.rate(name), age)
 }
 
 // longestProved returns for how long a backlog a proof has room: the time in which all shares together earn [provedBlobs],

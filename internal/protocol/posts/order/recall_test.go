@@ -38,7 +38,7 @@ func TestARestartAmidALongFloodAgreesOnItsTokens(t *testing.T) {
 			for range 6 {
 				started.Commit(commit(time.Second, 0), nil)
 				tokens := 0
-				for started.Has("", tokens) {
+				for started.Has("", tokens*chain.MaxBlobSize) {
 					tokens++
 				}
 				ran, restarted = append(ran, w.tokens("")), append(restarted, tokens)

@@ -89,10 +89,10 @@ func afterTwoOutages() world {
 func TestAShareCoversTheWholeBacklogOfOutagesInARow(t *testing.T) {
 	w := afterTwoOutages()
 	for waiting, height := 380, 0; waiting > 0; height++ {
-		if waiting > w.Shares().LargestBacklog("a", w.Clock()) {
+		if waiting > w.Shares().LargestBacklog("a", w.Clock())/chain.MaxBlobSize {
 			w.Shares().NoteFlood("a")
 		}
-		if waiting++; !w.Shares().Has("a", waiting-1) {
+		if waiting++; !w.Shares().Has("a", (waiting-1)*chain.MaxBlobSize) {
 			t.Fatalf("after %d blocks it has %d tokens for %d blobs", height, w.tokens("a"), waiting)
 		}
 		var block []*order.Post
@@ -138,7 +138,7 @@ func TestEmptyBlocksAmidABacklogMakeUpNoOutage(t *testing.T) {
 			w.commit(time.Second, block...)
 		}
 		w.commit(190 * time.Second)
-		if waiting += 4 * 190; waiting > w.Shares().LargestBacklog("a", w.Clock()) {
+		if waiting += 4 * 190; waiting > w.Shares().LargestBacklog("a", w.Clock())/chain.MaxBlobSize {
 			w.Shares().NoteFlood("a")
 		}
 		if tokens := w.tokens("a"); tokens < waiting {

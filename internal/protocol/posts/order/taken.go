@@ -12,6 +12,7 @@ type Taken map[takenBlob]bool
 type takenBlob struct {
 	namespace  chain.Namespace
 	commitment chain.Hash
+	manifest   bool
 }
 
 // NewTaken returns the set of some blobs.
@@ -24,11 +25,14 @@ func NewTaken(refs []chain.BlobRef) Taken {
 // Add takes more blobs.
 func (t Taken) Add(refs []chain.BlobRef) {
 	for _, ref := range refs {
-		t[takenBlob{ref.Namespace, ref.Commitment}] = true
+		t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest}] = true
 	}
 }
 
 // Overlaps reports whether any of some blobs is taken.
-func (t Taken) Overlaps(refs []chain.BlobRef) bool {
-	return slices.ContainsFunc(refs, func(ref chain.BlobRef) bool { return t[takenBlob{ref.Namespace, ref.Commitment}] })
+func (t Taken) Overlaps(refs []chain.BlobRef) bool { return slices.ContainsFunc(refs, t.Has) }
+
+// Has reports whether a blob is taken.
+func (t Taken) Has(ref chain.BlobRef) bool {
+	return t[takenBlob{ref.Namespace, ref.Commitment, ref.Manifest}]
 }

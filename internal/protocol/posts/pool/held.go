@@ -20,8 +20,9 @@ type hold struct {
 // A namespace with a share has room of its own in [ages], for what the share earns in ownAges, so no other's flood
 // makes a node forget its posts. All others have sharedAges between them, which is over 20 minutes of posts at three a second.
 const (
-	ownAges    = 20 * time.Minute
-	sharedAges = 4096
+	ownAges     = 20 * time.Minute
+	sharedAges  = 4096
+	mostOwnAges = 1 << 16 // is more posts than a pool holds
 )
 
 // ages remembers when each post first came that this node has sent away in a stall, or whose signature has ended. If its client
@@ -43,7 +44,7 @@ type age struct {
 // roomOf returns under which name a post is remembered, and how many can be.
 func roomOf(w World, post *Post) (chain.Namespace, int) {
 	if r, _ := w.Registry().Lookup(post.source.namespace); r.Share > 0 {
-		return r.Name, 1 + int(ownAges/r.Share.Period())
+		return r.Name, min(1+int(ownAges/r.Share.Period()), mostOwnAges)
 	}
 	return "", sharedAges
 }
@@ -83,20 +84,10 @@ func (a ages) nextBlock(now time.Time) {
 
 // Backdate gives a client's post the time at which it was first made at another node, unless it is older already.
 func Backdate(p *Pool, w World, client Client, since time.Time) {
-	if post := postOf(p, client); post != nil && since.Before(post.since) {
+	if post := p.in.clients[client]; post != nil && since.Before(post.since) {
 		post.since = since
 		stateAge(w, post)
 	}
-}
-
-// postOf returns the post that a client waits for, or nil.
-func postOf(p *Pool, client Client) *Post {
-	for _, post := range slices.Backward(p.posts) {
-		if slices.ContainsFunc(post.waiters, func(w waiter) bool { return w.client == client }) {
-			return post
-		}
-	}
-	return nil
 }
 
 // stateAge replaces a signature that this node has just made, if the post has turned out to be noticeably older than that says.
@@ -115,7 +106,7 @@ func stateAge(w World, post *Post) {
 // Dismiss answers every waiting client with [ErrStalled], and holds their posts.
 func (p *Pool) Dismiss(w World) {
 	p.stalled = true
-	for _, post := range p.posts {
+	for _, post := range p.in.posts {
 		if len(post.waiters) > 0 {
 			post.inOutage = true
 			p.ages.remember(w, post)

@@ -30,13 +30,14 @@ const (
 
 // Post is blobs of one namespace that must share a block.
 type Post struct {
-	id      chain.Hash
-	source  source
-	blobs   []chain.Blob
-	refs    []chain.BlobRef
-	signed  chain.VerifiedPost // it covers at least the blobs that are pending
-	onTrust bool               // it has room only because its namespace has a token for it
-	state   State
+	id     chain.Hash
+	source source
+	weight int
+	isGone bool // from the pool
+	blobs  []chain.Blob
+	refs   []chain.BlobRef
+	signed chain.VerifiedPost // it covers at least the blobs that are pending
+	state  State
 	adoption
 	delivery
 	hold
@@ -47,9 +48,11 @@ type Post struct {
 	fullBlocks int // that have gone by without it
 }
 
-// adoption is how followers have handed a post to this node.
+// adoption is how a post has come to this node.
 type adoption struct {
-	adopted bool              // one has
+	onTrust bool              // it has room only because its namespace has a token for it
+	pieces  bool              // it is pieces of a payload, on a chain where those are [order.IsBulk]
+	adopted bool              // a follower has handed it over
 	backup  bool              // another standby is the one to push its bytes
 	senders []chain.PublicKey // They rely on this node until it refuses.
 }
@@ -86,6 +89,11 @@ func (r request) collect(receipts []chain.Receipt) (answered bool) {
 // IsBackup reports whether another origin is the one to push its bytes.
 func (p *Post) IsBackup() bool { return p.backup }
 
+// IsPieces reports whether it is pieces of a payload, which no other origin need have.
+func (p *Post) IsPieces() bool { return p.pieces }
+
+func (p *Post) isManifest() bool { return p.refs[0].Manifest }
+
 // Signed returns its signature.
 func (p *Post) Signed() chain.SignedPost { return p.signed.Signed() }
 
@@ -96,6 +104,9 @@ func (p *Post) Pending() []chain.BlobRef { return pending(p.refs, p.receipts) }
 func (p *Post) PendingBlobs() []chain.Blob { return pending(p.blobs, p.receipts) }
 
 func pending[T any](all []T, receipts []chain.Receipt) (left []T) {
+	if isWhole(receipts) {
+		return all
+	}
 	for i, item := range all {
 		if receipts[i].Height == 0 {
 			left = append(left, item)
@@ -104,8 +115,22 @@ func pending[T any](all []T, receipts []chain.Receipt) (left []T) {
 	return left
 }
 
-// pendingID is the name by which other nodes know the post, since they are sent only those blobs.
-func (p *Post) pendingID() chain.Hash { return order.ID(p.signed.Author(), p.Pending()) }
+func isWhole(receipts []chain.Receipt) bool {
+	for i := range receipts {
+		if receipts[i].Height != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// ID returns the name by which other nodes know the post, who are sent only its pending blobs.
+func (p *Post) ID() chain.Hash {
+	if isWhole(p.receipts) {
+		return p.id
+	}
+	return order.ID(p.signed.Author(), p.Pending())
+}
 
 // join records another request for the post, unless its signature is older than the post's. A block that
 // was an answer for an earlier one may have grown too old, whether it is committed here or still to come.

@@ -28,7 +28,7 @@ func BenchmarkPlan(b *testing.B) {
 				}
 			}
 			for b.Loop() {
-				f.Plan(f, queue.Turn{Height: 1, Room: size, Taken: refs[:size], Patient: true})
+				f.Plan(f, queue.Turn{Height: 1, Room: size * chain.MaxBlobSize, Taken: refs[:size], Patient: true})
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*f.Len()), "ns/offer")
 		})
@@ -45,7 +45,7 @@ func TestALargeBlockOfPostsWithManyOriginsIsNotFetchedSeveralTimes(t *testing.T)
 			f.add(origin, wire.Offered{Signed: signed})
 		}
 	}
-	if asks := len(f.Plan(f, queue.Turn{Height: 1, Room: net.MaxBlobs}).Asks); asks <= net.MaxBlobs || asks > net.MaxBlobs*5/4 {
+	if asks := len(f.Plan(f, queue.Turn{Height: 1, Room: net.BlockBytes}).Asks); asks <= net.MaxBlobs || asks > net.MaxBlobs*5/4 {
 		t.Errorf("it asks for %d blobs to fill a block of %d", asks, net.MaxBlobs)
 	}
 }

@@ -89,7 +89,7 @@ func askDrawn(p *planner, w *window, choices []choice) bool {
 	bytes := 0
 	for _, c := range choices {
 		post, o := c.post, c.offer
-		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > chain.MaxBlobSize || w.owed[o.origin]+len(post.Refs) > p.charter.MaxBlobs) {
+		if bytes > 0 && (bytes+chain.SizeOf(post.Refs) > chain.MaxBlobSize || w.owed[o.origin]+post.Weight > p.charter.MaxBlockBytes()) {
 			break
 		}
 		wasAsked := slices.ContainsFunc(p.requestsFor(post), func(r *request) bool { return r.origin == o.origin })

@@ -225,7 +225,7 @@ func TestPostsWithoutAUsableSignatureCostAPlanFewSorts(t *testing.T) {
 		}
 	}
 	counter := &sortCounter{fixture: f}
-	if f.Plan(counter, queue.Turn{Height: 1, Room: net.MaxBlobs}); counter.sorts > 6 {
+	if f.Plan(counter, queue.Turn{Height: 1, Room: net.BlockBytes}); counter.sorts > 6 {
 		t.Errorf("it turned to the order %d times", counter.sorts)
 	}
 }

@@ -96,7 +96,7 @@ func (f *fixture) promise(origin int, ns chain.Namespace, blobs int) []chain.Blo
 
 // plan plans a block that has named some blobs, and delivers nothing.
 func (f *fixture) plan(patient bool, taken ...chain.BlobRef) queue.Plan {
-	plan := f.Plan(f, queue.Turn{Height: f.Tip().Height + 1, Room: net.MaxBlobs - len(taken), Taken: taken, Patient: patient})
+	plan := f.Plan(f, queue.Turn{Height: f.Tip().Height + 1, Room: net.BlockBytes - net.WeightOf(taken), Taken: taken, Patient: patient})
 	f.asks = append(f.asks, plan.Asks...)
 	return plan
 }
@@ -522,7 +522,7 @@ func TestThePostThatUsesUpABlocksBytesIsItsLast(t *testing.T) {
 		f := newFixture(t)
 		f.offer(0, "demo", 2)
 		f.offer(1, "demo", 2)
-		turn := queue.Turn{Height: f.Tip().Height + 1, Room: net.MaxBlobs, Spent: net.MaxBlockBytes() - left}
+		turn := queue.Turn{Height: f.Tip().Height + 1, Room: net.BlockBytes, Spent: net.MaxBlockBytes() - left}
 		asks := f.Plan(f, turn).Asks
 		if f.deliver(asks); len(asks) != want || len(picked(f.Plan(f, turn))) != want {
 			t.Errorf("with %d bytes left it asks for %d blobs and picks %d, not %d", left, len(asks), len(picked(f.Plan(f, turn))), want)
@@ -534,7 +534,7 @@ func TestAnOverloadedProposerAsksAFarOriginForWholeBlobsAndWaitsLonger(t *testin
 	f := newFixture(t)
 	f.far.Add(0)
 	f.offer(0, "demo", 1)
-	turn := queue.Turn{Height: f.Tip().Height + 1, Room: net.MaxBlobs}
+	turn := queue.Turn{Height: f.Tip().Height + 1, Room: net.BlockBytes}
 	for range 5 {
 		turn.Slowness.Observe(time.Second)
 	}

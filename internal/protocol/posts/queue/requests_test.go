@@ -388,7 +388,7 @@ func TestAfterAFailedRequestSeveralOriginsAreAskedByLot(t *testing.T) {
 		}
 		f.expectAsks("whole0")
 		f.Wait(transfer + ms)
-		asks := f.Plan(f, queue.Turn{Room: 1, Lot: lot * 0x9e3779b97f4a7c15}).Asks
+		asks := f.Plan(f, queue.Turn{Room: chain.MaxBlobSize, Lot: lot * 0x9e3779b97f4a7c15}).Asks
 		if len(asks) != 3 {
 			t.Fatalf("it asked %v", asks)
 		}

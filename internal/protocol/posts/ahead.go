@@ -1,0 +1,127 @@
+package posts
+
+import (
+	"errors"
+	"maps"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/posts/order"
+	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+)
+
+// givenHeights is for how many heights above its tip a validator keeps what it is given. An origin may be a block ahead.
+const givenHeights = 4
+
+// prefetcher fetches the posts that origins have given to this validator's coming turns. No earlier turn
+// wants them, so it need not know what those take. It only fetches: the [Fetcher] takes a turn over once its parent is sealed.
+type prefetcher struct {
+	queueWorld
+	asker *asker
+	turns map[uint64]*comingTurn
+}
+
+type comingTurn struct {
+	queue     *queue.Queue // nil while it has nothing that the Fetcher has not taken over
+	review    review[bool] // by whether the disks are full
+	isAwaited bool         // posts wait for a later turn
+}
+
+func (p *prefetcher) onOffer(origin int, m *wire.Offer) {
+	if tip := p.Tip().Height; m.Height <= tip || m.Height > tip+givenHeights || !order.HasBulk(p.env.Charter) {
+		return
+	}
+	if p.turns[m.Height] == nil {
+		p.turns[m.Height] = &comingTurn{}
+	}
+	t := p.turns[m.Height]
+	if len(m.Posts) == 0 {
+		t.isAwaited = true
+		return
+	}
+	if t.queue == nil {
+		t.queue, t.review = queue.New(p.env.Charter), review[bool]{}
+	}
+	t.queue.Add(p.queueWorld, origin, m)
+}
+
+// queues returns those of the turns, in their order.
+func (p *prefetcher) queues() (queues []*queue.Queue) {
+	for i := range uint64(givenHeights) {
+		if t := p.turns[p.Tip().Height+1+i]; t != nil && t.queue != nil {
+			queues = append(queues, t.queue)
+		}
+	}
+	return queues
+}
+
+// fetch asks for what has been given to a height, if that is ours. It leaves the reserve to the posts that are still to come.
+func (p *prefetcher) fetch(h *pending.Height) {
+	t, charter := p.turns[h.Number()], p.env.Charter
+	if t == nil || t.queue == nil || h.Proposer() != p.env.Index || !t.review.isDueOrWake(p.env, p.noRoom, t.queue.Version(), rest(t.queue.Len(), restPerOffer)) {
+		return
+	}
+	capacity := p.shares.CapacityIn(0)
+	turn := queue.Turn{Height: h.Number(), Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - max(capacity-order.Reserve(charter), capacity/2), Patient: true}
+	t.review.againAt(p.env, p.asker.plan(t.queue, turn).Overdue)
+}
+
+// handOver moves a turn's offers and bytes to another queue.
+func (p *prefetcher) handOver(height uint64, to *queue.Queue) {
+	if t := p.turns[height]; t != nil && t.queue != nil {
+		to.Absorb(t.queue)
+		t.queue = nil
+	}
+}
+
+func (p *prefetcher) committed(h *chain.Header) {
+	maps.DeleteFunc(p.turns, func(height uint64, _ *comingTurn) bool { return height <= h.Height })
+	for _, q := range p.queues() {
+		q.Commit(h)
+	}
+}
+
+// asker makes plans, and sends what they ask for.
+type asker struct {
+	queueWorld
+	striper  *blobs.Striper
+	declines func(id chain.Hash) // one of this validator's own posts
+	main     func() *queue.Queue
+}
+
+func (a *asker) plan(q *queue.Queue, t queue.Turn) queue.Plan {
+	env, version := a.env, q.Version()
+	t.Lot, t.Slowness, t.ChangesOnly = env.Rand.Uint64(), env.Slowness, a.noRoom
+	plan := q.Plan(a.queueWorld, t)
+	for _, forger := range plan.Forgers {
+		env.Ban(env.Charter.Validators[forger].Key, errors.New("it has offered a post with a false signature"))
+	}
+	for _, ask := range plan.Asks {
+		env.Send(&wire.Want{Commitment: ask.Ref.Commitment, Form: ask.Form}, env.Charter.Validators[ask.Origin].Key)
+		if ask.Form != wire.Whole {
+			a.striper.Collect(ask.Origin, ask.Ref)
+		}
+	}
+	for _, post := range plan.Declined {
+		if post.Origin == env.Index {
+			a.declines(post.ID)
+		} else {
+			env.Send(&wire.Refusal{ID: post.ID}, env.Charter.Validators[post.Origin].Key)
+		}
+	}
+	if checks := plan.Checks; checks != nil {
+		env.Background(func() func() {
+			checks.Run()
+			return func() {
+				q.Checked(checks)
+				a.main().Checked(checks) // It may have taken the turn over.
+			}
+		})
+	}
+	if version != q.Version() {
+		env.WakeAt(env.Now())
+	}
+	return plan
+}

@@ -1,0 +1,80 @@
+package order
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+// Room, turns and shares count weight, which is bytes with a floor for each blob: see [chain.Charter.Weight].
+
+const (
+	// smallBlock is the brief's. Nothing is divided that is no larger.
+	smallBlock = 6 * chain.MaxBlobSize
+	// wideBlobs is the least max_blobs of a wide chain.
+	wideBlobs = 256
+	// largestBatch is the most bytes of a post that can be fetched within a height. A larger one is fetched ahead, as pieces are.
+	largestBatch = 8 * chain.MaxBlobSize
+	// largestCarried is the most bytes of a post that travel in its offer. Asking for them would cost more than sending them.
+	largestCarried = 32 << 10
+	// wideStriped is how many blobs an origin on a wide chain stripes for one turn. With more its links are not idle, and gain nothing by stripes.
+	wideStriped = 16
+)
+
+// Weigh returns the weight of a post. One that a block may hold always fits in an empty one.
+func Weigh(charter *chain.Charter, refs []chain.BlobRef) int {
+	return min(charter.WeightOf(refs), charter.MaxBlockBytes())
+}
+
+// IsWide reports whether a chain's blocks may hold hundreds of blobs. Its budgets then allow for bytes that nobody has asked for,
+// and a height has so many posts that it must not wait for a late one.
+func IsWide(charter *chain.Charter) bool { return charter.MaxBlobs >= wideBlobs }
+
+// HasBulk reports whether a chain's blocks are so large that any post [IsBulk].
+func HasBulk(charter *chain.Charter) bool { return charter.MaxBlockBytes() > smallBlock }
+
+// IsBulk reports whether a post, which may be pieces of a payload, is given to one proposer at a time, who fetches it ahead.
+func IsBulk(charter *chain.Charter, refs []chain.BlobRef, pieces bool) bool {
+	return HasBulk(charter) && (pieces || chain.SizeOf(refs) > largestBatch)
+}
+
+// IsCarried reports whether a post's bytes travel in its offer. A manifest's always do, since only they tell when it can be named.
+func IsCarried(charter *chain.Charter, refs []chain.BlobRef) bool {
+	return (IsWide(charter) || refs[0].Manifest) && chain.SizeOf(refs) <= largestCarried
+}
+
+// MostStriped returns how many blobs an origin sends one turn in stripes.
+func MostStriped(charter *chain.Charter) int {
+	if IsWide(charter) {
+		return wideStriped
+	}
+	return charter.MaxBlobs
+}
+
+// TurnBytes returns how many bytes an honest proposer puts in a block, besides the post that reaches that size.
+// With the eager pace a wide chain makes two blocks in place of one, since a small post waits for all the bytes of its block.
+func TurnBytes(charter *chain.Charter) int {
+	if block := charter.MaxBlockBytes(); charter.Pace == chain.Eager && IsWide(charter) {
+		return max(block/2, min(block, smallBlock))
+	}
+	return charter.MaxBlockBytes()
+}
+
+// Reserve returns how much of a turn is kept free until its seal, for posts within their shares. It is zero if that would not hold a batch.
+func Reserve(charter *chain.Charter) int {
+	if reserve := TurnBytes(charter) / 8; reserve >= smallBlock {
+		return reserve
+	}
+	return 0
+}
+
+// costOf returns how long a share takes to earn some weight, if it earns a full blob in a period.
+func costOf(weight int, period time.Duration) time.Duration {
+	return time.Duration(weight/chain.MaxBlobSize)*period + time.Duration(float64(weight%chain.MaxBlobSize)/chain.MaxBlobSize*float64(period))
+}
+
+// Earned returns how much weight a share earns in some time, in whole tokens.
+func Earned(charter *chain.Charter, share chain.Rate, d time.Duration) int {
+	token := charter.Weight(1)
+	return token * int(d/max(1, costOf(token, share.Period())))
+}

@@ -1,0 +1,60 @@
+package pool
+
+import "github.com/barge-chain/barge/chain"
+
+// block is a committed one, for asking about many posts.
+type block struct {
+	charter  *chain.Charter
+	header   *chain.Header
+	places   map[chain.BlobRef]int // without their sizes, as [chain.BlobRef.Repeats] compares them
+	receipts []chain.Receipt       // nil until one is needed
+	weight   int
+	isFull   bool
+	sated    map[chain.Namespace]bool
+}
+
+func newBlock(charter *chain.Charter, w World, h *chain.Header) *block {
+	b := &block{
+		charter: charter, header: h, places: make(map[chain.BlobRef]int, len(h.Blobs)),
+		weight: charter.WeightOf(h.Blobs), isFull: w.Shares().IsFull(h), sated: w.Shares().Sated(h),
+	}
+	for i, ref := range h.Blobs {
+		ref.Size = 0
+		b.places[ref] = i
+	}
+	return b
+}
+
+func (b *block) find(ref chain.BlobRef) (index int, found bool) {
+	ref.Size = 0
+	index, found = b.places[ref]
+	return index, found
+}
+
+func (b *block) overlaps(refs []chain.BlobRef) bool {
+	for _, ref := range refs {
+		if _, found := b.find(ref); found {
+			return true
+		}
+	}
+	return false
+}
+
+// receiptsFor returns a receipt for each blob, which is zero unless the block has that blob.
+func (b *block) receiptsFor(refs []chain.BlobRef) []chain.Receipt {
+	if b.receipts == nil {
+		b.receipts = b.charter.Receipts(b.header)
+	}
+	receipts := make([]chain.Receipt, len(refs))
+	for i, ref := range refs {
+		if index, found := b.find(ref); found {
+			receipts[i] = b.receipts[index]
+		}
+	}
+	return receipts
+}
+
+// hadRoomFor reports whether the block could have taken a post too.
+func (b *block) hadRoomFor(post *Post) bool {
+	return !b.isFull && !b.sated[post.source.namespace] && b.weight+b.charter.WeightOf(post.Pending()) <= b.charter.MaxBlockBytes()
+}

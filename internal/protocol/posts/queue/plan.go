@@ -1,0 +1,453 @@
+package queue
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/posts/order"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// keptTurns is how many turns' worth of fetched bytes are kept, for the foremost posts.
+const keptTurns = 3
+
+// missedBlock is the age of a post that has missed a block, on a chain that seals at once.
+const missedBlock = 2 * timing.Linger
+
+// Turn is the block that a proposer has to fill.
+type Turn struct {
+	Height uint64
+	Room   int // is the weight that it may still take.
+	// Spent is how many of a full block's bytes are not to be had: those that it holds, and those that
+	// the network could not carry in time. The post that uses up the rest is the block's last.
+	Spent int
+	// Taken is the blobs that it cannot have: those that it has named, or that its parent is about to take.
+	Taken []chain.BlobRef
+	// Had is the bytes that each account has in it.
+	Had order.Had
+	// Repeats is how many committed blobs the posts have signed that it has spread ahead, and not yet named.
+	Repeats int
+	// ReservedOnly means that the turn may never come, so only posts within registered shares are worth fetching.
+	ReservedOnly bool
+	// ChangesOnly means that the disks are too full for anything but a change to the registry.
+	ChangesOnly bool
+	// Patient means that a post whose bytes are on their way keeps its slots.
+	Patient bool
+	// AtOnce means that few such posts are waited for, unless the block has only posts that were given to it ahead. Hurried means that it has named another.
+	AtOnce, Hurried bool
+	// Lot is a random number that no origin knows.
+	Lot uint64
+	// Slowness stretches the time that an origin has to answer, and decides the form that it is asked for.
+	Slowness timing.Slowness
+}
+
+// roomFor returns how much weight the block may still take, if it is to take the foremost of some posts.
+func (t Turn) roomFor(charter *chain.Charter, arranged []*order.Post) (room int) {
+	left := charter.MaxBlockBytes() - t.Spent
+	for i := 0; i < len(arranged) && left > 0 && room < t.Room; i++ {
+		room, left = room+arranged[i].Weight, left-chain.SizeOf(arranged[i].Refs)
+	}
+	return max(0, min(room, t.Room))
+}
+
+// Plan is what to do about a [Turn].
+type Plan struct {
+	Picks    []Pick // the posts to name, in their order
+	Asks     []Ask
+	Awaits   bool      // the bytes of a post that would be picked are on their way
+	Overdue  time.Time // when the next request will be, or zero
+	Forgers  []int     // the origins that have offered a false signature
+	Checks   *Checks   // nil unless a worker is to check signatures
+	Declined []Declined
+}
+
+// Declined is a post that was given to the turn, which has no room for it.
+type Declined struct {
+	Origin int
+	ID     chain.Hash
+}
+
+// Pick is a post whose bytes are here.
+type Pick struct {
+	*order.Post
+	Blobs []chain.Blob
+	// IsSpread means that its shards were sent ahead of its height, so that its slots are spent.
+	IsSpread bool
+	// IsGiven means that its origin has given it to this turn alone.
+	IsGiven bool
+	Signed  chain.VerifiedPost
+}
+
+// Repeats returns how many committed blobs its signature names.
+func (p Pick) Repeats() int { return len(p.Signed.Refs()) - len(p.Refs) }
+
+// End returns when its signature does.
+func (p Pick) End() time.Duration { return p.Signed.End() }
+
+// planner makes one plan.
+type planner struct {
+	*state
+	Plan
+	world    World
+	checker  *checker
+	lot      uint64
+	now      time.Time
+	slowness timing.Slowness
+	elapsed  time.Duration // of a block that was sealed now
+	offers   [][]*offer    // for each post, by its [order.Post.Index]; those with the fewest repeats first
+	byPost   map[chain.Hash][]*request
+	taken    order.Taken
+	carried  map[chain.Hash]chain.Blob
+	placed   map[*order.Post]bool // the posts that are here or on their way, and that the block has room for
+}
+
+// Plan looks through all the offers. The requests that it returns count as sent.
+func (q *Queue) Plan(w World, t Turn) Plan {
+	p := &planner{state: &q.state, world: w, lot: t.Lot, slowness: t.Slowness, now: w.Now(), elapsed: q.charter.ElapsedAt(w.Tip(), w.Clock())}
+	p.checker = &checker{state: p.state, world: w, elapsed: p.elapsed}
+	p.taken, p.carried, p.placed = order.NewTaken(t.Taken), map[chain.Hash]chain.Blob{}, map[*order.Post]bool{}
+	posts, manifests := p.gather(t)
+	owed := p.review()
+	if t.ReservedOnly {
+		posts = slices.DeleteFunc(p.arrange(posts, t, p.mayCome), func(post *order.Post) bool { return !post.Reserved() })
+	}
+	wanted := p.arrange(posts, t, p.mayCome)
+	room := t.Room
+	t.Room = t.roomFor(q.charter, wanted)
+	draw(p, owed, p.request(owed, wanted, t.Room))
+	// A block that has a rollup's post waits only for more of those, or offers without bytes would delay it in every round.
+	// It also waits for a batch whose turn it is, which could not fit once that post was named.
+	serves := slices.ContainsFunc(wanted, (*order.Post).Reserved) || slices.ContainsFunc(t.Taken, p.hasShare)
+	atOnce := t.AtOnce && (t.Hurried || slices.ContainsFunc(wanted, func(post *order.Post) bool { return !p.isGiven(post) && p.holds(post.Refs) }))
+	awaits := func(post *order.Post) bool {
+		return t.Patient && p.isComing(post) && (post.Reserved() || post.Advanced || !serves) && (!atOnce || p.isWorthWaiting(post))
+	}
+	// Posts without bytes are left out of this order, or they would use up the tokens of their accounts.
+	arranged := p.arrange(posts, t, func(post *order.Post) bool { return p.holds(post.Refs) || awaits(post) })
+	used := p.pick(arranged, t)
+	if t.Room, t.Taken = room-used, nil; !t.ReservedOnly {
+		if manifests = slices.DeleteFunc(manifests, func(post *order.Post) bool { return !p.isComplete(post) }); len(manifests) > 0 {
+			p.pick(w.Shares().InTurns(manifests, len(manifests)), t)
+		}
+		p.decline(posts)
+	}
+	p.trim(arranged)
+	p.Forgers, p.Checks = p.checker.forgers, p.checker.checks
+	return p.Plan
+}
+
+// isWorthWaiting reports whether a block that is sealed at once waits for a post all the same. One that was given
+// ahead has usually had a height or two to come. Where heights are quicker than that, it gets as long as any other.
+func (p *planner) isWorthWaiting(post *order.Post) bool {
+	if !p.isGiven(post) {
+		return post.Advanced || !post.Spare && post.Waited > missedBlock
+	}
+	ends := p.requestsFor(post)[0].at.Add(p.slowness.Stretch(timing.Linger))
+	if p.now.Before(ends) && (p.Overdue.IsZero() || ends.Before(p.Overdue)) {
+		p.Overdue = ends
+	}
+	return post.Advanced || p.now.Before(ends)
+}
+
+func (p *planner) isGiven(post *order.Post) bool {
+	return slices.ContainsFunc(p.offers[post.Index], func(o *offer) bool { return o.given })
+}
+
+// decline hands back the posts that were given to the turn and have no place in it, so that their origins can give them to the next.
+func (p *planner) decline(posts []*order.Post) {
+	for _, post := range posts {
+		if !p.isGiven(post) || p.placed[post] || len(p.requestsFor(post)) > 0 || p.fetched[post.Refs[0].Commitment].Size() > 0 {
+			continue
+		}
+		if first := p.offers[post.Index][0]; first.checking || p.checker.isUnchecked(first) && p.checker.checks != nil && len(p.checker.checks.offers) == mostChecked {
+			continue
+		}
+		for _, o := range p.offers[post.Index] {
+			if o.given && !o.void {
+				p.release(o)
+				p.Declined = append(p.Declined, Declined{o.origin, o.id})
+			}
+		}
+	}
+}
+
+// isComplete reports whether all the pieces of a manifest are committed, or will be before it.
+func (p *planner) isComplete(post *order.Post) bool {
+	manifest := p.carried[post.Refs[0].Commitment]
+	return chain.CheckManifest(post.Refs[0], manifest.Bytes(), func(piece chain.BlobRef) bool {
+		if p.taken.Has(piece) || p.committed[piece] {
+			return true
+		}
+		// The block may be sealed a little later than it is planned.
+		if _, isRecent := p.world.Earlier(piece, p.elapsed+p.charter.LongestGap()); isRecent {
+			p.committed[piece] = true
+		}
+		return p.committed[piece]
+	}) == nil
+}
+
+func (p *planner) hasShare(ref chain.BlobRef) bool {
+	registration, _ := p.world.Registry().Lookup(ref.Namespace)
+	return registration.Share > 0
+}
+
+// gather makes one post of all the offers of it, and leaves out those that the block could not hold.
+// It returns apart the manifests that lack pieces, which take no token and no room.
+func (p *planner) gather(t Turn) (posts, manifests []*order.Post) {
+	byID := map[chain.Hash]*order.Post{}
+	for _, origin := range p.origins {
+		for _, o := range origin.offers {
+			isChange := o.refs[0].IsDocument()
+			if o.void || isChange && origin.voidChange || !isChange && t.ChangesOnly || !timing.Lasts(p.charter, o.signed.Time, p.elapsed) || p.taken.Overlaps(o.refs) {
+				continue
+			}
+			for _, blob := range o.blobs {
+				p.carried[blob.Commitment()] = blob
+			}
+			post := byID[o.id]
+			if post == nil {
+				post = &order.Post{Author: o.signed.Author, Refs: o.refs, Index: len(posts)}
+				byID[o.id], posts, p.offers = post, append(posts, post), append(p.offers, nil)
+			}
+			p.offers[post.Index] = append(p.offers[post.Index], o)
+		}
+	}
+	for _, post := range posts {
+		slices.SortStableFunc(p.offers[post.Index], func(a, b *offer) int { return a.repeats() - b.repeats() })
+		post.Waited = ageOf(p, p.offers[post.Index])
+	}
+	posts = slices.DeleteFunc(posts, func(post *order.Post) bool {
+		waits := post.Refs[0].Manifest && !p.isComplete(post)
+		if waits {
+			manifests = append(manifests, post)
+		}
+		return waits
+	})
+	return posts, manifests
+}
+
+// ageOf returns how long a post has waited. Anybody can copy an offer, so a claim that it is older than its signature bears out counts only
+// if its author makes it. If the author has signed no first try, it also counts as far as every origin makes it: an outage leaves such posts.
+// A copy can be forged too, so a signature is checked if it makes the post older than the others do.
+func ageOf(p *planner, offers []*offer) time.Duration {
+	age, borneOut := p.now.Sub(offers[0].since), offers[0].signed.SignedAge(p.elapsed)
+	for _, o := range offers {
+		age, borneOut = min(age, p.now.Sub(o.since)), min(borneOut, o.signed.SignedAge(p.elapsed))
+		if o.signed.FirstTry.Stated {
+			age = min(age, max(0, o.signed.SignedAge(p.elapsed)))
+		}
+	}
+	for _, o := range offers {
+		claimed := p.now.Sub(o.since)
+		if o.signed.Author == p.charter.Validators[o.origin].Key {
+			age = max(age, claimed)
+			continue
+		}
+		age = max(age, min(claimed, borneOut))
+		if claimed = min(claimed, o.signed.SignedAge(p.elapsed)); claimed > age && p.checker.verify(o) {
+			age = claimed
+		}
+	}
+	return age
+}
+
+// arrange orders the posts that count. One that takes a token must have a good signature, or it could make the real posts of its account wait.
+func (p *planner) arrange(posts []*order.Post, t Turn, counts func(*order.Post) bool) []*order.Post {
+	posts = slices.DeleteFunc(slices.Clone(posts), func(post *order.Post) bool { return !counts(post) })
+	isUnsigned := func(post *order.Post) bool { return p.signature(post).IsZero() }
+	arranged := p.world.Shares().Arrange(posts, t.Taken...)
+	if kept := withinRepeats(p, arranged, t); len(kept) < len(arranged) {
+		posts, arranged = kept, p.world.Shares().Arrange(kept, t.Taken...)
+	}
+	if slices.ContainsFunc(arranged, func(post *order.Post) bool { return !post.Spare && isUnsigned(post) }) {
+		// The next in line may be no better, so checking them all is cheaper than sorting again for each.
+		arranged = p.world.Shares().Arrange(slices.DeleteFunc(posts, isUnsigned), t.Taken...)
+	}
+	shares, had := p.world.Shares(), order.Had{}
+	shares.AdvanceBatch(arranged, t.Height)
+	maps.Copy(had, t.Had)
+	return shares.Halve(p.givenFirst(arranged), had)
+}
+
+// givenFirst puts back the posts of the commons, and those beyond their shares, that would displace what has been fetched ahead.
+// They still get the reserve. Under a backlog their origins give them to a turn ahead too, where the order decides.
+func (p *planner) givenFirst(arranged []*order.Post) []*order.Post {
+	if !order.IsWide(p.charter) || !slices.ContainsFunc(arranged, p.isGiven) {
+		return arranged
+	}
+	var last []*order.Post
+	arranged = slices.DeleteFunc(arranged, func(post *order.Post) bool {
+		waits := !post.Reserved() && !post.Advanced && !p.isGiven(post) && !order.IsCarried(p.charter, post.Refs)
+		if waits {
+			last = append(last, post)
+		}
+		return waits
+	})
+	return append(arranged, last...)
+}
+
+// withinRepeats returns the foremost posts for whose repeats a seal has room. The others are not even checked, since that looks each repeat up.
+func withinRepeats(p *planner, arranged []*order.Post, t Turn) (kept []*order.Post) {
+	left, taken := wire.SealedBlobs(p.charter.MaxBlobs)-p.charter.MaxBlobs-t.Repeats, p.taken
+	if p.charter.MaxBlobs*(p.charter.MaxBlobs-1) <= left {
+		return arranged
+	}
+	for _, named := range p.named {
+		if taken.Overlaps(named.Refs()) {
+			left -= len(slices.DeleteFunc(slices.Clone(named.Refs()), func(ref chain.BlobRef) bool { return taken.Overlaps([]chain.BlobRef{ref}) }))
+		}
+	}
+	for _, post := range arranged {
+		offers := p.offers[post.Index]
+		repeats := offers[0].repeats()
+		if repeats <= max(0, left) && repeats < offers[len(offers)-1].repeats() {
+			// Anybody can pad a copy or cut it short, so only the signature that will be used counts.
+			repeats = max(0, len(p.signature(post).Refs())-len(post.Refs))
+		}
+		if repeats == 0 || repeats <= left {
+			kept, left = append(kept, post), left-repeats
+		}
+	}
+	return kept
+}
+
+func (p *planner) blob(ref chain.BlobRef) (chain.Blob, bool) {
+	blob, ok := p.fetched[ref.Commitment]
+	if !ok {
+		blob, ok = p.carried[ref.Commitment]
+	}
+	if !ok {
+		blob, ok = p.world.Blob(ref.Commitment)
+	}
+	return blob, ok && ref.Matches(blob)
+}
+
+func (p *planner) holds(refs []chain.BlobRef) bool {
+	return !slices.ContainsFunc(refs, func(ref chain.BlobRef) bool { _, ok := p.blob(ref); return !ok })
+}
+
+// pick gives the slots to the foremost posts that fit whole, and returns the weight that it has given.
+func (p *planner) pick(arranged []*order.Post, t Turn) (used int) {
+	room, taken, hasChange := t.Room, p.taken, slices.ContainsFunc(t.Taken, chain.BlobRef.IsDocument)
+	for _, post := range arranged {
+		if room <= 0 {
+			break
+		}
+		isChange := post.Account.IsDocument()
+		if post.Weight > room || p.signature(post).IsZero() || taken.Overlaps(post.Refs) || isChange && hasChange {
+			continue
+		}
+		if !p.holds(post.Refs) {
+			room, p.Awaits = room-post.Weight, true
+			continue
+		}
+		pick := Pick{Post: post, Signed: p.signature(post), IsGiven: p.isGiven(post)}
+		for _, ref := range post.Refs {
+			blob, _ := p.blob(ref)
+			pick.Blobs = append(pick.Blobs, blob)
+		}
+		if isChange && p.world.CheckChange(pick.Blobs[0], chain.Receipt{}) != nil {
+			for _, o := range p.offers[post.Index] {
+				p.origins[o.origin].voidChange = true
+			}
+		} else {
+			p.Picks, room, hasChange = append(p.Picks, pick), room-post.Weight, hasChange || isChange
+			taken.Add(post.Refs)
+		}
+	}
+	return t.Room - room
+}
+
+// trim drops the fetched bytes of all but the foremost posts.
+func (p *planner) trim(arranged []*order.Post) {
+	kept, weight, most := map[chain.Hash]chain.Blob{}, 0, keptTurns*order.TurnBytes(p.charter)
+	for _, blob := range p.fetched {
+		weight += p.charter.Weight(blob.Size())
+	}
+	if weight <= most {
+		return
+	}
+	weight = 0
+	keep := func(refs []chain.BlobRef) {
+		for _, ref := range refs {
+			if blob, ok := p.fetched[ref.Commitment]; ok && kept[ref.Commitment].Size() == 0 {
+				kept[ref.Commitment], weight = blob, weight+p.charter.Weight(blob.Size())
+			}
+		}
+	}
+	for _, r := range p.requests {
+		if !r.overdue {
+			keep(r.refs) // A batch arrives blob by blob.
+		}
+	}
+	for i := 0; i < len(arranged) && weight < most; i++ {
+		keep(arranged[i].Refs)
+	}
+	p.fetched = kept
+}
+
+// Name notes that our stream has named some posts, whose signatures its seal will need.
+func (q *Queue) Name(picks []Pick) {
+	for _, pick := range picks {
+		q.named = append(q.named, pick.Signed)
+	}
+}
+
+// Signatures returns those of a stream's blobs that a block with that [chain.Header.Elapsed] may hold, and the signed posts
+// that its seal then needs. The other blobs have lost their signatures since they were named, to time or to a restart.
+// It keeps a post whole or not at all, since validators refuse a header with a part of one.
+func (q *Queue) Signatures(w World, named []chain.BlobRef, elapsed time.Duration) (refs []chain.BlobRef, signed []chain.SignedPost) {
+	p, room := &planner{state: &q.state, world: w, elapsed: elapsed, checker: &checker{state: &q.state, world: w, elapsed: elapsed}}, wire.SealedBlobs(q.charter.MaxBlobs)
+	for len(named) > 0 {
+		post, count := p.leading(q.named, named, room)
+		if count == 0 {
+			post, count = p.leading(p.recall(named), named, room)
+		}
+		if count > 0 {
+			refs, signed, room = append(refs, named[:count]...), append(signed, post), room-len(post.Refs)
+		}
+		named = named[max(1, count):]
+	}
+	return refs, signed
+}
+
+// leading returns a usable post whose uncommitted blobs are the first of some, and their number, or zero. It may
+// list room blobs at most. It prefers the last of the posts, since the others may be from a stream of an earlier round.
+func (p *planner) leading(posts []chain.VerifiedPost, blobs []chain.BlobRef, room int) (chain.SignedPost, int) {
+	for _, post := range slices.Backward(posts) {
+		if !slices.Contains(post.Refs(), blobs[0]) || len(post.Refs()) > room || !post.ValidAt(p.elapsed) || p.world.Registry().Authorise(post) != nil {
+			continue
+		}
+		if pending := pool.Uncommitted(p.world, post); beginsWith(blobs, pending) {
+			return post.Signed(), len(pending)
+		}
+	}
+	return chain.SignedPost{}, 0
+}
+
+// recall finds among the offers the signatures of the first of some blobs that were named before a restart.
+// The longest come last, so that no post of a part of a batch is taken for the batch.
+func (p *planner) recall(blobs []chain.BlobRef) []chain.VerifiedPost {
+	var found []*offer
+	for _, origin := range p.origins {
+		if i := slices.IndexFunc(origin.offers, func(o *offer) bool { return beginsWith(blobs, o.refs) }); i >= 0 {
+			if o := origin.offers[i]; p.checker.verify(o) {
+				found = append(found, o)
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b *offer) int { return len(a.refs) - len(b.refs) })
+	posts := make([]chain.VerifiedPost, len(found))
+	for i, o := range found {
+		posts[i] = o.verified
+	}
+	return posts
+}
+
+func beginsWith(blobs, first []chain.BlobRef) bool {
+	return len(first) > 0 && len(first) <= len(blobs) && slices.Equal(blobs[:len(first)], first)
+}
