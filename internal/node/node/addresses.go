@@ -1,0 +1,167 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/monotonic"
+	"github.com/barge-chain/barge/internal/net/p2p"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/node/addresses"
+)
+
+// gossipEvery is how often a node compares its addresses with one peer's.
+const gossipEvery = time.Second
+
+// processStart outlasts the restarts of a node within its process.
+var processStart = sync.OnceValue(monotonic.Now)
+
+// locator carries the messages of package addresses.
+type locator struct {
+	node *node
+	twin chan error // gets why this node must stop
+
+	mu    sync.Mutex
+	book  *addresses.Book
+	watch *addresses.Watch
+	// warnedAt is when the log last spoke of a newer copy of this node.
+	warnedAt time.Time
+}
+
+func (n *node) newLocator() *locator {
+	h, began := n.home, processStart()
+	kept, err := h.Addresses()
+	if err != nil {
+		n.log.Warn("cannot read where nodes have moved to, so this node knows only its contacts until a peer tells it", "error", err.Error())
+	}
+	config := addresses.Config{
+		Genesis: h.Genesis, Key: h.Key, Advertise: n.network.Self().Address, Sequence: uint64(max(1, n.clock.read().Time)), Send: n.network.Send,
+		IsMember: func(key chain.PublicKey) bool {
+			return h.Genesis.NewestCharter().IndexOf(key) >= 0 || h.Genesis.CharterAt(n.store.Bounds().Tip.Height+1).IndexOf(key) >= 0
+		},
+		Moved: func(a chain.Address) { n.network.Relocate(a.Key, a.Address) },
+	}
+	for _, c := range h.Contacts() {
+		config.Contacts = append(config.Contacts, c.Key)
+	}
+	return &locator{
+		node: n, twin: make(chan error, 1), book: addresses.NewBook(config, kept),
+		watch: addresses.NewWatch(h.Genesis, h.Key, max(1, rand.Uint64()), func() time.Duration { return monotonic.Now().Sub(began) }),
+	}
+}
+
+// contacts returns whom a replica is to dial under a charter. For a validator that is every member, also
+// one that the configuration lacks: its address comes from the peers. A member that has replaced its key is known by its name.
+func (n *node) contacts(charter *chain.Charter) []wire.Contact {
+	contacts, isValidator := n.home.Contacts(), charter.IndexOf(n.home.Key.Public()) >= 0
+	for _, v := range charter.Validators {
+		switch i := slices.IndexFunc(contacts, func(c wire.Contact) bool { return c.Name == v.Name }); {
+		case slices.ContainsFunc(contacts, func(c wire.Contact) bool { return c.Key == v.Key }):
+		case i >= 0:
+			contacts[i].Key = v.Key
+		case isValidator:
+			contacts = append(contacts, wire.Contact{Key: v.Key, Name: v.Name})
+		}
+	}
+	return contacts
+}
+
+// observe sees each event of the network, and reports whether it is a message for the locator alone.
+func (l *locator) observe(e p2p.Event) (taken bool) {
+	switch e.Message.(type) {
+	case *wire.Addresses, *wire.Presence:
+		taken = true
+	default:
+		if e.Kind == p2p.Message {
+			return false
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	peer := e.Peer.Key
+	switch e.Kind {
+	case p2p.Connected:
+		l.book.Connected(peer)
+		l.introduce(peer)
+	case p2p.Disconnected:
+		l.book.Disconnected(peer)
+	case p2p.Message:
+		if err := l.receive(peer, e.Message); err != nil {
+			l.node.network.Ban(peer, err)
+		}
+	}
+	return taken
+}
+
+func (l *locator) introduce(peer chain.PublicKey) {
+	l.node.network.Send(&wire.Presence{Presence: l.watch.Presence(l.book.Own())}, peer)
+}
+
+func (l *locator) receive(from chain.PublicKey, m wire.Message) error {
+	presence, ok := m.(*wire.Presence)
+	if !ok {
+		return l.book.Receive(from, m.(*wire.Addresses))
+	}
+	if presence.Address.Key == from {
+		if other, found := l.watch.Relay(presence.Presence); found {
+			l.node.network.Send(&wire.Presence{Presence: other}, from)
+		}
+		return l.book.Learn(presence.Address)
+	}
+	switch l.watch.Judge(presence.Presence) {
+	case addresses.Forged:
+		return errors.New("it shows a presence that this node's key has not signed")
+	case addresses.Older:
+		select {
+		case l.twin <- addresses.TwinError(presence.Presence):
+		default:
+		}
+	case addresses.Newer:
+		if now := monotonic.Now(); now.Sub(l.warnedAt) >= reportEvery {
+			l.warnedAt = now
+			l.node.log.Warn("a newer process has this node's key too, and is being told to stop", "its_address", presence.Address.Address)
+		}
+	}
+	// An earlier run, or a copy, may have signed another address with a higher number.
+	err := l.book.Learn(presence.Address)
+	l.introduce(from)
+	return err
+}
+
+// run passes addresses on and keeps them, until the node stops or must stop.
+func (l *locator) run(ctx context.Context) error {
+	defer l.keep()
+	ticker := time.NewTicker(gossipEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-l.twin:
+			return err
+		case <-ticker.C:
+		}
+		l.mu.Lock()
+		l.book.Tick()
+		l.watch.Forget()
+		l.mu.Unlock()
+		l.keep()
+	}
+}
+
+func (l *locator) keep() {
+	l.mu.Lock()
+	changed := l.book.TakeChanges()
+	l.mu.Unlock()
+	if changed == nil {
+		return
+	}
+	if err := l.node.home.KeepAddresses(changed); err != nil {
+		l.node.log.Warn("cannot keep where nodes have moved to, so this node would forget that at a restart", "error", err.Error())
+	}
+}
