@@ -42,6 +42,7 @@ type Origin struct {
 	Seed       uint64 `json:"seed"`
 	Heights    int    `json:"heights,omitempty"`
 	Quiet      int    `json:"quiet,omitempty"`
+	Eager      bool   `json:"eager,omitempty"`
 }
 
 // Rule says: in these rounds, this long after this has happened, do this to those validators.
@@ -127,6 +128,8 @@ const (
 	wanted       Trigger = "sent want"
 	gotOffer     Trigger = "got offer" // from an honest origin
 	asked        Trigger = "sent progress"
+	opened       Trigger = "sent open" // which in round 0 shows that it is about to give up
+	hurried      Trigger = "sent hurry"
 
 	byFirst, byEnough, byLast, byProposer Subject = "first", "enough", "last", "proposer"
 
@@ -135,6 +138,7 @@ const (
 
 	sendOpens       Move = "opens"    // those that all validators sign, and not only the proposer
 	sendProgress    Move = "progress" // which says that the sender is a height behind
+	sendHurry       Move = "hurry"    // although no post may wait
 	sendOpen        Move = "open"
 	sendParts       Move = "parts"
 	sendSeal        Move = "seal" // in an honest proposer's round, its own seal is passed on
@@ -205,12 +209,12 @@ const (
 var (
 	allRounds   = []Rounds{"", "", "", "0", "0", "1", "1", "2", "3", "1+", "2+"}
 	allTurns    = []Turn{"", "", "", liarsTurn, honestTurn, beforeLiar, beforeHonest}
-	allTriggers = []Trigger{entered, entered, tick, due, gotOpens, sawSeal, prevoted, gotPrevotes, precommitted, gotCommits, wanted, gotOffer, asked}
+	allTriggers = []Trigger{entered, entered, tick, due, gotOpens, sawSeal, prevoted, gotPrevotes, precommitted, gotCommits, wanted, gotOffer, asked, opened, hurried}
 	allSubjects = []Subject{"", "", "", byFirst, byEnough, byLast, byProposer}
 	allWaits    = []Wait{"", "", "", "", "", voteWait, voteWait, openWait, sealWait, twoSealWaits, reproposalWait, fetchWait, catchUpWait}
 	allMoves    = []Move{
 		sendOpen, sendOpens, sendOpens, sendProgress, sendParts, sendSeal, sendSeal, sendSeal, sendPrevote, sendPrevote, sendPrevote, sendPrecommit, sendPrecommit,
-		sendPolka, sendPolka, sendCommit, hangUp, overspend,
+		sendPolka, sendPolka, sendCommit, hangUp, overspend, sendHurry,
 		sendOffer, sendOffer, sendPost, sendHandover, sendShards, sendShards, sendRelays, sendEarlyShards, sendStripes, sendPieces, sendWant, sendBlobs, sendAnswer,
 		delayStream, delayPrevotes, delayPrecommits, delayAll, delayOwn,
 	}

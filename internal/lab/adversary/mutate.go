@@ -60,7 +60,7 @@ func (r Rule) tidy() Rule {
 		r.Block, r.Else, r.Shift, r.From = "", "", "", ""
 	case hangUp, overspend:
 		r.Block, r.Else, r.Shift = "", "", ""
-	case sendOpen, sendOpens, sendProgress, sendCommit, sendAnswer, sendEarlyShards, sendStripes, sendPieces:
+	case sendOpen, sendOpens, sendProgress, sendHurry, sendCommit, sendAnswer, sendEarlyShards, sendStripes, sendPieces:
 		r.Block, r.Else, r.Lasts = "", "", 0
 	default:
 		r.Lasts = 0

@@ -32,6 +32,7 @@ var (
 	posts      = flag.Int("posts", 1000, "TestMeasure: how many posts to measure")
 	registered = flag.Bool("registered", false, "the sequencers sign their posts, in namespaces with shares")
 	flooding   = flag.Bool("flood", false, "all the liars also post, offer, litter and ask in every round")
+	eager      = flag.Bool("eager", false, "the chain has the eager pace")
 	fullBlobs  = flag.Bool("full-blobs", false, "blobs have their real size")
 )
 
@@ -47,7 +48,7 @@ func trials(t *testing.T, defaultSizes string) (all []Trial) {
 		for i := range uint64(*seeds) {
 			all = append(all, Trial{
 				Validators: n, Seed: *seed + i, Heights: *heights, Patience: 5 * time.Minute, MaxLost: *maxLost, Quiet: *quiet,
-				Registered: *registered, Flood: *flooding, FullBlobs: *fullBlobs,
+				Registered: *registered, Flood: *flooding, FullBlobs: *fullBlobs, Eager: *eager,
 			})
 		}
 	}
@@ -118,7 +119,7 @@ func TestSearch(t *testing.T) {
 		shown[f.Genome.moves()] = true
 		fmt.Printf("\nFinding %d scores %.2f: %s\n", i+1, f.Score, f.Genome)
 		last := games[len(games)-1]
-		if f.Genome.Found = (Origin{last.Validators, last.Seed, last.Heights, last.Quiet}); *saveTo != "" {
+		if f.Genome.Found = (Origin{last.Validators, last.Seed, last.Heights, last.Quiet, last.Eager}); *saveTo != "" {
 			if err := f.Genome.Save(filepath.Join(*saveTo, fmt.Sprintf("%s-%d-%d.json", *goalName, *seed, i+1))); err != nil {
 				t.Error(err)
 			}
@@ -132,7 +133,7 @@ func replays(t *testing.T, genome Genome, defaultSizes string) []Trial {
 	all := trials(t, defaultSizes)
 	if o := genome.Found; o.Validators > 0 {
 		found := all[0]
-		found.Validators, found.Seed, found.Heights, found.Quiet = o.Validators, o.Seed, o.Heights, o.Quiet
+		found.Validators, found.Seed, found.Heights, found.Quiet, found.Eager = o.Validators, o.Seed, o.Heights, o.Quiet, o.Eager
 		return append([]Trial{found}, all...)
 	}
 	return all

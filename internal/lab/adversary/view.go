@@ -47,15 +47,16 @@ type round struct {
 
 // proposal is what has been proposed in a round, or made ready.
 type proposal struct {
-	sealed     *chain.Header // the first that was
-	honestSeal *wire.Seal    // if the proposer is honest
-	reproposed bool
-	sealShown  chain.Set // who has been sent a seal, and so ignores any other
-	fresh      map[Block]*chain.Header
-	junk       []chain.Blob
-	lures      map[lureKey][]chain.SignedPost
-	coded      map[string][][]wire.Message // a lying proposer's shards, by their blobs and then by batch
-	dealt      map[int][]wire.Message      // an honest proposer's, by the liar that owns them
+	sealed      *chain.Header // the first that was
+	honestSeal  *wire.Seal    // if the proposer is honest
+	reproposed  bool
+	sealShown   chain.Set     // who has been sent a seal, and so ignores any other
+	sealShownAt time.Duration // to the last of them
+	fresh       map[Block]*chain.Header
+	junk        []chain.Blob
+	lures       map[lureKey][]chain.SignedPost
+	coded       map[string][][]wire.Message // a lying proposer's shards, by their blobs and then by batch
+	dealt       map[int][]wire.Message      // an honest proposer's, by the liar that owns them
 }
 
 // tally is the honest votes of one step, by digest in the order of first appearance.

@@ -137,14 +137,9 @@ func (s *search) lateReports(at state, self int8, sure []message) (moves []*move
 
 // outlastsReports reports whether a timer is longer than the longest wait for reports, which begins no later.
 func outlastsReports(e event, round int) bool {
-	longest := timing.ReportsTimeout(round) + timing.FetchTimeout(round)
-	switch e {
-	case event(consensus.Proposal):
-		return timing.ReproposalTimeout(round) > longest
-	case event(consensus.Prevotes), event(consensus.Precommits):
-		return timing.VoteTimeout(round) > longest
-	}
-	return false
+	// In a later round the waits for votes end no sooner than that for a proposal would.
+	isWait := e == event(consensus.Proposal) || e == event(consensus.Prevotes) || e == event(consensus.Precommits)
+	return isWait && timing.ReproposalTimeout(round) > timing.ReportsTimeout(round)+timing.FetchTimeout(round)
 }
 
 func isEmpty(moves [validators][]*move) bool {

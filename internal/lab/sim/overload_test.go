@@ -117,8 +117,16 @@ func TestNodesThatShareACoreSaveEveryPost(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
+	for _, pace := range []chain.Pace{chain.Steady, chain.Eager} {
+		t.Run(string(pace), func(t *testing.T) { shareACore(t, pace) })
+	}
+}
+
+func shareACore(t *testing.T, pace chain.Pace) {
+	t.Parallel()
 	const seconds, grace, mostCopies = 60, 60 * time.Second, 2.5
 	s := onLimitedMachines(*crowdedValidators, *crowdedValidators/5)
+	s.pace = pace
 	s.latency, s.bandwidth = time.Millisecond, 1_250_000_000
 	s.retention = time.Hour
 	stage(t, s, func(w *world) {

@@ -55,6 +55,7 @@ type plot struct {
 	headers map[chain.Hash]*chain.Header
 	votes   map[chain.Position]map[int]chain.Statement
 	polkas  map[int]*wire.Quorum
+	sealed  map[int]chain.Time // when each round's seal arrives
 }
 
 type letter struct {
@@ -68,7 +69,7 @@ func newPlot(t *testing.T, g *chaintest.Network, liars []int, lateIn chain.Step)
 	p := &plot{
 		Network: g, t: t, order: proposers.New(g.Charter).Order(1), liars: liars, lateIn: lateIn, now: g.Time,
 		nodes: map[int]*scene{}, mail: map[chain.Time][]letter{}, headers: map[chain.Hash]*chain.Header{},
-		votes: map[chain.Position]map[int]chain.Statement{}, polkas: map[int]*wire.Quorum{},
+		votes: map[chain.Position]map[int]chain.Statement{}, polkas: map[int]*wire.Quorum{}, sealed: map[int]chain.Time{},
 	}
 	for i := range g.Validators {
 		if !slices.Contains(liars, i) {
@@ -162,7 +163,7 @@ func (p *plot) propose(round int) {
 		}
 		draft.Time, draft.Round, draft.Proposer, draft.Missed = max(draft.Time, p.now), round, liar, p.order.Before(round)
 		h := p.Extend(p.Anchor(), draft)
-		p.headers[h.Hash()] = h
+		p.headers[h.Hash()], p.sealed[round] = h, max(p.now+plotDelay, p.Time.Add(timing.Launch)) // No round begins sooner.
 		seal := p.SignStatement(p.Keys[liar], chain.Position{Height: 1, Round: round, Step: chain.Seal}, h.Hash())
 		p.lie(p.now+plotDelay, liar, &wire.Seal{Statement: seal, Header: h}, to)
 	}
@@ -170,7 +171,7 @@ func (p *plot) propose(round int) {
 
 func (p *plot) overhear(m wire.Message) {
 	if seal, ok := m.(*wire.Seal); ok {
-		p.headers[seal.Header.Hash()] = seal.Header
+		p.headers[seal.Header.Hash()], p.sealed[seal.Statement.Round] = seal.Header, p.now+plotDelay
 	}
 	for _, vote := range wire.Statements(m) {
 		if _, known := p.votes[vote.Position][vote.Signer]; known || !vote.Step.IsVote() || p.nodes[vote.Signer] == nil {
@@ -185,6 +186,15 @@ func (p *plot) overhear(m wire.Message) {
 	}
 }
 
+// endOfWait returns when the wait for the votes on an empty block ends, given when its seal and a quorum of them arrived. It is exact in round 0.
+func endOfWait(at chain.Position, sealed, quorum chain.Time) chain.Time {
+	voted := sealed.Add(timing.VoteTimeout(at.Round))
+	if at.Step == chain.Precommit {
+		voted = voted.Add(timing.Delay(at.Round))
+	}
+	return max(voted, quorum.Add(timing.Delay(at.Round)))
+}
+
 // startWait completes a quorum of votes for everyone at one moment, and so knows when their wait ends.
 func (p *plot) startWait(at chain.Position) {
 	starts := p.now + plotDelay
@@ -197,7 +207,7 @@ func (p *plot) startWait(at chain.Position) {
 		p.lie(starts, p.liars[0], p.polkas[at.Round-1], p.order.Proposer(at.Round+1)) // So it proposes what the victim is about to give up.
 	}
 	if polka := p.polkas[at.Round]; polka != nil && at.Step == p.lateIn {
-		p.lie(starts.Add(timing.VoteTimeout(at.Round))-plotMargin, p.liars[0], polka, p.victim(at.Round))
+		p.lie(endOfWait(at, p.sealed[at.Round], starts)-plotMargin, p.liars[0], polka, p.victim(at.Round))
 	}
 }
 

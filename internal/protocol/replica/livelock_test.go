@@ -7,7 +7,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/proposers"
-	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // Three honest validators are 10 ms apart and lose nothing. The fourth keeps its prevote to itself,
@@ -45,9 +44,10 @@ func TestALiarCannotHideAPolkaInEveryRound(t *testing.T) {
 
 	headers, prevotes, polkas := map[chain.Hash]*chain.Header{first.Hash(): first}, map[int]map[int]chain.Statement{}, map[int]chain.Proof{}
 	var locked chain.Set // in round 0
+	sealed := map[int]chain.Time{0: first.Time}
 	overhear := func(m wire.Message) {
 		if seal, ok := m.(*wire.Seal); ok {
-			headers[seal.Header.Hash()] = seal.Header
+			headers[seal.Header.Hash()], sealed[seal.Statement.Round] = seal.Header, now+delay
 		}
 		for _, vote := range wire.Statements(m) {
 			r := vote.Round
@@ -63,7 +63,7 @@ func TestALiarCannotHideAPolkaInEveryRound(t *testing.T) {
 			if prevotes[r][vote.Signer] = vote; len(prevotes[r]) < 3 {
 				continue
 			}
-			ends := (now + delay).Add(timing.VoteTimeout(r))
+			ends := endOfWait(vote.Position, sealed[r], now+delay)
 			lie(ends, &wire.Votes{Votes: []chain.Statement{sign(r, chain.Precommit, chain.Hash{})}}, honest...)
 			for digest, header := range headers {
 				c := &chain.Certificate{Position: vote.Position, Digest: digest}
@@ -84,6 +84,7 @@ func TestALiarCannotHideAPolkaInEveryRound(t *testing.T) {
 				}
 			}
 			if old, ok := polkas[r-1]; ok && order.Proposer(r+1) == liar {
+				sealed[r+1] = ends + delay
 				lie(ends+delay, &wire.Seal{Statement: sign(r+1, chain.Seal, chain.SealDigest(old.Header, old.Certificate)), Header: old.Header, Polka: old.Certificate}, honest...)
 			}
 		}

@@ -71,7 +71,7 @@ func TestHowLongAValidatorWaitsForAProposal(t *testing.T) {
 		"a later round, no open":  {func(s *seated) { s.after(due).opens(1) }, 1, chain.Prevote, timing.OpenTimeout(1)},
 		"a later round, no seal": {func(s *seated) {
 			s.after(due).opens(1).hear(s.seat[1], &wire.Open{Statement: signAt(s.seat[1], 1, 1, chain.Open, chain.Hash{})})
-		}, 1, chain.Prevote, timing.ReproposalTimeout(1)},
+		}, 1, chain.Prevote, timing.ReproposalTimeout(1) + timing.LargeLock(wideNetwork.Charter)},
 	} {
 		s := newSeated(t, 3)
 		c.scene(s)
@@ -83,7 +83,7 @@ func TestAProposerWaitsLongerForTheBlobsOfAReportedLock(t *testing.T) {
 	s := newSeated(t, 1).after(due).opens(1)
 	h, _, _ := propose(s.g.Anchor(), 1)
 	s.hear(s.seat[2], &wire.Quorum{Proof: proofWithout(s.self, h, 0, chain.Prevote)})
-	mustTake(t, "it sealed", s.timeToSign(1, chain.Seal), timing.ReportsTimeout(1)+timing.FetchTimeout(1))
+	mustTake(t, "it sealed", s.timeToSign(1, chain.Seal), timing.ReportsTimeout(1)+timing.FetchTimeout(1)+timing.LargeLock(s.g.Charter))
 }
 
 func TestWhenAValidatorAsksForWhatItLacks(t *testing.T) {

@@ -62,25 +62,26 @@ func TestWhenTheWaitForAProposalEnds(t *testing.T) {
 			r.part(2, 0, 0)
 			r.openQuorum(0)
 		}, 1750 * ms},
-		"an early seal":             {func(r *rig) { r.seal(r.header(), nil) }, 1750 * ms},
-		"a late seal":               {func(r *rig) { r.wait(1400 * ms); r.seal(r.header(), nil) }, 1900 * ms},
-		"the proposer is behind":    {func(r *rig) { r.hear(proposer, &wire.Progress{}); r.openQuorum(0) }, 750 * ms},
-		"another is behind":         {func(r *rig) { r.hear(r.except(proposer)[0], &wire.Progress{}); r.openQuorum(0) }, 250 * ms},
-		"the proposer hangs up":     {func(r *rig) { r.open(); r.wait(10 * ms); r.disconnect(proposer) }, 210 * ms},
-		"after a quorum":            {func(r *rig) { r.open(); r.openQuorum(0); r.disconnect(proposer) }, 200 * ms},
-		"just before its end":       {func(r *rig) { r.openQuorum(0); r.wait(100 * ms); r.disconnect(proposer) }, 250 * ms},
-		"and comes back":            {func(r *rig) { r.disconnect(proposer); r.connect(proposer) }, never},
-		"and another comes back":    {func(r *rig) { r.disconnect(proposer); r.disconnect(proposerOf(1, 1)); r.connect(proposerOf(1, 1)) }, 200 * ms},
-		"another hangs up":          {func(r *rig) { r.disconnect(proposerOf(1, 1)) }, never},
-		"a later round":             {func(r *rig) { r.openQuorum(1) }, 300 * ms},
-		"with its stream":           {func(r *rig) { r.openQuorum(1); r.open() }, 2125 * ms},
-		"when the block is due":     {func(r *rig) { r.wait(3000 * ms); r.openQuorum(1); r.open() }, 4200 * ms},
-		"its proposer is long gone": {func(r *rig) { r.disconnect(proposerOf(1, 1)); r.openQuorum(1) }, 275 * ms / 4},
+		"an early seal":               {func(r *rig) { r.seal(r.header(), nil) }, 1750 * ms},
+		"a late seal":                 {func(r *rig) { r.wait(1400 * ms); r.seal(r.header(), nil) }, 1900 * ms},
+		"the proposer is behind":      {func(r *rig) { r.hear(proposer, &wire.Progress{}); r.openQuorum(0) }, 750 * ms},
+		"another is behind":           {func(r *rig) { r.hear(r.except(proposer)[0], &wire.Progress{}); r.openQuorum(0) }, 250 * ms},
+		"the proposer hangs up":       {func(r *rig) { r.open(); r.wait(10 * ms); r.disconnect(proposer) }, 210 * ms},
+		"after a quorum":              {func(r *rig) { r.open(); r.openQuorum(0); r.disconnect(proposer) }, 200 * ms},
+		"just before its end":         {func(r *rig) { r.openQuorum(0); r.wait(100 * ms); r.disconnect(proposer) }, 250 * ms},
+		"and comes back":              {func(r *rig) { r.disconnect(proposer); r.connect(proposer) }, never},
+		"and another comes back":      {func(r *rig) { r.disconnect(proposer); r.disconnect(proposerOf(1, 1)); r.connect(proposerOf(1, 1)) }, 200 * ms},
+		"another hangs up":            {func(r *rig) { r.disconnect(proposerOf(1, 1)) }, never},
+		"a later round":               {func(r *rig) { r.openQuorum(1) }, 250 * ms},
+		"the first that waits longer": {func(r *rig) { r.openQuorum(4) }, 300 * ms},
+		"with its stream":             {func(r *rig) { r.openQuorum(1); r.open() }, 2000 * ms},
+		"when the block is due":       {func(r *rig) { r.wait(3000 * ms); r.openQuorum(1); r.open() }, 4000 * ms},
+		"its proposer is long gone":   {func(r *rig) { r.disconnect(proposerOf(1, 1)); r.openQuorum(1) }, 200 * ms / 4},
 		"it voted at this height": {func(r *rig) {
 			r.vote(0, chain.Prevote, chain.Hash{}, proposerOf(1, 1))
 			r.disconnect(proposerOf(1, 1))
 			r.openQuorum(1)
-		}, 300 * ms},
+		}, 250 * ms},
 	} {
 		r := newRig(t, bystander())
 		if c.play(r); r.endOf(consensus.Proposal, false) != c.want {
@@ -143,7 +144,7 @@ func TestWhenTheProposerOfTheFirstRoundIsOverdue(t *testing.T) {
 func TestOnlyTheWaitForReportsIsLongerWhileBlobsAreFetched(t *testing.T) {
 	r := newRig(t, bystander())
 	for timer, want := range map[consensus.Timer][2]time.Duration{
-		consensus.Reports: {250 * ms, 625 * ms}, consensus.Prevotes: {625 * ms, 625 * ms}, consensus.Precommits: {625 * ms, 625 * ms},
+		consensus.Reports: {250 * ms, 625 * ms}, consensus.Prevotes: {625 * ms, 625 * ms}, consensus.Precommits: {750 * ms, 750 * ms},
 	} {
 		if r.endOf(timer, false) != never || r.endOf(timer, true) != never {
 			t.Errorf("the %s timer ends before it has started", timer)
@@ -261,10 +262,11 @@ func TestWithTheEagerPaceAStreamWithRoomIsDueNoSoonerThanAnEmptyOne(t *testing.T
 	}
 }
 
+// In a later round that wait outlasts another validator's wait for reports, as the model checker assumes.
 func TestFetchingALocksBlobsDoesNotChangeTheWaitForVotes(t *testing.T) {
 	r := newRig(t, bystander())
 	r.openQuorum(1)
-	if r.deadline.start(consensus.Prevotes); r.endOf(consensus.Prevotes, true) != timing.VoteTimeout(1) {
+	if r.deadline.start(consensus.Prevotes); r.endOf(consensus.Prevotes, true) != timing.ReproposalTimeout(1) {
 		t.Errorf("it ends after %v", r.endOf(consensus.Prevotes, true))
 	}
 }
@@ -340,6 +342,33 @@ func TestARoundThatNeedsTheGoneWaitsLittleForItsProposalAndPrecommits(t *testing
 		started := r.deadline.round.started[consensus.Precommits]
 		if got := r.endOf(consensus.Precommits, false) - started.Sub(network.Time.Std()); started.IsZero() || (got == timing.LostTimeout(0)) != gone {
 			t.Errorf("gone: %t; it waits %v for precommits", gone, got)
+		}
+	}
+}
+
+// The seal comes after 1,000 ms, and its blobs may take 500.
+func TestARoundAllowsTheTimeForBlobsOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		seals                bool
+		quorum               time.Duration // when both waits begin
+		prevotes, precommits time.Duration
+	}{
+		"liars complete a quorum at once": {true, 1000 * ms, 1625 * ms, 1750 * ms},
+		"the quorum comes late":           {true, 1900 * ms, 2025 * ms, 2025 * ms},
+		"the seal is still awaited":       {false, 1000 * ms, 1625 * ms, 1750 * ms},
+		"it has been given up":            {false, 2000 * ms, 2125 * ms, 2125 * ms},
+	} {
+		r := newRig(t, bystander())
+		r.open()
+		r.openQuorum(0)
+		if r.wait(1000 * ms); c.seals {
+			r.seal(r.header(), nil)
+		}
+		r.wait(c.quorum - 1000*ms)
+		r.deadline.start(consensus.Prevotes)
+		r.deadline.start(consensus.Precommits)
+		if first, second := r.endOf(consensus.Prevotes, false), r.endOf(consensus.Precommits, false); first != c.prevotes || second != c.precommits {
+			t.Errorf("%s: the waits end after %s and %s", name, first, second)
 		}
 	}
 }

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+)
+
+var freezeEvery = flag.Duration("freeze-every", 5*time.Second, "TestAFrozenProposerCostsLittle: how often one freezes")
+
+// The proposer of the moment freezes, at any step of its round. It takes -tidewater, -tidewater-seconds and -tidewater-seed too.
+// The limits are a little above what the test measures.
+func TestAFrozenProposerCostsLittle(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	s := onLimitedMachines(*tidewaterValidators, 20)
+	s.seed, s.pace, s.clockBound, s.retention = *tidewaterSeed, chain.Eager, 500*time.Millisecond, 20*time.Second
+	stage(t, s, func(w *world) {
+		w.clients.quiet = true
+		w.inFiveRegions()
+		for _, n := range w.nodes {
+			n.skew = 0
+		}
+		w.run(12 * time.Second)
+		from, length := w.witness.height, time.Duration(*tidewaterSeconds)*time.Second
+		for at := time.Second; at < length; at += *freezeEvery {
+			w.after(at+w.fate.between(0, time.Second), func() {
+				w.nodes[w.witness.order(w.witness.height+1).Proposer(0)].process.pause(*freezeEvery / 2)
+			})
+		}
+		var waits []time.Duration
+		for _, p := range w.postAsTidewater(*tidewaterSeed, 3, length) {
+			waits = append(waits, p.wait())
+		}
+		var lost int
+		var gap time.Duration
+		for h := from + 1; h <= w.witness.height; h++ {
+			header := w.witness.headers[h]
+			lost, gap = lost+header.Round, max(gap, header.Time.Sub(w.witness.headers[h-1].Time))
+		}
+		got := figuresOf(waits)
+		if t.Logf("%d posts: %v; %d rounds lost; longest gap %v", len(waits), got, lost, gap); lost == 0 || got.p99 > 2*time.Second || gap > 2*time.Second {
+			t.Error("want some lost rounds, and a p99 and a gap of 2 s at most")
+		}
+	})
+}

@@ -1,0 +1,125 @@
+package validator
+
+import (
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/posts"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/voter"
+)
+
+// hurry limits how long the proposer of an eager block can keep posts waiting.
+//
+// Such a block is due as soon as its proposer has a post, which the others cannot see. So a validator that holds
+// a post and sees no seal tells everybody, and the block is then due whatever its proposer has. The claim needs no
+// proof: each validator passes it to the proposer before it shortens its own wait, so a false one only makes a block early.
+//
+// While nobody hurries it, a proposer shows with heartbeats that it is waiting, and has not frozen.
+type hurry struct {
+	env        *host.Env
+	heights    *pending.Heights
+	validators *peers.Validators
+	voter      *voter.Voter
+	intake     *posts.Intake
+	heartbeat  func() *wire.Heartbeat
+
+	heard  map[uint64]time.Time // when the first call came, for this height and the next
+	called uint64               // the last height for which we have told everybody
+	round  hurryTimes
+}
+
+// hurryTimes is when things happened in the current round. A time is zero if they have not.
+type hurryTimes struct {
+	began        time.Time
+	holdingSince time.Time // a post
+	passedOn     time.Time // to the proposer
+	beat         time.Time // our last heartbeat as the proposer
+}
+
+func (u *hurry) beginHeight() {
+	number := u.heights.Current().Number()
+	u.heard = map[uint64]time.Time{number: u.heard[number]}
+}
+
+func (u *hurry) beginRound() { u.round = hurryTimes{began: u.env.Now(), beat: u.env.Now()} }
+
+// note takes a call to hurry.
+func (u *hurry) note(height uint64) {
+	isOpen := height == u.heights.Current().Number() || height == u.heights.Next().Number()
+	if isOpen && u.env.Charter.Pace == chain.Eager && u.heard[height].IsZero() {
+		u.heard[height] = u.env.Now()
+	}
+}
+
+// isSettled reports whether a further call can change nothing in this round.
+func (u *hurry) isSettled() bool {
+	return !u.round.passedOn.IsZero() || u.heights.Current().Stream().Seal != nil
+}
+
+// since returns when the current height was first hurried, or zero.
+func (u *hurry) since() time.Time { return u.heard[u.heights.Current().Number()] }
+
+// isDueOrWake reports whether our own block is due, even with no post. A later round's proposer has only just begun to fetch, and takes a moment more.
+func (u *hurry) isDueOrWake() bool {
+	round := u.grade()
+	return !u.since().IsZero() && (round == 0 || u.env.DueOrWake(u.round.began.Add(timing.Delay(round))))
+}
+
+func (u *hurry) grade() int { return consensus.Grade(u.env.Charter, u.voter.Current().Round()) }
+
+// tellAgain is for a new session with the proposer, since the last may have lost the call.
+func (u *hurry) tellAgain(proposer *peers.Peer) {
+	if !u.round.passedOn.IsZero() {
+		u.env.Send(&wire.Hurry{Height: u.heights.Current().Number()}, proposer.Key)
+	}
+}
+
+// tend sends what is due while the round waits for its seal.
+func (u *hurry) tend() {
+	h := u.heights.Current()
+	switch {
+	case u.env.Charter.Pace != chain.Eager || h.Stream().Seal != nil || u.voter.Current().Awaits() != chain.Seal || u.heights.Behind():
+	case !u.heights.IsProposer():
+		u.call(h)
+	case h.Stream().Opened() && u.env.DueOrWake(u.round.beat.Add(timing.Pulse(u.env.Charter))):
+		u.validators.Broadcast(u.heartbeat())
+		u.round.beat = u.env.Now()
+		u.env.WakeAt(u.round.beat.Add(timing.Pulse(u.env.Charter)))
+	}
+}
+
+// call tells everybody of a post that waits here, or else the proposer of one that waits elsewhere.
+func (u *hurry) call(h *pending.Height) {
+	call, isCalling := &wire.Hurry{Height: h.Number()}, u.called < h.Number() && u.hasWaitedOrWake()
+	if isCalling {
+		u.called = h.Number()
+		u.validators.Broadcast(call)
+	}
+	// A prevote is a call too, or a liar could keep the origins quiet by showing its seal to them alone.
+	if isCalling || u.voter.Current().Voters(chain.Prevote).Len() > 0 {
+		u.note(h.Number())
+	}
+	if u.round.passedOn.IsZero() && !u.since().IsZero() {
+		if u.round.passedOn = u.env.Now(); !isCalling {
+			u.env.Send(call, u.env.Charter.Validators[h.Proposer()].Key)
+		}
+	}
+}
+
+// hasWaitedOrWake reports whether this round has had time to seal a post that we hold. Most healthy rounds under load then need no call.
+func (u *hurry) hasWaitedOrWake() bool {
+	if u.intake.Blobs() == 0 {
+		u.round.holdingSince = time.Time{}
+		return false
+	}
+	if u.round.holdingSince.IsZero() {
+		u.round.holdingSince = u.env.Now()
+	}
+	return u.env.DueOrWake(u.round.holdingSince.Add(u.env.Stretch(timing.Delay(0))))
+}

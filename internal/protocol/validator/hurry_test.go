@@ -1,0 +1,126 @@
+package validator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// restedRig returns a validator of an eager chain at the start of height 4. The schedule has credit, and the tip is 300 ms old.
+func restedRig(t *testing.T, self int) *rig {
+	useNetwork(t, func(p *chain.Params) { p.Pace = chain.Eager })
+	if self == proposes {
+		self = proposerOf(4, 0)
+	} else {
+		self = proposerOf(4, 6)
+	}
+	r := newRig(t, self)
+	for range 3 {
+		h := r.header()
+		r.host.Time = h.Time.Add(300 * ms)
+		r.commitNow(h)
+	}
+	clear(r.host.Sent)
+	return r
+}
+
+const proposes, watches = 0, 1
+
+// timeToGiveUp plays a proposer that opens its stream and never seals, beside a quorum that has opened too.
+func (r *rig) timeToGiveUp(each func(since time.Duration)) (took time.Duration) {
+	r.open()
+	for r.openQuorum(0); !r.voter.Current().Voters(chain.Prevote).Has(r.env.Index) && took < 5*time.Second; took += 5 * ms {
+		each(took)
+		r.wait(5 * ms)
+	}
+	return took
+}
+
+func TestHowLongAnEagerProposerCanHoldItsRound(t *testing.T) {
+	const always = time.Hour
+	hurry := func(r *rig) { r.hear(proposerOf(4, 1), &wire.Hurry{Height: 4}) }
+	for name, c := range map[string]struct {
+		beatsFor, at time.Duration
+		then         func(*rig)
+		want         time.Duration
+		told         int // how many validators are sent a call
+	}{
+		"no post waits":        {always, 0, func(*rig) {}, 1450 * ms, 0},
+		"it freezes":           {0, 0, func(*rig) {}, 500 * ms, 0},
+		"it freezes later":     {300 * ms, 0, func(*rig) {}, 750 * ms, 0},
+		"a post waits afar":    {always, 100 * ms, hurry, 725 * ms, 1},
+		"when it is due":       {always, 1000 * ms, hurry, 1450 * ms, 1},
+		"for another height":   {always, 100 * ms, func(r *rig) { r.hear(proposerOf(4, 1), &wire.Hurry{Height: 5}) }, 1450 * ms, 0},
+		"another has the seal": {always, 100 * ms, func(r *rig) { r.vote(0, chain.Prevote, chain.Hash{1}, proposerOf(4, 1)) }, 725 * ms, 1},
+		"a post waits here": {always, 100 * ms, func(r *rig) {
+			r.judge.intake.Post("demo", []chain.Blob{chaintest.Blob([]byte("waits"))}, func([]chain.Receipt, error) {})
+			r.wait(0)
+		}, 850 * ms, 6},
+	} {
+		r := restedRig(t, watches)
+		took := r.timeToGiveUp(func(since time.Duration) {
+			if since <= c.beatsFor && since%timing.Pulse(network.Charter) == 0 {
+				r.hear(proposerOf(4, 0), &wire.Heartbeat{})
+			}
+			if since == c.at {
+				c.then(r)
+			}
+		})
+		toProposer := len(sentTo[*wire.Hurry](r, proposerOf(4, 0)))
+		if told := toProposer + len(sentTo[*wire.Hurry](r, r.others...)); took != c.want || told != c.told || toProposer != min(told, 1) {
+			t.Errorf("%s: it is given up after %s, not %s; %d calls were sent, %d of them to it", name, took, c.want, told, toProposer)
+		}
+	}
+}
+
+// A liar's call therefore costs an honest proposer nothing.
+func TestAHurriedProposerSealsAtOnceWithNoPostAndShowsThatItIsAliveUntilThen(t *testing.T) {
+	r := restedRig(t, proposes)
+	for range 60 {
+		r.wait(5 * ms)
+	}
+	if beats, seals := len(sentTo[*wire.Heartbeat](r, r.others[0])), len(sentTo[*wire.Seal](r, r.others[0])); beats != 2 || seals != 0 {
+		t.Fatalf("in 300 ms it has sent %d heartbeats and %d seals", beats, seals)
+	}
+	if r.hear(r.others[0], &wire.Hurry{Height: 4}); len(sentTo[*wire.Seal](r, r.others[0])) != 1 {
+		t.Error("it has not sealed")
+	}
+}
+
+func TestACallIsKeptForTheNextHeightAndPassedToEachProposerAndSession(t *testing.T) {
+	r := restedRig(t, watches)
+	r.hear(r.others[0], &wire.Hurry{Height: 5})
+	r.commit(r.header())
+	first, second := proposerOf(5, 0), proposerOf(5, 1)
+	r.disconnect(first)
+	r.connect(first)
+	r.openQuorum(1)
+	if toFirst, toSecond := len(sentTo[*wire.Hurry](r, first)), len(sentTo[*wire.Hurry](r, second)); toFirst != 2 || toSecond != 1 {
+		t.Errorf("the proposers were called %d and %d times", toFirst, toSecond)
+	}
+}
+
+// Without credit a full block is due an interval after the genesis, by a clock that may be 500 ms behind.
+func TestACallDoesNotCutShortTheWaitForTheSchedule(t *testing.T) {
+	useNetwork(t, func(p *chain.Params) { p.Pace = chain.Eager })
+	r := newRig(t, bystander())
+	r.hear(r.others[0], &wire.Hurry{Height: 1})
+	if took := r.timeToGiveUp(func(time.Duration) { r.hear(proposerOf(1, 0), &wire.Heartbeat{}) }); took != 1750*ms {
+		t.Errorf("it is given up after %s", took)
+	}
+}
+
+func TestWithheldBlobsCostAnEagerRoundOnlyTheirOwnTime(t *testing.T) {
+	r := restedRig(t, watches)
+	h := r.header(chaintest.Blob([]byte("withheld")).Ref("demo"))
+	h.Time = r.host.Time
+	r.seal(network.Extend(r.heights.Tip(), *h), nil)
+	if end, _ := r.deadline.end(consensus.Proposal, false); end.Sub(r.env.Now()).Truncate(ms) != timing.SealTimeout(0) {
+		t.Errorf("they are awaited for %s", end.Sub(r.env.Now()))
+	}
+}
