@@ -128,6 +128,7 @@ type Block struct {
 	Echo           uint64           `json:"echo,omitempty,string" doc:"In decimal, the nonce of a validator that had lost its disk"`
 	Heard          []int            `json:"heard" doc:"Validators that the proposer had lately heard from"`
 	Missed         []int            `json:"missed" doc:"Proposers of this height's earlier rounds, and the parent's if its own round failed"`
+	Penalties      chain.Penalties  `json:"penalties,omitempty" doc:"In hex, a validator's index in two bytes and its points in one, for each that has missed turns. Only one block in some hundreds has them"`
 	Blobs          []Entry          `json:"blobs"`
 	Rows           []chain.RowRef   `json:"rows,omitempty" doc:"The runs of blobs that the hash covers by their Merkle roots"`
 	Skipped        []Entry          `json:"skipped,omitempty" doc:"Blobs that the rows list and that are not in the block, each with its position among all that they list"`
@@ -209,7 +210,7 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 		Doubt:   Doubt{h.Doubt.Date, h.Doubt.Left.Milliseconds()},
 		ChainID: h.ChainID, ValidatorsHash: h.Validators, Charter: h.Charter, Registry: h.Registry,
 		Proposer: g.CharterAt(h.Height).Validators[h.Proposer].Name, Round: h.Round, Echo: h.Echo,
-		Heard: members(h.Heard), Missed: members(h.Missed), Blobs: make([]Entry, len(h.Blobs)),
+		Heard: members(h.Heard), Missed: members(h.Missed), Penalties: h.Penalties, Blobs: make([]Entry, len(h.Blobs)),
 		Rows: h.Rows, Sections: h.Sections, Traces: h.Traces,
 	}
 	if c != nil && c.Height == h.Height {
@@ -241,7 +242,7 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 		Version: b.Version, ChainID: b.ChainID, Validators: b.ValidatorsHash, Charter: b.Charter, Height: b.Height, Parent: b.ParentHash,
 		Time: b.Time, Slot: b.Slot, Doubt: chain.Doubt{Date: b.Doubt.Date, Left: time.Duration(b.Doubt.Left) * time.Millisecond},
 		Elapsed: time.Duration(b.Elapsed) * time.Millisecond, Uptime: time.Duration(b.Uptime) * time.Millisecond,
-		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed,
+		Pause: time.Duration(b.Pause) * time.Millisecond, Registry: b.Registry, Round: b.Round, Echo: b.Echo, Heard: heard, Missed: missed, Penalties: b.Penalties,
 		Rows: append([]chain.RowRef(nil), b.Rows...), Sections: b.Sections, Traces: b.Traces,
 		Proposer: slices.IndexFunc(g.CharterAt(b.Height).Validators, func(v chain.Member) bool { return v.Name == b.Proposer }),
 	}
