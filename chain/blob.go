@@ -127,9 +127,6 @@ func (r BlobRef) isWellFormed() bool {
 	return r.Namespace.CanHoldBlobs() && r.Size >= 1 && r.Size <= MaxBlobSize
 }
 
-// Hash is the digest that a proposer signs to make r a part of its stream.
-func (r BlobRef) Hash() Hash { return Sum(r.Append([]byte("barge/1/part\x00"))) }
-
 // Append adds r's encoding to b:
 //
 //	length u8 | namespace | commitment 32 | size u32, with the mark as its top bit

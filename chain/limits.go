@@ -14,8 +14,8 @@ const (
 )
 
 const (
-	// minRowBytes keeps a small block in one row, since each row costs every validator a message to every other.
-	minRowBytes = 6 * MaxBlobSize
+	// MinRowBytes keeps a small block in one row, since each row costs every validator a message to every other.
+	MinRowBytes = 6 * MaxBlobSize
 	// maxRowBytes bounds how long a relay waits for its fragment, and a worker is busy with one row.
 	maxRowBytes = 2 << 20
 	// tableAllowance is the room that each of a block's blobs has for its reference and its post. Both take 400 bytes
@@ -56,7 +56,7 @@ func (ch *Charter) IsFull(weight int) bool { return weight+MaxBlobSize > ch.Bloc
 
 // RowBytes returns the most blob data that a proposer puts in one row: a sixteenth of a block, within bounds.
 func (ch *Charter) RowBytes() int {
-	return min(max(ch.BlockBytes/16, minRowBytes), maxRowBytes, ch.BlockBytes)
+	return min(max(ch.BlockBytes/16, MinRowBytes), maxRowBytes, ch.BlockBytes)
 }
 
 // MaxRowSize returns the size of the largest encoded row.
@@ -82,3 +82,15 @@ func (ch *Charter) AllowsRows(rows ...RowRef) bool {
 	size, blobs := SizeOfRows(rows)
 	return len(rows) <= ch.MaxRows() && blobs <= ch.MaxBlobs && size <= ch.MaxTurnSize()
 }
+
+// LeastWeight returns a lower bound on the weight of the blobs in an honest proposer's rows.
+func (ch *Charter) LeastWeight(rows []RowRef) (weight int) {
+	for _, row := range rows {
+		weight += max(row.Blobs*ch.Weight(1), row.Size-row.Blobs*tableAllowance)
+	}
+	return weight
+}
+
+// MaxSignedBlobs returns how many blobs the posts of one block may have signed. Beyond the block's own they are repeats, each
+// of which costs every validator a lookup. Blocks of up to seven blobs can have no more than this anyway.
+func (ch *Charter) MaxSignedBlobs() int { return 3*ch.MaxBlobs + 30 }

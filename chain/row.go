@@ -79,27 +79,6 @@ func describeRow(refs []BlobRef, posts []SignedPost) (ref RowRef, table []byte) 
 	return RowRef{Root: treeOf(refs).root(), Posts: Sum(table[start:]), Blobs: len(refs), Size: len(table) + SizeOf(refs)}, table
 }
 
-// bareRows describes rows without posts that hold some blobs.
-func (ch *Charter) bareRows(refs []BlobRef) (rows []RowRef) {
-	for len(refs) > 0 {
-		count := ch.rowLength(refs, 0)
-		row, _ := describeRow(refs[:count], nil)
-		rows, refs = append(rows, row), refs[count:]
-	}
-	return rows
-}
-
-// rowLength returns how many of some blobs fit in a row whose posts have a size. That is at least one.
-func (ch *Charter) rowLength(refs []BlobRef, posts int) int {
-	bytes, table := 0, 4+posts
-	for i, ref := range refs {
-		if bytes, table = bytes+ref.Size, table+maxRefSize; i > 0 && (bytes > ch.RowBytes() || bytes+table > ch.MaxRowSize()) {
-			return i
-		}
-	}
-	return len(refs)
-}
-
 func treeOf(refs []BlobRef) merkleTree {
 	leaves := make([]Hash, len(refs))
 	for i, ref := range refs {
@@ -197,4 +176,14 @@ func (h *Header) RowsWithoutPosts(find func(BlobRef) (Blob, bool)) (rows []*Row)
 		listed = listed[named.Blobs:]
 	}
 	return rows
+}
+
+// SignedBlobs returns how many blobs the posts of some rows have signed.
+func SignedBlobs(rows []*Row) (count int) {
+	for _, row := range rows {
+		for _, post := range row.posts {
+			count += len(post.Refs)
+		}
+	}
+	return count
 }

@@ -15,7 +15,7 @@ type Step uint8
 // The other validators sign an open too, when they must know who is in a round.
 const (
 	Open      Step = iota + 1 // no digest
-	Part                      // the digest is a [BlobRef.Hash]
+	Part                      // the digest is a [RowRef.Hash]
 	Seal                      // the digest is a [SealDigest]
 	Prevote                   // the digest is a header's hash, or zero for nil
 	Precommit                 // likewise

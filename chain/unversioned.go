@@ -19,7 +19,7 @@ const (
 )
 
 // unversionedRow is how many of such a header's blobs make a row. The header does not list its rows, but its blobs travel in them like any others.
-const unversionedRow = minRowBytes / MaxBlobSize
+const unversionedRow = MinRowBytes / MaxBlobSize
 
 // isUnversioned tells the layouts apart. This one begins with the length of a name, which is never zero.
 func isUnversioned(data []byte) bool { return len(data) > 0 && data[0] != 0 }

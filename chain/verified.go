@@ -121,23 +121,15 @@ func (p Polka) Votes() []Verified { return p.certified.Votes() }
 func (p Polka) Proof() Proof { return p.certified.Proof() }
 
 // SealDigest returns what a proposer signs to propose a header. With nothing else in the seal that
-// is the header's hash. Otherwise it also covers the attached certificate's round and the signed posts,
-// so that whoever passes the seal on cannot remove or replace them, for which validators would refuse the header.
-func SealDigest(h *Header, attached *Certificate, posts ...SignedPost) Hash {
+// is the header's hash. Otherwise it also covers the attached certificate's round,
+// so that whoever passes the seal on cannot remove or replace it, for which validators would refuse the header.
+func SealDigest(h *Header, attached *Certificate) Hash {
 	hash := h.Hash()
-	if attached == nil && len(posts) == 0 {
+	if attached == nil {
 		return hash
 	}
-	var at Position
-	if attached != nil {
-		at = attached.Position
-	}
-	claim := slices.Concat([]byte("barge/1/seal\x00"), hash[:], []byte{byte(at.Step)})
-	claim = binary.BigEndian.AppendUint32(claim, uint32(at.Round))
-	for _, post := range posts {
-		claim = post.Append(claim)
-	}
-	return Sum(claim)
+	claim := slices.Concat([]byte("barge/1/seal\x00"), hash[:], []byte{byte(attached.Step)})
+	return Sum(binary.BigEndian.AppendUint32(claim, uint32(attached.Round)))
 }
 
 // Proposal is a header that a round's proposer has sealed. It is either fresh,
@@ -148,17 +140,16 @@ type Proposal struct {
 	hash        Hash
 	polka       Polka
 	parentRound int
-	posts       []SignedPost
 }
 
 // VerifyProposal checks a seal against the validator whose turn its round is. It does not judge the header's contents.
 // The attached certificate is the polka of an older header, or the commit of a fresh header's parent, or nil.
-func (ch *Charter) VerifyProposal(proposer int, seal Statement, h *Header, attached *Certificate, posts ...SignedPost) (Proposal, error) {
+func (ch *Charter) VerifyProposal(proposer int, seal Statement, h *Header, attached *Certificate) (Proposal, error) {
 	again := attached != nil && attached.Step == Prevote
 	switch {
 	case seal.Step != Seal || seal.Signer != proposer:
 		return Proposal{}, errors.New("a proposal is not sealed by its round's proposer")
-	case h.Height != seal.Height || seal.Digest != SealDigest(h, attached, posts...):
+	case h.Height != seal.Height || seal.Digest != SealDigest(h, attached):
 		return Proposal{}, errors.New("a seal is not about its header")
 	case !again && (h.Round != seal.Round || h.Proposer != proposer):
 		return Proposal{}, errors.New("a header from another round or proposer is proposed without a polka")
@@ -169,7 +160,7 @@ func (ch *Charter) VerifyProposal(proposer int, seal Statement, h *Header, attac
 	case !again && attached != nil && (attached.Step != Precommit || attached.Height+1 != h.Height || attached.Digest != h.Parent):
 		return Proposal{}, errors.New("a fresh header comes with a certificate that is not its parent's commit")
 	}
-	p := Proposal{header: h, hash: h.Hash(), parentRound: NoRound, posts: posts}
+	p := Proposal{header: h, hash: h.Hash(), parentRound: NoRound}
 	var err error
 	switch p.seal, err = ch.Authenticate(seal); {
 	case err != nil:
@@ -198,9 +189,6 @@ func (p Proposal) Hash() Hash { return p.hash }
 
 // Polka returns why the header is proposed again. It is zero for a fresh header.
 func (p Proposal) Polka() Polka { return p.polka }
-
-// Posts returns the signed posts that the proposer has put forward for a fresh header's blobs. They are not verified.
-func (p Proposal) Posts() []SignedPost { return p.posts }
 
 // ParentRound returns a round in which the parent was committed, if the proposer has proved one, and otherwise NoRound.
 func (p Proposal) ParentRound() int { return p.parentRound }

@@ -808,7 +808,7 @@ The bugs below were found in those new mechanisms.
 - **Symptom:** in the simulator a far validator fell five heights behind a fast chain.
 - **Cause:** the same bytes were spread for a later height while the cache still held them for the last block. They counted as here, so nothing was done, and the next commit swept them.
 - **Fix:** a blob that arrives again stays for as long as a new one.
-- **Tests:** `TestABlobThatIsRenewedOutlastsOneMoreSweep` and `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`.
+- **Tests:** `TestARowThatComesAgainOutlastsOneMoreSweep` and `TestAFarValidatorRejoinsAChainThatIsFasterThanItsRoundTrip`.
 
 ## The bound on work had no term for new sessions
 

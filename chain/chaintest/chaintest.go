@@ -111,3 +111,12 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+// Row makes a row without posts.
+func Row(ns chain.Namespace, blobs ...chain.Blob) *chain.Row {
+	var refs []chain.BlobRef
+	for _, blob := range blobs {
+		refs = append(refs, blob.Ref(ns))
+	}
+	return chain.NewRow(refs, blobs, nil)
+}

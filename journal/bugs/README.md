@@ -157,7 +157,7 @@ Those that are not fixed are also in the [known issues](../../docs/known-issues.
 | [157](blobs-outlive-their-window.md) | Blobs outlive their window by hours, and by every outage | fixed |
 | [158](a-full-disk-forgot-what-it-had-pruned.md) | A full disk forgot what it had pruned | fixed |
 | [159](a-proposer-can-split-a-writers-batch.md) | A lying proposer could split a writer's batch, or change its order | fixed |
-| [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | partly fixed |
+| [160](false-pieces-cost-an-honest-proposer-its-round.md) | False pieces cost an honest proposer its round | fixed |
 | [161](a-silent-node-holds-up-expired.md) | A silent node holds up "expired" | open |
 | [162](a-liar-and-a-cut-off-node-passed-off-a-registry.md) | A liar and a node that was just cut off passed off a replaced registry | fixed |
 | [163](a-receipt-that-had-run-out-settled-a-post.md) | A receipt that had run out settled a post | fixed |

@@ -3,7 +3,7 @@
 - **Bug:** 159
 - **State:** fixed
 - **Found by:** a comparison of the documents with the list of promises
-- **Tests:** `TestNoProposerCanSplitAWritersBatch`, `TestASealHasOnlyPostsThatItsHeaderHasWhole`
+- **Tests:** `TestNoProposerCanSplitAWritersBatch`, `TestWhichBlobsABlockSkips`
 
 **How it showed.** By reading. P3 says that only a separate post can split a batch, and in a registered namespace no validator can make one. The check of a seal's signed posts accepted both headers.
 

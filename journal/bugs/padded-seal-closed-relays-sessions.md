@@ -3,7 +3,7 @@
 - **Bug:** 77
 - **State:** fixed
 - **Found by:** independent reviews of the transport and of suspected faults, by reading
-- **Tests:** `TestASealThatIsPaddedWithRepeatsIsRefused`
+- **Tests:** `TestTheVerdictOnRowsAndSkipBits`
 
 **How it showed.** It was not run. With `max_blobs` 255 a seal could have over 2 MB, and an urgent outbox holds 1 MiB.
 

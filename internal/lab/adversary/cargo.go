@@ -22,17 +22,19 @@ type cargo struct {
 	miscodes bool
 	noise    []byte // a stripe's worth
 
-	waiting   []chain.SignedPost           // the honest posts that have been offered and not committed, oldest first
-	tip       []chain.BlobRef              // of the last block that had any
-	lastWants []wire.Want                  // by validator
-	promised  map[chain.Hash]time.Duration // the blobs that liars deliver, and how long after they are asked
-	offeredAt map[[2]int]uint64            // by liar and proposer, the height of the last offer
+	waiting   []chain.SignedPost             // the honest posts that have been offered and not committed, oldest first
+	tip       []chain.BlobRef                // of the last block that had any
+	lastWants []wire.Want                    // by validator; one for a row has the row's hash
+	pulledAt  map[int]time.Duration          // by validator
+	dealing   map[chain.Hash]*shard.Assembly // the honest proposers' rows that they have yet to learn, by root
+	promised  map[chain.Hash]time.Duration   // the blobs that liars deliver, and how long after they are asked
+	offeredAt map[[2]int]uint64              // by liar and proposer, the height of the last offer
 }
 
 func newCargo(f *forge, miscodes bool) *cargo {
 	return &cargo{
 		forge: f, miscodes: miscodes, noise: make([]byte, shard.StripeSize/f.weight), lastWants: make([]wire.Want, len(f.Validators)),
-		promised: map[chain.Hash]time.Duration{}, offeredAt: map[[2]int]uint64{},
+		pulledAt: map[int]time.Duration{}, dealing: map[chain.Hash]*shard.Assembly{}, promised: map[chain.Hash]time.Duration{}, offeredAt: map[[2]int]uint64{},
 	}
 }
 
@@ -44,6 +46,36 @@ func (c *cargo) noteOffer(m *wire.Offer) {
 			c.waiting = append(c.waiting, offered.Signed)
 		}
 	}
+}
+
+// noteShard sees what an honest proposer deals, and learns its rows from that.
+func (c *cargo) noteShard(proposer int, m *wire.Shard) {
+	l := m.Label
+	if c.rows[l.Row.Hash()] != nil {
+		return
+	}
+	if c.dealing[l.Root] == nil {
+		if c.Charter.VerifyByNetworkKey(proposer, "label", blobs.Claim(l), l.Signature) != nil {
+			return
+		}
+		c.dealing[l.Root] = shard.ForProposer(c.Charter, proposer).ForRow(c.Charter, l.Round, l.Row).Assemble(l.Root, l.Row.Size)
+	}
+	if a := c.dealing[l.Root]; a.Keep(m.Fragment) && a.Short() == 0 {
+		if row, err := chain.DecodeRow(a.Rebuild(a.Fragments())); err == nil {
+			c.learn(row)
+		}
+		delete(c.dealing, l.Root)
+	}
+}
+
+// noteWantRow reports whether a request is news. Those to many holders at one moment count as one.
+func (c *cargo) noteWantRow(asker int, m *wire.WantRow) bool {
+	last, lastAt := c.lastWants[asker], c.pulledAt[asker]
+	c.pulledAt[asker] = c.arena.Now()
+	if c.lastWants[asker] = (wire.Want{Commitment: m.Row.Hash()}); m.Pieces != nil {
+		c.lastWants[asker].Form = wire.Coded
+	}
+	return last != c.lastWants[asker] || lastAt != c.arena.Now()
 }
 
 func (c *cargo) noteBlock(h *chain.Header) {
@@ -91,9 +123,7 @@ func (c *cargo) parcels(rule *Rule, block Block, r *round, to int) (all []parcel
 		case sendShards, sendRelays:
 			p.messages = c.shards(block, r, from, to)
 		case sendWant:
-			for refs, j := c.refs(block, r), i; len(refs) > 0 && j < max(len(refs), len(senders)); j += len(senders) {
-				p.messages = append(p.messages, &wire.Want{Commitment: refs[j%len(refs)].Commitment, Form: rule.Form.wire(), Origin: to})
-			}
+			p.messages = c.wants(rule.Form.wire(), block, r, to, i, len(senders))
 		case sendHandover:
 			for _, ref := range c.refs(block, r) {
 				ref.Namespace = junkNamespace
@@ -101,12 +131,14 @@ func (c *cargo) parcels(rule *Rule, block Block, r *round, to int) (all []parcel
 				p.messages = append(p.messages, &wire.Post{Signed: signed, Blobs: []chain.Blob{c.blobs[ref.Commitment]}})
 			}
 		case sendBlobs:
-			for _, ref := range c.refs(block, r) {
-				p.messages = append(p.messages, &wire.Blob{Blob: c.blobs[ref.Commitment]})
+			for _, row := range c.rowsOf(block, r) {
+				p.messages = append(p.messages, &wire.Row{Row: row})
 			}
 		case sendAnswer:
 			if blob, ok := c.blobs[c.lastWants[to].Commitment]; ok {
 				p.messages = append(p.messages, &wire.Blob{Blob: blob})
+			} else if row := c.rows[c.lastWants[to].Commitment]; row != nil {
+				p.messages = append(p.messages, &wire.Row{Row: row})
 			}
 		default:
 			p.messages = append(p.messages, c.junk(rule.Do, r, from, to))
@@ -114,6 +146,29 @@ func (c *cargo) parcels(rule *Rule, block Block, r *round, to int) (all []parcel
 		all = append(all, p)
 	}
 	return all
+}
+
+// wants returns the requests of the i'th of some liars, who divide a block's blobs and rows among them.
+func (c *cargo) wants(form wire.Form, block Block, r *round, to, i, liars int) (mine []wire.Message) {
+	var all []wire.Message
+	for _, ref := range c.refs(block, r) {
+		if form != wire.Coded {
+			all = append(all, &wire.Want{Commitment: ref.Commitment, Form: form, Origin: to})
+		}
+	}
+	for _, row := range c.rowsOf(block, r) {
+		switch form {
+		case wire.Whole:
+			all = append(all, &wire.WantRow{Row: row.Ref()})
+		case wire.Coded: // Its own piece is coded once, and any other each time.
+			layout := shard.ForRepair(c.Charter)
+			all = append(all, &wire.WantRow{Row: row.Ref(), Pieces: layout.Places(to)}, &wire.WantRow{Row: row.Ref(), Pieces: layout.Places(c.liars[0])})
+		}
+	}
+	for j := i; len(all) > 0 && j < max(len(all), liars); j += liars {
+		mine = append(mine, all[j%len(all)])
+	}
+	return mine
 }
 
 func (c *cargo) offer(rule *Rule, posts []chain.SignedPost, r *round, from, to int) []wire.Message {
@@ -204,11 +259,10 @@ func (c *cargo) shards(block Block, r *round, from, to int) (messages []wire.Mes
 	if from == r.proposer() {
 		owner = to
 	}
-	refs := c.refs(block, r)
-	key := fmt.Sprint(refs)
+	key := fmt.Sprint(c.refs(block, r))
 	if r.coded[key] == nil {
-		for batch := range slices.Chunk(refs, c.Charter.RowBytes()/chain.MaxBlobSize) {
-			r.coded[key] = append(r.coded[key], c.code(batch, r, layout))
+		for _, row := range c.rowsOf(block, r) {
+			r.coded[key] = append(r.coded[key], c.code(row, r, layout))
 		}
 	}
 	for _, shards := range r.coded[key] {
@@ -220,12 +274,7 @@ func (c *cargo) shards(block Block, r *round, from, to int) (messages []wire.Mes
 
 // code makes a lying proposer's shards. If it miscodes, one honest validator's shard is junk that has
 // its place under the root all the same, so that what a validator rebuilds depends on which shards came first.
-func (c *cargo) code(refs []chain.BlobRef, r *round, layout shard.Layout) (shards []wire.Message) {
-	var batch []chain.Blob
-	for _, ref := range refs {
-		batch = append(batch, c.blobs[ref.Commitment])
-	}
-	row := blobs.BareRow(batch...)
+func (c *cargo) code(row *chain.Row, r *round, layout shard.Layout) (shards []wire.Message) {
 	label := wire.Label{Height: r.number, Round: r.index, Row: row.Ref()}
 	root, fragments := layout.ForRow(c.Charter, r.index, row.Ref()).SplitRow(row)
 	if c.miscodes {

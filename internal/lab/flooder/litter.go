@@ -41,6 +41,9 @@ func (f *flood) litter(s replica.Status, proposers []chain.PublicKey) {
 		want.Commitment = f.named[n-1-f.random.IntN(min(n, f.home.Genesis.MaxBlobs))]
 	}
 	f.sent.Wants += f.send(want, 0, 0, proposer, anybody)
+	if n := len(f.rows); n > 0 {
+		f.sent.Wants += f.send(&wire.WantRow{Row: f.rows[n-1]}, 0, 0, proposer, anybody)
+	}
 
 	unasked := newBlob(pick(f.random, []int{32, chain.MaxBlobSize}))
 	f.sent.Blobs += f.send(&wire.Blob{Blob: unasked}, unasked.Size(), 0, proposer)

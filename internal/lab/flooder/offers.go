@@ -20,6 +20,7 @@ const (
 type lures struct {
 	overheard []chain.SignedPost // of others, the latest last; those from offers and followers are still waiting
 	named     []chain.Hash       // by proposers, so every validator has them
+	rows      []chain.RowRef     // likewise
 	offered   []chain.Blob       // with bytes
 	volleys   int
 }
@@ -28,8 +29,12 @@ type lures struct {
 func (f *flood) overhear(from chain.PublicKey, m wire.Message) {
 	var posts []chain.SignedPost
 	switch m := m.(type) {
+	case *wire.Row:
+		posts = m.Row.Posts()
 	case *wire.Seal:
-		posts = m.Posts
+		for _, ref := range m.Header.Blobs {
+			f.named = remember(f.named, ref.Commitment)
+		}
 	case *wire.Post:
 		posts = append(posts, m.Signed)
 	case *wire.Offer:
@@ -37,7 +42,7 @@ func (f *flood) overhear(from chain.PublicKey, m wire.Message) {
 			posts = append(posts, offered.Signed)
 		}
 	case *wire.Part:
-		f.named = remember(f.named, m.Ref.Commitment)
+		f.rows = remember(f.rows, m.Row)
 	case *wire.Want:
 		f.deliverTo(from, m)
 	}

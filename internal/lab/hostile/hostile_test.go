@@ -79,6 +79,8 @@ type world struct {
 	corpus   map[reflect.Type][]wire.Message
 	digests  []chain.Hash
 	blobs    []chain.Blob
+	rows     []*chain.Row
+	rowRefs  []chain.RowRef // some of rows that the hostile members do not have
 	certs    []chain.Proof
 	posts    []chain.SignedPost
 	ids      []uint64
@@ -368,6 +370,13 @@ func (w *world) learn(m wire.Message) {
 		}
 	case *wire.Quorum:
 		keep(&w.certs, m.Proof)
+	case *wire.Row:
+		keep(&w.rows, m.Row)
+	case *wire.Part:
+		keep(&w.rowRefs, m.Row)
+	case *wire.WantRow:
+		keep(&w.rowRefs, m.Row)
+		keep(&w.digests, m.Row.Hash())
 	case *wire.Want:
 		keep(&w.digests, m.Commitment)
 	case *wire.Refusal:
@@ -404,6 +413,37 @@ func (w *world) blob() chain.Blob {
 	return b
 }
 
+// row returns a known row, or a new one whose posts are a hostile validator's, other people's, forged or missing.
+func (w *world) row() *chain.Row {
+	r := w.r
+	if len(w.rows) > 0 && r.IntN(2) == 0 {
+		return pick(r, w.rows...)
+	}
+	var refs []chain.BlobRef
+	var batch []chain.Blob
+	var posts []chain.SignedPost
+	for bytes, count := 0, 1+r.IntN(w.g.MaxBlobs); len(refs) < count && bytes+chain.MaxBlobSize <= w.g.RowBytes(); {
+		b := w.blob()
+		ref := b.Ref(pick[chain.Namespace](r, "a", "a", "own", "reg", "liar"))
+		ref.Manifest = r.IntN(10) == 0
+		refs, batch, bytes = append(refs, ref), append(batch, b), bytes+b.Size()
+		switch post := w.g.SignPost(w.liar(w.top+1, new(int)).key, nil, []chain.BlobRef{ref}, w.anchor().Elapsed); r.IntN(8) {
+		case 0:
+			post.Signature[0]++
+			fallthrough
+		case 1, 2, 3:
+			posts = append(posts, post)
+		case 4:
+			if len(w.posts) > 0 {
+				posts = append(posts, pick(r, w.posts...))
+			}
+		}
+	}
+	row := chain.NewRow(refs, batch, posts)
+	keep(&w.rows, row)
+	return row
+}
+
 func (w *world) number() uint64 {
 	n := uint64(len(w.g.Validators))
 	switch w.r.IntN(6) {
@@ -428,6 +468,21 @@ func (w *world) scramble(v reflect.Value, name string, chance float64) {
 	case *chain.Blob:
 		if hit || p.Size() == 0 {
 			*p = w.blob()
+		}
+		return
+	case **chain.Row:
+		if hit || *p == nil {
+			*p = w.row()
+		}
+		return
+	case *chain.RowRef:
+		if hit || p.Size == 0 {
+			if *p = pick(r, w.rowRefs...); p.Size == 0 || r.IntN(2) == 0 {
+				*p = w.row().Ref()
+			}
+		}
+		if r.Float64() < chance/4 {
+			p.Size = pick(r, p.Blobs+1, p.Size+1, w.g.MaxRowSize(), chain.MaxRowSize)
 		}
 		return
 	case *chain.BlobRef:
@@ -624,27 +679,22 @@ func (n *node) sign(m wire.Message) {
 	case *wire.Open:
 		statement(&m.Statement, chain.Open, chain.Hash{})
 	case *wire.Part:
-		m.Statement.Index %= g.MaxBlobs
-		statement(&m.Statement, chain.Part, m.Ref.Hash())
+		m.Statement.Index %= g.MaxRows()
+		statement(&m.Statement, chain.Part, m.Row.Hash())
 	case *wire.Seal:
 		liar := w.liar(m.Statement.Height, &m.Statement.Round)
 		if m.Polka == nil {
 			m.Header.Round, m.Header.Proposer = m.Statement.Round, liar.id
 			if r.IntN(4) > 0 {
-				m.Header = g.Extend(w.anchor(), *m.Header)
-			}
-			if r.IntN(2) == 0 {
-				m.Posts = nil
-				for _, ref := range m.Header.Blobs {
-					m.Posts = append(m.Posts, g.SignPost(liar.key, nil, []chain.BlobRef{ref}, w.anchor().Elapsed))
+				draft := *m.Header
+				if draft.Rows, draft.Skips, draft.Skipped = nil, nil, nil; r.IntN(2) == 0 {
+					liar.carry(&draft)
 				}
+				m.Header = g.Extend(w.anchor(), draft)
 			}
-		}
-		for i := range m.Posts {
-			post(&m.Posts[i])
 		}
 		at := chain.Position{Height: m.Header.Height, Round: m.Statement.Round, Step: chain.Seal}
-		m.Statement = g.SignStatement(liar.key, at, chain.SealDigest(m.Header, m.Attached(), m.Posts...))
+		m.Statement = g.SignStatement(liar.key, at, chain.SealDigest(m.Header, m.Attached()))
 		keep(&w.digests, m.Header.Hash())
 	case *wire.Votes:
 		for i := range m.Votes {
@@ -668,6 +718,25 @@ func (n *node) sign(m wire.Message) {
 	case *wire.Shard:
 		m.Label.Signature = g.Sign(w.liar(m.Label.Height, &m.Label.Round).key, "label", blobs.Claim(m.Label))
 	}
+}
+
+// carry fills a draft with a row and any skips, and sends everybody that row soon after.
+func (n *node) carry(draft *chain.Header) {
+	w, row := n.w, n.w.row()
+	draft.Rows, draft.Blobs = []chain.RowRef{row.Ref()}, nil
+	for position, ref := range row.Refs() {
+		if w.r.IntN(4) == 0 {
+			draft.Skips.Add(position)
+			draft.Skipped = append(draft.Skipped, ref)
+		} else {
+			draft.Blobs = append(draft.Blobs, ref)
+		}
+	}
+	w.after(200*time.Millisecond, func() {
+		for _, to := range w.nodes {
+			n.transmit(wire.Encode(&wire.Row{Row: row}), to)
+		}
+	})
 }
 
 // forge sends a changed copy of a message.
@@ -712,7 +781,7 @@ func (w *world) junk(code shard.Code, size int) (root chain.Hash, fragments []wi
 
 var kinds = []func() wire.Message{
 	fresh[wire.Open], fresh[wire.Part], fresh[wire.Seal], fresh[wire.Votes], fresh[wire.Quorum], fresh[wire.Progress], fresh[wire.Post], fresh[wire.Refusal],
-	fresh[wire.Offer], fresh[wire.Shard], fresh[wire.Want], fresh[wire.Blob], fresh[wire.Piece], fresh[wire.Stripe], fresh[wire.Heartbeat], fresh[wire.Follow],
+	fresh[wire.Offer], fresh[wire.Shard], fresh[wire.Want], fresh[wire.WantRow], fresh[wire.Row], fresh[wire.Blob], fresh[wire.Piece], fresh[wire.Stripe], fresh[wire.Heartbeat], fresh[wire.Follow],
 	fresh[wire.FollowReply], fresh[wire.Recall], fresh[wire.Recollection], fresh[wire.SyncRequest], fresh[wire.SyncReply],
 	fresh[wire.Inquiry], fresh[wire.Testimony], fresh[wire.Floods], fresh[wire.FloodQuery], fresh[wire.FloodProof], fresh[wire.Lapses], fresh[wire.Resume],
 	fresh[wire.Hurry],
@@ -730,11 +799,7 @@ func (n *node) attack() {
 	case 0: // Shards of a round of its own, well or badly coded.
 		m := wire.Label{Height: w.top + 1 + uint64(r.IntN(2)), Round: w.round * r.IntN(2)}
 		liar := w.liar(m.Height, &m.Round)
-		var batch []chain.Blob
-		for range 1 + r.IntN(w.g.MaxBlobs) {
-			batch = append(batch, w.blob())
-		}
-		row := blobs.BareRow(batch...)
+		row := w.row()
 		m.Row = row.Ref()
 		layout := shard.ForProposer(w.g.Charter, liar.id).ForRow(w.g.Charter, m.Round, m.Row)
 		root, fragments := layout.SplitRow(row)
@@ -754,16 +819,21 @@ func (n *node) attack() {
 		if b.Size() == 0 {
 			return
 		}
-		code := shard.ForStripes(b.Size())
+		code, name, size := shard.ForStripes(b.Size()), b.Commitment(), b.Size()
+		root, fragments := code.Split(b)
 		if form == wire.Coded {
-			code = shard.ForRepair(w.g.Charter).Code
+			row := w.row()
+			code, name, size = shard.ForRepair(w.g.Charter).Code, row.Ref().Hash(), row.Ref().Size
+			if root, fragments = code.SplitRow(row); len(w.rowRefs) > 0 && r.IntN(2) == 0 {
+				wanted := pick(r, w.rowRefs...)
+				name, size = wanted.Hash(), wanted.Size
+			}
 		}
-		root, fragments := w.junk(code, b.Size())
-		if r.IntN(2) == 0 {
-			root, fragments = code.Split(b)
+		if len(fragments[0].Data) != code.FragmentSize(size) || r.IntN(2) == 0 {
+			root, fragments = w.junk(code, size)
 		}
 		for _, f := range fragments {
-			piece := wire.Piece{Commitment: b.Commitment(), Form: form, Root: root, Fragment: f}
+			piece := wire.Piece{Commitment: name, Form: form, Root: root, Fragment: f}
 			n.transmit(wire.Encode(&piece), to[0])
 			n.transmit(wire.Encode(&wire.Stripe{Piece: piece, For: w.proposer(w.top+1, 0)}), pick(r, w.nodes...))
 		}

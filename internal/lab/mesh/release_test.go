@@ -41,14 +41,14 @@ func TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer(t *testing.T) 
 		h := w.Extend(w.Anchor(), draft)
 		w.send(h.Proposer, &wire.Seal{Statement: w.sign(h.Proposer, 1, round, chain.Seal, h.Hash()), Header: h}, to...)
 		for _, blob := range blobs {
-			w.send(h.Proposer, &wire.Blob{Blob: blob}, to...)
+			w.send(h.Proposer, &wire.Row{Row: chaintest.Row("demo", blob)}, to...)
 		}
 		return h
 	}
 	wholes := map[bool]int{} // requests for the whole blob, by whether they went to a liar
 	w.tap = func(from, to int, m wire.Message) wire.Message {
-		want, _ := m.(*wire.Want)
-		if want != nil && from == recovered && want.Form == wire.Whole {
+		want, _ := m.(*wire.WantRow)
+		if want != nil && from == recovered && want.Pieces == nil {
 			wholes[slices.Contains(liars, to)]++
 			// The holder that was heard last is asked next, so the liars speak up just before this request times out.
 			w.after(timing.Transfer(w.Charter)-6*time.Millisecond, func() { all(func(int) wire.Message { return &wire.Heartbeat{} }, from) })
@@ -57,9 +57,9 @@ func TestLiarsCannotMakeARecoveryReleaseALockThatHonestPeersOffer(t *testing.T) 
 		case !slices.Contains(liars, to):
 		case question != nil:
 			w.after(20*time.Millisecond, func() { w.send(to, &wire.Recollection{Nonce: question.Nonce}, from) })
-		case want != nil && want.Form == wire.Coded: // A false piece, a little later than the true ones.
-			root, fragments := shard.ForRepair(w.Charter).Split(chaintest.Blob(bytes.Repeat([]byte{1}, 1000))) // It fits a root of their own.
-			piece := &wire.Piece{Commitment: want.Commitment, Form: wire.Coded, Root: root, Fragment: fragments[to]}
+		case want != nil && want.Pieces != nil: // A false piece, a little later than the true ones.
+			root, fragments := shard.ForRepair(w.Charter).SplitRow(chaintest.Row("demo", chaintest.Blob(bytes.Repeat([]byte{1}, 1000)))) // It fits a root of their own.
+			piece := &wire.Piece{Commitment: want.Row.Hash(), Form: wire.Coded, Root: root, Fragment: fragments[to]}
 			w.after(10*time.Millisecond, func() { w.send(to, piece, from) })
 		}
 		return m

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
@@ -41,7 +42,7 @@ func TestLiarsTogetherCannotFillTheRelaysUplinks(t *testing.T) {
 			forNext := &wire.Stripe{Piece: stripe.Piece, For: (i + 1) % len(w.plot.liars)}
 			previous := (i + len(w.plot.liars) - 1) % len(w.plot.liars)
 			layout := shard.ForProposer(w.chain.Charter, l.node.id)
-			row := blobs.BareRow(blob)
+			row := chaintest.Row("a", blob)
 			shardRoot, shards := layout.SplitRow(row)
 			l.broadcast(l.offer(blob.Ref("junk")))
 			w.every(w.fate, 40*time.Millisecond, func() bool {

@@ -75,8 +75,9 @@ func (p *puppets) stream(height uint64, round int, blobs []chain.Blob) (proposer
 	p.feed(&wire.Open{Statement: p.chain.SignStatement(key, at, chain.Hash{})})
 	for i, blob := range blobs {
 		at.Step, at.Index = chain.Part, i
-		p.feed(&wire.Part{Statement: p.chain.SignStatement(key, at, blob.Ref("a").Hash()), Ref: blob.Ref("a")})
-		p.feed(&wire.Blob{Blob: blob})
+		row := chaintest.Row("a", blob)
+		p.feed(&wire.Part{Statement: p.chain.SignStatement(key, at, row.Ref().Hash()), Row: row.Ref()})
+		p.feed(&wire.Row{Row: row})
 	}
 	return proposer
 }
@@ -101,7 +102,7 @@ func TestAFollowerOutlastsThousandsOfHalfFinishedStreams(t *testing.T) {
 			}
 			p.stream(height, rounds, blobs)
 			for _, blob := range junk { // Nothing may push out the stream that counts.
-				p.feed(&wire.Blob{Blob: blob})
+				p.feed(&wire.Row{Row: chaintest.Row("a", blob)})
 			}
 			block := w.chain.Block(p.follower.store.Bounds().Tip, "a", blobs...)
 			if p.feed(&wire.Quorum{Proof: block.Proof()}); p.follower.tip() != height {

@@ -53,8 +53,8 @@ func (w *world) stream(h *chain.Header) (messages []wire.Message) {
 		return w.chain.SignStatement(w.chain.Keys[h.Proposer], chain.Position{Height: h.Height, Round: h.Round, Step: step, Index: index}, digest)
 	}
 	messages = append(messages, &wire.Open{Statement: sign(chain.Open, 0, chain.Hash{})})
-	for i, ref := range h.Blobs {
-		messages = append(messages, &wire.Part{Statement: sign(chain.Part, i, ref.Hash()), Ref: ref})
+	for i, ref := range h.Rows {
+		messages = append(messages, &wire.Part{Statement: sign(chain.Part, i, ref.Hash()), Row: ref})
 	}
 	return append(messages, &wire.Seal{Statement: sign(chain.Seal, 0, h.Hash()), Header: h})
 }
@@ -107,8 +107,8 @@ func floodWithoutLosingARound(t *testing.T, s scenario) {
 				for height := w.witness.height + 1; height <= w.witness.height+2 && l.node.up(); height++ {
 					for round, order := 1, w.witness.order(height); round < 50; round++ {
 						if at := (chain.Position{Height: height, Round: round, Step: chain.Part}); order.Proposer(round) == l.node.id {
-							ref := smallBallast()[round].Ref("junk")
-							l.broadcast(&wire.Part{Statement: l.sign(at, ref.Hash()), Ref: ref})
+							ref := chaintest.Row("junk", smallBallast()[round]).Ref()
+							l.broadcast(&wire.Part{Statement: l.sign(at, ref.Hash()), Row: ref})
 						}
 					}
 				}
@@ -125,9 +125,9 @@ func TestAPartUnderAnotherIndexBlocksNothing(t *testing.T) {
 	stage(t, s, func(w *world) {
 		w.run(2 * time.Second)
 		l, height := w.plot.liars[0], w.witness.height+2
-		ref := chaintest.Blob([]byte("genuine")).Ref("a")
+		ref := chaintest.Row("a", chaintest.Blob([]byte("genuine"))).Ref()
 		at := chain.Position{Height: height, Step: chain.Part, Index: 1}
-		moved := &wire.Part{Statement: w.chain.SignStatement(w.chain.Keys[w.witness.order(height).Proposer(0)], at, ref.Hash()), Ref: ref}
+		moved := &wire.Part{Statement: w.chain.SignStatement(w.chain.Keys[w.witness.order(height).Proposer(0)], at, ref.Hash()), Row: ref}
 		moved.Statement.Index = 0
 		l.broadcast(moved)
 		w.inRoundZero(2)
@@ -143,14 +143,14 @@ func TestACertificateOverridesTheStreamOfItsRound(t *testing.T) {
 			return h
 		}
 		shown, committed := chaintest.Blob([]byte("shown")), chaintest.Blob([]byte("committed"))
-		for _, m := range append(w.stream(propose(shown)), &wire.Blob{Blob: shown}) {
+		for _, m := range append(w.stream(propose(shown)), &wire.Row{Row: chaintest.Row("a", shown)}) {
 			p.feed(m)
 		}
 		block := w.chain.Commit(propose(committed), committed)
 		if p.feed(&wire.Quorum{Proof: block.Proof()}); p.follower.tip() != 0 {
 			t.Fatal("a block was committed without its blob")
 		}
-		if p.feed(&wire.Blob{Blob: committed}); p.follower.store.Bounds().Tip.Hash != block.Hash() {
+		if p.feed(&wire.Row{Row: chaintest.Row("a", committed)}); p.follower.store.Bounds().Tip.Hash != block.Hash() {
 			t.Fatal("the stream that was shown hid the block that was committed")
 		}
 	})

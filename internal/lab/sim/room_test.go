@@ -145,7 +145,7 @@ func TestOnlyTheOperatorEndsAPauseAlsoWhenTheDisksAreNearlyFull(t *testing.T) {
 		l.world.coverage["lie: no pause"]++
 		h := *seal.Header
 		h.Pause = 0
-		return &wire.Seal{Statement: l.sign(seal.Statement.Position, chain.SealDigest(&h, nil, seal.Posts...)), Header: &h, Posts: seal.Posts}
+		return &wire.Seal{Statement: l.sign(seal.Statement.Position, chain.SealDigest(&h, nil)), Header: &h}
 	}
 	stage(t, s, func(w *world) {
 		follower := w.nodes[4]

@@ -94,7 +94,7 @@ func (b *Budgets) expectAnswer(now time.Time, a *account, request wire.Message) 
 		// A validator that is ahead answers with the commit alone. Any liar can get itself asked by claiming to be.
 		if a.signedAt <= m.Height {
 			expect(wire.KindOpen, wire.KindSeal)
-			a.grant(now, wire.KindPart, priceOf(wire.KindPart, b.limits.Size(wire.KindPart)).times(float64(b.charter.MaxBlobs)))
+			a.grant(now, wire.KindPart, priceOf(wire.KindPart, b.limits.Size(wire.KindPart)).times(float64(b.charter.MaxRows())))
 			lacking := max(0, 2*n-m.Prevotes.Len()-m.Precommits.Len())
 			a.grant(now, wire.KindVotes, priceOf(wire.KindVotes, lacking*statementBytes).times(margin))
 		}

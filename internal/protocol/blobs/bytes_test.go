@@ -31,8 +31,8 @@ func TestASpreaderCountsWhatItKeepsUntilItsRoundIsOver(t *testing.T) {
 }
 
 func TestAPullerCountsThePiecesThatItHas(t *testing.T) {
-	n, piece := newNode(t, 0), pieceFrom(t, 1, blob)
-	n.pull(refs, except(0)...)
+	n, piece := newNode(t, 0), pieceFrom(t, 1, row)
+	n.pull(rowsOf(blob), except(0)...)
 	n.puller.OnPiece(1, piece)
 	expectBytes(t, "one piece", n.puller, len(piece.Data))
 	n.pull(nil)

@@ -6,7 +6,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 )
 
-// pieces rebuilds one blob from the pieces that were asked for.
+// pieces rebuilds one blob from the stripes that were asked for.
 //
 // Nobody signs a piece's root. Honest senders all have the same one, so pieces are sorted by
 // root and a liar's cannot spoil the others'. What is rebuilt must match the blob's commitment.
@@ -14,7 +14,6 @@ type pieces struct {
 	ref    chain.BlobRef
 	code   shard.Code
 	owed   map[int]int // by validator, how many more pieces it may send
-	fitted chain.Set   // those who have sent a piece that fits the root which they named
 	byRoot map[chain.Hash]*shard.Assembly
 }
 
@@ -37,10 +36,7 @@ func (p *pieces) add(from int, m *wire.Piece) (chain.Blob, bool) {
 	if p.owed[from]--; p.byRoot[m.Root] == nil {
 		p.byRoot[m.Root] = p.code.Assemble(m.Root, p.ref.Size)
 	}
-	rebuild, err := p.byRoot[m.Root].Add(m.Fragment)
-	if err == nil {
-		p.fitted.Add(from)
-	}
+	rebuild, _ := p.byRoot[m.Root].Add(m.Fragment)
 	if rebuild == nil {
 		return chain.Blob{}, false
 	}

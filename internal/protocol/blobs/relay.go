@@ -48,7 +48,7 @@ func (sp *Spreader) admit(s *spread, from int, l wire.Label) (*deal, error) {
 
 // take keeps a shard of an open round, and relays it if it is ours.
 //
-// Ours is checked first, since we answer for it. The others' are not, unless the blocks are small or a relay has lately lied:
+// Ours is checked first, since we answer for it. The others' are not, unless they are small or a relay has lately lied:
 // the row that they rebuild is hashed anyway, and to hash them too would double that work.
 func (sp *Spreader) take(s *spread, from int, m *wire.Shard) error {
 	owner := s.layout.Owner(m.Index)
@@ -67,19 +67,15 @@ func (sp *Spreader) take(s *spread, from int, m *wire.Shard) error {
 		return nil
 	}
 	coding, f := d.assembly.Coding, m.Fragment
-	checks := ours || s.height < sp.waryUntil || sp.env.Charter.BlockBytes <= shard.SmallBlock
-	switch {
-	case !coding.Fits(f):
-		return shard.ErrForged
-	case checks && sp.checker.isWorthATrip(len(f.Data)):
-		d.taken.Add(f.Index)
-		sp.checkInBackground(s, d, from, f)
-		return nil
-	case checks && coding.Check(f) != nil:
+	isLarge := sp.checker.isWorthATrip(len(f.Data))
+	if !coding.Fits(f) || !isLarge && coding.Check(f) != nil {
 		return shard.ErrForged
 	}
-	d.taken.Add(f.Index)
-	sp.keep(s, d, f)
+	if d.taken.Add(f.Index); isLarge && (ours || s.height < sp.waryUntil) {
+		sp.checkInBackground(s, d, from, f)
+	} else {
+		sp.keep(s, d, f)
+	}
 	return nil
 }
 

@@ -4,106 +4,138 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
-// mostVouched is how many blobs of failed rounds a validator keeps because it has signed for them.
-// That is 32 MiB at most. With six blobs a block it outlasts the rounds of 39 liars and two honest proposers.
-const mostVouched = store.MostVouched
+// Staging makes the rows of the current height durable, and decides which stay on disk when a round fails.
+type Staging struct {
+	env       *host.Env
+	heights   *pending.Heights
+	inventory *Inventory
+	disk      worker
 
-// StageEarly writes the current stream's blobs in the background as they arrive, so that the votes
+	durable map[chain.RowRef]bool // of the rows that were given to the disk in this round; false while one is being written
+	upTo    Supply
+	vouched []chain.RowRef // at the current height, oldest first; see [Staging.Vouch]
+	record  Record         // nil on a follower
+}
+
+// StageEarly writes the current stream's rows in the background as they arrive, so that the votes
 // and the commit find them durable. Those that arrive during one write share the next, and its fsync.
 //
 // A follower writes a block's blobs only as it commits them. It signs nothing, and takes the round from its upstream,
 // which could show it rounds that never were. What is staged at a height stays on disk for the whole window.
-func (inv *Inventory) StageEarly() {
-	supply := inv.Supply()
-	if !inv.env.IsValidator() || supply == inv.stagedUpTo || !inv.disk.isIdle() || inv.heights.Rebuilding() {
+func (s *Staging) StageEarly() {
+	supply := s.inventory.Supply()
+	if !s.env.IsValidator() || supply == s.upTo || !s.disk.isIdle() || s.heights.Rebuilding() {
 		return
 	}
-	if supply.height != inv.stagedUpTo.height {
-		clear(inv.staged)
-	}
-	inv.stagedUpTo = supply
-	found, _ := inv.Gather(inv.heights.Current().Stream().Refs())
-	if fresh := slices.DeleteFunc(found, func(blob chain.Blob) bool { return inv.staged[blob.Commitment()] }); len(fresh) > 0 {
-		inv.Persist(fresh, func() {})
-	}
+	s.upTo = supply
+	s.Persist(s.inventory.Rows(s.heights.Current().Stream().Rows()))
 }
 
-// Persist writes some blobs of the current height in the background. It calls done once they would
-// survive a power cut, or once that height is committed. It does not if the disk has failed.
-func (inv *Inventory) Persist(blobs []chain.Blob, done func()) {
-	if inv.env.Err() != nil {
+// Persist writes some rows of the current height in the background, unless it has done so in this round.
+func (s *Staging) Persist(rows []*chain.Row) {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row *chain.Row) bool { _, given := s.durable[row.Ref()]; return given })
+	if len(rows) == 0 || s.env.Err() != nil {
 		return
 	}
-	height, store := inv.heights.Current().Number(), inv.env.Store
-	for _, blob := range blobs {
-		inv.staged[blob.Commitment()] = true
+	if s.durable == nil {
+		s.durable = map[chain.RowRef]bool{}
 	}
-	inv.disk.add(tripBytes, func() func() { // An fsync is no small job, however few its bytes.
-		err := store.StageFor(height, blobs...)
+	height, disk, durable := s.heights.Current().Number(), s.env.Store, s.durable
+	for _, row := range rows {
+		durable[row.Ref()] = false
+	}
+	s.disk.add(tripBytes, func() func() { // An fsync is no small job, however few its bytes.
+		err := disk.StageRows(height, rows...)
 		if err == nil {
-			err = store.Sync()
+			err = disk.Sync()
 		}
 		return func() {
-			if inv.env.Check(err) {
-				done()
+			for _, row := range rows {
+				durable[row.Ref()] = s.env.Check(err)
 			}
 		}
 	})
 }
 
-// MakeDurable waits for the disk. It returns once some blobs would survive a power cut, or with false if the disk has failed.
-func (inv *Inventory) MakeDurable(blobs []chain.Blob) bool {
-	return inv.env.Check(inv.env.Store.Stage(blobs...)) && inv.env.Check(inv.env.Store.Sync())
+// IsDurable reports whether some rows that were given to [Staging.Persist] in this round would survive a power cut.
+func (s *Staging) IsDurable(rows ...chain.RowRef) bool {
+	return !slices.ContainsFunc(rows, func(row chain.RowRef) bool { return !s.durable[row] })
 }
 
-// Record keeps across restarts the list of the blobs that a validator has vouched for. *signer.Vouched is one.
+// MakeDurable returns once some rows that are here would survive a power cut, or the disk has failed. It waits for the
+// disk unless [Staging.IsDurable] holds, as it does for a block that was judged in this round.
+func (s *Staging) MakeDurable(rows []chain.RowRef) {
+	if !s.IsDurable(rows...) && s.env.Check(s.env.Store.StageRows(s.heights.Current().Number(), s.inventory.Rows(rows)...)) {
+		s.env.Check(s.env.Store.Sync())
+	}
+}
+
+// Record keeps across restarts the list of the rows that a validator has vouched for, by their hashes. *signer.Vouched is one.
 type Record interface {
-	Keep(height uint64, commitments []chain.Hash)
+	Keep(height uint64, rows []chain.Hash)
 	At(height uint64) []chain.Hash
 }
 
 // VouchIn must be called as a validator starts.
-func (inv *Inventory) VouchIn(record Record) {
-	inv.record = record
-	inv.recallVouched()
+func (s *Staging) VouchIn(record Record) {
+	s.record = record
+	s.beginHeight()
 }
 
-// Vouch says that this validator is about to sign for a block. Its blobs then stay staged through later rounds and restarts, since the
+// Vouch says that this validator is about to sign for a block. Its rows then stay staged through later rounds and restarts, since the
 // vote may be in a polka that it never sees, and whoever must propose that block again counts on its piece.
-func (inv *Inventory) Vouch(refs []chain.BlobRef) {
-	for _, ref := range refs {
-		inv.addVouched(ref.Commitment)
+func (s *Staging) Vouch(rows []chain.RowRef) {
+	s.addVouched(rows)
+	hashes := make([]chain.Hash, len(s.vouched))
+	for i, row := range s.vouched {
+		hashes[i] = row.Hash()
 	}
-	inv.record.Keep(inv.heights.Current().Number(), inv.vouched)
+	s.record.Keep(s.heights.Current().Number(), hashes)
 }
 
-func (inv *Inventory) addVouched(commitment chain.Hash) {
-	all := append(slices.DeleteFunc(inv.vouched, func(c chain.Hash) bool { return c == commitment }), commitment)
-	inv.vouched = all[max(0, len(all)-mostVouched):]
+// addVouched forgets the oldest rows beyond [store.MostVouched]. Each row takes room in the record, so their number has a limit too.
+func (s *Staging) addVouched(rows []chain.RowRef) {
+	all, seen := slices.Concat(s.vouched, rows), map[chain.RowRef]bool{}
+	bytes, count := store.MostVouched(s.env.Charter), max(256, 4*s.env.Charter.MaxRows())
+	s.vouched = nil
+	for _, row := range slices.Backward(all) {
+		if seen[row] {
+			continue
+		}
+		if bytes -= row.Size; bytes < 0 || len(s.vouched) == count {
+			break
+		}
+		seen[row], s.vouched = true, append(s.vouched, row)
+	}
+	slices.Reverse(s.vouched)
 }
 
-// recallVouched takes up the record's list. Whatever else is staged fills the room that this leaves, since the record
+// beginHeight takes up the record's list. Whatever else is staged fills the room that this leaves, since the record
 // may have been lost. It counts as older, since it may be a liar's junk. After a commit there is neither.
-func (inv *Inventory) recallVouched() {
-	if inv.record == nil {
+func (s *Staging) beginHeight() {
+	if s.durable, s.upTo, s.vouched = nil, (Supply{}), nil; s.record == nil {
 		return
 	}
-	inv.vouched = nil
-	for _, commitment := range slices.Concat(inv.env.Store.AllStaged(), inv.record.At(inv.heights.Current().Number())) {
-		inv.addVouched(commitment)
+	rows, byHash := s.env.Store.StagedRows(), map[chain.Hash]chain.RowRef{}
+	for _, row := range rows {
+		byHash[row.Hash()] = row
 	}
+	for _, hash := range s.record.At(s.heights.Current().Number()) {
+		if row, ok := byHash[hash]; ok {
+			rows = append(rows, row)
+		}
+	}
+	s.addVouched(rows)
 }
 
 // Unstage must be called when the current height has entered a later round. It lets the disk drop the
-// staged blobs, except for those to keep, those that are vouched for and those of the new round's stream.
-func (inv *Inventory) Unstage(keep []chain.BlobRef) {
-	clear(inv.staged)
-	commitments := slices.Clone(inv.vouched)
-	for _, ref := range slices.Concat(keep, inv.heights.Current().Stream().Refs()) {
-		commitments = append(commitments, ref.Commitment)
-	}
-	inv.env.Check(inv.env.Store.Unstage(commitments))
+// staged rows, except for those to keep, those that are vouched for and those of the new round's stream.
+func (s *Staging) Unstage(keep []chain.RowRef) {
+	s.durable, s.upTo = nil, Supply{}
+	s.env.Check(s.env.Store.UnstageRows(slices.Concat(s.vouched, keep, s.heights.Current().Stream().Rows())))
 }

@@ -115,10 +115,10 @@ func TestAChildIsSentTheStreamAndThenTheDecisionWheneverItJoins(t *testing.T) {
 
 	blob := chaintest.Blob([]byte("a"))
 	f.heights.Learn(network.Block(network.Anchor(), "demo", blob).Certified)
-	f.inventory.Receive(blob)
+	f.inventory.ReceiveRow(chaintest.Row("demo", blob))
 	f.follow('b', wire.Follow{})
 	f.Feed()
-	f.wantSent(keyOf('a'), "Quorum Blob")
+	f.wantSent(keyOf('a'), "Quorum Row")
 	f.wantSent(keyOf('b'), "")
 }
 
@@ -131,7 +131,7 @@ func TestOnlyTheNewestFetchedBlocksArePassedOn(t *testing.T) {
 	f := newFeeding(t, false)
 	f.follow('a', wire.Follow{Feed: true})
 	f.heights.Learn(blocks[2].Certified)
-	for i, want := range []string{"", "Quorum Blob", "Quorum Blob"} {
+	for i, want := range []string{"", "Quorum Row", "Quorum Row"} {
 		f.Committing(pending.BySync, blocks[i])
 		f.wantSent(keyOf('a'), want)
 	}

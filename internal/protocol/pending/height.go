@@ -55,10 +55,26 @@ func (h *Height) Decision() *Decision { return h.decision }
 // Decide records the commit that ends the height.
 func (h *Height) Decide(c chain.Certified) { h.decision = &Decision{c, &wire.Quorum{Proof: c.Proof()}} }
 
+// Header returns the header that the height is known, or else expected, to have. It is nil before the round's seal.
+func (h *Height) Header() *chain.Header {
+	if h.decision != nil {
+		return h.decision.Header()
+	}
+	return h.Stream().Proposal.Header()
+}
+
 // Refs returns the blobs that the height is known, or else expected, to have.
 func (h *Height) Refs() []chain.BlobRef {
 	if h.decision != nil {
 		return h.decision.Header().Blobs
 	}
 	return h.Stream().Refs()
+}
+
+// Rows returns the rows that the height is known, or else expected, to have.
+func (h *Height) Rows() []chain.RowRef {
+	if h.decision != nil {
+		return h.decision.Header().Rows
+	}
+	return h.Stream().Rows()
 }

@@ -157,23 +157,19 @@ func TestOnlyAPeersOwnStatementHintsAtItsTip(t *testing.T) {
 func TestEarlySealsTakeNoMoreRoomThanSmallOnesWould(t *testing.T) {
 	n := newValidator(t)
 	seal := wire.Seal{Statement: sign(1, 6, chain.Seal, chain.Hash{}), Header: n.blocks[6].Header()}
-	seal.Posts = []chain.SignedPost{{Refs: make([]chain.BlobRef, net.MaxBlobs)}}
-	large, longer := seal, seal
-	longer.Posts = append(longer.Posts, chain.SignedPost{Refs: make([]chain.BlobRef, 1)})
+	large := seal
 	if _, _, err := n.CheckStream(n.validator, &wire.Open{Statement: seal.Statement}, false); err == nil {
 		t.Error("a seal's statement passed for an open")
 	}
 	large.ParentCommit = n.blocks[5].Certificate()
-	huge := seal
-	huge.Posts = slices.Repeat(seal.Posts, 65)
-	for m, want := range map[*wire.Seal]int{&seal: 64, &longer: 32, &large: 0, &huge: 0} {
+	for m, want := range map[*wire.Seal]int{&seal: 64, &large: 0} {
 		for range 100 {
 			if h, _, err := n.CheckStream(n.validator, m, false); h != nil || err != nil {
 				t.Fatal(h, err)
 			}
 		}
 		if kept := n.validator.TakePostponed(6, 7); !slices.Equal(kept, slices.Repeat([]wire.Message{m}, want)) {
-			t.Errorf("of seals with %d posts it kept %d, not %d", len(m.Posts), len(kept), want)
+			t.Errorf("it kept %d seals, not %d", len(kept), want)
 		}
 	}
 }
@@ -181,8 +177,8 @@ func TestEarlySealsTakeNoMoreRoomThanSmallOnesWould(t *testing.T) {
 func TestTheFirstPartStandsAndItsSignerIsAccusedOnceAndOnlyOnProof(t *testing.T) {
 	n := newValidator(t)
 	take := func(text string, forged bool) (kept bool, err error) {
-		ref := chaintest.Blob([]byte(text)).Ref("a")
-		part := &wire.Part{Statement: sign(n.Current().Proposer(), 4, chain.Part, ref.Hash()), Ref: ref}
+		ref := chaintest.Row("a", chaintest.Blob([]byte(text))).Ref()
+		part := &wire.Part{Statement: sign(n.Current().Proposer(), 4, chain.Part, ref.Hash()), Row: ref}
 		if forged {
 			part.Statement.Signature[0]++
 		}

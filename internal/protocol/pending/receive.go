@@ -25,10 +25,8 @@ func (hs *Heights) CheckStream(p *peers.Peer, m wire.Message, leads bool) (*Heig
 	hs.HintBy(p, s)
 	h := hs.at(s.Height)
 	if h == nil {
-		if seal, ok := m.(*wire.Seal); !ok {
+		if seal, ok := m.(*wire.Seal); !ok || seal.Attached() == nil { // A certificate is too large to keep unverified.
 			p.Postpone(m, s.Height, hs.next.number)
-		} else if seal.Attached() == nil { // A certificate is too large to keep unverified.
-			p.PostponeIn(hs.placesOf(seal), m, s.Height, hs.next.number)
 		}
 		return nil, stream.Verified{}, nil
 	}
@@ -55,16 +53,6 @@ func (hs *Heights) accuseIfSigned(held, s chain.Statement) error {
 		hs.Accuse(held, s)
 	}
 	return err
-}
-
-// placesOf returns how many small messages a seal counts for: one for each full block's worth of blobs that its posts sign.
-// A batch is signed whole, so an honest seal has more than one if part of a batch is in another block.
-func (hs *Heights) placesOf(seal *wire.Seal) int {
-	signed := 0
-	for _, post := range seal.Posts {
-		signed += len(post.Refs)
-	}
-	return 1 + max(signed-1, 0)/hs.env.Charter.MaxBlobs
 }
 
 // OnCommit takes a certificate that another node gathered. It overrides

@@ -15,7 +15,7 @@ import (
 // nextProposer returns the proposer of height 2, once the stream of height 1 is full.
 func nextProposer(t *testing.T) *node {
 	n := newNode(t, proposerOf(2, 0), oneRegion)
-	n.Name(n.Heights.Current(), pool.Refs("b", n.newBlobs(net.MaxBlobs))...)
+	n.Name(n.Heights.Current(), chaintest.Row("b", n.newBlobs(net.MaxBlobs)...))
 	return n
 }
 
@@ -23,7 +23,7 @@ func nextProposer(t *testing.T) *node {
 func (n *node) ready(count int) (blobs []chain.Blob) {
 	for range count {
 		blobs = append(blobs, n.offered(bystander))
-		n.inventory.Receive(blobs[len(blobs)-1])
+		n.inventory.ReceiveRow(chaintest.Row("a", blobs[len(blobs)-1]))
 		n.Wait(ms)
 	}
 	return blobs
@@ -86,7 +86,7 @@ func TestNothingIsSpreadAheadOfAChangeToTheRegistry(t *testing.T) {
 	n := nextProposer(t)
 	change := chaintest.Blob(net.SignRegistry(net.OperatorKey, net.FirstRegistry.Revoking(chain.PublicKey{1})).Append(nil))
 	n.ready(1)
-	n.inventory.Receive(change)
+	n.inventory.ReceiveRow(chaintest.Row("a", change))
 	n.offered(bystander, func(post *wire.Offered) { post.Signed = net.Post(0, change.Ref(chain.RegistryNamespace)).Signed() })
 	if _, picks := n.fetcher.Prepare(); picks != nil {
 		t.Errorf("it picks %v", picks)

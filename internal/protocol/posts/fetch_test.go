@@ -48,11 +48,10 @@ func TestAProposerAsksANearOriginForTheWholeBlobAndTakesNoOther(t *testing.T) {
 	n.fetcher.OnBlob(bystander, blob)
 	n.ExpectWake(0)
 	n.expectPicks(blob)
-	n.fetcher.Disconnected(n.Validators.Get(bystander))
-	if refs, signed := n.fetcher.Signatures([]chain.BlobRef{blob.Ref("a")}, 0); len(refs) != 1 || len(signed) != 1 || n.Events(host.Fetched) != 1 {
-		t.Errorf("its seal would have %v and %v", refs, signed)
+	if n.fetcher.Disconnected(n.Validators.Get(bystander)); n.Events(host.Fetched) != 1 {
+		t.Errorf("it has reported %d blobs as fetched", n.Events(host.Fetched))
 	}
-	n.inventory.Receive(n.offered(bystander))
+	n.inventory.ReceiveRow(chaintest.Row("a", n.offered(bystander)))
 	if picks, _ := n.fetcher.Plan(pool.Refs("b", n.newBlobs(net.MaxBlobs)), false); picks != nil {
 		t.Error("it picks a post for a full block")
 	}
@@ -115,7 +114,7 @@ func TestOffersGoWithTheirSessionARebaseOrACommit(t *testing.T) {
 	} {
 		n := newNode(t, proposerOf(1, 0), oneRegion)
 		blob := n.offered(bystander)
-		n.inventory.Receive(blob)
+		n.inventory.ReceiveRow(chaintest.Row("a", blob))
 		n.expectPicks(blob)
 		if end(n, blob); n.fetcher.Offers() != 0 {
 			t.Errorf("the offer has outlived event %d", i)
@@ -133,7 +132,7 @@ func TestTheNextProposerFetchesWhatTheCurrentBlockLeaves(t *testing.T) {
 		blobstest.ExpectSent[*wire.Want](n.Node, want...)
 	}
 	prepare()
-	n.Name(n.Heights.Current(), pool.Refs("a", append(n.newBlobs(5), taken))...)
+	n.Name(n.Heights.Current(), chaintest.Row("a", append(n.newBlobs(5), taken)...))
 	n.Highest = 5
 	prepare()
 	n.Highest = 0
@@ -148,7 +147,7 @@ func TestTheNextProposerFetchesWhatTheCurrentBlockLeaves(t *testing.T) {
 
 	n = newNode(t, bystander, oneRegion)
 	n.offered(proposerOf(1, 0))
-	n.Name(n.Heights.Current(), pool.Refs("b", n.newBlobs(6))...)
+	n.Name(n.Heights.Current(), chaintest.Row("b", n.newBlobs(6)...))
 	prepare()
 }
 
@@ -180,7 +179,7 @@ func TestANewTurnAsksAnew(t *testing.T) {
 func TestAPostThatIsDatedAheadIsPickedOnceItsTimeHasCome(t *testing.T) {
 	n := newNode(t, proposerOf(1, 0), oneRegion)
 	blob := n.offered(bystander, func(post *wire.Offered) { post.Signed = net.SignPost(net.Keys[0], nil, post.Signed.Refs, 100*ms) })
-	n.inventory.Receive(blob)
+	n.inventory.ReceiveRow(chaintest.Row("a", blob))
 	n.expectPicks()
 	n.Wait(timing.IdleTick)
 	n.expectPicks(blob)
@@ -193,7 +192,7 @@ func TestAFloodOfOffersHasPlansMadeLessOften(t *testing.T) {
 	}
 	n.expectPicks()
 	blob := n.offered(bystander, func(post *wire.Offered) { post.Waited = time.Second })
-	n.inventory.Receive(blob)
+	n.inventory.ReceiveRow(chaintest.Row("a", blob))
 	n.expectPicks()
 	n.ExpectWake(2 * ms)
 	n.Wait(2 * ms)
@@ -217,7 +216,7 @@ func TestAPlanFillsTheBlockOnlyUpToTheCapacityOfItsRound(t *testing.T) {
 	var refs []chain.BlobRef
 	for i := range byte(large.MaxBlobs) {
 		blob := chaintest.Blob(slices.Repeat([]byte{i}, chain.MaxBlobSize))
-		n.inventory.Receive(blob)
+		n.inventory.ReceiveRow(chaintest.Row("a", blob))
 		n.fetcher.OnOffer(bystander, &wire.Offer{Posts: []wire.Offered{{Signed: large.Post(0, blob.Ref("a")).Signed()}}})
 		refs = append(refs, blob.Ref("a"))
 	}

@@ -60,14 +60,14 @@ func TestNothingIsOfferedForAStreamThatIsClosedOrFromFarBehind(t *testing.T) {
 		want    []int
 	}{
 		"it has room": {func(*node) {}, coming},
-		"it is full":  {func(n *node) { n.Name(n.Heights.Current(), pool.Refs("b", n.newBlobs(1))...) }, coming[1:]},
+		"it is full":  {func(n *node) { n.Name(n.Heights.Current(), chaintest.Row("b", n.newBlobs(1)...)) }, coming[1:]},
 		"sealed":      {func(n *node) { n.Heights.Current().Stream().Seal = &wire.Seal{Header: &chain.Header{}} }, coming[1:]},
 		"decided":     {func(n *node) { n.Heights.Learn(net.Block(net.Anchor(), "b").Certified) }, coming[1:]},
 		"far behind":  {func(n *node) { n.Highest = 100 }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNode(t, bystander, oneRegion)
-			n.Name(n.Heights.Current(), pool.Refs("b", n.newBlobs(5))...)
+			n.Name(n.Heights.Current(), chaintest.Row("b", n.newBlobs(5)...))
 			n.post("a", n.newBlobs(1)...)
 			c.prepare(n)
 			n.expectOffers(c.want...)
@@ -141,7 +141,7 @@ func TestAPostIsPushedAgainOnlyIfABlockWithRoomHasLeftItOut(t *testing.T) {
 		if n.pushes(); c.named {
 			refs = append(refs, ours.blobs[0].Ref("a"))
 		}
-		n.Name(n.Heights.Current(), refs...)
+		n.Name(n.Heights.Current(), chaintest.Row("b", n.newBlobs(1)...))
 		n.Heights.Current().Stream().Seal = &wire.Seal{Header: &chain.Header{Blobs: refs}}
 		if got := n.pushes(); !slices.Equal(got, c.want) {
 			t.Errorf("%s: it pushed to %v", name, got)

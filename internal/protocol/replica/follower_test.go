@@ -22,7 +22,7 @@ func TestAFollowerWritesNoBlobBeforeItsBlockIsCommitted(t *testing.T) {
 		s.hear(h.Proposer, m)
 	}
 	for _, blob := range blobs {
-		s.hear(h.Proposer, &wire.Blob{Blob: blob})
+		s.hear(h.Proposer, rowOf(blob))
 		if _, staged := s.store.Staged(blob.Commitment()); staged {
 			t.Fatal("it has staged a blob on a proposer's word")
 		}

@@ -16,8 +16,9 @@ func (v *target) prevoteOn(h *chain.Header, parentCommit *chain.Certificate) (ch
 	seal := signAt(v.proposer, 2, 0, chain.Seal, chain.SealDigest(h, parentCommit))
 	v.hear(v.proposer, &wire.Seal{Statement: seal, Header: h, ParentCommit: parentCommit})
 	for _, blob := range []chain.Blob{v.blob, v.tipBlob, junk} {
-		v.hear(v.proposer, &wire.Blob{Blob: blob})
+		v.hear(v.proposer, rowOf(blob))
 	}
+	v.hear(v.proposer, &wire.Row{Row: chaintest.Row(chain.RegistryNamespace, junk)})
 	return v.signed(v.self, chain.Position{Height: 2, Step: chain.Prevote})
 }
 
@@ -109,7 +110,7 @@ func TestAChangeOfTheRegistryIsJudgedWhenItsBytesArrive(t *testing.T) {
 	draft.Blobs = []chain.BlobRef{change.Ref(chain.RegistryNamespace)}
 	v.at = draft.Time
 	_, early := v.prevoteOn(v.g.Extend(v.tip.Anchor(), draft), nil)
-	v.hear(v.proposer, &wire.Blob{Blob: change})
+	v.hear(v.proposer, &wire.Row{Row: chaintest.Row(chain.RegistryNamespace, change)})
 	if prevote, ok := v.signed(v.self, chain.Position{Height: 2, Step: chain.Prevote}); early || !ok || !prevote.Digest.IsZero() {
 		t.Errorf("it prevoted before the bytes: %t, and after them: %t, for %s", early, ok, prevote.Digest)
 	}

@@ -163,7 +163,7 @@ func TestAProposerTakesNoBadOffer(t *testing.T) {
 		s.confirm(s.others...)
 		s.at = tip.Time
 		s.hear(honest, &wire.Quorum{Proof: proofWithout(s.self, tip, 0, chain.Precommit)})
-		s.hear(honest, &wire.Blob{Blob: committed[0]})
+		s.hear(honest, rowOf(committed[0]))
 		clear(s.sent)
 		if offer := (&wire.Offer{Posts: []wire.Offered{{Signed: c.post}}}); c.banned {
 			s.mustBan(liar, offer)

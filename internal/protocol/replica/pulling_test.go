@@ -11,36 +11,52 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
-	"github.com/barge-chain/barge/internal/known"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs/shard"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
-func TestOnlySixBlobsArePulledAtATimeAndOnlyADeliveryMakesRoom(t *testing.T) {
-	g, blobs := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = 24 }), fullBlobs(20, "named")
+func rowOfBlock(blobs ...chain.Blob) *chain.Row { return chaintest.Row("demo", blobs...) }
+
+// firstBlockInFullRows is [scene.firstBlock] with as few rows as can be, and a stream without parts.
+func (s *scene) firstBlockInFullRows(blobs ...chain.Blob) (*chain.Header, []wire.Message) {
+	draft := *s.g.Header(s.g.Anchor(), "demo", blobs...)
+	draft.Proposer = s.order().Proposer(0)
+	h := s.g.Extend(s.g.Anchor(), draft)
+	return h, append(s.partsOf(0, nil), &wire.Seal{Statement: s.statement(h.Proposer, 0, chain.Seal, h.Hash()), Header: h})
+}
+
+func TestOnlyAQuarterOfABlockIsPulledAtATimeAndOnlyADeliveryMakesRoom(t *testing.T) {
+	g, blobs := chaintest.New(4, func(p *chain.Params) { p.MaxBlobs = 48 }), fullBlobs(40, "named")
 	for namedBy, step := range map[string]chain.Step{"a stream": chain.Seal, "a polka": chain.Prevote, "a commit": chain.Precommit} {
 		t.Run(namedBy, func(t *testing.T) {
 			s := newSeatedOn(t, vfs.NewMem(), g, 3)
-			h, messages := s.firstBlock(blobs...)
+			h, messages := s.firstBlockInFullRows(blobs...)
 			if step != chain.Seal {
 				messages = []wire.Message{s.proofBy(s.others, h, step)}
 			}
+			pulled := map[chain.RowRef]bool{}
 			expect := func(want int, when string) {
 				t.Helper()
-				if s.wait(5 * time.Second); len(s.wanted) != want {
-					t.Fatalf("%s, %d blobs have been pulled, not %d", when, len(s.wanted), want)
+				s.wait(5 * time.Second)
+				for _, v := range s.g.Validators {
+					for _, m := range take[*wire.WantRow](s.scene, v.Key) {
+						pulled[m.Row] = true
+					}
+				}
+				if len(pulled) != want {
+					t.Fatalf("%s, %d rows have been pulled, not %d", when, len(pulled), want)
 				}
 			}
 			for _, m := range messages {
 				s.hear(s.others[0], m)
 			}
-			expect(6, "after a long silence")
-			s.hear(s.others[0], &wire.Blob{Blob: junk})
-			expect(6, "after another blob")
-			s.hear(s.others[0], &wire.Blob{Blob: blobs[0]})
-			expect(7, "after one answer")
+			expect(2, "after a long silence")
+			s.hear(s.others[0], &wire.Row{Row: rowOfBlock(junk)})
+			expect(2, "after another row")
+			s.hear(s.others[0], &wire.Row{Row: rowOfBlock(blobs[:6]...)})
+			expect(3, "after one answer")
 		})
 	}
 }
@@ -52,15 +68,17 @@ type amongHolders struct {
 	stream []wire.Message
 	blobs  []chain.Blob
 
-	truePieces bool // the liars withhold only the whole blobs
+	// lie makes a liar's first piece of its true one. It sends nothing more.
+	lie func(liar int, piece *wire.Piece)
 }
 
 func newAmongHolders(t *testing.T, seat int) *amongHolders {
 	s := &amongHolders{seated: newSeatedOn(t, vfs.NewMem(), chaintest.New(120), seat), blobs: fullBlobs(6, "withheld")}
+	s.lie = func(_ int, piece *wire.Piece) { piece.Data = make([]byte, len(piece.Data)) }
 	for _, other := range s.others {
 		s.Connected(wire.Contact{Key: s.g.Validators[other].Key, Region: "far"})
 	}
-	s.block, s.stream = s.firstBlock(s.blobs...)
+	s.block, s.stream = s.firstBlockInFullRows(s.blobs...)
 	s.after(due)
 	return s
 }
@@ -69,13 +87,8 @@ func newAmongHolders(t *testing.T, seat int) *amongHolders {
 // false pieces, until the validator has reported an event. It returns how long that took, or a minute.
 func (s *amongHolders) serveUntil(event host.EventKind, honest, liars []int) time.Duration {
 	layout, began, mail := shard.ForRepair(s.g.Charter), s.at, map[chain.Time][]letter{}
-	pieces := map[chain.Hash][]wire.Piece{}
-	for _, blob := range s.blobs {
-		root, fragments := layout.Split(blob)
-		for _, f := range fragments {
-			pieces[blob.Commitment()] = append(pieces[blob.Commitment()], wire.Piece{Commitment: blob.Commitment(), Form: wire.Coded, Root: root, Fragment: f})
-		}
-	}
+	row, answered := rowOfBlock(s.blobs...), chain.Set{}
+	root, fragments := layout.SplitRow(row)
 	for ; s.at.Sub(began) < time.Minute; s.wait(10 * time.Millisecond) {
 		for _, l := range mail[s.at] {
 			s.hear(l.from, l.m)
@@ -85,16 +98,20 @@ func (s *amongHolders) serveUntil(event host.EventKind, honest, liars []int) tim
 		}
 		answerAt := s.at.Add(2 * timing.Delay(s.Status().Round))
 		for _, holder := range slices.Concat(liars, honest) {
-			for _, want := range take[*wire.Want](s.scene, s.g.Validators[holder].Key) {
-				piece, lies := pieces[want.Commitment][holder], slices.Contains(liars, holder)
-				if lies && !s.truePieces {
-					piece.Data = make([]byte, len(piece.Data))
+			for _, want := range take[*wire.WantRow](s.scene, s.g.Validators[holder].Key) {
+				lies := slices.Contains(liars, holder)
+				if want.Pieces == nil && !lies {
+					mail[answerAt] = append(mail[answerAt], letter{from: holder, m: &wire.Row{Row: row}})
 				}
-				if want.Form == wire.Coded {
-					mail[answerAt] = append(mail[answerAt], letter{from: holder, m: &piece})
-				} else if !lies {
-					blob := s.blobs[slices.IndexFunc(s.blobs, func(b chain.Blob) bool { return b.Commitment() == want.Commitment })]
-					mail[answerAt] = append(mail[answerAt], letter{from: holder, m: &wire.Blob{Blob: blob}})
+				for index := range want.Pieces.All() {
+					piece := &wire.Piece{Commitment: row.Ref().Hash(), Form: wire.Coded, Root: root, Fragment: fragments[index]}
+					if lies && answered.Has(holder) {
+						break
+					} else if lies {
+						s.lie(holder, piece)
+					}
+					answered.Add(holder)
+					mail[answerAt] = append(mail[answerAt], letter{from: holder, m: piece})
 				}
 			}
 		}
@@ -117,18 +134,18 @@ func TestEveryHolderIsAskedSoonAndOnlyOnceForItsPiece(t *testing.T) {
 	for _, c := range []struct {
 		after  time.Duration
 		pieces int
-	}{{2*timing.Delay(0) + 2*timing.Spreading(s.g.Charter, s.g.MaxBlockBytes()) + time.Millisecond, len(s.blobs)}, {seconds * time.Second, 0}} {
+	}{{2*timing.Delay(0) + 2*timing.Spreading(s.g.Charter, s.g.MaxBlockBytes()) + time.Millisecond, 1}, {seconds * time.Second, 0}} {
 		s.wait(c.after)
 		for _, holder := range holders {
-			wants := take[*wire.Want](s.scene, s.g.Validators[holder].Key)
-			all, pieces := len(wants), len(slices.DeleteFunc(wants, func(w *wire.Want) bool { return w.Form != wire.Coded }))
+			wants := take[*wire.WantRow](s.scene, s.g.Validators[holder].Key)
+			all, pieces := len(wants), len(slices.DeleteFunc(wants, func(w *wire.WantRow) bool { return w.Pieces == nil }))
 			if wholes += all - pieces; pieces != c.pieces {
 				t.Fatalf("in %s validator %d was asked for %d pieces, not %d", c.after, holder, pieces, c.pieces)
 			}
 		}
 	}
-	if wholes == 0 || wholes > (seconds+1)*s.g.MaxBlobs {
-		t.Errorf("in %d s it asked for %d whole blobs", seconds, wholes)
+	if wholes == 0 || wholes > seconds+1 {
+		t.Errorf("in %d s it asked for %d whole rows", seconds, wholes)
 	}
 }
 
@@ -181,10 +198,13 @@ func TestWhoeverHasPrevotedForABlockServesItsPiecesAfterFailedRoundsAndPowerCuts
 				s.hear(h.Proposer, m)
 			}
 			for _, blob := range blobs {
-				s.Receive(s.key(0), &wire.Blob{Blob: blob})
+				s.Receive(s.key(0), rowOf(blob))
 			}
-			if _, err := s.Advance(); err != nil || len(s.reported(host.Prevoted)) != 1 { // Nothing has run in the background yet.
-				t.Fatal("it has not prevoted:", err)
+			if _, err := s.Advance(); err != nil || len(s.reported(host.Prevoted)) > 0 { // Nothing has run in the background yet.
+				t.Fatal("it has prevoted before the rows were durable:", err)
+			}
+			if s.wait(0); len(s.reported(host.Prevoted)) != 1 {
+				t.Fatal("it has not prevoted")
 			}
 			for round := range c.rounds + 1 {
 				if proposer := s.order().Proposer(round); round > 0 && proposer != s.self {
@@ -194,7 +214,7 @@ func TestWhoeverHasPrevotedForABlockServesItsPiecesAfterFailedRoundsAndPowerCuts
 						s.hear(proposer, m)
 					}
 					for _, blob := range named {
-						s.hear(proposer, &wire.Blob{Blob: blob})
+						s.hear(proposer, rowOf(blob))
 					}
 				}
 				if (round+1)%c.cutEvery == 0 {
@@ -202,14 +222,18 @@ func TestWhoeverHasPrevotedForABlockServesItsPiecesAfterFailedRoundsAndPowerCuts
 					s = newSeatedOn(t, disk, g, 3).after(tick)
 				}
 			}
-			for _, blob := range blobs {
-				s.hear(s.seat[1], &wire.Want{Commitment: blob.Commitment(), Form: wire.Coded})
-			}
-			if served := takeAll[*wire.Piece](s.scene, s.seat[1]); served != len(blobs) {
-				t.Errorf("it has pieces of %d of the block's %d blobs", served, len(blobs))
+			for i, row := range rowsOf(blobs...) {
+				if !s.servesItsPiece(row) {
+					t.Errorf("it has no piece of row %d", i)
+				}
 			}
 		})
 	}
+}
+
+func (s *seated) servesItsPiece(row *chain.Row) bool {
+	s.hear(s.seat[1], &wire.WantRow{Row: row.Ref(), Pieces: shard.ForRepair(s.g.Charter).Places(s.self)})
+	return takeAll[*wire.Piece](s.scene, s.seat[1]) == 1
 }
 
 // A liar's blobs are staged as they arrive, so after a restart the store alone cannot tell them from those of a vote.
@@ -217,7 +241,7 @@ func TestNoLiarsBlobsPushOutThoseOfAPrevoteAfterAPowerCut(t *testing.T) {
 	disk, voted := vfs.NewCrashableMem(), chaintest.Blob([]byte("prevoted"))
 	s := newSeatedOn(t, disk, wideNetwork, 3).after(tick)
 	h, stream := s.firstBlock(voted)
-	for _, m := range append(stream, &wire.Blob{Blob: voted}) {
+	for _, m := range append(stream, &wire.Row{Row: rowOfBlock(voted)}) {
 		s.hear(h.Proposer, m)
 	}
 	if len(s.reported(host.Prevoted)) != 1 {
@@ -235,7 +259,7 @@ func TestNoLiarsBlobsPushOutThoseOfAPrevoteAfterAPowerCut(t *testing.T) {
 			}
 			s.wait(0)
 			for _, blob := range junk {
-				s.Receive(s.key(proposer), &wire.Blob{Blob: blob})
+				s.Receive(s.key(proposer), rowOf(blob))
 			}
 			s.wait(0)
 		}
@@ -244,20 +268,30 @@ func TestNoLiarsBlobsPushOutThoseOfAPrevoteAfterAPowerCut(t *testing.T) {
 			s = newSeatedOn(t, disk, wideNetwork, 3).after(tick)
 		}
 	}
-	s.hear(s.seat[1], &wire.Want{Commitment: voted.Commitment(), Form: wire.Coded})
-	if takeAll[*wire.Piece](s.scene, s.seat[1]) != 1 {
+	if !s.servesItsPiece(rowOfBlock(voted)) {
 		t.Error("it has no piece of the blob that it prevoted for")
 	}
 }
 
 // The liars have the blobs, and send their true pieces. With the holder's those are one too few.
 func TestTruePiecesOfLiarsCostNoProposerItsRoundWhileOneHolderIsLeft(t *testing.T) {
-	if known.Open(t, 160, "it gave up on the lock") {
-		return
-	}
 	s := newAmongHolders(t, 1)
-	s.truePieces = true
+	s.lie = func(int, *wire.Piece) {}
 	s.expectTheLockFromOneHolder()
+}
+
+// Each piece fits the root that it names, and only the holder's is the row's.
+func TestPiecesUnderRootsOfTheirOwnCostNoProposerItsRoundWhileOneHolderIsLeft(t *testing.T) {
+	for _, truthful := range []int{0, 19} {
+		s := newAmongHolders(t, 1)
+		s.lie = func(liar int, piece *wire.Piece) {
+			if slices.Index(s.others, liar) >= truthful {
+				root, fragments := shard.ForRepair(s.g.Charter).SplitRow(rowOfBlock(fullBlobs(6, fmt.Sprint("lie", liar))...))
+				piece.Root, piece.Fragment = root, fragments[piece.Index]
+			}
+		}
+		s.expectTheLockFromOneHolder()
+	}
 }
 
 func (s *amongHolders) expectTheLockFromOneHolder() {
@@ -278,7 +312,7 @@ func TestTheOnlyHolderAmongFortyIsSoonAskedForTheWholeBlob(t *testing.T) {
 	for _, only := range []int{0, 13, 26, 39} {
 		s := newAmongHolders(t, 3)
 		s.blobs = []chain.Blob{chaintest.Blob([]byte("withheld"))}
-		s.block, s.stream = s.firstBlock(s.blobs...)
+		s.block, s.stream = s.firstBlockInFullRows(s.blobs...)
 		for _, holder := range s.others[:40] {
 			s.hear(holder, votesOf(s.statement(holder, 0, chain.Prevote, s.block.Hash())))
 		}
@@ -297,7 +331,6 @@ func TestACommittedBlockCanBeHadFromOneHonestHolderAmidLiars(t *testing.T) {
 		s := newAmongHolders(t, 3)
 		s.hear(s.others[0], s.proofBy(s.others[:81], s.block, chain.Precommit))
 		liars := slices.Delete(slices.Clone(s.others[:40]), only, only+1)
-		// It tries six holders in an interval, so each of the forty has had its turn after seven.
 		if took := s.serveUntil(host.Committed, s.others[only:only+1], liars); took > 8*time.Second {
 			t.Errorf("with the holder %d it took %s", only, took)
 		}
@@ -313,7 +346,7 @@ func TestBlobsThatNobodyAskedForCannotEvictABlockThatOthersHaveLocked(t *testing
 			s.hear(h.Proposer, m)
 		}
 		for _, blob := range blobs {
-			s.hear(h.Proposer, &wire.Blob{Blob: blob})
+			s.hear(h.Proposer, rowOf(blob))
 		}
 		rounds := 2
 		if locks { // A lock also outlasts all that later proposers may send, which is more than the cache holds.
@@ -328,26 +361,26 @@ func TestBlobsThatNobodyAskedForCannotEvictABlockThatOthersHaveLocked(t *testing
 					s.hear(proposer, m)
 				}
 				for _, blob := range named {
-					s.hear(proposer, &wire.Blob{Blob: blob})
+					s.hear(proposer, rowOf(blob))
 				}
 			}
 		}
 		held := s.Status().StreamBytes
 		for i := range uint32(7000) { // The cache has room for about 6,000 of these.
-			s.Receive(s.key(int(i%3)), &wire.Blob{Blob: chaintest.Blob(binary.BigEndian.AppendUint32(nil, i))})
+			s.Receive(s.key(int(i%3)), &wire.Row{Row: rowOfBlock(chaintest.Blob(binary.BigEndian.AppendUint32(nil, i)))})
 		}
 		for _, blob := range fullBlobs(100, "unasked") {
-			s.hear(s.seat[0], &wire.Blob{Blob: blob})
+			s.hear(s.seat[0], &wire.Row{Row: rowOfBlock(blob)})
 		}
 		if s.Status().StreamBytes != held {
 			t.Errorf("locked: %t; its cache went from %d bytes to %d", locks, held, s.Status().StreamBytes)
 		}
 		clear(s.sent)
-		for _, blob := range blobs {
-			s.hear(s.seat[1], &wire.Want{Commitment: blob.Commitment()})
+		for _, row := range h.Rows {
+			s.hear(s.seat[1], &wire.WantRow{Row: row})
 		}
-		if served := takeAll[*wire.Blob](s.scene, s.seat[1]); served != len(blobs) {
-			t.Errorf("locked: %t; it has %d of the block's %d blobs", locks, served, len(blobs))
+		if served := takeAll[*wire.Row](s.scene, s.seat[1]); served != len(h.Rows) {
+			t.Errorf("locked: %t; it has %d of the block's %d rows", locks, served, len(h.Rows))
 		}
 	}
 }

@@ -49,8 +49,8 @@ func (r *recovery) answerFor(d time.Duration, own []chain.Statement, polka *chai
 			}
 		}
 		r.answered = len(sent)
-		if r.supplied && takeAll[*wire.Want](r.scene, r.alive[1]) > 0 {
-			r.hear(r.alive[1], &wire.Blob{Blob: r.blobs[0]})
+		if r.supplied && takeAll[*wire.WantRow](r.scene, r.alive[1]) > 0 {
+			r.hear(r.alive[1], rowOf(r.blobs[0]))
 		}
 	}
 }

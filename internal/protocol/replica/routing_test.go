@@ -70,7 +70,7 @@ func TestTheBlobsOfALockStayOnDiskWhileThoseOfFailedRoundsGo(t *testing.T) {
 	v.stream()
 	v.hear(v.honest, &wire.Quorum{Proof: proofWithout(v.self, v.block, 0, chain.Prevote)})
 	for i := range 5 * v.g.MaxBlobs {
-		if err := v.store.Stage(chaintest.Blob([]byte{byte(i), byte(i >> 8)}), junk); err != nil {
+		if err := v.store.StageRows(2, chaintest.Row("demo", chaintest.Blob([]byte{byte(i), byte(i >> 8)}), junk)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -101,8 +102,8 @@ func (s *scene) Send(m wire.Message, to ...chain.PublicKey) {
 		s.wanted[want.Commitment] = true
 	}
 	if part, ok := m.(*wire.Part); ok && len(to) > 1 { // Only its own go to several peers.
-		if _, staged := s.store.Staged(part.Ref.Commitment); !staged {
-			s.t.Error("it named a blob that is not on its disk")
+		if _, staged := s.store.StagedRow(part.Row); !staged {
+			s.t.Error("it named a row that is not on its disk")
 		}
 	}
 }
@@ -187,16 +188,28 @@ func propose(parent chain.Anchor, count int) (h *chain.Header, blobs []chain.Blo
 	}
 	draft := *wideNetwork.Header(parent, "demo", blobs...)
 	draft.Proposer = proposerOf(draft.Height)
+	draft.SetRows(rowsOf(blobs...), nil)
 	h = wideNetwork.Extend(parent, draft)
 	sign := func(step chain.Step, index int, digest chain.Hash) chain.Statement {
 		return wideNetwork.SignStatement(wideNetwork.Keys[h.Proposer], chain.Position{Height: h.Height, Step: step, Index: index}, digest)
 	}
 	stream = append(stream, &wire.Open{Statement: sign(chain.Open, 0, chain.Hash{})})
-	for i, ref := range h.Blobs {
-		stream = append(stream, &wire.Part{Statement: sign(chain.Part, i, ref.Hash()), Ref: ref})
+	for i, ref := range h.Rows {
+		stream = append(stream, &wire.Part{Statement: sign(chain.Part, i, ref.Hash()), Row: ref})
 	}
 	return h, blobs, append(stream, &wire.Seal{Statement: sign(chain.Seal, 0, h.Hash()), Header: h})
 }
+
+// rowsOf gives each of some blobs a row of its own, as far as a block has rows.
+func rowsOf(blobs ...chain.Blob) (rows []*chain.Row) {
+	for some := range slices.Chunk(blobs, 1+max(0, len(blobs)-1)/wideNetwork.MaxRows()) {
+		rows = append(rows, chaintest.Row("demo", some...))
+	}
+	return rows
+}
+
+// rowOf sends the row that has one blob.
+func rowOf(blob chain.Blob) *wire.Row { return &wire.Row{Row: chaintest.Row("demo", blob)} }
 
 func commitOf(h *chain.Header) *wire.Quorum {
 	return &wire.Quorum{Proof: chain.Proof{Header: h, Certificate: wideNetwork.Certificate(h, 0, chain.Precommit)}}
@@ -276,6 +289,7 @@ func (s *scene) everybody(round int, step chain.Step) {
 func (s *scene) firstBlock(blobs ...chain.Blob) (h *chain.Header, stream []wire.Message) {
 	draft := *s.g.Header(s.g.Anchor(), "demo", blobs...)
 	draft.Proposer = s.order().Proposer(0)
+	draft.SetRows(rowsOf(blobs...), nil)
 	h = s.g.Extend(s.g.Anchor(), draft)
 	return h, append(s.partsOf(0, blobs), &wire.Seal{Statement: s.statement(h.Proposer, 0, chain.Seal, h.Hash()), Header: h})
 }
@@ -284,9 +298,9 @@ func (s *scene) firstBlock(blobs ...chain.Blob) (h *chain.Header, stream []wire.
 func (s *scene) partsOf(round int, blobs []chain.Blob) []wire.Message {
 	proposer := s.order().Proposer(round)
 	stream := []wire.Message{&wire.Open{Statement: s.statement(proposer, round, chain.Open, chain.Hash{})}}
-	for i, blob := range blobs {
-		at, ref := chain.Position{Height: 1, Round: round, Step: chain.Part, Index: i}, blob.Ref("demo")
-		stream = append(stream, &wire.Part{Statement: s.g.SignStatement(s.g.Keys[proposer], at, ref.Hash()), Ref: ref})
+	for i, row := range rowsOf(blobs...) {
+		at, ref := chain.Position{Height: 1, Round: round, Step: chain.Part, Index: i}, row.Ref()
+		stream = append(stream, &wire.Part{Statement: s.g.SignStatement(s.g.Keys[proposer], at, ref.Hash()), Row: ref})
 	}
 	return stream
 }
@@ -303,7 +317,7 @@ func (s *scene) proofBy(signers []int, h *chain.Header, step chain.Step) *wire.Q
 
 // shardOf returns one validator's shard of some blobs, as a proposer would spread them in a round.
 func (s *scene) shardOf(owner, proposer int, at chain.Position, batch ...chain.Blob) *wire.Shard {
-	row := blobs.BareRow(batch...)
+	row := chaintest.Row("demo", batch...)
 	layout := shard.ForProposer(s.g.Charter, proposer).ForRow(s.g.Charter, at.Round, row.Ref())
 	root, fragments := layout.SplitRow(row)
 	m := wire.Label{Height: at.Height, Round: at.Round, Row: row.Ref(), Root: root}

@@ -65,11 +65,11 @@ func TestAValidatorThatIsFarBehindLeavesOldBlocksToItsTree(t *testing.T) {
 			t.Errorf("want %d blocks and the proof of height %d, got %+v", want, goal, reply)
 		}
 	}
-	if pushed := take[*wire.Blob](s, child); len(pushed) > 0 {
+	if pushed := take[*wire.Row](s, child); len(pushed) > 0 {
 		t.Errorf("the child was fed %d old blobs, which it fetches too", len(pushed))
 	}
 	syncTo(goal - 4) // Near enough for the child, which keeps up, to be fed.
-	if syncTo(goal); len(take[*wire.Blob](s, child)) == 0 {
+	if syncTo(goal); len(take[*wire.Row](s, child)) == 0 {
 		t.Error("the child was not fed the newest block")
 	}
 	if len(ask(stranger, 1).Blocks) != 0 || len(ask(stranger, goal).Blocks) != 1 {

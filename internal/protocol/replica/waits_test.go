@@ -65,9 +65,9 @@ func TestHowLongAValidatorWaitsForAProposal(t *testing.T) {
 		"no blob":                 {func(s *seated) { s.streams(1, 0, 3) }, 0, chain.Prevote, due + timing.SealTimeout(0)},
 		"no blob needs no open":   {func(s *seated) { s.streams(1, 0, 3) }, 0, chain.Open, never},
 		"no blob of a late seal":  {func(s *seated) { s.streams(1, 0, 2).after(due+time.Second/4).streams(1, 2, 3) }, 0, chain.Prevote, timing.SealTimeout(0)},
-		"a stream that is full":   {func(s *seated) { s.streams(full, 0, full+1).opens(0) }, 0, chain.Prevote, tick + forSeal},
-		"full after its tick":     {func(s *seated) { s.after(due-time.Second/10).streams(full, 0, full+1).opens(0) }, 0, chain.Prevote, forSeal},
-		"full after it was due":   {func(s *seated) { s.after(due+time.Second/10).streams(full, 0, full+1).opens(0) }, 0, chain.Prevote, forSeal - time.Second/10},
+		"a stream that is full":   {func(s *seated) { s.streams(full, 0, wideNetwork.MaxRows()+1).opens(0) }, 0, chain.Prevote, tick + forSeal},
+		"full after its tick":     {func(s *seated) { s.after(due-time.Second/10).streams(full, 0, wideNetwork.MaxRows()+1).opens(0) }, 0, chain.Prevote, forSeal},
+		"full after it was due":   {func(s *seated) { s.after(due+time.Second/10).streams(full, 0, wideNetwork.MaxRows()+1).opens(0) }, 0, chain.Prevote, forSeal - time.Second/10},
 		"a later round, no open":  {func(s *seated) { s.after(due).opens(1) }, 1, chain.Prevote, timing.OpenTimeout(1)},
 		"a later round, no seal": {func(s *seated) {
 			s.after(due).opens(1).hear(s.seat[1], &wire.Open{Statement: signAt(s.seat[1], 1, 1, chain.Open, chain.Hash{})})

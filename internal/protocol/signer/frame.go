@@ -95,6 +95,9 @@ func decodeFrame(frame []byte) (entries []entry, err error) {
 func decodeEntry(kind byte, body []byte) (entry, error) {
 	switch kind {
 	case kindMessage:
+		if s, ok := olderStream(body); ok {
+			return bare(s), nil
+		}
 		m, _ := wire.Decode(body)
 		if statementIn(m) != nil {
 			return entry{message: m}, nil

@@ -153,7 +153,7 @@ func (r *record) apply(e entry) {
 	case e.third != nil:
 		r.Third = Third{lapses: e.third}
 	case e.vouched != nil:
-		r.Vouched = Vouched{height: e.vouched.height, commitments: e.vouched.commitments}
+		r.Vouched = Vouched{height: e.vouched.height, rows: e.vouched.rows}
 	case e.witnessed.Signer < len(r.Witnesses.memories):
 		r.Witnesses.memories[e.witnessed.Signer].add(*e.witnessed)
 	}
@@ -168,7 +168,7 @@ func (r *record) summary() []entry {
 	if r.Third.lapses != nil {
 		entries = append(entries, entry{third: r.Third.lapses})
 	}
-	if r.Vouched.commitments != nil {
+	if r.Vouched.rows != nil {
 		entries = append(entries, entry{vouched: &r.Vouched})
 	}
 	for _, s := range r.own {

@@ -106,8 +106,8 @@ func (s *Signer) OpenStream(height uint64, round int) (*wire.Open, error) {
 }
 
 // Parts signs the next parts of the open stream, all or none, so that a crash
-// cannot split a batch. Their blobs must be durable.
-func (s *Signer) Parts(first chain.Position, refs []chain.BlobRef) ([]*wire.Part, error) {
+// cannot split a batch. Their rows must be durable.
+func (s *Signer) Parts(first chain.Position, refs []chain.RowRef) ([]*wire.Part, error) {
 	var parts []*wire.Part
 	var entries []entry
 	for i, ref := range refs {
@@ -117,19 +117,19 @@ func (s *Signer) Parts(first chain.Position, refs []chain.BlobRef) ([]*wire.Part
 		if err != nil {
 			return nil, err
 		}
-		parts = append(parts, &wire.Part{Statement: statement, Ref: ref})
+		parts = append(parts, &wire.Part{Statement: statement, Row: ref})
 		entries = append(entries, entry{message: parts[i]})
 	}
 	return parts, s.save(entries...)
 }
 
 // Seal signs a header as the proposal of a round. Its blobs must be durable.
-func (s *Signer) Seal(round int, header *chain.Header, attached *chain.Certificate, posts ...chain.SignedPost) (*wire.Seal, error) {
-	statement, err := s.sign(chain.Position{Height: header.Height, Round: round, Step: chain.Seal}, chain.SealDigest(header, attached, posts...))
+func (s *Signer) Seal(round int, header *chain.Header, attached *chain.Certificate) (*wire.Seal, error) {
+	statement, err := s.sign(chain.Position{Height: header.Height, Round: round, Step: chain.Seal}, chain.SealDigest(header, attached))
 	if err != nil {
 		return nil, err
 	}
-	seal := (&wire.Seal{Statement: statement, Header: header, Posts: posts}).Attach(attached)
+	seal := (&wire.Seal{Statement: statement, Header: header}).Attach(attached)
 	return seal, s.save(entry{message: seal})
 }
 

@@ -58,7 +58,7 @@ func TestARestartAfterEachSignatureResendsTheSameAndSignsNothingElse(t *testing.
 	for _, sign := range []func(*signer.Signer) (wire.Message, error){
 		func(s *signer.Signer) (wire.Message, error) { return s.OpenStream(1, 0) },
 		func(s *signer.Signer) (wire.Message, error) {
-			parts, err := s.Parts(at(1, 0, chain.Part), h.Blobs)
+			parts, err := s.Parts(at(1, 0, chain.Part), slices.Repeat(h.Rows, len(h.Blobs)))
 			return append(parts, nil)[0], err
 		},
 		func(s *signer.Signer) (wire.Message, error) { return s.Seal(0, h, nil) },

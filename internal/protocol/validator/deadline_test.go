@@ -7,7 +7,6 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
-	"github.com/barge-chain/barge/internal/protocol/blobs"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
@@ -27,11 +26,11 @@ func (r *rig) openQuorum(round int) {
 	r.vote(round, chain.Open, chain.Hash{}, r.except(proposerOf(r.heights.Current().Number(), round))[:5]...)
 }
 
-// part has the proposer of a round name a blob.
+// part has the proposer of a round name a row.
 func (r *rig) part(height uint64, round, index int) {
-	ref, proposer := chaintest.Blob([]byte{byte(index)}).Ref("demo"), proposerOf(height, round)
+	ref, proposer := chaintest.Row("demo", chaintest.Blob([]byte{byte(index)})).Ref(), proposerOf(height, round)
 	at := chain.Position{Height: height, Round: round, Step: chain.Part, Index: index}
-	r.hear(proposer, &wire.Part{Statement: network.SignStatement(network.Keys[proposer], at, ref.Hash()), Ref: ref})
+	r.hear(proposer, &wire.Part{Statement: network.SignStatement(network.Keys[proposer], at, ref.Hash()), Row: ref})
 }
 
 // A block with room is due 1,250 ms after the genesis, and a full one after 1,000 ms. The clock bound is 500 ms.
@@ -224,10 +223,10 @@ func TestTheSealIsAwaitedLongerWhileItsShardsComeButOnlyAsLongAsTheyMayTake(t *t
 	for at, want := range map[time.Duration]time.Duration{
 		1000 * ms: 2000 * ms,
 		1760 * ms: 2010 * ms,
-		1990 * ms: 2000*ms + 2*timing.Spreading(network.Charter, blobs.BareRow(blob).Ref().Size),
+		1990 * ms: 2000*ms + 2*timing.Spreading(network.Charter, chaintest.Row("a", blob).Ref().Size),
 	} {
 		proposer, r := newRig(t, proposerOf(1, 0)), newRig(t, bystander())
-		proposer.supply.spreader.Spread(proposer.heights.Current(), []chain.Blob{blob})
+		proposer.supply.spreader.Deal(proposer.heights.Current(), chaintest.Row("a", blob))
 		r.open()
 		r.openQuorum(0)
 		r.wait(at)

@@ -111,7 +111,7 @@ func (h *handshake) canvass() bool {
 	m := h.voter.Current()
 	for _, p := range m.Reports().Distinct() {
 		if m.Voting() && m.Lock().IsBare() && p.Hash() == m.Lock().Digest {
-			return h.puller.Canvass(p.Header().Blobs, m.Reports().Holders(p))
+			return h.puller.Canvass(p.Header().Rows, m.Reports().Holders(p))
 		}
 	}
 	return false

@@ -1,17 +1,21 @@
 package validator
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/consensus"
+	"github.com/barge-chain/barge/internal/protocol/host"
 )
 
 // Whatever else comes with a fresh header, each of its blobs in a registered namespace needs its writer's signature.
 func TestABlobWithoutItsWritersSignatureIsRefusedInEveryKindOfFreshHeader(t *testing.T) {
-	refs := []chain.BlobRef{chaintest.Blob([]byte("a batch")).Ref("rollup")}
+	blobs := []chain.Blob{chaintest.Blob([]byte("a batch"))}
+	refs := []chain.BlobRef{blobs[0].Ref("rollup")}
 	for name, signed := range map[string][]chain.SignedPost{
 		"its writer":  {network.SignPost(writer, nil, refs, 0)},
 		"a validator": {network.SignPost(network.Keys[0], nil, refs, 0)},
@@ -22,7 +26,8 @@ func TestABlobWithoutItsWritersSignatureIsRefusedInEveryKindOfFreshHeader(t *tes
 			parent := r.header()
 			r.commit(parent)
 			r.vote(c.round, chain.Open, chain.Hash{}, r.others[:3]...)
-			h := r.header(refs...)
+			row := chain.NewRow(refs, blobs, signed)
+			h := r.headerOf(nil, row)
 			var parentCommit *chain.Certificate
 			if c.parentRound != chain.NoRound {
 				parentCommit = r.proof(parent, c.parentRound, chain.Precommit).Certificate
@@ -34,7 +39,8 @@ func TestABlobWithoutItsWritersSignatureIsRefusedInEveryKindOfFreshHeader(t *tes
 			if name == "its writer" {
 				want = consensus.Valid
 			}
-			if r.seal(h, parentCommit, signed...); r.judge.verdict != want {
+			r.seal(h, parentCommit)
+			if r.hear(h.Proposer, &wire.Row{Row: row}); r.judge.verdict != want {
 				t.Errorf("signed by %s, with %+v: the verdict is %d", name, c, r.judge.verdict)
 			}
 		}
@@ -53,5 +59,64 @@ func TestAHeaderOfAnEarlierVersionIsPrevotedOnlyWithItsPolka(t *testing.T) {
 	r.hear(proposer, &wire.Seal{Statement: sign(proposer, h.Height, 1, chain.Seal, chain.SealDigest(h, polka)), Header: h, Polka: polka})
 	if r.judge.verdict != consensus.Valid {
 		t.Errorf("with its polka the verdict is %d", r.judge.verdict)
+	}
+}
+
+func TestTheVerdictOnRowsAndSkipBits(t *testing.T) {
+	useNetwork(t, func(p *chain.Params) { p.MaxBlobs = 40 })
+	one, two := chaintest.Blob([]byte("one")), chaintest.Blob([]byte("two"))
+	signed := func(at time.Duration, change func(*chain.SignedPost), copies int) *chain.Row {
+		row := chaintest.Row("a", slices.Repeat([]chain.Blob{one}, copies)...)
+		post := network.Post(at, one.Ref("a")).Signed()
+		change(&post)
+		return chain.NewRow(row.Refs(), row.Blobs(), slices.Repeat([]chain.SignedPost{post}, copies))
+	}
+	usual, forge := func(*chain.SignedPost) {}, func(p *chain.SignedPost) { p.Signature[0]++ }
+	pad := func(p *chain.SignedPost) {
+		for i := range network.MaxBlobs - 1 {
+			p.Refs = append(p.Refs, chain.BlobRef{Namespace: "a", Commitment: chain.Hash{byte(i)}, Size: 1})
+		}
+		*p = network.Post(0, p.Refs...).Signed()
+	}
+	type rows = []*chain.Row
+	for name, c := range map[string]struct {
+		rows  rows
+		skips chain.Set
+		valid bool
+	}{
+		"nothing to skip":                   {rows{signed(0, usual, 1), chaintest.Row("a", two)}, nil, true},
+		"a skip without a reason":           {rows{signed(0, usual, 1), chaintest.Row("a", two)}, chain.Set{0b10}, false},
+		"a duplicate that is skipped":       {rows{signed(0, usual, 1), chaintest.Row("a", two, one)}, chain.Set{0b100}, true},
+		"one that is not":                   {rows{signed(0, usual, 1), chaintest.Row("a", two, one)}, nil, false},
+		"both copies are":                   {rows{signed(0, usual, 1), chaintest.Row("a", two, one)}, chain.Set{0b101}, false},
+		"a post from the future, skipped":   {rows{signed(time.Hour, usual, 1)}, chain.Set{1}, true},
+		"one that is not skipped":           {rows{signed(time.Hour, usual, 1)}, nil, false},
+		"a forged post, even if skipped":    {rows{signed(0, forge, 1)}, chain.Set{1}, false},
+		"posts for a worker":                {rows{signed(0, usual, 16)}, chain.Set{0xfe, 0xff}, true},
+		"forged posts for a worker":         {rows{signed(0, forge, 16)}, chain.Set{0xfe, 0xff}, false},
+		"posts that sign many blobs":        {rows{signed(0, pad, 3)}, chain.Set{0b111}, true},
+		"posts that cost too many a lookup": {rows{signed(0, pad, 4)}, chain.Set{0b1111}, false},
+	} {
+		r := newRig(t, bystander())
+		r.seal(r.headerOf(c.skips, c.rows...), nil)
+		for _, row := range c.rows {
+			r.hear(r.others[0], &wire.Row{Row: row})
+		}
+		if r.judge.verdict == consensus.Early || (r.judge.verdict == consensus.Valid) != c.valid {
+			t.Errorf("%s: the verdict is %d", name, r.judge.verdict)
+		}
+	}
+}
+
+func TestAPrevoteWaitsForTheDiskWithoutBlocking(t *testing.T) {
+	r, blob := newRig(t, bystander()), chaintest.Blob([]byte("slow"))
+	r.diskHangs = true
+	r.seal(r.header(blob.Ref("a")), nil)
+	if r.hear(r.others[0], rowOf(blob)); len(r.events(host.Prevoted)) > 0 || r.env.Store.StagedRows() != nil {
+		t.Fatal("it has prevoted, or written in place")
+	}
+	r.diskHangs = false
+	if r.wait(0); len(r.events(host.Prevoted)) != 1 || len(r.env.Store.StagedRows()) != 1 {
+		t.Error("it has not prevoted once the row was durable")
 	}
 }

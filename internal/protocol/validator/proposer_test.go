@@ -49,12 +49,14 @@ func (r *rig) propose(arrivals ...arrival) (story string) {
 			}
 		}
 		if parts := sentTo[*wire.Part](r, origin); parts != nil {
-			story += fmt.Sprintf("%d at %v, ", len(parts), now)
+			named := 0
 			for _, part := range parts {
-				if _, staged := r.env.Store.Staged(part.Ref.Commitment); !staged {
-					r.t.Error("it has named a blob that is not on its disk")
+				named += part.Row.Blobs
+				if _, staged := r.env.Store.StagedRow(part.Row); !staged {
+					r.t.Error("it has named a row that is not on its disk")
 				}
 			}
+			story += fmt.Sprintf("%d at %v, ", named, now)
 			if sentTo[*wire.Shard](r, origin) == nil {
 				r.t.Error("it has named blobs and not spread them")
 			}
@@ -126,7 +128,7 @@ func TestAProposerSpreadsTheBlobsOfABlockThatItProposesAgain(t *testing.T) {
 	r.open()
 	h := r.header(blob.Ref("a"))
 	r.seal(h, nil)
-	r.hear(r.others[0], &wire.Blob{Blob: blob})
+	r.hear(r.others[0], rowOf(blob))
 	r.vote(0, chain.Prevote, h.Hash(), r.others[:4]...)
 	r.vote(1, chain.Open, chain.Hash{}, r.others...)
 	r.wait(timing.ReportsTimeout(1))
@@ -135,14 +137,14 @@ func TestAProposerSpreadsTheBlobsOfABlockThatItProposesAgain(t *testing.T) {
 	}
 }
 
-func TestAWholeBlobIsTakenOnlyIfItIsNeeded(t *testing.T) {
+func TestAWholeRowIsTakenOnlyIfItIsNeeded(t *testing.T) {
 	r, named, junk := newRig(t, bystander()), chaintest.Blob([]byte("named")), chaintest.Blob([]byte("junk"))
 	r.open()
 	r.seal(r.header(named.Ref("a")), nil)
 	for _, blob := range []chain.Blob{junk, named} {
-		r.hear(r.others[0], &wire.Blob{Blob: blob})
+		r.hear(r.others[0], rowOf(blob))
 	}
-	if !r.supply.hasAll([]chain.BlobRef{named.Ref("a")}) || r.supply.hasAll([]chain.BlobRef{junk.Ref("a")}) {
+	if !r.inventory.Holds(r.header(named.Ref("a"))) || r.inventory.Holds(r.header(junk.Ref("a"))) {
 		t.Fail()
 	}
 }
@@ -150,13 +152,14 @@ func TestAWholeBlobIsTakenOnlyIfItIsNeeded(t *testing.T) {
 func TestRequestsAndTheirAnswersReachThePartsThatTheyAreFor(t *testing.T) {
 	r, blob := newRig(t, bystander()), chaintest.Blob([]byte("held"))
 	asker, origin := r.others[0], r.others[1]
-	r.supply.inventory.Receive(blob)
+	r.supply.inventory.ReceiveRow(rowOf(blob).Row)
 	stripe := &wire.Stripe{Piece: *firstStripe(blob)}
 	stripe.For = asker
 	r.hear(origin, stripe)
-	for _, form := range []wire.Form{wire.Relayed, wire.Coded, wire.Whole, wire.Striped} {
+	for _, form := range []wire.Form{wire.Relayed, wire.Whole, wire.Striped} {
 		r.hear(asker, &wire.Want{Commitment: blob.Commitment(), Form: form, Origin: origin})
 	}
+	r.hear(asker, &wire.WantRow{Row: rowOf(blob).Row.Ref(), Pieces: shard.ForRepair(network.Charter).Places(r.env.Index)})
 	pieces := sentTo[*wire.Piece](r, asker)
 	if !slices.EqualFunc(pieces, []wire.Form{wire.Relayed, wire.Coded}, func(m *wire.Piece, form wire.Form) bool { return m.Form == form }) {
 		t.Errorf("it sent the pieces %v", pieces)
@@ -225,9 +228,9 @@ func TestStripesAreDroppedAsBlocksAreCommitted(t *testing.T) {
 func TestAShardThatCameBeforeItsRoundIsRelayedInIt(t *testing.T) {
 	proposer, r := newRig(t, proposerOf(1, 1)), newRig(t, bystander())
 	blob := chaintest.Blob([]byte("early"))
-	proposer.inventory.Receive(blob)
+	proposer.inventory.ReceiveRow(rowOf(blob).Row)
 	proposer.openQuorum(1)
-	proposer.supply.spreader.Spread(proposer.heights.Current(), []chain.Blob{blob})
+	proposer.supply.spreader.Deal(proposer.heights.Current(), rowOf(blob).Row)
 	r.hear(proposer.env.Index, sentTo[*wire.Shard](proposer, bystander())[0])
 	before := sentTo[*wire.Shard](r, r.others...)
 	if r.openQuorum(1); before != nil || len(sentTo[*wire.Shard](r, r.others...)) != 5 {
@@ -276,13 +279,10 @@ func TestOnlyTheFirstRoundsProposerLingersAsLongAsTheNetworkIsSlow(t *testing.T)
 	}
 }
 
-func TestABatchOfFullBlobsIsAnEighthOfWhatTheNetworkCarries(t *testing.T) {
+func TestARowIsAnEighthOfWhatTheNetworkCarries(t *testing.T) {
 	useNetwork(t, func(p *chain.Params) { p.MaxBlobs = 240 })
-	p := newRig(t, proposerOf(1, 0)).proposer
-	for size, want := range map[int]int{chain.MaxBlobSize: 6, chain.MaxBlobSize / 2: 12, 1: 30} {
-		if got := p.batchBlobs(slices.Repeat([]chain.Blob{chaintest.Blob(make([]byte, size))}, 2)); got != want {
-			t.Errorf("a batch has %d blobs of %d bytes, want %d", got, size, want)
-		}
+	if got := newRig(t, proposerOf(1, 0)).proposer.rowBytes(); got != 6*chain.MaxBlobSize {
+		t.Errorf("a row has %d bytes", got)
 	}
 }
 
@@ -309,14 +309,14 @@ func TestWhenTheNextProposerSpreadsPostsAheadOfItsHeight(t *testing.T) {
 			useNetwork(t, c.network)
 			r, current := newRig(t, proposerOf(2, 0)), chaintest.Blob([]byte("current"))
 			if !c.lacking {
-				r.inventory.Receive(current)
+				r.inventory.ReceiveRow(chaintest.Row("b", current))
 			}
 			r.seal(r.header(current.Ref("b")), nil)
 			r.wait(c.late)
 			var offered []wire.Offered
 			for i := range c.posts {
 				blob := chaintest.Blob([]byte{byte(i)})
-				r.inventory.Receive(blob)
+				r.inventory.ReceiveRow(rowOf(blob).Row)
 				if offered = append(offered, wire.Offered{Signed: network.Post(0, blob.Ref("a")).Signed()}); c.posts < network.MaxBlobs || i == c.posts-1 {
 					r.hear(r.others[0], &wire.Offer{Posts: offered})
 				}
@@ -344,7 +344,7 @@ func TestAHeaderCountsAThrottledValidatorAsHeardOnlyIfItHasSignedTheCommit(t *te
 // The clock may step back between the decision to seal and the seal, which waits for the disk.
 func TestAHeaderIsNeverDatedEarlierThanThePaceAllows(t *testing.T) {
 	r := newRig(t, proposerOf(1, 0))
-	if header, _ := r.proposer.draft(nil); header.Time != network.Earliest(r.heights.Tip(), 0) {
+	if header := r.proposer.draft(nil, nil); header.Time != network.Earliest(r.heights.Tip(), 0) {
 		t.Errorf("it is dated %v after the genesis", header.Time.Sub(network.Time))
 	}
 }

@@ -190,11 +190,21 @@ func (r *rig) header(refs ...chain.BlobRef) *chain.Header {
 }
 
 // seal has the proposer of the current round seal a header, no sooner than its date.
-func (r *rig) seal(h *chain.Header, parentCommit *chain.Certificate, signed ...chain.SignedPost) {
+func (r *rig) seal(h *chain.Header, parentCommit *chain.Certificate) {
 	r.t.Helper()
 	r.host.Time = max(r.host.Time, h.Time)
-	statement := sign(h.Proposer, h.Height, h.Round, chain.Seal, chain.SealDigest(h, parentCommit, signed...))
-	r.hear(h.Proposer, &wire.Seal{Statement: statement, Header: h, ParentCommit: parentCommit, Posts: signed})
+	statement := sign(h.Proposer, h.Height, h.Round, chain.Seal, chain.SealDigest(h, parentCommit))
+	r.hear(h.Proposer, &wire.Seal{Statement: statement, Header: h, ParentCommit: parentCommit})
+}
+
+// rowOf returns the row that [rig.header] makes of a blob of the namespace "a".
+func rowOf(blob chain.Blob) *wire.Row { return &wire.Row{Row: chaintest.Row("a", blob)} }
+
+// headerOf is [rig.header] for some rows and skip bits.
+func (r *rig) headerOf(skips chain.Set, rows ...*chain.Row) *chain.Header {
+	draft := *r.header()
+	draft.SetRows(rows, skips)
+	return network.Extend(r.heights.Tip(), draft)
 }
 
 // proof has five validators other than this one vote for a header.

@@ -167,7 +167,7 @@ func TestOnlyConnectedValidatorsAreSentStatements(t *testing.T) {
 func TestTheBlobsOfAPrecommitAreOnTheDiskAndStayPinnedAfterItsRound(t *testing.T) {
 	r, blob := newRig(t, bystander()), chaintest.Blob([]byte("locked"))
 	h := r.header(blob.Ref("demo"))
-	r.inventory.Receive(blob)
+	r.inventory.ReceiveRow(chaintest.Row("demo", blob))
 	r.seal(h, nil)
 	r.vote(0, chain.Prevote, h.Hash(), r.others...)
 	if _, staged := r.env.Store.Staged(blob.Commitment()); !staged || len(r.events(host.Precommitted)) != 1 {

@@ -563,10 +563,10 @@ func TestAProposerBuildsOnlyOnItsOwnOpenAndWithNothingToProposeAgain(t *testing.
 		}
 	}
 	r := newRig(t).confirm().turn()
-	if r.effects = nil; !r.Builds(r) || r.AddParts(rival.Blobs) != nil || len(did[voter.Publish](r.run())) != 1 {
+	if r.effects = nil; !r.Builds(r) || r.AddParts(rival.Rows) != nil || len(did[voter.Publish](r.run())) != 1 {
 		t.Fatal("it does not build")
 	}
-	if r.logError = errDisk; r.AddParts(rival.Blobs) == nil || len(did[voter.Publish](r.run())) > 0 {
+	if r.logError = errDisk; r.AddParts(rival.Rows) == nil || len(did[voter.Publish](r.run())) > 0 {
 		t.Error("it named a blob although the write failed")
 	}
 }

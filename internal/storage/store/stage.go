@@ -15,21 +15,19 @@ import (
 // leaves be. The next round often wants the same blobs again.
 const garbageBlocks = 4
 
-// MostVouched is how many blobs a caller of [Store.Unstage] may keep beside those of a few blocks.
-const MostVouched = 256
-
 // mostStaged is how many bytes failed rounds can leave at one height. Unwanted and kept blobs pile up in the segment
 // that has committed ones, which stays, and again in later ones. A crash in [Store.restage] leaves one more copy of the kept ones.
 func mostStaged(g *chain.Genesis) int64 {
 	const roundBlocks = 4 // a lock, a later polka, and the streams of the round that ends and of the next
-	kept := MostVouched + roundBlocks*g.NewestCharter().MaxBlobs
+	kept := MostVouched(g.NewestCharter())/chain.MaxBlobSize + roundBlocks*g.NewestCharter().MaxBlobs
 	return int64(2*garbageBlocks*g.NewestCharter().MaxBlobs+3*kept) * (recordHeadSize + chain.MaxBlobSize)
 }
 
 // staged is the blobs on disk that no committed block refers to yet.
 type staged struct {
-	mu    sync.Mutex // guards blobs, which readers use too
-	blobs map[chain.Hash]stagedBlob
+	mu     sync.Mutex // guards blobs, which readers use too
+	blobs  map[chain.Hash]stagedBlob
+	tables map[chain.RowRef][]chain.Hash // the records of each
 
 	records int           // written, counting repeats and those since found damaged
 	scratch uint64        // segments from this one on hold no committed blob
@@ -39,6 +37,7 @@ type staged struct {
 type stagedBlob struct {
 	at  location
 	ref chain.BlobRef
+	row chain.RowRef // unless it is zero, the record is of this row's table
 }
 
 func (st *staged) find(c chain.Hash) (stagedBlob, bool) {
@@ -51,8 +50,22 @@ func (st *staged) find(c chain.Hash) (stagedBlob, bool) {
 func (st *staged) add(at location, b chain.Blob) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.blobs[b.Commitment()] = stagedBlob{at, b.Ref("")}
+	row, _, _, isTable := tableIn(b)
+	if st.blobs[b.Commitment()] = (stagedBlob{at, b.Ref(""), row}); isTable && !slices.Contains(st.tables[row], b.Commitment()) {
+		st.tables[row] = append(st.tables[row], b.Commitment())
+	}
 	st.records++
+}
+
+func (st *staged) tableOf(row chain.RowRef) (records []stagedBlob) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for _, c := range st.tables[row] {
+		if b, ok := st.blobs[c]; ok {
+			records = append(records, b)
+		}
+	}
+	return records
 }
 
 func (st *staged) forget(b stagedBlob) {
@@ -77,7 +90,7 @@ func (st *staged) reset(staging location) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.blobs, st.records, st.scratch = map[chain.Hash]stagedBlob{}, 0, staging.Segment
-	if staging.Offset > 0 {
+	if st.tables = map[chain.RowRef][]chain.Hash{}; staging.Offset > 0 {
 		st.scratch++
 	}
 }

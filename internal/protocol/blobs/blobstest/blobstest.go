@@ -83,13 +83,15 @@ func (n *Node) Disconnect(validator int) {
 	n.Validators.Refresh()
 }
 
-// Name has the proposer of a height's current round add some blobs to its stream.
-func (n *Node) Name(h *pending.Height, refs ...chain.BlobRef) {
-	for _, ref := range refs {
+// Name has the proposer of a height's current round add some rows to its stream.
+func (n *Node) Name(h *pending.Height, rows ...*chain.Row) {
+	for _, row := range rows {
+		ref := row.Ref()
 		at := chain.Position{Height: h.Number(), Round: h.Round(), Step: chain.Part, Index: len(h.Stream().Parts)}
-		part, err := stream.Verify(n.Net.Charter, h.Order(), &wire.Part{Statement: n.Net.SignStatement(n.Net.Keys[h.Proposer()], at, ref.Hash()), Ref: ref})
+		part, err := stream.Verify(n.Net.Charter, h.Order(), &wire.Part{Statement: n.Net.SignStatement(n.Net.Keys[h.Proposer()], at, ref.Hash()), Row: ref})
 		n.Must(err)
 		h.Streams().Add(part)
+		h.Stream().Unfold(row)
 	}
 }
 

@@ -11,34 +11,34 @@ import (
 
 var g = chaintest.New(4).Charter
 
-func full(n int) chain.Blob {
+func full(n int) *chain.Row {
 	data := make([]byte, chain.MaxBlobSize)
 	binary.BigEndian.PutUint32(data, uint32(n))
-	return chaintest.Blob(data)
+	return chaintest.Row("a", chaintest.Blob(data))
 }
 
-func has(c *cache.Cache, blob chain.Blob) bool {
-	_, ok := c.Get(blob.Commitment())
-	return ok
+func has(c *cache.Cache, row *chain.Row) bool {
+	_, ok := c.Blob(row.Refs()[0].Commitment)
+	return ok && c.Row(row.Ref()) != nil
 }
 
 func TestAFloodEvictsNothingThatIsPinned(t *testing.T) {
 	c, pinned := cache.New(g), cache.Pins{}
 	pins := func() cache.Pins { return pinned }
 	for n := range 8 * g.MaxBlobs {
-		pinned.Add([]chain.BlobRef{full(n).Ref("a")})
+		pinned.Add([]chain.RowRef{full(n).Ref()})
 		c.Put(full(n), pins)
 	}
 	for n := range 500 {
-		if c.Put(full(1000+n), pins); c.Bytes() > 12<<20 {
+		if c.Put(full(1000+n), pins); c.Bytes() > 16*g.MaxTurnSize() {
 			t.Fatalf("holding %d bytes", c.Bytes())
 		}
 		if n >= 30 && !has(c, full(1000+n-30)) {
 			t.Fatal("a recent blob was evicted")
 		}
 	}
-	for commitment := range pinned {
-		if _, ok := c.Get(commitment); !ok {
+	for row := range pinned {
+		if c.Row(row) == nil {
 			t.Fatal("a pinned blob was evicted")
 		}
 	}
@@ -46,11 +46,11 @@ func TestAFloodEvictsNothingThatIsPinned(t *testing.T) {
 
 func TestWhatNobodyNeedsGoesWithinTwoCommits(t *testing.T) {
 	c, committed, early, pinned := cache.New(g), full(1), full(2), full(3)
-	for _, blob := range []chain.Blob{committed, early, early, pinned} {
+	for _, blob := range []*chain.Row{committed, early, early, pinned} {
 		c.Put(blob, nil)
 	}
-	pins := cache.Pins{pinned.Commitment(): true}
-	if c.Sweep([]chain.BlobRef{committed.Ref("a"), pinned.Ref("a")}, pins); has(c, committed) || !has(c, early) {
+	pins := cache.Pins{pinned.Ref(): true}
+	if c.Sweep([]chain.RowRef{committed.Ref(), pinned.Ref()}, pins); has(c, committed) || !has(c, early) {
 		t.Fatal("a commit should drop the committed blob, and spare one whose name may still come")
 	}
 	if c.Sweep(nil, pins); has(c, early) || !has(c, pinned) {
@@ -63,25 +63,38 @@ func TestWhatNobodyNeedsGoesWithinTwoCommits(t *testing.T) {
 
 // Going through a full cache takes milliseconds, and a tiny blob costs its sender ten bytes.
 func TestAFloodOfTinyBlobsSeldomSortsTheHold(t *testing.T) {
-	const flood = 8000
+	const flood = 60000
 	c, sorts := cache.New(g), 0
 	for n := range uint32(flood) {
-		c.Put(chaintest.Blob(binary.BigEndian.AppendUint32(nil, n)), func() cache.Pins { sorts++; return nil })
+		c.Put(chaintest.Row("a", chaintest.Blob(binary.BigEndian.AppendUint32(nil, n))), func() cache.Pins { sorts++; return nil })
 	}
 	if sorts == 0 || sorts > flood/100 {
 		t.Fatalf("%d blobs had the cache gone through %d times", flood, sorts)
 	}
 }
 
-func TestABlobThatIsRenewedOutlastsOneMoreSweep(t *testing.T) {
-	c, blob := cache.New(chaintest.New(4).Charter), chaintest.Blob([]byte("spread twice"))
+func TestARowThatComesAgainOutlastsOneMoreSweep(t *testing.T) {
+	c, blob := cache.New(chaintest.New(4).Charter), full(1)
 	c.Put(blob, nil)
 	c.Sweep(nil, nil)
-	c.Renew(blob.Commitment())
+	c.Put(blob, nil)
 	for _, want := range []bool{true, false} {
 		c.Sweep(nil, nil)
-		if _, here := c.Get(blob.Commitment()); here != want {
+		if here := has(c, blob); here != want {
 			t.Fatalf("it is here: %t", here)
+		}
+	}
+}
+
+func TestABlobStaysWhileAnyRowHasIt(t *testing.T) {
+	c, first := cache.New(g), full(1)
+	second := chaintest.Row("b", first.Blobs()[0], first.Blobs()[0])
+	c.Put(first, nil)
+	c.Put(second, nil)
+	for i, row := range []*chain.Row{second, first} {
+		c.Sweep([]chain.RowRef{row.Ref()}, nil)
+		if _, here := c.Blob(first.Refs()[0].Commitment); here != (i == 0) {
+			t.Errorf("after %d rows have gone it is here: %t", i+1, here)
 		}
 	}
 }

@@ -2,7 +2,7 @@
 // each round an open, some ordered parts and a seal.
 //
 // A stream is identified by its height and round, which fix its proposer, so
-// streams cannot collide. It holds signed names of blobs, not their bytes, and
+// streams cannot collide. It holds signed names of rows, not their bytes, and
 // only a few rounds around the current one are kept, so a [Buffer] is small
 // whatever is sent to it. It is a cache: what it drops is asked for again.
 package stream
@@ -27,8 +27,11 @@ type Stream struct {
 	// Proposal is the seal as it was verified.
 	Proposal chain.Proposal
 
-	named []chain.BlobRef // by the parts
+	named []chain.RowRef // by the parts
 	added int
+
+	unfolded map[chain.RowRef]bool
+	listed   []chain.BlobRef
 }
 
 // Added counts the messages that have arrived.
@@ -53,17 +56,35 @@ func (s *Stream) Messages() (messages []wire.Message) {
 // Opened reports whether the proposer has shown any sign of life.
 func (s *Stream) Opened() bool { return s.Open != nil || s.Parts != nil || s.Seal != nil }
 
-// Refs returns the blobs that the stream names. Parts only announce them
+// Rows returns the rows that the stream names. Parts only announce them
 // early: once there is a seal, its header alone counts.
-func (s *Stream) Refs() []chain.BlobRef {
+func (s *Stream) Rows() []chain.RowRef {
 	if s.Seal != nil {
-		return s.Seal.Header.Blobs
+		return s.Seal.Header.Rows
 	}
 	return s.named
 }
 
-// Named returns the blobs that the parts name.
-func (s *Stream) Named() []chain.BlobRef { return s.named }
+// Named returns the rows that the parts name, in the order of their arrival and as far as one block can have them.
+func (s *Stream) Named() []chain.RowRef { return s.named }
+
+// Unfold takes a row that a part names, once that has arrived.
+func (s *Stream) Unfold(row *chain.Row) {
+	if s.unfolded == nil {
+		s.unfolded = map[chain.RowRef]bool{}
+	}
+	if !s.unfolded[row.Ref()] {
+		s.unfolded[row.Ref()], s.listed = true, append(s.listed, row.Refs()...)
+	}
+}
+
+// Refs returns the blobs that the seal commits, or before that those of the rows that have arrived.
+func (s *Stream) Refs() []chain.BlobRef {
+	if s.Seal != nil {
+		return s.Seal.Header.Blobs
+	}
+	return s.listed
+}
 
 // At returns the statement that is held for a position of this stream, or nil.
 func (s *Stream) At(at chain.Position) *chain.Statement {
@@ -88,10 +109,10 @@ func Claim(charter *chain.Charter, m wire.Message) (s chain.Statement, err error
 		ok = s.Step == chain.Open && s.Digest.IsZero()
 	case *wire.Part:
 		s = m.Statement
-		ok = s.Step == chain.Part && s.Index < charter.MaxBlobs && s.Digest == m.Ref.Hash()
+		ok = s.Step == chain.Part && s.Index < charter.MaxRows() && s.Digest == m.Row.Hash() && charter.AllowsRows(m.Row)
 	case *wire.Seal:
 		s = m.Statement
-		ok = s.Step == chain.Seal && len(m.Header.Blobs) <= charter.MaxBlobs && (m.Polka == nil || m.Polka.Step == chain.Prevote)
+		ok = s.Step == chain.Seal && charter.AllowsRows(m.Header.Rows...) && (m.Polka == nil || m.Polka.Step == chain.Prevote)
 	}
 	if !ok || s.Signer >= len(charter.Validators) {
 		return s, errors.New("a stream message does not match its statement")
@@ -104,6 +125,7 @@ type Verified struct {
 	message  wire.Message
 	signed   chain.Verified
 	proposal chain.Proposal
+	charter  *chain.Charter
 }
 
 // Verify checks a stream's message against the proposers of its height, a seal's certificate included.
@@ -112,9 +134,9 @@ func Verify(charter *chain.Charter, order proposers.Order, m wire.Message) (Veri
 	if err != nil {
 		return Verified{}, err
 	}
-	v := Verified{message: m}
+	v := Verified{message: m, charter: charter}
 	if seal, ok := m.(*wire.Seal); ok {
-		v.proposal, err = charter.VerifyProposal(order.Proposer(s.Round), s, seal.Header, seal.Attached(), seal.Posts...)
+		v.proposal, err = charter.VerifyProposal(order.Proposer(s.Round), s, seal.Header, seal.Attached())
 		v.signed = v.proposal.Seal()
 	} else if s.Signer != order.Proposer(s.Round) {
 		err = errors.New("a stream message is not from its round's proposer")
@@ -194,12 +216,11 @@ func (b *Buffer) Add(v Verified) {
 		for len(s.Parts) <= at.Index {
 			s.Parts = append(s.Parts, nil)
 		}
-		s.Parts[at.Index], s.named = m, make([]chain.BlobRef, 0, len(s.Parts))
-		for _, part := range s.Parts {
-			if part != nil {
-				s.named = append(s.named, part.Ref)
-			}
+		// A liar's parts could otherwise have every node keep, and write, as many blocks' worth as there are parts.
+		if named := append(s.named, m.Row); s.Parts[at.Index] == nil && v.charter.AllowsRows(named...) {
+			s.named = named
 		}
+		s.Parts[at.Index] = m
 	case *wire.Seal:
 		s.Seal, s.Proposal = m, v.proposal
 	}

@@ -22,18 +22,36 @@ func sign(round int, step chain.Step, index int, digest chain.Hash) chain.Statem
 }
 
 func part(round, index int) *wire.Part {
-	ref := chaintest.Blob([]byte{byte(index)}).Ref("a")
-	return &wire.Part{Statement: sign(round, chain.Part, index, ref.Hash()), Ref: ref}
+	ref := chaintest.Row("a", chaintest.Blob([]byte{byte(index)})).Ref()
+	return &wire.Part{Statement: sign(round, chain.Part, index, ref.Hash()), Row: ref}
 }
 
-func TestNobodyCanStripOrSwapTheSignedPostsOfASeal(t *testing.T) {
-	h := net.Header(net.Anchor(), "a", chaintest.Blob([]byte("frame")))
-	post, older := net.Post(time.Second, h.Blobs...).Signed(), net.Post(0, h.Blobs...).Signed()
-	seal := net.SignStatement(net.Keys[h.Proposer], chain.Position{Height: 1, Step: chain.Seal}, chain.SealDigest(h, nil, post))
+func TestNobodyCanStripOrSwapTheSignedPostsOfARow(t *testing.T) {
+	blobs := []chain.Blob{chaintest.Blob([]byte("frame")), chaintest.Blob([]byte("other"))}
+	refs := chaintest.Row("a", blobs...).Refs()
+	post, older := net.Post(time.Second, refs...).Signed(), net.Post(0, refs...).Signed()
+	header := func(posts ...chain.SignedPost) *chain.Header {
+		draft := *net.Header(net.Anchor(), "a")
+		draft.SetRows([]*chain.Row{chain.NewRow(refs, blobs, posts)}, nil)
+		return net.Extend(net.Anchor(), draft)
+	}
+	h := header(post)
+	seal := net.SignStatement(net.Keys[h.Proposer], chain.Position{Height: 1, Step: chain.Seal}, chain.SealDigest(h, nil))
 	for i, posts := range [][]chain.SignedPost{{post}, nil, {older}, {post, older}} {
-		if _, err := net.VerifyProposal(h.Proposer, seal, h, nil, posts...); (err == nil) != (i == 0) {
+		if _, err := net.VerifyProposal(h.Proposer, seal, header(posts...), nil); (err == nil) != (i == 0) {
 			t.Errorf("with the posts %+v: %v", posts, err)
 		}
+	}
+}
+
+func TestPartsNameNoMoreThanABlockCanHave(t *testing.T) {
+	var b stream.Buffer
+	for index := range net.MaxRows() {
+		ref := chain.RowRef{Root: chain.Hash{byte(index)}, Blobs: 1, Size: net.MaxRowSize()}
+		add(t, &b, &wire.Part{Statement: sign(0, chain.Part, index, ref.Hash()), Row: ref})
+	}
+	if size, _ := chain.SizeOfRows(b.Current().Rows()); size == 0 || size > net.MaxTurnSize() {
+		t.Errorf("they name %d bytes", size)
 	}
 }
 
@@ -48,13 +66,13 @@ func TestPartsKeepTheirOrderAndRoundsTheirWindow(t *testing.T) {
 			b.Add(verified)
 		}
 	}
-	for index, ref := range b.Current().Refs() {
-		if ref != part(0, index).Ref {
+	for index, held := range b.Current().Parts {
+		if held.Row != part(0, index).Row {
 			t.Errorf("part %d is out of place", index)
 		}
 	}
-	if b.Len() != 3 || len(b.Current().Refs()) != 3 {
-		t.Errorf("%d streams, and %d parts in the current one", b.Len(), len(b.Current().Refs()))
+	if b.Len() != 3 || len(b.Current().Rows()) != 3 {
+		t.Errorf("%d streams, and %d parts in the current one", b.Len(), len(b.Current().Rows()))
 	}
 	if b.MoveTo(10); b.Len() != 0 {
 		t.Errorf("%d streams outlived their rounds", b.Len())
@@ -96,25 +114,25 @@ func TestAStatementMustCoverItsMessage(t *testing.T) {
 	outOfTurn.Statement = net.SignStatement(net.Keys[3], outOfTurn.Statement.Position, outOfTurn.Statement.Digest)
 	sealOutOfTurn.Statement = net.SignStatement(net.Keys[3], sealOutOfTurn.Statement.Position, sealOutOfTurn.Statement.Digest)
 	swapped := part(0, 0)
-	swapped.Ref = part(0, 1).Ref
+	swapped.Row = part(0, 1).Row
 	for name, c := range map[string]struct {
 		m  wire.Message
 		ok bool
 	}{
-		"part":                     {part(0, 5), true},
-		"part beyond a block":      {part(0, 6), false},
-		"part with another's blob": {swapped, false},
-		"part as an open":          {&wire.Open{Statement: swapped.Statement}, false},
-		"fresh seal":               {seal(0, nil), true},
-		"old header with a polka":  {seal(1, net.Certificate(h, 0, chain.Prevote)), true},
-		"old header without":       {seal(1, nil), false},
-		"polka of the same round":  {seal(1, net.Certificate(h, 1, chain.Prevote)), false},
-		"commit for a polka":       {seal(1, net.Certificate(h, 0, chain.Precommit)), false},
-		"forged polka":             {seal(1, forgedPolka), false},
-		"older polka swapped in":   {olderPolka, false},
-		"forged part":              {forged, false},
-		"part out of turn":         {outOfTurn, false},
-		"seal out of turn":         {sealOutOfTurn, false},
+		"part":                    {part(0, 5), true},
+		"part beyond a block":     {part(0, 6), false},
+		"part with another's row": {swapped, false},
+		"part as an open":         {&wire.Open{Statement: swapped.Statement}, false},
+		"fresh seal":              {seal(0, nil), true},
+		"old header with a polka": {seal(1, net.Certificate(h, 0, chain.Prevote)), true},
+		"old header without":      {seal(1, nil), false},
+		"polka of the same round": {seal(1, net.Certificate(h, 1, chain.Prevote)), false},
+		"commit for a polka":      {seal(1, net.Certificate(h, 0, chain.Precommit)), false},
+		"forged polka":            {seal(1, forgedPolka), false},
+		"older polka swapped in":  {olderPolka, false},
+		"forged part":             {forged, false},
+		"part out of turn":        {outOfTurn, false},
+		"seal out of turn":        {sealOutOfTurn, false},
 	} {
 		if _, err := stream.Verify(net.Charter, order, c.m); (err == nil) != c.ok {
 			t.Errorf("%s: %v", name, err)
@@ -150,7 +168,7 @@ func TestAStreamGivesBackWhatHasArrivedInTheOrderOfSigning(t *testing.T) {
 			}
 		}
 	}
-	if s := all.Current(); !slices.Equal(s.Messages(), signed) || s.Added() != 3 || !slices.Equal(s.Refs(), h.Blobs) {
+	if s := all.Current(); !slices.Equal(s.Messages(), signed) || s.Added() != 3 || !slices.Equal(s.Rows(), h.Rows) {
 		t.Errorf("it holds %v, and names %v", s.Messages(), s.Refs())
 	}
 	if all.MoveTo(2); all.Header(h.Hash()) == nil {
@@ -162,7 +180,7 @@ func TestAStreamGivesBackWhatHasArrivedInTheOrderOfSigning(t *testing.T) {
 func TestAClaimMustBeOfAShapeThatCanBeKept(t *testing.T) {
 	large := *net.Header(net.Anchor(), "a")
 	small := large
-	large.Blobs = make([]chain.BlobRef, net.MaxBlobs+1)
+	large.Rows = []chain.RowRef{{Blobs: net.MaxBlobs + 1}}
 	for name, m := range map[string]*wire.Seal{
 		"too many blobs":       {Statement: sign(0, chain.Seal, 0, large.Hash()), Header: &large},
 		"a commit for a polka": {Statement: sign(1, chain.Seal, 0, small.Hash()), Header: &small, Polka: net.Certificate(&small, 0, chain.Precommit)},

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
-	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
-	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
@@ -292,7 +290,7 @@ func (p *planner) givenFirst(arranged []*order.Post) []*order.Post {
 
 // withinRepeats returns the foremost posts for whose repeats a seal has room. The others are not even checked, since that looks each repeat up.
 func withinRepeats(p *planner, arranged []*order.Post, t Turn) (kept []*order.Post) {
-	left, taken := wire.SealedBlobs(p.charter.MaxBlobs)-p.charter.MaxBlobs-t.Repeats, p.taken
+	left, taken := p.charter.MaxSignedBlobs()-p.charter.MaxBlobs-t.Repeats, p.taken
 	if p.charter.MaxBlobs*(p.charter.MaxBlobs-1) <= left {
 		return arranged
 	}
@@ -395,59 +393,4 @@ func (q *Queue) Name(picks []Pick) {
 	for _, pick := range picks {
 		q.named = append(q.named, pick.Signed)
 	}
-}
-
-// Signatures returns those of a stream's blobs that a block with that [chain.Header.Elapsed] may hold, and the signed posts
-// that its seal then needs. The other blobs have lost their signatures since they were named, to time or to a restart.
-// It keeps a post whole or not at all, since validators refuse a header with a part of one.
-func (q *Queue) Signatures(w World, named []chain.BlobRef, elapsed time.Duration) (refs []chain.BlobRef, signed []chain.SignedPost) {
-	p, room := &planner{state: &q.state, world: w, elapsed: elapsed, checker: &checker{state: &q.state, world: w, elapsed: elapsed}}, wire.SealedBlobs(q.charter.MaxBlobs)
-	for len(named) > 0 {
-		post, count := p.leading(q.named, named, room)
-		if count == 0 {
-			post, count = p.leading(p.recall(named), named, room)
-		}
-		if count > 0 {
-			refs, signed, room = append(refs, named[:count]...), append(signed, post), room-len(post.Refs)
-		}
-		named = named[max(1, count):]
-	}
-	return refs, signed
-}
-
-// leading returns a usable post whose uncommitted blobs are the first of some, and their number, or zero. It may
-// list room blobs at most. It prefers the last of the posts, since the others may be from a stream of an earlier round.
-func (p *planner) leading(posts []chain.VerifiedPost, blobs []chain.BlobRef, room int) (chain.SignedPost, int) {
-	for _, post := range slices.Backward(posts) {
-		if !slices.Contains(post.Refs(), blobs[0]) || len(post.Refs()) > room || !post.ValidAt(p.elapsed) || p.world.Registry().Authorise(post) != nil {
-			continue
-		}
-		if pending := pool.Uncommitted(p.world, post); beginsWith(blobs, pending) {
-			return post.Signed(), len(pending)
-		}
-	}
-	return chain.SignedPost{}, 0
-}
-
-// recall finds among the offers the signatures of the first of some blobs that were named before a restart.
-// The longest come last, so that no post of a part of a batch is taken for the batch.
-func (p *planner) recall(blobs []chain.BlobRef) []chain.VerifiedPost {
-	var found []*offer
-	for _, origin := range p.origins {
-		if i := slices.IndexFunc(origin.offers, func(o *offer) bool { return beginsWith(blobs, o.refs) }); i >= 0 {
-			if o := origin.offers[i]; p.checker.verify(o) {
-				found = append(found, o)
-			}
-		}
-	}
-	slices.SortStableFunc(found, func(a, b *offer) int { return len(a.refs) - len(b.refs) })
-	posts := make([]chain.VerifiedPost, len(found))
-	for i, o := range found {
-		posts[i] = o.verified
-	}
-	return posts
-}
-
-func beginsWith(blobs, first []chain.BlobRef) bool {
-	return len(first) > 0 && len(first) <= len(blobs) && slices.Equal(blobs[:len(first)], first)
 }

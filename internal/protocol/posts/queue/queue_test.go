@@ -354,81 +354,8 @@ func TestAChangeIsAskedForHoweverFullTheWindowAndABlockHasOnlyOne(t *testing.T) 
 	f.expect(picked(f.fetch(first...)))
 }
 
-func TestASealHasEachSignatureOnceAndNoBlobThatHasLostIt(t *testing.T) {
-	f := newFixture(t, "a")
-	first := f.offer(0, "a", 2)
-	f.Wait(time.Second)
-	f.commit(nil)
-	second := f.offer(1, "b", 2)
-	named := slices.Concat(first, second)
-	check := func(elapsed time.Duration, want ...[]chain.BlobRef) {
-		t.Helper()
-		refs, signed := f.Signatures(f, named, elapsed)
-		if f.expect(refs, want...); !slices.EqualFunc(signed, want, func(s chain.SignedPost, refs []chain.BlobRef) bool { return slices.Equal(s.Refs, refs) }) {
-			t.Fatalf("the seal has %v", signed)
-		}
-	}
-	f.Name(f.fetch().Picks)
-	f.Forget(0)
-	f.Forget(1)
-	check(2*time.Second, first, second)
-	check(net.PostLifetime()+ms, second)
-	f.InForce.Commons = chain.CommonsClosed
-	check(2*time.Second, first)
-
-	f.commit(nil) // This forgets what was named, as a restart does.
-	check(2 * time.Second)
-	f.offer(2, "a", 1)
-	f.add(2, wire.Offered{Signed: f.sign(0, first), Committed: chain.Set{0b01}})
-	check(3 * time.Second)
-	f.add(3, wire.Offered{Signed: f.sign(0, first)})
-	check(3*time.Second, first)
-}
-
-// Validators refuse a seal with a post of which the header has only a part, so an honest one must have none.
-func TestASealHasOnlyPostsThatItsHeaderHasWhole(t *testing.T) {
-	type posts = [][]int
-	for name, c := range map[string]struct {
-		earlier, named, offered posts // by an earlier round's stream, by this one, and by origins after a restart
-		stream                  []int
-		want                    posts
-	}{
-		"an earlier round named a batch with the blob": {posts{{0, 1}}, posts{{0}}, nil, []int{0}, posts{{0}}},
-		"an earlier round named another order":         {posts{{1, 0}}, posts{{0, 1}}, nil, []int{0, 1}, posts{{0, 1}}},
-		"an earlier round cut the blobs otherwise":     {posts{{0, 1}}, posts{{0}, {1, 2}}, nil, []int{0, 1, 2}, posts{{0}, {1, 2}}},
-		"a restart left the start of a batch":          {nil, nil, posts{{0}, {1, 2}}, []int{0, 1}, posts{{0}}},
-		"a restart, and a part is offered too":         {nil, nil, posts{{0}, {0, 1}, {0}}, []int{0, 1}, posts{{0, 1}}},
-		"a restart, and only another order is offered": {nil, nil, posts{{1, 0}}, []int{0, 1}, nil},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, "rollup")
-			blobs := f.newPost("rollup", 3)
-			refsOf := func(indices []int) (refs []chain.BlobRef) {
-				for _, i := range indices {
-					refs = append(refs, blobs[i])
-				}
-				return refs
-			}
-			for _, post := range slices.Concat(c.earlier, c.named) {
-				f.add(0, wire.Offered{Signed: f.sign(0, refsOf(post))})
-				f.Name(f.fetch().Picks)
-				f.Forget(0)
-				f.EndTurn()
-			}
-			for origin, post := range c.offered {
-				f.add(origin, wire.Offered{Signed: f.sign(0, refsOf(post))})
-			}
-			refs, signed := f.Signatures(f, refsOf(c.stream), time.Second)
-			f.expect(refs, refsOf(slices.Concat(c.want...)))
-			if !slices.EqualFunc(signed, c.want, func(s chain.SignedPost, post []int) bool { return slices.Equal(s.Refs, refsOf(post)) }) {
-				t.Errorf("the seal has %v", signed)
-			}
-		})
-	}
-}
-
 // The batch lists the blob too, but was signed while that was still a repeat, so it is no signature for it.
-func TestASealHasASignatureForEachBlobThatIsNotSpentOnIt(t *testing.T) {
+func TestAPlanHasASignatureForEachBlobThatIsNotSpentOnIt(t *testing.T) {
 	f := newFixture(t, "rollup")
 	refs := f.newPost("rollup", 2)
 	f.commit(nil, refs[0])
@@ -440,9 +367,8 @@ func TestASealHasASignatureForEachBlobThatIsNotSpentOnIt(t *testing.T) {
 	f.add(0, wire.Offered{Signed: again})
 	plan := f.fetch()
 	f.expect(picked(plan), refs[1:], refs[:1])
-	f.Name(plan.Picks)
-	if _, signed := f.Signatures(f, picked(plan), f.Tip().Elapsed); len(signed) != 2 || signed[1].Signature != again.Signature {
-		t.Fatalf("the seal has the posts %v", signed)
+	if signed := plan.Picks[1].Signed.Signed(); signed.Signature != again.Signature {
+		t.Fatalf("its row would have the post %v", signed)
 	}
 }
 
@@ -478,7 +404,7 @@ func TestAPostOfARevokedWriterIsNeitherAskedForNorPicked(t *testing.T) {
 }
 
 // The liar has the bytes of a real post, and offers them first with a signature of its own making.
-func TestAForgedCopyOfAnOfferNeverReachesASeal(t *testing.T) {
+func TestAForgedCopyOfAnOfferNeverReachesARow(t *testing.T) {
 	f := newFixture(t)
 	refs := f.newPost("a", 1)
 	f.own[refs[0].Commitment] = f.bytes[refs[0]]
@@ -487,19 +413,9 @@ func TestAForgedCopyOfAnOfferNeverReachesASeal(t *testing.T) {
 	forged.Signature[0]++
 	f.add(0, wire.Offered{Signed: forged})
 	f.add(1, wire.Offered{Signed: good})
-	f.Name(f.plan(false).Picks)
-	f.Forget(1)
-	if _, signed := f.Signatures(f, refs, 0); len(signed) != 1 || signed[0].Signature != good.Signature {
-		t.Errorf("the seal has %v", signed)
+	if picks := f.plan(false).Picks; len(picks) != 1 || picks[0].Signed.Signed().Signature != good.Signature {
+		t.Errorf("it picks %v", picks)
 	}
-}
-
-func TestNoSignatureStandsInForABlobThatItDoesNotList(t *testing.T) {
-	f := newFixture(t)
-	signed := f.offer(0, "a", 1)
-	f.Name(f.fetch().Picks)
-	refs, _ := f.Signatures(f, append(f.newPost("a", 1), signed...), 0)
-	f.expect(refs, signed)
 }
 
 // Their signatures are true, so they stay in the queue.

@@ -1,0 +1,27 @@
+package signer
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire/pb"
+)
+
+// olderStream reads a part or a fresh seal that a release through b930fe78 has recorded. Those named single blobs and
+// carried posts, so they cannot be sent again. Their statements still say how far the validator has signed.
+func olderStream(frame []byte) (s chain.Statement, ok bool) {
+	var f pb.Frame
+	if proto.Unmarshal(frame, &f) != nil {
+		return s, false
+	}
+	var statement []byte
+	if part := f.GetPart(); part != nil && part.Row == nil {
+		statement = part.Statement
+	} else if h, err := chain.DecodeBrief(f.GetSeal().GetHeader()); err == nil && h.Version == 0 {
+		if c, err := chain.DecodeCertificate(f.GetSeal().Certificate); err != nil || c.Step != chain.Prevote {
+			statement = f.GetSeal().Statement
+		}
+	}
+	s, err := chain.DecodeStatement(statement)
+	return s, err == nil
+}
