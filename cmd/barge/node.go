@@ -25,9 +25,10 @@ func nodeCommand() *cobra.Command {
 		GroupID: groupRun,
 		Short:   "Run one node",
 		Long: `Node runs a validator or a follower in the foreground, and logs to standard error.
-SIGTERM or Ctrl-C stops it cleanly, and it is safe to kill. It exits with 1 if
-it cannot start or its disk fails, with 7 if it has seen a fork, and with 8 if its
-key is already running elsewhere. Its settings are in config.toml in its home.`,
+After SIGTERM or Ctrl-C it finishes its turn and its waiting posts, for 5 s at most,
+and stops. It is also safe to kill. It exits with 1 if it cannot start or its disk
+fails, with 7 if it has seen a fork, and with 8 if its key is already running
+elsewhere. Its settings are in config.toml in its home.`,
 		Example: "  barge node --home devnet/v000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -84,6 +84,11 @@ func (n *node) await(ctx context.Context, submit submission) ([]chain.Receipt, e
 	if n.view.isStuck() {
 		return nil, replica.ErrStalled
 	}
+	n.view.waitingPosts.Add(1)
+	defer n.view.waitingPosts.Add(-1)
+	if n.view.leaving.Load() {
+		return nil, errStopping
+	}
 	type outcome struct {
 		receipts []chain.Receipt
 		err      error

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/barge-chain/barge/internal/monotonic"
@@ -25,6 +26,9 @@ type view struct {
 
 	setAt      time.Time
 	stalledFor time.Duration
+
+	leaving      atomic.Bool // it has been told to stop
+	waitingPosts atomic.Int64
 }
 
 // set stores the status that holds until wake, and returns the one before.
@@ -57,6 +61,8 @@ func (v *view) status() replica.Status {
 	switch {
 	case v.wake.IsZero():
 		status.State, status.Reason = replica.Syncing, "this node is starting"
+	case v.leaving.Load():
+		status.State, status.Reason = replica.Stalled, errStopping.Error()
 	case status.State == replica.Live && time.Since(v.wake) > overdue:
 		status.State, status.Reason = replica.Stalled, notRunning
 	}

@@ -46,9 +46,10 @@ type Status struct {
 
 // Signing says whether a validator signs, and what holds it back.
 type Signing struct {
-	Voting bool
-	Floor  uint64        // if it is still ahead: the height through which nothing is signed
-	Resume *chain.Resume // the order that would end the wait of starts that are not proved, if it knows of any
+	Voting  bool
+	HasTurn bool          // at this height or the next two, and the others could go on without it
+	Floor   uint64        // if it is still ahead: the height through which nothing is signed
+	Resume  *chain.Resume // the order that would end the wait of starts that are not proved, if it knows of any
 }
 
 // Refusals says why posts are refused at once, if they are.
@@ -103,7 +104,7 @@ func (r *Replica) Status() Status {
 		s.addReasons(fmt.Sprintf("not voting until %s after its start under a new order", timing.OrderWait))
 	}
 	v := r.validator.Status(s.State == Stalled)
-	s.Signing, s.Offers = Signing{v.Voting, v.Floor, v.Resume}, v.Offers
+	s.Signing, s.Offers = Signing{v.Voting, v.Voting && hasTurn(r.env, r.heights, r.peers), v.Floor, v.Resume}, v.Offers
 	s.StreamBytes += v.Bytes
 	s.addReasons(v.Reasons...)
 	return s
