@@ -12,6 +12,7 @@ type Height struct {
 	number   uint64
 	schedule *proposers.Schedule
 	order    proposers.Order
+	overdue  bool
 	streams  stream.Buffer
 	decision *Decision
 }
@@ -48,6 +49,12 @@ func (h *Height) Order() proposers.Order {
 
 // Proposer returns who proposes in the current round.
 func (h *Height) Proposer() int { return h.Order().Proposer(h.Round()) }
+
+// NoteOverdue records that a validator's wait in round 0 has run out.
+func (h *Height) NoteOverdue() { h.overdue = true }
+
+// IsFailing reports whether the next round is likely to be needed: this one is overdue, or an earlier one has failed.
+func (h *Height) IsFailing() bool { return h.overdue || h.Round() > 0 }
 
 // Decision returns the commit that ends the height, or nil.
 func (h *Height) Decision() *Decision { return h.decision }

@@ -27,7 +27,7 @@ type repair struct {
 
 	asking asking
 	seals  map[int]*sentSeal // by validator, at this height
-	// The validators that have opened the next height, and so can show this one's commit.
+	// The validators that have come to the next height, and so can show this one's commit.
 	ahead   chain.Set
 	unasked []aheadPeer
 }
@@ -151,15 +151,34 @@ func (r *repair) progress() *wire.Progress {
 // validators alone, whom asking at random would not find in time. So we ask each that opens the
 // next height. Its proposer does that at once in any case, so we first give our own votes a moment.
 func (r *repair) noteOpen(p *peers.Peer, s chain.Statement) {
-	next := r.heights.Next()
-	if s.Step != chain.Open || s.Height != next.Number() || r.ahead.Has(s.Signer) {
+	if s.Step == chain.Open && s.Height == r.heights.Next().Number() {
+		r.noteAhead(p)
+	}
+}
+
+// noteLiveCommit tells the others of a commit that has come before our precommit, which we will now never send.
+// Liars who show a commit to a few could otherwise leave the rest short of a quorum at every height, until they ask.
+func (r *repair) noteLiveCommit() {
+	if m := r.voter.Current(); m.Voting() && !m.Voters(chain.Precommit).Has(r.env.Index) && !r.heights.Behind() {
+		r.validators.Broadcast(r.heartbeat())
+	}
+}
+
+func (r *repair) noteHeartbeat(p *peers.Peer, m *wire.Heartbeat) {
+	if p.IsValidator() && m.Height == r.heights.Current().Number() {
+		r.noteAhead(p)
+	}
+}
+
+func (r *repair) noteAhead(p *peers.Peer) {
+	if r.ahead.Has(p.Index()) {
 		return
 	}
 	askAt := r.env.Now()
-	if s.Signer == next.Proposer() {
+	if p.Index() == r.heights.Next().Proposer() {
 		askAt = r.deadline.after(askAt, timing.FirstRetry)
 	}
-	r.ahead.Add(s.Signer)
+	r.ahead.Add(p.Index())
 	r.unasked = append(r.unasked, aheadPeer{p, askAt})
 }
 

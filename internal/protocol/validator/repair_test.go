@@ -125,3 +125,23 @@ func TestAPeerThatKeepsAskingIsSentASealEverLessOftenUntilItHasANewSession(t *te
 		t.Errorf("it was sent %d seals in two seconds, or none in its new session", seals)
 	}
 }
+
+func TestAValidatorThatCommitsWithoutItsPrecommitSaysSoAndIsAskedAtOnce(t *testing.T) {
+	for _, precommits := range []bool{true, false} {
+		r := newRig(t, bystander())
+		h := r.header()
+		if r.seal(h, nil); precommits {
+			r.vote(0, chain.Prevote, h.Hash(), r.others[:4]...)
+		}
+		if r.commit(h); len(sentTo[*wire.Heartbeat](r, r.others...)) != map[bool]int{false: len(r.others)}[precommits] {
+			t.Errorf("with its precommit (%t), it has told the wrong number of validators", precommits)
+		}
+	}
+	r := newRig(t, bystander())
+	ahead := r.except(proposerOf(2, 0))[0]
+	for i, height := range []uint64{0, 1, 1} {
+		if r.hear(ahead, &wire.Heartbeat{Height: height}); len(sentTo[*wire.Progress](r, ahead)) != i%2 {
+			t.Errorf("after heartbeat %d it has asked the wrong number of times", i+1)
+		}
+	}
+}
