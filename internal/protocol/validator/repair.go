@@ -16,7 +16,7 @@ import (
 
 // repair makes up for lost messages. Tendermint assumes that what one honest validator
 // receives, all do, and direct sends do not give that. So a validator that has waited
-// longer than a healthy network takes tells two others what it has, and they send it the rest.
+// longer than a healthy network takes tells a few others what it has, and they send it the rest.
 type repair struct {
 	env        *host.Env
 	heights    *pending.Heights
@@ -30,6 +30,9 @@ type repair struct {
 	// The validators that have come to the next height, and so can show this one's commit.
 	ahead   chain.Set
 	unasked []aheadPeer
+	// helper has last brought us a new vote of another validator, at the height helped.
+	helper *peers.Peer
+	helped uint64
 }
 
 type aheadPeer struct {
@@ -104,7 +107,7 @@ func (r *repair) isCutOff(lack lack) bool {
 	return !slices.ContainsFunc(all[first+1:], awaited)
 }
 
-// askIfOverdue tells two validators what we have of the current round, if what we lack is overdue.
+// askIfOverdue tells a few validators what we have of the current round, if what we lack is overdue.
 func (r *repair) askIfOverdue() {
 	h := r.heights.Current()
 	if h.Decision() != nil || r.heights.Behind() {
@@ -129,15 +132,22 @@ func (r *repair) askIfOverdue() {
 
 	progress := r.progress()
 	// A neighbour answers soonest. The other is any validator at all, so that in
-	// the end we ask the only one that knows.
-	near := r.validators.PickNeighbour()
-	if near != nil {
-		r.env.Send(progress, near.Key)
+	// the end we ask the only one that knows. While links stay broken, one that has just helped will again.
+	asked := []*peers.Peer{r.validators.PickNeighbour()}
+	if others := slices.DeleteFunc(slices.Clone(r.validators.All()), func(p *peers.Peer) bool { return p == asked[0] }); len(others) > 0 {
+		asked = append(asked, others[r.env.Rand.IntN(len(others))])
 	}
-	if others := slices.DeleteFunc(slices.Clone(r.validators.All()), func(p *peers.Peer) bool { return p == near }); len(others) > 0 {
-		r.env.Send(progress, others[r.env.Rand.IntN(len(others))].Key)
+	if r.helped+1 >= h.Number() && !slices.Contains(asked, r.helper) {
+		asked = append(asked, r.helper)
+	}
+	for _, p := range asked {
+		if p != nil {
+			r.env.Send(progress, p.Key)
+		}
 	}
 }
+
+func (r *repair) noteHelp(p *peers.Peer) { r.helper, r.helped = p, r.heights.Current().Number() }
 
 func (r *repair) progress() *wire.Progress {
 	s, m := r.heights.Current().Stream(), r.voter.Current()

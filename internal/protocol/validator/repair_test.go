@@ -145,3 +145,16 @@ func TestAValidatorThatCommitsWithoutItsPrecommitSaysSoAndIsAskedAtOnce(t *testi
 		}
 	}
 }
+
+func TestAValidatorThatHasJustHelpedIsAskedEachTime(t *testing.T) {
+	r := newRig(t, bystander())
+	helper := r.others[0]
+	r.hear(helper, &wire.Votes{Votes: []chain.Statement{sign(r.others[1], 1, 0, chain.Prevote, chain.Hash{})}})
+	r.commit(r.header())
+	r.open()
+	for range 10 {
+		if r.wait(2 * time.Second); len(sentTo[*wire.Progress](r, helper)) != 1 {
+			t.Fatal("it was not asked once")
+		}
+	}
+}
