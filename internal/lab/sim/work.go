@@ -49,7 +49,8 @@ func workBound(d demand) int {
 // meter holds the honest validators on limited machines to [workBound], at every frame that they receive.
 type meter struct {
 	world    *world
-	accounts []account // by validator
+	accounts []account   // by validator
+	sentBy   map[int]int // bytes, by node
 
 	rounds      map[roundID]bool
 	order       proposers.Order // at orderHeight
@@ -141,7 +142,7 @@ type handover struct {
 }
 
 func newMeter(w *world) *meter {
-	m := &meter{world: w, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Charter)}
+	m := &meter{world: w, sentBy: map[int]int{}, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Charter)}
 	for range w.powers {
 		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handover]bool{}, greeted: map[greeting]bool{}, firstLife: map[chain.Hash]*process{}})
 	}
@@ -160,7 +161,7 @@ func (m *meter) entered(height uint64, round int) {
 
 // sent sees each frame that leaves a node. A blob is named by the frame in which a proposer, honest or not, signs for it.
 func (m *meter) sent(from *node, f *frame) {
-	if len(f.refs) == 0 {
+	if m.sentBy[from.id] += f.size; len(f.refs) == 0 {
 		return
 	}
 	for _, s := range wire.Statements(f.message) {

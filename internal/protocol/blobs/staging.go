@@ -6,6 +6,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -25,15 +26,20 @@ type Staging struct {
 // StageEarly writes the current stream's rows in the background as they arrive, so that the votes
 // and the commit find them durable. Those that arrive during one write share the next, and its fsync.
 //
-// A follower writes a block's blobs only as it commits them. It signs nothing, and takes the round from its upstream,
-// which could show it rounds that never were. What is staged at a height stays on disk for the whole window.
+// A follower takes the round from its upstream, which could show it rounds that never were, and what is staged stays on disk
+// for the whole window. So it writes early only the rows of round 0 or of a decided block, and only if blocks are large.
 func (s *Staging) StageEarly() {
 	supply := s.inventory.Supply()
-	if !s.env.IsValidator() || supply == s.upTo || !s.disk.isIdle() || s.heights.Rebuilding() {
+	h := s.heights.Current()
+	rows, isWanted := h.Stream().Rows(), s.env.IsValidator()
+	if !isWanted && timing.HasLargeBlocks(s.env.Charter) {
+		rows, isWanted = h.Rows(), h.Round() == 0 || h.Decision() != nil
+	}
+	if !isWanted || supply == s.upTo || !s.disk.isIdle() || s.heights.Rebuilding() {
 		return
 	}
 	s.upTo = supply
-	s.Persist(s.inventory.Rows(s.heights.Current().Stream().Rows()))
+	s.Persist(s.inventory.Rows(rows))
 }
 
 // Persist writes some rows of the current height in the background, unless it has done so in this round.

@@ -27,6 +27,11 @@ func (a *audience) note(m member) {
 	a.members = append(slices.DeleteFunc(a.members, func(old member) bool { return old.Key == m.Key }), m)
 }
 
+// isFed reports whether a member has last said so.
+func (a *audience) isFed(key chain.PublicKey) bool {
+	return slices.ContainsFunc(a.members, func(m member) bool { return m.Key == key && m.fed })
+}
+
 // draw returns the members that meet a condition, in a random order.
 func (a *audience) draw(random *rand.Rand, ok func(member) bool) (drawn []wire.Contact) {
 	for _, i := range random.Perm(len(a.members)) {

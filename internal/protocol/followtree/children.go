@@ -15,13 +15,15 @@ import (
 	"time"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/limit"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 const (
-	// fanOut is how many followers a follower feeds.
-	fanOut = 4
+	// fanOut is how many followers a follower feeds, and bulkFanOut how many on a chain with large blocks.
+	// There a further copy on its uplink costs more time than a further hop: see journal/lighter-followers.md.
+	fanOut, bulkFanOut = 4, 2
 	// rootFanOut is how many a validator does. Shards and votes would queue
 	// behind each further copy of a block on its uplink.
 	rootFanOut = 1
@@ -34,40 +36,71 @@ const (
 // child is a follower that this node feeds.
 type child struct {
 	wire.Contact
-	height uint64
-	sent   map[any]bool // messages, and commitments of blobs, at the current height
+	height   uint64
+	without  uint8        // the thirds of the rows that it gets elsewhere
+	rowsOnly bool         // It gets the stream elsewhere too.
+	sent     map[any]bool // messages and rows, at the current height
 }
 
 // Children is the followers that this node feeds. The zero value has none.
 type Children struct {
-	all []*child
+	// LargeBlocks says that the chain [timing.HasLargeBlocks].
+	LargeBlocks bool
+	// Mates are the others of a validator's crew.
+	Mates []wire.Contact
+	// Busy says that this node needs its uplink for its own posts, or its place for its crew's tree. It then takes only followers that nobody feeds, since there may be no other place.
+	Busy bool
+
+	all    []*child
+	served limit.Bucket // of the rows that followers ask for
 	audience
 }
 
 // Request answers a follower that wants to be fed. lineage is this node's own.
-func (cs *Children) Request(from wire.Contact, height uint64, lineage []chain.PublicKey) *wire.FollowReply {
+func (cs *Children) Request(from wire.Contact, m *wire.Follow, lineage []chain.PublicKey) *wire.FollowReply {
 	if cs.Drop(from.Key); cs.successor != nil && *cs.successor == from.Key {
 		cs.all, cs.successor, cs.since = nil, nil, time.Time{}
 	}
-	if len(cs.all) >= places(lineage) || len(lineage) == 0 || slices.Contains(lineage, from.Key) {
+	if cs.Busy && cs.isFed(from.Key) && !m.RowsOnly {
+		// It names no child that is about to move. Two that moved into each other's trees would form a ring.
+		return refusalBy(slices.DeleteFunc(slices.Clone(cs.all), func(c *child) bool { return !c.rowsOnly }))
+	}
+	if len(cs.all) >= cs.places(lineage) || len(lineage) == 0 || slices.Contains(lineage, from.Key) {
 		return cs.refusal()
 	}
-	cs.all = append(cs.all, &child{Contact: from, height: height, sent: map[any]bool{}})
-	return &wire.FollowReply{Accepted: true}
+	cs.all = append(cs.all, &child{Contact: from, height: m.Height, without: m.Without, rowsOnly: m.RowsOnly, sent: map[any]bool{}})
+	if m.RowsOnly {
+		return &wire.FollowReply{Accepted: true}
+	}
+	return &wire.FollowReply{Accepted: true, Mates: cs.Mates}
 }
 
-func (cs *Children) refusal() *wire.FollowReply {
-	refusal := &wire.FollowReply{}
+// Amend changes which rows a child is sent.
+func (cs *Children) Amend(key chain.PublicKey, m *wire.Follow) {
 	for _, c := range cs.all {
+		if c.Key == key {
+			c.without = m.Without
+		}
+	}
+}
+
+func (cs *Children) refusal() *wire.FollowReply { return refusalBy(cs.all) }
+
+func refusalBy(children []*child) *wire.FollowReply {
+	refusal := &wire.FollowReply{}
+	for _, c := range children {
 		refusal.Others = append(refusal.Others, c.Contact)
 	}
 	return refusal
 }
 
 // places returns how many children a node with a lineage may have.
-func places(lineage []chain.PublicKey) int {
-	if len(lineage) == 1 {
+func (cs *Children) places(lineage []chain.PublicKey) int {
+	switch {
+	case len(lineage) == 1:
 		return rootFanOut
+	case cs.LargeBlocks:
+		return bulkFanOut
 	}
 	return fanOut
 }
@@ -99,10 +132,10 @@ func (cs *Children) Heard(from wire.Contact, m *wire.Heartbeat) {
 }
 
 // Lacking returns the children that have yet to be sent an item of a height's
-// stream, a message or a blob's commitment, and assumes that they now will be.
-func (cs *Children) Lacking(height uint64, item any) (keys []chain.PublicKey) {
+// stream, a message or a row, and assumes that they now will be. Only those count that want it, if wants is not nil.
+func (cs *Children) Lacking(height uint64, item any, wants func(*child) bool) (keys []chain.PublicKey) {
 	for _, c := range cs.all {
-		if c.height >= height || height-c.height > timing.MaxLag || c.sent[item] {
+		if c.height >= height || height-c.height > timing.MaxLag || c.sent[item] || wants != nil && !wants(c) {
 			continue
 		}
 		if len(c.sent) > maxSent {

@@ -40,7 +40,7 @@ func newFeeding(t *testing.T, isValidator bool) feeding {
 	heights.Restore()
 	intake := posts.NewIntake(env, heights, network.Keys[0], nil)
 	inventory := blobs.NewInventory(env, heights, intake, func(time.Time) {})
-	return feeding{NewFeeder(env, heights, table, inventory, func() []chain.PublicKey { return lineage }), t, host}
+	return feeding{NewFeeder(env, heights, table, inventory, nil, func() []chain.PublicKey { return lineage }), t, host}
 }
 
 func (f feeding) follower(name rune) *peers.Peer {
@@ -207,7 +207,7 @@ func TestOnlyTheLatestWordOfConnectedFollowersCountsAgainstAChild(t *testing.T) 
 func TestAFedFollowerTakesAChildAtAnyDepth(t *testing.T) {
 	for length, accepted := range map[int]bool{0: false, maxLineage - 1: true, maxLineage: true} {
 		var cs Children
-		if cs.Request(contactOf('a'), 0, make([]chain.PublicKey, length)).Accepted != accepted {
+		if cs.Request(contactOf('a'), &wire.Follow{}, make([]chain.PublicKey, length)).Accepted != accepted {
 			t.Errorf("with a lineage of %d, it accepts: %t", length, !accepted)
 		}
 	}
@@ -215,12 +215,12 @@ func TestAFedFollowerTakesAChildAtAnyDepth(t *testing.T) {
 
 func TestWhatIsRememberedOfAChildIsBounded(t *testing.T) {
 	var cs Children
-	cs.Request(contactOf('a'), 0, lineageOf("v"))
-	if len(cs.Lacking(timing.MaxLag, "near")) != 1 || len(cs.Lacking(timing.MaxLag+1, "far")) != 0 {
+	cs.Request(contactOf('a'), &wire.Follow{}, lineageOf("v"))
+	if len(cs.Lacking(timing.MaxLag, "near", nil)) != 1 || len(cs.Lacking(timing.MaxLag+1, "far", nil)) != 0 {
 		t.Error("it is not fed for exactly as far as it may lag")
 	}
 	for item := range 3 * maxSent {
-		if cs.Lacking(1, item); len(cs.all[0].sent) > maxSent+1 {
+		if cs.Lacking(1, item, nil); len(cs.all[0].sent) > maxSent+1 {
 			t.Fatalf("%d items are remembered", len(cs.all[0].sent))
 		}
 	}

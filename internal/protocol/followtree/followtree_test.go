@@ -1,8 +1,10 @@
 package followtree_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,7 +37,7 @@ func TestFollowersFormShallowTreesAndMoveWithoutMissingABlock(t *testing.T) {
 	w.misses, w.dials = 0, 0
 	w.run(time.Minute)
 	t.Logf("a minute later, after %d dials: %+v", w.dials, w.shape())
-	if s := w.shape(); w.misses > 0 || !shallowAndLocal(s) {
+	if s := w.shape(); w.misses > 0 || !lowAndLocal(s) {
 		t.Errorf("%d blocks were missed, and the trees are %+v", w.misses, s)
 	}
 	feeds := map[*node]int{}
@@ -99,7 +101,7 @@ func TestAValidatorsChildIsOustedOnlyIfMostAreUnfedForLong(t *testing.T) {
 	}{{3, 60, false}, {4, 9, false}, {4, 12, true}} {
 		var children followtree.Children
 		ask := func(follower byte) bool {
-			return children.Request(wire.Contact{Key: chain.PublicKey{follower}}, 0, []chain.PublicKey{{9}}).Accepted
+			return children.Request(wire.Contact{Key: chain.PublicKey{follower}}, &wire.Follow{}, []chain.PublicKey{{9}}).Accepted
 		}
 		ask(6)
 		random, taken := rand.New(rand.NewPCG(1, 2)), 0
@@ -129,13 +131,13 @@ func TestAValidatorsChildIsOustedOnlyIfMostAreUnfedForLong(t *testing.T) {
 func TestAStallOfTheChainDoesNotCostAChildItsPlace(t *testing.T) {
 	var children followtree.Children
 	child, other, validator := chain.PublicKey{1}, chain.PublicKey{2}, []chain.PublicKey{{9}}
-	children.Request(wire.Contact{Key: child}, 0, validator)
+	children.Request(wire.Contact{Key: child}, &wire.Follow{}, validator)
 	random := rand.New(rand.NewPCG(1, 2))
 	children.Heard(wire.Contact{Key: other}, &wire.Heartbeat{Lineage: append(validator, child, other)})
 	children.Review(time.Unix(1, 0), random)
 	children.Heard(wire.Contact{Key: other}, &wire.Heartbeat{})
 	children.Review(time.Unix(60, 0), random)
-	if children.Request(wire.Contact{Key: other}, 0, validator).Accepted {
+	if children.Request(wire.Contact{Key: other}, &wire.Follow{}, validator).Accepted {
 		t.Error("the child was ousted at the first commit after the stall")
 	}
 }
@@ -231,7 +233,7 @@ func TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed(t *testing.T) {
 	var children followtree.Children
 	asker := wire.Contact{Key: chain.PublicKey{1}}
 	for _, lineage := range [][]chain.PublicKey{nil, {{9}, asker.Key, {8}}} {
-		if children.Request(asker, 0, lineage).Accepted {
+		if children.Request(asker, &wire.Follow{}, lineage).Accepted {
 			t.Errorf("accepted with the lineage %v", lineage)
 		}
 	}
@@ -240,9 +242,9 @@ func TestANodeFeedsNoAncestorAndNobodyWhileItIsUnfed(t *testing.T) {
 func TestAChildIsSentEachItemOnceUnlessItIsAheadOrFarBehind(t *testing.T) {
 	var children followtree.Children
 	for i, height := range []uint64{99, 100, 50} {
-		children.Request(wire.Contact{Key: chain.PublicKey{byte(i)}}, height, []chain.PublicKey{{9}, {8}})
+		children.Request(wire.Contact{Key: chain.PublicKey{byte(i)}}, &wire.Follow{Height: height}, []chain.PublicKey{{9}, {8}})
 	}
-	if first, again := children.Lacking(100, "seal"), children.Lacking(100, "seal"); !slices.Equal(first, []chain.PublicKey{{0}}) || len(again) > 0 {
+	if first, again := children.Lacking(100, "seal", nil), children.Lacking(100, "seal", nil); !slices.Equal(first, []chain.PublicKey{{0}}) || len(again) > 0 {
 		t.Errorf("it goes to %v, and then to %v", first, again)
 	}
 }
@@ -310,5 +312,149 @@ func TestFollowersConnectAndAreFedThoughEveryLookupIsSlow(t *testing.T) {
 		w.lookup = lookup
 		w.expect("all can post", lookup+2*time.Second, allCanPost)
 		w.expect("all are fed", 10*lookup, allFed)
+	}
+}
+
+// withLargeBlocks gives the nodes the places, and the validators the crews, of a chain with large blocks.
+func (w *world) withLargeBlocks() {
+	var contacts []wire.Contact
+	for _, v := range w.validators {
+		contacts = append(contacts, v.Contact)
+	}
+	for _, v := range w.validators {
+		mates, leads := followtree.CrewOf(v.Contact, contacts)
+		v.children.Mates, v.children.Busy = mates, !leads
+	}
+	for _, n := range w.followers {
+		n.children.LargeBlocks = true
+	}
+}
+
+// roots returns how many followers a validator feeds as their upstream, and how many of those both of its mates feed too.
+func (w *world) roots() (roots, shared int) {
+	for _, n := range w.followers {
+		if path, fed := n.path(); fed && len(path) == 1 {
+			roots++
+			if !slices.ContainsFunc(path[0].children.Mates, func(c wire.Contact) bool { return !w.byKey[c.Key].children.Has(n.Key) }) {
+				shared++
+			}
+		}
+	}
+	return roots, shared
+}
+
+func lowAndLocal(s shape) bool { return allFed(s) && s.farFed == 0 && s.deepest() <= 6 }
+
+// settledWithLargeBlocks has 400 followers, which makes ten for each crew.
+func settledWithLargeBlocks(t *testing.T) *world {
+	t.Parallel()
+	w := newWorld(t, 120, 400)
+	w.withLargeBlocks()
+	w.expect("all are fed", 5*time.Second, allFed)
+	w.expect("three validators feed each tree", time.Minute, func(s shape) bool {
+		roots, shared := w.roots()
+		return lowAndLocal(s) && roots == 40 && shared == roots
+	})
+	return w
+}
+
+func TestEachValidatorIsInOneCrewOfItsRegion(t *testing.T) {
+	for count, want := range map[int]string{1: "L0", 2: "L1 m1", 3: "L2 m2 m2", 5: "L2 m2 m2 m0 m0", 6: "L2 m2 m2 L2 m2 m2"} {
+		contacts, got := []wire.Contact{{Key: chain.PublicKey{0, 1}, Region: "far"}}, []string(nil)
+		for i := range count {
+			contacts = append(contacts, wire.Contact{Key: chain.PublicKey{byte(i)}, Region: "near"})
+		}
+		for _, c := range contacts[1:] {
+			mates, leads := followtree.CrewOf(c, contacts)
+			got = append(got, fmt.Sprint(map[bool]string{true: "L", false: "m"}[leads], len(mates)))
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("%d validators form %v, not %s", count, got, want)
+		}
+	}
+}
+
+// feeds returns how many followers each node feeds.
+func (w *world) feeds() map[*node]int {
+	feeds := map[*node]int{}
+	for _, n := range w.followers {
+		if path, _ := n.path(); len(path) > 0 {
+			feeds[path[0]]++
+		}
+	}
+	return feeds
+}
+
+func TestWithLargeBlocksAFollowerFeedsTwoAndTheTreesStayShallow(t *testing.T) {
+	w := settledWithLargeBlocks(t)
+	w.misses, w.dials = 0, 0
+	w.run(time.Minute)
+	t.Logf("a minute later, after %d dials: %+v", w.dials, w.shape())
+	if s := w.shape(); w.misses > 0 || !shallowAndLocal(s) {
+		t.Errorf("%d blocks were missed, and the trees are %+v", w.misses, s)
+	}
+	for n, children := range w.feeds() {
+		if children > 2 {
+			t.Errorf("%s feeds %d followers", n.Name, children)
+		}
+	}
+}
+
+func TestWithLargeBlocksTreesMendWhenAThirdOfTheParentsFail(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	for name, fail := range map[string]func(*node){"dead": kill, "frozen": freeze, "withholding": withhold, "colluding": collude} {
+		t.Run(name, func(t *testing.T) {
+			w := settledWithLargeBlocks(t)
+			for _, n := range slices.Concat(w.validators, w.followers) {
+				if w.rand.IntN(3) == 0 {
+					fail(n)
+				}
+			}
+			w.expect("all can post", 3*time.Second, allCanPost)
+			w.expect("all are fed", 30*time.Second, allFed)
+		})
+	}
+}
+
+func TestBusyFollowersLoseTheirChildrenAndNobodyMissesABlock(t *testing.T) {
+	w := settledWithLargeBlocks(t)
+	var busy []*node
+	for _, n := range w.followers {
+		if len(busy) < 10 && w.feeds()[n] == 2 {
+			n.children.Busy, busy = true, append(busy, n)
+		}
+	}
+	w.misses = 0
+	w.expect("the busy feed nobody", 15*time.Second, func(s shape) bool {
+		feeds := w.feeds()
+		return allFed(s) && !slices.ContainsFunc(busy, func(n *node) bool { return feeds[n] > 0 })
+	})
+	if len(busy) < 10 || w.misses > 0 {
+		t.Errorf("%d were busy, and %d blocks were missed", len(busy), w.misses)
+	}
+}
+
+func TestBusyFollowersFeedThoseThatHaveNoOtherPlace(t *testing.T) {
+	w := newWorld(t, 1, 6)
+	for _, n := range w.followers {
+		n.children.LargeBlocks, n.children.Busy = true, true
+	}
+	w.expect("all are fed", 5*time.Second, allFed)
+	w.run(2 * time.Second)
+	w.misses = 0
+	if w.run(time.Minute); w.misses > 0 {
+		t.Errorf("%d blocks were missed", w.misses)
+	}
+}
+
+func TestABusyNodeTakesNoFollowerThatIsFedElsewhere(t *testing.T) {
+	for _, lineage := range [][]chain.PublicKey{nil, {{7}, {1}}} {
+		children, asker := followtree.Children{Busy: true}, wire.Contact{Key: chain.PublicKey{1}}
+		children.Heard(asker, &wire.Heartbeat{Lineage: lineage})
+		if accepted := children.Request(asker, &wire.Follow{}, []chain.PublicKey{{9}, {8}}).Accepted; accepted != (lineage == nil) {
+			t.Errorf("a follower with the lineage %v is accepted: %t", lineage, accepted)
+		}
 	}
 }

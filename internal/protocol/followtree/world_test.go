@@ -177,12 +177,12 @@ func (n *node) ousted(child *node) bool {
 
 func (n *node) heartbeat() *wire.Heartbeat {
 	if n.seeker == nil {
-		return &wire.Heartbeat{Lineage: []chain.PublicKey{n.Key}}
+		return &wire.Heartbeat{Lineage: []chain.PublicKey{n.Key}, Busy: n.children.Busy}
 	}
 	if n.colluding {
 		return &wire.Heartbeat{Lineage: []chain.PublicKey{n.w.validators[0].Key, n.accomplices(1)[0].Key, n.Key}}
 	}
-	return &wire.Heartbeat{Lineage: n.seeker.Lineage(n.w.clock())}
+	return &wire.Heartbeat{Lineage: n.seeker.Lineage(n.w.clock()), Busy: n.children.Busy}
 }
 
 // accomplices returns some followers of a liar's region that collude with it.
@@ -297,6 +297,9 @@ func (n *node) Send(m wire.Message, to ...chain.PublicKey) {
 func (n *node) receive(from *node, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Follow:
+		if m.Amends {
+			return
+		}
 		if n.children.Drop(from.Key); !m.Feed {
 			return
 		}
@@ -304,7 +307,7 @@ func (n *node) receive(from *node, m wire.Message) {
 			n.mislead(from)
 			return
 		}
-		reply := n.children.Request(from.Contact, m.Height, n.heartbeat().Lineage)
+		reply := n.children.Request(from.Contact, m, n.heartbeat().Lineage)
 		if reply.Sample = n.children.Sample(from.Contact, n.w.rand); n.colluding {
 			reply.Accepted, reply.Sample = true, n.accomplices(3)
 		}
