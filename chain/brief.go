@@ -157,8 +157,8 @@ func (b *Brief) CheckTraces(traces []Trace) error {
 
 // Path leads from a blob's reference to the root of its row.
 type Path struct {
-	Position int    // among the blobs of all the header's rows, the skipped ones too
-	Hashes   []Hash // the neighbours, from the leaf upwards
+	Position int    `json:"position"`         // among the blobs of all the header's rows, the skipped ones too
+	Hashes   []Hash `json:"hashes,omitempty"` // the neighbours, from the leaf upwards
 }
 
 // Paths has the Merkle trees of a header's rows. It is safe for concurrent use.

@@ -138,6 +138,14 @@ func (c Certified) Parent(h *Header) (Certified, error) {
 	return Certified{Proof{h, c.Certificate()}}, nil
 }
 
+// With returns c with another form of its header: the [Brief], or one that [Brief.Complete] has checked.
+func (c Certified) With(h *Header) (Certified, error) {
+	if c.IsZero() || c.Hash() != h.Hash() {
+		return Certified{}, fmt.Errorf("header %d is not the one that was certified", h.Height)
+	}
+	return Certified{Proof{h, c.Certificate()}}, nil
+}
+
 // IsIndirect reports whether c comes from [Certified.Parent], so that its certificate is that of a later block.
 func (c Certified) IsIndirect() bool { return c.proof.Certificate.Height != c.proof.Header.Height }
 

@@ -10,7 +10,7 @@
 //	Certified  a header, and a certificate that was verified for it
 //	Block      a committed header, and every blob that it lists
 //
-// A [Manifest] is a blob that makes other blobs into a payload of up to 8 MiB.
+// A [Manifest] is a blob that makes other blobs into a payload of up to 16 MiB.
 //
 // Every value has exactly one binary encoding, used for hashing, on the wire
 // and on disk.

@@ -21,10 +21,12 @@ var ErrFalseManifest = errors.New("the manifest is false")
 type Manifest struct {
 	Namespace Namespace
 	Size      int // of the payload; it also gives the number of pieces and their sizes
-	// Mask is what [MaskPayload] has XORed into the pieces. Any value is true: a reader only removes it.
+	// Mask is what [NewPayload] has XORed into the pieces. Any value is true: a reader only removes it.
 	// It is zero in the first format, whose pieces are the payload's bytes as they are.
 	Mask   Hash
 	Pieces []Piece
+	// Salt is zero, unless the pieces were committed anew while an earlier copy of the manifest was still a repeat. Any value is true.
+	Salt uint64
 
 	Marked    bool // false in the older formats
 	LastBlock Hash // in those, the hash of the highest block that a piece names
@@ -60,13 +62,14 @@ const manifestTag = "barge/3/manifest\x00"
 
 // Blob returns m as the blob that is posted, whose [Blob.Ref] has the mark:
 //
-//	"barge/3/manifest" 0x00 | length u8 | namespace | size u32 | mask 32 | commitment 32...
+//	"barge/3/manifest" 0x00 | length u8 | namespace | size u32 | salt u64 | mask 32 | commitment 32...
 func (m Manifest) Blob() Blob {
 	if !m.Marked {
 		return m.placedBlob()
 	}
 	b := appendName([]byte(manifestTag), string(m.Namespace))
-	b = append(binary.BigEndian.AppendUint32(b, uint32(m.Size)), m.Mask[:]...)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, uint32(m.Size)), m.Salt)
+	b = append(b, m.Mask[:]...)
 	for _, p := range m.Pieces {
 		b = append(b, p.Commitment[:]...)
 	}
@@ -81,7 +84,7 @@ func DecodeManifest(data []byte) (Manifest, error) {
 		if tag != manifestTag {
 			return readPlaced(r, tag, m)
 		}
-		m.Marked, m.Mask = true, r.hash()
+		m.Marked, m.Salt, m.Mask = true, r.uint64(), r.hash()
 		r.require(m.Size >= 1 && m.Size <= MaxPayloadSize && !m.Mask.IsZero())
 		m.Pieces = readList(r, piecesOf(m.Size), func(r *reader) Piece { return Piece{Commitment: r.hash()} })
 		return m
@@ -118,6 +121,29 @@ func CheckManifest(ref BlobRef, data []byte, has func(BlobRef) bool) error {
 		}
 	}
 	return nil
+}
+
+// Locate returns the receipts of the pieces of a manifest that was committed at a height. find gives that of piece i: for an
+// older format in the block that the piece names, which is not above that height. An error is find's, or wraps [ErrFalseManifest].
+func (m Manifest) Locate(height uint64, find func(i int) (_ Receipt, found bool, _ error)) ([]Receipt, error) {
+	receipts := make([]Receipt, len(m.Pieces))
+	for i, p := range m.Pieces {
+		if !m.Marked && (p.Height == 0 || p.Height > height) {
+			return nil, fmt.Errorf("%w: it is in block %d, so piece %d cannot be in block %d", ErrFalseManifest, height, i, p.Height)
+		}
+		r, found, err := find(i)
+		if err != nil {
+			return nil, err
+		}
+		if ref := m.PieceRef(i); !found || r.BlobRef != ref || r.Height > height || !m.Marked && r.Height != p.Height {
+			return nil, fmt.Errorf("%w: the namespace %s does not have piece %d, of %d bytes, where it must", ErrFalseManifest, m.Namespace, i, ref.Size)
+		}
+		receipts[i] = r
+	}
+	if !m.Marked && NewManifest(receipts).LastBlock != m.LastBlock {
+		return nil, fmt.Errorf("%w: the last block of its pieces has another hash than it says", ErrFalseManifest)
+	}
+	return receipts, nil
 }
 
 // PayloadReceipt says where a payload was committed.

@@ -11,14 +11,16 @@ import (
 )
 
 func TestAManifestHasOnePieceForEachBlobOfItsSize(t *testing.T) {
-	const blob, most = chain.MaxBlobSize, chain.MaxPayloadSize
+	const blob, older, most = chain.MaxBlobSize, 8 << 20, chain.MaxPayloadSize
 	for _, c := range []struct {
 		size, pieces int
 		valid        bool
-	}{{0, 0, false}, {1, 1, true}, {blob, 1, true}, {blob, 2, false}, {blob + 1, 2, true}, {most, most / blob, true}, {most + 1, most/blob + 1, false}} {
-		m := chain.Manifest{Namespace: "demo", Size: c.size, Pieces: make([]chain.Piece, c.pieces)}
-		if _, err := chain.DecodeManifest(m.Blob().Bytes()); (err == nil) != c.valid {
-			t.Errorf("%+v: %v", c, err)
+	}{{0, 0, false}, {1, 1, true}, {blob, 1, true}, {blob, 2, false}, {blob + 1, 2, true}, {older, older / blob, true}, {older + 1, older/blob + 1, true}, {most, most / blob, true}, {most + 1, most/blob + 1, false}} {
+		for _, marked := range []bool{false, true} {
+			m := chain.Manifest{Namespace: "demo", Size: c.size, Mask: chain.Hash{1}, Pieces: make([]chain.Piece, c.pieces), Marked: marked}
+			if _, err := chain.DecodeManifest(m.Blob().Bytes()); (err == nil) != (c.valid && (marked || c.size <= older)) {
+				t.Errorf("%+v, marked %t: %v", c, marked, err)
+			}
 		}
 	}
 }

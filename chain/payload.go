@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -9,11 +10,10 @@ import (
 	"iter"
 )
 
-// A payload is up to 8 MiB that is posted as blobs: first its pieces, and then a [Manifest] that
-// says where they were committed. Consensus knows nothing of payloads, and treats all of these as any other blob.
+// A payload is up to 16 MiB that is posted as blobs: its pieces, and a [Manifest] that lists them.
 
 // MaxPayloadSize is the size of the largest payload, in bytes.
-const MaxPayloadSize = 8 << 20
+const MaxPayloadSize = 16 << 20
 
 // Why bytes cannot be posted as a payload.
 var (
@@ -21,23 +21,55 @@ var (
 	ErrPayloadTooLarge = fmt.Errorf("a payload holds at most %d bytes", MaxPayloadSize)
 )
 
-// CutPayload yields the pieces of the payload that r holds, for [MaskPayload]. All but the last are full blobs, so the
-// same bytes always give the same pieces. It reads one piece at a time, and yields nothing after an error.
-func CutPayload(r io.Reader) iter.Seq2[Blob, error] {
-	return func(yield func(Blob, error) bool) {
+// CutBytes yields the payload that r holds in pieces, for [NewPayload]. All but the last are as long as a full blob, so the
+// same bytes always give the same pieces. It reads one at a time, and yields nothing after an error.
+// The payload's expected size only decides how much is allocated.
+func CutBytes(r io.Reader, expected int) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
 		for size := 0; ; {
-			data, err := io.ReadAll(io.LimitReader(r, MaxBlobSize))
+			data, err := ReadUpTo(r, expected-size, MaxBlobSize)
 			switch size += len(data); {
 			case err != nil:
-				yield(Blob{}, err)
+				yield(nil, err)
 			case size == 0:
-				yield(Blob{}, ErrEmptyPayload)
+				yield(nil, ErrEmptyPayload)
 			case size > MaxPayloadSize:
-				yield(Blob{}, ErrPayloadTooLarge)
-			case len(data) > 0 && yield(Blob{data: data, commitment: Sum(data)}, nil) && len(data) == MaxBlobSize:
+				yield(nil, ErrPayloadTooLarge)
+			case len(data) > 0 && yield(data, nil) && len(data) == MaxBlobSize:
 				continue
 			}
 			return
+		}
+	}
+}
+
+// ReadUpTo reads until r ends or has given limit bytes. It allocates once if that is as many as expected, and never returns much spare capacity.
+func ReadUpTo(r io.Reader, expected, limit int) ([]byte, error) {
+	data := make([]byte, 0, min(max(expected, 0)+1, limit))
+	for len(data) < limit {
+		if len(data) == cap(data) {
+			data = append(make([]byte, 0, limit), data...)
+		}
+		n, err := r.Read(data[len(data):cap(data)])
+		if data = data[:len(data)+n]; err == io.EOF {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if len(data) < cap(data)*7/8 {
+		data = bytes.Clone(data)
+	}
+	return data, nil
+}
+
+// CutPayload is [CutBytes] for [MaskPayload], which costs a copy and a hash more.
+func CutPayload(r io.Reader) iter.Seq2[Blob, error] {
+	return func(yield func(Blob, error) bool) {
+		for data, err := range CutBytes(r, MaxPayloadSize) {
+			if !yield(Blob{data: data, commitment: Sum(data)}, err) {
+				return
+			}
 		}
 	}
 }
@@ -49,23 +81,33 @@ type Payload struct {
 	Pieces []Blob
 }
 
-// MaskPayload replaces each of the pieces that [CutPayload] gave with the blob that is posted for it:
+// NewPayload takes ownership of the pieces that [CutBytes] gave, and makes each the blob that is posted for it:
 // the piece, filled up with zeros if it has fewer than 32 bytes, with the payload's SHA-256 XORed into its first 32.
 //
 // So no piece repeats one of another payload. A repeat keeps the older blob's receipt, and the payload would expire with that.
-func MaskPayload(pieces []Blob) Payload {
-	p, sum := Payload{Pieces: pieces}, sha256.New()
-	for _, piece := range pieces {
-		sum.Write(piece.data)
-		p.Size += piece.Size()
+func NewPayload(pieces [][]byte) Payload {
+	p, sum := Payload{}, sha256.New()
+	for _, data := range pieces {
+		sum.Write(data)
+		p.Size += len(data)
 	}
 	p.Mask = Hash(sum.Sum(nil))
-	for i, piece := range pieces {
-		data := make([]byte, max(piece.Size(), len(p.Mask)))
-		copy(data, piece.data)
+	for _, data := range pieces {
+		data = append(data, make([]byte, max(0, len(p.Mask)-len(data)))...)
 		subtle.XORBytes(data, data, p.Mask[:])
-		pieces[i] = Blob{data: data, commitment: Sum(data)}
+		p.Pieces = append(p.Pieces, Blob{data: data, commitment: Sum(data)})
 	}
+	return p
+}
+
+// MaskPayload is [NewPayload] for the pieces that [CutPayload] gave. It replaces each in the slice, and changes no blob's bytes.
+func MaskPayload(pieces []Blob) Payload {
+	copies := make([][]byte, len(pieces))
+	for i, piece := range pieces {
+		copies[i] = bytes.Clone(piece.data)
+	}
+	p := NewPayload(copies)
+	copy(pieces, p.Pieces)
 	return p
 }
 

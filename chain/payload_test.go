@@ -24,8 +24,8 @@ func TestAPayloadIsCutIntoFullBlobsOrNotAtAll(t *testing.T) {
 		"a byte":           {from: zeros(1), pieces: 1, last: 1},
 		"a blob":           {from: zeros(chain.MaxBlobSize), pieces: 1, last: chain.MaxBlobSize},
 		"a byte more":      {from: iotest.HalfReader(zeros(chain.MaxBlobSize + 1)), pieces: 2, last: 1},
-		"the most":         {from: zeros(chain.MaxPayloadSize), pieces: 64, last: chain.MaxBlobSize},
-		"a byte too many":  {from: zeros(chain.MaxPayloadSize + 1), pieces: 64, last: chain.MaxBlobSize, err: chain.ErrPayloadTooLarge},
+		"the most":         {from: zeros(chain.MaxPayloadSize), pieces: 128, last: chain.MaxBlobSize},
+		"a byte too many":  {from: zeros(chain.MaxPayloadSize + 1), pieces: 128, last: chain.MaxBlobSize, err: chain.ErrPayloadTooLarge},
 		"a body cut short": {from: io.MultiReader(zeros(10), iotest.ErrReader(io.ErrUnexpectedEOF)), err: io.ErrUnexpectedEOF},
 	} {
 		var pieces, last int
@@ -82,7 +82,7 @@ func TestAManifestHasOneEncodingInOneFormat(t *testing.T) {
 		"barge/2/manifest" + front + strings.Repeat("\x00", 32) + piece: false,
 		"barge/2/manifest" + front + piece:                              false,
 		"barge/1/manifest" + front + strings.Repeat("m", 32) + piece:    false,
-		"barge/3/manifest" + front + strings.Repeat("p", 32):            true,
+		"barge/3/manifest" + front + strings.Repeat("p", 40):            true,
 		"barge/3/manifest" + front + strings.Repeat("m", 32) + piece:    false,
 	} {
 		if m, err := chain.DecodeManifest([]byte(encoded)); (err == nil) != valid || valid && string(m.Blob().Bytes()) != encoded {

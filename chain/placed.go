@@ -77,30 +77,22 @@ func (r BlobRef) MayBeManifest() bool {
 // the namespace and height at which that was committed. header must return the committed header
 // at a height, and is asked for none above that one. An error is header's, or wraps [ErrFalseManifest].
 func (g *Genesis) LocatePieces(m Manifest, ns Namespace, height uint64, header func(uint64) (*Header, error)) ([]Receipt, error) {
-	if ns != m.Namespace {
+	if m.Marked {
+		return nil, fmt.Errorf("%w: it names no heights", ErrFalseManifest)
+	} else if ns != m.Namespace {
 		return nil, fmt.Errorf("%w: it is in the namespace %s, and counts only in %s", ErrFalseManifest, ns, m.Namespace)
 	}
-	receipts, headers := make([]Receipt, len(m.Pieces)), map[uint64]*Header{}
-	for i, p := range m.Pieces {
-		if p.Height == 0 || p.Height > height {
-			return nil, fmt.Errorf("%w: it is in block %d, so piece %d cannot be in block %d", ErrFalseManifest, height, i, p.Height)
-		}
-		if headers[p.Height] == nil {
-			h, err := header(p.Height)
-			if err != nil {
-				return nil, err
+	headers := map[uint64]*Header{}
+	return m.Locate(height, func(i int) (_ Receipt, found bool, err error) {
+		at := m.Pieces[i].Height
+		if headers[at] == nil {
+			if headers[at], err = header(at); err != nil {
+				return Receipt{}, false, err
 			}
-			headers[p.Height] = h
 		}
-		ref := m.PieceRef(i)
-		index := slices.Index(headers[p.Height].Blobs, ref)
-		if index < 0 {
-			return nil, fmt.Errorf("%w: block %d does not have piece %d, of %d bytes, in the namespace %s", ErrFalseManifest, p.Height, i, ref.Size, ns)
+		if index := slices.Index(headers[at].Blobs, m.PieceRef(i)); index >= 0 {
+			return g.Receipt(headers[at], index), true, nil
 		}
-		receipts[i] = g.Receipt(headers[p.Height], index)
-	}
-	if NewManifest(receipts).LastBlock != m.LastBlock {
-		return nil, fmt.Errorf("%w: the last block of its pieces has another hash than it says", ErrFalseManifest)
-	}
-	return receipts, nil
+		return Receipt{}, false, nil
+	})
 }

@@ -19,6 +19,20 @@ type Entry struct {
 	BlobRef
 }
 
+// ReceiptsOf returns the receipts of some blobs of a committed header, which may be a [Brief]. It does not check that they are there.
+func (g *Genesis) ReceiptsOf(h *Header, entries ...Entry) []Receipt {
+	shared := Receipt{
+		Height: h.Height, BlockHash: h.Hash(),
+		ExpiresAt: h.ReceiptDate().Add(g.CharterAt(h.Height).Retention.Duration), Doubted: int64(h.Time - h.ReceiptDate()),
+	}
+	receipts := make([]Receipt, len(entries))
+	for i, e := range entries {
+		receipts[i] = shared
+		receipts[i].Index, receipts[i].BlobRef = e.Index, e.BlobRef
+	}
+	return receipts
+}
+
 // Sections is the tree of one block.
 type Sections struct {
 	names   []Namespace

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
@@ -37,7 +38,7 @@ func (c *Client) ClaimedHeight(ctx context.Context, ns chain.Namespace, commitme
 	})
 }
 
-// Ancestors returns the blocks from a height up to the parent of a block, in order, each proved by hashes.
+// Ancestors returns the blocks from a height up to the parent of a block, in order, each proved by hashes. Their headers are [chain.Brief].
 // Nodes keep headers for good, so it works for blocks that have expired.
 func (c *Client) Ancestors(ctx context.Context, block chain.Certified, from uint64) ([]chain.Certified, error) {
 	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (ancestors []chain.Certified, _ error) {
@@ -55,5 +56,19 @@ func (c *Client) Ancestors(ctx context.Context, block chain.Certified, from uint
 		}
 		slices.Reverse(ancestors)
 		return ancestors, nil
+	})
+}
+
+// Traces returns what nodes keep for good of each of a block's blobs, verified. It works for a block that has expired.
+func (c *Client) Traces(ctx context.Context, block chain.Certified) ([]chain.Trace, error) {
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (traces []chain.Trace, _ error) {
+		data, err := readAll(n.get(ctx, fmt.Sprintf("/v1/blocks/%d/traces", block.Header().Height)))
+		if err != nil {
+			return nil, err
+		}
+		for size := len(chain.Trace{}); len(data) >= size; data = data[size:] {
+			traces = append(traces, chain.Trace(data))
+		}
+		return traces, (*chain.Brief)(block.Header()).CheckTraces(traces)
 	})
 }

@@ -31,6 +31,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,7 @@ type Client struct {
 	time          chainTime
 	calendar      calendar
 	tries         tries
+	briefs        briefs
 	writes        sync.Map      // the namespaces in which a node has said that the key may write
 	nodes         []Node        // those of Config.Nodes, and then the other archives
 	entries       int           // how many of them are sent posts
@@ -127,9 +129,12 @@ func (c *Client) Genesis() *chain.Genesis { return c.genesis }
 // the later ones were answered: post it again, or ask for its [Client.Receipt].
 // After any other error no honest node has it from this call, and no node has a signature of [Config.Key].
 func (c *Client) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.Receipt, error) {
-	receipts, err := c.post(ctx, ns, [][]byte{data}, func(ctx context.Context, n Node, blobs [][]byte) ([]chain.Receipt, error) {
-		receipt, err := n.Post(ctx, ns, blobs[0])
-		return []chain.Receipt{receipt}, err
+	blobs, err := describe(ns, [][]byte{data})
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	receipts, err := c.post(ctx, ns, blobs, func(ctx context.Context, n Node) ([]Proven, error) {
+		return n.postOne(ctx, blobs[0].Ref(ns), http.Header{}, blobs[0].Bytes())
 	})
 	if err != nil {
 		return chain.Receipt{}, err
@@ -140,28 +145,45 @@ func (c *Client) Post(ctx context.Context, ns chain.Namespace, data []byte) (cha
 // PostBatch is [Client.Post] for up to a block's worth of blobs. Those that are
 // not committed already share one block, in order.
 func (c *Client) PostBatch(ctx context.Context, ns chain.Namespace, blobs ...[]byte) ([]chain.Receipt, error) {
-	return c.post(ctx, ns, blobs, func(ctx context.Context, n Node, blobs [][]byte) ([]chain.Receipt, error) {
-		return n.PostBatch(ctx, ns, blobs...)
+	copies, err := describe(ns, blobs)
+	if err != nil {
+		return nil, err
+	}
+	return c.postBlobs(ctx, ns, copies)
+}
+
+// postBlobs is [Client.PostBatch] for blobs that nobody will change, or for a manifest.
+func (c *Client) postBlobs(ctx context.Context, ns chain.Namespace, blobs []chain.Blob) ([]chain.Receipt, error) {
+	return c.post(ctx, ns, blobs, func(ctx context.Context, n Node) ([]Proven, error) {
+		if len(blobs) == 1 && blobs[0].Ref(ns).Manifest {
+			return n.postOne(ctx, blobs[0].Ref(ns), http.Header{}, blobs[0].Bytes())
+		}
+		return n.postBatch(ctx, ns, http.Header{}, bytesOf(blobs))
 	})
 }
 
-// post works on its own copy of the blobs, because an attempt may outlive it, and the caller may then reuse their memory.
-func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, send func(context.Context, Node, [][]byte) ([]chain.Receipt, error)) ([]chain.Receipt, error) {
-	blobs = slices.Clone(blobs)
-	for i, data := range blobs {
-		blobs[i] = bytes.Clone(data)
+func bytesOf(blobs []chain.Blob) (data [][]byte) {
+	for _, blob := range blobs {
+		data = append(data, blob.Bytes())
 	}
-	refs, err := describe(ns, blobs)
-	if err != nil {
-		return nil, err
+	return data
+}
+
+// post uses send unless the client has a key.
+func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs []chain.Blob, send attempt[[]Proven]) ([]chain.Receipt, error) {
+	var refs []chain.BlobRef
+	for _, blob := range blobs {
+		refs = append(refs, blob.Ref(ns))
 	}
 	var taken atomic.Int32 // attempts that are under way, or that a node may have taken
 	if c.key != nil {
 		if err := c.genesis.NewestCharter().CheckPost(refs); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		} else if len(refs) > MaxSignedBlobs {
+			return nil, fmt.Errorf("%w: a signed batch has at most %d blobs", ErrTooLarge, MaxSignedBlobs)
 		}
-		send = func(ctx context.Context, n Node, blobs [][]byte) ([]chain.Receipt, error) {
-			return c.sendSigned(ctx, n, refs, blobs, &taken)
+		send = func(ctx context.Context, n Node) ([]Proven, error) {
+			return c.sendSigned(ctx, n, refs, bytesOf(blobs), &taken)
 		}
 	}
 	ctx, stop := c.hearValidators(ctx)
@@ -169,7 +191,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 	began := time.Now()
 	receipts, err := askAround(ctx, c, len(refs), postTimeout, func(ctx context.Context, n Node) ([]chain.Receipt, error) {
 		taken.Add(1)
-		receipts, err := send(ctx, n, blobs)
+		receipts, err := send(ctx, n)
 		if !mayBeTaken(err) {
 			taken.Add(-1)
 		}
@@ -191,7 +213,7 @@ func (c *Client) post(ctx context.Context, ns chain.Namespace, blobs [][]byte, s
 		if eras, ok := ctx.Value(erasKey{}).(*eras); ok {
 			eras.note(era)
 		}
-		return receipts, nil
+		return withoutPaths(receipts), nil
 	})
 	if err == nil && c.key != nil {
 		c.tries.saved(refs)
@@ -235,50 +257,31 @@ func isUnreached(err error) bool {
 	return ok && op.Op == "dial" && !errors.Is(err, errSent)
 }
 
-func describe(ns chain.Namespace, blobs [][]byte) ([]chain.BlobRef, error) {
+// describe checks a post. It copies the bytes, because an attempt may outlive the call, and the caller may then reuse their memory.
+func describe(ns chain.Namespace, blobs [][]byte) ([]chain.Blob, error) {
 	if err := ns.Validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	var refs []chain.BlobRef
+	var copies []chain.Blob
 	for _, data := range blobs {
-		blob, err := chain.NewBlob(data)
+		blob, err := chain.NewBlob(bytes.Clone(data))
 		if errors.Is(err, chain.ErrBlobTooLarge) {
 			return nil, fmt.Errorf("%w: %w", ErrTooLarge, err)
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		refs = append(refs, blob.Ref(ns))
+		copies = append(copies, blob)
 	}
-	return refs, nil
+	return copies, nil
 }
 
-// confirm has a node prove the receipts that it gave. Having given them, it
-// cannot then refuse, so the error never counts as a refusal.
-func (c *Client) confirm(ctx context.Context, n Node, receipts ...chain.Receipt) error {
-	var header *chain.Header
-	for _, r := range receipts {
-		if header == nil || header.Height != r.Height {
-			block, err := c.blockFrom(ctx, n, r.Height)
-			if err != nil {
-				return fmt.Errorf("cannot confirm the receipt: %v", err)
-			}
-			header = block.Header()
-			c.time.learn(block)
-		}
-		if r.Index < 0 || r.Index >= len(header.Blobs) || c.genesis.Receipt(header, r.Index) != r {
-			return fmt.Errorf("block %d does not bear out the receipt", r.Height)
-		}
-	}
-	return nil
-}
-
-// confirmRecent is [Client.confirm] for the answer to a post that began at a time.
-func (c *Client) confirmRecent(ctx context.Context, n Node, receipts []chain.Receipt, began time.Time) error {
-	if err := c.confirm(ctx, n, receipts...); err != nil {
+// confirmRecent is [Client.confirmAll] for the answer to a post that began at a time.
+func (c *Client) confirmRecent(ctx context.Context, n Node, receipts []Proven, began time.Time) error {
+	if _, err := c.confirmAll(ctx, n, receipts...); err != nil {
 		return err
 	}
 	for _, r := range receipts {
-		if err := c.requireRecent(ctx, r, began); err != nil {
+		if err := c.requireRecent(ctx, r.Receipt, began); err != nil {
 			return err
 		}
 	}
@@ -286,15 +289,18 @@ func (c *Client) confirmRecent(ctx context.Context, n Node, receipts []chain.Rec
 }
 
 func (c *Client) receiptFrom(ctx context.Context, n Node, commitment chain.Hash) (none found[chain.Receipt], _ error) {
-	receipt, err := n.Receipt(ctx, commitment)
+	receipt, err := n.provenReceipt(ctx, commitment)
 	if err != nil {
 		return none, err
 	}
 	if receipt.Commitment != commitment {
 		return none, errors.New("the receipt is for another blob")
 	}
-	era, err := c.confirmInEra(ctx, func() error { return c.confirm(ctx, n, receipt) })
-	return found[chain.Receipt]{receipt, receipt, era}, err
+	era, err := c.confirmInEra(ctx, func() error {
+		_, err := c.confirmAll(ctx, n, receipt)
+		return err
+	})
+	return found[chain.Receipt]{receipt.Receipt, receipt.Receipt, era}, err
 }
 
 // Get returns the bytes that have a commitment. That they are on the chain is
@@ -311,14 +317,22 @@ func (c *Client) Get(ctx context.Context, commitment chain.Hash) ([]byte, error)
 
 // GetAt returns the blob at a place in the chain.
 func (c *Client) GetAt(ctx context.Context, height uint64, index int) (Blob, error) {
-	block, err := c.Block(ctx, height)
+	block, err := c.block(ctx, brief, height)
 	if err != nil {
 		return Blob{}, err
 	}
-	if count := len(block.Header().Blobs); index < 0 || index >= count {
+	if count := (*chain.Brief)(block.Header()).Count(); index < 0 || index >= count {
 		return Blob{}, fmt.Errorf("%w: block %d has %d blobs, counted from 0", ErrNotFound, height, count)
 	}
-	blob, err := c.blob(ctx, block, c.genesis.Receipt(block.Header(), index))
+	blob, err := askUnlessGivenUp(ctx, c, block.Certified, func(ctx context.Context, n Node) (Blob, error) {
+		receipt, err := n.ReceiptAt(ctx, height, index)
+		if errors.Is(err, ErrNotFound) || err == nil && (receipt.Index != index || receipt.Verify(c.genesis, block.Header()) != nil) {
+			return Blob{}, fmt.Errorf("the answer contradicts block %d", height)
+		} else if err != nil {
+			return Blob{}, err
+		}
+		return c.blobFrom(ctx, n, block.Certified, receipt.Receipt)
+	})
 	if errors.Is(err, ErrGivenUp) { // The height now names another block.
 		return c.GetAt(ctx, height, index)
 	}
@@ -333,39 +347,45 @@ type Blob struct {
 
 // blob takes a receipt that was made from a block or one of its ancestors. It fails with [ErrGivenUp] if that block is given up meanwhile.
 func (c *Client) blob(ctx context.Context, block chain.Certified, receipt chain.Receipt) (Blob, error) {
-	return askUnlessGivenUp(ctx, c, block, func(ctx context.Context, n Node) (Blob, error) {
-		if err := c.checkKept(ctx, n, block); err != nil {
-			return Blob{}, err
-		}
-		data, err := n.BlobAt(ctx, receipt.Height, receipt.Index)
-		if errors.Is(err, ErrNotFound) || err == nil && chain.Sum(data) != receipt.Commitment {
-			err = fmt.Errorf("the answer contradicts block %d", receipt.Height)
-		} else if err == nil { // The client may have learned of an order while it waited for the bytes.
-			err = c.requireCurrent(ctx, n, block)
-		}
-		return Blob{receipt, data}, err
-	})
+	return askUnlessGivenUp(ctx, c, block, func(ctx context.Context, n Node) (Blob, error) { return c.blobFrom(ctx, n, block, receipt) })
 }
 
-// Block returns the header at a height, and waits if that is still to come.
+func (c *Client) blobFrom(ctx context.Context, n Node, block chain.Certified, receipt chain.Receipt) (Blob, error) {
+	if err := c.checkKept(ctx, n, block); err != nil {
+		return Blob{}, err
+	}
+	data, err := n.BlobAt(ctx, receipt.Height, receipt.Index)
+	if errors.Is(err, ErrNotFound) || err == nil && chain.Sum(data) != receipt.Commitment {
+		err = fmt.Errorf("the answer contradicts block %d", receipt.Height)
+	} else if err == nil { // The client may have learned of an order while it waited for the bytes.
+		err = c.requireCurrent(ctx, n, block)
+	}
+	return Blob{receipt, data}, err
+}
+
+// Block returns the header at a height, with every blob's reference, and waits if that is still to come.
 func (c *Client) Block(ctx context.Context, height uint64) (chain.Certified, error) {
+	block, err := c.block(ctx, whole, height)
+	return block.Certified, err
+}
+
+func (c *Client) block(ctx context.Context, v view, height uint64) (Section, error) {
 	ctx, stop := c.hearNodes(ctx)
 	defer stop()
-	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (chain.Certified, error) {
-		return c.blockFrom(ctx, n, height)
-	})
+	return ask(ctx, c, c.readTimeout(), func(ctx context.Context, n Node) (Section, error) { return c.blockFrom(ctx, n, v, height) })
 }
 
 // latestFrom returns the latest block of a live node, unless a later era is known.
-func (c *Client) latestFrom(ctx context.Context, n Node) (chain.Certified, error) {
-	block, err := n.Latest(ctx)
+func (c *Client) latestFrom(ctx context.Context, n Node, v view) (chain.Certified, error) {
+	block, err := decode[Block](n.get(ctx, "/v1/blocks/latest"+strings.Replace(v.query(), "&", "?", 1)))
 	if err != nil {
 		return chain.Certified{}, err
 	}
-	certified, err := c.verify(block, block.Height)
+	verified, err := c.verify(block, v, block.Height)
 	if err != nil {
 		return chain.Certified{}, err
 	}
+	certified := verified.Certified
 	if c.calendar.isOverruled(certified) {
 		return chain.Certified{}, errEarlierEra
 	}
@@ -373,14 +393,14 @@ func (c *Client) latestFrom(ctx context.Context, n Node) (chain.Certified, error
 	return certified, nil
 }
 
-// lastFrom is [Client.latestFrom], but from a node that cannot commit it gets the last block that it has, of whatever era.
+// lastFrom is [Client.latestFrom] for a brief block, but from a node that cannot commit it gets the last block that it has, of whatever era.
 func (c *Client) lastFrom(ctx context.Context, n Node) (_ chain.Certified, isLive bool, _ error) {
 	return c.tipFrom(ctx, n, func(s Status) bool { return s.CannotCommit != "" })
 }
 
 // tipFrom is [Client.latestFrom], but gets the last block of a node that is not live too, if its status will do.
 func (c *Client) tipFrom(ctx context.Context, n Node, willDo func(Status) bool) (_ chain.Certified, isLive bool, _ error) {
-	block, refusal := c.latestFrom(ctx, n)
+	block, refusal := c.latestFrom(ctx, n, brief)
 	if !errors.Is(refusal, ErrUnavailable) {
 		return block, refusal == nil, refusal
 	}
@@ -388,8 +408,9 @@ func (c *Client) tipFrom(ctx context.Context, n Node, willDo func(Status) bool) 
 	if err != nil || !willDo(status) {
 		return block, false, refusal
 	}
-	if block, err = c.certifiedFrom(ctx, n, status.Height); err == nil {
-		c.time.learn(block)
+	last, err := c.certifiedFrom(ctx, n, brief, status.Height)
+	if err == nil {
+		c.time.learn(last.Certified)
 	}
-	return block, false, err
+	return last.Certified, false, err
 }

@@ -55,7 +55,7 @@ func TestADoubtedReceiptSettlesItsOwnPostAndNoLaterOne(t *testing.T) {
 
 func TestAPayloadIsSavedAcrossTheEndOfADoubt(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
-		c, data := connect(n, nil, n.Add()), bytes.Repeat([]byte("xyz"), 2*chain.MaxBlobSize/3)
+		c, data := connect(n, nil, n.Add()), randomBytes(n.MaxBlobs*chain.MaxBlobSize) // The manifest is in the next block.
 		outage(n)
 		for n.Blocks()[len(n.Blocks())-1].Header().Doubt.Left > 2*time.Second {
 			time.Sleep(time.Second)

@@ -41,18 +41,23 @@ func (c *calendar) era() chain.Era {
 }
 
 // blockFrom returns a node's block at a height, unless that has been given up. The node may not know, or not say, so the others are heard first.
-func (c *Client) blockFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
+func (c *Client) blockFrom(ctx context.Context, n Node, v view, height uint64) (Section, error) {
+	return c.whileKept(ctx, n, func(ctx context.Context) (Section, error) { return c.certifiedFrom(ctx, n, v, height) })
+}
+
+// whileKept is [Client.blockFrom] for any way to get a block that was once committed.
+func (c *Client) whileKept(ctx context.Context, n Node, get func(context.Context) (Section, error)) (Section, error) {
 	ctx, stop := c.hearNodes(ctx)
 	defer stop()
-	block, err := c.certifiedFrom(ctx, n, height)
+	block, err := get(ctx)
 	if err == nil {
 		err = c.awaitEra(ctx)
 	}
 	if err == nil {
-		err = c.checkKept(ctx, n, block)
+		err = c.checkKept(ctx, n, block.Certified)
 	}
 	if err != nil {
-		return chain.Certified{}, err
+		return Section{}, err
 	}
 	return block, nil
 }
@@ -67,6 +72,12 @@ func (c *Client) requireCurrent(ctx context.Context, n Node, block chain.Certifi
 		}
 	}
 	return c.checkKept(ctx, n, block)
+}
+
+// isCurrent reports whether [Client.requireCurrent] would pass a block without a request.
+func (c *Client) isCurrent(block chain.Certified) bool {
+	fresh, _ := c.calendar.testifiedSince(time.Now().Add(-goodFor))
+	return (c.allowStale || !fresh.IsZero()) && c.calendar.fateOf(block) == kept
 }
 
 // newest returns the answer of a survey, unless a testimony shows that its block is from before an order. It then asks again.
@@ -124,28 +135,28 @@ func errGivenUp(block chain.Certified) error {
 }
 
 // blockAfter returns the child of a block, or [ErrGivenUp]. It does not wait for the new branch to become as long as the old.
-func (c *Client) blockAfter(ctx context.Context, last chain.Certified) (chain.Certified, error) {
-	block, err := askUnlessGivenUp(ctx, c, last, func(ctx context.Context, n Node) (chain.Certified, error) {
-		return c.blockFrom(ctx, n, last.Header().Height+1)
+func (c *Client) blockAfter(ctx context.Context, v view, last chain.Certified) (Section, error) {
+	block, err := askUnlessGivenUp(ctx, c, last, func(ctx context.Context, n Node) (Section, error) {
+		return c.blockFrom(ctx, n, v, last.Header().Height+1)
 	})
 	if err == nil && block.Header().Parent != last.Hash() {
-		return chain.Certified{}, errGivenUp(last)
+		return Section{}, errGivenUp(last)
 	}
 	return block, err
 }
 
 // descendants yields a node's blocks after last, for as long as each is genuine, follows from the one before and has not been given up.
-func (c *Client) descendants(ctx context.Context, n Node, last chain.Certified) iter.Seq[chain.Certified] {
-	return func(yield func(chain.Certified) bool) {
-		var held []chain.Certified
-		for block, err := range c.proven(ctx, n, last.Header().Height+1) {
+func (c *Client) descendants(ctx context.Context, n Node, v view, last Section) iter.Seq[Section] {
+	return func(yield func(Section) bool) {
+		var held []Section
+		for block, err := range c.proven(ctx, n, v, last.Header().Height+1) {
 			if err != nil || block.Header().Parent != last.Hash() {
 				return
 			}
-			if last, held = block, append(held, block); c.calendar.isOverruled(block) && len(held) < checkEvery {
+			if last, held = block, append(held, block); c.calendar.isOverruled(block.Certified) && len(held) < checkEvery {
 				continue
 			}
-			if c.requireCurrent(ctx, n, block) != nil {
+			if c.requireCurrent(ctx, n, block.Certified) != nil {
 				return
 			}
 			for _, block := range held {

@@ -472,6 +472,7 @@ func readFromAPausedArchive(t *testing.T, isNamed bool) {
 		archive := n.Add()
 		r, thaws := must(archive.Post(ctx, "a", []byte("x"))), time.Now()
 		block, data := must(json.Marshal(must(archive.Block(ctx, r.Height)))), "x"
+		receipt := must(json.Marshal(must(archive.ReceiptAt(ctx, r.Height, r.Index))))
 		cfg := client.Config{Genesis: n.Genesis, Nodes: []string{archive.URL, n.Add().URL, n.Add().URL}}
 		cfg.HTTP = &http.Client{Transport: transport(func(request *http.Request) (*http.Response, error) {
 			switch path := request.URL.Path; {
@@ -479,6 +480,8 @@ func readFromAPausedArchive(t *testing.T, isNamed bool) {
 				return n.HTTP.Transport.RoundTrip(request)
 			case time.Now().Before(thaws):
 				return frozen(request)
+			case strings.HasSuffix(path, "/receipt"):
+				return reply(request, http.StatusOK, string(receipt))
 			case strings.Contains(path, "/blobs/"):
 				return reply(request, http.StatusOK, data)
 			}

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,31 +16,36 @@ import (
 )
 
 const (
-	// feedBlocks is how many blocks' worth of a payload wait at once: one that is being decided, and one
-	// that is on its way to the validators. More would fill no more slots, and others would queue behind it.
+	// feedBlocks is how many blocks' worth of a payload wait at once: those that are being decided, and those that are on
+	// their way to the validators. More would fill no more slots, and others would queue behind it.
 	feedBlocks = 2
-	// batchesPerBlock keeps batches small. A batch must fit a block whole, so one of a block's size
-	// could not share it with anybody, and the other posts' blocks would go out nearly empty.
-	batchesPerBlock = 3
+	// batchesPerBlock and maxBatch keep batches small. A batch must fit a block whole, so one of a block's size
+	// could not share it with anybody. And each takes its own way to a proposer.
+	batchesPerBlock, maxBatch = 3, 4
 	// A batch that finds the queue full is sent again after feedPause, for at most feedPatience.
 	feedPause, feedPatience = 250 * time.Millisecond, 30 * time.Second
+	// manifestAfter is how long the last batch gets to be refused, before the manifest follows it.
+	manifestAfter = 10 * time.Millisecond
 	// feedPasses bounds how often a payload is posted anew because a piece expired or was given up meanwhile.
 	feedPasses = 5
 )
 
-// Feeder posts the pieces of a payload at the pace at which the chain takes them, and then its
-// manifest. A [Client] and a node both use one, so the same bytes get the same receipt through either.
+// Feeder posts the pieces of a payload at the pace at which the chain takes them, and its manifest
+// with the last of them. A [Client] and a node both use one, so the same bytes get the same receipt through either.
 type Feeder struct {
 	Genesis *chain.Genesis
+	// Namespace is where Send posts. Send must then keep the mark of a blob whose [chain.Blob.Ref] has one.
+	// Without it the manifest is a plain blob of an older format, which follows the pieces a block later and names 8 MiB at most.
+	Namespace chain.Namespace
 	// Send posts one batch, and returns its receipts once it is committed. If it fails after
 	// any of the batch has left, its error must be [ErrPending] or [ErrUnavailable].
 	Send func(ctx context.Context, batch []chain.Blob) ([]chain.Receipt, error)
 	// Share, if not zero, is how many blobs the sender may have waiting.
 	Share int
 
-	// spansEras, if not nil, reports whether the operator has given blocks up between the receipts since it was last called.
+	// givenUp, if not nil, reports whether the operator has given blocks up since a receipt. It says so once.
 	// A node needs none, since it is stopped for that.
-	spansEras func() bool
+	givenUp func() bool
 }
 
 // Post returns once a payload's pieces and their manifest are committed.
@@ -68,7 +75,9 @@ func hasLeft(err error) bool {
 // feeding is one call of [Feeder.Post].
 type feeding struct {
 	Feeder
-	taken atomic.Int32 // batches that are being sent, or that may have left
+	taken   atomic.Int32 // batches that are being sent, or that may have left
+	refused atomic.Int32 // batches that have been refused for lack of room, and are not yet committed
+	ordered bool         // the operator has given blocks up during this pass
 }
 
 // post never returns the receipt of a payload that had expired when its manifest was committed.
@@ -77,30 +86,112 @@ type feeding struct {
 // So are pieces whose blocks have been given up meanwhile.
 func (f *feeding) post(ctx context.Context, payload chain.Payload) (chain.PayloadReceipt, error) {
 	for range feedPasses {
-		receipts, err := f.postPieces(ctx, payload.Pieces)
-		if err != nil {
+		f.ordered = false
+		m, own, pieces, err := f.pass(ctx, payload)
+		if errors.Is(err, errPiecesAged) {
+			continue
+		} else if err != nil {
 			return chain.PayloadReceipt{}, err
 		}
-		m := payload.Manifest(receipts)
-		manifest, err := f.send(ctx, ctx, []chain.Blob{m.Blob()})
-		if err != nil {
-			return chain.PayloadReceipt{}, err
-		}
-		if f.spansEras != nil && f.spansEras() {
+		if f.sawOrder() {
 			continue
 		}
 		isStale := func(piece chain.Receipt) bool {
-			return manifest[0].WindowEnd().Sub(piece.WindowEnd()) >= f.Genesis.NewestCharter().Retention.Duration
+			return own.WindowEnd().Sub(piece.WindowEnd()) >= f.Genesis.NewestCharter().Retention.Duration
 		}
-		if !slices.ContainsFunc(receipts, isStale) {
-			return m.Receipt(manifest[0], receipts), nil
+		if !slices.ContainsFunc(pieces, isStale) {
+			return m.Receipt(own, pieces), nil
 		}
 	}
-	return chain.PayloadReceipt{}, fmt.Errorf("its first pieces expire before its last are committed, since this chain keeps blobs for only %v", f.Genesis.NewestCharter().Retention)
+	return chain.PayloadReceipt{}, fmt.Errorf("its first pieces are too old by the time that its last are committed: this chain allows %v between them", f.Genesis.RetryWindow())
 }
 
-// postPieces returns a receipt for each piece. Pieces with the same bytes are posted once.
-func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob) ([]chain.Receipt, error) {
+// errPiecesAged means that a piece may have left the retry window or the chain, so that the manifest would wait for it in vain.
+var errPiecesAged = errors.New("the first pieces must be posted again")
+
+// pass posts the pieces and the manifest once.
+func (f *feeding) pass(ctx context.Context, payload chain.Payload) (m chain.Manifest, own chain.Receipt, pieces []chain.Receipt, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	m, early := payload.ManifestIn(f.Namespace), make(chan chain.Receipt, 1)
+	pieces, err = f.postPieces(ctx, payload.Pieces, func(wanted context.Context) { early <- f.sendEarly(ctx, wanted, m) })
+	var watching sync.WaitGroup
+	defer func() { cancel(nil); watching.Wait() }()
+	patience := f.patienceAfter(pieces, err)
+	watching.Go(func() {
+		f.awaitAging(ctx, patience)
+		cancel(errPiecesAged)
+	})
+	if own = <-early; err != nil {
+		return m, own, nil, err
+	}
+	if f.Namespace == "" {
+		m = payload.Manifest(pieces)
+	}
+	last := slices.MaxFunc(pieces, byHeight).Height
+	for own.Height < last && m.Salt == 0 {
+		if own.Height > 0 { // It is a repeat of an earlier try's, and means that try's pieces.
+			m.Salt = last
+		}
+		receipts, err := f.send(ctx, ctx, []chain.Blob{m.Blob()})
+		if errors.Is(context.Cause(ctx), errPiecesAged) {
+			return m, own, nil, errPiecesAged
+		} else if err != nil {
+			return m, own, nil, err
+		}
+		own = receipts[0]
+	}
+	return m, own, pieces, nil
+}
+
+// awaitAging returns after some time, or once pieces may have been given up.
+func (f *feeding) awaitAging(ctx context.Context, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for ctx.Err() == nil && !f.sawOrder() {
+		sleep(ctx, feedPause)
+	}
+}
+
+func (f *feeding) sawOrder() bool {
+	f.ordered = f.ordered || f.givenUp != nil && f.givenUp()
+	return f.ordered
+}
+
+func byHeight(a, b chain.Receipt) int { return cmp.Compare(a.Height, b.Height) }
+
+// sendEarly tries the manifest once beside the last pieces, unless some are waiting for room. If that fails, it returns a zero receipt.
+func (f *feeding) sendEarly(ctx, wanted context.Context, m chain.Manifest) chain.Receipt {
+	if sleep(wanted, manifestAfter); wanted.Err() != nil || f.Namespace == "" || f.refused.Load() > 0 {
+		return chain.Receipt{}
+	}
+	f.taken.Add(1)
+	receipts, err := f.Send(ctx, []chain.Blob{m.Blob()})
+	if !hasLeft(err) {
+		f.taken.Add(-1)
+	}
+	if err != nil {
+		return chain.Receipt{}
+	}
+	return receipts[0]
+}
+
+// patienceAfter returns how long the manifest is waited for, once the pieces have been committed or have failed.
+func (f *feeding) patienceAfter(pieces []chain.Receipt, err error) time.Duration {
+	least := 2 * f.Genesis.BlockInterval.Duration
+	switch {
+	case err == nil:
+		spread := slices.MaxFunc(pieces, byHeight).WindowEnd().Sub(slices.MinFunc(pieces, byHeight).WindowEnd())
+		return max(least, min(f.Genesis.RetryWindow()-spread, postTimeout))
+	case hasLeft(err):
+		return 0
+	}
+	return least // Their refusal stands only if the manifest is refused too.
+}
+
+// postPieces returns a receipt for each piece. Pieces with the same bytes are posted once. When none is left to send,
+// it starts lastSent, whose context ends when all are committed or one has failed.
+func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob, lastSent func(context.Context)) ([]chain.Receipt, error) {
 	var distinct []chain.Blob
 	indexes := map[chain.Hash]int{}
 	for _, piece := range pieces {
@@ -108,11 +199,12 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob) ([]chain.
 			indexes[piece.Commitment()], distinct = len(distinct), append(distinct, piece)
 		}
 	}
-	waiting := feedBlocks * f.Genesis.NewestCharter().MaxBlobs
+	perBlock := max(1, f.Genesis.NewestCharter().MaxBlockBytes()/chain.MaxBlobSize)
+	waiting := feedBlocks * perBlock
 	if f.Share > 0 {
 		waiting = min(waiting, f.Share)
 	}
-	size := max(1, min(f.Genesis.NewestCharter().MaxBlobs, waiting)/batchesPerBlock)
+	size := min(max(1, min(perBlock, waiting)/batchesPerBlock), maxBatch)
 
 	committed := make([]chain.Receipt, len(distinct))
 	batches, wanted := errgroup.WithContext(ctx)
@@ -124,6 +216,7 @@ func (f *feeding) postPieces(ctx context.Context, pieces []chain.Blob) ([]chain.
 			return err
 		})
 	}
+	go lastSent(wanted)
 	if err := batches.Wait(); err != nil {
 		return nil, err
 	}
@@ -155,16 +248,17 @@ func (f *feeding) sendPieces(ctx, wanted context.Context, batch []chain.Blob) ([
 // send waits for room in the queue once the payload has begun to leave. Until then a refusal stands.
 // When wanted ends it begins no new try, but sees the current one through: only its answer tells whether the batch has left.
 func (f *feeding) send(ctx, wanted context.Context, batch []chain.Blob) ([]chain.Receipt, error) {
-	for deadline := time.Now().Add(feedPatience); wanted.Err() == nil; {
+	for deadline, isFirst := time.Now().Add(feedPatience), true; wanted.Err() == nil; isFirst = false {
 		f.taken.Add(1)
 		receipts, err := f.Send(ctx, batch)
 		if hasLeft(err) || f.taken.Add(-1) == 0 || !errors.Is(err, ErrOverloaded) || time.Now().After(deadline) {
 			return receipts, err
 		}
-		select {
-		case <-time.After(feedPause):
-		case <-wanted.Done():
+		if isFirst {
+			f.refused.Add(1)
+			defer f.refused.Add(-1)
 		}
+		sleep(wanted, feedPause)
 	}
 	return nil, wanted.Err()
 }

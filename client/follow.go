@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/barge-chain/barge/chain"
@@ -13,11 +14,17 @@ import (
 // latest, in order and with no gap, whichever nodes fail or lie. It ends with
 // an error when ctx does, when the next block has expired, or with [ErrGivenUp].
 func (c *Client) Blocks(ctx context.Context, from uint64) iter.Seq2[chain.Certified, error] {
-	return c.blocksFrom(ctx, func(ctx context.Context) (chain.Certified, error) { return c.blockOrLatest(ctx, from) })
+	return func(yield func(chain.Certified, error) bool) {
+		for block, err := range c.blocksFrom(ctx, whole, func(ctx context.Context) (Section, error) { return c.blockOrLatest(ctx, whole, from) }) {
+			if !yield(block.Certified, err) {
+				return
+			}
+		}
+	}
 }
 
-func (c *Client) blocksFrom(ctx context.Context, first func(context.Context) (chain.Certified, error)) iter.Seq2[chain.Certified, error] {
-	return func(yield func(chain.Certified, error) bool) {
+func (c *Client) blocksFrom(ctx context.Context, v view, first func(context.Context) (Section, error)) iter.Seq2[Section, error] {
+	return func(yield func(Section, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go c.keepCalendar(ctx)
@@ -29,40 +36,40 @@ func (c *Client) blocksFrom(ctx context.Context, first func(context.Context) (ch
 		last, err := first(ctx)
 		for yield(last, err) && err == nil {
 			node := c.preferred.Load()
-			for last = range c.stream(ctx, c.nodes[node], last) {
+			for last = range c.stream(ctx, c.nodes[node], v, last) {
 				if !yield(last, nil) {
 					return
 				}
 			}
 			// If the chain had merely paused, the next block is fresh. If not, the stream held it back.
-			if last, err = c.blockAfter(ctx, last); err == nil && c.calendar.age(last.Header()) > c.hedgeAfter {
+			if last, err = c.blockAfter(ctx, v, last.Certified); err == nil && c.calendar.age(last.Header()) > c.hedgeAfter {
 				c.preferred.CompareAndSwap(node, (node+1)%int32(len(c.nodes)))
 			}
 		}
 	}
 }
 
-func (c *Client) blockOrLatest(ctx context.Context, height uint64) (chain.Certified, error) {
+func (c *Client) blockOrLatest(ctx context.Context, v view, height uint64) (Section, error) {
 	if height == 0 {
-		latest, err := c.Latest(ctx)
+		latest, err := c.LatestBrief(ctx)
 		if err != nil {
-			return latest, err
+			return Section{}, err
 		}
 		height = latest.Header().Height
 	}
-	return c.Block(ctx, height)
+	return c.block(ctx, v, height)
 }
 
 // stream yields one node's blocks after last, for as long as they keep pace with the chain, in order and genuine.
-func (c *Client) stream(ctx context.Context, n Node, last chain.Certified) iter.Seq[chain.Certified] {
-	return func(yield func(chain.Certified) bool) {
+func (c *Client) stream(ctx context.Context, n Node, v view, last Section) iter.Seq[Section] {
+	return func(yield func(Section) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		patience := c.genesis.BlockInterval.Duration + c.hedgeAfter
 		silence := time.AfterFunc(patience, cancel)
 		defer silence.Stop()
 		left, since := patience, time.Now()
-		for block := range c.descendants(ctx, n, last) {
+		for block := range c.descendants(ctx, n, v, last) {
 			silence.Stop() // The time that the caller takes is not the node's fault.
 			left -= time.Since(since)
 			if !yield(block) {
@@ -85,21 +92,19 @@ func (c *Client) stream(ctx context.Context, n Node, last chain.Certified) iter.
 // does. It checks every header on the way, so no node can hide a blob from it.
 func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) iter.Seq2[Blob, error] {
 	return func(yield func(Blob, error) bool) {
-		if _, err := describe(ns, nil); err != nil {
-			yield(Blob{}, err)
-			return
-		}
-		lost := make([]time.Duration, len(c.nodes))
-		for block, err := range c.Blocks(ctx, from) {
+		f := &following{Client: c, window: 1, lost: make([]time.Duration, len(c.nodes))}
+		for block, err := range c.Sections(ctx, ns, from) {
 			if err != nil {
 				yield(Blob{}, err)
 				return
 			}
-			for i, ref := range block.Header().Blobs {
-				if ref.Namespace != ns {
-					continue
+			receipts := c.genesis.ReceiptsOf(block.Header(), block.Proof.Blobs...)
+			read := func(ctx context.Context, i int) (Blob, error) { return f.read(ctx, block.Certified, receipts[i]) }
+			for blob, err := range inOrder(ctx, &f.window, len(receipts), read) {
+				if err == nil && !c.isCurrent(block.Certified) { // The caller may have taken long over the blobs before it.
+					blob, err = c.blob(ctx, block.Certified, blob.Receipt)
 				}
-				if blob, err := c.followedBlob(ctx, block, i, lost); !yield(blob, err) || err != nil {
+				if !yield(blob, err) || err != nil {
 					return
 				}
 			}
@@ -107,16 +112,29 @@ func (c *Client) Follow(ctx context.Context, ns chain.Namespace, from uint64) it
 	}
 }
 
-// followedBlob reads a blob for a follower. One that is behind stays with a node only while that is twice as fast as
-// full blocks need. Otherwise it turns to the node at which it has lost the least time, which lost counts.
-// So a node that is slow, by whatever margin, gets no more of a follower's time than any other.
-func (c *Client) followedBlob(ctx context.Context, block chain.Certified, index int, lost []time.Duration) (Blob, error) {
-	h, began, node := block.Header(), time.Now(), c.preferred.Load()
-	blob, err := c.blob(ctx, block, c.genesis.Receipt(h, index))
-	took, enough := time.Since(began), c.genesis.BlockInterval.Duration/time.Duration(2*c.genesis.NewestCharter().MaxBlobs)
-	if err == nil && took > enough && c.calendar.at(began).Sub(h.Time) > c.hedgeAfter {
-		lost[node] += took
-		c.preferred.CompareAndSwap(node, int32(slices.Index(lost, slices.Min(lost))))
+// following is one call of [Client.Follow].
+type following struct {
+	*Client
+	window window
+
+	mu   sync.Mutex
+	lost []time.Duration // by node
+}
+
+// readsPerBlock is how many reads in a row a follower must get through in a block interval, to gain on a full chain. Larger blocks widen its window.
+const readsPerBlock = 12
+
+// read stays with a node, while the follower is behind, only if that is fast enough. Otherwise it turns to the node at which
+// it has lost the least time. So a node that is slow, by whatever margin, gets no more of a follower's time than any other.
+func (f *following) read(ctx context.Context, block chain.Certified, receipt chain.Receipt) (Blob, error) {
+	began, node := time.Now(), f.preferred.Load()
+	blob, err := f.blob(ctx, block, receipt)
+	took, enough := time.Since(began), f.genesis.BlockInterval.Duration/time.Duration(min(2*f.genesis.NewestCharter().MaxBlobs, readsPerBlock))
+	if err == nil && took > enough && f.calendar.at(began).Sub(block.Header().Time) > f.hedgeAfter {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.lost[node] += took
+		f.preferred.CompareAndSwap(node, int32(slices.Index(f.lost, slices.Min(f.lost))))
 	}
 	return blob, err
 }

@@ -13,7 +13,14 @@ import (
 // Latest returns the last header that a live node has committed. Any node could replay an old one, so it
 // asks all, and returns the highest once more than half have answered. If so many do not within half a second,
 // one will do that a quorum of validators has testified to since the call began.
-func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
+func (c *Client) Latest(ctx context.Context) (chain.Certified, error) { return c.latest(ctx, whole) }
+
+// LatestBrief is [Client.Latest] for a caller that needs no list of blobs. Its header is a [chain.Brief].
+func (c *Client) LatestBrief(ctx context.Context) (chain.Certified, error) {
+	return c.latest(ctx, brief)
+}
+
+func (c *Client) latest(ctx context.Context, v view) (chain.Certified, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began := time.Now().Add(time.Nanosecond) // A testimony of this very instant may be an earlier call's.
@@ -24,7 +31,7 @@ func (c *Client) Latest(ctx context.Context) (chain.Certified, error) {
 		}
 	}()
 	return newest(ctx, c, survey[chain.Certified]{
-		try:     c.latestFrom,
+		try:     func(ctx context.Context, n Node) (chain.Certified, error) { return c.latestFrom(ctx, n, v) },
 		compare: compareBlocks,
 		suffices: func(b chain.Certified) bool {
 			testified, _ := c.calendar.testifiedSince(began)

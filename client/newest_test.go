@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -132,7 +133,7 @@ func TestALiarAndA410DoNotOutvoteAFrozenArchiveThatIsNotNamed(t *testing.T) {
 func TestAReceiptIsNotTheNewestWhileMostNodesKnowOfALaterCopy(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		liar, honest, other := n.Add(func(c *api.Config) { c.Archive = true }), n.Add(), n.Add()
-		old := must(liar.Post(ctx, "a", []byte("x")))
+		old := must(liar.ReceiptAt(ctx, must(liar.Post(ctx, "a", []byte("x"))).Height, 0))
 		time.Sleep(2 * n.Retention.Duration)
 		must(honest.Post(ctx, "a", []byte("x")))
 		time.Sleep(2 * n.Retention.Duration)
@@ -232,8 +233,11 @@ func TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest(t *testing.T) {
 			defer n.Close()
 			keep := func(c *api.Config) { c.Archive = true }
 			liar, window, archive := n.Add(keep), n.Add(), n.Add(keep)
-			old := must(liar.PostPayload(ctx, "a", []byte("x")))
-			manifest := must(liar.Blob(ctx, old.Commitment))
+			// A marked manifest could not be committed again without its pieces.
+			manifest := chain.NewManifest(must(liar.PostBatch(ctx, "a", []byte("x")))).Blob().Bytes()
+			old := must(liar.Post(ctx, "a", manifest))
+			resp := must(n.HTTP.Get(liar.URL + "/v1/payloads/" + old.Commitment.String() + "/receipt?pieces=true"))
+			claim := must(io.ReadAll(resp.Body))
 			time.Sleep(between)
 			newest := must(archive.Post(ctx, "a", manifest))
 			if must(archive.Post(ctx, "other", manifest)); newest.Height == old.Height {
@@ -244,7 +248,7 @@ func TestNoNodeCanPassOffAnEarlierReceiptOfAPayloadAsTheNewest(t *testing.T) {
 			defer cancel()
 			lied := must(client.New(client.Config{Genesis: n.Genesis, Nodes: []string{liar.URL, window.URL, archive.URL}, HTTP: &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
 				if url := "http://" + r.URL.Host; url == liar.URL && strings.HasSuffix(r.URL.Path, "/receipt") {
-					return reply(r, http.StatusOK, string(must(json.Marshal(old))))
+					return reply(r, http.StatusOK, string(claim))
 				} else if url == archive.URL {
 					sleep(r.Context(), 100*time.Millisecond)
 				}

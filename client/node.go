@@ -21,8 +21,12 @@ import (
 	"github.com/barge-chain/barge/chain"
 )
 
-// maxAnswer bounds what a hostile node can make a client read at once.
-const maxAnswer = 4 << 20
+const (
+	// maxAnswer bounds what a hostile node can make a client read at once. It holds the largest block, or a list of its receipts.
+	maxAnswer = 6 << 20
+	// A blob of a batch takes at most partBytes more in the form, and receiptBytes in the answer.
+	partBytes, receiptBytes = 200, 1500
+)
 
 // Node is one node's HTTP API. Each method makes exactly one request and
 // believes the answer; [Client] is the one that checks and retries.
@@ -63,13 +67,36 @@ func (n Node) Post(ctx context.Context, ns chain.Namespace, data []byte) (chain.
 
 // PostBatch sends blobs that are to share one block, in order, and waits until they are committed.
 func (n Node) PostBatch(ctx context.Context, ns chain.Namespace, blobs ...[]byte) ([]chain.Receipt, error) {
-	return n.postBatch(ctx, ns, http.Header{}, blobs)
+	receipts, err := n.postBatch(ctx, ns, http.Header{}, blobs)
+	return withoutPaths(receipts), err
 }
 
-// PostSigned is [Node.PostBatch] for the blobs of a post that a writer has signed. It sends no token.
+// PostManifest sends the manifest of a payload whose pieces are posted apart, and waits until it is committed. That takes every piece.
+func (n Node) PostManifest(ctx context.Context, m chain.Manifest) (chain.Receipt, error) {
+	return decode[chain.Receipt](n.do(ctx, http.MethodPost, namespacePath(m.Namespace, "manifests"), rawBytes(), m.Blob().Bytes()))
+}
+
+// PostSigned is [Node.PostBatch] for the blobs of a post that a writer has signed, or for a manifest. It sends no token.
 func (n Node) PostSigned(ctx context.Context, post chain.SignedPost, blobs ...[]byte) ([]chain.Receipt, error) {
-	n.Token = ""
+	receipts, err := n.postSigned(ctx, post, blobs)
+	return withoutPaths(receipts), err
+}
+
+func (n Node) postSigned(ctx context.Context, post chain.SignedPost, blobs [][]byte) ([]Proven, error) {
+	if n.Token = ""; post.Refs[0].Manifest && len(blobs) == 1 {
+		return n.postOne(ctx, post.Refs[0], SignatureHeaders(post), bytes.Clone(blobs[0]))
+	}
 	return n.postBatch(ctx, post.Refs[0].Namespace, SignatureHeaders(post), blobs)
+}
+
+// postOne takes ownership of data.
+func (n Node) postOne(ctx context.Context, ref chain.BlobRef, header http.Header, data []byte) ([]Proven, error) {
+	route := "blobs"
+	if maps.Copy(header, rawBytes()); ref.Manifest {
+		route = "manifests"
+	}
+	receipt, err := decode[Proven](n.do(ctx, http.MethodPost, namespacePath(ref.Namespace, route), header, data))
+	return []Proven{receipt}, err
 }
 
 // checkWriter returns [ErrForbidden] if the node would refuse a key's signed posts.
@@ -78,16 +105,28 @@ func (n Node) checkWriter(ctx context.Context, ns chain.Namespace, key chain.Pub
 	return err
 }
 
-func (n Node) postBatch(ctx context.Context, ns chain.Namespace, header http.Header, blobs [][]byte) ([]chain.Receipt, error) {
-	var body bytes.Buffer
-	form := multipart.NewWriter(&body)
+func (n Node) postBatch(ctx context.Context, ns chain.Namespace, header http.Header, blobs [][]byte) ([]Proven, error) {
+	size := partBytes
+	for _, data := range blobs {
+		size += len(data) + partBytes
+	}
+	body := bytes.NewBuffer(make([]byte, 0, size))
+	form := multipart.NewWriter(body)
 	for i, data := range blobs {
 		part, _ := form.CreateFormFile("blob", strconv.Itoa(i)) // Writing to memory cannot fail.
 		_, _ = part.Write(data)
 	}
 	_ = form.Close()
 	header.Set("Content-Type", form.FormDataContentType())
-	batch, err := decode[Batch](n.do(ctx, http.MethodPost, namespacePath(ns, "batches"), header, body.Bytes()))
+	resp, err := n.do(ctx, http.MethodPost, namespacePath(ns, "batches"), header, body.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	var batch ProvenBatch
+	data, err := readUpTo(resp, maxAnswer+int64(len(blobs))*receiptBytes)
+	if err == nil {
+		err = json.Unmarshal(data, &batch)
+	}
 	return batch.Receipts, err
 }
 
@@ -103,7 +142,17 @@ func (n Node) BlobAt(ctx context.Context, height uint64, index int) ([]byte, err
 
 // Receipt returns the newest receipt for a commitment.
 func (n Node) Receipt(ctx context.Context, commitment chain.Hash) (chain.Receipt, error) {
-	return decode[chain.Receipt](n.get(ctx, "/v1/blobs/"+commitment.String()+"/receipt"))
+	receipt, err := n.provenReceipt(ctx, commitment)
+	return receipt.Receipt, err
+}
+
+func (n Node) provenReceipt(ctx context.Context, commitment chain.Hash) (Proven, error) {
+	return decode[Proven](n.get(ctx, "/v1/blobs/"+commitment.String()+"/receipt"))
+}
+
+// ReceiptAt returns the receipt of the blob at a place in the chain, with its path.
+func (n Node) ReceiptAt(ctx context.Context, height uint64, index int) (Proven, error) {
+	return decode[Proven](n.get(ctx, fmt.Sprintf("/v1/blocks/%d/blobs/%d/receipt", height, index)))
 }
 
 // ReceiptIn is [Node.Receipt] among the copies in one namespace.
@@ -127,11 +176,12 @@ func (n Node) Payload(ctx context.Context, commitment chain.Hash) ([]byte, error
 
 // PayloadReceipt returns where a payload was committed.
 func (n Node) PayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
-	return n.payloadReceipt(ctx, commitment, "")
+	receipt, err := n.payloadReceipt(ctx, commitment, "")
+	return receipt.PayloadReceipt, err
 }
 
-func (n Node) payloadReceipt(ctx context.Context, commitment chain.Hash, query string) (chain.PayloadReceipt, error) {
-	return decode[chain.PayloadReceipt](n.get(ctx, "/v1/payloads/"+commitment.String()+"/receipt"+query))
+func (n Node) payloadReceipt(ctx context.Context, commitment chain.Hash, query string) (ProvenPayload, error) {
+	return decode[ProvenPayload](n.get(ctx, "/v1/payloads/"+commitment.String()+"/receipt"+query))
 }
 
 // Block returns the block at a height.
@@ -144,7 +194,7 @@ func (n Node) Latest(ctx context.Context) (Block, error) {
 	return decode[Block](n.get(ctx, "/v1/blocks/latest"))
 }
 
-// headers returns at least one header from a height downward, and none below lowest. It checks their heights, and not their hashes.
+// headers returns at least one brief header from a height downward, and none below lowest. It checks their heights, and not their hashes.
 func (n Node) headers(ctx context.Context, height, lowest uint64) (headers []*chain.Header, _ error) {
 	data, err := readAll(n.get(ctx, fmt.Sprintf("/v1/blocks/%d/headers?from=%d", height, lowest)))
 	if err != nil {
@@ -155,7 +205,8 @@ func (n Node) headers(ctx context.Context, height, lowest uint64) (headers []*ch
 			return nil, fmt.Errorf("header %d is cut short", height)
 		}
 		end := 4 + int(binary.BigEndian.Uint32(data))
-		h, err := chain.DecodeHeader(data[4:end])
+		b, err := chain.DecodeBrief(data[4:end])
+		h := (*chain.Header)(b)
 		if err != nil {
 			return nil, err
 		}
@@ -188,7 +239,7 @@ func (n Node) Genesis(ctx context.Context) (*chain.Genesis, error) {
 }
 
 // Events yields each block from a height on, or if from is zero from the next.
-// With a namespace, blocks list only its blobs and so cannot be verified.
+// With a namespace, blocks list only its blobs, and take [Block.VerifySection].
 // Unless the caller stops first, the last thing yielded is an error.
 func (n Node) Events(ctx context.Context, from uint64, ns chain.Namespace) iter.Seq2[Block, error] {
 	path := "/v1/events?namespace=" + url.QueryEscape(string(ns))

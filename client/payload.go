@@ -5,24 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/barge-chain/barge/chain"
 )
-
-// parallelPieces is how many pieces of one payload are read at once.
-const parallelPieces = 6
 
 // PostPayload is [Client.Post] for up to [chain.MaxPayloadSize] bytes. It cuts them
 // itself and posts the pieces as batches, so each batch is verified and can go to another node.
 //
 // After an error, post the same bytes again. The pieces that are committed keep their slots.
 func (c *Client) PostPayload(ctx context.Context, ns chain.Namespace, data []byte) (chain.PayloadReceipt, error) {
-	var pieces []chain.Blob
-	for piece, err := range chain.CutPayload(bytes.NewReader(data)) {
+	var pieces [][]byte
+	for piece, err := range chain.CutBytes(bytes.NewReader(data), len(data)) {
 		if errors.Is(err, chain.ErrPayloadTooLarge) {
 			return chain.PayloadReceipt{}, fmt.Errorf("%w: %w", ErrTooLarge, err)
 		} else if err != nil {
@@ -30,44 +24,47 @@ func (c *Client) PostPayload(ctx context.Context, ns chain.Namespace, data []byt
 		}
 		pieces = append(pieces, piece)
 	}
-	return c.PostMasked(ctx, ns, chain.MaskPayload(pieces))
+	return c.PostMasked(ctx, ns, chain.NewPayload(pieces))
 }
 
 // PostMasked is [Client.PostPayload] for a caller that has cut the bytes as they arrived, and so never held them in one slice.
 func (c *Client) PostMasked(ctx context.Context, ns chain.Namespace, payload chain.Payload) (chain.PayloadReceipt, error) {
+	if _, err := describe(ns, nil); err != nil {
+		return chain.PayloadReceipt{}, err
+	}
 	send := func(ctx context.Context, batch []chain.Blob) ([]chain.Receipt, error) {
-		blobs := make([][]byte, len(batch))
-		for i, blob := range batch {
-			blobs[i] = blob.Bytes()
-		}
-		return c.PostBatch(context.WithValue(ctx, splitsKey{}, true), ns, blobs...)
+		return c.postBlobs(context.WithValue(ctx, splitsKey{}, true), ns, batch)
 	}
 	var confirmed eras
-	return Feeder{Genesis: c.genesis, Send: send, spansEras: confirmed.differ}.Post(context.WithValue(ctx, erasKey{}, &confirmed), payload)
+	return Feeder{Genesis: c.genesis, Namespace: ns, Send: send, givenUp: func() bool { return confirmed.endedBefore(c.calendar.era) }}.Post(context.WithValue(ctx, erasKey{}, &confirmed), payload)
 }
 
 // erasKey has the [eras] of a payload, in the context of its batches.
 type erasKey struct{}
 
-// eras are those in which receipts have been confirmed.
+// eras has the earliest in which a receipt has been confirmed.
 type eras struct {
-	mu   sync.Mutex
-	seen []chain.Era
+	mu       sync.Mutex
+	earliest *chain.Era
 }
 
 func (e *eras) note(era chain.Era) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.seen = slices.Compact(append(e.seen, era))
+	if e.earliest == nil || era < *e.earliest {
+		e.earliest = &era
+	}
 }
 
-// differ reports whether more than one has been noted since it was last called.
-func (e *eras) differ() bool {
+// endedBefore reports whether one that has been noted is before the latest, and if so forgets it.
+func (e *eras) endedBefore(latest func() chain.Era) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	count := len(e.seen)
-	e.seen = nil
-	return count > 1
+	if e.earliest == nil || *e.earliest >= latest() {
+		return false
+	}
+	e.earliest = nil
+	return true
 }
 
 // Payload is committed bytes that span blobs, and where they are.
@@ -86,25 +83,22 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 	if err != nil {
 		return Payload{}, err
 	}
-	data := make([]byte, located.receipt.Size)
-	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelPieces)
-	for i, piece := range located.pieces {
-		reads.Go(func() error {
-			blob, err := c.blob(reading, located.block, piece)
-			if err != nil {
-				return err
-			}
-			head, rest := located.manifest.Unmask(i, blob.Data)
-			copy(data[i*chain.MaxBlobSize:], head)
-			copy(data[i*chain.MaxBlobSize+len(head):], rest)
-			return nil
-		})
+	read := func(ctx context.Context, i int) ([]byte, error) {
+		if located.manifest.Marked { // Its node may have named an older copy than the others still have.
+			return c.Get(ctx, located.pieces[i].Commitment)
+		}
+		blob, err := c.blob(ctx, located.block, located.pieces[i])
+		return blob.Data, err
 	}
-	if err := reads.Wait(); errors.Is(err, ErrGivenUp) { // The chain may have another copy.
-		return c.GetPayload(ctx, commitment)
-	} else if err != nil {
-		return Payload{}, err
+	data := make([]byte, 0, located.receipt.Size)
+	for piece, err := range inOrder(ctx, new(window(firstPieces)), len(located.pieces), read) {
+		if errors.Is(err, ErrGivenUp) { // The chain may have another copy.
+			return c.GetPayload(ctx, commitment)
+		} else if err != nil {
+			return Payload{}, err
+		}
+		head, rest := located.manifest.Unmask(len(data)/chain.MaxBlobSize, piece)
+		data = append(append(data, head...), rest...)
 	}
 	return Payload{located.receipt, data}, nil
 }
@@ -112,9 +106,9 @@ func (c *Client) GetPayload(ctx context.Context, commitment chain.Hash) (Payload
 // PayloadReceipt is [Client.Receipt] for a payload: it returns where the manifest was last committed in its own namespace.
 func (c *Client) PayloadReceipt(ctx context.Context, commitment chain.Hash) (chain.PayloadReceipt, error) {
 	return lastCopy(ctx, c, postTimeout, func(first *chain.PayloadReceipt) attempt[found[chain.PayloadReceipt]] {
-		query := ""
+		query := "?pieces=true"
 		if first != nil { // A node that no longer has the manifest cannot tell which of its copies count.
-			query = "?namespace=" + string(first.Namespace)
+			query += "&namespace=" + string(first.Namespace)
 		}
 		return func(ctx context.Context, n Node) (none found[chain.PayloadReceipt], _ error) {
 			claimed, err := n.payloadReceipt(ctx, commitment, query)
@@ -144,7 +138,7 @@ func (c *Client) locatePayload(ctx context.Context, commitment chain.Hash) (loca
 	ctx, stop := c.hearNodes(ctx)
 	defer stop()
 	return ask(ctx, c, postTimeout, func(ctx context.Context, n Node) (locatedPayload, error) {
-		claimed, err := n.payloadReceipt(ctx, commitment, "?copy=any")
+		claimed, err := n.payloadReceipt(ctx, commitment, "?copy=any&pieces=true")
 		if err != nil {
 			return locatedPayload{}, err
 		}
@@ -153,44 +147,42 @@ func (c *Client) locatePayload(ctx context.Context, commitment chain.Hash) (loca
 }
 
 // confirmClaim has a node prove a receipt that it gave. Having given it, it cannot then refuse, so the error never counts as a refusal.
-func (c *Client) confirmClaim(ctx context.Context, n Node, commitment chain.Hash, claimed chain.PayloadReceipt) (locatedPayload, error) {
-	located, err := c.confirmPayload(ctx, n, chain.BlobRef{Namespace: claimed.Namespace, Commitment: commitment}, claimed.Height)
+func (c *Client) confirmClaim(ctx context.Context, n Node, commitment chain.Hash, claimed ProvenPayload) (locatedPayload, error) {
+	located, err := c.confirmPayload(ctx, n, commitment, claimed)
 	if err != nil {
 		err = fmt.Errorf("cannot confirm the receipt: %v", err)
 	}
 	return located, err
 }
 
-// confirmPayload has a node prove that a true manifest was committed at a height.
-func (c *Client) confirmPayload(ctx context.Context, n Node, ref chain.BlobRef, height uint64) (locatedPayload, error) {
-	header := func(height uint64) (*chain.Header, error) {
-		block, err := c.blockFrom(ctx, n, height)
-		return block.Header(), err
+// confirmPayload has a node prove that a true manifest was committed, and where its pieces were.
+func (c *Client) confirmPayload(ctx context.Context, n Node, commitment chain.Hash, claimed ProvenPayload) (none locatedPayload, _ error) {
+	own := claimed.Manifest.Receipt
+	if own.Commitment != commitment || own.Height != claimed.Height || len(claimed.Pieces) > chain.MaxPayloadSize/chain.MaxBlobSize {
+		return none, errors.New("the receipt is for another payload")
 	}
-	block, err := c.blockFrom(ctx, n, height)
+	blocks, err := c.confirmAll(ctx, n, append(claimed.Pieces, claimed.Manifest)...)
 	if err != nil {
-		return locatedPayload{}, err
+		return none, err
 	}
-	h := block.Header()
-	index := slices.IndexFunc(h.Blobs, ref.Repeats)
-	if index < 0 {
-		return locatedPayload{}, fmt.Errorf("block %d does not have the manifest", height)
-	}
-	data, err := n.BlobAt(ctx, height, index)
+	data, err := n.BlobAt(ctx, own.Height, own.Index)
 	if err != nil {
-		return locatedPayload{}, err
+		return none, err
 	}
-	if chain.Sum(data) != ref.Commitment {
-		return locatedPayload{}, errors.New("the manifest does not match the commitment")
+	if chain.Sum(data) != commitment {
+		return none, errors.New("the manifest does not match the commitment")
 	}
-	manifest, err := chain.DecodeManifest(data)
+	manifest, err := chain.ManifestAt(own.BlobRef, data)
 	if err != nil {
-		return locatedPayload{}, err
+		return none, err
 	}
-	pieces, err := c.genesis.LocatePieces(manifest, ref.Namespace, height, header)
-	if err != nil {
-		return locatedPayload{}, err
-	}
-	own := c.genesis.Receipt(h, index)
-	return locatedPayload{block, own, manifest.Receipt(own, pieces), manifest, pieces}, nil
+	oldest := blocks[own.Height].Header().Elapsed - c.genesis.RetryWindow() - c.genesis.PostLifetime()
+	pieces, err := manifest.Locate(own.Height, func(i int) (chain.Receipt, bool, error) {
+		if i >= len(claimed.Pieces) {
+			return chain.Receipt{}, false, nil
+		}
+		piece := claimed.Pieces[i].Receipt
+		return piece, !manifest.Marked || blocks[piece.Height].Header().Elapsed >= oldest, nil
+	})
+	return locatedPayload{blocks[own.Height], own, manifest.Receipt(own, pieces), manifest, pieces}, err
 }

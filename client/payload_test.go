@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -28,7 +29,7 @@ func TestAClientCutsAPayloadAsANodeDoesAndFinishesItElsewhere(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		first, second, data := n.Add(), n.Add(), randomBytes(3<<20+1)
 		c := connect(n, func(r *http.Request) (*http.Response, error) {
-			if r.Method == http.MethodPost && !strings.HasSuffix(r.URL.Path, "/batches") {
+			if r.Method == http.MethodPost && !strings.HasSuffix(r.URL.Path, "/batches") && !strings.HasSuffix(r.URL.Path, "/manifests") {
 				t.Errorf("posted to %s", r.URL)
 			}
 			return n.HTTP.Transport.RoundTrip(r)
@@ -65,7 +66,7 @@ func TestNoNodeCanPassOffAPayload(t *testing.T) {
 	run(t, func(ctx context.Context, t *testing.T, n *apitest.Network) {
 		liar, honest, data := n.Add(), n.Add(), bytes.Repeat([]byte("frame."), 50_000)
 		r := must(honest.PostPayload(ctx, "a", data))
-		for _, lie := range [][2]string{{"barge/2/manifest", "barge/2/manifesT"}, {`"height":2`, `"height":1`}, {`"size":300000`, `"size":3`}} {
+		for _, lie := range [][2]string{{"barge/3/manifest", "barge/3/manifesT"}, {`"height":1`, `"height":2`}, {`,"manifest":true`, ``}, {`"position":0`, `"position":1`}, {`"size":300000`, `"size":3`}} {
 			got := must(connect(n, rewriting(n, lie[0], lie[1]), liar, honest).GetPayload(ctx, r.Commitment))
 			if got.PayloadReceipt != r || !bytes.Equal(got.Data, data) {
 				t.Errorf("%s was believed", lie[1])
@@ -93,10 +94,20 @@ func TestNoNodeCanPassOffAPayload(t *testing.T) {
 		manifest := must(chain.DecodeManifest(must(honest.Blob(ctx, r.Commitment))))
 		copied := must(honest.Post(ctx, "b", manifest.Blob().Bytes()))
 		manifest.Size--
-		for _, forged := range []chain.Receipt{copied, must(honest.Post(ctx, "a", manifest.Blob().Bytes()))} {
+		var pieces []client.Proven
+		for i := range manifest.Pieces {
+			pieces = append(pieces, must(honest.ReceiptAt(ctx, r.Height, i)))
+		}
+		slices.SortFunc(pieces, func(a, b client.Proven) int {
+			return slices.Index(manifest.Pieces, chain.Piece{Commitment: a.Commitment}) - slices.Index(manifest.Pieces, chain.Piece{Commitment: b.Commitment})
+		})
+		older := chain.NewManifest([]chain.Receipt{pieces[0].Receipt, pieces[1].Receipt, pieces[2].Receipt})
+		older.Size--
+		for _, forged := range []chain.Receipt{copied, must(honest.Post(ctx, "a", manifest.Blob().Bytes())), must(honest.Post(ctx, "a", older.Blob().Bytes()))} {
+			claim := client.ProvenPayload{PayloadReceipt: chain.PayloadReceipt{Height: forged.Height}, Manifest: must(honest.ReceiptAt(ctx, forged.Height, forged.Index)), Pieces: pieces}
 			c := connect(n, func(r *http.Request) (*http.Response, error) {
 				if strings.HasSuffix(r.URL.Path, "/receipt") {
-					return reply(r, http.StatusOK, fmt.Sprintf(`{"height":%d,"namespace":%q}`, forged.Height, forged.Namespace))
+					return reply(r, http.StatusOK, string(must(json.Marshal(claim))))
 				}
 				return n.HTTP.Transport.RoundTrip(r)
 			}, liar)

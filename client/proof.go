@@ -55,26 +55,43 @@ func (f *footholds) clear() {
 	f.blocks = nil
 }
 
-// ownCertified returns a node's block with its own certificate, or the zero value if the node has lost that.
+// shown asks a node for a block, which has no certificate if the node has lost that.
+func (n Node) shown(ctx context.Context, v view, height uint64) (Block, error) {
+	return decode[Block](n.get(ctx, fmt.Sprintf("/v1/blocks/%d?lost=link%s", height, v.query())))
+}
+
+// ownCertified returns a node's brief block with its own certificate, or the zero value if the node has lost that.
 func (c *Client) ownCertified(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
-	block, err := decode[Block](n.get(ctx, fmt.Sprintf("/v1/blocks/%d?lost=link", height)))
+	block, err := n.shown(ctx, brief, height)
 	if err != nil || len(block.Certificate.Signers) == 0 {
 		return chain.Certified{}, err
 	}
-	return c.verify(block, height)
+	verified, err := c.verify(block, brief, height)
+	return verified.Certified, err
 }
 
 // certifiedFrom proves that a block was once committed. [Client.blockFrom] also checks that it has been kept.
-func (c *Client) certifiedFrom(ctx context.Context, n Node, height uint64) (chain.Certified, error) {
-	block, err := c.ownCertified(ctx, n, height)
-	if err != nil || !block.IsZero() {
-		return block, err
+func (c *Client) certifiedFrom(ctx context.Context, n Node, v view, height uint64) (Section, error) {
+	block, err := n.shown(ctx, v, height)
+	if err != nil {
+		return Section{}, err
+	} else if len(block.Certificate.Signers) > 0 {
+		return c.verify(block, v, height)
 	}
 	run, err := c.descend(ctx, n, height)
 	if err != nil { // Having given the header, the node cannot refuse.
-		return chain.Certified{}, fmt.Errorf("cannot prove block %d, which has no certificate: %v", height, err)
+		return Section{}, fmt.Errorf("cannot prove block %d, which has no certificate: %v", height, err)
 	}
-	return run[0], nil
+	return c.fill(run[0], block, v)
+}
+
+// fill adds the blobs that a node lists to a brief header that has been proved by a later block.
+func (c *Client) fill(proved chain.Certified, block Block, v view) (Section, error) {
+	proof, section, err := block.open(c.genesis, v)
+	if err == nil {
+		proved, err = proved.With(proof.Header)
+	}
+	return Section{proved, section}, err
 }
 
 // descend proves the block at a height by a later one. It returns that block and some that follow it, in order.
@@ -125,20 +142,23 @@ func (c *Client) provedAbove(ctx context.Context, n Node, height uint64) (chain.
 }
 
 // proven yields a node's blocks from a height on, each once it is proved, and at last an error.
-func (c *Client) proven(ctx context.Context, n Node, height uint64) iter.Seq2[chain.Certified, error] {
-	return func(yield func(chain.Certified, error) bool) {
+func (c *Client) proven(ctx context.Context, n Node, v view, height uint64) iter.Seq2[Section, error] {
+	return func(yield func(Section, error) bool) {
 		var run []chain.Certified // from height on
-		for event, err := range n.events(ctx, fmt.Sprint("/v1/events?lost=link&from=", height)) {
-			var block chain.Certified
+		for event, err := range n.events(ctx, fmt.Sprint("/v1/events?lost=link&from=", height, v.query())) {
+			var block Section
 			switch {
 			case err != nil:
 			case len(event.Certificate.Signers) > 0:
-				block, err = c.verify(event, height)
+				block, err = c.verify(event, v, height)
 			case len(run) == 0:
 				run, err = c.descend(ctx, n, height)
 			}
 			if err == nil && len(run) > 0 {
-				block, run = cmp.Or(block, run[0]), run[1:]
+				if block.IsZero() {
+					block, err = c.fill(run[0], event, v)
+				}
+				run = run[1:]
 			}
 			if !yield(block, err) || err != nil {
 				return
@@ -148,13 +168,13 @@ func (c *Client) proven(ctx context.Context, n Node, height uint64) iter.Seq2[ch
 	}
 }
 
-func (c *Client) verify(block Block, height uint64) (chain.Certified, error) {
+func (c *Client) verify(block Block, v view, height uint64) (Section, error) {
 	if block.Height != height {
-		return chain.Certified{}, fmt.Errorf("got block %d for height %d", block.Height, height)
+		return Section{}, fmt.Errorf("got block %d for height %d", block.Height, height)
 	}
-	certified, err := block.Verify(c.genesis)
+	verified, err := block.verifyAs(c.genesis, v)
 	if err == nil {
-		c.calendar.learn(certified)
+		c.calendar.learn(verified.Certified)
 	}
-	return certified, err
+	return verified, err
 }

@@ -24,6 +24,9 @@ const (
 	HeaderFirstTry  = "Barge-First-Try" // optional: how many milliseconds before that time the post was first made, at most; it may be negative
 )
 
+// MaxSignedBlobs is how many blobs a signed batch may have, since a node holds the request's header before it knows who sends it.
+const MaxSignedBlobs = 512
+
 // SignatureHeaders returns the headers that carry a signed post. The namespace is in the request's path.
 func SignatureHeaders(p chain.SignedPost) http.Header {
 	var blobs []string
@@ -135,14 +138,14 @@ var errNotSent = errors.New("the post was not sent")
 // node for the latest block first, unless a recent receipt has shown the time.
 //
 // It adds one to taken for each signature that leaves. No refusal takes that back, since whoever has a signature can send it on for as long as it is valid.
-func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, blobs [][]byte, taken *atomic.Int32) ([]chain.Receipt, error) {
+func (c *Client) sendSigned(ctx context.Context, n Node, refs []chain.BlobRef, blobs [][]byte, taken *atomic.Int32) ([]Proven, error) {
 	ns := refs[0].Namespace
-	send := func() ([]chain.Receipt, error) {
+	send := func() ([]Proven, error) {
 		if err := c.checkWriter(ctx, n, ns); err != nil {
 			return nil, fmt.Errorf("%w: %w", errNotSent, err)
 		}
 		elapsed, known := c.time.read()
-		receipts, err := n.PostSigned(ctx, c.genesis.SignTry(*c.key, nil, refs, elapsed, c.tries.first(c.genesis, refs, known)), blobs...)
+		receipts, err := n.postSigned(ctx, c.genesis.SignTry(*c.key, nil, refs, elapsed, c.tries.first(c.genesis, refs, known)), blobs)
 		if !isUnreached(err) {
 			taken.Add(1)
 		}

@@ -31,7 +31,7 @@ func (c *Client) testify(ctx context.Context, n Node) error {
 	defer cancel()
 	asOf, nonce := time.Now(), chain.Hash{}
 	rand.Read(nonce[:])
-	answer, err := decode[Testimony](n.get(ctx, "/v1/testimony/"+nonce.String()))
+	answer, err := decode[Testimony](n.get(ctx, "/v1/testimony/"+nonce.String()+"?blobs=none"))
 	if err != nil {
 		return err
 	}

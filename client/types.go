@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -134,6 +133,10 @@ type Block struct {
 	Skipped        []Entry          `json:"skipped,omitempty" doc:"Blobs that the rows list and that are not in the block, each with its position among all that they list"`
 	Sections       chain.Hash       `json:"sections,omitzero" doc:"The root of the tree of the block's namespaces"`
 	Traces         chain.Hash       `json:"traces,omitzero" doc:"The hash of what nodes keep for good of the block's blobs"`
+	Brief          bool             `json:"brief,omitempty" doc:"Present if blobs lists none or one namespace's, and skipped is left out"`
+	Skips          []int            `json:"skips,omitempty" doc:"In a brief block, the positions of the skipped blobs"`
+	Section        *chain.Section   `json:"section,omitempty" doc:"In a block of one namespace, the proof that blobs lists all of its blobs"`
+	Others         []Entry          `json:"others,omitempty" doc:"In a brief block of version 0, whose hash covers every blob, those that blobs leaves out"`
 	Certificate    Certificate      `json:"certificate,omitzero" doc:"Absent only with lost=link, from a block whose certificate the node has lost"`
 }
 
@@ -144,10 +147,7 @@ type Doubt struct {
 }
 
 // Entry is one blob of a block.
-type Entry struct {
-	Index int `json:"index"`
-	chain.BlobRef
-}
+type Entry = chain.Entry
 
 // Certificate is a quorum of precommits for a block.
 type Certificate struct {
@@ -185,7 +185,8 @@ func NewTestimony(b Block, t chain.Testimony) Testimony {
 
 // Verify returns t's block, if a quorum of g's validators knew of no later one after the nonce was drawn.
 func (t Testimony) Verify(g *chain.Genesis, nonce chain.Hash) (chain.Certified, error) {
-	block, err := t.Block.Verify(g)
+	verified, err := t.Block.verifyAs(g, view{brief: t.Block.Brief})
+	block := verified.Certified
 	if err != nil {
 		return chain.Certified{}, err
 	}
@@ -217,21 +218,18 @@ func NewBlock(g *chain.Genesis, p chain.Proof) Block {
 		b.Certificate = Certificate{c.Round, c.Era, members(c.Signers), c.Signatures}
 	}
 	for i, ref := range h.Blobs {
-		b.Blobs[i] = Entry{i, ref}
+		b.Blobs[i] = Entry{Index: i, BlobRef: ref}
 	}
 	for i, position := range members(h.Skips)[:len(h.Skipped)] {
-		b.Skipped = append(b.Skipped, Entry{position, h.Skipped[i]})
+		b.Skipped = append(b.Skipped, Entry{Index: position, BlobRef: h.Skipped[i]})
 	}
 	return b
 }
 
 // Verify checks that a quorum of g's validators committed exactly what b says.
 func (b Block) Verify(g *chain.Genesis) (chain.Certified, error) {
-	proof, err := b.proof(g)
-	if err != nil {
-		return chain.Certified{}, fmt.Errorf("block %d: %w", b.Height, err)
-	}
-	return g.CertifyCommit(proof)
+	verified, err := b.verifyAs(g, whole)
+	return verified.Certified, err
 }
 
 func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
@@ -250,6 +248,12 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 		h.Doubt.Left.Milliseconds() != b.Doubt.Left || b.Elapsed < 0 || b.Uptime < 0 {
 		return chain.Proof{}, errors.New("its elapsed_ms, uptime_ms, pause_ms or left_ms is out of range")
 	}
+	if b.Brief { // Its lists are not the header's.
+		b.Blobs, b.Skipped = nil, nil
+		for _, position := range b.Skips {
+			b.Skipped = append(b.Skipped, Entry{Index: position})
+		}
+	}
 	for i, entry := range b.Blobs {
 		if entry.Index != i {
 			return chain.Proof{}, errors.New("its blobs are not all listed in order")
@@ -263,17 +267,27 @@ func (b Block) proof(g *chain.Genesis) (chain.Proof, error) {
 		h.Skips.Add(entry.Index)
 		h.Skipped = append(h.Skipped, entry.BlobRef)
 	}
+	if b.Brief {
+		h.Skipped = nil
+	}
 	c := &chain.Certificate{
 		Position: chain.Position{Height: b.Height, Round: b.Certificate.Round, Step: chain.Precommit},
 		Era:      b.Certificate.Era, Digest: b.Hash, Signers: signers, Signatures: b.Certificate.Signatures,
 	}
-	return chain.Proof{Header: h, Certificate: c}, errors.Join(errHeard, errMissed, errSigners, encodable(h, c))
+	return chain.Proof{Header: h, Certificate: c}, errors.Join(errHeard, errMissed, errSigners, encodable(h, c, b.Brief))
 }
 
 // encodable refuses values that the signed encoding would cut short. JSON could
 // otherwise claim a size of 2³² + 5 under the signatures for a size of 5.
-func encodable(h *chain.Header, c *chain.Certificate) error {
-	decoded, err := chain.DecodeHeader(h.Append(nil))
+func encodable(h *chain.Header, c *chain.Certificate, isBrief bool) (err error) {
+	var decoded *chain.Header
+	if isBrief {
+		var b *chain.Brief
+		b, err = chain.DecodeBrief(h.Brief().Append(nil))
+		decoded = (*chain.Header)(b)
+	} else {
+		decoded, err = chain.DecodeHeader(h.Append(nil))
+	}
 	if err != nil {
 		return err
 	}

@@ -23,8 +23,9 @@ func postCommand() *cobra.Command {
 		Short:   "Post blobs or a payload, and wait until they are saved",
 		Long: `Post sends each file, or standard input, as a blob, and prints its receipt once a
 quorum has committed it. Several files share one block, in order. A single input
-of more than 128 KiB, and up to 8 MiB, is sent as a payload. Posting the same
+of more than 128 KiB, and up to 16 MiB, is sent as a payload. Posting the same
 bytes again is safe: within the retry window it gives the same receipt.
+A payload gets half a second more than the default timeout for each 128 KiB.
 After exit code 5 the post may still be committed; after 2 or 6 it will not be.` + clientExitHelp,
 		Example: `  echo hello | barge post demo
   barge post my-rollup frame-1.bin frame-2.bin --json
@@ -40,6 +41,9 @@ After exit code 5 the post may still be committed; after 2 or 6 it will not be.`
 			blobs, err := awaitBlobs(cmd.Context(), cmd.InOrStdin(), args[1:])
 			if err != nil {
 				return err
+			}
+			if !cmd.Flags().Changed("timeout") {
+				flags.timeout += time.Duration(len(blobs[0])/chain.MaxBlobSize) * time.Second / 2
 			}
 			return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 				if len(blobs) == 1 && len(blobs[0]) > chain.MaxBlobSize {

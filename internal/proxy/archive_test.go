@@ -12,6 +12,7 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
+	"github.com/barge-chain/barge/internal/proxy/archive"
 	"github.com/barge-chain/barge/internal/proxy/objects"
 )
 
@@ -263,10 +264,10 @@ func TestBlocksThatAreGivenUpStayBesideTheNewOnes(t *testing.T) {
 					a, b := p.archives["a"], backend{p.Proxy, "a", p.archives["a"]}
 					for i, block := range old {
 						height := block.Header().Height
-						if got := must(b.Header(w.t.Context(), height)); got.Hash() != kept.Blocks()[i].Hash() {
+						if got := must(b.Block(w.t.Context(), "a", height)); got.Header().Hash() != kept.Blocks()[i].Hash() {
 							t.Errorf("block %d is of the old branch", height)
 						}
-						if !slices.ContainsFunc(must(a.Blocks(w.t.Context(), height)), func(b chain.Certified) bool { return b.Hash() == block.Hash() }) {
+						if !slices.ContainsFunc(must(a.Blocks(w.t.Context(), height)), func(b archive.Block) bool { return b.Hash() == block.Hash() }) {
 							t.Errorf("the old block %d has been dropped", height)
 						}
 						for _, ref := range block.Header().Blobs {
@@ -315,7 +316,7 @@ func TestASecondOrderCanGoBackToTheFirstBranch(t *testing.T) {
 		w.prune()
 		p.wantWhole(first)
 		for _, block := range first.Blocks()[:40] {
-			if got, err := (backend{p.Proxy, "a", p.archives["a"]}).Header(w.t.Context(), block.Header().Height); err != nil || got.Hash() != block.Hash() {
+			if got, err := (backend{p.Proxy, "a", p.archives["a"]}).Block(w.t.Context(), "a", block.Header().Height); err != nil || got.Header().Hash() != block.Hash() {
 				t.Errorf("block %d is of the other branch: %v", block.Header().Height, err)
 			}
 		}

@@ -22,7 +22,7 @@ const (
 	// otherAfter is how long the archive or the nodes are waited for before the other is asked too.
 	otherAfter = 250 * time.Millisecond
 	// parallelReads is how many blobs of one frame are read at once.
-	parallelReads = 16
+	parallelReads = 32
 	// repostedBlocks is how many blocks after a frame's first piece its manifest is looked for.
 	repostedBlocks = 256
 )
@@ -39,37 +39,73 @@ func (b backend) host() *connector.Host {
 }
 
 // known does not wait for a slow archive. The read goes on, so the next finds it cached.
-func (b backend) known(ctx context.Context, height uint64) (headers []*chain.Header) {
-	found := make(chan []chain.Certified, 1)
+func (b backend) known(ctx context.Context, height uint64) (known []connector.Block) {
+	found := make(chan []archive.Block, 1)
 	go func() {
-		blocks, _ := b.archive.Blocks(context.WithoutCancel(ctx), height) // Header tries again, and says why it fails.
+		blocks, _ := b.archive.Blocks(context.WithoutCancel(ctx), height) // Block tries again, and says why it fails.
 		found <- blocks
 	}()
 	select {
 	case blocks := <-found:
 		for _, block := range blocks {
-			b.client.IsOverruled(block) // The client learns its era, so Header gives no block of an earlier branch after it.
-			headers = append(headers, block.Header())
+			b.client.IsOverruled(block.Certified) // The client learns its era, so Block gives none of an earlier branch after it.
+			known = append(known, section{block, b})
 		}
 	case <-time.After(otherAfter):
 	}
-	return headers
+	return known
 }
 
-func (b backend) Header(ctx context.Context, height uint64) (*chain.Header, error) {
+func (b backend) Block(ctx context.Context, _ chain.Namespace, height uint64) (connector.Block, error) {
 	block, err := read(ctx, b, height,
-		func(ctx context.Context) (chain.Certified, error) { return b.archivedBlock(ctx, height) },
-		func(ctx context.Context) (chain.Certified, error) { return b.client.Block(ctx, height) })
-	return block.Header(), err
+		func(ctx context.Context) (archive.Block, error) { return b.archivedBlock(ctx, height) },
+		func(ctx context.Context) (archive.Block, error) {
+			s, err := b.client.Section(ctx, b.namespace, height)
+			return archive.Block{Section: s}, err
+		})
+	return section{block, b}, err
+}
+
+// section is a [connector.Block].
+type section struct {
+	archive.Block
+	of backend
+}
+
+func (s section) Find(ref chain.BlobRef) (chain.Receipt, bool, error) {
+	if i := slices.IndexFunc(s.Proof.Blobs, func(e chain.Entry) bool { return e.Repeats(ref) }); i >= 0 {
+		return s.of.client.Genesis().ReceiptsOf(s.Header(), s.Proof.Blobs[i])[0], true, nil
+	}
+	return chain.Receipt{}, false, s.requireWhole()
+}
+
+func (s section) Receipts() ([]chain.Receipt, error) {
+	return s.of.client.Genesis().ReceiptsOf(s.Header(), s.Proof.Blobs...), s.requireWhole()
+}
+
+func (s section) requireWhole() error {
+	if s.IsPartial {
+		return s.of.readFailure(s.Header().Height)
+	}
+	return nil
+}
+
+// Pieces gives each the manifest's height, since both the archive and the nodes find a blob by its commitment.
+func (backend) Pieces(_ context.Context, m chain.Manifest, at chain.Receipt) ([]chain.Receipt, error) {
+	pieces := slices.Repeat([]chain.Receipt{at}, len(m.Pieces))
+	for i := range pieces {
+		pieces[i].BlobRef = m.PieceRef(i)
+	}
+	return pieces, nil
 }
 
 // archivedBlock needs the nodes only for a block from before the last order that the proxy knows of, which may have given it up.
-func (b backend) archivedBlock(ctx context.Context, height uint64) (chain.Certified, error) {
+func (b backend) archivedBlock(ctx context.Context, height uint64) (archive.Block, error) {
 	blocks, err := b.archive.Blocks(ctx, height)
 	if err != nil {
-		return chain.Certified{}, err
+		return archive.Block{}, err
 	}
-	if !b.client.IsOverruled(blocks[0]) {
+	if !b.client.IsOverruled(blocks[0].Certified) {
 		return blocks[0], nil
 	}
 	return b.archive.Block(ctx, height)
@@ -182,15 +218,13 @@ func (b backend) Reposted(ctx context.Context, ns chain.Namespace, commitment ch
 	defer cancel()
 	from, err := b.client.ClaimedHeight(ctx, ns, commitment)
 	for height := from; err == nil && height > 0 && height <= min(tip, from+repostedBlocks); height++ {
-		var header *chain.Header
-		if header, err = b.Header(ctx, height); err != nil {
+		var block connector.Block
+		if block, err = b.Block(ctx, ns, height); err != nil {
 			break
 		}
-		for i, ref := range header.Blobs {
-			if ref.Namespace != ns {
-				continue
-			}
-			if receipts = append(receipts, b.client.Genesis().Receipt(header, i)); ref.Commitment == commitment && ref.Size < chain.MaxBlobSize {
+		listed, _ := block.Receipts()
+		for _, r := range listed {
+			if receipts = append(receipts, r); r.Commitment == commitment && r.Size < chain.MaxBlobSize {
 				return receipts, nil // It is no first piece of several, so no manifest is sought.
 			}
 		}

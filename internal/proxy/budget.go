@@ -20,9 +20,9 @@ type budget struct {
 	bytes *semaphore.Weighted
 }
 
-// newBudget has room for two of the largest payloads, or for four full blocks if that is more.
+// newBudget has room for two of the largest payloads, or for four full blocks if that is more, up to a bound.
 func newBudget(g *chain.Genesis) *budget {
-	size := max(2*chain.MaxPayloadSize, 4*g.NewestCharter().MaxBlockBytes())
+	size := max(2*chain.MaxPayloadSize, min(4*g.NewestCharter().BlockBytes, 256<<20))
 	return &budget{size, semaphore.NewWeighted(int64(size))}
 }
 

@@ -43,7 +43,7 @@ func (b backend) Post(w http.ResponseWriter, r *http.Request, u connector.Upload
 }
 
 // receive reads a frame into memory that it has set aside.
-func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upload) (pieces []chain.Blob, release func(), _ error) {
+func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upload) (pieces [][]byte, release func(), _ error) {
 	if err := b.authorize(r); err != nil {
 		return nil, nil, err
 	}
@@ -64,7 +64,7 @@ func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upl
 	if err != nil {
 		return nil, nil, err
 	}
-	for piece, err := range connector.Cut(frame) {
+	for piece, err := range connector.Cut(frame, atMost) {
 		if err == nil {
 			pieces = append(pieces, piece)
 			continue
@@ -80,12 +80,12 @@ func (b backend) receive(w http.ResponseWriter, r *http.Request, u connector.Upl
 	return pieces, release, nil
 }
 
-func (b backend) commit(ctx context.Context, pieces []chain.Blob) (connector.Posted, error) {
+func (b backend) commit(ctx context.Context, pieces [][]byte) (connector.Posted, error) {
 	if len(pieces) == 1 {
-		r, err := b.client.Post(ctx, b.namespace, pieces[0].Bytes())
+		r, err := b.client.Post(ctx, b.namespace, pieces[0])
 		return connector.Posted{Height: r.Height, Commitment: r.Commitment}, err
 	}
-	payload := chain.MaskPayload(pieces)
+	payload := chain.NewPayload(pieces)
 	r, err := b.client.PostMasked(ctx, b.namespace, payload)
 	return connector.Posted{Height: r.Height, Commitment: r.Commitment, FirstPiece: payload.Pieces[0].Commitment()}, err
 }

@@ -48,7 +48,7 @@ func (w *watch) look(ctx context.Context) (chain.Certified, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
 	began := time.Now()
-	block, err := w.client.Latest(ctx)
+	block, err := w.client.LatestBrief(ctx)
 	if err != nil {
 		return block, err
 	}

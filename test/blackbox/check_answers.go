@@ -40,7 +40,8 @@ func (v *verdict) inChain(receipt Receipt, l *Line) bool {
 		return false
 	}
 	b := v.chain[receipt.Height]
-	return receipt.BlockHash == "" || receipt.Index < len(b.Blobs) && b.Blobs[receipt.Index] == Ref{Namespace: receipt.Namespace, Commitment: receipt.Commitment, Size: receipt.Size} &&
+	ref := Ref{Namespace: receipt.Namespace, Commitment: receipt.Commitment, Size: receipt.Size, Manifest: receipt.Manifest}
+	return receipt.BlockHash == "" || receipt.Index < len(b.Blobs) && b.Blobs[receipt.Index] == ref && (receipt.Path == nil || b.proves(ref, receipt.Index, *receipt.Path)) &&
 		(v.at(receipt.ExpiresAt) > v.date(b.Height)+v.Retention-0.002 || b.Doubt.Left > 0 && v.misdated(b.Height) > 0)
 }
 

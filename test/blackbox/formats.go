@@ -6,16 +6,15 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"math/bits"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -97,11 +96,84 @@ func root(refs []Ref) []byte {
 		left := 1 << (bits.Len(uint(len(refs)-1)) - 1)
 		return unhex(sum(encode(uint8(1), root(refs[:left]), root(refs[left:]))))
 	}
-	size := uint32(refs[0].Size)
-	if refs[0].Manifest {
+	return unhex(sum(encode(uint8(0), name(refs[0].Namespace), refs[0].blob())))
+}
+
+// blob encodes what follows the namespace.
+func (r Ref) blob() []byte {
+	size := uint32(r.Size)
+	if r.Manifest {
 		size |= 1 << 31
 	}
-	return unhex(sum(encode(uint8(0), name(refs[0].Namespace), unhex(refs[0].Commitment), size)))
+	return encode(unhex(r.Commitment), size)
+}
+
+// Path is a receipt's Merkle path.
+type Path struct {
+	Position int      `json:"position"`
+	Hashes   []string `json:"hashes,omitempty"`
+}
+
+// climb returns the root to which some hashes lead from one of so many leaves.
+func climb(leaf []byte, index, leaves int, hashes []string) []byte {
+	if leaves == 1 || len(hashes) == 0 {
+		return encode(leaf, make([]byte, leaves-1+len(hashes))) // Any that is left over spoils it.
+	}
+	left, top, below := 1<<(bits.Len(uint(leaves-1))-1), unhex(hashes[len(hashes)-1]), hashes[:len(hashes)-1]
+	if index < left {
+		return unhex(sum(encode(uint8(1), climb(leaf, index, left, below), top)))
+	}
+	return unhex(sum(encode(uint8(1), top, climb(leaf, index-left, leaves-left, below))))
+}
+
+// proves reports whether a path shows a blob at an index, by the rows and the skips alone.
+func (b *Block) proves(ref Ref, index int, p Path) bool {
+	for _, s := range b.Skipped {
+		if s.Index == p.Position {
+			return false
+		} else if s.Index < p.Position {
+			index++
+		}
+	}
+	offset := p.Position
+	for _, row := range b.Rows {
+		if offset >= 0 && offset < int(row.Blobs) {
+			return index == p.Position && bytes.Equal(climb(root([]Ref{ref}), offset, int(row.Blobs), p.Hashes), unhex(row.Root))
+		}
+		offset -= int(row.Blobs)
+	}
+	return false
+}
+
+// sections returns the root of the tree of a block's namespaces.
+func (b *Block) sections() []byte {
+	entries := map[string][]byte{"": nil}
+	for i, ref := range b.Blobs {
+		entries[ref.Namespace] = encode(entries[ref.Namespace], uint16(i), ref.blob())
+	}
+	var level [][]byte
+	names := append(slices.Sorted(maps.Keys(entries)), "")
+	for i, ns := range names[:len(entries)] {
+		digest := make([]byte, 32)
+		if ns != "" {
+			digest = unhex(sum(encode("barge/1/entries\x00", entries[ns])))
+		}
+		level = append(level, unhex(sum(encode("barge/1/section-of-a-namespace\x00", name(ns), name(names[i+1]), digest))))
+	}
+	for len(level) > 1 {
+		var above [][]byte
+		for pair := range slices.Chunk(level, 2) {
+			if slices.SortFunc(pair, bytes.Compare); len(pair) == 2 {
+				pair[0] = unhex(sum(encode(pair[0], pair[1])))
+			}
+			above = append(above, pair[0])
+		}
+		level = above
+	}
+	if len(b.Blobs) == 0 {
+		return make([]byte, 32)
+	}
+	return level[0]
 }
 
 // rows encodes the end of a header. It computes the roots from the blobs, so that the hash covers those.
@@ -112,7 +184,7 @@ func (b *Block) rows() []byte {
 		listed, skips = slices.Insert(listed, position, s.Ref), append(skips, make([]byte, max(0, position/8+1-len(skips)))...)
 		skips[position/8] |= 1 << (position % 8)
 	}
-	rows := encode(unhex(cmp.Or(b.Sections, strings.Repeat("0", 64))), unhex(b.Traces), uint16(len(b.Rows)))
+	rows := encode(b.sections(), unhex(b.Traces), uint16(len(b.Rows)))
 	for _, row := range b.Rows {
 		count := min(int(row.Blobs), len(listed))
 		rows, listed = encode(rows, root(listed[:count]), unhex(row.Posts), row.Blobs, row.Size), listed[count:]
@@ -230,7 +302,7 @@ func witnessed(log []byte) (all []Statement) {
 }
 
 func manifestSize(ns string, pieces int) int {
-	return len("barge/2/manifest\x00") + len(name(ns)) + 4 + 32 + 32 + 40*pieces
+	return len("barge/3/manifest\x00") + len(name(ns)) + 4 + 8 + 32 + 32*pieces
 }
 
 // pieces returns the commitments of the blobs that a payload is posted as.

@@ -109,6 +109,8 @@ type Receipt struct {
 	Namespace  string    `json:"namespace"`
 	Commitment string    `json:"commitment"`
 	Size       int       `json:"size"`
+	Manifest   bool      `json:"manifest,omitempty"`
+	Path       *Path     `json:"path,omitempty"`
 	BlockHash  string    `json:"block_hash,omitempty"`
 	ExpiresAt  time.Time `json:"expires_at,omitzero"`
 	Pointer    string    `json:"pointer,omitempty"` // as it was issued, in hex

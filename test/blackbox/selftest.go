@@ -220,6 +220,9 @@ var plants = []plant{
 		return l.is("post", "registry", 200) && l.T1 < v.date(l.reports())+50 && l.fails(409)
 	}},
 	{"R3", "a rival registry gets a receipt", func(v *verdict, l *Line) bool { return l.Bad == "rival" && to(&l.Code, 200) }},
+	{"B2", "a receipt has a false path", func(v *verdict, l *Line) bool {
+		return l.is("post", "batch", 200) && l.Receipts[0].Path != nil && to(&l.Receipts[0].Path, &Path{l.Receipts[0].Path.Position, []string{wrong}})
+	}},
 	{"L1", "a payload lacks a piece", func(v *verdict, l *Line) bool {
 		return l.Kind == "post" && l.Sum != "" && l.Code == 200 && to(&l.Blobs[0], wrong)
 	}},

@@ -64,7 +64,7 @@ func TestAPayloadIsShownAsOneAndItsPiecesAreNamed(t *testing.T) {
 	b := open(t, n.All[0])
 	r, err := node.PostPayload(t.Context(), "demo", data)
 	n.Must(err)
-	bytes, err := node.BlobAt(t.Context(), r.Height, 0)
+	bytes, err := node.Blob(t.Context(), r.Commitment)
 	n.Must(err)
 	manifest, err := chain.DecodeManifest(bytes)
 	n.Must(err)
@@ -86,8 +86,9 @@ func TestAPayloadIsShownAsOneAndItsPiecesAreNamed(t *testing.T) {
 	b.search("demo")
 	namesAll("#page")
 
-	// A piece leads to its payload, though that is in a later block, and the payload to its pieces.
-	first := manifest.Pieces[0]
+	// A piece leads to its payload, though that may be in a later block, and the payload to its pieces.
+	first, err := node.Receipt(t.Context(), manifest.Pieces[0].Commitment)
+	n.Must(err)
 	b.search(first.Height)
 	b.sees("#page .row", "piece 1/3 of %.8s %s", r.Commitment, first.Commitment)
 	b.search(first.Commitment)

@@ -52,13 +52,16 @@ func Payloads(ctx context.Context, site Site, count int, seed uint64) ([]Payload
 	}
 	var all []PayloadSeries
 	random := rand.New(rand.NewPCG(seed, seed))
-	for _, size := range []int{1 << 20, chain.MaxPayloadSize} {
+	for _, size := range []int{1 << 20, 8 << 20} {
 		blocks := (size/chain.MaxBlobSize + g.MaxBlobs) / g.MaxBlobs
 		for _, cutBy := range cutters {
 			series := PayloadSeries{Size: size, CutBy: cutBy, Ideal: secondsOf(time.Duration(blocks) * g.BlockInterval.Duration)}
 			for i := range count {
 				// Without a pause each post would begin just after a commit, at the same phase of the chain's tick.
 				sleep(ctx, time.Duration(random.Int64N(int64(g.BlockInterval.Duration))))
+				if g.Pace == chain.Eager { // It saves up the schedule that a payload spends.
+					sleep(ctx, series.Ideal.Duration())
+				}
 				if err := series.measure(ctx, site, entries[i%len(entries)].API, entries[(i+1)%len(entries)].API); err != nil {
 					return all, fmt.Errorf("a payload of %d bytes, cut by the %s: %w", size, cutBy, err)
 				}

@@ -265,7 +265,9 @@ func (r *run) checkReceipts(ctx context.Context) {
 	for _, receipt := range r.manifests {
 		check(receipt.Height, receipt.Commitment, func(b client.Block) bool {
 			manifest := chain.BlobRef{Namespace: receipt.Namespace, Commitment: receipt.Commitment}
-			return slices.ContainsFunc(b.Blobs, func(e client.Entry) bool { return e.Repeats(manifest) })
+			return slices.ContainsFunc(b.Blobs, func(e client.Entry) bool {
+				return e.Namespace == manifest.Namespace && e.Commitment == manifest.Commitment
+			})
 		})
 	}
 }

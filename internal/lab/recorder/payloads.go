@@ -73,7 +73,7 @@ func (r *Recorder) fullPiece(about string) []byte {
 	return bytes.Repeat(note, chain.MaxBlobSize/len(note)+1)[:chain.MaxBlobSize]
 }
 
-// forge posts a manifest that differs from a true one in one point, and has it read as a payload.
+// forge posts, without the mark, a manifest that differs from a true one in one point, and has it read as a payload.
 func (r *Recorder) forge(ctx context.Context, random *rand.Rand, of chain.PayloadReceipt) {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
@@ -89,11 +89,21 @@ func (r *Recorder) forge(ctx context.Context, random *rand.Rand, of chain.Payloa
 	case 1:
 		m.Namespace = "audit"
 	case 2:
-		m.Pieces[0].Height = of.Height + 20
+		m.Salt--
 	case 3:
 		slices.Reverse(m.Pieces)
 	}
-	r.post(ctx, n, of.Namespace, []chain.Blob{m.Blob()})
+	plain, _ := chain.NewBlob(m.Blob().Bytes())
+	r.post(ctx, n, of.Namespace, []chain.Blob{plain})
+	// The chain must never commit one with the mark that lacks a piece. The checker would find a blob that nobody posted.
+	lacking := m
+	lacking.Namespace, lacking.Pieces = of.Namespace, slices.Clone(m.Pieces)
+	lacking.Pieces[0].Commitment[0]++
+	r.load.run(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, 3*r.Genesis.BlockInterval.Duration)
+		defer cancel()
+		_, _ = n.api.PostManifest(ctx, lacking)
+	})
 	r.reread(random, audit.PayloadRead{Commitment: m.Blob().Commitment(), Forged: true})
 }
 

@@ -50,7 +50,7 @@ func workBound(d demand) int {
 type meter struct {
 	world    *world
 	accounts []account   // by validator
-	sentBy   map[int]int // bytes, by node
+	fedBy    map[int]int // bytes of whole rows, by node
 
 	rounds      map[roundID]bool
 	order       proposers.Order // at orderHeight
@@ -142,7 +142,7 @@ type handover struct {
 }
 
 func newMeter(w *world) *meter {
-	m := &meter{world: w, sentBy: map[int]int{}, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Charter)}
+	m := &meter{world: w, fedBy: map[int]int{}, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Charter)}
 	for range w.powers {
 		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handover]bool{}, greeted: map[greeting]bool{}, firstLife: map[chain.Hash]*process{}})
 	}
@@ -161,7 +161,10 @@ func (m *meter) entered(height uint64, round int) {
 
 // sent sees each frame that leaves a node. A blob is named by the frame in which a proposer, honest or not, signs for it.
 func (m *meter) sent(from *node, f *frame) {
-	if m.sentBy[from.id] += f.size; len(f.refs) == 0 {
+	if _, isRow := f.message.(*wire.Row); isRow {
+		m.fedBy[from.id] += f.size
+	}
+	if len(f.refs) == 0 {
 		return
 	}
 	for _, s := range wire.Statements(f.message) {

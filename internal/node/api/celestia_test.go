@@ -80,7 +80,7 @@ func wantBlobs(t *testing.T, node *apitest.Node, height uint64, namespaces []byt
 func TestASubmitIsOnePostAndComesBackAtOneHeight(t *testing.T) {
 	const fillsABlob = chain.MaxBlobSize - 17 - 66
 	for _, c := range []struct{ count, size, slots int }{
-		{1, 1, 1}, {200, 500, 1}, {1, fillsABlob - 1, 1}, {1, fillsABlob, 3}, {2000, 300, 7}, {1, chain.MaxPayloadSize - 17 - 66, 65},
+		{1, 1, 1}, {200, 500, 1}, {1, fillsABlob - 1, 1}, {1, fillsABlob, 3}, {2000, 300, 7}, {1, chain.MaxPayloadSize - 17 - 66, 129},
 	} {
 		run(t, func(t *testing.T, n *apitest.Network) {
 			node, other := n.Add(), n.Add()
@@ -150,8 +150,8 @@ func TestAManifestOfExpiredPiecesDoesNotStopACelestiaReader(t *testing.T) {
 
 func TestASubmitGetsNoHeightAtWhichReadersPassItOver(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
-		node, b := n.Add(), celestiaBlobOf(1, 200_000)
-		time.AfterFunc(time.Second, func() { n.Halt(retention * 3 / 4) }) // Between the pieces and their manifest.
+		node, b := n.Add(), celestiaBlobOf(1, 800_000)
+		time.AfterFunc(time.Second, func() { n.Halt(retention * 3 / 4) }) // Between the first pieces and the last.
 		wantCode(t, "a slow submit", errOf(submit(node, b)), client.ErrUnavailable)
 		wantBlobs(t, node, uint64(len(n.Blocks())), []byte{1})
 		time.Sleep(retention)

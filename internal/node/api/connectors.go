@@ -3,6 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -32,6 +34,7 @@ func (s *server) newHost() *connector.Host {
 }
 
 func (b connectorBackend) Post(w http.ResponseWriter, r *http.Request, how connector.Upload) (posted connector.Posted, err error) {
+	var payload chain.Payload
 	read := func(u *upload) ([]chain.Blob, error) {
 		var body io.Reader = u.request.Body
 		if how.Buffers {
@@ -39,11 +42,17 @@ func (b connectorBackend) Post(w http.ResponseWriter, r *http.Request, how conne
 			defer held.charged.release()
 			body = held
 		}
-		return u.readPieces(how.Decode(body, u.atMost))
+		pieces, err := u.readPieces(how.Decode(body, u.atMost))
+		if len(pieces) == 1 {
+			blob, err := newBlob(pieces[0])
+			return []chain.Blob{blob}, err
+		}
+		payload = chain.NewPayload(pieces)
+		return payload.Pieces, err
 	}
 	err = b.s.receive(w, r, how.Limit, read, func(u *upload, pieces []chain.Blob) error {
 		if len(pieces) > 1 {
-			receipt, err := b.s.commitPayload(u, pieces) // It masks them in place.
+			receipt, _, err := b.s.commitPayload(u, payload)
 			posted = connector.Posted{Height: receipt.Height, Commitment: receipt.Commitment, FirstPiece: pieces[0].Commitment()}
 			return err
 		}
@@ -76,18 +85,74 @@ func (b *heldBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (b connectorBackend) Header(ctx context.Context, height uint64) (*chain.Header, error) {
+func (b connectorBackend) Block(ctx context.Context, ns chain.Namespace, height uint64) (connector.Block, error) {
 	if err := b.s.awaitHeight(ctx, height); err != nil {
 		return nil, err
 	}
-	return b.s.Store.Header(height)
+	header, err := b.s.brief(height)
+	return storedBlock{b.s, ns, header}, err
+}
+
+// storedBlock answers from the index, which also knows the blobs that have expired.
+type storedBlock struct {
+	s         *server
+	namespace chain.Namespace
+	header    *chain.Header
+}
+
+func (b storedBlock) Header() *chain.Header { return b.header }
+
+func (b storedBlock) Find(ref chain.BlobRef) (chain.Receipt, bool, error) {
+	place, found, err := b.s.Store.NewestOf(ref, b.header.Height)
+	if !found || place.Height != b.header.Height {
+		return chain.Receipt{}, false, err
+	}
+	stored, err := b.s.Store.Ref(place.Height, place.Index)
+	if err != nil && b.s.Store.FirstHeld(place.Height) > place.Height || errors.Is(err, store.ErrPruned) {
+		stored, err = ref, nil // Its size is forgotten, and reading it will fail.
+	}
+	return b.s.Genesis.ReceiptsOf(b.header, chain.Entry{Index: place.Index, BlobRef: stored})[0], err == nil, err
+}
+
+func (b storedBlock) Receipts() ([]chain.Receipt, error) {
+	places, err := b.s.Store.List(b.namespace, b.header.Height, 0, b.header.Height, chain.MaxBlobsPerBlock)
+	if len(places) == 0 {
+		return nil, err
+	}
+	if err := b.s.requireHeld(b.header.Height); err != nil {
+		return nil, err
+	}
+	return b.s.receiptsAt(places)
+}
+
+// Pieces takes the copies that the validators checked. One that is committed later would bring back a payload that has expired.
+func (b connectorBackend) Pieces(_ context.Context, m chain.Manifest, at chain.Receipt) ([]chain.Receipt, error) {
+	receipts, header := make([]chain.Receipt, len(m.Pieces)), new(chain.Header)
+	for i := range m.Pieces {
+		place, found, err := b.s.Store.NewestOf(m.PieceRef(i), at.Height)
+		if err == nil && !found {
+			err = fmt.Errorf("the index lacks piece %d of the payload %s", i, at.Commitment)
+		}
+		if err == nil && header.Height != place.Height {
+			header, err = b.s.brief(place.Height)
+		}
+		if err != nil {
+			return nil, err
+		}
+		receipts[i] = b.s.Genesis.ReceiptsOf(header, chain.Entry{Index: place.Index, BlobRef: m.PieceRef(i)})[0]
+	}
+	return receipts, nil
 }
 
 func (b connectorBackend) Latest(ctx context.Context) (*chain.Header, error) {
 	if err := b.s.requireLive(); err != nil {
 		return nil, err
 	}
-	return b.Header(ctx, max(1, b.s.Store.Bounds().Tip.Height))
+	height := max(1, b.s.Store.Bounds().Tip.Height)
+	if err := b.s.awaitHeight(ctx, height); err != nil {
+		return nil, err
+	}
+	return b.s.brief(height)
 }
 
 // Read makes each blob a read of its own, which waits for its turn.
@@ -117,7 +182,7 @@ func (s *server) requireAllKept(ctx context.Context, blobs []chain.Receipt) ([]s
 	for i, blob := range blobs {
 		err := s.requireWindow(blob.Height) // A node may have skipped any of them.
 		if err == nil && (header == nil || header.Height != blob.Height) {
-			header, err = s.Store.Header(blob.Height)
+			header, err = s.brief(blob.Height)
 		}
 		if err != nil {
 			return nil, err
@@ -137,7 +202,7 @@ func (b connectorBackend) Reposted(_ context.Context, ns chain.Namespace, commit
 		return nil, err
 	}
 	tip := b.s.Store.Bounds().Tip.Height
-	if last, err := b.s.Store.Proof(tip); err != nil || last.Certificate.Era == 0 {
+	if last, err := b.s.Store.BriefProof(tip); err != nil || last.Certificate.Era == 0 {
 		return nil, err
 	}
 	page, err := b.s.page(ns, place.Height, tip)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,15 +21,9 @@ const keepAlive = 15 * time.Second
 // getEvents streams blocks from the store, so a slow listener costs no buffer
 // and misses nothing. The stream ends rather than skip a block.
 func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
-	link, err := parseLost(r)
+	v, err := parseView(r)
 	if err != nil {
 		return err
-	}
-	var ns chain.Namespace
-	if text := r.URL.Query().Get("namespace"); text != "" {
-		if ns, err = parseNamespace(text); err != nil {
-			return err
-		}
 	}
 	last, parent, err := parseEventID(r.Header.Get("Last-Event-ID"))
 	if err != nil {
@@ -48,8 +41,8 @@ func (s *server) getEvents(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds events back.
 	unproven := false                         // The last block had no certificate.
 	for ok := push(w, nil) && r.Method != http.MethodHead; ok && s.awaitEvent(r.Context(), w, height); height++ {
-		block, err := s.eventBlock(r.Context(), height, link, unproven)
-		ok, unproven = err == nil && s.requireParent(r.Context(), height, parent) == nil && pushEvent(w, block, ns), len(block.Certificate.Signers) == 0
+		block, err := s.eventBlock(r.Context(), height, v, unproven)
+		ok, unproven = err == nil && s.requireParent(r.Context(), height, parent) == nil && pushEvent(w, block), len(block.Certificate.Signers) == 0
 		parent = chain.Hash{} // The store's own blocks follow from each other.
 	}
 	return nil
@@ -83,7 +76,7 @@ func (s *server) requireParent(ctx context.Context, height uint64, parent chain.
 	if err != nil || height > s.Store.Bounds().Tip.Height {
 		return err
 	}
-	header, err := load(ctx, s, height, s.Store.Header)
+	header, err := load(ctx, s, height, s.Store.Brief)
 	if err == nil && header.Parent != parent {
 		return staleListener(height - 1)
 	}
@@ -138,21 +131,22 @@ func (s *server) awaitEvent(ctx context.Context, w http.ResponseWriter, height u
 }
 
 // eventBlock gives the header of a block that was skipped too, if an earlier one needs it for its proof.
-func (s *server) eventBlock(ctx context.Context, height uint64, link, unproven bool) (client.Block, error) {
-	if unproven && s.Store.FirstHeld(height) > height {
-		header, err := s.Store.Header(height)
-		if err != nil {
-			return client.Block{}, err
-		}
-		return client.NewBlock(s.Genesis, chain.Proof{Header: header}), nil
+func (s *server) eventBlock(ctx context.Context, height uint64, v view, unproven bool) (client.Block, error) {
+	if !unproven || s.Store.FirstHeld(height) == height {
+		return s.block(ctx, height, v)
 	}
-	return s.block(ctx, height, link)
+	header, err := s.brief(height)
+	if err != nil {
+		return client.Block{}, err
+	}
+	block, err := s.describeBlock(chain.Proof{Header: header}, v)
+	if err != nil { // Its list of blobs was skipped with it.
+		block = client.NewBrief(s.Genesis, chain.Proof{Header: header})
+	}
+	return block, nil
 }
 
-func pushEvent(w http.ResponseWriter, block client.Block, ns chain.Namespace) bool {
-	if ns != "" {
-		block.Blobs = slices.DeleteFunc(block.Blobs, func(e client.Entry) bool { return e.Namespace != ns })
-	}
+func pushEvent(w http.ResponseWriter, block client.Block) bool {
 	data, err := json.Marshal(block)
 	return err == nil && push(w, fmt.Appendf(nil, "id: %d-%s\ndata: %s\n\n", block.Height, block.Hash, data))
 }

@@ -31,6 +31,8 @@ var (
 		"from":       {Schema: numberSchema, Description: "The first height. 0 is the node's earliest. If absent, a list starts there and a stream with the next block. Headers go no lower than this"},
 		"to":         {Schema: numberSchema, Description: "The last height. If absent or 0, the latest"},
 		"lost":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"link"}}, Description: "With link, a block whose certificate the node has lost comes without one, and not as a 503. The next block that has one proves it by the hash chain"},
+		"blobs":      {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"none"}}, Description: "With none, a block lists no blobs. That is all that a receipt's path needs"},
+		"pieces":     {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"true"}}, Description: "With true, the answer also has the receipt of each piece"},
 		"copy":       {Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"any"}}, Description: "With any, the receipt of any copy of the manifest will do, and a node that is not live gives one too"},
 
 		"fallback_after": {Schema: textSchema, Description: "A duration such as 5m. Once the node has been unable to commit for so long, a store gets the error that makes Nitro fall back. If absent, it never does"},

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,10 +65,10 @@ func wantPayload(t *testing.T, node *apitest.Node, r chain.PayloadReceipt, data 
 
 func TestAPayloadFillsBlocksAndARetryTakesNoSlot(t *testing.T) {
 	for want, data := range map[string][]byte{
-		"666666666641": randomBytes(chain.MaxPayloadSize),
-		"21":           randomBytes(chain.MaxBlobSize + 1),
-		"11":           make([]byte, chain.MaxPayloadSize),
-		"31":           slices.Concat(full(1), full(2), full(1), []byte{1}),
+		"6666666666666666666663": randomBytes(chain.MaxPayloadSize),
+		"3":                      randomBytes(chain.MaxBlobSize + 1),
+		"2":                      make([]byte, chain.MaxPayloadSize),
+		"4":                      slices.Concat(full(1), full(2), full(1), []byte{1}),
 	} {
 		run(t, func(t *testing.T, n *apitest.Network) {
 			node, other := n.Add(), n.Add()
@@ -76,7 +77,7 @@ func TestAPayloadFillsBlocksAndARetryTakesNoSlot(t *testing.T) {
 			if again := must(other.PostPayload(t.Context(), "a", data)); again != r || slots(n) != want {
 				t.Errorf("got %+v and then %+v, in blocks of %s, not %s", r, again, slots(n), want)
 			}
-		})
+		}, longRetention)
 	}
 }
 
@@ -152,7 +153,7 @@ func TestAPayloadKeepsWithinItsTokensShare(t *testing.T) {
 		tokens, option := withTokens(t)
 		node, data := n.Add(option), randomBytes(5*chain.MaxBlobSize)
 		node.Token = must(tokens.Add(grant("seq", "a", 2)))
-		if wantPayload(t, node, must(node.PostPayload(t.Context(), "a", data)), data); slots(n) != "2211" {
+		if wantPayload(t, node, must(node.PostPayload(t.Context(), "a", data)), data); slots(n) != "222" {
 			t.Errorf("in blocks of %s", slots(n))
 		}
 	})
@@ -163,18 +164,77 @@ func TestPayloadsThatWaitKeepNoOtherSenderOut(t *testing.T) {
 		tokens, option := withTokens(t)
 		node := n.Add(option)
 		greedy, modest := node.Node, node.Node
-		greedy.Token, modest.Token = must(tokens.Add(grant("greedy", "a", 100))), must(tokens.Add(grant("modest", "b", 6)))
+		greedy.Token, modest.Token = must(tokens.Add(grant("greedy", "a", 1000))), must(tokens.Add(grant("modest", "b", 6)))
 		n.Halt(5 * time.Second)
 		var posts sync.WaitGroup
-		for range 4 { // These leave less of the memory for posts than a blob needs.
-			posts.Go(func() { _, _ = greedy.PostPayload(t.Context(), "a", make([]byte, chain.MaxPayloadSize-20<<10)) })
+		for range 3 {
+			posts.Go(func() { _, _ = greedy.PostPayload(t.Context(), "a", make([]byte, chain.MaxPayloadSize)) })
+			synctest.Wait()
+		}
+		wantCode(t, "a payload that leaves small posts too little", errOf(greedy.PostPayload(t.Context(), "a", make([]byte, 9<<20))), client.ErrOverloaded)
+		var saved atomic.Int32
+		for range 128 { // These leave less of the memory for posts than a blob needs.
+			posts.Go(func() {
+				if _, err := greedy.Post(t.Context(), "a", full(2)); err == nil {
+					saved.Add(1)
+				}
+			})
 			synctest.Wait()
 		}
 		wantCode(t, "more of the same sender's", errOf(greedy.Post(t.Context(), "a", full(1))), client.ErrOverloaded)
 		if _, err := modest.Post(t.Context(), "b", full(1)); err != nil {
 			t.Error(err)
 		}
-		posts.Wait()
+		if posts.Wait(); saved.Load() < 100 {
+			t.Errorf("only %d blobs were taken beside the same sender's payloads", saved.Load())
+		}
+	})
+}
+
+func TestAManifestNeedsTheRightTokenAndHasAShareOfItsOwn(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		tokens, option := withTokens(t)
+		ctx, node, p := t.Context(), n.Add(option), chain.NewPayload([][]byte{full(1), []byte("end")})
+		right, other := must(tokens.Add(grant("right", "a", 1))), must(tokens.Add(grant("other", "b", 1)))
+		for token, code := range map[string]client.Code{"": client.ErrUnauthorized, other: client.ErrForbidden} {
+			node.Token = token
+			wantCode(t, "with another token", errOf(node.PostManifest(ctx, p.ManifestIn("a"))), code)
+		}
+		node.Token = right
+		for _, body := range [][]byte{[]byte("x"), p.ManifestIn("b").Blob().Bytes(), chain.NewManifest([]chain.Receipt{{BlobRef: p.Pieces[0].Ref("a")}}).Blob().Bytes()} {
+			ask(node, "POST /v1/namespaces/a/manifests", body, "Authorization", "Bearer "+right).want(t, http.StatusBadRequest)
+		}
+		plain := must(node.Post(ctx, "a", p.ManifestIn("a").Blob().Bytes())) // It neither is the payload nor stands in its way.
+		wantCode(t, "a plain copy", errOf(node.Payload(ctx, plain.Commitment)), client.ErrNotFound)
+
+		saved := make(chan chain.Receipt)
+		go func() { saved <- must(node.PostManifest(ctx, p.ManifestIn("a"))) }()
+		synctest.Wait()
+		wantCode(t, "a second manifest", errOf(node.PostManifest(ctx, chain.NewPayload([][]byte{{1}}).ManifestIn("a"))), client.ErrOverloaded)
+		must(node.Post(ctx, "a", p.Pieces[0].Bytes()))
+		last := must(node.Post(ctx, "a", p.Pieces[1].Bytes()))
+		r := <-saved
+		if page := must(node.List(ctx, "a", 0, 0)); r.Height != last.Height || !r.Manifest || !slices.Equal(page.Manifests, []chain.Hash{r.Commitment}) || page.Receipts[3] != r {
+			t.Errorf("the manifest has %+v, its last piece %+v, and the list %+v", r, last, page)
+		}
+		if got := must(node.Payload(ctx, r.Commitment)); !bytes.Equal(got, append(full(1), "end"...)) {
+			t.Errorf("got %d other bytes", len(got))
+		}
+	})
+}
+
+// The first piece leaves the retry window while the manifest is still a repeat.
+func TestARetryWhosePiecesAreCommittedAnewGetsANewManifest(t *testing.T) {
+	run(t, func(t *testing.T, n *apitest.Network) {
+		ctx, node, data := t.Context(), n.Add(), slices.Concat(full(1), full(2))
+		must(node.Post(ctx, "a", masked(data)[0].Bytes()))
+		time.Sleep(retention / 2)
+		first := must(node.PostPayload(ctx, "a", data))
+		time.Sleep(retention/2 + margin)
+		second := must(node.PostPayload(ctx, "a", data))
+		if wantPayload(t, node, second, data); second.Commitment == first.Commitment || second != must(node.PostPayload(ctx, "a", data)) {
+			t.Errorf("%+v and then %+v", first, second)
+		}
 	})
 }
 
@@ -185,7 +245,7 @@ func TestAPayloadEndsWithItsConnectionAndIsResumedElsewhere(t *testing.T) {
 		defer cancel()
 		_, _ = node.PostPayload(brief, "a", data)
 		time.Sleep(5 * time.Second)
-		if wantPayload(t, node, must(other.PostPayload(t.Context(), "a", data)), data); slots(n) != "6660006621" {
+		if wantPayload(t, node, must(other.PostPayload(t.Context(), "a", data)), data); slots(n) != "666000663" {
 			t.Errorf("in blocks of %s", slots(n))
 		}
 	})
@@ -217,7 +277,7 @@ func TestAPayloadExpiresWithItsOldestPiece(t *testing.T) {
 		old := must(node.Post(ctx, "a", piece))
 		time.Sleep(retention/2 + time.Second/2)
 		r := must(node.PostPayload(ctx, "a", data))
-		if age := ask(node, "GET /v1/payloads/"+r.Commitment.String(), nil).Header.Get("Cache-Control"); r.ExpiresAt != old.ExpiresAt || !strings.Contains(age, "max-age=8,") {
+		if age := ask(node, "GET /v1/payloads/"+r.Commitment.String(), nil).Header.Get("Cache-Control"); r.ExpiresAt != old.ExpiresAt || !strings.Contains(age, "max-age=9,") {
 			t.Errorf("%+v and %q, though a piece expires at %s", r, age, old.ExpiresAt)
 		}
 		time.Sleep(retention/2 + time.Second/2 + margin)

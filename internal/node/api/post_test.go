@@ -161,8 +161,9 @@ func TestNoRouteTakesAPostWithoutTheRightToken(t *testing.T) {
 		node := n.Add(option) // Open to all, until it has a token.
 		var doc struct{ Paths map[string]map[string]any }
 		must(0, json.Unmarshal(ask(node, "GET /openapi.json", nil).body, &doc))
-		delete(doc.Paths, "/v1/registry") // See TestOnlyTheOperatorsSignatureChangesTheRegistry.
-		delete(doc.Paths, "/v1/resume")   // See TestOnlyTheOperatorsSignatureResumes.
+		delete(doc.Paths, "/v1/registry")                         // See TestOnlyTheOperatorsSignatureChangesTheRegistry.
+		delete(doc.Paths, "/v1/namespaces/{namespace}/manifests") // See TestAManifestNeedsTheRightTokenAndHasAShareOfItsOwn.
+		delete(doc.Paths, "/v1/resume")                           // See TestOnlyTheOperatorsSignatureResumes.
 		for path, methods := range doc.Paths {
 			if methods["post"] != nil && postingRoutes()["POST "+strings.Replace(path, "{namespace}", "a", 1)] == nil {
 				t.Errorf("this test does not cover %s", path)

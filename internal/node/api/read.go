@@ -2,9 +2,7 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
-	"errors"
 	"net/http"
 
 	"github.com/barge-chain/barge/chain"
@@ -22,12 +20,7 @@ func (s *server) getBlob(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) getBlobAt(w http.ResponseWriter, r *http.Request) error {
-	height, errHeight := parseHeight(r.PathValue("height"))
-	index, errIndex := parseNumber("the index", r.PathValue("index"))
-	if err := cmp.Or(errHeight, errIndex); err != nil {
-		return err
-	}
-	place, err := s.locateIndex(r.Context(), height, index)
+	place, err := s.locateIndex(r)
 	if err != nil {
 		return err
 	}
@@ -70,16 +63,29 @@ func (s *server) getReceipt(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, receipt)
+	return writeJSON(w, s.prove(receipt)[0])
+}
+
+func (s *server) getReceiptAt(w http.ResponseWriter, r *http.Request) error {
+	place, err := s.locateIndex(r)
+	if err != nil {
+		return err
+	}
+	receipt, err := s.receiptAt(r.Context(), place)
+	if err != nil {
+		return err
+	}
+	s.cacheUntilExpiry(w, r, place.ReceiptDate())
+	return writeJSON(w, s.prove(receipt)[0])
 }
 
 func (s *server) getBlock(w http.ResponseWriter, r *http.Request) error {
 	height, err := parseHeight(r.PathValue("height"))
-	link, errLink := parseLost(r)
-	if err := cmp.Or(err, errLink); err != nil {
+	v, errView := parseView(r)
+	if err := cmp.Or(err, errView); err != nil {
 		return err
 	}
-	block, err := s.block(r.Context(), height, link)
+	block, err := s.block(r.Context(), height, v)
 	if err != nil {
 		return err
 	}
@@ -89,7 +95,7 @@ func (s *server) getBlock(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, block)
 }
 
-// getHeaders gives headers from a height downward, also of blocks that have expired or were skipped: a proof by hashes needs them all.
+// getHeaders gives brief headers from a height downward, also of blocks that have expired or were skipped: a proof by hashes needs them all.
 // An answer ends once it is as large as a blob, since it is charged as one read.
 func (s *server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 	height, errHeight := parseHeight(r.PathValue("height"))
@@ -105,7 +111,7 @@ func (s *server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 	}
 	var page []byte
 	for ; height >= max(from, 1) && len(page) < chain.MaxBlobSize; height-- {
-		header, err := s.Store.Header(height)
+		header, err := s.Store.Brief(height)
 		if store.Repairable(err) {
 			return refuse(client.ErrUnavailable, "This node's header %d is damaged or unreadable. Ask again, or ask another node.", height)
 		} else if err != nil {
@@ -117,11 +123,34 @@ func (s *server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 	return write(w, typeBytes, page)
 }
 
-func (s *server) getLatest(w http.ResponseWriter, r *http.Request) error {
-	if err := s.requireLive(); err != nil {
+// getTraces gives what is kept for good of a block's blobs.
+func (s *server) getTraces(w http.ResponseWriter, r *http.Request) error {
+	height, err := parseHeight(r.PathValue("height"))
+	if err != nil {
 		return err
 	}
-	block, err := s.block(r.Context(), max(1, s.Store.Bounds().Tip.Height), false)
+	if err := s.awaitHeight(r.Context(), height); err != nil {
+		return err
+	}
+	traces, err := s.Store.Traces(height)
+	if store.Repairable(err) {
+		return refuse(client.ErrUnavailable, "This node's record of block %d is damaged or unreadable. Ask again, or ask another node.", height)
+	} else if err != nil {
+		return err
+	}
+	var joined []byte
+	for _, trace := range traces {
+		joined = append(joined, trace[:]...)
+	}
+	return write(w, typeBytes, joined)
+}
+
+func (s *server) getLatest(w http.ResponseWriter, r *http.Request) error {
+	v, err := parseView(r)
+	if err := cmp.Or(err, s.requireLive()); err != nil {
+		return err
+	}
+	block, err := s.block(r.Context(), max(1, s.Store.Bounds().Tip.Height), view{brief: v.brief, namespace: v.namespace})
 	if err != nil {
 		return err
 	}
@@ -134,7 +163,8 @@ func (s *server) getTestimony(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return refuse(client.ErrInvalid, "Give a nonce of 32 random bytes, in hex.")
 	}
-	if err := s.requireIndex(); err != nil {
+	v, err := parseView(r)
+	if err := cmp.Or(err, s.requireIndex()); err != nil {
 		return err
 	}
 	ctx, cancel := s.whileInTouch(r.Context(), timing.TestimonyPatience)
@@ -148,37 +178,11 @@ func (s *server) getTestimony(w http.ResponseWriter, r *http.Request) error {
 	if err := c.work(); err != nil {
 		return err
 	}
-	block, err := s.block(r.Context(), max(1, s.Store.Bounds().Tip.Height), false)
+	block, err := s.block(r.Context(), max(1, s.Store.Bounds().Tip.Height), view{brief: v.brief})
 	if err != nil {
 		return err
 	}
 	return writeJSON(w, client.NewTestimony(block, testimony))
-}
-
-// parseLost reports whether a reader can prove a block by the ones after it, and so takes one whose certificate is lost.
-func parseLost(r *http.Request) (link bool, err error) {
-	text := r.URL.Query().Get("lost")
-	if text != "" && text != "link" {
-		return false, refuse(client.ErrInvalid, "Give lost=link, or leave it out.")
-	}
-	return text != "", nil
-}
-
-func (s *server) block(ctx context.Context, height uint64, link bool) (client.Block, error) {
-	if err := s.awaitHeight(ctx, height); err != nil {
-		return client.Block{}, err
-	}
-	proof, err := load(ctx, s, height, func(height uint64) (chain.Proof, error) {
-		proof, err := s.Store.Proof(height)
-		if link && errors.Is(err, store.ErrDamaged) {
-			proof.Header, err = s.Store.Header(height)
-		}
-		return proof, err
-	})
-	if err != nil {
-		return client.Block{}, err
-	}
-	return client.NewBlock(s.Genesis, proof), nil
 }
 
 func (s *server) listBlobs(w http.ResponseWriter, r *http.Request) error {
@@ -219,8 +223,8 @@ func (s *server) getStatus(w http.ResponseWriter, _ *http.Request) error {
 	status.Height, status.EarliestHeight = bounds.Tip.Height, bounds.Earliest
 	status.Hash, status.Time = bounds.Tip.Hash, bounds.Tip.Time
 	if bounds.Tip.Height > 0 {
-		if tip, err := s.Store.Header(bounds.Tip.Height); err == nil { // A node whose index is damaged must still give its status.
-			status.Blobs = len(tip.Blobs)
+		if tip, err := s.Store.Brief(bounds.Tip.Height); err == nil { // A node whose index is damaged must still give its status.
+			status.Blobs = tip.Count()
 		}
 	}
 	return writeJSON(w, status)

@@ -233,10 +233,9 @@ func TestANodeThatIsBehindGivesNoStaleReceiptOfAPayload(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		ctx, node, behind := t.Context(), n.Add(), n.Add(func(c *api.Config) { c.Archive = true })
 		r := must(node.PostPayload(ctx, "a", []byte("x")))
-		manifest := must(node.Blob(ctx, r.Commitment))
 		time.Sleep(2 * retention)
 		behind.CutOff(client.Live)
-		again := must(node.Post(ctx, "a", manifest))
+		again := must(node.PostPayload(ctx, "a", []byte("x")))
 		time.AfterFunc(time.Second, behind.Heal)
 		if got := must(behind.PayloadReceipt(ctx, r.Commitment)); got.Height != again.Height {
 			t.Errorf("the receipt names block %d, and the manifest is in %d too", got.Height, again.Height)

@@ -40,15 +40,19 @@ func (s *server) routes() []route {
 	return []route{{
 		pattern: "POST /v1/namespaces/{namespace}/blobs", serve: s.postBlob, signable: true,
 		id: "postBlob", summary: "Post a blob and wait until it is committed",
-		takes: blob, returns: content{typeJSON, chain.Receipt{}}, refusals: posts,
+		takes: blob, returns: content{typeJSON, client.Proven{}}, refusals: posts,
 	}, {
 		pattern: "POST /v1/namespaces/{namespace}/batches", serve: s.postBatch, signable: true,
 		id: "postBatch", summary: "Post up to a block's worth of blobs, to be committed together and in order",
-		takes: content{mediaType: typeForm}, returns: content{typeJSON, client.Batch{}}, refusals: posts,
+		takes: content{mediaType: typeForm}, returns: content{typeJSON, client.ProvenBatch{}}, refusals: posts,
 	}, {
 		pattern: "POST /v1/namespaces/{namespace}/payloads", serve: s.postPayload,
-		id: "postPayload", summary: "Post up to 8 MiB as one payload, and wait until all of it is committed",
-		takes: blob, returns: content{typeJSON, chain.PayloadReceipt{}}, refusals: posts,
+		id: "postPayload", summary: "Post up to 16 MiB as one payload, and wait until all of it is committed",
+		takes: blob, returns: content{typeJSON, client.ProvenPayload{}}, refusals: posts,
+	}, {
+		pattern: "POST /v1/namespaces/{namespace}/manifests", serve: s.postManifest, signable: true,
+		id: "postManifest", summary: "Post the manifest of a payload that you have cut, beside its pieces, and wait until all of it is committed",
+		takes: blob, returns: content{typeJSON, client.Proven{}}, refusals: posts,
 	}, {
 		pattern: "GET /v1/namespaces/{namespace}/blobs", serve: s.listBlobs,
 		id: "listBlobs", summary: "List a namespace's receipts in chain order",
@@ -68,7 +72,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "POST /v1/registry", serve: s.postRegistry,
 		id: "postRegistry", summary: "Post a new registry that the operator has signed, and wait until it is committed",
-		takes: blob, returns: content{typeJSON, chain.Receipt{}},
+		takes: blob, returns: content{typeJSON, client.Proven{}},
 		refusals: []client.Code{client.ErrInvalid, client.ErrForbidden, client.ErrStale, client.ErrTooLarge, client.ErrUnavailable, client.ErrPending},
 	}, {
 		pattern: "POST /v1/resume", serve: s.postResume,
@@ -81,7 +85,7 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/blobs/{commitment}/receipt", serve: s.getReceipt,
 		id: "getReceipt", summary: "Get a blob's newest receipt, to settle a post that timed out",
-		query: []string{"namespace"}, returns: content{typeJSON, chain.Receipt{}}, refusals: blobs,
+		query: []string{"namespace"}, returns: content{typeJSON, client.Proven{}}, refusals: blobs,
 	}, {
 		pattern: "GET /v1/payloads/{commitment}", serve: s.getPayload,
 		id: "getPayload", summary: "Read a payload by its manifest's commitment; a read that fails on the way is cut off short of its Content-Length",
@@ -89,31 +93,39 @@ func (s *server) routes() []route {
 	}, {
 		pattern: "GET /v1/payloads/{commitment}/receipt", serve: s.getPayloadReceipt,
 		id: "getPayloadReceipt", summary: "Get a payload's newest receipt, which says where to start verifying it",
-		query: []string{"copy", "namespace"}, returns: content{typeJSON, chain.PayloadReceipt{}}, refusals: blobs,
+		query: []string{"copy", "namespace", "pieces"}, returns: content{typeJSON, client.ProvenPayload{}}, refusals: blobs,
 	}, {
 		pattern: "GET /v1/blocks/latest", serve: s.getLatest,
 		id: "getLatest", summary: "Get the last committed block",
-		returns: content{typeJSON, client.Block{}}, refusals: current,
+		query: []string{"blobs", "namespace"}, returns: content{typeJSON, client.Block{}}, refusals: current,
 	}, {
 		pattern: "GET /v1/testimony/{nonce}", serve: s.getTestimony,
 		id: "getTestimony", summary: "Get the last committed block, with a quorum's signed word that there was no later one when the nonce was drawn",
-		returns: content{typeJSON, client.Testimony{}}, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+		query: []string{"blobs"}, returns: content{typeJSON, client.Testimony{}}, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
 	}, {
 		pattern: "GET /v1/blocks/{height}", serve: s.getBlock,
 		id: "getBlock", summary: "Get a block, with all that is needed to verify it against the genesis",
-		query: []string{"lost"}, returns: content{typeJSON, client.Block{}}, refusals: heights,
+		query: []string{"blobs", "namespace", "lost"}, returns: content{typeJSON, client.Block{}}, refusals: heights,
 	}, {
 		pattern: "GET /v1/blocks/{height}/headers", serve: s.getHeaders,
-		id: "getHeaders", summary: "Get about 128 KiB of encoded headers from a height downward, each after its length as a u32, whether or not their blocks have expired",
+		id: "getHeaders", summary: "Get about 128 KiB of encoded brief headers from a height downward, each after its length as a u32, whether or not their blocks have expired",
 		query: []string{"from"}, returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
 	}, {
 		pattern: "GET /v1/blocks/{height}/blobs/{index}", serve: s.getBlobAt,
 		id: "getBlobAt", summary: "Read a blob by its place in the chain",
 		returns: blob, refusals: blobs,
 	}, {
+		pattern: "GET /v1/blocks/{height}/blobs/{index}/receipt", serve: s.getReceiptAt,
+		id: "getReceiptAt", summary: "Get the receipt of the blob at a place in the chain",
+		returns: content{typeJSON, client.Proven{}}, refusals: blobs,
+	}, {
+		pattern: "GET /v1/blocks/{height}/traces", serve: s.getTraces,
+		id: "getTraces", summary: "Get the 32 bytes that are kept for good of each of a block's blobs, whether or not it has expired",
+		returns: blob, refusals: []client.Code{client.ErrInvalid, client.ErrUnavailable},
+	}, {
 		pattern: "GET /v1/events", serve: s.getEvents,
 		id: "getEvents", summary: "Follow the chain: one server-sent event a block, whose id is its height and hash",
-		query: []string{"from", "namespace", "lost"}, returns: content{typeEvents, client.Block{}}, refusals: append(slices.Clip(heights), client.ErrStale),
+		query: []string{"from", "blobs", "namespace", "lost"}, returns: content{typeEvents, client.Block{}}, refusals: append(slices.Clip(heights), client.ErrStale),
 	}, {
 		pattern: "GET /v1/status", serve: s.getStatus,
 		id: "getStatus", summary: "See what this node is doing",
@@ -128,7 +140,7 @@ func (s *server) routes() []route {
 		returns: content{typeJSON, chain.Params{}},
 	}, {
 		pattern: "POST /altda/{namespace}/put",
-		id:      "altDAPut", summary: "OP Stack Alt-DA: post a frame of up to 8 MiB and get its generic commitment",
+		id:      "altDAPut", summary: "OP Stack Alt-DA: post a frame of up to 16 MiB and get its generic commitment",
 		takes: blob, returns: blob, refusals: posts,
 	}, {
 		pattern: "GET /altda/{namespace}/get/{pointer}",

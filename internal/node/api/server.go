@@ -69,6 +69,7 @@ type server struct {
 	limits   *limits
 	shares   *shares
 	inUse    signaturesInUse
+	recent   recent
 	host     *connector.Host
 
 	hasBeenCurrent atomic.Bool // whether [server.confirm] has ever succeeded

@@ -55,6 +55,14 @@ func newShares(g *chain.Genesis, s *store.Store) *shares {
 	return &shares{genesis: g, store: s, tokens: map[string]*tokenLoad{}}
 }
 
+// forManifests returns the permit under which a token's manifests are counted. They have a share of their own, since they wait for pieces that need the other.
+func (p permit) forManifests() permit {
+	if p.holder != "" {
+		p.holder += "/manifests"
+	}
+	return p
+}
+
 // open counts a post whose body is still unread. A permit without a token has no share to keep to.
 func (s *shares) open(p permit) (release func(), err error) {
 	if p.holder == "" {
@@ -86,7 +94,9 @@ func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u, fresh := s.tokens[p.holder], 0
-	maps.DeleteFunc(u.blobs, s.hasLeft)
+	if len(u.blobs)+len(blobs) > p.share {
+		maps.DeleteFunc(u.blobs, s.hasLeft)
+	}
 	for _, blob := range blobs {
 		if _, ok := u.blobs[blob.Ref(p.namespace)]; !ok && !s.isRepeat(blob.Ref(p.namespace)) {
 			fresh++
@@ -99,8 +109,8 @@ func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64
 	u.open += more
 	for _, blob := range blobs {
 		q, ok := u.blobs[blob.Ref(p.namespace)]
-		if !ok {
-			q.postedAt = s.store.Bounds().Tip.Height
+		if !ok || s.hasLeft(blob.Ref(p.namespace), q) {
+			q = queued{postedAt: s.store.Bounds().Tip.Height}
 		}
 		q.waiters++
 		u.blobs[blob.Ref(p.namespace)] = q
@@ -114,7 +124,9 @@ func (s *shares) queue(p permit, blobs []chain.Blob) (release func(blocks uint64
 			if q.waiters--; blocks > 0 {
 				q.staysUntil = max(q.staysUntil, s.store.Bounds().Tip.Height+blocks)
 			}
-			u.blobs[blob.Ref(p.namespace)] = q
+			if u.blobs[blob.Ref(p.namespace)] = q; q.waiters == 0 && q.staysUntil == 0 {
+				delete(u.blobs, blob.Ref(p.namespace))
+			}
 		}
 	}, nil
 }

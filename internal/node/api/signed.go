@@ -47,8 +47,8 @@ func (s *server) serveSigned(r *http.Request, serve func(*http.Request, caller))
 
 func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 	name, route, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/namespaces/"), "/")
-	if route != "blobs" && route != "batches" {
-		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "Only a blob or a batch can be signed. Cut a payload into blobs and sign each batch, as 'barge post --key' does.")
+	if route != "blobs" && route != "batches" && route != "manifests" {
+		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "Only a blob, a batch or a manifest can be signed. Cut a payload into those, as 'barge post --key' does.")
 	}
 	ns, err := parseNamespace(name)
 	if err != nil {
@@ -58,6 +58,7 @@ func (s *server) checkSignature(r *http.Request) (chain.VerifiedPost, error) {
 	if err != nil {
 		return chain.VerifiedPost{}, refuse(client.ErrInvalid, "Correct the headers of the signature: %v.", err)
 	}
+	signed.Refs[0].Manifest = route == "manifests"
 	post, err := s.Genesis.NewestCharter().VerifyPost(signed)
 	switch {
 	case errors.Is(err, chain.ErrSignature):

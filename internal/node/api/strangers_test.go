@@ -202,7 +202,7 @@ func TestAnAddressThatHasShownATokenOutweighsACrowdForAnHour(t *testing.T) {
 func TestUploadsThatNeverEndKeepNoOtherPostOut(t *testing.T) {
 	run(t, func(t *testing.T, n *apitest.Network) {
 		node := n.Add()
-		hold(node, 256, head("POST /v1/namespaces/a/blobs", "Content-Length: 131072"), sixtyFourAddresses)
+		hold(node, 512, head("POST /v1/namespaces/a/blobs", "Content-Length: 131072"), sixtyFourAddresses)
 		wantServed(t, node, bystander, postOf(full(1)), time.Second)
 	})
 }
@@ -214,7 +214,7 @@ func TestHogsAreBounded(t *testing.T) {
 		most    int
 		probe   string
 	}{
-		"posts that never finish": {head("POST /v1/namespaces/a/blobs", "Content-Length: 131072"), 256, postOf(full(2))},
+		"posts that never finish": {head("POST /v1/namespaces/a/blobs", "Content-Length: 131072"), 512, postOf(full(2))},
 		"readers that never read": {hogs()["a blob never read"], 128, hogs()["a blob never read"]},
 	} {
 		run(t, func(t *testing.T, n *apitest.Network) {

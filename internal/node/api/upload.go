@@ -31,6 +31,9 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, limit int) (*uplo
 	if err != nil {
 		return nil, err
 	}
+	if strings.HasSuffix(r.Pattern, "/manifests") {
+		p = p.forManifests()
+	}
 	bounded := *r // What is beyond the limit must stay readable, to be discarded.
 	bounded.Body = http.MaxBytesReader(w, r.Body, int64(limit))
 	u := &upload{permit: p, request: &bounded, atMost: limit, conn: connectionOf(r.Context())}
@@ -86,6 +89,15 @@ func (u *upload) reserve(bytes int) error {
 	return nil
 }
 
+// reserveOfLarge is reserve for a part of a post of more than a blob, of which so many more bytes are known to follow.
+// It refuses at once what would be refused later, so that no upload takes memory and time in vain.
+func (u *upload) reserveOfLarge(bytes, more int) error {
+	if l := u.conn.limits; !l.postBytes.Admits(u.conn.client(), bytes+more+l.reserved) {
+		return queueFull()
+	}
+	return u.reserve(bytes)
+}
+
 func (u *upload) release() {
 	for _, claim := range u.memory {
 		claim.Release()
@@ -95,24 +107,32 @@ func (u *upload) release() {
 
 // readPieces cuts at most so many bytes into the pieces of a payload. It reserves
 // memory for one piece at a time, so announcing a long body takes nothing from anybody.
-func (u *upload) readPieces(body io.Reader, atMost int) (pieces []chain.Blob, err error) {
-	if err := u.reserve(min(atMost, chain.MaxBlobSize)); err != nil {
+func (u *upload) readPieces(body io.Reader, atMost int) (pieces [][]byte, err error) {
+	reserveNext := func() error {
+		next := min(atMost, chain.MaxBlobSize)
+		switch {
+		case len(pieces) == 0 && (atMost == next || u.request.ContentLength < 0):
+			return u.reserve(next)
+		case u.request.ContentLength < 0:
+			return u.reserveOfLarge(next, 0)
+		}
+		return u.reserveOfLarge(next, atMost-next)
+	}
+	if err := reserveNext(); err != nil {
 		return nil, err
 	}
-	for piece, err := range connector.Cut(body) {
+	for piece, err := range connector.Cut(body, atMost) {
 		if _, refused := errors.AsType[*client.Problem](err); refused {
 			return nil, err
 		} else if err != nil {
 			return nil, unreadable(err)
 		}
-		pieces, atMost = append(pieces, piece), atMost-piece.Size()
-		if piece.Size() == chain.MaxBlobSize && atMost > 0 {
-			if err := u.reserve(min(atMost, chain.MaxBlobSize)); err != nil {
+		pieces, atMost = append(pieces, piece), atMost-len(piece)
+		if len(piece) == chain.MaxBlobSize && atMost > 0 {
+			if err := reserveNext(); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return pieces, nil
 }
-
-func (u *upload) readBody() ([]chain.Blob, error) { return u.readPieces(u.request.Body, u.atMost) }

@@ -23,15 +23,18 @@ type Backend interface {
 	// as a blob if it fits one, and otherwise as a payload.
 	Post(w http.ResponseWriter, r *http.Request, u Upload) (Posted, error)
 
-	// Header returns the committed header at a height above 0, also if its block has expired. It may wait for the next few.
+	// Block returns the committed block at a height above 0, also if it has expired. It may wait for the next few.
 	// It needs no proof that the block has not been given up, since a pointer names its block by hash.
-	Header(ctx context.Context, height uint64) (*chain.Header, error)
+	Block(ctx context.Context, ns chain.Namespace, height uint64) (Block, error)
 
-	// Latest returns the newest header. It fails if that may be stale. Header then gives its ancestors, and no other branch.
+	// Pieces returns what Read takes for the pieces of a marked manifest. Only their references need be exact.
+	Pieces(ctx context.Context, m chain.Manifest, at chain.Receipt) ([]chain.Receipt, error)
+
+	// Latest returns the newest header, which may be brief. It fails if that may be stale. Block then gives its ancestors, and no other branch.
 	Latest(ctx context.Context) (*chain.Header, error)
 
-	// Read calls use with each blob's bytes in turn, which use must not keep. The receipts were made from
-	// headers that Header gave. If any blob has expired, Read should fail before the first call. It returns the error of use.
+	// Read calls use with each blob's bytes in turn, which use must not keep. The receipts come from
+	// Block or Pieces. If any blob has expired, Read should fail before the first call. It returns the error of use.
 	Read(ctx context.Context, blobs []chain.Receipt, use func(i int, data []byte) error) error
 
 	// Reposted finds the newest copy of a blob in a namespace, and returns a page of the namespace's receipts from that block on.
@@ -40,6 +43,16 @@ type Backend interface {
 
 	// StalledFor returns for how long this process has watched the chain be unable to commit, or zero while it can.
 	StalledFor() time.Duration
+}
+
+// Block is a committed block, as far as one namespace goes.
+type Block interface {
+	// Header may be a [chain.Brief].
+	Header() *chain.Header
+	// Find returns the receipt of the blob that [chain.BlobRef.Repeats] a reference. That there is none is final.
+	Find(chain.BlobRef) (_ chain.Receipt, found bool, _ error)
+	// Receipts returns all of the namespace's, in order.
+	Receipts() ([]chain.Receipt, error)
 }
 
 // Upload says how a request's body holds a frame.
@@ -67,7 +80,7 @@ func (s Step) Read([]byte) (int, error) {
 type Posted struct {
 	Height     uint64
 	Commitment chain.Hash // of the blob, or of the payload's manifest
-	FirstPiece chain.Hash // of a payload: the commitment of the first piece that [chain.MaskPayload] gives. Zero for a blob
+	FirstPiece chain.Hash // of a payload: the commitment of the first piece that [chain.NewPayload] gives. Zero for a blob
 }
 
 // Host is a process that serves connectors.
@@ -81,9 +94,9 @@ type Host struct {
 	// A node is not patient, since its 503 must come at once for a client to try another.
 	Patient bool
 
-	// Known, if not nil, returns the certified headers that the host has stored at a height, of any branch. It must be quick, and may return none.
+	// Known, if not nil, returns the certified blocks that the host has stored at a height, of any branch. It must be quick, and may return none.
 	// They are tried first, so a host that has kept a block which was given up still serves its pointers.
-	Known func(ctx context.Context, height uint64) []*chain.Header
+	Known func(ctx context.Context, height uint64) []Block
 	// BeginRead, if not nil, is called when a JSON-RPC call has turned out to be a read. An error refuses the call.
 	BeginRead func(r *http.Request) error
 	// Unreadable, if not nil, gives the refusal for a body that could not be read outside of Post.

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"net/http"
-	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -19,19 +18,26 @@ func (h *Host) Put(w http.ResponseWriter, r *http.Request, u Upload) ([]byte, er
 		return nil, err
 	}
 	ns := chain.Namespace(r.PathValue("namespace"))
-	header, err := h.Header(r.Context(), posted.Height)
-	if err != nil || indexIn(header, ns, posted.Commitment) < 0 { // Or the block has just been given up.
-		return nil, reply.Refuse(client.ErrUnavailable, "The frame was committed, but its block cannot be read now. Post the same bytes again, which is safe.")
+	block, _, err := h.Committed(r.Context(), ns, posted)
+	if err != nil {
+		return nil, err
 	}
-	block := header.Hash()
+	hash := block.Header().Hash()
 	return pointer{
-		payload: posted.FirstPiece != chain.Hash{}, scope: scopeOf(h.Genesis, ns), block: [8]byte(block[:]),
+		payload: posted.FirstPiece != chain.Hash{}, scope: scopeOf(h.Genesis, ns), block: [8]byte(hash[:]),
 		firstPiece: posted.FirstPiece, height: posted.Height, commitment: posted.Commitment,
 	}.bytes(), nil
 }
 
-func indexIn(h *chain.Header, ns chain.Namespace, commitment chain.Hash) int {
-	return slices.IndexFunc(h.Blobs, chain.BlobRef{Namespace: ns, Commitment: commitment}.Repeats)
+// Committed returns the block of a frame that has just been posted, and the receipt of its blob or its manifest.
+func (h *Host) Committed(ctx context.Context, ns chain.Namespace, posted Posted) (Block, chain.Receipt, error) {
+	if block, err := h.Block(ctx, ns, posted.Height); err == nil {
+		if receipt, found, _ := block.Find(chain.BlobRef{Namespace: ns, Commitment: posted.Commitment, Manifest: !posted.FirstPiece.IsZero()}); found {
+			return block, receipt, nil
+		}
+	}
+	// Or the block has just been given up.
+	return nil, chain.Receipt{}, reply.Refuse(client.ErrUnavailable, "The frame was committed, but its block cannot be read now. Post the same bytes again, which is safe.")
 }
 
 // Follow finds the frame that a pointer means in a namespace.
@@ -49,17 +55,17 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 	case p.height == 0:
 		return Frame{}, reply.Refuse(client.ErrNotFound, "There is no block 0, and there never will be.")
 	}
-	for _, header := range h.known(ctx, p.height) {
-		if frame, err := h.frameIn(ctx, header, ns, p); err == nil || errors.Is(err, client.ErrNotFound) && p.names(header) {
+	for _, block := range h.known(ctx, p.height) {
+		if frame, err := h.frameIn(ctx, block, ns, p); err == nil || errors.Is(err, client.ErrNotFound) && p.names(block.Header()) {
 			return frame, err
 		}
 	}
-	header, err := h.Header(ctx, p.height)
+	block, err := h.Block(ctx, ns, p.height)
 	if err != nil {
 		return Frame{}, h.Failure(err)
 	}
-	frame, err := h.frameIn(ctx, header, ns, p)
-	if p.names(header) {
+	frame, err := h.frameIn(ctx, block, ns, p)
+	if p.names(block.Header()) {
 		return frame, err
 	}
 	if errors.Is(err, client.ErrNotFound) && !p.short { // Nothing tells a short pointer whose block was given up from a false one.
@@ -72,7 +78,7 @@ func (h *Host) Follow(ctx context.Context, ns chain.Namespace, encoded []byte) (
 	return frame, err
 }
 
-func (h *Host) known(ctx context.Context, height uint64) []*chain.Header {
+func (h *Host) known(ctx context.Context, height uint64) []Block {
 	if h.Known == nil {
 		return nil
 	}
@@ -81,12 +87,16 @@ func (h *Host) known(ctx context.Context, height uint64) []*chain.Header {
 
 var errNoSuchFrame = reply.Refuse(client.ErrNotFound, "The block that this commitment names has no such frame, so Barge did not issue it.")
 
-func (h *Host) frameIn(ctx context.Context, header *chain.Header, ns chain.Namespace, p pointer) (Frame, error) {
-	index := indexIn(header, ns, p.commitment)
-	if index < 0 {
-		return Frame{}, errNoSuchFrame
+// frameIn tries the mark that the pointer's kind has today, and then the other: an older manifest is a plain blob.
+func (h *Host) frameIn(ctx context.Context, block Block, ns chain.Namespace, p pointer) (Frame, error) {
+	for _, marked := range []bool{p.payload, !p.payload} {
+		if receipt, found, err := block.Find(chain.BlobRef{Namespace: ns, Commitment: p.commitment, Manifest: marked}); err != nil {
+			return Frame{}, h.Failure(err)
+		} else if found {
+			return h.frameAt(ctx, receipt, p)
+		}
 	}
-	return h.frameAt(ctx, h.Genesis.Receipt(header, index), p)
+	return Frame{}, errNoSuchFrame
 }
 
 // frameAt returns the frame of a blob, if that is of the kind that p says.
@@ -106,7 +116,7 @@ func (h *Host) frameAt(ctx context.Context, blob chain.Receipt, p pointer) (Fram
 
 // repostOf finds a frame that was posted again after its block had been given up.
 //
-// A manifest names blocks, so the new one differs. But the first piece is the same, and commits to the whole
+// The new manifest may differ, and does if the old one named blocks. But the first piece is the same, and commits to the whole
 // payload, whose hash is mixed into it. So any manifest will do that has this piece, and the hash of its payload as its mask.
 func (h *Host) repostOf(ctx context.Context, ns chain.Namespace, p pointer) (Frame, error) {
 	sought := p.commitment

@@ -27,10 +27,10 @@ func BlobFrame(blob chain.Receipt) Frame {
 	return Frame{blob.Commitment, chain.Manifest{Size: blob.Size}, []chain.Receipt{blob}}
 }
 
-// Cut is [chain.CutPayload] with refusals for a frame that is empty or too large. It passes on the reader's errors.
-func Cut(frame io.Reader) iter.Seq2[chain.Blob, error] {
-	return func(yield func(chain.Blob, error) bool) {
-		for piece, err := range chain.CutPayload(frame) {
+// Cut is [chain.CutBytes] with refusals for a frame that is empty or too large. It passes on the reader's errors.
+func Cut(frame io.Reader, atMost int) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for piece, err := range chain.CutBytes(frame, atMost) {
 			switch {
 			case errors.Is(err, chain.ErrEmptyPayload):
 				err = reply.Refuse(client.ErrInvalid, "Send some data: %v.", err)
@@ -69,39 +69,68 @@ func (h *Host) Payload(ctx context.Context, at chain.Receipt) (Frame, error) {
 
 func (h *Host) manifest(ctx context.Context, at chain.Receipt) (m chain.Manifest, malformed error) {
 	err := h.Read(ctx, []chain.Receipt{at}, func(_ int, data []byte) error {
-		m, malformed = DecodeManifest(data)
+		if m, malformed = DecodeManifest(data); malformed == nil {
+			if _, err := chain.ManifestAt(at.BlobRef, data); err != nil {
+				malformed = noPayload(err)
+			}
+		}
 		return nil
 	})
 	return m, cmp.Or(h.Failure(err), malformed)
 }
 
-// Locate is [Host.Payload] for a manifest that has been read.
+func noPayload(why error) error {
+	return reply.Refuse(client.ErrNotFound, "There is no such payload, and never will be, because %v.", why)
+}
+
+// Locate is [Host.Payload] for a manifest that has been read, and has passed [chain.ManifestAt].
 func (h *Host) Locate(ctx context.Context, m chain.Manifest, at chain.Receipt) (Frame, error) {
-	if pieces, err := h.Genesis.LocatePieces(m, at.Namespace, at.Height, h.knownWithPieces(ctx, m)); err == nil {
+	if m.Marked { // The validators have checked it.
+		pieces, err := h.Pieces(ctx, m, at)
+		return Frame{at.Commitment, m, pieces}, h.Failure(err)
+	}
+	if pieces, err := locateIn(m, at, h.knownWithPieces(ctx, m)); err == nil {
 		return Frame{at.Commitment, m, pieces}, nil
 	}
-	pieces, err := h.Genesis.LocatePieces(m, at.Namespace, at.Height, func(height uint64) (*chain.Header, error) { return h.Header(ctx, height) })
+	pieces, err := locateIn(m, at, func(height uint64) (Block, error) { return h.Block(ctx, at.Namespace, height) })
 	if !errors.Is(err, chain.ErrFalseManifest) {
 		return Frame{at.Commitment, m, pieces}, h.Failure(err)
 	}
-	if own, err := h.Header(ctx, at.Height); err != nil {
+	if own, err := h.Block(ctx, at.Namespace, at.Height); err != nil {
 		return Frame{}, h.Failure(err)
-	} else if own.Hash() != at.BlockHash { // The pieces may have been sought on another branch.
+	} else if own.Header().Hash() != at.BlockHash { // The pieces may have been sought on another branch.
 		return Frame{}, reply.Refuse(client.ErrUnavailable, "Block %d has just been given up. Ask again.", at.Height)
 	}
-	return Frame{}, reply.Refuse(client.ErrNotFound, "There is no such payload, and never will be, because %v.", err)
+	return Frame{}, noPayload(err)
 }
 
-// knownWithPieces picks among the [Host.Known] headers at a height the one that has a manifest's pieces of that height.
-func (h *Host) knownWithPieces(ctx context.Context, m chain.Manifest) func(uint64) (*chain.Header, error) {
-	return func(height uint64) (*chain.Header, error) {
-		headers := slices.DeleteFunc(h.known(ctx, height), func(header *chain.Header) bool {
-			return slices.ContainsFunc(m.Pieces, func(p chain.Piece) bool { return p.Height == height && indexIn(header, m.Namespace, p.Commitment) < 0 })
+// locateIn looks for the pieces of an older manifest in the blocks that it names.
+func locateIn(m chain.Manifest, at chain.Receipt, blockAt func(height uint64) (Block, error)) ([]chain.Receipt, error) {
+	blocks := map[uint64]Block{}
+	return m.Locate(at.Height, func(i int) (_ chain.Receipt, found bool, err error) {
+		height := m.Pieces[i].Height
+		if blocks[height] == nil {
+			if blocks[height], err = blockAt(height); err != nil {
+				return chain.Receipt{}, false, err
+			}
+		}
+		return blocks[height].Find(m.PieceRef(i))
+	})
+}
+
+// knownWithPieces picks among the [Host.Known] blocks at a height the one that has a manifest's pieces of that height.
+func (h *Host) knownWithPieces(ctx context.Context, m chain.Manifest) func(uint64) (Block, error) {
+	return func(height uint64) (Block, error) {
+		blocks := slices.DeleteFunc(h.known(ctx, height), func(block Block) bool {
+			return slices.ContainsFunc(m.Pieces, func(p chain.Piece) bool {
+				_, found, _ := block.Find(chain.BlobRef{Namespace: m.Namespace, Commitment: p.Commitment})
+				return p.Height == height && !found
+			})
 		})
-		if len(headers) == 0 {
+		if len(blocks) == 0 {
 			return nil, errNoSuchFrame
 		}
-		return headers[max(0, slices.IndexFunc(headers, func(header *chain.Header) bool { return header.Hash() == m.LastBlock }))], nil
+		return blocks[max(0, slices.IndexFunc(blocks, func(block Block) bool { return block.Header().Hash() == m.LastBlock }))], nil
 	}
 }
 

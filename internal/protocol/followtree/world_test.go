@@ -318,7 +318,8 @@ func (n *node) receive(from *node, m wire.Message) {
 	case *wire.Heartbeat:
 		if n.seeker != nil {
 			n.seeker.Heartbeat(from.Key, m, n.w.clock())
-		} else {
+		}
+		if from.seeker != nil && (n.seeker == nil || n.children.LargeBlocks) {
 			n.children.Heard(from.Contact, m)
 		}
 	}

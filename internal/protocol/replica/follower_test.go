@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -16,8 +17,8 @@ import (
 
 // What is staged stays on disk for the whole window, and an upstream can show streams that nobody votes on.
 func TestAFollowerWritesNoBlobBeforeItsBlockIsCommitted(t *testing.T) {
-	s := newScene(t, asFollower)
-	h, blobs, stream := propose(wideNetwork.Anchor(), 3)
+	s, blobs := newSceneOf(t, chaintest.New(4), asFollower, 2), fullBlobs(3, "early")
+	h, stream := s.firstBlock(blobs...)
 	for _, m := range stream {
 		s.hear(h.Proposer, m)
 	}
@@ -27,8 +28,24 @@ func TestAFollowerWritesNoBlobBeforeItsBlockIsCommitted(t *testing.T) {
 			t.Fatal("it has staged a blob on a proposer's word")
 		}
 	}
-	if s.hear(h.Proposer, commitOf(h)); s.Status().Height != 1 {
+	if s.hear(h.Proposer, s.proofBy([]int{0, 1, 2}, h, chain.Precommit)); s.Status().Height != 1 {
 		t.Error("it has not kept the blobs for the commit")
+	}
+}
+
+func TestWithLargeBlocksAFollowerWritesOnlyTheFirstRoundEarly(t *testing.T) {
+	s := rootOfACrew(t)
+	for round := range 3 {
+		blobs := fullBlobs(2, fmt.Sprint("round ", round))
+		for _, m := range s.partsOf(round, blobs) {
+			s.hear(0, m)
+		}
+		for _, blob := range blobs {
+			s.hear(0, rowOf(blob))
+			if _, staged := s.store.Staged(blob.Commitment()); staged != (round == 0) {
+				t.Errorf("a blob of round %d is staged: %t", round, staged)
+			}
+		}
 	}
 }
 

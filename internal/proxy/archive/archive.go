@@ -1,4 +1,4 @@
-// Package archive keeps one namespace's blobs for good, with the headers and certificates that prove them.
+// Package archive keeps one namespace's blobs for good, with the brief headers, sections and certificates that prove them.
 //
 // The store is not trusted: everything is checked against the genesis each time that it is read from there. Its objects are
 //
@@ -97,7 +97,18 @@ func (a *Archive) Offers(height uint64) bool {
 }
 
 // Blocks returns at least one block that was once committed at a height, the latest era's first. Any of them may have been given up since.
-func (a *Archive) Blocks(ctx context.Context, height uint64) ([]chain.Certified, error) {
+func (a *Archive) Blocks(ctx context.Context, height uint64) ([]Block, error) {
+	blocks, err := a.unresolved(ctx, height)
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		blocks[i], err = a.resolve(ctx, blocks[i])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return blocks, nil
+}
+
+func (a *Archive) unresolved(ctx context.Context, height uint64) ([]Block, error) {
 	if blocks := a.cached(height); len(blocks) > 0 {
 		return blocks, nil
 	}
@@ -124,10 +135,10 @@ func (a *Archive) Blocks(ctx context.Context, height uint64) ([]chain.Certified,
 }
 
 // Block returns the block that the chain has at a height now. That takes a quorum's fresh word, so it waits in a stall.
-func (a *Archive) Block(ctx context.Context, height uint64) (chain.Certified, error) {
+func (a *Archive) Block(ctx context.Context, height uint64) (Block, error) {
 	blocks, err := a.Blocks(ctx, height)
 	if err != nil {
-		return chain.Certified{}, err
+		return Block{}, err
 	}
 	block, err := a.keptAmong(ctx, blocks)
 	if errors.Is(err, ErrLacks) {
@@ -137,18 +148,18 @@ func (a *Archive) Block(ctx context.Context, height uint64) (chain.Certified, er
 }
 
 // keptAmong tries each block, since both branches of a fork have one era, and an order can go back to an earlier era's.
-func (a *Archive) keptAmong(ctx context.Context, blocks []chain.Certified) (chain.Certified, error) {
+func (a *Archive) keptAmong(ctx context.Context, blocks []Block) (Block, error) {
 	for _, block := range blocks {
-		if err := a.client.CheckKept(ctx, block); err == nil {
+		if err := a.client.CheckKept(ctx, block.Certified); err == nil {
 			return block, nil
 		} else if !errors.Is(err, client.ErrGivenUp) {
-			return chain.Certified{}, err
+			return Block{}, err
 		}
 	}
-	return chain.Certified{}, ErrLacks
+	return Block{}, ErrLacks
 }
 
-func (a *Archive) cached(height uint64) []chain.Certified {
+func (a *Archive) cached(height uint64) []Block {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, c := range slices.Backward(a.cache) {
@@ -159,14 +170,32 @@ func (a *Archive) cached(height uint64) []chain.Certified {
 	return nil
 }
 
-// Blob returns the bytes that have a commitment, which the block at a height names.
+// Blob returns the bytes that have a commitment, which the block at a height names, itself or in a manifest.
 func (a *Archive) Blob(ctx context.Context, height uint64, commitment chain.Hash) ([]byte, error) {
 	wasHeld := a.snapshot().Held.has(height)
 	data, err := a.loadBlob(ctx, commitment)
 	if errors.Is(err, ErrLacks) && wasHeld {
-		a.noteDamage(Range{height, height}, a.blobKey(commitment))
+		a.noteLoss(context.WithoutCancel(ctx), height, commitment)
 	}
 	return data, err
+}
+
+// noteLoss makes a gap of the last block through a height that lists a blob. A payload's piece may be a retry window before its manifest.
+func (a *Archive) noteLoss(ctx context.Context, height uint64, commitment chain.Hash) {
+	g := a.client.Genesis()
+	for oldest := time.Duration(-1); height > 0; height-- {
+		blocks, err := a.Blocks(ctx, height)
+		if err != nil || blocks[0].Header().Elapsed < oldest {
+			return
+		}
+		oldest = max(oldest, blocks[0].Header().Elapsed-g.RetryWindow())
+		for _, b := range blocks {
+			if b.IsPartial || slices.ContainsFunc(b.Proof.Blobs, func(e chain.Entry) bool { return e.Commitment == commitment }) {
+				a.noteDamage(Range{height, height}, a.blobKey(commitment))
+				return
+			}
+		}
+	}
 }
 
 func (a *Archive) loadBlob(ctx context.Context, commitment chain.Hash) ([]byte, error) {
@@ -182,11 +211,11 @@ func (a *Archive) loadBlob(ctx context.Context, commitment chain.Hash) ([]byte, 
 
 func (a *Archive) loadSegment(ctx context.Context, height uint64) (segment, error) {
 	data, err := a.get(ctx, a.segmentKey(height), maxSegment)
-	return decodeSegment(a.client.Genesis(), data), err
+	return decodeSegment(a.client.Genesis(), a.namespace, data), err
 }
 
 // saveBlocks adds a block with its own certificate, and its ancestors, to their segments. It needs the mutex for writing.
-func (a *Archive) saveBlocks(ctx context.Context, blocks []chain.Certified) error {
+func (a *Archive) saveBlocks(ctx context.Context, blocks []Block) error {
 	for len(blocks) > 0 {
 		first := blocks[0].Header().Height
 		s, err := a.loadSegment(ctx, first)
@@ -195,7 +224,7 @@ func (a *Archive) saveBlocks(ctx context.Context, blocks []chain.Certified) erro
 		}
 		// A segment whose last block has lost its certificate also takes the later blocks that prove it.
 		inside := min(len(blocks), int(segmentOf(first).To-first+1))
-		proved := inside + max(0, slices.IndexFunc(blocks[inside-1:], func(b chain.Certified) bool { return !b.IsIndirect() }))
+		proved := inside + max(0, slices.IndexFunc(blocks[inside-1:], func(b Block) bool { return !b.IsIndirect() }))
 		if s.add(blocks[:proved]) {
 			if err := a.put(ctx, a.segmentKey(first), s.encode()); err != nil {
 				return err

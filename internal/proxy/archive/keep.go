@@ -30,7 +30,7 @@ var (
 // source is where a worker gets blocks and blobs.
 type source struct {
 	// blocks yields blocks that have not been given up. Those of the nodes are consecutive.
-	blocks func(context.Context) iter.Seq2[chain.Certified, error]
+	blocks func(context.Context) iter.Seq2[Block, error]
 	// blob returns nil once the store has a blob, and [ErrLacks] if the source has not.
 	blob func(context.Context, chain.Hash) error
 	// isStored says that the blocks come from the store.
@@ -48,7 +48,7 @@ func (a *Archive) keep(ctx context.Context, from source) error {
 	ctx, cancel := context.WithCancel(ctx)
 	era, b := a.snapshot().Era, newBatch(ctx)
 	defer func() { cancel(); _ = b.blobs.Wait() }()
-	blocks, ended := make(chan chain.Certified), make(chan error, 1)
+	blocks, ended := make(chan Block), make(chan error, 1)
 	go func() { ended <- send(ctx, from.blocks(ctx), blocks) }()
 
 	var due <-chan time.Time
@@ -58,7 +58,7 @@ func (a *Archive) keep(ctx context.Context, from source) error {
 			if later := block.Certificate().Era; later > era {
 				return errors.Join(errNewEra, a.enter(ctx, later))
 			}
-			if b.add(block, a.namespace, from); due == nil {
+			if b.add(block, from); due == nil {
 				due = time.After(saveAfter)
 			}
 			isDue = isDue || block.Header().Height == segmentOf(block.Header().Height).To
@@ -80,7 +80,7 @@ func (a *Archive) keep(ctx context.Context, from source) error {
 	}
 }
 
-func send(ctx context.Context, blocks iter.Seq2[chain.Certified, error], to chan<- chain.Certified) error {
+func send(ctx context.Context, blocks iter.Seq2[Block, error], to chan<- Block) error {
 	for block, err := range blocks {
 		if err != nil {
 			return err
@@ -96,7 +96,7 @@ func send(ctx context.Context, blocks iter.Seq2[chain.Certified, error], to chan
 
 // batch is blocks whose blobs are on their way to the store.
 type batch struct {
-	blocks []chain.Certified
+	blocks []Block
 	lacks  []*atomic.Bool // by block, whether a blob could not be had
 	blobs  *errgroup.Group
 	ctx    context.Context // ends when the store fails
@@ -109,13 +109,11 @@ func newBatch(ctx context.Context) *batch {
 	return b
 }
 
-func (b *batch) add(block chain.Certified, ns chain.Namespace, from source) {
+func (b *batch) add(block Block, from source) {
 	lacks := new(atomic.Bool)
 	b.blocks, b.lacks = append(b.blocks, block), append(b.lacks, lacks)
-	for _, ref := range block.Header().Blobs {
-		if ref.Namespace != ns {
-			continue
-		}
+	lacks.Store(block.IsPartial)
+	for _, ref := range block.Proof.Blobs {
 		b.blobs.Go(func() error {
 			err := from.blob(b.ctx, ref.Commitment)
 			if errors.Is(err, ErrLacks) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
 )
 
 const (
@@ -24,28 +25,42 @@ func segmentOf(height uint64) Range {
 
 // segment is the blocks that were committed at some heights, on any branch, by their hashes.
 //
-// It is stored as records, each of which is a header or a certificate:
+// It is stored as records, each of which is a brief header, the section or the traces of the header before it, or a certificate:
 //
 //	kind u8 | length u32 | the encoding of package chain
 //
 // Only a block that has no child in the segment keeps its certificate. That proves its ancestors through their hashes.
-type segment map[chain.Hash]chain.Certified
+type segment map[chain.Hash]Block
 
 const (
 	headerRecord      = 'h'
+	sectionRecord     = 's'
+	tracesRecord      = 't'
 	certificateRecord = 'c'
 )
 
 // decodeSegment returns the blocks that data proves. It leaves out whatever is damaged.
-func decodeSegment(g *chain.Genesis, data []byte) segment {
-	headers, certificates := map[chain.Hash]*chain.Header{}, []*chain.Certificate{}
+func decodeSegment(g *chain.Genesis, ns chain.Namespace, data []byte) segment {
+	headers, certificates := map[chain.Hash]*stored{}, []*chain.Certificate{}
+	last := &stored{}
 	for len(data) >= 5 && uint64(binary.BigEndian.Uint32(data[1:])) <= uint64(len(data)-5) {
 		end := 5 + int(binary.BigEndian.Uint32(data[1:]))
 		switch body := data[5:end]; data[0] {
 		case headerRecord:
-			if h, err := chain.DecodeHeader(body); err == nil {
-				headers[h.Hash()] = h
+			if b, err := chain.DecodeBrief(body); err == nil {
+				last = cmp.Or(headers[b.Hash()], &stored{header: (*chain.Header)(b)})
+				headers[b.Hash()] = last
 			}
+		case sectionRecord:
+			if s, err := chain.DecodeSection(ns, body); err == nil {
+				last.sections = append(last.sections, s)
+			}
+		case tracesRecord:
+			var traces []chain.Trace
+			for size := len(chain.Trace{}); len(body) >= size; body = body[size:] {
+				traces = append(traces, chain.Trace(body))
+			}
+			last.traces = append(last.traces, traces)
 		case certificateRecord:
 			if c, err := chain.DecodeCertificate(body); err == nil {
 				certificates = append(certificates, c)
@@ -57,14 +72,42 @@ func decodeSegment(g *chain.Genesis, data []byte) segment {
 	slices.SortFunc(certificates, func(a, b *chain.Certificate) int { return cmp.Compare(a.Era, b.Era) })
 	s := segment{}
 	for _, c := range certificates {
-		block, err := g.CertifyCommit(chain.Proof{Header: headers[c.Digest], Certificate: c})
-		for hash := c.Digest; err == nil; block, err = block.Parent(headers[hash]) {
-			if s[hash], hash = block, block.Header().Parent; headers[hash] == nil {
+		if headers[c.Digest] == nil {
+			continue
+		}
+		header, err := g.CertifyCommit(chain.Proof{Header: headers[c.Digest].header, Certificate: c})
+		for hash := c.Digest; err == nil; header, err = header.Parent(headers[hash].header) {
+			block, ok := headers[hash].prove(header, ns)
+			if !ok {
+				break
+			}
+			if s[hash], hash = block, header.Header().Parent; headers[hash] == nil {
 				break
 			}
 		}
 	}
 	return s
+}
+
+// stored is the records of one block, unchecked. Two objects that were joined may each have some.
+type stored struct {
+	header   *chain.Header
+	sections []chain.Section
+	traces   [][]chain.Trace
+}
+
+func (s *stored) prove(header chain.Certified, ns chain.Namespace) (_ Block, ok bool) {
+	for _, section := range append(s.sections, chain.Section{}) { // An empty block needs no record.
+		if block, ok := withSection(header, ns, section); ok {
+			return block, true
+		}
+	}
+	for _, traces := range s.traces {
+		if (*chain.Brief)(s.header).CheckTraces(traces) == nil {
+			return Block{Section: client.Section{Certified: header}, traces: traces}, true
+		}
+	}
+	return Block{}, false
 }
 
 // encode needs each block that has no child in s to have its own certificate.
@@ -80,7 +123,17 @@ func (s segment) encode() (data []byte) {
 		return cmp.Or(cmp.Compare(s[a].Header().Height, s[b].Header().Height), bytes.Compare(a[:], b[:]))
 	})
 	for _, hash := range hashes {
-		record(headerRecord, s[hash].Header().Append(nil))
+		b := s[hash]
+		record(headerRecord, b.Header().Brief().Append(nil))
+		if b.traces != nil {
+			var joined []byte
+			for _, trace := range b.traces {
+				joined = append(joined, trace[:]...)
+			}
+			record(tracesRecord, joined)
+		} else if b.Header().Version > 0 && !b.Header().Sections.IsZero() {
+			record(sectionRecord, b.Proof.Append(nil))
+		}
 		if !hasChild[hash] {
 			record(certificateRecord, s[hash].Certificate().Append(nil))
 		}
@@ -89,9 +142,9 @@ func (s segment) encode() (data []byte) {
 }
 
 // add reports whether any of the blocks was new.
-func (s segment) add(blocks []chain.Certified) (grew bool) {
+func (s segment) add(blocks []Block) (grew bool) {
 	for _, block := range blocks {
-		if hash := block.Hash(); s[hash].IsZero() {
+		if hash := block.Hash(); s[hash].IsZero() || s[hash].traces != nil && block.traces == nil {
 			s[hash], grew = block, true
 		}
 	}
@@ -99,13 +152,13 @@ func (s segment) add(blocks []chain.Certified) (grew bool) {
 }
 
 // at returns the blocks at a height, the latest era's first.
-func (s segment) at(height uint64) (blocks []chain.Certified) {
+func (s segment) at(height uint64) (blocks []Block) {
 	for _, block := range s {
 		if block.Header().Height == height {
 			blocks = append(blocks, block)
 		}
 	}
-	slices.SortFunc(blocks, func(a, b chain.Certified) int { return cmp.Compare(b.Certificate().Era, a.Certificate().Era) })
+	slices.SortFunc(blocks, func(a, b Block) int { return cmp.Compare(b.Certificate().Era, a.Certificate().Era) })
 	return blocks
 }
 

@@ -6,12 +6,13 @@ import (
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/client"
 )
 
-func branch(n *chaintest.Network, parent chain.Anchor, word string, length int) (blocks []chain.Certified) {
+func branch(n *chaintest.Network, parent chain.Anchor, word string, length int) (blocks []Block) {
 	for range length {
 		block := n.Block(parent, "a", chaintest.Blob([]byte(word)))
-		blocks, parent = append(blocks, block.Certified), block.Header().Anchor()
+		blocks, parent = append(blocks, Block{Section: client.Section{Certified: block.Certified, Proof: chain.NewSections(block.Header().Blobs).Of("a")}}), block.Header().Anchor()
 	}
 	return blocks
 }
@@ -28,7 +29,7 @@ func forked() (*chaintest.Network, segment) {
 
 func TestASegmentKeepsBothBranches(t *testing.T) {
 	n, s := forked()
-	read := decodeSegment(n.Genesis, s.encode())
+	read := decodeSegment(n.Genesis, "a", s.encode())
 	for height, eras := range map[uint64][]chain.Era{1: {5}, 3: {5}, 4: {5, 0}, 5: {0}, 6: nil} {
 		blocks := read.at(height)
 		if len(blocks) != len(eras) {
@@ -40,7 +41,7 @@ func TestASegmentKeepsBothBranches(t *testing.T) {
 			}
 		}
 	}
-	if again := decodeSegment(n.Genesis, read.encode()); len(again) != len(s) {
+	if again := decodeSegment(n.Genesis, "a", read.encode()); len(again) != len(s) {
 		t.Errorf("written again, it has %d blocks of %d", len(again), len(s))
 	}
 }
@@ -50,7 +51,7 @@ func TestNoChangedByteMakesASegmentProveAnotherBlock(t *testing.T) {
 	data := s.encode()
 	for i := range data {
 		data[i] ^= 1 << (i % 8)
-		read := decodeSegment(n.Genesis, data)
+		read := decodeSegment(n.Genesis, "a", data)
 		for _, block := range read {
 			if s[block.Header().Hash()].IsZero() {
 				t.Fatalf("with byte %d changed it proves %+v", i, block.Header())
@@ -61,7 +62,7 @@ func TestNoChangedByteMakesASegmentProveAnotherBlock(t *testing.T) {
 		}
 		data[i] ^= 1 << (i % 8)
 	}
-	if other := chaintest.New(4, func(p *chain.Params) { p.ChainID = "other" }); len(decodeSegment(other.Genesis, data)) > 0 {
+	if other := chaintest.New(4, func(p *chain.Params) { p.ChainID = "other" }); len(decodeSegment(other.Genesis, "a", data)) > 0 {
 		t.Error("it proves blocks of another chain")
 	}
 }

@@ -79,9 +79,19 @@ func sleep(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
 
 func (a *Archive) follow(ctx context.Context) error {
 	return a.keep(ctx, source{
-		blocks: func(ctx context.Context) iter.Seq2[chain.Certified, error] { return a.client.Blocks(ctx, 0) },
+		blocks: func(ctx context.Context) iter.Seq2[Block, error] { return a.fromNodes(ctx, 0) },
 		blob:   a.fetchBlob,
 	})
+}
+
+func (a *Archive) fromNodes(ctx context.Context, height uint64) iter.Seq2[Block, error] {
+	return func(yield func(Block, error) bool) {
+		for s, err := range a.client.Sections(ctx, a.namespace, height) {
+			if !yield(Block{Section: s}, err) {
+				return
+			}
+		}
+	}
 }
 
 func (a *Archive) fetchBlob(ctx context.Context, commitment chain.Hash) error {
@@ -130,9 +140,9 @@ func (a *Archive) fetchRange(ctx context.Context, r Range) {
 	if r.From > r.To || ctx.Err() != nil {
 		return
 	}
-	blocks := func(ctx context.Context) iter.Seq2[chain.Certified, error] {
-		return func(yield func(chain.Certified, error) bool) {
-			for block, err := range a.client.Blocks(ctx, r.From) {
+	blocks := func(ctx context.Context) iter.Seq2[Block, error] {
+		return func(yield func(Block, error) bool) {
+			for block, err := range a.fromNodes(ctx, r.From) {
 				if !yield(block, err) || err != nil || block.Header().Height >= r.To && !block.IsIndirect() {
 					return
 				}
@@ -148,21 +158,21 @@ func (a *Archive) fetchRange(ctx context.Context, r Range) {
 	_ = a.keep(ctx, source{blocks: blocks, blob: blob}) // What fails stays a gap.
 }
 
-// relink fetches the headers of a short gap that has expired, and proves them by the stored block above it.
+// relink fetches the headers and traces of a short gap that has expired, and proves them by the stored block above it.
 // So a damaged segment does not cost the blobs of its heights.
 func (a *Archive) relink(ctx context.Context, gap Range) {
 	if gap.Len() > maxRelinked || !a.lacksHeader(ctx, gap) {
 		return
 	}
-	blocks := func(ctx context.Context) iter.Seq2[chain.Certified, error] {
-		return func(yield func(chain.Certified, error) bool) {
+	blocks := func(ctx context.Context) iter.Seq2[Block, error] {
+		return func(yield func(Block, error) bool) {
 			block, err := a.Block(ctx, gap.To+1)
 			var below []chain.Certified
 			if err == nil {
-				below, err = a.client.Ancestors(ctx, block, gap.From)
+				below, err = a.client.Ancestors(ctx, block.Certified, gap.From)
 			}
-			for _, ancestor := range below {
-				if !yield(ancestor, nil) {
+			for _, header := range below {
+				if ancestor, err := a.ancestor(ctx, header); !yield(ancestor, err) || err != nil {
 					return
 				}
 			}
@@ -204,12 +214,16 @@ func (a *Archive) recheckGaps(ctx context.Context) {
 }
 
 // storedBlocks yields the blocks at some heights that the store has and the chain has kept.
-func (a *Archive) storedBlocks(heights Range) func(context.Context) iter.Seq2[chain.Certified, error] {
-	return func(ctx context.Context) iter.Seq2[chain.Certified, error] {
-		return func(yield func(chain.Certified, error) bool) {
+func (a *Archive) storedBlocks(heights Range) func(context.Context) iter.Seq2[Block, error] {
+	return func(ctx context.Context) iter.Seq2[Block, error] {
+		return func(yield func(Block, error) bool) {
 			s, err := a.loadSegment(ctx, heights.From)
 			for height := heights.From; height <= heights.To && err == nil; height++ {
-				if block, err := a.keptAmong(ctx, s.at(height)); err == nil && !yield(block, nil) {
+				block, err := a.keptAmong(ctx, s.at(height))
+				if err == nil {
+					block, err = a.resolve(ctx, block)
+				}
+				if err == nil && !yield(block, nil) {
 					return
 				}
 			}

@@ -125,8 +125,17 @@ func (n *Network) seal() {
 		draft.Time, n.setBack = n.now(), false
 	}
 	var blobs []chain.Blob
-	for ; len(n.queue) > 0 && len(blobs) < n.MaxBlobs; n.queue = n.queue[1:] {
-		draft.Blobs, blobs = append(draft.Blobs, n.queue[0].ref), append(blobs, n.queue[0].blob)
+	has := func(ref chain.BlobRef) bool {
+		return slices.Contains(draft.Blobs, ref) || n.receipts[ref].WindowEnd() > n.now().Add(n.Retention.Duration-n.RetryWindow())
+	}
+	for _, manifests := range []bool{false, true} {
+		n.queue = slices.DeleteFunc(n.queue, func(p post) bool {
+			if len(blobs) == n.MaxBlobs || p.ref.Manifest != manifests || manifests && chain.CheckManifest(p.ref, p.blob.Bytes(), has) != nil {
+				return false
+			}
+			draft.Blobs, blobs = append(draft.Blobs, p.ref), append(blobs, p.blob)
+			return true
+		})
 	}
 	header := n.Extend(parent, draft)
 	n.blocks = append(n.blocks, n.Commit(header, blobs...))

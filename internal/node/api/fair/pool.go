@@ -39,6 +39,19 @@ func (p *Pool) Take(client Client, amount int, evict func()) *Claim {
 	return p.take(client, amount, evict, false)
 }
 
+// Admits reports whether a client could claim an amount now without holding the most of a full pool. It claims nothing.
+func (p *Pool) Admits(client Client, amount int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.free >= int64(amount) {
+		return true
+	}
+	claim := &Claim{pool: p, amount: int64(amount)}
+	claim.enter(client)
+	defer claim.leave()
+	return p.oldestOfLargest().owner.compare(claim.owner) > 0
+}
+
 // Displace is [Pool.Take], except that a client that holds the most loses its
 // own oldest claim and keeps the new one. It suits claims that are made before
 // it is known who is really asking.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/client"
@@ -18,18 +19,18 @@ func decodeParams(call connector.RPCCall, params ...any) bool {
 	return slices.EqualFunc(call.Params, params, func(text json.RawMessage, into any) bool { return json.Unmarshal(text, into) == nil })
 }
 
-// header returns the one at a height of the chain that is in force. Height 0 is the genesis, which has no blobs.
-func (e *exchange) header(height uint64) (*chain.Header, error) {
+// block returns the one at a height of the chain that is in force. Height 0 is the genesis, which is nil.
+func (e *exchange) block(height uint64) (connector.Block, error) {
 	if height == 0 {
-		return &chain.Header{ChainID: e.Host.Genesis.ChainID, Time: e.Host.Genesis.Time}, nil
+		return nil, nil
 	}
-	h, err := e.Host.Latest(e.R.Context())
-	if err == nil && height > h.Height {
+	if latest, err := e.Host.Latest(e.R.Context()); err != nil {
+		return nil, e.Host.Failure(err)
+	} else if height > latest.Height {
 		return nil, errFromFuture
-	} else if err == nil && height < h.Height {
-		h, err = e.Host.Header(e.R.Context(), height)
 	}
-	return h, e.Host.Failure(err)
+	block, err := e.Host.Block(e.R.Context(), e.namespace, height)
+	return block, e.Host.Failure(err)
 }
 
 func (e *exchange) getHeader(call connector.RPCCall) error {
@@ -37,11 +38,13 @@ func (e *exchange) getHeader(call connector.RPCCall) error {
 	if !decodeParams(call, &height) {
 		return reply.Refuse(client.ErrInvalid, "This method takes a height, as a number.")
 	}
-	h, err := e.header(height)
+	block, err := e.block(height)
 	if err != nil {
 		return err
+	} else if block == nil {
+		return e.sendHeader(&chain.Header{ChainID: e.Host.Genesis.ChainID, Time: e.Host.Genesis.Time})
 	}
-	return e.sendHeader(h)
+	return e.sendHeader(block.Header())
 }
 
 func (e *exchange) getHead() error {
@@ -66,15 +69,19 @@ func (e *exchange) sendHeader(h *chain.Header) error {
 
 // framesAt returns what may be packs in a block. A payload counts at the height of its manifest.
 func (e *exchange) framesAt(height uint64) (frames []connector.Frame, _ error) {
-	h, err := e.header(height)
-	if err != nil {
+	block, err := e.block(height)
+	if err != nil || block == nil {
 		return nil, err
 	}
-	for i, ref := range h.Blobs {
-		if ref.Namespace != e.namespace || ref.Size == chain.MaxBlobSize {
+	receipts, err := block.Receipts()
+	if err != nil {
+		return nil, e.Host.Failure(err)
+	}
+	for _, receipt := range receipts {
+		if receipt.Size == chain.MaxBlobSize {
 			continue
 		}
-		frame, counts, err := e.frameOf(h, i)
+		frame, counts, err := e.frameOf(block, receipt)
 		if err != nil {
 			return nil, err
 		} else if counts {
@@ -87,20 +94,46 @@ func (e *exchange) framesAt(height uint64) (frames []connector.Frame, _ error) {
 // frameOf returns a blob's frame, or its payload's if it is a true manifest.
 //
 // A payload with a piece that is far older does not count. Any writer can post such a manifest, and once that piece had expired no reader could pass the block.
-func (e *exchange) frameOf(h *chain.Header, index int) (_ connector.Frame, counts bool, _ error) {
-	g, receipt := e.Host.Genesis, e.Host.Genesis.Receipt(h, index)
+func (e *exchange) frameOf(block connector.Block, receipt chain.Receipt) (_ connector.Frame, counts bool, _ error) {
 	frame, err := e.Host.Payload(e.R.Context(), receipt)
 	if errors.Is(err, client.ErrNotFound) {
 		return connector.BlobFrame(receipt), true, nil
 	} else if err != nil {
 		return frame, false, err
 	}
-	oldest, err := e.Host.Header(e.R.Context(), slices.MinFunc(frame.Blobs, func(a, b chain.Receipt) int { return cmp.Compare(a.Height, b.Height) }).Height)
+	g := e.Host.Genesis
+	maxAge := min(2*g.RetryWindow(), g.Retention.Duration/2) // A retry may reuse pieces for one retry window.
+	if receipt.Manifest {
+		if maxAge >= g.RetryWindow() { // The validators allow no more.
+			return frame, true, nil
+		}
+		counts, err = e.areWithin(frame.Blobs, block, maxAge)
+		return frame, counts, e.Host.Failure(err)
+	}
+	oldest, err := e.Host.Block(e.R.Context(), e.namespace, slices.MinFunc(frame.Blobs, func(a, b chain.Receipt) int { return cmp.Compare(a.Height, b.Height) }).Height)
 	if err != nil {
 		return frame, false, e.Host.Failure(err)
 	}
-	// A retry may reuse pieces for one retry window.
-	return frame, h.Elapsed-oldest.Elapsed <= min(2*g.RetryWindow(), g.Retention.Duration/2), nil
+	return frame, block.Header().Elapsed-oldest.Header().Elapsed <= maxAge, nil
+}
+
+// areWithin reports whether some blobs are all in a block, or in those up to some time before it.
+func (e *exchange) areWithin(blobs []chain.Receipt, block connector.Block, age time.Duration) (_ bool, err error) {
+	blobs = slices.Clone(blobs)
+	for oldest := block.Header().Elapsed - age; block.Header().Elapsed >= oldest; {
+		blobs = slices.DeleteFunc(blobs, func(blob chain.Receipt) bool {
+			_, found, failure := block.Find(blob.BlobRef)
+			err = cmp.Or(err, failure)
+			return found
+		})
+		if len(blobs) == 0 || err != nil || block.Header().Height == 1 {
+			break
+		}
+		if block, err = e.Host.Block(e.R.Context(), e.namespace, block.Header().Height-1); err != nil {
+			break
+		}
+	}
+	return len(blobs) == 0, err
 }
 
 func (e *exchange) getAll(call connector.RPCCall) error {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -44,15 +43,11 @@ func (e *exchange) submit() error {
 
 // willBeRead reports whether GetAll counts a payload.
 func (e *exchange) willBeRead(posted connector.Posted) bool {
-	h, err := e.Host.Header(e.R.Context(), posted.Height)
+	block, receipt, err := e.Host.Committed(e.R.Context(), e.namespace, posted)
 	if err != nil {
 		return false
 	}
-	index := slices.IndexFunc(h.Blobs, chain.BlobRef{Namespace: e.namespace, Commitment: posted.Commitment}.Repeats)
-	if index < 0 {
-		return false
-	}
-	frame, counts, _ := e.frameOf(h, index)
+	frame, counts, _ := e.frameOf(block, receipt)
 	return counts && len(frame.Blobs) > 1
 }
 

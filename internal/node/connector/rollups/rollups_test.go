@@ -31,9 +31,11 @@ type failing struct {
 func (f failing) Post(http.ResponseWriter, *http.Request, connector.Upload) (connector.Posted, error) {
 	return connector.Posted{}, f.err
 }
-func (f failing) Header(context.Context, uint64) (*chain.Header, error) { return nil, f.err }
-func (f failing) Latest(context.Context) (*chain.Header, error)         { return nil, f.err }
-func (f failing) StalledFor() time.Duration                             { return f.stalled }
+func (f failing) Block(context.Context, chain.Namespace, uint64) (connector.Block, error) {
+	return nil, f.err
+}
+func (f failing) Latest(context.Context) (*chain.Header, error) { return nil, f.err }
+func (f failing) StalledFor() time.Duration                     { return f.stalled }
 func (f failing) Reposted(context.Context, chain.Namespace, chain.Hash) ([]chain.Receipt, error) {
 	return nil, f.err
 }

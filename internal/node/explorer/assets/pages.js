@@ -109,7 +109,6 @@ async function blobPage(receipt) {
   ];
 }
 
-// A manifest gives no index for a piece, so each links to its commitment.
 const payloadPage = payload => [
   heading(`Payload of ${size(payload.size)}`,
     h('a.button', {href: `v1/blobs/${payload.commitment}`, download: `${payload.commitment}.manifest`}, 'Manifest'),

@@ -1,13 +1,13 @@
 // Which blobs are the pieces or the manifest of a payload.
 //
-// A block does not say. Only a manifest does, and it is committed after its pieces, in their namespace.
+// A block marks a manifest, and only that says which blobs are its pieces. Older manifests have no mark.
 
-import {hex} from './format.js';
 import {get, getJSON} from './node.js';
 
 const TAG = 16 + 1; // bytes
-const MASKS = new Map([['barge/1/manifest\0', 0], ['barge/2/manifest\0', 32]]); // bytes, by a manifest's tag
-const PIECE = 8 + 32; // bytes in a manifest: a height and a commitment
+const MARKED = 'barge/3/manifest\0';
+const MASKS = new Map([['barge/1/manifest\0', 0], ['barge/2/manifest\0', 32]]); // bytes, by an older manifest's tag
+const PIECE = 8 + 32; // bytes in one: a height and a commitment
 const MOST_PIECES = 64;
 const READ = 16; // at most so many blobs for one question, since anybody can post some of a manifest's size
 const REMEMBERED = 256; // blobs that were read
@@ -18,8 +18,8 @@ const answers = new Map(); // promises of a payload or of null, by a blob's comm
 // piecesOffset is where the list of pieces begins: after the tag, the namespace with its length, a size, a block's hash and a mask.
 const piecesOffset = (namespace, mask) => TAG + 1 + namespace.length + 4 + 32 + mask;
 
-function hasManifestSize({namespace, size}) {
-  return [...MASKS.values()].some(mask => {
+function mayBeManifest({namespace, size, manifest}) {
+  return manifest || [...MASKS.values()].some(mask => {
     const pieces = (size - piecesOffset(namespace, mask)) / PIECE;
     return Number.isInteger(pieces) && pieces >= 1 && pieces <= MOST_PIECES;
   });
@@ -28,7 +28,7 @@ function hasManifestSize({namespace, size}) {
 // payloadsAmong returns the payloads whose manifests are among some receipts, each as its receipt with its pieces.
 export async function payloadsAmong(receipts) {
   const payloads = [];
-  for (const receipt of receipts.filter(hasManifestSize).slice(0, READ)) payloads.push(await payloadOf(receipt));
+  for (const receipt of receipts.filter(mayBeManifest).slice(0, READ)) payloads.push(await payloadOf(receipt));
   return payloads.filter(Boolean);
 }
 
@@ -38,10 +38,11 @@ export async function payloadsFrom(namespace, height) {
   return payloadsAmong(page.receipts);
 }
 
-// payloadOf returns the payload whose manifest a blob is, or null. A copy in another namespace does not count.
+// payloadOf returns the payload whose manifest a blob is, or null. A copy in another namespace, or without its mark, does not count.
 export async function payloadOf(receipt) {
-  const payload = hasManifestSize(receipt) && await payloadAt(receipt.commitment);
-  return payload?.namespace === receipt.namespace ? payload : null;
+  const payload = mayBeManifest(receipt) && await payloadAt(receipt.commitment);
+  const own = payload?.manifest_receipt;
+  return own?.namespace === receipt.namespace && own.manifest === receipt.manifest ? payload : null;
 }
 
 // payloadAt returns the payload that has a commitment, or null.
@@ -59,14 +60,8 @@ export function payloadAt(commitment) {
 // Anybody can post bytes that look like a manifest, so the node is left to say whether it is true.
 async function readPayload(commitment) {
   const bytes = new Uint8Array(await (await get(`v1/blobs/${commitment}`)).arrayBuffer());
-  const mask = MASKS.get(new TextDecoder().decode(bytes.subarray(0, TAG)));
-  if (mask === undefined) return null;
-  const receipt = await getJSON(`v1/payloads/${commitment}/receipt?copy=any`);
-  const pieces = [];
-  for (let at = piecesOffset(receipt.namespace, mask); at < bytes.length; at += PIECE) {
-    pieces.push({height: Number(new DataView(bytes.buffer).getBigUint64(at)), commitment: hex(bytes.subarray(at + 8, at + PIECE)).join('')});
-  }
-  return {...receipt, pieces};
+  const tag = new TextDecoder().decode(bytes.subarray(0, TAG));
+  return tag === MARKED || MASKS.has(tag) ? getJSON(`v1/payloads/${commitment}/receipt?copy=any&pieces=true`) : null;
 }
 
 // roleOf returns a payload that a blob belongs to, with the blob's number among its pieces, which is 0 for the manifest.

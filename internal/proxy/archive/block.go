@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/client"
+)
+
+// Block is a brief header with the namespace's blobs.
+type Block struct {
+	client.Section
+	// traces stand in for the proof in a block that was fetched after it had expired. The blobs are then found by them in the store.
+	traces []chain.Trace
+	// IsPartial says that some of those were not found, and so are not listed.
+	IsPartial bool
+}
+
+// resolve lists the blobs of a block that has only traces.
+func (a *Archive) resolve(ctx context.Context, b Block) (Block, error) {
+	if b.traces == nil {
+		return b, nil
+	}
+	b.Proof, b.IsPartial = chain.Section{}, false
+	for index, trace := range b.traces {
+		for _, marked := range []bool{false, true} {
+			ref := chain.BlobRef{Namespace: a.namespace, Commitment: chain.Hash(trace), Manifest: marked}
+			if chain.TraceOf(ref) != trace {
+				continue
+			}
+			data, err := a.loadByTrace(ctx, trace)
+			if errors.Is(err, ErrLacks) {
+				b.IsPartial = true
+				continue
+			} else if err != nil {
+				return Block{}, err
+			}
+			ref.Commitment, ref.Size = chain.Sum(data), len(data)
+			b.Proof.Blobs = append(b.Proof.Blobs, chain.Entry{Index: index, BlobRef: ref})
+		}
+	}
+	return b, nil
+}
+
+// loadByTrace returns the stored blob whose commitment begins as a trace does.
+func (a *Archive) loadByTrace(ctx context.Context, trace chain.Trace) ([]byte, error) {
+	var least chain.Hash
+	copy(least[:], trace[:chain.TraceKeySize])
+	folder, start := path.Dir(a.blobKey(least)), fmt.Sprintf("%x", trace[:chain.TraceKeySize])
+	for key, err := range a.store.List(ctx, folder, a.blobKey(least)) {
+		if err != nil {
+			return nil, fmt.Errorf("the archive cannot be used: %w", err)
+		} else if !strings.HasPrefix(path.Base(key), start) {
+			break
+		}
+		if commitment, err := chain.ParseHash(path.Base(key)); err == nil {
+			return a.loadBlob(ctx, commitment)
+		}
+	}
+	return nil, ErrLacks
+}
+
+// ancestor returns a block that has expired at the nodes, given its brief header.
+func (a *Archive) ancestor(ctx context.Context, header chain.Certified) (Block, error) {
+	if b, ok := withSection(header, a.namespace, chain.Section{}); ok {
+		return b, nil
+	}
+	traces, err := a.client.Traces(ctx, header)
+	if err != nil {
+		return Block{}, err
+	}
+	return a.resolve(ctx, Block{Section: client.Section{Certified: header}, traces: traces})
+}
+
+// withSection reports whether a header bears a section out. One of version 0 lists its blobs itself.
+func withSection(header chain.Certified, ns chain.Namespace, s chain.Section) (_ Block, ok bool) {
+	h := header.Header()
+	if h.Version == 0 {
+		s = chain.NewSections(h.Blobs).Of(ns)
+	}
+	return Block{Section: client.Section{Certified: header, Proof: s}}, h.Version == 0 || s.Verify(h.Sections, ns) == nil
+}
