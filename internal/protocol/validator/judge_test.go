@@ -108,15 +108,17 @@ func TestTheVerdictOnRowsAndSkipBits(t *testing.T) {
 	}
 }
 
-func TestAPrevoteWaitsForTheDiskWithoutBlocking(t *testing.T) {
+func TestAPrevoteWaitsForTheDiskHoweverLongThatTakes(t *testing.T) {
 	r, blob := newRig(t, bystander()), chaintest.Blob([]byte("slow"))
 	r.diskHangs = true
 	r.seal(r.header(blob.Ref("a")), nil)
-	if r.hear(r.others[0], rowOf(blob)); len(r.events(host.Prevoted)) > 0 || r.env.Store.StagedRows() != nil {
+	r.hear(r.others[0], rowOf(blob))
+	r.openQuorum(0)
+	if r.wait(time.Minute); len(r.events(host.Prevoted)) > 0 || r.env.Store.StagedRows() != nil {
 		t.Fatal("it has prevoted, or written in place")
 	}
 	r.diskHangs = false
-	if r.wait(0); len(r.events(host.Prevoted)) != 1 || len(r.env.Store.StagedRows()) != 1 {
+	if r.wait(0); len(r.events(host.Prevoted)) != 1 || r.events(host.Prevoted)[0].Hash.IsZero() || len(r.env.Store.StagedRows()) != 1 {
 		t.Error("it has not prevoted once the row was durable")
 	}
 }
