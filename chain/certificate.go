@@ -67,7 +67,11 @@ func (g *Genesis) Certify(p Proof) (Certified, error) {
 	if err := p.checkShape(); err != nil {
 		return Certified{}, err
 	}
-	if err := g.CharterAt(p.Header.Height).checkSignatures(p.Certificate); err != nil {
+	ch, err := g.CharterNamed(p.Header.Height, p.Header.Charter)
+	if err == nil {
+		err = ch.checkSignatures(p.Certificate)
+	}
+	if err != nil {
 		return Certified{}, err
 	}
 	return Certified{p}, nil

@@ -3,18 +3,19 @@ package chain
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-// Charter is what governs a run of heights: who votes, and within what limits. The genesis holds the first, and no release
-// changes it yet. Code that takes part in the chain holds one charter. Code that verifies history holds the [Genesis],
+// Charter is what governs a run of heights: who votes, and within what limits. The genesis holds the first, and a block
+// announces each later one: see [Change]. Code that takes part in the chain holds one charter. Code that verifies history holds the [Genesis],
 // whose methods look up the charter of each height. A Charter must not be changed, and is safe for concurrent use.
 type Charter struct {
 	// Genesis has what is fixed for the chain's life. The fields below hide its first values.
 	*Genesis
 
-	// ID is how headers name the charter. That of the first is the hash of the genesis.
+	// ID is how headers name the charter. That of the first is the hash of the genesis, and of any other the commitment of its announcement.
 	ID         Hash
 	Validators []Member
 	MaxBlobs   int
@@ -23,6 +24,16 @@ type Charter struct {
 	Operator   PublicKey
 	// Number counts the charters before this one. From is its first height. Both are 0 in the first.
 	Number, From uint64
+	// Version is that of the protocol. Release names the first that knows it, if a charter has raised it.
+	Version Version
+	Release string
+
+	link      Link
+	previous  *Charter
+	approved  *Charter             // the last that was no rotation, which may be this one
+	rotatedAt uint64               // the height of the last announcement of rotations
+	issuers   []PublicKey          // the operators whose tickets stand, the newest first
+	former    map[PublicKey]string // the names of all earlier members, by network key
 
 	validatorsHash Hash
 	totalPower     uint64
@@ -43,23 +54,13 @@ type Member struct {
 	Power  uint64
 }
 
-// CharterAt returns the charter that governs a height.
-func (g *Genesis) CharterAt(height uint64) *Charter { return g.first }
-
-// CharterNumbered returns the charter that has a number, or nil if that is not known.
-func (g *Genesis) CharterNumbered(number uint64) *Charter {
-	if number > 0 {
-		return nil
-	}
-	return g.first
-}
-
-// NewestCharter returns the latest charter that is known. It is for limits and names that belong to no particular block.
-func (g *Genesis) NewestCharter() *Charter { return g.first }
+// firstChartersVersion also covers the headers of version 0 with which a migrated chain begins.
+const firstChartersVersion Version = 1
 
 // firstCharter checks the validators of a genesis. The result has no ID yet.
 func (g *Genesis) firstCharter() (*Charter, error) {
 	ch := &Charter{Genesis: g, MaxBlobs: g.MaxBlobs, BlockBytes: g.blockBytes(), Retention: g.Retention, Operator: g.Operator}
+	ch.Version, ch.approved, ch.issuers = firstChartersVersion, ch, []PublicKey{g.Operator}
 	for _, v := range g.Validators {
 		ch.Validators = append(ch.Validators, Member{Name: v.Name, Key: v.Key, VotingKey: v.Key, Power: v.Power})
 	}
@@ -72,7 +73,7 @@ func (ch *Charter) indexMembers() error {
 	names := map[string]bool{}
 	set := []byte("barge/1/validators\x00")
 	for i, v := range ch.Validators {
-		key, err := ed25519.NewExpandedPublicKey(v.VotingKey[:])
+		key, err := ch.expand(v.VotingKey)
 		switch {
 		case !isName(v.Name):
 			return fmt.Errorf("validator name %q is not 1 to 32 characters of a-z, 0-9 and -", v.Name)
@@ -90,6 +91,32 @@ func (ch *Charter) indexMembers() error {
 	}
 	ch.validatorsHash = Sum(set)
 	return nil
+}
+
+// expand shares the tables of a key with the charter before, since all charters stay in memory.
+func (ch *Charter) expand(key PublicKey) (*ed25519.ExpandedPublicKey, error) {
+	if old := ch.previous; old != nil && old.IndexOfVoter(key) >= 0 {
+		return old.keys[old.IndexOfVoter(key)], nil
+	}
+	return ed25519.NewExpandedPublicKey(key[:])
+}
+
+// Issuers returns the operators' keys whose tickets stand, the newest first. The caller must not change them.
+func (ch *Charter) Issuers() []PublicKey { return ch.issuers }
+
+// IndexOfName returns the index of the validator that has a name, or -1.
+func (ch *Charter) IndexOfName(name string) int {
+	return slices.IndexFunc(ch.Validators, func(v Member) bool { return v.Name == name })
+}
+
+// NameOf returns the name of the validator that has a network key, or that had it under an earlier charter.
+// One that has left needs no ticket to stay as a follower, until the registry revokes its key.
+func (ch *Charter) NameOf(key PublicKey) (name string, known bool) {
+	if i := ch.IndexOf(key); i >= 0 {
+		return ch.Validators[i].Name, true
+	}
+	name, known = ch.former[key]
+	return name, known
 }
 
 // IndexOf returns the index of the validator that has a network key, or -1.

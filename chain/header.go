@@ -83,7 +83,7 @@ func (ch *Charter) Extend(parent Anchor, draft Header) *Header {
 	}
 	draft.summarise()
 	draft.Version, draft.ChainID, draft.Validators = CurrentVersion, ch.ChainID, ch.validatorsHash
-	draft.Charter = Succession{InForce: ch.ID}
+	draft.Charter = ch.successionAt(parent.Height + 1)
 	draft.Height, draft.Parent = parent.Height+1, parent.Hash
 	draft.Slot = ch.slot(parent, draft.Time, ch.WeightOf(draft.Blobs))
 	draft.Elapsed = ch.ElapsedAt(parent, draft.Time)
@@ -106,6 +106,8 @@ func (g *Genesis) ValidateHeader(parent Anchor, h *Header) error {
 		return errors.New("the header's proposer is not a validator")
 	case !ch.IsQuorum(ch.Power(h.Heard)):
 		return errors.New("the header shows less than a quorum as heard")
+	case h.Height == ch.From && ch.Power(h.Heard) != ch.totalPower:
+		return errors.New("the first header of a charter does not show everybody as heard")
 	}
 	if ref, found := firstRepeat(h.Blobs); found {
 		return fmt.Errorf("the header lists blob %s twice", ref.Commitment)
@@ -124,7 +126,7 @@ func (ch *Charter) validateLink(parent Anchor, h *Header) error {
 		return errors.New("the header's rows are too many or too large")
 	case h.Version < parent.Version:
 		return fmt.Errorf("the header has version %d, and its parent %d", h.Version, parent.Version)
-	case h.Version == 0:
+	case h.Version == 0 && ch.Number == 0:
 		return ch.validateUnversioned(parent, h)
 	case h.Time < ch.Earliest(parent, ch.WeightOf(h.Blobs)) && !ch.SetsBack(parent, h.Time):
 		return errors.New("the header's time is ahead of the schedule")

@@ -119,13 +119,12 @@ func (g *Genesis) IssueTicket(operator PrivateKey, name string, key PublicKey) T
 	return t
 }
 
-// VerifyTicket checks that this chain's operator issued t, and that t does not have a validator's name.
+// VerifyTicket checks that this chain's operator issued t, with a key whose tickets stand, and that t does not have another validator's name.
 func (ch *Charter) VerifyTicket(t Ticket) error {
-	if !isName(t.Name) ||
-		!ed25519.VerifyWithOptions(ch.Operator[:], ch.signedBytes("ticket", t.payload()), t.Signature[:], zip215) {
+	if !isName(t.Name) || !slices.ContainsFunc(ch.issuers, func(issuer PublicKey) bool { return ch.signedBy(issuer, "ticket", t.payload(), t.Signature) }) {
 		return errors.New("the ticket was not issued by this chain's operator")
 	}
-	if slices.ContainsFunc(ch.Validators, func(v Member) bool { return v.Name == t.Name }) {
+	if i := ch.IndexOfName(t.Name); i >= 0 && ch.Validators[i].Key != t.Key {
 		return fmt.Errorf("the ticket's name, %s, is a validator's", t.Name)
 	}
 	return t.Key.Validate()

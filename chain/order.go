@@ -4,8 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // Order is the operator's decision to settle a fork or to give up blocks. It keeps one block and its ancestors,
@@ -73,9 +71,10 @@ func (g *Genesis) ValidateOrder(o Order) error {
 }
 
 // VerifyOrder checks that an order is valid, and that this chain's operator has signed it.
-func (ch *Charter) VerifyOrder(o Order) error {
-	if !ed25519.VerifyWithOptions(ch.Operator[:], ch.signedBytes(orderPurpose, o.appendClaim(nil)), o.Signature[:], zip215) {
+// That is the operator of the newest charter, unless that was announced under the order already.
+func (g *Genesis) VerifyOrder(o Order) error {
+	if !g.signedBy(g.CharterBefore(o.Era).Operator, orderPurpose, o.appendClaim(nil), o.Signature) {
 		return errors.New("the order was not signed by this chain's operator")
 	}
-	return ch.ValidateOrder(o)
+	return g.ValidateOrder(o)
 }

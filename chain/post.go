@@ -116,6 +116,14 @@ func (ch *Charter) VerifyPost(p SignedPost) (VerifiedPost, error) {
 	return verified, err
 }
 
+// Reverify holds a post that may have been verified under another charter to this one's limits and tickets.
+func (ch *Charter) Reverify(p VerifiedPost) (VerifiedPost, error) {
+	if ch.NewestCharter().Number == 0 {
+		return p, nil
+	}
+	return ch.acceptPost(p.signed, map[Ticket]bool{})
+}
+
 // VerifyPosts is [Charter.VerifyPost] for many posts, all of which must be good. It checks
 // their signatures together and each ticket once, which for a large block takes under half the time.
 func (ch *Charter) VerifyPosts(posts []SignedPost) ([]VerifiedPost, error) {
@@ -150,7 +158,8 @@ func (ch *Charter) acceptPost(p SignedPost, genuine map[Ticket]bool) (VerifiedPo
 		}
 		genuine[*t] = true
 	}
-	return VerifiedPost{p, p.Time + ch.PostLifetime(), p.Ticket != nil || ch.IndexOf(p.Author) >= 0}, nil
+	_, isMember := ch.NameOf(p.Author)
+	return VerifiedPost{p, p.Time + ch.PostLifetime(), p.Ticket != nil || isMember}, nil
 }
 
 // IsZero reports whether p holds nothing.

@@ -132,6 +132,18 @@ func (ch *Charter) VerifyRegistry(r *Registry) error {
 	return ch.ValidateRegistry(r)
 }
 
+// VerifyPastRegistry checks that r was signed by the operator of any charter. A registry stays in force when that key is replaced.
+func (g *Genesis) VerifyPastRegistry(r *Registry) (err error) {
+	for ch := g.NewestCharter(); ch != nil; ch = ch.previous {
+		if ch.approved == ch {
+			if err = ch.VerifyRegistry(r); err == nil {
+				break
+			}
+		}
+	}
+	return err
+}
+
 // ValidateRegistry checks that the content of r is valid on this chain, whoever signed it.
 func (ch *Charter) ValidateRegistry(r *Registry) error {
 	if size := len(r.Append(nil)); size > MaxBlobSize {

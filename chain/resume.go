@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // Resume is the operator's order that some validators, which cannot prove their signing
@@ -29,8 +27,8 @@ func (g *Genesis) SignResume(operator PrivateKey, r Resume) Resume {
 }
 
 // VerifyResume checks that this chain's operator signed r.
-func (g *Genesis) VerifyResume(r Resume) error {
-	if !ed25519.VerifyWithOptions(g.Operator[:], g.signedBytes("resume", r.appendContent(nil)), r.Signature[:], zip215) {
+func (ch *Charter) VerifyResume(r Resume) error {
+	if !ch.signedBy(ch.Operator, "resume", r.appendContent(nil), r.Signature) {
 		return fmt.Errorf("%w: the order to resume was not signed by this chain's operator", ErrSignature)
 	}
 	return nil

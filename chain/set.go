@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
-	"slices"
 )
 
 // Set is a set of validators, one bit for each index. The zero Set is empty.
@@ -85,7 +84,7 @@ func (ch *Charter) Names(validators Set) (names []string) {
 // Named is the inverse of [Charter.Names].
 func (ch *Charter) Named(names ...string) (validators Set, err error) {
 	for _, name := range names {
-		i := slices.IndexFunc(ch.Validators, func(v Member) bool { return v.Name == name })
+		i := ch.IndexOfName(name)
 		if i < 0 {
 			return nil, fmt.Errorf("no validator has the name %q", name)
 		}

@@ -78,6 +78,9 @@ func (ch *Charter) SignInEra(key PrivateKey, at Position, era Era, digest Hash) 
 
 // VerifyStatement checks that s was signed by the validator that it names.
 func (ch *Charter) VerifyStatement(s Statement) error {
+	if s.Height < ch.From { // The signer's index is not signed, so one of an earlier charter could pass.
+		return fmt.Errorf("%w on %s, which is below its charter", ErrSignature, s.Position)
+	}
 	if err := ch.Verify(s.Signer, "statement", appendClaim(nil, s.Position, s.Era, s.Digest), s.Signature); err != nil {
 		return fmt.Errorf("%w on %s", err, s.Position)
 	}
@@ -90,7 +93,7 @@ func (ch *Charter) verifyTogether(statements []Statement) bool {
 	batch := ed25519.NewBatchVerifierWithCapacity(len(statements))
 	var signed []byte
 	for i, s := range statements {
-		if s.Signer < 0 || s.Signer >= len(ch.keys) {
+		if s.Signer < 0 || s.Signer >= len(ch.keys) || s.Height < ch.From {
 			return false
 		}
 		if i == 0 || s.Position != statements[i-1].Position || s.Era != statements[i-1].Era || s.Digest != statements[i-1].Digest {

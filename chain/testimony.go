@@ -34,9 +34,17 @@ func (h Head) AppendClaim(b []byte) []byte {
 func (h Head) IsReachedAt(era Era, height uint64) bool { return h.Era <= era && h.Height <= height }
 
 // SignHead returns a head with its signature.
-func (g *Genesis) SignHead(key PrivateKey, digest Hash, h Head) Head {
-	h.Signature = g.Sign(key, headPurpose, h.AppendClaim(digest[:]))
+func (ch *Charter) SignHead(key PrivateKey, digest Hash, h Head) Head {
+	h.Signature = ch.Sign(key, headPurpose, ch.headPayload(digest, h))
 	return h
+}
+
+// headPayload ends with the ID of any charter but the first, so that a head counts under no other.
+func (ch *Charter) headPayload(digest Hash, h Head) []byte {
+	if ch.Number == 0 {
+		return h.AppendClaim(digest[:])
+	}
+	return append(h.AppendClaim(digest[:]), ch.ID[:]...)
 }
 
 // Testimony is heads that were signed after somebody drew a nonce.
@@ -52,7 +60,7 @@ func (ch *Charter) VerifyHeads(nonce Hash, t Testimony) error {
 		root = Join(root, sibling)
 	}
 	for _, h := range t.Heads {
-		if err := ch.Verify(h.Signer, headPurpose, h.AppendClaim(root[:]), h.Signature); err != nil {
+		if err := ch.Verify(h.Signer, headPurpose, ch.headPayload(root, h), h.Signature); err != nil {
 			return err
 		}
 	}

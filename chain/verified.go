@@ -159,6 +159,8 @@ func (ch *Charter) VerifyProposal(proposer int, seal Statement, h *Header, attac
 		return Proposal{}, errors.New("a header is proposed again with a polka of another era")
 	case !again && attached != nil && (attached.Step != Precommit || attached.Height+1 != h.Height || attached.Digest != h.Parent):
 		return Proposal{}, errors.New("a fresh header comes with a certificate that is not its parent's commit")
+	case !again && attached != nil && h.Height == ch.From:
+		return Proposal{}, errors.New("the first header of a charter comes with its parent's commit")
 	}
 	p := Proposal{header: h, hash: h.Hash(), parentRound: NoRound}
 	var err error
@@ -167,7 +169,7 @@ func (ch *Charter) VerifyProposal(proposer int, seal Statement, h *Header, attac
 	case again:
 		p.polka, err = ch.CertifyPolka(Proof{h, attached})
 	case attached != nil:
-		p.parentRound, err = attached.Round, ch.CharterAt(attached.Height).checkSignatures(attached)
+		p.parentRound, err = attached.Round, ch.checkSignatures(attached)
 	}
 	if err != nil {
 		return Proposal{}, err

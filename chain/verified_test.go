@@ -148,7 +148,7 @@ func TestNobodyButAValidatorSignsAsOne(t *testing.T) {
 		}
 	}
 	for _, name := range []string{"v001", "", "two words"} {
-		if net.VerifyTicket(*net.Ticket(name)) == nil {
+		if net.VerifyTicket(net.IssueTicket(net.OperatorKey, name, chaintest.Key("follower").Public())) == nil {
 			t.Errorf("a follower can be called %q", name)
 		}
 	}

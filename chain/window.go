@@ -69,7 +69,7 @@ func (h *Header) WithChange(r *Registry) *Header {
 // expected returns what h must be, as far as its parent can tell.
 func (ch *Charter) expected(parent Anchor, h *Header) *Header {
 	_, changes := h.RegistryChange()
-	return ch.Extend(parent, *h).WithChange(&Registry{EndsPause: changes && h.Pause == 0})
+	return ch.Extend(parent, *h).Announcing(h.Charter.Next).WithChange(&Registry{EndsPause: changes && h.Pause == 0})
 }
 
 // tenth is that of the retention, in whole milliseconds.

@@ -48,7 +48,7 @@ func (j *judge) succession() {
 			j.breach(OneRegistry, "block %d names the registry %s, but the blocks before it put %s in force", e.height, e.header.Registry.InForce, want)
 		}
 		for _, ref := range e.header.Blobs {
-			if next := j.registries[ref.Commitment]; ref.IsDocument() && next != nil {
+			if next := j.registries[ref.Commitment]; ref.Namespace == chain.RegistryNamespace && next != nil {
 				j.change(e.height, next)
 			}
 		}

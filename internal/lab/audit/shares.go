@@ -46,7 +46,7 @@ func (j *judge) shares() {
 			if e.header == nil || slices.Contains(e.header.Blobs, ref) || p.ended.before(e.committed) || j.timely[i].ended.before(e.committed) {
 				break
 			}
-			proposer := j.nodes[j.genesis.Validators[e.header.Proposer].Name]
+			proposer := j.nodes[j.genesis.CharterAt(e.height).Validators[e.header.Proposer].Name]
 			// After an outage a namespace's own backlog is committed faster than its share, and is rightly ahead of its later posts.
 			slots := slices.DeleteFunc(slices.Clone(unclaimed[e.height]), func(other chain.BlobRef) bool {
 				at, seen := firstPosted[other]
@@ -104,11 +104,11 @@ func (j *judge) unclaimedSlots() map[uint64][]chain.BlobRef {
 		if !known {
 			continue
 		}
-		unclaimed[e.height] = make([]chain.BlobRef, max(0, j.genesis.MaxBlobs-len(e.header.Blobs)))
+		unclaimed[e.height] = make([]chain.BlobRef, max(0, j.genesis.CharterAt(e.height).MaxBlobs-len(e.header.Blobs)))
 		for _, ref := range e.header.Blobs {
 			registration, registered := registry.Lookup(ref.Namespace)
 			if !registered {
-				registration.Share = j.genesis.NewestCharter().CommonsShare(registry)
+				registration.Share = j.genesis.CharterAt(e.height).CommonsShare(registry)
 			}
 			if ref.IsDocument() {
 				continue

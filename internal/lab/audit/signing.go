@@ -47,14 +47,18 @@ func (c *Checker) addSignature(s chain.Statement, at moment) *signature {
 	return added
 }
 
-func (j *judge) validator(index int) *node { return j.node(j.genesis.Validators[index].Name) }
+func (j *judge) validator(index int) *node { return j.validatorAt(1, index) }
+
+func (j *judge) validatorAt(height uint64, index int) *node {
+	return j.node(j.genesis.CharterAt(height).Validators[index].Name)
+}
 
 // signing checks that no honest validator signed two digests for one position,
 // and works out who counts among the f.
 func (j *judge) signing() {
 	var contested []*signature
 	for key, s := range j.signatures {
-		if key.signer < 0 || key.signer >= len(j.genesis.Validators) || j.validator(key.signer).byzantine {
+		if key.signer < 0 || key.signer >= len(j.genesis.CharterAt(key.Height).Validators) || j.validatorAt(key.Height, key.signer).byzantine {
 			continue
 		}
 		j.report.Verdicts[SingleSignature].Checked++
@@ -76,7 +80,7 @@ func (j *judge) signing() {
 			faulty.Add(i)
 		}
 	}
-	j.report.TooManyFaulty = j.genesis.NewestCharter().IncludesHonest(j.genesis.NewestCharter().Power(faulty))
+	j.report.TooManyFaulty = j.genesis.CharterAt(1).IncludesHonest(j.genesis.CharterAt(1).Power(faulty))
 }
 
 // contest judges the statements that claim one slot.
@@ -92,12 +96,12 @@ func (j *judge) contest(s *signature, charged *chain.Set) {
 		first, second := genuine[i-1], genuine[i]
 		switch {
 		case first.Digest == second.Digest:
-		case j.undetectable(first, second):
+		case j.genesis.CharterAt(first.Height).Number == 0 && j.undetectable(first, second): // Under a later charter nothing is excused.
 			j.report.UndetectableLosses++
 			charged.Add(first.Signer)
 		default:
 			j.breach(SingleSignature, "%s signed both %s and %s at %s",
-				j.validator(first.Signer).name, first.Digest, second.Digest, first.Position)
+				j.validatorAt(first.Height, first.Signer).name, first.Digest, second.Digest, first.Position)
 		}
 	}
 }
@@ -137,7 +141,7 @@ func (j *judge) blindHandshake(s *signature, run span) bool {
 		if index < 0 || r.at.before(run.began) {
 			continue
 		}
-		if j.genesis.NewestCharter().IsQuorum(j.genesis.NewestCharter().Power(quorum)) || run.ended.before(r.at) {
+		if j.genesis.CharterAt(1).IsQuorum(j.genesis.CharterAt(1).Power(quorum)) || run.ended.before(r.at) {
 			break
 		}
 		if !r.peer.byzantine && j.remembers(index, s, span{run.began, r.at}) {
@@ -145,7 +149,7 @@ func (j *judge) blindHandshake(s *signature, run span) bool {
 		}
 		quorum.Add(index)
 	}
-	return j.genesis.NewestCharter().IsQuorum(j.genesis.NewestCharter().Power(quorum))
+	return j.genesis.CharterAt(1).IsQuorum(j.genesis.CharterAt(1).Power(quorum))
 }
 
 // remembers reports whether a peer held s, or a later statement by its signer,

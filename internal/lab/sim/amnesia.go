@@ -93,8 +93,8 @@ func (a *amnesia) arrived(from, to *process, m wire.Message) {
 		}
 	}
 	for _, s := range wire.Statements(m) {
-		if s.Signer == from.id && isLock(s) {
-			c := claim{s.Signer, s.Position, s.Digest}
+		if a.world.member(s.Height, s.Signer) == from.node && isLock(s) {
+			c := claim{from.id, s.Position, s.Digest}
 			a.holders[c] = append(a.holders[c], to)
 		}
 	}

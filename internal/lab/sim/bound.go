@@ -49,7 +49,7 @@ func (b *bound) committed(height uint64, decided int) {
 	if decided > 0 {
 		w.coverage["heights held to it past round 0"]++
 		order := w.witness.order(height)
-		honest = slices.DeleteFunc(b.timely, func(round int) bool { return round > decided || w.nodes[order.Proposer(round)].isFaulty() })
+		honest = slices.DeleteFunc(b.timely, func(round int) bool { return round > decided || w.member(height, order.Proposer(round)).isFaulty() })
 	}
 	w.coverage["heights held to the bound"]++
 	if len(honest) > 1 {
@@ -81,7 +81,7 @@ func (w *world) isTimely(height uint64, round int) bool {
 		upload := p.backlog() + time.Duration(w.maxBlobs*w.blobSize*len(w.powers))*time.Second/time.Duration(w.bandwidth)
 		for _, peer := range honest {
 			delay := w.distance(n, peer)*5/4 + w.lag
-			if grade := consensus.Grade(w.chain.Charter, round); delay > timing.Delay(grade) || upload+3*delay > timing.SealTimeout(grade) {
+			if grade := consensus.Grade(w.charter(), round); delay > timing.Delay(grade) || upload+3*delay > timing.SealTimeout(grade) {
 				return false
 			}
 		}

@@ -45,7 +45,9 @@ var ambush = fault{"lone commit", (*world).loneCommit}
 // storm strikes with the scenario's faults until its time is up.
 func (w *world) storm() {
 	w.stormy = true
-	w.clients.floodOnce()
+	if len(w.reforms) == 0 { // Those have several storms, and no blob of a flood may be posted twice.
+		w.clients.floodOnce()
+	}
 	if w.writers {
 		w.clients.startWriters()
 	}
@@ -250,15 +252,17 @@ func (w *world) damageBlob(p *process) {
 }
 
 // tolerates reports whether the promises still hold with n among the faulty.
-func (w *world) tolerates(n *node) bool {
-	var faulty chain.Set
-	for _, v := range w.validators() {
+func (w *world) tolerates(n *node) bool { return w.mayBeFaulty(w.suspects(n)) }
+
+// suspects returns the nodes that count among the faulty of any charter that they are in, and n if that is not nil.
+func (w *world) suspects(n *node) (faulty chain.Set) {
+	for _, v := range w.nodes {
 		voting := v.up() && v.process.replica.Status().Voting
 		if v == n || v.liar != nil || w.outage.leavers.Has(v.id) || v.suspectBelow > 0 && (!voting || v.tip() < v.suspectBelow) {
 			faulty.Add(v.id)
 		}
 	}
-	return !w.chain.IncludesHonest(w.chain.Power(faulty))
+	return faulty
 }
 
 func (n *node) tip() uint64 { return n.process.store.Bounds().Tip.Height }

@@ -74,7 +74,7 @@ type account struct {
 	forgotten     int
 	refetched     int                     // bytes of blobs that an earlier life had fetched, and of their stripes
 	firstLife     map[chain.Hash]*process // to fetch each blob
-	posts         map[handover]bool
+	posts         map[handing]bool
 	greeted       map[greeting]bool
 }
 
@@ -135,8 +135,8 @@ type naming struct {
 	blob chain.Hash
 }
 
-// handover is a follower's post in one session.
-type handover struct {
+// handing is a follower's post in one session.
+type handing struct {
 	socket    *socket
 	signature signatureID
 }
@@ -144,13 +144,16 @@ type handover struct {
 func newMeter(w *world) *meter {
 	m := &meter{world: w, fedBy: map[int]int{}, rounds: map[roundID]bool{}, names: map[naming]bool{}, largestBlob: w.blobSize, greetingCap: largestGreetings(w.chain.Charter)}
 	for range w.powers {
-		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handover]bool{}, greeted: map[greeting]bool{}, firstLife: map[chain.Hash]*process{}})
+		m.accounts = append(m.accounts, account{byKind: map[wire.Kind]int{}, posts: map[handing]bool{}, greeted: map[greeting]bool{}, firstLife: map[chain.Hash]*process{}})
 	}
 	return m
 }
 
 // entered sees an honest validator begin a round.
 func (m *meter) entered(height uint64, round int) {
+	if len(m.world.reforms) > 0 { // The accounts go by the first charter.
+		return
+	}
 	if id := (roundID{height, round}); m.world.limited && !m.rounds[id] {
 		if m.rounds[id] = true; height != m.orderHeight {
 			m.order, m.orderHeight = m.world.witness.order(height), height
@@ -186,6 +189,9 @@ func (m *meter) posted(blobs []chain.Blob) {
 
 // received sees each frame that has crossed a link, before the weather can lose or repeat it.
 func (m *meter) received(s *socket, f *frame) {
+	if len(m.world.reforms) > 0 { // The accounts go by the first charter.
+		return
+	}
 	w, to, from := m.world, s.owner.node, s.far.owner.node
 	if m.onFrame != nil {
 		m.onFrame(from, to, f)
@@ -212,7 +218,7 @@ func (m *meter) received(s *socket, f *frame) {
 	a.received += f.size
 	a.byKind[f.kind] += f.size
 	if !from.validates() && f.kind.IsBulk() && len(f.signatures) > 0 {
-		if post := (handover{s, f.signatures[0]}); !a.posts[post] {
+		if post := (handing{s, f.signatures[0]}); !a.posts[post] {
 			a.posts[post] = true
 			a.posted += f.size
 		}

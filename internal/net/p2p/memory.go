@@ -41,6 +41,13 @@ func newMemory(size int) *memory {
 	return &memory{tolerance: float64(size) * usageTolerance.Seconds(), free: size}
 }
 
+// grow adds to the size. Those that wait get their share when the next is released.
+func (m *memory) grow(by int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.free, m.tolerance = m.free+by, m.tolerance+float64(by)*usageTolerance.Seconds()
+}
+
 // acquire waits for a share. evict must cause it to be released soon.
 func (m *memory) acquire(ctx context.Context, key chain.PublicKey, size int, evict func()) (*lease, error) {
 	l := &lease{memory: m, key: key, size: size, granted: make(chan struct{}), evict: evict}

@@ -30,7 +30,7 @@ func (s *session) wasChoked() bool {
 // can feign it, and must slow nobody else. But a follower replaces the peers to which its posts seem lost,
 // and would learn of each anew. So all the sessions that it has dialed go by its own key.
 func (s *session) path() chain.PublicKey {
-	if self := s.network.Self().Key; !s.inbound && s.network.charter.IndexOf(self) < 0 {
+	if self := s.network.Self().Key; !s.inbound && !s.network.rules.Load().isValidator(self) {
 		return self
 	}
 	return s.peer.Key

@@ -23,7 +23,7 @@ func (s *server) postResume(w http.ResponseWriter, r *http.Request) error {
 	}
 	order, err := chain.DecodeResume(body)
 	if err == nil {
-		err = s.Genesis.VerifyResume(order)
+		err = s.Genesis.NewestCharter().VerifyResume(order)
 	}
 	if err == nil {
 		err = s.Backend.Resume(order)

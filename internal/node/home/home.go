@@ -8,6 +8,7 @@
 //	data/          its blocks, and all else that it writes while running, except:
 //
 //	signing-copy.log  the second copy of a validator's signing record
+//	charters/         the second copy of the charters that have followed the genesis
 //	revoked.bin       the last registry that it has seen change whose tickets are void
 //
 // A home names nothing outside itself, so it can be copied to another machine.
@@ -144,9 +145,16 @@ func Load(dir Dir) (*Home, error) {
 	if h.Key, err = ReadKey(dir.Path(KeyFile)); err != nil {
 		return nil, err
 	}
-	if h.Role() == Follower {
+	if _, err := h.OpenCharters(vfs.Default); err != nil {
+		return nil, err
+	}
+	// A validator that has joined later keeps its ticket, for the nodes that know only earlier charters.
+	if h.Genesis.CharterAt(1).IndexOf(h.Key.Public()) < 0 {
 		h.Ticket = new(chain.Ticket)
-		if err := ReadJSON(dir.Path(TicketFile), h.Ticket); errors.Is(err, fs.ErrNotExist) {
+		_, isMember := h.Charter().NameOf(h.Key.Public())
+		if err := ReadJSON(dir.Path(TicketFile), h.Ticket); errors.Is(err, fs.ErrNotExist) && isMember {
+			h.Ticket = nil
+		} else if errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%s: the key is not a validator's in %s, and there is no %s for a follower: check that the genesis is this network's", dir, GenesisFile, TicketFile)
 		} else if err != nil {
 			return nil, err
@@ -158,15 +166,13 @@ func Load(dir Dir) (*Home, error) {
 	return h, nil
 }
 
-// Charter returns the one under which the node takes part.
+// Charter returns the newest that the node knows. A running node goes by the one before it while it is pending.
 func (h *Home) Charter() *chain.Charter { return h.Genesis.NewestCharter() }
 
 // check compares the name, the key and the contacts with the genesis and the ticket.
 func (h *Home) check() error {
-	var name string
-	if h.Role() == Validator {
-		name = h.Charter().Validators[h.Charter().IndexOf(h.Key.Public())].Name
-	} else {
+	name, isMember := h.Charter().NameOf(h.Key.Public())
+	if !isMember {
 		if err := h.Charter().VerifyTicket(*h.Ticket); err != nil {
 			return fmt.Errorf("%w: check that %s is this network's, or ask the operator for a new ticket", err, GenesisFile)
 		}
@@ -186,7 +192,10 @@ func (h *Home) checkContacts() error {
 	for _, c := range h.Config.Contacts {
 		listed[c.Key] = true
 	}
-	if h.Role() == Follower {
+	if h.Charter().Number > 0 && h.Genesis.CharterAt(1).IndexOf(h.Key.Public()) >= 0 {
+		return nil // Its peers tell it where later members are.
+	}
+	if h.Role() == Follower || h.Charter().Number > 0 {
 		if len(listed) == 1 {
 			return fmt.Errorf("a follower needs a node to start from: add one to the contacts in %s", ConfigFile)
 		}
@@ -224,16 +233,14 @@ func (h *Home) Create() error {
 	if err := WriteJSON(h.Dir.Path(GenesisFile), h.Genesis); err != nil {
 		return err
 	}
+	if err := KeepCheckpoint(h.Dir.Path(GenesisFile), h.Genesis); err != nil {
+		return err
+	}
 	return h.Config.Write(h.Dir)
 }
 
-// Role follows from whether the genesis lists the node's key.
-func (h *Home) Role() Role {
-	if h.Charter().IndexOf(h.Key.Public()) >= 0 {
-		return Validator
-	}
-	return Follower
-}
+// Role follows from whether the newest charter lists the node's key.
+func (h *Home) Role() Role { return RoleUnder(h.Charter(), h.Key.Public()) }
 
 // Self is what the node tells its peers about itself.
 func (h *Home) Self() wire.Contact {
@@ -264,7 +271,7 @@ func (h *Home) Contacts() []wire.Contact {
 	return contacts
 }
 
-// ReadGenesis reads and checks a genesis file.
+// ReadGenesis reads and checks a genesis file, and the charters in the folder beside it if there is one.
 func ReadGenesis(path string) (*chain.Genesis, error) {
 	data, err := text.ReadFile(path)
 	if err != nil {
@@ -274,7 +281,8 @@ func ReadGenesis(path string) (*chain.Genesis, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return g, nil
+	_, err = OpenCheckpoint(path, g)
+	return g, err
 }
 
 // ReadJSON decodes a file into value.

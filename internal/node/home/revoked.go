@@ -36,7 +36,7 @@ func (h *Home) Revocations() (*chain.Registry, error) {
 	}
 	r, err := chain.DecodeRegistry(data)
 	if err == nil {
-		err = h.Charter().VerifyRegistry(r)
+		err = h.Genesis.VerifyPastRegistry(r)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

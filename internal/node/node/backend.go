@@ -21,6 +21,7 @@ import (
 	"github.com/barge-chain/barge/internal/protocol/consensus"
 	"github.com/barge-chain/barge/internal/protocol/replica"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -159,11 +160,11 @@ func (a *abandoned) forget() {
 func (n *node) Status() client.Status {
 	s := n.view.status()
 	status := client.Status{
-		Name: n.home.Config.Name, Role: string(n.home.Role()), Key: n.home.Key.Public(), State: client.State(s.State), Reason: s.Reason,
-		Round: s.Round, Proposer: n.home.Charter().Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
+		Name: n.home.Config.Name, Role: string(n.role()), Key: n.home.Key.Public(), State: client.State(s.State), Reason: s.Reason,
+		Round: s.Round, Proposer: cmp.Or(s.Charter, n.charter()).Validators[s.Proposer].Name, Voting: s.Voting, Floor: s.Floor,
 		GenesisHash: n.home.Genesis.Hash(), Peers: s.Peers, Upstream: s.Upstream, Streams: s.Streams, StreamBytes: s.StreamBytes,
 		PendingBlobs: s.PendingBlobs, Offers: s.Offers, Rebuild: n.rebuildProgress(), CannotCommit: s.CannotCommit, NoRoom: s.NoRoom, Order: n.order.Order,
-		Version: version.String(), Down: n.roster.Down(), RoundsPerSkip: consensus.UsualRounds(n.home.Charter()),
+		Version: version.String(), Down: n.roster.Down(), RoundsPerSkip: consensus.UsualRounds(n.charter()),
 	}
 	if fault := n.clockFault(); fault != "" {
 		status.Reason = strings.TrimPrefix(status.Reason+"; "+fault, "; ")
@@ -187,10 +188,10 @@ func (n *node) Status() client.Status {
 }
 
 func (n *node) Resume(order chain.Resume) error {
-	if n.home.Role() != home.Validator {
+	if n.role() != home.Validator {
 		return errors.New("this node is a follower, and only validators take it")
 	}
-	n.call(func() { n.replica.Operator().Resume(order) })
+	n.operate(func(o *validator.Operator) { o.Resume(order) })
 	return nil
 }
 

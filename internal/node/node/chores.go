@@ -12,6 +12,7 @@ import (
 
 	"github.com/barge-chain/barge/internal/monotonic"
 	"github.com/barge-chain/barge/internal/node/home"
+	"github.com/barge-chain/barge/internal/protocol/validator"
 	"github.com/barge-chain/barge/internal/storage/diskerr"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
@@ -98,7 +99,7 @@ func (n *node) recoverAndWait(ctx context.Context, lostNames []string, patience 
 		}
 	}
 	reason := n.Status().Reason
-	if n.call(func() { n.replica.Operator().WithdrawRecovery() }); isSound() || sleep(ctx, choreInterval/2) && isSound() {
+	if n.operate((*validator.Operator).WithdrawRecovery); isSound() || sleep(ctx, choreInterval/2) && isSound() {
 		return ""
 	}
 	return "it still does not vote, and the order is withdrawn: " + reason +

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"sync/atomic"
 
 	"github.com/barge-chain/barge/internal/node/home"
 )
@@ -24,12 +25,17 @@ func TuneCollector(role home.Role, blockBytes int) {
 	if role == home.Validator {
 		allowance *= 3
 	}
-	followLiveHeap(uint64(allowance))
+	if garbageAllowance.Swap(uint64(allowance)) == 0 {
+		followLiveHeap(struct{}{})
+	}
 	debug.SetGCPercent(-1)
 }
 
+// garbageAllowance changes with the charter.
+var garbageAllowance atomic.Uint64
+
 // followLiveHeap sets the memory limit, now and after every collection.
-func followLiveHeap(allowance uint64) {
+func followLiveHeap(struct{}) {
 	samples := []runtimemetrics.Sample{
 		{Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/released:bytes"},
@@ -40,8 +46,8 @@ func followLiveHeap(allowance uint64) {
 	runtimemetrics.Read(samples)
 	bytes := func(i int) uint64 { return samples[i].Value.Uint64() }
 	overhead, live := bytes(0)-bytes(1)-bytes(2)-bytes(3), bytes(4) // The limit also counts stacks and the runtime's own tables.
-	debug.SetMemoryLimit(int64(overhead + live + live/5 + allowance))
-	runtime.AddCleanup(new(*byte), followLiveHeap, allowance) // The next collection finds this object unreachable.
+	debug.SetMemoryLimit(int64(overhead + live + live/5 + garbageAllowance.Load()))
+	runtime.AddCleanup(new(*byte), followLiveHeap, struct{}{}) // The next collection finds this object unreachable.
 }
 
 // maxThreads is twice the cores that the largest blocks need. Each further thread

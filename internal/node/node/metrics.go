@@ -68,7 +68,8 @@ func (r registry) addChain(n *node) {
 	g := n.home.Genesis
 	r.gauge("info", "Always 1; the labels say which node this is.", func() int { return 1 },
 		"name", n.home.Config.Name, "role", string(n.home.Role()), "region", n.home.Config.Region, "chain_id", g.ChainID, "version", version.String())
-	r.gauge("validators", "Validators in the genesis.", func() int { return len(g.NewestCharter().Validators) })
+	r.gauge("validators", "Validators in the charter that is in force.", func() int { return len(n.charter().Validators) })
+	r.gauge("charter", "The number of that charter; 0 for that of the genesis.", func() int { return int(n.charter().Number) })
 	r.gauge("height", "The last committed height.", func() int { return int(n.store.Bounds().Tip.Height) })
 	r.gauge("earliest_height", "The first height inside this node's window.", func() int { return int(max(n.store.Bounds().Earliest, n.FirstInWindow())) })
 	for _, stage := range []store.Stage{store.ReadingCatalog, store.FetchingHeaders, store.LocatingBlobs} {

@@ -19,6 +19,8 @@ func (n *node) observe(event replica.Event) {
 	case replica.Committed:
 		n.abandoned.forget()
 		n.observeCommit(event)
+	case replica.CharterLearned, replica.CharterBegun:
+		n.observeCharter(event)
 	case replica.Equivocation:
 		n.observeEvidence(event.Evidence)
 	case replica.Rebased:
@@ -51,7 +53,7 @@ func (n *node) observeCommit(event replica.Event) {
 	if n.view.status().State != replica.Syncing || age < recent {
 		level = slog.LevelInfo
 		n.metrics.sealToCommit.Observe(age.Seconds())
-		n.metrics.failedRounds.Add(float64(consensus.SinceSkip(n.home.Charter(), event.Round)))
+		n.metrics.failedRounds.Add(float64(consensus.SinceSkip(n.charter(), event.Round)))
 	}
 	n.log.Log(context.Background(), level, "committed", "height", h.Height, "hash", event.Hash, n.round(event.Round),
 		"proposer", n.home.Genesis.CharterAt(h.Height).Validators[h.Proposer].Name, "blobs", len(h.Blobs), "bytes", bytes, "age", age.Round(time.Millisecond))
@@ -59,7 +61,7 @@ func (n *node) observeCommit(event replica.Event) {
 
 // round logs a round's number, and explains one that is large only because of a skip.
 func (n *node) round(number int) slog.Attr {
-	failed := consensus.SinceSkip(n.home.Charter(), number)
+	failed := consensus.SinceSkip(n.charter(), number)
 	if failed == number {
 		return slog.Int("round", number)
 	}

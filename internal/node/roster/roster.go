@@ -24,7 +24,7 @@ const reportLife = wire.MaxHearsay * timing.HeartbeatEvery
 
 // Config is what a roster is made from.
 type Config struct {
-	Genesis  *chain.Genesis
+	Genesis  *chain.Genesis // Its newest charter holds until [Roster.SetCharter].
 	Self     wire.Contact
 	Version  string
 	Contacts []wire.Contact // say where a validator is until it has had a session
@@ -36,9 +36,10 @@ type Config struct {
 // Roster is safe for concurrent use. Its verdicts are those of the last [Roster.Review].
 type Roster struct {
 	config Config
-	began  time.Time
 
 	mu         sync.Mutex
+	charter    *chain.Charter
+	began      time.Time // to go by it
 	validators []*member
 	members    map[chain.PublicKey]*member // all validators, and the followers that have a session
 	source     *member                     // whose report this node goes by: its own on a validator; or nil
@@ -64,19 +65,36 @@ const self, inbound, outbound, none = "self", "inbound", "outbound", "none"
 // New returns the roster of a node that has just started.
 func New(c Config) *Roster {
 	r := &Roster{config: c, began: c.Now(), members: map[chain.PublicKey]*member{}}
-	for index, v := range c.Genesis.NewestCharter().Validators {
-		m := &member{Contact: wire.Contact{Key: v.Key, Name: v.Name}, index: index, session: none, state: client.Unknown, since: r.began}
-		r.validators, r.members[v.Key] = append(r.validators, m), m
+	r.SetCharter(c.Genesis.NewestCharter())
+	return r
+}
+
+// SetCharter says who the validators are from now on. It keeps what is known of those that have a session.
+func (r *Roster) SetCharter(ch *chain.Charter) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.config
+	r.charter, r.validators, r.source, r.down, r.began = ch, nil, nil, nil, c.Now()
+	for key, m := range r.members {
+		if m.index, m.absent, m.reportedAt = -1, nil, (time.Time{}); m.session == none || m.session == self {
+			delete(r.members, key)
+		}
+	}
+	for index, v := range ch.Validators {
+		if r.members[v.Key] == nil {
+			r.members[v.Key] = &member{Contact: wire.Contact{Key: v.Key, Name: v.Name}, session: none, state: client.Unknown, since: r.began}
+		}
+		r.members[v.Key].index = index
+		r.validators = append(r.validators, r.members[v.Key])
 	}
 	for _, contact := range append(slices.Clip(c.Contacts), c.Self) {
-		if m := r.members[contact.Key]; m != nil {
+		if m := r.members[contact.Key]; m != nil && m.session == none {
 			m.Region, m.Address = contact.Region, contact.Address
 		}
 	}
 	if m := r.members[c.Self.Key]; m != nil {
 		m.session, m.version, m.state = self, c.Version, client.Up
 	}
-	return r
 }
 
 // Observe notes what a peer has done.
@@ -228,7 +246,7 @@ func (r *Roster) Peers(clock chain.Time, height uint64) client.Peers {
 	}
 	for _, m := range r.validators {
 		p := describe(m)
-		if p.Power = r.config.Genesis.NewestCharter().Validators[m.index].Power; m.session == self {
+		if p.Power = r.charter.Validators[m.index].Power; m.session == self {
 			p.Height = height
 		}
 		peers.Validators = append(peers.Validators, p)

@@ -65,13 +65,18 @@ func (c *Checked) addTip(charter *chain.Charter, tip *chain.Proof) (err error) {
 	if tip != nil {
 		c.tip, err = charter.CertifyCommit(*tip)
 	}
+	if errors.Is(err, chain.ErrUnknownCharter) { // The sender will be asked for it.
+		return nil
+	}
 	return err
 }
 
 func (c *Checked) addBlocks(charter *chain.Charter, claimed []wire.Block) error {
 	for _, b := range claimed {
 		certified, err := charter.CertifyCommit(b.Proof)
-		if err != nil {
+		if errors.Is(err, chain.ErrUnknownCharter) { // One of the blocks before it may announce it.
+			return nil
+		} else if err != nil {
 			return err
 		}
 		block, err := certified.Fill(b.Blobs)

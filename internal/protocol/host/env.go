@@ -7,6 +7,7 @@ import (
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/charterdir"
 	"github.com/barge-chain/barge/internal/storage/store"
 )
 
@@ -18,17 +19,18 @@ type Env struct {
 	// Slowness is measured by a validator, at each commit. On a follower it stretches nothing.
 	timing.Slowness
 
-	Charter *chain.Charter
-	Self    wire.Contact
-	Index   int // of this node among the validators, or -1 on a follower
-	Store   *store.Store
-	Logger  *slog.Logger
-	Rand    *rand.Rand
+	Charter  *chain.Charter
+	Self     wire.Contact
+	Index    int // of this node among the validators, or -1 on a follower
+	Store    *store.Store
+	Charters *charterdir.Dir
+	Logger   *slog.Logger
+	Rand     *rand.Rand
 
 	err error
 }
 
-// IsValidator reports whether the genesis lists this node.
+// IsValidator reports whether the charter lists this node.
 func (e *Env) IsValidator() bool { return e.Index >= 0 }
 
 // Check records a failure of the disk or a fork, if err is one, and reports whether there has been none so far.

@@ -43,7 +43,7 @@ type Keeper struct {
 	held    []version        // those of the named ones that are here
 	inForce *chain.Registry  // the last that was both named as in force and held
 	changed bool             // since TakeChange
-	passed  chain.Hash       // the last blob that passed Check at this succession
+	passed  chain.Hash       // the last blob that passed Check at this height
 	askAt   time.Time
 
 	ahead    chain.Hash      // of the registry in force beyond the highest known commit; zero unless the node is behind
@@ -64,10 +64,10 @@ func NewKeeper(env *host.Env, era func() chain.Era) *Keeper {
 // Follow turns to the height above a new tip.
 func (k *Keeper) Follow(tip chain.Anchor) {
 	named := tip.Registry.Following()
-	if named == k.named {
+	if k.passed = (chain.Hash{}); named == k.named { // The block may have announced a charter.
 		return
 	}
-	k.named, k.passed = named, chain.Hash{}
+	k.named = named
 	k.held = slices.DeleteFunc(k.held, func(v version) bool { return !slices.Contains(k.named.Hashes(), v.blob.Commitment()) })
 	for _, hash := range k.missing() {
 		if first := &k.env.Charter.FirstRegistry; hash == first.Hash() {
@@ -178,6 +178,17 @@ func (k *Keeper) lacksAhead() bool {
 // is, the node takes no post and casts no vote, but it goes on committing blocks.
 func (k *Keeper) IsCurrent() bool { return k.find(k.named.InForce).Registry != nil }
 
+// Held returns those of the registry in force and the pending one that are here.
+func (k *Keeper) Held() (held []*chain.Registry) {
+	for _, v := range k.held {
+		held = append(held, v.Registry)
+	}
+	return held
+}
+
+// HoldsAll reports whether that is all of them.
+func (k *Keeper) HoldsAll() bool { return len(k.held) == len(k.named.Hashes()) }
+
 // TakeChange reports whether [Keeper.InForce] has changed since the last call.
 func (k *Keeper) TakeChange() (changed bool) {
 	changed, k.changed = k.changed, false
@@ -198,6 +209,9 @@ func (k *Keeper) Check(blob chain.Blob) error {
 	next, err := chain.DecodeRegistry(blob.Bytes())
 	if err == nil {
 		err = k.env.Charter.VerifyRegistry(next)
+	}
+	if pending := k.env.Charter.Successor(); err == nil && pending != nil {
+		err = pending.ValidateRegistry(next)
 	}
 	taken := k.inForce.Sequence
 	if k.named.IsPending() {
@@ -222,7 +236,7 @@ func (k *Keeper) Check(blob chain.Blob) error {
 // Fetch asks for the registries that are named and not here. Each time it draws one of all
 // peers, and one of the validators among them, so that no number of followers can starve it.
 func (k *Keeper) Fetch(all []*peers.Peer) {
-	if len(k.held) == len(k.named.Hashes()) && !k.lacksAhead() || len(all) == 0 || !k.env.DueOrWake(k.askAt) {
+	if k.HoldsAll() && !k.lacksAhead() || len(all) == 0 || !k.env.DueOrWake(k.askAt) {
 		return
 	}
 	k.askAt = k.env.Now().Add(timing.DocumentRetry)

@@ -17,7 +17,7 @@ func (r *Replica) Confirm(nonce chain.Hash, patience time.Duration, done func(ch
 type inquiring struct{ r *Replica }
 
 func (n inquiring) Reached() uint64 {
-	if !n.r.heights.Registries().IsCurrent() {
+	if !n.r.heights.Registries().IsCurrent() || !n.r.heights.IsGoverned() {
 		return 0
 	}
 	return n.r.heights.Tip().Height
@@ -26,7 +26,7 @@ func (n inquiring) Reached() uint64 {
 func (n inquiring) Era() chain.Era { return n.r.guard.Believed() }
 
 func (n inquiring) Head() (uint64, bool) {
-	if n.r.validator == nil || n.r.heights.Rebuilding() {
+	if n.r.validator == nil || n.r.heights.Rebuilding() || !n.r.heights.IsGoverned() {
 		return 0, false
 	}
 	return n.r.validator.Head()

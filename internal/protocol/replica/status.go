@@ -38,6 +38,7 @@ type Status struct {
 	Peers           int
 	Memory
 	Signing
+	Government
 	Upstream  string
 	Sync      catchup.Progress
 	Registry  *chain.Registry // in force at the height being decided
@@ -83,6 +84,7 @@ func (r *Replica) Status() Status {
 		Blocks: Blocks{Rebuilding: r.heights.Rebuilding(), OnChosenBranch: r.guard.IsOnChosenBranch()},
 	}
 	s.Admitting = r.heights.Registries().Latest()
+	s.Government = Government{r.env.Charter, r.heights.Charters().Agenda(), r.heights.Registries().Held(), r.guard.Heeded()}
 	s.State, s.Reason = r.state(s.Sync)
 	if !r.heights.Registries().IsCurrent() {
 		s.addReasons(LacksRegistry)
@@ -122,6 +124,8 @@ func (r *Replica) state(sync catchup.Progress) (State, string) {
 		return Syncing, cmp.Or(sync.Reason, fmt.Sprintf("%d heights behind", sync.Target-tip.Height))
 	case !r.heights.Registries().IsCurrent():
 		return Syncing, "" // Status adds the reason, which can also go with the cases above.
+	case !r.heights.IsGoverned():
+		return Syncing, "fetching charters, or the blocks before the latest, from its peers"
 	case committedAt.IsZero() && now.Sub(r.stall.startedAt) < stale:
 		return Syncing, "just started, and waiting for a first block"
 	case committedAt.IsZero() || now.Sub(committedAt) > stale:

@@ -14,6 +14,8 @@ type Vault interface {
 	Open(charter *chain.Charter, member int, order chain.Order) (*Signer, Start, error)
 	// Prove has the record marked as current from now on, since the wait of the start has ended at a height.
 	Prove(height uint64) error
+	// SignReadiness signs its claim with the voting key that it names, which need not be in any charter yet.
+	SignReadiness(*chain.Genesis, chain.Readiness) (chain.Signature, error)
 }
 
 // Start is what the machine that has a record knows of its past.
@@ -99,4 +101,13 @@ func (k *Keeper) Prove(height uint64) error {
 		}
 	}
 	return k.mark.prove(height)
+}
+
+// SignReadiness implements [Vault].
+func (k *Keeper) SignReadiness(g *chain.Genesis, r chain.Readiness) (chain.Signature, error) {
+	key, err := k.keys(r.Member.VotingKey)
+	if err != nil {
+		return chain.Signature{}, err
+	}
+	return g.Sign(key, chain.ReadyPurpose, r.Claim()), nil
 }

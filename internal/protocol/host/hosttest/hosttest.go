@@ -14,6 +14,7 @@ import (
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/host"
 	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/charterdir"
 	"github.com/barge-chain/barge/internal/storage/store"
 	"github.com/barge-chain/barge/internal/storage/wal"
 )
@@ -40,7 +41,8 @@ func New(t testing.TB, n *chaintest.Network, key chain.PublicKey, blocks ...chai
 	}
 	h := &Host{Time: n.Time, Sent: map[chain.PublicKey][]wire.Message{}}
 	return &host.Env{
-		Host: h, Alarm: timing.NewAlarm(h), Charter: n.Charter, Self: wire.Contact{Key: key}, Index: n.IndexOf(key),
+		Charters: new(charterdir.Dir),
+		Host:     h, Alarm: timing.NewAlarm(h), Charter: n.Charter, Self: wire.Contact{Key: key}, Index: n.IndexOf(key),
 		Store: s, Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2)),
 	}, h
 }

@@ -111,7 +111,7 @@ func (w *World) Earlier(ref chain.BlobRef, signed time.Duration) (receipt chain.
 func (*World) NoRoom() bool { return false }
 
 // CheckChange looks a change up in Verdicts.
-func (w *World) CheckChange(change chain.Blob, _ chain.Receipt) error {
+func (w *World) CheckChange(_ chain.Namespace, change chain.Blob, _ chain.Receipt) error {
 	w.Checks++
 	return w.Verdicts[change.Commitment()]
 }

@@ -348,7 +348,7 @@ func (p *planner) pick(arranged []*order.Post, t Turn) (used int) {
 			blob, _ := p.blob(ref)
 			pick.Blobs = append(pick.Blobs, blob)
 		}
-		if isChange && p.world.CheckChange(pick.Blobs[0], chain.Receipt{}) != nil {
+		if isChange && p.world.CheckChange(post.Refs[0].Namespace, pick.Blobs[0], chain.Receipt{}) != nil {
 			for _, o := range p.offers[post.Index] {
 				p.origins[o.origin].voidChange = true
 			}

@@ -1,0 +1,249 @@
+package chain
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// CharterDelay is how many heights after its announcement a charter comes into force.
+const CharterDelay = 64
+
+// ErrUnknownCharter is wrapped by the error for a header that names a charter which is not known for its height.
+// It proves nothing against whoever has shown that header: ask them for the links after [Genesis.NewestCharter].
+var ErrUnknownCharter = errors.New("charter is not known")
+
+// history is the charters that have been verified, each by a quorum of the one before it.
+type history struct {
+	mu       sync.RWMutex
+	charters []*Charter // by number
+	order    Order      // the last that was obeyed
+}
+
+// Copy returns the same genesis with a history of its own, which has only the first charter.
+func (g *Genesis) Copy() *Genesis {
+	fresh, _ := NewGenesis(g.Params) // They have been checked.
+	return fresh
+}
+
+func (g *Genesis) charters() []*Charter {
+	g.history.mu.RLock()
+	defer g.history.mu.RUnlock()
+	return g.history.charters
+}
+
+// CharterAt returns the charter that governs a height, as far as the history is known. That may be a pending one.
+func (g *Genesis) CharterAt(height uint64) *Charter {
+	all := g.charters()
+	i, begins := slices.BinarySearchFunc(all, height, func(ch *Charter, height uint64) int { return cmp.Compare(ch.From, height) })
+	if !begins {
+		i = max(0, i-1)
+	}
+	return all[i]
+}
+
+// NewestCharter returns the latest charter that is known, in force or pending.
+func (g *Genesis) NewestCharter() *Charter {
+	all := g.charters()
+	return all[len(all)-1]
+}
+
+// CharterNumbered returns the charter that has a number, or nil if that is not known.
+func (g *Genesis) CharterNumbered(number uint64) *Charter {
+	if all := g.charters(); number < uint64(len(all)) {
+		return all[number]
+	}
+	return nil
+}
+
+// Successor returns the charter that follows ch, or nil if none is known.
+func (ch *Charter) Successor() *Charter {
+	if next := ch.CharterNumbered(ch.Number + 1); next != nil && next.previous == ch {
+		return next
+	}
+	return nil
+}
+
+// Governs reports whether a height is one of ch's, as far as the history is known.
+func (ch *Charter) Governs(height uint64) bool { return ch.CharterAt(height) == ch }
+
+// successionAt returns what a header of ch must say of the charters, unless it announces one.
+func (ch *Charter) successionAt(height uint64) Succession {
+	if next := ch.Successor(); next != nil && height < next.From && next.From-height < CharterDelay {
+		return Succession{InForce: ch.ID, Next: next.ID, Wait: uint8(next.From - height)}
+	}
+	return Succession{InForce: ch.ID}
+}
+
+// Announced returns the ID of the charter that the header with s announces, if it does.
+func (s Succession) Announced() (Hash, bool) { return s.Next, s.Wait == CharterDelay }
+
+// Announcing returns a header of [Charter.Extend] as it must be if the [Change] that it carries announces a charter.
+// [Genesis.ValidateHeader] does not have those bytes, so validators check this before they prevote.
+func (h *Header) Announcing(id Hash) *Header {
+	announcing := *h
+	if ref, ok := h.Document(); ok && ref.Namespace == CharterNamespace && ref.Commitment == id && !h.Charter.IsPending() {
+		announcing.Charter.Next, announcing.Charter.Wait = id, CharterDelay
+	}
+	return &announcing
+}
+
+// CharterNamed returns the charter of a height, if the history bears out all that its header says of the charters.
+// So whoever believes a header also knows the charter of the next height.
+func (g *Genesis) CharterNamed(height uint64, named Succession) (*Charter, error) {
+	ch := g.CharterAt(height)
+	if _, announces := named.Announced(); announces {
+		named = Succession{InForce: named.InForce}
+	}
+	if named == (Succession{}) { // Version 0 names none.
+		named.InForce = g.hash
+	}
+	if named != ch.successionAt(height) {
+		return nil, fmt.Errorf("%w on header %d, whose %w; the newest known is number %d", ErrSignature, height, ErrUnknownCharter, g.NewestCharter().Number)
+	}
+	return ch, nil
+}
+
+// Link proves a charter to anybody who has the one before it.
+type Link struct {
+	Header      *Brief // that announces the charter
+	Certificate *Certificate
+	Change      Blob // the announcement, whose commitment is the charter's ID
+}
+
+// Link returns that of the charter that b announces, if it does.
+func (b Block) Link() (Link, bool) {
+	if id, announces := b.Header().Charter.Announced(); announces {
+		if i := slices.IndexFunc(b.blobs, func(blob Blob) bool { return blob.Commitment() == id }); i >= 0 {
+			return Link{b.Header().Brief(), b.Certificate(), b.blobs[i]}, true
+		}
+	}
+	return Link{}, false
+}
+
+// Link returns what proves ch. It is zero for the first charter.
+func (ch *Charter) Link() Link { return ch.link }
+
+// LinksAfter returns those of the charters that follow the one with a number: at most so many, of at most so many bytes, but the first in any case.
+func (g *Genesis) LinksAfter(number uint64, most, bytes int) (links []Link) {
+	all := g.charters()
+	for _, ch := range all[min(number, uint64(len(all)-1))+1:] {
+		if bytes -= len(ch.link.Append(nil)); len(links) > 0 && (bytes < 0 || len(links) == most) {
+			break
+		}
+		links = append(links, ch.link)
+	}
+	return links
+}
+
+// Learn adds the successor of the newest charter to the history, and returns it. A link that is known changes nothing.
+// The error wraps [ErrUnknownCharter] unless the link is forged.
+//
+// It does not count approvals. The quorum that committed the announcement has, and could have forged them all anyway.
+func (g *Genesis) Learn(l Link) (*Charter, error) {
+	h, certificate := l.Header, l.Certificate
+	if err := (Proof{(*Header)(h), certificate}).checkShape(); err != nil {
+		return nil, err
+	}
+	id, announces := h.Charter.Announced()
+	if !announces || id != l.Change.Commitment() || certificate.Step != Precommit {
+		return nil, fmt.Errorf("block %d is not committed with the announcement that comes with it", h.Height)
+	}
+	if known := g.CharterAt(h.Height + CharterDelay); known.ID == id && known.From == h.Height+CharterDelay {
+		return known, nil
+	}
+	newest := g.NewestCharter()
+	if h.Charter.InForce != newest.ID || h.Height < newest.From {
+		return nil, fmt.Errorf("block %d announces a charter, and its own %w: the newest is number %d", h.Height, ErrUnknownCharter, newest.Number)
+	}
+	if err := newest.checkSignatures(certificate); err != nil {
+		return nil, err
+	}
+	change, err := DecodeChange(l.Change.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	next, err := newest.apply(change, h.Height)
+	if err != nil {
+		return nil, err
+	}
+	next.ID, next.link = id, l
+
+	g.history.mu.Lock()
+	defer g.history.mu.Unlock()
+	switch all := g.history.charters; {
+	case uint64(len(all)) > next.Number && all[next.Number].ID == id: // Another goroutine was faster.
+		return all[next.Number], nil
+	case all[len(all)-1] != newest || next.isVoidedBy(g.history.order):
+		return nil, fmt.Errorf("block %d has been given up, and so its %w", h.Height, ErrUnknownCharter)
+	}
+	g.history.charters = append(slices.Clip(g.history.charters), next)
+	return next, nil
+}
+
+// era returns the one in which ch was announced.
+func (ch *Charter) era() Era {
+	if ch.Number == 0 {
+		return 0
+	}
+	return ch.link.Certificate.Era
+}
+
+func (ch *Charter) isVoidedBy(o Order) bool {
+	return ch.Number > 0 && ch.era() < o.Era && ch.From-CharterDelay > o.Height
+}
+
+// Obey takes the charters that were announced above an order's last block out of the history, and keeps them out.
+// Nothing else ever shortens the history. The caller must have checked the order.
+func (g *Genesis) Obey(o Order) {
+	g.history.mu.Lock()
+	defer g.history.mu.Unlock()
+	all := g.history.charters
+	// A charter of the order's era descends from the kept block, and so do all before it.
+	if o.Era <= g.history.order.Era || all[len(all)-1].era() >= o.Era {
+		return
+	}
+	g.history.order = o
+	if i := slices.IndexFunc(all, func(ch *Charter) bool { return ch.isVoidedBy(o) }); i >= 0 {
+		g.history.charters = all[:i]
+	}
+}
+
+// CharterBefore returns the newest charter from before an era. Only its operator can have begun that era.
+func (g *Genesis) CharterBefore(era Era) *Charter {
+	ch := g.NewestCharter()
+	for ch.Number > 0 && ch.era() >= era {
+		ch = ch.previous
+	}
+	return ch
+}
+
+// Append adds the link's encoding to b:
+//
+//	length u32 | brief header | length u32 | certificate | length u32 | announcement
+func (l Link) Append(b []byte) []byte {
+	for _, part := range [][]byte{l.Header.Append(nil), l.Certificate.Append(nil), l.Change.Bytes()} {
+		b = append(binary.BigEndian.AppendUint32(b, uint32(len(part))), part...)
+	}
+	return b
+}
+
+// DecodeLink is the inverse of [Link.Append]. The result does not refer to data.
+func DecodeLink(data []byte) (Link, error) {
+	parts, err := decode(data, "link", func(r *reader) [][]byte {
+		return readList(r, 3, func(r *reader) []byte { return r.bytes(int(min(r.uint32(), uint32(len(r.rest)+1)))) })
+	})
+	if err != nil {
+		return Link{}, err
+	}
+	header, errHeader := DecodeBrief(parts[0])
+	certificate, errCertificate := DecodeCertificate(parts[1])
+	change, errChange := NewBlob(slices.Clone(parts[2]))
+	if err := cmp.Or(errHeader, errCertificate, errChange); err != nil {
+		return Link{}, fmt.Errorf("%w link: %w", ErrMalformed, err)
+	}
+	return Link{header, certificate, change}, nil
+}

@@ -1,0 +1,66 @@
+package wire
+
+import (
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire/pb"
+)
+
+// The kinds by which nodes under different charters find together. Their limits depend on no charter.
+const (
+	KindStanding Kind = iota + 40
+	KindCharterQuery
+	KindCharters
+)
+
+const (
+	// MaxLinkBytes bounds the encodings of the links of one [Charters]. Any one link fits.
+	MaxLinkBytes = 256 << 10
+	// MaxLinks bounds their number.
+	MaxLinks = 16
+)
+
+type (
+	// Standing says under which charter the sender's later messages are, and which charters it knows.
+	// A node that has sent none is under the first, and knows no other.
+	Standing struct {
+		Charter  chain.Hash
+		Newest   uint64 // the number of the newest that it knows
+		NewestID chain.Hash
+		Replica  uint64 // counts the sender's replicas. A new one has forgotten all that the session has carried.
+
+		Version uint64 // counts the changes of the fields above
+		Heard   uint64 // the latest Version that the sender has had from the receiver
+		Asks    bool   // The sender repeats this until the receiver has answered with a standing.
+	}
+
+	// CharterQuery asks for the links of the charters that follow the one with some number.
+	CharterQuery struct{ After uint64 }
+
+	// Charters answers it, with at least one link, in order.
+	Charters struct{ Links []chain.Link }
+)
+
+func (*Standing) isMessage()     {}
+func (*CharterQuery) isMessage() {}
+func (*Charters) isMessage()     {}
+
+// IsNeutral reports whether a message means the same under every charter, so that a node can catch up from a peer under another.
+func IsNeutral(m Message) bool {
+	switch m := m.(type) {
+	case *Quorum:
+		return m.Proof.Certificate.Step == chain.Precommit
+	case *Order, *Heartbeat, *SyncRequest, *SyncReply:
+		return true
+	}
+	return false
+}
+
+func encodeStanding(m *Standing) *pb.Standing {
+	return &pb.Standing{Charter: m.Charter[:], Newest: m.Newest, NewestId: m.NewestID[:], Replica: m.Replica, Version: m.Version, Heard: m.Heard, Asks: m.Asks}
+}
+
+func (d *decoder) standing(m *pb.Standing) *Standing {
+	return &Standing{Charter: d.hash(m.Charter), Newest: m.Newest, NewestID: d.hash(m.NewestId), Replica: m.Replica, Version: m.Version, Heard: m.Heard, Asks: m.Asks}
+}
+
+func (d *decoder) link(data []byte) chain.Link { return parse(d, data, "link", chain.DecodeLink) }

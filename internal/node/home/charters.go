@@ -1,0 +1,42 @@
+package home
+
+import (
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/charterdir"
+)
+
+// ChartersDir has the charters that follow from a genesis. One such folder is in data/ and one in [Home.StateDir].
+// Any genesis file may have one beside it, as a checkpoint.
+const ChartersDir = "charters"
+
+// OpenCharters has the home's genesis learn the charters that the node has kept, and returns where it keeps them.
+func (h *Home) OpenCharters(fs vfs.FS) (*charterdir.Dir, error) {
+	return charterdir.Open(fs, h.Genesis, slices.Compact([]string{filepath.Join(h.Dir.Data(), ChartersDir), filepath.Join(h.StateDir(), ChartersDir)})...)
+}
+
+// OpenCheckpoint is [Home.OpenCharters] for the folder beside a genesis file.
+func OpenCheckpoint(genesisFile string, g *chain.Genesis) (*charterdir.Dir, error) {
+	return charterdir.Open(vfs.Default, g, filepath.Join(filepath.Dir(genesisFile), ChartersDir))
+}
+
+// KeepCheckpoint writes the charters that a genesis knows into that folder.
+func KeepCheckpoint(genesisFile string, g *chain.Genesis) error {
+	dir, err := OpenCheckpoint(genesisFile, g)
+	if err != nil {
+		return err
+	}
+	return dir.Keep(g)
+}
+
+// RoleUnder returns that of the node with a key.
+func RoleUnder(ch *chain.Charter, key chain.PublicKey) Role {
+	if ch.IndexOf(key) >= 0 {
+		return Validator
+	}
+	return Follower
+}

@@ -1,0 +1,233 @@
+// Package handover runs one replica after another, each under one charter.
+//
+// A replica that has committed its charter's last block, or has seen a commit of a later one, gives way to a new
+// replica, perhaps in another role. That starts as after a restart, so no index, answer or reputation crosses a boundary.
+// The store, the signing record and the sessions stay, and the new replica is given the clients that were waiting.
+//
+//	handover.go  when one replica ends and the next begins
+//	sessions.go  which charter each peer is under, and so what may pass between them
+//	links.go     fetching and serving the charters themselves
+//	waiting.go   the clients that outlast a replica
+package handover
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/replica"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+	"github.com/barge-chain/barge/internal/storage/charterdir"
+)
+
+// Config is what all the replicas of one process are made from.
+type Config struct {
+	// Config has the genesis in its Charter, which may be any. Each replica gets a copy with its own.
+	replica.Config
+	// ContactsUnder, if not nil, is asked for each replica's contacts.
+	ContactsUnder func(*chain.Charter) []wire.Contact
+	// Nonce returns one that nobody can guess.
+	Nonce func() chain.Hash
+}
+
+// Replica is the present one. Like that, all of its methods must be called on one goroutine.
+type Replica struct {
+	*replica.Replica
+	config   Config
+	charter  *chain.Charter
+	host     *tenure
+	sessions *sessions
+	links    *links
+	waiting  *waiting
+
+	next     *chain.Charter // of the replica that takes over once this one's work in the background has ended
+	askedAt  uint64         // the tip at the last inquiry for a pending charter
+	precedes *chain.Charter // A quorum has testified that this charter had not begun when the process was running.
+	err      error
+}
+
+// New starts the replica of the latest charter that is known to have begun.
+func New(c Config) (*Replica, error) {
+	g := c.Charter.Genesis
+	c.Charters = cmp.Or(c.Charters, new(charterdir.Dir))
+	g.Obey(c.Fork.Order)
+	r := &Replica{config: c}
+	r.sessions, r.waiting = newSessions(r), &waiting{r: r}
+	r.links = &links{r: r}
+	if err := r.links.keep(); err != nil {
+		return nil, err
+	}
+	return r, r.start(replica.CharterFor(g, c.Store.Bounds().Tip.Height, 0))
+}
+
+// NewerVersionError is the error with which a node stops at a charter whose protocol it does not know.
+type NewerVersionError struct{ Charter *chain.Charter }
+
+func (e *NewerVersionError) Error() string {
+	return fmt.Sprintf("from height %d the chain has version %d of the protocol, and this release knows only version %d: install Barge %s or later",
+		e.Charter.From, e.Charter.Version, chain.CurrentVersion, e.Charter.Release)
+}
+
+func (e *NewerVersionError) Unwrap() error { return chain.ErrNewerVersion }
+
+func (r *Replica) start(ch *chain.Charter) error {
+	if ch.Version > chain.CurrentVersion {
+		return &NewerVersionError{ch}
+	}
+	r.charter, r.next, r.host = ch, nil, &tenure{Host: r.config.Host, sessions: r.sessions}
+	c := r.config.Config
+	c.Charter, c.Host, c.Fresh = ch, r.host, r.precedes == ch
+	if _, isMember := ch.NameOf(c.Key.Public()); isMember {
+		c.Ticket = nil // It needs none, and the charter may have voided it.
+	}
+	if ch.Number > 0 {
+		r.config.Host.Notify(host.Event{Kind: host.CharterBegun, Height: ch.From, Hash: ch.ID})
+	}
+	c.Contacts = r.sessions.contactsUnder(ch)
+	r.sessions.beginTenure()
+	next, err := replica.New(c)
+	if err != nil {
+		return err
+	}
+	if r.Replica = next; c.Fresh {
+		r.precedes = nil // This one may sign.
+	}
+	r.sessions.introduce()
+	r.waiting.resume()
+	return nil
+}
+
+// Charter returns the one that the present replica is under.
+func (r *Replica) Charter() *chain.Charter { return r.charter }
+
+// Rebuild has a new replica take over under the same charter.
+func (r *Replica) Rebuild() {
+	if r.next == nil {
+		r.end(r.charter)
+	}
+}
+
+func (r *Replica) end(next *chain.Charter) {
+	r.next, r.host.isOver = next, true
+	r.waiting.suspend()
+}
+
+// Advance is [replica.Replica.Advance] for whichever replica is due. It also fails with a [*NewerVersionError].
+func (r *Replica) Advance() (wake time.Time, err error) {
+	for r.err == nil {
+		if r.next != nil && r.host.working.Load() > 0 { // It may be writing to the store.
+			return r.config.Host.Now().Add(time.Millisecond), nil
+		} else if r.next != nil {
+			r.err = r.start(r.next)
+			continue
+		}
+		alarm := timing.NewAlarm(r.config.Host)
+		alarm.ResetWake()
+		r.sessions.tend(alarm)
+		r.inquireAhead()
+		wake, r.err = r.Replica.Advance()
+		if outlived, ok := errors.AsType[*replica.Outlived](r.err); ok {
+			r.err = r.links.keep()
+			r.end(outlived.By)
+			continue
+		}
+		if r.err == nil {
+			r.err = r.links.tend(alarm)
+		}
+		if alarm.WakeAt(wake); r.err == nil {
+			return alarm.NextWake(), nil
+		}
+	}
+	return wake, r.err
+}
+
+// inquireAhead has a member of a pending charter ask how far the chain is. If a quorum shows that the charter has not
+// begun, no earlier run has signed anything under it. Its first replica then need not doubt its record, however blank or old.
+func (r *Replica) inquireAhead() {
+	const againAfter = 8 // heights
+	next, tip := r.charter.Successor(), r.config.Store.Bounds().Tip.Height
+	if next == nil || next == r.precedes || next.IndexOf(r.config.Key.Public()) < 0 || r.askedAt > 0 && tip < r.askedAt+againAfter {
+		return
+	}
+	r.askedAt = tip
+	r.Replica.Confirm(r.config.Nonce(), timing.TestimonyPatience, func(chain.Testimony) {
+		if r.config.Store.Bounds().Tip.Height+1 < next.From {
+			r.precedes = next
+		}
+	})
+}
+
+// Connected starts a session with an authenticated peer.
+func (r *Replica) Connected(c wire.Contact) { r.sessions.begin(c) }
+
+// Disconnected ends a session.
+func (r *Replica) Disconnected(key chain.PublicKey) { r.sessions.end(key) }
+
+// Receive is [replica.Replica.Receive] for what the peer's charter lets the replica understand.
+func (r *Replica) Receive(from chain.PublicKey, m wire.Message) (canWait bool) {
+	s := r.sessions.byKey[from]
+	if s == nil {
+		return false
+	}
+	switch m := m.(type) {
+	case *wire.Standing:
+		r.sessions.onStanding(s, m)
+	case *wire.CharterQuery:
+		r.links.onQuery(s, m)
+	case *wire.Charters:
+		r.links.onCharters(s, m)
+	default:
+		return r.next == nil && r.sessions.takes(s, m) && r.Replica.Receive(from, m)
+	}
+	return false
+}
+
+// tenure is the host of one replica. Nothing that the replica does after its end has any effect.
+type tenure struct {
+	replica.Host
+	sessions *sessions
+	working  atomic.Int32 // in the background
+	isOver   bool
+}
+
+func (t *tenure) Send(m wire.Message, to ...chain.PublicKey) {
+	if !t.isOver {
+		t.Host.Send(m, t.sessions.thatTake(m, to)...)
+	}
+}
+
+func (t *tenure) Dial(c wire.Contact) {
+	t.sessions.dials[c.Key] = true
+	t.Host.Dial(c)
+}
+
+func (t *tenure) Hangup(key chain.PublicKey) {
+	delete(t.sessions.dials, key)
+	t.Host.Hangup(key)
+}
+
+func (t *tenure) Ban(key chain.PublicKey, reason error) {
+	if !errors.Is(reason, chain.ErrUnknownCharter) && !t.sessions.isSettling() {
+		t.Host.Ban(key, reason)
+	}
+}
+
+func (t *tenure) Background(work func() (then func())) {
+	t.working.Add(1)
+	t.Host.Background(func() func() {
+		then := work()
+		if t.working.Add(-1); then == nil {
+			return nil
+		}
+		return func() {
+			if !t.isOver {
+				then()
+			}
+		}
+	})
+}

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/charters"
+	"github.com/barge-chain/barge/internal/protocol/host"
+	"github.com/barge-chain/barge/internal/protocol/pending"
+	"github.com/barge-chain/barge/internal/protocol/posts"
+	"github.com/barge-chain/barge/internal/protocol/signer"
+	"github.com/barge-chain/barge/internal/storage/charterdir"
+)
+
+// Tenure is what a replica takes over from the one before it.
+type Tenure struct {
+	// Charters keeps those that the node learns. If it is nil, they are lost with the process.
+	Charters *charterdir.Dir
+	// Fresh says that a quorum has shown this process a chain on which the charter had not begun. It holds only for the first replica of that charter.
+	Fresh bool
+}
+
+// Outlived is the error with which a replica stops once the chain has left its charter. Package handover then starts the next.
+type Outlived struct{ By *chain.Charter }
+
+func (o *Outlived) Error() string {
+	return fmt.Sprintf("charter %d governs from height %d", o.By.Number, o.By.From)
+}
+
+// CharterFor returns the charter of the replica of a node that has a tip, and has seen a commit at some height.
+// A node that is behind goes straight to the latest that is known to have begun, since its peers are there.
+func CharterFor(g *chain.Genesis, tip, seen uint64) *chain.Charter {
+	announced := max(g.NewestCharter().From, chain.CharterDelay) - chain.CharterDelay
+	return g.CharterAt(max(tip+1, seen, announced))
+}
+
+// clerk posts what a change of the charter needs of this node, one document at a time.
+type clerk struct {
+	env     *host.Env
+	heights *pending.Heights
+	intake  *posts.Intake
+	key     chain.PrivateKey
+	vault   signer.Vault
+
+	lookedAt uint64 // the tip
+	isBusy   bool
+}
+
+// stopIfOutlived must follow each commit before anything else is done. A testimony of this charter says nothing of the next one's heights.
+func (c *clerk) stopIfOutlived() {
+	if next := CharterFor(c.env.Charter.Genesis, c.heights.Tip().Height, c.heights.Target()); next.Number > c.env.Charter.Number {
+		c.env.Check(&Outlived{next})
+	}
+}
+
+// tend has a newcomer show that it is ready, and a proposer announce a charter that has all it needs. Any validator could, but one is enough.
+func (c *clerk) tend() {
+	desk, tip := c.heights.Charters(), c.heights.Tip().Height
+	if c.isBusy || tip == c.lookedAt || c.heights.Behind() || !c.heights.IsGoverned() {
+		return
+	}
+	c.lookedAt = tip
+	change := desk.Readiness(c.sign)
+	if change == nil && len(desk.Agenda()) > 0 && c.heights.IsProposer() {
+		change = desk.Announcement()
+	}
+	if change == nil {
+		return
+	}
+	blob, err := change.Blob()
+	if err != nil {
+		c.env.Logger.Error("cannot post a change of the charter", "error", err)
+		return
+	}
+	c.isBusy = true
+	c.intake.Post(chain.CharterNamespace, []chain.Blob{blob}, func([]chain.Receipt, error) { c.isBusy = false })
+	c.env.WakeAt(c.env.Now()) // It has yet to be passed on.
+}
+
+func (c *clerk) sign(member chain.Member, tip chain.Anchor) (ready chain.Readiness, signed bool) {
+	ready = chain.Readiness{Member: member, Height: tip.Height, Hash: tip.Hash}
+	ready.ByKey = c.env.Charter.Sign(c.key, chain.ReadyPurpose, ready.Claim())
+	var err error
+	if ready.ByVotingKey, err = c.vault.SignReadiness(c.env.Charter.Genesis, ready); err != nil && tip.Height%chain.CharterDelay == 0 {
+		c.env.Logger.Warn("an approved charter adds this node, which cannot show that it is ready", "error", err)
+	}
+	return ready, err == nil
+}
+
+// Government is how a replica sees the charters.
+type Government struct {
+	Charter *chain.Charter // the replica's own
+	Agenda  charters.Agenda
+	// Registries are those that a new charter must fit.
+	Registries []*chain.Registry
+	Era        chain.Era
+}

@@ -1,0 +1,158 @@
+// Package charterdir keeps a chain's charters for good, and the notes that prepare the next one:
+//
+//	1.link, 2.link…  each charter's [chain.Link]
+//	notes            for each note: length u32 | [chain.Change]
+//
+// A node has two such folders. One is with its blocks, which cannot be checked without it. The other outlasts
+// them, so that a node which has lost its data does not go back to validators that have retired. Either is enough.
+// A link proves itself and a note is checked before use, so a damaged file is only a missing one.
+package charterdir
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/storage/durable"
+)
+
+const notesFile = "notes"
+
+// Dir is all the folders of one node. The zero Dir keeps everything in memory. It is not safe for concurrent use.
+type Dir struct {
+	fs      vfs.FS
+	folders []string
+	kept    []chain.Hash // the IDs of the charters after the first that all folders have
+	notes   []*chain.Change
+}
+
+// Open has g learn the charters in some folders, which need not exist. It writes nothing.
+func Open(fs vfs.FS, g *chain.Genesis, folders ...string) (*Dir, error) {
+	d := &Dir{fs: fs, folders: folders}
+	for number := uint64(1); ; number++ {
+		copies, err := d.read(linkFile(number))
+		if err != nil {
+			return nil, err
+		}
+		ch := learnOneOf(g, copies)
+		if ch == nil || ch.Number != number {
+			break
+		}
+		if isWhole := slices.IndexFunc(copies, func(data []byte) bool { return !slices.Equal(data, copies[0]) }) < 0; isWhole && uint64(len(d.kept)) == number-1 {
+			d.kept = append(d.kept, ch.ID)
+		}
+	}
+	copies, err := d.read(notesFile)
+	for _, data := range copies {
+		d.notes = append(d.notes, decodeNotes(data)...)
+	}
+	return d, err
+}
+
+func linkFile(number uint64) string { return fmt.Sprint(number, ".link") }
+
+// read returns a file's content in each folder, or nil where it is missing.
+func (d *Dir) read(name string) (copies [][]byte, _ error) {
+	for _, folder := range d.folders {
+		data, err := durable.ReadFile(d.fs, d.fs.PathJoin(folder, name))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, fmt.Errorf("cannot read the charters: %w", err)
+		}
+		copies = append(copies, data)
+	}
+	return copies, nil
+}
+
+// learnOneOf prefers the later era, since one folder may still have a charter that an order has voided.
+func learnOneOf(g *chain.Genesis, copies [][]byte) *chain.Charter {
+	var links []chain.Link
+	for _, data := range copies {
+		if link, err := chain.DecodeLink(data); err == nil {
+			links = append(links, link)
+		}
+	}
+	slices.SortStableFunc(links, func(a, b chain.Link) int { return cmp.Compare(b.Certificate.Era, a.Certificate.Era) })
+	for _, link := range links {
+		if ch, err := g.Learn(link); err == nil {
+			return ch
+		}
+	}
+	return nil
+}
+
+func decodeNotes(data []byte) (notes []*chain.Change) {
+	for len(data) >= 4 {
+		end := min(4+int(binary.BigEndian.Uint32(data)), len(data))
+		if note, err := chain.DecodeChange(data[4:end]); err == nil {
+			notes = append(notes, note)
+		}
+		data = data[end:]
+	}
+	return notes
+}
+
+// Keep makes the folders hold g's history, durably. It costs nothing if they do.
+func (d *Dir) Keep(g *chain.Genesis) error {
+	for n := len(d.kept); n > 0; n-- {
+		if ch := g.CharterNumbered(uint64(n)); ch != nil && ch.ID == d.kept[n-1] {
+			break
+		}
+		if err := d.remove(linkFile(uint64(n))); err != nil { // An order has voided it.
+			return err
+		}
+		d.kept = d.kept[:n-1]
+	}
+	for ch := g.CharterNumbered(uint64(len(d.kept)) + 1); ch != nil; ch = ch.Successor() {
+		if err := d.write(linkFile(ch.Number), ch.Link().Append(nil)); err != nil {
+			return err
+		}
+		d.kept = append(d.kept, ch.ID)
+	}
+	return nil
+}
+
+// Notes returns those that were kept last. After a start it returns each folder's.
+func (d *Dir) Notes() []*chain.Change { return d.notes }
+
+// KeepNotes durably replaces them.
+func (d *Dir) KeepNotes(notes []*chain.Change) error {
+	var data []byte
+	for _, note := range notes {
+		encoded := note.Append(nil)
+		data = append(binary.BigEndian.AppendUint32(data, uint32(len(encoded))), encoded...)
+	}
+	d.notes = notes
+	return d.write(notesFile, data)
+}
+
+func (d *Dir) write(name string, data []byte) error {
+	for _, folder := range d.folders {
+		var file vfs.File
+		err := durable.MkdirAll(d.fs, folder)
+		if err == nil {
+			file, err = durable.Replace(d.fs, d.fs.PathJoin(folder, name), data)
+		}
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			return fmt.Errorf("cannot keep the charters: %w", err)
+		}
+	}
+	return nil
+}
+
+func (d *Dir) remove(name string) error {
+	for _, folder := range d.folders {
+		if err := cmp.Or(d.fs.Remove(d.fs.PathJoin(folder, name)), durable.SyncDir(d.fs, folder)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("cannot drop a charter that was given up: %w", err)
+		}
+	}
+	return nil
+}
