@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -46,4 +47,100 @@ func TestAStandbyThatWithholdsPiecesDelaysThemByFourBlocksAndIsReplaced(t *testi
 			within(t, "the longest wait once each liar has shown itself", slices.Max(waits[liars:]), 0, healthyWait)
 		}, "lie: swallowed posts")
 	}
+}
+
+// onAWideChain returns five regions with links of 100 Mbit/s, whose blocks may hold 32 MiB. That is far more than those carry.
+func onAWideChain(seed uint64, validators, followers int) scenario {
+	s := onLimitedMachines(validators, followers)
+	s.seed, s.pace, s.maxBlobs, s.retention = seed, chain.Eager, 256, 40*time.Second
+	return s
+}
+
+// smallPosts sends ten a second to any follower, for some time.
+func (c *clients) smallPosts(length time.Duration) (waits *[]time.Duration) {
+	w := c.world
+	waits = new([]time.Duration)
+	for at := time.Duration(0); at < length; at += 100 * time.Millisecond {
+		w.after(at, func() {
+			began := w.now
+			c.sendTo(oneOf(c.dice, w.nodes[len(w.powers):]...), &post{namespace: "small", blobs: c.randomBlobs(1, 2000), then: func(*process, chain.Receipt) {
+				*waits = append(*waits, w.now-began)
+			}})
+		})
+	}
+	return waits
+}
+
+// The batch takes 0.7 s to cross a link, which is longer than a turn has while small posts keep the heights quick.
+func TestABatchIsSavedThoughItTravelsForLongerThanATurnLasts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	for _, latency := range []time.Duration{time.Millisecond, 60 * time.Millisecond} {
+		for _, busy := range []time.Duration{0, 12 * time.Second} {
+			s := onAWideChain(1, 10, 2)
+			s.latency = latency
+			stage(t, s, func(w *world) {
+				c := w.clients
+				c.quiet = true
+				w.run(3 * time.Second)
+				c.smallPosts(busy)
+				w.run(time.Second)
+				began, p := w.now, &post{namespace: "large", blobs: c.randomBlobs(64, chain.MaxBlobSize)}
+				c.sendTo(w.nodes[0], p)
+				w.until("the batch is saved", func() bool { return p.saved })
+				within(t, fmt.Sprintf("its wait with a latency of %v and small posts for %v", latency, busy), w.now-began, 0, 8*time.Second)
+			})
+		}
+	}
+}
+
+// Three of ten validators ask for the pieces that they are given, and then seal without them.
+func TestProposersThatHoardPiecesOnlyDelayAPayload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	s := onAWideChain(1, 10, 2)
+	for id := range 3 {
+		s.liars[id] = []string{"hoarded blobs"}
+	}
+	stage(t, s, func(w *world) {
+		c, entry := w.clients, w.nodes[10]
+		c.quiet = true
+		w.run(3 * time.Second)
+		c.smallPosts(20 * time.Second)
+		for range 8 {
+			began, payload := w.now, chain.MaskPayload(c.randomBlobs(8, chain.MaxBlobSize))
+			var last uint64
+			var manifest chain.Receipt
+			for pieces := range slices.Chunk(payload.Pieces, 4) {
+				c.sendTo(entry, &post{namespace: "large", blobs: pieces, pieces: true, then: func(_ *process, r chain.Receipt) { last = max(last, r.Height) }})
+			}
+			c.sendTo(entry, &post{namespace: "large", blobs: []chain.Blob{payload.ManifestIn("large").Blob()}, then: func(_ *process, r chain.Receipt) { manifest = r }})
+			w.until("the manifest is saved", func() bool { return manifest.Height != 0 })
+			if within(t, "a payload's wait", w.now-began, 0, 6*time.Second); manifest.Height != last {
+				t.Errorf("its last piece is in block %d, and its manifest in %d", last, manifest.Height)
+			}
+		}
+	}, "lie: hoarded blobs")
+}
+
+// The seeds that have large blocks are played again with the least max_blobs at which posts ride in their offers and turns seal at once.
+func TestSeedsOnAWideChain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	var wide []scenario
+	for seed := *firstSeed; uint64(len(wide)) < 2+*seedCount/400; seed++ {
+		if s := draw(seed % timings); s.maxBlobs > 6 && len(s.powers) < 14 {
+			s.load, s.bandwidth = s.load*float64(s.maxBlobs)/256, s.bandwidth/s.maxBlobs*256
+			s.maxBlobs, s.pace, s.payloads = 256, []chain.Pace{chain.Eager, chain.Eager, chain.Steady}[len(wide)%3], true
+			wide = append(wide, s)
+		}
+	}
+	playRuns(t, uint64(len(wide)), func(i uint64) (string, Result) {
+		return fmt.Sprint("seed ", wide[i].seed, " on a wide chain"), play(wide[i], nil, (*world).stormAndCalm)
+	})
 }

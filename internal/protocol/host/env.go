@@ -3,6 +3,7 @@ package host
 import (
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
@@ -27,7 +28,8 @@ type Env struct {
 	Logger   *slog.Logger
 	Rand     *rand.Rand
 
-	err error
+	err       error
+	throttled map[chain.PublicKey]time.Time // until when
 }
 
 // IsValidator reports whether the charter lists this node.
@@ -43,3 +45,17 @@ func (e *Env) Check(err error) bool {
 
 // Err returns the first such failure. Nothing may be done after it.
 func (e *Env) Err() error { return e.err }
+
+// Throttle has a validator that floods counted as throttled until some time, although it may be within its budget.
+func (e *Env) Throttle(key chain.PublicKey, until time.Time) {
+	if e.throttled == nil {
+		e.throttled = map[chain.PublicKey]time.Time{}
+	}
+	e.throttled[key] = until
+}
+
+// IsThrottled is [Host.IsThrottled], and also holds after [Env.Throttle].
+func (e *Env) IsThrottled(key chain.PublicKey) bool {
+	until, floods := e.throttled[key]
+	return floods && e.Now().Before(until) || e.Host.IsThrottled(key)
+}

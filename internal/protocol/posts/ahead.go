@@ -3,11 +3,11 @@ package posts
 import (
 	"errors"
 	"maps"
+	"slices"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/net/wire"
 	"github.com/barge-chain/barge/internal/protocol/blobs"
-	"github.com/barge-chain/barge/internal/protocol/pending"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
 )
@@ -15,23 +15,37 @@ import (
 // givenHeights is for how many heights above its tip a validator keeps what it is given. An origin may be a block ahead.
 const givenHeights = 4
 
+// A batch that needs longer to travel is given to a turn up to farHeights ahead. A validator fetches for farTurns of those.
+const farHeights, farTurns = 256, 3
+
 // prefetcher fetches the posts that origins have given to this validator's coming turns. No earlier turn
 // wants them, so it need not know what those take. It only fetches: the [Fetcher] takes a turn over once its parent is sealed.
 type prefetcher struct {
 	queueWorld
 	asker *asker
 	turns map[uint64]*comingTurn
+	far   map[int]uint64 // by origin, the last height beyond [givenHeights] to which it has given
 }
 
 type comingTurn struct {
 	queue     *queue.Queue // nil while it has nothing that the Fetcher has not taken over
 	review    review[bool] // by whether the disks are full
-	isAwaited bool         // posts wait for a later turn
+	isOurs    bool
+	judgedAt  uint64 // the height at which that was worked out
+	isAwaited bool   // posts wait for a later turn
 }
 
 func (p *prefetcher) onOffer(origin int, m *wire.Offer) {
-	if tip := p.Tip().Height; m.Height <= tip || m.Height > tip+givenHeights || !order.HasBulk(p.env.Charter) {
+	tip := p.Tip().Height
+	if m.Height <= tip || m.Height > tip+farHeights+1 || !order.HasBulk(p.env.Charter) {
 		return
+	}
+	if m.Height > tip+givenHeights {
+		// An origin has one such turn at a time, so liars cannot fill them all.
+		if old := p.far[origin]; old > tip+givenHeights && old != m.Height || len(m.Posts) == 0 || p.heights.Likely(m.Height) != p.env.Index {
+			return
+		}
+		p.far[origin] = m.Height
 	}
 	if p.turns[m.Height] == nil {
 		p.turns[m.Height] = &comingTurn{}
@@ -49,22 +63,41 @@ func (p *prefetcher) onOffer(origin int, m *wire.Offer) {
 
 // queues returns those of the turns, in their order.
 func (p *prefetcher) queues() (queues []*queue.Queue) {
-	for i := range uint64(givenHeights) {
-		if t := p.turns[p.Tip().Height+1+i]; t != nil && t.queue != nil {
+	for _, height := range slices.Sorted(maps.Keys(p.turns)) {
+		if t := p.turns[height]; t.queue != nil {
 			queues = append(queues, t.queue)
 		}
 	}
 	return queues
 }
 
-// fetch asks for what has been given to a height, if that is ours. It leaves the reserve to the posts that are still to come.
-func (p *prefetcher) fetch(h *pending.Height) {
-	t, charter := p.turns[h.Number()], p.env.Charter
-	if t == nil || t.queue == nil || h.Proposer() != p.env.Index || !t.review.isDueOrWake(p.env, p.noRoom, t.queue.Version(), rest(t.queue.Len(), restPerOffer)) {
+// fetch asks for what has been given to our turns from some height on.
+func (p *prefetcher) fetch(from uint64) {
+	far := 0
+	for _, height := range slices.Sorted(maps.Keys(p.turns)) {
+		if height > p.Tip().Height+givenHeights {
+			far++
+		}
+		if height >= from && far <= farTurns {
+			p.fetchFor(height)
+		}
+	}
+}
+
+// fetchFor leaves a turn's reserve to the posts that are still to come.
+func (p *prefetcher) fetchFor(height uint64) {
+	t, charter := p.turns[height], p.env.Charter
+	if t.queue == nil || !t.review.isDueOrWake(p.env, p.noRoom, t.queue.Version(), rest(t.queue.Len(), restPerOffer)) {
+		return
+	}
+	if tip := p.Tip().Height; t.judgedAt != tip+1 {
+		t.judgedAt, t.isOurs = tip+1, p.heights.Likely(height) == p.env.Index
+	}
+	if !t.isOurs {
 		return
 	}
 	capacity := p.shares.CapacityIn(0)
-	turn := queue.Turn{Height: h.Number(), Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - max(capacity-order.Reserve(charter), capacity/2), Patient: true}
+	turn := queue.Turn{Height: height, Room: charter.MaxBlockBytes(), Spent: charter.MaxBlockBytes() - max(capacity-order.Reserve(charter), capacity/2), Patient: true}
 	t.review.againAt(p.env, p.asker.plan(t.queue, turn).Overdue)
 }
 

@@ -1,12 +1,16 @@
 package posts
 
 import (
+	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/barge-chain/barge/chain"
 	"github.com/barge-chain/barge/internal/protocol/posts/order"
 	"github.com/barge-chain/barge/internal/protocol/posts/pool"
 	"github.com/barge-chain/barge/internal/protocol/posts/queue"
+	"github.com/barge-chain/barge/internal/protocol/timing"
 )
 
 // leastAllowance is two posts of pieces, so that a slow link still gets something into every turn.
@@ -18,7 +22,39 @@ const leastAllowance = 8 * chain.MaxBlobSize
 //
 // Bytes that come too late are wasted, and delay those for the next turn. So the allowance is a congestion window:
 // it halves when a turn has left out what it had asked for, and doubles when one has taken all that it was allowed.
-type giver struct{ allowance int }
+//
+// A batch cannot be cut to fit that window. So one that has come too late goes to a turn further ahead: first so far that it could
+// cross a link of 100 Mbit/s meanwhile, and then twice as far each time. Who will propose there is only likely.
+type giver struct {
+	allowance int
+	misses    map[chain.Hash]miss // by the post
+	tip       chain.Anchor        // as last seen
+	gap       time.Duration       // between the last blocks, on average
+}
+
+type miss struct {
+	first chain.Hash // commitment
+	times int
+}
+
+// note takes the tip, and forgets the batches that are gone.
+func (g *giver) note(in *Intake) {
+	if tip := in.Tip(); tip.Height > g.tip.Height {
+		gap := min((tip.Elapsed-g.tip.Elapsed)/time.Duration(tip.Height-g.tip.Height), in.env.Charter.BlockInterval.Duration)
+		g.tip, g.gap = tip, (cmp.Or(g.gap, gap)+gap)/2
+		maps.DeleteFunc(g.misses, func(_ chain.Hash, m miss) bool { _, waits := in.Blob(m.first); return !waits })
+	}
+}
+
+// lead returns how many heights above the tip a batch is to be given, or zero if it has missed no turn.
+func (g *giver) lead(r pool.Ranked) uint64 {
+	times := g.misses[r.Pooled.ID()].times
+	if times == 0 {
+		return 0
+	}
+	travel := time.Duration(chain.SizeOf(r.Refs)) * timing.PerByte << min(times-1, 8)
+	return min(givenHeights+uint64(travel/max(g.gap, time.Millisecond)), farHeights)
+}
 
 // gifts is what one turn has been given.
 type gifts struct {
@@ -69,9 +105,13 @@ func (g *giver) settle(in *Intake, t *gifts, taken order.Taken) {
 		return
 	}
 	isLeftOut := false
-	for _, given := range t.posts {
-		_, waits := in.Blob(given.refs[0].Commitment)
-		isLeftOut = isLeftOut || given.isAsked && waits && !taken.Overlaps(given.refs)
+	for id, given := range t.posts {
+		if _, waits := in.Blob(given.refs[0].Commitment); !given.isAsked || !waits || taken.Overlaps(given.refs) {
+			continue
+		}
+		if isLeftOut = true; order.IsBulk(in.env.Charter, given.refs, false) {
+			g.misses[id] = miss{given.refs[0].Commitment, g.misses[id].times + 1}
+		}
 	}
 	if isLeftOut {
 		g.allowance = max(leastAllowance, min(g.allowance, t.bytes)/2)

@@ -106,10 +106,10 @@ func TestAProposerIsGoneOnlyIfTheLastBlockWasCommittedWithoutIt(t *testing.T) {
 	}
 }
 
-func TestAThrottledProposerIsGivenUpAsSoonAsOneThatIsGone(t *testing.T) {
+func TestAThrottledProposerIsGivenUpAtOnce(t *testing.T) {
 	r := newRig(t, bystander())
 	r.host.Throttled = map[chain.PublicKey]bool{r.env.Charter.Validators[proposerOf(1, 0)].Key: true}
-	if end, known := r.deadline.forProposal(); !known || !end.Equal(r.deadline.round.began.Add(timing.GoneTimeout(0))) {
+	if end, known := r.deadline.forProposal(); !known || !end.Equal(r.deadline.round.began) {
 		t.Errorf("the wait ends %v into the round (known: %t)", end.Sub(r.deadline.round.began), known)
 	}
 }
@@ -120,7 +120,7 @@ func TestAThrottledProposerIsGivenUpAfterItsSealToo(t *testing.T) {
 	r.open()
 	r.seal(r.header(), nil)
 	r.host.Throttled = map[chain.PublicKey]bool{r.env.Charter.Validators[proposerOf(1, 0)].Key: true}
-	if end, known := r.deadline.forProposal(); !known || !end.Equal(r.deadline.round.began.Add(timing.GoneTimeout(0))) {
+	if end, known := r.deadline.forProposal(); !known || !end.Equal(r.deadline.round.began) {
 		t.Errorf("the wait ends %v into the round (known: %t)", end.Sub(r.deadline.round.began), known)
 	}
 }

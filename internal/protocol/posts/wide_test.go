@@ -1,0 +1,244 @@
+package posts_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/chain/chaintest"
+	"github.com/barge-chain/barge/internal/net/wire"
+	"github.com/barge-chain/barge/internal/protocol/blobs/blobstest"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/posts/order"
+	"github.com/barge-chain/barge/internal/protocol/posts/pool"
+	"github.com/barge-chain/barge/internal/protocol/proposers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// wideNet has turns of 8 MiB.
+var wideNet = chaintest.New(40, func(p *chain.Params) { p.Pace, p.MaxBlobs, p.BlockBytes = chain.Eager, 1024, 16<<20 })
+
+func wideProposer(height uint64) int { return proposers.New(wideNet.Charter).Order(height).Proposer(0) }
+
+// wideOrigin has no turn in the first heights.
+var wideOrigin = func() (v int) {
+	for height := uint64(2); height < 8; height++ {
+		if slices.Contains(proposers.New(wideNet.Charter).Order(height)[:2], v) {
+			v, height = v+1, 1
+		}
+	}
+	return v
+}()
+
+// newWideNode returns a validator at height 2, which knows the proposers up to height 4.
+func newWideNode(t *testing.T, self int) *node {
+	n := newNodeOf(t, wideNet, self, oneRegion)
+	n.commit(time.Second, "a")
+	return n
+}
+
+func (n *node) fullBlobs(count int) (blobs []chain.Blob) {
+	for _, blob := range n.newBlobs(count) {
+		blobs = append(blobs, chaintest.Blob(append(bytes.Repeat([]byte{'.'}, chain.MaxBlobSize-blob.Size()), blob.Bytes()...)))
+	}
+	return blobs
+}
+
+func (n *node) postPieces(posts int) (pieces []chain.Blob) {
+	for range posts {
+		pieces = append(pieces, n.post("large", n.fullBlobs(4)...).blobs...)
+		n.Annotate(0, true)
+		n.Wait(ms)
+	}
+	return pieces
+}
+
+// given returns how many posts are now given to the turn of each height, and the heights that are told to hurry.
+func (n *node) given() (posts map[uint64]int, hurried []uint64) {
+	n.T.Helper()
+	n.offerer.Offer()
+	posts = map[uint64]int{}
+	offers, to := blobstest.Take[*wire.Offer](n.Node)
+	for i, m := range offers {
+		if m.Height == 0 || to[i] != wideProposer(m.Height) {
+			n.T.Fatalf("validator %d is offered %d posts for height %d", to[i], len(m.Posts), m.Height)
+		} else if len(m.Posts) == 0 {
+			hurried = append(hurried, m.Height)
+		} else {
+			posts[m.Height] += len(m.Posts)
+		}
+	}
+	slices.Sort(hurried)
+	return posts, hurried
+}
+
+func (n *node) expectGiven(height uint64, count int) {
+	n.T.Helper()
+	if posts, _ := n.given(); posts[height] != count || len(posts) != min(1, count) {
+		n.T.Fatalf("it gives %v, want %d posts to height %d", posts, count, height)
+	}
+}
+
+func (n *node) askedFor(proposer int, blobs []chain.Blob) (sent int) {
+	for _, blob := range blobs {
+		n.offerer.OnWant(proposer, &wire.Want{Commitment: blob.Commitment()})
+	}
+	answers, _ := blobstest.Take[*wire.Blob](n.Node)
+	return len(answers)
+}
+
+func TestPiecesAreGivenToOneTurnUntilThatHasGoneByWithoutThem(t *testing.T) {
+	n := newWideNode(t, wideOrigin)
+	pieces := n.postPieces(2)
+	if posts, hurried := n.given(); posts[4] != 2 || len(posts) != 1 || !slices.Equal(hurried, []uint64{2, 3}) {
+		t.Fatalf("it gives %v, and hurries %v", posts, hurried)
+	}
+	if first, again := n.askedFor(wideProposer(4), pieces), n.askedFor(wideProposer(4), pieces); first != 8 || again != 0 {
+		t.Fatalf("the proposer gets %d pieces, and then %d", first, again)
+	}
+	for range 2 {
+		n.commit(300*ms, "a")
+		n.expectGiven(0, 0)
+	}
+	n.Heights.Current().Decide(wideNet.Block(n.Heights.Tip(), "large", pieces[:4]...).Certified)
+	n.expectGiven(6, 1)
+}
+
+func TestPiecesAreFreeAgainIfTheirProposerDeclinesThemOrIsLost(t *testing.T) {
+	n := newWideNode(t, wideOrigin)
+	n.postPieces(1)
+	n.offerer.Offer()
+	offers, _ := blobstest.Take[*wire.Offer](n.Node)
+	post := offers[slices.IndexFunc(offers, func(m *wire.Offer) bool { return len(m.Posts) > 0 })].Posts[0].Signed
+	n.offerer.OnRefusal(wideProposer(3), idOf(post))
+	n.commit(300*ms, "a")
+	n.expectGiven(0, 0) // That was not the proposer who had them.
+	n.offerer.OnRefusal(wideProposer(4), idOf(post))
+	n.expectGiven(5, 1)
+
+	lost := n.Validators.Get(wideProposer(5))
+	n.Disconnect(wideProposer(5))
+	n.offerer.SessionChanged(lost)
+	n.commit(300*ms, "a")
+	n.expectGiven(6, 1)
+}
+
+func TestAnOriginGivesLessAfterATurnHasLeftOutWhatItAskedFor(t *testing.T) {
+	n := newWideNode(t, wideOrigin)
+	pieces := n.postPieces(8)
+	n.expectGiven(4, 8)
+	n.askedFor(wideProposer(4), pieces)
+	for range 3 {
+		n.commit(300*ms, "a")
+	}
+	n.expectGiven(7, 4)
+	n.commit(300*ms, "a")
+	n.expectGiven(8, 4)
+}
+
+// gives has an origin give a turn so many posts of four pieces.
+func (n *node) gives(origin int, height uint64, count int) (pieces []chain.Blob) {
+	m := &wire.Offer{Height: height}
+	for range count {
+		blobs := n.fullBlobs(4)
+		m.Posts, pieces = append(m.Posts, wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[origin], nil, pool.Refs("large", blobs), 0)}), append(pieces, blobs...)
+	}
+	n.fetcher.OnOffer(origin, m)
+	return pieces
+}
+
+// prepare lets a proposer fetch, and its worker check.
+func (n *node) prepare() {
+	for range 3 {
+		n.fetcher.Prepare()
+		n.Host.FinishBackground()
+		n.Wait(ms)
+	}
+}
+
+func TestAProposerFetchesTwoHeightsAheadAndDeclinesWhatIsBeyondHalfATurn(t *testing.T) {
+	n := newWideNode(t, wideProposer(4))
+	n.gives(wideOrigin+1, 3, 1) // That turn is not ours.
+	pieces := n.gives(wideOrigin, 4, 10)
+	other := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[wideOrigin+1], nil, pool.Refs("other", n.fullBlobs(1)), 0)}
+	n.fetcher.OnOffer(wideOrigin+1, &wire.Offer{Height: 4, Posts: []wire.Offered{other}})
+	n.prepare()
+	wants, _ := blobstest.Take[*wire.Want](n.Node)
+	if declined, _ := blobstest.Take[*wire.Refusal](n.Node); len(wants) != 8*4+1 || len(declined) != 2 {
+		t.Fatalf("it asks for %d blobs, and declines %d posts", len(wants), len(declined))
+	}
+	for _, piece := range pieces {
+		n.fetcher.OnBlob(wideOrigin, piece)
+	}
+	n.commit(300*ms, "a")
+	n.commit(300*ms, "a")
+	if picks, _ := n.fetcher.Plan(nil, true); len(picks) != 8 {
+		t.Errorf("it picks %d posts", len(picks))
+	}
+}
+
+func TestALoneAccountGetsTheTurnUpToItsReserve(t *testing.T) {
+	n := newWideNode(t, wideProposer(4))
+	n.gives(wideOrigin, 4, 20)
+	n.prepare()
+	if wants, _ := blobstest.Take[*wire.Want](n.Node); len(wants) != 40 { // The first capacity is 48 blobs, and the reserve 8.
+		t.Errorf("it asks for %d blobs", len(wants))
+	}
+}
+
+func TestASmallPostRidesInItsOfferAndIsSealedWithoutWaitingForOthers(t *testing.T) {
+	origin := newWideNode(t, wideOrigin)
+	origin.post("small", origin.newBlobs(1)...)
+	origin.Wait(ms)
+	origin.post("batch", origin.fullBlobs(2)...)
+	origin.offerer.Offer()
+	offers, to := blobstest.Take[*wire.Offer](origin.Node)
+
+	n := newWideNode(t, wideProposer(2))
+	n.fetcher.OnOffer(wideOrigin, offers[slices.Index(to, wideProposer(2))])
+	picks, awaits := n.fetcher.Plan(nil, true)
+	if wants, _ := blobstest.Take[*wire.Want](n.Node); len(picks) != 1 || awaits || len(wants) != 2 {
+		t.Fatalf("it picks %d posts, asks for %d blobs, and waits: %t", len(picks), len(wants), awaits)
+	}
+	n.Wait(2*timing.Linger + ms)
+	if _, awaits := n.fetcher.Plan(nil, true); !awaits {
+		t.Error("it does not wait for a batch that has missed a block")
+	}
+}
+
+func TestAWorkerChecksManySignaturesAndAForgerIsBanned(t *testing.T) {
+	n, forger := newWideNode(t, wideProposer(2)), wideOrigin+1
+	for i := range 50 {
+		blobs, origin := n.newBlobs(1), wideOrigin
+		post := wire.Offered{Signed: wideNet.SignPost(wideNet.Keys[origin], nil, pool.Refs("a", blobs), 0), Blobs: blobs}
+		if i == 40 {
+			post.Signed.Signature[0]++
+			origin = forger
+		}
+		n.fetcher.OnOffer(origin, &wire.Offer{Posts: []wire.Offered{post}})
+	}
+	before, _ := n.fetcher.Plan(nil, true)
+	n.Host.FinishBackground()
+	if after, _ := n.fetcher.Plan(nil, true); len(before) != 8 || len(after) != 49 || !slices.Equal(n.Host.Banned, []chain.PublicKey{wideNet.Validators[forger].Key}) {
+		t.Errorf("it picks %d posts and then %d, and bans %v", len(before), len(after), n.Host.Banned)
+	}
+}
+
+func TestAWorkerChecksWhatFollowersHandOver(t *testing.T) {
+	n := newWideNode(t, wideOrigin)
+	for i := range byte(5) {
+		blobs := n.newBlobs(1)
+		m := &wire.Post{Signed: wideNet.Post(0, pool.Refs("a", blobs)...).Signed(), Blobs: blobs}
+		if i == 3 {
+			m.Signed.Signature[0]++
+		}
+		n.Must(n.OnPost(&peers.Peer{Contact: wire.Contact{Key: chain.PublicKey{i}}}, m))
+	}
+	if n.Host.FinishBackground(); n.Blobs() != 4 || !slices.Equal(n.Host.Banned, []chain.PublicKey{{3}}) {
+		t.Errorf("it has %d blobs, and bans %v", n.Blobs(), n.Host.Banned)
+	}
+}
+
+func idOf(post chain.SignedPost) chain.Hash { return order.ID(post.Author, post.Refs) }
