@@ -26,6 +26,8 @@ type repair struct {
 	heartbeat  func() *wire.Heartbeat
 
 	asking asking
+	lender lender
+	shared *wire.Seal        // the last that we have passed on to neighbours
 	seals  map[int]*sentSeal // by validator, at this height
 	// The validators that have come to the next height, and so can show this one's commit.
 	ahead   chain.Set
@@ -65,11 +67,12 @@ type asking struct {
 	next    time.Time
 	pauses  limit.Backoff
 	hurried bool
+	poll    poll
 }
 
 func (r *repair) beginHeight() { r.ahead, r.unasked, r.seals = nil, nil, map[int]*sentSeal{} }
 
-func (r *repair) beginRound() { r.asking = asking{} }
+func (r *repair) beginRound() { r.asking, r.lender = asking{}, lender{} }
 
 // lacks returns what we are waiting for, and from when it is overdue.
 func (r *repair) lacks() (lack, time.Time) {
@@ -113,14 +116,16 @@ func (r *repair) askIfOverdue() {
 	if h.Decision() != nil || r.heights.Behind() {
 		return
 	}
+	r.shareSeal()
 	a := &r.asking
 	if lack, overdue := r.lacks(); lack != a.lack {
 		*a = asking{lack: lack, next: overdue}
 	}
 	if !a.hurried && r.isCutOff(a.lack) {
-		*a = asking{lack: a.lack, hurried: true}
+		a.next, a.pauses, a.hurried = time.Time{}, limit.Backoff{}, true
 	}
 	if !r.env.DueOrWake(a.next) {
+		r.pollIfQuiet(a.lack, &a.poll)
 		return
 	}
 	pause := a.pauses.Next(timing.FirstRetry, timing.LastRetry)

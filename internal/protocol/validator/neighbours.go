@@ -1,0 +1,102 @@
+package validator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/barge-chain/barge/chain"
+	"github.com/barge-chain/barge/internal/protocol/peers"
+	"github.com/barge-chain/barge/internal/protocol/timing"
+)
+
+// With a bare quorum everybody waits for every vote, and so for every lost packet, which TCP takes a round trip
+// or more to repeat. A neighbour most likely has what was in it, and is a few milliseconds away.
+// So neighbours then help each other before anything is overdue. See journal/lost-packets.md.
+
+const (
+	// sealCopies is to how many neighbours a seal is passed on.
+	sealCopies = 2
+	// mostPolls bounds the early questions in one wait.
+	mostPolls = 12
+)
+
+// poll is the early questions about one lack.
+type poll struct {
+	voters, sent int
+	quietSince   time.Time // since when neither has changed
+}
+
+// isQuorumBare reports whether the validators that the last block has heard would be no quorum without a seventh of them.
+func (r *repair) isQuorumBare() bool {
+	tip := r.heights.TipProof()
+	if tip == nil {
+		return false
+	}
+	heard := r.env.Charter.Power(tip.Header.Heard)
+	return !r.env.Charter.IsQuorum(heard - heard/7)
+}
+
+// shareSeal passes a far proposer's seal on to the next neighbours in the order of the validators.
+func (r *repair) shareSeal() {
+	h := r.heights.Current()
+	seal, proposer := h.Stream().Seal, r.validators.Get(h.Proposer())
+	if seal == nil || seal == r.shared {
+		return
+	}
+	if r.shared = seal; proposer == nil || proposer.Near() || !r.isQuorumBare() {
+		return
+	}
+	count := len(r.env.Charter.Validators)
+	after := func(p *peers.Peer) int { return (p.Index() - r.env.Index + count) % count }
+	near := slices.Clone(r.validators.Region(r.env.Self.Region))
+	slices.SortFunc(near, func(a, b *peers.Peer) int { return after(a) - after(b) })
+	var to []chain.PublicKey
+	for _, p := range near[:min(len(near), sealCopies)] {
+		to = append(to, p.Key)
+	}
+	r.env.Send(seal, to...)
+}
+
+// pollIfQuiet asks a neighbour whenever the votes have stopped between half of the power and a quorum.
+func (r *repair) pollIfQuiet(lack lack, p *poll) {
+	if lack != lacksPrevotes && lack != lacksPrecommits || p.sent == mostPolls || !r.isQuorumBare() {
+		return
+	}
+	m, charter := r.voter.Current(), r.env.Charter
+	voters := m.Voters(max(chain.Prevote, m.Awaits()))
+	if voters.Len() != p.voters {
+		p.voters, p.quietSince = voters.Len(), r.env.Now()
+	}
+	if power := charter.Power(voters); charter.IsQuorum(power) || !charter.IsQuorum(power+power/3) || !r.env.DueOrWake(r.deadline.after(p.quietSince, timing.VerifyWithin)) {
+		return
+	}
+	p.sent, p.quietSince = p.sent+1, r.env.Now()
+	r.env.WakeAt(r.deadline.after(p.quietSince, timing.VerifyWithin))
+	if near := r.validators.PickNeighbour(); near != nil && near.Near() {
+		r.env.Send(r.progress(), near.Key)
+	}
+}
+
+// lender is the first neighbour that has prevoted in this round, while we lacked rows.
+type lender struct {
+	holder chain.Set
+	since  time.Time
+}
+
+// nearHolder returns a neighbour to pull the sealed block's rows from, or nil. Shards reach
+// a region together, so if ours have not followed its prevote within a moment, some were lost.
+func (r *repair) nearHolder() chain.Set {
+	if r.lender.holder == nil {
+		near, voters := r.validators.Region(r.env.Self.Region), r.voter.Current().Voters(chain.Prevote)
+		i := slices.IndexFunc(near, func(p *peers.Peer) bool { return voters.Has(p.Index()) })
+		if i < 0 || !r.isQuorumBare() {
+			return nil
+		}
+		r.lender.holder.Add(near[i].Index())
+		r.lender.since = r.env.Now()
+	}
+	if !r.env.DueOrWake(r.deadline.after(r.lender.since, timing.VerifyWithin)) {
+		return nil
+	}
+	return r.lender.holder
+}
